@@ -1,0 +1,29 @@
+cmake_minimum_required(VERSION 3.25)
+project(cuckoo VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
+                    -fno-semantic-interposition)
+# GCC 12 reports -Wrestrict falsely for std::string concatenation (GCC bug 105329).
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
+
+set(CUCKOO_SANITIZERS "" CACHE STRING "Value for -fsanitize=, such as address,undefined")
+if(CUCKOO_SANITIZERS)
+  add_compile_options(-fsanitize=${CUCKOO_SANITIZERS} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${CUCKOO_SANITIZERS})
+endif()
+
+enable_testing()
+include(cmake/dependencies.cmake)
+include(cmake/module.cmake)
+
+file(GLOB module_lists CONFIGURE_DEPENDS
+     src/*/CMakeLists.txt harness/*/CMakeLists.txt tests/*/CMakeLists.txt */CMakeLists.txt)
+foreach(module_list IN LISTS module_lists)
+  cmake_path(GET module_list PARENT_PATH module_directory)
+  add_subdirectory(${module_directory})
+endforeach()

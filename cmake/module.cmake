@@ -1,0 +1,37 @@
+include(GoogleTest)
+
+# cuckoo_add_module(<name> [DEPENDS targets...] [TEST_DEPENDS targets...])
+#
+# Builds the current directory's *.cpp and *.proto as the static library cuckoo_<name>, and its
+# *_test.cpp as the GoogleTest program <name>_test.
+function(cuckoo_add_module name)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "DEPENDS;TEST_DEPENDS")
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
+  file(GLOB schemas CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src *.proto)
+  list(FILTER sources EXCLUDE REGEX "_test\\.cpp$")
+
+  set(generated_directory ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${generated_directory})
+  foreach(schema IN LISTS schemas)
+    string(REPLACE ".proto" ".pb" stem ${generated_directory}/${schema})
+    add_custom_command(
+      OUTPUT ${stem}.cc ${stem}.h
+      COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated_directory} ${schema}
+      DEPENDS ${PROJECT_SOURCE_DIR}/src/${schema})
+    list(APPEND sources ${stem}.cc)
+  endforeach()
+
+  add_library(cuckoo_${name} STATIC ${sources})
+  target_include_directories(cuckoo_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
+  target_include_directories(cuckoo_${name} SYSTEM PUBLIC ${generated_directory})
+  target_link_libraries(cuckoo_${name} PUBLIC ${arg_DEPENDS})
+
+  if(test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_link_libraries(${name}_test PRIVATE cuckoo_${name} ${arg_TEST_DEPENDS}
+                                               GTest::gmock GTest::gtest_main)
+    gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
+                         DISCOVERY_TIMEOUT 60 WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  endif()
+endfunction()

@@ -1,0 +1,1 @@
+cuckoo_add_module(common DEPENDS fmt::fmt OpenSSL::Crypto)
