@@ -1,0 +1,124 @@
+#include "mixing/libopus_engine.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "mixing/channel_pool.h"
+#include "mixing/limiter.h"
+#include "mixing/opus_codec.h"
+
+namespace cuckoo::mixing {
+namespace {
+
+constexpr int kEncoderLookaheadSamples = 120;
+
+// A member's decoder may hold band energies from another mixer's stream. Predicting from a new
+// encoder's zeroed energies would then decode up to 30 dB too loud.
+constexpr int kInitialIntraFrames = 3;
+
+// A valid packet can decode to any magnitude, and the limiter would take minutes to release.
+constexpr float kMaxInputMagnitude = 2;
+
+struct Channel {
+  Limiter limiter;
+  bool is_contributing = false;
+  int intra_frames_left = kInitialIntraFrames;
+};
+
+class LibopusEngine final : public MixEngine {
+ public:
+  LibopusEngine(size_t capacity, int complexity)
+      : complexity_(complexity),
+        pool_(capacity),
+        channels_(capacity, sizeof(Channel)),
+        decoders_(capacity, opus_decoder_get_size(1)),
+        encoders_(capacity, opus_encoder_get_size(1)) {}
+
+  std::optional<ChannelId> open_channel() override {
+    const std::optional<ChannelId> id = pool_.acquire_id();
+    if (id) {
+      std::construct_at(channels_.get_slot<Channel>(*id));
+      opus_decoder_init(decoders_.get_slot<OpusDecoder>(*id), kSampleRate, 1);
+      initialize_encoder(encoders_.get_slot<OpusEncoder>(*id),
+                         {.complexity = complexity_, .prediction_disabled = true});
+    }
+    return id;
+  }
+
+  void close_channel(ChannelId channel) override { pool_.release_id(channel); }
+
+  void mix_rooms(std::span<RoomJob> rooms) override {
+    for (RoomJob& room : rooms) {
+      CUCKOO_CHECK(room.members.size() <= kMaxJobMembers);
+      room.mixed_mask = room.concealed_mask = 0;
+      for (size_t i = 0; i < room.members.size(); ++i) decode_input(room, i);
+      for (size_t i = 0; i < room.members.size(); ++i) encode_mix(room, i);
+    }
+  }
+
+  int get_delay_samples() const override { return kEncoderLookaheadSamples; }
+
+ private:
+  void decode_input(RoomJob& room, size_t member_index) {
+    const MemberJob& member = room.members[member_index];
+    Channel& channel = *channels_.get_slot<Channel>(member.channel);
+    auto* decoder = decoders_.get_slot<OpusDecoder>(member.channel);
+    PcmFrame& samples = inputs_[member_index];
+
+    if (member.input_state == InputState::kPresent &&
+        decode_packet(decoder, member.input, samples)) {
+      room.mixed_mask |= 1U << member_index;
+      channel.is_contributing = true;
+    } else {
+      samples.fill(0);
+      if (channel.is_contributing) conceal_packet(decoder, samples);
+      if (member.input_state != InputState::kAbsent) {
+        room.concealed_mask |= 1U << member_index;
+      } else if (channel.is_contributing) {
+        for (size_t i = 0; i < samples.size(); ++i) {
+          samples[i] *= 1 - static_cast<float>(i) / kFrameSamples;
+        }
+        opus_decoder_ctl(decoder, OPUS_RESET_STATE);
+        channel.is_contributing = false;
+      }
+    }
+    for (float& sample : samples) {
+      sample = std::max(-kMaxInputMagnitude, std::min(kMaxInputMagnitude, sample));
+    }
+  }
+
+  void encode_mix(RoomJob& room, size_t member_index) {
+    MemberJob& member = room.members[member_index];
+    Channel& channel = *channels_.get_slot<Channel>(member.channel);
+    auto* encoder = encoders_.get_slot<OpusEncoder>(member.channel);
+
+    PcmFrame mix{};
+    for (size_t source = 0; source < room.members.size(); ++source) {
+      if (source == member_index) continue;
+      for (size_t i = 0; i < mix.size(); ++i) mix[i] += inputs_[source][i];
+    }
+    channel.limiter.limit_frame(mix);
+    const int size = opus_encode_float(encoder, mix.data(), kFrameSamples, member.output.data(),
+                                       kMaxPayloadBytes);
+    CUCKOO_CHECK(size > 0);
+    member.output_size = size;
+    if (channel.intra_frames_left > 0 && --channel.intra_frames_left == 0) {
+      opus_encoder_ctl(encoder, OPUS_SET_PREDICTION_DISABLED(0));
+    }
+  }
+
+  int complexity_;
+  ChannelPool pool_;
+  SlotArray channels_;
+  SlotArray decoders_;
+  SlotArray encoders_;
+  std::array<PcmFrame, kMaxJobMembers> inputs_{};
+};
+
+}  // namespace
+
+std::unique_ptr<MixEngine> create_libopus_engine(size_t channel_capacity, int complexity) {
+  return std::make_unique<LibopusEngine>(channel_capacity, complexity);
+}
+
+}  // namespace cuckoo::mixing
