@@ -1,1 +1,1 @@
-cuckoo_add_module(common DEPENDS fmt::fmt OpenSSL::Crypto)
+cuckoo_add_module(common DEPENDS fmt::fmt spdlog::spdlog OpenSSL::Crypto)

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <map>
+
+#include "metadata/environment.h"
+#include "protocol/records.pb.h"
+
+namespace cuckoo::metadata {
+
+/// Keeps this node registered under a lease, and mirrors the registered nodes. While etcd is
+/// unreachable the last known nodes stay listed.
+class NodeDirectory {
+ public:
+  /// Fills in self.incarnation and starts at once.
+  NodeDirectory(Environment environment, pb::NodeRecord self);
+
+  [[nodiscard]] const pb::NodeRecord& get_self() const;
+  /// By node id, this node included.
+  [[nodiscard]] const std::map<std::string, pb::NodeRecord>& get_nodes() const;
+  [[nodiscard]] const pb::NodeRecord* find_node(const std::string& node_id) const;
+  /// True if the nodes are loaded and the lease was renewed within the last second.
+  [[nodiscard]] bool is_connected() const;
+  /// Publishes is_draining.
+  void mark_draining();
+};
+
+}  // namespace cuckoo::metadata

@@ -1,0 +1,1 @@
+cuckoo_add_module(protocol DEPENDS cuckoo_common protobuf::libprotobuf)

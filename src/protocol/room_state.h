@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string_view>
+
+#include "common/frame.h"
+#include "common/ids.h"
+#include "common/timeline.h"
+#include "protocol/room.pb.h"
+
+namespace cuckoo::protocol {
+
+inline constexpr size_t kMaxNameBytes = 128;
+inline constexpr size_t kMaxUserIdBytes = 128;
+inline constexpr size_t kMaxSongFieldBytes = 128;
+/// Song positions end at four hours.
+inline constexpr uint32_t kMaxFrameIndex = 4 * 3600 * 50;
+inline constexpr float kMinGainDb = -40;
+inline constexpr float kMaxGainDb = 12;
+/// Events kept for members who are behind, and for recognizing a retried command.
+inline constexpr int kRecentEventCount = 64;
+
+/// The one transition function of a room, run by primaries, standbys and clients alike.
+/// Requires event.sequence() == state.sequence() + 1.
+void apply_event(pb::RoomState& state, const pb::RoomEvent& event);
+
+const pb::Member* find_member(const pb::RoomState& state, std::string_view user_id);
+const pb::Member* find_member(const pb::RoomState& state, MemberId member_id);
+
+Timeline make_timeline(const pb::RoomState& state);
+
+}  // namespace cuckoo::protocol

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "common/result.h"
+#include "common/time.h"
+#include "protocol/crypto.h"
+#include "protocol/mixer_rpc.pb.h"
+
+namespace cuckoo::protocol {
+
+/// Returns URL-safe text that carries `payload` and its authentication code under `label`.
+std::string sign_token(const Key& secret, std::string_view label, std::string_view payload);
+
+/// Returns the payload, or nothing if `token` was not signed with `secret` under `label`.
+std::optional<std::string> open_token(const Key& secret, std::string_view label,
+                                      std::string_view token);
+
+std::string issue_ticket(const Key& secret, const pb::TicketClaims& claims);
+
+/// Fails with kUnauthenticated if `ticket` is forged or expired. The primary checks revocation.
+Result<pb::TicketClaims> verify_ticket(const Key& secret, std::string_view ticket, WallTime now);
+
+}  // namespace cuckoo::protocol
