@@ -16,6 +16,11 @@ if(CUCKOO_SANITIZERS)
   add_compile_options(-fsanitize=${CUCKOO_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${CUCKOO_SANITIZERS})
 endif()
+if(CUCKOO_SANITIZERS MATCHES address)
+  # Edge counters are cheap enough for tests and fuzzers to share one build. The fuzz preset adds
+  # comparison tracing.
+  add_compile_options(-fsanitize-coverage=inline-8bit-counters,pc-table)
+endif()
 
 enable_testing()
 include(cmake/dependencies.cmake)
