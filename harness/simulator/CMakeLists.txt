@@ -1,0 +1,1 @@
+cuckoo_add_module(simulator DEPENDS cuckoo_link_emulation)

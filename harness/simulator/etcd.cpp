@@ -1,0 +1,224 @@
+#include "harness/simulator/etcd.h"
+
+#include <algorithm>
+
+namespace cuckoo::simulator {
+namespace {
+constexpr Duration kTimerInterval = 100ms;
+constexpr Duration kLeasePollInterval = 500ms;
+constexpr Duration kCompactionInterval = 30s;
+constexpr Duration kElectionTimeout = 1s;
+/// How long a member keeps a request while it has no leader.
+constexpr Duration kServerRequestTimeout = 7s;
+constexpr Duration kWatchCheckInterval = 500ms;
+/// Below Network::kRetransmissionLimit, so that a watch breaks before it can skip an event.
+constexpr Duration kWatchTimeout = 3s;
+}  // namespace
+
+Etcd::Etcd(Network& network, size_t member_count)
+    : network_(network),
+      random_(network.get_world().get_random()),
+      timers_(network.get_world().create_process("etcd", {})),
+      members_(member_count) {
+  restart_all_members();
+  leader_ = members_[random_.draw_index(member_count)];
+  run_timers();
+}
+
+void Etcd::restart_member(size_t index) {
+  if (members_[index] != nullptr && members_[index]->is_alive()) return;
+  members_[index] = &network_.get_world().create_process("etcd-" + std::to_string(index), {});
+}
+
+void Etcd::kill_all_members() {
+  for (Process* member : members_) member->kill();
+}
+
+void Etcd::restart_all_members() {
+  for (size_t index = 0; index < members_.size(); ++index) restart_member(index);
+}
+
+void Etcd::lose_all_data() {
+  kill_all_members();
+  key_space_.erase_all();
+  next_compaction_revision_ = 0;
+  restart_all_members();
+}
+
+std::optional<size_t> Etcd::get_leader_index() const {
+  if (!is_serving(*leader_)) return std::nullopt;
+  return std::ranges::find(members_, leader_) - members_.begin();
+}
+
+bool Etcd::are_connected(const Process& first, const Process& second) const {
+  return first.is_running() && second.is_running() && network_.can_reach(first, second) &&
+         network_.can_reach(second, first);
+}
+
+bool Etcd::has_majority(const Process& member) const {
+  return 2 * std::ranges::count_if(
+                 members_, [&](const Process* peer) { return are_connected(member, *peer); }) >
+         std::ssize(members_);
+}
+
+bool Etcd::is_serving(const Process& member) const {
+  return are_connected(member, *leader_) && has_majority(*leader_);
+}
+
+void Etcd::run_timers() {
+  timers_.schedule_after(kTimerInterval, [this] { run_timers(); });
+  if (!has_majority(*leader_)) return run_election();
+  // A leader that was without a majority for an election timeout had stepped down.
+  if (election_time_ && *election_time_ <= timers_.now()) {
+    key_space_.extend_all_leases(timers_.now() + kElectionTimeout);
+  }
+  election_time_.reset();
+  const Duration serving_time = kTimerInterval * ++timer_count_;
+  if (serving_time % kLeasePollInterval == 0s) key_space_.expire_leases(timers_.now());
+  if (serving_time % kCompactionInterval == 0s) {
+    key_space_.compact_history(std::exchange(next_compaction_revision_, key_space_.get_revision()));
+  }
+  notify_watches();
+}
+
+void Etcd::run_election() {
+  std::vector<Process*> candidates;
+  std::ranges::copy_if(members_, std::back_inserter(candidates),
+                       [&](const Process* member) { return has_majority(*member); });
+  if (candidates.empty()) {
+    election_time_ = Time::min();
+  } else if (!election_time_ || election_time_ == Time::min()) {
+    election_time_ = timers_.now() + kElectionTimeout + from_seconds(random_.draw_fraction());
+  } else if (*election_time_ <= timers_.now()) {
+    leader_ = candidates[random_.draw_index(candidates.size())];
+  }
+}
+
+void Etcd::execute_request(Process& member, bool is_write, Time deadline,
+                           std::function<void()> apply) {
+  if (!is_serving(member)) {
+    if (member.now() >= deadline) return;
+    member.schedule_after(kTimerInterval, [=, this, &member, apply = std::move(apply)]() mutable {
+      execute_request(member, is_write, deadline, std::move(apply));
+    });
+  } else if (is_write) {
+    // A proposal outlives the member that made it. If the leader fails, it may have replicated.
+    const Duration delay = commit_delay_ + from_milliseconds(1 + 2 * random_.draw_fraction());
+    timers_.schedule_after(delay, [this, apply = std::move(apply)] {
+      if (has_majority(*leader_) || random_.draw_index(2) == 0) apply();
+      notify_watches();
+    });
+  } else {
+    apply();
+  }
+}
+
+void Etcd::notify_watches() {
+  std::erase_if(watches_, [](const auto& watch) { return watch.expired(); });
+  for (const auto& weak : watches_) {
+    const auto watch = weak.lock();
+    if (watch->sent_revision >= key_space_.get_revision() || !is_serving(*watch->member)) continue;
+    auto events = key_space_.get_changes(watch->prefix, watch->sent_revision);
+    watch->sent_revision = key_space_.get_revision();
+    if (events && events->empty()) continue;
+    network_.send_message(*watch->member, *watch->client, [weak, events = std::move(events)] {
+      const auto receiver = weak.lock();
+      if (!receiver || receiver->end.get_future().is_ready()) return;
+      if (!events) return receiver->end.resolve(events.error());
+      receiver->handler(*events);
+    });
+  }
+}
+
+EtcdClient::EtcdClient(Etcd& etcd, Process& process)
+    : etcd_(etcd),
+      process_(process),
+      member_index_(etcd.random_.draw_index(etcd.members_.size())) {}
+
+void EtcdClient::leave_member(size_t member_index) {
+  if (member_index == member_index_) member_index_ = (member_index + 1) % etcd_.members_.size();
+}
+
+template <typename T>
+Future<Result<T>> EtcdClient::await_response(size_t member_index, Future<Result<T>> response) {
+  Result<T> result = co_await response;
+  if (result.has_error(ErrorCode::kUnknownOutcome) || result.has_error(ErrorCode::kUnavailable)) {
+    leave_member(member_index);
+  }
+  co_return result;
+}
+
+template <typename T>
+Future<Result<T>> EtcdClient::send_request(bool is_write,
+                                           std::function<Result<T>(KeySpace&, Time)> apply) {
+  Process& member = etcd_.get_member(member_index_);
+  auto serve = [&etcd = etcd_, &member, is_write, apply = std::move(apply)]() mutable {
+    const Promise<Result<T>> promise;
+    const Time deadline = member.now() + kServerRequestTimeout * etcd.random_.draw_index(2);
+    etcd.execute_request(member, is_write, deadline, [&etcd, promise, apply = std::move(apply)] {
+      promise.resolve(apply(etcd.key_space_, etcd.timers_.now()));
+    });
+    return promise.get_future();
+  };
+  return await_response<T>(member_index_,
+                           etcd_.network_.call<T>(process_, &member, kTimeout, std::move(serve)));
+}
+
+Future<Result<metadata::KeyValue>> EtcdClient::get(std::string key) {
+  return send_request<metadata::KeyValue>(
+      false, [key = std::move(key)](KeySpace& keys, Time) { return keys.get_entry(key); });
+}
+
+Future<Result<metadata::RangePage>> EtcdClient::get_range(metadata::RangeRequest request) {
+  return send_request<metadata::RangePage>(
+      false, [range = std::move(request)](KeySpace& keys, Time) { return keys.get_range(range); });
+}
+
+Future<Result<metadata::Revision>> EtcdClient::commit(metadata::Transaction transaction) {
+  return send_request<metadata::Revision>(
+      true, [write = std::move(transaction)](KeySpace& keys, Time) { return keys.commit(write); });
+}
+
+Future<Result<metadata::LeaseId>> EtcdClient::grant_lease(Duration time_to_live) {
+  return send_request<metadata::LeaseId>(
+      true, [=](KeySpace& keys, Time now) { return keys.grant_lease(now, time_to_live); });
+}
+
+Future<Status> EtcdClient::renew_lease(metadata::LeaseId lease_id) {
+  return send_request<Unit>(
+      false, [=](KeySpace& keys, Time now) { return keys.renew_lease(now, lease_id); });
+}
+
+Future<Error> EtcdClient::watch(std::string prefix, metadata::Revision after_revision,
+                                WatchHandler handler) {
+  Process& member = etcd_.get_member(member_index_);
+  const auto watch = std::make_shared<Etcd::Watch>(Etcd::Watch{&process_,
+                                                               &member,
+                                                               std::move(prefix),
+                                                               after_revision,
+                                                               std::move(handler),
+                                                               {},
+                                                               process_.now()});
+  etcd_.network_.send_message(process_, member, [&etcd = etcd_, weak = std::weak_ptr(watch)] {
+    etcd.watches_.push_back(weak);
+    etcd.notify_watches();
+  });
+  monitor_watch(watch, member_index_);
+  return watch->end.get_future();
+}
+
+void EtcdClient::monitor_watch(const std::shared_ptr<Etcd::Watch>& watch, size_t member_index) {
+  process_.schedule_after(kWatchCheckInterval, [this, watch, member_index] {
+    if (watch->end.get_future().is_ready()) return;
+    if (process_.now() - watch->last_healthy_time > kWatchTimeout) {
+      leave_member(member_index);
+      return watch->end.resolve({ErrorCode::kUnavailable, "the etcd member has no leader"});
+    }
+    if (etcd_.are_connected(process_, *watch->member) && etcd_.is_serving(*watch->member)) {
+      watch->last_healthy_time = process_.now();
+    }
+    monitor_watch(watch, member_index);
+  });
+}
+
+}  // namespace cuckoo::simulator

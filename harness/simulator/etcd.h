@@ -1,0 +1,93 @@
+#pragma once
+
+#include <optional>
+
+#include "harness/simulator/key_space.h"
+#include "harness/simulator/network.h"
+
+namespace cuckoo::simulator {
+
+/// An etcd cluster as its clients see it. Members run on the hosts "etcd-0", "etcd-1" and so on,
+/// and can be killed, paused and partitioned. It serves while a leader reaches a majority; an
+/// election takes 1 to 2 s and extends every lease. A request made without a leader is either lost
+/// or applied after the election, possibly after its client has timed out. History older than 30 s
+/// is compacted.
+class Etcd {
+ public:
+  explicit Etcd(Network& network, size_t member_count = 3);
+
+  Process& get_member(size_t index) { return *members_.at(index); }
+  /// Starts a killed member again, with the cluster's data.
+  void restart_member(size_t index);
+  void kill_all_members();
+  void restart_all_members();
+  /// Kills every member and restarts it empty, as a new cluster.
+  void lose_all_data();
+  [[nodiscard]] std::optional<size_t> get_leader_index() const;
+
+  /// Added to the 1 to 3 ms that a write takes. Past KeyValueStore::kTimeout, writes time out and
+  /// then commit.
+  void set_commit_delay(Duration delay) { commit_delay_ = delay; }
+  /// Direct access for tests. Watchers see a change within 100 ms.
+  KeySpace& get_key_space() { return key_space_; }
+
+ private:
+  friend class EtcdClient;
+  struct Watch {
+    Process* client = nullptr;
+    Process* member = nullptr;
+    std::string prefix;
+    metadata::Revision sent_revision = 0;
+    metadata::KeyValueStore::WatchHandler handler;
+    Promise<Error> end;
+    Time last_healthy_time;
+  };
+
+  [[nodiscard]] bool are_connected(const Process& first, const Process& second) const;
+  [[nodiscard]] bool has_majority(const Process& member) const;
+  [[nodiscard]] bool is_serving(const Process& member) const;
+  void run_timers();
+  void run_election();
+  void execute_request(Process& member, bool is_write, Time deadline, std::function<void()> apply);
+  void notify_watches();
+
+  Network& network_;
+  Random& random_;
+  Process& timers_;
+  std::vector<Process*> members_;
+  Process* leader_ = nullptr;
+  std::optional<Time> election_time_;
+  Duration commit_delay_{};
+  uint64_t timer_count_ = 0;
+  metadata::Revision next_compaction_revision_ = 0;
+  KeySpace key_space_;
+  std::vector<std::weak_ptr<Watch>> watches_;
+};
+
+/// One process's connection to etcd. It moves to the next member after a failure.
+class EtcdClient final : public metadata::KeyValueStore {
+ public:
+  EtcdClient(Etcd& etcd, Process& process);
+
+  Future<Result<metadata::KeyValue>> get(std::string key) override;
+  Future<Result<metadata::RangePage>> get_range(metadata::RangeRequest request) override;
+  Future<Result<metadata::Revision>> commit(metadata::Transaction transaction) override;
+  Future<Result<metadata::LeaseId>> grant_lease(Duration time_to_live) override;
+  Future<Status> renew_lease(metadata::LeaseId lease_id) override;
+  Future<Error> watch(std::string prefix, metadata::Revision after_revision,
+                      WatchHandler handler) override;
+
+ private:
+  template <typename T>
+  Future<Result<T>> send_request(bool is_write, std::function<Result<T>(KeySpace&, Time)> apply);
+  template <typename T>
+  Future<Result<T>> await_response(size_t member_index, Future<Result<T>> response);
+  void monitor_watch(const std::shared_ptr<Etcd::Watch>& watch, size_t member_index);
+  void leave_member(size_t member_index);
+
+  Etcd& etcd_;
+  Process& process_;
+  size_t member_index_;
+};
+
+}  // namespace cuckoo::simulator

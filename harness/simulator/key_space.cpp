@@ -1,0 +1,145 @@
+#include "harness/simulator/key_space.h"
+
+#include <algorithm>
+#include <set>
+
+namespace cuckoo::simulator {
+namespace {
+
+using metadata::Revision;
+
+constexpr size_t kMaxOperations = 128;
+constexpr size_t kMaxRequestBytes = 1536 << 10;
+constexpr std::chrono::seconds kMinTimeToLive = 2s;
+
+bool is_within_limits(const metadata::Transaction& transaction) {
+  std::set<std::string_view> keys(transaction.deletes.begin(), transaction.deletes.end());
+  size_t byte_count = 0;
+  for (const auto& put : transaction.puts) {
+    if (!keys.insert(put.key).second) return false;
+    byte_count += put.key.size() + put.value.size();
+  }
+  return keys.size() <= kMaxOperations && transaction.conditions.size() <= kMaxOperations &&
+         byte_count <= kMaxRequestBytes;
+}
+
+Error make_compacted_error() { return {ErrorCode::kNotFound, "revision has been compacted"}; }
+Error make_lease_error() { return {ErrorCode::kNotFound, "lease not found"}; }
+
+}  // namespace
+
+metadata::KeyValue KeySpace::get_entry(const std::string& key) const {
+  const auto entry = entries_.find(key);
+  if (entry == entries_.end()) return {key};
+  return {key, entry->second.value, entry->second.revision};
+}
+
+KeySpace::Entries KeySpace::get_entries_at(Revision revision) const {
+  Entries entries = entries_;
+  for (auto change = changes_.rbegin();
+       change != changes_.rend() && change->event.entry.revision > revision; ++change) {
+    entries[change->event.entry.key] = change->previous;
+  }
+  std::erase_if(entries, [](const auto& entry) { return entry.second.revision == 0; });
+  return entries;
+}
+
+Result<metadata::RangePage> KeySpace::get_range(const metadata::RangeRequest& request) const {
+  metadata::RangePage page{.revision = request.revision == 0 ? revision_ : request.revision};
+  if (page.revision < compacted_revision_ || page.revision > revision_) {
+    return make_compacted_error();
+  }
+  const Entries old_entries = page.revision < revision_ ? get_entries_at(page.revision) : Entries();
+  const Entries& entries = page.revision < revision_ ? old_entries : entries_;
+  auto entry = request.start_after < request.prefix || request.start_after.empty()
+                   ? entries.lower_bound(request.prefix)
+                   : entries.upper_bound(request.start_after);
+  for (; entry != entries.end() && entry->first.starts_with(request.prefix); ++entry) {
+    page.has_more = page.entries.size() == request.limit;
+    if (page.has_more) break;
+    page.entries.push_back({entry->first, entry->second.value, entry->second.revision});
+  }
+  return page;
+}
+
+Result<std::vector<metadata::WatchEvent>> KeySpace::get_changes(const std::string& prefix,
+                                                                Revision after_revision) const {
+  if (after_revision < compacted_revision_) return make_compacted_error();
+  std::vector<metadata::WatchEvent> events;
+  auto change = std::partition_point(
+      changes_.begin(), changes_.end(),
+      [&](const Change& candidate) { return candidate.event.entry.revision <= after_revision; });
+  for (; change != changes_.end(); ++change) {
+    if (change->event.entry.key.starts_with(prefix)) events.push_back(change->event);
+  }
+  return events;
+}
+
+Result<Revision> KeySpace::commit(const metadata::Transaction& transaction) {
+  if (!is_within_limits(transaction)) {
+    return Error{ErrorCode::kInvalidArgument, "transaction is too large or repeats a key"};
+  }
+  for (const auto& condition : transaction.conditions) {
+    if (get_entry(condition.key).revision != condition.expected_revision) {
+      return Error{ErrorCode::kConflict, "unexpected revision of key " + condition.key};
+    }
+  }
+  for (const auto& put : transaction.puts) {
+    if (put.lease_id != 0 && !leases_.contains(put.lease_id)) return make_lease_error();
+  }
+  const Revision revision = revision_ + 1;
+  for (const auto& put : transaction.puts) {
+    changes_.push_back({{{put.key, put.value, revision}},
+                        std::exchange(entries_[put.key], {put.value, revision, put.lease_id})});
+    revision_ = revision;
+  }
+  for (const std::string& key : transaction.deletes) {
+    const auto node = entries_.extract(key);
+    if (!node) continue;
+    changes_.push_back({{{key, "", revision}, true}, node.mapped()});
+    revision_ = revision;
+  }
+  return revision_;
+}
+
+void KeySpace::compact_history(Revision revision) {
+  compacted_revision_ = std::clamp(revision, compacted_revision_, revision_);
+  while (!changes_.empty() && changes_.front().event.entry.revision <= compacted_revision_) {
+    changes_.pop_front();
+  }
+}
+
+metadata::LeaseId KeySpace::grant_lease(Time now, Duration time_to_live) {
+  time_to_live = std::max(std::chrono::ceil<std::chrono::seconds>(time_to_live), kMinTimeToLive);
+  leases_[++lease_count_] = {time_to_live, now + time_to_live};
+  return lease_count_;
+}
+
+Status KeySpace::renew_lease(Time now, metadata::LeaseId lease_id) {
+  const auto lease = leases_.find(lease_id);
+  if (lease == leases_.end()) return make_lease_error();
+  lease->second.expiry_time = now + lease->second.time_to_live;
+  return {};
+}
+
+void KeySpace::extend_all_leases(Time now) {
+  for (auto& [lease_id, lease] : leases_) lease.expiry_time = now + lease.time_to_live;
+}
+
+void KeySpace::expire_leases(Time now) {
+  const auto is_expired = [&](const auto& lease) { return lease.second.expiry_time <= now; };
+  if (std::erase_if(leases_, is_expired) == 0) return;
+  std::vector<std::string> keys;
+  for (const auto& [key, entry] : entries_) {
+    if (entry.lease_id != 0 && !leases_.contains(entry.lease_id)) keys.push_back(key);
+  }
+  for (const std::string& key : keys) std::ignore = commit({.deletes = {key}});
+}
+
+void KeySpace::erase_all() {
+  const metadata::LeaseId lease_count = lease_count_;
+  *this = {};
+  lease_count_ = lease_count;
+}
+
+}  // namespace cuckoo::simulator

@@ -1,0 +1,124 @@
+#include "harness/simulator/network.h"
+
+#include <algorithm>
+
+namespace cuckoo::simulator {
+namespace {
+constexpr Duration kRetransmissionInterval = 200ms;
+/// The receive buffer, which fills while a process is paused.
+constexpr size_t kMaxQueuedDatagrams = 4096;
+constexpr uint16_t kPort = 7000;
+constexpr uint8_t kFirstOctet = 10;
+}  // namespace
+
+Network::PartitionId Network::add_partition(HostSet sources, HostSet destinations,
+                                            bool is_one_way) {
+  partitions_[++partition_count_] = {std::move(sources), std::move(destinations), is_one_way};
+  return partition_count_;
+}
+
+bool Network::can_reach(const Process& source, const Process& destination) const {
+  return std::ranges::none_of(partitions_, [&](const auto& entry) {
+    const Partition& partition = entry.second;
+    const auto is_blocked = [&](const std::string& from, const std::string& to) {
+      return partition.destinations.contains(to) && partition.sources.contains(from) && from != to;
+    };
+    return is_blocked(source.get_host(), destination.get_host()) ||
+           (!partition.is_one_way && is_blocked(destination.get_host(), source.get_host()));
+  });
+}
+
+Duration Network::draw_latency() {
+  return 50us + Duration(world_.get_random().draw_index(200'000));
+}
+
+void Network::send_message(Process& source, Process& destination, std::function<void()> deliver) {
+  if (!source.is_alive() || !destination.is_alive()) return;
+  Connection& connection = connections_[{&source, &destination}];
+  connection.source = &source;
+  connection.destination = &destination;
+  connection.held_messages.emplace_back(world_.get_true_time(), std::move(deliver));
+  if (connection.held_messages.size() == 1) transmit_messages(connection);
+}
+
+void Network::transmit_messages(Connection& connection) {
+  const Time now = world_.get_true_time();
+  if (can_reach(*connection.source, *connection.destination)) {
+    connection.last_delivery_time = std::max(connection.last_delivery_time, now + draw_latency());
+    for (auto& [send_time, deliver] : connection.held_messages) {
+      connection.destination->schedule_at_true_time(connection.last_delivery_time,
+                                                    std::move(deliver));
+    }
+  } else if (now - connection.held_messages.front().first < kRetransmissionLimit) {
+    connection.source->schedule_after(kRetransmissionInterval,
+                                      [this, &connection] { transmit_messages(connection); });
+    return;
+  }
+  connection.held_messages.clear();
+}
+
+void Network::send_datagram(const Socket& source, const SocketAddress& destination,
+                            ByteSpan datagram) {
+  CUCKOO_CHECK(datagram.size() <= kMaxDatagramBytes);
+  const uint32_t index = destination.ip[13] << 16 | destination.ip[14] << 8 | destination.ip[15];
+  if (index >= sockets_.size()) return;
+  SocketSlot& slot = sockets_[index];
+  if (slot.socket == nullptr || slot.queued_count == kMaxQueuedDatagrams ||
+      !can_reach(source.process_, slot.socket->process_)) {
+    return;
+  }
+  ++slot.queued_count;
+  const auto handle = datagrams_.store_datagram(source.get_address(), datagram);
+  const Time arrival_time = world_.get_true_time() + draw_latency();
+  slot.socket->process_.schedule_at_true_time(arrival_time, [this, index, handle] {
+    --sockets_[index].queued_count;
+    datagrams_.consume_datagram(handle, [&](const SocketAddress& address, ByteSpan bytes) {
+      const Socket* socket = sockets_[index].socket;
+      if (socket != nullptr && socket->handler_) socket->handler_(address, bytes);
+    });
+  });
+}
+
+Socket::Socket(Network& network, Process& process, Handler handler)
+    : network_(network),
+      process_(process),
+      handler_(std::move(handler)),
+      index_(network.sockets_.size()) {
+  network.sockets_.push_back({this});
+}
+
+Socket::~Socket() { network_.sockets_[index_].socket = nullptr; }
+
+SocketAddress Socket::get_address() const {
+  return {
+      {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, kFirstOctet, static_cast<uint8_t>(index_ >> 16),
+       static_cast<uint8_t>(index_ >> 8), static_cast<uint8_t>(index_)},
+      kPort};
+}
+
+SimulatedTransport::SimulatedTransport(Network& network, Process& process)
+    : network_(network), process_(process) {
+  network.listeners_[process.get_host()] = {&process, this};
+}
+
+Transport::Reply SimulatedTransport::call_method(const std::string& address,
+                                                 const std::string& method, std::string request,
+                                                 Duration timeout) {
+  CUCKOO_CHECK(request.size() <= kMaxMessageBytes);
+  const auto listener = network_.listeners_[address];
+  return network_.call<std::string>(
+      process_, listener.first, timeout,
+      [server = listener.second, method, request = std::move(request)]() mutable {
+        return server->dispatch_request(method, std::move(request));
+      });
+}
+
+Transport::Reply SimulatedTransport::dispatch_request(const std::string& method,
+                                                      std::string request) {
+  const auto handler = handlers_.find(method);
+  if (handler != handlers_.end()) return handler->second(std::move(request));
+  return make_ready_future<Result<std::string>>(
+      Error{ErrorCode::kUnavailable, "no handler for " + method});
+}
+
+}  // namespace cuckoo::simulator

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <queue>
+#include <string>
+#include <vector>
+
+#include "common/check.h"
+#include "common/random.h"
+#include "common/scheduler.h"
+
+namespace cuckoo::simulator {
+
+class World;
+
+struct ClockError {
+  Duration offset{};  ///< The monotonic clock's reading at true time 0.
+  double skew_ppm = 0;
+};
+
+/// One run of a single-threaded program. A restart is a new Process with the same host name.
+class Process final : public Scheduler {
+ public:
+  Process(World& world, std::string host, ClockError clock_error);
+
+  [[nodiscard]] Time now() const override;
+  [[nodiscard]] WallTime get_wall_time() const override;
+  void schedule_at(Time time, std::function<void()> callback) override;
+  void schedule_at_true_time(Time true_time, std::function<void()> callback);
+
+  /// Destroys all pending callbacks, and with them the coroutines that wait on them. Peers see only
+  /// silence. Destroy the program's objects afterwards. Not callable from its own callbacks.
+  void kill();
+  /// Like kill(), but the host stays up and refuses connections.
+  void exit();
+  /// Callbacks that become due while paused run, in order, after resume(). Clocks run on.
+  void pause() { is_paused_ = true; }
+  void resume();
+  void jump_wall_clock(Duration step) { wall_clock_offset_ += step; }
+
+  [[nodiscard]] bool is_alive() const { return is_alive_; }
+  [[nodiscard]] bool is_running() const { return is_alive_ && !is_paused_; }
+  [[nodiscard]] bool has_exited() const { return has_exited_; }
+  [[nodiscard]] const std::string& get_host() const { return host_; }
+
+ private:
+  friend class World;
+  [[nodiscard]] Time to_local_time(Time true_time) const;
+  void run_callback(uint32_t slot);
+
+  World& world_;
+  std::string host_;
+  ClockError clock_error_;
+  Duration wall_clock_offset_{};
+  bool is_alive_ = true;
+  bool is_paused_ = false;
+  bool has_exited_ = false;
+  std::vector<std::function<void()>> callbacks_;
+  std::vector<uint32_t> free_slots_;
+  std::vector<uint32_t> overdue_slots_;
+};
+
+/// Virtual time for any number of processes on one thread. A seed determines the whole run.
+class World {
+ public:
+  explicit World(uint64_t seed = 1) : random_(seed) {}
+  ~World() { kill_all(); }
+  World(const World&) = delete;
+  World& operator=(const World&) = delete;
+
+  /// The process lives as long as the world. Its clock has a random offset and up to 30 ppm of
+  /// skew.
+  Process& create_process(std::string host);
+  /// With `ClockError{}`, the process's clock is the true clock.
+  Process& create_process(std::string host, ClockError clock_error);
+  /// Call before destroying objects that suspended coroutines refer to from their destructors.
+  void kill_all();
+
+  /// Starts at 0.
+  [[nodiscard]] Time get_true_time() const { return true_time_; }
+  Random& get_random() { return random_; }
+
+  void run_for(Duration duration);
+  /// Evaluates `condition` after every callback. Returns false if `timeout` passes first.
+  bool run_until(const std::function<bool()>& condition, Duration timeout = 60s);
+
+  /// Runs until `future` is ready, and aborts if it is not within `timeout`.
+  template <typename T>
+  T wait_for(Future<T> future, Duration timeout = 60s) {
+    CUCKOO_CHECK(run_until([&] { return future.is_ready(); }, timeout));
+    return future.take_value();
+  }
+
+ private:
+  friend class Process;
+  struct Event {
+    Time time;
+    uint64_t sequence;
+    Process* process;
+    uint32_t slot;
+    bool operator>(const Event& other) const {
+      return time != other.time ? time > other.time : sequence > other.sequence;
+    }
+  };
+  void push_event(Time time, Process& process, uint32_t slot);
+  bool run_next_event(Time end_time);
+
+  SeededRandom random_;
+  Time true_time_{};
+  uint64_t event_count_ = 0;
+  std::priority_queue<Event, std::vector<Event>, std::greater<>> events_;
+  std::deque<Process> processes_;
+};
+
+}  // namespace cuckoo::simulator

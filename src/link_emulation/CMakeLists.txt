@@ -1,0 +1,1 @@
+cuckoo_add_module(link_emulation DEPENDS cuckoo_common)

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+
+#include "common/datagram.h"
+#include "common/scheduler.h"
+#include "link_emulation/datagram_pool.h"
+#include "link_emulation/link_model.h"
+
+namespace cuckoo::link_emulation {
+
+/// Sits between a client and its socket, and delays, drops and duplicates datagrams in both
+/// directions. It must live for as long as `scheduler` runs.
+class EmulatedLink final : public DatagramSender {
+ public:
+  using Receiver = std::function<void(const SocketAddress& source, ByteSpan datagram)>;
+  /// Told of each datagram as it enters the link, before any delay.
+  using Observer =
+      std::function<void(Direction direction, Time entry_time, const SocketAddress& peer,
+                         ByteSpan datagram, const PacketOutcome& outcome)>;
+
+  EmulatedLink(Scheduler& scheduler, DatagramSender& socket, Receiver receiver, LinkProfile profile,
+               uint64_t seed);
+
+  /// Uplink: passes `datagram` to the socket after the link's delay.
+  void send_datagram(const SocketAddress& destination, ByteSpan datagram) override;
+  /// Downlink: passes `datagram` to the receiver at `arrival_time` plus the link's delay.
+  void receive_datagram(Time arrival_time, const SocketAddress& source, ByteSpan datagram);
+
+  [[nodiscard]] const LinkProfile& get_profile() const { return profile_; }
+  void set_profile(LinkProfile profile) { profile_ = std::move(profile); }
+  void set_observer(Observer observer) { observer_ = std::move(observer); }
+
+ private:
+  void forward_datagram(Direction direction, Time entry_time, const SocketAddress& peer,
+                        ByteSpan datagram);
+
+  Scheduler& scheduler_;
+  DatagramSender& socket_;
+  Receiver receiver_;
+  Observer observer_;
+  LinkProfile profile_;
+  LinkModel uplink_;
+  LinkModel downlink_;
+  DatagramPool datagrams_;
+};
+
+}  // namespace cuckoo::link_emulation
