@@ -3,6 +3,7 @@
 #include <map>
 
 #include "metadata/environment.h"
+#include "metadata/prefix_mirror.h"
 #include "protocol/records.pb.h"
 
 namespace cuckoo::metadata {
@@ -22,6 +23,23 @@ class NodeDirectory {
   [[nodiscard]] bool is_connected() const;
   /// Publishes is_draining.
   void mark_draining();
+
+ private:
+  Detached maintain_registration();
+  Future<Status> refresh_lease();
+  Future<> publish_record();
+  [[nodiscard]] bool is_record_stale() const;
+  void apply_events(const std::vector<WatchEvent>& events);
+
+  Environment environment_;
+  pb::NodeRecord self_;
+  std::map<std::string, pb::NodeRecord> nodes_;
+  /// What etcd holds under this node's id.
+  std::optional<pb::NodeRecord> registered_record_;
+  LeaseId lease_id_ = 0;
+  Time connected_until_ = Time::min();
+  bool has_registered_ = false;
+  PrefixMirror mirror_;
 };
 
 }  // namespace cuckoo::metadata

@@ -1,0 +1,33 @@
+#include <fmt/core.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/commands.h"
+
+namespace {
+constexpr int kFailureStatus = 1;
+constexpr int kBadInputStatus = 2;
+}  // namespace
+
+int main(int argument_count, char** arguments) {
+  using namespace cuckoo;
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("cuckoo"));
+  spdlog::set_pattern("cuckoo: %l: %v");
+
+  CLI::App app("Cuckoo Stage: a karaoke mixer and take recorder", "cuckoo");
+  app.set_version_flag("--version", "cuckoo " CUCKOO_VERSION);
+  cli::Context context(app);
+  app.require_subcommand(1);
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kBadInputStatus;
+  }
+
+  const Status status = context.run_action();
+  if (status) return 0;
+  fmt::print(stderr, "cuckoo: error: {}\n", status.error().message);
+  return status.has_error(ErrorCode::kInvalidArgument) ? kBadInputStatus : kFailureStatus;
+}

@@ -1,0 +1,102 @@
+#include "metadata/node_directory.h"
+
+#include "common/log.h"
+#include "metadata/keys.h"
+
+namespace cuckoo::metadata {
+namespace {
+constexpr Duration kLeaseTimeToLive = 5s;
+constexpr Duration kRenewalInterval = 400ms;
+constexpr Duration kConnectionTimeout = 1s;
+}  // namespace
+
+NodeDirectory::NodeDirectory(Environment environment, pb::NodeRecord self)
+    : environment_(environment),
+      self_(std::move(self)),
+      mirror_(environment, kNodePrefix, std::bind_front(&NodeDirectory::apply_events, this)) {
+  self_.set_incarnation(environment_.random());
+  nodes_[self_.id()] = self_;
+  maintain_registration();
+}
+
+const pb::NodeRecord& NodeDirectory::get_self() const { return self_; }
+
+const std::map<std::string, pb::NodeRecord>& NodeDirectory::get_nodes() const { return nodes_; }
+
+const pb::NodeRecord* NodeDirectory::find_node(const std::string& node_id) const {
+  const auto found = nodes_.find(node_id);
+  return found == nodes_.end() ? nullptr : &found->second;
+}
+
+bool NodeDirectory::is_connected() const {
+  return mirror_.is_loaded() && environment_.scheduler.now() < connected_until_;
+}
+
+void NodeDirectory::mark_draining() {
+  self_.set_is_draining(true);
+  nodes_[self_.id()] = self_;
+  if (lease_id_ != 0 && is_record_stale()) publish_record();
+}
+
+Detached NodeDirectory::maintain_registration() {
+  while (true) {
+    const Status status = co_await refresh_lease();
+    if (status) {
+      connected_until_ = environment_.scheduler.now() + kConnectionTimeout;
+      if (is_record_stale()) co_await publish_record();
+    }
+    co_await environment_.scheduler.sleep_for(status ? kRenewalInterval : kRenewalInterval / 4);
+  }
+}
+
+Future<Status> NodeDirectory::refresh_lease() {
+  if (lease_id_ != 0) {
+    const Status status = co_await environment_.key_value_store.renew_lease(lease_id_);
+    if (!status.has_error(ErrorCode::kNotFound)) co_return status;
+    lease_id_ = 0;
+  }
+  const Result<LeaseId> lease_id =
+      co_await environment_.key_value_store.grant_lease(kLeaseTimeToLive);
+  if (!lease_id) co_return lease_id.error();
+  lease_id_ = *lease_id;
+  co_return Status();
+}
+
+// A new process replaces its predecessor's record. Afterwards it leaves another incarnation's
+// record alone, so a paused process that resumes does not displace its replacement.
+bool NodeDirectory::is_record_stale() const {
+  if (!has_registered_ || !registered_record_) return true;
+  return registered_record_->incarnation() == self_.incarnation() &&
+         registered_record_->is_draining() != self_.is_draining();
+}
+
+Future<> NodeDirectory::publish_record() {
+  Transaction transaction;
+  transaction.puts.push_back({kNodePrefix + self_.id(), self_.SerializeAsString(), lease_id_});
+  const Result<Revision> revision = co_await environment_.key_value_store.commit(transaction);
+  if (revision) has_registered_ = true;
+  co_return Unit();
+}
+
+void NodeDirectory::apply_events(const std::vector<WatchEvent>& events) {
+  for (const WatchEvent& event : events) {
+    const std::string node_id = event.entry.key.substr(kNodePrefix.size());
+    std::optional<pb::NodeRecord> record;
+    if (!event.is_deleted && !record.emplace().ParseFromString(event.entry.value)) {
+      log_error("etcd key {:?} holds a malformed node record", event.entry.key);
+      record.reset();
+    }
+    if (node_id == self_.id()) {
+      if (record && record->rpc_address() != self_.rpc_address()) {
+        log_warning("node id {:?} is also registered at {:?}", node_id, record->rpc_address());
+      }
+      registered_record_ = record;
+    } else if (record) {
+      nodes_[node_id] = *record;
+    } else {
+      nodes_.erase(node_id);
+    }
+  }
+}
+
+}  // namespace cuckoo::metadata

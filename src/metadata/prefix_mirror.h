@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "metadata/environment.h"
+
+namespace cuckoo::metadata {
+
+/// Follows the keys under one prefix: lists them in pages, watches for changes, and lists again if
+/// the watch falls behind a compaction. It keeps only each key's revision; the handler keeps the
+/// values. Must live as long as the event loop runs.
+class PrefixMirror {
+ public:
+  /// Starts at once. Each call of `handler` takes the keys from one consistent state to a later
+  /// one. The first call, made even if it has no event, carries the initial listing. After a
+  /// compaction, one call carries the net difference in key order, so changes can be skipped.
+  PrefixMirror(Environment environment, std::string prefix, KeyValueStore::WatchHandler handler);
+  PrefixMirror(const PrefixMirror&) = delete;
+
+  /// True once the handler's first call has returned.
+  [[nodiscard]] bool is_loaded() const { return is_loaded_; }
+  /// The revision of the state that the current or last call of the handler leads to.
+  [[nodiscard]] Revision get_revision() const { return revision_; }
+  /// The revision of the last listing. No change after it was skipped.
+  [[nodiscard]] Revision get_listed_revision() const { return listed_revision_; }
+
+ private:
+  Detached follow_prefix();
+  Future<Status> list_prefix();
+  void apply_events(const std::vector<WatchEvent>& events, Revision revision);
+
+  Environment environment_;
+  std::string prefix_;
+  KeyValueStore::WatchHandler handler_;
+  std::map<std::string, Revision> key_revisions_;
+  Revision revision_ = 0;
+  Revision listed_revision_ = 0;
+  bool is_loaded_ = false;
+};
+
+}  // namespace cuckoo::metadata

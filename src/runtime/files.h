@@ -1,0 +1,38 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "common/result.h"
+
+namespace cuckoo::runtime {
+
+/// Returns "cannot <action>: <the text of errno>".
+Error make_errno_error(std::string_view action, ErrorCode code = ErrorCode::kUnavailable);
+
+/// Closes a file descriptor when destroyed.
+class FileDescriptor {
+ public:
+  explicit FileDescriptor(int descriptor = -1) : descriptor_(descriptor) {}
+  FileDescriptor(FileDescriptor&& other) noexcept
+      : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  FileDescriptor& operator=(FileDescriptor other) noexcept {
+    std::swap(descriptor_, other.descriptor_);
+    return *this;
+  }
+  ~FileDescriptor();
+
+  [[nodiscard]] int get() const { return descriptor_; }
+  explicit operator bool() const { return descriptor_ >= 0; }
+
+ private:
+  int descriptor_;
+};
+
+/// Fails with kInvalidArgument if the file cannot be read or is longer than `max_bytes`.
+Result<std::string> read_file(const std::filesystem::path& path, size_t max_bytes = 1 << 20);
+
+/// Replaces `path` atomically with a synced file that only its owner can read.
+Status write_private_file(const std::filesystem::path& path, std::string_view content);
+
+}  // namespace cuckoo::runtime
