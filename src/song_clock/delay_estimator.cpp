@@ -1,0 +1,125 @@
+#include "song_clock/delay_estimator.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "common/frame.h"
+
+namespace cuckoo::song_clock {
+namespace {
+
+/// A shorter window weighs its frames as if it had this many, so that one stall cannot dominate it.
+constexpr int kMinWeightedFrames = 200;
+/// This many consecutive late frames within kLevelShiftSpread of each other mean a new route. The
+/// frames released after a stall differ by 20 ms each, and so do not qualify.
+constexpr int kLevelShiftFrames = 12;
+constexpr Duration kLevelShiftSpread = 60ms;
+
+}  // namespace
+
+int DelayEstimator::get_bin(Duration delay) {
+  const Duration clamped = std::clamp(delay, Duration(0), get_bin_start(kBinCount - 1));
+  const auto scaled = static_cast<unsigned>(clamped / kFirstBinWidth) + kBinsPerOctave;
+  const auto octave = static_cast<int>(std::bit_width(scaled / kBinsPerOctave)) - 1;
+  return (octave - 1) * kBinsPerOctave + static_cast<int>(scaled >> octave);
+}
+
+void DelayEstimator::record_delay(Duration delay) {
+  append_bin(get_bin(delay));
+  ++samples_since_update_;
+  const bool is_late = budget_ > 0ns && delay > budget_;
+  consecutive_late_count_ = is_late ? std::min(consecutive_late_count_ + 1, kLevelShiftFrames) : 0;
+  if (consecutive_late_count_ == kLevelShiftFrames) restart_on_level_shift();
+}
+
+void DelayEstimator::append_bin(int bin) {
+  if (sample_count_ == kWindowFrames) {
+    --counts_[window_[next_index_]];
+  } else {
+    ++sample_count_;
+  }
+  window_[next_index_] = static_cast<uint8_t>(bin);
+  next_index_ = (next_index_ + 1) % kWindowFrames;
+  ++counts_[bin];
+  lowest_bin_ = std::min(lowest_bin_, bin);
+  highest_bin_ = std::max(highest_bin_, bin);
+}
+
+int DelayEstimator::get_recent_bin(int age) const {
+  return window_[(next_index_ + kWindowFrames - 1 - age) % kWindowFrames];
+}
+
+void DelayEstimator::restart_on_level_shift() {
+  std::array<int, kLevelShiftFrames> bins;
+  for (int age = 0; age < kLevelShiftFrames; ++age) bins[age] = get_recent_bin(age);
+  const auto [lowest, highest] = std::ranges::minmax(bins);
+  if (get_bin_start(highest) - get_bin_start(lowest) > kLevelShiftSpread) return;
+  *this = DelayEstimator();
+  for (const int bin : bins) append_bin(bin);
+  budget_ = get_bin_start(highest + 1);
+}
+
+void DelayEstimator::update_budget(const DelayPolicy& policy) {
+  if (sample_count_ == 0) return;
+  while (counts_[lowest_bin_] == 0) ++lowest_bin_;
+  while (counts_[highest_bin_] == 0) --highest_bin_;
+  const Duration minimum = get_bin_start(lowest_bin_ + 1);
+  const Duration limit = minimum + policy.cap;
+  switch (policy.rule) {
+    case DelayRule::kCost:
+      budget_ = choose_by_cost(policy, limit);
+      // A short window has not seen the tail yet, so it is extrapolated from the spread.
+      margin_ = policy.safety_margin + (budget_ - minimum + 1ms) * 15 / (sample_count_ + 15);
+      budget_ += margin_;
+      break;
+    case DelayRule::kFixed:
+      budget_ = minimum + policy.fixed_margin;
+      break;
+    case DelayRule::kQuantile:
+      budget_ = std::min(choose_by_quantile(), limit);
+      break;
+    case DelayRule::kShadowBuffers:
+      budget_ = std::min(choose_by_shadow_buffers(), limit);
+      break;
+  }
+  samples_since_update_ = 0;
+}
+
+Duration DelayEstimator::get_frame_cost(const DelayPolicy& policy) const {
+  return policy.late_frame_cost * 100 / std::max(sample_count_, kMinWeightedFrames);
+}
+
+Duration DelayEstimator::choose_by_cost(const DelayPolicy& policy, Duration limit) const {
+  CostMinimizer minimizer;
+  visit_bins(policy, [&](Duration delay, Duration cost) {
+    if (delay <= limit) minimizer.add_frames(delay, cost);
+  });
+  return minimizer.get_best_delay();
+}
+
+Duration DelayEstimator::choose_by_quantile() const {
+  constexpr int kIntervalFrames = 25;
+  std::array<int, kWindowFrames / kIntervalFrames> peaks{};
+  for (int age = 0; age < sample_count_; ++age) {
+    int& peak = peaks[age / kIntervalFrames];
+    peak = std::max(peak, get_recent_bin(age));
+  }
+  std::ranges::sort(peaks, std::greater());
+  return get_bin_start(peaks[sample_count_ / kIntervalFrames / 20] + 1);
+}
+
+Duration DelayEstimator::choose_by_shadow_buffers() const {
+  // Jamulus's bound of 0.05% errors is less than one frame of the window.
+  const Duration smallest_clean_budget = get_bin_start(highest_bin_ + 1);
+  if (sample_count_ < kLevelShiftFrames) return smallest_clean_budget;
+  int late_count = 0;
+  for (int bin = get_bin(budget_); bin <= highest_bin_; ++bin) late_count += counts_[bin];
+  const bool adapts_quickly = sample_count_ < kWindowFrames || late_count * 100 > sample_count_;
+  const Duration rise_time = adapts_quickly ? 5300ms : 533s;
+  const Duration fall_time = adapts_quickly ? 2700ms : 27s;
+  const Duration time_constant = smallest_clean_budget > budget_ ? rise_time : fall_time;
+  return budget_ + (smallest_clean_budget - budget_) * samples_since_update_ /
+                       std::max<int64_t>(time_constant / kFrameDuration, samples_since_update_);
+}
+
+}  // namespace cuckoo::song_clock

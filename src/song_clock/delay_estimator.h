@@ -1,0 +1,87 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "song_clock/delay_policy.h"
+
+namespace cuckoo::song_clock {
+
+/// Finds the delay that minimizes delay + the cost of the frames that arrive after it.
+class CostMinimizer {
+ public:
+  /// Adds frames that arrive at `delay` and cost `cost` if late. Delays must ascend.
+  void add_frames(Duration delay, Duration cost) {
+    avoided_cost_ += cost;
+    if (delay - avoided_cost_ >= lowest_cost_) return;
+    lowest_cost_ = delay - avoided_cost_;
+    best_delay_ = delay;
+  }
+  [[nodiscard]] Duration get_best_delay() const { return best_delay_; }
+
+ private:
+  Duration avoided_cost_{};
+  Duration lowest_cost_ = Duration::max();
+  Duration best_delay_{};
+};
+
+/// The delays of the last 15 s of frames on one link, and the time to allow for that link (its
+/// budget). The window slides, so nothing remains of a bad spell 15 s after it. Fixed size.
+class DelayEstimator {
+ public:
+  void record_delay(Duration delay);
+
+  /// Recomputes the budget. Call every few frames.
+  void update_budget(const DelayPolicy& policy);
+  /// Positive once update_budget() has seen a delay, and zero before.
+  [[nodiscard]] Duration get_budget() const { return budget_; }
+  /// The part of the budget that lies above the recorded delay it was chosen from.
+  [[nodiscard]] Duration get_margin() const { return margin_; }
+  [[nodiscard]] int get_sample_count() const { return sample_count_; }
+
+  /// Calls `visit(delay, cost)` for each occupied histogram bin, ascending, with its upper edge and
+  /// the cost of its frames being late.
+  template <typename Visitor>
+  void visit_bins(const DelayPolicy& policy, Visitor visit) const {
+    const Duration frame_cost = get_frame_cost(policy);
+    for (int bin = lowest_bin_; bin <= highest_bin_; ++bin) {
+      if (counts_[bin] != 0) visit(get_bin_start(bin + 1), frame_cost * counts_[bin]);
+    }
+  }
+
+ private:
+  static constexpr int kWindowFrames = 750;
+  /// Bins are 0.5 ms wide up to 16 ms, and double in width every 32 bins up to 1 s.
+  static constexpr Duration kFirstBinWidth = 500us;
+  static constexpr int kBinsPerOctave = 32;
+  static constexpr int kBinCount = 6 * kBinsPerOctave;
+
+  static constexpr Duration get_bin_start(int bin) {
+    const int start = (kBinsPerOctave + bin % kBinsPerOctave) << (bin / kBinsPerOctave);
+    return kFirstBinWidth * (start - kBinsPerOctave);
+  }
+  static int get_bin(Duration delay);
+
+  void append_bin(int bin);
+  /// `age` 0 is the newest frame.
+  [[nodiscard]] int get_recent_bin(int age) const;
+  void restart_on_level_shift();
+  [[nodiscard]] Duration get_frame_cost(const DelayPolicy& policy) const;
+  [[nodiscard]] Duration choose_by_cost(const DelayPolicy& policy, Duration limit) const;
+  [[nodiscard]] Duration choose_by_quantile() const;
+  [[nodiscard]] Duration choose_by_shadow_buffers() const;
+
+  Duration budget_{};
+  Duration margin_{};
+  int sample_count_ = 0;
+  int next_index_ = 0;
+  int consecutive_late_count_ = 0;
+  int samples_since_update_ = 0;
+  /// Bounds on the occupied bins; exact after update_budget().
+  int lowest_bin_ = kBinCount;
+  int highest_bin_ = -1;
+  std::array<uint16_t, kBinCount> counts_{};
+  std::array<uint8_t, kWindowFrames> window_{};
+};
+
+}  // namespace cuckoo::song_clock

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "common/time.h"
+
+namespace cuckoo::song_clock {
+
+/// Has the values of pb::Preset.
+enum class Preset { kBalanced, kLowLatency, kSmooth };
+
+/// How a link's delay budget follows from its recent delays. kCost has the least lag at equal
+/// concealment; the others are baselines for journal/deadline.md. kFixed also suits an operator
+/// who controls the network and requires constant lag.
+enum class DelayRule {
+  kCost,           ///< Minimizes delay + late_frame_cost * percentage of late frames.
+  kFixed,          ///< The minimum delay plus `fixed_margin`.
+  kQuantile,       ///< After NetEq: the 0.95 quantile of the worst delay in each 500 ms.
+  kShadowBuffers,  ///< After Jamulus: the smallest buffer without a late frame in 15 s, smoothed.
+};
+
+/// Accepts "cost", "fixed", "quantile" and "shadow_buffers".
+std::optional<DelayRule> parse_delay_rule(std::string_view name);
+
+struct DeadlineOptions {
+  DelayRule rule = DelayRule::kCost;
+  Duration fixed_margin = 30ms;
+  /// Overrides the preset's DelayPolicy::late_frame_cost.
+  std::optional<Duration> late_frame_cost;
+};
+
+struct DelayPolicy {
+  DelayRule rule = DelayRule::kCost;
+  Duration fixed_margin{};
+  /// The delay that is as bad as 1% of frames being late.
+  Duration late_frame_cost{};
+  /// Added to each kCost budget, for delays that the window has not seen.
+  Duration safety_margin{};
+  /// The largest deadline, and the most by which a budget exceeds its link's minimum delay.
+  Duration cap{};
+};
+
+DelayPolicy make_delay_policy(const DeadlineOptions& options, Preset preset);
+
+}  // namespace cuckoo::song_clock
