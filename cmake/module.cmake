@@ -1,5 +1,8 @@
 include(GoogleTest)
 
+add_custom_target(generated_sources)  # What clang-tidy needs before it can parse.
+add_custom_target(threaded_tests)     # The test programs that run under ThreadSanitizer.
+
 # cuckoo_add_module(<name> [DEPENDS targets...] [TEST_DEPENDS targets...])
 #
 # Builds the current directory's *.cpp and *.proto as the static library cuckoo_<name>, and its
@@ -19,10 +22,17 @@ function(cuckoo_add_module name)
       OUTPUT ${stem}.cc ${stem}.h
       COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated_directory} ${schema}
       DEPENDS ${PROJECT_SOURCE_DIR}/src/${schema})
-    list(APPEND sources ${stem}.cc)
+    list(APPEND schema_sources ${stem}.cc)
   endforeach()
+  if(schema_sources)
+    add_custom_target(${name}_schemas DEPENDS ${schema_sources})
+    add_dependencies(generated_sources ${name}_schemas)
+    # protoc gives the static variables of every file the same names.
+    set_source_files_properties(${schema_sources} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+  endif()
 
-  add_library(cuckoo_${name} STATIC ${sources})
+  add_library(cuckoo_${name} STATIC ${sources} ${schema_sources})
+  add_dependencies(cuckoo_${name} generated_sources)
   target_include_directories(cuckoo_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_include_directories(cuckoo_${name} SYSTEM PUBLIC ${generated_directory})
   target_link_libraries(cuckoo_${name} PUBLIC ${arg_DEPENDS})
@@ -33,5 +43,11 @@ function(cuckoo_add_module name)
                                                GTest::gmock GTest::gtest_main)
     gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
                          DISCOVERY_TIMEOUT 60 WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+    foreach(test_source IN LISTS test_sources)
+      file(STRINGS ${test_source} threaded_suites REGEX "^TEST.*Threaded")
+      if(threaded_suites)
+        add_dependencies(threaded_tests ${name}_test)
+      endif()
+    endforeach()
   endif()
 endfunction()
