@@ -1,0 +1,1 @@
+cuckoo_add_module(store DEPENDS cuckoo_protocol)

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/frame.h"
+#include "common/ids.h"
+#include "metadata/environment.h"
+#include "store/manifest.pb.h"
+
+namespace cuckoo::store {
+
+inline constexpr size_t kMaxTakesPerPage = 100;
+
+struct TakePage {
+  /// Can be shorter than the limit, or empty, although more pages follow.
+  std::vector<pb::Manifest> manifests;
+  /// URL-safe text. Empty on the last page.
+  std::string next_page_token;
+};
+
+/// Reads and administers finished takes. Open takes are listed in their room's record instead.
+///
+/// Calls fail with kUnavailable while too few replicas answer, and can then be repeated. Only
+/// drain_store() and get_store_statuses() need etcd once the placement map is loaded.
+class StoreClient {
+ public:
+  virtual ~StoreClient() = default;
+
+  /// Fails with kNotFound if the take is unknown, open or deleted.
+  virtual Future<Result<pb::Manifest>> get_manifest(TakeId take_id) = 0;
+
+  /// Oldest first. `page_token` is empty for the first page. `limit` is 1 to kMaxTakesPerPage.
+  virtual Future<Result<TakePage>> list_room_takes(RoomId room_id, std::string page_token,
+                                                   size_t limit) = 0;
+  /// Newest first.
+  virtual Future<Result<TakePage>> list_user_takes(std::string user_id, std::string page_token,
+                                                   size_t limit) = 0;
+
+  /// Returns up to 2,048 of the member's frames from `first_stamp` on, whose take_number is
+  /// ignored. Fails with kDataLoss if no reachable replica has an intact copy of one of them.
+  virtual Future<Result<pb::StemPage>> read_stem(TakeId take_id, MemberId member_id,
+                                                 Stamp first_stamp) = 0;
+
+  /// Succeeds again for a deleted take. Fails with kNotFound if the take is unknown or open.
+  virtual Future<Status> delete_take(TakeId take_id) = 0;
+
+  /// Removes the user's audio, name and id from every finished take, and returns their number.
+  virtual Future<Result<size_t>> erase_user(std::string user_id) = 0;
+
+  /// Starts moving everything off a store; it is done at STORE_STATE_DRAINED. Declares an absent
+  /// store lost. Fails with kConflict if fewer than three stores would remain.
+  virtual Future<Status> drain_store(std::string node_id) = 0;
+
+  /// Empty until three stores have started and the placement map exists.
+  virtual Future<Result<std::vector<pb::StoreStatus>>> get_store_statuses() = 0;
+};
+
+std::unique_ptr<StoreClient> create_store_client(Environment environment);
+
+/// Returns the `first_stamp` of the page after `page`, which must have has_more set.
+inline Stamp get_next_stamp(const pb::StemPage& page) {
+  const pb::StemFrame& last_frame = *page.frames().rbegin();
+  return {last_frame.segment(), last_frame.frame_index() + 1};
+}
+
+}  // namespace cuckoo::store

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/future.h"
+
+namespace cuckoo::store {
+
+/// One ordered key space of small records and large blobs. A key is always one or the other.
+class DiskReader {
+ public:
+  /// Returns false to end the scan. The value of a blob's key is unspecified.
+  using Visitor = std::function<bool(std::string_view key, std::string_view value)>;
+
+  virtual ~DiskReader() = default;
+
+  virtual std::optional<std::string> read_record(std::string_view key) = 0;
+  /// Returns nothing if the blob is absent or unreadable. The caller verifies the bytes.
+  virtual std::optional<std::string> read_blob(std::string_view key) = 0;
+  /// Visits the keys in [first_key, end_key) in order. `visitor` must not write.
+  virtual void scan_keys(std::string_view first_key, std::string_view end_key,
+                         const Visitor& visitor) = 0;
+};
+
+/// Reads see the transaction's own writes.
+class DiskTransaction : public DiskReader {
+ public:
+  virtual void write_record(std::string_view key, std::string_view value) = 0;
+  virtual void delete_record(std::string_view key) = 0;
+  /// The bytes of a replaced or deleted blob are removed from the disk soon afterwards.
+  virtual void write_blob(std::string_view key, std::string_view bytes) = 0;
+  virtual void delete_blob(std::string_view key) = 0;
+};
+
+struct DiskState {
+  uint64_t free_bytes = 0;
+  uint64_t capacity_bytes = 0;
+  /// Increases when synced data may have been lost, before any later job resolves.
+  uint64_t reset_count = 0;
+};
+
+/// A store node's disk. Jobs may run on other threads, so they touch only their argument and the
+/// variables of the coroutine that awaits them. Futures resolve on the event loop, and never before
+/// the call returns. A job fails if a record that it read is corrupt.
+class ChunkStore {
+ public:
+  using ReadJob = std::function<void(DiskReader&)>;
+  using WriteJob = std::function<void(DiskTransaction&)>;
+
+  virtual ~ChunkStore() = default;
+
+  /// Runs `job` atomically, after all earlier write jobs. Succeeds once its writes are synced.
+  virtual Future<Status> run_write(WriteJob job) = 0;
+  /// `job` sees only synced writes. Write jobs can commit between two of its reads.
+  virtual Future<Status> run_read(ReadJob job) = 0;
+
+  [[nodiscard]] virtual DiskState get_state() const = 0;
+};
+
+}  // namespace cuckoo::store
