@@ -1,0 +1,66 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+#include "harness/workload/workload.h"
+
+namespace cuckoo::load {
+
+enum class Role { kMixer, kStore, kCoordinator, kEtcd };
+
+inline std::string get_role_name(Role role) {
+  return std::array{"mixer", "store", "coordinator", "etcd"}.at(static_cast<size_t>(role));
+}
+
+struct NodeRef {
+  Role role = Role::kMixer;
+  size_t index = 0;  ///< From 0.
+
+  [[nodiscard]] std::string get_id() const {
+    return get_role_name(role) + "-" + std::to_string(index);
+  }
+  /// Consecutive mixers share a rack. Store N and coordinator N are in rack N.
+  [[nodiscard]] std::string get_rack(const workload::ClusterSpec& spec) const {
+    return "rack-" + std::to_string(role == Role::kMixer ? index / spec.mixers_per_rack : index);
+  }
+  auto operator<=>(const NodeRef&) const = default;
+};
+
+struct ClusterAccess {
+  std::vector<std::string> coordinator_addresses;
+  std::string api_key;
+};
+
+struct NodeUsage {
+  NodeRef node;
+  /// User and system time of all runs of the node, killed ones included.
+  double cpu_seconds = 0;
+  uint64_t peak_memory_bytes = 0;
+};
+
+/// The servers of one run, built from a workload::ClusterSpec. A real cluster's functions may
+/// block; they are called one at a time, never from a thread that runs clients. The destructor
+/// stops every node.
+class Cluster {
+ public:
+  virtual ~Cluster() = default;
+
+  /// Starts every node, with NodeRef's ids and racks. The caller polls the API for readiness.
+  virtual Result<ClusterAccess> start_nodes() = 0;
+
+  /// `nodes` is the resolved fault.target. It has no kEtcd nodes: a fault on a coordinator also
+  /// hits its etcd member. An error means that the fault did not fire, so the run is invalid.
+  virtual Status apply_fault(const workload::Fault& fault, const std::vector<NodeRef>& nodes) = 0;
+  /// Takes the arguments of an earlier apply_fault().
+  virtual Status undo_fault(const workload::Fault& fault, const std::vector<NodeRef>& nodes) = 0;
+
+  /// Returns the index of the coordinator whose etcd member leads.
+  virtual Result<size_t> find_etcd_leader() = 0;
+  virtual std::vector<NodeUsage> measure_usage() = 0;
+};
+
+}  // namespace cuckoo::load

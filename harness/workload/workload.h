@@ -1,0 +1,148 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "link_emulation/link_model.h"
+
+// The content of a workload file. Members are named after its keys; see docs/workloads.md.
+
+namespace cuckoo::workload {
+
+/// Inclusive.
+struct Range {
+  double low = 0;
+  double high = 0;
+
+  double draw_value(Random& random) const { return low + (high - low) * random.draw_fraction(); }
+};
+
+struct ClusterSpec {
+  size_t mixers = 3;
+  size_t mixer_cores = 1;
+  size_t mixers_per_rack = 1;
+  size_t stores = 3;
+  size_t coordinators = 3;
+  /// Empty or 0: the mixer's own default.
+  std::string engine;
+  std::string deadline_rule;
+  double fixed_deadline_ms = 0;
+  size_t thread_seat_limit = 0;
+};
+
+/// Empty: the client library's own default.
+struct ClientSpec {
+  std::optional<bool> steering;
+  std::optional<bool> singer_lead;
+  std::optional<bool> duplicates_uplink;
+  std::string uplink_repair;
+  std::string downlink_repair;
+};
+
+struct CommandRates {
+  double pause = 0;
+  double seek = 0;
+  double join = 0;
+  double leave = 0;
+};
+
+struct RoomGroup {
+  std::string name;
+  size_t count = 0;
+  double capacity_fraction = 0;  ///< Used instead of `count` if positive.
+  std::map<size_t, double> singers{{4, 1.0}};
+  size_t listeners = 0;
+  std::map<std::string, double> links;  ///< Empty: no delay and no loss.
+  Range skew_ppm;
+  std::optional<Range> song_s;  ///< Empty: until the end of the run.
+  size_t songs = 1;
+  Range start_s{0, 1};
+  double voice_activity = 0.9;
+  CommandRates commands_per_minute;
+  std::string preset;
+  /// The link of each room's first singer, if not empty.
+  std::string first_singer_link;
+};
+
+enum class FaultAction {
+  kKill,  ///< Silent; a store also loses its unsynced writes. Undo: restart.
+  kPause,
+  kPartition,
+  kWipe,      ///< Kill, and erase the disk of a store or an etcd member. Undo: restart.
+  kSlowDisk,  ///< On a coordinator: etcd's commits.
+  kFullDisk,
+  kDrain,           ///< SIGTERM. Undo: restart, once the node has exited.
+  kHangThread,      ///< A mixer's first mix thread stops while its other threads run on.
+  kJumpClock,       ///< Steps the node's wall clock by jump_s. Undo: steps it back.
+  kCopyDisk,        ///< Keeps a crash-consistent copy of a store's disk. Harmless.
+  kRestoreOldDisk,  ///< Kill, and replace the disk by its kCopyDisk copy. Undo: restart.
+  kFlipBits,        ///< Kill, and flip bits in a store's data. Undo: restart.
+  kTruncateFile,    ///< Kill, and cut a store's largest data file in half. Undo: restart.
+};
+
+enum class PeerGroup { kClients, kMixers, kStores, kCoordinators };
+
+struct Fault {
+  double at_s = 0;
+  FaultAction action = FaultAction::kKill;
+  std::string target;
+  std::optional<double> duration_s;
+  /// If positive, the target's nodes are hit one at a time, this far apart.
+  double stagger_s = 0;
+  std::vector<PeerGroup> from{PeerGroup::kClients, PeerGroup::kMixers, PeerGroup::kStores,
+                              PeerGroup::kCoordinators};
+  bool one_way = false;  ///< Drops only the traffic to the target.
+  double fsync_delay_ms = 500;
+  double jump_s = 0;
+};
+
+enum class ClientAction {
+  kOutage,
+  kRebind,
+  kChangeLink,
+  kCrash,  ///< With duration_s, the app is then relaunched with the same ticket.
+  kSuspend,
+  kFloodPackets,
+  kFloodCommands,
+  kJumpLatency,
+  kWanderSkew,
+};
+
+struct ClientEvent {
+  double at_s = 0;
+  ClientAction action = ClientAction::kOutage;
+  std::string rooms;  ///< Empty: every group.
+  double fraction = 1;
+  std::optional<double> duration_s;
+  std::string link;
+  double latency_ms = 270;
+  double rate_per_s = 0;
+};
+
+struct Expectations {
+  double max_gap_ms = 300;
+  std::optional<double> max_concealed_percent;
+  std::optional<double> max_mix_lag_p99_ms;
+  std::optional<Range> refused_rooms;
+};
+
+struct Workload {
+  std::string name;
+  uint64_t seed = 0;
+  double duration_s = 0;
+  /// Share of rooms that run the whole audio path. Empty: a fixed number of rooms.
+  std::optional<double> audio_room_fraction;
+  /// Share of finished takes that are downloaded while the run goes on.
+  double playback_fraction = 0;
+  ClusterSpec cluster;
+  ClientSpec clients;
+  std::map<std::string, link_emulation::LinkProfile> links;
+  std::vector<RoomGroup> rooms;
+  std::vector<Fault> faults;
+  std::vector<ClientEvent> client_events;
+  Expectations expect;
+};
+
+}  // namespace cuckoo::workload
