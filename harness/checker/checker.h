@@ -1,0 +1,27 @@
+#pragma once
+
+#include "harness/checker/summary.h"
+
+namespace cuckoo::checker {
+
+/// Checks the rooms of one shard on `thread_count` threads. The result does not depend on
+/// `thread_count`.
+Summary summarize_history(const history::History& history, size_t thread_count);
+
+/// Adds another shard of the same run to `total`.
+Status merge_shard(Summary& total, const Summary& shard);
+
+struct Verdict {
+  /// Its `checks` are final: they include the limits that apply to the pooled run.
+  Summary summary;
+  /// Empty if the run is valid.
+  std::vector<std::string> invalid_reasons;
+
+  /// 0 passed, 1 a check failed, 3 invalid run.
+  [[nodiscard]] int get_exit_status() const;
+};
+
+/// Applies the limits that are pooled over the whole run, and decides whether it is valid.
+Verdict judge_run(Summary summary);
+
+}  // namespace cuckoo::checker

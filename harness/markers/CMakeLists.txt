@@ -1,0 +1,1 @@
+cuckoo_add_module(markers DEPENDS cuckoo_common TEST_DEPENDS cuckoo_mixing PkgConfig::samplerate)
