@@ -1,0 +1,48 @@
+#include "audio/analysis.h"
+
+#include <cmath>
+#include <numbers>
+
+#include "audio/signal.h"
+
+namespace cuckoo::audio {
+
+Match find_best_match(std::span<const float> reference, std::span<const float> signal,
+                      int max_offset_samples) {
+  const size_t size = std::min(reference.size(), signal.size());
+  const auto margin = static_cast<size_t>(max_offset_samples);
+  if (size <= 2 * margin) return {};
+  const auto window = reference.subspan(margin, size - 2 * margin);
+  int best_offset = 0;
+  double best_product = 0;
+  for (int offset = -max_offset_samples; offset <= max_offset_samples; ++offset) {
+    const float product = compute_dot_product(window, signal.subspan(max_offset_samples + offset));
+    if (product <= best_product) continue;
+    best_product = product;
+    best_offset = offset;
+  }
+  if (best_product == 0) return {};
+  const auto matched = signal.subspan(max_offset_samples + best_offset, window.size());
+  const double energy_product =
+      double{compute_dot_product(window, window)} * compute_dot_product(matched, matched);
+  return {best_offset, best_product / std::sqrt(energy_product)};
+}
+
+float measure_discontinuity(std::span<const float> samples) {
+  float largest = 0;
+  for (size_t i = 2; i < samples.size(); ++i) {
+    largest = std::max(largest, std::abs(samples[i] - 2 * samples[i - 1] + samples[i - 2]));
+  }
+  return largest;
+}
+
+std::vector<float> synthesize_tone(double frequency_hz, size_t sample_count, float amplitude) {
+  const double step = 2 * std::numbers::pi * frequency_hz / kSampleRate;
+  std::vector<float> samples(sample_count);
+  for (size_t i = 0; i < sample_count; ++i) {
+    samples[i] = amplitude * static_cast<float>(std::sin(step * static_cast<double>(i)));
+  }
+  return samples;
+}
+
+}  // namespace cuckoo::audio

@@ -1,0 +1,74 @@
+#include <gtest/gtest.h>
+
+#include <numbers>
+
+#include "audio/analysis.h"
+#include "audio/opus_codec.h"
+#include "audio/sample_ring.h"
+#include "audio/synthetic_voice.h"
+#include "audio/time_stretcher.h"
+
+namespace cuckoo::audio {
+namespace {
+
+/// Requests `requested_change` for every frame but the first.
+std::vector<float> stretch_stream(std::span<const float> input, int requested_change) {
+  TimeStretcher stretcher;
+  std::vector<float> output;
+  for (size_t index = 0; index < input.size(); index += kFrameSamples) {
+    const auto frame = stretcher.stretch_frame(input.subspan(index).first<kFrameSamples>(),
+                                               index == 0 ? 0 : requested_change);
+    output.insert(output.end(), frame.begin(), frame.end());
+  }
+  return output;
+}
+
+TEST(OpusCodecTest, DelaysByTheStatedSampleCount) {
+  const auto voice = synthesize_voice(1, 25, 0.5F);
+  Decoder decoder;
+  std::vector<float> decoded;
+  for (const Packet& packet : encode_stream(voice, kUplinkEncoderSettings)) {
+    PcmFrame frame;
+    ASSERT_TRUE(decoder.decode_frame(packet, frame));
+    decoded.insert(decoded.end(), frame.begin(), frame.end());
+  }
+  EXPECT_EQ(find_best_match(voice, decoded, 500).offset_samples, kCodecDelaySamples);
+}
+
+TEST(SampleRingTest, InterpolatesWithin60DecibelsUpTo20Kilohertz) {
+  for (const double frequency_hz : {100.0, 5000.0, 20000.0}) {
+    SampleRing ring(256);
+    ring.append_samples(synthesize_tone(frequency_hz, 600, 1));
+    for (int step = 0; step < 1000; ++step) {
+      const double index = 400 + 0.173 * step;
+      const double expected = std::sin(2 * std::numbers::pi * frequency_hz * index / kSampleRate);
+      ASSERT_NEAR(ring.read_sample(index), expected, 1e-3) << frequency_hz;
+    }
+  }
+}
+
+TEST(TimeStretcherTest, ChangesSilenceExactly) {
+  const std::vector<float> silence(2 * kFrameSamples);
+  EXPECT_EQ(stretch_stream(silence, 7).size(), silence.size() + 7);
+  EXPECT_EQ(stretch_stream(silence, -333).size(), silence.size() - 333);
+}
+
+TEST(TimeStretcherTest, PreservesThePitchAndPhaseOfATone) {
+  for (const double frequency_hz : {100.0, 240.0, 800.0}) {
+    const auto tone = synthesize_tone(frequency_hz, 11 * kFrameSamples, 0.5F);
+    for (const int change : {1000, -1000}) {
+      const auto stretched = stretch_stream(tone, change);
+      EXPECT_GE((std::ssize(stretched) - std::ssize(tone)) / change, 3);
+      EXPECT_GT(find_best_match(tone, stretched, 0).correlation, 0.98) << frequency_hz;
+      EXPECT_LT(measure_discontinuity(stretched), 1.1 * measure_discontinuity(tone));
+    }
+  }
+}
+
+TEST(TimeStretcherTest, DoesNotShortenByLessThanAPitchPeriod) {
+  const auto tone = synthesize_tone(100, 5 * kFrameSamples, 0.5F);
+  EXPECT_EQ(stretch_stream(tone, -200).size(), tone.size());
+}
+
+}  // namespace
+}  // namespace cuckoo::audio

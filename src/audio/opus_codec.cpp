@@ -1,0 +1,62 @@
+#include "audio/opus_codec.h"
+
+#include "common/check.h"
+
+namespace cuckoo::audio {
+
+void initialize_encoder(OpusEncoder* encoder, const EncoderSettings& settings) {
+  CUCKOO_CHECK(opus_encoder_init(encoder, kSampleRate, 1, settings.application) == OPUS_OK);
+  opus_encoder_ctl(encoder, OPUS_SET_BITRATE(settings.bitrate));
+  opus_encoder_ctl(encoder, OPUS_SET_VBR(settings.variable_bitrate));
+  opus_encoder_ctl(encoder, OPUS_SET_BANDWIDTH(settings.bandwidth));
+  opus_encoder_ctl(encoder, OPUS_SET_COMPLEXITY(settings.complexity));
+  opus_encoder_ctl(encoder, OPUS_SET_PREDICTION_DISABLED(settings.prediction_disabled));
+}
+
+bool decode_packet(OpusDecoder* decoder, ByteSpan packet, PcmFrame& samples) {
+  const auto size = static_cast<opus_int32>(packet.size());
+  return size > 0 &&
+         opus_packet_get_nb_samples(packet.data(), size, kSampleRate) == kFrameSamples &&
+         opus_decode_float(decoder, packet.data(), size, samples.data(), kFrameSamples, 0) > 0;
+}
+
+void conceal_packet(OpusDecoder* decoder, PcmFrame& samples) {
+  if (opus_decode_float(decoder, nullptr, 0, samples.data(), kFrameSamples, 0) < 0) samples.fill(0);
+}
+
+Encoder::Encoder(const EncoderSettings& settings)
+    : state_(opus_encoder_create(kSampleRate, 1, settings.application, nullptr),
+             opus_encoder_destroy) {
+  CUCKOO_CHECK(state_ != nullptr);
+  initialize_encoder(state_.get(), settings);
+}
+
+ByteSpan Encoder::encode_frame(std::span<const float> samples) {
+  CUCKOO_CHECK(samples.size() == kFrameSamples);
+  const int size = opus_encode_float(state_.get(), samples.data(), kFrameSamples, packet_.data(),
+                                     kMaxPayloadBytes);
+  CUCKOO_CHECK(size > 0);
+  return ByteSpan(packet_).first(size);
+}
+
+Decoder::Decoder() : state_(opus_decoder_create(kSampleRate, 1, nullptr), opus_decoder_destroy) {
+  CUCKOO_CHECK(state_ != nullptr);
+}
+
+bool Decoder::decode_frame(ByteSpan packet, PcmFrame& samples) {
+  if (decode_packet(state_.get(), packet, samples)) return true;
+  conceal_packet(state_.get(), samples);
+  return false;
+}
+
+std::vector<Packet> encode_stream(std::span<const float> samples, const EncoderSettings& settings) {
+  Encoder encoder(settings);
+  std::vector<Packet> packets;
+  for (; samples.size() >= kFrameSamples; samples = samples.subspan(kFrameSamples)) {
+    const ByteSpan packet = encoder.encode_frame(samples.first(kFrameSamples));
+    packets.emplace_back(packet.begin(), packet.end());
+  }
+  return packets;
+}
+
+}  // namespace cuckoo::audio

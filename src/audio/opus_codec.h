@@ -1,0 +1,68 @@
+#pragma once
+
+#include <opus.h>
+
+#include <array>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/frame.h"
+
+namespace cuckoo::audio {
+
+using PcmFrame = std::array<float, kFrameSamples>;
+using Packet = std::vector<uint8_t>;
+
+/// How much later than an encoder's input the decoder's output is.
+inline constexpr int kCodecDelaySamples = 120;
+
+struct EncoderSettings {
+  int complexity = 0;
+  bool prediction_disabled = false;
+  bool variable_bitrate = false;
+  int bitrate = 64'000;
+  int application = OPUS_APPLICATION_RESTRICTED_LOWDELAY;
+  int bandwidth = OPUS_BANDWIDTH_FULLBAND;
+};
+
+/// What clients send.
+inline constexpr EncoderSettings kUplinkEncoderSettings{.complexity = 4};
+
+/// Initializes a mono encoder in opus_encoder_get_size(1) bytes at `encoder`.
+void initialize_encoder(OpusEncoder* encoder, const EncoderSettings& settings);
+
+/// Decodes `packet`. Returns false unless it is a valid Opus packet of exactly one frame's length.
+bool decode_packet(OpusDecoder* decoder, ByteSpan packet, PcmFrame& samples);
+
+/// Extrapolates one frame from the state of `decoder`.
+void conceal_packet(OpusDecoder* decoder, PcmFrame& samples);
+
+/// Allocates only when constructed.
+class Encoder {
+ public:
+  explicit Encoder(const EncoderSettings& settings = kUplinkEncoderSettings);
+  /// Encodes kFrameSamples samples. The result is valid until the next call.
+  ByteSpan encode_frame(std::span<const float> samples);
+
+ private:
+  std::unique_ptr<OpusEncoder, decltype(&opus_encoder_destroy)> state_;
+  std::array<uint8_t, kMaxPayloadBytes> packet_{};
+};
+
+/// Allocates only when constructed.
+class Decoder {
+ public:
+  Decoder();
+  /// Conceals instead, and returns false, if `packet` is empty or invalid.
+  bool decode_frame(ByteSpan packet, PcmFrame& samples);
+
+ private:
+  std::unique_ptr<OpusDecoder, decltype(&opus_decoder_destroy)> state_;
+};
+
+/// Encodes the whole frames of `samples` as one stream.
+std::vector<Packet> encode_stream(std::span<const float> samples, const EncoderSettings& settings);
+
+}  // namespace cuckoo::audio

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "common/frame.h"
+
+namespace cuckoo::audio {
+
+/// Lengthens or shortens single frames of a stream without changing their pitch, by cross-fading
+/// to a point a whole number of pitch periods away. It adds no delay and does not allocate.
+class TimeStretcher {
+ public:
+  /// The most that one frame's length changes: one period at 80 Hz.
+  static constexpr int kMaxChangeSamples = 600;
+
+  /// Returns the next frame of the stream, with its length changed by about `requested_change`
+  /// samples. The change is exact in silence. Otherwise it errs towards a longer result, and a
+  /// frame that has no good splice is not shortened unless the request exceeds kMaxChangeSamples.
+  /// The result is valid until the next call.
+  std::span<const float> stretch_frame(std::span<const float, kFrameSamples> frame,
+                                       int requested_change);
+
+ private:
+  [[nodiscard]] std::span<const float> get_window(int change) const;
+  [[nodiscard]] int choose_change(int requested_change) const;
+
+  /// The end of the previous frame, then the current one.
+  std::array<float, kMaxChangeSamples + kFrameSamples> input_{};
+  std::array<float, kMaxChangeSamples + kFrameSamples> output_{};
+};
+
+}  // namespace cuckoo::audio
