@@ -1,0 +1,1 @@
+cuckoo_add_module(api_client DEPENDS cuckoo_api)

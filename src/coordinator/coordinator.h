@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+
+#include "common/metrics.h"
+#include "http/http.h"
+#include "metadata/node_directory.h"
+#include "protocol/crypto.h"
+
+namespace cuckoo::coordinator {
+
+/// Low-priority threads that render downloads, so that the event loop never does.
+struct RenderWorkers {
+  /// With 0, as in the simulator, audio downloads fail with kUnavailable.
+  size_t thread_count = 0;
+  /// Runs a task on a worker. At most `thread_count` tasks are submitted at a time. A task can
+  /// block until the event loop runs its callback, or until the coordinator is destroyed: destroy
+  /// the coordinator before joining the threads.
+  std::function<void(std::function<void()>)> post_to_worker;
+  /// Runs a callback on the event loop. Called from the workers.
+  std::function<void(std::function<void()>)> post_to_loop;
+};
+
+struct CoordinatorOptions {
+  /// Signs tickets and links.
+  protocol::Key cluster_secret{};
+  /// Any one of these is accepted, so that a key can be rotated without downtime.
+  std::vector<std::string> api_keys;
+  RenderWorkers render_workers;
+};
+
+/// Serves the HTTP API and recovers rooms that lost all their mixers. It keeps only caches, so any
+/// coordinator can answer any request.
+class Coordinator {
+ public:
+  virtual ~Coordinator() = default;
+
+  virtual Future<http::Response> handle_request(http::Request request) = 0;
+  /// True if etcd is reachable and the rooms are loaded.
+  [[nodiscard]] virtual bool is_ready() const = 0;
+  virtual void collect_metrics(Metrics& metrics) const = 0;
+};
+
+std::unique_ptr<Coordinator> create_coordinator(Environment environment,
+                                                metadata::NodeDirectory& directory,
+                                                CoordinatorOptions options);
+
+}  // namespace cuckoo::coordinator
