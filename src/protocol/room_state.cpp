@@ -56,6 +56,7 @@ void apply_event(pb::RoomState& state, const pb::RoomEvent& event) {
   const pb::Command& command = event.command();
   switch (command.kind()) {
     case pb::COMMAND_PLAY:
+      if (state.take_number() == 0) state.add_writable_take_numbers(event.sequence());
       state.set_playback(pb::PLAYBACK_PLAYING);
       state.set_take_number(event.segment().take_number());
       break;
@@ -82,6 +83,12 @@ void apply_event(pb::RoomState& state, const pb::RoomEvent& event) {
     case pb::COMMAND_PLACE:
       *state.mutable_placement() = event.placement();
       break;
+    case pb::COMMAND_SEAL_TAKE: {
+      auto& numbers = *state.mutable_writable_take_numbers();
+      numbers.erase(std::remove(numbers.begin(), numbers.end(), command.take_number()),
+                    numbers.end());
+      break;
+    }
     default:
       apply_member_event(state, event);
   }
@@ -99,6 +106,11 @@ const pb::Member* find_member(const pb::RoomState& state, MemberId member_id) {
     if (member.id() == member_id) return &member;
   }
   return nullptr;
+}
+
+bool is_take_writable(const pb::RoomState& state, uint32_t take_number) {
+  const auto& numbers = state.writable_take_numbers();
+  return std::find(numbers.begin(), numbers.end(), take_number) != numbers.end();
 }
 
 Timeline make_timeline(const pb::RoomState& state) {

@@ -19,12 +19,23 @@ inline constexpr float kMaxGainDb = 12;
 /// Events kept for members who are behind, and for recognizing a retried command.
 inline constexpr int kRecentEventCount = 64;
 
+/// A member who sends nothing for this long loses the seat, and can join again if one is free.
+inline constexpr Duration kMemberTimeout = 60s;
+/// A song is stopped when no member has been heard, and no command given, for this long.
+inline constexpr Duration kAbandonedSongTimeout = 30s;
+/// A room is closed when it has had no member and no command for this long.
+inline constexpr Duration kEmptyRoomTimeout = 120s;
+/// How long a stopped take waits for an unreachable member, counted while the stores are writable.
+inline constexpr Duration kSealGracePeriod = 20s;
+
 /// The one transition function of a room, run by primaries, standbys and clients alike.
 /// Requires event.sequence() == state.sequence() + 1.
 void apply_event(pb::RoomState& state, const pb::RoomEvent& event);
 
 const pb::Member* find_member(const pb::RoomState& state, std::string_view user_id);
 const pb::Member* find_member(const pb::RoomState& state, MemberId member_id);
+
+bool is_take_writable(const pb::RoomState& state, uint32_t take_number);
 
 Timeline make_timeline(const pb::RoomState& state);
 

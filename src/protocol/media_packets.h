@@ -1,0 +1,135 @@
+#pragma once
+
+#include "common/frame.h"
+#include "protocol/packet_cipher.h"
+#include "protocol/packet_type.h"
+
+// The encrypted packets of an open media session. See docs/protocol.md for their layout and rules.
+
+namespace cuckoo::protocol {
+
+/// A mixer accepts a frame for saving only within this many serials of the first unsaved one.
+inline constexpr uint32_t kSaveWindowFrames = 3072;
+
+/// A mixer's fitness to be primary: 0 while draining, else 1, plus 1 with etcd, plus 2 with stores.
+using Health = uint8_t;
+inline constexpr Health kFullHealth = 4;
+
+/// Upper bounds on the encoded size of a packet without its variable parts, and on what each frame
+/// or mix adds to its payload.
+inline constexpr size_t kMaxPacketOverheadBytes = 96;
+inline constexpr size_t kMaxFrameOverheadBytes = 36;
+
+struct MediaHeader {
+  uint32_t session_id = 0;
+  /// Starts at 1 in each direction.
+  uint32_t counter = 0;
+};
+
+struct UplinkFrame {
+  bool is_retransmission = false;
+  /// Numbers the recorded frames of one run of the app consecutively. Unused in a talk frame.
+  uint32_t serial = 0;
+  Tick tick = 0;
+  Stamp stamp;
+  ByteSpan payload;
+};
+
+struct ClientReport {
+  Duration round_trip{};
+  Duration playout_delay{};
+  int32_t drift_ppm = 0;
+  uint32_t concealed_frame_count = 0;
+};
+
+struct UplinkPacket {
+  /// The client sends to this mixer every tick, not only keepalives.
+  bool is_streaming = false;
+  /// The client is sending live frames, so a missing one is to be concealed.
+  bool is_capturing = false;
+  bool requests_repeats = false;
+  bool requests_mix_history = false;
+  Epoch epoch = 0;
+  Health primary_health = kFullHealth;
+  uint32_t applied_sequence = 0;
+  /// The client holds and will capture no unsaved frame of a segment below this.
+  uint32_t settled_sequence = 0;
+  uint32_t first_unsaved_serial = 0;
+  Duration lead{};
+  /// Present while the primary's acknowledgements have stopped: when the first such packet should
+  /// have reached a standby. A standby that first hears of it much later blames the client's link.
+  std::optional<RoomTime> alarm_time;
+  std::optional<ClientReport> report;
+  std::optional<uint64_t> path_token;
+  std::optional<Tick> resend_tick;
+  /// Relayed to a mixer that is behind.
+  ByteSpan announcements;
+  uint8_t frame_count = 0;
+  std::array<UplinkFrame, 5> frames;
+};
+
+struct DownlinkMix {
+  bool is_repair = false;
+  Tick tick = 0;
+  Stamp stamp;
+  uint16_t delay_samples = 0;
+  /// Bit i is seat i. The receiver's own bit describes the other members' mixes.
+  uint8_t mixed_seats = 0;
+  uint8_t concealed_seats = 0;
+  Duration deadline{};
+  Duration next_deadline{};
+  Duration suggested_lead{};
+  ByteSpan payload;
+};
+
+struct SaveProgress {
+  /// Every serial below this is saved, or is below the client's first_unsaved_serial.
+  uint32_t saved_end = 0;
+  /// The first serial that the mixer does not hold.
+  uint32_t accepted_end = 0;
+  /// Bit i: the mixer holds serial accepted_end + i.
+  uint64_t accepted_mask = 0;
+};
+
+struct DownlinkPacket {
+  Epoch epoch = 0;
+  Health health = 0;
+  uint32_t sequence = 0;
+  /// The highest uplink counter received, and how long ago it arrived.
+  uint32_t acknowledged_counter = 0;
+  Duration hold_time{};
+  RoomTime room_time;
+  SaveProgress save_progress;
+  /// Present until the client echoes it from its new address.
+  std::optional<uint64_t> path_token;
+  ByteSpan announcements;
+  uint8_t mix_count = 0;
+  std::array<DownlinkMix, 2> mixes;
+};
+
+/// Reads the cleartext header, which is authentic only once the packet has been decrypted.
+std::optional<MediaHeader> read_media_header(ByteSpan datagram);
+
+ByteSpan write_uplink(MediaHeader header, const UplinkPacket& packet, PacketCipher& cipher,
+                      DatagramBuffer& buffer);
+ByteSpan write_downlink(MediaHeader header, const DownlinkPacket& packet, PacketCipher& cipher,
+                        DatagramBuffer& buffer);
+
+/// Both return nothing if `datagram` is malformed or not authentic. Spans point into `buffer`.
+std::optional<UplinkPacket> read_uplink(ByteSpan datagram, PacketCipher& cipher,
+                                        DatagramBuffer& buffer);
+std::optional<DownlinkPacket> read_downlink(ByteSpan datagram, PacketCipher& cipher,
+                                            DatagramBuffer& buffer);
+
+/// Accepts each packet counter once, allowing reordering by up to 63 packets.
+class ReplayWindow {
+ public:
+  bool accept_counter(uint32_t counter);
+  [[nodiscard]] uint32_t get_highest_counter() const { return highest_counter_; }
+
+ private:
+  uint32_t highest_counter_ = 0;
+  uint64_t seen_mask_ = 1;  ///< Bit i: highest_counter_ - i.
+};
+
+}  // namespace cuckoo::protocol

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <array>
+
+#include "common/datagram.h"
+
+namespace cuckoo::protocol {
+
+/// A datagram's first byte. The high four bits are the protocol version.
+enum class PacketType : uint8_t {
+  kInvalid = 0,
+  kHello = 0x11,
+  kWelcome = 0x12,
+  kUplink = 0x13,
+  kDownlink = 0x14,
+  kHeartbeat = 0x15,
+};
+
+using DatagramBuffer = std::array<uint8_t, kMaxDatagramBytes>;
+
+inline PacketType get_packet_type(ByteSpan datagram) {
+  return datagram.empty() ? PacketType::kInvalid : PacketType{datagram[0]};
+}
+
+/// Orders a room's primaries: (counter << 32) | id of the pb::MixerEndpoint.
+using Epoch = uint64_t;
+
+constexpr uint32_t get_primary_id(Epoch epoch) { return static_cast<uint32_t>(epoch); }
+constexpr uint32_t get_epoch_counter(Epoch epoch) { return static_cast<uint32_t>(epoch >> 32); }
+constexpr Epoch make_epoch(uint32_t counter, uint32_t primary_id) {
+  return Epoch{counter} << 32 | primary_id;
+}
+
+}  // namespace cuckoo::protocol

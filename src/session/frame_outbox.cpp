@@ -1,0 +1,75 @@
+#include "session/frame_outbox.h"
+
+#include <algorithm>
+
+#include "protocol/room_state.h"
+
+namespace cuckoo::session {
+
+void FrameOutbox::add_frame(Time now, const CapturedFrame& frame) {
+  std::ranges::rotate(recent_, recent_.end() - 1);
+  StoredFrame& stored = recent_.front();
+  stored.serial = frame.stamp.is_recorded() ? next_serial_++ : 0;
+  stored.tick = frame.tick;
+  stored.stamp = frame.stamp;
+  stored.last_sent = now;
+  stored.payload.assign(frame.payload.begin(), frame.payload.end());
+  if (frame.stamp.is_recorded()) unsaved_.push_back(stored);
+}
+
+bool FrameOutbox::append_frame(const StoredFrame& frame, protocol::UplinkPacket& packet,
+                               size_t& byte_budget) {
+  const size_t size = frame.payload.size() + protocol::kMaxFrameOverheadBytes;
+  if (frame.payload.empty() || size > byte_budget || packet.frame_count == packet.frames.size())
+    return false;
+  byte_budget -= size;
+  packet.frames[packet.frame_count++] = {true, frame.serial, frame.tick, frame.stamp,
+                                         frame.payload};
+  return true;
+}
+
+void FrameOutbox::append_recent_frames(size_t count, protocol::UplinkPacket& packet,
+                                       size_t& byte_budget) const {
+  for (const StoredFrame& frame : std::span(recent_).first(count))
+    append_frame(frame, packet, byte_budget);
+}
+
+void FrameOutbox::append_missing_frames(Time now, Time sent_before,
+                                        const protocol::SaveProgress& progress,
+                                        protocol::UplinkPacket& packet, size_t& byte_budget) {
+  const uint32_t first_serial = get_first_unsaved_serial();
+  const uint32_t end = std::min(
+      {progress.accepted_end + 64, progress.saved_end + protocol::kSaveWindowFrames, next_serial_});
+  for (uint32_t serial = std::max(progress.accepted_end, first_serial); serial < end; ++serial) {
+    StoredFrame& frame = unsaved_[serial - first_serial];
+    const bool is_accepted = (progress.accepted_mask >> (serial - progress.accepted_end) & 1) != 0;
+    if (is_accepted || frame.last_sent >= sent_before) continue;
+    if (!append_frame(frame, packet, byte_budget)) return;
+    frame.last_sent = now;
+  }
+}
+
+Stamp FrameOutbox::pop_oldest_frame() {
+  const Stamp stamp = unsaved_.front().stamp;
+  unsaved_.pop_front();
+  return stamp;
+}
+
+void FrameOutbox::confirm_saved(uint32_t saved_end) {
+  while (!unsaved_.empty() && unsaved_.front().serial < saved_end) {
+    observer_.on_frame_saved(pop_oldest_frame());
+  }
+}
+
+void FrameOutbox::abandon_unwritable(const pb::RoomState& state) {
+  while (!unsaved_.empty() &&
+         !protocol::is_take_writable(state, unsaved_.front().stamp.take_number)) {
+    observer_.on_frame_abandoned(pop_oldest_frame());
+  }
+}
+
+std::optional<Stamp> FrameOutbox::get_first_unsaved_stamp() const {
+  return unsaved_.empty() ? std::nullopt : std::optional(unsaved_.front().stamp);
+}
+
+}  // namespace cuckoo::session

@@ -1,0 +1,98 @@
+#pragma once
+
+#include "protocol/announcement_log.h"
+#include "session/frame_outbox.h"
+#include "session/mixer_link.h"
+
+namespace cuckoo::session {
+
+/// A client's UDP traffic with its room's mixers: which of them is primary, when to alarm the
+/// standbys, and what goes into each packet.
+class MediaChannel {
+ public:
+  /// Receives the announcements of a packet, before its mix is delivered.
+  using AnnouncementHandler = std::function<void(ByteSpan)>;
+
+  /// `state` and `announcements` are the session's, and are read whenever a packet is built.
+  MediaChannel(DatagramSender& socket, SessionObserver& observer, const SessionOptions& options,
+               const pb::RoomState& state, const protocol::AnnouncementLog& announcements);
+
+  /// Closes all links; update_placement() opens new ones as `member`.
+  void set_identity(const pb::Member& member, const protocol::Key& member_key);
+  /// Makes the links match the state's placement.
+  void update_placement(Time now, Random& random);
+
+  void receive_datagram(Time now, const SocketAddress& source, ByteSpan datagram,
+                        const AnnouncementHandler& announcement_handler);
+  /// Returns false if `frame` does not follow the earlier ones.
+  bool send_frame(Time now, const CapturedFrame& frame);
+  /// Sends whatever is due. Returns when to call again.
+  Time poll(Time now, Random& random);
+
+  void set_audio_report(const AudioReport& report) { audio_report_ = report; }
+  FrameOutbox& get_outbox() { return outbox_; }
+  [[nodiscard]] const FrameOutbox& get_outbox() const { return outbox_; }
+  /// When a primary last acknowledged a new packet, or the links were opened.
+  [[nodiscard]] Time get_last_acknowledged() const { return last_acknowledged_; }
+  /// The highest event sequence number that a mixer has reported.
+  [[nodiscard]] uint32_t get_newest_sequence() const;
+  /// Accurate to the link's jitter. The audio path keeps its own, finer estimate.
+  [[nodiscard]] std::optional<RoomTime> estimate_room_time(Time now) const;
+
+ private:
+  /// What a packet carries besides the channel's state and the frames that the primary lacks.
+  struct PacketContent {
+    size_t recent_frame_count = 0;
+    bool has_new_frame = false;
+    std::optional<Tick> resend_tick;
+    bool requires_frames = false;
+  };
+
+  [[nodiscard]] const MixerLink* find_link(uint32_t mixer_id) const;
+  [[nodiscard]] bool is_primary(const MixerLink& link) const;
+  [[nodiscard]] bool is_streaming_to(const MixerLink& link) const;
+  [[nodiscard]] protocol::Health get_primary_health() const;
+  [[nodiscard]] Time get_alarm_deadline() const;
+  [[nodiscard]] Duration get_send_interval(Time now, const MixerLink& link) const;
+  [[nodiscard]] bool is_capturing(Time now) const;
+  void update_epoch();
+  void raise_alarm(Time now);
+  void record_acknowledgement(Time now, const ClockSample& sample);
+  void request_repairs(Time now, MixerLink& link, const protocol::DownlinkPacket& packet);
+  void deliver_mixes(const protocol::DownlinkPacket& packet);
+  void settle_idle_segments(Time now);
+  void send_packet(Time now, MixerLink& link, const PacketContent& content);
+
+  DatagramSender& socket_;
+  SessionObserver& observer_;
+  const SessionOptions options_;
+  const pb::RoomState& state_;
+  const protocol::AnnouncementLog& announcements_;
+
+  protocol::Hello identity_;
+  protocol::Key member_key_{};
+  uint8_t own_seat_mask_ = 0;
+  /// In the placement's order.
+  std::vector<MixerLink> links_;
+  protocol::Epoch epoch_ = 0;
+  Time last_acknowledged_;
+  std::optional<ClockSample> last_clock_sample_;
+  Duration round_trip_{};
+  std::optional<RoomTime> alarm_time_;
+
+  FrameOutbox outbox_;
+  AudioReport audio_report_;
+  Tick next_capture_tick_ = 0;
+  /// Every later frame has a higher stamp.
+  Stamp min_capture_stamp_;
+  std::optional<Time> last_capture_;
+
+  /// The newest mix received, and the first tick of its epoch.
+  protocol::Epoch mix_epoch_ = 0;
+  Tick mix_epoch_first_tick_ = 0;
+  Tick last_mix_tick_ = 0;
+  std::optional<Time> last_uplink_loss_;
+  std::optional<Time> last_downlink_loss_;
+};
+
+}  // namespace cuckoo::session
