@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "harness/history/hash.h"
 #include "harness/history/records.h"
 #include "session/session.h"
 
@@ -11,8 +12,6 @@
 namespace cuckoo::history {
 
 class SpeakerProbe;
-
-uint32_t hash_payload(ByteSpan payload);
 
 /// Records the outcome of the request that created the room.
 void record_admission(RoomHistory& room, Duration send_time, Duration now,

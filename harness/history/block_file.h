@@ -1,0 +1,22 @@
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+
+namespace cuckoo::history {
+
+/// Covers the history and the summary.
+inline constexpr uint32_t kFormatVersion = 1;
+
+/// A versioned file of checksummed blocks. `kind` is "history" or "summary".
+Status write_block_file(const std::filesystem::path& path, std::string_view kind,
+                        std::span<const std::string> blocks);
+/// Returns at least one block.
+Result<std::vector<std::string>> read_block_file(const std::filesystem::path& path,
+                                                 std::string_view kind);
+
+}  // namespace cuckoo::history

@@ -1,0 +1,182 @@
+#include "harness/history/recorder.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "harness/history/codec.h"
+#include "harness/history/speaker_probe.h"
+
+namespace cuckoo::history {
+namespace {
+
+constexpr Duration kClockSamplePeriod = 200ms;
+
+template <typename T>
+uint32_t get_error_code(const Result<T>& outcome) {
+  return outcome ? 0 : static_cast<uint32_t>(outcome.error().code);
+}
+
+TakeHistory& find_or_add_take(RoomHistory& room, uint32_t take_number) {
+  const auto take = std::ranges::find(room.takes, take_number, &TakeHistory::number);
+  return take != room.takes.end() ? *take : room.takes.emplace_back(TakeHistory{take_number});
+}
+
+SegmentRecord make_segment_record(Duration now, const pb::Segment& segment, bool is_from_snapshot) {
+  return {to_timestamp(now),
+          is_from_snapshot,
+          segment.start_tick(),
+          {segment.sequence(), segment.start_frame_index(), segment.take_number()},
+          segment.left_frame_index()};
+}
+
+void record_placement(RoomHistory& room, Duration now, uint32_t sequence,
+                      const pb::Placement& placement) {
+  PlacementRecord record{to_timestamp(now), sequence};
+  for (const pb::MixerEndpoint& mixer : placement.mixers()) {
+    room.mixer_nodes[mixer.id()] = mixer.node_id();
+    record.mixer_ids.push_back(mixer.id());
+  }
+  if (room.placements.empty() || sequence > room.placements.back().sequence) {
+    room.placements.push_back(std::move(record));
+  }
+}
+
+}  // namespace
+
+void record_admission(RoomHistory& room, Duration send_time, Duration now,
+                      const Result<RoomId>& outcome) {
+  room.admission = {{to_timestamp(send_time), to_timestamp(now)}, get_error_code(outcome)};
+  if (outcome) room.room_id = *outcome;
+}
+
+size_t record_command(RoomHistory& room, Duration now, const pb::Command& command) {
+  room.commands.push_back(
+      {command.id(),
+       static_cast<uint32_t>(command.kind()),
+       command.frame_index(),
+       {{to_timestamp(now)}, static_cast<uint32_t>(ErrorCode::kUnknownOutcome)}});
+  return room.commands.size() - 1;
+}
+
+void record_command_outcome(RoomHistory& room, size_t command_index, Duration now,
+                            const Result<pb::RoomEvent>& outcome) {
+  CommandRecord& command = room.commands.at(command_index);
+  command.request.interval.end = to_timestamp(now);
+  command.request.error_code = get_error_code(outcome);
+  if (outcome) command.sequence = outcome->sequence();
+}
+
+void record_take_finished(RoomHistory& room, uint32_t take_number, Duration now) {
+  TakeHistory& take = find_or_add_take(room, take_number);
+  take.finish_time = std::min(take.finish_time, to_timestamp(now));
+}
+
+void record_take_read(RoomHistory& room, uint32_t take_number, Result<TakeContent> content) {
+  TakeHistory& take = find_or_add_take(room, take_number);
+  if (!content) return take.read_errors.push_back(content.error().message);
+  take.read_hashes.push_back(hash_payload(as_byte_span(encode_value(*content))));
+  if (take.read_hashes.size() == 1) take.content = std::move(*content);
+}
+
+ClientRecorder::ClientRecorder(RoomHistory& room, ClientDescription description, Duration now)
+    : room_(room), client_(room.clients.emplace_back()) {
+  client_.description = std::move(description);
+  client_.start_time = to_timestamp(now);
+}
+
+ClientRecorder::~ClientRecorder() = default;
+
+void ClientRecorder::record_join(Duration now, const pb::RoomState& state, const pb::Member& self) {
+  seat_index_ = static_cast<uint8_t>(self.seat_index());
+  client_.joins.push_back({to_timestamp(now), self.id(), self.join_sequence(), seat_index_});
+  client_.events.push_back({to_timestamp(now), state.sequence(), true});
+  for (const pb::Segment& segment : state.segments()) {
+    client_.segments.push_back(make_segment_record(now, segment, true));
+  }
+  record_placement(room_, now, state.sequence(), state.placement());
+}
+
+void ClientRecorder::record_event(Duration now, const pb::RoomEvent& event) {
+  const pb::Command& command = event.command();
+  client_.events.push_back({to_timestamp(now), event.sequence(), false, command.id(),
+                            static_cast<uint32_t>(command.kind()),
+                            hash_payload(as_byte_span(event.SerializeAsString()))});
+  if (event.has_segment()) {
+    client_.segments.push_back(make_segment_record(now, event.segment(), false));
+  }
+  if (event.has_placement()) record_placement(room_, now, event.sequence(), event.placement());
+  if (command.kind() == pb::COMMAND_FINISH_TAKE) {
+    record_take_finished(room_, command.take_number(), now);
+  }
+}
+
+void ClientRecorder::record_capture(const session::CapturedFrame& frame, Duration microphone_time,
+                                    bool is_voiced) {
+  client_.captures.push_back({frame.tick, frame.stamp, to_timestamp(microphone_time),
+                              hash_payload(frame.payload), seat_index_, is_voiced});
+}
+
+void ClientRecorder::record_mix(const session::MixFrame& frame, Duration departure_time,
+                                LinkFate fate) {
+  client_.mixes.push_back({.tick = frame.tick,
+                           .stamp = frame.stamp,
+                           .departure_time = to_timestamp(departure_time),
+                           .epoch_counter = static_cast<uint32_t>(frame.epoch >> 32),
+                           .mixer_id = static_cast<uint32_t>(frame.epoch),
+                           .deadline = to_timestamp(frame.deadline),
+                           .next_deadline = to_timestamp(frame.next_deadline),
+                           .payload_size = static_cast<uint16_t>(frame.payload.size()),
+                           .delay_samples = static_cast<int16_t>(frame.delay_samples),
+                           .opus_toc = frame.payload.empty() ? uint8_t{0} : frame.payload[0],
+                           .mixed_seats = frame.mixed_seats,
+                           .concealed_seats = frame.concealed_seats,
+                           .is_repair = frame.is_repair,
+                           .fate = fate});
+  if (client_.description.has_audio_path) {
+    client_.mix_payloads.emplace_back(frame.payload.begin(), frame.payload.end());
+  }
+}
+
+void ClientRecorder::record_clock_sample(uint32_t mixer_id, RoomTime room_time,
+                                         Duration departure_time) {
+  const Duration since_origin = room_time.time_since_epoch();
+  const ClockRecord sample{mixer_id, since_origin.count(), to_timestamp(departure_time)};
+  if (!room_.clock_samples.empty()) {
+    ClockRecord& last = room_.clock_samples.back();
+    const Duration last_since_origin(last.room_time_ns);
+    if (last.mixer_id == mixer_id &&
+        last_since_origin / kClockSamplePeriod == since_origin / kClockSamplePeriod) {
+      if (departure_time - since_origin < last.departure_time - last_since_origin) last = sample;
+      return;
+    }
+  }
+  room_.clock_samples.push_back(sample);
+}
+
+void ClientRecorder::record_playout(const PlayoutRecord& playout) {
+  client_.playouts.push_back(playout);
+}
+
+void ClientRecorder::record_speaker_output(Duration first_sample_time,
+                                           std::span<const float> samples) {
+  if (!speaker_probe_) speaker_probe_ = std::make_unique<SpeakerProbe>(room_, client_);
+  speaker_probe_->add_output(first_sample_time, samples);
+}
+
+void ClientRecorder::record_save(Duration now, Stamp stamp, bool is_abandoned) {
+  client_.saves.push_back({stamp, to_timestamp(now), is_abandoned});
+}
+
+void ClientRecorder::record_client_event(ClientEventKind kind, Duration start_time,
+                                         Duration end_time) {
+  client_.client_events.push_back({kind, {to_timestamp(start_time), to_timestamp(end_time)}});
+}
+
+void ClientRecorder::record_end(Duration now, EndReason reason, std::string error_message) {
+  if (client_.end_reason != EndReason::kRunning) return;
+  client_.end_time = to_timestamp(now);
+  client_.end_reason = reason;
+  client_.error_message = std::move(error_message);
+}
+
+}  // namespace cuckoo::history

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <optional>
+
+#include "harness/markers/marker.h"
+
+namespace cuckoo::markers {
+
+/// How far from its expected position a marker is looked for: 30 ms.
+inline constexpr int kSearchSamples = 1440;
+
+/// Looks for the marker `id` of a voice in `seat_index`, whose frame should start at
+/// `audio[expected_index]`. Returns how many samples later it starts, or nullopt if it is absent.
+std::optional<double> locate_marker(std::span<const float> audio, int64_t expected_index,
+                                    size_t seat_index, MarkerId id);
+
+}  // namespace cuckoo::markers
