@@ -3,20 +3,35 @@
 #include <cstdint>
 #include <span>
 
-#include "common/time.h"
+#include "audio/signal.h"
 
 namespace cuckoo::client {
 
 /// The most that each of a device's two latencies can be.
 inline constexpr Duration kMaxDeviceLatency = 500ms;
+inline constexpr int kMaxBlockSamples = 4096;
 
 struct DeviceLatency {
-  /// From the end of a block's input at the microphone to its callback.
+  /// From a block's first input sample at the microphone to its callback.
   Duration input{};
-  /// From a callback to the start of its output at the speaker.
+  /// From a callback to its first output sample at the speaker.
   Duration output{};
 
   bool operator==(const DeviceLatency&) const = default;
+};
+
+/// One callback of a full-duplex device.
+struct DeviceBlock {
+  /// Samples in all earlier blocks.
+  int64_t index = 0;
+  int sample_count = 0;
+  Time callback_time;
+  DeviceLatency latency;
+
+  /// When the callback of a block that started at `sample_index` would run.
+  [[nodiscard]] Time get_sample_time(double sample_index) const {
+    return callback_time + audio::from_samples(sample_index - static_cast<double>(index));
+  }
 };
 
 /// The point of the backing track that one output sample carries.

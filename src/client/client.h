@@ -1,7 +1,12 @@
 #pragma once
 
+#include <functional>
+
 #include "client/client_observer.h"
 #include "client/client_options.h"
+#include "client/timing.h"
+#include "song_clock/clock_estimator.h"
+#include "song_clock/delay_estimator.h"
 
 namespace cuckoo::client {
 
@@ -12,6 +17,49 @@ struct ClientEnvironment {
   DatagramSender& socket;
   session::ControlChannel& control_channel;
   ClientObserver& observer;
+};
+
+/// The network thread's half of a member: the session, and the estimates of the room clock and the
+/// downlink. The other half is an AudioPath, or a load generator's stand-in for one.
+class Client final : private session::SessionObserver {
+ public:
+  using MixFrameSink = std::function<void(const session::MixFrame&, Time received_at)>;
+
+  /// Starts joining at once.
+  Client(const ClientEnvironment& environment, const ClientOptions& options, MixFrameSink sink);
+
+  session::Session& get_session() { return *session_; }
+  [[nodiscard]] const Timing& get_timing() const { return timing_; }
+  void submit_frame(const CaptureReport& frame);
+
+ private:
+  void on_joined(const pb::RoomState& state, const pb::Member& self) override;
+  void on_room_event(const pb::RoomEvent& event, const pb::RoomState& state) override;
+  void on_clock_sample(const session::ClockSample& sample) override;
+  void on_mix_frame(const session::MixFrame& frame) override;
+  void on_frame_sending(Tick tick, uint32_t mixer_id) override {
+    observer_.on_frame_sending(tick, mixer_id);
+  }
+  void on_frame_saved(Stamp stamp) override { observer_.on_frame_saved(stamp); }
+  void on_frame_abandoned(Stamp stamp) override { observer_.on_frame_abandoned(stamp); }
+  void on_ended(const Status& status) override;
+
+  /// Returns false if a frame of `tick` has arrived before.
+  bool mark_tick_received(Tick tick);
+  void update_timing(const session::MixFrame& frame);
+
+  Scheduler& scheduler_;
+  ClientObserver& observer_;
+  ClientOptions options_;
+  MixFrameSink sink_;
+  Timing timing_;
+  song_clock::ClockEstimator clock_;
+  Tick newest_tick_ = 0;
+  /// Bit i is newest_tick_ - i.
+  uint64_t received_ticks_ = 0;
+  song_clock::DelayPolicy policy_;
+  song_clock::DelayEstimator downlink_;
+  std::shared_ptr<session::Session> session_;
 };
 
 }  // namespace cuckoo::client

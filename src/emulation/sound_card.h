@@ -10,7 +10,7 @@ struct SoundCardOptions {
   /// Amplitude and period of a sinusoid that is added to the skew.
   double wander_ppm = 0;
   Duration wander_period = 60s;
-  /// Samples per callback. Buffering one period each way adds to `latency`.
+  /// Samples per callback. One period adds to the input latency.
   int period_samples = 96;
   client::DeviceLatency latency;
   /// False makes the device report zero latency: a planted bug for the alignment check.
@@ -22,13 +22,13 @@ class SoundCard {
  public:
   SoundCard(const SoundCardOptions& options, Time start_time);
 
-  /// The time at which the card has run for `sample_index` samples.
-  [[nodiscard]] Time get_sample_time(int64_t sample_index) const;
-  [[nodiscard]] int get_period_samples() const { return options_.period_samples; }
+  /// The period that contains `sample_index`, with the latency that the card then reports.
+  [[nodiscard]] client::DeviceBlock get_block(int64_t sample_index) const;
 
   void change_latency(client::DeviceLatency latency, Time report_time);
-  [[nodiscard]] client::DeviceLatency get_true_latency() const { return options_.latency; }
-  [[nodiscard]] client::DeviceLatency get_reported_latency(Time now) const;
+  [[nodiscard]] Duration get_true_output_latency() const { return options_.latency.output; }
+  /// How many samples after an output sample the voice sung against it is truly captured.
+  [[nodiscard]] size_t get_true_round_trip_samples() const;
 
  private:
   SoundCardOptions options_;

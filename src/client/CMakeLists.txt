@@ -1,0 +1,1 @@
+cuckoo_add_module(client DEPENDS cuckoo_audio cuckoo_session cuckoo_song_clock)

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <atomic>
+
+#include "audio/limiter.h"
+#include "client/client.h"
+#include "client/mix_player.h"
+#include "client/singer_path.h"
+#include "common/spsc_queue.h"
+
+namespace cuckoo::client {
+
+/// The audio thread's half of a member. It meets the network thread, which may be the same thread,
+/// only through wait-free queues.
+class AudioPath {
+ public:
+  /// The references must outlive it.
+  AudioPath(const ClientOptions& options, BackingTrack& backing_track, ClientObserver& observer);
+
+  /// Audio thread: handles one callback of at most kMaxBlockSamples samples each way, without
+  /// allocating, locking or blocking. `positions` receives the backing position of as many leading
+  /// output samples as it can hold.
+  void process_block(Time callback_time, DeviceLatency latency, std::span<const float> input,
+                     std::span<float> output, std::span<SongPosition> positions);
+
+  /// Network thread: the sink to construct the Client with.
+  Client::MixFrameSink get_mix_frame_sink();
+  /// Network thread: submits the captured frames, and passes the client's timing on.
+  void exchange_with(Client& client);
+  /// Network thread: the report that was last given to the session.
+  [[nodiscard]] const session::AudioReport& get_audio_report() const { return sent_report_; }
+
+  /// Any thread. A muted microphone sends and saves nothing.
+  void set_muted(bool is_muted) { is_muted_ = is_muted; }
+
+ private:
+  struct ReceivedFrame {
+    session::MixFrame frame;
+    Time received_at;
+    PayloadBuffer payload;
+  };
+  struct EncodedFrame {
+    CaptureReport report;
+    session::AudioReport audio_report;
+    PayloadBuffer payload;
+  };
+
+  void drain_network_queues();
+  void queue_captured_frames(const DeviceBlock& block);
+
+  /// The first two fill only while the device is stopped, and the third if the network thread
+  /// stalls for 20 s. New elements are then dropped.
+  SpscQueue<Timing> timing_updates_{4};
+  SpscQueue<ReceivedFrame> received_frames_{64};
+  SpscQueue<EncodedFrame> encoded_frames_{1024};
+  std::atomic<bool> is_muted_ = false;
+  std::atomic<uint32_t> concealed_count_ = 0;
+
+  session::AudioReport sent_report_;
+
+  Timing timing_;
+  DeviceBlock block_;
+  SingerPath singer_;
+  MixPlayer player_;
+  audio::Limiter limiter_{1};
+};
+
+}  // namespace cuckoo::client

@@ -1,0 +1,94 @@
+#include "client/capture_schedule.h"
+
+#include <cmath>
+
+#include "audio/interpolator.h"
+#include "audio/opus_codec.h"
+
+namespace cuckoo::client {
+namespace {
+
+/// A smaller change of the reported latency is not worth a fade.
+constexpr double kMinLatencyChangeSamples = audio::to_samples(250us);
+
+double get_round_trip_samples(const DeviceBlock& block) {
+  return audio::to_samples(block.latency.input + block.latency.output);
+}
+
+song_clock::SteeringInput make_steering_input(const Timing& timing, const DeviceBlock& block) {
+  const double samples_until_sent =
+      get_round_trip_samples(block) + audio::Interpolator::kRadius + audio::kCodecDelaySamples;
+  const RoomTime room_time = timing.to_room_time(block.callback_time);
+  return {.index = static_cast<double>(block.index),
+          .clock_position = audio::to_samples(room_time.time_since_epoch()) + samples_until_sent,
+          .target_lead_samples = audio::to_samples(timing.lead)};
+}
+
+}  // namespace
+
+CaptureSchedule::CaptureSchedule(const Timing& timing, const DeviceBlock& block, bool steers_clock)
+    : round_trip_samples_(get_round_trip_samples(block)),
+      steering_(make_steering_input(timing, block), steers_clock) {
+  skip_silent_frames();
+}
+
+void CaptureSchedule::begin_block(const Timing& timing, const DeviceBlock& block) {
+  const double round_trip = get_round_trip_samples(block);
+  if (std::abs(round_trip - round_trip_samples_) > kMinLatencyChangeSamples) {
+    // When the latency falls, the device drops the positions that were in flight.
+    const auto switch_index = static_cast<double>(block.index + song_clock::kFadeSamples);
+    const double begin = get_output_map().get_position(switch_index - round_trip_samples_);
+    latency_gap_ = {begin,
+                    std::max(begin, get_output_map().get_position(switch_index - round_trip))};
+    previous_round_trip_samples_ = std::exchange(round_trip_samples_, round_trip);
+    steering_.request_resynchronization();
+  }
+  steering_.update_map(make_steering_input(timing, block), timing.timeline);
+}
+
+double CaptureSchedule::get_input_index(double position) const {
+  return get_output_map().get_index(position) +
+         (position < latency_gap_.begin ? previous_round_trip_samples_ : round_trip_samples_);
+}
+
+float CaptureSchedule::get_input_gain(double position) const {
+  return get_output_map().get_gain(position) * latency_gap_.get_gain(position);
+}
+
+double CaptureSchedule::get_frame_position() const {
+  return song_clock::get_tick_position(tick_) + audio::kCodecDelaySamples;
+}
+
+double CaptureSchedule::get_ready_index() const {
+  return get_input_index(get_frame_position() + kFrameSamples - 1) + audio::Interpolator::kRadius;
+}
+
+CaptureReport CaptureSchedule::finish_frame(const Timing& timing, const DeviceBlock& block,
+                                            session::AudioReport& audio_report) {
+  audio_report.lead =
+      get_tick_end(tick_) - timing.to_room_time(block.get_sample_time(get_ready_index()));
+  audio_report.drift_ppm = steering_.get_drift_ppm();
+
+  const double position = song_clock::get_tick_position(tick_);
+  const auto overlaps_frame = [&](const song_clock::Gap& gap) {
+    return gap.overlaps_frame(position);
+  };
+  const CaptureReport report{
+      .tick = tick_,
+      .sung_at = block.get_sample_time(get_input_index(position)) - block.latency.input,
+      .ready_at = block.callback_time,
+      .is_complete = !overlaps_frame(latency_gap_) &&
+                     std::ranges::none_of(get_output_map().get_recent_gaps(), overlaps_frame)};
+  ++tick_;
+  skip_silent_frames();
+  return report;
+}
+
+void CaptureSchedule::skip_silent_frames() {
+  for (const song_clock::Gap& gap : get_output_map().get_recent_gaps()) {
+    if (gap.begin > get_frame_position()) continue;
+    tick_ = std::max(tick_, song_clock::get_position_tick(gap.end - audio::kCodecDelaySamples));
+  }
+}
+
+}  // namespace cuckoo::client

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "client/audio_device.h"
+#include "client/client_observer.h"
+#include "client/timing.h"
+#include "song_clock/steering.h"
+
+namespace cuckoo::client {
+
+/// Steers a singer's backing track, and says which input samples make up each frame. It handles no
+/// audio. Positions and indices are those of song_clock/position_map.h.
+class CaptureSchedule {
+ public:
+  CaptureSchedule(const Timing& timing, const DeviceBlock& block, bool steers_clock);
+
+  /// Call before handling `block`. Blocks may be left out.
+  void begin_block(const Timing& timing, const DeviceBlock& block);
+
+  [[nodiscard]] const song_clock::PositionMap& get_output_map() const {
+    return steering_.get_map();
+  }
+  /// The input sample that was sung while `position` was audible.
+  [[nodiscard]] double get_input_index(double position) const;
+  [[nodiscard]] float get_input_gain(double position) const;
+
+  [[nodiscard]] Tick get_tick() const { return tick_; }
+  /// The position of the encoder's first input sample for get_tick().
+  [[nodiscard]] double get_frame_position() const;
+  /// The last input sample that the frame of get_tick() depends on.
+  [[nodiscard]] double get_ready_index() const;
+
+  /// Describes the frame of get_tick(), which `block` completed, except for its stamp and payload.
+  /// Updates the lead and drift in `audio_report`, and moves to the next frame.
+  CaptureReport finish_frame(const Timing& timing, const DeviceBlock& block,
+                             session::AudioReport& audio_report);
+
+ private:
+  void skip_silent_frames();
+
+  Tick tick_ = 0;
+  double round_trip_samples_;
+  /// Applies to positions before latency_gap_.
+  double previous_round_trip_samples_ = 0;
+  song_clock::Gap latency_gap_;
+  song_clock::Steering steering_;
+};
+
+}  // namespace cuckoo::client

@@ -1,0 +1,99 @@
+#include "client/client.h"
+
+#include "protocol/room_state.h"
+
+namespace cuckoo::client {
+namespace {
+
+constexpr int kMinDownlinkSampleCount = 5;
+constexpr Tick kBudgetIntervalTicks = 8;
+/// A larger change of the clock estimate invalidates the delays measured against it.
+constexpr Duration kMaxClockCorrection = 10ms;
+/// A lead is fixed for a whole song, so it must not follow a delay spike just before the play.
+constexpr Duration kMaxLeadGrowthPerFrame = 400us;
+
+}  // namespace
+
+Client::Client(const ClientEnvironment& environment, const ClientOptions& options,
+               MixFrameSink sink)
+    : scheduler_(environment.scheduler),
+      observer_(environment.observer),
+      options_(options),
+      sink_(std::move(sink)),
+      session_(session::create_session(scheduler_, environment.random, environment.socket,
+                                       environment.control_channel, *this, options.session)) {}
+
+void Client::submit_frame(const CaptureReport& frame) {
+  if (session_->submit_frame({frame.tick, frame.stamp, frame.payload})) {
+    observer_.on_frame_captured(frame);
+  }
+}
+
+void Client::on_joined(const pb::RoomState& state, const pb::Member& self) {
+  policy_ = song_clock::make_delay_policy(
+      options_.playout, static_cast<song_clock::Preset>(state.settings().preset()));
+  timing_.is_singer = self.role() != pb::ROLE_LISTENER;
+  timing_.timeline = protocol::make_timeline(state);
+  observer_.on_joined(state, self);
+}
+
+void Client::on_room_event(const pb::RoomEvent& event, const pb::RoomState& state) {
+  if (event.has_segment()) timing_.timeline = protocol::make_timeline(state);
+  observer_.on_room_event(event, state);
+}
+
+void Client::on_clock_sample(const session::ClockSample& sample) {
+  const Duration previous_offset = clock_.get_offset();
+  const Duration reply_sent = sample.room_time.time_since_epoch();
+  clock_.record_sample(
+      sample.reply_received,
+      {.lower = reply_sent - sample.reply_received.time_since_epoch(),
+       .upper = reply_sent - sample.hold_time - sample.request_sent.time_since_epoch()});
+  timing_.clock_offset = clock_.get_offset();
+  if (std::chrono::abs(timing_.clock_offset - previous_offset) > kMaxClockCorrection)
+    downlink_ = {};
+  observer_.on_clock_sample(sample);
+}
+
+void Client::on_mix_frame(const session::MixFrame& frame) {
+  const Time now = scheduler_.now();
+  if (clock_.is_synchronized() && mark_tick_received(frame.tick)) {
+    downlink_.record_delay(timing_.to_room_time(now) - get_tick_end(frame.tick) - frame.deadline);
+    if (frame.tick == newest_tick_) update_timing(frame);
+  }
+  sink_(frame, now);
+  observer_.on_mix_frame(frame);
+}
+
+void Client::on_ended(const Status& status) {
+  timing_.is_running = false;
+  observer_.on_ended(status);
+}
+
+bool Client::mark_tick_received(Tick tick) {
+  constexpr Tick kHistoryTicks = 64;
+  if (tick > newest_tick_) {
+    const Tick advance = tick - std::exchange(newest_tick_, tick);
+    received_ticks_ = advance < kHistoryTicks ? received_ticks_ << advance : 0;
+  }
+  if (newest_tick_ - tick >= kHistoryTicks) return false;
+  const uint64_t bit = uint64_t{1} << (newest_tick_ - tick);
+  return (std::exchange(received_ticks_, received_ticks_ | bit) & bit) == 0;
+}
+
+void Client::update_timing(const session::MixFrame& frame) {
+  if (downlink_.get_sample_count() < kMinDownlinkSampleCount) return;
+  if (frame.tick % kBudgetIntervalTicks == 0 || downlink_.get_budget() == 0ns) {
+    downlink_.update_budget(policy_);
+  }
+  timing_.playout_delay = frame.next_deadline + downlink_.get_budget();
+  if (options_.uses_lead) {
+    // Until the mixer has measured the uplink, it is assumed to be like the downlink.
+    Duration lead = frame.suggested_lead > 0ns ? frame.suggested_lead : downlink_.get_budget();
+    if (timing_.is_running) lead = std::min(lead, timing_.lead + kMaxLeadGrowthPerFrame);
+    timing_.lead = std::min(lead, session::kMaxLead);
+  }
+  timing_.is_running = true;
+}
+
+}  // namespace cuckoo::client

@@ -1,0 +1,68 @@
+#include "client/mix_player.h"
+
+#include "song_clock/position_map.h"
+
+namespace cuckoo::client {
+
+void MixPlayer::store_frame(const session::MixFrame& frame, Time received_at) {
+  if (!schedule_.store_frame(frame, received_at)) return;
+  payloads_[PlayoutSchedule::get_slot_index(frame.tick)].set_bytes(frame.payload);
+}
+
+void MixPlayer::render_block(const Timing& timing, const DeviceBlock& block,
+                             std::span<float> output, std::span<SongPosition> positions) {
+  for (int i = 0; i < std::ssize(output); ++i) {
+    while (read_index_ >= ring_.get_readable_end()) {
+      const double buffered_samples = newest_period_.ring_end_index - read_index_;
+      append_period(timing, block, static_cast<double>(block.index + i) + buffered_samples);
+    }
+    output[i] += ring_.read_sample(read_index_);
+    if (!timing.is_singer && i < std::ssize(positions)) positions[i] = get_song_position();
+    read_index_ += rate_;
+  }
+}
+
+void MixPlayer::append_period(const Timing& timing, const DeviceBlock& block, double start_index) {
+  PlayoutPeriod period = schedule_.begin_period(timing, block, start_index);
+  rate_ = period.rate;
+  previous_period_ = std::exchange(newest_period_, {});
+  audio::PcmFrame samples{};
+  if (period.report) {
+    PlayoutReport& report = *period.report;
+    const PayloadBuffer& payload = payloads_[PlayoutSchedule::get_slot_index(report.tick)];
+    decoder_.decode_frame(report.is_concealed ? ByteSpan() : payload.get_bytes(), samples);
+    report.samples = samples;
+    observer_.on_frame_played(report);
+    newest_period_.end_position =
+        song_clock::get_tick_position(report.tick + 1) - report.delay_samples;
+    if (!timing.is_singer) add_backing(timing.timeline, report, samples);
+    if (!previous_period_.end_position) {
+      for (int i = 0; i < song_clock::kFadeSamples; ++i)
+        samples[i] *= song_clock::Gap{0, 0}.get_gain(i);
+    }
+    ring_.append_samples(stretcher_.stretch_frame(samples, period.length_change));
+  } else {
+    ring_.append_samples(std::span(samples).first(kFrameSamples + period.length_change));
+  }
+  newest_period_.ring_end_index = static_cast<double>(ring_.get_end_index());
+}
+
+void MixPlayer::add_backing(const Timeline& timeline, const PlayoutReport& report,
+                            audio::PcmFrame& samples) {
+  played_timeline_.extend_to(report.tick + 1, timeline);
+  played_timeline_.set_stamp(report.tick, report.stamp);
+  audio::PcmFrame backing;
+  played_timeline_.read_backing(
+      backing_track_, int64_t{report.tick} * kFrameSamples - report.delay_samples, backing);
+  std::ranges::transform(samples, backing, samples.begin(), std::plus());
+}
+
+SongPosition MixPlayer::get_song_position() const {
+  const BufferedPeriod& period =
+      read_index_ < previous_period_.ring_end_index ? previous_period_ : newest_period_;
+  if (!period.end_position) return {};
+  return played_timeline_.get_song_position(*period.end_position -
+                                            (period.ring_end_index - read_index_));
+}
+
+}  // namespace cuckoo::client

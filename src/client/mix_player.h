@@ -1,0 +1,51 @@
+#pragma once
+
+#include "audio/opus_codec.h"
+#include "audio/sample_ring.h"
+#include "audio/time_stretcher.h"
+#include "client/payload_buffer.h"
+#include "client/played_timeline.h"
+#include "client/playout_schedule.h"
+
+namespace cuckoo::client {
+
+/// Decodes, conceals, stretches and resamples the mix stream. A listener's backing track is added
+/// before the stretch, so the voices stay on its beat whatever the playout delay does.
+class MixPlayer {
+ public:
+  MixPlayer(BackingTrack& backing_track, ClientObserver& observer)
+      : backing_track_(backing_track), observer_(observer) {}
+
+  void store_frame(const session::MixFrame& frame, Time received_at);
+  /// Adds the block's samples to `output`. For a listener, also writes `positions`.
+  void render_block(const Timing& timing, const DeviceBlock& block, std::span<float> output,
+                    std::span<SongPosition> positions);
+
+  [[nodiscard]] uint32_t get_concealed_count() const { return schedule_.get_concealed_count(); }
+
+ private:
+  struct BufferedPeriod {
+    double ring_end_index = 0;
+    /// Empty for silence.
+    std::optional<double> end_position;
+  };
+
+  void append_period(const Timing& timing, const DeviceBlock& block, double start_index);
+  void add_backing(const Timeline& timeline, const PlayoutReport& report, audio::PcmFrame& samples);
+  [[nodiscard]] SongPosition get_song_position() const;
+
+  BackingTrack& backing_track_;
+  ClientObserver& observer_;
+  PlayoutSchedule schedule_;
+  std::array<PayloadBuffer, PlayoutSchedule::kSlotCount> payloads_{};
+  PlayedTimeline played_timeline_;
+  audio::Decoder decoder_;
+  audio::TimeStretcher stretcher_;
+  audio::SampleRing ring_{2048};
+  double read_index_ = 0;
+  double rate_ = 1;
+  BufferedPeriod previous_period_;
+  BufferedPeriod newest_period_;
+};
+
+}  // namespace cuckoo::client

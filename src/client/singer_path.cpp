@@ -1,0 +1,67 @@
+#include "client/singer_path.h"
+
+namespace cuckoo::client {
+
+void SingerPath::render_block(const Timing& timing, const DeviceBlock& block,
+                              std::span<float> output, std::span<SongPosition> positions) {
+  if (!schedule_) schedule_.emplace(timing, block, steers_clock_);
+  schedule_->begin_block(timing, block);
+  const song_clock::PositionMap& map = schedule_->get_output_map();
+  const double end_position =
+      map.get_position(static_cast<double>(block.index + std::ssize(output)));
+  const auto lookahead = static_cast<double>(backing_.size() + song_clock::kFadeSamples);
+  played_timeline_.extend_to(song_clock::get_position_tick(end_position + lookahead),
+                             timing.timeline);
+
+  for (int i = 0; i < std::ssize(output); ++i) {
+    const double position = map.get_position(static_cast<double>(block.index + i));
+    const float gain = map.get_gain(position);
+    if (gain == 0) continue;
+    output[i] = gain * read_backing_sample(position);
+    if (i < std::ssize(positions)) positions[i] = played_timeline_.get_song_position(position);
+  }
+}
+
+float SingerPath::read_backing_sample(double position) {
+  const auto whole = static_cast<int64_t>(std::floor(position));
+  if (whole + audio::Interpolator::kRadius >= backing_end_position_) {
+    const int64_t start = whole - audio::Interpolator::kRadius;
+    played_timeline_.read_backing(backing_track_, start, backing_);
+    backing_end_position_ = start + std::ssize(backing_);
+  }
+  const float* sample = &backing_[backing_.size() - (backing_end_position_ - whole)];
+  return interpolator_.interpolate_sample(sample, position - static_cast<double>(whole));
+}
+
+std::optional<CaptureReport> SingerPath::capture_frame(const Timing& timing,
+                                                       const DeviceBlock& block,
+                                                       session::AudioReport& audio_report) {
+  while (resample_input()) {
+    frame_sample_count_ = 0;
+    CaptureReport report = schedule_->finish_frame(timing, block, audio_report);
+    // After a jump of seconds, the stamps of the frames in flight are no longer known.
+    if (is_muted_ || !played_timeline_.contains_tick(report.tick)) continue;
+    report.stamp = played_timeline_.get_stamp(report.tick);
+    report.payload = encoder_.encode_frame(frame_);
+    return report;
+  }
+  return std::nullopt;
+}
+
+bool SingerPath::resample_input() {
+  for (; frame_sample_count_ < kFrameSamples; ++frame_sample_count_) {
+    const double position = schedule_->get_frame_position() + frame_sample_count_;
+    const double index = schedule_->get_input_index(position);
+    if (index >= microphone_.get_readable_end()) return false;
+    unmuted_sample_count_ = is_muted_ ? 0 : std::min(unmuted_sample_count_ + 1, kFrameSamples);
+    const float unmute_gain =
+        song_clock::Gap{.end = audio::Interpolator::kTapCount}.get_gain(unmuted_sample_count_);
+    const float gain =
+        unmute_gain * schedule_->get_input_gain(position) * played_timeline_.get_gain(position);
+    const float sample = gain * microphone_.read_sample(index);
+    frame_[frame_sample_count_] = std::isfinite(sample) ? sample : 0;
+  }
+  return true;
+}
+
+}  // namespace cuckoo::client

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <optional>
+
+#include "audio/opus_codec.h"
+#include "audio/sample_ring.h"
+#include "client/capture_schedule.h"
+#include "client/played_timeline.h"
+
+namespace cuckoo::client {
+
+/// Plays a singer's backing track at the steered position, and resamples the microphone onto the
+/// song's frame grid.
+class SingerPath {
+ public:
+  SingerPath(BackingTrack& backing_track, bool steers_clock)
+      : backing_track_(backing_track), steers_clock_(steers_clock) {}
+
+  /// Call for every block of the device, also before the client runs.
+  void append_input(std::span<const float> input) { microphone_.append_samples(input); }
+  /// Writes the backing track to `output`, and its song positions to `positions`.
+  void render_block(const Timing& timing, const DeviceBlock& block, std::span<float> output,
+                    std::span<SongPosition> positions);
+  /// Call after render_block() until it returns nullopt. The payload is valid until the next call.
+  std::optional<CaptureReport> capture_frame(const Timing& timing, const DeviceBlock& block,
+                                             session::AudioReport& audio_report);
+  /// While muted no frame is returned, and no later frame contains any of that input.
+  void set_muted(bool is_muted) { is_muted_ = is_muted; }
+
+ private:
+  float read_backing_sample(double position);
+  /// Returns whether the frame is complete.
+  bool resample_input();
+
+  BackingTrack& backing_track_;
+  bool steers_clock_;
+  bool is_muted_ = false;
+  std::optional<CaptureSchedule> schedule_;
+  PlayedTimeline played_timeline_;
+
+  const audio::Interpolator& interpolator_ = audio::Interpolator::get_instance();
+  int64_t backing_end_position_ = std::numeric_limits<int64_t>::min();
+  std::array<float, 256> backing_{};
+
+  audio::SampleRing microphone_{2 * kMaxBlockSamples};
+  audio::Encoder encoder_;
+  int unmuted_sample_count_ = 0;
+  int frame_sample_count_ = 0;
+  audio::PcmFrame frame_{};
+};
+
+}  // namespace cuckoo::client

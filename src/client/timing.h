@@ -1,0 +1,25 @@
+#pragma once
+
+#include "common/timeline.h"
+
+namespace cuckoo::client {
+
+/// What the network thread tells the audio thread. Trivially copyable.
+struct Timing {
+  /// False until the other fields are known, and again once the session has ended.
+  bool is_running = false;
+  bool is_singer = false;
+  /// Room time minus local time.
+  Duration clock_offset{};
+  /// The target for AudioReport::lead.
+  Duration lead{};
+  /// From the end of a tick until its mix frame can be expected to have arrived.
+  Duration playout_delay{};
+  Timeline timeline;
+
+  [[nodiscard]] RoomTime to_room_time(Time time) const {
+    return RoomTime(time.time_since_epoch() + clock_offset);
+  }
+};
+
+}  // namespace cuckoo::client
