@@ -1,1 +1,1 @@
-cuckoo_add_module(common DEPENDS fmt::fmt spdlog::spdlog OpenSSL::Crypto)
+cuckoo_add_module(common DEPENDS fmt::fmt spdlog::spdlog nlohmann_json::nlohmann_json OpenSSL::Crypto)

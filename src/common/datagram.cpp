@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "common/text.h"
+
 namespace cuckoo {
 namespace {
 constexpr std::array<uint8_t, 12> kIpv4Prefix{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
@@ -30,8 +32,9 @@ Result<SocketAddress> parse_socket_address(std::string_view text) {
     is_valid &= inet_pton(AF_INET, host.c_str(), &address.ip[kIpv4Prefix.size()]) == 1;
   }
   if (is_valid) return address;
-  return Error{ErrorCode::kInvalidArgument,
-               fmt::format("address {:?} is not of the form IPv4:PORT or [IPv6]:PORT", text)};
+  return Error{
+      ErrorCode::kInvalidArgument,
+      fmt::format("address {} is not of the form IPv4:PORT or [IPv6]:PORT", quote_text(text))};
 }
 
 std::string format_socket_address(const SocketAddress& address) {

@@ -4,11 +4,12 @@
 
 #include <charconv>
 
+#include "common/text.h"
+
 namespace cuckoo {
 namespace {
 
 constexpr size_t kRoomIdDigits = 16;
-constexpr size_t kMaxQuotedBytes = 64;
 
 template <typename Integer>
 bool parse_integer(std::string_view text, int base, Integer& value) {
@@ -23,8 +24,8 @@ std::string format_room_id(RoomId room_id) { return fmt::format("{:016x}", room_
 Result<RoomId> parse_room_id(std::string_view text) {
   RoomId room_id = 0;
   if (text.size() == kRoomIdDigits && parse_integer(text, 16, room_id)) return room_id;
-  return Error{ErrorCode::kInvalidArgument, fmt::format("room id {:?} is not 16 hexadecimal digits",
-                                                        text.substr(0, kMaxQuotedBytes))};
+  return Error{ErrorCode::kInvalidArgument,
+               fmt::format("room id {} is not 16 hexadecimal digits", quote_text(text))};
 }
 
 std::string format_take_id(TakeId take_id) {
@@ -39,8 +40,7 @@ Result<TakeId> parse_take_id(std::string_view text) {
     return TakeId{*room_id, number};
   }
   return Error{ErrorCode::kInvalidArgument,
-               fmt::format("take id {:?} is not of the form <room id>-<number>",
-                           text.substr(0, kMaxQuotedBytes))};
+               fmt::format("take id {} is not of the form <room id>-<number>", quote_text(text))};
 }
 
 }  // namespace cuckoo

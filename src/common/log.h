@@ -5,7 +5,7 @@
 #include <string_view>
 
 // Writes to spdlog's default logger, which can block: not for mix threads or audio callbacks.
-// Format users' text with {:?}, which escapes it.
+// Pass users' text through quote_text().
 
 namespace cuckoo {
 

@@ -24,6 +24,7 @@ class MediaChannel {
 
   void receive_datagram(Time now, const SocketAddress& source, ByteSpan datagram,
                         const AnnouncementHandler& announcement_handler);
+  std::optional<MixFrame> peek_mix_frame(ByteSpan datagram);
   /// Returns false if `frame` does not follow the earlier ones.
   bool send_frame(Time now, const CapturedFrame& frame);
   /// Sends whatever is due. Returns when to call again.
@@ -55,6 +56,8 @@ class MediaChannel {
   [[nodiscard]] Time get_alarm_deadline() const;
   [[nodiscard]] Duration get_send_interval(Time now, const MixerLink& link) const;
   [[nodiscard]] bool is_capturing(Time now) const;
+  [[nodiscard]] MixFrame make_mix_frame(const protocol::DownlinkMix& mix,
+                                        protocol::Epoch epoch) const;
   void update_epoch();
   void raise_alarm(Time now);
   void record_acknowledgement(Time now, const ClockSample& sample);

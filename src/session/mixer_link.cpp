@@ -75,11 +75,17 @@ bool MixerLink::receive_welcome(Time now, const SocketAddress& source,
   return true;
 }
 
+std::optional<protocol::DownlinkPacket> MixerLink::decrypt_downlink(
+    ByteSpan datagram, protocol::DatagramBuffer& buffer) {
+  const auto header = protocol::read_media_header(datagram);
+  if (!cipher_ || !header || header->session_id != session_id_) return std::nullopt;
+  return protocol::read_downlink(datagram, *cipher_, buffer);
+}
+
 std::optional<MixerLink::Reception> MixerLink::receive_downlink(Time now, ByteSpan datagram,
                                                                 protocol::DatagramBuffer& buffer) {
   const auto header = protocol::read_media_header(datagram);
-  if (!cipher_ || !header || header->session_id != session_id_) return std::nullopt;
-  const auto packet = protocol::read_downlink(datagram, *cipher_, buffer);
+  const auto packet = decrypt_downlink(datagram, buffer);
   if (!packet || !replay_window_.accept_counter(header->counter)) return std::nullopt;
 
   last_received_ = now;

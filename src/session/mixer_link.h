@@ -34,6 +34,8 @@ class MixerLink {
   /// Returns true if `welcome` opened a session on this link.
   bool receive_welcome(Time now, const SocketAddress& source, const protocol::Welcome& welcome);
 
+  std::optional<protocol::DownlinkPacket> decrypt_downlink(ByteSpan datagram,
+                                                           protocol::DatagramBuffer& buffer);
   /// Returns nothing unless `datagram` is a new, authentic packet of this link.
   std::optional<Reception> receive_downlink(Time now, ByteSpan datagram,
                                             protocol::DatagramBuffer& buffer);

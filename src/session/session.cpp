@@ -42,6 +42,10 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
                             [this](ByteSpan bytes) { apply_announcements(bytes); });
   }
 
+  std::optional<MixFrame> peek_mix_frame(ByteSpan datagram) override {
+    return media_.peek_mix_frame(datagram);
+  }
+
   bool submit_frame(const CapturedFrame& frame) override {
     const bool may_sing =
         is_active() && !is_leaving_ && member_.role() != pb::ROLE_LISTENER && !member_.is_muted();

@@ -25,8 +25,8 @@ struct SessionOptions {
   /// Sends every live frame to the first standby too. Shortens a failover's gap by a round trip
   /// but doubles the uplink; see journal/failover.md.
   bool duplicates_uplink = false;
-  LossRepair uplink_repair = LossRepair::kNone;
-  LossRepair downlink_repair = LossRepair::kNone;
+  LossRepair uplink_repair = LossRepair::kAdaptive;
+  LossRepair downlink_repair = LossRepair::kAdaptive;
 };
 
 /// Decoded alone, `payload` gives exactly the samples sung against [stamp, stamp + 960).
@@ -106,6 +106,10 @@ class Session {
   virtual ~Session() = default;
 
   virtual void receive_datagram(const SocketAddress& source, ByteSpan datagram) = 0;
+
+  /// Returns the live mix frame of a datagram without receiving it, so that a link emulator can
+  /// record what it drops. The payload is left empty.
+  virtual std::optional<MixFrame> peek_mix_frame(ByteSpan datagram) = 0;
 
   /// Sends the frame before returning, and keeps it until it is saved. Returns false, and ignores
   /// the frame, unless its tick and stamp are above all earlier ones (of earlier runs of the app

@@ -1,0 +1,22 @@
+#include "common/text.h"
+
+#include <boost/locale/utf.hpp>
+#include <nlohmann/json.hpp>
+
+namespace cuckoo {
+
+bool is_valid_utf8(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  for (const char* position = text.begin(); position != text.end();) {
+    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(position, text.end()))) return false;
+  }
+  return true;
+}
+
+std::string quote_text(std::string_view text) {
+  constexpr size_t kMaxBytes = 256;
+  return nlohmann::json(text.substr(0, kMaxBytes))
+      .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+}  // namespace cuckoo
