@@ -5,11 +5,16 @@
 #include <string>
 #include <vector>
 
+#include "client/client_options.h"
+#include "emulation/sound_card.h"
 #include "link_emulation/link_model.h"
 
 // The content of a workload file. Members are named after its keys; see docs/workloads.md.
 
 namespace cuckoo::workload {
+
+/// How long saving and sealing may go on after duration_s.
+inline constexpr Duration kSealingPeriod = 30s;
 
 /// Inclusive.
 struct Range {
@@ -27,18 +32,12 @@ struct ClusterSpec {
   size_t coordinators = 3;
   /// Empty or 0: the mixer's own default.
   std::string engine;
-  std::string deadline_rule;
-  double fixed_deadline_ms = 0;
+  std::string delay_rule;
+  double fixed_margin_ms = 0;
+  double late_frame_cost_ms = 0;
   size_t thread_seat_limit = 0;
-};
 
-/// Empty: the client library's own default.
-struct ClientSpec {
-  std::optional<bool> steering;
-  std::optional<bool> singer_lead;
-  std::optional<bool> duplicates_uplink;
-  std::string uplink_repair;
-  std::string downlink_repair;
+  [[nodiscard]] song_clock::DeadlineOptions get_deadline_options() const;
 };
 
 struct CommandRates {
@@ -61,7 +60,11 @@ struct RoomGroup {
   Range start_s{0, 1};
   double voice_activity = 0.9;
   CommandRates commands_per_minute;
-  std::string preset;
+  pb::Preset preset = pb::PRESET_BALANCED;
+  /// Share of rooms that run the whole audio path. Empty: a small fixed number of rooms.
+  std::optional<double> audio_fraction;
+  client::ClientOptions client;
+  emulation::SoundCardOptions sound_card;
   /// The link of each room's first singer, if not empty.
   std::string first_singer_link;
 };
@@ -82,12 +85,15 @@ enum class FaultAction {
   kTruncateFile,    ///< Kill, and cut a store's largest data file in half. Undo: restart.
 };
 
+/// Returns the name that workload files use.
+std::string_view get_action_name(FaultAction action);
+
 enum class PeerGroup { kClients, kMixers, kStores, kCoordinators };
 
 struct Fault {
   double at_s = 0;
   FaultAction action = FaultAction::kKill;
-  std::string target;
+  std::string target;  ///< "KIND:SELECTOR"
   std::optional<double> duration_s;
   /// If positive, the target's nodes are hit one at a time, this far apart.
   double stagger_s = 0;
@@ -96,6 +102,13 @@ struct Fault {
   bool one_way = false;  ///< Drops only the traffic to the target.
   double fsync_delay_ms = 500;
   double jump_s = 0;
+
+  [[nodiscard]] std::string get_target_kind() const { return target.substr(0, target.find(':')); }
+  [[nodiscard]] std::string get_target_selector() const {
+    return target.substr(target.find(':') + 1);
+  }
+  /// Returns the selector if it is a number.
+  [[nodiscard]] std::optional<size_t> get_target_index() const;
 };
 
 enum class ClientAction {
@@ -106,8 +119,7 @@ enum class ClientAction {
   kSuspend,
   kFloodPackets,
   kFloodCommands,
-  kJumpLatency,
-  kWanderSkew,
+  kChangeLatency,
 };
 
 struct ClientEvent {
@@ -118,7 +130,7 @@ struct ClientEvent {
   std::optional<double> duration_s;
   std::string link;
   double latency_ms = 270;
-  double rate_per_s = 0;
+  double rate_per_s = 1000;
 };
 
 struct Expectations {
@@ -132,12 +144,9 @@ struct Workload {
   std::string name;
   uint64_t seed = 0;
   double duration_s = 0;
-  /// Share of rooms that run the whole audio path. Empty: a fixed number of rooms.
-  std::optional<double> audio_room_fraction;
   /// Share of finished takes that are downloaded while the run goes on.
   double playback_fraction = 0;
   ClusterSpec cluster;
-  ClientSpec clients;
   std::map<std::string, link_emulation::LinkProfile> links;
   std::vector<RoomGroup> rooms;
   std::vector<Fault> faults;
