@@ -56,7 +56,8 @@ struct SingerAdjustment {
 /// Applies to the mix only. Stems are never adjusted.
 struct MixOptions {
   std::map<MemberId, SingerAdjustment> adjustments;
-  /// Any file that libsndfile reads, or empty. It is cut at the end of the take.
+  /// Any file that libsndfile reads, or empty. It is held in memory, and cut at the end of the
+  /// take.
   std::filesystem::path backing_path;
   double backing_gain_db = 0;
 };
@@ -82,8 +83,8 @@ Result<std::shared_ptr<RenderedFile>> open_rendered_file(Take take,
 /// The length of every rendered file: the furthest song position that the take reached.
 uint32_t get_frame_count(const pb::TakeDescription& description);
 
-/// For each singer, the largest sample magnitude (0 to 1) in each of `bucket_count` (1 to 10,000)
-/// equal parts of the take.
+/// For each singer, the largest sample magnitude (0 to 1, four decimals) in each of `bucket_count`
+/// (1 to 10,000) equal parts of the take.
 Result<std::map<MemberId, std::vector<float>>> compute_peaks(const Take& take, size_t bucket_count);
 
 /// Each singer's file name without its extension: the member's name where that is safe on Linux,

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <ogg/ogg.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace cuckoo::exporting {
+
+/// Wraps 20 ms mono Opus packets in Ogg pages (RFC 7845).
+class OggOpusStream {
+ public:
+  /// Players drop the first `pre_skip_samples` (1 to 960) and then play `sample_count` samples, a
+  /// whole number of frames. The stream ends with the packet that completes them.
+  OggOpusStream(int pre_skip_samples, uint64_t sample_count);
+  OggOpusStream(const OggOpusStream&) = delete;
+  OggOpusStream& operator=(const OggOpusStream&) = delete;
+  ~OggOpusStream();
+
+  void append_packet(std::string_view packet);
+
+  /// Returns the pages completed since the previous call.
+  std::string take_pages();
+
+ private:
+  void submit_packet(std::string_view bytes, bool ends_page);
+
+  ogg_stream_state state_{};
+  int64_t granule_position_ = 0;
+  int64_t final_granule_position_;
+  std::string pages_;
+};
+
+}  // namespace cuckoo::exporting
