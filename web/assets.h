@@ -1,0 +1,17 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+namespace cuckoo::web {
+
+struct Asset {
+  std::string_view content_type;
+  std::string_view body;
+};
+
+/// Returns the console page ("/"), the share page ("/share") or a file under "/console/". Assets
+/// hold no cluster data, so they are served without authentication.
+std::optional<Asset> find_asset(std::string_view path);
+
+}  // namespace cuckoo::web

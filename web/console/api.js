@@ -1,0 +1,40 @@
+const REQUEST_TIMEOUT_MS = 30_000;
+
+export class ApiError extends Error {
+  /**
+   * @param {number} status The HTTP status, or 0 if there was no response.
+   * @param {string} message
+   */
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+/**
+ * @param {string} path
+ * @param {RequestInit} options
+ * @returns {Promise<any>}
+ */
+export async function fetchJson(path, options = {}) {
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  const response = await fetch(path, { ...options, signal }).catch(() => {
+    throw new ApiError(0, "The coordinator does not respond");
+  });
+  const body = await response.json();
+  if (!response.ok) throw new ApiError(response.status, body.error.message);
+  return body;
+}
+
+/**
+ * Like fetchJson, with the API key of this tab.
+ * @param {string} path
+ * @param {RequestInit} options
+ */
+export function callApi(path, options = {}) {
+  const headers = {
+    Authorization: `Bearer ${sessionStorage.apiKey}`,
+    "Content-Type": "application/json",
+  };
+  return fetchJson(path, { ...options, headers });
+}

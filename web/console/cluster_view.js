@@ -1,0 +1,105 @@
+import { callApi } from "./api.js";
+import * as components from "./components.js";
+import { createElement } from "./dom.js";
+import { formatCount } from "./format.js";
+
+const ROLE_HEADINGS = { mixer: "Mixers", store: "Stores", coordinator: "Coordinators" };
+/** @type {Record<string, Severity>} */
+const STATE_SEVERITIES = { up: "good", draining: "warning", drained: "muted" };
+const ID_COLLATOR = new Intl.Collator("en", { numeric: true });
+
+/**
+ * Every node seen since the page loaded. A crashed node leaves the status when its lease expires,
+ * and stays here as "gone".
+ * @type {Map<string, ClusterNode>}
+ */
+const knownNodes = new Map();
+
+/** @param {ClusterNode[]} currentNodes */
+function mergeNodes(currentNodes) {
+  for (const [id, node] of knownNodes) knownNodes.set(id, { ...node, state: "gone", load: null });
+  for (const node of currentNodes) knownNodes.set(node.id, node);
+  return [...knownNodes.values()].sort(
+    (left, right) =>
+      Number(left.state === "up") - Number(right.state === "up") ||
+      ID_COLLATOR.compare(left.id, right.id),
+  );
+}
+
+/** @param {MixerLoad | ClusterStatus} load */
+function getSeatUtilization(load) {
+  return load.seat_capacity > 0
+    ? load.reserved_seats / load.seat_capacity
+    : Math.sign(load.reserved_seats);
+}
+
+/** @param {MixerLoad | ClusterStatus} load */
+function formatSeats(load) {
+  return `${formatCount(load.reserved_seats)} of ${formatCount(load.seat_capacity, "seat")}`;
+}
+
+/** @param {MixerLoad} load */
+function renderMixerLoad(load) {
+  const utilization = getSeatUtilization(load);
+  const lines = [
+    formatSeats(load),
+    `${formatCount(load.room_count, "room")}, standby for ${formatCount(load.standby_room_count)}`,
+    formatCount(load.takeover_count, "takeover"),
+  ];
+  return [
+    components.renderMeter(utilization, components.classifyValue(utilization, 0.8, 1)),
+    ...lines.map((line) => components.renderNote(line)),
+  ];
+}
+
+/** @param {ClusterNode} node */
+function renderNode(node) {
+  const name = node.role === "mixer" ? components.renderLink({ rooms: node.id }, node.id) : node.id;
+  const badge = components.renderBadge(node.state, STATE_SEVERITIES[node.state] ?? "bad");
+  return createElement(
+    "div",
+    { class: "card node" },
+    createElement("div", { class: "node-title" }, name, badge),
+    components.renderNote(node.rack ? `${node.address} · ${node.rack}` : node.address),
+    ...(node.load ? renderMixerLoad(node.load) : []),
+  );
+}
+
+/** @param {ClusterNode[]} nodes */
+function renderRefusalBanner(nodes) {
+  const reasons = nodes.flatMap((node) => (node.state === "up" && node.load?.refusal_reason) || []);
+  if (reasons.length === 0) return "";
+  const text = `New rooms are refused by ${formatCount(reasons.length, "mixer")}: ${reasons[0]}`;
+  return createElement("p", { class: "banner" }, text);
+}
+
+/** @returns {View} */
+export function createClusterView() {
+  return async () => {
+    /** @type {ClusterStatus} */
+    const status = await callApi("/v1/status");
+    const nodes = mergeNodes(status.nodes);
+    const upCount = nodes.filter((node) => node.state === "up").length;
+    const statistics = [
+      ["Rooms", formatCount(status.room_count), "open"],
+      ["Members", formatCount(status.member_count), "singers and listeners"],
+      ["Capacity used", `${Math.round(100 * getSeatUtilization(status))}%`, formatSeats(status)],
+      ["Failovers", formatCount(status.takeover_count), "rooms taken over"],
+      ["Nodes up", formatCount(upCount), `of ${formatCount(nodes.length)}`],
+    ];
+    return [
+      components.renderTitle("Cluster"),
+      renderRefusalBanner(nodes),
+      components.renderGrid(
+        statistics.map(([label, value, note]) => components.renderStatistic(label, value, note)),
+      ),
+      ...Object.entries(ROLE_HEADINGS).flatMap(([role, heading]) => {
+        const cards = nodes.filter((node) => node.role === role).map(renderNode);
+        return [
+          components.renderHeading(heading, formatCount(cards.length)),
+          components.renderGrid(cards),
+        ];
+      }),
+    ];
+  };
+}

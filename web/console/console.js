@@ -1,0 +1,75 @@
+import { ApiError } from "./api.js";
+import { createClusterView } from "./cluster_view.js";
+import { createElement, getElement, patchChildren, showError } from "./dom.js";
+import { createRoomListView } from "./room_list_view.js";
+import { createRoomView, openSharePage } from "./room_view.js";
+
+const REFRESH_INTERVAL_MS = 1000;
+
+/** Incremented on each navigation, which ends the previous refresh loop. */
+let navigationCount = 0;
+
+/** @param {URLSearchParams} route */
+function createView(route) {
+  const roomId = route.get("room");
+  if (roomId) return createRoomView(roomId);
+  return route.has("rooms") ? createRoomListView(route) : createClusterView();
+}
+
+async function showCurrentRoute() {
+  const navigationIndex = ++navigationCount;
+  const isSignedIn = Boolean(sessionStorage.apiKey);
+  getElement("nav").hidden = !isSignedIn;
+  getElement("#sign-in").hidden = isSignedIn;
+  getElement("#view").replaceChildren();
+  showError("");
+
+  const renderView = createView(new URLSearchParams(location.hash.slice(1)));
+  while (isSignedIn && navigationIndex === navigationCount) {
+    const result = await renderView().catch((/** @type {Error} */ error) => error);
+    if (navigationIndex !== navigationCount) return;
+    if (result instanceof ApiError && result.status === 401) {
+      signOut("The coordinator rejected this API key.");
+    } else if (result instanceof Error) {
+      showError(`Not up to date: ${result.message}`);
+    } else {
+      showError("");
+      patchChildren(getElement("#view"), createElement("div", {}, ...result));
+    }
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+    await new Promise(requestAnimationFrame); // Does not fire while the tab is hidden.
+  }
+}
+
+/** @param {string} message */
+function signOut(message) {
+  delete sessionStorage.apiKey;
+  showCurrentRoute();
+  showError(message);
+}
+
+/**
+ * @param {string} selector Matches a form with one input.
+ * @param {(value: string) => void} handleValue
+ */
+function addSubmitHandler(selector, handleValue) {
+  const input = /** @type {HTMLInputElement} */ (getElement(`${selector} input`));
+  getElement(selector).addEventListener("submit", (event) => {
+    event.preventDefault();
+    handleValue(input.value.trim());
+    input.value = "";
+  });
+}
+
+addSubmitHandler("#sign-in", (apiKey) => {
+  sessionStorage.apiKey = apiKey;
+  showCurrentRoute();
+});
+addSubmitHandler("#room-search", (room) => (location.hash = `${new URLSearchParams({ room })}`));
+getElement("#sign-out").addEventListener("click", () => signOut(""));
+getElement("#view").addEventListener("click", (event) => {
+  const takeId = /** @type {HTMLElement} */ (event.target).dataset.shareTake;
+  if (takeId) openSharePage(takeId).catch((error) => alert(error.message));
+});
+addEventListener("hashchange", showCurrentRoute);
+showCurrentRoute();

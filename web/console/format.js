@@ -1,0 +1,27 @@
+export const FRAMES_PER_SECOND = 50;
+
+const COUNT_FORMAT = new Intl.NumberFormat("en");
+
+/**
+ * @param {number} count
+ * @param {string} [noun] Singular, with a regular plural.
+ */
+export function formatCount(count, noun) {
+  return COUNT_FORMAT.format(count) + (noun ? ` ${noun}${count === 1 ? "" : "s"}` : "");
+}
+
+/** @param {number} microseconds */
+export function formatDelay(microseconds) {
+  return `${Math.round(microseconds / 1000)} ms`;
+}
+
+/** @param {number} frameIndex */
+export function formatPosition(frameIndex) {
+  const seconds = Math.floor(frameIndex / FRAMES_PER_SECOND);
+  return `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
+}
+
+/** @param {number} unixMs */
+export function formatDate(unixMs) {
+  return new Date(unixMs).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
+}

@@ -1,0 +1,102 @@
+import { callApi } from "./api.js";
+import * as components from "./components.js";
+import { createElement } from "./dom.js";
+import { formatCount, formatDate, formatDelay, formatPosition } from "./format.js";
+import { renderMemberTable } from "./member_table.js";
+
+/** @param {string} takeId */
+export async function openSharePage(takeId) {
+  const link = await callApi(`/v1/takes/${takeId}/links`, { method: "POST", body: "{}" });
+  location.assign(link.share_path);
+}
+
+/** @param {Room} room */
+function renderRoomStatistics(room) {
+  const { renderStatistic, renderLink } = components;
+  const { seat_count: seatCount, preset } = room.settings;
+  const standbys = `Standbys: ${room.standbys.join(", ") || "none"}`;
+  return components.renderGrid([
+    renderStatistic(
+      "Song position",
+      formatPosition(room.frame_index ?? 0),
+      room.song?.id || "no song chosen",
+    ),
+    renderStatistic("Members", formatCount(room.members.length), `of ${seatCount} seats`),
+    renderStatistic("Mix deadline", formatDelay(room.deadline_us ?? 0), "after a frame's end"),
+    renderStatistic("Preset", preset.replace("_", " "), "lag against concealment"),
+    renderStatistic("Primary mixer", renderLink({ rooms: room.primary }, room.primary), standbys),
+  ]);
+}
+
+/** @param {TakeSummary} take */
+function renderTakeCells(take) {
+  const isFinished = take.state === "finished";
+  const attributes = { class: "secondary", "data-share-take": take.take_id };
+  return [
+    createElement("code", {}, take.take_id),
+    components.renderBadge(take.state, isFinished ? "muted" : "good"),
+    formatDate(take.started_unix_ms),
+    isFinished ? createElement("button", attributes, "Open share page") : "",
+  ];
+}
+
+/** @param {string} roomPath */
+async function renderTakeTable(roomPath) {
+  let page = await callApi(`${roomPath}/takes`);
+  /** @type {TakeSummary[]} */
+  const takes = page.takes;
+  while (page.next_page_token) {
+    page = await callApi(
+      `${roomPath}/takes?page_token=${encodeURIComponent(page.next_page_token)}`,
+    );
+    takes.push(...page.takes);
+  }
+  const rows = takes.reverse().map(renderTakeCells);
+  return components.renderTable(["Take", "State", "Started", ""], rows, "The room has no takes.");
+}
+
+/**
+ * @param {string} roomId
+ * @returns {View}
+ */
+export function createRoomView(roomId) {
+  const roomPath = `/v1/rooms/${encodeURIComponent(roomId)}`;
+  const histories = new Map();
+  // Takes load beside the refresh loop, so that slow stores do not delay the live figures.
+  /** @type {Element} */
+  let takeTable = components.renderNote("Loading");
+  let isLoadingTakes = false;
+  const refreshTakes = async () => {
+    if (isLoadingTakes) return;
+    isLoadingTakes = true;
+    takeTable = await renderTakeTable(roomPath).catch((error) =>
+      createElement("p", { class: "banner" }, error.message),
+    );
+    isLoadingTakes = false;
+  };
+
+  return async () => {
+    refreshTakes();
+    // The takes of a room outlive it.
+    /** @type {Room | null} */
+    const room = await callApi(roomPath).catch((error) =>
+      error.status === 404 ? null : Promise.reject(error),
+    );
+    const badge = room
+      ? components.renderPlaybackBadge(room)
+      : components.renderBadge("not open", "muted");
+    const liveSections = room
+      ? [
+          renderRoomStatistics(room),
+          components.renderHeading("Members"),
+          renderMemberTable(room.members, histories),
+        ]
+      : [];
+    return [
+      components.renderTitle(`Room ${roomId}`, badge),
+      ...liveSections,
+      components.renderHeading("Takes"),
+      takeTable.cloneNode(true),
+    ];
+  };
+}

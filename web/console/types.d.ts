@@ -1,0 +1,88 @@
+// The fields that the pages read from the bodies in src/api/api.proto.
+
+interface MixerLoad {
+  seat_capacity: number;
+  reserved_seats: number;
+  room_count: number;
+  standby_room_count: number;
+  takeover_count: number;
+  refusal_reason: string;
+}
+
+interface ClusterNode {
+  id: string;
+  role: string;
+  state: string;
+  rack: string;
+  address: string;
+  load?: MixerLoad | null;
+}
+
+interface ClusterStatus {
+  nodes: ClusterNode[];
+  seat_capacity: number;
+  reserved_seats: number;
+  room_count: number;
+  member_count: number;
+  takeover_count: number;
+}
+
+interface LinkReport {
+  round_trip_us: number;
+  uplink_delay_us: number;
+  playout_delay_us: number;
+  drift_ppm: number;
+  mixed_frames: number;
+  concealed_frames: number;
+  late_frames: number;
+  longest_gap_ms: number;
+}
+
+interface RoomMember {
+  id: number;
+  name: string;
+  role: string;
+  is_muted: boolean;
+  is_connected?: boolean | null;
+  link?: LinkReport | null;
+}
+
+interface Room {
+  room_id: string;
+  settings: { seat_count: number; preset: string };
+  primary: string;
+  standbys: string[];
+  playback: string;
+  song?: { id: string; frame_count: number } | null;
+  is_closed: boolean;
+  members: RoomMember[];
+  frame_index?: number | null;
+  deadline_us?: number | null;
+}
+
+interface TakeSummary {
+  take_id: string;
+  state: string;
+  started_unix_ms: number;
+}
+
+interface Participant {
+  member_id: number;
+  name: string;
+}
+
+interface Take {
+  state: string;
+  frame_count: number;
+  description: {
+    song?: { id: string } | null;
+    started_unix_ms: number;
+    participants: Participant[];
+  };
+}
+
+type Child = Node | string;
+type Severity = "good" | "warning" | "bad" | "muted";
+
+/** Fetches the current state and returns its markup. The console calls it once a second. */
+type View = () => Promise<Child[]>;
