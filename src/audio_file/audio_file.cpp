@@ -13,73 +13,123 @@ namespace cuckoo::audio_file {
 namespace {
 
 constexpr int64_t kMaxFileSeconds = 3600;
+constexpr int64_t kBlockSamples = 4096;
 
-Result<std::vector<float>> read_mono_samples(SndfileHandle& file) {
-  constexpr sf_count_t kBlockFrames = 4096;
-  if (file.error() != 0) return Error{ErrorCode::kInvalidArgument, file.strError()};
-  const int channel_count = file.channels();
-  // A streamed file states no length.
-  const sf_count_t stated_count = file.frames() == SF_COUNT_MAX ? 0 : file.frames();
-  std::vector<float> block(kBlockFrames * channel_count);
-  std::vector<float> samples;
-  while (const sf_count_t count = file.readf(block.data(), kBlockFrames)) {
-    if (std::max<int64_t>(stated_count, std::ssize(samples)) >
-        kMaxFileSeconds * file.samplerate()) {
-      return Error{ErrorCode::kInvalidArgument,
-                   fmt::format("it is longer than the limit of {} s", kMaxFileSeconds)};
-    }
-    for (sf_count_t index = 0; index < count; ++index) {
-      const float* channels = &block[index * channel_count];
-      const float sum = std::accumulate(channels, channels + channel_count, 0.0F);
-      if (!std::isfinite(sum)) {
-        return Error{ErrorCode::kInvalidArgument,
-                     fmt::format("sample {} is not a finite number", samples.size())};
-      }
-      samples.push_back(sum / static_cast<float>(channel_count));
+class SndfileReader final : public AudioReader {
+ public:
+  explicit SndfileReader(const std::filesystem::path& path) : path_(path), file_(path_) {
+    if (file_.error() != 0) {
+      failure_ = file_.strError();
+    } else if (src_is_valid_ratio(get_ratio()) == 0) {
+      failure_ = fmt::format("its sample rate of {} Hz is not supported", file_.samplerate());
+    } else if (file_.samplerate() != kSampleRate) {
+      int error = 0;
+      converter_.reset(
+          src_callback_new(supply_converter, SRC_SINC_MEDIUM_QUALITY, 1, &error, this));
+      if (error != 0) failure_ = src_strerror(error);
     }
   }
-  if (file.error() != 0) return Error{ErrorCode::kInvalidArgument, file.strError()};
-  if (samples.empty()) return Error{ErrorCode::kInvalidArgument, "it contains no samples"};
-  return samples;
-}
 
-Result<std::vector<float>> convert_sample_rate(const std::vector<float>& input, int input_rate) {
-  const double ratio = static_cast<double>(kSampleRate) / input_rate;
-  std::vector<float> output(std::ceil(static_cast<double>(input.size()) * ratio));
-  SRC_DATA conversion{.data_in = input.data(),
-                      .data_out = output.data(),
-                      .input_frames = std::ssize(input),
-                      .output_frames = std::ssize(output),
-                      .src_ratio = ratio};
-  if (const int error = src_simple(&conversion, SRC_SINC_MEDIUM_QUALITY, 1)) {
+  [[nodiscard]] Status get_status() const {
+    if (failure_.empty()) return {};
     return Error{ErrorCode::kInvalidArgument,
-                 fmt::format("sample rate {} Hz: {}", input_rate, src_strerror(error))};
+                 fmt::format("cannot read audio file {}: {}", path_, failure_)};
   }
-  output.resize(conversion.output_frames_gen);
-  return output;
-}
+
+  Result<size_t> read_samples(std::span<float> samples) override {
+    const size_t count = converter_ ? src_callback_read(converter_.get(), get_ratio(),
+                                                        std::ssize(samples), samples.data())
+                                    : read_mono_samples(samples);
+    if (!failure_.empty()) return get_status().error();
+    return count;
+  }
+
+  Result<std::vector<float>> read_all_samples() {
+    if (!failure_.empty()) return get_status().error();
+    // A streamed file states no length.
+    const int64_t stated_seconds =
+        file_.frames() == SF_COUNT_MAX ? 0 : file_.frames() / file_.samplerate();
+    std::vector<float> samples;
+    std::array<float, kBlockSamples> block;
+    while (std::max(stated_seconds, std::ssize(samples) / kSampleRate) <= kMaxFileSeconds) {
+      const Result<size_t> count = read_samples(block);
+      if (!count) return count.error();
+      if (*count == 0)
+        return samples.empty() ? fail_with("it contains no samples") : Result(std::move(samples));
+      samples.insert(samples.end(), block.begin(), block.begin() + *count);
+    }
+    return fail_with(fmt::format("it is longer than the limit of {} s", kMaxFileSeconds));
+  }
+
+ private:
+  [[nodiscard]] double get_ratio() const {
+    return static_cast<double>(kSampleRate) / file_.samplerate();
+  }
+
+  Error fail_with(std::string failure) {
+    failure_ = std::move(failure);
+    return get_status().error();
+  }
+
+  static long supply_converter(void* context, float** samples) {
+    auto& reader = *static_cast<SndfileReader*>(context);
+    *samples = reader.converter_input_.data();
+    return reader.read_mono_samples(reader.converter_input_);
+  }
+
+  long read_mono_samples(std::span<float> samples) {
+    const int channel_count = file_.channels();
+    interleaved_.resize(samples.size() * channel_count);
+    const sf_count_t count = file_.readf(interleaved_.data(), std::ssize(samples));
+    if (file_.error() != 0) failure_ = file_.strError();
+    for (sf_count_t index = 0; index < count; ++index) {
+      const float* channels = &interleaved_[index * channel_count];
+      samples[index] = std::accumulate(channels, channels + channel_count, 0.0F) /
+                       static_cast<float>(channel_count);
+      if (!std::isfinite(samples[index])) failure_ = "a sample is not a finite number";
+    }
+    return count;
+  }
+
+  std::string path_;
+  SndfileHandle file_;
+  std::string failure_;
+  std::unique_ptr<SRC_STATE, decltype(&src_delete)> converter_{nullptr, src_delete};
+  std::vector<float> interleaved_;
+  std::array<float, kBlockSamples> converter_input_{};
+};
 
 }  // namespace
 
+Result<std::unique_ptr<AudioReader>> open_audio_file(const std::filesystem::path& path) {
+  auto reader = std::make_unique<SndfileReader>(path);
+  if (const Status status = reader->get_status(); !status) return status.error();
+  return {std::move(reader)};
+}
+
 Result<std::vector<float>> read_audio_file(const std::filesystem::path& path) {
-  SndfileHandle file(path.string());
-  auto samples = read_mono_samples(file);
-  if (samples && file.samplerate() != kSampleRate) {
-    samples = convert_sample_rate(*samples, file.samplerate());
+  return SndfileReader(path).read_all_samples();
+}
+
+Status write_wav_file(const std::filesystem::path& path, int64_t sample_count,
+                      const SampleSource& source) {
+  SndfileHandle file(path.string(), SFM_WRITE, SF_FORMAT_WAV | SF_FORMAT_PCM_16, 1, kSampleRate);
+  bool is_intact = file.error() == 0 && file.command(SFC_SET_CLIPPING, nullptr, SF_TRUE) == SF_TRUE;
+  std::vector<float> block;
+  for (int64_t index = 0; is_intact && index < sample_count; index += kBlockSamples) {
+    block.assign(std::min(kBlockSamples, sample_count - index), 0);
+    source(index, block);
+    is_intact = file.write(block.data(), std::ssize(block)) == std::ssize(block);
   }
-  if (samples) return samples;
-  return Error{ErrorCode::kInvalidArgument, fmt::format("cannot read audio file {}: {}",
-                                                        path.string(), samples.error().message)};
+  if (is_intact) return {};
+  return Error{ErrorCode::kInvalidArgument,
+               fmt::format("cannot write audio file {}: {}", path.string(), file.strError())};
 }
 
 Status write_wav_file(const std::filesystem::path& path, std::span<const float> samples) {
-  SndfileHandle file(path.string(), SFM_WRITE, SF_FORMAT_WAV | SF_FORMAT_PCM_16, 1, kSampleRate);
-  if (file.error() == 0) {
-    file.command(SFC_SET_CLIPPING, nullptr, SF_TRUE);
-    if (file.write(samples.data(), std::ssize(samples)) == std::ssize(samples)) return {};
-  }
-  return Error{ErrorCode::kInvalidArgument,
-               fmt::format("cannot write audio file {}: {}", path.string(), file.strError())};
+  return write_wav_file(path, std::ssize(samples), [&](int64_t index, std::span<float> block) {
+    std::ranges::copy(samples.subspan(index, block.size()), block.begin());
+  });
 }
 
 }  // namespace cuckoo::audio_file

@@ -56,8 +56,10 @@ TEST_F(AudioFileTest, NamesTheCauseOfAFailure) {
   write_file(SF_FORMAT_WAV | SF_FORMAT_FLOAT, 1, kSampleRate, {});
   EXPECT_THAT(read_audio_file(path).error().message, HasSubstr("no samples"));
   write_file(SF_FORMAT_WAV | SF_FORMAT_FLOAT, 1, kSampleRate, {0, NAN});
-  EXPECT_THAT(read_audio_file(path).error().message, HasSubstr("sample 1 is not a finite"));
-  write_file(SF_FORMAT_WAV | SF_FORMAT_FLOAT, 1, 1, std::vector<float>(3601));
+  EXPECT_THAT(read_audio_file(path).error().message, HasSubstr("not a finite"));
+  write_file(SF_FORMAT_WAV | SF_FORMAT_FLOAT, 1, 1, {0});
+  EXPECT_THAT(read_audio_file(path).error().message, HasSubstr("rate of 1 Hz"));
+  write_file(SF_FORMAT_FLAC | SF_FORMAT_PCM_16, 1, 200, std::vector<float>(3601 * 200));
   EXPECT_THAT(read_audio_file(path).error().message, HasSubstr("limit of 3600 s"));
 }
 

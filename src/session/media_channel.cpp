@@ -201,7 +201,7 @@ MixFrame MediaChannel::make_mix_frame(const protocol::DownlinkMix& mix,
           .deadline = mix.deadline,
           .next_deadline = mix.next_deadline,
           .suggested_lead = mix.suggested_lead,
-          .epoch = packet.epoch,
+          .epoch = epoch,
           .is_repair = mix.is_repair};
 }
 
