@@ -151,14 +151,16 @@ struct Summary {
   std::map<std::string, Comparison> drift_cohorts;
   /// Mix frames due and not on time, by node id and 10 s window.
   std::map<std::string, std::map<int32_t, Share>> untimely_mixes;
-  /// By the first second of each plotted period.
+  /// By the first second of each plotted period. Lag is rounded up to whole milliseconds.
   std::map<int32_t, Quality> time_series;
+  /// Of the mixes for which a scripted link withheld a frame, those that left late.
+  Share held_up_mixes;
   Histogram mix_lateness;
   Histogram command_latency;
   Histogram failover_command_latency;
   Histogram fault_free_save_latency;
   CUCKOO_FIELDS(run, shard_indexes, checks, groups, rooms, faults, drift_cohorts, untimely_mixes,
-                time_series, mix_lateness, command_latency, failover_command_latency,
+                time_series, held_up_mixes, mix_lateness, command_latency, failover_command_latency,
                 fault_free_save_latency)
 
   CheckResult& get_check(Check check) { return checks[static_cast<size_t>(check)]; }
@@ -169,6 +171,7 @@ struct Summary {
   [[nodiscard]] GroupFigures compute_totals() const;
 };
 
+void merge_quality(Quality& total, const Quality& other);
 void merge_summary(Summary& total, const Summary& other);
 
 }  // namespace cuckoo::checker

@@ -1,0 +1,1 @@
+cuckoo_add_module(checker DEPENDS cuckoo_history cuckoo_audio)

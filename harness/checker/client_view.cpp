@@ -1,0 +1,118 @@
+#include "harness/checker/client_view.h"
+
+namespace cuckoo::checker {
+namespace {
+
+using history::ClientEventKind;
+using history::LinkFate;
+
+constexpr Tick kMaxTickCount = history::kNever / kFrameDuration;
+
+bool is_scripted(LinkFate fate) { return fate == LinkFate::kHeld || fate == LinkFate::kDropped; }
+
+}  // namespace
+
+ClientView::ClientView(const history::ClientHistory& client, const history::RunHistory& run,
+                       const RoomClockMap& clock)
+    : records(client),
+      presence(client.joins.empty() ? history::kNever : client.joins.front().time,
+               std::min(client.end_time, run.duration)),
+      first_tick(UINT32_MAX) {
+  Tick last_tick = 0;
+  const auto extend_range = [&](const auto& table) {
+    for (const auto& row : table) {
+      first_tick = std::min(first_tick, row.tick);
+      last_tick = std::max(last_tick, row.tick);
+    }
+  };
+  extend_range(client.captures);
+  extend_range(client.mixes);
+  extend_range(client.playouts);
+  if (first_tick > last_tick) return;
+  ticks_.resize(std::min(last_tick - first_tick, kMaxTickCount) + 1);
+
+  for (const history::CaptureRecord& capture : client.captures) {
+    if (TickRecords* tick = find_records(capture.tick)) tick->capture = &capture;
+  }
+  for (const history::PlayoutRecord& playout : client.playouts) {
+    if (TickRecords* tick = find_records(playout.tick)) tick->playout = &playout;
+  }
+  for (const history::MixRecord& mix : client.mixes) {
+    TickRecords* tick = find_records(mix.tick);
+    if (tick == nullptr || mix.is_repair || tick->mix != nullptr) continue;
+    tick->mix = &mix;
+    tick->is_downlink_scripted = is_scripted(mix.fate);
+  }
+  index_uplinks();
+  mark_disconnections(clock);
+}
+
+TickRecords* ClientView::find_records(Tick tick) {
+  return tick - first_tick < ticks_.size() ? &ticks_[tick - first_tick] : nullptr;
+}
+
+void ClientView::index_uplinks() {
+  for (const history::UplinkRecord& uplink : records.uplinks) {
+    TickRecords* tick = find_records(uplink.tick);
+    if (tick == nullptr) continue;
+    tick->first_send_time = std::min(tick->first_send_time, uplink.send_time);
+    if (uplink.fate != LinkFate::kDelivered && uplink.fate != LinkFate::kHeld) continue;
+    for (TickRecords::Arrival& arrival : tick->arrivals) {
+      if (arrival.mixer_id != uplink.mixer_id && arrival.mixer_id != 0) continue;
+      arrival = {uplink.mixer_id, std::min(arrival.time, uplink.arrival_time)};
+      break;
+    }
+  }
+  // The loss of a resend, or of a copy for a mixer that did not mix the tick, excuses nothing.
+  for (const history::UplinkRecord& uplink : records.uplinks) {
+    TickRecords* tick = find_records(uplink.tick);
+    if (tick != nullptr && is_scripted(uplink.fate) &&
+        uplink.send_time < tick->first_send_time + 1ms &&
+        (tick->mix == nullptr || tick->mix->mixer_id == uplink.mixer_id)) {
+      tick->is_uplink_scripted = true;
+    }
+  }
+}
+
+void ClientView::mark_disconnections(const RoomClockMap& clock) {
+  if (records.client_events.empty()) return;
+  // A mix frame that is sent to an abandoned address or a suspended app leaves no record.
+  const Duration margin = records.description.round_trip + 2 * kFrameDuration;
+  for (size_t index = 0; index < ticks_.size(); ++index) {
+    const Duration time = clock.get_true_time(get_tick_end(first_tick + index));
+    if (is_disconnected({time - margin, time + margin})) ticks_[index].is_downlink_scripted = true;
+    if (has_event(ClientEventKind::kOutage, {time - margin, time})) {
+      ticks_[index].is_uplink_scripted = true;
+    }
+  }
+}
+
+uint8_t ClientView::get_seat_index(Duration time) const {
+  uint8_t seat_index = records.joins.empty() ? 0 : records.joins.front().seat_index;
+  for (const history::JoinRecord& join : records.joins) {
+    if (join.time <= time) seat_index = join.seat_index;
+  }
+  return seat_index;
+}
+
+bool ClientView::has_event(ClientEventKind kind, Period period) const {
+  return std::ranges::any_of(records.client_events, [&](const history::ClientEventRecord& event) {
+    return event.kind == kind && Period(event.interval).overlaps(period);
+  });
+}
+
+bool ClientView::is_disconnected(Period period) const {
+  return has_event(ClientEventKind::kOutage, period) || has_event(ClientEventKind::kRebind, period);
+}
+
+bool ClientView::should_play(const history::CaptureRecord& capture) const {
+  // The limits by time make a client that starts playing late, or stops early, count as concealing.
+  const bool has_played = !records.playouts.empty();
+  return (capture.time >= presence.start + 1s ||
+          (has_played && capture.tick >= records.playouts.front().tick)) &&
+         (capture.time < presence.end - 1s ||
+          (has_played && capture.tick <= records.playouts.back().tick &&
+           capture.time < presence.end));
+}
+
+}  // namespace cuckoo::checker

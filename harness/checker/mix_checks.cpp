@@ -1,0 +1,217 @@
+#include <opus.h>
+
+#include "harness/checker/room_checks.h"
+
+namespace cuckoo::checker {
+namespace {
+
+using history::MixRecord;
+
+constexpr Duration kArrivalMargin = 2ms;
+constexpr Duration kMaxMixLateness = 5ms;
+constexpr Duration kTimelinessWindow = 10s;
+/// A mixer need not send to a member for this long after it joins or regains its link.
+constexpr Duration kSessionSetupTime = 1s;
+/// Concealment fades out, so after this many missing frames a singer may be reported absent.
+constexpr Tick kMinConcealedFrames = 3;
+
+/// The periods in which a datagram sent to each mixer, by id, may not have reached it.
+std::multimap<uint32_t, Period> find_unreachable_periods(const RoomView& room) {
+  std::multimap<uint32_t, Period> periods;
+  for (const auto& [mixer_id, node_id] : room.records.mixer_nodes) {
+    for (const history::FaultRecord& fault : room.run.faults) {
+      if (disrupts_node(fault, node_id) && fault.action != "drain") {
+        periods.emplace(mixer_id, Period(fault.interval).widen_by(kFrameDuration, kFrameDuration));
+      }
+    }
+  }
+  return periods;
+}
+
+bool was_recently_mixed(const ClientView& listener, const MixRecord& mix, uint8_t seat_index) {
+  for (Tick age = 1; age <= kMinConcealedFrames; ++age) {
+    const MixRecord* earlier = listener.get_records(mix.tick - age).mix;
+    if (earlier != nullptr && get_epoch(*earlier) == get_epoch(mix) &&
+        has_seat(earlier->mixed_seats, seat_index)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+class MixContentChecker {
+ public:
+  explicit MixContentChecker(RoomView& room)
+      : room_(room), unreachable_periods_(find_unreachable_periods(room)) {}
+
+  void check_mix(const ClientView& listener, const MixRecord& mix) {
+    const MixRecord* first = listener.get_records(mix.tick).mix;
+    if (first != nullptr && first != &mix && get_epoch(*first) == get_epoch(mix)) {
+      room_.add_violation(Check::kMixComplete, mix.departure_time, &listener,
+                          "one mixer sent two mix frames for tick {}", mix.tick);
+    }
+    const Duration due_time = room_.get_due_time(listener, mix);
+    uint8_t unexplained_seats = mix.mixed_seats;
+    for (const ClientView& singer : room_.clients) {
+      const TickRecords& sung = singer.get_records(mix.tick);
+      if (&singer == &listener || sung.capture == nullptr) continue;
+      unexplained_seats &= ~(1U << sung.capture->seat_index % kMaxSeats);
+      check_singer_frame(listener, mix, due_time, sung);
+    }
+    if (unexplained_seats != 0) {
+      room_.add_violation(Check::kMixComplete, mix.departure_time, &listener,
+                          "the mix of tick {} for seat {} has seats {:#010b}, in which no other "
+                          "member captured that tick",
+                          mix.tick, listener.get_seat_index(mix.departure_time), unexplained_seats);
+    }
+  }
+
+ private:
+  [[nodiscard]] bool is_reachable(uint32_t mixer_id, Duration time) const {
+    const auto [first, last] = unreachable_periods_.equal_range(mixer_id);
+    return std::none_of(first, last,
+                        [&](const auto& entry) { return entry.second.contains(time); });
+  }
+
+  void check_singer_frame(const ClientView& listener, const MixRecord& mix, Duration due_time,
+                          const TickRecords& sung) {
+    const uint8_t seat_index = sung.capture->seat_index;
+    const bool is_mixed = has_seat(mix.mixed_seats, seat_index);
+    if (sung.capture->stamp != mix.stamp) {
+      if (is_mixed) {
+        room_.add_violation(Check::kSeekPosition, mix.departure_time, &listener,
+                            "the mix of tick {} at {} blends seat {}'s frame at {}", mix.tick,
+                            format_stamp(mix.stamp), seat_index, format_stamp(sung.capture->stamp));
+      }
+      return;
+    }
+    if (!sung.capture->is_voiced) return;
+    const Duration arrival_time = sung.get_arrival_time(mix.mixer_id);
+    if (arrival_time <= due_time - kArrivalMargin && is_reachable(mix.mixer_id, arrival_time)) {
+      room_.add_cases(Check::kMixComplete);
+      if (!is_mixed) {
+        room_.add_violation(
+            Check::kMixComplete, mix.departure_time, &listener,
+            "seat {}'s tick {} reached {} {:.2f} ms before its deadline but is not in the mix",
+            seat_index, mix.tick, get_node_id(room_.records, mix.mixer_id),
+            to_milliseconds(due_time - arrival_time));
+      }
+    } else if (arrival_time > mix.departure_time + kArrivalMargin) {
+      room_.add_cases(Check::kConcealment);
+      if (is_mixed) {
+        room_.add_violation(Check::kConcealment, mix.departure_time, &listener,
+                            "the mix of tick {} has seat {}, whose frame had not arrived", mix.tick,
+                            seat_index);
+      } else if (!has_seat(mix.concealed_seats, seat_index) &&
+                 was_recently_mixed(listener, mix, seat_index)) {
+        room_.add_violation(Check::kConcealment, mix.departure_time, &listener,
+                            "seat {}'s late tick {} was not concealed", seat_index, mix.tick);
+      }
+    }
+  }
+
+  RoomView& room_;
+  std::multimap<uint32_t, Period> unreachable_periods_;
+};
+
+/// Returns nullptr if no member of the room got a mix frame for `tick`.
+const MixRecord* find_room_mix(const RoomView& room, Tick tick) {
+  for (const ClientView& client : room.clients) {
+    if (const MixRecord* mix = client.get_records(tick).mix) return mix;
+  }
+  return nullptr;
+}
+
+bool is_mix_expected(const ClientView& client, Duration due_time) {
+  const bool has_started =
+      due_time > client.presence.start + kSessionSetupTime ||
+      (!client.records.mixes.empty() && due_time > client.records.mixes.front().departure_time);
+  // A frame that was sent just before the client ended may not have been recorded.
+  return has_started &&
+         due_time + client.records.description.round_trip + 100ms < client.presence.end &&
+         !client.is_disconnected({due_time - kSessionSetupTime, due_time + kFrameDuration});
+}
+
+void count_due_mixes(RoomView& room, const ClientView& client) {
+  if (client.presence.start >= client.presence.end) return;
+  Tick tick = UINT32_MAX;
+  for (const ClientView& member : room.clients) tick = std::min(tick, member.first_tick);
+  // Stands in for a frame that no member got: the latest one that any did.
+  MixRecord latest;
+  std::map<uint32_t, std::map<int32_t, Share>*> windows_by_mixer;
+  for (Duration elapsed{}; elapsed < room.run.duration + 1s; elapsed += kFrameDuration, ++tick) {
+    const TickRecords& records = client.get_records(tick);
+    const MixRecord* mix = records.mix;
+    if (const MixRecord* known = mix != nullptr ? mix : find_room_mix(room, tick)) latest = *known;
+    latest.tick = tick;
+    const Duration due_time = room.get_due_time(client, latest);
+    if (due_time >= client.presence.end) break;
+    if ((mix == nullptr && !is_mix_expected(client, due_time)) ||
+        std::ranges::any_of(room.failovers, [&](const Failover& failover) {
+          return failover.interrupts_mixing(due_time);
+        })) {
+      continue;
+    }
+    const bool is_untimely =
+        mix == nullptr || std::chrono::abs(mix->departure_time - due_time) > kMaxMixLateness;
+    auto*& windows = windows_by_mixer[latest.mixer_id];
+    if (windows == nullptr) {
+      windows = &room.summary.untimely_mixes[get_node_id(room.records, latest.mixer_id)];
+    }
+    (*windows)[static_cast<int32_t>(due_time / kTimelinessWindow)].add_case(is_untimely);
+    if (records.is_uplink_scripted && records.capture != nullptr) {
+      room.summary.held_up_mixes.add_case(is_untimely);
+    }
+    if (mix != nullptr) {
+      room.summary.mix_lateness.add_value(history::to_timestamp(mix->departure_time - due_time));
+    }
+  }
+}
+
+void check_codec_settings(RoomView& room, const ClientView& listener) {
+  constexpr uint64_t kFramesPerAverage = 250;
+  uint64_t frame_count = 0;
+  uint64_t byte_count = 0;
+  for (const MixRecord& mix : listener.records.mixes) {
+    const bool has_voice = std::ranges::any_of(room.clients, [&](const ClientView& singer) {
+      const history::CaptureRecord* capture = singer.get_records(mix.tick).capture;
+      return capture != nullptr && capture->is_voiced &&
+             has_seat(mix.mixed_seats, capture->seat_index);
+    });
+    if (!has_voice) continue;
+    if (opus_packet_get_bandwidth(&mix.opus_toc) != OPUS_BANDWIDTH_FULLBAND) {
+      room.add_violation(Check::kAdmission, mix.departure_time, &listener,
+                         "the mix of tick {} is not fullband", mix.tick);
+    }
+    byte_count += mix.payload_size;
+    if (++frame_count < kFramesPerAverage) continue;
+    if (byte_count * 10 < frame_count * kNominalPayloadBytes * 9) {
+      room.add_violation(Check::kAdmission, mix.departure_time, &listener,
+                         "voiced mix frames up to tick {} average {} bytes, not {}", mix.tick,
+                         byte_count / frame_count, kNominalPayloadBytes);
+    }
+    frame_count = byte_count = 0;
+  }
+}
+
+}  // namespace
+
+void check_mixes(RoomView& room) {
+  MixContentChecker content_checker(room);
+  for (const ClientView& client : room.clients) {
+    if (!room.clock.has_samples()) {
+      if (client.presence.start + 2 * kSessionSetupTime < client.presence.end) {
+        room.add_violation(Check::kTimeliness, client.presence.start, &client,
+                           "joined, but no mixer ever answered");
+      }
+      continue;
+    }
+    for (const MixRecord& mix : client.records.mixes) {
+      if (!mix.is_repair) content_checker.check_mix(client, mix);
+    }
+    count_due_mixes(room, client);
+    check_codec_settings(room, client);
+  }
+}
+
+}  // namespace cuckoo::checker

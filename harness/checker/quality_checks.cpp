@@ -1,0 +1,219 @@
+#include "harness/checker/room_checks.h"
+
+namespace cuckoo::checker {
+namespace {
+
+constexpr Duration kMaxGap = 300ms;
+constexpr Duration kMaxGapRoundTrip = 180ms;
+constexpr Duration kBaselineLength = 10s;
+constexpr Duration kSurvivorPeriod = 5s;
+/// Lag in a pair's first moments reflects the initial deadline, not the steady state.
+constexpr Duration kSettlingTime = 2s;
+constexpr Duration kMinDriftSpan = 200s;
+constexpr int kMaxPlottedPeriods = 240;
+
+/// One voiced frame of one singer at one listener.
+struct Delivery {
+  Timestamp capture_time;
+  std::optional<Timestamp> lag;  ///< Empty if the frame was concealed.
+  bool is_scripted = false;
+};
+
+void add_delivery(Quality& quality, const Delivery& delivery) {
+  if (delivery.lag) quality.lag.add_value(*delivery.lag);
+  quality.concealed.add_case(!delivery.lag);
+  if (!delivery.is_scripted) quality.unscripted_concealed.add_case(!delivery.lag);
+}
+
+std::string_view classify_skew(const ClientView& client) {
+  const double skew_ppm = client.records.description.skew_ppm;
+  if (std::abs(skew_ppm) < 33) return "accurate";
+  return skew_ppm > 0 ? "fast" : "slow";
+}
+
+/// Follows one singer's frames to one listener's speaker.
+class PairChecker {
+ public:
+  PairChecker(RoomView& room, const ClientView& singer, const ClientView& listener)
+      : room_(room),
+        singer_(singer),
+        listener_(listener),
+        presence_(std::max(singer.presence.start, listener.presence.start),
+                  std::min(singer.presence.end, listener.presence.end)) {}
+
+  void check_pair(Quality& room_quality) {
+    collect_deliveries();
+    add_to_totals(room_quality);
+    compare_drift_periods();
+    for (const Failover& failover : room_.failovers) check_gap(failover);
+    for (uint32_t index = 0; index < room_.run.faults.size(); ++index) compare_fault_periods(index);
+  }
+
+ private:
+  /// Returns the listener's playout of `tick` if it had the singer's real audio, or nullptr.
+  [[nodiscard]] const history::PlayoutRecord* find_real_playout(Tick tick) const {
+    const history::CaptureRecord* capture = singer_.get_records(tick).capture;
+    const history::PlayoutRecord* playout = listener_.get_records(tick).playout;
+    const bool is_real = capture != nullptr && playout != nullptr && !playout->is_concealed &&
+                         has_seat(playout->mixed_seats, capture->seat_index);
+    return is_real ? playout : nullptr;
+  }
+
+  [[nodiscard]] bool is_scripted(Tick tick) const {
+    return singer_.get_records(tick).is_uplink_scripted ||
+           listener_.get_records(tick).is_downlink_scripted;
+  }
+
+  void collect_deliveries() {
+    deliveries_.reserve(singer_.records.captures.size());
+    for (const history::CaptureRecord& capture : singer_.records.captures) {
+      if (!capture.is_voiced || !listener_.should_play(capture)) continue;
+      Delivery& delivery = deliveries_.emplace_back();
+      delivery.capture_time = capture.time;
+      delivery.is_scripted = is_scripted(capture.tick);
+      if (const history::PlayoutRecord* playout = find_real_playout(capture.tick)) {
+        delivery.lag = history::to_timestamp(Duration(playout->time) - capture.time);
+      }
+    }
+  }
+
+  void add_to_totals(Quality& room_quality) {
+    const auto step_s =
+        static_cast<int32_t>((room_.run.duration - 1ms) / 1s / kMaxPlottedPeriods + 1);
+    std::optional<int32_t> second;
+    Quality* plotted = nullptr;
+    for (Delivery delivery : deliveries_) {
+      add_delivery(room_quality, delivery);
+      if (second != delivery.capture_time / 1s) {
+        second = delivery.capture_time / 1s;
+        plotted = &room_.summary.time_series[*second - *second % std::max(step_s, 1)];
+      }
+      if (delivery.lag) delivery.lag = std::chrono::ceil<std::chrono::milliseconds>(*delivery.lag);
+      add_delivery(*plotted, delivery);
+    }
+  }
+
+  void add_to_comparison(Comparison& comparison, Period before, Period after) const {
+    for (const Delivery& delivery : deliveries_) {
+      if (before.contains(delivery.capture_time)) add_delivery(comparison.before, delivery);
+      if (after.contains(delivery.capture_time)) add_delivery(comparison.after, delivery);
+    }
+  }
+
+  void compare_drift_periods() {
+    if (presence_.end - presence_.start < kMinDriftSpan) return;
+    room_.require_cases(Check::kDrift);
+    // Pooling opposite skews would let their drifts cancel.
+    const std::string cohort =
+        fmt::format("{} singer to {} listener", classify_skew(singer_), classify_skew(listener_));
+    add_to_comparison(room_.summary.drift_cohorts[cohort],
+                      {presence_.start + 30s, presence_.start + 60s},
+                      {presence_.end - 30s, presence_.end});
+  }
+
+  void compare_fault_periods(uint32_t fault_index) {
+    const history::FaultRecord& fault = room_.run.faults[fault_index];
+    if (!is_disruptive(fault) || fault.role == history::NodeRole::kCoordinator) return;
+    const bool is_mixer_fault = fault.role == history::NodeRole::kMixer;
+    const Duration start = fault.interval.start;
+    const Period before(std::max(start - kBaselineLength, presence_.start + kSettlingTime), start);
+    Period after(start,
+                 std::min<Duration>(is_mixer_fault ? start + kSurvivorPeriod : fault.interval.end,
+                                    presence_.end));
+    // A false takeover is harm done to the room, so only a fault on its primary takes it out.
+    for (const Failover& failover : room_.failovers) {
+      const Period period = failover.get_period().widen_by(kMaxGap, 0s);
+      if (!failover.fault_index || !period.overlaps({before.start, after.end})) continue;
+      after.end = period.start;
+    }
+    if (before.end - before.start < 1s || after.end <= after.start) return;
+    room_.require_cases(is_mixer_fault ? Check::kSurvivors : Check::kStoreIsolation);
+    add_to_comparison(room_.summary.faults[fault_index].comparison, before, after);
+  }
+
+  struct Gap {
+    Duration length{};
+    Tick last_real_tick = 0;
+    Duration start{};
+  };
+
+  /// Returns the longest interruption of real audio that overlaps `period`.
+  [[nodiscard]] std::optional<Gap> find_longest_gap(Period period) const {
+    std::optional<Gap> longest;
+    const history::PlayoutRecord* previous = nullptr;
+    int64_t scripted_tick_count = 0;
+    const auto close_gap = [&](Tick tick, Duration time) {
+      if (previous == nullptr || !period.overlaps({previous->time, time})) return;
+      const Duration distance =
+          std::max<Duration>(time - previous->time, (tick - previous->tick) * kFrameDuration);
+      const Duration length = distance - (scripted_tick_count + 1) * kFrameDuration;
+      if (!longest || length > longest->length) longest = {length, previous->tick, previous->time};
+    };
+    for (Tick tick = singer_.first_tick; tick != singer_.get_end_tick(); ++tick) {
+      const history::PlayoutRecord* playout = find_real_playout(tick);
+      if (playout == nullptr) {
+        scripted_tick_count += is_scripted(tick) ? 1 : 0;
+        continue;
+      }
+      close_gap(tick, playout->time);
+      if (playout->time > period.end) return longest;
+      previous = playout;
+      scripted_tick_count = 0;
+    }
+    // Audio that never resumes is a gap until one of the two leaves.
+    const Period ending(presence_.end - 1s, presence_.end);
+    if (previous != nullptr && !singer_.is_disconnected(ending) &&
+        !listener_.is_disconnected(ending)) {
+      close_gap(previous->tick, presence_.end);
+    }
+    return longest;
+  }
+
+  void check_gap(const Failover& failover) {
+    if (!presence_.contains(failover.start)) return;
+    if (failover.start > presence_.start + 1s) room_.require_cases(Check::kFailoverGap);
+    const std::optional<Gap> gap = find_longest_gap(failover.get_period());
+    if (!gap) return;
+    const Timestamp length = history::to_timestamp(gap->length);
+    FaultFigures unattributed;
+    FaultFigures& figures =
+        failover.fault_index ? room_.summary.faults[*failover.fault_index] : unattributed;
+    room_.add_cases(Check::kFailoverGap);
+    if (failover.is_total_loss) return figures.recovery_gap.add_value(length);
+    if (std::max(singer_.records.description.round_trip, listener_.records.description.round_trip) >
+        kMaxGapRoundTrip) {
+      return figures.long_round_trip_gap.add_value(length);
+    }
+    figures.gap.add_value(length);
+    room_.group.failover_gap.add_value(length);
+    if (length > kMaxGap || to_milliseconds(length) > room_.run.expectations.max_gap_ms) {
+      room_.add_violation(Check::kFailoverGap, gap->start, &listener_,
+                          "no real audio from {} for {:.1f} ms after tick {}",
+                          singer_.records.description.name, to_milliseconds(length),
+                          gap->last_real_tick);
+    }
+  }
+
+  RoomView& room_;
+  const ClientView& singer_;
+  const ClientView& listener_;
+  Period presence_;
+  std::vector<Delivery> deliveries_;
+};
+
+}  // namespace
+
+Quality check_playout_quality(RoomView& room) {
+  Quality quality;
+  for (const ClientView& singer : room.clients) {
+    for (const ClientView& listener : room.clients) {
+      if (&singer != &listener && singer.records.description.is_singer &&
+          singer.presence.overlaps(listener.presence)) {
+        PairChecker(room, singer, listener).check_pair(quality);
+      }
+    }
+  }
+  return quality;
+}
+
+}  // namespace cuckoo::checker

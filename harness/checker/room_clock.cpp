@@ -1,0 +1,38 @@
+#include "harness/checker/room_clock.h"
+
+#include <algorithm>
+
+namespace cuckoo::checker {
+
+RoomClockMap::RoomClockMap(const history::Table<history::ClockRecord>& samples) {
+  for (const history::ClockRecord& sample : samples) {
+    const Duration room_time = std::clamp<Duration>(Duration(sample.room_time_ns), 0s, 24000h);
+    for (const uint32_t mixer_id : {sample.mixer_id, kAnyMixer}) {
+      offsets_[mixer_id].push_back({room_time, sample.departure_time - room_time});
+    }
+  }
+  for (auto& [mixer_id, offsets] : offsets_) {
+    std::ranges::stable_sort(offsets, {}, &Offset::room_time);
+    const std::vector<Offset> raw = offsets;
+    for (Offset& offset : offsets) {
+      const auto first =
+          std::ranges::lower_bound(raw, offset.room_time - 1s, {}, &Offset::room_time);
+      const auto last =
+          std::ranges::upper_bound(raw, offset.room_time + 1s, {}, &Offset::room_time);
+      offset.true_minus_room =
+          std::ranges::min_element(first, last, {}, &Offset::true_minus_room)->true_minus_room;
+    }
+  }
+}
+
+Duration RoomClockMap::get_true_time(RoomTime time, uint32_t mixer_id) const {
+  const Duration room_time = time.time_since_epoch();
+  if (!has_samples()) return room_time;
+  const auto entry = offsets_.find(mixer_id);
+  const std::vector<Offset>& offsets = (entry == offsets_.end() ? offsets_.begin() : entry)->second;
+  const auto offset = std::ranges::lower_bound(offsets.begin(), offsets.end() - 1, room_time, {},
+                                               &Offset::room_time);
+  return room_time + offset->true_minus_room;
+}
+
+}  // namespace cuckoo::checker

@@ -1,0 +1,1 @@
+cuckoo_add_module(report DEPENDS cuckoo_checker nlohmann_json::nlohmann_json)
