@@ -7,6 +7,8 @@
 #include <limits>
 #include <nlohmann/json.hpp>
 
+#include "common/text.h"
+
 namespace cuckoo::api {
 namespace {
 
@@ -18,7 +20,6 @@ using Json = nlohmann::json;
 using OrderedJson = nlohmann::ordered_json;
 
 constexpr size_t kIdDigits = 16;
-constexpr size_t kMaxQuotedKeyBytes = 64;
 
 /// Returns the length of the longest prefix ending in '_' that all values of `type` share.
 size_t get_prefix_length(const EnumDescriptor& type) {
@@ -111,10 +112,7 @@ class FieldDecoder {
     for (const auto& [key, value] : json.items()) {
       const Field* field = message.GetDescriptor()->FindFieldByName(key);
       if (field == nullptr && unknown_fields == UnknownFields::kReject) {
-        return Error{
-            ErrorCode::kInvalidArgument,
-            " has an unknown field " + Json(key.substr(0, kMaxQuotedKeyBytes))
-                                           .dump(-1, ' ', false, Json::error_handler_t::replace)};
+        return Error{ErrorCode::kInvalidArgument, " has an unknown field " + quote_text(key)};
       }
       if (field == nullptr || value.is_null()) continue;
       const Status status = FieldDecoder(message, field, unknown_fields).decode_field(value);

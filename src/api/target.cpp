@@ -1,10 +1,11 @@
 #include "api/target.h"
 
 #include <fmt/core.h>
-#include <google/protobuf/stubs/common.h>
 #include <google/protobuf/stubs/strutil.h>
 
 #include <algorithm>
+
+#include "common/text.h"
 
 namespace cuckoo::api {
 namespace {
@@ -23,7 +24,7 @@ std::optional<std::string> percent_decode(std::string_view text) {
     }
     decoded.push_back(static_cast<char>(byte));
   }
-  if (!google::protobuf::internal::IsStructurallyValidUTF8(decoded)) return std::nullopt;
+  if (!is_valid_utf8(decoded)) return std::nullopt;
   return decoded;
 }
 

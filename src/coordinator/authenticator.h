@@ -1,0 +1,31 @@
+#pragma once
+
+#include "common/ids.h"
+#include "common/scheduler.h"
+#include "http/http.h"
+#include "protocol/ticket.h"
+
+namespace cuckoo::coordinator {
+
+/// Issues and verifies the API's three credentials: the API key, member tickets and take links.
+class Authenticator {
+ public:
+  Authenticator(const Scheduler& scheduler, const protocol::Key& cluster_secret,
+                const std::vector<std::string>& api_keys);
+
+  [[nodiscard]] std::string issue_ticket(const pb::TicketClaims& claims) const;
+  [[nodiscard]] std::string issue_link(TakeId take_id, int64_t expires_unix_ms) const;
+
+  Status verify_api_key(const http::Headers& headers) const;
+  Result<pb::TicketClaims> verify_ticket(const http::Headers& headers) const;
+  /// Fails with kPermissionDenied if the link is valid, but for another take.
+  Status verify_link(std::string_view token, TakeId take_id) const;
+
+ private:
+  const Scheduler& scheduler_;
+  protocol::Key cluster_secret_;
+  /// Hashes, so that a comparison's time reveals nothing about a key's length.
+  std::vector<protocol::Key> api_key_hashes_;
+};
+
+}  // namespace cuckoo::coordinator

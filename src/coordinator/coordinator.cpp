@@ -1,0 +1,108 @@
+#include "coordinator/coordinator.h"
+
+#include "coordinator/cluster_api.h"
+#include "coordinator/download_api.h"
+#include "coordinator/room_api.h"
+#include "coordinator/take_api.h"
+#include "web/assets.h"
+
+namespace cuckoo::coordinator {
+namespace {
+
+class CoordinatorService final : public Coordinator {
+ public:
+  CoordinatorService(Environment environment, metadata::NodeDirectory& directory,
+                     CoordinatorOptions options)
+      : directory_(directory),
+        store_(store::create_store_client(environment)),
+        authenticator_(environment.scheduler, options.cluster_secret, options.api_keys),
+        monitor_(environment, directory),
+        feed_(environment, directory),
+        index_(environment, feed_),
+        placer_(environment, monitor_),
+        admission_(environment, placer_),
+        recovery_(environment, directory, monitor_, index_, placer_),
+        room_router_(environment, monitor_, index_, recovery_),
+        take_reader_(environment.key_value_store, *store_),
+        cluster_api_(environment, directory, monitor_, index_, *store_),
+        room_api_(environment, authenticator_, admission_, room_router_, index_, feed_),
+        take_api_(environment.scheduler, directory, authenticator_, index_, *store_, take_reader_),
+        download_api_(environment.scheduler, take_reader_, std::move(options.render_workers)),
+        api_router_(environment.scheduler, authenticator_) {
+    cluster_api_.add_routes(api_router_);
+    room_api_.add_routes(api_router_);
+    take_api_.add_routes(api_router_);
+    download_api_.add_routes(api_router_);
+  }
+
+  Future<http::Response> handle_request(http::Request request) override {
+    Future<http::Response> reply = dispatch_request(std::move(request));
+    http::Response response = co_await reply;
+    response.headers["cache-control"] = "no-store";
+    response.headers["x-content-type-options"] = "nosniff";
+    co_return std::move(response);
+  }
+
+  [[nodiscard]] bool is_ready() const override {
+    return directory_.is_connected() && index_.is_loaded();
+  }
+
+  void collect_metrics(Metrics& metrics) const override {
+    api_router_.collect_metrics(metrics);
+    download_api_.collect_metrics(metrics);
+    const auto unreachable_count = std::ranges::count_if(
+        monitor_.get_mixers(), [](const auto& entry) { return !entry.second->load; });
+    metrics.push_back({"cuckoo_coordinator_rooms", "Room records in etcd",
+                       static_cast<double>(index_.get_rooms().size())});
+    metrics.push_back({"cuckoo_coordinator_unreachable_mixers",
+                       "Registered mixers that did not answer the last poll",
+                       static_cast<double>(unreachable_count)});
+    metrics.push_back({"cuckoo_coordinator_recovered_rooms_total",
+                       "Rooms placed again after losing all their mixers",
+                       static_cast<double>(recovery_.get_recovered_count())});
+  }
+
+ private:
+  Future<http::Response> dispatch_request(http::Request request) {
+    const auto asset =
+        web::find_asset(std::string_view(request.target).substr(0, request.target.find('?')));
+    if (asset && (request.method == "GET" || request.method == "HEAD")) {
+      // The pages hold no data: they send the API key or a link's token with each API request.
+      return make_ready_future(
+          http::Response{.headers = {{"content-type", std::string(asset->content_type)},
+                                     {"content-security-policy", "frame-ancestors 'none'"},
+                                     {"referrer-policy", "no-referrer"}},
+                         .body = std::string(asset->body)});
+    }
+    Result<api::Target> target = api::parse_target(request.target);
+    if (!target) return make_ready_future(api::make_error_response(target.error()));
+    return api_router_.handle_request(std::move(request), std::move(*target));
+  }
+
+  metadata::NodeDirectory& directory_;
+  std::unique_ptr<store::StoreClient> store_;
+  Authenticator authenticator_;
+  MixerMonitor monitor_;
+  EventFeed feed_;
+  RoomIndex index_;
+  RoomPlacer placer_;
+  RoomAdmission admission_;
+  RoomRecovery recovery_;
+  RoomRouter room_router_;
+  TakeReader take_reader_;
+  ClusterApi cluster_api_;
+  RoomApi room_api_;
+  TakeApi take_api_;
+  DownloadApi download_api_;
+  ApiRouter api_router_;
+};
+
+}  // namespace
+
+std::unique_ptr<Coordinator> create_coordinator(Environment environment,
+                                                metadata::NodeDirectory& directory,
+                                                CoordinatorOptions options) {
+  return std::make_unique<CoordinatorService>(environment, directory, std::move(options));
+}
+
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <limits>
+#include <map>
+#include <optional>
+
+#include "metadata/node_directory.h"
+#include "protocol/mixer_rpc.pb.h"
+
+namespace cuckoo::coordinator {
+
+/// Polls every mixer's load. A mixer is forgotten once it is both unregistered and silent: one that
+/// has only lost etcd still serves its rooms.
+class MixerMonitor {
+ public:
+  struct Mixer {
+    pb::NodeRecord node;
+    /// When this run of the process was first seen.
+    Time first_seen;
+    /// Empty unless the last poll was answered.
+    std::optional<pb::MixerLoad> load;
+    /// Seats admitted through this coordinator since the last poll.
+    uint32_t admitted_seats = 0;
+    /// Seats of this coordinator's unanswered offers.
+    uint32_t offered_seats = 0;
+    /// The smallest room that the mixer has not taken since the last poll.
+    uint32_t refused_seat_count = std::numeric_limits<uint32_t>::max();
+  };
+
+  MixerMonitor(Environment environment, const metadata::NodeDirectory& directory);
+
+  /// By node id.
+  [[nodiscard]] const std::map<std::string, std::shared_ptr<Mixer>>& get_mixers() const {
+    return mixers_;
+  }
+  /// Returns nullptr if the mixer is gone.
+  std::shared_ptr<Mixer> find_mixer(const std::string& node_id);
+
+ private:
+  Detached follow_directory();
+  Detached poll_mixer(std::shared_ptr<Mixer> mixer);
+
+  Environment environment_;
+  const metadata::NodeDirectory& directory_;
+  std::map<std::string, std::shared_ptr<Mixer>> mixers_;
+};
+
+}  // namespace cuckoo::coordinator

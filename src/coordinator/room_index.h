@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "common/ids.h"
+#include "coordinator/event_feed.h"
+#include "metadata/prefix_mirror.h"
+#include "protocol/records.pb.h"
+
+namespace cuckoo::coordinator {
+
+struct VersionedRecord {
+  /// Has at least one mixer and one segment.
+  pb::RoomRecord record;
+  metadata::Revision revision = 0;
+};
+
+/// Reads the newest record from etcd. Fails with kNotFound, kUnavailable or kInternal.
+Future<Result<VersionedRecord>> read_room_record(metadata::KeyValueStore& store, RoomId room_id);
+
+/// A copy of every room's record, without recent_events, that trails etcd by the delay of a watch.
+/// It publishes each change to the event feed.
+class RoomIndex {
+ public:
+  struct Entry : VersionedRecord {
+    /// When a mixer was last known to hold the room.
+    Time confirmed_at = Time::min();
+    /// Since when no mixer holds the room, as far as the sweep has seen.
+    std::optional<Time> lost_since;
+  };
+
+  RoomIndex(Environment environment, EventFeed& feed);
+
+  [[nodiscard]] bool is_loaded() const { return mirror_.is_loaded(); }
+  [[nodiscard]] const std::map<RoomId, Entry>& get_rooms() const { return rooms_; }
+  Entry* find_room(RoomId room_id);
+
+ private:
+  void apply_changes(const std::vector<metadata::WatchEvent>& changes);
+  void apply_change(const metadata::WatchEvent& change, bool is_listing);
+
+  Scheduler& scheduler_;
+  EventFeed& feed_;
+  std::map<RoomId, Entry> rooms_;
+  /// The sum of a hash of each entry's revision.
+  uint64_t checksum_ = 0;
+  std::optional<metadata::Revision> listed_revision_;
+  metadata::PrefixMirror mirror_;
+};
+
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,190 @@
+#include "coordinator/room_placer.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "coordinator/room_index.h"
+
+namespace cuckoo::coordinator {
+namespace {
+
+using MixerPointer = std::shared_ptr<MixerMonitor::Mixer>;
+
+/// An offer that is unanswered for this long stays open, but the next mixer gets one too.
+constexpr Duration kOfferHedgeDelay = 150ms;
+constexpr Duration kOfferTimeout = 5s;
+constexpr Duration kRecoveryTimeout = 2s;
+/// Offers to mixers that look full, in case seats were freed since the last poll.
+constexpr int kNewRoomOffersToFullMixers = 2;
+/// A recovered room may use the failover reserve, which loads do not show.
+constexpr int kRecoveryOffersToFullMixers = 16;
+
+double get_utilization(const MixerMonitor::Mixer& mixer) {
+  // The added seat orders empty mixers by capacity, and makes the result infinite for capacity 0.
+  return (mixer.load->reserved_seats() + mixer.admitted_seats + mixer.offered_seats + 1.0) /
+         mixer.load->seat_capacity();
+}
+
+/// Errs toward true: offered seats can be refused, and admitted ones can already be in the load.
+bool has_free_seats(const MixerMonitor::Mixer& mixer, uint32_t seat_count) {
+  return mixer.load->refusal_reason().empty() && seat_count < mixer.refused_seat_count &&
+         mixer.load->reserved_seats() + seat_count <= mixer.load->seat_capacity();
+}
+
+}  // namespace
+
+/// The offers of one room. The record's compare-and-swap lets at most one succeed.
+class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
+ public:
+  using SendOffer = std::function<Future<Result<pb::RoomState>>(const std::string& address)>;
+
+  Search(RoomPlacer& placer, RoomId room_id, uint32_t seat_count, bool is_new, SendOffer send_offer)
+      : placer_(placer),
+        environment_(placer.environment_),
+        room_id_(room_id),
+        seat_count_(seat_count),
+        is_new_(is_new),
+        send_offer_(std::move(send_offer)),
+        full_mixer_offer_limit_(is_new ? kNewRoomOffersToFullMixers : kRecoveryOffersToFullMixers) {
+  }
+
+  Future<Result<pb::RoomState>> start_search(Time deadline) {
+    environment_.scheduler.schedule_at(deadline, [weak_search = weak_from_this()] {
+      if (const auto search = weak_search.lock()) {
+        search->finish_search(Error{ErrorCode::kNoCapacity, "no mixer admitted the room in time"});
+      }
+    });
+    offer_room();
+    return promise_.get_future();
+  }
+
+ private:
+  MixerPointer choose_mixer(bool requires_free_seats) {
+    std::vector<const MixerPointer*> candidates;
+    for (const auto& [node_id, mixer] : placer_.monitor_.get_mixers()) {
+      if (mixer->load && (!requires_free_seats || has_free_seats(*mixer, seat_count_)) &&
+          std::ranges::find(offered_mixers_, mixer) == offered_mixers_.end()) {
+        candidates.push_back(&mixer);
+      }
+    }
+    if (candidates.size() < 2) return candidates.empty() ? nullptr : *candidates[0];
+    std::swap(candidates[environment_.random.draw_index(candidates.size())], candidates.back());
+    const MixerPointer& first = *candidates.back();
+    const MixerPointer& second = *candidates[environment_.random.draw_index(candidates.size() - 1)];
+    return get_utilization(*first) <= get_utilization(*second) ? first : second;
+  }
+
+  void offer_room() {
+    if (is_finished_) return;
+    MixerPointer mixer = choose_mixer(true);
+    if (!mixer && full_mixer_offer_limit_-- > 0) mixer = choose_mixer(false);
+    if (!mixer) {
+      if (pending_count_ == 0) finish_search(error_);
+      return;
+    }
+    offered_mixers_.push_back(mixer);
+    mixer->offered_seats += seat_count_;
+    ++pending_count_;
+    // The delay grows, so that a slow etcd is not answered with many more writes.
+    environment_.scheduler.schedule_after(
+        kOfferHedgeDelay * pending_count_,
+        [weak_search = weak_from_this(), offer_count = offered_mixers_.size()] {
+          const auto search = weak_search.lock();
+          if (search && search->offered_mixers_.size() == offer_count) search->offer_room();
+        });
+    send_offer_(mixer->node.rpc_address())
+        .then([search = shared_from_this(), mixer](Result<pb::RoomState> state) {
+          search->handle_reply(*mixer, std::move(state));
+        });
+  }
+
+  void handle_reply(MixerMonitor::Mixer& mixer, Result<pb::RoomState> state) {
+    mixer.offered_seats -= seat_count_;
+    if (state.has_error(ErrorCode::kConflict)) {
+      // Another offer succeeded, and its reply may never arrive.
+      read_room_record(environment_.key_value_store, room_id_)
+          .then([search = shared_from_this()](const Result<VersionedRecord>& room) {
+            if (!room) return search->finish_search(room.error());
+            search->finish_search(room->record.state());
+          });
+      return;
+    }
+    --pending_count_;
+    if (state) mixer.admitted_seats += seat_count_;
+    if (state || state.has_error(ErrorCode::kNotFound) ||
+        state.has_error(ErrorCode::kInvalidArgument)) {
+      return finish_search(std::move(state));
+    }
+    mixer.refused_seat_count = std::min(mixer.refused_seat_count, seat_count_);
+    if (error_.code != ErrorCode::kNoCapacity) {
+      error_ = {state.has_error(ErrorCode::kNoCapacity) ? ErrorCode::kNoCapacity
+                                                        : ErrorCode::kUnavailable,
+                fmt::format("no mixer admitted a room of {} seats ({}: {})", seat_count_,
+                            mixer.node.id(), state.error().message)};
+    }
+    offer_room();
+  }
+
+  void finish_search(Result<pb::RoomState> state) {
+    if (state && is_new_ && is_refused_) placer_.discard_room(*state);
+    if (std::exchange(is_finished_, true)) return;
+    is_refused_ = !state;
+    promise_.resolve(std::move(state));
+  }
+
+  RoomPlacer& placer_;
+  Environment environment_;
+  RoomId room_id_;
+  uint32_t seat_count_;
+  bool is_new_;
+  SendOffer send_offer_;
+  int full_mixer_offer_limit_;
+  std::vector<MixerPointer> offered_mixers_;
+  int pending_count_ = 0;
+  bool is_finished_ = false;
+  bool is_refused_ = false;
+  Error error_{ErrorCode::kUnavailable, "no mixer is reachable"};
+  Promise<Result<pb::RoomState>> promise_;
+};
+
+Future<Result<pb::RoomState>> RoomPlacer::create_room(const pb::RoomSettings& settings,
+                                                      Time deadline) {
+  pb::CreateRoomRequest request;
+  request.set_room_id(std::max<RoomId>(environment_.random(), 1));
+  *request.mutable_settings() = settings;
+  const auto send_offer = [this, request](const std::string& address) {
+    return environment_.transport.call<pb::RoomState>(address, request, kOfferTimeout);
+  };
+  return std::make_shared<Search>(*this, request.room_id(), settings.seat_count(), true, send_offer)
+      ->start_search(deadline);
+}
+
+Future<Result<pb::RoomState>> RoomPlacer::recover_room(const pb::RoomState& state,
+                                                       RoomTimeEstimate estimate) {
+  pb::RecoverRoomRequest request;
+  request.set_room_id(state.room_id());
+  request.set_lost_epoch(state.placement().epoch());
+  const auto send_offer = [this, request, estimate](const std::string& address) mutable {
+    if (estimate.room_time_ns != 0) {
+      request.set_room_time_ns(estimate.room_time_ns +
+                               (environment_.scheduler.now() - estimate.received_at).count());
+    }
+    return environment_.transport.call<pb::RoomState>(address, request, kOfferTimeout);
+  };
+  return std::make_shared<Search>(*this, state.room_id(), state.settings().seat_count(), false,
+                                  send_offer)
+      ->start_search(environment_.scheduler.now() + kRecoveryTimeout);
+}
+
+void RoomPlacer::discard_room(const pb::RoomState& state) {
+  const MixerPointer mixer = monitor_.find_mixer(state.placement().mixers(0).node_id());
+  if (!mixer) return;
+  pb::RoomCommandRequest request;
+  request.set_room_id(state.room_id());
+  request.mutable_command()->set_id(environment_.random() | 1);
+  request.mutable_command()->set_kind(pb::COMMAND_CLOSE);
+  environment_.transport.call<pb::RoomEvent>(mixer->node.rpc_address(), request, kOfferTimeout);
+}
+
+}  // namespace cuckoo::coordinator

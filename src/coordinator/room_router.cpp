@@ -1,0 +1,156 @@
+#include "coordinator/room_router.h"
+
+#include <fmt/core.h>
+
+namespace cuckoo::coordinator {
+namespace {
+constexpr Duration kRetryInterval = 100ms;
+/// The index reports a new primary within milliseconds. Reading etcd covers a stalled watch.
+constexpr Duration kRecordReadInterval = 400ms;
+}  // namespace
+
+template <typename Request, typename Response>
+class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Request, Response>> {
+ public:
+  /// The room is recovered, if it is lost, only if `estimate` is set.
+  Delivery(RoomRouter& router, RoomId room_id, Request request, Duration timeout,
+           std::optional<RoomTimeEstimate> estimate = {})
+      : router_(router),
+        environment_(router.environment_),
+        room_id_(room_id),
+        request_(std::move(request)),
+        estimate_(estimate),
+        deadline_(environment_.scheduler.now() + timeout),
+        next_read_time_(environment_.scheduler.now() + kRecordReadInterval) {}
+
+  Future<Result<Response>> start_delivery() {
+    retry_delivery();
+    return promise_.get_future();
+  }
+
+ private:
+  void retry_delivery() {
+    if (is_finished_) return;
+    const Time now = environment_.scheduler.now();
+    if (now >= deadline_) return fail_delivery(error_);
+    const RoomIndex::Entry* entry = router_.index_.find_room(room_id_);
+    if (entry != nullptr) update_primary(*entry);
+    send_attempt();
+    if (!is_reading_ && (entry == nullptr || is_primary_gone_ || now >= next_read_time_)) {
+      read_record(this->shared_from_this());
+    }
+    environment_.scheduler.schedule_at(
+        std::min(now + kRetryInterval, deadline_),
+        [delivery = this->shared_from_this()] { delivery->retry_delivery(); });
+  }
+
+  Detached read_record([[maybe_unused]] std::shared_ptr<Delivery> owner) {
+    is_reading_ = true;
+    const auto room = co_await read_room_record(environment_.key_value_store, room_id_);
+    if (room) {
+      update_primary(*room);
+      if (estimate_ && is_primary_gone_) {
+        co_await router_.recovery_.recover_if_lost(room->record.state(), *estimate_);
+      }
+      send_attempt();
+    } else if (room.has_error(ErrorCode::kNotFound) && pending_endpoints_.empty()) {
+      fail_delivery(room.error());
+    } else {
+      error_ = room.error();
+    }
+    next_read_time_ = environment_.scheduler.now() + kRecordReadInterval;
+    is_reading_ = false;
+  }
+
+  void update_primary(const VersionedRecord& room) {
+    if (room.revision <= revision_) return;
+    revision_ = room.revision;
+    const pb::MixerEndpoint& primary = room.record.state().placement().mixers(0);
+    if (primary.id() != primary_.id()) is_primary_gone_ = false;
+    primary_ = primary;
+  }
+
+  /// A slow primary gets no second attempt, so a slow etcd causes no retry storm.
+  void send_attempt() {
+    const Duration timeout = deadline_ - environment_.scheduler.now();
+    if (is_finished_ || revision_ == 0 || timeout <= 0s) return;
+    const auto mixer = router_.monitor_.find_mixer(primary_.node_id());
+    if (!mixer) is_primary_gone_ = true;
+    if (!mixer || !pending_endpoints_.insert(primary_.id()).second) return;
+    environment_.transport.call<Response>(mixer->node.rpc_address(), request_, timeout)
+        .then([delivery = this->shared_from_this(),
+               endpoint_id = primary_.id()](Result<Response> response) {
+          delivery->handle_reply(endpoint_id, std::move(response));
+        });
+  }
+
+  void handle_reply(uint32_t endpoint_id, Result<Response> response) {
+    pending_endpoints_.erase(endpoint_id);
+    if (response) {
+      is_finished_ = true;
+      return promise_.resolve(std::move(response));
+    }
+    switch (response.error().code) {
+      case ErrorCode::kNotFound:
+        if (endpoint_id == primary_.id()) is_primary_gone_ = true;
+        return;
+      case ErrorCode::kUnknownOutcome:
+        may_have_effect_ = true;
+        [[fallthrough]];
+      case ErrorCode::kUnavailable:
+        error_ = {ErrorCode::kUnavailable, response.error().message};
+        return;
+      default:
+        return fail_delivery(response.error());
+    }
+  }
+
+  void fail_delivery(Error error) {
+    if (may_have_effect_ || !pending_endpoints_.empty()) {
+      error = {ErrorCode::kUnknownOutcome,
+               fmt::format("the request may still take effect (last error: {})", error.message)};
+    }
+    is_finished_ = true;
+    promise_.resolve(std::move(error));
+  }
+
+  RoomRouter& router_;
+  Environment environment_;
+  RoomId room_id_;
+  Request request_;
+  std::optional<RoomTimeEstimate> estimate_;
+  Time deadline_;
+  Time next_read_time_;
+  metadata::Revision revision_ = 0;
+  pb::MixerEndpoint primary_;
+  std::set<uint32_t> pending_endpoints_;
+  bool is_primary_gone_ = false;
+  bool is_reading_ = false;
+  bool may_have_effect_ = false;
+  bool is_finished_ = false;
+  Error error_{ErrorCode::kUnavailable, "the room's primary mixer does not answer"};
+  Promise<Result<Response>> promise_;
+};
+
+Future<Result<pb::RoomEvent>> RoomRouter::send_command(const pb::RoomCommandRequest& request) {
+  return std::make_shared<Delivery<pb::RoomCommandRequest, pb::RoomEvent>>(*this, request.room_id(),
+                                                                           request, kTimeout)
+      ->start_delivery();
+}
+
+Future<Result<pb::JoinGrant>> RoomRouter::join_room(const pb::RoomJoinRequest& request) {
+  const RoomTimeEstimate estimate{request.join().room_time_ns(), environment_.scheduler.now()};
+  return std::make_shared<Delivery<pb::RoomJoinRequest, pb::JoinGrant>>(
+             *this, request.claims().room_id(), request, kTimeout, estimate)
+      ->start_delivery();
+}
+
+Future<Result<pb::RoomStatus>> RoomRouter::get_room_status(RoomId room_id, Duration timeout) {
+  pb::RoomStatusRequest request;
+  request.set_room_id(room_id);
+  return std::make_shared<Delivery<pb::RoomStatusRequest, pb::RoomStatus>>(*this, room_id, request,
+                                                                           timeout)
+      ->start_delivery();
+}
+
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "coordinator/room_recovery.h"
+
+namespace cuckoo::coordinator {
+
+/// Delivers idempotent requests to a room's primary, and follows the room to a new primary while a
+/// request is unanswered. An error other than kUnknownOutcome means that no attempt took effect or
+/// still can.
+class RoomRouter {
+ public:
+  /// The limit for a command or a join.
+  static constexpr Duration kTimeout = 3s;
+
+  RoomRouter(Environment environment, MixerMonitor& monitor, RoomIndex& index,
+             RoomRecovery& recovery)
+      : environment_(environment), monitor_(monitor), index_(index), recovery_(recovery) {}
+
+  Future<Result<pb::RoomEvent>> send_command(const pb::RoomCommandRequest& request);
+  /// Recovers the room first if it is lost.
+  Future<Result<pb::JoinGrant>> join_room(const pb::RoomJoinRequest& request);
+  Future<Result<pb::RoomStatus>> get_room_status(RoomId room_id, Duration timeout);
+
+ private:
+  template <typename Request, typename Response>
+  class Delivery;
+
+  Environment environment_;
+  MixerMonitor& monitor_;
+  RoomIndex& index_;
+  RoomRecovery& recovery_;
+};
+
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "api/api.pb.h"
+#include "export/export.h"
+#include "store/store_client.h"
+
+namespace cuckoo::coordinator {
+
+/// Reads takes: finished ones from the stores, and open ones from their room's record.
+class TakeReader {
+ public:
+  TakeReader(metadata::KeyValueStore& key_value_store, store::StoreClient& store)
+      : key_value_store_(key_value_store), store_(store) {}
+
+  Future<Result<api::Take>> get_take(TakeId take_id);
+  /// Fails with kConflict if the take is open.
+  Future<Result<api::Take>> get_finished_take(TakeId take_id);
+
+  /// Oldest first. Open takes do not count toward `limit`.
+  Future<Result<api::TakePage>> list_room_takes(RoomId room_id, std::string page_token,
+                                                size_t limit);
+
+  /// Returns one page of all frames, by member id and then by stamp.
+  Future<Result<api::FramePage>> list_frames(TakeId take_id, std::string page_token);
+  Future<Result<api::FramePage>> read_frames(TakeId take_id, exporting::FrameRange range);
+
+ private:
+  metadata::KeyValueStore& key_value_store_;
+  store::StoreClient& store_;
+};
+
+}  // namespace cuckoo::coordinator
