@@ -6,7 +6,6 @@
 #include <cmath>
 
 #include "audio/opus_codec.h"
-#include "audio_file/audio_file.h"
 #include "export/lookahead_limiter.h"
 #include "export/parallel.h"
 #include "export/stem_packets.h"
@@ -76,10 +75,10 @@ Result<BlockRenderer> BlockRenderer::create(Take take, std::optional<MemberId> m
   if (!options.backing_path.empty()) {
     const auto gain = convert_gain("backing_gain_db", options.backing_gain_db);
     if (!gain) return gain.error();
-    auto samples = audio_file::read_audio_file(options.backing_path);
-    if (!samples) return samples.error();
+    auto reader = audio_file::open_audio_file(options.backing_path);
+    if (!reader) return reader.error();
     renderer.backing_.gain = *gain;
-    renderer.backing_.blocks[0] = std::move(*samples);
+    renderer.backing_reader_ = std::move(*reader);
   }
   return renderer;
 }
@@ -109,7 +108,7 @@ Status BlockRenderer::load_blocks(uint32_t first_block, uint32_t end_block) {
   if (!status) return status;
   for (DecodeTask& task : tasks)
     stems_[task.member_id].blocks[task.block] = std::move(task.samples);
-  return {};
+  return backing_reader_ ? load_backing_blocks(first_block, end_block) : Status();
 }
 
 Status BlockRenderer::decode_block(MemberId member_id, uint32_t block,
@@ -126,6 +125,18 @@ Status BlockRenderer::decode_block(MemberId member_id, uint32_t block,
   for (size_t index = 0; index < packets->size(); ++index) {
     decoder.decode_frame(as_byte_span((*packets)[index]), frame);
     if (index >= pre_roll_frames) samples.insert(samples.end(), frame.begin(), frame.end());
+  }
+  return {};
+}
+
+Status BlockRenderer::load_backing_blocks(uint32_t first_block, uint32_t end_block) {
+  backing_.blocks.erase(backing_.blocks.begin(), backing_.blocks.lower_bound(first_block));
+  for (uint32_t block = first_block; block < end_block; ++block) {
+    const auto [entry, is_new] = backing_.blocks.try_emplace(block, kBlockSamples);
+    if (!is_new) continue;
+    if (const auto count = backing_reader_->read_samples(entry->second); !count) {
+      return count.error();
+    }
   }
   return {};
 }

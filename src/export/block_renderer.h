@@ -1,5 +1,6 @@
 #pragma once
 
+#include "audio_file/audio_file.h"
 #include "export/export.h"
 
 namespace cuckoo::exporting {
@@ -16,7 +17,8 @@ class BlockRenderer {
   static Result<BlockRenderer> create(Take take, std::optional<MemberId> member_id,
                                       const MixOptions& options);
 
-  /// Decodes what the blocks [first_block, end_block) need and frees the rest.
+  /// Decodes what the blocks [first_block, end_block) need and frees the rest. With a backing
+  /// file, successive calls must cover the take in order.
   Status load_blocks(uint32_t first_block, uint32_t end_block);
 
   /// Returns a loaded block of a stem, or of the mix if `member_id` is empty.
@@ -43,12 +45,14 @@ class BlockRenderer {
 
   explicit BlockRenderer(Take take);
   Status decode_block(MemberId member_id, uint32_t block, std::vector<float>& samples) const;
+  Status load_backing_blocks(uint32_t first_block, uint32_t end_block);
 
   Take take_;
   uint32_t frame_count_;
   bool renders_mix_ = false;
   std::map<MemberId, Track> stems_;
-  Track backing_;  ///< The whole file, as block 0.
+  Track backing_;
+  std::unique_ptr<audio_file::AudioReader> backing_reader_;
 };
 
 }  // namespace cuckoo::exporting

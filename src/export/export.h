@@ -56,8 +56,7 @@ struct SingerAdjustment {
 /// Applies to the mix only. Stems are never adjusted.
 struct MixOptions {
   std::map<MemberId, SingerAdjustment> adjustments;
-  /// Any file that libsndfile reads, or empty. It is held in memory, and cut at the end of the
-  /// take.
+  /// Any file that libsndfile reads, or empty. It is cut at the end of the take.
   std::filesystem::path backing_path;
   double backing_gain_db = 0;
 };

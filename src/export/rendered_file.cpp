@@ -52,7 +52,8 @@ Result<std::shared_ptr<RenderedFile>> open_rendered_file(Take take,
                                                          const MixOptions& options) {
   auto renderer = BlockRenderer::create(std::move(take), member_id, options);
   if (!renderer) return renderer.error();
-  if (format == AudioFormat::kWav) {
+  // A backing file can be read only in order.
+  if (format == AudioFormat::kWav && options.backing_path.empty()) {
     return {std::make_shared<LazyWavFile>(std::move(*renderer), member_id)};
   }
   const auto file = OutputFile::create_unnamed();
