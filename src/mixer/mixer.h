@@ -6,22 +6,12 @@
 #include "common/datagram.h"
 #include "common/metrics.h"
 #include "metadata/node_directory.h"
+#include "mix_thread/mix_loop.h"
 #include "mixing/mix_engine.h"
 #include "protocol/crypto.h"
 #include "song_clock/deadline_controller.h"
 
 namespace cuckoo::mixer {
-
-/// The logic of one mix thread, which owns one UDP socket and its rooms. Neither function
-/// allocates, locks or blocks. The driver loops: pass on every datagram that has arrived, call
-/// poll(), flush what was sent, and sleep until the returned time. Arrivals need not wake it.
-class MixLoop {
- public:
-  virtual ~MixLoop() = default;
-  virtual void receive_datagram(Time now, const SocketAddress& source, ByteSpan datagram) = 0;
-  /// Does one bounded batch of work. Returns when to poll next, which may be at once.
-  virtual Time poll(Time now) = 0;
-};
 
 struct MixThreadOptions {
   /// Used only from that mix thread.
@@ -59,5 +49,10 @@ std::unique_ptr<Mixer> create_mixer(Environment environment, metadata::NodeDirec
 
 /// Returns MixerOptions::thread_seat_limit for a result of mixing::measure_member_cost().
 uint32_t compute_thread_seat_limit(Duration engine_cost_per_member);
+
+/// The most memory that a mixer uses while the stores accept nothing: 60 s of frames per seat.
+constexpr uint64_t compute_memory_cap_bytes(uint64_t seat_count) {
+  return (128U << 20) + seat_count * (1U << 20);
+}
 
 }  // namespace cuckoo::mixer

@@ -30,6 +30,8 @@ struct MemberJob {
   ChannelId channel = 0;
   InputState input_state = InputState::kAbsent;
   ByteSpan input;
+  /// Linear, applied to `input`.
+  float gain = 1;
   /// Result: one Opus packet with the mix of all other members.
   std::array<uint8_t, kMaxPayloadBytes> output;
   uint16_t output_size = 0;

@@ -1,0 +1,1 @@
+cuckoo_add_module(mix_thread DEPENDS cuckoo_protocol cuckoo_mixing cuckoo_song_clock)

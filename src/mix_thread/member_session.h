@@ -1,0 +1,44 @@
+#pragma once
+
+#include "mix_thread/member_link.h"
+#include "mix_thread/thread_context.h"
+
+namespace cuckoo::mixer {
+
+class MixRoom;
+
+/// Everything that a mix thread holds for one handshake of one member.
+struct MemberSession {
+  struct LiveFrame {
+    Tick tick = 0;
+    Stamp stamp;
+    Payload payload;
+  };
+  struct SentMix {
+    /// Without its payload.
+    protocol::DownlinkMix mix;
+    Payload payload;
+  };
+
+  explicit MemberSession(MemberLink member_link) : link(std::move(member_link)) {}
+
+  /// Set while the session has a seat.
+  MixRoom* room = nullptr;
+  size_t seat_index = 0;
+  MemberLink link;
+
+  // From the client's newest packet.
+  bool is_capturing = false;
+  bool requests_repeats = false;
+  bool requests_mix_history = false;
+  uint32_t applied_sequence = 0;
+
+  /// Lets a client clear its backlog at five times real time.
+  TokenBucket save_limit{300, 600};
+  SaveWindow save_window;
+  /// Both are indexed by tick modulo their size. 640 ms covers the largest lead plus deadline.
+  std::array<LiveFrame, 32> live_frames;
+  std::array<SentMix, 8> sent_mixes;
+};
+
+}  // namespace cuckoo::mixer

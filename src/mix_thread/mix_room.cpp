@@ -1,0 +1,89 @@
+// MixRoom's state as the control thread and peers set and read it.
+#include "mix_thread/mix_room.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+constexpr Duration kLostMixerSilence = 1s;
+
+}  // namespace
+
+MixRoom::MixRoom(ThreadContext& context, RoomId room_id, Time clock_origin,
+                 const song_clock::DeadlineController& deadline_controller)
+    : context_(context),
+      room_id_(room_id),
+      ownership_(context, room_id, clock_origin),
+      deadline_(deadline_controller.get_deadline()),
+      deadline_controller_(deadline_controller) {}
+
+void MixRoom::swap_view(Time now, std::shared_ptr<const RoomView>& view,
+                        RetiredSessions& retired_sessions) {
+  for (const RoomView::Mixer& mixer : view->mixers)
+    context_.peers.acquire_peer(now, mixer.id, mixer.address);
+  for (const RoomView::Mixer& mixer : view_->mixers) context_.peers.release_peer(mixer.id);
+  for (size_t index = 0; index < kMaxSeats; ++index) {
+    if (view->seats[index].join_sequence == view_->seats[index].join_sequence) continue;
+    swap_session(index, retired_sessions[index]);
+    close_channel(seats_[index]);
+    seats_[index] = {};
+    evidence_[index] = {};
+    deadline_controller_.reset_seat(index);
+  }
+  view_.swap(view);
+  ownership_.raise_epoch(now, view_->epoch);
+}
+
+void MixRoom::swap_session(size_t seat_index, std::shared_ptr<MemberSession>& session) {
+  if (session) {
+    session->room = this;
+    session->seat_index = seat_index;
+  }
+  seats_[seat_index].session.swap(session);
+  if (!session) return;
+  session->room = nullptr;
+  orphaned_frame_count_ += session->save_window.get_pending_count();
+}
+
+void MixRoom::close_channel(Seat& seat) {
+  if (seat.channel) context_.engine->close_channel(*seat.channel);
+  seat.channel.reset();
+}
+
+void MixRoom::set_health(protocol::Health as_primary, protocol::Health as_standby) {
+  health_as_primary_ = as_primary;
+  health_as_standby_ = as_standby;
+}
+
+RoomSnapshot MixRoom::take_snapshot(Time now) const {
+  RoomSnapshot snapshot{ownership_.get_epoch(), ownership_.to_local_time(RoomTime()), deadline_,
+                        ownership_.get_beacon_silence(now)};
+  for (size_t index = 0; index < kMaxSeats; ++index) {
+    RoomSnapshot::Seat& result = snapshot.seats[index];
+    result.join_sequence = view_->seats[index].join_sequence;
+    const Seat& seat = seats_[index];
+    if (!seat.session || !evidence_[index].last_heard) continue;
+    result.silence = now - *evidence_[index].last_heard;
+    result.settled_sequence = seat.settled_sequence;
+    result.pending_frame_count = seat.session->save_window.get_pending_count();
+    result.uplink_delay = deadline_controller_.get_suggested_lead(index);
+    result.report = seat.report;
+    result.statistics = seat.statistics;
+  }
+  for (size_t index = 0; index < view_->mixers.size(); ++index) {
+    const uint32_t mixer_id = view_->mixers[index].id;
+    if (context_.peers.get_silence(now, mixer_id) > kLostMixerSilence)
+      snapshot.lost_mixer_ids.at(index) = mixer_id;
+  }
+  return snapshot;
+}
+
+void MixRoom::receive_beacon(Time arrival_time, const RoomBeacon& beacon) {
+  if (ownership_.follow_beacon(arrival_time, beacon, *view_) && !is_mixing_)
+    deadline_ = beacon.deadline;
+}
+
+void MixRoom::queue_beacons(Time now, bool is_periodic) {
+  ownership_.queue_beacons(now, *view_, deadline_, is_periodic);
+}
+
+}  // namespace cuckoo::mixer

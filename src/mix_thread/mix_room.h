@@ -1,0 +1,95 @@
+#pragma once
+
+#include "mix_thread/member_session.h"
+#include "mix_thread/room_ownership.h"
+#include "song_clock/deadline_controller.h"
+
+namespace cuckoo::mixer {
+
+/// One room on one mix thread, as primary or standby: its members' frames, deadline and mixes.
+/// Built and destroyed by the control thread. Functions that replace an object hand the old one
+/// back through their argument, so that the control thread frees it.
+class MixRoom {
+ public:
+  MixRoom(ThreadContext& context, RoomId room_id, Time clock_origin,
+          const song_clock::DeadlineController& deadline_controller);
+
+  using RetiredSessions = std::array<std::shared_ptr<MemberSession>, kMaxSeats>;
+  /// A view without members and mixers releases all that the room holds of the thread.
+  void swap_view(Time now, std::shared_ptr<const RoomView>& view,
+                 RetiredSessions& retired_sessions);
+  void swap_session(size_t seat_index, std::shared_ptr<MemberSession>& session);
+  /// A standby must have been healthy for longer than a primary, so that rooms do not flap.
+  void set_health(protocol::Health as_primary, protocol::Health as_standby);
+  RoomOwnership& get_ownership() { return ownership_; }
+  [[nodiscard]] RoomSnapshot take_snapshot(Time now) const;
+
+  /// `is_newest` is false for a reordered packet, of which only the frames count.
+  void receive_uplink(Time arrival_time, MemberSession& session,
+                      const protocol::UplinkPacket& packet, bool is_newest);
+  void confirm_saved(MemberSession& session, uint32_t serial);
+  void receive_beacon(Time arrival_time, const RoomBeacon& beacon);
+  void queue_beacons(Time now, bool is_periodic);
+
+  /// When prepare_mix() must be called next.
+  [[nodiscard]] Time get_due_time() const;
+  /// Fills one of `jobs` per connected member if a tick is due, and returns how many. If any, the
+  /// caller mixes them and calls finish_mix().
+  size_t prepare_mix(Time now, std::span<mixing::MemberJob, kMaxSeats> jobs);
+  void finish_mix(Time now, const mixing::RoomJob& job);
+
+  [[nodiscard]] RoomId get_id() const { return room_id_; }
+  /// This room's index in its thread's schedule.
+  size_t schedule_index = 0;
+  /// Bounds the handshakes that one room can leave to the control thread.
+  TokenBucket hello_limit{100, 100};
+
+ private:
+  struct Seat {
+    std::shared_ptr<MemberSession> session;
+    /// Open while the member is being mixed.
+    std::optional<mixing::ChannelId> channel;
+    uint32_t settled_sequence = 0;
+    SeatStatistics statistics;
+    protocol::ClientReport report;
+  };
+
+  void record_client_state(Time arrival_time, MemberSession& session,
+                           const protocol::UplinkPacket& packet);
+  void save_frame(Time arrival_time, MemberSession& session, const protocol::UplinkFrame& frame);
+  void buffer_frame(Time arrival_time, MemberSession& session, const protocol::UplinkFrame& frame,
+                    Duration lead);
+  void close_channel(Seat& seat);
+  void update_mixing_state(Time now);
+  bool prepare_member(Time now, size_t seat_index, Stamp stamp, mixing::MemberJob& job);
+  void count_frame(Seat& seat, bool is_mixed, bool is_concealed);
+  void advance_tick();
+  void send_mix(Time now, MemberSession& session, const protocol::DownlinkMix& mix);
+  static void append_sent_mix(const MemberSession& session, Tick tick,
+                              protocol::DownlinkPacket& packet);
+  void send_downlink(Time now, MemberSession& session, protocol::DownlinkPacket& packet);
+  [[nodiscard]] Time get_mix_time() const {
+    return ownership_.to_local_time(get_tick_end(next_tick_) + deadline_);
+  }
+
+  ThreadContext& context_;
+  const RoomId room_id_;
+  std::shared_ptr<const RoomView> view_ = std::make_shared<RoomView>();
+  RoomOwnership ownership_;
+  protocol::Health health_as_primary_ = protocol::kFullHealth;
+  protocol::Health health_as_standby_ = 0;
+  /// Set while a standby has clients streaming to it.
+  std::optional<Time> next_review_;
+
+  bool is_mixing_ = false;
+  /// Frames that replaced sessions left with the writer since it last saved any of this room.
+  size_t orphaned_frame_count_ = 0;
+  Tick next_tick_ = 0;
+  Duration deadline_;
+  uint32_t statistics_take_number_ = 0;
+  std::array<Seat, kMaxSeats> seats_;
+  std::array<ClientEvidence, kMaxSeats> evidence_;
+  song_clock::DeadlineController deadline_controller_;
+};
+
+}  // namespace cuckoo::mixer

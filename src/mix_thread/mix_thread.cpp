@@ -1,0 +1,209 @@
+#include "mix_thread/mix_thread.h"
+
+#include <algorithm>
+
+#include "protocol/handshake.h"
+#include "protocol/wire.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+constexpr size_t kMaxQueuedFrames = 32768;
+constexpr size_t kNoticeCapacity = 1024;
+constexpr size_t kTaskCapacity = 4096;
+constexpr size_t kMaxTasksPerPoll = 128;
+/// Mixes leave when their batch ends, so a batch must be short.
+constexpr size_t kMaxRoomsPerPoll = 8;
+/// Rooms that fall due within one step share a wake-up.
+constexpr Duration kWakeUpStep = 500us;
+/// Bounds how long a datagram or task waits.
+constexpr Duration kMaxSleep = 2ms;
+/// A longer pause between polls means that this thread, not its peers, was silent.
+constexpr Duration kOwnStallThreshold = 20ms;
+constexpr size_t kHeartbeatsPerBeacon = 16;
+
+}  // namespace
+
+MixThread::MixThread(uint32_t own_id, const protocol::Key& cluster_secret, uint64_t random_seed,
+                     DatagramSender& socket, std::unique_ptr<mixing::MixEngine> engine,
+                     size_t session_capacity)
+    : context_{own_id,
+               socket,
+               std::move(engine),
+               PeerTable(own_id, cluster_secret, random_seed, socket),
+               SpscQueue<FrameToSave>(std::min(kMaxQueuedFrames, 4 * session_capacity)),
+               SpscQueue<Notice>(std::min(kNoticeCapacity, session_capacity))},
+      tasks_(kTaskCapacity),
+      saved_receipts_(session_capacity),
+      sessions_(session_capacity),
+      member_jobs_(kMaxRoomsPerPoll) {
+  room_index_.reserve(session_capacity);
+  rooms_.reserve(session_capacity);
+  due_times_.reserve(session_capacity);
+  due_indices_.reserve(session_capacity);
+}
+
+void MixThread::add_room(MixRoom& room) {
+  CUCKOO_CHECK(rooms_.size() < rooms_.capacity());
+  room.schedule_index = rooms_.size();
+  rooms_.push_back(&room);
+  due_times_.push_back(room.get_due_time());
+  const std::pair entry(room.get_id(), &room);
+  room_index_.insert(std::ranges::lower_bound(room_index_, entry), entry);
+}
+
+void MixThread::remove_room(MixRoom& room) {
+  room_index_.erase(std::ranges::lower_bound(room_index_, std::pair(room.get_id(), &room)));
+  const size_t index = room.schedule_index;
+  rooms_[index] = rooms_.back();
+  rooms_[index]->schedule_index = index;
+  due_times_[index] = due_times_.back();
+  rooms_.pop_back();
+  due_times_.pop_back();
+}
+
+void MixThread::swap_view(Time now, MixRoom& room, std::shared_ptr<const RoomView>& view,
+                          MixRoom::RetiredSessions& retired_sessions) {
+  room.swap_view(now, view, retired_sessions);
+  for (const auto& session : retired_sessions) unregister_session(session.get());
+  reschedule_room(room);
+}
+
+void MixThread::swap_session(MixRoom& room, size_t seat_index,
+                             std::shared_ptr<MemberSession>& session) {
+  MemberSession* added_session = session.get();
+  room.swap_session(seat_index, session);
+  unregister_session(session.get());
+  sessions_[added_session->link.get_session_id() % sessions_.size()] = added_session;
+}
+
+void MixThread::unregister_session(const MemberSession* session) {
+  if (session != nullptr) sessions_[session->link.get_session_id() % sessions_.size()] = nullptr;
+}
+
+MemberSession* MixThread::find_session(uint32_t session_id) const {
+  MemberSession* session = sessions_[session_id % sessions_.size()];
+  return session != nullptr && session->link.get_session_id() == session_id ? session : nullptr;
+}
+
+MixRoom* MixThread::find_room(RoomId room_id) const {
+  const auto entry =
+      std::ranges::lower_bound(room_index_, room_id, {}, &std::pair<RoomId, MixRoom*>::first);
+  return entry != room_index_.end() && entry->first == room_id ? entry->second : nullptr;
+}
+
+void MixThread::receive_datagram(Time arrival_time, const SocketAddress& source,
+                                 ByteSpan datagram) {
+  using protocol::PacketType;
+  const PacketType type = protocol::get_packet_type(datagram);
+  const bool is_accepted =
+      (type == PacketType::kUplink && receive_uplink(arrival_time, source, datagram)) ||
+      (type == PacketType::kHeartbeat && receive_heartbeat(arrival_time, datagram)) ||
+      (type == PacketType::kHello && receive_hello(arrival_time, source, datagram));
+  ++context_.counters.received_packets;
+  context_.counters.rejected_packets += !is_accepted;
+}
+
+bool MixThread::receive_uplink(Time arrival_time, const SocketAddress& source, ByteSpan datagram) {
+  const auto header = protocol::read_media_header(datagram);
+  MemberSession* session = header ? find_session(header->session_id) : nullptr;
+  if (session == nullptr) return false;
+  protocol::DatagramBuffer buffer;
+  const auto packet =
+      session->link.receive_uplink(arrival_time, source, header->counter, datagram, buffer);
+  if (!packet) return false;
+  session->room->receive_uplink(arrival_time, *session, *packet,
+                                header->counter == session->link.get_highest_counter());
+  reschedule_room(*session->room);
+  return true;
+}
+
+bool MixThread::receive_heartbeat(Time arrival_time, ByteSpan datagram) {
+  BeaconBatch batch;
+  if (!context_.peers.receive_heartbeat(arrival_time, datagram, batch)) return false;
+  for (const RoomBeacon& beacon : std::span(batch.beacons).first(batch.count)) {
+    MixRoom* room = find_room(beacon.room_id);
+    if (room == nullptr) continue;
+    room->receive_beacon(arrival_time, beacon);
+    reschedule_room(*room);
+  }
+  return true;
+}
+
+bool MixThread::receive_hello(Time arrival_time, const SocketAddress& source, ByteSpan datagram) {
+  if (datagram.size() != protocol::Hello::kBytes) return false;
+  RoomId room_id = 0;
+  protocol::WireReader(datagram.subspan(1)).transfer(room_id);
+  MixRoom* room = find_room(room_id);
+  if (room == nullptr || !room->hello_limit.try_consume(arrival_time)) return false;
+  context_.post_notice(Notice::Kind::kHello, room_id, source, datagram);
+  return true;
+}
+
+void MixThread::run_tasks(Time now) {
+  for (size_t count = 0; count < kMaxTasksPerPoll && tasks_.get_front() != nullptr; ++count) {
+    (**tasks_.get_front())(*this, now);
+    tasks_.pop();
+    completed_task_count_.fetch_add(1, std::memory_order_release);
+  }
+  for (; const uint64_t* receipt = saved_receipts_.get_front(); saved_receipts_.pop()) {
+    MemberSession* session = find_session(static_cast<uint32_t>(*receipt >> 32));
+    if (session != nullptr) session->save_window.mark_saved(static_cast<uint32_t>(*receipt));
+  }
+}
+
+void MixThread::send_heartbeats(Time now) {
+  next_heartbeat_ = now + PeerTable::kHeartbeatInterval;
+  if (std::exchange(context_.has_unsent_epochs, false)) {
+    for (MixRoom* room : rooms_) room->queue_beacons(now, false);
+  }
+  for (size_t index = ++heartbeat_count_ % kHeartbeatsPerBeacon; index < rooms_.size();
+       index += kHeartbeatsPerBeacon) {
+    rooms_[index]->queue_beacons(now, true);
+  }
+  context_.peers.send_heartbeats();
+  context_.counters.heartbeat_peers = context_.peers.get_peer_count();
+}
+
+void MixThread::mix_due_rooms(Time now) {
+  due_indices_.clear();
+  for (uint32_t index = 0; index < due_times_.size(); ++index) {
+    if (due_times_[index] <= now) due_indices_.push_back(index);
+  }
+  const auto batch = std::span(due_indices_).first(std::min(due_indices_.size(), kMaxRoomsPerPoll));
+  std::ranges::partial_sort(due_indices_, due_indices_.begin() + std::ssize(batch), {},
+                            [this](uint32_t index) { return due_times_[index]; });
+
+  std::array<mixing::RoomJob, kMaxRoomsPerPoll> jobs;
+  std::array<MixRoom*, kMaxRoomsPerPoll> job_rooms{};
+  size_t job_count = 0;
+  for (const uint32_t index : batch) {
+    const size_t member_count = rooms_[index]->prepare_mix(now, member_jobs_[job_count]);
+    if (member_count == 0) continue;
+    jobs[job_count].members = std::span(member_jobs_[job_count]).first(member_count);
+    job_rooms[job_count++] = rooms_[index];
+  }
+  if (job_count > 0) context_.engine->mix_rooms(std::span(jobs).first(job_count));
+  for (size_t index = 0; index < job_count; ++index) job_rooms[index]->finish_mix(now, jobs[index]);
+  for (const uint32_t index : batch) reschedule_room(*rooms_[index]);
+}
+
+Time MixThread::poll(Time now) {
+  if (last_poll_ && now - *last_poll_ > kOwnStallThreshold)
+    context_.peers.discount_stall(now, now - *last_poll_);
+  last_poll_ = now;
+  run_tasks(now);
+  if (now >= next_heartbeat_) {
+    // Returning flushes the heartbeats, which carry clock readings, before any mixing delays them.
+    send_heartbeats(now);
+    return now;
+  }
+  mix_due_rooms(now);
+
+  Time next_due = std::min(next_heartbeat_, rooms_.empty() ? Time::max() : now + kMaxSleep);
+  for (const Time due_time : due_times_) next_due = std::min(next_due, due_time);
+  if (next_due <= now || tasks_.get_front() != nullptr) return now;
+  return std::max(next_due, now + kWakeUpStep);
+}
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <vector>
+
+#include "common/ids.h"
+#include "common/time.h"
+#include "protocol/packet_cipher.h"
+#include "protocol/packet_type.h"
+
+namespace cuckoo::mixer {
+
+/// What a primary tells its standbys about one room.
+struct RoomBeacon {
+  RoomId room_id = 0;
+  protocol::Epoch epoch = 0;
+  RoomTime room_time;
+  Duration deadline{};
+};
+
+struct BeaconBatch {
+  uint8_t count = 0;
+  std::array<RoomBeacon, 40> beacons;
+};
+
+/// Exchanges heartbeats with the mix threads that share a room with this one.
+class PeerTable {
+ public:
+  static constexpr Duration kHeartbeatInterval = 15ms;
+
+  /// `first_counter` is random, so that a reused endpoint id does not repeat a nonce.
+  PeerTable(uint32_t own_id, const protocol::Key& cluster_secret, uint64_t first_counter,
+            DatagramSender& socket);
+
+  /// Peers are reference-counted. One that does not fit in the table is never reported silent.
+  void acquire_peer(Time now, uint32_t peer_id, const SocketAddress& address);
+  void release_peer(uint32_t peer_id);
+
+  /// Time since the peer's last heartbeat, not counting this thread's own stalls.
+  [[nodiscard]] Duration get_silence(Time now, uint32_t peer_id) const;
+  void discount_stall(Time now, Duration stall);
+
+  /// Returns false if the peer's next heartbeat is full.
+  bool queue_beacon(uint32_t peer_id, const RoomBeacon& beacon);
+  void send_heartbeats();
+  /// Returns false unless `datagram` is an authentic heartbeat for this thread.
+  bool receive_heartbeat(Time arrival_time, ByteSpan datagram, BeaconBatch& batch);
+
+  [[nodiscard]] size_t get_peer_count() const { return peers_.size(); }
+
+ private:
+  struct Peer {
+    uint32_t id = 0;
+    uint32_t room_count = 0;
+    uint64_t highest_counter = 0;
+    Time last_heard;
+    SocketAddress address;
+    BeaconBatch outgoing;
+  };
+
+  const uint32_t own_id_;
+  DatagramSender& socket_;
+  protocol::PacketCipher cipher_;
+  uint64_t counter_;
+  std::vector<Peer> peers_;
+};
+
+}  // namespace cuckoo::mixer

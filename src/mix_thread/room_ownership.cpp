@@ -1,0 +1,103 @@
+#include "mix_thread/room_ownership.h"
+
+#include <algorithm>
+
+namespace cuckoo::mixer {
+namespace {
+
+/// Bounds how far a client can push the epoch counter in one step.
+constexpr uint32_t kMaxEpochStep = 8;
+/// Two servers' monotonic clocks differ in rate by less than one part in this many.
+constexpr int64_t kClockRateTolerance = 1000;
+constexpr Duration kHandoverWarmUp = 120ms;
+
+bool has_mixer(const RoomView& view, uint32_t mixer_id) {
+  return std::ranges::find(view.mixers, mixer_id, &RoomView::Mixer::id) != view.mixers.end();
+}
+
+}  // namespace
+
+void RoomOwnership::raise_epoch(Time now, protocol::Epoch epoch) {
+  if (epoch <= epoch_) return;
+  epoch_ = epoch;
+  epoch_change_time_ = now;
+  handover_time_.reset();
+  context_.has_unsent_epochs |= is_primary();
+  context_.post_notice(Notice::Kind::kEpochChanged, room_id_);
+}
+
+void RoomOwnership::follow_epoch(Time now, protocol::Epoch epoch, const RoomView& view) {
+  if (epoch > epoch_ && protocol::get_epoch_counter(epoch - epoch_) <= kMaxEpochStep &&
+      has_mixer(view, protocol::get_primary_id(epoch))) {
+    raise_epoch(now, epoch);
+  }
+}
+
+bool RoomOwnership::follow_beacon(Time arrival_time, const RoomBeacon& beacon,
+                                  const RoomView& view) {
+  follow_epoch(arrival_time, beacon.epoch, view);
+  if (beacon.epoch != epoch_ || is_primary()) return false;
+  // Delay only makes the origin look later, so the origin moves later no faster than clocks drift.
+  Time origin = arrival_time - beacon.room_time.time_since_epoch();
+  if (last_beacon_)
+    origin = std::min(origin, clock_origin_ + (arrival_time - *last_beacon_) / kClockRateTolerance);
+  clock_origin_ = origin;
+  last_beacon_ = arrival_time;
+  return true;
+}
+
+void RoomOwnership::take_over(Time now) {
+  raise_epoch(now, protocol::make_epoch(protocol::get_epoch_counter(epoch_) + 1, context_.own_id));
+}
+
+std::optional<StandbyStatus> RoomOwnership::get_standby_status(Time now,
+                                                               const RoomView& view) const {
+  const uint32_t primary_id = protocol::get_primary_id(epoch_);
+  StandbyStatus status{.epoch_age = now - epoch_change_time_};
+  // Clients do not follow a primary that a newer placement has dropped.
+  status.primary_silence =
+      has_mixer(view, primary_id) ? context_.peers.get_silence(now, primary_id) : 500ms;
+  status.member_count = kMaxSeats - std::ranges::count(view.seats, 0, &RoomView::Seat::member_id);
+  for (const RoomView::Mixer& mixer : view.mixers) {
+    if (mixer.id == context_.own_id) return status;
+    if (mixer.id != primary_id &&
+        context_.peers.get_silence(now, mixer.id) < 2 * PeerTable::kHeartbeatInterval) {
+      status.is_next_in_rank = false;
+    }
+  }
+  return std::nullopt;
+}
+
+bool RoomOwnership::review_evidence(Time now, const RoomView& view, protocol::Health health,
+                                    std::span<const ClientEvidence> clients) {
+  auto status = get_standby_status(now, view);
+  if (status) status->health = health;
+  const TakeoverDecision decision =
+      status ? decide_takeover(now, *status, clients) : TakeoverDecision::kIdle;
+  if (decision == TakeoverDecision::kIdle) {
+    handover_time_.reset();
+  } else if (decision == TakeoverDecision::kTakeOver) {
+    ++context_.counters.takeovers;
+    take_over(now);
+  } else if (handover_time_ && now >= *handover_time_) {
+    ++context_.counters.handovers;
+    take_over(now);
+  } else if (!handover_time_ && decision == TakeoverDecision::kHandOver) {
+    handover_time_ = now + kHandoverWarmUp;
+  }
+  return decision != TakeoverDecision::kIdle && !is_primary();
+}
+
+void RoomOwnership::queue_beacons(Time now, const RoomView& view, Duration deadline,
+                                  bool is_periodic) {
+  if (!is_primary() || (!is_periodic && beacon_epoch_ == epoch_)) return;
+  bool is_queued = true;
+  for (const RoomView::Mixer& mixer : view.mixers) {
+    is_queued &=
+        context_.peers.queue_beacon(mixer.id, {room_id_, epoch_, to_room_time(now), deadline});
+  }
+  if (is_queued) beacon_epoch_ = epoch_;
+  context_.has_unsent_epochs |= beacon_epoch_ != epoch_;
+}
+
+}  // namespace cuckoo::mixer

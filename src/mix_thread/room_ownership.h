@@ -1,0 +1,60 @@
+#pragma once
+
+#include "mix_thread/room_view.h"
+#include "mix_thread/takeover_policy.h"
+#include "mix_thread/thread_context.h"
+
+namespace cuckoo::mixer {
+
+/// Which mixer owns a room's media path, and the room clock that goes with it.
+class RoomOwnership {
+ public:
+  RoomOwnership(ThreadContext& context, RoomId room_id, Time clock_origin)
+      : context_(context), room_id_(room_id), clock_origin_(clock_origin) {}
+
+  [[nodiscard]] protocol::Epoch get_epoch() const { return epoch_; }
+  [[nodiscard]] bool is_primary() const {
+    return protocol::get_primary_id(epoch_) == context_.own_id;
+  }
+  /// True also just before a handover, when a standby mixes without sending to warm its codecs.
+  [[nodiscard]] bool is_mixing() const { return is_primary() || handover_time_.has_value(); }
+
+  [[nodiscard]] RoomTime to_room_time(Time time) const { return RoomTime(time - clock_origin_); }
+  [[nodiscard]] Time to_local_time(RoomTime time) const {
+    return clock_origin_ + time.time_since_epoch();
+  }
+
+  [[nodiscard]] Duration get_beacon_silence(Time now) const {
+    return now - std::max(epoch_change_time_, last_beacon_.value_or(epoch_change_time_));
+  }
+
+  /// Adopts `epoch` if it is higher.
+  void raise_epoch(Time now, protocol::Epoch epoch);
+  /// Adopts an uncommitted epoch that a client or peer reports, if it is plausible.
+  void follow_epoch(Time now, protocol::Epoch epoch, const RoomView& view);
+  /// Returns true if the beacon is from the current primary, whose clock is then followed.
+  bool follow_beacon(Time arrival_time, const RoomBeacon& beacon, const RoomView& view);
+  void take_over(Time now);
+
+  /// Runs a standby's takeover rules. Returns true if they must run again soon.
+  bool review_evidence(Time now, const RoomView& view, protocol::Health health,
+                       std::span<const ClientEvidence> clients);
+
+  /// Queues a beacon for each standby if the epoch is new, or if `is_periodic`.
+  void queue_beacons(Time now, const RoomView& view, Duration deadline, bool is_periodic);
+
+ private:
+  [[nodiscard]] std::optional<StandbyStatus> get_standby_status(Time now,
+                                                                const RoomView& view) const;
+
+  ThreadContext& context_;
+  const RoomId room_id_;
+  protocol::Epoch epoch_ = 0;
+  protocol::Epoch beacon_epoch_ = 0;
+  Time clock_origin_;
+  Time epoch_change_time_;
+  std::optional<Time> last_beacon_;
+  std::optional<Time> handover_time_;
+};
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <bitset>
+
+#include "protocol/media_packets.h"
+
+namespace cuckoo::mixer {
+
+/// Which of a client's recorded frames this mixer holds, and which are saved. The window's size
+/// bounds the mixer's memory: the client keeps later frames and resends them as the window moves.
+class SaveWindow {
+ public:
+  /// The client no longer needs any serial below `first_unsaved_serial`.
+  void skip_to(uint32_t first_unsaved_serial);
+
+  [[nodiscard]] bool can_accept(uint32_t serial) const {
+    return pending_count_ < kSize && contains(serial) && !accepted_[serial % kSize];
+  }
+  void mark_accepted(uint32_t serial);
+  void mark_saved(uint32_t serial);
+  /// Makes the client resend the frames that are accepted but not saved.
+  void forget_unsaved();
+
+  [[nodiscard]] protocol::SaveProgress get_progress() const;
+  /// Frames that the take writer holds, including ones that skip_to() has passed.
+  [[nodiscard]] uint32_t get_pending_count() const { return pending_count_; }
+
+ private:
+  static constexpr uint32_t kSize = protocol::kSaveWindowFrames;
+
+  [[nodiscard]] bool contains(uint32_t serial) const {
+    return serial >= saved_end_ && serial - saved_end_ < kSize;
+  }
+  void advance_ends();
+
+  uint32_t saved_end_ = 0;
+  uint32_t accepted_end_ = 0;
+  uint32_t highest_accepted_ = 0;
+  uint32_t pending_count_ = 0;
+  /// Indexed by serial modulo kSize.
+  std::bitset<kSize> accepted_;
+  std::bitset<kSize> saved_;
+};
+
+}  // namespace cuckoo::mixer

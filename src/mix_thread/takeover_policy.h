@@ -1,0 +1,46 @@
+#pragma once
+
+#include <span>
+
+#include "protocol/media_packets.h"
+
+namespace cuckoo::mixer {
+
+/// What a standby has heard from one member.
+struct ClientEvidence {
+  /// `room_time` is the packet's arrival by the room clock.
+  void record_packet(Time arrival_time, RoomTime room_time, const protocol::UplinkPacket& packet);
+
+  std::optional<Time> last_heard;
+  bool is_streaming = false;
+  Duration round_trip{};
+  /// While the client is alarmed: from when that counts against the primary.
+  std::optional<Time> alarm_start;
+  RoomTime alarm_time;
+  protocol::Health primary_health = protocol::kFullHealth;
+  /// While the client streams because the primary is unhealthy: since when.
+  std::optional<Time> handover_start;
+};
+
+struct StandbyStatus {
+  /// False if a live standby has a better rank.
+  bool is_next_in_rank = true;
+  protocol::Health health = protocol::kFullHealth;
+  Duration primary_silence{};
+  size_t member_count = 0;
+  /// Alarms that an earlier primary caused do not count against a new one.
+  Duration epoch_age{};
+};
+
+enum class TakeoverDecision {
+  kIdle,      ///< No client streams to this standby.
+  kWatch,     ///< Decide again in a few milliseconds.
+  kTakeOver,  ///< The primary has failed.
+  kHandOver,  ///< The primary still mixes, but drains or has lost the stores or etcd.
+};
+
+/// The rules are explained in docs/failover.md.
+TakeoverDecision decide_takeover(Time now, const StandbyStatus& standby,
+                                 std::span<const ClientEvidence> clients);
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,87 @@
+#pragma once
+
+#include "common/spsc_queue.h"
+#include "mix_thread/peer_table.h"
+#include "mixing/mix_engine.h"
+
+namespace cuckoo::mixer {
+
+/// An Opus packet held in place.
+class Payload {
+ public:
+  void assign(ByteSpan bytes) {
+    size_ = static_cast<uint16_t>(bytes.size());
+    std::copy(bytes.begin(), bytes.end(), bytes_.begin());
+  }
+  [[nodiscard]] ByteSpan get_bytes() const { return {bytes_.data(), size_}; }
+
+ private:
+  uint16_t size_ = 0;
+  std::array<uint8_t, kMaxPayloadBytes> bytes_{};
+};
+
+/// An original frame on its way to the take writer.
+struct FrameToSave {
+  RoomId room_id = 0;
+  /// (session id << 32) | serial.
+  uint64_t receipt = 0;
+  MemberId member_id = 0;
+  Stamp stamp;
+  /// The writer is to drop the room's earlier unsaved frames; the clients resend them.
+  bool releases_earlier_frames = false;
+  Payload payload;
+};
+
+/// Work that a mix thread leaves to the control thread. It is dropped if the queue is full: the
+/// client repeats it, or the next snapshot shows it.
+struct Notice {
+  enum class Kind { kHello, kRelayedAnnouncements, kEpochChanged };
+
+  Kind kind = Kind::kHello;
+  RoomId room_id = 0;
+  SocketAddress source;
+  size_t size = 0;
+  protocol::DatagramBuffer bytes{};
+};
+
+struct ThreadCounters {
+  uint64_t received_packets = 0;
+  uint64_t rejected_packets = 0;
+  uint64_t sent_mixes = 0;
+  /// Begun more than 5 ms after their deadline, or skipped.
+  uint64_t late_mixes = 0;
+  uint64_t mixed_frames = 0;
+  uint64_t concealed_frames = 0;
+  uint64_t shed_frames = 0;
+  uint64_t takeovers = 0;
+  uint64_t handovers = 0;
+  uint64_t heartbeat_peers = 0;
+};
+
+/// What the rooms of one mix thread share.
+struct ThreadContext {
+  void post_notice(Notice::Kind kind, RoomId room_id, const SocketAddress& source = {},
+                   ByteSpan bytes = {}) {
+    Notice* notice = notices.get_free_slot();
+    if (notice == nullptr) return;
+    notice->kind = kind;
+    notice->room_id = room_id;
+    notice->source = source;
+    notice->size = bytes.size();
+    std::copy(bytes.begin(), bytes.end(), notice->bytes.begin());
+    notices.push();
+  }
+
+  const uint32_t own_id;
+  DatagramSender& socket;
+  const std::unique_ptr<mixing::MixEngine> engine;
+  PeerTable peers;
+  /// When full, frames are shed; their clients resend them.
+  SpscQueue<FrameToSave> frames_to_save;
+  SpscQueue<Notice> notices;
+  ThreadCounters counters;
+  /// A room has become primary and not yet told its standbys.
+  bool has_unsent_epochs = false;
+};
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,3 @@
+cuckoo_add_module(mixer
+  DEPENDS cuckoo_mix_thread cuckoo_metadata cuckoo_store
+  TEST_DEPENDS cuckoo_simulator)

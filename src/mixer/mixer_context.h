@@ -1,0 +1,23 @@
+#pragma once
+
+#include "mixer/capacity_planner.h"
+#include "mixer/mixer.h"
+#include "store/take_writer.h"
+
+namespace cuckoo::mixer {
+
+/// What the rooms of one mixer share on the control thread.
+struct MixerContext {
+  Environment environment;
+  metadata::NodeDirectory& directory;
+  const MixerOptions& options;
+  store::TakeWriter& take_writer;
+  const PeerSet& peers;
+  CapacityPlanner& planner;
+  /// Random per run of the process.
+  protocol::Key cookie_key{};
+  bool is_draining = false;
+  std::function<void(RoomId)> forget_room;
+};
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "metadata/node_directory.h"
+#include "mixer/peer_rpc.pb.h"
+
+namespace cuckoo::mixer {
+
+/// Returns the mixers, at most 12, that can be standbys of `self`'s rooms: its neighbours on a ring
+/// that alternates between racks, without those of its own rack. The relation is symmetric.
+std::vector<const pb::NodeRecord*> choose_peers(const pb::NodeRecord& self,
+                                                const std::map<std::string, pb::NodeRecord>& nodes);
+
+/// Polls the status of this mixer's peers.
+class PeerSet {
+ public:
+  struct Peer {
+    std::string rack;
+    /// Absent until the peer answers, and whenever its last poll failed.
+    std::optional<pb::PeerStatus> status;
+  };
+
+  PeerSet(Environment environment, const metadata::NodeDirectory& directory);
+
+  /// By node id.
+  [[nodiscard]] const std::map<std::string, Peer>& get_peers() const { return peers_; }
+  /// How many peers this mixer must be able to lose together.
+  [[nodiscard]] size_t get_tolerated_loss_count() const { return tolerated_loss_count_; }
+  /// False until the peers have had time to learn of each other after this mixer's start.
+  [[nodiscard]] bool is_settled() const { return connected_round_count_ >= 3; }
+  /// True if the endpoint's mixer is unregistered, has restarted or is draining.
+  [[nodiscard]] bool has_left(const pb::MixerEndpoint& endpoint) const;
+
+ private:
+  Detached poll_peers();
+  void update_membership();
+  Detached poll_peer(pb::NodeRecord node);
+
+  Environment environment_;
+  const metadata::NodeDirectory& directory_;
+  std::map<std::string, Peer> peers_;
+  size_t tolerated_loss_count_ = 0;
+  size_t connected_round_count_ = 0;
+};
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,231 @@
+#include "mixer/room_controller.h"
+
+#include "mixer/command_rules.h"
+
+namespace cuckoo::mixer {
+namespace {
+constexpr Duration kSyncTimeout = 500ms;
+}  // namespace
+
+RoomController::RoomController(MixerContext& context, ThreadHandle& thread,
+                               const pb::RoomRecord& record, RoomTime room_time)
+    : context_(context),
+      snapshot_{.clock_origin = context.environment.scheduler.now() - room_time.time_since_epoch()},
+      room_(context, thread, record.state(), snapshot_.clock_origin),
+      log_(std::make_shared<RoomLog>(context.environment, *this, record)) {
+  room_.publish_record(record);
+}
+
+void RoomController::start_as_standby() {
+  set_epoch(get_state().placement().epoch());
+  run_maintenance();
+}
+
+Future<Result<pb::RoomState>> RoomController::start_as_primary(protocol::Epoch epoch,
+                                                               metadata::Revision revision) {
+  const auto self = shared_from_this();
+  epoch_ = epoch;
+  room_.raise_epoch(epoch);
+  update_reservation(get_state().placement());
+  run_maintenance();
+  const Status status = co_await log_->establish(revision);
+  if (!status) co_return status.error();
+  sync_standbys();
+  co_return get_state();
+}
+
+void RoomController::remove_room() {
+  if (std::exchange(is_removed_, true)) return;
+  log_->close();
+  room_.remove_room();
+  room_.get_thread().remove_seats(get_state().settings().seat_count());
+  context_.planner.replace_reservation(reservation_, {});
+  // run_maintenance() keeps this object alive until its next turn.
+  context_.forget_room(get_state().room_id());
+}
+
+RoomLog::Proposal RoomController::limit_rate(RoomLog::Proposal proposal, TokenBucket& limit) {
+  return [this, &limit,
+          proposal = std::move(proposal)](const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
+    Result<pb::RoomEvent> event = proposal(record);
+    if (!event || event->sequence() != 0 || limit.try_consume(context_.environment.scheduler.now()))
+      return event;
+    return Error{ErrorCode::kRateLimited,
+                 "the room accepts at most 3 commands of this kind a second"};
+  };
+}
+
+Future<Result<pb::RoomEvent>> RoomController::apply_command(pb::RoomCommandRequest request) {
+  TokenBucket& limit =
+      request.command().kind() <= pb::COMMAND_STOP ? playback_limit_ : membership_limit_;
+  return log_->propose(limit_rate(
+      [request = std::move(request)](const pb::RoomRecord& record) {
+        return decide_command(record, request);
+      },
+      limit));
+}
+
+Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest request) {
+  const auto self = shared_from_this();
+  auto proposal =
+      limit_rate([request](const pb::RoomRecord& record) { return decide_join(record, request); },
+                 membership_limit_);
+  const Result<pb::RoomEvent> event = co_await log_->propose(std::move(proposal));
+  if (!event) co_return event.error();
+  const pb::Member* member = protocol::find_member(get_state(), request.claims().user_id());
+  if (member == nullptr || member->join_sequence() != event->sequence()) {
+    co_return Error{ErrorCode::kPermissionDenied,
+                    "the member was removed or replaced while joining"};
+  }
+  pb::JoinGrant grant;
+  *grant.mutable_state() = get_state();
+  *grant.mutable_member() = *member;
+  if (request.join().is_resumption())
+    *grant.mutable_recent_events() = log_->get_record().recent_events();
+  const protocol::Key member_key = protocol::derive_member_key(
+      context_.options.cluster_secret, get_state().room_id(), member->join_sequence());
+  grant.set_member_key(member_key.data(), member_key.size());
+  co_return grant;
+}
+
+Result<pb::RoomStatus> RoomController::get_status() const {
+  if (!is_primary()) return make_not_primary_error();
+  pb::RoomStatus status;
+  *status.mutable_state() = get_state();
+  status.set_tick(get_tick_at(get_room_time()));
+  status.set_deadline_us(static_cast<int32_t>(snapshot_.deadline / 1us));
+  for (const pb::Member& member : get_state().members()) {
+    pb::RoomStatus::MemberStatus& member_status = *status.add_members();
+    member_status.set_member_id(member.id());
+    const RoomSnapshot::Seat& seat = snapshot_.seats.at(member.seat_index());
+    if (seat.join_sequence != member.join_sequence()) continue;
+    member_status.set_is_connected(seat.is_connected());
+    *member_status.mutable_link() = make_link_report(seat);
+  }
+  return status;
+}
+
+void RoomController::receive_sync(pb::SyncRoomRequest request) {
+  if (request.is_deleted()) return remove_room();
+  const protocol::Epoch sender_epoch = request.record().state().placement().epoch();
+  log_->adopt_record(std::move(*request.mutable_record()));
+  if (request.requests_takeover() && sender_epoch == epoch_ && !is_removed_ &&
+      !context_.is_draining)
+    take_over();
+}
+
+void RoomController::receive_notice(const Notice& notice) {
+  const ByteSpan bytes = std::span(notice.bytes).first(notice.size);
+  switch (notice.kind) {
+    case Notice::Kind::kHello:
+      return room_.answer_hello(get_state(), notice.source, bytes);
+    case Notice::Kind::kRelayedAnnouncements:
+      return adopt_announcements(bytes);
+    case Notice::Kind::kEpochChanged:
+      refresh_snapshot();
+  }
+}
+
+void RoomController::adopt_announcements(ByteSpan bytes) {
+  pb::RoomEvent event;
+  while (true) {
+    const ByteSpan announcement = protocol::read_announcement(bytes, event);
+    if (announcement.empty() || !protocol::verify_announcement(context_.options.cluster_secret,
+                                                               get_state().room_id(), announcement))
+      return;
+    if (event.sequence() != get_state().sequence() + 1) continue;
+    pb::RoomRecord record = log_->get_record();
+    append_event(record, event);
+    log_->adopt_record(std::move(record));
+  }
+}
+
+std::optional<protocol::Epoch> RoomController::get_primary_epoch() const {
+  return is_primary() ? std::optional(epoch_) : std::nullopt;
+}
+
+RoomTime RoomController::get_room_time() const {
+  return RoomTime(context_.environment.scheduler.now() - snapshot_.clock_origin);
+}
+
+pb::Placement RoomController::plan_claim(const pb::RoomState& state) {
+  return plan_placement(state, false);
+}
+
+bool RoomController::is_listed(const pb::Placement& placement) const {
+  return std::ranges::count(placement.mixers(), get_own_id(), &pb::MixerEndpoint::id) > 0;
+}
+
+bool RoomController::has_connected_member() const {
+  return std::ranges::any_of(snapshot_.seats, &RoomSnapshot::Seat::is_connected);
+}
+
+void RoomController::set_epoch(protocol::Epoch epoch) {
+  if (epoch <= epoch_) return;
+  epoch_ = epoch;
+  room_.raise_epoch(epoch);
+  synced_sequences_.clear();
+  drain_target_id_ = 0;
+  drain_time_ = {};
+  update_reservation(get_state().placement());
+  if (is_primary()) log_->reclaim();
+}
+
+void RoomController::take_over() {
+  set_epoch(protocol::make_epoch(protocol::get_epoch_counter(epoch_) + 1, get_own_id()));
+}
+
+void RoomController::update_reservation(const pb::Placement& placement) {
+  CapacityPlanner::Reservation reservation;
+  if (is_primary() && !get_state().is_closed()) {
+    reservation = {room_.get_thread().get_index(),
+                   static_cast<int>(get_state().settings().seat_count()),
+                   placement.mixers_size() > 1 ? placement.mixers(1).id() : 0};
+  }
+  context_.planner.replace_reservation(reservation_, reservation);
+}
+
+void RoomController::on_record_changed(const pb::Placement& previous_placement) {
+  const pb::Placement& placement = get_state().placement();
+  room_.publish_record(log_->get_record());
+  on_replaced(placement);
+  if (is_removed_) return;
+  update_reservation(placement);
+  if (!is_primary()) return;
+  sync_standbys();
+  for (const pb::MixerEndpoint& endpoint : previous_placement.mixers()) {
+    if (std::ranges::count(placement.mixers(), endpoint.id(), &pb::MixerEndpoint::id) > 0) continue;
+    synced_sequences_.erase(endpoint.id());
+    send_sync(endpoint, {});
+  }
+}
+
+void RoomController::on_replaced(const pb::Placement& placement) {
+  set_epoch(placement.epoch());
+  if (!is_primary() && !is_listed(placement)) remove_room();
+}
+
+void RoomController::sync_standbys() {
+  for (const pb::MixerEndpoint& endpoint : get_state().placement().mixers()) {
+    const uint32_t sequence = get_state().sequence();
+    if (std::exchange(synced_sequences_[endpoint.id()], sequence) != sequence)
+      send_sync(endpoint, {});
+  }
+}
+
+Detached RoomController::send_sync(pb::MixerEndpoint endpoint, pb::SyncRoomRequest request) {
+  const auto self = shared_from_this();
+  if (endpoint.id() == get_own_id()) co_return;
+  const pb::NodeRecord* node = context_.directory.find_node(endpoint.node_id());
+  if (node != nullptr) {
+    *request.mutable_record() = log_->get_record();
+    request.set_room_time_ns(get_room_time().time_since_epoch().count());
+    const auto reply = co_await context_.environment.transport.call<pb::Empty>(
+        node->rpc_address(), request, kSyncTimeout);
+    if (reply) co_return;
+    if (reply.has_error(ErrorCode::kNoCapacity)) refusing_standby_ids_.insert(endpoint.id());
+  }
+  synced_sequences_.erase(endpoint.id());
+}
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <set>
+
+#include "common/token_bucket.h"
+#include "mixer/room_handle.h"
+#include "mixer/room_housekeeper.h"
+#include "mixer/room_log.h"
+#include "protocol/mixer_rpc.pb.h"
+
+namespace cuckoo::mixer {
+
+/// One room on the control thread, as primary or standby. It connects the room's log to its mix
+/// thread, and keeps the room's standbys chosen and up to date.
+class RoomController final : public RoomLog::Owner,
+                             public std::enable_shared_from_this<RoomController> {
+ public:
+  /// The room's seats must have been added to `thread`.
+  RoomController(MixerContext& context, ThreadHandle& thread, const pb::RoomRecord& record,
+                 RoomTime room_time);
+
+  void start_as_standby();
+  /// Starts with `epoch`, provided that the record's revision is still `revision` (0: absent).
+  Future<Result<pb::RoomState>> start_as_primary(protocol::Epoch epoch,
+                                                 metadata::Revision revision);
+
+  Future<Result<pb::RoomEvent>> apply_command(pb::RoomCommandRequest request);
+  Future<Result<pb::JoinGrant>> join_member(pb::RoomJoinRequest request);
+  [[nodiscard]] Result<pb::RoomStatus> get_status() const;
+  void receive_sync(pb::SyncRoomRequest request);
+  void receive_notice(const Notice& notice);
+  void remove_room();
+
+  [[nodiscard]] bool is_primary() const { return protocol::get_primary_id(epoch_) == get_own_id(); }
+  [[nodiscard]] const pb::RoomState& get_state() const { return log_->get_record().state(); }
+
+ private:
+  /// Since when a dependency has been reachable, or unreachable.
+  struct Reachability {
+    bool is_reachable = true;
+    Duration duration = 1h;
+  };
+
+  [[nodiscard]] std::optional<protocol::Epoch> get_primary_epoch() const override;
+  [[nodiscard]] RoomTime get_room_time() const override;
+  pb::Placement plan_claim(const pb::RoomState& state) override;
+  void on_record_changed(const pb::Placement& previous_placement) override;
+  void on_replaced(const pb::Placement& placement) override;
+  void on_record_lost() override { remove_room(); }
+
+  [[nodiscard]] uint32_t get_own_id() const { return room_.get_thread().get_endpoint().id(); }
+  [[nodiscard]] bool is_listed(const pb::Placement& placement) const;
+  [[nodiscard]] bool has_connected_member() const;
+  RoomLog::Proposal limit_rate(RoomLog::Proposal proposal, TokenBucket& limit);
+  void set_epoch(protocol::Epoch epoch);
+  void take_over();
+  void update_reservation(const pb::Placement& placement);
+  void adopt_announcements(ByteSpan bytes);
+  void sync_standbys();
+  Detached send_sync(pb::MixerEndpoint endpoint, pb::SyncRoomRequest request);
+
+  // Periodic work, in room_maintenance.cpp.
+  Detached run_maintenance();
+  Future<> refresh_snapshot();
+  [[nodiscard]] protocol::Health get_health(bool as_primary) const;
+  void maintain_as_primary();
+  pb::Placement plan_placement(const pb::RoomState& state, bool is_for_drain);
+  void review_placement();
+  void advance_drain();
+  void propose_events(const std::vector<pb::RoomEvent>& events);
+  Detached seal_take(pb::TakeDescription take);
+  Detached delete_room();
+  Detached review_silent_primary();
+
+  MixerContext& context_;
+  RoomSnapshot snapshot_;
+  RoomHandle room_;
+  const std::shared_ptr<RoomLog> log_;
+  RoomHousekeeper housekeeper_;
+
+  protocol::Epoch epoch_ = 0;
+  CapacityPlanner::Reservation reservation_;
+  bool is_removed_ = false;
+
+  /// With these limits a command's id stays among the recent events for as long as it is retried,
+  /// and the segments that are announced at one time fit in a Timeline.
+  TokenBucket playback_limit_{3, 10};
+  TokenBucket membership_limit_{3, 24};
+
+  /// By endpoint id: the sequence number that a standby has, or is being sent.
+  std::map<uint32_t, uint32_t> synced_sequences_;
+  std::set<uint32_t> refusing_standby_ids_;
+  std::set<uint32_t> sealing_take_numbers_;
+  Reachability etcd_reachability_;
+  Reachability store_reachability_;
+  /// The standby chosen to take the room in a drain, and for how long it has been first in rank.
+  uint32_t drain_target_id_ = 0;
+  Duration drain_time_{};
+  Duration closed_time_{};
+  Time next_primary_review_ = Time::min();
+};
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,112 @@
+#include "mixer/room_handle.h"
+
+#include <cmath>
+
+#include "protocol/room_state.h"
+
+namespace cuckoo::mixer {
+
+RoomHandle::RoomHandle(const MixerContext& context, ThreadHandle& thread,
+                       const pb::RoomState& state, Time clock_origin)
+    : context_(context),
+      thread_(thread),
+      room_(std::make_shared<MixRoom>(
+          thread.get_thread().get_context(), state.room_id(), clock_origin,
+          song_clock::DeadlineController(
+              context.options.deadline,
+              static_cast<song_clock::Preset>(state.settings().preset())))) {
+  handshakes_.fill({context.environment.random()});
+  thread_.post_task([room = room_](MixThread& thread, Time) { thread.add_room(*room); });
+}
+
+void RoomHandle::publish_record(const pb::RoomRecord& record) {
+  const pb::RoomState& state = record.state();
+  for (const pb::RoomEvent& event : record.recent_events()) {
+    if (event.sequence() <= announcements_.get_last_sequence()) continue;
+    announcements_.append(
+        event.sequence(),
+        protocol::write_announcement(context_.options.cluster_secret, state.room_id(), event));
+  }
+  auto view = std::make_shared<RoomView>();
+  view->sequence = state.sequence();
+  view->epoch = state.placement().epoch();
+  view->writable_take_numbers.assign(state.writable_take_numbers().begin(),
+                                     state.writable_take_numbers().end());
+  view->announcements = announcements_;
+  view->timeline = protocol::make_timeline(state);
+  for (const pb::Member& member : state.members()) {
+    view->seats.at(member.seat_index()) = {member.id(), member.join_sequence(),
+                                           member.role() != pb::ROLE_LISTENER, member.is_muted(),
+                                           std::pow(10.0F, member.gain_db() / 20)};
+  }
+  for (const pb::MixerEndpoint& endpoint : state.placement().mixers()) {
+    view->mixers.push_back({endpoint.id(), *parse_socket_address(endpoint.media_addresses(0))});
+  }
+  publish_view(std::move(view));
+}
+
+void RoomHandle::publish_view(std::shared_ptr<const RoomView> view) {
+  thread_.post_task(
+      [room = room_, view = std::move(view), retired = MixRoom::RetiredSessions()](
+          MixThread& thread, Time now) mutable { thread.swap_view(now, *room, view, retired); });
+}
+
+void RoomHandle::raise_epoch(protocol::Epoch epoch) {
+  thread_.post_task([room = room_, epoch](MixThread& thread, Time now) {
+    room->get_ownership().raise_epoch(now, epoch);
+    thread.reschedule_room(*room);
+  });
+}
+
+Future<RoomSnapshot> RoomHandle::take_snapshot(protocol::Health health_as_primary,
+                                               protocol::Health health_as_standby) {
+  const auto snapshot = std::make_shared<RoomSnapshot>();
+  Future<> completion = thread_.post_task([=, room = room_](MixThread&, Time now) {
+    room->set_health(health_as_primary, health_as_standby);
+    *snapshot = room->take_snapshot(now);
+  });
+  co_await completion;
+  co_return *snapshot;
+}
+
+void RoomHandle::answer_hello(const pb::RoomState& state, const SocketAddress& source,
+                              ByteSpan datagram) {
+  const auto hello = protocol::read_hello(datagram, context_.options.cluster_secret);
+  if (!hello || hello->mixer_id != thread_.get_endpoint().id()) return;
+  const pb::Member* member = protocol::find_member(state, hello->member_id);
+  if (member == nullptr || member->join_sequence() != hello->join_sequence) return;
+
+  const protocol::Key member_key = protocol::derive_member_key(
+      context_.options.cluster_secret, hello->room_id, hello->join_sequence);
+  Handshake& accepted = handshakes_.at(member->seat_index());
+  protocol::Welcome welcome{
+      hello->client_nonce,
+      protocol::compute_cookie(context_.cookie_key, *hello, source, accepted.generation)};
+  std::shared_ptr<MemberSession> session;
+  if (hello->client_nonce == accepted.welcome.client_nonce &&
+      hello->cookie == accepted.welcome.cookie) {
+    welcome = accepted.welcome;
+  } else if (hello->cookie == welcome.cookie) {
+    session = thread_.create_session(protocol::derive_session_key(member_key, welcome), source,
+                                     protocol::derive_session_key(context_.cookie_key, welcome));
+    if (!session) return;
+    welcome.session_id = session->link.get_session_id();
+    accepted = {accepted.generation + 1, welcome};
+  }
+  protocol::DatagramBuffer buffer;
+  const ByteSpan reply = protocol::write_welcome(welcome, member_key, buffer);
+  thread_.post_task(
+      [room = room_, seat_index = member->seat_index(), session = std::move(session), source,
+       reply = std::vector(reply.begin(), reply.end())](MixThread& thread, Time) mutable {
+        if (session) thread.swap_session(*room, seat_index, session);
+        thread.get_context().socket.send_datagram(source, reply);
+      });
+}
+
+void RoomHandle::remove_room() {
+  publish_view(std::make_shared<RoomView>());
+  thread_.post_task(
+      [room = std::move(room_)](MixThread& thread, Time) { thread.remove_room(*room); });
+}
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "mixer/mixer_context.h"
+#include "mixer/thread_handle.h"
+#include "protocol/handshake.h"
+
+namespace cuckoo::mixer {
+
+/// The control thread's end of one MixRoom: it posts the room's state and opens its sessions.
+class RoomHandle {
+ public:
+  RoomHandle(const MixerContext& context, ThreadHandle& thread, const pb::RoomState& state,
+             Time clock_origin);
+
+  void publish_record(const pb::RoomRecord& record);
+  void raise_epoch(protocol::Epoch epoch);
+  Future<RoomSnapshot> take_snapshot(protocol::Health health_as_primary,
+                                     protocol::Health health_as_standby);
+  /// Answers an authentic Hello of a member of `state`, which must be the published one.
+  void answer_hello(const pb::RoomState& state, const SocketAddress& source, ByteSpan datagram);
+  /// Takes the room off its thread. No other function may follow.
+  void remove_room();
+
+  [[nodiscard]] ThreadHandle& get_thread() const { return thread_; }
+
+ private:
+  /// The last handshake accepted for a seat.
+  struct Handshake {
+    uint64_t generation = 0;
+    protocol::Welcome welcome;
+  };
+
+  void publish_view(std::shared_ptr<const RoomView> view);
+
+  const MixerContext& context_;
+  ThreadHandle& thread_;
+  std::shared_ptr<MixRoom> room_;
+  protocol::AnnouncementLog announcements_;
+  std::array<Handshake, kMaxSeats> handshakes_;
+};
+
+}  // namespace cuckoo::mixer

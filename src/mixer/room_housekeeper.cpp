@@ -1,0 +1,153 @@
+#include "mixer/room_housekeeper.h"
+
+#include <algorithm>
+
+#include "mixer/command_rules.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+/// A new primary may have been cut off from members who are alive; it lets them reach it first.
+constexpr Duration kMinPrimaryTime = 3s;
+/// How long a take waits, while the stores are writable, for a member who stays connected.
+constexpr Duration kMaxTailTime = 15min;
+constexpr Tick kMaxTakeTicks = 8h / kFrameDuration;
+/// The stop at a song's end is proposed early enough to be announced in time.
+constexpr Tick kSongEndNoticeTicks = 46;
+
+}  // namespace
+
+pb::LinkReport make_link_report(const RoomSnapshot::Seat& seat) {
+  const auto to_microseconds = [](Duration duration) {
+    return static_cast<uint32_t>(std::max(Duration(), duration) / 1us);
+  };
+  pb::LinkReport link;
+  link.set_round_trip_us(to_microseconds(seat.report.round_trip));
+  link.set_uplink_delay_us(to_microseconds(seat.uplink_delay));
+  link.set_playout_delay_us(to_microseconds(seat.report.playout_delay));
+  link.set_drift_ppm(seat.report.drift_ppm);
+  link.set_playout_concealed_frames(seat.report.concealed_frame_count);
+  link.set_mixed_frames(seat.statistics.mixed_frames);
+  link.set_concealed_frames(seat.statistics.concealed_frames);
+  link.set_late_frames(seat.statistics.late_frames);
+  link.set_longest_gap_ms(seat.statistics.longest_gap_frames * (kFrameDuration / 1ms));
+  return link;
+}
+
+void RoomHousekeeper::observe(const pb::RoomRecord& record, const RoomSnapshot& snapshot,
+                              const Observation& observation) {
+  primary_time_ = observation.is_primary ? primary_time_ + observation.elapsed : Duration();
+  idle_time_ += observation.elapsed;
+  for (auto event = record.recent_events().rbegin();
+       event != record.recent_events().rend() && event->sequence() > observed_sequence_; ++event) {
+    if (event->command().id() != 0 || event->has_member()) idle_time_ = {};
+  }
+  observed_sequence_ = record.state().sequence();
+  for (size_t index = 0; index < kMaxSeats; ++index) {
+    const RoomSnapshot::Seat& seat = snapshot.seats[index];
+    SeatTimer& timer = seat_timers_[index];
+    timer.silence += observation.elapsed;
+    if (seat.is_connected() || timer.join_sequence != seat.join_sequence)
+      timer = {seat.join_sequence};
+    if (seat.is_connected()) idle_time_ = {};
+  }
+  std::erase_if(stopped_takes_,
+                [&](const auto& entry) { return find_open_take(record, entry.first) == nullptr; });
+  for (const pb::TakeDescription& take : record.open_takes()) {
+    if (take.stop_sequence() == 0 || take.is_sealing()) continue;
+    observe_stopped_take(record.state(), take, snapshot,
+                         observation.is_store_writable ? observation.elapsed : Duration());
+  }
+}
+
+void RoomHousekeeper::observe_stopped_take(const pb::RoomState& state,
+                                           const pb::TakeDescription& take,
+                                           const RoomSnapshot& snapshot, Duration writable_time) {
+  StoppedTake& stopped = stopped_takes_[take.number()];
+  stopped.writable_time += writable_time;
+  for (const pb::Participant& participant : take.participants()) {
+    Tail& tail = stopped.tails[participant.member_id()];
+    tail.unreachable_time += writable_time;
+    const pb::Member* member = protocol::find_member(state, participant.member_id());
+    // A member who lost the seat to a timeout can still return with frames.
+    tail.is_awaited = member != nullptr || !participant.is_complete();
+    if (member == nullptr) continue;
+    const RoomSnapshot::Seat& seat = snapshot.seats.at(member->seat_index());
+    if (seat.join_sequence != member->join_sequence()) continue;
+    if (!tail.link) tail.link = make_link_report(seat);
+    tail.is_saved |= seat.settled_sequence >= take.segments().rbegin()->sequence();
+    if (seat.is_connected() || seat.pending_frame_count > 0) tail.unreachable_time = {};
+  }
+}
+
+bool RoomHousekeeper::may_time_out() const { return primary_time_ >= kMinPrimaryTime; }
+
+bool RoomHousekeeper::is_seal_due(const pb::TakeDescription& take, Tick current_tick) const {
+  const auto stopped = stopped_takes_.find(take.number());
+  if (take.is_sealing() || stopped == stopped_takes_.end() ||
+      current_tick < take.segments().rbegin()->start_tick())
+    return false;
+  return stopped->second.writable_time > kMaxTailTime ||
+         std::ranges::all_of(stopped->second.tails, [&](const auto& entry) {
+           const Tail& tail = entry.second;
+           return tail.is_saved || !tail.is_awaited ||
+                  (may_time_out() && tail.unreachable_time >= protocol::kSealGracePeriod);
+         });
+}
+
+std::optional<pb::RoomEvent> RoomHousekeeper::get_due_stop(const pb::RoomRecord& record,
+                                                           Tick current_tick) const {
+  const pb::RoomState& state = record.state();
+  const pb::TakeDescription* take = find_open_take(record, state.take_number());
+  if (take == nullptr) return std::nullopt;
+  pb::RoomEvent event = make_mixer_event(pb::COMMAND_STOP);
+  if ((may_time_out() && idle_time_ >= protocol::kAbandonedSongTimeout) ||
+      current_tick > take->segments(0).start_tick() + kMaxTakeTicks) {
+    return event;
+  }
+  const uint32_t frame_count =
+      state.song().frame_count() != 0 ? state.song().frame_count() : protocol::kMaxFrameIndex;
+  if (state.playback() != pb::PLAYBACK_PLAYING ||
+      current_tick + kSongEndNoticeTicks < get_tick_of_frame(state, frame_count))
+    return std::nullopt;
+  event.mutable_command()->set_frame_index(frame_count);
+  return event;
+}
+
+std::vector<pb::RoomEvent> RoomHousekeeper::list_due_events(const pb::RoomRecord& record,
+                                                            Tick current_tick) const {
+  std::vector<pb::RoomEvent> events;
+  if (auto stop = get_due_stop(record, current_tick)) events.push_back(std::move(*stop));
+  for (const pb::TakeDescription& take : record.open_takes()) {
+    if (!is_seal_due(take, current_tick)) continue;
+    events.emplace_back(make_mixer_event(pb::COMMAND_SEAL_TAKE))
+        .mutable_command()
+        ->set_take_number(take.number());
+  }
+  if (!may_time_out() || record.state().is_closed()) return events;
+  for (const pb::Member& member : record.state().members()) {
+    const SeatTimer& timer = seat_timers_.at(member.seat_index());
+    if (timer.join_sequence != member.join_sequence() || timer.silence < protocol::kMemberTimeout)
+      continue;
+    events.emplace_back(make_mixer_event(pb::COMMAND_LEAVE))
+        .mutable_command()
+        ->set_user_id(member.user_id());
+  }
+  if (record.state().members().empty() && idle_time_ >= protocol::kEmptyRoomTimeout)
+    events.push_back(make_mixer_event(pb::COMMAND_CLOSE));
+  return events;
+}
+
+pb::TakeDescription RoomHousekeeper::describe_take(pb::TakeDescription take) const {
+  const auto stopped = stopped_takes_.find(take.number());
+  for (pb::Participant& participant : *take.mutable_participants()) {
+    const Tail tail = stopped == stopped_takes_.end()
+                          ? Tail()
+                          : stopped->second.tails.at(participant.member_id());
+    if (tail.is_awaited && !tail.is_saved) participant.set_is_complete(false);
+    if (tail.link) *participant.mutable_link() = *tail.link;
+  }
+  return take;
+}
+
+}  // namespace cuckoo::mixer

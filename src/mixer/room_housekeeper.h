@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+
+#include "mix_thread/room_view.h"
+#include "mixer/room_record.h"
+
+namespace cuckoo::mixer {
+
+pb::LinkReport make_link_report(const RoomSnapshot::Seat& seat);
+
+/// Decides what a room's primary does unasked: end the song, free the seats of members who are
+/// gone, seal takes, and close the empty room. Standbys run it too, so its timers survive a
+/// failover. Time counts only as observe() is called, so a frozen mixer times nobody out.
+class RoomHousekeeper {
+ public:
+  struct Observation {
+    Duration elapsed{};
+    bool is_primary = false;
+    bool is_store_writable = false;
+  };
+
+  void observe(const pb::RoomRecord& record, const RoomSnapshot& snapshot,
+               const Observation& observation);
+
+  /// Returns the events that are due. They are valid together, after `record`.
+  [[nodiscard]] std::vector<pb::RoomEvent> list_due_events(const pb::RoomRecord& record,
+                                                           Tick current_tick) const;
+
+  /// Returns `take` with what this mixer has seen of its participants.
+  [[nodiscard]] pb::TakeDescription describe_take(pb::TakeDescription take) const;
+
+ private:
+  struct SeatTimer {
+    uint32_t join_sequence = 0;
+    Duration silence{};
+  };
+  /// A participant of a stopped take.
+  struct Tail {
+    bool is_saved = false;
+    bool is_awaited = true;
+    Duration unreachable_time{};
+    std::optional<pb::LinkReport> link;
+  };
+  struct StoppedTake {
+    Duration writable_time{};
+    std::map<MemberId, Tail> tails;
+  };
+
+  void observe_stopped_take(const pb::RoomState& state, const pb::TakeDescription& take,
+                            const RoomSnapshot& snapshot, Duration writable_time);
+  [[nodiscard]] bool is_seal_due(const pb::TakeDescription& take, Tick current_tick) const;
+  [[nodiscard]] std::optional<pb::RoomEvent> get_due_stop(const pb::RoomRecord& record,
+                                                          Tick current_tick) const;
+  [[nodiscard]] bool may_time_out() const;
+
+  Duration primary_time_{};
+  /// Since a member was last connected, or a user's command was applied.
+  Duration idle_time_{};
+  uint32_t observed_sequence_ = 0;
+  std::array<SeatTimer, kMaxSeats> seat_timers_;
+  std::map<uint32_t, StoppedTake> stopped_takes_;
+};
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,219 @@
+#include "mixer/room_log.h"
+
+#include "metadata/keys.h"
+#include "mixer/command_rules.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+/// From an announcement to its effect. The minimum covers a slow member or one failover.
+constexpr Duration kNoticePeriod = 620ms;
+constexpr Duration kMinNoticePeriod = 450ms;
+constexpr Duration kMaxNoticePeriod = 700ms;
+constexpr size_t kMaxBatchSize = 8;
+constexpr size_t kMaxQueuedRequests = 64;
+constexpr Duration kReloadInterval = 150ms;
+
+}  // namespace
+
+RoomLog::RoomLog(Environment environment, Owner& owner, pb::RoomRecord record)
+    : environment_(environment),
+      owner_(&owner),
+      key_(metadata::get_room_key(record.state().room_id())),
+      record_(std::move(record)) {}
+
+Future<Status> RoomLog::establish(metadata::Revision revision) {
+  const auto self = shared_from_this();
+  is_established_ = false;
+  is_writing_ = true;
+  revision_ = revision;
+  pb::RoomRecord draft = record_;
+  append_claim(draft);
+  const Status status = co_await commit_and_announce(std::move(draft));
+  is_writing_ = false;
+  if (owner_ != nullptr && !status && !status.has_error(ErrorCode::kUnknownOutcome))
+    owner_->on_record_lost();
+  run_writer();
+  co_return status;
+}
+
+Future<Result<pb::RoomEvent>> RoomLog::propose(Proposal proposal) {
+  const Promise<Result<pb::RoomEvent>> promise;
+  if (requests_.size() >= kMaxQueuedRequests) {
+    promise.resolve(Error{ErrorCode::kRateLimited, "too many commands are waiting in this room"});
+  } else {
+    requests_.push_back({std::move(proposal), promise});
+    run_writer();
+  }
+  return promise.get_future();
+}
+
+void RoomLog::reclaim() {
+  if (!is_writing_) revision_.reset();
+  run_writer();
+}
+
+void RoomLog::adopt_record(pb::RoomRecord record) {
+  if (owner_ == nullptr || record.state().sequence() <= record_.state().sequence()) return;
+  const pb::RoomRecord previous = std::exchange(record_, std::move(record));
+  owner_->on_record_changed(previous.state().placement());
+}
+
+void RoomLog::close() {
+  owner_ = nullptr;
+  fail_requests(make_not_primary_error());
+}
+
+void RoomLog::fail_requests(const Error& error) {
+  for (const Request& request : std::exchange(requests_, {})) request.promise.resolve(error);
+}
+
+Future<Status> RoomLog::delete_record() {
+  const auto self = shared_from_this();
+  if (!revision_ || is_writing_) co_return make_not_primary_error();
+  const metadata::Transaction transaction{.conditions = {{key_, *revision_}}, .deletes = {key_}};
+  const auto result = co_await environment_.key_value_store.commit(transaction);
+  if (result) co_return Status();
+  reclaim();
+  co_return result.error();
+}
+
+Tick RoomLog::get_earliest_tick() const {
+  return get_tick_at(owner_->get_room_time() + commit_latency_ + kNoticePeriod);
+}
+
+void RoomLog::append_to_draft(pb::RoomRecord& draft, pb::RoomEvent& event) const {
+  schedule_event(draft.state(), get_earliest_tick(), event);
+  append_event(draft, event);
+}
+
+void RoomLog::append_claim(pb::RoomRecord& draft) {
+  if (draft.state().placement().epoch() == owner_->get_primary_epoch()) return;
+  pb::RoomEvent event = make_mixer_event(pb::COMMAND_PLACE);
+  *event.mutable_placement() = owner_->plan_claim(draft.state());
+  append_to_draft(draft, event);
+}
+
+pb::RoomRecord RoomLog::reschedule_events(const pb::RoomRecord& draft) const {
+  pb::RoomRecord rescheduled = record_;
+  for (pb::RoomEvent event : draft.recent_events()) {
+    if (event.sequence() > record_.state().sequence()) append_to_draft(rescheduled, event);
+  }
+  return rescheduled;
+}
+
+std::optional<Duration> RoomLog::get_notice_period(const pb::RoomRecord& draft) const {
+  for (const pb::RoomEvent& event : draft.recent_events()) {
+    const Tick tick = std::max(event.segment().start_tick(), event.member().first_tick());
+    if (event.sequence() > record_.state().sequence() && tick != 0)
+      return get_tick_start(tick) - owner_->get_room_time();
+  }
+  return std::nullopt;
+}
+
+Detached RoomLog::run_writer() {
+  if (std::exchange(is_writing_, true)) co_return;
+  const auto self = shared_from_this();
+  while (is_primary()) {
+    if (revision_ && is_claimed()) {
+      if (requests_.empty()) break;
+      co_await write_batch(record_, false);
+      continue;
+    }
+    Result<pb::RoomRecord> draft = co_await load_draft();
+    if (draft) {
+      // Writing, even without a change, fences an earlier write whose outcome is unknown.
+      co_await write_batch(std::move(*draft), true);
+    } else {
+      revision_.reset();
+      fail_requests({ErrorCode::kUnavailable, draft.error().message});
+      co_await environment_.scheduler.sleep_for(kReloadInterval);
+    }
+  }
+  is_writing_ = false;
+  fail_requests(make_not_primary_error());
+}
+
+Future<Result<pb::RoomRecord>> RoomLog::load_draft() {
+  const auto entry = co_await environment_.key_value_store.get(key_);
+  if (!entry) co_return entry.error();
+  if (!is_primary()) co_return make_not_primary_error();
+  pb::RoomRecord stored;
+  if (!stored.ParseFromString(entry->value))
+    co_return Error{ErrorCode::kDataLoss, "the room's record in etcd is malformed"};
+  const bool is_own = stored.state().placement().epoch() == owner_->get_primary_epoch();
+  if (entry->revision == 0 || (!is_established_ && !is_own)) {
+    owner_->on_record_lost();
+    co_return make_not_primary_error();
+  }
+  revision_ = entry->revision;
+  // Events that this mixer wrote after its claim, and did not announce, are known to nobody.
+  if (is_own && is_claimed()) co_return reschedule_events(stored);
+  if (stored.state().placement().epoch() <= owner_->get_primary_epoch()) co_return stored;
+  owner_->on_replaced(stored.state().placement());
+  co_return make_not_primary_error();
+}
+
+Future<> RoomLog::write_batch(pb::RoomRecord draft, bool must_write) {
+  std::vector<Request> batch;
+  // A claim is written alone: the positions that it inherits must not be rescheduled.
+  const bool is_claim = !is_claimed();
+  append_claim(draft);
+  for (; !is_claim && !requests_.empty() &&
+         draft.state().sequence() < record_.state().sequence() + kMaxBatchSize;
+       requests_.pop_front()) {
+    Request& request = batch.emplace_back(std::move(requests_.front()));
+    request.decision = request.proposal(draft);
+    if (request.decision && request.decision->sequence() == 0)
+      append_to_draft(draft, *request.decision);
+  }
+  Status status;
+  if (must_write || draft.state().sequence() != record_.state().sequence()) {
+    status = co_await commit_and_announce(std::move(draft));
+  }
+  if (status.has_error(ErrorCode::kConflict)) {
+    requests_.insert(requests_.begin(), batch.begin(), batch.end());
+    co_return Unit();
+  }
+  for (Request& request : batch) {
+    if (!status) {
+      request.decision = status.error();
+    } else if (request.decision) {
+      if (const auto* event = find_recent_event(record_, request.decision->sequence()))
+        request.decision = *event;
+    }
+    request.promise.resolve(std::move(request.decision));
+  }
+  co_return Unit();
+}
+
+Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
+  const bool is_claim = draft.state().placement().epoch() != record_.state().placement().epoch();
+  for (bool has_committed = false;; has_committed = true) {
+    const metadata::Transaction transaction{.conditions = {{key_, *revision_}},
+                                            .puts = {{key_, draft.SerializeAsString()}}};
+    const Time start = environment_.scheduler.now();
+    revision_.reset();
+    const auto revision = co_await environment_.key_value_store.commit(transaction);
+    if (!revision && !has_committed) co_return revision.error();
+    if (!revision || owner_ == nullptr) break;
+    revision_ = *revision;
+    is_established_ = true;
+    commit_latency_ = environment_.scheduler.now() - start;
+
+    const Duration notice_period = get_notice_period(draft).value_or(kNoticePeriod);
+    if (notice_period < kMinNoticePeriod && !is_claim) {
+      draft = reschedule_events(draft);
+      continue;
+    }
+    if (notice_period > kMaxNoticePeriod)
+      co_await environment_.scheduler.sleep_for(notice_period - kMaxNoticePeriod);
+    if (owner_ == nullptr) break;
+    adopt_record(std::move(draft));
+    co_return Status();
+  }
+  co_return Error{ErrorCode::kUnknownOutcome,
+                  "the room's record was written but could not be announced"};
+}
+
+}  // namespace cuckoo::mixer

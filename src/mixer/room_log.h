@@ -1,0 +1,90 @@
+#pragma once
+
+#include <deque>
+
+#include "metadata/environment.h"
+#include "mixer/room_record.h"
+#include "protocol/packet_type.h"
+
+namespace cuckoo::mixer {
+
+inline Error make_not_primary_error() {
+  return {ErrorCode::kUnavailable, "this mixer is not the room's primary"};
+}
+
+/// A mixer's copy of a room's record. On the primary it orders proposals through etcd: nothing is
+/// announced before it has committed, and no announced position ever moves.
+class RoomLog : public std::enable_shared_from_this<RoomLog> {
+ public:
+  /// Not called after close().
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    /// The media epoch, if this mixer is the primary.
+    [[nodiscard]] virtual std::optional<protocol::Epoch> get_primary_epoch() const = 0;
+    [[nodiscard]] virtual RoomTime get_room_time() const = 0;
+    /// Returns the placement with which this mixer claims a record in `state`.
+    virtual pb::Placement plan_claim(const pb::RoomState& state) = 0;
+    virtual void on_record_changed(const pb::Placement& previous_placement) = 0;
+    /// Another mixer has claimed the record with a higher epoch.
+    virtual void on_replaced(const pb::Placement& placement) = 0;
+    /// The record is deleted, or this mixer lost the race to create or recover it.
+    virtual void on_record_lost() = 0;
+  };
+
+  /// Decides on an event, given the record that it would follow. May be called more than once. An
+  /// event that already has a sequence number is returned to the proposer and not appended.
+  using Proposal = std::function<Result<pb::RoomEvent>(const pb::RoomRecord&)>;
+
+  RoomLog(Environment environment, Owner& owner, pb::RoomRecord record);
+
+  /// Writes the record, and claims it, if its revision in etcd is still `revision` (0: absent).
+  Future<Status> establish(metadata::Revision revision);
+  Future<Result<pb::RoomEvent>> propose(Proposal proposal);
+  /// On the primary: reads the record again and claims it.
+  void reclaim();
+  Future<Status> delete_record();
+  /// Takes over a record that has been announced elsewhere, if it is newer.
+  void adopt_record(pb::RoomRecord record);
+  void close();
+
+  [[nodiscard]] const pb::RoomRecord& get_record() const { return record_; }
+  [[nodiscard]] bool is_idle() const { return !is_writing_; }
+
+ private:
+  struct Request {
+    Proposal proposal;
+    Promise<Result<pb::RoomEvent>> promise;
+    Result<pb::RoomEvent> decision;
+  };
+
+  [[nodiscard]] bool is_primary() const { return owner_ != nullptr && owner_->get_primary_epoch(); }
+  [[nodiscard]] bool is_claimed() const {
+    return record_.state().placement().epoch() == owner_->get_primary_epoch();
+  }
+  [[nodiscard]] Tick get_earliest_tick() const;
+  [[nodiscard]] std::optional<Duration> get_notice_period(const pb::RoomRecord& draft) const;
+  [[nodiscard]] pb::RoomRecord reschedule_events(const pb::RoomRecord& draft) const;
+  void append_to_draft(pb::RoomRecord& draft, pb::RoomEvent& event) const;
+  void append_claim(pb::RoomRecord& draft);
+  Detached run_writer();
+  Future<Result<pb::RoomRecord>> load_draft();
+  Future<> write_batch(pb::RoomRecord draft, bool must_write);
+  Future<Status> commit_and_announce(pb::RoomRecord draft);
+  void fail_requests(const Error& error);
+
+  Environment environment_;
+  Owner* owner_;
+  const std::string key_;
+  /// Holds only announced events.
+  pb::RoomRecord record_;
+  /// Absent if etcd may hold something other than `record_`.
+  std::optional<metadata::Revision> revision_;
+  /// False from establish() until a write is known to have committed.
+  bool is_established_ = true;
+  bool is_writing_ = false;
+  Duration commit_latency_{};
+  std::deque<Request> requests_;
+};
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,217 @@
+// What RoomController does on its timer.
+#include "common/log.h"
+#include "metadata/keys.h"
+#include "mixer/command_rules.h"
+#include "mixer/room_controller.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+constexpr Duration kMaintenanceInterval = 250ms;
+/// A primary reports a lost dependency late, and a standby a regained one later still, so that an
+/// outage which hits both moves no room.
+constexpr Duration kLossReportDelay = 750ms;
+constexpr Duration kRecoveryReportDelay = 3s;
+/// Time for clients to open sessions with the target of a drain.
+constexpr Duration kDrainPreparationTime = 750ms;
+/// If the clients have not carried out a handover by then, the target is told to take over.
+constexpr Duration kDrainHandoverTimeout = 4s;
+/// Time for the members of a closed room to receive its last events.
+constexpr Duration kCloseLinger = 1500ms;
+/// Without members, a standby has only the primary's silence to go by.
+constexpr Duration kBeaconTimeout = 1s;
+constexpr Duration kRegisteredPrimaryTimeout = 5s;
+
+}  // namespace
+
+Detached RoomController::run_maintenance() {
+  const auto self = shared_from_this();
+  const auto update_reachability = [](Reachability& reachability, bool is_reachable) {
+    reachability = {is_reachable, reachability.is_reachable == is_reachable
+                                      ? reachability.duration + kMaintenanceInterval
+                                      : Duration()};
+  };
+  Future<> timer = context_.environment.scheduler.sleep_for(kMaintenanceInterval);
+  while (true) {
+    co_await timer;
+    if (is_removed_) co_return;
+    timer = context_.environment.scheduler.sleep_for(kMaintenanceInterval);
+    update_reachability(etcd_reachability_, context_.directory.is_connected());
+    update_reachability(store_reachability_,
+                        context_.take_writer.is_writable(get_state().room_id()));
+    const bool had_connected_member = has_connected_member();
+    co_await refresh_snapshot();
+    if (is_removed_) co_return;
+    housekeeper_.observe(log_->get_record(), snapshot_,
+                         {kMaintenanceInterval, is_primary(), store_reachability_.is_reachable});
+    if (!is_primary()) {
+      if (snapshot_.beacon_silence > kBeaconTimeout && !has_connected_member())
+        review_silent_primary();
+    } else if (had_connected_member && !has_connected_member()) {
+      // The members may be following a mixer of which this one has not heard.
+      log_->reclaim();
+    } else {
+      maintain_as_primary();
+    }
+  }
+}
+
+Future<> RoomController::refresh_snapshot() {
+  const auto self = shared_from_this();
+  const RoomSnapshot snapshot = co_await room_.take_snapshot(get_health(true), get_health(false));
+  snapshot_ = snapshot;
+  if (!is_removed_) set_epoch(snapshot_.epoch);
+  co_return Unit();
+}
+
+protocol::Health RoomController::get_health(bool as_primary) const {
+  if (context_.is_draining && (!as_primary || drain_time_ >= kDrainPreparationTime)) return 0;
+  const auto is_usable = [as_primary](const Reachability& dependency) {
+    return as_primary ? dependency.is_reachable || dependency.duration < kLossReportDelay
+                      : dependency.is_reachable && dependency.duration >= kRecoveryReportDelay;
+  };
+  return 1 + (is_usable(etcd_reachability_) ? 1 : 0) + (is_usable(store_reachability_) ? 2 : 0);
+}
+
+void RoomController::maintain_as_primary() {
+  if (context_.is_draining) advance_drain();
+  if (!log_->is_idle()) return;
+  const pb::RoomRecord& record = log_->get_record();
+  sync_standbys();
+  for (const pb::TakeDescription& take : record.open_takes()) {
+    if (take.is_sealing() && sealing_take_numbers_.insert(take.number()).second)
+      seal_take(housekeeper_.describe_take(take));
+  }
+  if (record.state().is_closed() && record.open_takes().empty()) {
+    closed_time_ += kMaintenanceInterval;
+    if (closed_time_ >= kCloseLinger || !has_connected_member()) delete_room();
+    return;
+  }
+  propose_events(housekeeper_.list_due_events(record, get_tick_at(get_room_time())));
+  // Without etcd the directory is stale, and a new placement could not be committed anyway.
+  if (log_->is_idle() && etcd_reachability_.is_reachable) review_placement();
+}
+
+void RoomController::propose_events(const std::vector<pb::RoomEvent>& events) {
+  uint32_t sequence = get_state().sequence();
+  for (const pb::RoomEvent& event : events) {
+    log_->propose([event, expected_sequence =
+                              sequence++](const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
+      if (record.state().sequence() == expected_sequence) return event;
+      return Error{ErrorCode::kConflict, "the room has changed since the event was decided"};
+    });
+  }
+}
+
+pb::Placement RoomController::plan_placement(const pb::RoomState& state, bool is_for_drain) {
+  CapacityPlanner::StandbyRequest request{room_.get_thread().get_index(),
+                                          static_cast<int>(state.settings().seat_count())};
+  for (const pb::MixerEndpoint& endpoint : state.placement().mixers()) {
+    if (endpoint.node_id() == context_.directory.get_self().id() ||
+        context_.peers.has_left(endpoint))
+      continue;
+    const bool is_suspect = endpoint.id() == protocol::get_primary_id(state.placement().epoch()) ||
+                            std::ranges::count(snapshot_.lost_mixer_ids, endpoint.id()) > 0 ||
+                            refusing_standby_ids_.erase(endpoint.id()) > 0;
+    (is_suspect ? request.suspect : request.healthy).push_back(endpoint);
+  }
+  pb::Placement placement;
+  placement.set_epoch(epoch_);
+  *placement.add_mixers() = room_.get_thread().get_endpoint();
+  update_reservation(placement);
+  CapacityPlanner& planner = context_.planner;
+  for (const auto& standby :
+       is_for_drain ? planner.choose_drain_standbys(request) : planner.choose_standbys(request)) {
+    *placement.add_mixers() = standby;
+  }
+  update_reservation(placement);
+  return placement;
+}
+
+void RoomController::review_placement() {
+  const auto& mixers = get_state().placement().mixers();
+  if (context_.is_draining && mixers.size() > 1 && mixers[1].id() == drain_target_id_ &&
+      drain_time_ < 2 * kDrainHandoverTimeout)
+    return;
+  pb::RoomEvent event = make_mixer_event(pb::COMMAND_PLACE);
+  const pb::Placement& placement = *event.mutable_placement() =
+      plan_placement(get_state(), context_.is_draining);
+  if (context_.is_draining && placement.mixers_size() > 1) {
+    drain_target_id_ = placement.mixers(1).id();
+    drain_time_ = {};
+  }
+  if (!std::ranges::equal(placement.mixers(), mixers, {}, &pb::MixerEndpoint::id,
+                          &pb::MixerEndpoint::id))
+    propose_events({event});
+}
+
+void RoomController::advance_drain() {
+  drain_time_ += kMaintenanceInterval;
+  const auto& mixers = get_state().placement().mixers();
+  if (mixers.size() < 2 ||
+      drain_time_ < (has_connected_member() ? kDrainHandoverTimeout : kDrainPreparationTime))
+    return;
+  pb::SyncRoomRequest request;
+  request.set_requests_takeover(true);
+  send_sync(mixers[1], request);
+}
+
+Detached RoomController::seal_take(pb::TakeDescription take) {
+  const auto self = shared_from_this();
+  const Status status = co_await context_.take_writer.seal_take(take);
+  if (status) {
+    RoomLog::Proposal proposal =
+        [number = take.number()](const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
+      if (find_open_take(record, number) == nullptr)
+        return Error{ErrorCode::kConflict, "the take is already finished"};
+      pb::RoomEvent event = make_mixer_event(pb::COMMAND_FINISH_TAKE);
+      event.mutable_command()->set_take_number(number);
+      return event;
+    };
+    // If this fails, the take stays open and is sealed again, which changes nothing.
+    [[maybe_unused]] const auto event = co_await log_->propose(std::move(proposal));
+  } else {
+    log_warning("sealing take {} failed and will be retried: {}",
+                format_take_id({take.room_id(), take.number()}), status.error().message);
+    co_await context_.environment.scheduler.sleep_for(1s);
+  }
+  sealing_take_numbers_.erase(take.number());
+}
+
+Detached RoomController::delete_room() {
+  const auto self = shared_from_this();
+  const Status status = co_await log_->delete_record();
+  if (!status) co_return;
+  pb::SyncRoomRequest request;
+  request.set_is_deleted(true);
+  for (const pb::MixerEndpoint& endpoint : get_state().placement().mixers())
+    send_sync(endpoint, request);
+  remove_room();
+}
+
+Detached RoomController::review_silent_primary() {
+  const Time now = context_.environment.scheduler.now();
+  if (now < next_primary_review_) co_return;
+  next_primary_review_ = now + kBeaconTimeout;
+  const auto self = shared_from_this();
+  const protocol::Epoch reviewed_epoch = epoch_;
+  const auto entry = co_await context_.environment.key_value_store.get(
+      metadata::get_room_key(get_state().room_id()));
+  pb::RoomRecord stored;
+  if (is_removed_ || epoch_ != reviewed_epoch || !entry || !stored.ParseFromString(entry->value))
+    co_return;
+  if (entry->revision != 0 && stored.state().sequence() < get_state().sequence()) co_return;
+  // Only the placement is used: the primary may yet move the positions of unannounced events.
+  const pb::Placement& placement = stored.state().placement();
+  on_replaced(placement);
+  if (is_removed_ || epoch_ != reviewed_epoch) co_return;
+  const bool is_first_standby =
+      placement.mixers_size() > 1 && placement.mixers(1).id() == get_own_id();
+  const Duration timeout =
+      context_.peers.has_left(placement.mixers(0)) ? kBeaconTimeout : kRegisteredPrimaryTimeout;
+  if (snapshot_.beacon_silence >
+      timeout + (is_first_standby ? Duration() : kRegisteredPrimaryTimeout))
+    take_over();
+}
+
+}  // namespace cuckoo::mixer

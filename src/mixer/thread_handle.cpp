@@ -1,0 +1,91 @@
+#include "mixer/thread_handle.h"
+
+#include <bit>
+
+#include "common/check.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+pb::MixerEndpoint make_endpoint(const MixThreadOptions& options, const std::string& node_id,
+                                Random& random) {
+  pb::MixerEndpoint endpoint;
+  endpoint.set_id(1 + random.draw_index(std::numeric_limits<uint32_t>::max()));
+  endpoint.set_node_id(node_id);
+  for (const SocketAddress& address : options.advertised_addresses)
+    endpoint.add_media_addresses(format_socket_address(address));
+  return endpoint;
+}
+
+}  // namespace
+
+ThreadHandle::ThreadHandle(const MixerOptions& options, size_t index, const std::string& node_id,
+                           Random& random)
+    : index_(index),
+      // A thread is a standby of about twice as many seats as it serves.
+      session_capacity_(std::bit_ceil(size_t{4} * options.thread_seat_limit + kMaxSeats)),
+      endpoint_(make_endpoint(options.threads[index], node_id, random)),
+      thread_(endpoint_.id(), options.cluster_secret, random(), *options.threads[index].socket,
+              options.create_engine(session_capacity_), session_capacity_) {
+  CUCKOO_CHECK(index < 256 && session_capacity_ < (1U << kThreadIndexShift));
+  for (uint32_t id = 1; id <= session_capacity_; ++id) free_session_ids_->push_back(id);
+}
+
+Future<> ThreadHandle::post_task(MixThread::Task task) {
+  tasks_.push_back({std::move(task)});
+  fill_queues();
+  return tasks_.back().completion.get_future();
+}
+
+void ThreadHandle::post_saved_receipt(uint64_t receipt) {
+  if (!thread_.get_receipt_queue().try_push(receipt)) waiting_receipts_.push_back(receipt);
+}
+
+void ThreadHandle::fill_queues() {
+  while (queued_task_count_ < tasks_.size() &&
+         thread_.get_task_queue().try_push(&tasks_[queued_task_count_].task)) {
+    ++queued_task_count_;
+  }
+  while (!waiting_receipts_.empty() &&
+         thread_.get_receipt_queue().try_push(waiting_receipts_.front())) {
+    waiting_receipts_.pop_front();
+  }
+}
+
+void ThreadHandle::exchange_tasks() {
+  stalled_exchange_count_ += !tasks_.empty();
+  for (const size_t completed = thread_.get_completed_task_count();
+       completed_task_count_ < completed; ++completed_task_count_) {
+    const Promise<> completion = tasks_.front().completion;
+    tasks_.pop_front();
+    --queued_task_count_;
+    stalled_exchange_count_ = 0;
+    completion.resolve({});
+  }
+  fill_queues();
+}
+
+std::shared_ptr<MemberSession> ThreadHandle::create_session(const protocol::Key& session_key,
+                                                            const SocketAddress& address,
+                                                            const protocol::Key& path_token_key) {
+  if (free_session_ids_->empty()) return nullptr;
+  const uint32_t id = free_session_ids_->front();
+  free_session_ids_->pop_front();
+  // The next id of the same table slot. It skips 0, which means "no session".
+  uint32_t next_id = (id + session_capacity_) % (1U << kThreadIndexShift);
+  if (next_id == 0) next_id = session_capacity_;
+  return {new MemberSession(
+              MemberLink(index_ << kThreadIndexShift | id, session_key, address, path_token_key)),
+          [free_ids = free_session_ids_, next_id](const MemberSession* session) {
+            free_ids->push_back(next_id);
+            delete session;
+          }};
+}
+
+bool ThreadHandle::try_add_seats(uint32_t seat_count) {
+  if (seat_count_ + seat_count + kMaxSeats > session_capacity_) return false;
+  seat_count_ += seat_count;
+  return true;
+}
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+
+#include "common/future.h"
+#include "mix_thread/mix_thread.h"
+#include "mixer/mixer.h"
+
+namespace cuckoo::mixer {
+
+/// The control thread's end of one mix thread.
+class ThreadHandle {
+ public:
+  ThreadHandle(const MixerOptions& options, size_t index, const std::string& node_id,
+               Random& random);
+
+  /// Runs `task` on the mix thread, in order. It is destroyed on the control thread afterwards, so
+  /// what it captures is never freed on the mix thread.
+  Future<> post_task(MixThread::Task task);
+  void post_saved_receipt(uint64_t receipt);
+  /// Passes on what did not fit in the queues, and completes the tasks that have run.
+  void exchange_tasks();
+
+  /// Returns nullptr if the thread's session table is full.
+  std::shared_ptr<MemberSession> create_session(const protocol::Key& session_key,
+                                                const SocketAddress& address,
+                                                const protocol::Key& path_token_key);
+  /// The index of the thread that created a session.
+  static size_t get_thread_index(uint32_t session_id) { return session_id >> kThreadIndexShift; }
+
+  MixThread& get_thread() { return thread_; }
+  [[nodiscard]] size_t get_index() const { return index_; }
+  [[nodiscard]] const pb::MixerEndpoint& get_endpoint() const { return endpoint_; }
+
+  /// True if tasks have waited through about a second of exchanges.
+  [[nodiscard]] bool is_hung() const { return stalled_exchange_count_ > 100; }
+
+  /// Counts the seats of all rooms on the thread, standby ones included, against its tables.
+  bool try_add_seats(uint32_t seat_count);
+  void remove_seats(uint32_t seat_count) { seat_count_ -= seat_count; }
+
+ private:
+  static constexpr int kThreadIndexShift = 24;
+
+  struct PostedTask {
+    MixThread::Task task;
+    Promise<> completion;
+  };
+
+  void fill_queues();
+
+  const size_t index_;
+  const size_t session_capacity_;
+  const pb::MixerEndpoint endpoint_;
+  MixThread thread_;
+  size_t seat_count_ = 0;
+  /// Shared with the sessions' deleters. First in, first out, so that an id is rarely reused.
+  std::shared_ptr<std::deque<uint32_t>> free_session_ids_ =
+      std::make_shared<std::deque<uint32_t>>();
+  /// The first `queued_task_count_` have been passed to the thread.
+  std::deque<PostedTask> tasks_;
+  size_t queued_task_count_ = 0;
+  size_t completed_task_count_ = 0;
+  size_t stalled_exchange_count_ = 0;
+  std::deque<uint64_t> waiting_receipts_;
+};
+
+}  // namespace cuckoo::mixer
