@@ -24,13 +24,13 @@ constexpr size_t kHeartbeatsPerBeacon = 16;
 
 }  // namespace
 
-MixThread::MixThread(uint32_t own_id, const protocol::Key& cluster_secret, uint64_t random_seed,
+MixThread::MixThread(uint32_t own_id, std::span<const protocol::Key> secrets, uint64_t random_seed,
                      DatagramSender& socket, std::unique_ptr<mixing::MixEngine> engine,
                      size_t session_capacity)
     : context_{own_id,
                socket,
                std::move(engine),
-               PeerTable(own_id, cluster_secret, random_seed, socket),
+               PeerTable(own_id, secrets, random_seed, socket),
                SpscQueue<FrameToSave>(std::min(kMaxQueuedFrames, 4 * session_capacity)),
                SpscQueue<Notice>(std::min(kNoticeCapacity, session_capacity))},
       tasks_(kTaskCapacity),

@@ -16,7 +16,7 @@ class MixThread final : public MixLoop {
   using Task = std::function<void(MixThread&, Time now)>;
 
   /// `session_capacity` bounds the seats of all rooms, standby ones included.
-  MixThread(uint32_t own_id, const protocol::Key& cluster_secret, uint64_t random_seed,
+  MixThread(uint32_t own_id, std::span<const protocol::Key> secrets, uint64_t random_seed,
             DatagramSender& socket, std::unique_ptr<mixing::MixEngine> engine,
             size_t session_capacity);
 

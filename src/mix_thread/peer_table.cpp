@@ -22,12 +22,15 @@ void transfer_batch(auto& wire, auto& batch) {
 
 }  // namespace
 
-PeerTable::PeerTable(uint32_t own_id, const protocol::Key& cluster_secret, uint64_t first_counter,
-                     DatagramSender& socket)
+PeerTable::PeerTable(uint32_t own_id, std::span<const protocol::Key> secrets,
+                     uint64_t first_counter, DatagramSender& socket)
     : own_id_(own_id),
       socket_(socket),
-      cipher_(protocol::compute_hmac(cluster_secret, "cuckoo heartbeat 1")),
+
       counter_(first_counter / 2) {
+  for (const protocol::Key& secret : secrets) {
+    ciphers_.emplace_back(protocol::compute_hmac(secret, "cuckoo heartbeat 1"));
+  }
   peers_.reserve(kMaxPeers);
 }
 
@@ -74,7 +77,7 @@ void PeerTable::send_heartbeats() {
     writer.transfer(protocol::PacketType::kHeartbeat, own_id_, ++counter_, peer.id);
     transfer_batch(writer, peer.outgoing);
     peer.outgoing.count = 0;
-    const size_t size = cipher_
+    const size_t size = ciphers_.front()
                             .encrypt(std::span(buffer).subspan(1), kHeartbeatNonceBytes,
                                      writer.get_written().size() - 1)
                             .size();
@@ -84,7 +87,10 @@ void PeerTable::send_heartbeats() {
 
 bool PeerTable::receive_heartbeat(Time arrival_time, ByteSpan datagram, BeaconBatch& batch) {
   protocol::DatagramBuffer buffer;
-  const auto body = cipher_.decrypt(datagram.subspan(1), kHeartbeatNonceBytes, buffer);
+  std::optional<ByteSpan> body;
+  for (protocol::PacketCipher& cipher : ciphers_) {
+    if (!body) body = cipher.decrypt(datagram.subspan(1), kHeartbeatNonceBytes, buffer);
+  }
   if (!body) return false;
   uint32_t sender_id = 0;
   uint64_t counter = 0;

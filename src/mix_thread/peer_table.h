@@ -28,7 +28,7 @@ class PeerTable {
   static constexpr Duration kHeartbeatInterval = 15ms;
 
   /// `first_counter` is random, so that a reused endpoint id does not repeat a nonce.
-  PeerTable(uint32_t own_id, const protocol::Key& cluster_secret, uint64_t first_counter,
+  PeerTable(uint32_t own_id, std::span<const protocol::Key> secrets, uint64_t first_counter,
             DatagramSender& socket);
 
   /// Peers are reference-counted. One that does not fit in the table is never reported silent.
@@ -59,7 +59,8 @@ class PeerTable {
 
   const uint32_t own_id_;
   DatagramSender& socket_;
-  protocol::PacketCipher cipher_;
+  /// The first encrypts; all decrypt.
+  std::vector<protocol::PacketCipher> ciphers_;
   uint64_t counter_;
   std::vector<Peer> peers_;
 };

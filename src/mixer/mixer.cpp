@@ -21,7 +21,7 @@ class MixerNode final : public Mixer {
   MixerNode(Environment environment, metadata::NodeDirectory& directory, MixerOptions options)
       : environment_(environment),
         options_(std::move(options)),
-        take_writer_(store::create_take_writer(
+        take_writer_(options_.create_take_writer(
             environment, directory,
             [this](std::span<const uint64_t> receipts) { confirm_saved(receipts); })),
         peers_(environment, directory),
@@ -329,6 +329,12 @@ class MixerNode final : public Mixer {
 };
 
 }  // namespace
+
+std::vector<protocol::Key> MixerOptions::list_secrets() const {
+  std::vector secrets = accepted_secrets;
+  secrets.insert(secrets.begin(), cluster_secret);
+  return secrets;
+}
 
 std::unique_ptr<Mixer> create_mixer(Environment environment, metadata::NodeDirectory& directory,
                                     MixerOptions options) {

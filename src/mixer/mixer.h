@@ -10,6 +10,7 @@
 #include "mixing/mix_engine.h"
 #include "protocol/crypto.h"
 #include "song_clock/deadline_controller.h"
+#include "store/take_writer.h"
 
 namespace cuckoo::mixer {
 
@@ -22,12 +23,18 @@ struct MixThreadOptions {
 
 struct MixerOptions {
   protocol::Key cluster_secret{};
+  /// Further secrets under which other nodes may sign, during a rotation.
+  std::vector<protocol::Key> accepted_secrets;
   std::vector<MixThreadOptions> threads;
   /// Seats that one mix thread can serve on time, failover reserve included.
   uint32_t thread_seat_limit = 0;
   /// Builds each thread's engine, given its channel capacity.
   std::function<std::unique_ptr<mixing::MixEngine>(size_t)> create_engine;
   song_clock::DeadlineOptions deadline;
+  std::function<decltype(store::create_take_writer)> create_take_writer = store::create_take_writer;
+
+  /// `cluster_secret`, then `accepted_secrets`.
+  [[nodiscard]] std::vector<protocol::Key> list_secrets() const;
 };
 
 /// A mixer node: room control on the environment's thread, which exchanges lock-free messages with

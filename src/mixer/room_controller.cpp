@@ -130,9 +130,12 @@ void RoomController::adopt_announcements(ByteSpan bytes) {
   pb::RoomEvent event;
   while (true) {
     const ByteSpan announcement = protocol::read_announcement(bytes, event);
-    if (announcement.empty() || !protocol::verify_announcement(context_.options.cluster_secret,
-                                                               get_state().room_id(), announcement))
+    const auto is_signer = [&](const protocol::Key& secret) {
+      return protocol::verify_announcement(secret, get_state().room_id(), announcement);
+    };
+    if (announcement.empty() || std::ranges::none_of(context_.options.list_secrets(), is_signer)) {
       return;
+    }
     if (event.sequence() != get_state().sequence() + 1) continue;
     pb::RoomRecord record = log_->get_record();
     append_event(record, event);

@@ -71,13 +71,18 @@ Future<RoomSnapshot> RoomHandle::take_snapshot(protocol::Health health_as_primar
 
 void RoomHandle::answer_hello(const pb::RoomState& state, const SocketAddress& source,
                               ByteSpan datagram) {
-  const auto hello = protocol::read_hello(datagram, context_.options.cluster_secret);
+  std::optional<protocol::Hello> hello;
+  protocol::Key member_key{};
+  for (const protocol::Key& secret : context_.options.list_secrets()) {
+    hello = protocol::read_hello(datagram, secret);
+    if (!hello) continue;
+    member_key = protocol::derive_member_key(secret, hello->room_id, hello->join_sequence);
+    break;
+  }
   if (!hello || hello->mixer_id != thread_.get_endpoint().id()) return;
   const pb::Member* member = protocol::find_member(state, hello->member_id);
   if (member == nullptr || member->join_sequence() != hello->join_sequence) return;
 
-  const protocol::Key member_key = protocol::derive_member_key(
-      context_.options.cluster_secret, hello->room_id, hello->join_sequence);
   Handshake& accepted = handshakes_.at(member->seat_index());
   protocol::Welcome welcome{
       hello->client_nonce,

@@ -206,11 +206,11 @@ MixFrame MediaChannel::make_mix_frame(const protocol::DownlinkMix& mix,
 }
 
 std::optional<MixFrame> MediaChannel::peek_mix_frame(ByteSpan datagram) {
-  protocol::DatagramBuffer buffer;
+  thread_local protocol::DatagramBuffer buffer;
   for (MixerLink& link : links_) {
     auto packet = link.decrypt_downlink(datagram, buffer);
     if (!packet || packet->mix_count == 0 || packet->mixes.front().is_repair) continue;
-    packet->mixes.front().payload = {};
+
     return make_mix_frame(packet->mixes.front(), packet->epoch);
   }
   return std::nullopt;

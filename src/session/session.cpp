@@ -136,18 +136,17 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
       return end_session(Error{ErrorCode::kInternal, "the join grant lacks member or member_key"});
     }
     const bool was_joined = has_joined();
-    const bool has_same_seat = grant.member().join_sequence() == member_.join_sequence();
-    if (has_same_seat) {
+    protocol::Key member_key;
+    std::ranges::copy(as_byte_span(grant.member_key()), member_key.begin());
+    // The key changes with the seat, and when the cluster's secret is rotated.
+    const bool has_same_key = std::exchange(member_key_, member_key) == member_key;
+    if (has_same_key) {
       for (const pb::RoomEvent& event : grant.recent_events()) apply_event(event);
       if (has_ended_ || state_.sequence() >= grant.state().sequence()) return;
     }
     state_ = grant.state();
     member_ = grant.member();
-    if (!has_same_seat) {
-      protocol::Key member_key;
-      std::ranges::copy(as_byte_span(grant.member_key()), member_key.begin());
-      media_.set_identity(member_, member_key);
-    }
+    if (!has_same_key) media_.set_identity(member_, member_key);
     media_.update_placement(scheduler_.now(), random_);
     observer_.on_joined(state_, member_);
     if (!was_joined) poll();
@@ -210,6 +209,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
 
   pb::RoomState state_;
   pb::Member member_;
+  protocol::Key member_key_{};
   protocol::AnnouncementLog announcements_;
   MediaChannel media_;
   bool is_joining_ = false;

@@ -108,7 +108,7 @@ class Session {
   virtual void receive_datagram(const SocketAddress& source, ByteSpan datagram) = 0;
 
   /// Returns the live mix frame of a datagram without receiving it, so that a link emulator can
-  /// record what it drops. The payload is left empty.
+  /// record what it drops. The payload is valid until this thread's next call.
   virtual std::optional<MixFrame> peek_mix_frame(ByteSpan datagram) = 0;
 
   /// Sends the frame before returning, and keeps it until it is saved. Returns false, and ignores

@@ -1,0 +1,136 @@
+#include <gtest/gtest.h>
+
+#include "protocol/announcement_log.h"
+#include "protocol/handshake.h"
+#include "protocol/media_packets.h"
+#include "protocol/room_state.h"
+#include "protocol/ticket.h"
+
+namespace cuckoo::protocol {
+namespace {
+
+constexpr Key kSecret{1};
+constexpr Key kOtherSecret{2};
+
+std::vector<uint8_t> copy_bytes(ByteSpan bytes) { return {bytes.begin(), bytes.end()}; }
+
+/// Expects `is_accepted` for `datagram`, and for no truncation or single-bit change of it.
+void expect_tamper_proof(std::vector<uint8_t> datagram,
+                         const std::function<bool(ByteSpan)>& is_accepted) {
+  EXPECT_TRUE(is_accepted(datagram));
+  for (size_t index = 0; index < datagram.size(); ++index) {
+    EXPECT_FALSE(is_accepted(ByteSpan(datagram).first(index))) << index;
+    datagram[index] ^= 1;
+    EXPECT_FALSE(is_accepted(datagram)) << index;
+    datagram[index] ^= 1;
+  }
+}
+
+TEST(Ticket, IsBoundToItsSecretAndExpiry) {
+  pb::TicketClaims claims;
+  claims.set_user_id("user");
+  claims.set_expires_unix_ms(1000);
+  const std::string ticket = issue_ticket(kSecret, claims);
+  EXPECT_EQ(verify_ticket(kSecret, ticket, WallTime(999ms))->user_id(), "user");
+  EXPECT_FALSE(verify_ticket(kSecret, ticket, WallTime(1000ms)));
+  EXPECT_FALSE(verify_ticket(kOtherSecret, ticket, WallTime()));
+  expect_tamper_proof(copy_bytes(as_byte_span(ticket)), [](ByteSpan bytes) {
+    return static_cast<bool>(verify_ticket(kSecret, as_string_view(bytes), WallTime()));
+  });
+}
+
+TEST(Handshake, IsAuthenticatedAndDoesNotAmplify) {
+  const Hello hello{.room_id = 5, .join_sequence = 3};
+  const Key member_key = derive_member_key(kSecret, 5, 3);
+  DatagramBuffer buffer;
+  const auto hello_bytes = copy_bytes(write_hello(hello, member_key, buffer));
+  const auto welcome_bytes = copy_bytes(write_welcome({}, member_key, buffer));
+  EXPECT_EQ(hello_bytes.size(), Hello::kBytes);
+  EXPECT_LE(welcome_bytes.size(), hello_bytes.size());
+  expect_tamper_proof(hello_bytes,
+                      [](ByteSpan bytes) { return read_hello(bytes, kSecret).has_value(); });
+  expect_tamper_proof(welcome_bytes,
+                      [&](ByteSpan bytes) { return read_welcome(bytes, member_key).has_value(); });
+  EXPECT_FALSE(
+      read_hello(write_hello({.room_id = 6, .join_sequence = 3}, member_key, buffer), kSecret));
+}
+
+TEST(MediaPackets, UplinkRoundTripsWithinItsStatedOverhead) {
+  const std::vector<uint8_t> payload(kMaxPayloadBytes, 7);
+  UplinkPacket packet{.is_capturing = true,
+                      .lead = -3ms,
+                      .alarm_time = RoomTime(1s),
+                      .report = ClientReport{.drift_ppm = -100},
+                      .path_token = 9,
+                      .resend_tick = 4,
+                      .frame_count = 2};
+  packet.frames.fill({true, 1, 2, {3, 4, 5}, payload});
+  PacketCipher cipher(kSecret);
+  DatagramBuffer buffer;
+  const auto datagram = copy_bytes(write_uplink({1, 2}, packet, cipher, buffer));
+  EXPECT_LE(datagram.size(),
+            kMaxPacketOverheadBytes + 2 * (kMaxFrameOverheadBytes + payload.size()));
+
+  const UplinkPacket read = read_uplink(datagram, cipher, buffer).value();
+  EXPECT_TRUE(read.is_capturing && !read.is_streaming);
+  EXPECT_EQ(read.lead, -3ms);
+  EXPECT_EQ(read.alarm_time, RoomTime(1s));
+  EXPECT_EQ(read.report->drift_ppm, -100);
+  EXPECT_EQ(read.frames[1].stamp, (Stamp{3, 4, 5}));
+  EXPECT_EQ(copy_bytes(read.frames[1].payload), payload);
+  EXPECT_FALSE(read_downlink(datagram, cipher, buffer));
+  expect_tamper_proof(
+      datagram, [&](ByteSpan bytes) { return read_uplink(bytes, cipher, buffer).has_value(); });
+}
+
+TEST(MediaPackets, AnnouncementsCanFillADatagram) {
+  const std::vector<uint8_t> announcements(kMaxDatagramBytes - kMaxPacketOverheadBytes, 7);
+  const UplinkPacket uplink{.alarm_time = RoomTime(),
+                            .report = ClientReport(),
+                            .path_token = 1,
+                            .resend_tick = 1,
+                            .announcements = announcements};
+  const DownlinkPacket downlink{.path_token = 1, .announcements = announcements};
+  PacketCipher cipher(kSecret);
+  DatagramBuffer sent;
+  DatagramBuffer received;
+  EXPECT_EQ(
+      copy_bytes(
+          read_uplink(write_uplink({}, uplink, cipher, sent), cipher, received)->announcements),
+      announcements);
+  EXPECT_EQ(copy_bytes(read_downlink(write_downlink({}, downlink, cipher, sent), cipher, received)
+                           ->announcements),
+            announcements);
+}
+
+TEST(ReplayWindow, AcceptsEachCounterOnce) {
+  ReplayWindow window;
+  EXPECT_FALSE(window.accept_counter(0));
+  for (const uint32_t counter : {1, 3, 2, 100, 37}) {
+    EXPECT_TRUE(window.accept_counter(counter)) << counter;
+    EXPECT_FALSE(window.accept_counter(counter)) << counter;
+  }
+  EXPECT_FALSE(window.accept_counter(36));
+}
+
+TEST(AnnouncementLog, ServesWholeSignedEventsFromItsTail) {
+  AnnouncementLog log;
+  pb::RoomEvent event;
+  for (uint32_t sequence = 1; sequence <= 100; ++sequence) {
+    event.set_sequence(sequence);
+    log.append(sequence, write_announcement(kSecret, 5, event));
+  }
+  EXPECT_TRUE(log.get_after(100, 1000).empty());
+  EXPECT_TRUE(log.get_after(99 - kRecentEventCount, 1000).empty());
+
+  ByteSpan bytes = log.get_after(100 - kRecentEventCount, 39);
+  const ByteSpan announcement = read_announcement(bytes, event);
+  EXPECT_EQ(event.sequence(), 101 - kRecentEventCount);
+  EXPECT_TRUE(bytes.empty());
+  EXPECT_TRUE(verify_announcement(kSecret, 5, announcement));
+  EXPECT_FALSE(verify_announcement(kSecret, 6, announcement));
+  EXPECT_FALSE(verify_announcement(kOtherSecret, 5, announcement));
+}
+
+}  // namespace
+}  // namespace cuckoo::protocol
