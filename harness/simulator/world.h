@@ -43,6 +43,7 @@ class Process final : public Scheduler {
   [[nodiscard]] bool is_alive() const { return is_alive_; }
   [[nodiscard]] bool is_running() const { return is_alive_ && !is_paused_; }
   [[nodiscard]] bool has_exited() const { return has_exited_; }
+  [[nodiscard]] ClockError get_clock_error() const { return clock_error_; }
   [[nodiscard]] const std::string& get_host() const { return host_; }
 
  private:

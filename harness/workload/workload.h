@@ -24,6 +24,19 @@ struct Range {
   double draw_value(Random& random) const { return low + (high - low) * random.draw_fraction(); }
 };
 
+/// Returns a key of `weights`, which is not empty, with probability proportional to its weight.
+template <typename Key>
+const Key& draw_weighted(const std::map<Key, double>& weights, Random& random) {
+  double total = 0;
+  for (const auto& [key, weight] : weights) total += weight;
+  double remainder = total * random.draw_fraction();
+  for (const auto& [key, weight] : weights) {
+    remainder -= weight;
+    if (remainder < 0) return key;
+  }
+  return weights.rbegin()->first;
+}
+
 struct ClusterSpec {
   size_t mixers = 3;
   size_t mixer_cores = 1;

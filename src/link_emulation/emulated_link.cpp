@@ -23,15 +23,20 @@ void EmulatedLink::receive_datagram(Time arrival_time, const SocketAddress& sour
 void EmulatedLink::forward_datagram(Direction direction, Time entry_time, const SocketAddress& peer,
                                     ByteSpan datagram) {
   LinkModel& model = direction == Direction::kUplink ? uplink_ : downlink_;
-  const PacketOutcome outcome = model.draw_outcome(profile_, entry_time);
-  if (observer_) observer_(direction, entry_time, peer, datagram, outcome);
+  const Transit transit{direction, ++transit_count_, entry_time,
+                        model.draw_outcome(profile_, entry_time)};
+  const PacketOutcome& outcome = transit.outcome;
+  if (observer_) observer_(transit, datagram);
   if (outcome.is_lost) return;
   for (int copy_count = outcome.is_duplicated ? 2 : 1; copy_count > 0; --copy_count) {
     const DatagramPool::Handle handle = datagrams_.store_datagram(peer, datagram);
-    scheduler_.schedule_at(entry_time + outcome.delay, [this, direction, handle] {
+    if (handle == transits_.size()) transits_.emplace_back();
+    transits_[handle] = transit;
+    scheduler_.schedule_at(entry_time + outcome.delay, [this, handle] {
+      current_transit_ = transits_[handle];
       datagrams_.consume_datagram(handle, [&](const SocketAddress& address, ByteSpan bytes) {
-        if (direction == Direction::kUplink) return socket_.send_datagram(address, bytes);
-        receiver_(address, bytes);
+        if (current_transit_.direction == Direction::kDownlink) return receiver_(address, bytes);
+        socket_.send_datagram(address, bytes);
       });
     });
   }

@@ -9,15 +9,21 @@
 
 namespace cuckoo::link_emulation {
 
+/// One datagram's passage through a link.
+struct Transit {
+  Direction direction = Direction::kUplink;
+  uint64_t serial = 0;  ///< Unique within the link. A duplicate has that of its original.
+  Time entry_time;
+  PacketOutcome outcome;
+};
+
 /// Sits between a client and its socket, and delays, drops and duplicates datagrams in both
 /// directions. It must live for as long as `scheduler` runs.
 class EmulatedLink final : public DatagramSender {
  public:
   using Receiver = std::function<void(const SocketAddress& source, ByteSpan datagram)>;
   /// Told of each datagram as it enters the link, before any delay.
-  using Observer =
-      std::function<void(Direction direction, Time entry_time, const SocketAddress& peer,
-                         ByteSpan datagram, const PacketOutcome& outcome)>;
+  using Observer = std::function<void(const Transit& transit, ByteSpan datagram)>;
 
   EmulatedLink(Scheduler& scheduler, DatagramSender& socket, Receiver receiver, LinkProfile profile,
                uint64_t seed);
@@ -29,6 +35,8 @@ class EmulatedLink final : public DatagramSender {
 
   [[nodiscard]] const LinkProfile& get_profile() const { return profile_; }
   void set_profile(LinkProfile profile) { profile_ = std::move(profile); }
+  /// Describes the datagram that is being passed to the socket or the receiver.
+  [[nodiscard]] const Transit& get_current_transit() const { return current_transit_; }
   void set_observer(Observer observer) { observer_ = std::move(observer); }
 
  private:
@@ -43,6 +51,9 @@ class EmulatedLink final : public DatagramSender {
   LinkModel uplink_;
   LinkModel downlink_;
   DatagramPool datagrams_;
+  std::vector<Transit> transits_;  ///< By handle.
+  Transit current_transit_;
+  uint64_t transit_count_ = 0;
 };
 
 }  // namespace cuckoo::link_emulation

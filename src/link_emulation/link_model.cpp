@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "common/frame.h"
+#include "common/text.h"
 
 namespace cuckoo::link_emulation {
 namespace {
@@ -28,13 +29,21 @@ Result<DelayTrace> parse_delay_trace(std::string_view text) {
     if (error != std::errc() || end != word.end() ||
         !(std::abs(trace.back()) <= kMaxTraceDelayMs)) {
       return Error{ErrorCode::kInvalidArgument,
-                   fmt::format("trace value {} is {:?}, not -1 or a delay of at most {} ms",
-                               trace.size(), word.substr(0, 32), kMaxTraceDelayMs)};
+                   fmt::format("trace value {} is {}, not -1 or a delay of at most {} ms",
+                               trace.size(), quote_text(word), kMaxTraceDelayMs)};
     }
     start = text.find_first_not_of(kWhitespace, start + word.size());
   }
   if (trace.empty()) return Error{ErrorCode::kInvalidArgument, "the trace is empty"};
   return trace;
+}
+
+Duration compute_base_round_trip(const LinkProfile& profile) {
+  DelayTrace trace = profile.trace ? *profile.trace : DelayTrace{0};
+  const auto median = trace.begin() + std::ssize(trace) / 2;
+  std::ranges::nth_element(trace, median);
+  return from_milliseconds(2 * (profile.delay_ms + std::max(*median, 0.0F)) +
+                           profile.uplink_extra_delay_ms);
 }
 
 LinkModel::LinkModel(Direction direction, uint64_t seed)

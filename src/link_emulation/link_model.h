@@ -38,6 +38,9 @@ struct LinkProfile {
   std::shared_ptr<const DelayTrace> trace;
 };
 
+/// Returns the delay up and down without jitter, at a trace's median.
+Duration compute_base_round_trip(const LinkProfile& profile);
+
 enum class Direction { kUplink, kDownlink };
 
 /// What a link does to one packet.

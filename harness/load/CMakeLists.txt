@@ -1,0 +1,1 @@
+cuckoo_add_module(load DEPENDS cuckoo_api_client cuckoo_emulation cuckoo_history cuckoo_workload)

@@ -1,0 +1,91 @@
+#include "harness/load/client_network.h"
+
+namespace cuckoo::load {
+
+ClientNetwork::ClientNetwork(ClientHost& host, Observer& observer,
+                             const link_emulation::LinkProfile& profile, uint64_t seed,
+                             std::unique_ptr<ControlChannel> coordinators)
+    : host_(host),
+      observer_(observer),
+      profile_(&profile),
+      link_(
+          host.get_scheduler(), *this,
+          [&observer](const SocketAddress& source, ByteSpan datagram) {
+            observer.on_datagram_received(source, datagram);
+          },
+          profile, seed),
+      coordinators_(std::move(coordinators)) {
+  link_.set_observer([&observer](const link_emulation::Transit& transit, ByteSpan datagram) {
+    observer.on_datagram_entered(transit, datagram);
+  });
+  rebind_socket();
+}
+
+void ClientNetwork::begin_outage() {
+  ++outage_count_;
+  change_profile(*profile_);
+}
+
+void ClientNetwork::end_outage() {
+  --outage_count_;
+  change_profile(*profile_);
+}
+
+void ClientNetwork::change_profile(const link_emulation::LinkProfile& profile) {
+  profile_ = &profile;
+  link_.set_profile(is_online() ? profile : link_emulation::LinkProfile{.loss_percent = 100});
+}
+
+void ClientNetwork::rebind_socket() {
+  previous_socket_ = std::move(socket_);
+  socket_ =
+      host_.open_socket([this, socket_number = ++socket_count_](
+                            Time arrival_time, const SocketAddress& source, ByteSpan datagram) {
+        if (socket_number == socket_count_)
+          return link_.receive_datagram(arrival_time, source, datagram);
+        observer_.on_datagram_entered({.direction = link_emulation::Direction::kDownlink,
+                                       .entry_time = arrival_time,
+                                       .outcome = {.is_lost = true}},
+                                      datagram);
+      });
+}
+
+void ClientNetwork::close_sockets() {
+  socket_.reset();
+  previous_socket_.reset();
+}
+
+void ClientNetwork::send_datagram(const SocketAddress& destination, ByteSpan datagram) {
+  if (!socket_) return;
+  socket_->send_datagram(destination, datagram);
+  observer_.on_datagram_sent(link_.get_current_transit());
+  if (pending_replay_count_ == 0) return;
+  std::vector<uint8_t> replay(datagram.begin(), datagram.end());
+  for (; pending_replay_count_ > 0; --pending_replay_count_) {
+    replay.back() ^= 1;
+    socket_->send_datagram(destination, replay);
+  }
+}
+
+template <typename Response, typename Request>
+Future<Result<Response>> ClientNetwork::send_request(
+    Future<Result<Response>> (ControlChannel::*send)(Request), Request request) {
+  Scheduler& scheduler = host_.get_scheduler();
+  co_await scheduler.sleep_for(
+      from_milliseconds(profile_->delay_ms + profile_->uplink_extra_delay_ms));
+  if (!is_online()) co_return Error{ErrorCode::kUnavailable, "the client is offline"};
+  Result<Response> response = co_await ((*coordinators_).*send)(std::move(request));
+  co_await scheduler.sleep_for(from_milliseconds(profile_->delay_ms));
+  if (!is_online()) co_return Error{ErrorCode::kUnknownOutcome, "the client went offline"};
+  co_return response;
+}
+
+Future<Result<pb::JoinGrant>> ClientNetwork::join_room(pb::JoinRequest request) {
+  return send_request(&ControlChannel::join_room, std::move(request));
+}
+
+Future<Result<pb::RoomEvent>> ClientNetwork::send_command(pb::Command command) {
+  return send_request(&ControlChannel::send_command, std::move(command));
+}
+
+}  // namespace cuckoo::load

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "harness/load/testbed.h"
+#include "link_emulation/emulated_link.h"
+#include "session/control_channel.h"
+
+namespace cuckoo::load {
+
+/// One client's way to the servers: its socket, its emulated link, and its control requests, which
+/// pay the link's base delay and fail during an outage. It must live for as long as the host runs.
+class ClientNetwork final : public session::ControlChannel, private DatagramSender {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    /// The datagram entered the link, in either direction.
+    virtual void on_datagram_entered(const link_emulation::Transit& transit, ByteSpan datagram) = 0;
+    /// The datagram left the uplink, and is now in the mixer's receive queue.
+    virtual void on_datagram_sent(const link_emulation::Transit& transit) = 0;
+    /// The datagram left the downlink.
+    virtual void on_datagram_received(const SocketAddress& source, ByteSpan datagram) = 0;
+  };
+
+  ClientNetwork(ClientHost& host, Observer& observer, const link_emulation::LinkProfile& profile,
+                uint64_t seed, std::unique_ptr<ControlChannel> coordinators);
+
+  link_emulation::EmulatedLink& get_link() { return link_; }
+  [[nodiscard]] bool is_online() const { return outage_count_ == 0; }
+
+  /// Outages may overlap.
+  void begin_outage();
+  void end_outage();
+  /// `profile` must outlive this object.
+  void change_profile(const link_emulation::LinkProfile& profile);
+  /// Moves to a new address. What is still sent to the previous one is reported as lost.
+  void rebind_socket();
+  void close_sockets();
+  /// Sends the next datagram `count` more times, half of them corrupted, past the link.
+  void replay_datagram(size_t count) { pending_replay_count_ += count; }
+
+  Future<Result<pb::JoinGrant>> join_room(pb::JoinRequest request) override;
+  Future<Result<pb::RoomEvent>> send_command(pb::Command command) override;
+
+ private:
+  void send_datagram(const SocketAddress& destination, ByteSpan datagram) override;
+  template <typename Response, typename Request>
+  Future<Result<Response>> send_request(Future<Result<Response>> (ControlChannel::*send)(Request),
+                                        Request request);
+
+  ClientHost& host_;
+  Observer& observer_;
+  const link_emulation::LinkProfile* profile_;
+  link_emulation::EmulatedLink link_;
+  std::unique_ptr<ControlChannel> coordinators_;
+  std::unique_ptr<DatagramSender> socket_;
+  std::unique_ptr<DatagramSender> previous_socket_;
+  size_t socket_count_ = 0;
+  int outage_count_ = 0;
+  size_t pending_replay_count_ = 0;
+};
+
+}  // namespace cuckoo::load

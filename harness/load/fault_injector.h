@@ -1,0 +1,49 @@
+#pragma once
+
+#include <set>
+
+#include "common/scheduler.h"
+#include "harness/history/records.h"
+#include "harness/load/run_context.h"
+
+namespace cuckoo::load {
+
+/// Returns the mixers, stores and coordinators of `spec`.
+std::vector<NodeRef> list_nodes(const workload::ClusterSpec& spec);
+
+/// Records the faults of `workload` as injected by somebody else, at exactly their stated times.
+/// Fails if a target, such as mixer:busiest, depends on the state of the run.
+Status record_external_faults(const workload::Workload& workload, history::RunHistory& history);
+
+/// Applies and undoes the workload's faults, and records them and etcd's time without a leader. It
+/// must live for as long as `scheduler` runs.
+class FaultInjector {
+ public:
+  FaultInjector(RunContext& run, Scheduler& scheduler, Cluster& cluster,
+                history::RunHistory& history);
+
+  /// True once nothing is left to apply or undo within the sealing period.
+  [[nodiscard]] bool is_finished() const { return pending_count_ == 0; }
+
+ private:
+  [[nodiscard]] history::Timestamp get_timestamp() const {
+    return history::to_timestamp(run_.to_run_time(scheduler_.now()));
+  }
+  Future<> sleep_until(Time time) { return scheduler_.sleep_for(time - scheduler_.now()); }
+  [[nodiscard]] std::string find_busiest_mixer() const;
+  [[nodiscard]] std::set<std::string> find_room_mixers(const std::string& selector) const;
+  std::vector<NodeRef> resolve_target(const workload::Fault& fault);
+  Detached run_fault(const workload::Fault& fault);
+  Detached inject_fault(const workload::Fault& fault, std::vector<NodeRef> nodes);
+  Detached watch_etcd_leader(Time start_time);
+
+  RunContext& run_;
+  Scheduler& scheduler_;
+  Cluster& cluster_;
+  history::RunHistory& history_;
+  std::multiset<std::string> stopped_node_ids_;
+  size_t pending_count_ = 0;
+  bool is_watching_leader_ = false;
+};
+
+}  // namespace cuckoo::load

@@ -1,0 +1,200 @@
+#include "harness/load/load_client.h"
+
+#include "api_client/control_channel.h"
+
+namespace cuckoo::load {
+namespace {
+
+using history::LinkFate;
+using history::to_timestamp;
+using link_emulation::Transit;
+
+LinkFate get_link_fate(const Transit& transit) {
+  if (transit.outcome.is_lost) return LinkFate::kDropped;
+  return transit.outcome.is_held ? LinkFate::kHeld : LinkFate::kDelivered;
+}
+
+bool has_suspension(const workload::Workload& workload) {
+  return std::ranges::count(workload.client_events, workload::ClientAction::kSuspend,
+                            &workload::ClientEvent::action) > 0;
+}
+
+}  // namespace
+
+Future<Result<pb::RoomEvent>> RoomContext::send_recorded_command(
+    pb::Command command, std::function<Future<Result<pb::RoomEvent>>(const pb::Command&)> send) {
+  const Scheduler& scheduler = host.get_scheduler();
+  const size_t index = history::record_command(history, run.to_run_time(scheduler.now()), command);
+  Result<pb::RoomEvent> outcome = co_await send(command);
+  history::record_command_outcome(history, index, run.to_run_time(scheduler.now()), outcome);
+  co_return outcome;
+}
+
+LoadClient::LoadClient(RoomContext& room, MemberProfile profile, uint64_t seed)
+    : room_(room),
+      host_scheduler_(room.host.get_scheduler()),
+      profile_(std::move(profile)),
+      random_(seed),
+      app_scheduler_(host_scheduler_, from_seconds(1e3 + 1e5 * random_.draw_fraction()),
+                     has_suspension(room.run.workload)),
+      recorder_(room.history, profile_.description, get_run_time()),
+      network_(room.host, *this, *profile_.link, random_(),
+               api_client::create_control_channel(host_scheduler_, room.host.get_http_client(),
+                                                  room.run.access.coordinator_addresses,
+                                                  profile_.ticket)) {
+  const client::ClientEnvironment environment{app_scheduler_, random_, network_.get_link(),
+                                              network_, *this};
+  const history::ClientDescription& description = profile_.description;
+  emulation::SoundCardOptions sound_card = room.group.sound_card;
+  sound_card.skew_ppm = description.skew_ppm;
+  if (!description.has_audio_path) {
+    member_ = emulation::create_preencoded_member(
+        environment, room.group.client, sound_card, [this](Tick, Stamp stamp) {
+          return ByteSpan(profile_.track.get_frame(stamp.frame_index).payload);
+        });
+    return;
+  }
+  performer_ = std::make_unique<MarkedPerformer>(
+      description.voice_seed, description.is_singer, room.group.voice_activity,
+      [this](std::span<const float> samples, Time heard_at) {
+        recorder_.record_speaker_output(to_run_time(heard_at), samples);
+      });
+  member_ = emulation::create_audio_member(environment, room.group.client, sound_card, *performer_);
+}
+
+Future<Result<pb::RoomEvent>> LoadClient::send_command(const pb::Command& command) {
+  return room_.send_recorded_command(
+      command, std::bind_front(&session::Session::send_command, &member_->get_session()));
+}
+
+void LoadClient::leave_room() {
+  record_end(history::EndReason::kLeft);
+  member_->get_session().leave_room();
+}
+
+void LoadClient::record_end(history::EndReason reason, std::string error_message) {
+  is_ending_ = true;
+  recorder_.record_end(get_run_time(), reason, std::move(error_message));
+}
+
+void LoadClient::stop_app() {
+  member_.reset();
+  // Datagrams that are already on the uplink still arrive.
+  host_scheduler_.schedule_after(1s, [this] { network_.close_sockets(); });
+}
+
+void LoadClient::on_ended(const Status& status) {
+  record_end(status ? history::EndReason::kLeft : history::EndReason::kFailed,
+             status ? "" : status.error().message);
+  host_scheduler_.schedule_after(0s, [this] { stop_app(); });
+}
+
+void LoadClient::on_joined(const pb::RoomState& state, const pb::Member& self) {
+  has_joined_ = true;
+  if (performer_) performer_->take_seat(self.seat_index());
+  recorder_.record_join(get_run_time(), state, self);
+  room_.state_handler(state);
+}
+
+void LoadClient::on_room_event(const pb::RoomEvent& event, const pb::RoomState& state) {
+  recorder_.record_event(get_run_time(), event);
+  room_.state_handler(state);
+}
+
+void LoadClient::on_frame_saved(Stamp stamp) {
+  recorder_.record_save(get_run_time(), stamp, false);
+}
+
+void LoadClient::on_frame_abandoned(Stamp stamp) {
+  recorder_.record_save(get_run_time(), stamp, true);
+}
+
+void LoadClient::on_frame_sending(Tick tick, uint32_t mixer_id) {
+  pending_uplinks_.push_back({{tick, mixer_id}});
+}
+
+void LoadClient::on_frame_captured(const client::CaptureReport& report) {
+  const uint32_t frame_index = report.stamp.frame_index;
+  const bool is_voiced = performer_ ? performer_->is_voiced(frame_index)
+                                    : profile_.track.get_frame(frame_index).is_voiced;
+  recorder_.record_capture({report.tick, report.stamp, report.payload}, to_run_time(report.sung_at),
+                           is_voiced && report.is_complete);
+  const Time ready_time = std::max(app_scheduler_.to_true_time(report.ready_at), resume_time_);
+  if (ready_time > room_.run.get_end_time()) return;
+  const auto uplink = std::ranges::find_if(pending_uplinks_, [&](const PendingUplink& pending) {
+    return pending.record.tick == report.tick;
+  });
+  if (uplink == pending_uplinks_.end()) {
+    room_.punctuality.add_frame(host_scheduler_.now() - ready_time);
+  } else {
+    uplink->planned_time = ready_time + uplink->link_delay;
+  }
+}
+
+void LoadClient::on_frame_played(const client::PlayoutReport& report) {
+  recorder_.record_playout({.tick = report.tick,
+                            .stamp = report.stamp,
+                            .time = to_timestamp(to_run_time(report.heard_at)),
+                            .mixed_seats = report.mixed_seats,
+                            .is_concealed = report.is_concealed});
+}
+
+void LoadClient::on_clock_sample(const session::ClockSample& sample) {
+  datagram_room_time_ = sample.room_time;
+}
+
+void LoadClient::on_mix_frame(const session::MixFrame& frame) {
+  const Transit& transit = network_.get_link().get_current_transit();
+  const Duration departure_time = room_.run.to_run_time(transit.entry_time);
+  recorder_.record_mix(frame, departure_time, get_link_fate(transit));
+  if (!datagram_room_time_) return;
+  recorder_.record_clock_sample(static_cast<uint32_t>(frame.epoch), *datagram_room_time_,
+                                departure_time);
+}
+
+void LoadClient::record_dropped_mix(Time departure_time, ByteSpan datagram) {
+  const auto frame = member_ ? member_->get_session().peek_mix_frame(datagram) : std::nullopt;
+  if (frame)
+    recorder_.record_mix(*frame, room_.run.to_run_time(departure_time), LinkFate::kDropped);
+}
+
+void LoadClient::on_datagram_entered(const Transit& transit, ByteSpan datagram) {
+  if (transit.direction == link_emulation::Direction::kDownlink) {
+    recorder_.add_downlink_bytes(datagram.size());
+    if (transit.outcome.is_lost) record_dropped_mix(transit.entry_time, datagram);
+    return;
+  }
+  recorder_.add_uplink_bytes(datagram.size());
+  for (PendingUplink& uplink : pending_uplinks_) {
+    if (uplink.serial != 0) continue;
+    uplink.serial = transit.serial;
+    uplink.link_delay = transit.outcome.delay;
+  }
+  if (transit.outcome.is_lost) on_datagram_sent(transit);
+}
+
+void LoadClient::on_datagram_sent(const Transit& transit) {
+  const Time now = host_scheduler_.now();
+  const auto is_in_datagram = [&](const PendingUplink& uplink) {
+    return uplink.serial == transit.serial;
+  };
+  for (PendingUplink& uplink : pending_uplinks_) {
+    if (!is_in_datagram(uplink)) continue;
+    uplink.record.send_time = to_timestamp(room_.run.to_run_time(transit.entry_time));
+    uplink.record.arrival_time = to_timestamp(room_.run.to_run_time(now));
+    uplink.record.fate = get_link_fate(transit);
+    recorder_.record_uplink(uplink.record);
+    if (uplink.planned_time) room_.punctuality.add_frame(now - *uplink.planned_time);
+  }
+  std::erase_if(pending_uplinks_, is_in_datagram);
+}
+
+void LoadClient::on_datagram_received(const SocketAddress& source, ByteSpan datagram) {
+  if (!member_ || app_scheduler_.is_suspended()) {
+    return record_dropped_mix(network_.get_link().get_current_transit().entry_time, datagram);
+  }
+  datagram_room_time_.reset();
+  member_->get_session().receive_datagram(source, datagram);
+}
+
+}  // namespace cuckoo::load

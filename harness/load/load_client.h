@@ -1,0 +1,109 @@
+#pragma once
+
+#include "harness/history/recorder.h"
+#include "harness/load/app_scheduler.h"
+#include "harness/load/client_network.h"
+#include "harness/load/marked_performer.h"
+#include "harness/load/run_context.h"
+
+namespace cuckoo::load {
+
+/// What a room's driver shares with its clients.
+struct RoomContext {
+  RunContext& run;
+  ClientHost& host;
+  const workload::RoomGroup& group;
+  history::RoomHistory& history;
+  history::Punctuality punctuality;
+  /// Called with every state of the room that a member learns.
+  std::function<void(const pb::RoomState&)> state_handler;
+
+  /// Passes `command`, whose id is set, to `send`, and records it and its outcome.
+  Future<Result<pb::RoomEvent>> send_recorded_command(
+      pb::Command command, std::function<Future<Result<pb::RoomEvent>>(const pb::Command&)> send);
+};
+
+/// A member's properties, which outlive a run of their app.
+struct MemberProfile {
+  history::ClientDescription description;
+  const link_emulation::LinkProfile* link = nullptr;
+  VoiceLibrary::Track track;  ///< Unless description.has_audio_path.
+  std::string ticket;
+};
+
+/// One run of one member's app: the production client, and the recording of all that it sends,
+/// receives and plays. It must live for as long as its host runs.
+class LoadClient final : private client::ClientObserver, private ClientNetwork::Observer {
+ public:
+  LoadClient(RoomContext& room, MemberProfile profile, uint64_t seed);
+
+  [[nodiscard]] const MemberProfile& get_profile() const { return profile_; }
+  [[nodiscard]] bool is_running() const { return member_ != nullptr; }
+  [[nodiscard]] bool is_joining() const { return !has_joined_ && !is_ending_; }
+  [[nodiscard]] bool is_seated() const { return has_joined_ && !is_ending_; }
+  [[nodiscard]] bool is_online() const { return is_seated() && network_.is_online(); }
+
+  /// Requires is_running().
+  Future<Result<pb::RoomEvent>> send_command(const pb::Command& command);
+  /// Requires is_seated(). Undoes the event after its duration, except for a crash.
+  void apply_event(const workload::ClientEvent& event);
+  void leave_room();
+  /// From now on the client is not expected to sing or to hear.
+  void record_end(history::EndReason reason, std::string error_message = {});
+
+ private:
+  /// A frame in a datagram that is on its way through the uplink.
+  struct PendingUplink {
+    history::UplinkRecord record;
+    uint64_t serial = 0;  ///< 0 until the datagram enters the link.
+    Duration link_delay{};
+    /// When it should leave the link. Set for the first transmission of a frame.
+    std::optional<Time> planned_time;
+  };
+
+  void on_joined(const pb::RoomState& state, const pb::Member& self) override;
+  void on_room_event(const pb::RoomEvent& event, const pb::RoomState& state) override;
+  void on_clock_sample(const session::ClockSample& sample) override;
+  void on_mix_frame(const session::MixFrame& frame) override;
+  void on_frame_sending(Tick tick, uint32_t mixer_id) override;
+  void on_frame_saved(Stamp stamp) override;
+  void on_frame_abandoned(Stamp stamp) override;
+  void on_ended(const Status& status) override;
+  void on_frame_captured(const client::CaptureReport& report) override;
+  void on_frame_played(const client::PlayoutReport& report) override;
+
+  void on_datagram_entered(const link_emulation::Transit& transit, ByteSpan datagram) override;
+  void on_datagram_sent(const link_emulation::Transit& transit) override;
+  void on_datagram_received(const SocketAddress& source, ByteSpan datagram) override;
+
+  [[nodiscard]] Duration get_run_time() const {
+    return room_.run.to_run_time(host_scheduler_.now());
+  }
+  [[nodiscard]] Duration to_run_time(Time app_time) const {
+    return room_.run.to_run_time(app_scheduler_.to_true_time(app_time));
+  }
+  void record_dropped_mix(Time departure_time, ByteSpan datagram);
+  /// Returns how to undo `event`.
+  std::function<void()> begin_event(const workload::ClientEvent& event);
+  void change_output_latency(Duration extra_latency);
+  Detached send_flood(const workload::ClientEvent& event);
+  void stop_app();
+
+  RoomContext& room_;
+  Scheduler& host_scheduler_;
+  MemberProfile profile_;
+  SeededRandom random_;
+  AppScheduler app_scheduler_;
+  history::ClientRecorder recorder_;
+  ClientNetwork network_;
+  std::unique_ptr<MarkedPerformer> performer_;
+  std::vector<PendingUplink> pending_uplinks_;
+  /// The room clock's reading in the datagram being received.
+  std::optional<RoomTime> datagram_room_time_;
+  Time resume_time_;
+  bool has_joined_ = false;
+  bool is_ending_ = false;
+  std::shared_ptr<emulation::VirtualMember> member_;
+};
+
+}  // namespace cuckoo::load

@@ -1,0 +1,99 @@
+// The workload's client events.
+
+#include "harness/load/load_client.h"
+
+namespace cuckoo::load {
+namespace {
+
+using history::ClientEventKind;
+using workload::ClientAction;
+
+constexpr Duration kLatencyReportDelay = 200ms;
+/// Each pending command holds a TCP connection.
+constexpr size_t kMaxPendingFloodCommands = 32;
+
+Duration get_event_duration(const workload::ClientEvent& event) {
+  return event.duration_s ? from_seconds(*event.duration_s) : Duration(history::kNever);
+}
+
+}  // namespace
+
+void LoadClient::apply_event(const workload::ClientEvent& event) {
+  std::function<void()> undo = begin_event(event);
+  if (undo && event.duration_s)
+    host_scheduler_.schedule_after(get_event_duration(event), std::move(undo));
+}
+
+std::function<void()> LoadClient::begin_event(const workload::ClientEvent& event) {
+  const Duration now = get_run_time();
+  const Duration end_time = now + get_event_duration(event);
+  switch (event.action) {
+    case ClientAction::kOutage:
+      recorder_.record_client_event(ClientEventKind::kOutage, now, end_time);
+      network_.begin_outage();
+      return [this] { network_.end_outage(); };
+    case ClientAction::kSuspend:
+      recorder_.record_client_event(ClientEventKind::kOutage, now, end_time);
+      network_.begin_outage();
+      app_scheduler_.suspend_app();
+      return [this] {
+        resume_time_ = host_scheduler_.now();
+        network_.end_outage();
+        app_scheduler_.resume_app();
+      };
+    case ClientAction::kChangeLink:
+      recorder_.record_client_event(ClientEventKind::kLinkChange, now, end_time);
+      network_.change_profile(room_.run.workload.links.at(event.link));
+      return [this] { network_.change_profile(*profile_.link); };
+    case ClientAction::kChangeLatency:
+      change_output_latency(from_milliseconds(event.latency_ms));
+      return [this] { change_output_latency(0s); };
+    case ClientAction::kRebind:
+      recorder_.record_client_event(ClientEventKind::kRebind, now, now);
+      network_.rebind_socket();
+      break;
+    case ClientAction::kCrash:
+      record_end(history::EndReason::kCrashed);
+      stop_app();
+      break;
+    case ClientAction::kFloodPackets:
+    case ClientAction::kFloodCommands:
+      send_flood(event);
+      break;
+  }
+  return nullptr;
+}
+
+void LoadClient::change_output_latency(Duration extra_latency) {
+  if (!member_) return;
+  client::DeviceLatency latency = room_.group.sound_card.latency;
+  latency.output = std::min(latency.output + extra_latency, client::kMaxDeviceLatency);
+  member_->change_latency(latency, kLatencyReportDelay);
+  const Duration now = get_run_time();
+  recorder_.record_client_event(ClientEventKind::kLatencyChange, now, now + kLatencyReportDelay);
+}
+
+Detached LoadClient::send_flood(const workload::ClientEvent& event) {
+  const Duration start_time = get_run_time();
+  std::vector<Future<Result<pb::RoomEvent>>> replies;
+  pb::Command command;
+  command.set_kind(pb::COMMAND_SET_READY);
+  for (size_t sent_count = 0;
+       is_seated() && get_run_time() - start_time < get_event_duration(event);) {
+    const auto due_count =
+        static_cast<size_t>(event.rate_per_s * to_seconds(get_run_time() - start_time));
+    std::erase_if(replies, [](const auto& reply) { return reply.is_ready(); });
+    for (; sent_count < due_count; ++sent_count) {
+      if (event.action == ClientAction::kFloodPackets) {
+        network_.replay_datagram(1);
+      } else if (replies.size() < kMaxPendingFloodCommands) {
+        command.set_id(random_() | 1);
+        command.set_flag(!command.flag());
+        replies.push_back(send_command(command));
+      }
+    }
+    co_await host_scheduler_.sleep_for(kFrameDuration);
+  }
+}
+
+}  // namespace cuckoo::load

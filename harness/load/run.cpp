@@ -1,0 +1,296 @@
+#include "harness/load/run.h"
+
+#include <atomic>
+#include <fstream>
+
+#include "common/log.h"
+#include "harness/history/parallel.h"
+#include "harness/load/fault_injector.h"
+#include "harness/load/room_driver.h"
+#include "harness/load/take_reader.h"
+
+namespace cuckoo::load {
+namespace {
+
+constexpr Duration kReadyTimeout = 60s;
+constexpr Duration kReadyPollInterval = 250ms;
+/// Advertised capacity depends on the peers that each mixer has found, so it has to settle.
+constexpr int kStablePollCount = 4;
+constexpr Duration kStartDelay = 200ms;
+constexpr Duration kReadRetryTimeout = 15s;
+constexpr size_t kReadersPerHost = 2;
+constexpr size_t kRealAudioRoomCount = 16;
+constexpr size_t kSimulatedAudioRoomCount = 4;
+constexpr uint64_t kMixerBaseBytes = 128 << 20;
+constexpr uint64_t kMixerBytesPerSeat = 1 << 20;
+
+/// Returns why the cluster is not ready, or an empty string.
+std::string find_obstacle(const Result<api::ClusterStatus>& status, size_t mixer_count) {
+  if (!status) return status.error().message;
+  size_t ready_count = 0;
+  std::string refusal;
+  for (const api::Node& node : status->nodes()) {
+    if (!node.load().refusal_reason().empty()) {
+      refusal = fmt::format("; {}: {}", node.id(), node.load().refusal_reason());
+    } else if (node.load().seat_capacity() > 0) {
+      ++ready_count;
+    }
+  }
+  if (ready_count >= mixer_count) return "";
+  return fmt::format("{} mixers admit rooms, but cluster.mixers is {}{}", ready_count, mixer_count,
+                     refusal);
+}
+
+class Run {
+ public:
+  Run(const workload::Workload& workload, Testbed& testbed, const RunOptions& options)
+      : workload_(workload),
+        testbed_(testbed),
+        options_(options),
+        control_host_(testbed.get_control_host()),
+        scheduler_(control_host_.get_scheduler()),
+        random_(workload.seed) {}
+
+  Result<history::History> execute_phases() {
+    const Result<ClusterAccess> access = testbed_.get_cluster().start_nodes();
+    if (!access) return access.error();
+    access_ = *access;
+    const Result<api::ClusterStatus> status = wait_until_ready();
+    if (!status) return status.error();
+    if (options_.load_fraction) {
+      workload_ = scale_workload(workload_, status->seat_capacity(), *options_.load_fraction);
+    }
+    describe_run(*status);
+
+    std::vector<RoomPlan> plans =
+        plan_rooms(workload_, status->seat_capacity(),
+                   testbed_.is_simulated() ? kSimulatedAudioRoomCount
+                                           : kRealAudioRoomCount * options_.shard_count);
+    VoiceLibrary own_voices(workload_.seed,
+                            plans.back().first_member_index + plans.back().member_count);
+    RunContext context{workload_, options_.voices != nullptr ? *options_.voices : own_voices,
+                       access_};
+    context.request_playback = [this](TakeId take_id) {
+      ++pending_count_;
+      control_host_.post_callback([this, take_id] { play_take(take_id); });
+    };
+    std::erase_if(plans, [&](const RoomPlan& plan) {
+      return plan.room_index % options_.shard_count != options_.shard_index;
+    });
+    encode_voices(plans, context.voices);
+    std::deque<RoomDriver> rooms = create_rooms(std::move(plans), context);
+
+    const Duration start_delay =
+        options_.start_time ? *options_.start_time - scheduler_.get_wall_time() : kStartDelay;
+    context.start_time = scheduler_.now() + start_delay;
+    if (start_delay >= 0s) {
+      const FaultInjector faults(context, scheduler_, testbed_.get_cluster(), history_.run);
+      drive_rooms(rooms, faults);
+      read_takes(rooms);
+      if (!options_.take_path.empty()) save_take();
+    }
+    std::ranges::move(testbed_.stop_client_hosts(),
+                      std::back_inserter(history_.run.harness_errors));
+    if (start_delay < 0s) {
+      return Error{ErrorCode::kUnavailable,
+                   fmt::format("the start time passed {:.1f} s before the shard was ready",
+                               -to_seconds(start_delay))};
+    }
+    for (const RoomDriver& room : rooms)
+      history_.run.punctuality.merge_from(room.get_punctuality());
+    rooms.clear();
+    return std::move(history_);
+  }
+
+ private:
+  template <typename T>
+  T wait_for(Future<T> future) {
+    testbed_.run_until([&] { return future.is_ready(); });
+    return future.take_value();
+  }
+
+  api_client::ApiClient create_api_client(std::vector<std::string> origins) {
+    return {scheduler_, random_, control_host_.get_http_client(), std::move(origins),
+            access_.api_key};
+  }
+
+  Result<api::ClusterStatus> wait_until_ready() {
+    const Time deadline = scheduler_.now() + kReadyTimeout;
+    const std::vector<std::string>& origins = access_.coordinator_addresses;
+    uint32_t seat_capacity = 0;
+    for (size_t poll_count = 0, stable_count = 0;; ++poll_count) {
+      auto status =
+          wait_for(create_api_client({origins[poll_count % origins.size()]}).get_status());
+      const std::string obstacle = find_obstacle(status, workload_.cluster.mixers);
+      const bool is_stable =
+          obstacle.empty() &&
+          std::exchange(seat_capacity, status->seat_capacity()) == status->seat_capacity();
+      stable_count = is_stable ? stable_count + 1 : 0;
+      if (stable_count >= std::max<size_t>(kStablePollCount, origins.size())) return status;
+      if (scheduler_.now() > deadline) {
+        return Error{ErrorCode::kUnavailable, "the cluster did not become ready: " + obstacle};
+      }
+      wait_for(scheduler_.sleep_for(kReadyPollInterval));
+    }
+  }
+
+  void describe_run(const api::ClusterStatus& status) {
+    history::RunHistory& run = history_.run;
+    run.workload_name = workload_.name;
+    run.seed = workload_.seed;
+    run.is_simulated = testbed_.is_simulated();
+    run.shard_count = options_.shard_count;
+    run.shard_index = options_.shard_index;
+    run.duration = history::to_timestamp(from_seconds(workload_.duration_s));
+    run.advertised_seats = status.seat_capacity();
+    for (const api::Node& node : status.nodes()) {
+      const pb::MixerLoad& load = node.load();
+      run.mixer_core_count += load.thread_count();
+      memory_caps_[node.id()] =
+          kMixerBaseBytes + kMixerBytesPerSeat * load.thread_count() * load.thread_seat_limit();
+    }
+    const workload::Expectations& expect = workload_.expect;
+    history::Expectations& limits = run.expectations;
+    limits.max_gap_ms = expect.max_gap_ms;
+    limits.max_concealed_percent =
+        expect.max_concealed_percent.value_or(limits.max_concealed_percent);
+    limits.max_mix_lag_p99_ms = expect.max_mix_lag_p99_ms.value_or(limits.max_mix_lag_p99_ms);
+    if (expect.refused_rooms) {
+      limits.min_refused_rooms = static_cast<uint32_t>(expect.refused_rooms->low);
+      limits.max_refused_rooms = static_cast<uint32_t>(expect.refused_rooms->high);
+    }
+  }
+
+  /// Encodes now what would otherwise stall a client host when a singer first needs it.
+  void encode_voices(const std::vector<RoomPlan>& plans, VoiceLibrary& voices) const {
+    std::set<double> activities;
+    for (const RoomPlan& plan : plans) {
+      if (!plan.has_audio_path) activities.insert(plan.group->voice_activity);
+    }
+    for (const double activity : activities) {
+      history::run_in_parallel(voices.get_loop_count(), options_.thread_count,
+                               [&](size_t index, size_t) { voices.get_track(index, activity); });
+    }
+  }
+
+  /// Room N runs on host N modulo the number of hosts.
+  std::deque<RoomDriver> create_rooms(std::vector<RoomPlan> plans, RunContext& context) {
+    // A client with the audio path costs about as much as this many without.
+    constexpr size_t kAudioPathWeight = 12;
+    const auto get_weight = [](const RoomPlan& plan) {
+      return plan.seat_count * (plan.has_audio_path ? kAudioPathWeight : 1);
+    };
+    size_t total_weight = 0;
+    for (const RoomPlan& plan : plans) total_weight += get_weight(plan);
+    hosts_ = testbed_.start_client_hosts(total_weight);
+    history_.rooms.resize(plans.size());
+    std::ranges::stable_sort(plans, std::greater(), get_weight);
+    std::deque<RoomDriver> rooms;
+    for (RoomPlan& plan : plans) {
+      history::RoomHistory& history = history_.rooms[plan.room_index / options_.shard_count];
+      rooms.emplace_back(context, *hosts_[rooms.size() % hosts_.size()], std::move(plan), history);
+    }
+    return rooms;
+  }
+
+  void drive_rooms(std::deque<RoomDriver>& rooms, const FaultInjector& faults) {
+    log_info("starting {} rooms for {} s; the cluster advertises {} seats", rooms.size(),
+             workload_.duration_s, history_.run.advertised_seats);
+    const std::vector<NodeUsage> usage_at_start = testbed_.get_cluster().measure_usage();
+    pending_count_ += rooms.size();
+    for (size_t index = 0; index < rooms.size(); ++index) {
+      hosts_[index % hosts_.size()]->post_callback([this, &room = rooms[index]] {
+        room.run_room().then([this](Unit) { --pending_count_; });
+      });
+    }
+    testbed_.run_until([&] { return pending_count_ == 0 && faults.is_finished(); });
+
+    // Saving and sealing count as the servers' work. Start-up and reading the takes back do not.
+    for (const NodeUsage& usage : testbed_.get_cluster().measure_usage()) {
+      const auto start = std::ranges::find(usage_at_start, usage.node, &NodeUsage::node);
+      history_.run.cpu_seconds[get_role_name(usage.node.role)] +=
+          usage.cpu_seconds - (start == usage_at_start.end() ? 0 : start->cpu_seconds);
+      if (usage.node.role != Role::kMixer) continue;
+      const std::string node_id = usage.node.get_id();
+      history_.run.mixer_memory.push_back(
+          {node_id, history_.run.duration, usage.peak_memory_bytes, memory_caps_[node_id]});
+    }
+  }
+
+  Detached play_take(TakeId take_id) {
+    const std::vector<std::string>& origins = access_.coordinator_addresses;
+    const api_client::ApiClient api = create_api_client(origins);
+    Status status;
+    // Simulated coordinators have no threads to render on, so the frames are read instead.
+    if (testbed_.is_simulated()) {
+      const Result<history::TakeContent> content = co_await read_take(api, take_id);
+      if (!content) status = content.error();
+    } else {
+      const std::string& origin = origins[random_.draw_index(origins.size())];
+      status =
+          co_await download_mix(api, control_host_.get_http_client(), origin, take_id, nullptr);
+    }
+    if (!status)
+      log_warning("cannot play take {}: {}", format_take_id(take_id), status.error().message);
+    --pending_count_;
+  }
+
+  Detached run_reader(std::deque<RoomDriver>& rooms, size_t first_index, Time retry_deadline) {
+    for (size_t index = first_index; index < rooms.size();
+         index += hosts_.size() * kReadersPerHost) {
+      co_await rooms[index].read_takes(retry_deadline);
+    }
+    --pending_count_;
+  }
+
+  void read_takes(std::deque<RoomDriver>& rooms) {
+    log_info("reading the takes back");
+    const Time retry_deadline = scheduler_.now() + kReadRetryTimeout;
+    for (size_t index = 0; index < hosts_.size() * kReadersPerHost; ++index) {
+      ++pending_count_;
+      hosts_[index % hosts_.size()]->post_callback(
+          [=, this, &rooms] { run_reader(rooms, index, retry_deadline); });
+    }
+    testbed_.run_until([&] { return pending_count_ == 0; });
+  }
+
+  void save_take() {
+    const auto room = std::ranges::find_if(
+        history_.rooms, [](const auto& candidate) { return !candidate.takes.empty(); });
+    if (room == history_.rooms.end()) return;
+    std::ofstream file(options_.take_path, std::ios::binary);
+    Status status;
+    for (const std::string& origin : access_.coordinator_addresses) {
+      file.seekp(0);
+      status = wait_for(download_mix(create_api_client(access_.coordinator_addresses),
+                                     control_host_.get_http_client(), origin,
+                                     {room->room_id, room->takes.front().number}, &file));
+      if (status && file.flush()) return;
+    }
+    log_warning("cannot save {}: {}", options_.take_path.string(),
+                status ? "write failed" : status.error().message);
+    std::filesystem::remove(options_.take_path);
+  }
+
+  workload::Workload workload_;
+  Testbed& testbed_;
+  const RunOptions& options_;
+  ClientHost& control_host_;
+  Scheduler& scheduler_;
+  SeededRandom random_;
+  ClusterAccess access_;
+  std::map<std::string, uint64_t> memory_caps_;
+  std::vector<ClientHost*> hosts_;
+  /// Rooms, playbacks and readers that have not finished.
+  std::atomic<size_t> pending_count_ = 0;
+  history::History history_;
+};
+
+}  // namespace
+
+Result<history::History> run_workload(const workload::Workload& workload, Testbed& testbed,
+                                      const RunOptions& options) {
+  return Run(workload, testbed, options).execute_phases();
+}
+
+}  // namespace cuckoo::load

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+
+#include "harness/history/records.h"
+#include "harness/load/testbed.h"
+#include "harness/load/voice_library.h"
+
+namespace cuckoo::load {
+
+struct RunOptions {
+  /// This process drives the rooms whose index modulo `shard_count` is `shard_index`.
+  size_t shard_index = 0;
+  size_t shard_count = 1;
+  /// When the load starts, which all shards share. Empty: as soon as the cluster is ready.
+  std::optional<WallTime> start_time;
+  /// If set, the room counts are scaled to this share of the advertised capacity.
+  std::optional<double> load_fraction;
+  /// For encoding the voices before the run.
+  size_t thread_count = 1;
+  /// Lets several runs share encoded voices. Null: the run encodes its own.
+  VoiceLibrary* voices = nullptr;
+  /// If not empty, the mix of one finished take is downloaded to this WAV file.
+  std::filesystem::path take_path;
+};
+
+/// Starts the testbed's cluster, drives `workload` on it, reads the takes back, and returns what
+/// was observed. Fails only if the load could not start.
+Result<history::History> run_workload(const workload::Workload& workload, Testbed& testbed,
+                                      const RunOptions& options = {});
+
+}  // namespace cuckoo::load

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "api_client/api_client.h"
+#include "harness/history/records.h"
+
+namespace cuckoo::load {
+
+/// Reads the manifest and every frame of a finished take.
+Future<Result<history::TakeContent>> read_take(api_client::ApiClient api, TakeId take_id);
+
+/// Streams a take's rendered mix from the coordinator at `origin` through a share link, as a player
+/// does, and writes it to `output` unless that is null.
+Future<Status> download_mix(api_client::ApiClient api, http::Client& http_client,
+                            std::string origin, TakeId take_id, std::ostream* output);
+
+}  // namespace cuckoo::load

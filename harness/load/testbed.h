@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+
+#include "common/datagram.h"
+#include "common/scheduler.h"
+#include "harness/load/cluster.h"
+#include "http/http.h"
+
+namespace cuckoo::load {
+
+/// One event loop of the load generator. All hosts of a testbed read the same, true, clock.
+class ClientHost {
+ public:
+  /// `arrival_time` is when the datagram reached the socket, which can be before the call.
+  using DatagramHandler =
+      std::function<void(Time arrival_time, const SocketAddress& source, ByteSpan datagram)>;
+
+  virtual ~ClientHost() = default;
+  virtual Scheduler& get_scheduler() = 0;
+  virtual http::Client& get_http_client() = 0;
+  /// The socket must not be destroyed from within a handler.
+  virtual std::unique_ptr<DatagramSender> open_socket(DatagramHandler handler) = 0;
+  /// Runs `callback` on this host. The only function that other threads may call.
+  virtual void post_callback(std::function<void()> callback) = 0;
+};
+
+/// Where a workload runs: on real threads and processes, or in the simulator.
+class Testbed {
+ public:
+  virtual ~Testbed() = default;
+  [[nodiscard]] virtual bool is_simulated() const = 0;
+  virtual Cluster& get_cluster() = 0;
+
+  /// Injects the faults. It runs on the calling thread, inside run_until().
+  virtual ClientHost& get_control_host() = 0;
+  virtual void run_until(const std::function<bool()>& condition) = 0;
+
+  /// Starts enough hosts for `client_count` clients.
+  virtual std::vector<ClientHost*> start_client_hosts(size_t client_count) = 0;
+  /// Afterwards no callback of a client host runs. Returns the hosts' own failures.
+  virtual std::vector<std::string> stop_client_hosts() = 0;
+};
+
+}  // namespace cuckoo::load

@@ -1,0 +1,1 @@
+cuckoo_add_module(real_testbed DEPENDS cuckoo_load cuckoo_runtime)

@@ -1,0 +1,90 @@
+#include "harness/real_testbed/real_testbed.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "harness/real_testbed/polling_host.h"
+
+namespace cuckoo::load {
+namespace {
+
+/// Keeps a thread about half busy.
+constexpr size_t kClientsPerThread = 800;
+
+/// Raises the descriptor limit, and grows the descriptor table now: growing it later would block
+/// each thread that opens a socket for an RCU grace period, tens of milliseconds.
+void reserve_descriptors(size_t count) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  const runtime::FileDescriptor highest(
+      fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(count, limit.rlim_max - 1)));
+}
+
+class RealTestbed final : public Testbed {
+ public:
+  RealTestbed(Cluster& cluster, std::string ca_file)
+      : cluster_(cluster), ca_file_(std::move(ca_file)) {}
+
+  [[nodiscard]] bool is_simulated() const override { return false; }
+  Cluster& get_cluster() override { return cluster_; }
+  PollingHost& get_control_host() override { return control_host_; }
+
+  void run_until(const std::function<bool()>& condition) override {
+    runtime::EventLoop& loop = control_host_.get_event_loop();
+    while (!condition()) loop.run_until_ready(loop.sleep_for(10ms));
+  }
+
+  std::vector<ClientHost*> start_client_hosts(size_t client_count) override {
+    reserve_descriptors(4 * client_count + 1024);
+    std::vector<ClientHost*> hosts(
+        std::min(client_count / kClientsPerThread + 1, count_available_cpus()));
+    for (ClientHost*& host : hosts) {
+      host = &client_hosts_.emplace_back(ca_file_);
+      threads_.emplace_back([&loop = client_hosts_.back().get_event_loop()] {
+        pthread_setname_np(pthread_self(), "clients");
+        loop.run();
+      });
+    }
+    return hosts;
+  }
+
+  std::vector<std::string> stop_client_hosts() override {
+    for (PollingHost& host : client_hosts_) host.get_event_loop().stop();
+    threads_.clear();
+    std::vector<std::string> errors;
+    for (const PollingHost& host : client_hosts_) {
+      if (!host.get_status()) errors.push_back(host.get_status().error().message);
+    }
+    return errors;
+  }
+
+ private:
+  Cluster& cluster_;
+  std::string ca_file_;
+  PollingHost control_host_{ca_file_};
+  std::deque<PollingHost> client_hosts_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace
+
+size_t count_available_cpus() {
+  cpu_set_t cpus;
+  return sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
+}
+
+Result<history::History> run_real_workload(const workload::Workload& workload, Cluster& cluster,
+                                           const RunOptions& options, const std::string& ca_file) {
+  RealTestbed testbed(cluster, ca_file);
+  const Status& status = testbed.get_control_host().get_status();
+  if (!status) return status.error();
+  return run_workload(workload, testbed, options);
+}
+
+}  // namespace cuckoo::load
