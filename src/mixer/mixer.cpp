@@ -22,8 +22,7 @@ class MixerNode final : public Mixer {
       : environment_(environment),
         options_(std::move(options)),
         take_writer_(options_.create_take_writer(
-            environment, directory,
-            [this](std::span<const uint64_t> receipts) { confirm_saved(receipts); })),
+            environment, [this](std::span<const uint64_t> receipts) { confirm_saved(receipts); })),
         peers_(environment, directory),
         planner_(peers_, environment.random, options_.threads.size(),
                  static_cast<int>(options_.thread_seat_limit)),

@@ -1,1 +1,2 @@
-cuckoo_add_module(store DEPENDS cuckoo_protocol)
+pkg_check_modules(libisal REQUIRED IMPORTED_TARGET GLOBAL libisal)
+cuckoo_add_module(store DEPENDS cuckoo_metadata PkgConfig::libisal)

@@ -12,6 +12,7 @@
 namespace cuckoo::store {
 
 inline constexpr size_t kMaxTakesPerPage = 100;
+inline constexpr uint32_t kMaxFramesPerPage = 2048;
 
 struct TakePage {
   /// Can be shorter than the limit, or empty, although more pages follow.
@@ -38,10 +39,12 @@ class StoreClient {
   virtual Future<Result<TakePage>> list_user_takes(std::string user_id, std::string page_token,
                                                    size_t limit) = 0;
 
-  /// Returns up to 2,048 of the member's frames from `first_stamp` on, whose take_number is
-  /// ignored. Fails with kDataLoss if no reachable replica has an intact copy of one of them.
+  /// Returns up to `max_frame_count` of the member's frames from `first_stamp` on, whose
+  /// take_number is ignored. Fails with kDataLoss if no reachable replica has an intact copy of one
+  /// of them.
   virtual Future<Result<pb::StemPage>> read_stem(TakeId take_id, MemberId member_id,
-                                                 Stamp first_stamp) = 0;
+                                                 Stamp first_stamp,
+                                                 uint32_t max_frame_count = kMaxFramesPerPage) = 0;
 
   /// Succeeds again for a deleted take. Fails with kNotFound if the take is unknown or open.
   virtual Future<Status> delete_take(TakeId take_id) = 0;

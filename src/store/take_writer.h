@@ -7,7 +7,8 @@
 #include "common/frame.h"
 #include "common/ids.h"
 #include "common/metrics.h"
-#include "metadata/node_directory.h"
+#include "metadata/environment.h"
+#include "protocol/records.pb.h"
 
 namespace cuckoo::store {
 
@@ -43,7 +44,6 @@ class TakeWriter {
 };
 
 std::unique_ptr<TakeWriter> create_take_writer(Environment environment,
-                                               metadata::NodeDirectory& directory,
                                                TakeWriter::SavedHandler saved_handler);
 
 }  // namespace cuckoo::store

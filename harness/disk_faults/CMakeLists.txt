@@ -1,0 +1,1 @@
+cuckoo_add_module(disk_faults DEPENDS cuckoo_store_disk)

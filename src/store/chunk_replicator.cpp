@@ -1,0 +1,248 @@
+#include "store/chunk_replicator.h"
+
+#include <algorithm>
+
+namespace cuckoo::store {
+namespace {
+
+constexpr size_t kWindowBytes = 16 << 20;
+constexpr size_t kMaxBatchBytes = 1 << 20;
+constexpr Duration kProbeInterval = 350ms;
+/// A store that has not answered for this long is sent probes only.
+constexpr Duration kSilenceTimeout = 1100ms;
+/// Each send retries this many bytes plus this fraction of the unsaved ones. A backlog of 60 s then
+/// clears in under 30 s, at no more than seven times the live rate.
+constexpr size_t kBacklogBaseBytes = 256 << 10;
+constexpr size_t kBacklogDivisor = 200;
+constexpr Duration kBacklogRefusalAge = 2s;
+/// New rooms are refused once more groups than this are affected by one condition.
+constexpr size_t kRefusalGroupCount = kGroupCount / 10;
+
+}  // namespace
+
+ChunkReplicator::ChunkReplicator(Environment environment, TakeWriter::SavedHandler saved_handler)
+    : environment_(environment),
+      saved_handler_(std::move(saved_handler)),
+      placement_(environment, [this] { update_links(); }) {}
+
+void ChunkReplicator::update_links() {
+  const auto previous_links = std::exchange(links_, {});
+  for (const pb::PlacedStore& store : placement_.get_map()->stores()) {
+    const auto previous = std::ranges::find(previous_links, store.address(), &StoreLink::address);
+    links_.push_back(previous == previous_links.end() ? std::make_shared<StoreLink>() : *previous);
+    links_.back()->address = store.address();
+  }
+}
+
+void ChunkReplicator::add_chunk(pb::Chunk chunk, std::vector<uint64_t> receipts) {
+  const auto pending = std::make_shared<PendingChunk>();
+  pending->room_id = chunk.room_id();
+  pending->creation_time = environment_.scheduler.now();
+  pending->receipts = std::move(receipts);
+  pb::AppendRequest request;
+  *request.add_chunks() = std::move(chunk);
+  pending->request_bytes = request.SerializeAsString();
+  unsaved_bytes_ += pending->request_bytes.size();
+  if (!try_start_attempt(pending, pending->creation_time)) {
+    backlog_[get_group_index(pending->room_id)].push_back(pending);
+  }
+}
+
+bool ChunkReplicator::try_start_attempt(const ChunkPointer& chunk, Time now) {
+  if (!placement_.get_map()) return false;
+  const pb::PlacementGroup& group = get_group(*placement_.get_map(), chunk->room_id);
+  const auto is_open = [&](StoreIndex index) {
+    return now < links_[index]->accepting_until && links_[index]->window_bytes < kWindowBytes;
+  };
+  const size_t counted_count = std::ranges::count_if(get_replicas(group), [&](StoreIndex index) {
+    return is_open(index) && links_[index]->is_writable(get_group_index(chunk->room_id), now);
+  });
+  if (counted_count < kWriteQuorum) return false;
+  chunk->synced_count = 0;
+  for (const StoreIndex index : get_replicas(group)) {
+    if (!is_open(index)) continue;
+    StoreLink& link = *links_[index];
+    ++chunk->call_count;
+    link.next_batch.chunks.push_back(chunk);
+    link.next_batch.header.add_group_epochs(group.epoch());
+    link.next_batch.byte_count += chunk->request_bytes.size();
+    link.window_bytes += chunk->request_bytes.size();
+    if (link.next_batch.byte_count >= kMaxBatchBytes) {
+      send_batch(links_[index], std::exchange(link.next_batch, {}));
+    }
+  }
+  return true;
+}
+
+void ChunkReplicator::retry_backlog(Time now) {
+  int64_t budget_bytes = kBacklogBaseBytes + unsaved_bytes_ / kBacklogDivisor;
+  // Groups take turns, one chunk each, until the budget is spent or all of them are blocked.
+  for (size_t blocked_count = 0; budget_bytes > 0 && blocked_count < backlog_.size();) {
+    auto entry = backlog_.lower_bound(next_backlog_group_);
+    if (entry == backlog_.end()) entry = backlog_.begin();
+    auto& [group_index, chunks] = *entry;
+    next_backlog_group_ = group_index + 1;
+    if (!try_start_attempt(chunks.front(), now)) {
+      ++blocked_count;
+      continue;
+    }
+    blocked_count = 0;
+    budget_bytes -= std::ssize(chunks.front()->request_bytes);
+    chunks.pop_front();
+    if (chunks.empty()) backlog_.erase(entry);
+  }
+}
+
+void ChunkReplicator::send_batches() {
+  const Time now = environment_.scheduler.now();
+  retry_backlog(now);
+  for (const auto& link : links_) {
+    if (now >= link->next_probe_time) {
+      // A probe does not wait for the disk, so it tells a slow store from a silent one.
+      link->next_probe_time = now + kProbeInterval;
+      send_batch(link, {});
+    }
+    if (!link->next_batch.chunks.empty()) send_batch(link, std::exchange(link->next_batch, {}));
+  }
+}
+
+Detached ChunkReplicator::send_batch(std::shared_ptr<StoreLink> link, Batch batch) {
+  // Concatenated protobuf messages parse as one with the repeated fields appended.
+  std::string request = batch.header.SerializeAsString();
+  request.reserve(request.size() + batch.byte_count);
+  for (const ChunkPointer& chunk : batch.chunks) request.append(chunk->request_bytes);
+  const std::string method = batch.header.GetTypeName();
+  const auto sent_batch = link->sent_batches.insert(link->sent_batches.end(), std::move(batch));
+  auto call =
+      environment_.transport.call_method(link->address, method, std::move(request), kAppendTimeout);
+  const Time deadline = environment_.scheduler.now() + kAppendTimeout;
+  const Result<std::string> reply = co_await call;
+
+  const std::vector<ChunkPointer> chunks = std::move(sent_batch->chunks);
+  link->window_bytes -= sent_batch->byte_count;
+  link->sent_batches.erase(sent_batch);
+  pb::AppendResponse response;
+  const bool is_answered = reply && environment_.scheduler.now() <= deadline &&
+                           response.ParseFromString(*reply) &&
+                           response.outcomes_size() == std::ssize(chunks);
+  if (is_answered) {
+    update_health(*link, response);
+  } else if (!reply && !reply.has_error(ErrorCode::kUnknownOutcome)) {
+    link->accepting_until = Time::min();
+  }
+  std::vector<uint64_t> saved_receipts;
+  for (size_t index = 0; index < chunks.size(); ++index) {
+    apply_outcome(chunks[index], is_answered ? response.outcomes(index) : pb::APPEND_UNCOUNTED,
+                  saved_receipts);
+  }
+  saved_frame_count_ += saved_receipts.size();
+  if (!saved_receipts.empty()) saved_handler_(saved_receipts);
+}
+
+void ChunkReplicator::update_health(StoreLink& link, const pb::AppendResponse& response) {
+  const Time now = environment_.scheduler.now();
+  link.accepting_until = now + kSilenceTimeout;
+  link.next_probe_time = now + kProbeInterval;
+  link.is_slow = response.is_slow();
+  link.is_low_on_space = response.is_low_on_space();
+  link.uncounted_groups = to_group_set(response.uncounted_groups());
+  if (response.map_version() > placement_.get_version() && now >= next_map_fetch_time_) {
+    next_map_fetch_time_ = now + kProbeInterval;
+    placement_.fetch_map(link.address);
+  }
+}
+
+void ChunkReplicator::apply_outcome(const ChunkPointer& chunk, pb::AppendOutcome outcome,
+                                    std::vector<uint64_t>& saved_receipts) {
+  if (chunk->request_bytes.empty()) return;
+  --chunk->call_count;
+  if (outcome == pb::APPEND_FENCED) chunk->is_fenced = true;
+  if (outcome == pb::APPEND_SYNCED) ++chunk->synced_count;
+  if (chunk->synced_count == kWriteQuorum) {
+    saved_receipts.insert(saved_receipts.end(), chunk->receipts.begin(), chunk->receipts.end());
+    finish_chunk(*chunk);
+  } else if (chunk->call_count == 0 && chunk->is_fenced) {
+    finish_chunk(*chunk);
+  } else if (chunk->call_count == 0) {
+    ++failed_attempt_count_;
+    backlog_[get_group_index(chunk->room_id)].push_front(chunk);
+  }
+}
+
+void ChunkReplicator::finish_chunk(PendingChunk& chunk) {
+  unsaved_bytes_ -= chunk.request_bytes.size();
+  std::string().swap(chunk.request_bytes);
+}
+
+void ChunkReplicator::drop_room(RoomId room_id) {
+  const auto drop_chunk = [&](const ChunkPointer& chunk) {
+    if (chunk->room_id == room_id) finish_chunk(*chunk);
+    return chunk->room_id == room_id;
+  };
+  for (const auto& link : links_) {
+    for (const Batch& batch : link->sent_batches) std::ranges::for_each(batch.chunks, drop_chunk);
+  }
+  const auto entry = backlog_.find(get_group_index(room_id));
+  if (entry == backlog_.end()) return;
+  std::erase_if(entry->second, drop_chunk);
+  if (entry->second.empty()) backlog_.erase(entry);
+}
+
+std::vector<std::string> ChunkReplicator::get_writable_addresses(RoomId room_id,
+                                                                 bool excludes_slow) const {
+  std::vector<std::string> addresses;
+  if (!placement_.get_map()) return addresses;
+  for (const StoreIndex index : get_replicas(get_group(*placement_.get_map(), room_id))) {
+    const StoreLink& link = *links_[index];
+    if (!link.is_writable(get_group_index(room_id), environment_.scheduler.now())) continue;
+    if (!excludes_slow || !link.is_slow) addresses.push_back(link.address);
+  }
+  return addresses;
+}
+
+bool ChunkReplicator::has_healthy_quorum(uint32_t group_index, Time now,
+                                         bool StoreLink::* defect) const {
+  const auto replicas = get_replicas(placement_.get_map()->groups(group_index));
+  const size_t healthy_count = std::ranges::count_if(replicas, [&](StoreIndex index) {
+    const StoreLink& link = *links_[index];
+    return link.is_writable(group_index, now) && (defect == nullptr || !(link.*defect));
+  });
+  return healthy_count >= kWriteQuorum;
+}
+
+bool ChunkReplicator::is_writable(RoomId room_id) const {
+  return placement_.get_map() &&
+         has_healthy_quorum(get_group_index(room_id), environment_.scheduler.now(), nullptr);
+}
+
+std::string ChunkReplicator::get_refusal_reason() const {
+  if (!placement_.get_map()) return make_no_map_error().message;
+  const Time now = environment_.scheduler.now();
+  const auto is_widespread = [&](bool StoreLink::* defect) {
+    size_t affected_count = 0;
+    for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
+      if (!has_healthy_quorum(group_index, now, defect)) ++affected_count;
+    }
+    return affected_count > kRefusalGroupCount;
+  };
+  if (is_widespread(nullptr)) return "too few stores accept writes";
+  if (is_widespread(&StoreLink::is_low_on_space)) return "the stores are low on disk space";
+  if (is_widespread(&StoreLink::is_slow)) return "the stores' disks are slow";
+  const bool is_behind = std::ranges::any_of(backlog_, [&](const auto& entry) {
+    return now - entry.second.front()->creation_time > kBacklogRefusalAge &&
+           has_healthy_quorum(entry.first, now, nullptr);
+  });
+  return is_behind ? "the stores are behind with saving frames" : "";
+}
+
+void ChunkReplicator::collect_metrics(Metrics& metrics) const {
+  metrics.push_back({"cuckoo_writer_saved_frames_total", "Frames synced on two replicas.",
+                     static_cast<double>(saved_frame_count_)});
+  metrics.push_back({"cuckoo_writer_unsaved_bytes", "Bytes of chunks that are not saved yet.",
+                     static_cast<double>(unsaved_bytes_)});
+  metrics.push_back({"cuckoo_writer_failed_attempts_total",
+                     "Attempts in which fewer than two replicas synced a chunk.",
+                     static_cast<double>(failed_attempt_count_)});
+}
+
+}  // namespace cuckoo::store

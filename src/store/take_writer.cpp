@@ -1,0 +1,125 @@
+#include "store/take_writer.h"
+
+#include <unordered_map>
+
+#include "common/check.h"
+#include "protocol/mixer_rpc.pb.h"
+#include "store/blob_format.h"
+#include "store/chunk_replicator.h"
+
+namespace cuckoo::store {
+namespace {
+
+/// A room's chunks close on every fourth send, so a chunk spans 200 ms. Rooms differ in phase.
+constexpr uint64_t kSendsPerChunk = 4;
+constexpr Duration kSealCallTimeout = 8s;
+
+/// The chunks of one block, of which the newest is being filled. They get consecutive ids, which
+/// keeps the take's chunk list short.
+struct ChunkStream {
+  uint32_t take_number = 0;
+  BlobKey key;
+  std::string blob;
+  std::vector<uint64_t> receipts;
+};
+
+class ChunkingTakeWriter final : public TakeWriter {
+ public:
+  ChunkingTakeWriter(Environment environment, SavedHandler saved_handler)
+      : environment_(environment), replicator_(environment, std::move(saved_handler)) {
+    send_periodically();
+  }
+
+  void append_frame(RoomId room_id, MemberId member_id, Stamp stamp, ByteSpan payload,
+                    uint64_t receipt) override {
+    CUCKOO_CHECK(payload.size() <= kMaxPayloadBytes);
+    ChunkStream& stream = get_stream(room_id, stamp);
+    append_chunk_frame(stream.blob, {member_id, stamp.frame_index, as_string_view(payload)});
+    stream.receipts.push_back(receipt);
+    if (stream.blob.size() + 2 * kMaxPayloadBytes > kMaxChunkBytes) close_chunk(room_id, stream);
+  }
+
+  void release_room(RoomId room_id) override {
+    streams_.erase(room_id);
+    replicator_.drop_room(room_id);
+  }
+
+  Future<Status> seal_take(pb::TakeDescription description) override {
+    const RoomId room_id = description.room_id();
+    std::vector<std::string> addresses = replicator_.get_writable_addresses(room_id, true);
+    if (addresses.empty()) addresses = replicator_.get_writable_addresses(room_id, false);
+    if (addresses.empty()) {
+      co_await environment_.scheduler.sleep_for(ChunkReplicator::kSendInterval);
+      co_return Error{ErrorCode::kUnavailable, "none of the take's replicas accepts writes"};
+    }
+    const std::string& address = addresses[environment_.random.draw_index(addresses.size())];
+    pb::SealRequest request;
+    *request.mutable_description() = std::move(description);
+    const auto response =
+        co_await environment_.transport.call<pb::Empty>(address, request, kSealCallTimeout);
+    co_return response ? Status() : response.error();
+  }
+
+  [[nodiscard]] bool is_writable(RoomId room_id) const override {
+    return replicator_.is_writable(room_id);
+  }
+  [[nodiscard]] std::string get_refusal_reason() const override {
+    return replicator_.get_refusal_reason();
+  }
+  void collect_metrics(Metrics& metrics) const override { replicator_.collect_metrics(metrics); }
+
+ private:
+  ChunkStream& get_stream(RoomId room_id, Stamp stamp) {
+    std::vector<ChunkStream>& streams = streams_[room_id];
+    BlobKey key{stamp.segment, stamp.frame_index / kBlockFrames};
+    for (ChunkStream& stream : streams) {
+      if (stream.key.has_same_block(key) && stream.take_number == stamp.take_number) return stream;
+    }
+    key.id = environment_.random() >> 1;
+    return streams.emplace_back(ChunkStream{stamp.take_number, key, start_blob()});
+  }
+
+  void close_chunk(RoomId room_id, ChunkStream& stream) {
+    finish_blob(stream.blob, {room_id, stream.take_number}, stream.key);
+    const size_t blob_size = stream.blob.size();
+    pb::Chunk chunk;
+    chunk.set_room_id(room_id);
+    chunk.set_take_number(stream.take_number);
+    chunk.set_segment(stream.key.segment);
+    chunk.set_block_index(stream.key.block_index);
+    chunk.set_id(stream.key.id++);
+    chunk.set_blob(std::exchange(stream.blob, start_blob()));
+    replicator_.add_chunk(std::move(chunk), stream.receipts);
+    stream.blob.reserve(blob_size + blob_size / 4);
+    stream.receipts.clear();
+  }
+
+  Detached send_periodically() {
+    for (uint64_t send_count = 0;; ++send_count) {
+      co_await environment_.scheduler.sleep_for(ChunkReplicator::kSendInterval);
+      for (auto entry = streams_.begin(); entry != streams_.end();) {
+        auto& [room_id, streams] = *entry;
+        if ((room_id + send_count) % kSendsPerChunk == 0) {
+          std::erase_if(streams, [](const ChunkStream& stream) { return stream.receipts.empty(); });
+          for (ChunkStream& stream : streams) close_chunk(room_id, stream);
+        }
+        entry = streams.empty() ? streams_.erase(entry) : std::next(entry);
+      }
+      replicator_.send_batches();
+    }
+  }
+
+  Environment environment_;
+  ChunkReplicator replicator_;
+  std::unordered_map<RoomId, std::vector<ChunkStream>> streams_;
+};
+
+}  // namespace
+
+std::unique_ptr<TakeWriter> create_take_writer(Environment environment,
+
+                                               TakeWriter::SavedHandler saved_handler) {
+  return std::make_unique<ChunkingTakeWriter>(environment, std::move(saved_handler));
+}
+
+}  // namespace cuckoo::store

@@ -1,0 +1,1 @@
+cuckoo_add_module(store_disk DEPENDS cuckoo_store_node PkgConfig::rocksdb Threads::Threads)

@@ -1,0 +1,246 @@
+#include "store_disk/disk_chunk_store.h"
+
+#include <rocksdb/file_system.h>
+
+#include <condition_variable>
+#include <deque>
+#include <list>
+#include <shared_mutex>
+#include <thread>
+
+#include "common/log.h"
+#include "common/time.h"
+#include "store_disk/database.h"
+
+namespace cuckoo::store {
+namespace {
+
+/// The directory's name carries the version of the format of everything in it.
+constexpr std::string_view kDirectoryPrefix = "takes-v";
+constexpr std::string_view kDirectoryName = "takes-v1";
+constexpr size_t kReadThreadCount = 4;
+constexpr Duration kReopenInterval = 1s;
+constexpr Duration kSpaceCheckInterval = 200ms;
+
+bool is_damage(const rocksdb::Status& status) {
+  return status.IsCorruption() || status.IsPathNotFound();
+}
+
+Error to_error(const rocksdb::Status& status) {
+  return {ErrorCode::kUnavailable, "the store's disk failed: " + status.ToString()};
+}
+
+using PromiseList = std::list<Promise<Status>>;
+
+template <typename Job>
+class JobQueue {
+ public:
+  /// Only the event loop dereferences `promise`.
+  struct Entry {
+    Job job;
+    PromiseList::iterator promise;
+  };
+
+  void push_entry(Entry entry) {
+    {
+      const std::lock_guard lock(mutex_);
+      entries_.push_back(std::move(entry));
+    }
+    condition_.notify_one();
+  }
+
+  /// Waits for entries. Returns none once `stop_token` is stopped.
+  std::vector<Entry> pop_entries(const std::stop_token& stop_token, size_t max_count) {
+    std::unique_lock lock(mutex_);
+    condition_.wait(lock, stop_token, [&] { return !entries_.empty(); });
+    std::vector<Entry> popped;
+    while (!stop_token.stop_requested() && !entries_.empty() && popped.size() < max_count) {
+      popped.push_back(std::move(entries_.front()));
+      entries_.pop_front();
+    }
+    return popped;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable_any condition_;
+  std::deque<Entry> entries_;
+};
+
+/// Runs write jobs on one thread, all that are queued under one sync, and read jobs on a pool.
+class DiskChunkStore final : public ChunkStore {
+ public:
+  DiskChunkStore(std::filesystem::path data_directory, PostFunction post,
+                 const std::shared_ptr<rocksdb::FileSystem>& file_system)
+      : data_directory_(std::move(data_directory)),
+        post_(std::move(post)),
+        environment_(rocksdb::NewCompositeEnv(file_system)) {}
+
+  Status start_threads() {
+    open_database();
+    // A full disk can get space back without a restart.
+    if (!failure_.ok() && !failure_.IsNoSpace()) return to_error(failure_);
+    measure_space();
+    threads_.emplace_back([this](const std::stop_token& token) { serve_writes(token); });
+    for (size_t index = 0; index < kReadThreadCount; ++index) {
+      threads_.emplace_back([this](const std::stop_token& token) { serve_reads(token); });
+    }
+    return {};
+  }
+
+  Future<Status> run_write(WriteJob job) override { return enqueue_job(writes_, std::move(job)); }
+  Future<Status> run_read(ReadJob job) override { return enqueue_job(reads_, std::move(job)); }
+
+  [[nodiscard]] DiskState get_state() const override {
+    return {free_bytes_, capacity_bytes_, reset_count_};
+  }
+
+ private:
+  template <typename Job>
+  Future<Status> enqueue_job(JobQueue<Job>& queue, Job job) {
+    const auto promise = promises_.emplace(promises_.end());
+    queue.push_entry({std::move(job), promise});
+    return promise->get_future();
+  }
+
+  template <typename Entry>
+  void resolve_entries(std::vector<Entry> entries, const rocksdb::Status& status) {
+    post_([this, entries = std::move(entries), status] {
+      for (const Entry& entry : entries) {
+        entry.promise->resolve(status.ok() ? Status() : to_error(status));
+        promises_.erase(entry.promise);
+      }
+    });
+  }
+
+  void serve_reads(const std::stop_token& stop_token) {
+    while (true) {
+      auto entries = reads_.pop_entries(stop_token, 1);
+      if (entries.empty()) return;
+      const std::shared_lock lock = lock_database_for_reading();
+      const rocksdb::Status status = database_ ? database_->run_read(entries[0].job) : failure_;
+      if (database_ && is_damage(status)) has_read_damage_ = true;
+      resolve_entries(std::move(entries), status);
+    }
+  }
+
+  void serve_writes(const std::stop_token& stop_token) {
+    while (true) {
+      auto entries = writes_.pop_entries(stop_token, SIZE_MAX);
+      if (entries.empty()) return;
+      const Time now = std::chrono::steady_clock::now();
+      if (now >= next_space_check_time_) measure_space();
+      if (!failure_.ok() && now >= next_open_time_ && free_bytes_ > 0) open_database();
+      rocksdb::Status status = failure_;
+      if (has_read_damage_) status = rocksdb::Status::Corruption("a read found a corrupt index");
+      if (status.ok()) {
+        status = database_->run_write([&](DiskTransaction& transaction) {
+          for (const auto& entry : entries) entry.job(transaction);
+        });
+      }
+      if (!status.ok() && failure_.ok()) handle_failure(status);
+      resolve_entries(std::move(entries), status);
+    }
+  }
+
+  /// A failed sync is never repeated: the database serves only reads until it is opened again.
+  void handle_failure(const rocksdb::Status& status) {
+    log_error("{}", to_error(status).message);
+    const std::lock_guard turnstile_lock(turnstile_);
+    const std::lock_guard lock(database_mutex_);
+    failure_ = status;
+    if (is_damage(status)) set_files_aside();
+  }
+
+  void open_database() {
+    const std::lock_guard turnstile_lock(turnstile_);
+    const std::lock_guard lock(database_mutex_);
+    next_open_time_ = std::chrono::steady_clock::now() + kReopenInterval;
+    const auto open_files = [&] {
+      has_read_damage_ = false;
+      failure_ = database_.emplace().open_files(data_directory_ / kDirectoryName, *environment_);
+      if (!failure_.ok()) database_.reset();
+    };
+    open_files();
+    if (!is_damage(failure_)) return;
+    set_files_aside();
+    open_files();
+  }
+
+  /// The files are kept in case they hold the last copy of something.
+  void set_files_aside() {
+    database_.reset();
+    ++reset_count_;
+    const auto target = data_directory_ / fmt::format("damaged-{}", environment_->NowMicros());
+    const rocksdb::Status status =
+        environment_->RenameFile(data_directory_ / kDirectoryName, target);
+    log_error("{}; the store starts empty and its files are moved to {}: {}", failure_.ToString(),
+              target.string(), status.ToString());
+  }
+
+  std::shared_lock<std::shared_mutex> lock_database_for_reading() {
+    const std::lock_guard turnstile_lock(turnstile_);
+    return std::shared_lock(database_mutex_);
+  }
+
+  void measure_space() {
+    next_space_check_time_ = std::chrono::steady_clock::now() + kSpaceCheckInterval;
+    uint64_t free_bytes = 0;
+    if (environment_->GetFreeSpace(data_directory_, &free_bytes).ok()) free_bytes_ = free_bytes;
+    std::error_code error;
+    const std::filesystem::space_info space = std::filesystem::space(data_directory_, error);
+    if (!error) capacity_bytes_ = space.capacity;
+  }
+
+  const std::filesystem::path data_directory_;
+  const PostFunction post_;
+  const std::unique_ptr<rocksdb::Env> environment_;
+  PromiseList promises_;
+  JobQueue<WriteJob> writes_;
+  JobQueue<ReadJob> reads_;
+
+  /// Held while waiting for database_mutex_, so that readers cannot starve the write thread.
+  std::mutex turnstile_;
+  /// Guards changes of database_ and failure_, which only the write thread makes.
+  std::shared_mutex database_mutex_;
+  std::optional<Database> database_;
+  rocksdb::Status failure_;
+  Time next_open_time_;
+  Time next_space_check_time_;
+
+  std::atomic<bool> has_read_damage_ = false;
+  std::atomic<uint64_t> free_bytes_ = 0;
+  std::atomic<uint64_t> capacity_bytes_ = 0;
+  std::atomic<uint64_t> reset_count_ = 0;
+  std::vector<std::jthread> threads_;
+};
+
+Status prepare_data_directory(const std::filesystem::path& data_directory) try {
+  std::filesystem::create_directories(data_directory);
+  std::filesystem::permissions(data_directory, std::filesystem::perms::owner_all);
+  for (const auto& entry : std::filesystem::directory_iterator(data_directory)) {
+    const std::string name = entry.path().filename();
+    if (!name.starts_with(kDirectoryPrefix) || name == kDirectoryName) continue;
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("{} has a format that this version cannot read; expected {}",
+                             entry.path().string(), kDirectoryName)};
+  }
+  return {};
+} catch (const std::filesystem::filesystem_error& error) {
+  return Error{ErrorCode::kInvalidArgument, error.what()};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ChunkStore>> open_disk_chunk_store(
+    const std::filesystem::path& data_directory, PostFunction post,
+    std::shared_ptr<rocksdb::FileSystem> file_system) {
+  if (!file_system) file_system = rocksdb::FileSystem::Default();
+  auto store = std::make_unique<DiskChunkStore>(data_directory, std::move(post), file_system);
+  Status status = prepare_data_directory(data_directory);
+  if (status) status = store->start_threads();
+  if (!status) return status.error();
+  return std::unique_ptr<ChunkStore>(std::move(store));
+}
+
+}  // namespace cuckoo::store

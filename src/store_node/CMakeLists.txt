@@ -1,0 +1,1 @@
+cuckoo_add_module(store_node DEPENDS cuckoo_store)

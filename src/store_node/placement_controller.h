@@ -1,0 +1,38 @@
+#pragma once
+
+#include "store/placement_map.h"
+#include "store_node/store_node.h"
+
+namespace cuckoo::store {
+
+/// Maintains the placement map from the stores' reports. The registered store with the lowest node
+/// id does the work. Writes are compare-and-swaps, so two controllers at once are safe.
+class PlacementController {
+ public:
+  PlacementController(Environment environment, const metadata::NodeDirectory& directory,
+                      StoreOptions options);
+
+ private:
+  struct Observation {
+    uint64_t disk_id = 0;
+    uint64_t generation = 0;
+    /// When the report last changed or, failing that, was first seen.
+    Time time;
+    bool has_changed = false;
+  };
+
+  Detached control_placement();
+  [[nodiscard]] bool is_leader() const;
+  /// Returns true if a store was seen for the first time.
+  bool observe_reports(const PlacementSnapshot& snapshot);
+  void update_stores(pb::PlacementMap& map, const PlacementSnapshot& snapshot);
+  Future<> update_map(PlacementSnapshot snapshot);
+
+  Environment environment_;
+  const metadata::NodeDirectory& directory_;
+  StoreOptions options_;
+  std::map<std::string, Observation> observations_;
+  Time last_observation_time_ = Time::min();
+};
+
+}  // namespace cuckoo::store

@@ -1,0 +1,204 @@
+#include "store_node/sealer.h"
+
+#include "protocol/crypto.h"
+#include "store_node/take_assembly.h"
+
+namespace cuckoo::store {
+namespace {
+
+constexpr size_t kMaxConcurrentSeals = 256;
+
+/// Equal proposals get equal ids, so repeated attempts leave one blob.
+uint64_t compute_manifest_id(const SealedTake& sealed, TakeId take_id) {
+  const auto digest =
+      protocol::compute_sha256(as_byte_span(encode_manifest_blob(sealed, take_id, 0)));
+  std::string_view bytes = as_string_view(digest);
+  return consume_big_endian<uint64_t>(bytes) | 1;
+}
+
+}  // namespace
+
+Sealer::Sealer(Replica& replica, Repairer& repairer) : replica_(replica), repairer_(repairer) {
+  replica.add_handler(*this, &Sealer::handle_seal_request);
+  replica.add_handler(*this, &Sealer::accept_proposal);
+}
+
+Future<Result<pb::Empty>> Sealer::handle_seal_request(pb::SealRequest request) {
+  const TakeId take_id{request.description().room_id(), request.description().number()};
+  auto attempt = seal_take(take_id, std::move(*request.mutable_description()));
+  const Status status = co_await attempt;
+  co_return make_response<pb::Empty>(status);
+}
+
+Future<Status> Sealer::seal_take(TakeId take_id, std::optional<pb::TakeDescription> description) {
+  if (const auto attempt = attempts_.find(take_id); attempt != attempts_.end()) {
+    auto outcome = attempt->second.emplace_back().get_future();
+    co_return co_await outcome;
+  }
+  if (attempts_.size() == kMaxConcurrentSeals) {
+    co_return Error{ErrorCode::kUnavailable, "the store is sealing too many takes"};
+  }
+  attempts_.try_emplace(take_id);
+  auto attempt = attempt_seal(take_id, std::move(description));
+  const Status status = co_await attempt;
+  const auto waiters = attempts_.extract(take_id);
+  for (const Promise<Status>& waiter : waiters.mapped()) waiter.resolve(status);
+  co_return status;
+}
+
+Future<Status> Sealer::attempt_seal(TakeId take_id,
+                                    std::optional<pb::TakeDescription> description) {
+  // The key is opened before the fence and deleted after the commit. An attempt that starts after
+  // another has won therefore finds the winner either in the key or on the replicas.
+  const std::string key = kSealPrefix + format_take_id(take_id);
+  const Result<metadata::KeyValue> seal_key = co_await open_seal_key(key);
+  if (!seal_key) co_return seal_key.error();
+  Result<pb::TakeState> winner;
+  if (!winner->ParseFromString(seal_key->value) || is_open(*winner)) {
+    winner = co_await choose_manifest(take_id, *seal_key, description);
+  }
+  if (!winner) co_return winner.error();
+  const QuorumCaller caller = replica_.make_caller();
+  const Status status = co_await caller.write_state(*winner);
+  if (!status) co_return status;
+  ++sealed_take_count_;
+  // If this fails, the sweep of orphaned takes repeats it.
+  replica_.environment.key_value_store.commit({.deletes = {key}});
+  co_return status;
+}
+
+Future<Result<metadata::KeyValue>> Sealer::open_seal_key(std::string key) {
+  const metadata::Transaction creation{.conditions = {{key, 0}}, .puts = {{key, ""}}};
+  const auto revision = co_await replica_.environment.key_value_store.commit(creation);
+  if (revision) co_return metadata::KeyValue{key, "", *revision};
+  if (!revision.has_error(ErrorCode::kConflict)) co_return revision.error();
+  auto entry = co_await replica_.environment.key_value_store.get(key);
+  if (entry && entry->revision == 0) entry = co_await open_seal_key(key);
+  co_return entry;
+}
+
+Future<Result<pb::TakeState>> Sealer::choose_manifest(
+    TakeId take_id, metadata::KeyValue seal_key, std::optional<pb::TakeDescription> description) {
+  Result<FencedTake> fenced = co_await fence_replicas(take_id);
+  if (!fenced) co_return fenced.error();
+  if (!is_open(fenced->state)) co_return fenced->state;
+  auto assembly = assemble_take(take_id, std::move(fenced->keys), std::move(description));
+  Result<SealedTake> sealed = co_await assembly;
+  if (!sealed) co_return sealed.error();
+  auto proposal = propose_manifest(take_id, std::move(*sealed));
+  const Result<pb::TakeState> state = co_await proposal;
+  if (!state) co_return state;
+  const metadata::Transaction decision{.conditions = {{seal_key.key, seal_key.revision}},
+                                       .puts = {{seal_key.key, state->SerializeAsString()}}};
+  const auto revision = co_await replica_.environment.key_value_store.commit(decision);
+  if (revision.has_error(ErrorCode::kConflict)) {
+    co_return Error{ErrorCode::kUnavailable, "another store is finishing the take"};
+  }
+  co_return revision ? state : revision.error();
+}
+
+Future<Result<Sealer::FencedTake>> Sealer::fence_replicas(TakeId take_id) {
+  const QuorumCaller caller = replica_.make_caller();
+  const pb::PlacementGroup& group = get_group(caller.get_map(), take_id.room_id);
+  auto request = make_take_message<pb::FenceRequest>(take_id);
+  request.set_group_epoch(group.epoch());
+  // Two current replicas must be fenced even if the others are lost, as those may still be running.
+  const auto is_sufficient = [&group](const pb::PlacementMap& map, const auto& answers) {
+    const std::vector<Vote> votes = get_votes(answers);
+    const size_t fenced_count = std::ranges::count_if(get_replicas(group), [&](StoreIndex index) {
+      return std::ranges::count(votes, index, &Vote::store_index) != 0;
+    });
+    return fenced_count >= kWriteQuorum && has_read_quorum(map, group, votes, pb::TRUST_VERIFIED);
+  };
+  auto round =
+      caller.call_stores<pb::TakeStateResponse>(get_holders(group), request, is_sufficient);
+  const auto answers = co_await round;
+  if (!answers) co_return answers.error();
+  FencedTake fenced{make_take_message<pb::TakeState>(take_id)};
+  for (const auto& [index, response] : *answers) {
+    const Result<BlobKeys> keys = decode_blob_runs(response.blobs());
+    if (!keys) co_return keys.error();
+    fenced.state = merge_states(fenced.state, response.state());
+    std::ranges::set_union(std::exchange(fenced.keys, {}), *keys, std::back_inserter(fenced.keys));
+  }
+  co_return fenced;
+}
+
+Future<Result<SealedTake>> Sealer::assemble_take(TakeId take_id, BlobKeys keys,
+                                                 std::optional<pb::TakeDescription> description) {
+  SealedTake sealed;
+  ManifestBuilder builder;
+  for (BlobKeys& block_keys : split_into_blocks(keys)) {
+    BlobKeys missing_keys;
+    const uint32_t segment = block_keys.front().segment;
+    const auto add_block = [&](DiskReader& reader) {
+      const Block block = read_block(reader, take_id, block_keys);
+      missing_keys = block.missing_keys;
+      if (missing_keys.empty()) builder.add_block(segment, block);
+    };
+    Status status = co_await replica_.run_read(add_block);
+    if (status && !missing_keys.empty()) {
+      // A chunk that is corrupt wherever it exists leaves a hole.
+      const Result<BlobKeys> lost_keys = co_await repairer_.copy_blobs(take_id, missing_keys);
+      if (!lost_keys) co_return lost_keys.error();
+      block_keys = subtract_keys(block_keys, *lost_keys);
+      status = co_await replica_.run_read(add_block);
+    }
+    if (!status) co_return status.error();
+    if (!missing_keys.empty())
+      co_return Error{ErrorCode::kUnavailable, "a copied chunk is missing"};
+    sealed.chunk_keys.insert(sealed.chunk_keys.end(), block_keys.begin(), block_keys.end());
+  }
+  const bool is_recovered = !description;
+  if (is_recovered) {
+    description =
+        builder.derive_description(take_id, replica_.environment.scheduler.get_wall_time());
+  }
+  sealed.manifest = builder.build_manifest(*description);
+  sealed.manifest.set_is_recovered(is_recovered);
+  co_return sealed;
+}
+
+Future<Result<pb::TakeState>> Sealer::propose_manifest(TakeId take_id, SealedTake sealed) {
+  auto request = make_take_message<pb::ProposeRequest>(take_id);
+  request.set_manifest_id(compute_manifest_id(sealed, take_id));
+  request.set_manifest_blob(encode_manifest_blob(sealed, take_id, request.manifest_id()));
+  const QuorumCaller caller = replica_.make_caller();
+  const Status status = co_await caller.write_to_quorum(take_id.room_id, request);
+
+  auto state = make_take_message<pb::TakeState>(take_id);
+  state.set_manifest_id(request.manifest_id());
+  state.set_started_unix_ms(sealed.manifest.description().started_unix_ms());
+  state.set_is_recovered(sealed.manifest.is_recovered());
+  for (const pb::Participant& participant : sealed.manifest.description().participants()) {
+    if (participant.user_id().empty()) continue;
+    pb::TakeState::User& user = *state.add_users();
+    user.set_member_id(participant.member_id());
+    user.set_user_hash(hash_user_id(participant.user_id()));
+  }
+  co_return make_response(status, std::move(state));
+}
+
+Future<Result<pb::Empty>> Sealer::accept_proposal(pb::ProposeRequest request) {
+  const TakeId take_id = to_take_id(request.take());
+  const auto sealed = parse_manifest_blob(request.manifest_blob(), take_id, request.manifest_id());
+  if (!sealed) co_return Error{ErrorCode::kInvalidArgument, "manifest_blob is malformed"};
+  BlobKeys missing_keys;
+  const auto write_manifest = [&](DiskTransaction& transaction) {
+    const pb::TakeState state = apply_fence(transaction, take_id);
+    write_copied_blob(transaction, state, make_manifest_key(request.manifest_id()),
+                      request.manifest_blob());
+    // Once the take is finished no other proposal can win, and repair completes the winner.
+    if (is_open(state))
+      missing_keys = subtract_keys(sealed->chunk_keys, list_blobs(transaction, take_id));
+  };
+  const uint64_t incarnation = replica_.get_incarnation();
+  Status status = replica_.check_epoch(take_id.room_id, request.group_epoch());
+  if (status) status = co_await replica_.run_write(write_manifest);
+  if (status) status = co_await repairer_.restore_blobs(take_id, missing_keys);
+  if (status)
+    status = replica_.check_unchanged(incarnation, take_id.room_id, request.group_epoch());
+  co_return make_response<pb::Empty>(status);
+}
+
+}  // namespace cuckoo::store

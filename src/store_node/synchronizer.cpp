@@ -1,0 +1,180 @@
+#include "store_node/synchronizer.h"
+
+#include "store/concurrency.h"
+
+namespace cuckoo::store {
+namespace {
+
+constexpr Duration kPollInterval = 400ms;
+constexpr Duration kPollTimeout = 1s;
+/// A feed carries only changes made on its own store, so all others are found by scans.
+constexpr Duration kRescanInterval = 10min;
+
+}  // namespace
+
+Synchronizer::Synchronizer(Replica& replica, Repairer& repairer)
+    : replica_(replica), repairer_(repairer) {
+  discover_peers();
+}
+
+int64_t Synchronizer::get_peer_retention_cutoff_unix_ms() const {
+  int64_t cutoff_unix_ms = 0;
+  for (const auto& [node_id, peer] : peers_) {
+    cutoff_unix_ms = std::max(cutoff_unix_ms, peer.last_poll.retention_cutoff_unix_ms());
+  }
+  return cutoff_unix_ms;
+}
+
+Detached Synchronizer::discover_peers() {
+  while (true) {
+    co_await replica_.environment.scheduler.sleep_for(kPollInterval / 2);
+    if (!replica_.is_loaded()) continue;
+    for (const pb::PlacedStore& store : replica_.get_placement().get_map()->stores()) {
+      if (store.node_id() == replica_.node_id || peers_.contains(store.node_id())) continue;
+      follow_peer(store.node_id());
+    }
+  }
+}
+
+Detached Synchronizer::follow_peer(std::string node_id) {
+  Peer& peer = peers_[node_id];
+  const MapPointer& current_map = replica_.get_placement().get_map();
+  for (auto index = find_store(*current_map, node_id); index;
+       index = find_store(*current_map, node_id)) {
+    const std::string address = current_map->stores(*index).address();
+    Status status = co_await poll_peer(peer, address);
+    index = find_store(*current_map, node_id);
+    if (status && index) status = co_await scan_peer(peer, address, select_groups(peer, *index));
+    if (status) update_trust();
+    co_await replica_.environment.scheduler.sleep_for(kPollInterval);
+  }
+  peers_.erase(node_id);
+}
+
+Future<Status> Synchronizer::poll_peer(Peer& peer, std::string address) {
+  pb::PollChangesRequest request;
+  request.set_incarnation(peer.last_poll.incarnation());
+  request.set_cursor(peer.last_poll.cursor());
+  auto response = co_await replica_.environment.transport.call<pb::PollChangesResponse>(
+      address, request, kPollTimeout);
+  replica_.set_peer_responsive(address, static_cast<bool>(response));
+  if (!response) co_return response.error();
+  PlacementCache& placement = replica_.get_placement();
+  if (response->map_version() > placement.get_version()) co_await placement.fetch_map(address);
+  if (response->map_version() > placement.get_version()) {
+    co_return Error{ErrorCode::kUnavailable, "the peer's placement map could not be fetched"};
+  }
+  const Status status = co_await merge_page(response->states());
+  if (!status) co_return status;
+  if (response->has_gap()) peer.stale_groups.set();
+  response->clear_states();
+  peer.last_poll = *response;
+  co_return status;
+}
+
+GroupSet Synchronizer::select_groups(const Peer& peer, StoreIndex peer_index) const {
+  const Time now = replica_.environment.scheduler.now();
+  Time earliest_start = std::max(replica_.get_incarnation_start(), now - kRescanInterval);
+  if (replica_.get_trust() != pb::TRUST_VERIFIED && now >= get_settle_time()) {
+    earliest_start = std::max(earliest_start, get_settle_time());
+  }
+  GroupSet groups;
+  for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
+    if (!replica_.get_held_groups()[group_index]) continue;
+    const pb::PlacementGroup& group = replica_.get_placement().get_map()->groups(group_index);
+    const GroupScan& scan = peer.scans[group_index];
+    const bool is_outdated = scan.epoch != group.epoch() || scan.start_time < earliest_start ||
+                             scan.trust < peer.last_poll.trust() || peer.stale_groups[group_index];
+    if (is_outdated && std::ranges::count(group.store_indexes(), peer_index) != 0) {
+      groups.set(group_index);
+    }
+  }
+  return groups;
+}
+
+Future<Status> Synchronizer::scan_peer(Peer& peer, std::string address, GroupSet groups) {
+  if (groups.none()) co_return Status();
+  const MapPointer map = replica_.get_placement().get_map();
+  const Time start_time = replica_.environment.scheduler.now();
+  pb::ScanStatesRequest request;
+  request.set_map_version(map->version());
+  *request.mutable_groups() = to_group_indexes(groups);
+  // The last page is empty, which shows that the peer kept its disk through the pulls before it.
+  while (true) {
+    const auto page = co_await replica_.environment.transport.call<pb::ScanStatesResponse>(
+        address, request, kStoreCallTimeout);
+    if (!page) co_return page.error();
+    if (page->incarnation() != peer.last_poll.incarnation()) {
+      co_return Error{ErrorCode::kUnavailable, "the peer restarted during the scan"};
+    }
+    if (page->states().empty()) break;
+    const auto pull_if_open = [&](size_t index) {
+      const pb::TakeState& state = page->states(index);
+      return is_open(state) ? repairer_.pull_take(to_take_id(state.take()), address)
+                            : make_ready_future(Status());
+    };
+    Status status = co_await merge_page(page->states());
+    if (status) {
+      status = co_await run_concurrently(page->states_size(), kBackgroundConcurrency, pull_if_open);
+    }
+    if (!status) co_return status;
+    *request.mutable_start_after() = page->states().rbegin()->take();
+  }
+  for (const uint32_t group_index : request.groups()) {
+    peer.scans[group_index] = {map->groups(group_index).epoch(), peer.last_poll.trust(),
+                               start_time};
+  }
+  peer.stale_groups &= ~groups;
+  co_return Status();
+}
+
+Future<Status> Synchronizer::merge_page(
+    const google::protobuf::RepeatedPtrField<pb::TakeState>& states) {
+  if (states.empty()) return make_ready_future(Status());
+  return replica_.run_write([&states](DiskTransaction& transaction) {
+    for (const pb::TakeState& state : states) apply_state(transaction, state);
+  });
+}
+
+/// The previous incarnation may have acknowledged a chunk that is still on its way to the second
+/// replica. After this time that chunk has arrived, or the acknowledgement no longer counts.
+Time Synchronizer::get_settle_time() const {
+  return replica_.get_incarnation_start() + kAppendTimeout + kAppendTimeout / 100;
+}
+
+bool Synchronizer::has_scanned_quorum(uint32_t group_index, Time earliest_start) const {
+  const pb::PlacementMap& map = *replica_.get_placement().get_map();
+  const pb::PlacementGroup& group = map.groups(group_index);
+  std::vector<Vote> votes;
+  for (const StoreIndex index : get_holders(group)) {
+    const std::string& node_id = map.stores(index).node_id();
+    if (node_id == replica_.node_id) votes.push_back({index, replica_.get_trust()});
+    const auto peer = peers_.find(node_id);
+    if (peer == peers_.end()) continue;
+    const GroupScan& scan = peer->second.scans[group_index];
+    if (scan.epoch == group.epoch() && scan.start_time >= earliest_start) {
+      votes.push_back({index, scan.trust});
+    }
+  }
+  return has_read_quorum(map, group, votes, pb::TRUST_VERIFIED);
+}
+
+void Synchronizer::update_trust() {
+  const bool is_verified = replica_.get_trust() == pb::TRUST_VERIFIED;
+  const GroupSet groups =
+      is_verified ? replica_.get_unsynchronized_groups() : replica_.get_held_groups();
+  pb::Trust trust = pb::TRUST_VERIFIED;
+  for (const uint32_t group_index : to_group_indexes(groups)) {
+    if (!has_scanned_quorum(group_index, replica_.get_incarnation_start())) {
+      trust = pb::TRUST_DAMAGED;
+      continue;
+    }
+    replica_.mark_synchronized(group_index);
+    if (!has_scanned_quorum(group_index, get_settle_time())) {
+      trust = std::min(trust, pb::TRUST_PRESUMED);
+    }
+  }
+  if (trust != pb::TRUST_DAMAGED) replica_.raise_trust(trust);
+}
+
+}  // namespace cuckoo::store

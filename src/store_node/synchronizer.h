@@ -1,0 +1,47 @@
+#pragma once
+
+#include "store_node/repairer.h"
+
+namespace cuckoo::store {
+
+/// Keeps this store's take states and open takes in step with its peers: follows each peer's change
+/// feed, and scans the groups that they share after a restart, a gap or a placement change. Raises
+/// the store's trust, and marks groups synchronized, once the scanned peers form a read quorum.
+class Synchronizer {
+ public:
+  Synchronizer(Replica& replica, Repairer& repairer);
+
+  /// The latest retention cutoff that a peer reports, or 0.
+  [[nodiscard]] int64_t get_peer_retention_cutoff_unix_ms() const;
+
+ private:
+  /// A completed scan of one group on one peer.
+  struct GroupScan {
+    uint64_t epoch = 0;
+    pb::Trust trust = pb::TRUST_DAMAGED;
+    Time start_time = Time::min();
+  };
+
+  struct Peer {
+    pb::PollChangesResponse last_poll;
+    std::array<GroupScan, kGroupCount> scans;
+    /// Groups in which the feed has had a gap since the last scan.
+    GroupSet stale_groups;
+  };
+
+  Detached discover_peers();
+  Detached follow_peer(std::string node_id);
+  Future<Status> poll_peer(Peer& peer, std::string address);
+  [[nodiscard]] GroupSet select_groups(const Peer& peer, StoreIndex peer_index) const;
+  Future<Status> scan_peer(Peer& peer, std::string address, GroupSet groups);
+  Future<Status> merge_page(const google::protobuf::RepeatedPtrField<pb::TakeState>& states);
+  [[nodiscard]] Time get_settle_time() const;
+  [[nodiscard]] bool has_scanned_quorum(uint32_t group_index, Time earliest_start) const;
+  void update_trust();
+
+  Replica& replica_;
+  Repairer& repairer_;
+  std::map<std::string, Peer> peers_;
+};
+
+}  // namespace cuckoo::store

@@ -1,0 +1,1 @@
+cuckoo_add_module(store_cluster DEPENDS cuckoo_simulator cuckoo_simulated_disk GTest::gtest)

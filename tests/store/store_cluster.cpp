@@ -1,0 +1,238 @@
+#include "tests/store/store_cluster.h"
+
+#include <fmt/core.h>
+
+#include "protocol/crypto.h"
+#include "store/blob_format.h"
+
+namespace cuckoo::store {
+
+std::string make_payload(const FrameId& frame) {
+  return fmt::format("audio {} {} {} {}", format_take_id(frame.take_id), frame.member_id,
+                     frame.segment, frame.frame_index);
+}
+
+pb::TakeDescription make_description(TakeId take_id, uint32_t frame_count) {
+  pb::TakeDescription description;
+  description.set_room_id(take_id.room_id);
+  description.set_number(take_id.number);
+  pb::Segment& segment = *description.add_segments();
+  segment.set_sequence(take_id.number);
+  segment.set_take_number(take_id.number);
+  description.add_segments()->set_start_tick(frame_count);
+  for (const MemberId member_id : {1, 2}) {
+    pb::Participant& participant = *description.add_participants();
+    participant.set_member_id(member_id);
+    participant.set_user_id(fmt::format("user-{}", member_id));
+    participant.set_name(fmt::format("name-{}", member_id));
+  }
+  return description;
+}
+
+StoreCluster::StoreCluster(size_t store_count, uint64_t seed, StoreOptions options,
+                           size_t stores_per_rack)
+    : simulation(seed), options(options) {
+  while (stores.size() < store_count)
+    add_store(fmt::format("rack-{}", stores.size() / stores_per_rack));
+  const auto record_saved = [this](std::span<const uint64_t> receipts) {
+    for (const uint64_t receipt : receipts) {
+      const auto& [frame, time] = appends_.at(receipt);
+      saved_frames.try_emplace(frame, simulation.world.get_true_time() - time);
+    }
+  };
+  for (const char* host : {"mixer-0", "mixer-1"}) {
+    writers_.push_back(create_take_writer(
+        caller_nodes_.emplace_back(simulation, host).get_environment(), record_saved));
+  }
+  client_ = create_store_client(caller_nodes_.emplace_back(simulation, "client").get_environment());
+  run_for(3s);
+  CUCKOO_CHECK(store_count < kReplicaCount || get_writer().get_refusal_reason().empty());
+}
+
+StoreCluster::~StoreCluster() { simulation.world.kill_all(); }
+
+void StoreCluster::add_store(std::string rack) {
+  stores.push_back({fmt::format("store-{}", stores.size()), std::move(rack)});
+  start_store(stores.size() - 1);
+}
+
+void StoreCluster::start_store(size_t index) {
+  kill_store(index);
+  Store& store = stores.at(index);
+  store.node = std::make_unique<simulator::Node>(simulation, store.id);
+  pb::NodeRecord record;
+  record.set_id(store.id);
+  record.set_role(pb::NODE_ROLE_STORE);
+  record.set_rpc_address(store.id);
+  record.set_rack(store.rack);
+  const Environment environment = store.node->get_environment();
+  store.directory = std::make_unique<metadata::NodeDirectory>(environment, record);
+  store.chunk_store = store.disk.open_chunk_store(environment.scheduler);
+  store.service = create_store_node(environment, *store.directory, *store.chunk_store, options);
+}
+
+void StoreCluster::kill_store(size_t index) {
+  Store& store = stores.at(index);
+  if (store.node) store.node->process.kill();
+  store.service.reset();
+  store.chunk_store.reset();
+  store.directory.reset();
+  store.node.reset();
+}
+
+simulator::Network::PartitionId StoreCluster::isolate_store(size_t index, bool is_one_way) {
+  simulator::Network::HostSet others{"mixer-0", "mixer-1", "client", "etcd-0", "etcd-1", "etcd-2"};
+  for (const Store& store : stores) others.insert(store.id);
+  others.erase(stores.at(index).id);
+  return simulation.network.add_partition(others, {stores.at(index).id}, is_one_way);
+}
+
+void StoreCluster::append_frame(const FrameId& frame, size_t writer_index) {
+  appended_frames.insert(frame);
+  appends_.emplace_back(frame, simulation.world.get_true_time());
+  get_writer(writer_index)
+      .append_frame(frame.take_id.room_id, frame.member_id,
+                    {frame.segment, frame.frame_index, frame.take_id.number},
+                    as_byte_span(make_payload(frame)), appends_.size() - 1);
+}
+
+void StoreCluster::append_range(TakeId take_id, uint32_t first_index, uint32_t end_index,
+                                size_t writer_index) {
+  for (uint32_t frame_index = first_index; frame_index < end_index; ++frame_index) {
+    for (const MemberId member_id : {1, 2}) {
+      append_frame({take_id, member_id, take_id.number, frame_index}, writer_index);
+    }
+  }
+}
+
+Future<> StoreCluster::start_seal(pb::TakeDescription description, size_t writer_index) {
+  Scheduler& scheduler = caller_nodes_[writer_index].process;
+  description.set_started_unix_ms(to_unix_ms(scheduler.get_wall_time()));
+  while (true) {
+    const Status status = co_await get_writer(writer_index).seal_take(description);
+    if (status) co_return {};
+    co_await scheduler.sleep_for(500ms);
+  }
+}
+
+std::vector<TakeId> StoreCluster::record_takes(size_t take_count, uint32_t frame_count) {
+  std::vector<TakeId> take_ids;
+  while (take_ids.size() < take_count)
+    append_range(take_ids.emplace_back(draw_take_id()), 0, frame_count);
+  CUCKOO_CHECK(wait_until_saved());
+  for (const TakeId take_id : take_ids)
+    wait_for(start_seal(make_description(take_id, frame_count)));
+  return take_ids;
+}
+
+bool StoreCluster::wait_until_saved(Duration timeout) {
+  return simulation.world.run_until([&] { return saved_frames.size() == appended_frames.size(); },
+                                    timeout);
+}
+
+bool StoreCluster::wait_until_settled(Duration timeout) {
+  constexpr Duration kStableDuration = 4s;
+  for (; timeout > 0s; timeout -= kStableDuration) {
+    const MapPointer map = get_map();
+    run_for(kStableDuration);
+    bool is_settled = map && map->version() == get_map()->version();
+    for (size_t index = 0; is_settled && index < stores.size(); ++index) {
+      const pb::StoreState state = get_store_state(index);
+      is_settled = stores[index].node
+                       ? state == pb::STORE_STATE_ACTIVE || state == pb::STORE_STATE_DRAINED
+                       : state == pb::STORE_STATE_ABSENT || state == pb::STORE_STATE_LOST;
+    }
+    if (is_settled) return true;
+  }
+  return false;
+}
+
+Result<std::vector<FrameId>> StoreCluster::read_take(TakeId take_id) {
+  const Result<pb::Manifest> manifest = wait_for(client_->get_manifest(take_id));
+  if (!manifest) return manifest.error();
+  std::vector<FrameId> frames;
+  for (const pb::Stem& stem : manifest->stems()) {
+    const size_t initial_count = frames.size();
+    std::string hashed_bytes;
+    for (std::optional<Stamp> stamp = Stamp(); stamp;) {
+      const auto page = wait_for(client_->read_stem(take_id, stem.member_id(), *stamp));
+      if (!page) return page.error();
+      for (const pb::StemFrame& frame : page->frames()) {
+        frames.push_back({take_id, stem.member_id(), frame.segment(), frame.frame_index()});
+        if (frame.payload() != make_payload(frames.back()))
+          return Error{.message = "wrong payload"};
+        append_big_endian(hashed_bytes, frame.segment());
+        append_big_endian(hashed_bytes, frame.frame_index());
+        append_big_endian(hashed_bytes, static_cast<uint16_t>(frame.payload().size()));
+        hashed_bytes += frame.payload();
+      }
+      stamp = page->has_more() ? std::optional(get_next_stamp(*page)) : std::nullopt;
+    }
+    if (frames.size() - initial_count != stem.frame_count() ||
+        as_string_view(protocol::compute_sha256(as_byte_span(hashed_bytes))) != stem.sha256()) {
+      return Error{.message = "the frames read differ from the manifest"};
+    }
+  }
+  return frames;
+}
+
+testing::AssertionResult StoreCluster::verify_take(TakeId take_id) {
+  auto failure = testing::AssertionFailure() << "take " << format_take_id(take_id) << ": ";
+  const Result<std::vector<FrameId>> frames = read_take(take_id);
+  if (!frames) return failure << frames.error().message;
+  if (std::ranges::adjacent_find(*frames, std::greater_equal()) != frames->end()) {
+    return failure << "frames are repeated or out of order";
+  }
+  for (const FrameId& frame : *frames) {
+    if (!appended_frames.contains(frame)) return failure << "a frame was never appended";
+  }
+  for (auto saved = saved_frames.lower_bound({take_id});
+       saved != saved_frames.end() && saved->first.take_id == take_id; ++saved) {
+    if (!std::ranges::binary_search(*frames, saved->first)) {
+      return failure << "saved frame " << saved->first.frame_index << " is missing";
+    }
+  }
+  return testing::AssertionSuccess();
+}
+
+testing::AssertionResult StoreCluster::verify_takes(const std::vector<TakeId>& take_ids) {
+  for (const TakeId take_id : take_ids) {
+    if (testing::AssertionResult result = verify_take(take_id); !result) return result;
+  }
+  return testing::AssertionSuccess();
+}
+
+std::map<FrameId, size_t> StoreCluster::count_copies() {
+  std::map<FrameId, size_t> copy_counts;
+  for (const Store& store : stores) {
+    if (!store.node) continue;
+    std::set<FrameId> frames;
+    store.disk.visit_synced_frames([&](RoomId room_id, MemberId member_id, Stamp stamp, ByteSpan) {
+      frames.insert({{room_id, stamp.take_number}, member_id, stamp.segment, stamp.frame_index});
+    });
+    for (const FrameId& frame : frames) ++copy_counts[frame];
+  }
+  return copy_counts;
+}
+
+std::pair<size_t, size_t> StoreCluster::get_copy_count_range() {
+  std::map<FrameId, size_t> copy_counts = count_copies();
+  std::pair<size_t, size_t> range(SIZE_MAX, 0);
+  for (const auto& [frame, latency] : saved_frames) {
+    range = {std::min(range.first, copy_counts[frame]), std::max(range.second, copy_counts[frame])};
+  }
+  return range;
+}
+
+MapPointer StoreCluster::get_map() {
+  return parse_placement_map(simulation.etcd.get_key_space().get_entry(kPlacementKey).value);
+}
+
+pb::StoreState StoreCluster::get_store_state(size_t index) {
+  auto statuses = wait_for(client_->get_store_statuses());
+  while (!statuses) statuses = wait_for(client_->get_store_statuses());
+  const auto status = std::ranges::find(*statuses, stores.at(index).id, &pb::StoreStatus::node_id);
+  return status == statuses->end() ? pb::STORE_STATE_LOST : status->state();
+}
+
+}  // namespace cuckoo::store

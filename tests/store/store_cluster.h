@@ -1,0 +1,105 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "harness/simulated_disk/simulated_disk.h"
+#include "harness/simulator/simulation.h"
+#include "store/placement_map.h"
+#include "store/store_client.h"
+#include "store/take_writer.h"
+#include "store_node/store_node.h"
+
+namespace cuckoo::store {
+
+struct FrameId {
+  TakeId take_id;
+  MemberId member_id = 0;
+  uint32_t segment = 0;
+  uint32_t frame_index = 0;
+
+  auto operator<=>(const FrameId&) const = default;
+};
+
+/// The payload that the tests give this frame.
+std::string make_payload(const FrameId& frame);
+
+/// A take of one segment, numbered like the take, sung by members 1 ("user-1") and 2 ("user-2").
+pb::TakeDescription make_description(TakeId take_id, uint32_t frame_count);
+
+/// Stores on simulated disks, with etcd, two writers and a client, in virtual time.
+class StoreCluster {
+ public:
+  struct Store {
+    std::string id;
+    std::string rack;
+    harness::SimulatedDisk disk;
+    std::unique_ptr<simulator::Node> node;
+    std::unique_ptr<metadata::NodeDirectory> directory;
+    std::unique_ptr<ChunkStore> chunk_store;
+    std::unique_ptr<StoreNode> service;
+  };
+
+  /// Returns once the cluster accepts writes. Store `index` is in rack `index / stores_per_rack`.
+  explicit StoreCluster(size_t store_count = 3, uint64_t seed = 1, StoreOptions options = {},
+                        size_t stores_per_rack = 1);
+  ~StoreCluster();
+
+  simulator::Simulation simulation;
+  StoreOptions options;
+  std::deque<Store> stores;
+  std::set<FrameId> appended_frames;
+  /// With the time from each frame's append to its acknowledgement.
+  std::map<FrameId, Duration> saved_frames;
+
+  TakeWriter& get_writer(size_t index = 0) { return *writers_.at(index); }
+  StoreClient& get_client() { return *client_; }
+  Random& get_random() { return simulation.world.get_random(); }
+  void run_for(Duration duration) { simulation.world.run_for(duration); }
+  template <typename T>
+  T wait_for(Future<T> future) {
+    return simulation.world.wait_for(std::move(future), 10min);
+  }
+
+  void add_store(std::string rack);
+  void start_store(size_t index);
+  /// Silent, and drops unsynced writes.
+  void kill_store(size_t index);
+  /// Cuts the store off from all other stores, writers, clients and etcd.
+  simulator::Network::PartitionId isolate_store(size_t index, bool is_one_way = false);
+
+  TakeId draw_take_id() { return {get_random()(), 1}; }
+  void append_frame(const FrameId& frame, size_t writer_index = 0);
+  /// Appends positions [first_index, end_index) of make_description()'s members at once.
+  void append_range(TakeId take_id, uint32_t first_index, uint32_t end_index,
+                    size_t writer_index = 0);
+  /// Repeats the seal, as a mixer does, until it succeeds.
+  Future<> start_seal(pb::TakeDescription description, size_t writer_index = 0);
+  /// Records, saves and seals takes in random rooms.
+  std::vector<TakeId> record_takes(size_t take_count, uint32_t frame_count = 20);
+
+  bool wait_until_saved(Duration timeout = 30s);
+  /// Waits until every running store is active or drained, and the placement map is stable.
+  bool wait_until_settled(Duration timeout = 2min);
+
+  Result<std::vector<FrameId>> read_take(TakeId take_id);
+  /// The take reads back with every saved frame, each once, and with none that was not appended.
+  testing::AssertionResult verify_take(TakeId take_id);
+  testing::AssertionResult verify_takes(const std::vector<TakeId>& take_ids);
+  /// For each frame on any running store's disk, the number of those disks that have it intact.
+  std::map<FrameId, size_t> count_copies();
+  /// The least and the greatest of count_copies() over the saved frames.
+  std::pair<size_t, size_t> get_copy_count_range();
+  MapPointer get_map();
+  pb::StoreState get_store_state(size_t index);
+
+ private:
+  std::deque<simulator::Node> caller_nodes_;
+  std::vector<std::unique_ptr<TakeWriter>> writers_;
+  std::unique_ptr<StoreClient> client_;
+  /// By receipt.
+  std::vector<std::pair<FrameId, Time>> appends_;
+};
+
+}  // namespace cuckoo::store
