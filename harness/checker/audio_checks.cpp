@@ -7,9 +7,7 @@ namespace {
 
 constexpr Duration kMaxAlignmentError = 10ms;
 constexpr Duration kMaxLatencyExemption = 1s;
-/// Band levels relative to a marker. Coding noise and breath stay below the first. Concealment of
-/// a voiced frame stays above the second.
-constexpr double kAudibleLevel = 0.3;
+/// A band level that the concealment of a voiced frame stays above.
 constexpr double kSilentLevel = 0.05;
 /// Opus mutes a concealed frame whose extrapolation is unstable, so one silent frame is no proof.
 constexpr int kSilentConcealmentLimit = 3;
@@ -145,7 +143,9 @@ class MixStreamChecker {
       if (may_be_fading) return;
     }
     const double level = analyze_band(mix, seat_index).get_level();
-    if (level <= kAudibleLevel) return;
+    if (level <= markers::kAudibleLevel) return;
+// A click also fills the band, but for one frame only.
+if (std::exchange(last_audible_ticks_[seat_index], mix.tick) + 1 != mix.tick) return;
     const bool is_own_seat = seat_index == listener_.get_seat_index(mix.departure_time);
     room_.add_violation(Check::kMixComplete, mix.departure_time, &listener_,
                         "the mix of tick {} has a voice at level {:.2f} in the band of {} seat {}",
@@ -191,7 +191,8 @@ class MixStreamChecker {
   audio::Decoder decoder_;
   std::array<const history::MixRecord*, kWindowFrames> mixes_{};
   std::array<float, kWindowFrames * kFrameSamples> audio_{};
-  int silent_concealment_count_ = 0;
+  std::array<Tick, kMaxSeats> last_audible_ticks_{};
+int silent_concealment_count_ = 0;
 };
 
 void check_mix_streams(RoomView& room, const ClientView& listener) {

@@ -16,6 +16,9 @@ namespace cuckoo::markers {
 /// Returns the same pseudorandom bits for the same arguments.
 uint64_t derive_seed(uint64_t seed, uint64_t index);
 
+/// A band level that the coding noise of seven other voices stays below.
+inline constexpr double kAudibleLevel = 0.5;
+
 struct MarkerId {
   uint64_t voice_seed = 0;
   uint32_t frame_index = 0;

@@ -12,11 +12,11 @@ namespace {
 
 constexpr double kTwoPi = 2 * std::numbers::pi;
 /// Harmonics end below the lowest marker band.
-constexpr double kHighestHarmonicHz = 1700;
+constexpr double kHighestHarmonicHz = 1500;
 constexpr double kVibratoDepth = 0.015;
 constexpr float kAttackSamples = 0.012 * kSampleRate;
 constexpr float kReleaseSamples = 0.05 * kSampleRate;
-constexpr float kNoteRms = 0.11F;
+constexpr float kNoteRms = 0.08F;
 constexpr float kBreathNoisePeak = 0.003F;
 constexpr float kMicrophoneNoisePeak = 0.001F;
 
@@ -78,7 +78,7 @@ void Voice::add_note(uint32_t frame_index, std::span<float, kFrameSamples> sampl
   const double pitch_hz =
       lowest_pitch_hz_ * std::exp2(static_cast<double>(random.draw_index(13)) / 12);
   const double first_formant_hz = 350 + 450 * random.draw_fraction();
-  const double second_formant_hz = 900 + 500 * random.draw_fraction();
+  const double second_formant_hz = 850 + 350 * random.draw_fraction();
   const int first_sample = static_cast<int>(frame_index % frames_per_note_) * kFrameSamples;
 
   // Harmonics follow from sin(nx) = 2 cos(x) sin((n-1)x) - sin((n-2)x).
