@@ -144,8 +144,8 @@ class MixStreamChecker {
     }
     const double level = analyze_band(mix, seat_index).get_level();
     if (level <= markers::kAudibleLevel) return;
-// A click also fills the band, but for one frame only.
-if (std::exchange(last_audible_ticks_[seat_index], mix.tick) + 1 != mix.tick) return;
+    // A click also fills the band, but for one frame only.
+    if (std::exchange(last_audible_ticks_[seat_index], mix.tick) + 1 != mix.tick) return;
     const bool is_own_seat = seat_index == listener_.get_seat_index(mix.departure_time);
     room_.add_violation(Check::kMixComplete, mix.departure_time, &listener_,
                         "the mix of tick {} has a voice at level {:.2f} in the band of {} seat {}",
@@ -192,7 +192,7 @@ if (std::exchange(last_audible_ticks_[seat_index], mix.tick) + 1 != mix.tick) re
   std::array<const history::MixRecord*, kWindowFrames> mixes_{};
   std::array<float, kWindowFrames * kFrameSamples> audio_{};
   std::array<Tick, kMaxSeats> last_audible_ticks_{};
-int silent_concealment_count_ = 0;
+  int silent_concealment_count_ = 0;
 };
 
 void check_mix_streams(RoomView& room, const ClientView& listener) {

@@ -121,14 +121,14 @@ class TakeChecker {
     }
   }
 
-  /// The take ends at its stop command or, without one, when its last member is gone.
+  /// The take ends at its stop command or, without one, when the room is found abandoned.
   [[nodiscard]] Duration find_end_time(uint32_t take_number) const {
     const auto ends_take = [&](uint32_t sequence, uint32_t kind) {
       return sequence > take_number && (kind == pb::COMMAND_STOP || kind == pb::COMMAND_CLOSE);
     };
     Duration end_time{};
     for (const ClientView& client : room_.clients) {
-      end_time = std::max(end_time, client.presence.end);
+      end_time = std::max(end_time, client.presence.end + protocol::kAbandonedSongTimeout);
     }
     for (const auto& [sequence, event] : room_.events) {
       if (ends_take(sequence, event.command_kind)) return event.time;

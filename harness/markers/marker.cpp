@@ -23,14 +23,20 @@ constexpr double kRadiansPerSample = 2 * std::numbers::pi / kSymbolSamples;
 struct Band {
   size_t first_carrier;
   size_t carrier_count;
- float carrier_amplitude;
+  float carrier_amplitude;
 };
 
 /// Edges follow CELT's bands, each of which is normalized and quantized alone, so that a loud voice
 /// adds little coding noise to another's marker. Higher bands get fewer bits and so more carriers.
 /// Lower bands are louder, because the coding noise of the sung harmonics reaches them.
-constexpr std::array<Band, kMaxSeats> kBands = {
-    {{145, 34, 0.006F}, {121, 22, 0.007F}, {181, 52, 0.005F}, {67, 16, 0.009F}, {85, 16, 0.008F}, {49, 16, 0.011F}, {103, 16, 0.008F}, {31, 16, 0.016F}}};
+constexpr std::array<Band, kMaxSeats> kBands = {{{145, 34, 0.006F},
+                                                 {121, 22, 0.007F},
+                                                 {181, 52, 0.005F},
+                                                 {67, 16, 0.009F},
+                                                 {85, 16, 0.008F},
+                                                 {49, 16, 0.011F},
+                                                 {103, 16, 0.008F},
+                                                 {31, 16, 0.016F}}};
 constexpr size_t kCarrierLimit = 233;
 
 using Symbol = std::array<float, kSymbolSamples>;
@@ -117,7 +123,8 @@ BandSpectrum::BandSpectrum(std::span<const float, kFrameSamples> samples, size_t
   }
   for (size_t index = 0; index < carrier_count_; ++index) {
     const CarrierWave& wave = get_carrier_wave(kBands[seat_index].first_carrier + index);
-    const float gain = (2 - 2 * wave.cosine[1]) * kBands[seat_index].carrier_amplitude * kSymbolSamples / 2;
+    const float gain =
+        (2 - 2 * wave.cosine[1]) * kBands[seat_index].carrier_amplitude * kSymbolSamples / 2;
     carriers_[index] = {compute_dot_product(filtered.data(), wave.cosine) / gain,
                         -compute_dot_product(filtered.data(), wave.sine) / gain};
     energy_ += std::norm(carriers_[index]);

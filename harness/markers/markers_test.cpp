@@ -14,8 +14,8 @@ namespace {
 
 constexpr uint64_t kSeed = 7;
 
-std::vector<float> render_voice(uint64_t seed, size_t seat_index, double activity,
-                                int64_t position, size_t frame_count) {
+std::vector<float> render_voice(uint64_t seed, size_t seat_index, double activity, int64_t position,
+                                size_t frame_count) {
   std::vector<float> samples(frame_count * kFrameSamples);
   Voice(seed, seat_index, activity).render_samples(position, samples);
   return samples;
@@ -55,14 +55,16 @@ std::array<HeardMix, kMaxSeats> mix_eight_voices(mixing::MixEngine& engine, size
   for (size_t frame = 0; frame < frame_count; ++frame) {
     for (size_t seat = 0; seat < kMaxSeats; ++seat) {
       const bool is_lost = random.draw_fraction() < loss_fraction;
-      members[seat].input_state = is_lost ? mixing::InputState::kMissing : mixing::InputState::kPresent;
+      members[seat].input_state =
+          is_lost ? mixing::InputState::kMissing : mixing::InputState::kPresent;
       members[seat].input = packets[seat][frame];
     }
     mixing::RoomJob room{members};
     engine.mix_rooms({&room, 1});
     for (size_t seat = 0; seat < kMaxSeats; ++seat) {
       audio::PcmFrame samples;
-      decoders[seat].decode_frame({members[seat].output.data(), members[seat].output_size}, samples);
+      decoders[seat].decode_frame({members[seat].output.data(), members[seat].output_size},
+                                  samples);
       heard[seat].samples.insert(heard[seat].samples.end(), samples.begin(), samples.end());
       heard[seat].mixed_masks.push_back(room.mixed_mask);
     }
@@ -97,7 +99,8 @@ TEST(Markers, MeasureAnyOffsetInTheSearchRange) {
   for (size_t seat = 0; seat < kMaxSeats; ++seat) {
     for (const int offset : {-1400, -481, -40, -1, 0, 7, 36, 50, 120, 479, 960, 1440}) {
       const std::vector<float> audio = render_voice(kSeed, seat, 1, -offset, 7);
-      EXPECT_NEAR(locate_marker(audio, 3 * kFrameSamples, seat, {kSeed, 3}).value_or(1e9), offset, 2);
+      EXPECT_NEAR(locate_marker(audio, 3 * kFrameSamples, seat, {kSeed, 3}).value_or(1e9), offset,
+                  2);
     }
   }
 }
