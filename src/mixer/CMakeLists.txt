@@ -1,3 +1,2 @@
 cuckoo_add_module(mixer
-  DEPENDS cuckoo_mix_thread cuckoo_metadata cuckoo_store
-  TEST_DEPENDS cuckoo_simulator)
+  DEPENDS cuckoo_mix_thread cuckoo_metadata cuckoo_store)

@@ -1,0 +1,2 @@
+cuckoo_add_module(mixer_fixture
+  DEPENDS cuckoo_mixer cuckoo_session cuckoo_simulator cuckoo_allocation_counter)

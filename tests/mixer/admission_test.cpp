@@ -1,0 +1,55 @@
+#include <gtest/gtest.h>
+
+#include "mixer/peer_set.h"
+#include "tests/mixer/mixer_fixture.h"
+
+namespace cuckoo::test {
+namespace {
+
+TEST(Admission, KeepsTheReserveSpreadsStandbysAndResumes) {
+  MixerCluster cluster(3);
+  std::map<std::string, int> first_standby_counts;
+  RoomId room_id = 1;
+  for (; const auto state = cluster.create_room(room_id, 2); ++room_id)
+    ++first_standby_counts[state->placement().mixers(1).node_id()];
+  constexpr int kRoomsPerPeer = MixerCluster::kThreadSeatLimit / 3 / 2;
+  EXPECT_EQ(first_standby_counts,
+            (std::map<std::string, int>{{"mixer-1", kRoomsPerPeer}, {"mixer-2", kRoomsPerPeer}}));
+  EXPECT_TRUE(cluster.create_room(room_id, 2).has_error(ErrorCode::kNoCapacity));
+  ASSERT_TRUE(cluster.apply_command(1, make_command(pb::COMMAND_CLOSE)));
+  EXPECT_TRUE(cluster.create_room(room_id, 2));
+}
+
+TEST(Admission, ARoomWithoutMembersOutlivesItsPrimary) {
+  MixerCluster cluster;
+  ASSERT_TRUE(cluster.create_room(1, 2));
+  cluster.run_for(1s);
+  cluster.mixers[0].node.process.kill();
+  cluster.run_for(8s);
+  EXPECT_NE(&cluster.get_placed_mixer(1, 0), &cluster.mixers[0]);
+  EXPECT_NE(cluster.add_singer(1, "first").session->get_member().id(), 0);
+}
+
+TEST(PeerSet, IsBoundedSymmetricAndSpreadOverRacks) {
+  for (const int mixer_count : {30, 300}) {
+    std::map<std::string, pb::NodeRecord> nodes;
+    for (int index = 0; index < mixer_count; ++index) {
+      pb::NodeRecord& node = nodes[std::to_string(index)];
+      node.set_id(std::to_string(index));
+      node.set_role(pb::NODE_ROLE_MIXER);
+      node.set_rack(std::to_string(index / 5));
+    }
+    const pb::NodeRecord& self = nodes["17"];
+    const auto peers = mixer::choose_peers(self, nodes);
+    EXPECT_GE(peers.size(), 10);
+    EXPECT_LE(peers.size(), 12);
+    for (const pb::NodeRecord* peer : peers) {
+      EXPECT_NE(peer->rack(), self.rack());
+      EXPECT_LE(std::ranges::count(peers, peer->rack(), &pb::NodeRecord::rack), 2);
+      EXPECT_EQ(std::ranges::count(mixer::choose_peers(*peer, nodes), &self), 1);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace cuckoo::test

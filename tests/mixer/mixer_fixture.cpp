@@ -1,0 +1,200 @@
+#include "tests/mixer/mixer_fixture.h"
+
+#include "metadata/keys.h"
+#include "protocol/room_state.h"
+#include "tests/allocation_counter/allocation_counter.h"
+
+namespace cuckoo::test {
+namespace {
+
+/// Saves each frame after 200 ms, unless its mixer dies first.
+class FakeTakeWriter final : public store::TakeWriter {
+ public:
+  FakeTakeWriter(MixerCluster& cluster, Scheduler& scheduler, SavedHandler saved_handler)
+      : cluster_(cluster), scheduler_(scheduler), saved_handler_(std::move(saved_handler)) {}
+
+  void append_frame(RoomId /*room_id*/, MemberId member_id, Stamp stamp, ByteSpan /*payload*/,
+                    uint64_t receipt) override {
+    scheduler_.schedule_after(200ms, [=, this] {
+      cluster_.saved_stamps[member_id].insert(stamp);
+      saved_handler_({&receipt, 1});
+    });
+  }
+  void release_room(RoomId /*room_id*/) override {}
+  Future<Status> seal_take(pb::TakeDescription description) override {
+    cluster_.sealed_takes.push_back(std::move(description));
+    co_return Status();
+  }
+  [[nodiscard]] bool is_writable(RoomId /*room_id*/) const override { return true; }
+  [[nodiscard]] std::string get_refusal_reason() const override { return {}; }
+  void collect_metrics(Metrics& /*metrics*/) const override {}
+
+ private:
+  MixerCluster& cluster_;
+  Scheduler& scheduler_;
+  SavedHandler saved_handler_;
+};
+
+pb::NodeRecord make_mixer_record(const std::string& node_id) {
+  pb::NodeRecord record;
+  record.set_id(node_id);
+  record.set_rpc_address(node_id);
+  record.set_role(pb::NODE_ROLE_MIXER);
+  return record;
+}
+
+}  // namespace
+
+MixerHost::MixerHost(MixerCluster& cluster, const std::string& node_id)
+    : cluster(cluster),
+      node(cluster.simulation, node_id),
+      socket(cluster.simulation.network, node.process),
+      directory(node.get_environment(), make_mixer_record(node_id)) {
+  mixer::MixerOptions options{.cluster_secret = {1},
+                              .threads = {{this, {socket.get_address()}}},
+                              .thread_seat_limit = MixerCluster::kThreadSeatLimit};
+  options.create_engine = [](size_t capacity) {
+    return mixing::create_mix_engine(mixing::kDefaultEngineKind, capacity);
+  };
+  options.create_take_writer = [&cluster](Environment environment,
+                                          store::TakeWriter::SavedHandler handler) {
+    return std::make_unique<FakeTakeWriter>(cluster, environment.scheduler, std::move(handler));
+  };
+  mixer = mixer::create_mixer(node.get_environment(), directory, options);
+  socket.set_handler([this](const SocketAddress& source, ByteSpan datagram) {
+    const size_t count_before = get_allocation_count();
+    mixer->get_mix_loop(0).receive_datagram(node.process.now(), source, datagram);
+    this->cluster.mix_thread_allocation_count += get_allocation_count() - count_before;
+  });
+  poll_loop();
+}
+
+void MixerHost::send_datagram(const SocketAddress& destination, ByteSpan datagram) {
+  // The simulated network allocates; a real socket does not.
+  const size_t count_before = get_allocation_count();
+  socket.send_datagram(destination, datagram);
+  cluster.mix_thread_allocation_count -= get_allocation_count() - count_before;
+}
+
+void MixerHost::poll_loop() {
+  const size_t count_before = get_allocation_count();
+  const Time next_poll = mixer->get_mix_loop(0).poll(node.process.now());
+  cluster.mix_thread_allocation_count += get_allocation_count() - count_before;
+  node.process.schedule_at(next_poll, [this] { poll_loop(); });
+}
+
+TestSinger::TestSinger(MixerCluster& cluster, pb::TicketClaims claims)
+    : node(cluster.simulation, claims.user_id()),
+      cluster_(cluster),
+      claims_(std::move(claims)),
+      socket_(cluster.simulation.network, node.process) {
+  session = session::create_session(node.process, node.random, socket_, *this, *this, {});
+  socket_.set_handler([this](const SocketAddress& source, ByteSpan datagram) {
+    session->receive_datagram(source, datagram);
+  });
+}
+
+Future<Result<pb::JoinGrant>> TestSinger::join_room(pb::JoinRequest join) {
+  pb::RoomJoinRequest request;
+  *request.mutable_claims() = claims_;
+  *request.mutable_join() = std::move(join);
+  return cluster_.call_primary<pb::JoinGrant>(node, request);
+}
+
+Future<Result<pb::RoomEvent>> TestSinger::send_command(pb::Command command) {
+  pb::RoomCommandRequest request;
+  request.set_room_id(claims_.room_id());
+  *request.mutable_issuer() = claims_;
+  *request.mutable_command() = std::move(command);
+  return cluster_.call_primary<pb::RoomEvent>(node, request);
+}
+
+void TestSinger::on_room_event(const pb::RoomEvent& event, const pb::RoomState& /*state*/) {
+  events.emplace_back(event, clock_origin_.value_or(Time()) +
+                                 get_tick_start(event.segment().start_tick()).time_since_epoch() -
+                                 node.process.now());
+}
+
+void TestSinger::on_clock_sample(const session::ClockSample& sample) {
+  if (!std::exchange(clock_origin_, sample.reply_received - sample.room_time.time_since_epoch()))
+    capture_frames();
+}
+
+void TestSinger::on_mix_frame(const session::MixFrame& frame) {
+  if (frame.mixed_seats != 0) heard_stamps.emplace(frame.tick, frame.stamp);
+}
+
+Detached TestSinger::capture_frames() {
+  // Any bytes after the table-of-contents byte of a 20 ms CELT frame decode to some sound.
+  constexpr uint8_t kCeltFullband20ms = 0xf8;
+  std::array<uint8_t, kNominalPayloadBytes> payload{kCeltFullband20ms};
+  for (Tick tick = get_tick_at(RoomTime(node.process.now() - *clock_origin_)) + 1;; ++tick) {
+    co_await node.process.sleep_for(*clock_origin_ + get_tick_end(tick).time_since_epoch() -
+                                    node.process.now());
+    std::generate(payload.begin() + 1, payload.end(), std::ref(node.random));
+    const cuckoo::session::CapturedFrame frame{
+        tick, protocol::make_timeline(session->get_room_state()).get_stamp(tick), payload};
+    if (session->submit_frame(frame) && frame.stamp.is_recorded())
+      recorded_stamps.insert(frame.stamp);
+  }
+}
+
+MixerCluster::MixerCluster(size_t mixer_count) {
+  for (size_t index = 0; index < mixer_count; ++index)
+    mixers.emplace_back(*this, "mixer-" + std::to_string(index));
+  run_for(4s);
+}
+
+Result<pb::RoomState> MixerCluster::create_room(RoomId room_id, uint32_t seat_count,
+                                                size_t mixer_index) {
+  pb::CreateRoomRequest request;
+  request.set_room_id(room_id);
+  request.mutable_settings()->set_seat_count(seat_count);
+  return simulation.world.wait_for(backend_.transport.call<pb::RoomState>(
+      mixers[mixer_index].node.process.get_host(), request, 1s));
+}
+
+TestSinger& MixerCluster::add_singer(RoomId room_id, const std::string& user_id) {
+  pb::TicketClaims claims;
+  claims.set_room_id(room_id);
+  claims.set_user_id(user_id);
+  claims.set_role(pb::ROLE_SINGER);
+  TestSinger& singer = singers_.emplace_back(*this, claims);
+  run_for(500ms);
+  return singer;
+}
+
+Future<Result<pb::RoomEvent>> MixerCluster::send_command(RoomId room_id, pb::Command command) {
+  if (command.id() == 0) command.set_id(backend_.random());
+  pb::RoomCommandRequest request;
+  request.set_room_id(room_id);
+  *request.mutable_command() = std::move(command);
+  return call_primary<pb::RoomEvent>(backend_, request);
+}
+
+Result<pb::RoomEvent> MixerCluster::apply_command(RoomId room_id, const pb::Command& command) {
+  return simulation.world.wait_for(send_command(room_id, command));
+}
+
+pb::RoomRecord MixerCluster::read_record(RoomId room_id) {
+  pb::RoomRecord record;
+  CUCKOO_CHECK(record.ParseFromString(
+      simulation.world.wait_for(backend_.key_value_store.get(metadata::get_room_key(room_id)))
+          ->value));
+  return record;
+}
+
+MixerHost& MixerCluster::get_placed_mixer(RoomId room_id, int rank) {
+  const std::string node_id = read_record(room_id).state().placement().mixers().at(rank).node_id();
+  return *std::ranges::find(mixers, node_id,
+                            [](const MixerHost& host) { return host.node.process.get_host(); });
+}
+
+pb::Command make_command(pb::CommandKind kind, uint32_t frame_index) {
+  pb::Command command;
+  command.set_kind(kind);
+  command.set_frame_index(frame_index);
+  return command;
+}
+
+}  // namespace cuckoo::test

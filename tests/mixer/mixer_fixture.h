@@ -1,0 +1,107 @@
+#pragma once
+
+#include <set>
+
+#include "harness/simulator/simulation.h"
+#include "mixer/mixer.h"
+#include "protocol/mixer_rpc.pb.h"
+#include "session/session.h"
+
+// Mixers and sessions in the simulator, without coordinators, stores or audio devices, so that a
+// test can place a fault at an exact step of the protocol.
+
+namespace cuckoo::test {
+
+class MixerCluster;
+
+struct MixerHost final : DatagramSender {
+  MixerHost(MixerCluster& cluster, const std::string& node_id);
+  void send_datagram(const SocketAddress& destination, ByteSpan datagram) override;
+  void poll_loop();
+
+  MixerCluster& cluster;
+  simulator::Node node;
+  simulator::Socket socket;
+  metadata::NodeDirectory directory;
+  std::unique_ptr<mixer::Mixer> mixer;
+};
+
+/// A singer who submits one frame per tick.
+class TestSinger final : public session::ControlChannel, public session::SessionObserver {
+ public:
+  TestSinger(MixerCluster& cluster, pb::TicketClaims claims);
+
+  simulator::Node node;
+  std::shared_ptr<session::Session> session;
+  /// Each event with the time from its arrival to the start of its segment.
+  std::vector<std::pair<pb::RoomEvent, Duration>> events;
+  /// The mixes that held another singer's real frame.
+  std::map<Tick, Stamp> heard_stamps;
+  std::set<Stamp> recorded_stamps;
+  std::set<Stamp> saved_stamps;
+  std::optional<Status> end_status;
+
+ private:
+  Future<Result<pb::JoinGrant>> join_room(pb::JoinRequest join) override;
+  Future<Result<pb::RoomEvent>> send_command(pb::Command command) override;
+  void on_room_event(const pb::RoomEvent& event, const pb::RoomState& state) override;
+  void on_clock_sample(const session::ClockSample& sample) override;
+  void on_mix_frame(const session::MixFrame& frame) override;
+  void on_frame_saved(Stamp stamp) override { saved_stamps.insert(stamp); }
+  void on_ended(const Status& status) override { end_status = status; }
+  Detached capture_frames();
+
+  MixerCluster& cluster_;
+  const pb::TicketClaims claims_;
+  simulator::Socket socket_;
+  std::optional<Time> clock_origin_;
+};
+
+class MixerCluster {
+ public:
+  static constexpr uint32_t kThreadSeatLimit = 36;
+
+  explicit MixerCluster(size_t mixer_count = 4);
+  ~MixerCluster() { simulation.world.kill_all(); }
+
+  void run_for(Duration duration) { simulation.world.run_for(duration); }
+  Result<pb::RoomState> create_room(RoomId room_id, uint32_t seat_count, size_t mixer_index = 0);
+  /// Starts a singer and lets it join.
+  TestSinger& add_singer(RoomId room_id, const std::string& user_id);
+  /// Sends the command as the app's backend, retrying until it is applied or rejected.
+  Future<Result<pb::RoomEvent>> send_command(RoomId room_id, pb::Command command);
+  Result<pb::RoomEvent> apply_command(RoomId room_id, const pb::Command& command);
+  /// Empty if the room does not exist.
+  pb::RoomRecord read_record(RoomId room_id);
+  /// Rank 0 is the primary.
+  MixerHost& get_placed_mixer(RoomId room_id, int rank);
+
+  /// Offers `request` to each mixer in turn until one answers as the room's primary.
+  template <typename Response, typename Request>
+  Future<Result<Response>> call_primary(simulator::Node& caller, Request request) {
+    for (size_t index = 0;; index = (index + 1) % mixers.size()) {
+      auto response = co_await caller.transport.call<Response>(
+          mixers[index].node.process.get_host(), request, 300ms);
+      if (!response.has_error(ErrorCode::kUnavailable) &&
+          !response.has_error(ErrorCode::kNotFound) &&
+          !response.has_error(ErrorCode::kUnknownOutcome)) {
+        co_return response;
+      }
+      co_await caller.process.sleep_for(5ms);
+    }
+  }
+
+  simulator::Simulation simulation;
+  std::map<MemberId, std::set<Stamp>> saved_stamps;
+  std::vector<pb::TakeDescription> sealed_takes;
+  size_t mix_thread_allocation_count = 0;
+  std::deque<MixerHost> mixers;
+
+ private:
+  simulator::Node backend_{simulation, "backend"};
+  std::deque<TestSinger> singers_;
+};
+
+pb::Command make_command(pb::CommandKind kind, uint32_t frame_index = 0);
+
+}  // namespace cuckoo::test

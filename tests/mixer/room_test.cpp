@@ -1,0 +1,169 @@
+#include <gtest/gtest.h>
+
+#include "protocol/room_state.h"
+#include "tests/allocation_counter/allocation_counter.h"
+#include "tests/mixer/mixer_fixture.h"
+
+namespace cuckoo::test {
+namespace {
+
+/// Two singers in the middle of a song.
+class SingingRoom : public testing::Test {
+ protected:
+  static constexpr RoomId kRoom = 1;
+
+  void SetUp() override {
+    ASSERT_TRUE(cluster.create_room(kRoom, 2));
+    first = &cluster.add_singer(kRoom, "first");
+    second = &cluster.add_singer(kRoom, "second");
+    ASSERT_TRUE(apply_command(pb::COMMAND_PLAY));
+    cluster.run_for(2s);
+    first->heard_stamps.clear();
+  }
+
+  void TearDown() override {
+    EXPECT_GT(get_allocation_count(), 0);
+    EXPECT_EQ(cluster.mix_thread_allocation_count, 0);
+  }
+
+  Result<pb::RoomEvent> apply_command(pb::CommandKind kind, uint32_t frame_index = 0) {
+    return cluster.apply_command(kRoom, make_command(kind, frame_index));
+  }
+
+  /// The longest run of ticks in which `first` did not hear `second`.
+  [[nodiscard]] Duration get_longest_gap() const {
+    Tick longest = 0;
+    Tick previous = first->heard_stamps.begin()->first - 1;
+    for (const auto& [tick, stamp] : first->heard_stamps)
+      longest = std::max(longest, tick - std::exchange(previous, tick) - 1);
+    return longest * kFrameDuration;
+  }
+
+  void stop_and_expect_whole_take() {
+    ASSERT_TRUE(apply_command(pb::COMMAND_STOP));
+    cluster.run_for(2s);
+    ASSERT_EQ(cluster.sealed_takes.size(), 1);
+    for (const TestSinger* singer : {first, second}) {
+      EXPECT_EQ(cluster.saved_stamps[singer->session->get_member().id()], singer->recorded_stamps);
+    }
+    EXPECT_TRUE(cluster.read_record(kRoom).open_takes().empty());
+  }
+
+  MixerCluster cluster;
+  TestSinger* first = nullptr;
+  TestSinger* second = nullptr;
+};
+
+TEST_F(SingingRoom, MixesEveryTickAndSealsACompleteTake) {
+  stop_and_expect_whole_take();
+  EXPECT_EQ(get_longest_gap(), 0ms);
+  EXPECT_TRUE(std::ranges::all_of(cluster.sealed_takes.at(0).participants(),
+                                  &pb::Participant::is_complete));
+}
+
+TEST_F(SingingRoom, SurvivesThreeCrashesInTurn) {
+  for (int crash = 0; crash < 3; ++crash) {
+    cluster.get_placed_mixer(kRoom, 0).node.process.kill();
+    cluster.run_for(2s);
+  }
+  stop_and_expect_whole_take();
+  EXPECT_LE(get_longest_gap(), 80ms);
+}
+
+TEST_F(SingingRoom, DrainsWithoutAGap) {
+  const Future<> drained = cluster.get_placed_mixer(kRoom, 0).mixer->drain();
+  cluster.run_for(3s);
+  EXPECT_TRUE(drained.is_ready());
+  stop_and_expect_whole_take();
+  EXPECT_EQ(get_longest_gap(), 0ms);
+}
+
+TEST_F(SingingRoom, AStandbyLearnsASeekFromClientsWithoutEtcd) {
+  MixerHost& primary = cluster.get_placed_mixer(kRoom, 0);
+  cluster.simulation.network.add_partition({"mixer-0"}, {"mixer-1", "mixer-2", "mixer-3"});
+  const auto seek = apply_command(pb::COMMAND_SEEK, 5000);
+  cluster.run_for(30ms);
+  primary.node.process.kill();
+  cluster.simulation.etcd.kill_all_members();
+  cluster.run_for(1s);
+  const pb::Segment& segment = seek->segment();
+  EXPECT_EQ(first->heard_stamps[segment.start_tick() - 1].frame_index + 1,
+            segment.left_frame_index());
+  EXPECT_EQ(first->heard_stamps[segment.start_tick()],
+            (Stamp{segment.sequence(), 5000, segment.take_number()}));
+}
+
+TEST_F(SingingRoom, ASlowCommitIsAppliedOnceAndStillAnnouncedAhead) {
+  for (const Duration delay : {400ms, 1500ms, 2500ms}) {
+    first->events.clear();
+    cluster.simulation.etcd.set_commit_delay(delay);
+    auto seek = cluster.send_command(kRoom, make_command(pb::COMMAND_SEEK, 7));
+    cluster.run_for(3s);
+    cluster.simulation.etcd.set_commit_delay({});
+    cluster.run_for(6s);
+    std::erase_if(first->events, [](const auto& entry) { return !entry.first.has_segment(); });
+    ASSERT_EQ(first->events.size(), 1);
+    EXPECT_EQ(first->events[0].first.segment().start_tick(),
+              seek.take_value()->segment().start_tick());
+    EXPECT_GT(first->events[0].second, 400ms);
+    EXPECT_LT(first->events[0].second, 1s);
+  }
+}
+
+TEST_F(SingingRoom, ARelaunchedAppKeepsItsMemberIdAndRepeatsNoStamp) {
+  const TestSinger& relaunched = cluster.add_singer(kRoom, "second");
+  cluster.run_for(3s);
+  EXPECT_EQ(relaunched.session->get_member().id(), second->session->get_member().id());
+  ASSERT_FALSE(relaunched.recorded_stamps.empty());
+  EXPECT_GT(*relaunched.recorded_stamps.begin(), *second->saved_stamps.rbegin());
+  EXPECT_TRUE(second->end_status.value().has_error(ErrorCode::kPermissionDenied));
+}
+
+TEST_F(SingingRoom, ASuspendedAppRegainsItsSeatAndStem) {
+  second->node.process.pause();
+  cluster.run_for(protocol::kMemberTimeout + 5s);
+  EXPECT_EQ(first->session->get_room_state().members_size(), 1);
+  second->node.process.resume();
+  cluster.run_for(30s);
+  stop_and_expect_whole_take();
+  EXPECT_EQ(cluster.sealed_takes.at(0).participants_size(), 2);
+}
+
+TEST_F(SingingRoom, RefusesAThirdMemberAndARevokedTicket) {
+  EXPECT_TRUE(
+      cluster.add_singer(kRoom, "third").end_status.value().has_error(ErrorCode::kConflict));
+  pb::Command remove = make_command(pb::COMMAND_REMOVE);
+  remove.set_user_id("second");
+  EXPECT_TRUE(cluster.simulation.world.wait_for(first->session->send_command(remove))
+                  .has_error(ErrorCode::kPermissionDenied));
+  ASSERT_TRUE(cluster.apply_command(kRoom, remove));
+  cluster.run_for(3s);
+  EXPECT_TRUE(second->end_status.value().has_error(ErrorCode::kPermissionDenied));
+  EXPECT_TRUE(cluster.add_singer(kRoom, "second")
+                  .end_status.value()
+                  .has_error(ErrorCode::kPermissionDenied));
+}
+
+TEST_F(SingingRoom, ATakeEndsExactlyWithItsSong) {
+  ASSERT_TRUE(apply_command(pb::COMMAND_STOP));
+  pb::Command set_song = make_command(pb::COMMAND_SET_SONG);
+  set_song.mutable_song()->set_frame_count(203);
+  ASSERT_TRUE(cluster.apply_command(kRoom, set_song));
+  ASSERT_TRUE(apply_command(pb::COMMAND_PLAY));
+  cluster.run_for(7s);
+  EXPECT_EQ(cluster.sealed_takes.size(), 2);
+  EXPECT_EQ(first->recorded_stamps.rbegin()->frame_index, 202);
+}
+
+TEST_F(SingingRoom, AnAbandonedRoomSealsItsTakeAndFreesItsMixers) {
+  first->node.process.kill();
+  second->node.process.kill();
+  cluster.run_for(protocol::kAbandonedSongTimeout + 30s);
+  EXPECT_FALSE(cluster.sealed_takes.at(0).participants(0).is_complete());
+  cluster.run_for(protocol::kEmptyRoomTimeout - protocol::kAbandonedSongTimeout);
+  EXPECT_FALSE(cluster.read_record(kRoom).has_state());
+  for (const MixerHost& host : cluster.mixers) EXPECT_TRUE(host.mixer->drain().is_ready());
+}
+
+}  // namespace
+}  // namespace cuckoo::test
