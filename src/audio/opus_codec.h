@@ -28,7 +28,8 @@ struct EncoderSettings {
 };
 
 /// What clients send.
-inline constexpr EncoderSettings kUplinkEncoderSettings{.complexity = 4};
+inline constexpr EncoderSettings kUplinkEncoderSettings{.complexity = 10,
+                                                        .prediction_disabled = true};
 
 /// Initializes a mono encoder in opus_encoder_get_size(1) bytes at `encoder`.
 void initialize_encoder(OpusEncoder* encoder, const EncoderSettings& settings);

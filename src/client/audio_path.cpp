@@ -8,11 +8,15 @@ AudioPath::AudioPath(const ClientOptions& options, BackingTrack& backing_track,
                      ClientObserver& observer)
     : singer_(backing_track, options.steers_clock), player_(backing_track, observer) {}
 
-void AudioPath::process_block(Time callback_time, DeviceLatency latency,
+bool AudioPath::process_block(Time callback_time, DeviceLatency latency,
                               std::span<const float> input, std::span<float> output,
                               std::span<SongPosition> positions) {
   CUCKOO_CHECK(input.size() == output.size() && input.size() <= kMaxBlockSamples);
-  drain_network_queues();
+  const Timing& timing = timing_.read_value();
+  for (; ReceivedFrame* received = received_frames_.get_front(); received_frames_.pop()) {
+    received->frame.payload = received->payload.get_bytes();
+    player_.store_frame(received->frame, received->received_at);
+  }
   // Playout allows for the largest recent block, as some devices vary their block size.
   block_.sample_count = std::max(static_cast<int>(input.size()), block_.sample_count - 1);
   block_.callback_time = callback_time;
@@ -21,36 +25,32 @@ void AudioPath::process_block(Time callback_time, DeviceLatency latency,
   singer_.append_input(input);
   std::ranges::fill(output, 0.0F);
   std::ranges::fill(positions, SongPosition());
-  if (timing_.is_running && timing_.is_singer) {
-    singer_.render_block(timing_, block_, output, positions);
-    queue_captured_frames(block_);
+  bool has_captured = false;
+  if (timing.is_running && timing.is_singer) {
+    singer_.render_block(timing, block_, output, positions);
+    has_captured = queue_captured_frames(timing);
   }
-  player_.render_block(timing_, block_, output, positions);
+  player_.render_block(timing, block_, output, positions);
   limiter_.limit_frame(output);
   concealed_count_.store(player_.get_concealed_count(), std::memory_order_relaxed);
   block_.index += std::ssize(input);
+  return has_captured;
 }
 
-void AudioPath::drain_network_queues() {
-  for (; const Timing* timing = timing_updates_.get_front(); timing_updates_.pop())
-    timing_ = *timing;
-  for (; ReceivedFrame* received = received_frames_.get_front(); received_frames_.pop()) {
-    received->frame.payload = received->payload.get_bytes();
-    player_.store_frame(received->frame, received->received_at);
-  }
-}
-
-void AudioPath::queue_captured_frames(const DeviceBlock& block) {
+bool AudioPath::queue_captured_frames(const Timing& timing) {
+  bool has_captured = false;
   singer_.set_muted(is_muted_);
   session::AudioReport audio_report;
-  while (const auto report = singer_.capture_frame(timing_, block, audio_report)) {
+  while (const auto report = singer_.capture_frame(timing, block_, audio_report)) {
     EncodedFrame* slot = encoded_frames_.get_free_slot();
     if (slot == nullptr) continue;
     slot->report = *report;
     slot->audio_report = audio_report;
     slot->payload.set_bytes(report->payload);
     encoded_frames_.push();
+    has_captured = true;
   }
+  return has_captured;
 }
 
 Client::MixFrameSink AudioPath::get_mix_frame_sink() {
@@ -65,7 +65,7 @@ Client::MixFrameSink AudioPath::get_mix_frame_sink() {
 }
 
 void AudioPath::exchange_with(Client& client) {
-  timing_updates_.try_push(client.get_timing());
+  timing_.write_value(client.get_timing());
   sent_report_.playout_delay = client.get_timing().playout_delay;
   sent_report_.concealed_frame_count = concealed_count_.load(std::memory_order_relaxed);
   client.get_session().set_audio_report(sent_report_);

@@ -4,6 +4,7 @@
 
 #include "audio/limiter.h"
 #include "client/client.h"
+#include "client/latest_value.h"
 #include "client/mix_player.h"
 #include "client/singer_path.h"
 #include "common/spsc_queue.h"
@@ -19,8 +20,8 @@ class AudioPath {
 
   /// Audio thread: handles one callback of at most kMaxBlockSamples samples each way, without
   /// allocating, locking or blocking. `positions` receives the backing position of as many leading
-  /// output samples as it can hold.
-  void process_block(Time callback_time, DeviceLatency latency, std::span<const float> input,
+  /// output samples as it can hold. Returns whether a frame now waits for exchange_with().
+  bool process_block(Time callback_time, DeviceLatency latency, std::span<const float> input,
                      std::span<float> output, std::span<SongPosition> positions);
 
   /// Network thread: the sink to construct the Client with.
@@ -45,20 +46,18 @@ class AudioPath {
     PayloadBuffer payload;
   };
 
-  void drain_network_queues();
-  void queue_captured_frames(const DeviceBlock& block);
+  bool queue_captured_frames(const Timing& timing);
 
-  /// The first two fill only while the device is stopped, and the third if the network thread
-  /// stalls for 20 s. New elements are then dropped.
-  SpscQueue<Timing> timing_updates_{4};
+  LatestValue<Timing> timing_;
+  /// Drops new frames when full, which takes a stopped device.
   SpscQueue<ReceivedFrame> received_frames_{64};
+  /// Drops new frames when full, which takes a network thread that has not run for 20 s.
   SpscQueue<EncodedFrame> encoded_frames_{1024};
   std::atomic<bool> is_muted_ = false;
   std::atomic<uint32_t> concealed_count_ = 0;
 
   session::AudioReport sent_report_;
 
-  Timing timing_;
   DeviceBlock block_;
   SingerPath singer_;
   MixPlayer player_;

@@ -34,6 +34,8 @@ struct PlayoutReport {
   uint64_t epoch = 0;
   /// `samples` starts this many samples before the stamp's position.
   int delay_samples = 0;
+  /// How much longer a time stretch made this period. The splice is in its first 7.5 ms.
+  int stretch_samples = 0;
   /// The decoded or concealed mix, without the backing track. Empty if the client does not decode.
   std::span<const float> samples;
 };

@@ -23,38 +23,43 @@ void MixPlayer::render_block(const Timing& timing, const DeviceBlock& block,
 }
 
 void MixPlayer::append_period(const Timing& timing, const DeviceBlock& block, double start_index) {
-  PlayoutPeriod period = schedule_.begin_period(timing, block, start_index);
+  const PlayoutPeriod period = schedule_.begin_period(timing, block, start_index);
   rate_ = period.rate;
   previous_period_ = std::exchange(newest_period_, {});
-  audio::PcmFrame samples{};
   if (period.report) {
-    PlayoutReport& report = *period.report;
-    const PayloadBuffer& payload = payloads_[PlayoutSchedule::get_slot_index(report.tick)];
-    decoder_.decode_frame(report.is_concealed ? ByteSpan() : payload.get_bytes(), samples);
-    report.samples = samples;
-    observer_.on_frame_played(report);
-    newest_period_.end_position =
-        song_clock::get_tick_position(report.tick + 1) - report.delay_samples;
-    if (!timing.is_singer) add_backing(timing.timeline, report, samples);
-    if (!previous_period_.end_position) {
-      for (int i = 0; i < song_clock::kFadeSamples; ++i)
-        samples[i] *= song_clock::Gap{0, 0}.get_gain(i);
-    }
-    ring_.append_samples(stretcher_.stretch_frame(samples, period.length_change));
+    append_frame(timing, *period.report, period.length_change);
   } else {
-    ring_.append_samples(std::span(samples).first(kFrameSamples + period.length_change));
+    const audio::PcmFrame silence{};
+    ring_.append_samples(std::span(silence).first(kFrameSamples + period.length_change));
   }
   newest_period_.ring_end_index = static_cast<double>(ring_.get_end_index());
 }
 
-void MixPlayer::add_backing(const Timeline& timeline, const PlayoutReport& report,
-                            audio::PcmFrame& samples) {
-  played_timeline_.extend_to(report.tick + 1, timeline);
-  played_timeline_.set_stamp(report.tick, report.stamp);
-  audio::PcmFrame backing;
-  played_timeline_.read_backing(
-      backing_track_, int64_t{report.tick} * kFrameSamples - report.delay_samples, backing);
-  std::ranges::transform(samples, backing, samples.begin(), std::plus());
+void MixPlayer::append_frame(const Timing& timing, PlayoutReport report, int length_change) {
+  const PayloadBuffer& payload = payloads_[PlayoutSchedule::get_slot_index(report.tick)];
+  audio::PcmFrame mix;
+  decoder_.decode_frame(report.is_concealed ? ByteSpan() : payload.get_bytes(), mix);
+
+  const int64_t position = int64_t{report.tick} * kFrameSamples - report.delay_samples;
+  audio::PcmFrame samples{};
+  if (!timing.is_singer) {
+    played_timeline_.extend_to(report.tick + 1, timing.timeline);
+    played_timeline_.set_stamp(report.tick, report.stamp);
+    played_timeline_.read_backing(backing_track_, position, samples);
+  }
+  std::ranges::transform(samples, mix, samples.begin(), std::plus());
+  if (!previous_period_.end_position) {
+    for (int i = 0; i < song_clock::kFadeSamples; ++i) {
+      samples[i] *= song_clock::Gap{0, 0}.get_gain(i);
+    }
+  }
+  const std::span<const float> stretched = stretcher_.stretch_frame(samples, length_change);
+  ring_.append_samples(stretched);
+  newest_period_.end_position = position + kFrameSamples;
+
+  report.stretch_samples = static_cast<int>(stretched.size()) - kFrameSamples;
+  report.samples = mix;
+  observer_.on_frame_played(report);
 }
 
 SongPosition MixPlayer::get_song_position() const {

@@ -31,7 +31,7 @@ class MixPlayer {
   };
 
   void append_period(const Timing& timing, const DeviceBlock& block, double start_index);
-  void add_backing(const Timeline& timeline, const PlayoutReport& report, audio::PcmFrame& samples);
+  void append_frame(const Timing& timing, PlayoutReport report, int length_change);
   [[nodiscard]] SongPosition get_song_position() const;
 
   BackingTrack& backing_track_;

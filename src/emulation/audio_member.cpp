@@ -25,10 +25,10 @@ class AudioMember final : public ClockedMember {
     sing_block();
     audio_path_.process_block(block.callback_time, block.latency, microphone_, speaker_,
                               positions_);
-    audio_path_.exchange_with(client_);
-    positions_in_flight_.insert(positions_in_flight_.end(), positions_.begin(), positions_.end());
     performer_.hear_block(positions_, speaker_,
                           block.callback_time + get_sound_card().get_true_output_latency());
+    audio_path_.exchange_with(client_);
+    positions_in_flight_.insert(positions_in_flight_.end(), positions_.begin(), positions_.end());
     schedule_block(block.index + block.sample_count);
   }
 

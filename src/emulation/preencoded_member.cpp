@@ -52,12 +52,14 @@ class PreencodedMember final : public ClockedMember {
       const auto decision_index =
           static_cast<int64_t>(period_start_index_) - audio::Interpolator::kRadius;
       if (decision_index >= block.index + block.sample_count) return;
-      const client::PlayoutPeriod period = playout_.begin_period(
+      client::PlayoutPeriod period = playout_.begin_period(
           timing, get_sound_card().get_block(decision_index), period_start_index_);
       const double change =
           period.report ? model_time_stretch(period.length_change) : period.length_change;
       period_start_index_ += (kFrameSamples + change) / period.rate;
-      if (period.report) observer_.on_frame_played(*period.report);
+      if (!period.report) continue;
+      period.report->stretch_samples = static_cast<int>(change);
+      observer_.on_frame_played(*period.report);
     }
   }
 

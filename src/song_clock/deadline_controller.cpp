@@ -11,7 +11,7 @@ constexpr uint32_t kInactivityTicks = 100;
 constexpr int kMinSampleCount = 5;
 /// Members learn each deadline one tick ahead, and stretch their playout at these rates.
 constexpr Duration kMaxGrowthPerTick = 2ms;
-constexpr Duration kMaxShrinkPerTick = 500us;
+constexpr Duration kMaxShrinkPerTick = 2ms;
 constexpr Duration kMinDeadline = -100ms;
 /// Bounds a singer's reported lead, which is untrusted.
 constexpr Duration kMaxLeadMagnitude = 10s;

@@ -6,11 +6,11 @@ namespace {
 DelayPolicy get_preset_policy(Preset preset) {
   switch (preset) {
     case Preset::kLowLatency:
-      return {.late_frame_cost = 5ms, .safety_margin = 0ms, .cap = 100ms};
+      return {.late_frame_cost = 3ms, .safety_margin = 0ms, .cap = 100ms};
     case Preset::kSmooth:
-      return {.late_frame_cost = 80ms, .safety_margin = 10ms, .cap = 300ms};
+      return {.late_frame_cost = 50ms, .safety_margin = 10ms, .cap = 300ms};
     default:
-      return {.late_frame_cost = 20ms, .safety_margin = 500us, .cap = 200ms};
+      return {.late_frame_cost = 12ms, .safety_margin = 500us, .cap = 200ms};
   }
 }
 
