@@ -12,14 +12,16 @@ constexpr Duration kMaxRepairDelay = 150ms;
 /// A frame further ahead of the room clock than this would overwrite one that is still due.
 constexpr Duration kMaxFrameAdvance = 300ms;
 
-/// Bounds the memory that a client can take up by opening session after session.
+/// Bounds the memory that a client can take up by abandoning frames or sessions.
 constexpr size_t kMaxOrphanedFrames = kMaxSeats * protocol::kSaveWindowFrames;
 
 }  // namespace
 
 void MixRoom::receive_uplink(Time arrival_time, MemberSession& session,
                              const protocol::UplinkPacket& packet, bool is_newest) {
-  ownership_.follow_epoch(arrival_time, packet.epoch, *view_);
+  if (packet.epoch > ownership_.get_epoch() && client_epoch_limit_.try_consume(arrival_time)) {
+    ownership_.follow_epoch(arrival_time, packet.epoch, *view_);
+  }
   if (is_newest) record_client_state(arrival_time, session, packet);
   for (const protocol::UplinkFrame& frame : std::span(packet.frames).first(packet.frame_count)) {
     if (!view_->seats[session.seat_index].may_sing) break;
@@ -49,7 +51,7 @@ void MixRoom::record_client_state(Time arrival_time, MemberSession& session,
   session.requests_repeats = packet.requests_repeats;
   session.requests_mix_history = packet.requests_mix_history;
   session.applied_sequence = packet.applied_sequence;
-  session.save_window.skip_to(packet.first_unsaved_serial);
+  orphaned_frame_count_ += session.save_window.skip_to(packet.first_unsaved_serial);
 
   Seat& seat = seats_[session.seat_index];
   seat.settled_sequence = packet.settled_sequence;

@@ -148,7 +148,7 @@ void MixThread::run_tasks(Time now) {
   }
   for (; const uint64_t* receipt = saved_receipts_.get_front(); saved_receipts_.pop()) {
     MemberSession* session = find_session(static_cast<uint32_t>(*receipt >> 32));
-    if (session != nullptr) session->save_window.mark_saved(static_cast<uint32_t>(*receipt));
+    if (session != nullptr) session->room->confirm_saved(*session, static_cast<uint32_t>(*receipt));
   }
 }
 

@@ -4,13 +4,17 @@
 
 namespace cuckoo::mixer {
 
-void SaveWindow::skip_to(uint32_t first_unsaved_serial) {
-  if (first_unsaved_serial <= saved_end_) return;
+uint32_t SaveWindow::skip_to(uint32_t first_unsaved_serial) {
+  if (first_unsaved_serial <= saved_end_) return 0;
+  uint32_t skipped_count = 0;
   for (uint32_t serial = saved_end_; serial < first_unsaved_serial && contains(serial); ++serial) {
+    skipped_count += is_pending(serial);
     accepted_[serial % kSize] = saved_[serial % kSize] = false;
   }
   saved_end_ = first_unsaved_serial;
+  pending_count_ -= skipped_count;
   advance_ends();
+  return skipped_count;
 }
 
 void SaveWindow::mark_accepted(uint32_t serial) {
@@ -21,9 +25,8 @@ void SaveWindow::mark_accepted(uint32_t serial) {
 }
 
 void SaveWindow::mark_saved(uint32_t serial) {
-  // After forget_unsaved(), receipts can still arrive for frames that are no longer counted.
-  if (pending_count_ > 0) --pending_count_;
   if (!contains(serial)) return;
+  pending_count_ -= is_pending(serial);
   accepted_[serial % kSize] = saved_[serial % kSize] = true;
   advance_ends();
 }

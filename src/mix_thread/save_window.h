@@ -10,11 +10,12 @@ namespace cuckoo::mixer {
 /// bounds the mixer's memory: the client keeps later frames and resends them as the window moves.
 class SaveWindow {
  public:
-  /// The client no longer needs any serial below `first_unsaved_serial`.
-  void skip_to(uint32_t first_unsaved_serial);
+  /// The client no longer needs any serial below `first_unsaved_serial`. Returns how many
+  /// of them were pending.
+  uint32_t skip_to(uint32_t first_unsaved_serial);
 
   [[nodiscard]] bool can_accept(uint32_t serial) const {
-    return pending_count_ < kSize && contains(serial) && !accepted_[serial % kSize];
+    return contains(serial) && !accepted_[serial % kSize];
   }
   void mark_accepted(uint32_t serial);
   void mark_saved(uint32_t serial);
@@ -22,7 +23,7 @@ class SaveWindow {
   void forget_unsaved();
 
   [[nodiscard]] protocol::SaveProgress get_progress() const;
-  /// Frames that the take writer holds, including ones that skip_to() has passed.
+  /// Frames in the window that are accepted but not saved.
   [[nodiscard]] uint32_t get_pending_count() const { return pending_count_; }
 
  private:
@@ -30,6 +31,9 @@ class SaveWindow {
 
   [[nodiscard]] bool contains(uint32_t serial) const {
     return serial >= saved_end_ && serial - saved_end_ < kSize;
+  }
+  [[nodiscard]] bool is_pending(uint32_t serial) const {
+    return accepted_[serial % kSize] && !saved_[serial % kSize];
   }
   void advance_ends();
 

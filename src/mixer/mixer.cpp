@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "metadata/keys.h"
+#include "mixer/mixer_metrics.h"
 #include "mixer/room_controller.h"
 
 namespace cuckoo::mixer {
@@ -54,34 +55,15 @@ class MixerNode final : public Mixer {
   [[nodiscard]] bool is_ready() const override { return get_refusal_reason().empty(); }
 
   void collect_metrics(Metrics& metrics) const override {
-    const auto add_metric = [&](std::string_view name, std::string help, auto value) {
-      metrics.push_back(
-          {fmt::format("cuckoo_mixer_{}", name), std::move(help), static_cast<double>(value)});
-    };
-    const pb::MixerLoad load = get_load();
-    add_metric("seat_capacity", "Seats that the mixer admits", load.seat_capacity());
-    add_metric("reserved_seats", "Seats of the rooms that it serves", load.reserved_seats());
-    add_metric("rooms", "Rooms of which it is the primary", load.room_count());
-    add_metric("standby_rooms", "Rooms of which it is a standby", load.standby_room_count());
-    add_metric("members", "Members of the rooms that it serves", load.member_count());
-    add_metric("heartbeat_peers", "Mix threads with which it exchanges heartbeats",
-               sum_counter(&ThreadCounters::heartbeat_peers));
-    add_metric("received_packets_total", "Datagrams received",
-               sum_counter(&ThreadCounters::received_packets));
-    add_metric("rejected_packets_total", "Malformed, forged, replayed or excess datagrams",
-               sum_counter(&ThreadCounters::rejected_packets));
-    add_metric("sent_mixes_total", "Mix frames sent", sum_counter(&ThreadCounters::sent_mixes));
-    add_metric("late_mixes_total", "Mix frames begun over 5 ms late, or skipped",
-               sum_counter(&ThreadCounters::late_mixes));
-    add_metric("mixed_frames_total", "Singers' frames that met the deadline",
-               sum_counter(&ThreadCounters::mixed_frames));
-    add_metric("concealed_frames_total", "Singers' frames that were concealed",
-               sum_counter(&ThreadCounters::concealed_frames));
-    add_metric("shed_frames_total", "Frames that clients were left to resend",
-               sum_counter(&ThreadCounters::shed_frames));
-    add_metric("takeovers_total", "Rooms taken over from a failed primary", load.takeover_count());
-    add_metric("handovers_total", "Rooms received from a draining primary",
-               sum_counter(&ThreadCounters::handovers));
+    ControlStatistics statistics = statistics_;
+    for (const auto& [room_id, room] : rooms_) {
+      if (!room->is_primary()) continue;
+      statistics.rooms_missing_standbys += room->get_state().placement().mixers_size() < 3;
+      statistics.oldest_unfinished_take =
+          std::max(statistics.oldest_unfinished_take, room->get_unfinished_take_age());
+    }
+    append_mixer_metrics(get_load(), statistics, counters_, metrics);
+    take_writer_->collect_metrics(metrics);
   }
 
  private:
@@ -102,10 +84,8 @@ class MixerNode final : public Mixer {
       drain();
       return make_ready_future(Result(pb::Empty()));
     });
-    transport.set_handler<pb::RoomCommandRequest>([this](const pb::RoomCommandRequest& request) {
-      return call_room<pb::RoomEvent>(
-          request.room_id(), [&](RoomController& room) { return room.apply_command(request); });
-    });
+    transport.set_handler<pb::RoomCommandRequest>(
+        [this](const pb::RoomCommandRequest& request) { return apply_command(request); });
     transport.set_handler<pb::RoomJoinRequest>([this](const pb::RoomJoinRequest& request) {
       return call_room<pb::JoinGrant>(request.claims().room_id(), [&](RoomController& room) {
         return room.join_member(request);
@@ -125,6 +105,15 @@ class MixerNode final : public Mixer {
     return make_ready_future<Result<Response>>(
         Error{ErrorCode::kNotFound,
               fmt::format("this mixer does not hold room {}", format_room_id(room_id))});
+  }
+
+  Future<Result<pb::RoomEvent>> apply_command(pb::RoomCommandRequest request) {
+    const Time start = environment_.scheduler.now();
+    auto reply = call_room<pb::RoomEvent>(
+        request.room_id(), [&](RoomController& room) { return room.apply_command(request); });
+    Result<pb::RoomEvent> outcome = co_await reply;
+    statistics_.count_command(outcome, environment_.scheduler.now() - start);
+    co_return outcome;
   }
 
   Detached exchange_messages() {
@@ -164,12 +153,6 @@ class MixerNode final : public Mixer {
     }
   }
 
-  [[nodiscard]] uint64_t sum_counter(uint64_t ThreadCounters::* counter) const {
-    uint64_t sum = 0;
-    for (const ThreadCounters& counters : counters_) sum += counters.*counter;
-    return sum;
-  }
-
   [[nodiscard]] std::string get_refusal_reason() const {
     if (context_.is_draining) return "the mixer is draining";
     if (!context_.directory.is_connected()) return "the mixer cannot reach etcd";
@@ -193,7 +176,9 @@ class MixerNode final : public Mixer {
       load.set_member_count(load.member_count() + room->get_state().members_size());
     }
     load.set_standby_room_count(rooms_.size() - load.room_count());
-    load.set_takeover_count(sum_counter(&ThreadCounters::takeovers));
+    for (const ThreadCounters& counters : counters_) {
+      load.set_takeover_count(load.takeover_count() + counters.takeovers);
+    }
     load.set_refusal_reason(get_refusal_reason());
     load.set_thread_count(threads_.size());
     load.set_thread_seat_limit(options_.thread_seat_limit);
@@ -324,6 +309,7 @@ class MixerNode final : public Mixer {
   std::deque<ThreadHandle> threads_;
   std::vector<ThreadCounters> counters_;
   std::map<RoomId, std::shared_ptr<RoomController>> rooms_;
+  ControlStatistics statistics_;
   Duration next_phase_{};
 };
 

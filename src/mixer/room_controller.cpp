@@ -51,13 +51,13 @@ RoomLog::Proposal RoomController::limit_rate(RoomLog::Proposal proposal, TokenBu
     if (!event || event->sequence() != 0 || limit.try_consume(context_.environment.scheduler.now()))
       return event;
     return Error{ErrorCode::kRateLimited,
-                 "the room accepts at most 3 commands of this kind a second"};
+                 "each second a room accepts 3 playback commands, 2 others and 2 joins"};
   };
 }
 
 Future<Result<pb::RoomEvent>> RoomController::apply_command(pb::RoomCommandRequest request) {
   TokenBucket& limit =
-      request.command().kind() <= pb::COMMAND_STOP ? playback_limit_ : membership_limit_;
+      request.command().kind() <= pb::COMMAND_STOP ? playback_limit_ : setting_limit_;
   return log_->propose(limit_rate(
       [request = std::move(request)](const pb::RoomRecord& record) {
         return decide_command(record, request);
@@ -69,7 +69,7 @@ Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest re
   const auto self = shared_from_this();
   auto proposal =
       limit_rate([request](const pb::RoomRecord& record) { return decide_join(record, request); },
-                 membership_limit_);
+                 join_limit_);
   const Result<pb::RoomEvent> event = co_await log_->propose(std::move(proposal));
   if (!event) co_return event.error();
   const pb::Member* member = protocol::find_member(get_state(), request.claims().user_id());
@@ -103,6 +103,13 @@ Result<pb::RoomStatus> RoomController::get_status() const {
     *member_status.mutable_link() = make_link_report(seat);
   }
   return status;
+}
+
+Duration RoomController::get_unfinished_take_age() const {
+  const auto& takes = log_->get_record().open_takes();
+  if (takes.empty() || takes[0].stop_sequence() == 0) return {};
+  return std::max(Duration(),
+                  get_room_time() - get_tick_start(takes[0].segments().rbegin()->start_tick()));
 }
 
 void RoomController::receive_sync(pb::SyncRoomRequest request) {

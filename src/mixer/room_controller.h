@@ -27,6 +27,8 @@ class RoomController final : public RoomLog::Owner,
   Future<Result<pb::RoomEvent>> apply_command(pb::RoomCommandRequest request);
   Future<Result<pb::JoinGrant>> join_member(pb::RoomJoinRequest request);
   [[nodiscard]] Result<pb::RoomStatus> get_status() const;
+  /// Time since the oldest stopped, unfinished take ended; 0 if there is none.
+  [[nodiscard]] Duration get_unfinished_take_age() const;
   void receive_sync(pb::SyncRoomRequest request);
   void receive_notice(const Notice& notice);
   void remove_room();
@@ -85,7 +87,8 @@ class RoomController final : public RoomLog::Owner,
   /// With these limits a command's id stays among the recent events for as long as it is retried,
   /// and the segments that are announced at one time fit in a Timeline.
   TokenBucket playback_limit_{3, 10};
-  TokenBucket membership_limit_{3, 24};
+  TokenBucket setting_limit_{2, 16};
+  TokenBucket join_limit_{2, 16};
 
   /// By endpoint id: the sequence number that a standby has, or is being sent.
   std::map<uint32_t, uint32_t> synced_sequences_;

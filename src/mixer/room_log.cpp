@@ -170,6 +170,8 @@ Future<> RoomLog::write_batch(pb::RoomRecord draft, bool must_write) {
   Status status;
   if (must_write || draft.state().sequence() != record_.state().sequence()) {
     status = co_await commit_and_announce(std::move(draft));
+  } else if (std::ranges::any_of(batch, &Request::is_rejected_by_state)) {
+    status = co_await confirm_revision();
   }
   if (status.has_error(ErrorCode::kConflict)) {
     requests_.insert(requests_.begin(), batch.begin(), batch.end());
@@ -185,6 +187,14 @@ Future<> RoomLog::write_batch(pb::RoomRecord draft, bool must_write) {
     request.promise.resolve(std::move(request.decision));
   }
   co_return Unit();
+}
+
+Future<Status> RoomLog::confirm_revision() {
+  const auto entry = co_await environment_.key_value_store.get(key_);
+  if (!entry) co_return Error{ErrorCode::kUnavailable, entry.error().message};
+  if (entry->revision == revision_) co_return Status();
+  revision_.reset();
+  co_return Error{ErrorCode::kConflict, "another mixer has written the room's record"};
 }
 
 Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {

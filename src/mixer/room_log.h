@@ -53,6 +53,11 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
 
  private:
   struct Request {
+    [[nodiscard]] bool is_rejected_by_state() const {
+      return decision.has_error(ErrorCode::kConflict) ||
+             decision.has_error(ErrorCode::kPermissionDenied);
+    }
+
     Proposal proposal;
     Promise<Result<pb::RoomEvent>> promise;
     Result<pb::RoomEvent> decision;
@@ -70,6 +75,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   Detached run_writer();
   Future<Result<pb::RoomRecord>> load_draft();
   Future<> write_batch(pb::RoomRecord draft, bool must_write);
+  /// Keeps a primary that has been replaced unawares from rejecting a request on stale state.
+  Future<Status> confirm_revision();
   Future<Status> commit_and_announce(pb::RoomRecord draft);
   void fail_requests(const Error& error);
 

@@ -1,0 +1,64 @@
+#include "mixer/mixer_metrics.h"
+
+#include <fmt/format.h>
+
+namespace cuckoo::mixer {
+
+void ControlStatistics::count_command(const Result<pb::RoomEvent>& outcome, Duration duration) {
+  if (outcome) {
+    ++applied_commands;
+  } else if (outcome.has_error(ErrorCode::kUnknownOutcome)) {
+    ++unknown_commands;
+  } else {
+    ++rejected_commands;
+  }
+  slow_commands += duration > 1s;
+}
+
+void append_mixer_metrics(const pb::MixerLoad& load, const ControlStatistics& control,
+                          std::span<const ThreadCounters> threads, Metrics& metrics) {
+  const auto add_metric = [&](std::string_view name, std::string help, auto value) {
+    metrics.push_back(
+        {fmt::format("cuckoo_mixer_{}", name), std::move(help), static_cast<double>(value)});
+  };
+  const auto sum_counter = [&](uint64_t ThreadCounters::* counter) {
+    uint64_t sum = 0;
+    for (const ThreadCounters& counters : threads) sum += counters.*counter;
+    return sum;
+  };
+  add_metric("seat_capacity", "Seats that the mixer admits", load.seat_capacity());
+  add_metric("reserved_seats", "Seats of the rooms that it serves", load.reserved_seats());
+  add_metric("rooms", "Rooms of which it is the primary", load.room_count());
+  add_metric("standby_rooms", "Rooms of which it is a standby", load.standby_room_count());
+  add_metric("members", "Members of the rooms that it serves", load.member_count());
+  add_metric("heartbeat_peers", "Mix threads with which it exchanges heartbeats",
+             sum_counter(&ThreadCounters::heartbeat_peers));
+  add_metric("received_packets_total", "Datagrams received",
+             sum_counter(&ThreadCounters::received_packets));
+  add_metric("rejected_packets_total", "Malformed, forged, replayed or excess datagrams",
+             sum_counter(&ThreadCounters::rejected_packets));
+  add_metric("sent_mixes_total", "Mix frames sent", sum_counter(&ThreadCounters::sent_mixes));
+  add_metric("late_mixes_total", "Mix frames begun over 5 ms late, or skipped",
+             sum_counter(&ThreadCounters::late_mixes));
+  add_metric("mixed_frames_total", "Singers' frames that met the deadline",
+             sum_counter(&ThreadCounters::mixed_frames));
+  add_metric("concealed_frames_total", "Singers' frames that were concealed",
+             sum_counter(&ThreadCounters::concealed_frames));
+  add_metric("shed_frames_total", "Frames that clients were left to resend",
+             sum_counter(&ThreadCounters::shed_frames));
+  add_metric("takeovers_total", "Rooms taken over from a failed primary", load.takeover_count());
+  add_metric("handovers_total", "Rooms received from a draining primary",
+             sum_counter(&ThreadCounters::handovers));
+  add_metric("admission_closed", "1 while rooms are refused whatever the free seats",
+             !load.refusal_reason().empty());
+  add_metric("applied_commands_total", "Commands applied", control.applied_commands);
+  add_metric("rejected_commands_total", "Commands rejected", control.rejected_commands);
+  add_metric("unknown_commands_total", "Commands of unknown outcome", control.unknown_commands);
+  add_metric("slow_commands_total", "Commands that took over 1 s", control.slow_commands);
+  add_metric("rooms_missing_standbys", "Rooms with fewer than two standbys",
+             control.rooms_missing_standbys);
+  add_metric("oldest_unfinished_take_seconds", "Time since the stop of the oldest unfinished take",
+             to_seconds(control.oldest_unfinished_take));
+}
+
+}  // namespace cuckoo::mixer

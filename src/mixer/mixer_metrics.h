@@ -1,0 +1,26 @@
+#pragma once
+
+#include <span>
+
+#include "common/metrics.h"
+#include "mix_thread/thread_context.h"
+#include "protocol/mixer_rpc.pb.h"
+
+namespace cuckoo::mixer {
+
+/// What the control thread counts.
+struct ControlStatistics {
+  void count_command(const Result<pb::RoomEvent>& outcome, Duration duration);
+
+  uint64_t applied_commands = 0;
+  uint64_t rejected_commands = 0;
+  uint64_t unknown_commands = 0;
+  uint64_t slow_commands = 0;
+  uint64_t rooms_missing_standbys = 0;
+  Duration oldest_unfinished_take{};
+};
+
+void append_mixer_metrics(const pb::MixerLoad& load, const ControlStatistics& control,
+                          std::span<const ThreadCounters> threads, Metrics& metrics);
+
+}  // namespace cuckoo::mixer
