@@ -1,1 +1,1 @@
-cuckoo_add_module(api_client DEPENDS cuckoo_api)
+cuckoo_add_module(api_client DEPENDS cuckoo_api TEST_DEPENDS cuckoo_simulator)

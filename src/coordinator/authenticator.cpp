@@ -2,6 +2,8 @@
 
 #include <strings.h>
 
+#include <algorithm>
+
 #include "coordinator/coordinator.pb.h"
 
 namespace cuckoo::coordinator {
@@ -22,16 +24,16 @@ Result<std::string> get_bearer_token(const http::Headers& headers, const std::st
 
 }  // namespace
 
-Authenticator::Authenticator(const Scheduler& scheduler, const protocol::Key& cluster_secret,
-                             const std::vector<std::string>& api_keys)
-    : scheduler_(scheduler), cluster_secret_(cluster_secret) {
-  for (const std::string& api_key : api_keys) {
+Authenticator::Authenticator(const Scheduler& scheduler, const CoordinatorOptions& options)
+    : scheduler_(scheduler), secrets_(options.accepted_secrets) {
+  secrets_.insert(secrets_.begin(), options.cluster_secret);
+  for (const std::string& api_key : options.api_keys) {
     api_key_hashes_.push_back(protocol::compute_sha256(as_byte_span(api_key)));
   }
 }
 
 std::string Authenticator::issue_ticket(const pb::TicketClaims& claims) const {
-  return protocol::issue_ticket(cluster_secret_, claims);
+  return protocol::issue_ticket(secrets_.front(), claims);
 }
 
 std::string Authenticator::issue_link(TakeId take_id, int64_t expires_unix_ms) const {
@@ -39,7 +41,7 @@ std::string Authenticator::issue_link(TakeId take_id, int64_t expires_unix_ms) c
   claims.set_room_id(take_id.room_id);
   claims.set_take_number(take_id.number);
   claims.set_expires_unix_ms(expires_unix_ms);
-  return protocol::sign_token(cluster_secret_, kLinkLabel, claims.SerializeAsString());
+  return protocol::sign_token(secrets_.front(), kLinkLabel, claims.SerializeAsString());
 }
 
 Status Authenticator::verify_api_key(const http::Headers& headers) const {
@@ -55,11 +57,18 @@ Status Authenticator::verify_api_key(const http::Headers& headers) const {
 Result<pb::TicketClaims> Authenticator::verify_ticket(const http::Headers& headers) const {
   const Result<std::string> token = get_bearer_token(headers, "TICKET");
   if (!token) return token.error();
-  return protocol::verify_ticket(cluster_secret_, *token, scheduler_.get_wall_time());
+  const auto signer =
+      std::ranges::find_if(secrets_.begin(), secrets_.end() - 1, [&](const auto& secret) {
+        return static_cast<bool>(protocol::verify_ticket(secret, *token, WallTime()));
+      });
+  return protocol::verify_ticket(*signer, *token, scheduler_.get_wall_time());
 }
 
 Status Authenticator::verify_link(std::string_view token, TakeId take_id) const {
-  const auto payload = protocol::open_token(cluster_secret_, kLinkLabel, token);
+  std::optional<std::string> payload;
+  for (const protocol::Key& secret : secrets_) {
+    if (!payload) payload = protocol::open_token(secret, kLinkLabel, token);
+  }
   pb::LinkClaims claims;
   if (!payload || !claims.ParseFromString(*payload)) {
     return Error{ErrorCode::kUnauthenticated, "the link's token was not issued by this cluster"};

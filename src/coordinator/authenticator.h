@@ -2,7 +2,7 @@
 
 #include "common/ids.h"
 #include "common/scheduler.h"
-#include "http/http.h"
+#include "coordinator/coordinator.h"
 #include "protocol/ticket.h"
 
 namespace cuckoo::coordinator {
@@ -10,8 +10,7 @@ namespace cuckoo::coordinator {
 /// Issues and verifies the API's three credentials: the API key, member tickets and take links.
 class Authenticator {
  public:
-  Authenticator(const Scheduler& scheduler, const protocol::Key& cluster_secret,
-                const std::vector<std::string>& api_keys);
+  Authenticator(const Scheduler& scheduler, const CoordinatorOptions& options);
 
   [[nodiscard]] std::string issue_ticket(const pb::TicketClaims& claims) const;
   [[nodiscard]] std::string issue_link(TakeId take_id, int64_t expires_unix_ms) const;
@@ -23,7 +22,8 @@ class Authenticator {
 
  private:
   const Scheduler& scheduler_;
-  protocol::Key cluster_secret_;
+  /// The first one signs.
+  std::vector<protocol::Key> secrets_;
   /// Hashes, so that a comparison's time reveals nothing about a key's length.
   std::vector<protocol::Key> api_key_hashes_;
 };

@@ -15,7 +15,7 @@ class CoordinatorService final : public Coordinator {
                      CoordinatorOptions options)
       : directory_(directory),
         store_(store::create_store_client(environment)),
-        authenticator_(environment.scheduler, options.cluster_secret, options.api_keys),
+        authenticator_(environment.scheduler, options),
         monitor_(environment, directory),
         feed_(environment, directory),
         index_(environment, feed_),

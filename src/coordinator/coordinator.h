@@ -24,6 +24,8 @@ struct RenderWorkers {
 struct CoordinatorOptions {
   /// Signs tickets and links.
   protocol::Key cluster_secret{};
+  /// Tickets and links signed with these are valid too, while the secret is rotated.
+  std::vector<protocol::Key> accepted_secrets;
   /// Any one of these is accepted, so that a key can be rotated without downtime.
   std::vector<std::string> api_keys;
   RenderWorkers render_workers;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "coordinator/room_index.h"
 
@@ -30,6 +31,21 @@ double get_utilization(const MixerMonitor::Mixer& mixer) {
 bool has_free_seats(const MixerMonitor::Mixer& mixer, uint32_t seat_count) {
   return mixer.load->refusal_reason().empty() && seat_count < mixer.refused_seat_count &&
          mixer.load->reserved_seats() + seat_count <= mixer.load->seat_capacity();
+}
+
+/// Draws in proportion to capacity. Uniform draws give one of N mixers at most 2/N of the rooms,
+/// however large it is.
+const MixerPointer& extract_candidate(std::vector<const MixerPointer*>& candidates,
+                                      Random& random) {
+  std::vector<uint64_t> weight_sums(candidates.size());
+  std::transform_inclusive_scan(
+      candidates.begin(), candidates.end(), weight_sums.begin(), std::plus(),
+      [](const MixerPointer* mixer) { return uint64_t{(*mixer)->load->seat_capacity()} + 1; });
+  const auto drawn = std::ranges::upper_bound(weight_sums, random.draw_index(weight_sums.back()));
+  const MixerPointer* mixer =
+      std::exchange(candidates[drawn - weight_sums.begin()], candidates.back());
+  candidates.pop_back();
+  return *mixer;
 }
 
 }  // namespace
@@ -69,9 +85,8 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
       }
     }
     if (candidates.size() < 2) return candidates.empty() ? nullptr : *candidates[0];
-    std::swap(candidates[environment_.random.draw_index(candidates.size())], candidates.back());
-    const MixerPointer& first = *candidates.back();
-    const MixerPointer& second = *candidates[environment_.random.draw_index(candidates.size() - 1)];
+    const MixerPointer& first = extract_candidate(candidates, environment_.random);
+    const MixerPointer& second = extract_candidate(candidates, environment_.random);
     return get_utilization(*first) <= get_utilization(*second) ? first : second;
   }
 

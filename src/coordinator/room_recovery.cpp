@@ -29,8 +29,9 @@ RoomRecovery::RoomRecovery(Environment environment, const metadata::NodeDirector
   sweep_rooms();
 }
 
-Future<bool> RoomRecovery::is_room_lost(RoomId room_id, pb::Placement placement) {
-  if (!directory_.is_connected()) co_return false;
+Future<RoomRecovery::ProbeResult> RoomRecovery::probe_room(RoomId room_id,
+                                                           pb::Placement placement) {
+  if (!directory_.is_connected()) co_return ProbeResult::kUnknown;
   pb::RoomStatusRequest request;
   request.set_room_id(room_id);
   for (const pb::MixerEndpoint& endpoint : placement.mixers()) {
@@ -38,16 +39,17 @@ Future<bool> RoomRecovery::is_room_lost(RoomId room_id, pb::Placement placement)
     if (!mixer) continue;
     const Result<pb::RoomStatus> status = co_await environment_.transport.call<pb::RoomStatus>(
         mixer->node.rpc_address(), request, kProbeTimeout);
-    if (!status.has_error(ErrorCode::kNotFound)) co_return false;
+    if (status) co_return ProbeResult::kServed;
+    if (!status.has_error(ErrorCode::kNotFound)) co_return ProbeResult::kUnknown;
   }
-  co_return true;
+  co_return ProbeResult::kLost;
 }
 
 Future<bool> RoomRecovery::recover_if_lost(pb::RoomState state, RoomTimeEstimate estimate) {
   if (!recovering_rooms_.insert(state.room_id()).second) co_return false;
   bool is_recovered = false;
-  const bool is_lost = co_await is_room_lost(state.room_id(), state.placement());
-  if (is_lost) {
+  const ProbeResult result = co_await probe_room(state.room_id(), state.placement());
+  if (result == ProbeResult::kLost) {
     const Result<pb::RoomState> recovered = co_await placer_.recover_room(state, estimate);
     is_recovered = recovered && recovered->placement().epoch() != state.placement().epoch();
     if (is_recovered) {
@@ -99,11 +101,11 @@ Future<> RoomRecovery::sweep_room(RoomId room_id) {
   if (entry == nullptr) co_return Unit();
   const metadata::Revision revision = entry->revision;
   const Time probe_time = environment_.scheduler.now();
-  const bool is_lost = co_await is_room_lost(room_id, entry->record.state().placement());
+  const ProbeResult result = co_await probe_room(room_id, entry->record.state().placement());
   entry = index_.find_room(room_id);
   if (entry == nullptr || entry->revision != revision) co_return Unit();
-  if (!is_lost) {
-    entry->confirmed_at = probe_time;
+  if (result != ProbeResult::kLost) {
+    if (result == ProbeResult::kServed) entry->confirmed_at = probe_time;
     entry->lost_since.reset();
   } else if (!entry->lost_since) {
     entry->lost_since = probe_time;

@@ -21,7 +21,9 @@ class RoomRecovery {
   [[nodiscard]] uint64_t get_recovered_count() const { return recovered_count_; }
 
  private:
-  Future<bool> is_room_lost(RoomId room_id, pb::Placement placement);
+  enum class ProbeResult { kServed, kLost, kUnknown };
+
+  Future<ProbeResult> probe_room(RoomId room_id, pb::Placement placement);
   Detached sweep_rooms();
   std::vector<RoomId> select_rooms_to_probe();
   Future<> sweep_room(RoomId room_id);

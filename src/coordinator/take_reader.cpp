@@ -126,7 +126,8 @@ Future<Result<api::FramePage>> TakeReader::read_frames(TakeId take_id,
   const Stamp end_stamp{range.segment, range.first_frame_index + range.frame_count};
   api::FramePage page;
   for (Stamp stamp{range.segment, range.first_frame_index}; stamp < end_stamp;) {
-    Result<pb::StemPage> stem_page = co_await store_.read_stem(take_id, range.member_id, stamp);
+    Result<pb::StemPage> stem_page = co_await store_.read_stem(
+        take_id, range.member_id, stamp, end_stamp.frame_index - stamp.frame_index);
     if (!stem_page) co_return stem_page.error();
     for (pb::StemFrame& frame : *stem_page->mutable_frames()) {
       if (Stamp{frame.segment(), frame.frame_index()} >= end_stamp) break;

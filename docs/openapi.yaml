@@ -1,0 +1,782 @@
+openapi: 3.1.0
+info:
+  title: Cuckoo Stage HTTP API
+  version: "1"
+  description: Served by every coordinator. api.md explains retries, paging, events and limits.
+servers:
+  - url: http://127.0.0.1:7400
+security:
+  - ApiKey: []
+
+paths:
+  /v1/status:
+    get:
+      operationId: get_status
+      summary: List the nodes and the capacity
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{node_id}/drain:
+    post:
+      operationId: drain_node
+      summary: Start draining a mixer or store; repeat until its state is drained
+      parameters:
+        - $ref: "#/components/parameters/NodeId"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms:
+    post:
+      operationId: create_room
+      summary: Admit a room, or refuse it with no_capacity
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewRoom"}}}
+      responses:
+        "201":
+          description: Created
+          content: {application/json: {schema: {$ref: "#/components/schemas/Room"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: list_rooms
+      summary: List the rooms by id
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/PageToken"
+        - $ref: "#/components/parameters/Primary"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/RoomPage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room_id}:
+    get:
+      operationId: get_room
+      summary: Show a room with each member's link quality
+      parameters:
+        - $ref: "#/components/parameters/RoomId"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Room"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room_id}/tickets:
+    post:
+      operationId: create_ticket
+      summary: Issue the ticket with which one user joins the room
+      parameters:
+        - $ref: "#/components/parameters/RoomId"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewTicket"}}}
+      responses:
+        "201":
+          description: Created
+          content: {application/json: {schema: {$ref: "#/components/schemas/Ticket"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room_id}/commands:
+    post:
+      operationId: send_command
+      summary: Apply a command as the app's backend
+      parameters:
+        - $ref: "#/components/parameters/RoomId"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Command"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/RoomEvent"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room_id}/takes:
+    get:
+      operationId: list_room_takes
+      summary: List a room's open and finished takes, oldest first
+      parameters:
+        - $ref: "#/components/parameters/RoomId"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/PageToken"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/TakePage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/member/join:
+    post:
+      operationId: join_room
+      summary: Take or regain a seat in the ticket's room
+      security: [Ticket: []]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/JoinRequest"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/JoinGrant"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/member/commands:
+    post:
+      operationId: send_member_command
+      summary: Apply a command as the ticket's member
+      security: [Ticket: []]
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Command"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/RoomEvent"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/events:
+    get:
+      operationId: list_events
+      summary: Read the feed of room, member and take events
+      parameters:
+        - $ref: "#/components/parameters/Cursor"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/WaitSeconds"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/takes/{take_id}:
+    get:
+      operationId: get_take
+      summary: Show a take and, once it is finished, its manifest
+      security: [ApiKey: [], LinkToken: []]
+      parameters:
+        - $ref: "#/components/parameters/TakeId"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Take"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: delete_take
+      summary: Delete a finished take
+      parameters:
+        - $ref: "#/components/parameters/TakeId"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/takes/{take_id}/links:
+    post:
+      operationId: create_link
+      summary: Sign an expiring link to the take
+      parameters:
+        - $ref: "#/components/parameters/TakeId"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewLink"}}}
+      responses:
+        "201":
+          description: Created
+          content: {application/json: {schema: {$ref: "#/components/schemas/Link"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/takes/{take_id}/mix:
+    get:
+      operationId: get_mix
+      summary: Download the mix of all singers
+      security: [ApiKey: [], LinkToken: []]
+      parameters:
+        - $ref: "#/components/parameters/TakeId"
+        - $ref: "#/components/parameters/Format"
+        - $ref: "#/components/parameters/GainDb"
+        - $ref: "#/components/parameters/OffsetMs"
+        - $ref: "#/components/parameters/Range"
+      responses:
+        "200": {$ref: "#/components/responses/Audio"}
+        "206": {$ref: "#/components/responses/Audio"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/takes/{take_id}/stems/{member_id}:
+    get:
+      operationId: get_stem
+      summary: Download one singer's stem
+      security: [ApiKey: [], LinkToken: []]
+      parameters:
+        - $ref: "#/components/parameters/TakeId"
+        - $ref: "#/components/parameters/MemberId"
+        - $ref: "#/components/parameters/Format"
+        - $ref: "#/components/parameters/Range"
+      responses:
+        "200": {$ref: "#/components/responses/Audio"}
+        "206": {$ref: "#/components/responses/Audio"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/takes/{take_id}/peaks:
+    get:
+      operationId: get_peaks
+      summary: Get each stem's waveform
+      security: [ApiKey: [], LinkToken: []]
+      parameters:
+        - $ref: "#/components/parameters/TakeId"
+        - $ref: "#/components/parameters/BucketCount"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/TakePeaks"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/takes/{take_id}/frames:
+    get:
+      operationId: list_frames
+      summary: List every stored frame, by member and then by stamp
+      parameters:
+        - $ref: "#/components/parameters/TakeId"
+        - $ref: "#/components/parameters/PageToken"
+      responses:
+        "200": {$ref: "#/components/responses/Frames"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/takes/{take_id}/stems/{member_id}/frames:
+    get:
+      operationId: read_frames
+      summary: Read one singer's frames in a range of positions
+      parameters:
+        - $ref: "#/components/parameters/TakeId"
+        - $ref: "#/components/parameters/MemberId"
+        - $ref: "#/components/parameters/Segment"
+        - $ref: "#/components/parameters/FirstFrameIndex"
+        - $ref: "#/components/parameters/FrameCount"
+      responses:
+        "200": {$ref: "#/components/responses/Frames"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/users/{user_id}:
+    delete:
+      operationId: erase_user
+      summary: Remove the user's audio, name and id from every finished take
+      parameters:
+        - $ref: "#/components/parameters/UserId"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Erasure"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/users/{user_id}/takes:
+    get:
+      operationId: list_user_takes
+      summary: List the user's finished takes, newest first
+      parameters:
+        - $ref: "#/components/parameters/UserId"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/PageToken"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/TakePage"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    ApiKey: {type: http, scheme: bearer, description: The api_key of client.toml.}
+    Ticket: {type: http, scheme: bearer, description: From create_ticket.}
+    LinkToken: {type: apiKey, in: query, name: token, description: From create_link.}
+
+  parameters:
+    RoomId:
+      name: room_id
+      in: path
+      required: true
+      schema: {$ref: "#/components/schemas/Id"}
+    TakeId:
+      name: take_id
+      in: path
+      required: true
+      schema: {type: string, pattern: "^[0-9a-f]{16}-[0-9]+$"}
+    MemberId:
+      name: member_id
+      in: path
+      required: true
+      schema: {type: integer}
+    UserId:
+      name: user_id
+      in: path
+      required: true
+      schema: {type: string}
+    NodeId:
+      name: node_id
+      in: path
+      required: true
+      schema: {type: string}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: Makes a retry return the first result.
+      schema: {type: string, minLength: 1, maxLength: 255}
+    Range:
+      name: Range
+      in: header
+      description: One byte range. If-Range is honoured.
+      schema: {type: string}
+    Limit:
+      name: limit
+      in: query
+      schema: {type: integer, minimum: 1, maximum: 1000, default: 100}
+    PageToken:
+      name: page_token
+      in: query
+      description: The previous page's next_page_token.
+      schema: {type: string}
+    Primary:
+      name: primary
+      in: query
+      description: Lists only the rooms of this mixer.
+      schema: {type: string}
+    Cursor:
+      name: cursor
+      in: query
+      description: The previous page's cursor. Without it, the feed starts now.
+      schema: {type: string}
+    WaitSeconds:
+      name: wait_s
+      in: query
+      description: How long to wait for the first event.
+      schema: {type: integer, minimum: 0, maximum: 25, default: 0}
+    Format:
+      name: format
+      in: query
+      schema: {type: string, enum: [wav, flac, opus], default: wav}
+    GainDb:
+      name: gain_db
+      in: query
+      description: Gains from -120 to 24, by member id.
+      schema: {type: string, examples: ["1:-6,2:3"]}
+    OffsetMs:
+      name: offset_ms
+      in: query
+      description: Delays from -1000 to 1000, by member id.
+      schema: {type: string, examples: ["2:-40"]}
+    BucketCount:
+      name: bucket_count
+      in: query
+      schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}
+    Segment:
+      name: segment
+      in: query
+      required: true
+      schema: {type: integer, minimum: 0}
+    FirstFrameIndex:
+      name: first_frame_index
+      in: query
+      required: true
+      schema: {type: integer, minimum: 0, maximum: 720000}
+    FrameCount:
+      name: frame_count
+      in: query
+      required: true
+      schema: {type: integer, minimum: 1, maximum: 3000}
+
+  responses:
+    Error:
+      description: Any status from 400 up.
+      headers:
+        Retry-After: {description: "Seconds; with 429, 503 and 504.", schema: {type: integer}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}
+    Audio:
+      description: 48 kHz mono, in which time 0 is song position 0.
+      content: {audio/wav: {}, audio/flac: {}, audio/ogg: {}}
+    Frames:
+      description: JSON, or with the Accept header application/x-protobuf a cuckoo.api.FramePage.
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/FramePage"}}
+        application/x-protobuf: {}
+
+  schemas:
+    Id: {type: string, pattern: "^[0-9a-f]{16}$"}
+    ErrorResponse:
+      type: object
+      properties:
+        error: {$ref: "#/components/schemas/ErrorDetail"}
+    ErrorDetail:
+      type: object
+      required: [code, message]
+      properties:
+        code:
+          type: string
+          enum: [invalid_argument, unauthenticated, permission_denied, not_found, conflict,
+                 rate_limited, no_capacity, unavailable, unknown_outcome, data_loss, internal]
+        message: {type: string}
+    FramePage:
+      type: object
+      required: [frames]
+      properties:
+        frames: {type: array, items: {$ref: "#/components/schemas/Frame"}}
+        next_page_token: {type: string}
+    Frame:
+      type: object
+      required: [member_id, segment, frame_index, payload]
+      properties:
+        member_id: {type: integer}
+        segment: {type: integer}
+        frame_index: {type: integer}
+        payload: {type: string, contentEncoding: base64, description: An Opus packet.}
+    ClusterStatus:
+      type: object
+      required: [nodes, seat_capacity, reserved_seats, room_count, member_count, takeover_count]
+      properties:
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        seat_capacity: {type: integer}
+        reserved_seats: {type: integer}
+        room_count: {type: integer}
+        member_count: {type: integer}
+        takeover_count: {type: integer, format: int64}
+    Node:
+      type: object
+      required: [id, role, pid, state, rack, address]
+      properties:
+        id: {type: string}
+        role: {$ref: "#/components/schemas/NodeRole"}
+        pid: {type: integer}
+        state: {$ref: "#/components/schemas/NodeState"}
+        rack: {type: string}
+        address: {type: string}
+        load: {$ref: "#/components/schemas/MixerLoad"}
+        usage: {$ref: "#/components/schemas/StoreUsage"}
+    NodeRole:
+      type: string
+      enum: [mixer, store, coordinator]
+    NodeState:
+      type: string
+      enum: [up, draining, drained, unreachable, catching_up]
+    MixerLoad:
+      type: object
+      required: [seat_capacity, reserved_seats, room_count, member_count, standby_room_count,
+                 takeover_count, refusal_reason, thread_count, thread_seat_limit]
+      properties:
+        seat_capacity: {type: integer, description: Excludes the failover reserve.}
+        reserved_seats: {type: integer}
+        room_count: {type: integer}
+        member_count: {type: integer}
+        standby_room_count: {type: integer}
+        takeover_count: {type: integer, format: int64}
+        refusal_reason: {type: string, description: Not empty while admission is closed.}
+        thread_count: {type: integer}
+        thread_seat_limit: {type: integer}
+    StoreUsage:
+      type: object
+      required: [group_count, free_bytes, capacity_bytes, incomplete_take_count]
+      properties:
+        group_count: {type: integer}
+        free_bytes: {type: integer, format: int64}
+        capacity_bytes: {type: integer, format: int64}
+        incomplete_take_count: {type: integer, format: int64}
+    NewRoom:
+      type: object
+      properties:
+        seat_count: {type: integer, minimum: 2, maximum: 8, default: 8}
+        preset: {$ref: "#/components/schemas/Preset", default: balanced}
+        only_hosts_command: {type: boolean}
+    Preset:
+      type: string
+      enum: [balanced, low_latency, smooth]
+    Room:
+      type: object
+      required: [room_id, sequence, primary, standbys, playback, is_closed, members]
+      properties:
+        room_id: {$ref: "#/components/schemas/Id"}
+        sequence: {type: integer, description: Of the last applied command.}
+        settings: {$ref: "#/components/schemas/RoomSettings"}
+        primary: {type: string, description: A mixer's node id.}
+        standbys: {type: array, items: {type: string}}
+        playback: {$ref: "#/components/schemas/Playback"}
+        take_id: {type: string}
+        song: {$ref: "#/components/schemas/Song"}
+        is_closed: {type: boolean}
+        members: {type: array, items: {$ref: "#/components/schemas/RoomMember"}}
+        frame_index: {type: integer, description: The song position in 20 ms frames.}
+        deadline_us: {type: integer, description: From a frame's end to its mix.}
+    RoomSettings:
+      type: object
+      required: [seat_count, preset, only_hosts_command]
+      properties:
+        seat_count: {type: integer}
+        preset: {$ref: "#/components/schemas/Preset"}
+        only_hosts_command: {type: boolean}
+    Playback:
+      type: string
+      enum: [stopped, playing, paused]
+    Song:
+      type: object
+      properties:
+        id: {type: string}
+        track_hash: {type: string, description: The app's hash of the backing track.}
+        frame_count: {type: integer, description: The take ends here. With 0 it ends only by stop.}
+    RoomMember:
+      type: object
+      required: [id, user_id, name, role, is_ready, is_muted, gain_db]
+      properties:
+        id: {type: integer}
+        user_id: {type: string}
+        name: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+        is_ready: {type: boolean, description: Has the chosen song's track.}
+        is_muted: {type: boolean}
+        gain_db: {type: number}
+        is_connected: {type: boolean}
+        link: {$ref: "#/components/schemas/LinkReport"}
+    Role:
+      type: string
+      enum: [listener, singer, host]
+    LinkReport:
+      type: object
+      required: [round_trip_us, uplink_delay_us, playout_delay_us, drift_ppm, mixed_frames,
+                 concealed_frames, late_frames, playout_concealed_frames, longest_gap_ms]
+      properties:
+        round_trip_us: {type: integer}
+        uplink_delay_us: {type: integer}
+        playout_delay_us: {type: integer, description: From a frame's start to its playout.}
+        drift_ppm: {type: integer}
+        mixed_frames: {type: integer}
+        concealed_frames: {type: integer, description: Missed the mix; late or lost.}
+        late_frames: {type: integer}
+        playout_concealed_frames: {type: integer}
+        longest_gap_ms: {type: integer}
+    RoomPage:
+      type: object
+      required: [rooms]
+      properties:
+        rooms: {type: array, items: {$ref: "#/components/schemas/Room"}}
+        next_page_token: {type: string}
+    NewTicket:
+      type: object
+      required: [user_id]
+      properties:
+        user_id: {type: string, description: The app's own id; 1 to 128 bytes.}
+        name: {type: string, description: 1 to 128 bytes. Defaults to user_id.}
+        role: {$ref: "#/components/schemas/Role", default: singer}
+        expires_in_s: {type: integer, minimum: 1, maximum: 604800, default: 43200}
+    Ticket:
+      type: object
+      required: [ticket, expires_unix_ms]
+      properties:
+        ticket: {type: string}
+        expires_unix_ms: {type: integer, format: int64}
+    Command:
+      type: object
+      required: [kind]
+      properties:
+        id: {$ref: "#/components/schemas/Id", description: Random. A retry carries the same id.}
+        kind: {$ref: "#/components/schemas/CommandKind"}
+        frame_index: {type: integer, minimum: 0, maximum: 719999}
+        user_id: {type: string, description: The member concerned. Defaults to the sender.}
+        song: {$ref: "#/components/schemas/Song"}
+        flag: {type: boolean, description: "For set_ready, set_muted and leave."}
+        gain_db: {type: number, minimum: -40, maximum: 12}
+        take_number: {type: integer, description: Set only by mixers.}
+    CommandKind:
+      type: string
+      enum: [play, pause, seek, stop, join, leave, remove, close, set_song, set_ready, set_muted,
+             set_gain, place, seal_take, finish_take]
+    RoomEvent:
+      type: object
+      required: [sequence]
+      properties:
+        sequence: {type: integer}
+        command: {$ref: "#/components/schemas/Command"}
+        segment: {$ref: "#/components/schemas/Segment"}
+        member: {$ref: "#/components/schemas/Member"}
+        placement: {$ref: "#/components/schemas/Placement"}
+    Segment:
+      type: object
+      required: [sequence, start_tick, take_number, start_frame_index, left_frame_index]
+      properties:
+        sequence: {type: integer}
+        start_tick: {type: integer}
+        take_number: {type: integer, description: 0 while members talk.}
+        start_frame_index: {type: integer}
+        left_frame_index: {type: integer}
+    Member:
+      type: object
+      required: [id, seat_index, user_id, name, role, join_sequence, instance_id, first_tick,
+                 is_muted, gain_db, is_ready]
+      properties:
+        id: {type: integer}
+        seat_index: {type: integer}
+        user_id: {type: string}
+        name: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+        join_sequence: {type: integer}
+        instance_id: {$ref: "#/components/schemas/Id"}
+        first_tick: {type: integer}
+        is_muted: {type: boolean}
+        gain_db: {type: number}
+        is_ready: {type: boolean}
+    Placement:
+      type: object
+      required: [epoch, mixers]
+      properties:
+        epoch: {$ref: "#/components/schemas/Id"}
+        mixers: {type: array, items: {$ref: "#/components/schemas/MixerEndpoint"}}
+    MixerEndpoint:
+      type: object
+      required: [id, node_id, media_addresses]
+      properties:
+        id: {type: integer, format: int64}
+        node_id: {type: string}
+        media_addresses: {type: array, items: {type: string}}
+    TakePage:
+      type: object
+      required: [takes]
+      properties:
+        takes: {type: array, items: {$ref: "#/components/schemas/TakeSummary"}}
+        next_page_token: {type: string}
+    TakeSummary:
+      type: object
+      required: [take_id, state, started_unix_ms]
+      properties:
+        take_id: {type: string}
+        state: {$ref: "#/components/schemas/TakeState"}
+        started_unix_ms: {type: integer, format: int64}
+    TakeState:
+      type: string
+      enum: [recording, saving, finished]
+    JoinRequest:
+      type: object
+      required: [instance_id]
+      properties:
+        instance_id: {$ref: "#/components/schemas/Id", description: Random per run of the app.}
+        is_resumption: {type: boolean, description: This instance has joined before.}
+        room_time_ns:
+          type: integer
+          format: int64
+          description: The client's room clock; 0 if unknown.
+    JoinGrant:
+      type: object
+      required: [member_key, recent_events]
+      properties:
+        state: {$ref: "#/components/schemas/RoomState"}
+        member: {$ref: "#/components/schemas/Member"}
+        member_key: {type: string, contentEncoding: base64}
+        recent_events: {type: array, items: {$ref: "#/components/schemas/RoomEvent"}}
+    RoomState:
+      type: object
+      required: [room_id, sequence, members, segments, playback, take_number, resume_frame_index,
+                 is_closed, writable_take_numbers]
+      properties:
+        room_id: {$ref: "#/components/schemas/Id"}
+        sequence: {type: integer}
+        settings: {$ref: "#/components/schemas/RoomSettings"}
+        placement: {$ref: "#/components/schemas/Placement"}
+        members: {type: array, items: {$ref: "#/components/schemas/Member"}}
+        segments: {type: array, items: {$ref: "#/components/schemas/Segment"}}
+        playback: {$ref: "#/components/schemas/Playback"}
+        take_number: {type: integer}
+        resume_frame_index: {type: integer}
+        song: {$ref: "#/components/schemas/Song"}
+        is_closed: {type: boolean}
+        writable_take_numbers: {type: array, items: {type: integer}}
+    EventPage:
+      type: object
+      required: [events, cursor]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        cursor: {type: string}
+    Event:
+      type: object
+      required: [type, room_id, sequence]
+      properties:
+        type: {$ref: "#/components/schemas/EventType"}
+        room_id: {$ref: "#/components/schemas/Id"}
+        sequence: {type: integer, description: The room's sequence after the event.}
+        take_id: {type: string}
+        command: {$ref: "#/components/schemas/Command"}
+    EventType:
+      type: string
+      enum: [room_created, room_closed, room_moved, song_changed, playback_resumed, playback_paused,
+             position_changed, member_joined, member_left, member_removed, member_changed,
+             take_started, take_stopped, take_finished]
+    Take:
+      type: object
+      required: [take_id, state, frame_count, manifest_revision, stems]
+      properties:
+        take_id: {type: string}
+        state: {$ref: "#/components/schemas/TakeState"}
+        description: {$ref: "#/components/schemas/TakeDescription"}
+        frame_count: {type: integer, description: The length of every rendered file.}
+        manifest_revision: {type: integer, description: Rises with each erased member.}
+        stems: {type: array, items: {$ref: "#/components/schemas/Stem"}}
+    TakeDescription:
+      type: object
+      required: [room_id, number, started_unix_ms, segments, participants, stop_sequence,
+                 is_sealing]
+      properties:
+        room_id: {$ref: "#/components/schemas/Id"}
+        number: {type: integer}
+        song: {$ref: "#/components/schemas/Song"}
+        started_unix_ms: {type: integer, format: int64}
+        segments: {type: array, items: {$ref: "#/components/schemas/Segment"}}
+        participants: {type: array, items: {$ref: "#/components/schemas/Participant"}}
+        stop_sequence: {type: integer}
+        is_sealing: {type: boolean}
+    Participant:
+      type: object
+      required: [member_id, user_id, name, is_complete]
+      properties:
+        member_id: {type: integer}
+        user_id: {type: string}
+        name: {type: string}
+        is_complete: {type: boolean, description: The app confirmed that all its frames are saved.}
+        link: {$ref: "#/components/schemas/LinkReport"}
+    Stem:
+      type: object
+      required: [member_id, frame_count, sha256, ranges, holes]
+      properties:
+        member_id: {type: integer}
+        frame_count: {type: integer}
+        sha256: {type: string}
+        ranges:
+          type: array
+          items: {$ref: "#/components/schemas/FrameRun"}
+          description: The positions that have a frame.
+        holes:
+          type: array
+          items: {$ref: "#/components/schemas/FrameRun"}
+          description: The positions that were played and have none.
+    FrameRun:
+      type: object
+      required: [segment, first_frame_index, frame_count]
+      properties:
+        segment: {type: integer}
+        first_frame_index: {type: integer}
+        frame_count: {type: integer}
+    Empty:
+      type: object
+    NewLink:
+      type: object
+      properties:
+        expires_in_s: {type: integer, minimum: 1, maximum: 2592000, default: 86400}
+    Link:
+      type: object
+      required: [token, expires_unix_ms, share_path, mix_path]
+      properties:
+        token: {type: string}
+        expires_unix_ms: {type: integer, format: int64}
+        share_path: {type: string}
+        mix_path: {type: string}
+    TakePeaks:
+      type: object
+      required: [stems]
+      properties:
+        stems: {type: array, items: {$ref: "#/components/schemas/StemPeaks"}}
+    StemPeaks:
+      type: object
+      required: [member_id, peaks]
+      properties:
+        member_id: {type: integer}
+        peaks:
+          type: array
+          items: {type: number}
+          description: The largest magnitude (0 to 1) in each bucket.
+    Erasure:
+      type: object
+      required: [erased_take_count, is_complete]
+      properties:
+        erased_take_count: {type: integer}
+        is_complete: {type: boolean, description: False while the user is in an open take.}

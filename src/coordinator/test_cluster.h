@@ -1,0 +1,102 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "api_client/api_client.h"
+#include "api_client/control_channel.h"
+#include "coordinator/coordinator.h"
+#include "coordinator/test_mixer.h"
+
+namespace cuckoo::coordinator {
+
+inline const std::string kTestApiKey = "test-api-key";
+
+struct TestCoordinator : TestNode {
+  TestCoordinator(simulator::Simulation& simulation, const std::string& node_id)
+      : TestNode(simulation, node_id, pb::NODE_ROLE_COORDINATOR),
+        service(create_coordinator(node.get_environment(), directory,
+                                   {.cluster_secret = {1}, .api_keys = {"old-key", kTestApiKey}})) {
+  }
+  ~TestCoordinator() { node.process.kill(); }
+
+  Future<Result<http::Response>> serve_request(http::Request request) {
+    co_return co_await service->handle_request(std::move(request));
+  }
+
+  std::unique_ptr<Coordinator> service;
+};
+
+/// Simulated etcd and three coordinators, whose origins are their node ids.
+class ClusterTest : public testing::Test, public http::Client {
+ public:
+  ClusterTest() {
+    for (const std::string& origin : origins) restart_coordinator(origin);
+  }
+  ~ClusterTest() override { world.kill_all(); }
+
+  Future<Result<http::Response>> send_request(std::string origin, http::Request request,
+                                              Duration timeout) override {
+    TestCoordinator& server = *coordinators.at(origin);
+    return simulation.network.call<http::Response>(
+        app, &server.node.process, timeout,
+        [&server, request] { return server.serve_request(request); });
+  }
+  Future<Result<http::Response>> open_stream(std::string origin, http::Request request,
+                                             Duration timeout, Duration /*read_timeout*/) override {
+    return send_request(origin, request, timeout);
+  }
+
+  void restart_coordinator(const std::string& origin) {
+    coordinators.erase(origin);
+    coordinators[origin] = std::make_unique<TestCoordinator>(simulation, origin);
+  }
+
+  TestMixer& restart_mixer(const std::string& node_id, uint32_t seat_capacity = 80) {
+    mixers.erase(node_id);
+    return *(mixers[node_id] = std::make_unique<TestMixer>(simulation, node_id, seat_capacity));
+  }
+
+  void start_mixers(const std::vector<uint32_t>& seat_capacities) {
+    for (const uint32_t seat_capacity : seat_capacities) {
+      restart_mixer("mixer-" + std::to_string(mixers.size()), seat_capacity);
+    }
+    world.run_for(2s);
+  }
+
+  /// Sends one request to the first coordinator, by default with the API key.
+  http::Response call_api(const std::string& method, const std::string& target,
+                          const std::string& body = "", http::Headers headers = {}) {
+    headers.emplace("authorization", "Bearer " + kTestApiKey);
+    return *world.wait_for(send_request(origins[0], {method, target, headers, body}, 50s));
+  }
+
+  api::Room create_room() { return *world.wait_for(client.create_room({})); }
+
+  std::string create_ticket(RoomId room_id, const std::string& user_id) {
+    api::NewTicket ticket;
+    ticket.set_user_id(user_id);
+    return world.wait_for(client.create_ticket(room_id, ticket))->ticket();
+  }
+
+  static pb::Command make_command(pb::CommandKind kind) {
+    pb::Command command;
+    command.set_kind(kind);
+    return command;
+  }
+
+  [[nodiscard]] uint32_t count_reserved_seats() const {
+    uint32_t seat_count = 0;
+    for (const auto& [node_id, mixer] : mixers) seat_count += mixer->count_reserved_seats();
+    return seat_count;
+  }
+
+  simulator::Simulation simulation;
+  simulator::World& world = simulation.world;
+  const std::vector<std::string> origins = {"coordinator-0", "coordinator-1", "coordinator-2"};
+  std::map<std::string, std::unique_ptr<TestCoordinator>> coordinators;
+  std::map<std::string, std::unique_ptr<TestMixer>> mixers;
+  simulator::Process& app = world.create_process("app");
+  api_client::ApiClient client{app, world.get_random(), *this, origins, kTestApiKey};
+};
+
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,145 @@
+#pragma once
+
+#include "coordinator/room_index.h"
+#include "harness/simulator/simulation.h"
+#include "metadata/keys.h"
+#include "protocol/mixer_rpc.pb.h"
+#include "protocol/room_state.h"
+
+namespace cuckoo::coordinator {
+
+/// A simulated process that is registered in etcd.
+struct TestNode {
+  TestNode(simulator::Simulation& simulation, const std::string& node_id, pb::NodeRole role)
+      : node(simulation, node_id), directory(node.get_environment(), [&] {
+          pb::NodeRecord record;
+          record.set_id(node_id);
+          record.set_role(role);
+          record.set_rpc_address(node_id);
+          return record;
+        }()) {}
+
+  simulator::Node node;
+  metadata::NodeDirectory directory;
+};
+
+/// A mixer without audio or standbys, so that a test decides when a room moves.
+class TestMixer : public TestNode {
+ public:
+  TestMixer(simulator::Simulation& simulation, const std::string& node_id, uint32_t capacity)
+      : TestNode(simulation, node_id, pb::NODE_ROLE_MIXER), seat_capacity(capacity) {
+    node.transport.set_handler<pb::MixerLoadRequest>([this](const auto&) {
+      pb::MixerLoad load;
+      load.set_seat_capacity(seat_capacity);
+      load.set_reserved_seats(count_reserved_seats());
+      load.set_room_count(room_seats.size());
+      return make_ready_future<Result<pb::MixerLoad>>(load);
+    });
+    node.transport.set_handler<pb::DrainMixerRequest>([this](const auto&) {
+      directory.mark_draining();
+      return make_ready_future<Result<pb::Empty>>(pb::Empty());
+    });
+    const auto bind = [this](auto method) { return std::bind_front(method, this); };
+    node.transport.set_handler<pb::CreateRoomRequest>(bind(&TestMixer::create_room));
+    node.transport.set_handler<pb::RecoverRoomRequest>(bind(&TestMixer::recover_room));
+    node.transport.set_handler<pb::RoomCommandRequest>(bind(&TestMixer::apply_command));
+    node.transport.set_handler<pb::RoomJoinRequest>([this](const auto& request) {
+      return get_state<pb::JoinGrant>(request.claims().room_id());
+    });
+    node.transport.set_handler<pb::RoomStatusRequest>(
+        [this](const auto& request) { return get_state<pb::RoomStatus>(request.room_id()); });
+  }
+  ~TestMixer() { node.process.kill(); }
+
+  [[nodiscard]] uint32_t count_reserved_seats() const {
+    uint32_t seat_count = 0;
+    for (const auto& [room_id, seats] : room_seats) seat_count += seats;
+    return seat_count;
+  }
+
+  /// With lost_epoch 0, this acts as a standby's takeover.
+  Future<Result<pb::RoomState>> recover_room(pb::RecoverRoomRequest request) {
+    auto room = co_await read_room_record(node.key_value_store, request.room_id());
+    if (!room) co_return room.error();
+    const uint64_t epoch = room->record.state().placement().epoch();
+    if (request.lost_epoch() != 0 && request.lost_epoch() != epoch) {
+      co_return Error{ErrorCode::kConflict, "the epoch has changed"};
+    }
+    recovered_room_time = Duration(request.room_time_ns());
+    co_return co_await claim_room(*room);
+  }
+
+  uint32_t seat_capacity;
+  std::map<RoomId, uint32_t> room_seats;
+  std::optional<Duration> recovered_room_time;
+  /// If set, every command fails with it.
+  std::optional<Error> command_error;
+  std::vector<pb::RoomCommandRequest> received_commands;
+
+ private:
+  Future<Result<pb::RoomState>> create_room(const pb::CreateRoomRequest& request) {
+    if (count_reserved_seats() + request.settings().seat_count() > seat_capacity) {
+      return make_ready_future<Result<pb::RoomState>>(Error{ErrorCode::kNoCapacity, "full"});
+    }
+    VersionedRecord room;
+    room.record.mutable_state()->set_room_id(request.room_id());
+    room.record.mutable_state()->add_segments();
+    *room.record.mutable_state()->mutable_settings() = request.settings();
+    return claim_room(room);
+  }
+
+  Future<Result<pb::RoomState>> claim_room(VersionedRecord room) {
+    pb::RoomState& state = *room.record.mutable_state();
+    state.mutable_placement()->set_epoch(state.placement().epoch() + 1);
+    state.mutable_placement()->clear_mixers();
+    pb::MixerEndpoint& endpoint = *state.mutable_placement()->add_mixers();
+    endpoint.set_id(directory.get_self().incarnation());
+    endpoint.set_node_id(directory.get_self().id());
+    room_seats[state.room_id()] = state.settings().seat_count();
+    const auto revision = co_await write_record(room);
+    if (revision) co_return state;
+    room_seats.erase(state.room_id());
+    co_return revision.error();
+  }
+
+  Future<Result<metadata::Revision>> write_record(const VersionedRecord& room) {
+    const std::string key = metadata::get_room_key(room.record.state().room_id());
+    if (room.record.state().is_closed()) return node.key_value_store.commit({.deletes = {key}});
+    return node.key_value_store.commit(
+        {.conditions = {{key, room.revision}}, .puts = {{key, room.record.SerializeAsString()}}});
+  }
+
+  Future<Result<VersionedRecord>> read_own_room(RoomId room_id) {
+    if (room_seats.contains(room_id)) return read_room_record(node.key_value_store, room_id);
+    return make_ready_future<Result<VersionedRecord>>(Error{ErrorCode::kNotFound, "unknown room"});
+  }
+
+  template <typename Response>
+  Future<Result<Response>> get_state(RoomId room_id) {
+    const auto room = co_await read_own_room(room_id);
+    if (!room) co_return room.error();
+    Response response;
+    *response.mutable_state() = room->record.state();
+    co_return response;
+  }
+
+  Future<Result<pb::RoomEvent>> apply_command(pb::RoomCommandRequest request) {
+    received_commands.push_back(request);
+    if (command_error) co_return *command_error;
+    auto room = co_await read_own_room(request.room_id());
+    if (!room) co_return room.error();
+    for (const pb::RoomEvent& event : room->record.recent_events()) {
+      if (event.command().id() == request.command().id()) co_return event;
+    }
+    pb::RoomEvent& event = *room->record.add_recent_events();
+    event.set_sequence(room->record.state().sequence() + 1);
+    *event.mutable_command() = request.command();
+    protocol::apply_event(*room->record.mutable_state(), event);
+    const auto revision = co_await write_record(*room);
+    if (!revision) co_return revision.error();
+    if (room->record.state().is_closed()) room_seats.erase(request.room_id());
+    co_return event;
+  }
+};
+
+}  // namespace cuckoo::coordinator
