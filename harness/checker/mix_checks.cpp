@@ -98,11 +98,12 @@ class MixContentChecker {
       }
     } else if (arrival_time > mix.departure_time + kArrivalMargin) {
       room_.add_cases(Check::kConcealment);
-      if (is_mixed) {
+      // The load generator reads the clock after sending, and can be preempted in between.
+      if (is_mixed && arrival_time - room_.run.punctuality.max_lateness > mix.departure_time) {
         room_.add_violation(Check::kConcealment, mix.departure_time, &listener,
                             "the mix of tick {} has seat {}, whose frame had not arrived", mix.tick,
                             seat_index);
-      } else if (!has_seat(mix.concealed_seats, seat_index) &&
+      } else if (!has_seat(mix.mixed_seats | mix.concealed_seats, seat_index) &&
                  was_recently_mixed(listener, mix, seat_index)) {
         room_.add_violation(Check::kConcealment, mix.departure_time, &listener,
                             "seat {}'s late tick {} was not concealed", seat_index, mix.tick);
