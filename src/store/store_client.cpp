@@ -175,20 +175,20 @@ class QuorumStoreClient final : public StoreClient {
                              remaining_count, kReplicaCount)};
   }
 
-  /// Returns the first success of `attempt(QuorumCaller)`. Does not repeat one that timed out.
+  /// Returns the first success of `attempt`. After a timeout, repeats it only under a new map.
   template <typename T>
   Future<Result<T>> retry_quorum_call(std::function<Future<Result<T>>(QuorumCaller)> attempt) {
     const Time deadline = environment_.scheduler.now() + kStoreCallTimeout;
     Result<T> result = make_no_map_error();
     for (int attempt_count = 1;; ++attempt_count) {
+      const uint64_t version = placement_.get_version();
       if (placement_.get_map()) {
         const QuorumCaller caller(environment_.transport, placement_);
         result = co_await attempt(caller);
       }
-      if (result || attempt_count == kQuorumAttemptCount ||
-          environment_.scheduler.now() >= deadline) {
-        co_return result;
-      }
+      const bool can_retry =
+          environment_.scheduler.now() < deadline || placement_.get_version() != version;
+      if (result || attempt_count == kQuorumAttemptCount || !can_retry) co_return result;
       co_await environment_.scheduler.sleep_for(kQuorumRetryDelay * attempt_count);
     }
   }

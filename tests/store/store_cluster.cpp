@@ -87,7 +87,15 @@ simulator::Network::PartitionId StoreCluster::isolate_store(size_t index, bool i
   return simulation.network.add_partition(others, {stores.at(index).id}, is_one_way);
 }
 
+void StoreCluster::register_take(TakeId take_id) {
+  pb::RoomRecord record;
+  record.add_open_takes()->set_number(take_id.number);
+  CUCKOO_CHECK(simulation.etcd.get_key_space().commit(
+      {.puts = {{metadata::get_room_key(take_id.room_id), record.SerializeAsString()}}}));
+}
+
 void StoreCluster::append_frame(const FrameId& frame, size_t writer_index) {
+  if (registered_takes_.insert(frame.take_id).second) register_take(frame.take_id);
   appended_frames.insert(frame);
   appends_.emplace_back(frame, simulation.world.get_true_time());
   get_writer(writer_index)
@@ -222,6 +230,12 @@ std::pair<size_t, size_t> StoreCluster::get_copy_count_range() {
     range = {std::min(range.first, copy_counts[frame]), std::max(range.second, copy_counts[frame])};
   }
   return range;
+}
+
+testing::AssertionResult StoreCluster::has_three_copies() {
+  const auto [least, greatest] = get_copy_count_range();
+  return testing::AssertionResult(least == kReplicaCount && greatest == kReplicaCount)
+         << "saved frames have " << least << " to " << greatest << " copies";
 }
 
 MapPointer StoreCluster::get_map() {

@@ -91,13 +91,18 @@ class StoreCluster {
   std::map<FrameId, size_t> count_copies();
   /// The least and the greatest of count_copies() over the saved frames.
   std::pair<size_t, size_t> get_copy_count_range();
+  testing::AssertionResult has_three_copies();
   MapPointer get_map();
   pb::StoreState get_store_state(size_t index);
 
  private:
+  /// Lists the take in its room's record, as a mixer does before the first frame.
+  void register_take(TakeId take_id);
+
   std::deque<simulator::Node> caller_nodes_;
   std::vector<std::unique_ptr<TakeWriter>> writers_;
   std::unique_ptr<StoreClient> client_;
+  std::set<TakeId> registered_takes_;
   /// By receipt.
   std::vector<std::pair<FrameId, Time>> appends_;
 };

@@ -51,7 +51,7 @@ TEST(Take, LongTakeReadsBackInPagesAndLeavesNothingInEtcd) {
   const size_t initial_key_count = count_keys();
   EXPECT_TRUE(cluster.verify_takes(cluster.record_takes(2, 3000)));
   cluster.run_for(1s);
-  EXPECT_EQ(cluster.get_copy_count_range(), std::pair(3UL, 3UL));
+  EXPECT_TRUE(cluster.has_three_copies());
   EXPECT_EQ(count_keys(), initial_key_count);
 }
 

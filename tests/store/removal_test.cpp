@@ -1,0 +1,97 @@
+// Deletion, retention and user erasure.
+
+#include "tests/store/store_cluster.h"
+
+namespace cuckoo::store {
+namespace {
+
+bool is_on_any_disk(const StoreCluster& cluster, std::string_view text) {
+  return std::ranges::any_of(cluster.stores, [&](const StoreCluster::Store& store) {
+    return std::ranges::any_of(store.disk.copy_image(), [&](const auto& entry) {
+      return (entry.first + entry.second.bytes).find(text) != std::string::npos;
+    });
+  });
+}
+
+/// Runs `remove` while store 0 is down, then brings that store back with the removed data.
+void remove_while_store_is_down(StoreCluster& cluster, const std::function<void()>& remove) {
+  cluster.run_for(1s);
+  cluster.kill_store(0);
+  remove();
+  cluster.start_store(0);
+}
+
+TEST(Removal, DeletedTakeLeavesEveryDiskAndDoesNotReturnFromAnOldCopy) {
+  StoreCluster cluster;
+  const std::vector<TakeId> take_ids = cluster.record_takes(2);
+  cluster.run_for(1s);
+  const auto old_image = cluster.stores[1].disk.copy_image();
+  const auto delete_take = [&] {
+    EXPECT_TRUE(cluster.wait_for(cluster.get_client().delete_take(take_ids[0])));
+  };
+  remove_while_store_is_down(cluster, delete_take);
+  cluster.stores[1].disk.restore_image(old_image);
+  cluster.start_store(1);
+  EXPECT_TRUE(cluster.read_take(take_ids[0]).has_error(ErrorCode::kNotFound));
+  cluster.wait_for(cluster.start_seal(make_description(take_ids[0], 20)));
+  ASSERT_TRUE(cluster.wait_until_settled());
+
+  EXPECT_TRUE(cluster.read_take(take_ids[0]).has_error(ErrorCode::kNotFound));
+  EXPECT_FALSE(is_on_any_disk(cluster, format_take_id(take_ids[0])));
+  EXPECT_TRUE(is_on_any_disk(cluster, format_take_id(take_ids[1])));
+  EXPECT_EQ(
+      cluster.wait_for(cluster.get_client().list_user_takes("user-1", "", 10))->manifests.size(),
+      1);
+  delete_take();
+}
+
+TEST(Removal, ErasedUserLeavesEveryDiskAndFriendsKeepTheirStems) {
+  StoreCluster cluster(4);
+  StoreClient& client = cluster.get_client();
+  const std::vector<TakeId> take_ids = cluster.record_takes(kMaxTakesPerPage + 5, 3);
+  const auto before = cluster.wait_for(client.get_manifest(take_ids[0]));
+  remove_while_store_is_down(
+      cluster, [&] { EXPECT_EQ(*cluster.wait_for(client.erase_user("user-1")), take_ids.size()); });
+  const auto is_erased = [](const FrameId& frame) { return frame.member_id == 1; };
+  std::erase_if(cluster.appended_frames, is_erased);
+  std::erase_if(cluster.saved_frames, [&](const auto& entry) { return is_erased(entry.first); });
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+
+  const auto after = cluster.wait_for(client.get_manifest(take_ids[0]));
+  EXPECT_EQ(after->revision(), before->revision() + 1);
+  EXPECT_EQ(after->stems(0).sha256(), before->stems(1).sha256());
+  EXPECT_TRUE(
+      cluster.wait_for(client.read_stem(take_ids[0], 1, {})).has_error(ErrorCode::kNotFound));
+  EXPECT_TRUE(cluster.wait_for(client.list_user_takes("user-1", "", 10))->manifests.empty());
+  EXPECT_EQ(*cluster.wait_for(client.erase_user("user-1")), 0);
+
+  ASSERT_TRUE(cluster.wait_until_settled());
+  EXPECT_EQ(cluster.count_copies().size(), cluster.saved_frames.size());
+  EXPECT_TRUE(cluster.has_three_copies());
+  EXPECT_FALSE(is_on_any_disk(cluster, "name-1"));
+  EXPECT_FALSE(is_on_any_disk(cluster, "user-1"));
+  EXPECT_TRUE(is_on_any_disk(cluster, "name-2"));
+}
+
+TEST(Removal, RetentionDeletesOnlyExpiredTakes) {
+  StoreCluster cluster(3, 1, {.retention = 60s});
+  const TakeId old_id = cluster.record_takes(1)[0];
+  cluster.run_for(40s);
+  const TakeId new_id = cluster.record_takes(1)[0];
+  cluster.run_for(40s);
+  EXPECT_FALSE(is_on_any_disk(cluster, format_take_id(old_id)));
+  EXPECT_TRUE(cluster.verify_take(new_id));
+}
+
+TEST(Removal, OneStoreWithAWrongClockOrRetentionDeletesNothing) {
+  StoreCluster cluster(3, 1, {.retention = 1h});
+  const TakeId take_id = cluster.record_takes(1)[0];
+  cluster.options.retention = 1s;
+  cluster.start_store(0);
+  cluster.stores[0].node->process.jump_wall_clock(48h);
+  cluster.run_for(10min);
+  EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
+}  // namespace
+}  // namespace cuckoo::store
