@@ -140,7 +140,7 @@ std::vector<pb::MixerEndpoint> CapacityPlanner::complete_standbys(const StandbyR
   if (standbys.size() == 1) {
     const auto first_peer = peers_.get_peers().find(standbys.front().node_id());
     std::shuffle(candidates.begin(), candidates.end(), random_);
-    std::ranges::stable_partition(candidates, [&](const Candidate& candidate) {
+    std::ranges::partition(candidates, [&](const Candidate& candidate) {
       return first_peer == peers_.get_peers().end() || candidate.rack != first_peer->second.rack;
     });
     for (const Candidate& candidate : candidates) add_standby(candidate.thread->endpoint());
