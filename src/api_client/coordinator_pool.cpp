@@ -69,7 +69,7 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
       error_ = std::move(error);
       if (!policy_.requires_certain_rejection) return promise_.resolve(*error_);
     }
-    if (pending_count_ != 0) return;
+    if (pending_count_ != 0 || !error_) return;
     if (may_have_effect_) error_->code = ErrorCode::kUnknownOutcome;
     promise_.resolve(*error_);
   }

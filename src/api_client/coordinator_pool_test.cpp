@@ -66,6 +66,13 @@ TEST_F(CoordinatorPoolTest, SlowSuccessOverridesAnEarlierRejection) {
   EXPECT_TRUE(send_command());
 }
 
+TEST_F(CoordinatorPoolTest, TimeoutAfterASuccessIsIgnored) {
+  replies["b"] = {1ms, http::Response()};
+  auto reply = pool.send_request({}, {});
+  world.run_for(10s);
+  EXPECT_TRUE(reply.take_value());
+}
+
 TEST_F(CoordinatorPoolTest, ReadDoesNotWaitForASilentCoordinator) {
   replies["b"] = {1ms, rejection};
   EXPECT_EQ(world.wait_for(pool.send_request({}, {}), 500ms).error().code, ErrorCode::kConflict);

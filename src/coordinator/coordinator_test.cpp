@@ -1,3 +1,5 @@
+#include <fstream>
+
 #include "coordinator/authenticator.h"
 #include "coordinator/byte_range.h"
 #include "coordinator/render_cache.h"
@@ -133,6 +135,25 @@ TEST_F(CoordinatorTest, StatusLeavesOutTheCapacityOfASilentMixer) {
   const Result<api::ClusterStatus> status = world.wait_for(client.get_status());
   EXPECT_EQ(status->seat_capacity(), 800);
   EXPECT_EQ(status->nodes(4).state(), api::NODE_STATE_UNREACHABLE);
+}
+
+TEST_F(CoordinatorTest, OpenApiFileListsExactlyTheServedRoutes) {
+  std::ifstream specification("docs/openapi.yaml");
+  std::set<std::string> documented_routes;
+  const std::map<std::string, std::string> methods = {
+      {"    get:", "GET"}, {"    post:", "POST"}, {"    delete:", "DELETE"}};
+  for (std::string line, path; std::getline(specification, line);) {
+    if (line.starts_with("  /")) path = line.substr(1, line.size() - 2);
+    if (methods.contains(line)) documented_routes.insert(methods.at(line) + path);
+  }
+  Metrics metrics;
+  coordinators[origins[0]]->service->collect_metrics(metrics);
+  std::set<std::string> served_routes;
+  for (const Metric& metric : metrics) {
+    if (metric.labels.contains("route")) served_routes.insert(metric.labels.at("route"));
+  }
+  EXPECT_THAT(served_routes, testing::Contains("POST /v1/rooms"));
+  EXPECT_EQ(served_routes, documented_routes);
 }
 
 TEST(RenderCacheTest, SharesOneRenderingAndDropsItWhenIdle) {
