@@ -6,4 +6,6 @@ target_compile_options(cuckoo PRIVATE -O0)
 target_link_libraries(cuckoo PRIVATE
   CLI11::CLI11
   cuckoo_config
+  cuckoo_local_cluster
+  cuckoo_node
   nlohmann_json::nlohmann_json)

@@ -19,6 +19,8 @@ int main(int argument_count, char** arguments) {
   CLI::App app("Cuckoo Stage: a karaoke mixer and take recorder", "cuckoo");
   app.set_version_flag("--version", "cuckoo " CUCKOO_VERSION);
   cli::Context context(app);
+  cli::register_up_command(app, context);
+  cli::register_server_commands(app, context);
   app.require_subcommand(1);
   try {
     app.parse(argument_count, arguments);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "common/text.h"
 #include "runtime/files.h"
 
 namespace cuckoo::config {
@@ -92,9 +93,9 @@ Status parse_settings(std::string_view text, const std::filesystem::path& path,
     if (setting == settings.end()) {
       std::vector<std::string_view> keys;
       for (const Setting& known : settings) keys.push_back(known.key);
-      return make_error(
-          path, node.source(),
-          fmt::format("unknown key {:?}; the keys are {}", key.str(), fmt::join(keys, ", ")));
+      return make_error(path, node.source(),
+                        fmt::format("unknown key {}; the keys are {}", quote_text(key.str()),
+                                    fmt::join(keys, ", ")));
     }
     const std::string_view expected =
         std::visit(ValueReader{node, path.parent_path()}, setting->variable);

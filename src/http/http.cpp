@@ -4,6 +4,8 @@
 
 #include <charconv>
 
+#include "common/text.h"
+
 namespace cuckoo::http {
 
 std::string get_header(const Headers& headers, const std::string& name) {
@@ -14,7 +16,8 @@ std::string get_header(const Headers& headers, const std::string& name) {
 Result<Origin> parse_origin(std::string_view text) {
   const Error error{
       ErrorCode::kInvalidArgument,
-      fmt::format("URL {:?} is not of the form http://HOST[:PORT] or https://HOST[:PORT]", text)};
+      fmt::format("URL {} is not of the form http://HOST[:PORT] or https://HOST[:PORT]",
+                  quote_text(text))};
   const bool uses_tls = text.starts_with("https://");
   if (!uses_tls && !text.starts_with("http://")) return error;
   std::string address(text.substr(text.find("//") + 2));

@@ -1,1 +1,1 @@
-cuckoo_add_module(metadata DEPENDS cuckoo_protocol)
+cuckoo_add_module(metadata DEPENDS cuckoo_protocol TEST_DEPENDS cuckoo_simulator)

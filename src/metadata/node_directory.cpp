@@ -1,6 +1,7 @@
 #include "metadata/node_directory.h"
 
 #include "common/log.h"
+#include "common/text.h"
 #include "metadata/keys.h"
 
 namespace cuckoo::metadata {
@@ -39,8 +40,11 @@ void NodeDirectory::mark_draining() {
 }
 
 Detached NodeDirectory::maintain_registration() {
-  while (true) {
+  for (bool was_reachable = true;;) {
     const Status status = co_await refresh_lease();
+    if (was_reachable && !status) log_warning("cannot renew the lease: {}", status.error().message);
+    if (!was_reachable && status) log_info("renewed the lease");
+    was_reachable = static_cast<bool>(status);
     if (status) {
       connected_until_ = environment_.scheduler.now() + kConnectionTimeout;
       if (is_record_stale()) co_await publish_record();
@@ -83,12 +87,12 @@ void NodeDirectory::apply_events(const std::vector<WatchEvent>& events) {
     const std::string node_id = event.entry.key.substr(kNodePrefix.size());
     std::optional<pb::NodeRecord> record;
     if (!event.is_deleted && !record.emplace().ParseFromString(event.entry.value)) {
-      log_error("etcd key {:?} holds a malformed node record", event.entry.key);
+      log_error("etcd key {} holds a malformed node record", quote_text(event.entry.key));
       record.reset();
     }
     if (node_id == self_.id()) {
       if (record && record->rpc_address() != self_.rpc_address()) {
-        log_warning("node id {:?} is also registered at {:?}", node_id, record->rpc_address());
+        log_warning("node id {} is also registered at {}", node_id, record->rpc_address());
       }
       registered_record_ = record;
     } else if (record) {

@@ -1,5 +1,7 @@
 #include "metadata/prefix_mirror.h"
 
+#include "metadata/keys.h"
+
 namespace cuckoo::metadata {
 
 PrefixMirror::PrefixMirror(Environment environment, std::string prefix,
@@ -12,15 +14,16 @@ Detached PrefixMirror::follow_prefix() {
   const KeyValueStore::WatchHandler watch_handler = [this](const std::vector<WatchEvent>& events) {
     if (!events.empty()) apply_events(events, events.back().entry.revision);
   };
-  for (bool is_listed = false;;) {
-    if (!is_listed) {
-      const Status status = co_await list_prefix();
-      is_listed = static_cast<bool>(status);
+  for (bool needs_listing = true;;) {
+    const Result<std::string> history_id = co_await read_history_id();
+    if (history_id && (needs_listing || *history_id != history_id_)) {
+      const Status status = co_await list_prefix(*history_id);
+      needs_listing = !status;
     }
-    if (is_listed) {
+    if (history_id && !needs_listing) {
       const Error error =
           co_await environment_.key_value_store.watch(prefix_, revision_, watch_handler);
-      is_listed = error.code != ErrorCode::kNotFound;
+      needs_listing = error.code == ErrorCode::kNotFound;
     }
     // Jittered, because the loss of an etcd member breaks many nodes' watches at once.
     co_await environment_.scheduler.sleep_for(
@@ -28,7 +31,23 @@ Detached PrefixMirror::follow_prefix() {
   }
 }
 
-Future<Status> PrefixMirror::list_prefix() {
+// An etcd cluster that restarts empty counts revisions from 1 again, and a watch from an old
+// revision would miss its changes. The first mirror to find the key absent marks the new history.
+Future<Result<std::string>> PrefixMirror::read_history_id() {
+  const Result<KeyValue> entry = co_await environment_.key_value_store.get(kHistoryIdKey);
+  if (!entry) co_return entry.error();
+  if (entry->revision != 0) co_return entry->value;
+  const std::string history_id = std::to_string(environment_.random());
+  Transaction transaction;
+  transaction.conditions.push_back({kHistoryIdKey, 0});
+  transaction.puts.push_back({kHistoryIdKey, history_id});
+  const Result<Revision> revision = co_await environment_.key_value_store.commit(transaction);
+  if (revision.has_error(ErrorCode::kConflict)) co_return co_await read_history_id();
+  if (!revision) co_return revision.error();
+  co_return history_id;
+}
+
+Future<Status> PrefixMirror::list_prefix(std::string history_id) {
   std::vector<WatchEvent> events;
   std::map<std::string, Revision> unlisted_keys = key_revisions_;
   RangeRequest request{.prefix = prefix_};
@@ -40,12 +59,14 @@ Future<Status> PrefixMirror::list_prefix() {
     for (KeyValue& entry : page->entries) {
       request.start_after = entry.key;
       const auto known = unlisted_keys.extract(entry.key);
-      if (!known || known.mapped() != entry.revision) events.push_back({std::move(entry), false});
+      if (!known || known.mapped() != entry.revision || history_id != history_id_)
+        events.push_back({std::move(entry), false});
     }
   }
   for (const auto& [key, revision] : unlisted_keys) {
     events.push_back({{key, "", request.revision}, true});
   }
+  history_id_ = history_id;
   listed_revision_ = request.revision;
   apply_events(events, request.revision);
   is_loaded_ = true;

@@ -7,13 +7,14 @@
 namespace cuckoo::metadata {
 
 /// Follows the keys under one prefix: lists them in pages, watches for changes, and lists again if
-/// the watch falls behind a compaction. It keeps only each key's revision; the handler keeps the
-/// values. Must live as long as the event loop runs.
+/// the watch falls behind a compaction or etcd restarts empty (revisions then start over). It keeps
+/// only each key's revision; the handler keeps the values. Must live as long as the event loop
+/// runs.
 class PrefixMirror {
  public:
   /// Starts at once. Each call of `handler` takes the keys from one consistent state to a later
   /// one. The first call, made even if it has no event, carries the initial listing. After a
-  /// compaction, one call carries the net difference in key order, so changes can be skipped.
+  /// compaction, one call carries the net difference, so changes can be skipped.
   PrefixMirror(Environment environment, std::string prefix, KeyValueStore::WatchHandler handler);
   PrefixMirror(const PrefixMirror&) = delete;
 
@@ -26,13 +27,15 @@ class PrefixMirror {
 
  private:
   Detached follow_prefix();
-  Future<Status> list_prefix();
+  Future<Result<std::string>> read_history_id();
+  Future<Status> list_prefix(std::string history_id);
   void apply_events(const std::vector<WatchEvent>& events, Revision revision);
 
   Environment environment_;
   std::string prefix_;
   KeyValueStore::WatchHandler handler_;
   std::map<std::string, Revision> key_revisions_;
+  std::string history_id_;
   Revision revision_ = 0;
   Revision listed_revision_ = 0;
   bool is_loaded_ = false;

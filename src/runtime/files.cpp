@@ -2,9 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <array>
+
+#include "common/text.h"
 
 namespace cuckoo::runtime {
 
@@ -17,7 +20,7 @@ FileDescriptor::~FileDescriptor() {
 }
 
 Result<std::string> read_file(const std::filesystem::path& path, size_t max_bytes) {
-  const std::string action = fmt::format("read {:?}", path.string());
+  const std::string action = "read " + quote_text(path.string());
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return make_errno_error(action, ErrorCode::kInvalidArgument);
   std::string content;
@@ -33,7 +36,7 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t max_byte
 }
 
 Status write_private_file(const std::filesystem::path& path, std::string_view content) {
-  const std::string action = fmt::format("write {:?}", path.string());
+  const std::string action = "write " + quote_text(path.string());
   std::string temporary_path = path.string() + ".XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));  // Mode 0600.
   if (!file) return make_errno_error(action);
@@ -45,6 +48,34 @@ Status write_private_file(const std::filesystem::path& path, std::string_view co
   const Error error = make_errno_error(action);
   unlink(temporary_path.c_str());
   return error;
+}
+
+Status create_directories(const std::filesystem::path& directory) {
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  if (!error) return {};
+  return Error{
+      ErrorCode::kUnavailable,
+      fmt::format("cannot create {}: {}", quote_text(directory.string()), error.message())};
+}
+
+Result<TemporaryDirectory> create_temporary_directory(const std::filesystem::path& parent) {
+  std::string name = parent / "cuckoo-XXXXXX";
+  if (mkdtemp(name.data()) == nullptr) {
+    return make_errno_error("create a directory in " + quote_text(parent.string()));
+  }
+  return TemporaryDirectory(new std::filesystem::path(name), [](const std::filesystem::path* path) {
+    std::error_code error;
+    std::filesystem::remove_all(*path, error);
+    delete path;
+  });
+}
+
+void raise_open_file_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 }  // namespace cuckoo::runtime

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <string>
 
 #include "common/result.h"
@@ -34,5 +35,17 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t max_byte
 
 /// Replaces `path` atomically with a synced file that only its owner can read.
 Status write_private_file(const std::filesystem::path& path, std::string_view content);
+
+Status create_directories(const std::filesystem::path& directory);
+
+/// The directory and its content are removed with the last copy.
+using TemporaryDirectory = std::shared_ptr<const std::filesystem::path>;
+
+/// Creates a directory in `parent` that only its owner can enter.
+Result<TemporaryDirectory> create_temporary_directory(
+    const std::filesystem::path& parent = std::filesystem::temp_directory_path());
+
+/// Raises this process's limit on open files to the hard limit.
+void raise_open_file_limit();
 
 }  // namespace cuckoo::runtime

@@ -2,12 +2,19 @@
 
 #include "http/http.h"
 #include "runtime/event_loop.h"
+#include "runtime/stream.h"
 
 namespace cuckoo::runtime {
 
 /// Returns an HTTP/1.1 client that reuses connections. It verifies https servers against the PEM
-/// file `ca_file`, or if that is empty against the system's certificate authorities.
+/// file `ca_file`, or if that is empty against the system's certificate authorities. Calls that are
+/// pending when the client is destroyed still complete.
 Result<std::unique_ptr<http::Client>> create_http_client(EventLoop& loop,
                                                          const std::string& ca_file = "");
+
+/// Like the above, with the given connections, and `tls` for https origins.
+std::unique_ptr<http::Client> create_http_client(Scheduler& scheduler,
+                                                 std::shared_ptr<Connector> connector,
+                                                 TlsContext tls);
 
 }  // namespace cuckoo::runtime

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "etcd/gateway.h"
+#include "metadata/key_value_store.h"
+
+namespace cuckoo::etcd {
+
+/// The KeyValueStore of a real etcd cluster, version 3.4 or later.
+class EtcdStore final : public metadata::KeyValueStore {
+ public:
+  explicit EtcdStore(Gateway& gateway) : gateway_(gateway) {}
+
+  Future<Result<metadata::KeyValue>> get(std::string key) override;
+  Future<Result<metadata::RangePage>> get_range(metadata::RangeRequest request) override;
+  Future<Result<metadata::Revision>> commit(metadata::Transaction transaction) override;
+  Future<Result<metadata::LeaseId>> grant_lease(Duration time_to_live) override;
+  Future<Status> renew_lease(metadata::LeaseId lease_id) override;
+  Future<Error> watch(std::string prefix, metadata::Revision after_revision,
+                      WatchHandler handler) override;
+
+ private:
+  Gateway& gateway_;
+};
+
+}  // namespace cuckoo::etcd

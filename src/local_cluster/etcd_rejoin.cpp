@@ -1,0 +1,57 @@
+#include "local_cluster/etcd_rejoin.h"
+
+#include <fmt/format.h>
+
+#include "common/log.h"
+#include "config/etcd_connection.h"
+#include "etcd/membership.h"
+#include "runtime/tcp.h"
+
+namespace cuckoo::local_cluster {
+
+bool has_etcd_data(const std::filesystem::path& data_directory) {
+  std::error_code error;
+  return std::filesystem::exists(data_directory / "member/wal", error);
+}
+
+Result<std::unique_ptr<server_runtime::ChildProcess>> rejoin_etcd_member(
+    const config::NodeConfig& client_config, RejoinOptions options) {
+  const std::filesystem::path member_directory = options.data_directory / "member";
+  std::error_code error;
+  if (std::filesystem::exists(member_directory, error) || error) {
+    return Error{ErrorCode::kInvalidArgument,
+                 member_directory.string() + " may hold etcd data; move it away if it is damaged"};
+  }
+  runtime::EventLoop loop;
+  const auto client =
+      config::create_etcd_http_client(client_config, loop, runtime::create_tcp_connector(loop));
+  if (!client) return client.error();
+  etcd::Gateway gateway(loop, **client, client_config.etcd_endpoints);
+  const Time deadline = loop.now() + options.timeout;
+  log_info("replacing etcd member {} with a learner", options.name);
+  const Result<etcd::Learner> learner = loop.run_until_ready(etcd::replace_with_learner(
+      loop, gateway, **client, options.name, options.peer_url, deadline));
+  if (!learner) return learner.error();
+
+  std::vector<std::string>& command = options.etcd.command;
+  command.insert(
+      command.end(),
+      {"--name=" + options.name, "--data-dir=" + options.data_directory.string(),
+       "--initial-advertise-peer-urls=" + options.peer_url,
+       "--initial-cluster=" + learner->initial_cluster, "--initial-cluster-state=existing"});
+  auto process = server_runtime::ChildProcess::start(options.etcd);
+  if (!process) return process;
+  log_info("waiting for {} to catch up", options.name);
+  while (true) {
+    const Status status = loop.run_until_ready(etcd::promote_learner(gateway, *learner));
+    if (status) return process;
+    if ((*process)->wait_for_exit(100ms) || loop.now() > deadline) {
+      return Error{ErrorCode::kUnavailable,
+                   fmt::format("{} was not promoted: {}; see {}, then delete {} and try again",
+                               options.name, status.error().message, options.etcd.log_file.string(),
+                               member_directory.string())};
+    }
+  }
+}
+
+}  // namespace cuckoo::local_cluster

@@ -1,0 +1,92 @@
+#include "server_runtime/media_socket.h"
+
+#include <linux/sock_diag.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "common/log.h"
+
+namespace cuckoo::server_runtime {
+namespace {
+
+/// The kernel doubles this and charges about 1 kB per datagram: 160 ms of 1,000 singers.
+constexpr int kSocketBufferBytes = 4 << 20;
+
+void set_option(int socket, int level, int name, int value) {
+  CUCKOO_CHECK(setsockopt(socket, level, name, &value, sizeof(value)) == 0);
+}
+
+uint32_t read_memory_statistic(int socket, size_t index) {
+  std::array<uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof(values);
+  getsockopt(socket, SOL_SOCKET, SO_MEMINFO, values.data(), &size);
+  return values[index];
+}
+
+}  // namespace
+
+Result<std::unique_ptr<MediaSocket>> MediaSocket::open(const SocketAddress& address) {
+  const std::string action = "listen on UDP " + format_socket_address(address);
+  const runtime::NativeAddress native = runtime::to_native_address(address);
+  runtime::FileDescriptor socket(
+      ::socket(native.generic.sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket) return runtime::make_errno_error(action);
+  set_option(socket.get(), SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
+  set_option(socket.get(), SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
+  if (!address.is_ipv4()) set_option(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, 1);
+  if (bind(socket.get(), &native.generic, native.get_size()) != 0) {
+    return runtime::make_errno_error(action);
+  }
+  if (read_memory_statistic(socket.get(), SK_MEMINFO_RCVBUF) < kSocketBufferBytes) {
+    log_warning("bursts can overflow the UDP receive buffer: set sysctl net.core.rmem_max={}",
+                kSocketBufferBytes);
+  }
+  return std::make_unique<MediaSocket>(std::move(socket));
+}
+
+MediaSocket::MediaSocket(runtime::FileDescriptor socket) : socket_(std::move(socket)) {}
+
+MediaSocket::Batch::Batch() {
+  for (size_t index = 0; index < kBatchSize; ++index) {
+    Slot& slot = slots[index];
+    slot.vector = {slot.bytes.data(), slot.bytes.size()};
+    headers[index].msg_hdr = {.msg_name = &slot.address,
+                              .msg_namelen = sizeof(slot.address),
+                              .msg_iov = &slot.vector,
+                              .msg_iovlen = 1};
+  }
+}
+
+void MediaSocket::queue_datagram(const SocketAddress& destination, ByteSpan datagram) {
+  CUCKOO_CHECK(datagram.size() <= kMaxDatagramBytes);
+  Slot& slot = outgoing_.slots[outgoing_count_];
+  slot.address = runtime::to_native_address(destination);
+  slot.vector.iov_len = datagram.size();
+  std::ranges::copy(datagram, slot.bytes.begin());
+  if (++outgoing_count_ == kBatchSize) flush();
+}
+
+void MediaSocket::flush() {
+  for (size_t index = 0; index < outgoing_count_;) {
+    const int sent_count =
+        sendmmsg(socket_.get(), &outgoing_.headers[index], outgoing_count_ - index, 0);
+    // An error concerns only the first datagram, for example one with no route.
+    if (sent_count <= 0) send_drop_count_.fetch_add(1, std::memory_order_relaxed);
+    index += std::max(sent_count, 1);
+  }
+  outgoing_count_ = 0;
+}
+
+SocketAddress MediaSocket::get_address() const {
+  runtime::NativeAddress native{};
+  socklen_t size = sizeof(native);
+  CUCKOO_CHECK(getsockname(socket_.get(), &native.generic, &size) == 0);
+  return runtime::to_socket_address(native);
+}
+
+uint64_t MediaSocket::get_receive_drop_count() const {
+  return read_memory_statistic(socket_.get(), SK_MEMINFO_DROPS);
+}
+
+}  // namespace cuckoo::server_runtime

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <atomic>
+#include <memory>
+
+#include "runtime/files.h"
+#include "runtime/native_address.h"
+
+namespace cuckoo::server_runtime {
+
+/// A bound, non-blocking UDP socket that receives and sends in batches, without allocating.
+class MediaSocket {
+ public:
+  static constexpr size_t kBatchSize = 64;
+
+  static Result<std::unique_ptr<MediaSocket>> open(const SocketAddress& address);
+  explicit MediaSocket(runtime::FileDescriptor socket);
+
+  /// Calls `handler(source, datagram)` for up to kBatchSize datagrams. Returns whether the batch
+  /// was full, so that more may be waiting.
+  template <typename Handler>
+  bool receive_batch(const Handler& handler) {
+    const int count = recvmmsg(socket_.get(), incoming_.headers.data(), kBatchSize, 0, nullptr);
+    for (int index = 0; index < count; ++index) {
+      const mmsghdr& header = incoming_.headers[index];
+      if ((header.msg_hdr.msg_flags & MSG_TRUNC) != 0) continue;
+      const Slot& slot = incoming_.slots[index];
+      handler(runtime::to_socket_address(slot.address),
+              ByteSpan(slot.bytes.data(), header.msg_len));
+    }
+    return count == kBatchSize;
+  }
+
+  /// Copies `datagram` into the batch, and flushes the batch if it is then full.
+  void queue_datagram(const SocketAddress& destination, ByteSpan datagram);
+  void flush();
+
+  // These are callable from any thread.
+  [[nodiscard]] SocketAddress get_address() const;
+  /// Datagrams that the kernel dropped because the receive buffer was full.
+  [[nodiscard]] uint64_t get_receive_drop_count() const;
+  [[nodiscard]] uint64_t get_send_drop_count() const { return send_drop_count_; }
+
+ private:
+  struct Slot {
+    iovec vector;
+    runtime::NativeAddress address;
+    std::array<uint8_t, kMaxDatagramBytes> bytes;
+  };
+
+  struct Batch {
+    Batch();
+    std::array<mmsghdr, kBatchSize> headers{};
+    std::array<Slot, kBatchSize> slots{};
+  };
+
+  runtime::FileDescriptor socket_;
+  Batch incoming_;
+  Batch outgoing_;
+  size_t outgoing_count_ = 0;
+  std::atomic<uint64_t> send_drop_count_ = 0;
+};
+
+}  // namespace cuckoo::server_runtime

@@ -1,0 +1,79 @@
+#include "server_runtime/mix_thread.h"
+
+#include "runtime/event_loop.h"
+#include "server_runtime/scheduling.h"
+
+namespace cuckoo::server_runtime {
+namespace {
+
+/// Bounds the time spent receiving, so that a flood cannot keep the thread from mixing.
+constexpr int kMaxBatchesPerIteration = 32;
+/// Bounds the time that stopping the thread takes.
+constexpr Duration kMaxSleep = 100ms;
+
+size_t get_family_index(const SocketAddress& address) { return address.is_ipv4() ? 0 : 1; }
+
+}  // namespace
+
+Result<SocketAddress> MixThread::listen(const SocketAddress& address) {
+  Result<std::unique_ptr<MediaSocket>> socket = MediaSocket::open(address);
+  if (!socket) return socket.error();
+  return (sockets_[get_family_index(address)] = std::move(*socket))->get_address();
+}
+
+void MixThread::start(mixer::MixLoop& mix_loop, size_t thread_index, std::vector<int> cores) {
+  thread_index_ = thread_index;
+  thread_ = std::jthread([this, &mix_loop, cores = std::move(cores)](const std::stop_token& stop) {
+    pthread_setname_np(pthread_self(), ("mix-" + std::to_string(thread_index_)).c_str());
+    pin_thread(cores);
+    minimize_wakeup_latency();
+    while (!stop.stop_requested()) run_iteration(mix_loop);
+  });
+  pthread_getcpuclockid(thread_.native_handle(), &cpu_clock_);
+}
+
+void MixThread::run_iteration(mixer::MixLoop& mix_loop) {
+  for (const std::unique_ptr<MediaSocket>& socket : sockets_) {
+    bool has_more = socket != nullptr;
+    for (int batch = 0; has_more && batch < kMaxBatchesPerIteration; ++batch) {
+      // Read after the system call, so that no datagram is dated before its arrival.
+      std::optional<Time> now;
+      has_more = socket->receive_batch([&](const SocketAddress& source, ByteSpan datagram) {
+        if (!now) now = runtime::read_monotonic_clock();
+        mix_loop.receive_datagram(*now, source, datagram);
+      });
+    }
+  }
+  const Time now = runtime::read_monotonic_clock();
+  const Time next_poll_time = std::min(mix_loop.poll(now), now + kMaxSleep);
+  for (const std::unique_ptr<MediaSocket>& socket : sockets_) {
+    if (socket) socket->flush();
+  }
+  std::this_thread::sleep_until(next_poll_time);
+}
+
+void MixThread::send_datagram(const SocketAddress& destination, ByteSpan datagram) {
+  if (const auto& socket = sockets_[get_family_index(destination)]) {
+    socket->queue_datagram(destination, datagram);
+  }
+}
+
+void MixThread::collect_metrics(Metrics& metrics) const {
+  const std::map<std::string, std::string> labels{{"thread", std::to_string(thread_index_)}};
+  double receive_drop_count = 0;
+  double send_drop_count = 0;
+  for (const std::unique_ptr<MediaSocket>& socket : sockets_) {
+    if (!socket) continue;
+    receive_drop_count += socket->get_receive_drop_count();
+    send_drop_count += socket->get_send_drop_count();
+  }
+  metrics.push_back({"cuckoo_udp_receive_drops_total",
+                     "Datagrams dropped because the socket's receive buffer was full.",
+                     receive_drop_count, labels});
+  metrics.push_back({"cuckoo_udp_send_drops_total", "Datagrams that the kernel refused to send.",
+                     send_drop_count, labels});
+  metrics.push_back({"cuckoo_mix_thread_cpu_seconds_total", "User and kernel time of a mix thread.",
+                     to_seconds(read_cpu_time(cpu_clock_)), labels});
+}
+
+}  // namespace cuckoo::server_runtime

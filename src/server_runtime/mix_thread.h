@@ -1,0 +1,35 @@
+#pragma once
+
+#include <thread>
+
+#include "common/metrics.h"
+#include "mix_thread/mix_loop.h"
+#include "server_runtime/media_socket.h"
+
+namespace cuckoo::server_runtime {
+
+/// Drives one mixer::MixLoop on its own thread, and is that loop's socket.
+class MixThread final : public DatagramSender {
+ public:
+  /// Opens the socket of `address`'s family, and returns the bound address. Call before start().
+  Result<SocketAddress> listen(const SocketAddress& address);
+
+  /// Runs `mix_loop` on `cores` (empty: on any) until this object is destroyed.
+  void start(mixer::MixLoop& mix_loop, size_t thread_index, std::vector<int> cores);
+
+  void send_datagram(const SocketAddress& destination, ByteSpan datagram) override;
+
+  /// Callable from any thread after start().
+  void collect_metrics(Metrics& metrics) const;
+
+ private:
+  void run_iteration(mixer::MixLoop& mix_loop);
+
+  /// IPv4, then IPv6. Either can be null.
+  std::array<std::unique_ptr<MediaSocket>, 2> sockets_;
+  size_t thread_index_ = 0;
+  clockid_t cpu_clock_{};
+  std::jthread thread_;
+};
+
+}  // namespace cuckoo::server_runtime

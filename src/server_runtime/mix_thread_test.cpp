@@ -1,0 +1,71 @@
+#include "server_runtime/mix_thread.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "runtime/udp_socket.h"
+
+namespace cuckoo::server_runtime {
+namespace {
+
+/// Answers each datagram with `kCopyCount` copies, each after a datagram that cannot be sent.
+struct EchoLoop final : mixer::MixLoop {
+  static constexpr size_t kCopyCount = MediaSocket::kBatchSize / 2 + 3;
+
+  void receive_datagram(Time /*now*/, const SocketAddress& source, ByteSpan datagram) override {
+    for (size_t index = 0; index < kCopyCount; ++index) {
+      socket->send_datagram({source.ip, 0}, datagram);
+      socket->send_datagram(source, datagram);
+    }
+  }
+  Time poll(Time now) override { return now + 1ms; }
+
+  DatagramSender* socket = nullptr;
+};
+
+TEST(ThreadedMixThreadTest, ExchangesDatagramsInBothFamilies) {
+  EchoLoop echo_loop;
+  MixThread thread;
+  echo_loop.socket = &thread;
+  std::vector<SocketAddress> addresses{*thread.listen(*parse_socket_address("127.0.0.1:0"))};
+  const Result<SocketAddress> ipv6_address = thread.listen(*parse_socket_address("[::1]:0"));
+  if (ipv6_address) addresses.push_back(*ipv6_address);
+  thread.start(echo_loop, 0, {});
+
+  runtime::EventLoop loop;
+  const std::string payload(kMaxDatagramBytes, 'x');
+  for (const SocketAddress& address : addresses) {
+    size_t received_count = 0;
+    const auto socket = create_udp_socket(loop, [&](const SocketAddress& source, ByteSpan bytes) {
+      EXPECT_EQ(source, address);
+      EXPECT_EQ(as_string_view(bytes), payload);
+      if (++received_count == EchoLoop::kCopyCount) loop.stop();
+    });
+    socket->send_datagram(address, as_byte_span("too long" + payload));
+    socket->send_datagram(address, as_byte_span(payload));
+    loop.run();
+  }
+  Metrics metrics;
+  thread.collect_metrics(metrics);
+  EXPECT_EQ(std::ranges::find(metrics, "cuckoo_udp_send_drops_total", &Metric::name)->value,
+            EchoLoop::kCopyCount * addresses.size());
+}
+
+TEST(MediaSocketTest, CountsEveryDatagramAsReceivedOrDropped) {
+  const auto socket = std::move(*MediaSocket::open(*parse_socket_address("127.0.0.1:0")));
+  constexpr size_t kSentCount = 10000;
+  const std::array<uint8_t, kMaxDatagramBytes> payload{};
+  for (size_t index = 0; index < kSentCount; ++index) {
+    socket->queue_datagram(socket->get_address(), payload);
+  }
+  socket->flush();
+  size_t received_count = 0;
+  while (socket->receive_batch([&](const SocketAddress&, ByteSpan) { ++received_count; })) {
+  }
+  EXPECT_LT(received_count, kSentCount);
+  EXPECT_EQ(received_count + socket->get_receive_drop_count(), kSentCount);
+}
+
+}  // namespace
+}  // namespace cuckoo::server_runtime

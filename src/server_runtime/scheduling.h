@@ -1,0 +1,29 @@
+#pragma once
+
+#include <sched.h>
+
+#include <ctime>
+#include <span>
+#include <vector>
+
+#include "common/time.h"
+
+namespace cuckoo::server_runtime {
+
+/// Returns the calling thread's affinity mask, in ascending order.
+std::vector<int> get_allowed_cores();
+
+/// Restricts the calling thread, and the threads and processes that it starts later, to `cores`.
+/// Does nothing if `cores` is empty.
+void pin_thread(std::span<const int> cores);
+
+/// Makes the calling thread's timers fire as exactly as the kernel can.
+void minimize_wakeup_latency();
+
+/// Makes the calling thread give way to threads of normal priority on its core. Irreversible
+/// without privileges, and inherited by the threads that it starts later.
+void lower_thread_priority();
+
+Duration read_cpu_time(clockid_t clock = CLOCK_THREAD_CPUTIME_ID);
+
+}  // namespace cuckoo::server_runtime

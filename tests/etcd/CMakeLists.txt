@@ -1,0 +1,1 @@
+cuckoo_add_module(real_etcd DEPENDS cuckoo_local_cluster TEST_DEPENDS cuckoo_simulator)
