@@ -20,6 +20,7 @@ class TakeApiTest : public testing::Test {
     cluster.append_range({kRoomId, number}, 0, frame_count);
     ASSERT_TRUE(cluster.wait_until_saved());
     cluster.wait_for(cluster.start_seal(store::make_description({kRoomId, number}, frame_count)));
+    set_open_takes({});
   }
 
   void set_open_takes(const std::vector<uint32_t>& numbers) {
