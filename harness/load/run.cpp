@@ -8,6 +8,7 @@
 #include "harness/load/fault_injector.h"
 #include "harness/load/room_driver.h"
 #include "harness/load/take_reader.h"
+#include "mixer/mixer.h"
 
 namespace cuckoo::load {
 namespace {
@@ -21,8 +22,6 @@ constexpr Duration kReadRetryTimeout = 15s;
 constexpr size_t kReadersPerHost = 2;
 constexpr size_t kRealAudioRoomCount = 16;
 constexpr size_t kSimulatedAudioRoomCount = 4;
-constexpr uint64_t kMixerBaseBytes = 128 << 20;
-constexpr uint64_t kMixerBytesPerSeat = 1 << 20;
 
 /// Returns why the cluster is not ready, or an empty string.
 std::string find_obstacle(const Result<api::ClusterStatus>& status, size_t mixer_count) {
@@ -147,7 +146,7 @@ class Run {
       const pb::MixerLoad& load = node.load();
       run.mixer_core_count += load.thread_count();
       memory_caps_[node.id()] =
-          kMixerBaseBytes + kMixerBytesPerSeat * load.thread_count() * load.thread_seat_limit();
+          mixer::compute_memory_cap_bytes(load.thread_count() * load.thread_seat_limit());
     }
     const workload::Expectations& expect = workload_.expect;
     history::Expectations& limits = run.expectations;

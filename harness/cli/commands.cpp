@@ -1,0 +1,87 @@
+#include "harness/cli/commands.h"
+
+#include <fmt/core.h>
+
+#include <fstream>
+#include <iostream>
+
+#include "harness/history/history_file.h"
+#include "harness/history/parallel.h"
+#include "harness/load/fault_injector.h"
+#include "harness/random_faults/random_workload.h"
+#include "harness/random_faults/seed_runner.h"
+#include "harness/report/report.h"
+#include "harness/workload/workload_file.h"
+
+namespace cuckoo::harness_cli {
+namespace {
+
+Result<history::History> read_run(const Arguments& arguments) {
+  return history::read_history(arguments.run_directories.front() / history::kHistoryFileName,
+                               arguments.thread_count);
+}
+
+}  // namespace
+
+Result<int> print_verdict(const Result<checker::Verdict>& verdict) {
+  if (!verdict) return verdict.error();
+  std::cout << report::format_text(*verdict) << std::flush;
+  return verdict->get_exit_status();
+}
+
+Result<int> check_runs(const Arguments& arguments) {
+  const auto verdict = report::check_directories(arguments.run_directories, arguments.thread_count);
+  if (verdict && !arguments.output_directory.empty()) {
+    const Status status = report::write_reports(*verdict, arguments.output_directory);
+    if (!status) return status.error();
+  }
+  return print_verdict(verdict);
+}
+
+Result<int> add_faults(const Arguments& arguments) {
+  const auto workload = workload::load_workload(arguments.workload_path, arguments.overrides);
+  if (!workload) return workload.error();
+  Result<history::History> history = read_run(arguments);
+  const Status status =
+      history ? load::record_external_faults(*workload, history->run) : history.error();
+  if (!status) return status.error();
+  return print_verdict(report::check_and_write_run(*history, arguments.run_directories.front(),
+                                                   arguments.thread_count));
+}
+
+Result<int> dump_history(const Arguments& arguments) {
+  const Result<history::History> history = read_run(arguments);
+  if (!history) return history.error();
+  history::dump_run(history->run, std::cout);
+  for (const history::RoomHistory& room : history->rooms) {
+    if (arguments.room_index.value_or(room.room_index) == room.room_index)
+      history::dump_room(room, std::cout);
+  }
+  return 0;
+}
+
+Result<int> run_seeds(const Arguments& arguments) {
+  random_faults::SeedBatch batch;
+  std::atomic<size_t> failure_count = 0;
+  history::run_in_parallel(arguments.seed_count, arguments.thread_count, [&](size_t index, size_t) {
+    const uint64_t seed = arguments.seed.value_or(1) + index;
+    const std::string text = random_faults::generate_workload(seed);
+    // Written first, so that it is there if the seed crashes the process.
+    const std::filesystem::path path =
+        arguments.output_directory / fmt::format("seed-{}.toml", seed);
+    std::ofstream(path) << text;
+    const std::string failures = batch.add_run(workload::parse_workload(text, path));
+    if (failures.empty()) {
+      std::filesystem::remove(path);
+    } else {
+      ++failure_count;
+      std::cout << fmt::format("{}\n{}", path.string(), failures) << std::flush;
+    }
+  });
+  const std::string pooled_failures = batch.find_pooled_failures();
+  if (!pooled_failures.empty()) std::cout << "all seeds pooled\n" << pooled_failures;
+  std::cout << fmt::format("{} of {} seeds failed\n", failure_count.load(), arguments.seed_count);
+  return failure_count == 0 && pooled_failures.empty() ? 0 : kFailedStatus;
+}
+
+}  // namespace cuckoo::harness_cli

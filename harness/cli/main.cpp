@@ -1,0 +1,140 @@
+#include <fmt/core.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+
+#include "harness/cli/commands.h"
+#include "harness/real_testbed/real_testbed.h"
+
+namespace cuckoo::harness_cli {
+namespace {
+
+class CommandLine {
+ public:
+  CommandLine() {
+    app_.require_subcommand(1);
+    arguments_.thread_count = load::count_available_cpus();
+
+    CLI::App& run = add_command("run", "Run a workload and check every promise", run_workload);
+    CLI::Option* config = add_run_options(run);
+    CLI::Option* start =
+        run.add_option("--start-at", arguments_.start_unix_s, "Unix time at which the load starts")
+            ->check(CLI::Range(0.0, 4e9))
+            ->needs(config);
+    run.add_option("--shard-count", arguments_.shard_count,
+                   "Number of processes that share the load")
+        ->check(CLI::Range(1, 100'000))
+        ->needs(start);
+    run.add_option("--shard-index", arguments_.shard_index, "This process's share, from 0");
+
+    add_run_options(add_command("capacity", "Find the most singers for which every check passes",
+                                find_capacity));
+
+    CLI::App& check =
+        add_command("check", "Check a run again, or merge and check its shards", check_runs);
+    check.add_option("DIR", arguments_.run_directories, "Output directories of `run`")->required();
+    check.add_option("--output-dir", arguments_.output_directory,
+                     "Where to write the merged reports");
+
+    CLI::App& faults = add_command(
+        "add-faults",
+        "Record a workload's faults as injected by other means, and check the run again",
+        add_faults);
+    add_directory_argument(faults);
+    add_workload_options(faults);
+
+    CLI::App& dump =
+        add_command("dump", "Print a history as one JSON object per line", dump_history);
+    add_directory_argument(dump);
+    dump.add_option("--room", arguments_.room_index, "Print only the room with this index");
+
+    CLI::App& seeds = add_command("seeds", "Simulate random combinations of faults", run_seeds);
+    seeds.add_option("--first", arguments_.seed, "First seed (default: 1)");
+    seeds.add_option("--count", arguments_.seed_count, "Number of seeds")->capture_default_str();
+    seeds
+        .add_option("--output-dir", arguments_.output_directory,
+                    "Gets a workload file for each failing seed")
+        ->required();
+  }
+
+  int run_command(int argument_count, char** arguments) {
+    try {
+      app_.parse(argument_count, arguments);
+      const bool has_simulated_nodes = arguments_.is_simulated || command_ == run_seeds;
+      if (has_simulated_nodes && !is_verbose_) spdlog::set_level(spdlog::level::off);
+      if (!arguments_.output_directory.empty())
+        std::filesystem::create_directories(arguments_.output_directory);
+      const Result<int> status = command_(arguments_);
+      return status ? *status : report_error(status.error());
+    } catch (const CLI::ParseError& error) {
+      return app_.exit(error) == 0 ? 0 : kBadInputStatus;
+    } catch (const std::filesystem::filesystem_error& error) {
+      return report_error({ErrorCode::kInvalidArgument, error.what()});
+    }
+  }
+
+ private:
+  using Command = Result<int> (*)(const Arguments&);
+
+  static int report_error(const Error& error) {
+    fmt::print(stderr, "cuckoo-harness: error: {}\n", error.message);
+    return error.code == ErrorCode::kInvalidArgument ? kBadInputStatus : kInvalidRunStatus;
+  }
+
+  CLI::App& add_command(const std::string& name, const std::string& description, Command command) {
+    CLI::App& subcommand = *app_.add_subcommand(name, description);
+    subcommand.callback([this, command] { command_ = command; });
+    subcommand.add_option("--jobs", arguments_.thread_count, "Threads for checking and simulating")
+        ->check(CLI::Range(1, 1024))
+        ->capture_default_str();
+    return subcommand;
+  }
+
+  void add_directory_argument(CLI::App& command) {
+    command
+        .add_option_function<std::string>(
+            "DIR", [this](const std::string& path) { arguments_.run_directories = {path}; },
+            "Output directory of `run`")
+        ->required();
+  }
+
+  void add_workload_options(CLI::App& command) {
+    command.add_option("WORKLOAD", arguments_.workload_path, "Workload file")->required();
+    command
+        .add_option("--set", arguments_.overrides,
+                    "Replace a workload key, as in 'rooms[0].count=5'")
+        ->allow_extra_args(false);
+  }
+
+  /// Returns the --config option.
+  CLI::Option* add_run_options(CLI::App& command) {
+    add_workload_options(command);
+    command
+        .add_option("--output-dir", arguments_.output_directory, "Gets the history and the reports")
+        ->required();
+    command.add_option("--seed", arguments_.seed, "Replace the workload's seed");
+    command.add_flag("--keep-data", arguments_.keeps_data, "Keep the disks of the cluster's nodes");
+    CLI::Option* simulate =
+        command.add_flag("--simulate", arguments_.is_simulated, "Run in virtual time");
+    command.add_flag("--verbose", is_verbose_, "Print the logs of the simulated nodes")
+        ->needs(simulate);
+    return command
+        .add_option("--config", arguments_.config_path, "client.toml of a running cluster to use")
+        ->excludes(simulate);
+  }
+
+  CLI::App app_{"Load, faults and checks for Cuckoo Stage", "cuckoo-harness"};
+  Arguments arguments_;
+  Command command_ = nullptr;
+  bool is_verbose_ = false;
+};
+
+}  // namespace
+}  // namespace cuckoo::harness_cli
+
+int main(int argument_count, char** arguments) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("cuckoo-harness"));
+  spdlog::set_pattern("%v");
+  return cuckoo::harness_cli::CommandLine().run_command(argument_count, arguments);
+}

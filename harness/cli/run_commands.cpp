@@ -1,0 +1,134 @@
+#include <fmt/core.h>
+
+#include "config/client_config.h"
+#include "harness/cli/commands.h"
+#include "harness/history/history_file.h"
+#include "harness/real_testbed/real_testbed.h"
+#include "harness/report/report.h"
+#include "harness/simulated_testbed/simulate.h"
+#include "harness/workload/workload_file.h"
+
+namespace cuckoo::harness_cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// The bisection stops at this share of the advertised capacity.
+constexpr double kCapacityResolution = 0.04;
+
+/// A cluster that somebody else runs.
+class ExternalCluster final : public load::Cluster {
+ public:
+  explicit ExternalCluster(const config::ClientConfig& config)
+      : access_{config.coordinators, config.api_key} {}
+
+  Result<load::ClusterAccess> start_nodes() override { return access_; }
+  Status apply_fault(const workload::Fault&, const std::vector<load::NodeRef>&) override {
+    return make_error();
+  }
+  Status undo_fault(const workload::Fault&, const std::vector<load::NodeRef>&) override {
+    return make_error();
+  }
+  Result<size_t> find_etcd_leader() override { return make_error(); }
+  std::vector<load::NodeUsage> measure_usage() override { return {}; }
+
+  static Error make_error() {
+    return {
+        ErrorCode::kInvalidArgument,
+        "[[faults]] cannot be injected into a cluster given by --config; pass --set 'faults=[]', "
+        "inject them yourself, and record them with add-faults"};
+  }
+
+ private:
+  load::ClusterAccess access_;
+};
+
+Result<workload::Workload> load_workload(const Arguments& arguments) {
+  auto workload = workload::load_workload(arguments.workload_path, arguments.overrides);
+  if (workload && arguments.seed) workload->seed = *arguments.seed;
+  return workload;
+}
+
+Result<history::History> record_history(const Arguments& arguments,
+                                        const workload::Workload& workload,
+                                        load::RunOptions options, const fs::path& directory) {
+  options.thread_count = arguments.thread_count;
+  if (arguments.is_simulated) return simulator::simulate_workload(workload, options);
+  options.take_path = directory / "take.wav";
+  if (arguments.config_path.empty()) {
+    return Error{ErrorCode::kInvalidArgument, "pass --simulate or --config"};
+  }
+  if (!workload.faults.empty()) return ExternalCluster::make_error();
+  const Result<config::ClientConfig> config = config::load_client_config(arguments.config_path);
+  if (!config) return config.error();
+  ExternalCluster cluster(*config);
+  return load::run_real_workload(workload, cluster, options, config->ca_file);
+}
+
+Result<checker::Verdict> run_and_check(const Arguments& arguments,
+                                       const workload::Workload& workload,
+                                       const load::RunOptions& options, const fs::path& directory) {
+  const Result<history::History> history = record_history(arguments, workload, options, directory);
+  if (!history) return history.error();
+  return report::check_and_write_run(*history, directory, arguments.thread_count);
+}
+
+/// Moves the history of a trial up to the output directory, and copies its reports there.
+void publish_trial(const fs::path& trial_directory) {
+  for (const char* name : {"report.json", "report.html", "summary.bin"}) {
+    fs::copy_file(trial_directory / name, trial_directory.parent_path() / name,
+                  fs::copy_options::overwrite_existing);
+  }
+  fs::rename(trial_directory / history::kHistoryFileName,
+             trial_directory.parent_path() / history::kHistoryFileName);
+}
+
+}  // namespace
+
+Result<int> run_workload(const Arguments& arguments) {
+  if (arguments.shard_index >= arguments.shard_count) {
+    return Error{ErrorCode::kInvalidArgument, "--shard-index must be below --shard-count"};
+  }
+  const Result<workload::Workload> workload = load_workload(arguments);
+  if (!workload) return workload.error();
+  load::RunOptions options{.shard_index = arguments.shard_index,
+                           .shard_count = arguments.shard_count};
+  if (arguments.start_unix_s) options.start_time = WallTime(from_seconds(*arguments.start_unix_s));
+  return print_verdict(run_and_check(arguments, *workload, options, arguments.output_directory));
+}
+
+Result<int> find_capacity(const Arguments& arguments) {
+  const Result<workload::Workload> workload = load_workload(arguments);
+  if (!workload) return workload.error();
+  // Admission bounds the load, so the search starts with a full cluster and bisects only if that
+  // fails.
+  double passing_fraction = 0;
+  double failing_fraction = 1;
+  checker::Verdict result;
+  for (int trial = 1; failing_fraction - passing_fraction > kCapacityResolution; ++trial) {
+    const double fraction = trial == 1 ? 1 : (passing_fraction + failing_fraction) / 2;
+    const fs::path directory = arguments.output_directory / fmt::format("trial-{}", trial);
+    fs::create_directories(directory);
+    const auto verdict =
+        run_and_check(arguments, *workload, {.load_fraction = fraction}, directory);
+    fmt::print("Trial {}: {:.0f}% of the advertised capacity\n", trial, 100 * fraction);
+    const Result<int> exit_status = print_verdict(verdict);
+    if (!exit_status) return exit_status.error();
+    (*exit_status == 0 ? passing_fraction : failing_fraction) = fraction;
+    if (*exit_status == 0 || passing_fraction == 0) {
+      result = *verdict;
+      publish_trial(directory);
+    }
+  }
+  if (passing_fraction == 0) {
+    fmt::print("No trial passed\n");
+    return result.get_exit_status();
+  }
+  const int64_t singer_count = result.summary.compute_totals().get_peak_singers();
+  fmt::print("Capacity: {} singers, {:.0f} per mixer core, at {:.0f}% of the advertised capacity\n",
+             singer_count, static_cast<double>(singer_count) / result.summary.run.mixer_core_count,
+             100 * passing_fraction);
+  return 0;
+}
+
+}  // namespace cuckoo::harness_cli

@@ -1,0 +1,1 @@
+cuckoo_add_module(random_faults DEPENDS cuckoo_checker cuckoo_simulated_testbed)

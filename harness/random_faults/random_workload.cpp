@@ -1,0 +1,198 @@
+#include "harness/random_faults/random_workload.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <optional>
+#include <vector>
+
+#include "common/random.h"
+
+namespace cuckoo::random_faults {
+namespace {
+
+constexpr double kDurationS = 20;
+/// Every room is singing by then.
+constexpr double kFirstFaultS = 4;
+
+constexpr std::string_view kFixedTables = R"(
+[links.wired]
+delay_ms = 10
+jitter_ms = 1
+loss_percent = 0.02
+
+[links.mobile]
+delay_ms = 32
+uplink_extra_delay_ms = 8
+jitter_ms = 6
+loss_percent = 1
+loss_burst_frames = 2
+reorder_percent = 0.5
+duplicate_percent = 0.5
+
+[links.distant]
+delay_ms = 75
+jitter_ms = 2
+
+# Client outages conceal a large share of so short a run, so these two limits do not apply.
+[expect]
+max_concealed_percent = 100
+max_mix_lag_p99_ms = 1000
+refused_rooms = [0, 0]
+)";
+
+/// Draws one value per statement, because the order in which arguments are evaluated differs
+/// between compilers.
+class Generator {
+ public:
+  explicit Generator(uint64_t seed) : random_(seed) {
+    text_ = fmt::format("name = \"seed-{0}\"\nseed = {0}\nduration_s = {1}\n{2}", seed, kDurationS,
+                        kFixedTables);
+    add_cluster();
+    add_rooms();
+    add_mixer_faults();
+    add_store_faults();
+    add_coordinator_faults();
+    for (size_t count = random_.draw_index(4); count > 0; --count) add_client_event();
+  }
+
+  [[nodiscard]] const std::string& get_text() const { return text_; }
+
+ private:
+  bool draw_chance(double probability) { return random_.draw_fraction() < probability; }
+  double draw_number(double low, double high) {
+    return low + (high - low) * random_.draw_fraction();
+  }
+  /// Log-uniform, to cover both the 60 ms and the multi-second timeouts.
+  double draw_duration(double longest_s) {
+    return std::exp(draw_number(std::log(0.05), std::log(longest_s)));
+  }
+  std::string_view draw_choice(std::initializer_list<std::string_view> choices) {
+    return choices.begin()[random_.draw_index(choices.size())];
+  }
+
+  void add_line(std::string_view line) { text_ += fmt::format("{}\n", line); }
+  void add_number(std::string_view key, double value) {
+    add_line(fmt::format("{} = {:.5g}", key, value));
+  }
+  void add_name(std::string_view key, std::string_view name) {
+    add_line(fmt::format("{} = \"{}\"", key, name));
+  }
+
+  void add_fault(double at_s, std::string_view action, std::string_view target,
+                 std::optional<double> duration_s) {
+    add_line("\n[[faults]]");
+    add_number("at_s", at_s);
+    add_name("action", action);
+    add_name("target", target);
+    if (duration_s) add_number("duration_s", *duration_s);
+    if (action == "slow_disk") add_number("fsync_delay_ms", draw_number(20, 3000));
+    if (action == "jump_clock") add_number("jump_s", draw_number(-3600, 3600));
+    if (action != "partition") return;
+    std::vector<std::string_view> groups;
+    for (const char* group : {"clients", "mixers", "stores", "coordinators"}) {
+      if (draw_chance(0.5)) groups.emplace_back(group);
+    }
+    if (!groups.empty()) add_line(fmt::format("from = [\"{}\"]", fmt::join(groups, "\", \"")));
+    if (draw_chance(0.3)) add_line("one_way = true");
+  }
+
+  void add_cluster() {
+    add_line("\n[cluster]");
+    add_number("mixers", static_cast<double>(4 + random_.draw_index(3)));
+    add_number("mixer_cores", draw_chance(0.2) ? 2 : 1);
+    store_count_ = 3 + random_.draw_index(3);
+    add_number("stores", static_cast<double>(store_count_));
+    add_number("thread_seat_limit", 48);
+  }
+
+  void add_rooms() {
+    add_line("\n[[rooms]]\ncount = 3\nsingers = { 2 = 0.6, 3 = 0.3, 4 = 0.1 }");
+    add_line(
+        "links = { wired = 0.6, mobile = 0.3, distant = 0.1 }\nskew_ppm = [-100, "
+        "100]\naudio_fraction = 0");
+    add_line(draw_choice({"songs = 1", "songs = 4\nsong_s = [3, 9]"}));
+    add_line(draw_choice({"commands_per_minute = { pause = 1, seek = 4, join = 1, leave = 1 }",
+                          "commands_per_minute = { pause = 6, seek = 30, join = 4, leave = 4 }"}));
+    if (draw_chance(0.2)) add_line("listeners = 1");
+    if (draw_chance(0.2)) add_line("duplicates_uplink = true");
+  }
+
+  /// Hits at most two mixers.
+  void add_mixer_faults() {
+    const bool hits_pair = draw_chance(0.15);
+    double at_s = draw_number(kFirstFaultS, kDurationS - 3);
+    for (size_t count = hits_pair ? 1 : random_.draw_index(3); count > 0 && at_s < kDurationS - 2;
+         --count) {
+      const std::string_view action =
+          draw_choice({"kill", "kill", "pause", "partition", "partition", "hang_thread", "drain"});
+      std::optional<double> duration_s;
+      if (draw_chance(0.7)) duration_s = draw_duration(10);
+      add_fault(at_s, action, hits_pair ? "room:primary_and_standby" : "mixer:busiest", duration_s);
+      at_s += 0.5 + draw_duration(8);
+    }
+    if (!draw_chance(0.1)) return;
+    const std::string_view target = draw_choice({"mixer:0", "mixer:1", "coordinator:0", "store:0"});
+    add_fault(draw_number(1, kFirstFaultS), "jump_clock", target, std::nullopt);
+  }
+
+  /// One fault at a time.
+  void add_store_faults() {
+    bool has_lost_data = false;
+    double at_s = draw_number(kFirstFaultS, kDurationS + 1);
+    for (size_t count = random_.draw_index(3); count > 0 && at_s < kDurationS + 1; --count) {
+      std::string target = fmt::format("store:{}", random_.draw_index(store_count_));
+      std::string_view action =
+          draw_choice({"kill", "pause", "partition", "slow_disk", "full_disk"});
+      if (!has_lost_data && draw_chance(0.4)) {
+        has_lost_data = true;
+        action = draw_choice({"wipe", "restore_old_disk", "flip_bits", "truncate_file"});
+        if (action == "restore_old_disk")
+          add_fault(draw_number(1, kFirstFaultS), "copy_disk", target, std::nullopt);
+        // Of more than three stores, one may hold nothing to damage.
+        if (store_count_ > 3 && action != "restore_old_disk") action = "wipe";
+      } else if (draw_chance(0.3)) {
+        target = "store:all";
+      } else if (count == 1 && !has_lost_data && draw_chance(0.2)) {
+        return add_fault(at_s, action, target, std::nullopt);
+      }
+      const double duration_s = draw_duration(10);
+      add_fault(at_s, action, target, duration_s);
+      at_s += duration_s + draw_duration(6);
+    }
+  }
+
+  /// One fault at a time, with an election's time between them.
+  void add_coordinator_faults() {
+    double at_s = draw_number(kFirstFaultS, kDurationS + 1);
+    for (size_t count = random_.draw_index(3); count > 0 && at_s < kDurationS + 1; --count) {
+      const std::string_view action = draw_choice({"kill", "pause", "partition", "slow_disk"});
+      const std::string_view target = draw_choice(
+          {"coordinator:leader", "coordinator:leader", "coordinator:0", "coordinator:all"});
+      const double duration_s = draw_duration(10);
+      add_fault(at_s, action, target, duration_s);
+      at_s += duration_s + draw_number(3, 6);
+    }
+  }
+
+  void add_client_event() {
+    add_line("\n[[client_events]]");
+    add_number("at_s", draw_number(kFirstFaultS, kDurationS));
+    const std::string_view action =
+        draw_choice({"outage", "outage", "rebind", "change_link", "crash", "suspend"});
+    add_name("action", action);
+    add_number("fraction", draw_number(0.1, 0.6));
+    if (action == "change_link") add_name("link", "mobile");
+    if (action != "crash" || draw_chance(0.7)) add_number("duration_s", draw_duration(8));
+  }
+
+  SeededRandom random_;
+  std::string text_;
+  size_t store_count_ = 0;
+};
+
+}  // namespace
+
+std::string generate_workload(uint64_t seed) { return Generator(seed).get_text(); }
+
+}  // namespace cuckoo::random_faults

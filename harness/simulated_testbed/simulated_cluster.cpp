@@ -1,0 +1,299 @@
+#include "harness/simulated_testbed/simulated_cluster.h"
+
+#include "coordinator/coordinator.h"
+#include "harness/load/fault_injector.h"
+#include "harness/simulated_testbed/null_engine.h"
+#include "store_node/store_node.h"
+
+namespace cuckoo::simulator {
+namespace {
+
+using load::NodeRef;
+using load::Role;
+using workload::Fault;
+using workload::FaultAction;
+
+/// Virtual time costs no CPU, so there is nothing to calibrate a limit from.
+constexpr uint32_t kDefaultThreadSeatLimit = 600;
+constexpr protocol::Key kClusterSecret{1};
+constexpr const char* kApiKey = "simulated-api-key";
+/// Short enough that a run sees damage found and repaired.
+constexpr Duration kScrubInterval = 2s;
+constexpr size_t kFlippedBitCount = 16;
+constexpr size_t kTruncatedBytes = 256 << 10;
+
+std::string get_origin(NodeRef node) { return "http://" + node.get_id(); }
+
+Network::HostSet get_hosts(const std::vector<NodeRef>& nodes) {
+  Network::HostSet hosts;
+  for (const NodeRef& node : nodes) {
+    hosts.insert(node.get_id());
+    if (node.role == Role::kCoordinator) hosts.insert(NodeRef{Role::kEtcd, node.index}.get_id());
+  }
+  return hosts;
+}
+
+/// A process of its own, on the mixer's host and clock, so that it can hang alone.
+struct MixThread {
+  MixThread(Simulation& simulation, const Process& mixer_process)
+      : process(simulation.world.create_process(mixer_process.get_host(),
+                                                mixer_process.get_clock_error())),
+        socket(simulation.network, process, [this](const SocketAddress& source, ByteSpan datagram) {
+          loop->receive_datagram(process.now(), source, datagram);
+        }) {}
+
+  void poll_loop() {
+    process.schedule_at(loop->poll(process.now()), [this] { poll_loop(); });
+  }
+
+  Process& process;
+  Socket socket;
+  mixer::MixLoop* loop = nullptr;
+};
+
+}  // namespace
+
+struct SimulatedCluster::Server {
+  Server(Simulation& simulation, const pb::NodeRecord& record)
+      : node(simulation, record.id()), directory(node.get_environment(), record) {}
+
+  Node node;
+  metadata::NodeDirectory directory;
+  std::deque<MixThread> mix_threads;
+  std::unique_ptr<mixer::Mixer> mixer;
+  std::unique_ptr<store::ChunkStore> chunk_store;
+  std::unique_ptr<store::StoreNode> store;
+  std::unique_ptr<coordinator::Coordinator> coordinator;
+};
+
+SimulatedCluster::SimulatedCluster(Simulation& simulation, workload::ClusterSpec spec,
+                                   bool mixes_audio, ClusterHooks hooks)
+    : simulation_(simulation),
+      spec_(std::move(spec)),
+      mixes_audio_(mixes_audio),
+      hooks_(std::move(hooks)),
+      supervisor_(simulation.world.create_process("supervisor")) {}
+
+SimulatedCluster::~SimulatedCluster() {
+  simulation_.world.kill_all();
+  for (auto& [node, machine] : machines_) machine.server.reset();
+}
+
+Result<load::ClusterAccess> SimulatedCluster::start_nodes() {
+  load::ClusterAccess access{.api_key = kApiKey};
+  for (const NodeRef& node : load::list_nodes(spec_)) {
+    if (node.role == Role::kStore && hooks_.adjust_disk) hooks_.adjust_disk(machines_[node].disk);
+    if (node.role == Role::kCoordinator) access.coordinator_addresses.push_back(get_origin(node));
+    start_node(node);
+  }
+  return access;
+}
+
+void SimulatedCluster::start_node(NodeRef node) {
+  constexpr std::array kRoles{pb::NODE_ROLE_MIXER, pb::NODE_ROLE_STORE, pb::NODE_ROLE_COORDINATOR};
+  pb::NodeRecord record;
+  record.set_id(node.get_id());
+  record.set_role(kRoles.at(static_cast<size_t>(node.role)));
+  record.set_rpc_address(node.get_id());
+  record.set_rack(node.get_rack(spec_));
+  Machine& machine = machines_[node];
+  machine.server = std::make_unique<Server>(simulation_, record);
+  Server& server = *machine.server;
+  machine.last_process = &server.node.process;
+  const Environment environment = server.node.get_environment();
+  if (node.role == Role::kMixer) {
+    start_mixer(server);
+  } else if (node.role == Role::kStore) {
+    server.chunk_store = machine.disk.open_chunk_store(server.node.process);
+    server.store = store::create_store_node(environment, server.directory, *server.chunk_store,
+                                            {.scrub_interval = kScrubInterval});
+  } else {
+    simulation_.etcd.restart_member(node.index);
+    server.coordinator = coordinator::create_coordinator(
+        environment, server.directory, {.cluster_secret = kClusterSecret, .api_keys = {kApiKey}});
+  }
+}
+
+void SimulatedCluster::start_mixer(Server& server) {
+  mixer::MixerOptions options{.cluster_secret = kClusterSecret,
+                              .deadline = spec_.get_deadline_options()};
+  options.thread_seat_limit =
+      spec_.thread_seat_limit > 0 ? spec_.thread_seat_limit : kDefaultThreadSeatLimit;
+  options.create_engine = [this](size_t channel_capacity) -> std::unique_ptr<mixing::MixEngine> {
+    if (!mixes_audio_) return std::make_unique<NullEngine>(channel_capacity);
+    return mixing::create_mix_engine(
+        mixing::parse_engine_kind(spec_.engine).value_or(mixing::kDefaultEngineKind),
+        channel_capacity);
+  };
+  for (size_t index = 0; index < spec_.mixer_cores; ++index) {
+    Socket& socket = server.mix_threads.emplace_back(simulation_, server.node.process).socket;
+    options.threads.push_back({&socket, {socket.get_address()}});
+  }
+  if (hooks_.adjust_mixer) hooks_.adjust_mixer(server.node.process, options);
+  server.mixer = mixer::create_mixer(server.node.get_environment(), server.directory, options);
+  for (size_t index = 0; index < spec_.mixer_cores; ++index) {
+    server.mix_threads[index].loop = &server.mixer->get_mix_loop(index);
+    server.mix_threads[index].poll_loop();
+  }
+}
+
+std::vector<Process*> SimulatedCluster::get_processes(NodeRef node) {
+  const auto& server = machines_.at(node).server;
+  if (!server) return {};
+  std::vector<Process*> processes{&server->node.process};
+  for (MixThread& thread : server->mix_threads) processes.push_back(&thread.process);
+  if (node.role == Role::kCoordinator)
+    processes.push_back(&simulation_.etcd.get_member(node.index));
+  return processes;
+}
+
+void SimulatedCluster::end_node(NodeRef node, void (Process::*end_process)()) {
+  std::ranges::for_each(get_processes(node), end_process);
+  machines_.at(node).server.reset();
+}
+
+void SimulatedCluster::drain_node(NodeRef node) {
+  Machine& machine = machines_.at(node);
+  if (!machine.server->mixer) return end_node(node, &Process::exit);
+  machine.server->mixer->drain().then([this, node, &machine](Unit) {
+    supervisor_.schedule_after(0s, [this, node, &machine] {
+      end_node(node, &Process::exit);
+      if (std::exchange(machine.restarts_after_exit, false)) start_node(node);
+    });
+  });
+}
+
+Status SimulatedCluster::damage_disk(FaultAction action, Machine& machine) {
+  bool has_data = true;
+  if (action == FaultAction::kWipe) {
+    machine.disk.wipe_contents();
+  } else if (action == FaultAction::kRestoreOldDisk) {
+    if (!machine.disk_copy) return Error{ErrorCode::kNotFound, "no copy_disk came first"};
+    machine.disk.restore_image(*machine.disk_copy);
+  } else if (action == FaultAction::kFlipBits) {
+    has_data = machine.disk.flip_bits(simulation_.world.get_random(), kFlippedBitCount);
+  } else if (action == FaultAction::kTruncateFile) {
+    has_data = machine.disk.truncate_blobs(kTruncatedBytes);
+  }
+  return has_data ? Status() : Error{ErrorCode::kNotFound, "the disk holds no data"};
+}
+
+void SimulatedCluster::set_sync_delay(NodeRef node, Duration delay) {
+  if (node.role == Role::kCoordinator) return simulation_.etcd.set_commit_delay(delay);
+  machines_.at(node).disk.set_sync_delay(delay);
+}
+
+Status SimulatedCluster::apply_to_node(const Fault& fault, NodeRef node) {
+  Machine& machine = machines_.at(node);
+  if (!machine.server) return Error{ErrorCode::kConflict, node.get_id() + " is not running"};
+  switch (fault.action) {
+    case FaultAction::kPause:
+      std::ranges::for_each(get_processes(node), &Process::pause);
+      break;
+    case FaultAction::kHangThread:
+      machine.server->mix_threads.front().process.pause();
+      break;
+    case FaultAction::kSlowDisk:
+      set_sync_delay(node, from_milliseconds(fault.fsync_delay_ms));
+      break;
+    case FaultAction::kFullDisk:
+      machine.disk.set_full(true);
+      break;
+    case FaultAction::kDrain:
+      drain_node(node);
+      break;
+    case FaultAction::kJumpClock:
+      machine.last_process->jump_wall_clock(from_seconds(fault.jump_s));
+      break;
+    case FaultAction::kCopyDisk:
+      machine.disk_copy = machine.disk.copy_image();
+      break;
+    default:
+      end_node(node, &Process::kill);
+      return damage_disk(fault.action, machine);
+  }
+  return {};
+}
+
+void SimulatedCluster::undo_on_node(const Fault& fault, NodeRef node) {
+  Machine& machine = machines_.at(node);
+  switch (fault.action) {
+    case FaultAction::kPause:
+    case FaultAction::kHangThread:
+      std::ranges::for_each(get_processes(node), &Process::resume);
+      break;
+    case FaultAction::kSlowDisk:
+      return set_sync_delay(node, 0s);
+    case FaultAction::kFullDisk:
+      return machine.disk.set_full(false);
+    case FaultAction::kJumpClock:
+      return machine.last_process->jump_wall_clock(from_seconds(-fault.jump_s));
+    case FaultAction::kCopyDisk:
+      break;
+    default:
+      machine.restarts_after_exit = machine.server != nullptr;
+      if (!machine.server) start_node(node);
+  }
+}
+
+Network::HostSet SimulatedCluster::get_peer_hosts(const Fault& fault) const {
+  using enum workload::PeerGroup;
+  std::vector<NodeRef> peers = load::list_nodes(spec_);
+  std::erase_if(peers, [&](NodeRef peer) {
+    constexpr std::array kGroups{kMixers, kStores, kCoordinators};
+    return std::ranges::count(fault.from, kGroups.at(static_cast<size_t>(peer.role))) == 0;
+  });
+  Network::HostSet hosts = get_hosts(peers);
+  if (std::ranges::count(fault.from, kClients) > 0) hosts.insert(kClientHost);
+  return hosts;
+}
+
+Status SimulatedCluster::apply_fault(const Fault& fault, const std::vector<NodeRef>& nodes) {
+  if (fault.action == FaultAction::kPartition) {
+    partitions_[{&fault, nodes.front()}] =
+        simulation_.network.add_partition(get_peer_hosts(fault), get_hosts(nodes), fault.one_way);
+    return {};
+  }
+  const size_t coordinator_count = std::ranges::count(nodes, Role::kCoordinator, &NodeRef::role);
+  if (fault.action == FaultAction::kWipe && coordinator_count == spec_.coordinators) {
+    simulation_.etcd.get_key_space().erase_all();
+  }
+  // Of several nodes, some may be down already.
+  Status result = Error();
+  for (const NodeRef& node : nodes) {
+    const Status status = apply_to_node(fault, node);
+    if (!result) result = status;
+  }
+  return result;
+}
+
+Status SimulatedCluster::undo_fault(const Fault& fault, const std::vector<NodeRef>& nodes) {
+  if (fault.action == FaultAction::kPartition) {
+    simulation_.network.heal_partition(partitions_.at({&fault, nodes.front()}));
+  } else {
+    for (const NodeRef& node : nodes) undo_on_node(fault, node);
+  }
+  return {};
+}
+
+Result<size_t> SimulatedCluster::find_etcd_leader() {
+  if (const auto index = simulation_.etcd.get_leader_index()) return *index;
+  return Error{ErrorCode::kUnavailable, "etcd has no leader"};
+}
+
+Future<Result<http::Response>> SimulatedCluster::send_http_request(Process& client,
+                                                                   const std::string& origin,
+                                                                   http::Request request,
+                                                                   Duration timeout) {
+  const Machine& machine =
+      machines_.at({Role::kCoordinator, std::stoul(origin.substr(origin.rfind('-') + 1))});
+  return simulation_.network.call<http::Response>(
+      client, machine.last_process, timeout, [&machine, request = std::move(request)]() mutable {
+        const Promise<Result<http::Response>> promise;
+        machine.server->coordinator->handle_request(std::move(request))
+            .then([promise](http::Response response) { promise.resolve(std::move(response)); });
+        return promise.get_future();
+      });
+}
+
+}  // namespace cuckoo::simulator

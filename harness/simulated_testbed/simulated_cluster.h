@@ -1,0 +1,70 @@
+#pragma once
+
+#include "harness/load/cluster.h"
+#include "harness/simulated_disk/simulated_disk.h"
+#include "harness/simulator/simulation.h"
+#include "http/http.h"
+#include "mixer/mixer.h"
+
+namespace cuckoo::simulator {
+
+/// Lets tests plant bugs in the servers.
+struct ClusterHooks {
+  /// Called before each run of a mixer. It may wrap create_engine and the threads' sockets.
+  std::function<void(Scheduler&, mixer::MixerOptions&)> adjust_mixer;
+  /// Called once for each store.
+  std::function<void(harness::SimulatedDisk&)> adjust_disk;
+};
+
+/// The production mixers, stores and coordinators, on simulated processes, disks and etcd.
+class SimulatedCluster final : public load::Cluster {
+ public:
+  /// The host of all members. A partition from "clients" cuts it off.
+  static constexpr const char* kClientHost = "clients";
+
+  SimulatedCluster(Simulation& simulation, workload::ClusterSpec spec, bool mixes_audio,
+                   ClusterHooks hooks);
+  ~SimulatedCluster() override;
+
+  Result<load::ClusterAccess> start_nodes() override;
+  Status apply_fault(const workload::Fault& fault,
+                     const std::vector<load::NodeRef>& nodes) override;
+  Status undo_fault(const workload::Fault& fault, const std::vector<load::NodeRef>& nodes) override;
+  Result<size_t> find_etcd_leader() override;
+  /// Virtual time has no CPU, and simulated processes share one heap.
+  std::vector<load::NodeUsage> measure_usage() override { return {}; }
+
+  Future<Result<http::Response>> send_http_request(Process& client, const std::string& origin,
+                                                   http::Request request, Duration timeout);
+
+ private:
+  struct Server;
+  struct Machine {
+    std::unique_ptr<Server> server;  ///< Null while the node is down.
+    Process* last_process = nullptr;
+    harness::SimulatedDisk disk;
+    std::optional<harness::SimulatedDisk::Image> disk_copy;
+    bool restarts_after_exit = false;
+  };
+
+  void start_node(load::NodeRef node);
+  void start_mixer(Server& server);
+  void drain_node(load::NodeRef node);
+  std::vector<Process*> get_processes(load::NodeRef node);
+  void end_node(load::NodeRef node, void (Process::*end_process)());
+  Status damage_disk(workload::FaultAction action, Machine& machine);
+  Status apply_to_node(const workload::Fault& fault, load::NodeRef node);
+  void undo_on_node(const workload::Fault& fault, load::NodeRef node);
+  void set_sync_delay(load::NodeRef node, Duration delay);
+  [[nodiscard]] Network::HostSet get_peer_hosts(const workload::Fault& fault) const;
+
+  Simulation& simulation_;
+  workload::ClusterSpec spec_;
+  bool mixes_audio_;
+  ClusterHooks hooks_;
+  Process& supervisor_;
+  std::map<load::NodeRef, Machine> machines_;
+  std::map<std::pair<const workload::Fault*, load::NodeRef>, Network::PartitionId> partitions_;
+};
+
+}  // namespace cuckoo::simulator
