@@ -5,7 +5,9 @@ target_compile_definitions(cuckoo PRIVATE CUCKOO_VERSION="${PROJECT_VERSION}")
 target_compile_options(cuckoo PRIVATE -O0)
 target_link_libraries(cuckoo PRIVATE
   CLI11::CLI11
+  cuckoo_api_client
   cuckoo_config
+  cuckoo_export
   cuckoo_local_cluster
   cuckoo_node
   nlohmann_json::nlohmann_json)

@@ -20,6 +20,7 @@ int main(int argument_count, char** arguments) {
   app.set_version_flag("--version", "cuckoo " CUCKOO_VERSION);
   cli::Context context(app);
   cli::register_up_command(app, context);
+  cli::register_api_commands(app, context);
   cli::register_server_commands(app, context);
   app.require_subcommand(1);
   try {
