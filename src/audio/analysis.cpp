@@ -36,6 +36,16 @@ float measure_discontinuity(std::span<const float> samples) {
   return largest;
 }
 
+double measure_snr_db(std::span<const float> reference, std::span<const float> signal) {
+  double reference_energy = 0;
+  double noise_energy = 0;
+  for (size_t i = 0; i < std::min(reference.size(), signal.size()); ++i) {
+    reference_energy += reference[i] * reference[i];
+    noise_energy += (signal[i] - reference[i]) * (signal[i] - reference[i]);
+  }
+  return 10 * std::log10(reference_energy / noise_energy);
+}
+
 std::vector<float> synthesize_tone(double frequency_hz, size_t sample_count, float amplitude) {
   const double step = 2 * std::numbers::pi * frequency_hz / kSampleRate;
   std::vector<float> samples(sample_count);

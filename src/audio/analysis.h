@@ -22,6 +22,9 @@ Match find_best_match(std::span<const float> reference, std::span<const float> s
 /// while a 400 Hz tone has 0.003 of its amplitude, so clicks stand out from singing.
 float measure_discontinuity(std::span<const float> samples);
 
+/// Returns the signal-to-noise ratio over the samples that both have.
+double measure_snr_db(std::span<const float> reference, std::span<const float> signal);
+
 std::vector<float> synthesize_tone(double frequency_hz, size_t sample_count, float amplitude);
 
 }  // namespace cuckoo::audio

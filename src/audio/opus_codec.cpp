@@ -49,6 +49,12 @@ bool Decoder::decode_frame(ByteSpan packet, PcmFrame& samples) {
   return false;
 }
 
+uint32_t Decoder::get_final_range() const {
+  opus_uint32 range = 0;
+  opus_decoder_ctl(state_.get(), OPUS_GET_FINAL_RANGE(&range));
+  return range;
+}
+
 std::vector<Packet> encode_stream(std::span<const float> samples, const EncoderSettings& settings) {
   Encoder encoder(settings);
   std::vector<Packet> packets;
@@ -57,6 +63,17 @@ std::vector<Packet> encode_stream(std::span<const float> samples, const EncoderS
     packets.emplace_back(packet.begin(), packet.end());
   }
   return packets;
+}
+
+std::vector<float> decode_stream(std::span<const Packet> packets) {
+  Decoder decoder;
+  std::vector<float> samples;
+  for (const Packet& packet : packets) {
+    PcmFrame frame;
+    decoder.decode_frame(packet, frame);
+    samples.insert(samples.end(), frame.begin(), frame.end());
+  }
+  return samples;
 }
 
 }  // namespace cuckoo::audio

@@ -27,7 +27,8 @@ struct EncoderSettings {
   int bandwidth = OPUS_BANDWIDTH_FULLBAND;
 };
 
-/// What clients send.
+/// What clients send. Without prediction, frames are independent and have no pitch post-filter, so
+/// the mixer can forward them and sum them without a transform (journal/uplink-profile.md).
 inline constexpr EncoderSettings kUplinkEncoderSettings{.complexity = 10,
                                                         .prediction_disabled = true};
 
@@ -58,6 +59,8 @@ class Decoder {
   Decoder();
   /// Conceals instead, and returns false, if `packet` is empty or invalid.
   bool decode_frame(ByteSpan packet, PcmFrame& samples);
+  /// The range coder's state after the last packet, which equals that of a correct encoder.
+  [[nodiscard]] uint32_t get_final_range() const;
 
  private:
   std::unique_ptr<OpusDecoder, decltype(&opus_decoder_destroy)> state_;
@@ -65,5 +68,8 @@ class Decoder {
 
 /// Encodes the whole frames of `samples` as one stream.
 std::vector<Packet> encode_stream(std::span<const float> samples, const EncoderSettings& settings);
+
+/// Decodes `packets` as one stream, concealing empty ones.
+std::vector<float> decode_stream(std::span<const Packet> packets);
 
 }  // namespace cuckoo::audio

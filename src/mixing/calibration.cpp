@@ -1,39 +1,53 @@
-#include <algorithm>
-#include <vector>
+#include "mixing/calibration.h"
 
-#include "mixing/mix_engine.h"
-#include "mixing/opus_codec.h"
-#include "mixing/synthetic_voice.h"
+#include <algorithm>
+#include <numeric>
+#include <random>
+
+#include "audio/synthetic_voice.h"
+#include "mixing/offline_room.h"
 
 namespace cuckoo::mixing {
 
-Duration measure_member_cost(EngineKind kind,
-                             const std::function<Duration()>& read_thread_cpu_time) {
-  constexpr size_t kRoomSize = 4;
-  constexpr size_t kMemberCount = 256;
-  constexpr int kFrameCount = 9;
-  std::vector<std::vector<Packet>> streams;
-  for (uint32_t seed = 0; seed < 13; ++seed) {
-    streams.push_back(encode_stream(synthesize_voice(seed, kFrameCount, 0.2F), {.complexity = 5}));
+std::vector<Duration> measure_frame_costs(EngineKind kind, const CostScenario& scenario,
+                                          const std::function<Duration()>& read_time) {
+  const size_t member_count = std::reduce(scenario.room_sizes.begin(), scenario.room_sizes.end());
+  const std::unique_ptr<MixEngine> engine = create_mix_engine(kind, member_count);
+  std::vector<OfflineRoom> rooms;
+  std::vector<RoomJob> jobs;
+  jobs.reserve(scenario.room_sizes.size());
+  for (const size_t size : scenario.room_sizes) {
+    jobs.push_back({.members = rooms.emplace_back(*engine, size).get_members()});
   }
-  const std::unique_ptr<MixEngine> engine = create_mix_engine(kind, kMemberCount);
-  std::vector<MemberJob> members(kMemberCount);
-  for (MemberJob& member : members) {
-    member.channel = *engine->open_channel();
-    member.input_state = InputState::kPresent;
-  }
-  std::array<Duration, kFrameCount> costs{};
-  for (int frame = 0; frame < kFrameCount; ++frame) {
-    for (size_t i = 0; i < kMemberCount; ++i) members[i].input = streams[i % streams.size()][frame];
-    const Duration start = read_thread_cpu_time();
-    for (size_t first = 0; first < kMemberCount; first += kRoomSize) {
-      RoomJob room{.members = std::span(members).subspan(first, kRoomSize)};
-      engine->mix_rooms({&room, 1});
+
+  std::vector<Duration> costs;
+  for (int frame = 0; frame < scenario.frame_count; ++frame) {
+    std::minstd_rand offsets;
+    for (OfflineRoom& room : rooms) {
+      for (size_t i = 0; i < room.get_members().size(); ++i) {
+        room.set_input(i, scenario.packets[(offsets() + frame) % scenario.packets.size()]);
+      }
     }
-    costs[frame] = (read_thread_cpu_time() - start) / kMemberCount;
+    const Duration start = read_time();
+    for (size_t first = 0; first < jobs.size(); first += scenario.rooms_per_call) {
+      engine->mix_rooms(
+          std::span(jobs).subspan(first, std::min(scenario.rooms_per_call, jobs.size() - first)));
+    }
+    costs.emplace_back((read_time() - start) / member_count);
   }
   std::ranges::sort(costs);
-  return costs[kFrameCount / 2];
+  return costs;
+}
+
+Duration measure_member_cost(EngineKind kind,
+                             const std::function<Duration()>& read_thread_cpu_time) {
+  const std::vector<audio::Packet> packets =
+      audio::encode_stream(audio::synthesize_voice(1, 150, 0.3F), audio::kUplinkEncoderSettings);
+  const CostScenario scenario{.packets = packets,
+                              .room_sizes = std::vector<size_t>(64, 4),
+                              .rooms_per_call = 8,
+                              .frame_count = 9};
+  return measure_frame_costs(kind, scenario, read_thread_cpu_time)[scenario.frame_count / 2];
 }
 
 }  // namespace cuckoo::mixing

@@ -46,6 +46,8 @@ class ChannelPool {
     return id;
   }
 
+  [[nodiscard]] size_t get_free_count() const { return free_ids_.size(); }
+
   void release_id(ChannelId id) {
     CUCKOO_CHECK(id < is_open_.size() && is_open_[id]);
     is_open_[id] = false;

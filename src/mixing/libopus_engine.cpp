@@ -3,24 +3,21 @@
 #include <algorithm>
 #include <cmath>
 
+#include "audio/limiter.h"
 #include "mixing/channel_pool.h"
-#include "mixing/limiter.h"
-#include "mixing/opus_codec.h"
+#include "mixing/input_gain.h"
 
 namespace cuckoo::mixing {
 namespace {
-
-constexpr int kEncoderLookaheadSamples = 120;
 
 // A member's decoder may hold band energies from another mixer's stream. Predicting from a new
 // encoder's zeroed energies would then decode up to 30 dB too loud.
 constexpr int kInitialIntraFrames = 3;
 
-// A valid packet can decode to any magnitude, and the limiter would take minutes to release.
-constexpr float kMaxInputMagnitude = 2;
-
 struct Channel {
-  Limiter limiter;
+  audio::Limiter limiter;
+  /// The gain at the end of the last frame.
+  float input_gain = 0;
   bool is_contributing = false;
   int intra_frames_left = kInitialIntraFrames;
 };
@@ -39,8 +36,8 @@ class LibopusEngine final : public MixEngine {
     if (id) {
       std::construct_at(channels_.get_slot<Channel>(*id));
       opus_decoder_init(decoders_.get_slot<OpusDecoder>(*id), kSampleRate, 1);
-      initialize_encoder(encoders_.get_slot<OpusEncoder>(*id),
-                         {.complexity = complexity_, .prediction_disabled = true});
+      audio::initialize_encoder(encoders_.get_slot<OpusEncoder>(*id),
+                                {.complexity = complexity_, .prediction_disabled = true});
     }
     return id;
   }
@@ -49,41 +46,40 @@ class LibopusEngine final : public MixEngine {
 
   void mix_rooms(std::span<RoomJob> rooms) override {
     for (RoomJob& room : rooms) {
-      CUCKOO_CHECK(room.members.size() <= kMaxJobMembers);
+      CUCKOO_CHECK(room.members.size() <= kMaxSeats);
       room.mixed_mask = room.concealed_mask = 0;
       for (size_t i = 0; i < room.members.size(); ++i) decode_input(room, i);
       for (size_t i = 0; i < room.members.size(); ++i) encode_mix(room, i);
     }
   }
 
-  int get_delay_samples() const override { return kEncoderLookaheadSamples; }
+  int get_delay_samples() const override { return audio::kCodecDelaySamples; }
 
  private:
   void decode_input(RoomJob& room, size_t member_index) {
     const MemberJob& member = room.members[member_index];
     Channel& channel = *channels_.get_slot<Channel>(member.channel);
     auto* decoder = decoders_.get_slot<OpusDecoder>(member.channel);
-    PcmFrame& samples = inputs_[member_index];
+    audio::PcmFrame& samples = inputs_[member_index];
 
+    const bool is_absent = member.input_state == InputState::kAbsent;
     if (member.input_state == InputState::kPresent &&
-        decode_packet(decoder, member.input, samples)) {
+        audio::decode_packet(decoder, member.input, samples)) {
       room.mixed_mask |= 1U << member_index;
+      if (!channel.is_contributing) channel.input_gain = member.gain;
       channel.is_contributing = true;
     } else {
+      if (!is_absent) room.concealed_mask |= 1U << member_index;
       samples.fill(0);
-      if (channel.is_contributing) conceal_packet(decoder, samples);
-      if (member.input_state != InputState::kAbsent) {
-        room.concealed_mask |= 1U << member_index;
-      } else if (channel.is_contributing) {
-        for (size_t i = 0; i < samples.size(); ++i) {
-          samples[i] *= 1 - static_cast<float>(i) / kFrameSamples;
-        }
-        opus_decoder_ctl(decoder, OPUS_RESET_STATE);
-        channel.is_contributing = false;
-      }
+      if (!channel.is_contributing) return;
+      audio::conceal_packet(decoder, samples);
     }
-    for (float& sample : samples) {
-      sample = std::max(-kMaxInputMagnitude, std::min(kMaxInputMagnitude, sample));
+    const float gain = is_absent ? 0 : member.gain;
+    apply_input_gain(channel.input_gain, gain, samples);
+    channel.input_gain = gain;
+    if (is_absent) {
+      opus_decoder_ctl(decoder, OPUS_RESET_STATE);
+      channel.is_contributing = false;
     }
   }
 
@@ -92,7 +88,7 @@ class LibopusEngine final : public MixEngine {
     Channel& channel = *channels_.get_slot<Channel>(member.channel);
     auto* encoder = encoders_.get_slot<OpusEncoder>(member.channel);
 
-    PcmFrame mix{};
+    audio::PcmFrame mix{};
     for (size_t source = 0; source < room.members.size(); ++source) {
       if (source == member_index) continue;
       for (size_t i = 0; i < mix.size(); ++i) mix[i] += inputs_[source][i];
@@ -112,7 +108,7 @@ class LibopusEngine final : public MixEngine {
   SlotArray channels_;
   SlotArray decoders_;
   SlotArray encoders_;
-  std::array<PcmFrame, kMaxJobMembers> inputs_{};
+  std::array<audio::PcmFrame, kMaxSeats> inputs_{};
 };
 
 }  // namespace

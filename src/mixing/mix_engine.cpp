@@ -1,17 +1,23 @@
 #include "mixing/mix_engine.h"
 
 #include "mixing/libopus_engine.h"
+#include "mixing/mdct_engine.h"
 
 namespace cuckoo::mixing {
 
 std::optional<EngineKind> parse_engine_kind(std::string_view name) {
-  if (name == get_engine_name(EngineKind::kLibopus)) return EngineKind::kLibopus;
+  for (const EngineKind kind : {EngineKind::kLibopus, EngineKind::kMdct}) {
+    if (name == get_engine_name(kind)) return kind;
+  }
   return std::nullopt;
 }
 
-std::string_view get_engine_name(EngineKind) { return "libopus"; }
+std::string_view get_engine_name(EngineKind kind) {
+  return kind == EngineKind::kMdct ? "mdct" : "libopus";
+}
 
-std::unique_ptr<MixEngine> create_mix_engine(EngineKind, size_t channel_capacity) {
+std::unique_ptr<MixEngine> create_mix_engine(EngineKind kind, size_t channel_capacity) {
+  if (kind == EngineKind::kMdct) return create_mdct_engine(channel_capacity);
   return create_libopus_engine(channel_capacity, /*complexity=*/0);
 }
 

@@ -14,7 +14,6 @@
 
 namespace cuckoo::mixing {
 
-inline constexpr size_t kMaxJobMembers = 8;
 inline constexpr size_t kMaxRoomsPerCall = 32;
 
 /// The codec state of one member: the decoder of its input and the encoder of its mix stream.
@@ -30,7 +29,7 @@ struct MemberJob {
   ChannelId channel = 0;
   InputState input_state = InputState::kAbsent;
   ByteSpan input;
-  /// Linear, applied to `input`.
+  /// The linear gain of `input` in the other members' mixes. It may change between frames.
   float gain = 1;
   /// Result: one Opus packet with the mix of all other members.
   std::array<uint8_t, kMaxPayloadBytes> output;
@@ -38,7 +37,7 @@ struct MemberJob {
 };
 
 struct RoomJob {
-  /// 1 to kMaxJobMembers members. Membership and order may change between frames.
+  /// 1 to kMaxSeats members. Membership and order may change between frames.
   std::span<MemberJob> members;
   /// Result: bit i is set if the input of members[i] was accepted, even if it was silent.
   uint8_t mixed_mask = 0;
@@ -64,7 +63,7 @@ class MixEngine {
   virtual int get_delay_samples() const = 0;
 };
 
-enum class EngineKind { kLibopus };
+enum class EngineKind { kLibopus, kMdct };
 inline constexpr EngineKind kDefaultEngineKind = EngineKind::kLibopus;
 
 /// The inverse of get_engine_name.

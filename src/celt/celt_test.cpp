@@ -1,0 +1,204 @@
+// Compares the codec with libopus, on every vector target that the CPU supports.
+
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <cmath>
+#include <random>
+
+#include "audio/analysis.h"
+#include "audio/opus_codec.h"
+#include "audio/synthetic_voice.h"
+#include "celt/frame_decoder.h"
+#include "celt/frame_encoder.h"
+#include "celt/mdct.h"
+#include "celt/pcm_analyzer.h"
+#include "celt/pitch_search.h"
+#include "celt/waveform.h"
+
+namespace cuckoo::celt {
+namespace {
+
+class Celt : public testing::TestWithParam<int64_t> {
+ protected:
+  Celt() { hwy::SetSupportedTargetsForTest(GetParam()); }
+  ~Celt() override { hwy::SetSupportedTargetsForTest(0); }
+
+  float draw_uniform(float low, float high) {
+    return std::uniform_real_distribution(low, high)(random);
+  }
+
+  /// A tone, so that libopus uses the post-filter, with bursts of noise, so that it uses short
+  /// blocks.
+  std::vector<float> synthesize_bursts(double frequency_hz, int frame_count) {
+    std::vector<float> samples =
+        audio::synthesize_tone(frequency_hz, frame_count * kFrameSamples, 0.2F);
+    float burst = 0;
+    for (float& sample : samples) {
+      burst = random() % 5000 == 0 ? 0.5F : burst * 0.995F;
+      sample += (burst + 0.01F) * draw_uniform(-1, 1);
+    }
+    return samples;
+  }
+
+  std::mt19937 random{1};
+};
+
+INSTANTIATE_TEST_SUITE_P(Targets, Celt, testing::ValuesIn(hwy::SupportedAndGeneratedTargets()),
+                         [](const auto& info) { return hwy::TargetName(info.param); });
+
+/// Returns the SNR of each of `spectra` against what libopus decodes from `packets`.
+std::vector<double> compare_with_libopus(std::span<const audio::Packet> packets,
+                                         std::span<const Spectrum> spectra) {
+  const std::vector<float> samples = audio::decode_stream(packets);
+  PcmAnalyzer analyzer;
+  std::vector<double> snrs_db;
+  for (size_t i = 0; i + 1 < spectra.size(); ++i) {
+    Spectrum spectrum{};
+    analyzer.analyze_frame(
+        std::span(samples).subspan(i * kFrameSamples + kOverlapSamples).first<kFrameSamples>(),
+        spectrum);
+    snrs_db.push_back(audio::measure_snr_db(spectrum.bins, spectra[i].bins));
+  }
+  return snrs_db;
+}
+
+/// The SNRs of each kind of frame.
+struct DecodedStream {
+  std::vector<double> long_block;
+  std::vector<double> short_blocks;
+  std::vector<double> post_filtered;
+};
+
+double get_percentile(std::vector<double> values, size_t percent) {
+  EXPECT_GT(values.size(), 20);
+  std::ranges::sort(values);
+  return values.at(values.size() * percent / 100);
+}
+
+DecodedStream decode_natively(std::span<const audio::Packet> packets) {
+  FrameDecoder decoder(packets.size());
+  std::vector<Spectrum> spectra(packets.size());
+  std::vector<OpenedFrame> frames(packets.size());
+  PerBand<float> energies{};
+  for (size_t i = 0; i < packets.size(); ++i) {
+    EXPECT_EQ(packets[i][0], kTocByte);
+    EXPECT_TRUE(open_frame(ByteSpan(packets[i]).subspan(1), energies, frames[i]));
+    energies = decoder.add_frame(frames[i], spectra[i]).energies;
+  }
+  decoder.finish_batch();
+  DecodedStream stream;
+  Waveform waveform;
+  for (size_t i = 0; i < packets.size(); ++i) {
+    waveform.filter_frame(frames[i].post_filter, spectra[i]);
+  }
+  const std::vector<double> snrs_db = compare_with_libopus(packets, spectra);
+  for (size_t i = 1; i < snrs_db.size(); ++i) {
+    (frames[i].has_short_blocks ? stream.short_blocks : stream.long_block).push_back(snrs_db[i]);
+    if (frames[i].post_filter.is_enabled()) stream.post_filtered.push_back(snrs_db[i]);
+  }
+  return stream;
+}
+
+TEST_P(Celt, ParsesRandomBytesLikeLibopus) {
+  FrameDecoder decoder(1);
+  audio::Decoder reference;
+  int parsed_count = 0;
+  for (int i = 0; i < 3000; ++i) {
+    audio::Packet packet(3 + random() % (i % 2 == 0 ? kMaxPayloadBytes - 2 : 30));
+    std::ranges::generate(packet, std::ref(random));
+    packet[0] = kTocByte;
+    OpenedFrame frame;
+    if (!open_frame(ByteSpan(packet).subspan(1), {}, frame)) continue;
+    ++parsed_count;
+    Spectrum spectrum;
+    const uint32_t final_range = decoder.add_frame(frame, spectrum).final_range;
+    decoder.finish_batch();
+    audio::PcmFrame samples;
+    ASSERT_TRUE(reference.decode_frame(packet, samples));
+    ASSERT_EQ(final_range, reference.get_final_range()) << "packet " << i;
+  }
+  EXPECT_GT(parsed_count, 2900);
+}
+
+// Frames agree to rounding error unless they have noise-filled bins, as most with a burst do.
+TEST_P(Celt, DecodesTheSameSamplesAsLibopus) {
+  const auto packets =
+      audio::encode_stream(synthesize_bursts(200, 100), {.complexity = 10, .bitrate = 128'000});
+  const DecodedStream stream = decode_natively(packets);
+  EXPECT_GT(get_percentile(stream.long_block, 40), 100);
+  EXPECT_GT(get_percentile(stream.post_filtered, 50), 80);
+  EXPECT_GT(get_percentile(stream.short_blocks, 90), 100);
+  EXPECT_GT(get_percentile(stream.short_blocks, 0), 25);
+}
+
+TEST_P(Celt, ApproximatesPostFilterPeriodsShorterThanTheOverlap) {
+  for (const double frequency_hz : {500, 1000, 2000}) {
+    const auto packets = audio::encode_stream(synthesize_bursts(frequency_hz, 50),
+                                              {.complexity = 10, .bitrate = 128'000});
+    const DecodedStream stream = decode_natively(packets);
+    EXPECT_GT(get_percentile(stream.post_filtered, 50), 50) << frequency_hz;
+    EXPECT_GT(get_percentile(stream.post_filtered, 0), 25) << frequency_hz;
+  }
+}
+
+TEST_P(Celt, LibopusDecodesExtremeSpectraWithTheEncodersFinalRange) {
+  constexpr size_t kBatchSize = 20;
+  FrameEncoder encoder(kBatchSize);
+  audio::Decoder reference;
+  for (int batch = 0; batch < 100; ++batch) {
+    std::vector<Spectrum> spectra(1 + batch % kBatchSize);
+    std::vector<std::array<uint8_t, kNominalPayloadBytes>> packets(spectra.size());
+    for (size_t i = 0; i < spectra.size(); ++i) {
+      const unsigned mean_run_length = 1U << random() % 11;
+      float scale = 0;
+      for (float& bin : spectra[i].bins) {
+        if (random() % mean_run_length == 0)
+          scale = random() % 4 == 0 ? 0 : std::exp2(draw_uniform(-30, 3));
+        bin = scale * draw_uniform(-1, 1);
+      }
+      encoder.add_frame(spectra[i], packets[i]);
+    }
+    encoder.finish_batch();
+    for (size_t i = 0; i < spectra.size(); ++i) {
+      audio::PcmFrame samples;
+      ASSERT_TRUE(reference.decode_frame(packets[i], samples));
+      ASSERT_EQ(reference.get_final_range(), encoder.get_final_range(i)) << "batch " << batch;
+    }
+  }
+}
+
+TEST_P(Celt, EncodesAsAccuratelyAsLibopus) {
+  constexpr int kFrameCount = 100;
+  const std::vector<float> voice = audio::synthesize_voice(1, kFrameCount, 0.5F);
+  FrameEncoder encoder(kFrameCount);
+  PcmAnalyzer analyzer;
+  std::vector<Spectrum> spectra(kFrameCount);
+  std::vector<audio::Packet> packets(kFrameCount, audio::Packet(kNominalPayloadBytes));
+  for (int i = 0; i < kFrameCount; ++i) {
+    analyzer.analyze_frame(std::span(voice).subspan(i * kFrameSamples).first<kFrameSamples>(),
+                           spectra[i]);
+    encoder.add_frame(spectra[i], PacketBuffer(packets[i]));
+  }
+  encoder.finish_batch();
+  const auto measure_snr = [&](std::span<const audio::Packet> stream) {
+    const std::vector<float> decoded = audio::decode_stream(stream);
+    return audio::measure_snr_db(voice, std::span(decoded).subspan(audio::kCodecDelaySamples));
+  };
+  const double reference_snr = measure_snr(audio::encode_stream(voice, {.complexity = 0}));
+  EXPECT_GT(reference_snr, 20);
+  EXPECT_GT(measure_snr(packets), reference_snr - 0.5);
+}
+
+TEST_P(Celt, FindsThePitchPeriod) {
+  for (const int period : {110, 233, 401, 600}) {
+    const std::vector<float> tone =
+        audio::synthesize_tone(1.0 * kSampleRate / period, kPitchSearchSamples, 0.1F);
+    const Pitch pitch = find_pitch(std::span(tone).first<kPitchSearchSamples>());
+    EXPECT_EQ(pitch.period_samples % period, 0) << period;
+    EXPECT_NEAR(pitch.amplitude_ratio, 1, 0.01) << period;
+  }
+}
+
+}  // namespace
+}  // namespace cuckoo::celt

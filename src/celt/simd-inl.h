@@ -1,0 +1,63 @@
+// Vector types and helpers. Highway includes this file once per target, hence the toggled guard.
+#if defined(CUCKOO_CELT_SIMD_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef CUCKOO_CELT_SIMD_INL_H
+#undef CUCKOO_CELT_SIMD_INL_H
+#else
+#define CUCKOO_CELT_SIMD_INL_H
+#endif
+
+#include <hwy/highway.h>
+
+#include "celt/mode.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace cuckoo::celt::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+using FloatTag = hn::CappedTag<float, kMaxLanes>;
+inline constexpr FloatTag kFloats;
+inline constexpr hn::RebindToSigned<FloatTag> kInts;
+inline constexpr hn::RebindToUnsigned<FloatTag> kUints;
+inline constexpr int kLanes = hn::MaxLanes(kFloats);
+using Floats = hn::Vec<FloatTag>;
+using Ints = hn::Vec<hn::RebindToSigned<FloatTag>>;
+using Uints = hn::Vec<hn::RebindToUnsigned<FloatTag>>;
+
+HWY_INLINE Floats broadcast_float(float value) { return hn::Set(kFloats, value); }
+HWY_INLINE float sum_lanes(Floats vector) { return hn::GetLane(hn::SumOfLanes(kFloats, vector)); }
+HWY_INLINE int get_max_lane(Ints vector) { return hn::GetLane(hn::MaxOfLanes(kInts, vector)); }
+
+/// Transposes a square matrix of kLanes rows in place.
+HWY_INLINE void transpose_square([[maybe_unused]] Floats* rows) {
+#if HWY_TARGET != HWY_SCALAR
+#pragma GCC unroll 4
+  for (int round = 1; round < kLanes; round *= 2) {
+    Floats shuffled[kLanes];
+#pragma GCC unroll 8
+    for (int i = 0; i < kLanes / 2; ++i) {
+      shuffled[i] = hn::ConcatEven(kFloats, rows[2 * i + 1], rows[2 * i]);
+      shuffled[i + kLanes / 2] = hn::ConcatOdd(kFloats, rows[2 * i + 1], rows[2 * i]);
+    }
+#pragma GCC unroll 16
+    for (int i = 0; i < kLanes; ++i) rows[i] = shuffled[i];
+  }
+#endif
+}
+
+/// Returns table[indices], for indices up to max_index. Permutations are faster than a gather.
+HWY_INLINE Uints look_up_lanes(const uint32_t* table, Ints indices, int max_index) {
+  const auto lanes = hn::IndicesFromVec(kUints, hn::And(indices, hn::Set(kInts, kLanes - 1)));
+  Uints result = hn::TableLookupLanes(hn::Load(kUints, table), lanes);
+  for (int first = kLanes; first <= max_index; first += kLanes) {
+    const auto is_reached = hn::RebindMask(kUints, hn::Gt(indices, hn::Set(kInts, first - 1)));
+    result = hn::IfThenElse(is_reached,
+                            hn::TableLookupLanes(hn::Load(kUints, table + first), lanes), result);
+  }
+  return result;
+}
+
+}  // namespace cuckoo::celt::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -1,0 +1,229 @@
+#include "celt/vector_math.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "celt/vector_math.cpp"
+#include <hwy/foreach_target.h>
+
+// These must follow foreach_target.h.
+#include <hwy/contrib/math/math-inl.h>
+
+#include "celt/simd-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace cuckoo::celt::HWY_NAMESPACE {
+namespace {
+
+/// Every band's width is a multiple of this vector's.
+constexpr hn::CappedTag<float, 8> kBandFloats;
+constexpr int kBandLanes = hn::MaxLanes(kBandFloats);
+using PaddedBands = std::array<float, 2 * kMaxLanes>;
+
+void scale_samples(std::span<const float> input, float gain, float* output) {
+  size_t i = 0;
+  for (; i + kLanes <= input.size(); i += kLanes) {
+    hn::StoreU(hn::Mul(hn::LoadU(kFloats, &input[i]), broadcast_float(gain)), kFloats, output + i);
+  }
+  for (; i < input.size(); ++i) output[i] = gain * input[i];
+}
+
+void add_spectra(const Spectrum& left, const Spectrum& right, float right_gain, Spectrum& output) {
+  for (int i = 0; i < kBinCount; i += kLanes) {
+    const Floats sum = hn::MulAdd(hn::Load(kFloats, &right.bins[i]), broadcast_float(right_gain),
+                                  hn::Load(kFloats, &left.bins[i]));
+    hn::Store(sum, kFloats, &output.bins[i]);
+  }
+}
+
+void cross_correlate(std::span<const float> pattern, const float* signal, std::span<float> output) {
+  constexpr size_t kSumCount = 4;  // Independent sums hide the latency of the additions.
+  for (size_t lag = 0; lag < output.size(); lag += kLanes) {
+    Floats sums[kSumCount];
+    for (Floats& sum : sums) sum = hn::Zero(kFloats);
+    for (size_t first = 0; first < pattern.size(); first += kSumCount) {
+      for (size_t i = 0; i < kSumCount; ++i) {
+        sums[i] = hn::MulAdd(broadcast_float(pattern[first + i]),
+                             hn::LoadU(kFloats, signal + lag + first + i), sums[i]);
+      }
+    }
+    hn::StoreU(hn::Add(hn::Add(sums[0], sums[1]), hn::Add(sums[2], sums[3])), kFloats,
+               &output[lag]);
+  }
+}
+
+float find_peak(std::span<const float> samples) {
+  Floats peak = hn::Zero(kFloats);
+  for (size_t i = 0; i < samples.size(); i += kLanes) {
+    peak = hn::Max(peak, hn::Abs(hn::LoadU(kFloats, &samples[i])));
+  }
+  return hn::GetLane(hn::MaxOfLanes(kFloats, peak));
+}
+
+float sum_weighted_magnitudes(const Spectrum& spectrum, const Spectrum& weights) {
+  Floats sum = hn::Zero(kFloats);
+  for (int i = 0; i < kBinCount; i += kLanes) {
+    sum = hn::MulAdd(hn::Abs(hn::Load(kFloats, &spectrum.bins[i])),
+                     hn::Load(kFloats, &weights.bins[i]), sum);
+  }
+  return sum_lanes(sum);
+}
+
+float sum_squares(std::span<const float> samples) {
+  Floats sums = hn::Zero(kFloats);
+  size_t i = 0;
+  for (; i + kLanes <= samples.size(); i += kLanes) {
+    const Floats values = hn::LoadU(kFloats, &samples[i]);
+    sums = hn::MulAdd(values, values, sums);
+  }
+  float remainder = 0;
+  for (; i < samples.size(); ++i) remainder += samples[i] * samples[i];
+  return sum_lanes(sums) + remainder;
+}
+
+void add_filtered_samples(const std::array<float, 3>& taps, const float* HWY_RESTRICT input,
+                          const float* HWY_RESTRICT weights, std::span<float> output) {
+  const std::array<float, 3> unaliased_taps = taps;
+  for (size_t i = 0; i < output.size(); ++i)
+    output[i] += weights[i] * apply_symmetric_taps(unaliased_taps, input + i);
+}
+
+// 1 / (1 - a) is approximated by (1 + a)(1 + a^2)(1 + a^4)(1 + a^8)(1 + a^16).
+void apply_deemphasis(std::span<float> samples) {
+  alignas(64) std::array<float, kMaxLanes + kFrameSamples> padded;
+  float* copy = std::fill_n(padded.data(), kMaxLanes, 0.0F);
+  HWY_NAMESPACE::scale_samples(samples, 1, copy);
+  float weight = kPreemphasis;
+  for (int delay = 1; delay <= kMaxLanes; delay *= 2, weight *= weight) {
+    float* output = delay == kMaxLanes ? samples.data() : copy;
+    for (int i = static_cast<int>(samples.size()) - kLanes; i >= 0; i -= kLanes) {
+      const Floats delayed = hn::LoadU(kFloats, copy + i - delay);
+      hn::StoreU(hn::MulAdd(delayed, broadcast_float(weight), hn::Load(kFloats, copy + i)), kFloats,
+                 output + i);
+    }
+  }
+}
+
+void apply_band_energies(const PerBand<float>& energies, Spectrum& spectrum) {
+  alignas(64) PaddedBands gains{};
+  for (int band = 0; band < kBandCount; ++band) gains[band] = energies[band] + kEnergyOffset[band];
+  for (int band = 0; band < kBandCount; band += kLanes) {
+    // The limits keep squares of coefficients finite and normal.
+    const Floats exponent =
+        hn::Clamp(hn::Load(kFloats, &gains[band]), broadcast_float(-40), broadcast_float(17));
+    hn::Store(hn::Exp(kFloats, hn::Mul(exponent, broadcast_float(std::numbers::ln2_v<float>))),
+              kFloats, &gains[band]);
+  }
+#pragma GCC unroll 21
+  for (int band = 0; band < kBandCount; ++band) {
+    const auto gain = hn::Set(kBandFloats, gains[band]);
+    for (int i = kBandStart[band]; i < kBandStart[band + 1]; i += kBandLanes) {
+      hn::Store(hn::Mul(hn::Load(kBandFloats, &spectrum.bins[i]), gain), kBandFloats,
+                &spectrum.bins[i]);
+    }
+  }
+}
+
+PerBand<float> measure_band_energies(const Spectrum& spectrum) {
+  alignas(64) PaddedBands sums{};
+#pragma GCC unroll 21
+  for (int band = 0; band < kBandCount; ++band) {
+    auto sum = hn::Zero(kBandFloats);
+    for (int i = kBandStart[band]; i < kBandStart[band + 1]; i += kBandLanes) {
+      const auto bins = hn::Load(kBandFloats, &spectrum.bins[i]);
+      sum = hn::MulAdd(bins, bins, sum);
+    }
+    sums[band] = hn::GetLane(hn::SumOfLanes(kBandFloats, sum));
+  }
+  for (int band = 0; band < kBandCount; band += kLanes) {
+    const Floats sum = hn::Add(hn::Load(kFloats, &sums[band]), broadcast_float(1e-30F));
+    hn::Store(hn::Log2(kFloats, sum), kFloats, &sums[band]);
+  }
+  PerBand<float> energies;
+  for (int band = 0; band < kBandCount; ++band)
+    energies[band] = sums[band] / 2 - kEnergyOffset[band];
+  return energies;
+}
+
+float measure_split_angle(const float* bins, int half_size) {
+  Floats lower_sum = broadcast_float(1e-30F);
+  Floats upper_sum = lower_sum;
+  for (int i = 0; i < half_size; i += kLanes) {
+    const auto mask = hn::FirstN(kFloats, std::min(half_size - i, kLanes));
+    const Floats lower = hn::IfThenElseZero(mask, hn::LoadU(kFloats, bins + i));
+    const Floats upper = hn::IfThenElseZero(mask, hn::LoadU(kFloats, bins + half_size + i));
+    lower_sum = hn::MulAdd(lower, lower, lower_sum);
+    upper_sum = hn::MulAdd(upper, upper, upper_sum);
+  }
+  const float lower = std::sqrt(sum_lanes(lower_sum));
+  const float upper = std::sqrt(sum_lanes(upper_sum));
+  // The tangent of the angle's distance from 45 degrees, then a polynomial for the arctangent.
+  const float tangent = (upper - lower) / (upper + lower);
+  const float square = tangent * tangent;
+  return 0.5F + tangent * ((0.636120F - 0.204467F * square) +
+                           square * square * (0.093114F - 0.024819F * square));
+}
+
+}  // namespace
+}  // namespace cuckoo::celt::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace cuckoo::celt {
+
+HWY_EXPORT(scale_samples);
+void scale_samples(std::span<const float> input, float gain, float* output) {
+  HWY_DYNAMIC_DISPATCH(scale_samples)(input, gain, output);
+}
+
+HWY_EXPORT(add_spectra);
+void add_spectra(const Spectrum& left, const Spectrum& right, float right_gain, Spectrum& output) {
+  HWY_DYNAMIC_DISPATCH(add_spectra)(left, right, right_gain, output);
+}
+
+HWY_EXPORT(cross_correlate);
+void cross_correlate(std::span<const float> pattern, const float* signal, std::span<float> output) {
+  HWY_DYNAMIC_DISPATCH(cross_correlate)(pattern, signal, output);
+}
+
+HWY_EXPORT(find_peak);
+float find_peak(std::span<const float> samples) { return HWY_DYNAMIC_DISPATCH(find_peak)(samples); }
+
+HWY_EXPORT(sum_weighted_magnitudes);
+float sum_weighted_magnitudes(const Spectrum& spectrum, const Spectrum& weights) {
+  return HWY_DYNAMIC_DISPATCH(sum_weighted_magnitudes)(spectrum, weights);
+}
+
+HWY_EXPORT(sum_squares);
+float sum_squares(std::span<const float> samples) {
+  return HWY_DYNAMIC_DISPATCH(sum_squares)(samples);
+}
+
+HWY_EXPORT(add_filtered_samples);
+void add_filtered_samples(const std::array<float, 3>& taps, const float* input,
+                          const float* weights, std::span<float> output) {
+  HWY_DYNAMIC_DISPATCH(add_filtered_samples)(taps, input, weights, output);
+}
+
+HWY_EXPORT(apply_deemphasis);
+void apply_deemphasis(std::span<float> samples) { HWY_DYNAMIC_DISPATCH(apply_deemphasis)(samples); }
+
+HWY_EXPORT(apply_band_energies);
+void apply_band_energies(const PerBand<float>& energies, Spectrum& spectrum) {
+  HWY_DYNAMIC_DISPATCH(apply_band_energies)(energies, spectrum);
+}
+
+HWY_EXPORT(measure_band_energies);
+PerBand<float> measure_band_energies(const Spectrum& spectrum) {
+  return HWY_DYNAMIC_DISPATCH(measure_band_energies)(spectrum);
+}
+
+HWY_EXPORT(measure_split_angle);
+float measure_split_angle(const float* bins, int half_size) {
+  return HWY_DYNAMIC_DISPATCH(measure_split_angle)(bins, half_size);
+}
+
+}  // namespace cuckoo::celt
+#endif

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <span>
+
+#include "celt/mode.h"
+
+/// Array operations, dispatched at run time to the CPU's widest vectors.
+namespace cuckoo::celt {
+
+/// output[i] = gain * input[i]. `output` may equal input.data().
+void scale_samples(std::span<const float> input, float gain, float* output);
+
+/// output = left + right_gain * right. `output` may be either operand.
+void add_spectra(const Spectrum& left, const Spectrum& right, float right_gain, Spectrum& output);
+
+/// output[lag] is the sum of pattern[i] * signal[lag + i]. Both sizes are multiples of kMaxLanes.
+void cross_correlate(std::span<const float> pattern, const float* signal, std::span<float> output);
+
+/// The largest magnitude. samples.size() is a multiple of kMaxLanes.
+float find_peak(std::span<const float> samples);
+
+float sum_squares(std::span<const float> samples);
+
+/// The sum of |spectrum| * weights.
+float sum_weighted_magnitudes(const Spectrum& spectrum, const Spectrum& weights);
+
+/// The five-tap filter with the symmetric weights `taps`, centered on `center`.
+inline float apply_symmetric_taps(const std::array<float, 3>& taps, const float* center) {
+  return taps[0] * center[0] + taps[1] * (center[-1] + center[1]) +
+         taps[2] * (center[-2] + center[2]);
+}
+
+/// output[i] += weights[i] * apply_symmetric_taps(taps, input + i). The ranges must not overlap.
+void add_filtered_samples(const std::array<float, 3>& taps, const float* input,
+                          const float* weights, std::span<float> output);
+
+inline constexpr int kDeemphasisWarmupSamples = 32;
+
+/// Applies the de-emphasis filter in place, within 0.6%. The first kDeemphasisWarmupSamples
+/// results are invalid. samples.size() is a multiple of kMaxLanes, at most kFrameSamples.
+void apply_deemphasis(std::span<float> samples);
+
+/// Scales each band of `spectrum` from a norm of 1 to its energy.
+void apply_band_energies(const PerBand<float>& energies, Spectrum& spectrum);
+PerBand<float> measure_band_energies(const Spectrum& spectrum);
+
+/// atan(norm of the upper half / norm of the lower half) of the 2 * half_size bins of a Spectrum
+/// at `bins`, as a fraction of 90 degrees.
+float measure_split_angle(const float* bins, int half_size);
+
+}  // namespace cuckoo::celt

@@ -1,0 +1,147 @@
+#include "celt/waveform.h"
+
+#include <cmath>
+
+#include "celt/mdct.h"
+#include "celt/pitch_search.h"
+#include "celt/tables.h"
+#include "celt/vector_math.h"
+
+namespace cuckoo::celt {
+namespace {
+
+/// A frame with both of its overlaps.
+constexpr int kWindowSamples = kFrameSamples + kOverlapSamples;
+
+// The range of the amplitude ratio across one concealed frame.
+constexpr float kMaxConcealmentDecay = 0.8F;
+constexpr float kMinConcealmentDecay = 0.4F;
+
+/// Filters the kWindowSamples at `window` in place. Earlier output precedes them.
+void apply_post_filter(const PostFilter& previous, const PostFilter& current, float* window) {
+  const Tables& tables = get_tables();
+  // The filter is recursive, so a block must end before the first sample that depends on it.
+  const auto get_block_limit = [](const PostFilter& filter) {
+    return filter.is_enabled() ? filter.period_samples - 2 : kWindowSamples;
+  };
+  const int block_size = std::min(get_block_limit(previous), get_block_limit(current));
+  const auto filter_block = [&](const PostFilter& filter, std::span<const float> weights,
+                                int first) {
+    const int size = std::min(block_size, static_cast<int>(weights.size()) - first);
+    if (!filter.is_enabled() || size <= 0) return;
+    add_filtered_samples(filter.taps, window + first - filter.period_samples, &weights[first],
+                         std::span(window + first, size));
+  };
+  for (int first = 0; first < kWindowSamples; first += block_size) {
+    filter_block(previous, tables.previous_post_filter_weights, first);
+    filter_block(current, tables.post_filter_weights, first);
+  }
+}
+
+/// Sets each of `samples` to `gain` times the sample one period before it.
+void repeat_period(std::span<float> samples, size_t period, float gain) {
+  for (size_t first = 0; first < samples.size(); first += period) {
+    scale_samples({&samples[first] - period, std::min(period, samples.size() - first)}, gain,
+                  &samples[first]);
+  }
+}
+
+/// Crossfades the last quarter period before `end` into the samples one period earlier, so that
+/// repeating the period leaves no discontinuity.
+void smooth_period_end(float* end, int period, float gain) {
+  const int length = period / 4;
+  const float slope = 1 / static_cast<float>(length);
+  float* samples = end - length;
+  for (int i = 0; i < length; ++i) {
+    samples[i] += slope * static_cast<float>(i + 1) * (gain * samples[i - period] - samples[i]);
+  }
+}
+
+}  // namespace
+
+/// The history, followed by room for the next frame and the rest of its last overlap.
+class Waveform::Workspace {
+ public:
+  explicit Workspace(const Waveform& waveform) {
+    scale_samples(waveform.history_, 1, samples_.data());
+  }
+
+  float* get_frame_start() { return &samples_[kHistorySamples]; }
+  float* get_frame_end() { return get_frame_start() + kFrameSamples; }
+  float* get_window() { return get_frame_start() - kHalfOverlapSamples; }
+
+  /// Saves the samples before the last overlap, then folds and transforms the window.
+  void finish_frame(Waveform& waveform, Spectrum& spectrum) {
+    scale_samples({&samples_[kFrameSamples], kHistorySamples - kHalfOverlapSamples}, 1,
+                  waveform.history_.data());
+    fold_boundary(get_frame_start());
+    fold_boundary(get_frame_end());
+    transform_to_spectrum(get_frame_start(), spectrum);
+  }
+
+ private:
+  alignas(64) std::array<float, kHistorySamples + kFrameSamples + kHalfOverlapSamples> samples_;
+};
+
+void Waveform::append_frame(const Spectrum& spectrum) {
+  float* frame_start = std::copy(history_.begin() + kFrameSamples, history_.end(), history_.data());
+  transform_to_samples(spectrum, frame_start);
+  unfold_boundary(frame_start);
+  post_filter_ = {};
+  concealment_period_samples_ = 0;
+}
+
+void Waveform::filter_frame(const PostFilter& filter, Spectrum& spectrum) {
+  Workspace workspace(*this);
+  transform_to_samples(spectrum, workspace.get_frame_start());
+  unfold_boundary(workspace.get_frame_start());
+  float* frame_end = workspace.get_frame_end();
+  std::copy_backward(frame_end - kHalfOverlapSamples, frame_end, history_.end());
+  // The next frame's half of the overlap is unknown, so predict it from the pitch period. Folding
+  // cancels the prediction's error, except for what a period shorter than the overlap feeds back.
+  float* overlap = frame_end - kHalfOverlapSamples;
+  repeat_period(std::span(overlap, kOverlapSamples), filter.period_samples, 1);
+  fold_boundary(frame_end);
+  std::copy(history_.end() - kHalfOverlapSamples, history_.end(), overlap);
+  unfold_boundary(frame_end);
+
+  apply_post_filter(post_filter_, filter, workspace.get_window());
+  workspace.finish_frame(*this, spectrum);
+  post_filter_ = filter;
+  concealment_period_samples_ = 0;
+}
+
+void Waveform::conceal_frame(bool fade_out, Spectrum& spectrum) {
+  Workspace workspace(*this);
+  float* window = workspace.get_window();
+  Pitch pitch{concealment_period_samples_, 1};
+  if (pitch.period_samples == 0) {
+    pitch = find_pitch(
+        std::span<const float, kPitchSearchSamples>(window - kPitchSearchSamples, window));
+  }
+  const int period = concealment_period_samples_ = pitch.period_samples;
+  const float period_frames = static_cast<float>(period) / kFrameSamples;
+  const float gain =
+      std::clamp(pitch.amplitude_ratio, std::pow(kMinConcealmentDecay, period_frames),
+                 std::pow(kMaxConcealmentDecay, period_frames));
+  smooth_period_end(window, period, gain);
+  repeat_period(std::span(window, kWindowSamples), period, gain);
+  if (fade_out) {
+    for (int i = 0; i < kWindowSamples; ++i)
+      window[i] *= 1 - static_cast<float>(i) / kWindowSamples;
+  }
+
+  // The next frame overlaps with the signal before the post-filter, so undo the filter there.
+  std::array<float, kOverlapSamples> overlap;
+  std::copy_n(window + kFrameSamples, kOverlapSamples, overlap.begin());
+  if (post_filter_.is_enabled()) {
+    const float* delayed = window + kFrameSamples - post_filter_.period_samples;
+    for (int i = 0; i < kOverlapSamples; ++i)
+      overlap[i] -= apply_symmetric_taps(post_filter_.taps, delayed + i);
+  }
+  fold_boundary(&overlap[kHalfOverlapSamples]);
+  std::copy_n(overlap.begin(), kHalfOverlapSamples, history_.end() - kHalfOverlapSamples);
+  workspace.finish_frame(*this, spectrum);
+}
+
+}  // namespace cuckoo::celt

@@ -1,0 +1,102 @@
+#include <gtest/gtest.h>
+
+#include <bit>
+
+#include "mixing/fallback_decoders.h"
+#include "mixing/test_room.h"
+
+namespace cuckoo::mixing {
+namespace {
+
+constexpr audio::EncoderSettings kSilkSettings{
+    .bitrate = 32'000, .application = OPUS_APPLICATION_VOIP, .bandwidth = OPUS_BANDWIDTH_WIDEBAND};
+
+TEST(MdctEngine, ForwardsTheOnlyAudibleVoiceUnchanged) {
+  std::vector<Samples> voices = synthesize_voices(3);
+  std::ranges::fill(voices[2], 0);
+  TestRoom room(EngineKind::kMdct, voices);
+  EXPECT_EQ(room.mix_until(kTestFrames).mixed_mask, 0b111);
+  EXPECT_TRUE(room.get_downlink(0) == room.get_uplink(1));
+  EXPECT_TRUE(room.get_downlink(1) == room.get_uplink(0));
+  EXPECT_GT(room.measure_snr_db(2), 17);
+}
+
+TEST(MdctEngine, SwitchingBetweenForwardingAndEncodingIsSeamless) {
+  TestRoom room(EngineKind::kMdct, synthesize_tones(2));
+  for (size_t frame = 0; frame < kTestFrames; ++frame) {
+    const bool is_forwarded = frame % 3 == 0;
+    room.get_member(1).gain = is_forwarded ? 1 : 0.9999F;
+    room.mix_until(frame + 1);
+    EXPECT_EQ(room.get_downlink(0)[frame] == room.get_uplink(1)[frame], is_forwarded);
+  }
+  EXPECT_GT(room.measure_snr_db(0, 2, 70), 24);
+  EXPECT_LT(audio::measure_discontinuity(get_frames(room.decode_output(0), 2, 70)),
+            kClickThreshold / 10);
+}
+
+TEST(MdctEngine, ListenersShareOneEncodedMix) {
+  TestRoom room(EngineKind::kMdct, synthesize_voices(6));
+  for (const size_t i : {0, 3, 5}) room.get_member(i).input_state = InputState::kAbsent;
+  room.mix_until(kTestFrames);
+  EXPECT_TRUE(room.get_downlink(0) == room.get_downlink(3));
+  EXPECT_TRUE(room.get_downlink(0) == room.get_downlink(5));
+  for (size_t i = 0; i < 6; ++i) EXPECT_GT(room.measure_snr_db(i), 17) << i;
+}
+
+TEST(MdctEngine, KeepsDefaultLibopusSendersAligned) {
+  for (const size_t size : {2, 4}) {
+    TestRoom room(EngineKind::kMdct, synthesize_voices(size),
+                  {.complexity = 10, .variable_bitrate = true});
+    room.mix_until(kTestFrames);
+    EXPECT_GT(room.measure_snr_db(0), 20) << size;
+  }
+}
+
+TEST(MdctEngine, MixesSilkSendersOneOverlapLate) {
+  TestRoom room(EngineKind::kMdct, synthesize_voices(2), kSilkSettings);
+  ASSERT_LT(room.get_uplink(1).back()[0], 0x60) << "the TOC byte is not SILK's";
+  EXPECT_EQ(room.mix_until(kTestFrames).mixed_mask, 0b11);
+  const Samples heard = audio::decode_stream(room.get_downlink(0));
+  EXPECT_GT(audio::measure_snr_db(audio::decode_stream(room.get_uplink(1)),
+                                  std::span(heard).subspan(celt::kOverlapSamples)),
+            20);
+}
+
+TEST(MdctEngine, SenderReturnsToExactAlignmentAfterForeignFrames) {
+  TestRoom room(EngineKind::kMdct, synthesize_tones(2));
+  // The same frame in a code 3 packet.
+  audio::Packet& packet = room.get_uplink(1)[10];
+  packet[0] |= 3;
+  packet.insert(packet.begin() + 1, 1);
+  EXPECT_EQ(room.mix_until(11).mixed_mask, 0b11);
+  room.mix_until(kTestFrames);
+  EXPECT_LT(audio::measure_discontinuity(get_frames(room.decode_output(0), 2, 70)),
+            kClickThreshold);
+  EXPECT_GT(room.measure_snr_db(0, 65, 10), 20);
+}
+
+TEST(MdctEngine, ConcealsForeignSendersBeyondTheBudgetUntilDecodersAreFree) {
+  const audio::Packet packet = audio::encode_stream(synthesize_voices(1)[0], kSilkSettings).back();
+  const auto engine = create_mix_engine(EngineKind::kMdct, 10 * kMaxSeats);
+  std::vector<OfflineRoom> rooms;
+  std::vector<int> mixed_counts;
+  for (int i = 0; i < 6; ++i) {
+    OfflineRoom& room = rooms.emplace_back(*engine, kMaxSeats);
+    for (size_t member = 0; member < kMaxSeats; ++member) room.set_input(member, packet);
+    const RoomJob job = room.mix_frame();
+    EXPECT_EQ(job.mixed_mask ^ job.concealed_mask, 0xFF);
+    mixed_counts.push_back(std::popcount(job.mixed_mask));
+  }
+  EXPECT_EQ(mixed_counts, std::vector({8, 4, 2, 1, 1, 0}));
+  OfflineRoom last_room = std::move(rooms.back());
+  rooms.clear();
+  EXPECT_EQ(last_room.mix_frame().mixed_mask, 0xFF);
+}
+
+TEST(MdctEngine, ConcealsFramesFarAboveFullScale) {
+  TestRoom room(EngineKind::kMdct, {synthesize_voices(1)[0], synthesize_voices(1, 100)[0]});
+  EXPECT_EQ(room.mix_until(10).concealed_mask, 0b10);
+}
+
+}  // namespace
+}  // namespace cuckoo::mixing

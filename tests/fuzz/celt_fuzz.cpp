@@ -1,0 +1,42 @@
+// Links: cuckoo_audio cuckoo_celt
+// Parses the input as a CELT frame and encodes the result again, with libopus as the oracle for
+// the final range in both directions.
+
+#include <algorithm>
+#include <cmath>
+
+#include "audio/opus_codec.h"
+#include "celt/frame_decoder.h"
+#include "celt/frame_encoder.h"
+
+namespace {
+
+uint32_t decode_final_range(cuckoo::ByteSpan packet) {
+  static cuckoo::audio::Decoder reference;
+  cuckoo::audio::PcmFrame samples;
+  CUCKOO_CHECK(reference.decode_frame(packet, samples));
+  return reference.get_final_range();
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace cuckoo;
+  static celt::FrameDecoder decoder(1);
+  static celt::FrameEncoder encoder(1);
+  celt::OpenedFrame frame;
+  if (size < 2 || size >= kMaxPayloadBytes || !celt::open_frame({data, size}, {}, frame)) return 0;
+
+  audio::Packet packet(size + 1, celt::kTocByte);
+  std::copy_n(data, size, &packet[1]);
+  celt::Spectrum spectrum{};
+  CUCKOO_CHECK(decoder.add_frame(frame, spectrum).final_range == decode_final_range(packet));
+  decoder.finish_batch();
+  CUCKOO_CHECK(std::ranges::all_of(spectrum.bins, [](float bin) { return std::isfinite(bin); }));
+
+  std::array<uint8_t, kNominalPayloadBytes> encoded;
+  encoder.add_frame(spectrum, encoded);
+  encoder.finish_batch();
+  CUCKOO_CHECK(encoder.get_final_range(0) == decode_final_range(encoded));
+  return 0;
+}
