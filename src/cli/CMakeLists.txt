@@ -10,4 +10,9 @@ target_link_libraries(cuckoo PRIVATE
   cuckoo_export
   cuckoo_local_cluster
   cuckoo_node
+  cuckoo_api_client
+  cuckoo_audio_file
+  cuckoo_emulation
+  cuckoo_link_emulation
+  cuckoo_runtime
   nlohmann_json::nlohmann_json)

@@ -22,6 +22,7 @@ int main(int argument_count, char** arguments) {
   cli::register_up_command(app, context);
   cli::register_api_commands(app, context);
   cli::register_server_commands(app, context);
+  cli::register_audio_commands(app, context);
   app.require_subcommand(1);
   try {
     app.parse(argument_count, arguments);
