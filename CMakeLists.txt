@@ -22,12 +22,18 @@ if(CUCKOO_SANITIZERS MATCHES address)
   add_compile_options(-fsanitize-coverage=inline-8bit-counters,pc-table)
 endif()
 
+option(CUCKOO_CLIENT_ONLY "Build only libcuckoo and its example, without server dependencies")
+
 enable_testing()
 include(cmake/dependencies.cmake)
 include(cmake/module.cmake)
 
 file(GLOB module_lists CONFIGURE_DEPENDS
      src/*/CMakeLists.txt harness/*/CMakeLists.txt tests/*/CMakeLists.txt */CMakeLists.txt)
+if(CUCKOO_CLIENT_ONLY)
+  list(FILTER module_lists INCLUDE REGEX
+       "/(examples|src/(api|api_client|audio|capi|client|common|http|protocol|runtime|session|song_clock))/CMakeLists.txt$")
+endif()
 foreach(module_list IN LISTS module_lists)
   cmake_path(GET module_list PARENT_PATH module_directory)
   add_subdirectory(${module_directory})

@@ -37,7 +37,7 @@ function(cuckoo_add_module name)
   target_include_directories(cuckoo_${name} SYSTEM PUBLIC ${generated_directory})
   target_link_libraries(cuckoo_${name} PUBLIC ${arg_DEPENDS})
 
-  if(test_sources)
+  if(test_sources AND NOT CUCKOO_CLIENT_ONLY)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE cuckoo_${name} ${arg_TEST_DEPENDS}
                                                GTest::gmock GTest::gtest_main)

@@ -1,0 +1,170 @@
+/* libcuckoo: one member of a Cuckoo Stage room. docs/libcuckoo.md is the guide.
+ *
+ * A client runs its own network thread. Any thread may call any function at any time, except that
+ * cuckoo_process_audio() must not run concurrently with itself, nor any function with
+ * cuckoo_destroy_client(). Audio is 48 kHz mono float, and song positions count its samples.
+ * Pointers must not be NULL unless stated. */
+#ifndef CUCKOO_CUCKOO_H
+#define CUCKOO_CUCKOO_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* NOLINTBEGIN(modernize-use-using) */
+
+#define CUCKOO_SAMPLE_RATE 48000
+#define CUCKOO_MAX_BLOCK_SAMPLES 4096
+#define CUCKOO_MAX_TEXT_BYTES 128
+
+typedef struct CuckooClient CuckooClient;
+
+typedef enum CuckooResult {
+  CUCKOO_OK = 0,
+  CUCKOO_INVALID_ARGUMENT,
+  CUCKOO_UNAUTHENTICATED, /* The ticket is forged, expired or revoked. */
+  CUCKOO_PERMISSION_DENIED,
+  CUCKOO_NOT_FOUND,
+  CUCKOO_CONFLICT, /* The call does not apply to the room's state. */
+  CUCKOO_RATE_LIMITED,
+  CUCKOO_NO_CAPACITY,
+  CUCKOO_UNAVAILABLE,     /* The call had no effect, and can be retried. */
+  CUCKOO_UNKNOWN_OUTCOME, /* The command may still take effect. */
+  CUCKOO_DATA_LOSS,
+  CUCKOO_INTERNAL
+} CuckooResult;
+
+/* Describes the calling thread's last failure. Valid until that thread's next failure. */
+const char* cuckoo_get_error_message(void);
+
+/* Copies the backing track from `position` on into `samples`, which is zeroed. Runs inside
+ * cuckoo_process_audio(), so it must not block. `position` can be past the track's end. */
+typedef void (*CuckooBackingReader)(void* user_data, int64_t position, float* samples,
+                                    size_t sample_count);
+
+typedef struct CuckooConfig {
+  const char* const* coordinators; /* Origins, such as "https://stage.example.com:7400". */
+  size_t coordinator_count;
+  const char* ticket;  /* From the app's backend. It names the room, the user and the role. */
+  const char* ca_file; /* PEM certificates for https. NULL: the system's. */
+  CuckooBackingReader read_backing; /* NULL: no backing track. */
+  void* user_data;
+  bool prefers_ipv6;
+} CuckooConfig;
+
+/* Starts joining, and returns at once. CUCKOO_EVENT_JOINED or CUCKOO_EVENT_ENDED follows. */
+CuckooResult cuckoo_create_client(const CuckooConfig* config, CuckooClient** client);
+/* Stops capturing, waits in the background until every frame is saved, and frees the seat.
+ * CUCKOO_EVENT_ENDED follows. */
+void cuckoo_leave_room(CuckooClient* client);
+/* Unless the session has ended, first leaves the room, and waits up to 3 s for that. Frames that
+ * are still unsaved then are lost. `client` may be NULL. */
+void cuckoo_destroy_client(CuckooClient* client);
+
+/* The next four functions are safe in an audio callback: they do not allocate, lock or block, and
+ * so set no error message either. */
+
+/* Captures `input` and plays the backing track and the room's mix into `output`. Call it from each
+ * callback of a full-duplex device, with at most CUCKOO_MAX_BLOCK_SAMPLES samples. `input` may be
+ * NULL for silence, or equal to `output`. */
+CuckooResult cuckoo_process_audio(CuckooClient* client, const float* input, float* output,
+                                  size_t sample_count);
+/* Call before the first block and whenever the audio route changes. `input_ms` runs from a block's
+ * first sample at the microphone to its callback, and `output_ms` from the callback to its first
+ * sample at the speaker. Each is in [0, 500]. An error in their sum shifts this singer's voice. */
+CuckooResult cuckoo_set_device_latency(CuckooClient* client, double input_ms, double output_ms);
+/* A muted microphone sends and saves nothing. */
+void cuckoo_set_muted(CuckooClient* client, bool is_muted);
+/* The backing track's position in the first sample of the newest output block, which sounds
+ * `output_ms` after its callback. -1 while no song plays. */
+int64_t cuckoo_get_backing_position(const CuckooClient* client);
+
+typedef enum CuckooCommand {
+  CUCKOO_COMMAND_PLAY = 1,
+  CUCKOO_COMMAND_PAUSE = 2,
+  CUCKOO_COMMAND_SEEK = 3, /* `argument` is the position, which is rounded down to 20 ms. */
+  CUCKOO_COMMAND_STOP = 4,
+  CUCKOO_COMMAND_SET_READY = 10, /* `argument` is 1 if this member has the song's track, else 0. */
+  /* These appear only in events. */
+  CUCKOO_COMMAND_NONE = 0,
+  CUCKOO_COMMAND_JOIN = 5,
+  CUCKOO_COMMAND_LEAVE = 6,
+  CUCKOO_COMMAND_REMOVE = 7,
+  CUCKOO_COMMAND_CLOSE = 8,
+  CUCKOO_COMMAND_SET_SONG = 9,
+  CUCKOO_COMMAND_SET_MUTED = 11,
+  CUCKOO_COMMAND_SET_GAIN = 12
+} CuckooCommand;
+
+/* Blocks until the room has applied or rejected the command, or for several seconds. */
+CuckooResult cuckoo_send_command(CuckooClient* client, CuckooCommand command, int64_t argument);
+
+typedef enum CuckooEventType {
+  /* The room's state was replaced: at the first join, and after events were missed. */
+  CUCKOO_EVENT_JOINED,
+  /* Every member receives these in the same order. */
+  CUCKOO_EVENT_COMMAND,
+  /* The last event. Unless `result` is CUCKOO_OK, it also sets the error message. */
+  CUCKOO_EVENT_ENDED
+} CuckooEventType;
+
+typedef struct CuckooEvent {
+  CuckooEventType type;
+  CuckooResult result;
+  uint32_t sequence;
+  CuckooCommand command;
+  /* Play, pause, seek and stop are announced up to 1 s before they take effect here. */
+  int64_t position_left;
+  int64_t position_entered;
+  char user_id[CUCKOO_MAX_TEXT_BYTES + 1]; /* The member whom the command concerns. */
+} CuckooEvent;
+
+/* Returns false if no event arrives within `timeout_ms`, which may be 0. A backlog of 1,024 events
+ * is replaced by one CUCKOO_EVENT_JOINED. */
+bool cuckoo_wait_for_event(CuckooClient* client, CuckooEvent* event, int timeout_ms);
+
+typedef struct CuckooMember {
+  char user_id[CUCKOO_MAX_TEXT_BYTES + 1];
+  char name[CUCKOO_MAX_TEXT_BYTES + 1];
+  bool is_singer;
+  bool is_muted; /* By the room, not by cuckoo_set_muted(). */
+  bool is_ready;
+  float gain_db;
+} CuckooMember;
+
+typedef struct CuckooStatus {
+  /* The room, once its announced commands have taken effect. */
+  bool is_playing;
+  char take_id[32]; /* Empty while stopped. */
+  char song_id[CUCKOO_MAX_TEXT_BYTES + 1];
+  char track_hash[CUCKOO_MAX_TEXT_BYTES + 1];
+  size_t member_count;
+  CuckooMember members[8];
+
+  /* The link. */
+  bool is_connected; /* The mixer answered within the last second. */
+  double round_trip_ms;
+  double lead_ms;          /* The time allowed for the uplink. */
+  double playout_delay_ms; /* The room's deadline plus the time allowed for the downlink. */
+  int drift_ppm;           /* Of a singer's device against the room clock. */
+  uint64_t concealed_frame_count;
+
+  /* This singer's 20 ms frames, over all takes. */
+  uint64_t saved_frame_count;
+  uint64_t unsaved_frame_count;
+  uint64_t abandoned_frame_count; /* Not saved before their take or the session ended. */
+} CuckooStatus;
+
+void cuckoo_get_status(CuckooClient* client, CuckooStatus* status);
+
+/* NOLINTEND(modernize-use-using) */
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif
