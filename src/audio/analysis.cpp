@@ -29,11 +29,20 @@ Match find_best_match(std::span<const float> reference, std::span<const float> s
 }
 
 float measure_discontinuity(std::span<const float> samples) {
-  float largest = 0;
+  std::vector<float> differences;
   for (size_t i = 2; i < samples.size(); ++i) {
-    largest = std::max(largest, std::abs(samples[i] - 2 * samples[i - 1] + samples[i - 2]));
+    differences.push_back(samples[i] - 2 * samples[i - 1] + samples[i - 2]);
   }
-  return largest;
+  double energy = 0;
+  double largest = 0;
+  for (size_t i = 0; i < differences.size(); ++i) {
+    energy += std::pow(differences[i], 2);
+    if (i < kFrameSamples) continue;
+    energy = std::max(0.0, energy - std::pow(differences[i - kFrameSamples], 2));
+    const double rms = std::sqrt(energy / kFrameSamples);
+    largest = std::max(largest, std::abs(differences[i - kFrameSamples / 2]) - 5 * rms);
+  }
+  return static_cast<float>(largest);
 }
 
 double measure_snr_db(std::span<const float> reference, std::span<const float> signal) {

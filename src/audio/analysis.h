@@ -18,8 +18,8 @@ struct Match {
 Match find_best_match(std::span<const float> reference, std::span<const float> signal,
                       int max_offset_samples);
 
-/// Returns the largest magnitude of the second difference. A step of height h adds about h to it,
-/// while a 400 Hz tone has 0.003 of its amplitude, so clicks stand out from singing.
+/// Returns the most by which the second difference exceeds five times its RMS over the surrounding
+/// 20 ms. A step of height h gives 0.77 h, while vowels and sibilants give almost nothing.
 float measure_discontinuity(std::span<const float> samples);
 
 /// Returns the signal-to-noise ratio over the samples that both have.

@@ -47,6 +47,12 @@ TEST(SampleRingTest, InterpolatesWithin60DecibelsUpTo20Kilohertz) {
   }
 }
 
+TEST(AnalysisTest, MeasuresAStep) {
+  auto tone = synthesize_tone(220, 4000, 0.5F);
+  for (float& sample : std::span(tone).last(2000)) sample += 0.1F;
+  EXPECT_NEAR(measure_discontinuity(tone), 0.077, 0.002);
+}
+
 TEST(TimeStretcherTest, ChangesSilenceExactly) {
   const std::vector<float> silence(2 * kFrameSamples);
   EXPECT_EQ(stretch_stream(silence, 7).size(), silence.size() + 7);
@@ -60,7 +66,7 @@ TEST(TimeStretcherTest, PreservesThePitchAndPhaseOfATone) {
       const auto stretched = stretch_stream(tone, change);
       EXPECT_GE((std::ssize(stretched) - std::ssize(tone)) / change, 3);
       EXPECT_GT(find_best_match(tone, stretched, 0).correlation, 0.98) << frequency_hz;
-      EXPECT_LT(measure_discontinuity(stretched), 1.1 * measure_discontinuity(tone));
+      EXPECT_LT(measure_discontinuity(stretched), 1e-4);
     }
   }
 }

@@ -85,28 +85,28 @@ void MixerHost::poll_loop() {
 
 TestSinger::TestSinger(MixerCluster& cluster, pb::TicketClaims claims)
     : node(cluster.simulation, claims.user_id()),
-      cluster_(cluster),
-      claims_(std::move(claims)),
+      control_channel_(cluster, node, std::move(claims)),
       socket_(cluster.simulation.network, node.process) {
-  session = session::create_session(node.process, node.random, socket_, *this, *this, {});
+  session =
+      session::create_session(node.process, node.random, socket_, control_channel_, *this, {});
   socket_.set_handler([this](const SocketAddress& source, ByteSpan datagram) {
     session->receive_datagram(source, datagram);
   });
 }
 
-Future<Result<pb::JoinGrant>> TestSinger::join_room(pb::JoinRequest join) {
+Future<Result<pb::JoinGrant>> DirectControlChannel::join_room(pb::JoinRequest join) {
   pb::RoomJoinRequest request;
   *request.mutable_claims() = claims_;
   *request.mutable_join() = std::move(join);
-  return cluster_.call_primary<pb::JoinGrant>(node, request);
+  return cluster_.call_primary<pb::JoinGrant>(node_, request);
 }
 
-Future<Result<pb::RoomEvent>> TestSinger::send_command(pb::Command command) {
+Future<Result<pb::RoomEvent>> DirectControlChannel::send_command(pb::Command command) {
   pb::RoomCommandRequest request;
   request.set_room_id(claims_.room_id());
   *request.mutable_issuer() = claims_;
   *request.mutable_command() = std::move(command);
-  return cluster_.call_primary<pb::RoomEvent>(node, request);
+  return cluster_.call_primary<pb::RoomEvent>(node_, request);
 }
 
 void TestSinger::on_room_event(const pb::RoomEvent& event, const pb::RoomState& /*state*/) {

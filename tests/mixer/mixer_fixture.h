@@ -26,8 +26,23 @@ struct MixerHost final : DatagramSender {
   std::unique_ptr<mixer::Mixer> mixer;
 };
 
+/// Calls the room's primary as a coordinator would.
+class DirectControlChannel final : public session::ControlChannel {
+ public:
+  DirectControlChannel(MixerCluster& cluster, simulator::Node& node, pb::TicketClaims claims)
+      : cluster_(cluster), node_(node), claims_(std::move(claims)) {}
+
+  Future<Result<pb::JoinGrant>> join_room(pb::JoinRequest join) override;
+  Future<Result<pb::RoomEvent>> send_command(pb::Command command) override;
+
+ private:
+  MixerCluster& cluster_;
+  simulator::Node& node_;
+  const pb::TicketClaims claims_;
+};
+
 /// A singer who submits one frame per tick.
-class TestSinger final : public session::ControlChannel, public session::SessionObserver {
+class TestSinger final : public session::SessionObserver {
  public:
   TestSinger(MixerCluster& cluster, pb::TicketClaims claims);
 
@@ -42,8 +57,6 @@ class TestSinger final : public session::ControlChannel, public session::Session
   std::optional<Status> end_status;
 
  private:
-  Future<Result<pb::JoinGrant>> join_room(pb::JoinRequest join) override;
-  Future<Result<pb::RoomEvent>> send_command(pb::Command command) override;
   void on_room_event(const pb::RoomEvent& event, const pb::RoomState& state) override;
   void on_clock_sample(const session::ClockSample& sample) override;
   void on_mix_frame(const session::MixFrame& frame) override;
@@ -51,8 +64,7 @@ class TestSinger final : public session::ControlChannel, public session::Session
   void on_ended(const Status& status) override { end_status = status; }
   Detached capture_frames();
 
-  MixerCluster& cluster_;
-  const pb::TicketClaims claims_;
+  DirectControlChannel control_channel_;
   simulator::Socket socket_;
   std::optional<Time> clock_origin_;
 };

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "emulation/recorded_performer.h"
+#include "link_emulation/emulated_link.h"
+#include "tests/mixer/mixer_fixture.h"
+
+namespace cuckoo::test {
+
+struct MemberSetup {
+  pb::Role role = pb::ROLE_SINGER;
+  link_emulation::LinkProfile link{.delay_ms = 10, .jitter_ms = 1};
+  emulation::SoundCardOptions sound_card;
+  client::ClientOptions client;
+  /// Null makes a pre-encoded member.
+  std::shared_ptr<emulation::Performer> performer;
+};
+
+/// A client on an emulated link that keeps what it captured and played. Its clock is the true one.
+class RecordingMember final : public client::ClientObserver {
+ public:
+  RecordingMember(MixerCluster& cluster, const pb::TicketClaims& claims, const MemberSetup& setup);
+
+  simulator::Node node;
+  simulator::Process& process;
+  simulator::Socket socket;
+  link_emulation::EmulatedLink link;
+  DirectControlChannel control_channel;
+  std::shared_ptr<emulation::Performer> performer;
+  std::shared_ptr<emulation::VirtualMember> member;
+
+  std::map<Tick, Time> sung_times;
+  size_t recorded_frame_count = 0;
+  size_t saved_frame_count = 0;
+  /// Without samples, which are in `mix`.
+  std::vector<client::PlayoutReport> playouts;
+  emulation::MixRecording mix;
+
+ private:
+  void on_frame_captured(const client::CaptureReport& report) override;
+  void on_frame_played(const client::PlayoutReport& report) override;
+  void on_frame_saved(Stamp /*stamp*/) override { ++saved_frame_count; }
+};
+
+struct PairQuality {
+  double median_lag_ms = 0;
+  double p99_lag_ms = 0;
+  double concealed_percent = 0;
+};
+
+/// One room of real clients on real mixers, in the simulator.
+class SingingFixture : public testing::Test {
+ protected:
+  static constexpr RoomId kRoomId = 7;
+
+  void SetUp() override { ASSERT_TRUE(cluster.create_room(kRoomId, kMaxSeats)); }
+  /// Checks that every member played every tick once, in order.
+  void TearDown() override;
+
+  RecordingMember& add_member(const MemberSetup& setup);
+  /// Lets the members talk for two seconds, then plays.
+  void start_song();
+  void apply_command(pb::CommandKind kind, uint32_t frame_index = 0);
+  /// Runs for `duration`, and returns how `hearer` heard `singer` meanwhile.
+  PairQuality measure_pair(const RecordingMember& singer, const RecordingMember& hearer,
+                           Duration duration);
+
+  MixerCluster cluster{3};
+  std::deque<RecordingMember> members;
+};
+
+}  // namespace cuckoo::test
