@@ -25,6 +25,7 @@ bool AudioPath::process_block(Time callback_time, DeviceLatency latency,
   singer_.append_input(input);
   std::ranges::fill(output, 0.0F);
   std::ranges::fill(positions, SongPosition());
+  if (remaining_fade_samples_ <= 0) return false;
   bool has_captured = false;
   if (timing.is_running && timing.is_singer) {
     singer_.render_block(timing, block_, output, positions);
@@ -32,6 +33,11 @@ bool AudioPath::process_block(Time callback_time, DeviceLatency latency,
   }
   player_.render_block(timing, block_, output, positions);
   limiter_.limit_frame(output);
+  if (timing.has_ended) {
+    for (float& sample : output) {
+      sample *= audio::get_fade_gain(static_cast<double>(remaining_fade_samples_--) / song_clock::kFadeSamples);
+    }
+  }
   concealed_count_.store(player_.get_concealed_count(), std::memory_order_relaxed);
   block_.index += std::ssize(input);
   return has_captured;

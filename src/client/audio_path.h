@@ -59,6 +59,8 @@ class AudioPath {
   session::AudioReport sent_report_;
 
   DeviceBlock block_;
+  /// Counts down once the session has ended.
+  int remaining_fade_samples_ = song_clock::kFadeSamples;
   SingerPath singer_;
   MixPlayer player_;
   audio::Limiter limiter_{1};

@@ -66,7 +66,7 @@ void Client::on_mix_frame(const session::MixFrame& frame) {
 }
 
 void Client::on_ended(const Status& status) {
-  timing_.is_running = false;
+  timing_.has_ended = true;
   observer_.on_ended(status);
 }
 

@@ -3,6 +3,13 @@
 #include "song_clock/position_map.h"
 
 namespace cuckoo::client {
+namespace {
+
+void fade_in(audio::PcmFrame& samples) {
+  for (int i = 0; i < song_clock::kFadeSamples; ++i) samples[i] *= song_clock::Gap{0, 0}.get_gain(i);
+}
+
+}  // namespace
 
 void MixPlayer::store_frame(const session::MixFrame& frame, Time received_at) {
   if (!schedule_.store_frame(frame, received_at)) return;
@@ -39,6 +46,7 @@ void MixPlayer::append_frame(const Timing& timing, PlayoutReport report, int len
   const PayloadBuffer& payload = payloads_[PlayoutSchedule::get_slot_index(report.tick)];
   audio::PcmFrame mix;
   decoder_.decode_frame(report.is_concealed ? ByteSpan() : payload.get_bytes(), mix);
+  fade_long_concealment(report.is_concealed, mix);
 
   const int64_t position = int64_t{report.tick} * kFrameSamples - report.delay_samples;
   audio::PcmFrame samples{};
@@ -48,11 +56,7 @@ void MixPlayer::append_frame(const Timing& timing, PlayoutReport report, int len
     played_timeline_.read_backing(backing_track_, position, samples);
   }
   std::ranges::transform(samples, mix, samples.begin(), std::plus());
-  if (!previous_period_.end_position) {
-    for (int i = 0; i < song_clock::kFadeSamples; ++i) {
-      samples[i] *= song_clock::Gap{0, 0}.get_gain(i);
-    }
-  }
+  if (!previous_period_.end_position) fade_in(samples);
   const std::span<const float> stretched = stretcher_.stretch_frame(samples, length_change);
   ring_.append_samples(stretched);
   newest_period_.end_position = position + kFrameSamples;
@@ -60,6 +64,19 @@ void MixPlayer::append_frame(const Timing& timing, PlayoutReport report, int len
   report.stretch_samples = static_cast<int>(stretched.size()) - kFrameSamples;
   report.samples = mix;
   observer_.on_frame_played(report);
+}
+
+// libopus settles on noise at the signal's quietest recent level, which for a held note is loud.
+void MixPlayer::fade_long_concealment(bool is_concealed, audio::PcmFrame& mix) {
+  constexpr int kMaxConcealedFrames = 15;
+  const bool was_silent = consecutive_concealed_count_ > kMaxConcealedFrames;
+  if (was_silent && is_concealed) return mix.fill(0);
+  consecutive_concealed_count_ = is_concealed ? consecutive_concealed_count_ + 1 : 0;
+  if (was_silent) fade_in(mix);
+  if (consecutive_concealed_count_ <= kMaxConcealedFrames) return;
+  for (int i = 0; i < kFrameSamples; ++i) {
+    mix[i] *= audio::get_fade_gain(1 - static_cast<double>(i) / kFrameSamples);
+  }
 }
 
 SongPosition MixPlayer::get_song_position() const {

@@ -32,6 +32,7 @@ class MixPlayer {
 
   void append_period(const Timing& timing, const DeviceBlock& block, double start_index);
   void append_frame(const Timing& timing, PlayoutReport report, int length_change);
+  void fade_long_concealment(bool is_concealed, audio::PcmFrame& mix);
   [[nodiscard]] SongPosition get_song_position() const;
 
   BackingTrack& backing_track_;
@@ -40,6 +41,7 @@ class MixPlayer {
   std::array<PayloadBuffer, PlayoutSchedule::kSlotCount> payloads_{};
   PlayedTimeline played_timeline_;
   audio::Decoder decoder_;
+  int consecutive_concealed_count_ = 0;
   audio::TimeStretcher stretcher_;
   audio::SampleRing ring_{2048};
   double read_index_ = 0;

@@ -6,8 +6,9 @@ namespace cuckoo::client {
 
 /// What the network thread tells the audio thread. Trivially copyable.
 struct Timing {
-  /// False until the other fields are known, and again once the session has ended.
+  /// False until the other fields are known.
   bool is_running = false;
+  bool has_ended = false;
   bool is_singer = false;
   /// Room time minus local time.
   Duration clock_offset{};

@@ -33,6 +33,7 @@ class PreencodedMember final : public ClockedMember {
  private:
   void process_block(const client::DeviceBlock& block) override {
     const client::Timing& timing = client_.get_timing();
+    if (timing.has_ended) return;
     play_due_periods(timing, block);
     audio_report_.playout_delay = timing.playout_delay;
     audio_report_.concealed_frame_count = playout_.get_concealed_count();

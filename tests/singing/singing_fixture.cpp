@@ -1,5 +1,7 @@
 #include "tests/singing/singing_fixture.h"
 
+#include "tests/allocation_counter/allocation_counter.h"
+
 namespace cuckoo::test {
 namespace {
 constexpr std::array<uint8_t, 3> kSilentPacket{0xf8, 0xff, 0xfe};
@@ -35,8 +37,10 @@ void RecordingMember::on_frame_captured(const client::CaptureReport& report) {
 }
 
 void RecordingMember::on_frame_played(const client::PlayoutReport& report) {
+  const size_t count_before = get_allocation_count();
   if (performer) mix.add_frame(report);
   playouts.emplace_back(report).samples = {};
+  own_allocation_count += get_allocation_count() - count_before;
 }
 
 void SingingFixture::TearDown() {

@@ -36,6 +36,8 @@ class RecordingMember final : public client::ClientObserver {
   /// Without samples, which are in `mix`.
   std::vector<client::PlayoutReport> playouts;
   emulation::MixRecording mix;
+  /// Made by this observer inside the audio callback.
+  size_t own_allocation_count = 0;
 
  private:
   void on_frame_captured(const client::CaptureReport& report) override;
