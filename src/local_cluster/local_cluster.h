@@ -48,6 +48,7 @@ class LocalCluster {
   std::vector<Node>& get_nodes() { return nodes_; }
   /// `id` is a role and an index from 0, as in "mixer-0".
   Node& get_node(const std::string& id);
+  PortAllocator& get_ports() { return ports_; }
   LocalEtcd& get_etcd() { return etcd_; }
   /// The nodes and the etcd members.
   std::vector<ManagedProcess*> get_processes();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "local_cluster/etcd_rejoin.h"
 
@@ -69,33 +70,38 @@ Status LocalEtcd::plan_members(size_t member_count, PortAllocator& ports) {
 }
 
 Status LocalEtcd::start_members() {
+  std::vector<Member*> members(members_.size());
+  std::iota(members.begin(), members.end(), members_.data());
+  return start_members(members);
+}
+
+Status LocalEtcd::start_members(const std::vector<Member*>& members) {
+  const bool is_new_cluster = std::ranges::none_of(members_, has_member_data);
   std::vector<Member*> empty_members;
-  for (Member& member : members_) {
-    if (!has_member_data(member)) empty_members.push_back(&member);
+  for (Member* member : members) {
+    member->process.kill();
+    if (!is_new_cluster && !has_member_data(*member)) empty_members.push_back(member);
   }
-  if (empty_members.size() == members_.size()) empty_members.clear();
   if (2 * empty_members.size() >= members_.size()) {
     return Error{ErrorCode::kDataLoss,
                  fmt::format("{} of {} etcd members lost their data, so no quorum remains; delete "
                              "{}/etcd-* to start without the open rooms (finished takes are kept)",
                              empty_members.size(), members_.size(), directory_.string())};
   }
-  for (Member& member : members_) {
-    if (std::ranges::count(empty_members, &member) != 0) continue;
-    if (const Status status = member.process.start(get_command(member)); !status) {
+  for (Member* member : members) {
+    if (std::ranges::count(empty_members, member) != 0) continue;
+    if (const Status status = member->process.start(get_command(*member)); !status) {
       return Error{status.error().code, status.error().message + " (Debian package etcd-server)"};
     }
   }
   for (Member* member : empty_members) {
-    if (Status status = restart_member(*member); !status) return status;
+    if (Status status = rejoin_member(*member); !status) return status;
   }
   return {};
 }
 
-Status LocalEtcd::restart_member(Member& member) {
+Status LocalEtcd::rejoin_member(Member& member) {
   ManagedProcess& process = member.process;
-  if (has_member_data(member)) return process.start(get_command(member));
-  process.kill();
   if (Status status = runtime::create_directories(process.directory); !status) return status;
   auto child = rejoin_etcd_member(create_node_config(),
                                   {process.id,

@@ -29,8 +29,8 @@ class LocalEtcd {
   Status plan_members(size_t member_count, PortAllocator& ports);
   /// Starts every member. Those without data rejoin, unless none has any.
   Status start_members();
-  /// Restarts one member of the running cluster. Without data it rejoins, which can take seconds.
-  Status restart_member(Member& member);
+  /// Likewise restarts some members. A rejoin can take seconds.
+  Status start_members(const std::vector<Member*>& members);
 
   std::vector<Member>& get_members() { return members_; }
   [[nodiscard]] const CredentialFiles& get_credentials() const { return credentials_; }
@@ -38,6 +38,7 @@ class LocalEtcd {
   [[nodiscard]] config::NodeConfig create_node_config(config::Role role = {}) const;
 
  private:
+  Status rejoin_member(Member& member);
   [[nodiscard]] std::vector<std::string> get_command(const Member& member) const;
 
   std::filesystem::path directory_;

@@ -80,14 +80,16 @@ Result<mixer::MixerOptions> choose_mixing_options(const config::NodeConfig& conf
   options.create_engine = [engine](size_t capacity) {
     return create_mix_engine(*engine, capacity);
   };
-  if (!config.deadline_rule.empty()) {
-    const auto rule = song_clock::parse_delay_rule(config.deadline_rule);
+  if (!config.delay_rule.empty()) {
+    const auto rule = song_clock::parse_delay_rule(config.delay_rule);
     if (!rule)
-      return make_setting_error("deadline_rule",
-                                "unknown rule " + quote_text(config.deadline_rule));
+      return make_setting_error("delay_rule", "unknown rule " + quote_text(config.delay_rule));
     options.deadline.rule = *rule;
   }
-  if (config.fixed_deadline_ms != 0) options.deadline.fixed_margin = config.fixed_deadline_ms * 1ms;
+  if (config.fixed_margin_ms != 0) options.deadline.fixed_margin = config.fixed_margin_ms * 1ms;
+  if (config.late_frame_cost_ms != 0) {
+    options.deadline.late_frame_cost = config.late_frame_cost_ms * 1ms;
+  }
   if (options.thread_seat_limit == 0) {
     options.thread_seat_limit = mixer::compute_thread_seat_limit(
         mixing::measure_member_cost(*engine, [] { return server_runtime::read_cpu_time(); }));

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "common/datagram.h"
 #include "common/scheduler.h"
 #include "runtime/tls.h"
 
@@ -22,6 +23,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   virtual void close() = 0;
   /// True if neither end has closed the stream and there is nothing to read.
   [[nodiscard]] virtual bool is_reusable() = 0;
+  [[nodiscard]] virtual SocketAddress get_remote_address() const = 0;
 
   /// Closes the stream at `deadline`, unless another call replaces the deadline first.
   void set_deadline(Time deadline);

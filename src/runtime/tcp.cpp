@@ -81,6 +81,11 @@ class TcpStream final : public Stream {
     std::ignore = socket_.close(error);
   }
 
+  [[nodiscard]] SocketAddress get_remote_address() const override {
+    error_code error;
+    return from_endpoint(socket_.remote_endpoint(error));
+  }
+
   bool is_reusable() override {
     pollfd request{.fd = socket_.native_handle(), .events = POLLIN};
     return socket_.is_open() && poll(&request, 1, 0) == 0;

@@ -18,12 +18,12 @@ std::vector<int> get_allowed_cores() {
   return cores;
 }
 
-void pin_thread(std::span<const int> cores) {
+void pin_thread(std::span<const int> cores, pid_t thread_id) {
   if (cores.empty()) return;
   cpu_set_t mask;
   CPU_ZERO(&mask);
   for (const int core : cores) CPU_SET(core, &mask);
-  CUCKOO_CHECK(sched_setaffinity(0, sizeof(mask), &mask) == 0);
+  CUCKOO_CHECK(sched_setaffinity(thread_id, sizeof(mask), &mask) == 0 || errno == ESRCH);
 }
 
 void minimize_wakeup_latency() { prctl(PR_SET_TIMERSLACK, 1UL); }

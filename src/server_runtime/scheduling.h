@@ -13,9 +13,9 @@ namespace cuckoo::server_runtime {
 /// Returns the calling thread's affinity mask, in ascending order.
 std::vector<int> get_allowed_cores();
 
-/// Restricts the calling thread, and the threads and processes that it starts later, to `cores`.
-/// Does nothing if `cores` is empty.
-void pin_thread(std::span<const int> cores);
+/// Restricts a thread (0: the caller), and the threads and processes that it starts later, to
+/// `cores`. Does nothing if `cores` is empty.
+void pin_thread(std::span<const int> cores, pid_t thread_id = 0);
 
 /// Makes the calling thread's timers fire as exactly as the kernel can.
 void minimize_wakeup_latency();

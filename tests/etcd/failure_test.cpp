@@ -66,7 +66,7 @@ TEST(RealProcessEtcdTest, WipedMemberRejoinsUnderANewIdentityWithTheData) {
 
   members[0].process.kill();
   std::filesystem::remove_all(members[0].process.get_data_directory());
-  const Status status = etcd.cluster.restart_member(members[0]);
+  const Status status = etcd.cluster.start_members({members.data()});
   ASSERT_TRUE(status) << status.error().message;
   members[1].process.kill();
   ASSERT_TRUE(etcd.retry_until_success([&] { return etcd.store.commit({.puts = {{"c"}}}); }));

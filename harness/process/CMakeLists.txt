@@ -1,0 +1,5 @@
+cuckoo_add_module(process DEPENDS cuckoo_disk_faults cuckoo_local_cluster cuckoo_workload)
+
+add_executable(cuckoo-fault-node fault_node/main.cpp)
+target_link_libraries(cuckoo-fault-node PRIVATE cuckoo_node cuckoo_process)
+add_dependencies(process_test cuckoo cuckoo-fault-node)

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <set>
+
+#include "harness/load/cluster.h"
+#include "harness/process/partition_proxy.h"
+#include "local_cluster/local_cluster.h"
+
+namespace cuckoo::process {
+
+/// Applies a workload's faults to the processes of a local cluster, without privileges.
+/// docs/real-faults.md describes each mechanism.
+class FaultInjector {
+ public:
+  using Nodes = std::vector<load::NodeRef>;
+
+  /// False if signals alone make `fault`, so that the nodes can run the product's binary.
+  static bool needs_fault_node(const workload::Fault& fault);
+
+  FaultInjector(local_cluster::LocalCluster& cluster, uint64_t seed);
+
+  /// Call between planning and starting the cluster.
+  Status prepare_faults(const std::vector<workload::Fault>& faults);
+  /// Call whenever etcd members have started.
+  void record_etcd_pids();
+
+  Status apply_fault(const workload::Fault& fault, const Nodes& nodes);
+  Status undo_fault(const workload::Fault& fault, const Nodes& nodes);
+
+ private:
+  /// One side of a connection: a node, an etcd member, or all clients.
+  struct Peer {
+    workload::PeerGroup group = workload::PeerGroup::kClients;
+    std::vector<uint16_t> ports;
+    local_cluster::ManagedProcess* process = nullptr;
+    std::shared_ptr<FaultSwitches> switches;
+    bool is_killed = false;
+  };
+
+  struct Partition {
+    bool operator==(const Partition&) const = default;
+
+    std::set<const Peer*> targets;
+    std::vector<workload::PeerGroup> groups;
+    bool is_one_way = false;
+  };
+
+  Status insert_proxies();
+  /// A coordinator yields its etcd member too.
+  std::vector<Peer*> find_peers(const Nodes& nodes);
+  /// Handles the faults that FaultSwitches carry, and returns false for the others.
+  bool set_switches(const workload::Fault& fault, const Nodes& nodes, bool is_active);
+  [[nodiscard]] bool is_blocked(const Peer& sender, const Peer& receiver) const;
+  void publish_partitions();
+  Status damage_disk(workload::FaultAction action, const Peer& peer);
+  Status restart_nodes(const Nodes& nodes);
+
+  local_cluster::LocalCluster& cluster_;
+  SeededRandom random_;
+  std::map<std::string, Peer> peers_;
+  Peer& clients_ = peers_["clients"];
+  std::vector<Partition> partitions_;
+  std::vector<std::atomic<pid_t>> etcd_pids_;
+  PartitionProxy proxy_;
+};
+
+}  // namespace cuckoo::process

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <thread>
+
+#include "harness/process/fault_switches.h"
+#include "runtime/tcp.h"
+
+namespace cuckoo::process {
+
+/// Forwards TCP connections on its own thread, applying the switches of callers that cannot apply
+/// them themselves: etcd members and API clients.
+class PartitionProxy {
+ public:
+  /// Returns the switches of the process that connected from `source`, or null if it is not known
+  /// yet. Called on the proxy's thread.
+  using CallerLookup = std::function<const FaultSwitches*(const SocketAddress& source)>;
+
+  ~PartitionProxy() { loop_.stop(); }
+
+  /// Call before start().
+  Status add_route(const SocketAddress& address, const SocketAddress& destination,
+                   const CallerLookup& find_caller);
+  void start();
+
+ private:
+  Detached forward_stream(runtime::StreamPointer incoming, SocketAddress destination,
+                          const FaultSwitches* switches);
+
+  runtime::EventLoop loop_;
+  std::vector<std::unique_ptr<runtime::Listener>> listeners_;
+  std::jthread thread_;
+};
+
+/// True if the child process `pid` has an IPv4 TCP socket whose local port is `port`.
+bool owns_tcp_port(pid_t pid, uint16_t port);
+
+}  // namespace cuckoo::process

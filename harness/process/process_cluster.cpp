@@ -1,0 +1,170 @@
+#include "harness/process/process_cluster.h"
+
+#include <nlohmann/json.hpp>
+
+#include "config/etcd_connection.h"
+#include "etcd/gateway.h"
+#include "harness/process/fault_injector.h"
+#include "server_runtime/scheduling.h"
+
+namespace cuckoo::process {
+namespace {
+
+using load::NodeRef;
+using load::Role;
+
+constexpr size_t kMinSharedCoreCount = 2;
+
+void pin_all_threads(const std::vector<int>& cores) {
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    server_runtime::pin_thread(cores, std::stoi(task.path().filename()));
+  }
+}
+
+class ProcessCluster final : public load::Cluster {
+ public:
+  ProcessCluster(const workload::Workload& workload, const local_cluster::ClusterOptions& options)
+      : workload_(workload),
+        directory_(options.data_directory),
+        cluster_(options),
+        injector_(cluster_, workload.seed) {
+    const size_t mixer_core_count = workload.cluster.mixers * workload.cluster.mixer_cores;
+    if (allowed_cores_.size() >= mixer_core_count + kMinSharedCoreCount) {
+      shared_cores_.resize(allowed_cores_.size() - mixer_core_count);
+    }
+    pin_all_threads(shared_cores_);
+  }
+
+  ~ProcessCluster() override { pin_all_threads(allowed_cores_); }
+
+  Result<load::ClusterAccess> start_nodes() override {
+    if (exists(directory_) && !std::filesystem::is_empty(directory_)) {
+      return Error{ErrorCode::kInvalidArgument, directory_.string() + " is not empty"};
+    }
+    runtime::raise_open_file_limit();
+    Status status = cluster_.plan_nodes();
+    if (status) configure_nodes();
+    if (status) status = injector_.prepare_faults(workload_.faults);
+    if (status) status = cluster_.start_nodes();
+    injector_.record_etcd_pids();
+    if (status) status = cluster_.wait_until_ready();
+    if (!status) return status.error();
+    const config::NodeConfig etcd_config = cluster_.get_etcd().create_node_config();
+    etcd_endpoints_ = etcd_config.etcd_endpoints;
+    etcd_client_ =
+        std::move(*create_etcd_http_client(etcd_config, loop_, create_tcp_connector(loop_)));
+    const config::ClientConfig& config = cluster_.get_client_config();
+    return load::ClusterAccess{config.coordinators, config.api_key};
+  }
+
+  Status apply_fault(const workload::Fault& fault, const std::vector<NodeRef>& nodes) override {
+    // The peak memory of a node that exits by itself can no longer be read afterwards.
+    for (const NodeRef& node : nodes) get_process(node).measure_usage();
+    has_faulted_coordinator_ |= std::ranges::count(nodes, Role::kCoordinator, &NodeRef::role) != 0;
+    return injector_.apply_fault(fault, nodes);
+  }
+
+  Status undo_fault(const workload::Fault& fault, const std::vector<NodeRef>& nodes) override {
+    return injector_.undo_fault(fault, nodes);
+  }
+
+  Result<size_t> find_etcd_leader() override {
+    const Promise<Result<size_t>> leader;
+    // Without a coordinator fault there is a leader, however slowly a busy machine reports it.
+    loop_.schedule_after(has_faulted_coordinator_ ? 100ms : 2s, [=] {
+      leader.resolve(Error{ErrorCode::kUnavailable, "etcd has no leader"});
+    });
+    // Runs after the timers that came due between calls, which close idle connections.
+    loop_.schedule_after({}, [=, this] {
+      for (size_t index = 0; index < etcd_endpoints_.size(); ++index) query_member(index, leader);
+    });
+    return loop_.run_until_ready(leader.get_future());
+  }
+
+  std::vector<load::NodeUsage> measure_usage() override {
+    std::vector<load::NodeUsage> usages;
+    for (const NodeRef& node : list_nodes()) {
+      const server_runtime::ProcessUsage usage = get_process(node).measure_usage();
+      usages.push_back({node, to_seconds(usage.cpu_time), usage.peak_memory_bytes});
+    }
+    return usages;
+  }
+
+ private:
+  /// Resolves `leader` if member `index` leads.
+  Detached query_member(size_t index, Promise<Result<size_t>> leader) {
+    const http::Request request{"POST", "/v3/maintenance/status", {}, "{}"};
+    const Result<http::Response> response =
+        co_await etcd_client_->send_request(etcd_endpoints_[index], request, 2s);
+    auto status = etcd::parse_gateway_message(response ? response->body : "");
+    if (status && (*status)["leader"] == (*status)["header"]["member_id"]) leader.resolve(index);
+  }
+
+  [[nodiscard]] std::vector<NodeRef> list_nodes() const {
+    const workload::ClusterSpec& spec = workload_.cluster;
+    std::vector<NodeRef> nodes;
+    for (const auto& [role, count] : {std::pair(Role::kMixer, spec.mixers),
+                                      {Role::kStore, spec.stores},
+                                      {Role::kCoordinator, spec.coordinators},
+                                      {Role::kEtcd, spec.coordinators}}) {
+      for (size_t index = 0; index < count; ++index) nodes.push_back({role, index});
+    }
+    return nodes;
+  }
+
+  local_cluster::ManagedProcess& get_process(const NodeRef& node) {
+    return node.role == Role::kEtcd ? cluster_.get_etcd().get_members().at(node.index).process
+                                    : cluster_.get_node(node.get_id()).process;
+  }
+
+  void configure_nodes() {
+    const workload::ClusterSpec& spec = workload_.cluster;
+    auto next_core = allowed_cores_.begin() + shared_cores_.size();
+    for (const NodeRef& node : list_nodes()) {
+      std::vector<int>& cores = get_process(node).cores = shared_cores_;
+      if (node.role == Role::kEtcd) continue;
+      if (node.role == Role::kMixer && next_core != allowed_cores_.end()) {
+        cores.assign(next_core, next_core + spec.mixer_cores);
+        next_core += spec.mixer_cores;
+      }
+      config::NodeConfig& config = cluster_.get_node(node.get_id()).config;
+      config.rack = node.get_rack(spec);
+      config.engine = spec.engine;
+      config.delay_rule = spec.delay_rule;
+      config.fixed_margin_ms = std::lround(spec.fixed_margin_ms);
+      config.late_frame_cost_ms = std::lround(spec.late_frame_cost_ms);
+      config.thread_seat_limit = spec.thread_seat_limit;
+    }
+  }
+
+  workload::Workload workload_;
+  std::filesystem::path directory_;
+  std::vector<int> allowed_cores_ = server_runtime::get_allowed_cores();
+  std::vector<int> shared_cores_ = allowed_cores_;
+  local_cluster::LocalCluster cluster_;
+  FaultInjector injector_;
+  runtime::EventLoop loop_;
+  std::vector<std::string> etcd_endpoints_;
+  std::unique_ptr<http::Client> etcd_client_;
+  bool has_faulted_coordinator_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<load::Cluster> create_process_cluster(
+    const workload::Workload& workload, const std::filesystem::path& data_directory,
+    const std::filesystem::path& program_directory) {
+  const bool needs_fault_node =
+      std::ranges::any_of(workload.faults, FaultInjector::needs_fault_node);
+  return std::make_unique<ProcessCluster>(
+      workload,
+      local_cluster::ClusterOptions{
+          .data_directory = data_directory,
+          .node_program = program_directory / (needs_fault_node ? "cuckoo-fault-node" : "cuckoo"),
+          .mixer_count = workload.cluster.mixers,
+          .store_count = workload.cluster.stores,
+          .coordinator_count = workload.cluster.coordinators,
+          .mixer_thread_count = workload.cluster.mixer_cores});
+}
+
+}  // namespace cuckoo::process

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "harness/load/cluster.h"
+
+namespace cuckoo::process {
+
+/// Returns a cluster of real processes on free loopback ports, prepared for workload.faults.
+/// `data_directory` must be absent or empty. `program_directory` holds `cuckoo` and
+/// `cuckoo-fault-node`.
+///
+/// If the affinity mask has at least two cores more than the mixers need, each mixer gets its own.
+/// The other nodes then share the rest with this process, whose threads stay restricted from the
+/// cluster's creation to its destruction.
+std::unique_ptr<load::Cluster> create_process_cluster(
+    const workload::Workload& workload, const std::filesystem::path& data_directory,
+    const std::filesystem::path& program_directory);
+
+}  // namespace cuckoo::process
