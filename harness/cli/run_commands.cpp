@@ -3,6 +3,7 @@
 #include "config/client_config.h"
 #include "harness/cli/commands.h"
 #include "harness/history/history_file.h"
+#include "harness/process/process_cluster.h"
 #include "harness/real_testbed/real_testbed.h"
 #include "harness/report/report.h"
 #include "harness/simulated_testbed/simulate.h"
@@ -49,15 +50,35 @@ Result<workload::Workload> load_workload(const Arguments& arguments) {
   return workload;
 }
 
+Result<history::History> run_own_cluster(const Arguments& arguments,
+                                         const workload::Workload& workload,
+                                         const load::RunOptions& options,
+                                         const fs::path& directory) {
+  // A new name for each run, so that only files of this run are ever deleted.
+  const fs::path nodes_directory =
+      directory / fmt::format("nodes-{}", to_unix_ms(std::chrono::system_clock::now()));
+  fs::create_directory(nodes_directory);
+  auto cluster = process::create_process_cluster(workload, nodes_directory,
+                                                 fs::read_symlink("/proc/self/exe").parent_path());
+  Result<history::History> history = load::run_real_workload(workload, *cluster, options);
+  cluster.reset();
+  for (const fs::directory_entry& node : fs::directory_iterator(nodes_directory)) {
+    if (arguments.keeps_data || !node.is_directory()) continue;
+    for (const fs::directory_entry& entry : fs::directory_iterator(node)) {
+      if (entry.is_directory()) fs::remove_all(entry);
+    }
+  }
+  return history;
+}
+
 Result<history::History> record_history(const Arguments& arguments,
                                         const workload::Workload& workload,
                                         load::RunOptions options, const fs::path& directory) {
   options.thread_count = arguments.thread_count;
   if (arguments.is_simulated) return simulator::simulate_workload(workload, options);
   options.take_path = directory / "take.wav";
-  if (arguments.config_path.empty()) {
-    return Error{ErrorCode::kInvalidArgument, "pass --simulate or --config"};
-  }
+  if (arguments.config_path.empty())
+    return run_own_cluster(arguments, workload, options, directory);
   if (!workload.faults.empty()) return ExternalCluster::make_error();
   const Result<config::ClientConfig> config = config::load_client_config(arguments.config_path);
   if (!config) return config.error();
