@@ -1,0 +1,15 @@
+set(room_schema ${PROJECT_SOURCE_DIR}/src/protocol/room.proto)
+add_custom_command(
+  OUTPUT protocol/room_pb2.py
+  COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --python_out . ${room_schema}
+  DEPENDS ${room_schema})
+add_custom_target(python_room_schema ALL DEPENDS protocol/room_pb2.py)
+
+set(test_environment CUCKOO_PROGRAM=$<TARGET_FILE:cuckoo> PYTHONDONTWRITEBYTECODE=1
+                     PYTHONPATH=${CMAKE_CURRENT_BINARY_DIR})
+foreach(name api cli protocol)
+  # Debian's python3-* packages are visible only to Debian's interpreter.
+  add_test(NAME python.RealProcess.${name}
+           COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py)
+  set_tests_properties(python.RealProcess.${name} PROPERTIES ENVIRONMENT "${test_environment}")
+endforeach()

@@ -1,0 +1,129 @@
+"""Holds a real cluster to docs/openapi.yaml."""
+
+import unittest
+import urllib.parse
+from typing import Any
+
+from local_cluster import OPERATIONS, SPECIFICATION, start_cluster, wait_until
+from singing import join_room, run_clients
+
+MARKUP_NAME = '../<b>"美空"\r\nx: y'
+
+
+class ApiTest(unittest.TestCase):
+    def test_every_documented_operation(self) -> None:
+        self.cluster = self.enterContext(start_cluster())
+        self.call_api = self.cluster.call_api
+        cursor = self.call_api("list_events")["cursor"]
+        room = self.call_api("create_room", {"seat_count": 3}, idempotency_key="party")
+        self.room_id = room["room_id"]
+        self.record_take()
+        self.check_removal()
+        self.check_downloads()
+        self.check_credentials()
+        self.call_api("send_command", {"kind": "close"}, room_id=self.room_id)
+        self.check_events(cursor)
+        self.check_erasure()
+        self.assertEqual(self.cluster.succeeded_operations, set(OPERATIONS))
+
+    def record_take(self) -> None:
+        singers = [join_room(self.cluster, self.room_id, name) for name in ("ana", MARKUP_NAME)]
+        self.member_ids = [singer.member["id"] for singer in singers]
+        with run_clients(*singers):
+            singers[0].send_command("set_song", song={"id": "song-1", "frame_count": 200})
+            singers[0].send_command("set_ready", flag=True)
+            members = self.call_api("get_room", room_id=self.room_id)["members"]
+            self.assertEqual([member["is_ready"] for member in members], [True, False])
+            self.segment = singers[0].send_command("play")["sequence"]
+            (take,) = self.call_api("list_room_takes", room_id=self.room_id)["takes"]
+            self.take_id = take["take_id"]
+            wait_until(
+                lambda: self.call_api("get_take", take_id=self.take_id)["state"] == "finished")
+        self.assertEqual(self.call_api("get_take", take_id=self.take_id)["frame_count"], 200)
+
+    def create_ticket(self) -> Any:
+        return self.call_api("create_ticket", {"user_id": "cho"}, room_id=self.room_id)["ticket"]
+
+    def check_removal(self) -> None:
+        join_request, ticket = {"instance_id": "1" * 16}, self.create_ticket()
+        self.call_api("join_room", join_request, bearer=ticket)
+        self.call_api("send_member_command", {"kind": "set_gain", "gain_db": -6}, bearer=ticket)
+        self.call_api("send_command", {"kind": "remove", "user_id": "cho"}, room_id=self.room_id)
+        self.assertEqual(self.cluster.call_operation("join_room", join_request, ticket).status, 403)
+        self.call_api("join_room", join_request, bearer=self.create_ticket())
+
+    def check_downloads(self) -> None:
+        take: dict[str, Any] = {"take_id": self.take_id}
+        call_operation = self.cluster.call_operation
+        for extension, magic in (("flac", b"fLaC"), ("opus", b"OggS"), ("wav", b"RIFF")):
+            whole = self.call_api("get_mix", format=extension, **take)
+            self.assertEqual(whole[:4], magic)
+            part = call_operation("get_mix", format=extension, range="bytes=1001-", **take)
+            self.assertEqual((part.status, part.body), (206, whole[1001:]))
+            self.assertEqual(part.headers["content-range"],
+                             f"bytes 1001-{len(whole) - 1}/{len(whole)}")
+        self.assertEqual(len(whole), 44 + 200 * 960 * 2)
+        self.assertEqual(call_operation("get_mix", range="bytes=999999-", **take).status, 416)
+        gain = f"{self.member_ids[0]}:-120"
+        self.assertNotEqual(self.call_api("get_mix", gain_db=gain, **take), whole)
+        for bad_gain in ("x", f"{self.member_ids[0]}:nan", f"{self.member_ids[0]}:25"):
+            self.assertEqual(call_operation("get_mix", gain_db=bad_gain, **take).status, 400)
+
+        link = self.call_api("create_link", **take)
+        stale_range = {"Range": "bytes=0-9", "If-Range": '"stale"'}
+        response = self.cluster.send_request("GET", link["mix_path"], stale_range)
+        self.assertEqual(response.body, whole)
+        head = self.cluster.send_request("HEAD", link["mix_path"], {})
+        self.assertEqual(int(head.headers["content-length"]), len(whole))
+        self.assertIn(b"<html", self.cluster.send_request("GET", link["share_path"], {}).body)
+
+        stem = call_operation("get_stem", member_id=self.member_ids[1], format="opus", **take)
+        file_name = urllib.parse.unquote(stem.headers["content-disposition"].split("''")[1])
+        self.assertRegex(file_name, r'\A[^/"\r\n]*美空[^/"\r\n]*\.opus\Z')
+
+    def check_credentials(self) -> None:
+        credentials: dict[str, dict[str, Any]] = {
+            "ApiKey": {},
+            "Ticket": {"bearer": self.create_ticket()},
+            "LinkToken": {"token": self.call_api("create_link", take_id=self.take_id)["token"]},
+        }
+        ids = {"room_id": self.room_id, "take_id": self.take_id, "member_id": self.member_ids[0],
+               "user_id": "nobody", "node_id": "mixer-0"}
+        for operation_id, operation in OPERATIONS.items():
+            arguments = {name: ids[name] for name in ids if f"{{{name}}}" in operation["path"]}
+            for scheme, credential in credentials.items():
+                is_accepted = {scheme: []} in operation.get("security", SPECIFICATION["security"])
+                if is_accepted and operation_id == "delete_take":
+                    continue  # check_erasure() needs the take.
+                response = self.cluster.call_operation(operation_id, **arguments, **credential)
+                self.assertEqual(response.status != 401, is_accepted, f"{operation_id} {scheme}")
+
+    def check_events(self, cursor: str) -> None:
+        types: list[str] = []
+        while "room_closed" not in types:
+            page = self.call_api("list_events", cursor=cursor, limit=2, wait_s=25)
+            self.assertTrue(page["events"])
+            types += [event["type"] for event in page["events"]
+                      if event["room_id"] == self.room_id and event["type"] != "room_moved"]
+            cursor = page["cursor"]
+        self.assertEqual(types, [
+            "room_created", "member_joined", "member_joined", "song_changed", "member_changed",
+            "take_started", "take_stopped", "take_finished", "member_joined", "member_changed",
+            "member_removed", "member_joined", "room_closed"])
+
+    def check_erasure(self) -> None:
+        stems = [{"take_id": self.take_id, "member_id": member_id} for member_id in self.member_ids]
+        positions = {"segment": self.segment, "first_frame_index": 0, "frame_count": 200}
+        expected_page = self.call_api("read_frames", **stems[0], **positions)
+        self.assertTrue(expected_page["frames"])
+        self.call_api("get_stem", **stems[1])
+        self.assertEqual(len(self.call_api("list_user_takes", user_id=MARKUP_NAME)["takes"]), 1)
+        self.assertEqual(self.call_api("erase_user", user_id=MARKUP_NAME)["erased_take_count"], 1)
+        self.assertEqual(self.cluster.call_operation("get_stem", **stems[1]).status, 404)
+        self.assertEqual(self.call_api("read_frames", **stems[0], **positions), expected_page)
+        self.call_api("delete_take", take_id=self.take_id)
+        self.assertEqual(self.cluster.call_operation("get_mix", take_id=self.take_id).status, 404)
+
+
+if __name__ == "__main__":
+    unittest.main()

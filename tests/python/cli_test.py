@@ -1,0 +1,79 @@
+"""Runs the commands that call the HTTP API against a real cluster."""
+
+import json
+import unittest
+import wave
+from typing import Any
+
+from local_cluster import Cluster, start_cluster, wait_until
+from singing import join_room, run_clients
+
+
+class CliTest(unittest.TestCase):
+    cluster: Cluster
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.cluster = cls.enterClassContext(start_cluster())
+
+    def get_output(self, *arguments: str) -> str:
+        result = self.cluster.run_cli(*arguments)
+        self.assertEqual(result.returncode, 0, result.stderr)
+        return result.stdout
+
+    def get_json(self, *arguments: str) -> Any:
+        return json.loads(self.get_output(*arguments, "--json"))
+
+    def test_records_exports_and_deletes_a_take(self) -> None:
+        room_id = self.get_json("room", "create", "--seats", "2")["room_id"]
+        singer = join_room(self.cluster, room_id, "Zoë")
+        with run_clients(singer):
+            self.assertIn('"Zoë"', self.get_output("room", "show", room_id))
+            self.get_output("room", "seek", room_id, "1.5")
+            self.assertIn("from 1.50 s", self.get_output("room", "play", room_id))
+            wait_until(lambda: singer.saved_end >= 10)
+            self.get_output("room", "pause", room_id)
+            self.assertEqual(self.get_json("room", "show", room_id)["playback"], "paused")
+            self.get_output("room", "stop", room_id)
+            take_id = self.get_json("take", "list", room_id)[0]["take_id"]
+            output_directory = self.cluster.directory / "export"
+            self.get_output("take", "export", take_id, "--output-dir", str(output_directory),
+                            "--gain-db", "Zoë=-3")
+
+        self.assertEqual({path.name for path in output_directory.iterdir()},
+                         {"Zoë.wav", "mix.wav", "manifest.json"})
+        take = self.get_json("take", "show", take_id)
+        self.assertEqual(json.loads((output_directory / "manifest.json").read_text()), take)
+        with wave.open(str(output_directory / "Zoë.wav")) as stem:
+            self.assertEqual(stem.getparams()[:4], (1, 2, 48000, take["frame_count"] * 960))
+            self.assertFalse(any(stem.readframes(72000)))
+            self.assertTrue(any(stem.readframes(stem.getnframes())))
+        self.get_output("room", "close", room_id)
+        self.assertIn(take_id, self.get_output("user", "takes", "Zoë"))
+        self.get_output("take", "delete", take_id)
+        self.assertEqual(self.get_json("take", "list", room_id), [])
+
+    def test_drain_moves_a_room(self) -> None:
+        room = self.get_json("room", "create")
+        self.assertEqual(self.get_json("node", "drain", room["primary"])["state"], "drained")
+        self.assertNotEqual(self.get_json("room", "show", room["room_id"])["primary"],
+                            room["primary"])
+        self.assertIn(room["primary"], self.get_output("status"))
+
+    def test_errors_name_the_cause(self) -> None:
+        absent_room_id = "0123456789abcdef"
+        for arguments, expected_status, expected_text in (
+            (["room", "show", "party"], 2, "room id"),
+            (["room", "create", "--seats", "9"], 2, "from 2 to 8"),
+            (["room", "seek", absent_room_id, "nan"], 2, "seconds"),
+            (["room", "play", absent_room_id], 1, "does not exist"),
+            (["take", "show", absent_room_id + "-1"], 1, absent_room_id + "-1"),
+            (["node", "drain", "mixer-99"], 1, "mixer-99"),
+        ):
+            result = self.cluster.run_cli(*arguments)
+            self.assertEqual(result.returncode, expected_status, arguments)
+            self.assertIn(expected_text, result.stderr)
+
+
+if __name__ == "__main__":
+    unittest.main()
