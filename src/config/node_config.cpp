@@ -41,6 +41,9 @@ std::vector<Setting> bind_role_settings(NodeConfig& config) {
          "Delay that the cost rule equates with 1% late frames. 0: set by the room's preset"},
         {"drain_timeout_s", &config.drain_timeout_s,
          "How long SIGTERM waits for rooms to move to other mixers"},
+        {"extra_silence_timeout_s", &config.extra_silence_timeout_s,
+         "Added to the 60 s that a silent member keeps the seat and the 30 s that an abandoned "
+         "song plays on"},
     };
   }
   if (config.role == Role::kStore) {

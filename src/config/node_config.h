@@ -36,6 +36,7 @@ struct NodeConfig {
   uint32_t fixed_margin_ms = 0;
   uint32_t late_frame_cost_ms = 0;
   uint32_t drain_timeout_s = 60;
+  uint32_t extra_silence_timeout_s = 0;
 
   std::filesystem::path data_dir;
   uint32_t retention_days = 0;

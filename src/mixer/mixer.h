@@ -9,6 +9,7 @@
 #include "mix_thread/mix_loop.h"
 #include "mixing/mix_engine.h"
 #include "protocol/crypto.h"
+#include "protocol/room_state.h"
 #include "song_clock/deadline_controller.h"
 #include "store/take_writer.h"
 
@@ -21,6 +22,12 @@ struct MixThreadOptions {
   std::vector<SocketAddress> advertised_addresses;
 };
 
+/// Every mixer of a cluster should have the same values.
+struct SilenceTimeouts {
+  Duration member = protocol::kMemberTimeout;
+  Duration abandoned_song = protocol::kAbandonedSongTimeout;
+};
+
 struct MixerOptions {
   protocol::Key cluster_secret{};
   /// Further secrets under which other nodes may sign, during a rotation.
@@ -31,6 +38,7 @@ struct MixerOptions {
   /// Builds each thread's engine, given its channel capacity.
   std::function<std::unique_ptr<mixing::MixEngine>(size_t)> create_engine;
   song_clock::DeadlineOptions deadline;
+  SilenceTimeouts silence_timeouts;
   std::function<decltype(store::create_take_writer)> create_take_writer = store::create_take_writer;
 
   /// `cluster_secret`, then `accepted_secrets`.

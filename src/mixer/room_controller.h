@@ -78,7 +78,7 @@ class RoomController final : public RoomLog::Owner,
   RoomSnapshot snapshot_;
   RoomHandle room_;
   const std::shared_ptr<RoomLog> log_;
-  RoomHousekeeper housekeeper_;
+  RoomHousekeeper housekeeper_{context_.options.silence_timeouts};
 
   protocol::Epoch epoch_ = 0;
   CapacityPlanner::Reservation reservation_;

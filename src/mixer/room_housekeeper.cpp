@@ -101,7 +101,7 @@ std::optional<pb::RoomEvent> RoomHousekeeper::get_due_stop(const pb::RoomRecord&
   const pb::TakeDescription* take = find_open_take(record, state.take_number());
   if (take == nullptr) return std::nullopt;
   pb::RoomEvent event = make_mixer_event(pb::COMMAND_STOP);
-  if ((may_time_out() && idle_time_ >= protocol::kAbandonedSongTimeout) ||
+  if ((may_time_out() && idle_time_ >= timeouts_.abandoned_song) ||
       current_tick > take->segments(0).start_tick() + kMaxTakeTicks) {
     return event;
   }
@@ -127,8 +127,7 @@ std::vector<pb::RoomEvent> RoomHousekeeper::list_due_events(const pb::RoomRecord
   if (!may_time_out() || record.state().is_closed()) return events;
   for (const pb::Member& member : record.state().members()) {
     const SeatTimer& timer = seat_timers_.at(member.seat_index());
-    if (timer.join_sequence != member.join_sequence() || timer.silence < protocol::kMemberTimeout)
-      continue;
+    if (timer.join_sequence != member.join_sequence() || timer.silence < timeouts_.member) continue;
     events.emplace_back(make_mixer_event(pb::COMMAND_LEAVE))
         .mutable_command()
         ->set_user_id(member.user_id());

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "mix_thread/room_view.h"
+#include "mixer/mixer.h"
 #include "mixer/room_record.h"
 
 namespace cuckoo::mixer {
@@ -19,6 +20,8 @@ class RoomHousekeeper {
     bool is_primary = false;
     bool is_store_writable = false;
   };
+
+  explicit RoomHousekeeper(SilenceTimeouts timeouts) : timeouts_(timeouts) {}
 
   void observe(const pb::RoomRecord& record, const RoomSnapshot& snapshot,
                const Observation& observation);
@@ -54,6 +57,7 @@ class RoomHousekeeper {
                                                           Tick current_tick) const;
   [[nodiscard]] bool may_time_out() const;
 
+  SilenceTimeouts timeouts_;
   Duration primary_time_{};
   /// Since a member was last connected, or a user's command was applied.
   Duration idle_time_{};

@@ -1,0 +1,8 @@
+add_library(cuckoo_benchmark_cluster STATIC benchmark_cluster.cpp)
+target_compile_definitions(cuckoo_benchmark_cluster PUBLIC CUCKOO_PROGRAM="$<TARGET_FILE:cuckoo>")
+target_link_libraries(cuckoo_benchmark_cluster PUBLIC cuckoo_api_client cuckoo_local_cluster)
+
+add_executable(control_plane_benchmark control_plane_benchmark.cpp room_churn.cpp)
+target_link_libraries(control_plane_benchmark PRIVATE cuckoo_benchmark_cluster)
+add_executable(take_api_benchmark take_api_benchmark.cpp)
+target_link_libraries(take_api_benchmark PRIVATE cuckoo_audio cuckoo_benchmark_cluster cuckoo_store)
