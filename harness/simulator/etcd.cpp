@@ -130,38 +130,35 @@ void Etcd::notify_watches() {
   }
 }
 
+template <typename T>
+metadata::MemberSelector::Sender<T> EtcdClient::make_sender(
+    bool is_write, std::function<Result<T>(KeySpace&, Time)> apply) {
+  return [this, is_write, apply = std::move(apply)](size_t member_index, Duration timeout) {
+    Process& member = etcd_.get_member(member_index);
+    return etcd_.network_.call<T>(
+        process_, &member, timeout, [&etcd = etcd_, &member, is_write, apply] {
+          const Promise<Result<T>> promise;
+          const Time deadline = member.now() + kServerRequestTimeout * etcd.random_.draw_index(2);
+          etcd.execute_request(member, is_write, deadline, [&etcd, promise, apply] {
+            promise.resolve(apply(etcd.key_space_, etcd.timers_.now()));
+          });
+          return promise.get_future();
+        });
+  };
+}
+
 EtcdClient::EtcdClient(Etcd& etcd, Process& process)
     : etcd_(etcd),
       process_(process),
-      member_index_(etcd.random_.draw_index(etcd.members_.size())) {}
-
-void EtcdClient::leave_member(size_t member_index) {
-  if (member_index == member_index_) member_index_ = (member_index + 1) % etcd_.members_.size();
-}
-
-template <typename T>
-Future<Result<T>> EtcdClient::await_response(size_t member_index, Future<Result<T>> response) {
-  Result<T> result = co_await response;
-  if (result.has_error(ErrorCode::kUnknownOutcome) || result.has_error(ErrorCode::kUnavailable)) {
-    leave_member(member_index);
-  }
-  co_return result;
-}
+      selector_(process, etcd.members_.size(), etcd.random_.draw_index(etcd.members_.size()),
+                make_sender<Unit>(false, [](KeySpace&, Time) { return Status(); })) {}
 
 template <typename T>
 Future<Result<T>> EtcdClient::send_request(bool is_write,
                                            std::function<Result<T>(KeySpace&, Time)> apply) {
-  Process& member = etcd_.get_member(member_index_);
-  auto serve = [&etcd = etcd_, &member, is_write, apply = std::move(apply)]() mutable {
-    const Promise<Result<T>> promise;
-    const Time deadline = member.now() + kServerRequestTimeout * etcd.random_.draw_index(2);
-    etcd.execute_request(member, is_write, deadline, [&etcd, promise, apply = std::move(apply)] {
-      promise.resolve(apply(etcd.key_space_, etcd.timers_.now()));
-    });
-    return promise.get_future();
-  };
-  return await_response<T>(member_index_,
-                           etcd_.network_.call<T>(process_, &member, kTimeout, std::move(serve)));
+  using enum metadata::MemberSelector::Idempotency;
+  return selector_.call<T>(make_sender(is_write, std::move(apply)),
+                           is_write ? kAtMostOnce : kIdempotent);
 }
 
 Future<Result<metadata::KeyValue>> EtcdClient::get(std::string key) {
@@ -191,7 +188,7 @@ Future<Status> EtcdClient::renew_lease(metadata::LeaseId lease_id) {
 
 Future<Error> EtcdClient::watch(std::string prefix, metadata::Revision after_revision,
                                 WatchHandler handler) {
-  Process& member = etcd_.get_member(member_index_);
+  Process& member = etcd_.get_member(selector_.get_member_index());
   const auto watch = std::make_shared<Etcd::Watch>(Etcd::Watch{&process_,
                                                                &member,
                                                                std::move(prefix),
@@ -203,21 +200,22 @@ Future<Error> EtcdClient::watch(std::string prefix, metadata::Revision after_rev
     etcd.watches_.push_back(weak);
     etcd.notify_watches();
   });
-  monitor_watch(watch, member_index_);
-  return watch->end.get_future();
+  monitor_watch(watch);
+  const Status end = co_await selector_.make_abortable(watch->end.get_future());
+  watch->end.resolve(end);
+  co_return end.error();
 }
 
-void EtcdClient::monitor_watch(const std::shared_ptr<Etcd::Watch>& watch, size_t member_index) {
-  process_.schedule_after(kWatchCheckInterval, [this, watch, member_index] {
+void EtcdClient::monitor_watch(const std::shared_ptr<Etcd::Watch>& watch) {
+  process_.schedule_after(kWatchCheckInterval, [this, watch] {
     if (watch->end.get_future().is_ready()) return;
     if (process_.now() - watch->last_healthy_time > kWatchTimeout) {
-      leave_member(member_index);
-      return watch->end.resolve({ErrorCode::kUnavailable, "the etcd member has no leader"});
+      return watch->end.resolve(Error{ErrorCode::kUnavailable, "the etcd member has no leader"});
     }
     if (etcd_.are_connected(process_, *watch->member) && etcd_.is_serving(*watch->member)) {
       watch->last_healthy_time = process_.now();
     }
-    monitor_watch(watch, member_index);
+    monitor_watch(watch);
   });
 }
 

@@ -4,6 +4,7 @@
 
 #include "harness/simulator/key_space.h"
 #include "harness/simulator/network.h"
+#include "metadata/member_selector.h"
 
 namespace cuckoo::simulator {
 
@@ -39,7 +40,7 @@ class Etcd {
     std::string prefix;
     metadata::Revision sent_revision = 0;
     metadata::KeyValueStore::WatchHandler handler;
-    Promise<Error> end;
+    Promise<Status> end;
     Time last_healthy_time;
   };
 
@@ -64,7 +65,7 @@ class Etcd {
   std::vector<std::weak_ptr<Watch>> watches_;
 };
 
-/// One process's connection to etcd. It moves to the next member after a failure.
+/// One process's connection to etcd.
 class EtcdClient final : public metadata::KeyValueStore {
  public:
   EtcdClient(Etcd& etcd, Process& process);
@@ -81,13 +82,13 @@ class EtcdClient final : public metadata::KeyValueStore {
   template <typename T>
   Future<Result<T>> send_request(bool is_write, std::function<Result<T>(KeySpace&, Time)> apply);
   template <typename T>
-  Future<Result<T>> await_response(size_t member_index, Future<Result<T>> response);
-  void monitor_watch(const std::shared_ptr<Etcd::Watch>& watch, size_t member_index);
-  void leave_member(size_t member_index);
+  metadata::MemberSelector::Sender<T> make_sender(bool is_write,
+                                                  std::function<Result<T>(KeySpace&, Time)> apply);
+  void monitor_watch(const std::shared_ptr<Etcd::Watch>& watch);
 
   Etcd& etcd_;
   Process& process_;
-  size_t member_index_;
+  metadata::MemberSelector selector_;
 };
 
 }  // namespace cuckoo::simulator

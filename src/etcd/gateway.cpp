@@ -2,7 +2,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "common/log.h"
 #include "common/text.h"
 #include "metadata/key_value_store.h"
 
@@ -12,10 +11,6 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kCallTimeout = metadata::KeyValueStore::kTimeout;
-constexpr Duration kSlowCallThreshold = 150ms;
-constexpr Duration kRetryDelay = 50ms;
-/// The delay between probes of one member, and before the first probe of the other members.
-constexpr Duration kProbeInterval = 150ms;
 /// etcd sends an idle watch a progress notification every 10 to 22 minutes.
 constexpr Duration kStreamReadTimeout = 25min;
 
@@ -63,59 +58,43 @@ Result<json> parse_gateway_message(std::string_view text) {
 }
 
 Gateway::Gateway(Scheduler& scheduler, http::Client& client, std::vector<std::string> endpoints)
-    : scheduler_(scheduler), client_(client), endpoints_(std::move(endpoints)) {}
+    : client_(client),
+      endpoints_(std::move(endpoints)),
+      selector_(scheduler, endpoints_.size(), 0, std::bind_front(&Gateway::send_probe, this)) {}
 
-template <typename T>
-Future<Result<T>> Gateway::make_abortable(Future<Result<T>> operation) {
-  const Promise<Result<T>> promise;
-  const uint64_t operation_id = ++operation_count_;
-  abort_functions_[operation_id] = [promise, &endpoint = endpoints_[member_index_]] {
-    promise.resolve(
-        Error{ErrorCode::kUnknownOutcome, "etcd member " + endpoint + " is unresponsive"});
-  };
-  operation.then([this, promise, operation_id](Result<T> result) {
-    if (abort_functions_.erase(operation_id) != 0 && !result) probe_members();
-    promise.resolve(std::move(result));
-  });
-  return promise.get_future();
+Future<Result<json>> Gateway::send_request(size_t member_index, http::Request request,
+                                           Duration timeout) {
+  const auto reply =
+      co_await client_.send_request(endpoints_[member_index], std::move(request), timeout);
+  if (!reply) co_return reply.error();
+  co_return parse_gateway_message(reply->body);
 }
 
-Future<Gateway::Reply> Gateway::send_monitored_request(const http::Request& request,
-                                                       Duration timeout) {
-  scheduler_.schedule_after(kSlowCallThreshold, [this, operation_id = operation_count_ + 1] {
-    if (abort_functions_.contains(operation_id)) probe_members();
-  });
-  return make_abortable(client_.send_request(endpoints_[member_index_], request, timeout));
+Future<Status> Gateway::send_probe(size_t member_index, Duration timeout) {
+  const http::Request request = make_gateway_request("/v3/kv/range", {{"key", "AA=="}});
+  const Result<json> message = co_await send_request(member_index, request, timeout);
+  if (!message) co_return message.error();
+  co_return Status();
 }
 
-Future<Result<json>> Gateway::call(std::string path, json body, Idempotency idempotency) {
-  const Time deadline = scheduler_.now() + kCallTimeout;
-  const http::Request request = make_gateway_request(std::move(path), body);
-  while (true) {
-    const std::shared_ptr<Probe> probe = probe_;
-    const Reply reply = co_await send_monitored_request(request, deadline - scheduler_.now());
-    Result<json> message = reply ? parse_gateway_message(reply->body) : reply.error();
-    if (message && probe && probe == probe_) finish_probe(member_index_);
-    const bool is_unknown = message.has_error(ErrorCode::kUnknownOutcome);
-    if (!is_unknown && !message.has_error(ErrorCode::kUnavailable)) co_return message;
-    if (reply) probe_members();
-    if (is_unknown && idempotency == Idempotency::kAtMostOnce) co_return message;
-    if (scheduler_.now() + 2 * kRetryDelay > deadline) {
-      co_return Error{ErrorCode::kUnavailable, "etcd is unavailable: " + message.error().message};
-    }
-    co_await scheduler_.sleep_for(kRetryDelay);
-  }
+Future<Result<json>> Gateway::call(std::string path, const json& body, Idempotency idempotency) {
+  return selector_.call<json>(
+      [this, request = make_gateway_request(std::move(path), body)](size_t member_index,
+                                                                    Duration timeout) {
+        return send_request(member_index, request, timeout);
+      },
+      idempotency);
 }
 
 Future<Error> Gateway::follow_stream(std::string path, json body, MessageHandler handler) {
-  Future<Reply> opening = make_abortable(
-      client_.open_stream(endpoints_[member_index_], make_gateway_request(std::move(path), body),
-                          kCallTimeout, kStreamReadTimeout));
-  const Reply reply = co_await opening;
+  auto opening = selector_.make_abortable(client_.open_stream(
+      endpoints_[selector_.get_member_index()], make_gateway_request(std::move(path), body),
+      kCallTimeout, kStreamReadTimeout));
+  const auto reply = co_await opening;
   if (!reply) co_return reply.error();
   std::string line;
   while (true) {
-    const Result<std::string> part = co_await make_abortable(reply->body_reader());
+    const Result<std::string> part = co_await selector_.make_abortable(reply->body_reader());
     if (!part) co_return part.error();
     if (part->empty()) co_return Error{ErrorCode::kUnavailable, "etcd ended the stream"};
     for (const char character : *part) {
@@ -125,38 +104,6 @@ Future<Error> Gateway::follow_stream(std::string path, json body, MessageHandler
       const Status status = message ? handler(*message) : message.error();
       if (!status) co_return status.error();
     }
-  }
-}
-
-void Gateway::probe_members() {
-  if (probe_) return;
-  probe_ = std::make_shared<Probe>();
-  for (size_t index = 0; index < endpoints_.size(); ++index) probe_member(index);
-}
-
-// A linearizable read succeeds only on a member that is in contact with a quorum.
-Detached Gateway::probe_member(size_t index) {
-  const std::shared_ptr<Probe> probe = probe_;
-  const http::Request request = make_gateway_request("/v3/kv/range", {{"key", "AA=="}});
-  if (index != member_index_) co_await scheduler_.sleep_for(kProbeInterval);
-  while (probe == probe_) {
-    const uint64_t operation_count = operation_count_;
-    const Reply reply = co_await client_.send_request(endpoints_[index], request, kCallTimeout);
-    if (probe != probe_) co_return;
-    if (reply && reply->status == 200) co_return finish_probe(index);
-    if (index == member_index_) probe->last_lost_operation_id = operation_count;
-    co_await scheduler_.sleep_for(kProbeInterval);
-  }
-}
-
-void Gateway::finish_probe(size_t healthy_index) {
-  uint64_t last_lost_operation_id = std::exchange(probe_, nullptr)->last_lost_operation_id;
-  if (std::exchange(member_index_, healthy_index) != healthy_index) {
-    log_info("using etcd member {}", endpoints_[healthy_index]);
-    last_lost_operation_id = operation_count_;
-  }
-  while (!abort_functions_.empty() && abort_functions_.begin()->first <= last_lost_operation_id) {
-    abort_functions_.extract(abort_functions_.begin()).mapped()();
   }
 }
 

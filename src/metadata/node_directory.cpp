@@ -7,8 +7,8 @@
 namespace cuckoo::metadata {
 namespace {
 constexpr Duration kLeaseTimeToLive = 5s;
-constexpr Duration kRenewalInterval = 400ms;
-constexpr Duration kConnectionTimeout = 1s;
+constexpr Duration kRenewalInterval = 250ms;
+constexpr Duration kConnectionTimeout = 650ms;
 }  // namespace
 
 NodeDirectory::NodeDirectory(Environment environment, pb::NodeRecord self)

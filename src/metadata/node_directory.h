@@ -19,7 +19,7 @@ class NodeDirectory {
   /// By node id, this node included.
   [[nodiscard]] const std::map<std::string, pb::NodeRecord>& get_nodes() const;
   [[nodiscard]] const pb::NodeRecord* find_node(const std::string& node_id) const;
-  /// True if the nodes are loaded and the lease was renewed within the last second.
+  /// True if the nodes are loaded and the lease was renewed within the last 650 ms.
   [[nodiscard]] bool is_connected() const;
   /// Publishes is_draining.
   void mark_draining();

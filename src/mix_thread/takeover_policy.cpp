@@ -10,7 +10,7 @@ namespace {
 /// Three heartbeats.
 constexpr Duration kHeartbeatTimeout = 45ms;
 /// A primary that clients have followed through this much silence is cut off only from us.
-constexpr Duration kMaxFreshSilence = 1s;
+constexpr Duration kMaxFreshSilence = 400ms;
 constexpr Duration kStreamTimeout = 70ms;
 /// An alarm that arrives this late was held up by the client's own link, and counts only if it
 /// outlasts that link's recovery.
@@ -18,12 +18,14 @@ constexpr Duration kMaxAlarmDelay = 80ms;
 constexpr Duration kLinkRecoveryTime = 500ms;
 /// With live heartbeats, an alarm must last as long as the 300 ms gap allows at its round trip.
 constexpr Duration kAlarmAndRoundTripBudget = 150ms;
+/// Alarms that an earlier primary caused end within this time of a takeover.
+constexpr Duration kAlarmWithdrawalTime = 250ms;
 constexpr Duration kSecondRankDelay = 40ms;
 /// Longer than the stalls of a usable link.
 constexpr Duration kLoneAlarmDuration = 10s;
 /// A handover waits this long for members who do not stream to the standby yet.
-constexpr Duration kHandoverTimeout = 1200ms;
-constexpr Duration kSecondRankHandoverDelay = 1600ms;
+constexpr Duration kHandoverTimeout = 300ms;
+constexpr Duration kSecondRankHandoverDelay = 600ms;
 
 }  // namespace
 
@@ -57,6 +59,8 @@ TakeoverDecision decide_takeover(Time now, const StandbyStatus& standby,
   size_t streaming_count = 0;
   size_t alarm_count = 0;
   size_t handover_count = 0;
+  // How long the primary had been silent when a client last proved that this standby can hear.
+  Duration proven_silence{};
   Duration longest_alarm{};
   Duration longest_handover{};
   for (const ClientEvidence& client : clients) {
@@ -64,6 +68,7 @@ TakeoverDecision decide_takeover(Time now, const StandbyStatus& standby,
     ++connected_count;
     if (!client.is_streaming || now - *client.last_heard > kStreamTimeout) continue;
     ++streaming_count;
+    proven_silence = std::max(proven_silence, standby.primary_silence - (now - *client.last_heard));
     if (client.alarm_start) {
       // The client withdraws an alarm at once, so it stands until the next packet is due.
       const Duration alarm =
@@ -79,11 +84,16 @@ TakeoverDecision decide_takeover(Time now, const StandbyStatus& standby,
   }
   if (streaming_count == 0) return TakeoverDecision::kIdle;
 
-  const Duration silence = standby.primary_silence - rank_delay;
+  const bool is_silent = proven_silence > kHeartbeatTimeout + rank_delay;
+  // A primary that took over during its silence is alive.
+  const bool has_just_fallen_silent =
+      is_silent &&
+      standby.primary_silence < std::min(kMaxFreshSilence, standby.epoch_age + kFrameDuration);
   const bool has_majority =
-      alarm_count * 2 > connected_count && standby.epoch_age > kLinkRecoveryTime;
-  if ((silence > kHeartbeatTimeout && silence < kMaxFreshSilence) ||
-      (has_majority && (alarm_count >= 2 || longest_alarm > kLoneAlarmDuration + rank_delay))) {
+      alarm_count * 2 > connected_count && standby.epoch_age > kAlarmWithdrawalTime;
+  if (has_just_fallen_silent ||
+      (has_majority &&
+       (alarm_count >= 2 || is_silent || longest_alarm > kLoneAlarmDuration + rank_delay))) {
     return TakeoverDecision::kTakeOver;
   }
   const bool is_handover_due =

@@ -28,7 +28,7 @@ struct StandbyStatus {
   protocol::Health health = protocol::kFullHealth;
   Duration primary_silence{};
   size_t member_count = 0;
-  /// Alarms that an earlier primary caused do not count against a new one.
+  /// Since this standby learned of the current primary.
   Duration epoch_age{};
 };
 

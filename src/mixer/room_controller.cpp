@@ -158,8 +158,28 @@ RoomTime RoomController::get_room_time() const {
   return RoomTime(context_.environment.scheduler.now() - snapshot_.clock_origin);
 }
 
+bool RoomController::may_claim(const pb::Placement& placement) const {
+  // A mixer that has been dropped matters only if members still follow it.
+  return is_listed(placement) ||
+         std::ranges::any_of(snapshot_.seats, [](const RoomSnapshot::Seat& seat) {
+           return seat.silence && *seat.silence < 250ms;
+         });
+}
+
 pb::Placement RoomController::plan_claim(const pb::RoomState& state) {
-  return plan_placement(state, false);
+  const auto& mixers = state.placement().mixers();
+  pb::Placement placement;
+  placement.set_epoch(epoch_);
+  *placement.add_mixers() = room_.get_thread().get_endpoint();
+  // The former primary ranks last.
+  for (int index = 1; index <= mixers.size() && placement.mixers_size() < 3; ++index) {
+    const pb::MixerEndpoint& endpoint = mixers[index % mixers.size()];
+    if (endpoint.node_id() != context_.directory.get_self().id() &&
+        !context_.peers.has_left(endpoint)) {
+      *placement.add_mixers() = endpoint;
+    }
+  }
+  return placement;
 }
 
 bool RoomController::is_listed(const pb::Placement& placement) const {
@@ -176,7 +196,7 @@ void RoomController::set_epoch(protocol::Epoch epoch) {
   room_.raise_epoch(epoch);
   synced_sequences_.clear();
   drain_target_id_ = 0;
-  drain_time_ = {};
+  drain_time_ = epoch_age_ = primary_silence_ = {};
   update_reservation(get_state().placement());
   if (is_primary()) log_->reclaim();
 }

@@ -45,6 +45,7 @@ class RoomController final : public RoomLog::Owner,
 
   [[nodiscard]] std::optional<protocol::Epoch> get_primary_epoch() const override;
   [[nodiscard]] RoomTime get_room_time() const override;
+  [[nodiscard]] bool may_claim(const pb::Placement& placement) const override;
   pb::Placement plan_claim(const pb::RoomState& state) override;
   void on_record_changed(const pb::Placement& previous_placement) override;
   void on_replaced(const pb::Placement& placement) override;
@@ -66,7 +67,7 @@ class RoomController final : public RoomLog::Owner,
   Future<> refresh_snapshot();
   [[nodiscard]] protocol::Health get_health(bool as_primary) const;
   void maintain_as_primary();
-  pb::Placement plan_placement(const pb::RoomState& state, bool is_for_drain);
+  pb::Placement plan_placement();
   void review_placement();
   void advance_drain();
   void propose_events(const std::vector<pb::RoomEvent>& events);
@@ -100,6 +101,9 @@ class RoomController final : public RoomLog::Owner,
   uint32_t drain_target_id_ = 0;
   Duration drain_time_{};
   Duration closed_time_{};
+  /// Both are counted in maintenance rounds, so that this mixer's own pauses add nothing.
+  Duration epoch_age_{};
+  Duration primary_silence_{};
   Time next_primary_review_ = Time::min();
 };
 

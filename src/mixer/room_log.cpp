@@ -142,7 +142,8 @@ Future<Result<pb::RoomRecord>> RoomLog::load_draft() {
   if (!stored.ParseFromString(entry->value))
     co_return Error{ErrorCode::kDataLoss, "the room's record in etcd is malformed"};
   const bool is_own = stored.state().placement().epoch() == owner_->get_primary_epoch();
-  if (entry->revision == 0 || (!is_established_ && !is_own)) {
+  if (entry->revision == 0 || (!is_established_ && !is_own) ||
+      !owner_->may_claim(stored.state().placement())) {
     owner_->on_record_lost();
     co_return make_not_primary_error();
   }
@@ -199,6 +200,7 @@ Future<Status> RoomLog::confirm_revision() {
 
 Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
   const bool is_claim = draft.state().placement().epoch() != record_.state().placement().epoch();
+  bool has_moved_earlier = false;
   for (bool has_committed = false;; has_committed = true) {
     const metadata::Transaction transaction{.conditions = {{key_, *revision_}},
                                             .puts = {{key_, draft.SerializeAsString()}}};
@@ -212,7 +214,11 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
     commit_latency_ = environment_.scheduler.now() - start;
 
     const Duration notice_period = get_notice_period(draft).value_or(kNoticePeriod);
-    if (notice_period < kMinNoticePeriod && !is_claim) {
+    // After a slow spell, writing an earlier position is quicker than waiting for this one.
+    const bool is_far_ahead = notice_period > 1s + commit_latency_;
+    if ((notice_period < kMinNoticePeriod ||
+         (is_far_ahead && !std::exchange(has_moved_earlier, true))) &&
+        !is_claim) {
       draft = reschedule_events(draft);
       continue;
     }

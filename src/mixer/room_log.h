@@ -23,12 +23,14 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
     /// The media epoch, if this mixer is the primary.
     [[nodiscard]] virtual std::optional<protocol::Epoch> get_primary_epoch() const = 0;
     [[nodiscard]] virtual RoomTime get_room_time() const = 0;
+    /// Whether to replace `placement`, whose epoch is lower than this mixer's.
+    [[nodiscard]] virtual bool may_claim(const pb::Placement& placement) const = 0;
     /// Returns the placement with which this mixer claims a record in `state`.
     virtual pb::Placement plan_claim(const pb::RoomState& state) = 0;
     virtual void on_record_changed(const pb::Placement& previous_placement) = 0;
     /// Another mixer has claimed the record with a higher epoch.
     virtual void on_replaced(const pb::Placement& placement) = 0;
-    /// The record is deleted, or this mixer lost the race to create or recover it.
+    /// The record is deleted, or this mixer has no part in the room.
     virtual void on_record_lost() = 0;
   };
 

@@ -10,12 +10,14 @@ namespace {
 constexpr Duration kMaintenanceInterval = 250ms;
 /// A primary reports a lost dependency late, and a standby a regained one later still, so that an
 /// outage which hits both moves no room.
-constexpr Duration kLossReportDelay = 750ms;
+constexpr Duration kLossReportDelay = 250ms;
 constexpr Duration kRecoveryReportDelay = 3s;
 /// Time for clients to open sessions with the target of a drain.
 constexpr Duration kDrainPreparationTime = 750ms;
-/// If the clients have not carried out a handover by then, the target is told to take over.
+/// If the target has not taken over by then, another is chosen.
 constexpr Duration kDrainHandoverTimeout = 4s;
+/// A new primary keeps the mixers that clients know until rival takeovers have settled.
+constexpr Duration kRecruitDelay = 750ms;
 /// Time for the members of a closed room to receive its last events.
 constexpr Duration kCloseLinger = 1500ms;
 /// Without members, a standby has only the primary's silence to go by.
@@ -44,9 +46,12 @@ Detached RoomController::run_maintenance() {
     if (is_removed_) co_return;
     housekeeper_.observe(log_->get_record(), snapshot_,
                          {kMaintenanceInterval, is_primary(), store_reachability_.is_reachable});
+    epoch_age_ += kMaintenanceInterval;
+    const bool is_primary_silent =
+        snapshot_.beacon_silence > 2 * kMaintenanceInterval && !has_connected_member();
+    primary_silence_ = is_primary_silent ? primary_silence_ + kMaintenanceInterval : Duration();
     if (!is_primary()) {
-      if (snapshot_.beacon_silence > kBeaconTimeout && !has_connected_member())
-        review_silent_primary();
+      if (primary_silence_ > kBeaconTimeout) review_silent_primary();
     } else if (had_connected_member && !has_connected_member()) {
       // The members may be following a mixer of which this one has not heard.
       log_->reclaim();
@@ -89,7 +94,9 @@ void RoomController::maintain_as_primary() {
   }
   propose_events(housekeeper_.list_due_events(record, get_tick_at(get_room_time())));
   // Without etcd the directory is stale, and a new placement could not be committed anyway.
-  if (log_->is_idle() && etcd_reachability_.is_reachable) review_placement();
+  if (log_->is_idle() && etcd_reachability_.is_reachable && epoch_age_ >= kRecruitDelay) {
+    review_placement();
+  }
 }
 
 void RoomController::propose_events(const std::vector<pb::RoomEvent>& events) {
@@ -103,15 +110,15 @@ void RoomController::propose_events(const std::vector<pb::RoomEvent>& events) {
   }
 }
 
-pb::Placement RoomController::plan_placement(const pb::RoomState& state, bool is_for_drain) {
+pb::Placement RoomController::plan_placement() {
+  const pb::RoomState& state = get_state();
   CapacityPlanner::StandbyRequest request{room_.get_thread().get_index(),
                                           static_cast<int>(state.settings().seat_count())};
   for (const pb::MixerEndpoint& endpoint : state.placement().mixers()) {
     if (endpoint.node_id() == context_.directory.get_self().id() ||
         context_.peers.has_left(endpoint))
       continue;
-    const bool is_suspect = endpoint.id() == protocol::get_primary_id(state.placement().epoch()) ||
-                            std::ranges::count(snapshot_.lost_mixer_ids, endpoint.id()) > 0 ||
+    const bool is_suspect = std::ranges::count(snapshot_.lost_mixer_ids, endpoint.id()) > 0 ||
                             refusing_standby_ids_.erase(endpoint.id()) > 0;
     (is_suspect ? request.suspect : request.healthy).push_back(endpoint);
   }
@@ -120,8 +127,8 @@ pb::Placement RoomController::plan_placement(const pb::RoomState& state, bool is
   *placement.add_mixers() = room_.get_thread().get_endpoint();
   update_reservation(placement);
   CapacityPlanner& planner = context_.planner;
-  for (const auto& standby :
-       is_for_drain ? planner.choose_drain_standbys(request) : planner.choose_standbys(request)) {
+  for (const auto& standby : context_.is_draining ? planner.choose_drain_standbys(request)
+                                                  : planner.choose_standbys(request)) {
     *placement.add_mixers() = standby;
   }
   update_reservation(placement);
@@ -131,11 +138,10 @@ pb::Placement RoomController::plan_placement(const pb::RoomState& state, bool is
 void RoomController::review_placement() {
   const auto& mixers = get_state().placement().mixers();
   if (context_.is_draining && mixers.size() > 1 && mixers[1].id() == drain_target_id_ &&
-      drain_time_ < 2 * kDrainHandoverTimeout)
+      drain_time_ < kDrainHandoverTimeout)
     return;
   pb::RoomEvent event = make_mixer_event(pb::COMMAND_PLACE);
-  const pb::Placement& placement = *event.mutable_placement() =
-      plan_placement(get_state(), context_.is_draining);
+  const pb::Placement& placement = *event.mutable_placement() = plan_placement();
   if (context_.is_draining && placement.mixers_size() > 1) {
     drain_target_id_ = placement.mixers(1).id();
     drain_time_ = {};
@@ -148,9 +154,8 @@ void RoomController::review_placement() {
 void RoomController::advance_drain() {
   drain_time_ += kMaintenanceInterval;
   const auto& mixers = get_state().placement().mixers();
-  if (mixers.size() < 2 ||
-      drain_time_ < (has_connected_member() ? kDrainHandoverTimeout : kDrainPreparationTime))
-    return;
+  // Members carry out the handover themselves, to a standby that they can reach.
+  if (mixers.size() < 2 || drain_time_ < kDrainPreparationTime || has_connected_member()) return;
   pb::SyncRoomRequest request;
   request.set_requests_takeover(true);
   send_sync(mixers[1], request);
@@ -209,8 +214,7 @@ Detached RoomController::review_silent_primary() {
       placement.mixers_size() > 1 && placement.mixers(1).id() == get_own_id();
   const Duration timeout =
       context_.peers.has_left(placement.mixers(0)) ? kBeaconTimeout : kRegisteredPrimaryTimeout;
-  if (snapshot_.beacon_silence >
-      timeout + (is_first_standby ? Duration() : kRegisteredPrimaryTimeout))
+  if (primary_silence_ > timeout + (is_first_standby ? Duration() : kRegisteredPrimaryTimeout))
     take_over();
 }
 

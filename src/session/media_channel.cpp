@@ -66,9 +66,10 @@ void MediaChannel::update_placement(Time now, Random& random) {
   links_ = std::move(links);
   if (!keeps_a_link) {
     last_acknowledged_ = now;
+    alarm_deadline_ = now + kFirstAlarmTimeout;
     alarm_time_.reset();
   }
-  update_epoch();
+  update_epoch(now);
 }
 
 const MixerLink* MediaChannel::find_link(uint32_t mixer_id) const {
@@ -80,11 +81,20 @@ bool MediaChannel::is_primary(const MixerLink& link) const {
   return link.get_mixer_id() == protocol::get_primary_id(epoch_);
 }
 
-void MediaChannel::update_epoch() {
-  epoch_ = state_.placement().epoch();
+void MediaChannel::update_epoch(Time now) {
+  const protocol::Epoch previous_epoch = std::exchange(epoch_, state_.placement().epoch());
   for (const MixerLink& link : links_) {
     const protocol::Epoch epoch = link.get_status().epoch;
     if (epoch > epoch_ && find_link(protocol::get_primary_id(epoch)) != nullptr) epoch_ = epoch;
+  }
+  if (protocol::get_primary_id(epoch_) == protocol::get_primary_id(previous_epoch)) return;
+  // The new primary needs a round trip to acknowledge anything, and the frames that it still lacks.
+  first_acknowledgement_due_ = now + round_trip_ + kFrameDuration;
+  const auto primary =
+      std::ranges::find(links_, protocol::get_primary_id(epoch_), &MixerLink::get_mixer_id);
+  if (primary != links_.end() && now - primary->get_last_sent() > kFrameDuration) {
+    send_packet(now, *primary,
+                {.recent_frame_count = is_capturing(now) ? FrameOutbox::kRecentFrameCount : 0});
   }
 }
 
@@ -103,6 +113,11 @@ bool MediaChannel::is_streaming_to(const MixerLink& link) const {
 
 bool MediaChannel::is_capturing(Time now) const {
   return last_capture_ && now - *last_capture_ < kCaptureTimeout;
+}
+
+bool MediaChannel::is_last_frame_mixed(Time now) const {
+  return !last_capture_ || last_mix_tick_ + 1 >= next_capture_tick_ ||
+         now - *last_capture_ > kMaxCaptureDelay;
 }
 
 uint32_t MediaChannel::get_newest_sequence() const {
@@ -131,13 +146,15 @@ void MediaChannel::receive_datagram(Time now, const SocketAddress& source, ByteS
     const auto reception = link.receive_downlink(now, datagram, buffer);
     if (!reception) continue;
     const protocol::DownlinkPacket& packet = reception->packet;
-    if (packet.epoch > epoch_) update_epoch();
+    if (packet.epoch > epoch_) update_epoch(now);
     outbox_.confirm_saved(packet.save_progress.saved_end);
     if (is_primary(link) && packet.epoch == epoch_) {
-      if (reception->clock_sample) record_acknowledgement(now, *reception->clock_sample);
+      if (reception->clock_sample) record_clock_sample(*reception->clock_sample);
+      if (reception->clock_sample || now < first_acknowledgement_due_) record_acknowledgement(now);
       request_repairs(now, link, packet);
     }
-    if (link.owes_path_token()) send_packet(now, link, {});
+    if (link.owes_path_token() && now - link.get_last_sent() > kFrameDuration / 4)
+      send_packet(now, link, {});
     // The handler can change the placement, which invalidates `link`.
     if (!packet.announcements.empty()) announcement_handler(packet.announcements);
     deliver_mixes(packet);
@@ -145,20 +162,24 @@ void MediaChannel::receive_datagram(Time now, const SocketAddress& source, ByteS
   }
 }
 
-void MediaChannel::record_acknowledgement(Time now, const ClockSample& sample) {
+void MediaChannel::record_clock_sample(const ClockSample& sample) {
   const Duration round_trip =
       std::max(Duration(), sample.reply_received - sample.request_sent - sample.hold_time);
   // Follows a shorter path at once and a longer one slowly, so that a stall barely moves it.
   round_trip_ =
       last_clock_sample_ ? std::min<Duration>(round_trip, round_trip_ + 200us) : round_trip;
   last_clock_sample_ = sample;
+  observer_.on_clock_sample(sample);
+}
+
+void MediaChannel::record_acknowledgement(Time now) {
   last_acknowledged_ = now;
+  alarm_deadline_ = now + kAlarmTimeout;
   if (std::exchange(alarm_time_, std::nullopt)) {
     for (MixerLink& link : links_) {
       if (!is_primary(link)) send_packet(now, link, {});
     }
   }
-  observer_.on_clock_sample(sample);
 }
 
 void MediaChannel::request_repairs(Time now, MixerLink& link,
@@ -230,14 +251,8 @@ bool MediaChannel::send_frame(Time now, const CapturedFrame& frame) {
   return true;
 }
 
-Time MediaChannel::get_alarm_deadline() const {
-  const bool was_acknowledged =
-      last_clock_sample_ && last_clock_sample_->reply_received == last_acknowledged_;
-  return last_acknowledged_ + (was_acknowledged ? kAlarmTimeout : kFirstAlarmTimeout);
-}
-
 void MediaChannel::raise_alarm(Time now) {
-  alarm_time_ = estimate_room_time(get_alarm_deadline() + round_trip_ / 2).value_or(RoomTime());
+  alarm_time_ = estimate_room_time(alarm_deadline_ + round_trip_ / 2).value_or(RoomTime());
   const size_t frame_count = is_capturing(now) ? FrameOutbox::kRecentFrameCount : 0;
   for (MixerLink& link : links_) {
     if (!is_primary(link)) send_packet(now, link, {.recent_frame_count = frame_count});
@@ -261,9 +276,9 @@ void MediaChannel::settle_idle_segments(Time now) {
 
 Time MediaChannel::poll(Time now, Random& random) {
   settle_idle_segments(now);
-  if (!alarm_time_ && now >= get_alarm_deadline()) raise_alarm(now);
+  if (!alarm_time_ && now >= alarm_deadline_) raise_alarm(now);
   Time next_poll = now + kAlarmTimeout;
-  if (!alarm_time_) next_poll = std::min(next_poll, get_alarm_deadline());
+  if (!alarm_time_) next_poll = std::min(next_poll, alarm_deadline_);
   for (MixerLink& link : links_) {
     link.advance_handshake(now, random);
     if (!link.is_open()) continue;

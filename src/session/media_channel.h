@@ -35,6 +35,8 @@ class MediaChannel {
   [[nodiscard]] const FrameOutbox& get_outbox() const { return outbox_; }
   /// When a primary last acknowledged a new packet, or the links were opened.
   [[nodiscard]] Time get_last_acknowledged() const { return last_acknowledged_; }
+  /// False while the newest frame may still be waiting for its deadline.
+  [[nodiscard]] bool is_last_frame_mixed(Time now) const;
   /// The highest event sequence number that a mixer has reported.
   [[nodiscard]] uint32_t get_newest_sequence() const;
   /// Accurate to the link's jitter. The audio path keeps its own, finer estimate.
@@ -53,14 +55,15 @@ class MediaChannel {
   [[nodiscard]] bool is_primary(const MixerLink& link) const;
   [[nodiscard]] bool is_streaming_to(const MixerLink& link) const;
   [[nodiscard]] protocol::Health get_primary_health() const;
-  [[nodiscard]] Time get_alarm_deadline() const;
+
   [[nodiscard]] Duration get_send_interval(Time now, const MixerLink& link) const;
   [[nodiscard]] bool is_capturing(Time now) const;
   [[nodiscard]] MixFrame make_mix_frame(const protocol::DownlinkMix& mix,
                                         protocol::Epoch epoch) const;
-  void update_epoch();
+  void update_epoch(Time now);
   void raise_alarm(Time now);
-  void record_acknowledgement(Time now, const ClockSample& sample);
+  void record_clock_sample(const ClockSample& sample);
+  void record_acknowledgement(Time now);
   void request_repairs(Time now, MixerLink& link, const protocol::DownlinkPacket& packet);
   void deliver_mixes(const protocol::DownlinkPacket& packet);
   void settle_idle_segments(Time now);
@@ -79,6 +82,9 @@ class MediaChannel {
   std::vector<MixerLink> links_;
   protocol::Epoch epoch_ = 0;
   Time last_acknowledged_;
+  Time alarm_deadline_;
+  /// Until then, any packet of a new primary counts as an acknowledgement.
+  Time first_acknowledgement_due_;
   std::optional<ClockSample> last_clock_sample_;
   Duration round_trip_{};
   std::optional<RoomTime> alarm_time_;

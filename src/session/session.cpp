@@ -176,7 +176,10 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     if (has_ended_) return;
     media_.get_outbox().abandon_unwritable(state_);
     if (state_.is_closed() && state_.writable_take_numbers().empty()) return end_session({});
-    if (is_leaving_ && !has_sent_leave_ && get_unsaved_frame_count() == 0) send_leave();
+    if (is_leaving_ && !has_sent_leave_ && get_unsaved_frame_count() == 0 &&
+        media_.is_last_frame_mixed(scheduler_.now())) {
+      send_leave();
+    }
     if (!is_joining_ && needs_rejoin()) join_room();
     scheduler_.schedule_at(media_.poll(scheduler_.now(), random_), [session = weak_from_this()] {
       if (const auto self = session.lock()) self->poll();

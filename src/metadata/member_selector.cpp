@@ -1,0 +1,67 @@
+#include "metadata/member_selector.h"
+
+#include "common/log.h"
+
+namespace cuckoo::metadata {
+namespace {
+
+constexpr Duration kSlowCallThreshold = 150ms;
+/// The delay between probes of one member, and before the first probe of the other members. Probes
+/// overlap, because one that an election swallows is never answered.
+constexpr Duration kProbeInterval = 150ms;
+constexpr Duration kProbeTimeout = 750ms;
+
+}  // namespace
+
+MemberSelector::MemberSelector(Scheduler& scheduler, size_t member_count, size_t first_member_index,
+                               Sender<Unit> send_probe)
+    : scheduler_(scheduler),
+      member_count_(member_count),
+      member_index_(first_member_index),
+      send_probe_(std::move(send_probe)) {}
+
+void MemberSelector::monitor_next_operation() {
+  scheduler_.schedule_after(kSlowCallThreshold, [this, operation_id = operation_count_ + 1] {
+    if (abort_functions_.contains(operation_id)) probe_members();
+  });
+}
+
+Detached MemberSelector::probe_members() {
+  if (probe_) co_return;
+  const std::shared_ptr<Probe> probe = probe_ = std::make_shared<Probe>(Probe{operation_count_});
+  probe_member(member_index_);
+  while (true) {
+    co_await scheduler_.sleep_for(kProbeInterval);
+    if (probe != probe_) co_return;
+    for (size_t index = 0; index < member_count_; ++index)
+      probe_member((member_index_ + index) % member_count_);
+  }
+}
+
+Detached MemberSelector::probe_member(size_t index) {
+  const std::shared_ptr<Probe> probe = probe_;
+  const uint64_t operation_count = operation_count_;
+  const bool is_first = !std::exchange(probe->has_started, true);
+  const Status status = co_await send_probe_(index, kProbeTimeout);
+  if (probe != probe_) co_return;
+  if (status) {
+    // If a later probe overtakes the first, that one and what preceded it were lost.
+    if (is_first) probe->last_lost_operation_id = 0;
+    finish_probe(index);
+  } else if (index == member_index_) {
+    probe->last_lost_operation_id = std::max(probe->last_lost_operation_id, operation_count);
+  }
+}
+
+void MemberSelector::finish_probe(size_t healthy_index) {
+  uint64_t last_lost_operation_id = std::exchange(probe_, nullptr)->last_lost_operation_id;
+  if (std::exchange(member_index_, healthy_index) != healthy_index) {
+    log_info("using the etcd member at index {} of the endpoints", healthy_index);
+    last_lost_operation_id = operation_count_;
+  }
+  while (!abort_functions_.empty() && abort_functions_.begin()->first <= last_lost_operation_id) {
+    abort_functions_.extract(abort_functions_.begin()).mapped()();
+  }
+}
+
+}  // namespace cuckoo::metadata

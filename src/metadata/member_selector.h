@@ -1,0 +1,86 @@
+#pragma once
+
+#include <map>
+
+#include "common/scheduler.h"
+#include "metadata/key_value_store.h"
+
+namespace cuckoo::metadata {
+
+/// Sends requests to one etcd member at a time. When a call fails or is slow, it probes the members
+/// and moves to one that can reach a quorum. Must live as long as the event loop runs.
+class MemberSelector {
+ public:
+  /// Whether a request may be sent again when its outcome is unknown.
+  enum class Idempotency { kIdempotent, kAtMostOnce };
+  template <typename T>
+  using Sender = std::function<Future<Result<T>>(size_t member_index, Duration timeout)>;
+
+  /// `send_probe` makes a linearizable read, which succeeds only in contact with a quorum.
+  MemberSelector(Scheduler& scheduler, size_t member_count, size_t first_member_index,
+                 Sender<Unit> send_probe);
+
+  /// Resolves within KeyValueStore::kTimeout. Fails with kUnknownOutcome only for kAtMostOnce.
+  template <typename T>
+  Future<Result<T>> call(Sender<T> send_request, Idempotency idempotency) {
+    constexpr Duration kRetryDelay = 50ms;
+    const Time deadline = scheduler_.now() + KeyValueStore::kTimeout;
+    while (true) {
+      monitor_next_operation();
+      Result<T> reply =
+          co_await make_abortable(send_request(member_index_, deadline - scheduler_.now()));
+
+      const bool is_unknown = reply.has_error(ErrorCode::kUnknownOutcome);
+      if (!is_unknown && !reply.has_error(ErrorCode::kUnavailable)) co_return reply;
+      if (is_unknown && idempotency == Idempotency::kAtMostOnce) co_return reply;
+      if (scheduler_.now() + 2 * kRetryDelay > deadline) {
+        co_return Error{ErrorCode::kUnavailable, "etcd is unavailable: " + reply.error().message};
+      }
+      co_await scheduler_.sleep_for(kRetryDelay);
+    }
+  }
+
+  /// Fails `operation`, which waits for the current member, once that member is found to have lost
+  /// it.
+  template <typename T>
+  Future<Result<T>> make_abortable(Future<Result<T>> operation) {
+    const Promise<Result<T>> promise;
+    const uint64_t operation_id = ++operation_count_;
+    abort_functions_[operation_id] = [promise] {
+      promise.resolve(Error{ErrorCode::kUnknownOutcome, "the etcd member is unresponsive"});
+    };
+    operation.then([this, promise, operation_id](Result<T> result) {
+      const bool has_failed =
+          result.has_error(ErrorCode::kUnknownOutcome) || result.has_error(ErrorCode::kUnavailable);
+      if (abort_functions_.erase(operation_id) != 0 && has_failed) probe_members();
+      promise.resolve(std::move(result));
+    });
+    return promise.get_future();
+  }
+
+  [[nodiscard]] size_t get_member_index() const { return member_index_; }
+
+ private:
+  struct Probe {
+    /// Operations that began before a failed probe of their member are lost or in TCP backoff.
+    uint64_t last_lost_operation_id = 0;
+    bool has_started = false;
+  };
+
+  void monitor_next_operation();
+  Detached probe_members();
+  Detached probe_member(size_t index);
+  void finish_probe(size_t healthy_index);
+
+  Scheduler& scheduler_;
+  const size_t member_count_;
+  size_t member_index_;
+  const Sender<Unit> send_probe_;
+  /// Null unless the members are being probed.
+  std::shared_ptr<Probe> probe_;
+  /// Each function fails one operation that waits for the current member.
+  std::map<uint64_t, std::function<void()>> abort_functions_;
+  uint64_t operation_count_ = 0;
+};
+
+}  // namespace cuckoo::metadata
