@@ -86,16 +86,12 @@ Result<mixer::MixerOptions> choose_mixing_options(const config::NodeConfig& conf
       return make_setting_error("delay_rule", "unknown rule " + quote_text(config.delay_rule));
     options.deadline.rule = *rule;
   }
-<<<<<<< Updated upstream
   if (config.fixed_margin_ms != 0) options.deadline.fixed_margin = config.fixed_margin_ms * 1ms;
   if (config.late_frame_cost_ms != 0) {
     options.deadline.late_frame_cost = config.late_frame_cost_ms * 1ms;
   }
-=======
-  if (config.fixed_deadline_ms != 0) options.deadline.fixed_margin = config.fixed_deadline_ms * 1ms;
   options.silence_timeouts.member += config.extra_silence_timeout_s * 1s;
   options.silence_timeouts.abandoned_song += config.extra_silence_timeout_s * 1s;
->>>>>>> Stashed changes
   if (options.thread_seat_limit == 0) {
     options.thread_seat_limit = mixer::compute_thread_seat_limit(
         mixing::measure_member_cost(*engine, [] { return server_runtime::read_cpu_time(); }));
