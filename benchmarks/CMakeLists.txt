@@ -3,3 +3,7 @@ foreach(target mix_quality_benchmark mix_speed_benchmark)
   target_link_libraries(${target} PRIVATE cuckoo_audio_file cuckoo_mixing)
 endforeach()
 add_subdirectory(api)
+
+
+add_executable(store_disk_benchmark store_disk_benchmark.cpp)
+target_link_libraries(store_disk_benchmark PRIVATE cuckoo_store_disk cuckoo_runtime)

@@ -127,6 +127,18 @@ void append_chunk_frame(std::string& blob, const ChunkFrame& frame) {
   blob.append(frame.payload);
 }
 
+pb::Chunk finish_chunk(std::string blob, TakeId take_id, BlobKey key) {
+  finish_blob(blob, take_id, key);
+  pb::Chunk chunk;
+  chunk.set_room_id(take_id.room_id);
+  chunk.set_take_number(take_id.number);
+  chunk.set_segment(key.segment);
+  chunk.set_block_index(key.block_index);
+  chunk.set_id(key.id);
+  chunk.set_blob(std::move(blob));
+  return chunk;
+}
+
 bool parse_chunk(std::string_view blob, TakeId take_id, BlobKey key,
                  std::vector<ChunkFrame>& frames) {
   const size_t initial_count = frames.size();

@@ -88,6 +88,7 @@ struct ChunkFrame {
 };
 
 void append_chunk_frame(std::string& blob, const ChunkFrame& frame);
+pb::Chunk finish_chunk(std::string blob, TakeId take_id, BlobKey key);
 
 /// Appends the frames, which point into `blob`. Returns false, and appends none, if it is corrupt.
 bool parse_chunk(std::string_view blob, TakeId take_id, BlobKey key,

@@ -160,23 +160,23 @@ void ChunkReplicator::apply_outcome(const ChunkPointer& chunk, pb::AppendOutcome
   if (outcome == pb::APPEND_SYNCED) ++chunk->synced_count;
   if (chunk->synced_count == kWriteQuorum) {
     saved_receipts.insert(saved_receipts.end(), chunk->receipts.begin(), chunk->receipts.end());
-    finish_chunk(*chunk);
+    release_chunk(*chunk);
   } else if (chunk->call_count == 0 && chunk->is_fenced) {
-    finish_chunk(*chunk);
+    release_chunk(*chunk);
   } else if (chunk->call_count == 0) {
     ++failed_attempt_count_;
     backlog_[get_group_index(chunk->room_id)].push_front(chunk);
   }
 }
 
-void ChunkReplicator::finish_chunk(PendingChunk& chunk) {
+void ChunkReplicator::release_chunk(PendingChunk& chunk) {
   unsaved_bytes_ -= chunk.request_bytes.size();
   std::string().swap(chunk.request_bytes);
 }
 
 void ChunkReplicator::drop_room(RoomId room_id) {
   const auto drop_chunk = [&](const ChunkPointer& chunk) {
-    if (chunk->room_id == room_id) finish_chunk(*chunk);
+    if (chunk->room_id == room_id) release_chunk(*chunk);
     return chunk->room_id == room_id;
   };
   for (const auto& link : links_) {

@@ -78,7 +78,7 @@ class ChunkReplicator {
   void update_health(StoreLink& link, const pb::AppendResponse& response);
   void apply_outcome(const ChunkPointer& chunk, pb::AppendOutcome outcome,
                      std::vector<uint64_t>& saved_receipts);
-  void finish_chunk(PendingChunk& chunk);
+  void release_chunk(PendingChunk& chunk);
   /// True if at least two of the group's replicas are writable and free of `defect`, if given.
   bool has_healthy_quorum(uint32_t group_index, Time now, bool StoreLink::* defect) const;
 

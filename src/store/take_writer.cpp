@@ -80,16 +80,12 @@ class ChunkingTakeWriter final : public TakeWriter {
   }
 
   void close_chunk(RoomId room_id, ChunkStream& stream) {
-    finish_blob(stream.blob, {room_id, stream.take_number}, stream.key);
     const size_t blob_size = stream.blob.size();
-    pb::Chunk chunk;
-    chunk.set_room_id(room_id);
-    chunk.set_take_number(stream.take_number);
-    chunk.set_segment(stream.key.segment);
-    chunk.set_block_index(stream.key.block_index);
-    chunk.set_id(stream.key.id++);
-    chunk.set_blob(std::exchange(stream.blob, start_blob()));
-    replicator_.add_chunk(std::move(chunk), stream.receipts);
+    const TakeId take_id{room_id, stream.take_number};
+    replicator_.add_chunk(
+        finish_chunk(std::exchange(stream.blob, start_blob()), take_id, stream.key),
+        stream.receipts);
+    ++stream.key.id;
     stream.blob.reserve(blob_size + blob_size / 4);
     stream.receipts.clear();
   }

@@ -19,6 +19,8 @@ namespace {
 constexpr std::string_view kDirectoryPrefix = "takes-v";
 constexpr std::string_view kDirectoryName = "takes-v1";
 constexpr size_t kReadThreadCount = 4;
+/// A sync costs as much CPU as hundreds of frames, so a busy store lets jobs accumulate this long.
+constexpr Duration kCommitInterval = 10ms;
 constexpr Duration kReopenInterval = 1s;
 constexpr Duration kSpaceCheckInterval = 200ms;
 
@@ -140,6 +142,7 @@ class DiskChunkStore final : public ChunkStore {
       }
       if (!status.ok() && failure_.ok()) handle_failure(status);
       resolve_entries(std::move(entries), status);
+      std::this_thread::sleep_until(now + kCommitInterval);
     }
   }
 
