@@ -4,6 +4,5 @@ foreach(target mix_quality_benchmark mix_speed_benchmark)
 endforeach()
 add_subdirectory(api)
 
-
 add_executable(store_disk_benchmark store_disk_benchmark.cpp)
 target_link_libraries(store_disk_benchmark PRIVATE cuckoo_store_disk cuckoo_runtime)

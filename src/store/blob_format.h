@@ -50,6 +50,7 @@ BlobKeys subtract_keys(const BlobKeys& keys, const BlobKeys& excluded_keys);
 template <typename Integer>
 void append_big_endian(std::string& output, Integer value) {
   char bytes[sizeof(Integer)];
+#pragma GCC unroll 8
   for (size_t index = 0; index < sizeof(Integer); ++index) {
     bytes[index] = static_cast<char>(value >> (8 * (sizeof(Integer) - 1 - index)));
   }
@@ -60,6 +61,7 @@ void append_big_endian(std::string& output, Integer value) {
 template <typename Integer>
 Integer consume_big_endian(std::string_view& input) {
   Integer value = 0;
+#pragma GCC unroll 8
   for (size_t index = 0; index < sizeof(Integer); ++index) {
     value = static_cast<Integer>(value << 8 | static_cast<uint8_t>(input[index]));
   }

@@ -1,22 +1,87 @@
 #include "store_disk/database.h"
 
 #include <rocksdb/cache.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/write_batch_with_index.h>
 
-namespace cuckoo::store {
+#include "store_node/take_table.h"
 
-/// A blob is an empty record, which scans find, and a value in the column family "blobs".
+namespace cuckoo::store {
+namespace {
+
+// The database's own keys start with a byte that sorts after all of the caller's.
+
+/// The extent of the newest commit in the segment log.
+constexpr std::string_view kLogTailKey = "~t";
+/// Followed by the extent of a deleted blob whose bytes are not erased yet.
+const std::string kDeadExtentPrefix = "~d";
+constexpr std::string_view kDeadExtentEnd = "~e";
+constexpr size_t kMaxHolesPerErasure = 512;
+constexpr size_t kMaxCachedRecords = 65'536;
+
+rocksdb::Options make_index_options(rocksdb::Env& environment) {
+  rocksdb::BlockBasedTableOptions table_options;
+  // With index and filter blocks in the cache, memory does not grow with the number of takes.
+  table_options.block_cache = rocksdb::NewLRUCache(128 << 20, 2);
+  table_options.cache_index_and_filter_blocks = true;
+  table_options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table_options.partition_filters = true;
+  table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  rocksdb::Options options;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
+  options.env = &environment;
+  options.create_if_missing = true;
+  options.compression = rocksdb::kNoCompression;
+  options.write_buffer_size = 32 << 20;
+  // Each new blob is looked up in vain, and then inserted right after its take's previous one.
+  options.memtable_whole_key_filtering = true;
+  options.memtable_prefix_bloom_size_ratio = 0.03;
+  options.allow_concurrent_memtable_write = false;
+  options.memtable_insert_with_hint_prefix_extractor.reset(
+      rocksdb::NewFixedPrefixTransform(kTakePrefixBytes));
+  options.level_compaction_dynamic_level_bytes = true;
+  options.max_open_files = 256;
+  options.allow_fallocate = false;
+  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.keep_log_file_num = 2;
+  return options;
+}
+
+rocksdb::Status sync_directory(rocksdb::Env& environment, const std::filesystem::path& path) {
+  std::unique_ptr<rocksdb::Directory> directory;
+  const rocksdb::Status status = environment.NewDirectory(path, &directory);
+  return status.ok() ? directory->Fsync() : status;
+}
+
+}  // namespace
+
 class Database::Transaction final : public DiskTransaction {
  public:
-  explicit Transaction(Database& database)
-      : index_(*database.index_), blobs_(database.families_[1]) {}
+  /// `cache` is null for a read job.
+  Transaction(Database& database, RecordCache* cache)
+      : database_(database), index_(*database.index_), cache_(cache), log_reader_(database.log_) {}
 
   std::optional<std::string> read_record(std::string_view key) override {
-    return read_value(index_.DefaultColumnFamily(), key);
+    if (!is_cached(key)) return read_value(key);
+    if (const auto entry = cache_->find(std::string(key)); entry != cache_->end())
+      return entry->second;
+    std::optional<std::string> value = read_value(key);
+    if (cache_->size() == kMaxCachedRecords) cache_->clear();
+    if (value) cache_->emplace(key, *value);
+    return value;
   }
+
   std::optional<std::string> read_blob(std::string_view key) override {
-    return read_value(blobs_, key);
+    while (true) {
+      const uint64_t erasure_count = database_.erasure_count_;
+      const std::optional<Extent> extent = parse_extent(read_record(key).value_or(""));
+      if (!extent) return std::nullopt;
+      auto bytes = has_blobs_ ? database_.log_.find_unsynced_blob(*extent) : std::nullopt;
+      if (!bytes) record_status(log_reader_.read_extent(*extent, bytes));
+      if (erasure_count == database_.erasure_count_) return bytes;
+    }
   }
 
   void scan_keys(std::string_view first_key, std::string_view end_key,
@@ -35,19 +100,35 @@ class Database::Transaction final : public DiskTransaction {
   }
 
   void write_record(std::string_view key, std::string_view value) override {
+    if (is_cached(key)) cache_->erase(std::string(key));
     record_status(batch_.Put(key, value));
   }
-  void delete_record(std::string_view key) override { record_status(batch_.Delete(key)); }
-  void write_blob(std::string_view key, std::string_view bytes) override {
-    write_record(key, "");
-    record_status(batch_.Put(blobs_, key, bytes));
-  }
-  void delete_blob(std::string_view key) override {
-    delete_record(key);
-    record_status(batch_.Delete(blobs_, key));
+  void delete_record(std::string_view key) override {
+    if (is_cached(key)) cache_->erase(std::string(key));
+    record_status(batch_.Delete(key));
   }
 
+  void write_blob(std::string_view key, std::string_view bytes) override {
+    delete_blob(key);
+    write_record(key, encode_extent(database_.log_.append_blob(bytes)));
+    has_blobs_ = true;
+  }
+
+  void delete_blob(std::string_view key) override {
+    const std::optional<std::string> encoded_extent = read_record(key);
+    if (!encoded_extent) return;
+    write_record(kDeadExtentPrefix + *encoded_extent, "");
+    delete_record(key);
+  }
+
+  [[nodiscard]] const rocksdb::Status& get_status() const { return status_; }
+
+  /// Blobs are synced first, so the index never refers to bytes that a power loss can take away.
   rocksdb::Status commit_writes() {
+    if (status_.ok() && has_blobs_) {
+      write_record(kLogTailKey, encode_extent(database_.log_.get_unsynced_extent()));
+      record_status(database_.log_.sync_blobs());
+    }
     if (!status_.ok() || batch_.GetWriteBatch()->Count() == 0) return status_;
     rocksdb::WriteOptions options;
     options.sync = true;
@@ -55,9 +136,13 @@ class Database::Transaction final : public DiskTransaction {
   }
 
  private:
-  std::optional<std::string> read_value(rocksdb::ColumnFamilyHandle* family, std::string_view key) {
+  [[nodiscard]] bool is_cached(std::string_view key) const {
+    return cache_ != nullptr && key.size() == kTakePrefixBytes;
+  }
+
+  std::optional<std::string> read_value(std::string_view key) {
     std::string value;
-    const rocksdb::Status status = batch_.GetFromBatchAndDB(&index_, {}, family, key, &value);
+    const rocksdb::Status status = batch_.GetFromBatchAndDB(&index_, {}, key, &value);
     if (status.ok()) return value;
     if (!status.IsNotFound()) record_status(status);
     return std::nullopt;
@@ -67,40 +152,74 @@ class Database::Transaction final : public DiskTransaction {
     if (status_.ok()) status_ = status;
   }
 
+  Database& database_;
   rocksdb::DB& index_;
-  rocksdb::ColumnFamilyHandle* blobs_;
+  RecordCache* cache_;
+  SegmentLog::Reader log_reader_;
   rocksdb::WriteBatchWithIndex batch_{rocksdb::BytewiseComparator(), 0, true};
+  bool has_blobs_ = false;
   rocksdb::Status status_;
 };
 
-Database::~Database() {
-  for (rocksdb::ColumnFamilyHandle* family : families_) index_->DestroyColumnFamilyHandle(family);
-}
+Database::Database(const std::filesystem::path& directory, rocksdb::Env& environment)
+    : directory_(directory), environment_(environment), log_(directory / "segments", environment) {}
 
-rocksdb::Status Database::open_files(const std::filesystem::path& directory,
-                                     rocksdb::Env& environment) {
-  rocksdb::Options options;
-  options.env = &environment;
-  options.create_if_missing = true;
-  options.create_missing_column_families = true;
-  options.compression = rocksdb::kNoCompression;
-  options.max_total_wal_size = 512 << 20;
-  rocksdb::ColumnFamilyOptions blob_options(options);
-  blob_options.enable_blob_files = true;
-  blob_options.max_write_buffer_number = 4;
+rocksdb::Status Database::open_files() {
   rocksdb::DB* index = nullptr;
-  rocksdb::Status status = rocksdb::DB::Open(
-      options, directory, {{"default", options}, {"blobs", blob_options}}, &families_, &index);
+  rocksdb::Status status = environment_.CreateDirIfMissing(directory_);
+  if (status.ok())
+    status = rocksdb::DB::Open(make_index_options(environment_), directory_ / "index", &index);
   index_.reset(index);
+  std::optional<Extent> tail;
+  const auto read_tail = [&](DiskReader& reader) {
+    tail = parse_extent(reader.read_record(kLogTailKey).value_or(""));
+  };
+  if (status.ok()) status = run_read(read_tail);
+  if (status.ok()) status = log_.recover_log(tail);
+  if (status.ok()) status = sync_directory(environment_, directory_);
+  if (status.ok()) status = sync_directory(environment_, directory_.parent_path());
   return status;
 }
 
 rocksdb::Status Database::run_write(const ChunkStore::WriteJob& job) {
-  Transaction transaction(*this);
+  Transaction transaction(*this, &record_cache_);
   job(transaction);
   return transaction.commit_writes();
 }
 
-rocksdb::Status Database::run_read(const ChunkStore::ReadJob& job) { return run_write(job); }
+rocksdb::Status Database::run_read(const ChunkStore::ReadJob& job) {
+  Transaction transaction(*this, nullptr);
+  job(transaction);
+  return transaction.get_status();
+}
+
+Result<bool> Database::erase_dead_extents() {
+  // Adjacent extents become one hole, so the further erasure falls behind, the cheaper it gets.
+  std::vector<Extent> holes;
+  rocksdb::WriteBatch erased_keys;
+  const std::string first_key = std::max(std::exchange(erasure_cursor_, ""), kDeadExtentPrefix);
+  const auto collect_extent = [&](std::string_view key, std::string_view) {
+    const Extent extent = parse_extent(key.substr(kDeadExtentPrefix.size())).value();
+    if (!holes.empty() && holes.back().segment_id != extent.segment_id) return false;
+    if (holes.empty() || holes.back().get_end() != extent.offset)
+      holes.push_back({extent.segment_id, extent.offset});
+    holes.back().size += extent.size;
+    erased_keys.Delete(erasure_cursor_ = key);
+    return holes.size() < kMaxHolesPerErasure;
+  };
+  rocksdb::Status status = run_read(
+      [&](DiskReader& reader) { reader.scan_keys(first_key, kDeadExtentEnd, collect_extent); });
+  if (status.ok() && !holes.empty()) {
+    ++erasure_count_;
+    if (const Status erasure = log_.erase_extents(holes); !erasure) return erasure.error();
+    status = index_->Write({}, &erased_keys);
+  }
+  if (!status.ok()) return to_error(status);
+  return !holes.empty();
+}
+
+Error to_error(const rocksdb::Status& status) {
+  return {ErrorCode::kUnavailable, "the store's disk failed: " + status.ToString()};
+}
 
 }  // namespace cuckoo::store

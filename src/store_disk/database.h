@@ -2,27 +2,43 @@
 
 #include <rocksdb/db.h>
 
-#include <filesystem>
-
+#include "store_disk/segment_log.h"
 #include "store_node/chunk_store.h"
 
 namespace cuckoo::store {
 
-/// The files of a ChunkStore. Calls block. One thread writes while any number read. After a failure
-/// the database must be opened again.
+/// The files of a ChunkStore: blobs in a segment log, and records and blob locations in RocksDB.
+/// journal/take-store-disk.md compares this with keeping the blobs in RocksDB.
+///
+/// Calls block. One thread writes and one erases while any number read. After a failed write the
+/// database must be opened again.
 class Database {
  public:
-  ~Database();
+  Database(const std::filesystem::path& directory, rocksdb::Env& environment);
 
-  rocksdb::Status open_files(const std::filesystem::path& directory, rocksdb::Env& environment);
+  rocksdb::Status open_files();
   rocksdb::Status run_write(const ChunkStore::WriteJob& job);
   rocksdb::Status run_read(const ChunkStore::ReadJob& job);
 
+  /// Erases some of the bytes of deleted blobs. Returns false if there are none.
+  Result<bool> erase_dead_extents();
+
  private:
   class Transaction;
+  using RecordCache = std::unordered_map<std::string, std::string>;
 
+  const std::filesystem::path directory_;
+  rocksdb::Env& environment_;
   std::unique_ptr<rocksdb::DB> index_;
-  std::vector<rocksdb::ColumnFamilyHandle*> families_;
+  SegmentLog log_;
+  /// Records that write jobs have read: every append reads its take's state.
+  RecordCache record_cache_;
+  /// Increases before each erasure, so that a reader notices one that overtakes it.
+  std::atomic<uint64_t> erasure_count_ = 0;
+  /// The erasure continues after this key.
+  std::string erasure_cursor_;
 };
+
+Error to_error(const rocksdb::Status& status);
 
 }  // namespace cuckoo::store

@@ -20,7 +20,9 @@ constexpr std::string_view kDirectoryPrefix = "takes-v";
 constexpr std::string_view kDirectoryName = "takes-v1";
 constexpr size_t kReadThreadCount = 4;
 /// A sync costs as much CPU as hundreds of frames, so a busy store lets jobs accumulate this long.
-constexpr Duration kCommitInterval = 10ms;
+constexpr Duration kCommitInterval = 25ms;
+constexpr Duration kErasureInterval = 500ms;
+constexpr Duration kErasureRetryDelay = 10s;
 constexpr Duration kReopenInterval = 1s;
 constexpr Duration kSpaceCheckInterval = 200ms;
 
@@ -28,8 +30,12 @@ bool is_damage(const rocksdb::Status& status) {
   return status.IsCorruption() || status.IsPathNotFound();
 }
 
-Error to_error(const rocksdb::Status& status) {
-  return {ErrorCode::kUnavailable, "the store's disk failed: " + status.ToString()};
+/// Returns false if `stop_token` is stopped.
+bool sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
+  return !stop_token.stop_requested();
 }
 
 using PromiseList = std::list<Promise<Status>>;
@@ -84,6 +90,7 @@ class DiskChunkStore final : public ChunkStore {
     if (!failure_.ok() && !failure_.IsNoSpace()) return to_error(failure_);
     measure_space();
     threads_.emplace_back([this](const std::stop_token& token) { serve_writes(token); });
+    threads_.emplace_back([this](const std::stop_token& token) { erase_dead_extents(token); });
     for (size_t index = 0; index < kReadThreadCount; ++index) {
       threads_.emplace_back([this](const std::stop_token& token) { serve_reads(token); });
     }
@@ -146,6 +153,21 @@ class DiskChunkStore final : public ChunkStore {
     }
   }
 
+  void erase_dead_extents(const std::stop_token& stop_token) {
+    for (Duration pause = kErasureInterval; sleep_unless_stopped(stop_token, pause);) {
+      const std::shared_lock lock = lock_database_for_reading();
+      const Time start_time = std::chrono::steady_clock::now();
+      const Result<bool> has_erased = failure_.ok() ? database_->erase_dead_extents() : false;
+      if (!has_erased) {
+        log_error("deleted blobs are not erased yet: {}", has_erased.error().message);
+        pause = kErasureRetryDelay;
+      } else {
+        // Leaves the disk to the other jobs half of the time.
+        pause = *has_erased ? std::chrono::steady_clock::now() - start_time : kErasureInterval;
+      }
+    }
+  }
+
   /// A failed sync is never repeated: the database serves only reads until it is opened again.
   void handle_failure(const rocksdb::Status& status) {
     log_error("{}", to_error(status).message);
@@ -161,7 +183,7 @@ class DiskChunkStore final : public ChunkStore {
     next_open_time_ = std::chrono::steady_clock::now() + kReopenInterval;
     const auto open_files = [&] {
       has_read_damage_ = false;
-      failure_ = database_.emplace().open_files(data_directory_ / kDirectoryName, *environment_);
+      failure_ = database_.emplace(data_directory_ / kDirectoryName, *environment_).open_files();
       if (!failure_.ok()) database_.reset();
     };
     open_files();

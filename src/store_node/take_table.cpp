@@ -4,7 +4,6 @@ namespace cuckoo::store {
 namespace {
 
 constexpr char kUserIndexTag = 'u';
-constexpr size_t kTakePrefixBytes = 1 + kEncodedTakeIdBytes;
 
 /// Sorts a user's newest take first.
 std::string make_user_key(const pb::TakeState& state, const pb::TakeState::User& user) {

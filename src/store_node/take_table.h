@@ -15,6 +15,7 @@ inline constexpr std::string_view kScrubCursorKey = "s";
 
 /// The first byte of the keys that continue with a take id.
 enum class TakeIndex : char { kBlobs = 'b', kOpen = 'o', kIncomplete = 'r', kStates = 't' };
+inline constexpr size_t kTakePrefixBytes = 1 + kEncodedTakeIdBytes;
 
 std::string make_take_key(TakeIndex index, TakeId take_id);
 std::string make_disk_key(TakeId take_id, BlobKey key);

@@ -52,7 +52,7 @@ TEST(Take, LongTakeReadsBackInPagesAndLeavesNothingInEtcd) {
   EXPECT_TRUE(cluster.verify_takes(cluster.record_takes(2, 3000)));
   cluster.run_for(1s);
   EXPECT_TRUE(cluster.has_three_copies());
-  EXPECT_EQ(count_keys(), initial_key_count);
+  EXPECT_EQ(count_keys(), initial_key_count + 2);  // The two room records.
 }
 
 TEST(Take, DuplicatesCollapseAndBothPassesAndHolesAreListed) {

@@ -1,0 +1,151 @@
+#include "store_disk/segment_log.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include "store/blob_format.h"
+
+namespace cuckoo::store {
+namespace {
+
+constexpr uint32_t kSegmentBytes = 64 << 20;
+constexpr uint32_t kFileBlockBytes = 4096;
+constexpr size_t kEncodedExtentBytes = 16;
+
+/// Returns how many bytes the file has in the range, or nothing if one of them is not zero.
+std::optional<uint32_t> count_zero_bytes(int file, uint32_t offset, uint32_t size) {
+  std::array<char, kFileBlockBytes> bytes{};
+  const ssize_t read_count = pread(file, bytes.data(), size, offset);
+  if (read_count < 0 || bytes != decltype(bytes){}) return std::nullopt;
+  return read_count;
+}
+
+}  // namespace
+
+std::string encode_extent(Extent extent) {
+  std::string bytes;
+  append_big_endian(bytes, extent.segment_id);
+  append_big_endian(bytes, uint64_t{extent.offset} << 32 | extent.size);
+  return bytes;
+}
+
+std::optional<Extent> parse_extent(std::string_view bytes) {
+  if (bytes.size() != kEncodedExtentBytes) return std::nullopt;
+  return Extent{consume_big_endian<uint64_t>(bytes), consume_big_endian<uint32_t>(bytes),
+                consume_big_endian<uint32_t>(bytes)};
+}
+
+rocksdb::Status SegmentLog::Reader::read_extent(Extent extent, std::optional<std::string>& bytes) {
+  if (!file_ || segment_id_ != extent.segment_id) {
+    segment_id_ = extent.segment_id;
+    file_ = runtime::FileDescriptor(open(log_.get_path(segment_id_).c_str(), O_RDONLY | O_CLOEXEC));
+    // The neighbours of a chunk belong to other takes, so read-ahead is wasted.
+    if (file_) posix_fadvise(file_.get(), 0, 0, POSIX_FADV_RANDOM);
+  }
+  bytes.reset();
+  if (!file_) {
+    if (errno == ENOENT) return {};
+    return rocksdb::Status::IOError(runtime::make_errno_error("open a segment").message);
+  }
+  bytes.emplace(extent.size, '\0');
+  if (pread(file_.get(), bytes->data(), extent.size, extent.offset) != extent.size) bytes.reset();
+  return {};
+}
+
+SegmentLog::SegmentLog(std::filesystem::path directory, rocksdb::Env& environment)
+    : directory_(std::move(directory)), environment_(environment) {}
+
+std::filesystem::path SegmentLog::get_path(uint64_t segment_id) const {
+  return directory_ / fmt::format("{:016x}.segment", segment_id);
+}
+
+rocksdb::Status SegmentLog::recover_log(std::optional<Extent> tail) {
+  std::vector<std::string> names;
+  rocksdb::Status status = environment_.CreateDirIfMissing(directory_);
+  if (status.ok()) status = environment_.NewDirectory(directory_, &directory_handle_);
+  if (status.ok()) status = environment_.GetChildren(directory_, &names);
+  active_segment_id_ = tail ? tail->segment_id : 0;
+  const std::filesystem::path tail_path = get_path(active_segment_id_);
+  std::erase_if(names, [&](const std::string& name) {
+    return !name.ends_with(".segment") || name <= tail_path.filename();
+  });
+  // A crash in the first commit leaves one segment without an index entry, but no more.
+  if (!tail && names.size() > 1) return rocksdb::Status::Corruption("the segments have no index");
+  for (const std::string& name : names) {
+    if (status.ok()) status = environment_.DeleteFile(directory_ / name);
+  }
+  uint64_t size = 0;
+  if (tail && environment_.GetFileSize(tail_path, &size).ok() && size > tail->get_end() &&
+      truncate(tail_path.c_str(), tail->get_end()) != 0) {
+    return rocksdb::Status::IOError(runtime::make_errno_error("truncate a segment").message);
+  }
+  start_segment();
+  return status;
+}
+
+void SegmentLog::start_segment() {
+  active_file_.reset();
+  synced_size_ = 0;
+  active_segment_id_ = std::max(active_segment_id_ + 1, environment_.NowMicros());
+}
+
+Extent SegmentLog::get_unsynced_extent() const {
+  return {active_segment_id_, synced_size_, static_cast<uint32_t>(unsynced_bytes_.size())};
+}
+
+Extent SegmentLog::append_blob(std::string_view bytes) {
+  const uint32_t offset = get_unsynced_extent().get_end();
+  unsynced_bytes_.append(bytes);
+  return {active_segment_id_, offset, static_cast<uint32_t>(bytes.size())};
+}
+
+std::optional<std::string> SegmentLog::find_unsynced_blob(Extent extent) const {
+  if (extent.segment_id != active_segment_id_ || extent.offset < synced_size_) return std::nullopt;
+  return unsynced_bytes_.substr(extent.offset - synced_size_, extent.size);
+}
+
+rocksdb::Status SegmentLog::sync_blobs() {
+  rocksdb::Status status;
+  if (!active_file_) {
+    status = environment_.NewWritableFile(get_path(active_segment_id_), &active_file_, {});
+    if (status.ok()) status = directory_handle_->Fsync();
+  }
+  if (status.ok()) status = active_file_->Append(unsynced_bytes_);
+  if (status.ok()) status = active_file_->Sync();
+  synced_size_ += unsynced_bytes_.size();
+  unsynced_bytes_.clear();
+  if (synced_size_ >= kSegmentBytes) {
+    unsynced_bytes_.shrink_to_fit();
+    start_segment();
+  }
+  return status;
+}
+
+Status SegmentLog::erase_extents(std::span<const Extent> extents) const {
+  const std::filesystem::path path = get_path(extents.front().segment_id);
+  const bool is_closed = extents.front().segment_id != active_segment_id_;
+  const runtime::FileDescriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC));
+  if (!file) return errno == ENOENT ? Status() : runtime::make_errno_error("open " + path.string());
+  posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
+  for (const Extent& extent : extents) {
+    uint32_t first = extent.offset;
+    uint32_t end = extent.get_end();
+    const uint32_t head_size = first % kFileBlockBytes;
+    const uint32_t tail_size = (kFileBlockBytes - end % kFileBlockBytes) % kFileBlockBytes;
+    if (count_zero_bytes(file.get(), first - head_size, head_size)) first -= head_size;
+    const std::optional<uint32_t> zero_count = count_zero_bytes(file.get(), end, tail_size);
+    if (zero_count == tail_size || (zero_count && is_closed)) end += tail_size;
+    if (fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, first, end - first) !=
+        0) {
+      return runtime::make_errno_error("punch a hole in " + path.string());
+    }
+  }
+  if (fdatasync(file.get()) != 0) return runtime::make_errno_error("sync " + path.string());
+  const bool is_empty = is_closed && lseek(file.get(), 0, SEEK_DATA) < 0 && errno == ENXIO;
+  if (is_empty && unlink(path.c_str()) != 0)
+    return runtime::make_errno_error("delete " + path.string());
+  return {};
+}
+
+}  // namespace cuckoo::store

@@ -1,0 +1,241 @@
+// The real disk adapter, with the harness's faults.
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "harness/disk_faults/disk_faults.h"
+#include "runtime/event_loop.h"
+#include "runtime/files.h"
+#include "store_node/take_table.h"
+#include "tests/store/store_cluster.h"
+
+namespace cuckoo::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+class ThreadedDisk : public testing::Test {
+ protected:
+  ThreadedDisk() { EXPECT_TRUE(open_store()); }
+
+  Status open_store() {
+    store.reset();
+    auto opened = harness::open_faulty_chunk_store(
+        *directory, std::bind_front(&runtime::EventLoop::post_callback, &loop), switches);
+    if (!opened) return opened.error();
+    store = std::move(*opened);
+    return {};
+  }
+
+  Status run_write(ChunkStore::WriteJob job) {
+    return loop.run_until_ready(store->run_write(std::move(job)));
+  }
+
+  Status write_blob(const std::string& key, const std::string& bytes) {
+    return run_write([&](DiskTransaction& transaction) { transaction.write_blob(key, bytes); });
+  }
+
+  /// The adapter opens its files again within a second of a failure.
+  void wait_until_writable() {
+    for (int attempt_count = 0; !write_blob("probe", "bytes"); ++attempt_count) {
+      ASSERT_LT(attempt_count, 1000);
+    }
+  }
+
+  std::optional<std::string> read_blob(const std::string& key) {
+    std::optional<std::string> bytes;
+    const auto read = [&](DiskReader& reader) { bytes = reader.read_blob(key); };
+    return loop.run_until_ready(store->run_read(read)) ? bytes : std::nullopt;
+  }
+
+  [[nodiscard]] std::vector<fs::path> list_files(std::string_view extension) const {
+    std::vector<fs::path> paths;
+    for (const auto& entry : fs::recursive_directory_iterator(*directory)) {
+      if (entry.path().extension() == extension) paths.push_back(entry.path());
+    }
+    std::ranges::sort(paths);
+    return paths;
+  }
+
+  bool wait_until(const std::function<bool()>& condition) {
+    const Time deadline = loop.now() + 60s;
+    while (!condition() && loop.now() < deadline) loop.run_until_ready(loop.sleep_for(50ms));
+    return condition();
+  }
+
+  [[nodiscard]] bool is_in_a_segment(std::string_view text) const {
+    return std::ranges::any_of(list_files(".segment"), [&](const fs::path& path) {
+      const Result<std::string> bytes = runtime::read_file(path);
+      return bytes && bytes->find(text) != std::string::npos;
+    });
+  }
+
+  const runtime::TemporaryDirectory directory = *runtime::create_temporary_directory();
+  runtime::EventLoop loop;
+  harness::DiskFaultSwitches switches;
+  std::unique_ptr<ChunkStore> store;
+};
+
+TEST_F(ThreadedDisk, TransactionsReadTheirOwnWritesOnRealAndSimulatedDisks) {
+  harness::SimulatedDisk simulated_disk;
+  for (const bool is_simulated : {false, true}) {
+    if (is_simulated) store = simulated_disk.open_chunk_store(loop);
+    for (const char* key : {"a", "c", "e", "g"}) ASSERT_TRUE(write_blob(key, "old"));
+    const auto expect_contents = [](DiskReader& reader) {
+      std::string keys;
+      reader.scan_keys("b", "g", [&](std::string_view key, std::string_view) {
+        keys += key;
+        return true;
+      });
+      EXPECT_EQ(keys, "bde");
+      EXPECT_EQ(reader.read_blob("a"), "old");
+      EXPECT_EQ(reader.read_blob("c"), std::nullopt);
+      EXPECT_EQ(reader.read_record("d"), "record");
+      EXPECT_EQ(reader.read_blob("e"), "new");
+    };
+    EXPECT_TRUE(run_write([&](DiskTransaction& transaction) {
+      for (const char* key : {"b", "e", "h"}) transaction.write_blob(key, "new");
+      transaction.delete_blob("c");
+      transaction.write_record("d", "record");
+      expect_contents(transaction);
+    }));
+    EXPECT_TRUE(loop.run_until_ready(store->run_read(expect_contents)));
+  }
+}
+
+TEST_F(ThreadedDisk, PowerLossKeepsSyncedWritesAndExposesASkippedSync) {
+  ASSERT_TRUE(write_blob("synced", "first"));
+  switches.skips_sync = true;
+  ASSERT_TRUE(write_blob("unsynced", "second"));
+  store.reset();
+  switches.skips_sync = false;
+  EXPECT_GT(harness::drop_unsynced_writes(*directory), 0);
+  ASSERT_TRUE(open_store());
+  EXPECT_EQ(read_blob("synced"), "first");
+  EXPECT_EQ(read_blob("unsynced"), std::nullopt);
+}
+
+TEST_F(ThreadedDisk, BlobsWithoutIndexEntriesAreRemovedAtRestart) {
+  ASSERT_TRUE(write_blob("indexed", "first"));
+  const fs::path log_path = list_files(".log").back();
+  const uint64_t log_size = fs::file_size(log_path);
+  ASSERT_TRUE(write_blob("torn", "second"));
+  store.reset();
+  fs::resize_file(log_path, log_size + 5);
+  ASSERT_TRUE(open_store());
+  EXPECT_EQ(read_blob("indexed"), "first");
+  EXPECT_FALSE(is_in_a_segment("second"));
+}
+
+TEST_F(ThreadedDisk, FullDiskFailsWritesServesReadsAndRecovers) {
+  ASSERT_TRUE(write_blob("before", "first"));
+  switches.is_full = true;
+  ASSERT_TRUE(wait_until([&] {
+    EXPECT_FALSE(write_blob("during", "second"));
+    return store->get_state().free_bytes == 0;
+  }));
+  EXPECT_EQ(read_blob("before"), "first");
+  EXPECT_TRUE(open_store());
+  switches.is_full = false;
+  wait_until_writable();
+  EXPECT_EQ(read_blob("before"), "first");
+  EXPECT_EQ(read_blob("during"), std::nullopt);
+  EXPECT_EQ(store->get_state().reset_count, 0);
+}
+
+TEST_F(ThreadedDisk, DeletedAndReplacedBytesLeaveTheFiles) {
+  const std::string neighbour = "kept" + std::string(9000, '\0');
+  ASSERT_TRUE(write_blob("a", "deleted" + std::string(9000, 'd')));
+  ASSERT_TRUE(write_blob("b", neighbour));
+  ASSERT_TRUE(write_blob("c", "replaced"));
+  ASSERT_TRUE(run_write([](DiskTransaction& transaction) { transaction.delete_blob("a"); }));
+  ASSERT_TRUE(open_store());
+  ASSERT_TRUE(write_blob("c", "new"));
+  EXPECT_TRUE(wait_until([&] { return !is_in_a_segment("d"); }));
+  EXPECT_EQ(read_blob("b"), neighbour);
+  ASSERT_TRUE(run_write([](DiskTransaction& transaction) { transaction.delete_blob("b"); }));
+  EXPECT_TRUE(wait_until([&] { return list_files(".segment").size() == 1; }));
+  EXPECT_EQ(read_blob("c"), "new");
+}
+
+TEST_F(ThreadedDisk, CorruptIndexIsSetAsideAndTheStoreStartsEmpty) {
+  ASSERT_TRUE(write_blob("key", "first"));
+  ASSERT_TRUE(open_store());
+  store.reset();
+  std::fstream(list_files(".sst").back(), std::ios::in | std::ios::out) << "garbage";
+  ASSERT_TRUE(open_store());
+  EXPECT_EQ(read_blob("key"), std::nullopt);
+  wait_until_writable();
+  EXPECT_EQ(store->get_state().reset_count, 1);
+  EXPECT_TRUE(is_in_a_segment("first"));
+}
+
+TEST_F(ThreadedDisk, StoreWorksAfterDamageToAnyFile) {
+  SeededRandom random(1);
+  for (int round = 0; round < 40; ++round) {
+    store.reset();
+    fs::remove_all(*directory);
+    for (const char* key : {"in a table", "in the log"}) {
+      ASSERT_TRUE(open_store());
+      ASSERT_TRUE(write_blob(key, "bytes"));
+    }
+    store.reset();
+    ASSERT_TRUE(round % 2 == 0 ? harness::flip_file_bits(*directory, random, 1)
+                               : harness::truncate_random_file(*directory, random));
+    const Status status = open_store();
+    ASSERT_TRUE(status) << status.error().message;
+    read_blob("in a table");
+    wait_until_writable();
+    EXPECT_EQ(read_blob("probe"), "bytes");
+  }
+}
+
+TEST_F(ThreadedDisk, SecondOpenAndUnknownFormatAreRefused) {
+  EXPECT_THAT(open_disk_chunk_store(*directory, nullptr).error().message,
+              testing::HasSubstr("lock"));
+  fs::create_directory(*directory / "takes-v2");
+  EXPECT_THAT(open_store().error().message, testing::HasSubstr("takes-v2"));
+}
+
+/// Both fixtures hold positions 505 to 514 of this take.
+constexpr TakeId kFixtureTakeId{0x0123456789abcdef, 1};
+
+TEST_F(ThreadedDisk, ReadsTheCommittedVersionOneDirectory) {
+  store.reset();
+  harness::copy_data_directory("tests/store/fixtures/disk", *directory);
+  ASSERT_TRUE(open_store());
+  harness::SimulatedDisk::Image image;
+  ASSERT_TRUE(run_write([&](DiskReader& reader) {
+    reader.scan_keys("a", "z", [&](std::string_view key, std::string_view value) {
+      const bool is_blob = key.starts_with('b');
+      image[std::string(key)] = {is_blob ? reader.read_blob(key).value() : std::string(value),
+                                 is_blob};
+      return true;
+    });
+  }));
+  EXPECT_EQ(parse_placement_map(image.at("p").bytes)->stores(2).node_id(), "store-2");
+  StoreCluster cluster;
+  for (StoreCluster::Store& replica : cluster.stores) replica.disk.restore_image(image);
+  EXPECT_EQ(cluster.read_take(kFixtureTakeId)->size(), 20);
+  const auto page = cluster.wait_for(cluster.get_client().list_user_takes("user-2", "", 1));
+  EXPECT_EQ(page->manifests.at(0).description().participants(1).name(), "name-2");
+}
+
+TEST(WireFormat, StoresAcceptTheCommittedAppendRequest) {
+  pb::AppendRequest request;
+  ASSERT_TRUE(
+      request.ParseFromString(*runtime::read_file("tests/store/fixtures/append-request.pb")));
+  StoreCluster cluster;
+  request.mutable_group_epochs()->Resize(request.chunks_size(),
+                                         cluster.get_map()->groups(0).epoch());
+  for (StoreCluster::Store& replica : cluster.stores) {
+    ASSERT_TRUE(cluster.wait_for(
+        replica.node->transport.call<pb::AppendResponse>(replica.id, request, 1s)));
+  }
+  cluster.wait_for(cluster.start_seal(make_description(kFixtureTakeId, 515)));
+  EXPECT_EQ(cluster.read_take(kFixtureTakeId)->size(), 20);
+}
+
+}  // namespace
+}  // namespace cuckoo::store
