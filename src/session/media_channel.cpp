@@ -18,14 +18,7 @@ constexpr Duration kKeepaliveRetryInterval = 250ms;
 constexpr Duration kCaptureTimeout = 100ms;
 /// A frame is submitted within this time of its tick, whatever the device's latency.
 constexpr Duration kMaxCaptureDelay = 1s;
-/// How long LossRepair::kAdaptive repeats frames after a loss.
-constexpr Duration kAdaptiveRepairDuration = 10s;
 constexpr Tick kMaxResendTicks = 3;
-
-bool is_repeating(LossRepair repair, std::optional<Time> last_loss, Time now) {
-  return repair == LossRepair::kRepeat || (repair == LossRepair::kAdaptive && last_loss &&
-                                           now - *last_loss < kAdaptiveRepairDuration);
-}
 
 }  // namespace
 
@@ -189,7 +182,7 @@ void MediaChannel::request_repairs(Time now, MixerLink& link,
   if (packet.mix_count == 0) return;
   const Tick tick = packet.mixes.front().tick;
   if (tick > last_mix_tick_ + 1 && tick - last_mix_tick_ <= kMaxResendTicks + 1) {
-    last_downlink_loss_ = now;
+    downlink_repeats_.record_loss(now);
     for (Tick missing = last_mix_tick_ + 1;
          options_.downlink_repair == LossRepair::kResend && missing < tick; ++missing) {
       send_packet(now, link, {.resend_tick = missing});
@@ -243,7 +236,7 @@ bool MediaChannel::send_frame(Time now, const CapturedFrame& frame) {
   min_capture_stamp_ = {frame.stamp.segment, frame.stamp.frame_index + 1};
   last_capture_ = now;
   outbox_.add_frame(now, frame);
-  const size_t frame_count = is_repeating(options_.uplink_repair, last_uplink_loss_, now) ? 2 : 1;
+  const size_t frame_count = uplink_repeats_.is_repeating(now) ? 2 : 1;
   for (MixerLink& link : links_) {
     if (is_streaming_to(link))
       send_packet(now, link, {.recent_frame_count = frame_count, .has_new_frame = true});
@@ -294,7 +287,7 @@ void MediaChannel::send_packet(Time now, MixerLink& link, const PacketContent& c
   protocol::UplinkPacket packet{
       .is_streaming = is_streaming_to(link),
       .is_capturing = is_capturing(now),
-      .requests_repeats = is_repeating(options_.downlink_repair, last_downlink_loss_, now),
+      .requests_repeats = downlink_repeats_.is_repeating(now),
       .requests_mix_history = options_.downlink_repair == LossRepair::kResend,
       .epoch = epoch_,
       .primary_health = get_primary_health(),
@@ -319,7 +312,7 @@ void MediaChannel::send_packet(Time now, MixerLink& link, const PacketContent& c
     const size_t live_frame_count = packet.frame_count;
     outbox_.append_missing_frames(now, link.get_acknowledged_send_time() - reorder_margin,
                                   status.save_progress, packet, byte_budget);
-    if (packet.frame_count > live_frame_count) last_uplink_loss_ = now;
+    if (packet.frame_count > live_frame_count) uplink_repeats_.record_loss(now);
   }
   if (content.requires_frames && packet.frame_count == 0) return;
 

@@ -3,6 +3,7 @@
 #include "protocol/announcement_log.h"
 #include "session/frame_outbox.h"
 #include "session/mixer_link.h"
+#include "session/repeat_policy.h"
 
 namespace cuckoo::session {
 
@@ -100,8 +101,8 @@ class MediaChannel {
   protocol::Epoch mix_epoch_ = 0;
   Tick mix_epoch_first_tick_ = 0;
   Tick last_mix_tick_ = 0;
-  std::optional<Time> last_uplink_loss_;
-  std::optional<Time> last_downlink_loss_;
+  RepeatPolicy uplink_repeats_{options_.uplink_repair};
+  RepeatPolicy downlink_repeats_{options_.downlink_repair};
 };
 
 }  // namespace cuckoo::session

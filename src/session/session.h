@@ -13,6 +13,10 @@ namespace cuckoo::session {
 /// The most that a singer's capture may run ahead of the room clock.
 inline constexpr Duration kMaxLead = 200ms;
 
+/// How a lost frame can still make the live mix. The default, kAdaptive, conceals about as little
+/// as kRepeat and spares clean links the doubled payload. kNone suits metered links. kResend costs
+/// no bandwidth but is in time only on round trips of a few milliseconds. See
+/// journal/loss-repair.md.
 enum class LossRepair {
   kNone,
   kRepeat,    ///< Every packet also carries the previous frame.

@@ -10,7 +10,7 @@ constexpr uint32_t kUpdateIntervalTicks = 10;
 constexpr uint32_t kInactivityTicks = 100;
 constexpr int kMinSampleCount = 5;
 /// Members learn each deadline one tick ahead, and stretch their playout at these rates.
-constexpr Duration kMaxGrowthPerTick = 2ms;
+constexpr Duration kMaxGrowthPerTick = 6ms;
 constexpr Duration kMaxShrinkPerTick = 2ms;
 constexpr Duration kMinDeadline = -100ms;
 /// Bounds a singer's reported lead, which is untrusted.
@@ -30,7 +30,7 @@ void DeadlineController::record_arrival(size_t seat_index, Duration lateness, Du
   seat.lead = std::clamp(lead, -kMaxLeadMagnitude, kMaxLeadMagnitude);
   seat.last_arrival_tick_count = tick_count_;
   // The sum is the link's own delay, so the window stays valid when the lead changes.
-  seat.uplink.record_delay(lateness + seat.lead);
+  if (seat.uplink.record_delay(lateness + seat.lead)) update_target();
 }
 
 void DeadlineController::reset_seat(size_t seat_index) { seats_[seat_index] = {}; }

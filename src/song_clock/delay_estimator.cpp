@@ -8,12 +8,10 @@
 namespace cuckoo::song_clock {
 namespace {
 
-/// A shorter window weighs its frames as if it had this many, so that one stall cannot dominate it.
-constexpr int kMinWeightedFrames = 200;
 /// This many consecutive late frames within kLevelShiftSpread of each other mean a new route. The
 /// frames released after a stall differ by 20 ms each, and so do not qualify.
-constexpr int kLevelShiftFrames = 12;
-constexpr Duration kLevelShiftSpread = 60ms;
+constexpr int kLevelShiftFrames = 5;
+constexpr Duration kLevelShiftSpread = 20ms;
 
 }  // namespace
 
@@ -24,12 +22,12 @@ int DelayEstimator::get_bin(Duration delay) {
   return (octave - 1) * kBinsPerOctave + static_cast<int>(scaled >> octave);
 }
 
-void DelayEstimator::record_delay(Duration delay) {
+bool DelayEstimator::record_delay(Duration delay) {
   append_bin(get_bin(delay));
   ++samples_since_update_;
   const bool is_late = budget_ > 0ns && delay > budget_;
   consecutive_late_count_ = is_late ? std::min(consecutive_late_count_ + 1, kLevelShiftFrames) : 0;
-  if (consecutive_late_count_ == kLevelShiftFrames) restart_on_level_shift();
+  return consecutive_late_count_ == kLevelShiftFrames && restart_on_level_shift();
 }
 
 void DelayEstimator::append_bin(int bin) {
@@ -49,14 +47,17 @@ int DelayEstimator::get_recent_bin(int age) const {
   return window_[(next_index_ + kWindowFrames - 1 - age) % kWindowFrames];
 }
 
-void DelayEstimator::restart_on_level_shift() {
+bool DelayEstimator::restart_on_level_shift() {
   std::array<int, kLevelShiftFrames> bins;
   for (int age = 0; age < kLevelShiftFrames; ++age) bins[age] = get_recent_bin(age);
   const auto [lowest, highest] = std::ranges::minmax(bins);
-  if (get_bin_start(highest) - get_bin_start(lowest) > kLevelShiftSpread) return;
+  // The last bin is unbounded, so it hides the spread of a long stall.
+  if (highest == kBinCount - 1) return false;
+  if (get_bin_start(highest) - get_bin_start(lowest) > kLevelShiftSpread) return false;
   *this = DelayEstimator();
   for (const int bin : bins) append_bin(bin);
   budget_ = get_bin_start(highest + 1);
+  return true;
 }
 
 void DelayEstimator::update_budget(const DelayPolicy& policy) {
@@ -85,10 +86,6 @@ void DelayEstimator::update_budget(const DelayPolicy& policy) {
   samples_since_update_ = 0;
 }
 
-Duration DelayEstimator::get_frame_cost(const DelayPolicy& policy) const {
-  return policy.late_frame_cost * 100 / std::max(sample_count_, kMinWeightedFrames);
-}
-
 Duration DelayEstimator::choose_by_cost(const DelayPolicy& policy, Duration limit) const {
   CostMinimizer minimizer;
   visit_bins(policy, [&](Duration delay, Duration cost) {
@@ -111,7 +108,7 @@ Duration DelayEstimator::choose_by_quantile() const {
 Duration DelayEstimator::choose_by_shadow_buffers() const {
   // Jamulus's bound of 0.05% errors is less than one frame of the window.
   const Duration smallest_clean_budget = get_bin_start(highest_bin_ + 1);
-  if (sample_count_ < kLevelShiftFrames) return smallest_clean_budget;
+  if (budget_ == 0ns) return smallest_clean_budget;
   int late_count = 0;
   for (int bin = get_bin(budget_); bin <= highest_bin_; ++bin) late_count += counts_[bin];
   const bool adapts_quickly = sample_count_ < kWindowFrames || late_count * 100 > sample_count_;

@@ -29,7 +29,8 @@ class CostMinimizer {
 /// budget). The window slides, so nothing remains of a bad spell 15 s after it. Fixed size.
 class DelayEstimator {
  public:
-  void record_delay(Duration delay);
+  /// Returns true if the delay has stepped up, in which case the earlier frames are forgotten.
+  bool record_delay(Duration delay);
 
   /// Recomputes the budget. Call every few frames.
   void update_budget(const DelayPolicy& policy);
@@ -43,14 +44,19 @@ class DelayEstimator {
   /// the cost of its frames being late.
   template <typename Visitor>
   void visit_bins(const DelayPolicy& policy, Visitor visit) const {
-    const Duration frame_cost = get_frame_cost(policy);
+    const int assumed_count = std::max(kMinWeightedFrames - sample_count_, 0);
+    const Duration frame_cost = policy.late_frame_cost * 100 / (sample_count_ + assumed_count);
     for (int bin = lowest_bin_; bin <= highest_bin_; ++bin) {
-      if (counts_[bin] != 0) visit(get_bin_start(bin + 1), frame_cost * counts_[bin]);
+      const int count = counts_[bin] + (bin == lowest_bin_ ? assumed_count : 0);
+      if (count != 0) visit(get_bin_start(bin + 1), frame_cost * count);
     }
   }
 
  private:
   static constexpr int kWindowFrames = 750;
+  /// A shorter window is filled up to this size with frames at its lowest delay, so that one stall
+  /// cannot dominate it.
+  static constexpr int kMinWeightedFrames = 200;
   /// Bins are 0.5 ms wide up to 16 ms, and double in width every 32 bins up to 1 s.
   static constexpr Duration kFirstBinWidth = 500us;
   static constexpr int kBinsPerOctave = 32;
@@ -65,8 +71,7 @@ class DelayEstimator {
   void append_bin(int bin);
   /// `age` 0 is the newest frame.
   [[nodiscard]] int get_recent_bin(int age) const;
-  void restart_on_level_shift();
-  [[nodiscard]] Duration get_frame_cost(const DelayPolicy& policy) const;
+  bool restart_on_level_shift();
   [[nodiscard]] Duration choose_by_cost(const DelayPolicy& policy, Duration limit) const;
   [[nodiscard]] Duration choose_by_quantile() const;
   [[nodiscard]] Duration choose_by_shadow_buffers() const;

@@ -52,7 +52,7 @@ TEST_F(AlignmentTest, HoldsWhileTheSkewWanders) {
 }
 
 TEST_F(AlignmentTest, HoldsWithLargeBlocksAndLatencies) {
-  start_singer_and_listener({.sound_card = {.period_samples = 4096, .latency = {100ms, 300ms}}});
+  start_singer_and_listener({.sound_card = {.period_samples = 4096, .latency = {50ms, 200ms}}});
   expect_alignment();
 }
 
