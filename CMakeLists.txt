@@ -38,3 +38,7 @@ foreach(module_list IN LISTS module_lists)
   cmake_path(GET module_list PARENT_PATH module_directory)
   add_subdirectory(${module_directory})
 endforeach()
+
+if(NOT CUCKOO_CLIENT_ONLY)
+  include(cmake/packaging.cmake)
+endif()

@@ -1,7 +1,7 @@
 # Install rules of the server, and the Debian package. libcuckoo's rules are in src/capi.
 include(GNUInstallDirs)
 
-install(TARGETS cuckoo cuckoo-harness)
+install(TARGETS cuckoo cuckoo-harness cuckoo-fault-node)
 install(DIRECTORY deploy/config deploy/prometheus workloads
         DESTINATION ${CMAKE_INSTALL_DATADIR}/cuckoo)
 install(DIRECTORY docs TYPE DOC)

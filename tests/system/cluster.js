@@ -1,0 +1,88 @@
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import fs from "node:fs";
+import os from "node:os";
+import path from "node:path";
+import { setTimeout } from "node:timers/promises";
+import { promisify } from "node:util";
+
+export const BUILD_DIRECTORY = path.resolve(process.env.CUCKOO_BUILD_DIRECTORY ?? "build/release");
+export const runProgram = promisify(execFile);
+
+/** Returns the first truthy result of `poll`. */
+export async function waitUntil(poll) {
+  const deadline = Date.now() + 60_000;
+  for (;;) {
+    const result = await poll();
+    if (result) return result;
+    assert.ok(Date.now() < deadline, `timeout waiting for ${poll}`);
+    await setTimeout(100);
+  }
+}
+
+/** A `cuckoo up` cluster in a temporary directory, which is every command's working directory. */
+export class Cluster {
+  directory = fs.mkdtempSync(path.join(os.tmpdir(), "cuckoo-system-test-"));
+  program = `${BUILD_DIRECTORY}/bin/cuckoo`;
+  processOptions = {
+    cwd: this.directory,
+    env: { PATH: "/usr/bin:/bin", CUCKOO_CONFIG: "data/client.toml" },
+  };
+  #commands = [];
+
+  async start() {
+    const up = this.runCommand("up", "--data-dir=data", "--base-port=0", "--thread-seat-limit=200");
+    const configPath = `${this.directory}/data/client.toml`;
+    await Promise.race([up, waitUntil(() => fs.existsSync(configPath))]);
+    const config = fs.readFileSync(configPath, "utf8");
+    this.origin = config.match(/http:[^"']+/)[0];
+    this.apiKey = config.match(/api_key = .(\w+)/)[1];
+  }
+
+  async stop() {
+    for (const command of this.#commands.slice(1)) command.child.kill("SIGKILL");
+    this.#commands[0]?.child.kill();
+    await Promise.allSettled(this.#commands);
+    fs.rmSync(this.directory, { recursive: true });
+  }
+
+  runCommand(...words) {
+    const command = runProgram(this.program, words, this.processOptions);
+    this.#commands.push(command);
+    return command;
+  }
+
+  async queryJson(...words) {
+    return JSON.parse((await this.runCommand(...words, "--json")).stdout);
+  }
+
+  /** Joins one `cuckoo sing` per entry of `linkOptionsByName`, and begins a take. */
+  async startTake(linkOptionsByName) {
+    const { room_id: roomId } = await this.queryJson("room", "create");
+    const singers = [];
+    for (const [name, linkOptions] of Object.entries(linkOptionsByName)) {
+      const index = singers.length;
+      const voice = `aevalsrc=0.3*sin(${1400 + 350 * index}*t)*sin(2.1*t)*sin(0.${4 + index}*t):s=44100:d=120`;
+      const input = `voice-${index}.wav`;
+      await runProgram("ffmpeg", ["-y", "-f", "lavfi", "-i", voice, input], this.processOptions);
+      singers.push(
+        this.runCommand("sing", roomId, `--name=${name}`, "--input", input, ...linkOptions),
+      );
+      await waitUntil(
+        async () => (await this.queryJson("room", "show", roomId)).members[index]?.is_connected,
+      );
+    }
+    await this.runCommand("room", "play", roomId);
+    return { roomId, singers };
+  }
+
+  /** Stops the take once it is 3 s long, and returns its id when it is finished. */
+  async finishTake({ roomId, singers }) {
+    await waitUntil(async () => (await this.queryJson("room", "show", roomId)).frame_index >= 150);
+    await this.runCommand("room", "stop", roomId);
+    await Promise.all(singers);
+    const findTake = async () =>
+      (await this.queryJson("take", "list", roomId)).find((take) => take.state === "finished");
+    return (await waitUntil(findTake)).take_id;
+  }
+}
