@@ -1,1 +1,2 @@
-cuckoo_add_module(checker DEPENDS cuckoo_history cuckoo_audio)
+cuckoo_add_module(checker DEPENDS cuckoo_history cuckoo_audio
+                          TEST_DEPENDS cuckoo_simulated_testbed)

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kMaxAlignmentError = 10ms;
 constexpr Duration kMaxLatencyExemption = 1s;
 /// A band level that the concealment of a voiced frame stays above.
-constexpr double kSilentLevel = 0.05;
+constexpr double kSilentLevel = 0.15;
 /// Opus mutes a concealed frame whose extrapolation is unstable, so one silent frame is no proof.
 constexpr int kSilentConcealmentLimit = 3;
 
@@ -26,6 +26,7 @@ class OffsetSpread {
   Duration latest_{};
 };
 
+/// `time` is the start of a frame, whose marker is looked for in the 50 ms that follow.
 bool is_exempt_from_alignment(const ClientView& client, Duration time) {
   return std::ranges::any_of(client.records.client_events, [&](const auto& event) {
     // Audio that was rendered before the report is still on its way through the device.
@@ -33,7 +34,7 @@ bool is_exempt_from_alignment(const ClientView& client, Duration time) {
         event.interval.end + kFrameDuration + client.records.description.output_latency,
         event.interval.start + kMaxLatencyExemption);
     return event.kind == history::ClientEventKind::kLatencyChange &&
-           Period(event.interval.start - 2 * kFrameDuration, end).contains(time);
+           Period(event.interval.start - 50ms, end).contains(time);
   });
 }
 

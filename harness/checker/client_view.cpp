@@ -45,6 +45,7 @@ ClientView::ClientView(const history::ClientHistory& client, const history::RunH
   }
   index_uplinks();
   mark_disconnections(clock);
+  mark_link_changes();
 }
 
 TickRecords* ClientView::find_records(Tick tick) {
@@ -84,6 +85,24 @@ void ClientView::mark_disconnections(const RoomClockMap& clock) {
     if (has_event(ClientEventKind::kOutage, {time - margin, time})) {
       ticks_[index].is_uplink_scripted = true;
     }
+  }
+}
+
+void ClientView::mark_link_changes() {
+  if (records.client_events.empty()) return;
+  // A step in a link's delay holds packets until the deadlines adapt. It excuses only ticks that
+  // were mixed, and so never the silence of a failed mixer.
+  constexpr Duration kAdaptationTime = 1s;
+  for (TickRecords& tick : ticks_) {
+    if (tick.mix == nullptr) continue;
+    const Duration time = tick.mix->departure_time;
+    if (has_event(ClientEventKind::kLinkChange, {time, time}) ==
+        has_event(ClientEventKind::kLinkChange, {time - kAdaptationTime, time - kAdaptationTime})) {
+      continue;
+    }
+    const history::Timestamp arrival_time = tick.get_arrival_time(tick.mix->mixer_id);
+    tick.is_uplink_scripted |= arrival_time > time && arrival_time != history::kNever;
+    tick.is_downlink_scripted |= tick.playout != nullptr && tick.playout->is_concealed;
   }
 }
 

@@ -69,6 +69,7 @@ class ClientView {
  private:
   TickRecords* find_records(Tick tick);
   void index_uplinks();
+  void mark_link_changes();
   void mark_disconnections(const RoomClockMap& clock);
 
   std::vector<TickRecords> ticks_;

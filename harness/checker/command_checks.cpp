@@ -17,6 +17,20 @@ bool overlaps_total_loss(const RoomView& room, Period period) {
   });
 }
 
+Histogram& choose_latency_histogram(RoomView& room, Period period) {
+  bool crosses_failover = std::ranges::any_of(room.failovers, [&](const Failover& failover) {
+    return failover.get_period().overlaps(period);
+  });
+  for (const history::FaultRecord& fault : room.run.faults) {
+    if (disrupts_role(fault, history::NodeRole::kCoordinator) &&
+        Period(fault.interval).widen_by(0s, kNodeRecoveryTime).overlaps(period)) {
+      if (fault.action == "slow_disk") return room.summary.slow_etcd_command_latency;
+      crosses_failover = true;
+    }
+  }
+  return crosses_failover ? room.summary.failover_command_latency : room.summary.command_latency;
+}
+
 void add_command_latency(RoomView& room, const ClientView& client, Period period) {
   if (period.start < client.presence.start || room.has_disconnected_client(period) ||
       overlaps_total_loss(room, period)) {
@@ -27,16 +41,7 @@ void add_command_latency(RoomView& room, const ClientView& client, Period period
     latency -= std::max<Duration>(
         0s, std::min(period.end, leaderless.end) - std::max(period.start, leaderless.start));
   }
-  const bool crosses_failover =
-      std::ranges::any_of(
-          room.failovers,
-          [&](const Failover& failover) { return failover.get_period().overlaps(period); }) ||
-      std::ranges::any_of(room.run.faults, [&](const history::FaultRecord& fault) {
-        return disrupts_role(fault, history::NodeRole::kCoordinator) &&
-               Period(fault.interval).widen_by(0s, kNodeRecoveryTime).overlaps(period);
-      });
-  (crosses_failover ? room.summary.failover_command_latency : room.summary.command_latency)
-      .add_value(history::to_timestamp(latency));
+  choose_latency_histogram(room, period).add_value(history::to_timestamp(latency));
 }
 
 void check_applied_events(RoomView& room, const ClientView& client) {

@@ -133,6 +133,18 @@ bool is_mix_expected(const ClientView& client, Duration due_time) {
          !client.is_disconnected({due_time - kSessionSetupTime, due_time + kFrameDuration});
 }
 
+void describe_untimely_mix(RoomView& room, const ClientView& client, Tick tick, Duration due_time) {
+  room.summary.untimely_examples.add_violation(history::to_timestamp(due_time), [&] {
+    const MixRecord* mix = client.get_records(tick).mix;
+    return fmt::format(
+        "room {}, client {}: the mix of tick {} {}", room.records.room_index,
+        client.records.description.name, tick,
+        mix == nullptr
+            ? "was not sent"
+            : fmt::format("left {:.2f} ms late", to_milliseconds(mix->departure_time - due_time)));
+  });
+}
+
 void count_due_mixes(RoomView& room, const ClientView& client) {
   if (client.presence.start >= client.presence.end) return;
   Tick tick = UINT32_MAX;
@@ -160,6 +172,7 @@ void count_due_mixes(RoomView& room, const ClientView& client) {
       windows = &room.summary.untimely_mixes[get_node_id(room.records, latest.mixer_id)];
     }
     (*windows)[static_cast<int32_t>(due_time / kTimelinessWindow)].add_case(is_untimely);
+    if (is_untimely) describe_untimely_mix(room, client, tick, due_time);
     if (records.is_uplink_scripted && records.capture != nullptr) {
       room.summary.held_up_mixes.add_case(is_untimely);
     }

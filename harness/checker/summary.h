@@ -155,13 +155,16 @@ struct Summary {
   std::map<int32_t, Quality> time_series;
   /// Of the mixes for which a scripted link withheld a frame, those that left late.
   Share held_up_mixes;
+  /// Describes the first untimely mix frames, which are shown if there are too many.
+  CheckResult untimely_examples;
   Histogram mix_lateness;
   Histogram command_latency;
   Histogram failover_command_latency;
+  Histogram slow_etcd_command_latency;
   Histogram fault_free_save_latency;
   CUCKOO_FIELDS(run, shard_indexes, checks, groups, rooms, faults, drift_cohorts, untimely_mixes,
-                time_series, held_up_mixes, mix_lateness, command_latency, failover_command_latency,
-                fault_free_save_latency)
+                time_series, held_up_mixes, untimely_examples, mix_lateness, command_latency,
+                failover_command_latency, slow_etcd_command_latency, fault_free_save_latency)
 
   CheckResult& get_check(Check check) { return checks[static_cast<size_t>(check)]; }
   [[nodiscard]] const CheckResult& get_check(Check check) const {

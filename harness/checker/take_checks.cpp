@@ -115,7 +115,8 @@ class TakeChecker {
       const Timestamp latency = history::to_timestamp(period.end - period.start);
       ++room_.group.frames_saved;
       room_.group.save_latency.add_value(latency);
-      if (period.start + 1s < first_fault_time && !stem.client->is_disconnected(period)) {
+      if (period.start + 1s < first_fault_time && !stem.client->is_disconnected(period) &&
+          !stem.client->has_event(history::ClientEventKind::kLinkChange, period)) {
         room_.summary.fault_free_save_latency.add_value(latency);
       }
     }
@@ -250,7 +251,11 @@ class TakeChecker {
       });
       const bool is_incomplete = std::ranges::any_of(
           content.incomplete_members, [&](MemberId id) { return stem.has_member_id(id); });
-      if (!is_listed && (!is_incomplete || (first < stamp && stamp < last))) {
+      // A member who was told late sings past the end of the segment, where the song has no holes.
+      const history::SegmentRecord* segment = room_.find_segment_at(frame.capture->tick);
+      const bool is_hole = first < stamp && stamp < last &&
+                           (segment == nullptr || segment->first_stamp.segment == stamp.segment);
+      if (!is_listed && (!is_incomplete || is_hole)) {
         room_.add_violation(Check::kAllSaved, frame.capture->time, stem.client,
                             "{} is missing from the take but not listed in its manifest",
                             format_stamp(stamp));

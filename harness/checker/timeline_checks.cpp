@@ -74,9 +74,16 @@ void check_announcement(RoomView& room, const SegmentRecord& segment) {
         return could_be_told(client, segment, start_time);
       });
   if (is_late || lead > kMaxAnnouncementLead) {
+    const history::CommandRecord* command = find_command(room, sequence);
+    const bool is_inherited =
+        command != nullptr && std::ranges::any_of(room.failovers, [&](const Failover& failover) {
+          return failover.takeover_time > command->request.interval.start &&
+                 failover.takeover_time < segment.time;
+        });
     room.add_violation(Check::kSeekPosition, segment.time, nullptr,
-                       "segment {} was first announced {:.0f} ms ahead of its tick {}", sequence,
-                       to_milliseconds(lead), segment.start_tick);
+                       "segment {} was first announced {:.0f} ms ahead of its tick {}{}", sequence,
+                       to_milliseconds(lead), segment.start_tick,
+                       is_inherited ? " (the primary changed after its command was sent)" : "");
   }
 }
 

@@ -35,6 +35,9 @@ void judge_timeliness(Summary& summary) {
     }
   }
   check.case_count += overall.total;
+  if (check.violation_count > 0) {
+    std::ranges::copy(summary.untimely_examples.examples, std::back_inserter(check.examples));
+  }
   // A mixer that waits for missing frames is late more often when one is missing. The constant
   // allows for chance.
   const Share held_up = summary.held_up_mixes;
@@ -98,6 +101,8 @@ void judge_latencies(Summary& summary, const GroupFigures& totals) {
               summary.command_latency.get_percentile_ms(0.99), 1000);
   judge_limit(order, 0s, "command latency p99 across failovers in ms",
               summary.failover_command_latency.get_percentile_ms(0.99), 2000);
+  judge_limit(order, 0s, "command latency p99 with a slow etcd disk in ms",
+              summary.slow_etcd_command_latency.get_percentile_ms(0.99), 2000);
   judge_limit(summary.get_check(Check::kAllSaved), 0s, "save latency p99 without faults in ms",
               summary.fault_free_save_latency.get_percentile_ms(0.99), 1000);
 }

@@ -1,0 +1,219 @@
+// Plants the bugs that no interface exposes by editing the history of a passing simulated run.
+
+#include "harness/checker/test_workload.h"
+#include "harness/history/codec.h"
+
+namespace cuckoo::checker {
+namespace {
+
+using history::ClientHistory;
+using history::History;
+using history::RoomHistory;
+
+class MutatedHistory : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(has_passed(judge_and_restore())); }
+
+  /// Judges `edited`, then undoes the edits.
+  Verdict judge_and_restore() {
+    return judge_run(summarize_history(std::exchange(edited, original), 1));
+  }
+
+  testing::AssertionResult is_caught(Check check, std::string_view text) {
+    return has_violation(judge_and_restore(), check, text);
+  }
+
+  RoomHistory& get_room() { return edited.rooms.front(); }
+  history::TakeHistory& get_take() { return get_room().takes.at(0); }
+  ClientHistory& get_singer() {
+    return *std::ranges::find_if(get_room().clients,
+                                 [](const auto& client) { return client.description.is_singer; });
+  }
+
+  history::CommandRecord& get_command(pb::CommandKind kind) {
+    return *std::ranges::find(get_room().commands, kind, &history::CommandRecord::kind);
+  }
+
+  /// Applies `edit` to every member's record of the last segment.
+  void edit_last_segment(const std::function<void(history::SegmentRecord&)>& edit) {
+    for (ClientHistory& client : get_room().clients) edit(client.segments.back());
+  }
+
+  const History original = *simulator::simulate_workload(make_test_workload());
+  History edited = original;
+};
+
+TEST_F(MutatedHistory, FailsMonotonic) {
+  get_singer().playouts[200].stamp = get_singer().playouts[199].stamp;
+  EXPECT_TRUE(is_caught(Check::kMonotonic, "after"));
+
+  get_singer().playouts.back().stamp.segment += 100;
+  EXPECT_TRUE(is_caught(Check::kMonotonic, "which no command started"));
+
+  get_command(pb::COMMAND_PLAY).id ^= 1;
+  EXPECT_TRUE(is_caught(Check::kMonotonic, "which no command started"));
+}
+
+TEST_F(MutatedHistory, FailsCommandOrder) {
+  get_singer().events.erase(get_singer().events.begin() + 2);
+  EXPECT_TRUE(is_caught(Check::kCommandOrder, "after sequence number"));
+
+  get_singer().events.push_back(get_singer().events.front());
+  EXPECT_TRUE(is_caught(Check::kCommandOrder, "applied a snapshot"));
+
+  get_singer().events.back().event_hash ^= 1;
+  EXPECT_TRUE(is_caught(Check::kCommandOrder, "differs from another member's"));
+
+  for (ClientHistory& client : get_room().clients) {
+    client.events.back().command_id = get_command(pb::COMMAND_PLAY).id;
+  }
+  EXPECT_TRUE(is_caught(Check::kCommandOrder, "was applied as events"));
+
+  get_command(pb::COMMAND_PLAY).request.error_code = static_cast<uint32_t>(ErrorCode::kConflict);
+  EXPECT_TRUE(is_caught(Check::kCommandOrder, "was rejected"));
+
+  get_command(pb::COMMAND_PLAY).id ^= 1;
+  EXPECT_TRUE(is_caught(Check::kCommandOrder, "members saw otherwise"));
+
+  std::swap(get_command(pb::COMMAND_PLAY).request, get_room().commands.back().request);
+  EXPECT_TRUE(is_caught(Check::kCommandOrder, "but follows it"));
+
+  get_room().commands.push_back(
+      {.id = 1, .request = {{1s, 2s}, static_cast<uint32_t>(ErrorCode::kUnavailable)}});
+  EXPECT_TRUE(is_caught(Check::kCommandOrder, "on a healthy cluster"));
+
+  for (history::EventRecord& event : get_singer().events) event.time += 1s;
+  EXPECT_TRUE(is_caught(Check::kCommandOrder, "command latency p99"));
+}
+
+TEST_F(MutatedHistory, FailsSeekPosition) {
+  ++get_singer().segments.back().start_tick;
+  EXPECT_TRUE(is_caught(Check::kSeekPosition, "was announced before"));
+
+  edit_last_segment([](auto& segment) { segment.time -= 900ms; });
+  EXPECT_TRUE(is_caught(Check::kSeekPosition, "was first announced 1"));
+
+  for (ClientHistory& client : get_room().clients) {
+    for (history::SegmentRecord& segment : client.segments) segment.time += 1s;
+  }
+  EXPECT_TRUE(is_caught(Check::kSeekPosition, "was first announced -"));
+
+  edit_last_segment([](auto& segment) { ++segment.left_frame_index; });
+  EXPECT_TRUE(is_caught(Check::kSeekPosition, "leaves frame"));
+
+  for (RoomHistory& room : edited.rooms) {
+    for (history::CommandRecord& command : room.commands) ++command.frame_index;
+  }
+  EXPECT_TRUE(is_caught(Check::kSeekPosition, "enters frame"));
+
+  ++get_singer().captures[200].stamp.segment;
+  EXPECT_TRUE(is_caught(Check::kSeekPosition, "captured tick"));
+
+  for (size_t row = 200; row < 202; ++row) --get_singer().mixes[row].stamp.frame_index;
+  const Verdict verdict = judge_and_restore();
+  EXPECT_TRUE(has_violation(verdict, Check::kSeekPosition, "mixed tick"));
+  EXPECT_TRUE(has_violation(verdict, Check::kSeekPosition, "blends seat"));
+}
+
+TEST_F(MutatedHistory, FailsTheTakeChecks) {
+  get_take().content.frames.push_back(get_take().content.frames.front());
+  EXPECT_TRUE(is_caught(Check::kExactlyOnce, "twice"));
+
+  get_take().content.frames.push_back(edited.rooms[1].takes.at(0).content.frames.back());
+  EXPECT_TRUE(is_caught(Check::kExactlyOnce, "was not captured there"));
+
+  get_take().read_hashes.push_back(get_take().read_hashes.front() + 1);
+  EXPECT_TRUE(is_caught(Check::kExactlyOnce, "two reads"));
+
+  for (const history::CaptureRecord& capture : get_singer().captures) {
+    get_singer().uplinks.push_back({capture.tick, 1, 20s, 20s});
+  }
+  EXPECT_TRUE(is_caught(Check::kSavedDurable, "uploaded again"));
+
+  get_take().read_errors.emplace_back("too few replicas");
+  EXPECT_TRUE(is_caught(Check::kSavedDurable, "too few replicas"));
+
+  get_take().finish_time += 31s;
+  EXPECT_TRUE(is_caught(Check::kAllSaved, "not finished within 30 s"));
+
+  for (history::SaveRecord& save : get_singer().saves) save.time += 1s;
+  EXPECT_TRUE(is_caught(Check::kAllSaved, "save latency p99"));
+
+  get_take().content.frames.erase(get_take().content.frames.begin() + 10);
+  EXPECT_TRUE(is_caught(Check::kAllSaved, "not listed in its manifest"));
+
+  edited.run.mixer_memory.push_back({"mixer-0", 1s, 2'000'000, 1'000'000});
+  EXPECT_TRUE(is_caught(Check::kStoreIsolation, "memory"));
+}
+
+TEST_F(MutatedHistory, FailsTheMixAndAdmissionChecks) {
+  get_singer().mixes.push_back(get_singer().mixes[100]);
+  EXPECT_TRUE(is_caught(Check::kMixComplete, "two mix frames"));
+
+  for (history::MixRecord& mix : get_singer().mixes) mix.concealed_seats = 0;
+  EXPECT_TRUE(is_caught(Check::kConcealment, "was not concealed"));
+
+  for (history::MixRecord& mix : get_singer().mixes) mix.mixed_seats |= mix.concealed_seats;
+  EXPECT_TRUE(is_caught(Check::kConcealment, "had not arrived"));
+
+  for (ClientHistory& client : get_room().clients) client.playouts.resize(50);
+  EXPECT_TRUE(is_caught(Check::kLag, "concealed percentage"));
+
+  get_room().admission.interval.end += 1s;
+  EXPECT_TRUE(is_caught(Check::kAdmission, "time to an answer"));
+
+  get_singer().end_reason = history::EndReason::kFailed;
+  EXPECT_TRUE(is_caught(Check::kAdmission, "evicted"));
+
+  for (history::MixRecord& mix : get_singer().mixes) mix.payload_size /= 2;
+  EXPECT_TRUE(is_caught(Check::kAdmission, "average 80 bytes"));
+
+  edited.run.expectations.min_refused_rooms = 1;
+  EXPECT_TRUE(is_caught(Check::kAdmission, "0 rooms were refused"));
+
+  edited.rooms.clear();
+  EXPECT_TRUE(is_caught(Check::kLag, "no cases"));
+}
+
+TEST_F(MutatedHistory, MakesTheRunInvalid) {
+  edited.run.faults.push_back({.action = "kill", .has_fired = false});
+  EXPECT_EQ(judge_and_restore().get_exit_status(), 3);
+
+  edited.run.punctuality = {.frame_count = 1000, .late_frame_count = 1};
+  EXPECT_EQ(judge_and_restore().get_exit_status(), 0);
+  edited.run.punctuality = {.frame_count = 1000, .late_frame_count = 2};
+  EXPECT_EQ(judge_and_restore().get_exit_status(), 3);
+
+  edited.run.shard_count = 2;
+  EXPECT_EQ(judge_and_restore().get_exit_status(), 3);
+}
+
+TEST_F(MutatedHistory, GivesTheSameSummaryFromThreadsAndShards) {
+  for (RoomHistory& room : edited.rooms) room.takes.clear();
+  edited.run.punctuality = {};
+  const std::string expected = history::encode_value(summarize_history(edited, 1));
+  EXPECT_TRUE(history::encode_value(summarize_history(edited, 3)) == expected);
+
+  History shard{edited.run, {edited.rooms.back()}};
+  edited.rooms.pop_back();
+  Summary total = summarize_history(edited, 1);
+  EXPECT_FALSE(merge_shard(total, summarize_history(shard, 1)));
+  shard.run.shard_index = 1;
+  ASSERT_TRUE(merge_shard(total, summarize_history(shard, 1)));
+  total.shard_indexes = {0};
+  EXPECT_TRUE(history::encode_value(total) == expected);
+}
+
+TEST(Histogram, RoundsPercentilesUpByAtMostTwoThousandths) {
+  Histogram histogram;
+  EXPECT_EQ(histogram.get_percentile_ms(0.5), 0);
+  for (int value_ms = 1; value_ms <= 10'000; ++value_ms) histogram.add_value(value_ms * 1ms);
+  for (const double fraction : {0.001, 0.25, 0.5, 0.99}) {
+    EXPECT_GE(histogram.get_percentile_ms(fraction), fraction * 10'000);
+    EXPECT_LE(histogram.get_percentile_ms(fraction), fraction * 10'020);
+  }
+  EXPECT_EQ(histogram.get_percentile_ms(1), 10'000);
+}
+
+}  // namespace
+}  // namespace cuckoo::checker

@@ -1,0 +1,349 @@
+// Plants bugs in a running simulated system, through decorators of its interfaces.
+
+#include "audio/opus_codec.h"
+#include "harness/checker/test_workload.h"
+
+namespace cuckoo::checker {
+namespace {
+
+using mixing::InputState;
+using mixing::MemberJob;
+using mixing::RoomJob;
+using workload::FaultAction;
+
+struct EngineBug {
+  std::function<void(RoomJob&)> before_mixing = [](RoomJob&) {};
+  std::function<void(RoomJob&)> after_mixing = [](RoomJob&) {};
+  int delay_error_samples = 0;
+};
+
+class FaultyEngine final : public mixing::MixEngine {
+ public:
+  FaultyEngine(std::unique_ptr<MixEngine> engine, EngineBug bug)
+      : engine_(std::move(engine)), bug_(std::move(bug)) {}
+
+  std::optional<mixing::ChannelId> open_channel() override { return engine_->open_channel(); }
+  void close_channel(mixing::ChannelId channel) override { engine_->close_channel(channel); }
+  [[nodiscard]] int get_delay_samples() const override {
+    return engine_->get_delay_samples() + bug_.delay_error_samples;
+  }
+  void mix_rooms(std::span<RoomJob> rooms) override {
+    std::ranges::for_each(rooms, std::ref(bug_.before_mixing));
+    engine_->mix_rooms(rooms);
+    std::ranges::for_each(rooms, std::ref(bug_.after_mixing));
+  }
+
+ private:
+  std::unique_ptr<MixEngine> engine_;
+  EngineBug bug_;
+};
+
+/// Returns how long to hold a mix packet, or nullopt to drop it. The argument is the time since the
+/// mixer started, which is about two seconds before the load does.
+using SocketBug = std::function<std::optional<Duration>(Duration)>;
+
+class FaultySocket final : public DatagramSender {
+ public:
+  FaultySocket(DatagramSender& socket, Scheduler& scheduler, SocketBug bug)
+      : socket_(socket), scheduler_(scheduler), start_(scheduler.now()), bug_(std::move(bug)) {}
+
+  void send_datagram(const SocketAddress& destination, ByteSpan datagram) override {
+    const std::optional<Duration> delay =
+        datagram.size() > kNominalPayloadBytes ? bug_(scheduler_.now() - start_) : 0s;
+    if (delay == 0s) return socket_.send_datagram(destination, datagram);
+    if (!delay) return;
+    scheduler_.schedule_after(
+        *delay, [this, destination, bytes = std::vector(datagram.begin(), datagram.end())] {
+          socket_.send_datagram(destination, bytes);
+        });
+  }
+
+ private:
+  DatagramSender& socket_;
+  Scheduler& scheduler_;
+  Time start_;
+  SocketBug bug_;
+};
+
+enum class WriterBug {
+  kNone,
+  kStoresSilence,
+  kNeverAcknowledges,
+  kAcknowledgesUnwritten,
+  kRefusesRooms
+};
+
+class FaultyWriter final : public store::TakeWriter {
+ public:
+  FaultyWriter(Environment environment, SavedHandler handler, WriterBug bug)
+      : saved_handler_(std::move(handler)),
+        bug_(bug),
+        writer_(store::create_take_writer(environment, [this](auto receipts) {
+          if (bug_ != WriterBug::kNeverAcknowledges) saved_handler_(receipts);
+        })) {}
+
+  void append_frame(RoomId room_id, MemberId member_id, Stamp stamp, ByteSpan payload,
+                    uint64_t receipt) override {
+    static constexpr std::array<uint8_t, 3> kSilence = {0xF8, 0xFF, 0xFE};
+    const bool is_hit = ++frame_count_ % 100 == 0;
+    if (is_hit && bug_ == WriterBug::kAcknowledgesUnwritten) return saved_handler_({&receipt, 1});
+    if (is_hit && bug_ == WriterBug::kStoresSilence) payload = kSilence;
+    writer_->append_frame(room_id, member_id, stamp, payload, receipt);
+  }
+  void release_room(RoomId room_id) override { writer_->release_room(room_id); }
+  Future<Status> seal_take(pb::TakeDescription description) override {
+    return writer_->seal_take(std::move(description));
+  }
+  [[nodiscard]] bool is_writable(RoomId room_id) const override {
+    return writer_->is_writable(room_id);
+  }
+  [[nodiscard]] std::string get_refusal_reason() const override {
+    const bool refuses = bug_ == WriterBug::kRefusesRooms && frame_count_ > 0;
+    return refuses ? "busy" : writer_->get_refusal_reason();
+  }
+  void collect_metrics(Metrics& metrics) const override { writer_->collect_metrics(metrics); }
+
+ private:
+  SavedHandler saved_handler_;
+  WriterBug bug_;
+  std::unique_ptr<TakeWriter> writer_;
+  size_t frame_count_ = 0;
+};
+
+class PlantedBug : public testing::Test {
+ protected:
+  void use_audio_path() {
+    rooms.audio_fraction = 1;
+    rooms.count = 1;
+    workload.duration_s = 4;
+  }
+
+  void add_fault(FaultAction action, std::string target, std::optional<double> duration_s = {}) {
+    workload.faults.push_back({4, action, std::move(target), duration_s});
+  }
+
+  Verdict run_workload() {
+    std::deque<FaultySocket> sockets;
+    hooks.adjust_mixer = [&](Scheduler& scheduler, mixer::MixerOptions& options) {
+      options.create_engine = [this, create_engine = options.create_engine](size_t capacity) {
+        return std::make_unique<FaultyEngine>(create_engine(capacity), engine_bug);
+      };
+      options.create_take_writer = [this](Environment environment, auto handler) {
+        return std::make_unique<FaultyWriter>(environment, handler, writer_bug);
+      };
+      for (mixer::MixThreadOptions& thread : options.threads) {
+        thread.socket = &sockets.emplace_back(*thread.socket, scheduler, socket_bug);
+      }
+    };
+    return judge_run(summarize_history(*simulator::simulate_workload(workload, {}, hooks), 1));
+  }
+
+  workload::Workload workload = make_test_workload();
+  workload::RoomGroup& rooms = workload.rooms.front();
+  simulator::ClusterHooks hooks;
+  EngineBug engine_bug;
+  SocketBug socket_bug = [](Duration) { return 0s; };
+  WriterBug writer_bug = WriterBug::kNone;
+};
+
+TEST_F(PlantedBug, NoneLetsEveryCheckPass) {
+  rooms.audio_fraction = 0.34;
+  add_fault(FaultAction::kKill, "mixer:busiest");
+  add_fault(FaultAction::kKill, "store:all", 1);
+  const Verdict verdict = run_workload();
+  EXPECT_TRUE(has_passed(verdict));
+  for (size_t index = 0; index < kCheckNames.size(); ++index) {
+    EXPECT_EQ(verdict.summary.checks[index].case_count == 0, kCheckNames[index] == "drift")
+        << kCheckNames[index];
+  }
+}
+
+TEST_F(PlantedBug, UncorrectedDeviceLatencyFailsAlignment) {
+  use_audio_path();
+  rooms.sound_card.latency = {.input = 6ms, .output = 6ms};
+  rooms.sound_card.is_calibrated = false;
+  EXPECT_TRUE(has_violation(run_workload(), Check::kAlignment, "ms from each other or the stamp"));
+}
+
+TEST_F(PlantedBug, MarkersOutsideTheSearchRangeFailAlignment) {
+  use_audio_path();
+  rooms.sound_card.latency.input = 100ms;
+  rooms.sound_card.is_calibrated = false;
+  EXPECT_TRUE(has_violation(run_workload(), Check::kAlignment, "is not within 30 ms"));
+}
+
+TEST_F(PlantedBug, MisreportedEngineDelayFailsAlignment) {
+  use_audio_path();
+  engine_bug.delay_error_samples = 500;
+  EXPECT_TRUE(has_violation(run_workload(), Check::kAlignment, "are 10."));
+}
+
+TEST_F(PlantedBug, MixingOnlyTwoVoicesFailsMixComplete) {
+  engine_bug.before_mixing = [](RoomJob& room) {
+    for (size_t index = 2; index < room.members.size(); ++index) {
+      room.members[index].input_state = InputState::kAbsent;
+    }
+  };
+  EXPECT_TRUE(has_violation(run_workload(), Check::kMixComplete, "is not in the mix"));
+}
+
+TEST_F(PlantedBug, HearingOneselfFailsMixComplete) {
+  use_audio_path();
+  engine_bug.after_mixing = [](RoomJob& room) {
+    std::swap(room.members.front().output, room.members.back().output);
+    std::swap(room.members.front().output_size, room.members.back().output_size);
+  };
+  EXPECT_TRUE(has_violation(run_workload(), Check::kMixComplete, "the listener's own seat"));
+}
+
+TEST_F(PlantedBug, HearingAnotherRoomFailsMixComplete) {
+  use_audio_path();
+  workload.cluster.mixers = 1;
+  workload::RoomGroup duet = rooms;
+  duet.name = "duet";
+  duet.singers = {{2, 1}};
+  duet.listeners = 0;
+  workload.rooms.push_back(duet);
+  engine_bug.after_mixing = [leaked = MemberJob()](RoomJob& room) mutable {
+    if (room.members.size() > 2) leaked = room.members.front();
+    if (leaked.output_size == 0) return;
+    room.members.front().output = leaked.output;
+    room.members.front().output_size = leaked.output_size;
+  };
+  EXPECT_TRUE(has_violation(run_workload(), Check::kMixComplete, "unlisted seat"));
+}
+
+TEST_F(PlantedBug, SilenceCalledConcealmentFailsConcealment) {
+  use_audio_path();
+  const audio::Packet silence = audio::encode_stream(audio::PcmFrame(), {}).front();
+  uint8_t missing_mask = 0;
+  engine_bug.before_mixing = [&](RoomJob& room) {
+    for (size_t index = 0; index < room.members.size(); ++index) {
+      if (room.members[index].input_state != InputState::kMissing) continue;
+      missing_mask |= 1U << index;
+      room.members[index].input_state = InputState::kPresent;
+      room.members[index].input = silence;
+    }
+  };
+  engine_bug.after_mixing = [&](RoomJob& room) {
+    room.mixed_mask &= ~missing_mask;
+    room.concealed_mask = std::exchange(missing_mask, 0);
+  };
+  EXPECT_TRUE(has_violation(run_workload(), Check::kConcealment, "is silent"));
+}
+
+TEST_F(PlantedBug, PlayingALateFrameAtTheNextPositionFailsConcealment) {
+  use_audio_path();
+  rooms.listeners = 0;
+  size_t tick_count = 0;
+  audio::Packet withheld;
+  engine_bug.before_mixing = [&](RoomJob& room) {
+    MemberJob& member = room.members.front();
+    if (++tick_count % 10 == 0) {
+      withheld.assign(member.input.begin(), member.input.end());
+      member.input_state = InputState::kMissing;
+    }
+    if (tick_count % 10 == 1) member.input = withheld;
+  };
+  engine_bug.after_mixing = [&](RoomJob& room) {
+    if (tick_count % 10 != 1) return;
+    room.mixed_mask &= ~1U;
+    room.concealed_mask |= 1U;
+  };
+  EXPECT_TRUE(has_violation(run_workload(), Check::kConcealment, "plays at tick"));
+}
+
+TEST_F(PlantedBug, WaitingForLateFramesFailsConcealment) {
+  rooms.count = 1;
+  bool lacks_frame = false;
+  engine_bug.after_mixing = [&](RoomJob& room) { lacks_frame = room.concealed_mask != 0; };
+  socket_bug = [&](Duration) { return lacks_frame ? 8ms : 0ms; };
+  EXPECT_TRUE(has_violation(run_workload(), Check::kConcealment, "those that lacked a frame"));
+}
+
+TEST_F(PlantedBug, RareLateMixesFailTimeliness) {
+  socket_bug = [count = 0](Duration) mutable { return ++count % 300 == 0 ? 6ms : 0ms; };
+  EXPECT_TRUE(has_violation(run_workload(), Check::kTimeliness, "not sent within 5 ms"));
+}
+
+TEST_F(PlantedBug, RareUnsentMixesFailTimeliness) {
+  socket_bug = [count = 0](Duration) mutable {
+    return ++count % 300 == 0 ? std::nullopt : std::optional(0s);
+  };
+  EXPECT_TRUE(has_violation(run_workload(), Check::kTimeliness, "not sent within 5 ms"));
+}
+
+TEST_F(PlantedBug, LongClientBufferFailsLag) {
+  rooms.sound_card.latency.output = 250ms;
+  EXPECT_TRUE(has_violation(run_workload(), Check::kLag, "lag p99"));
+}
+
+TEST_F(PlantedBug, CreepingQueueFailsDrift) {
+  workload.duration_s = 240;
+  rooms = {
+      .name = "duet", .count = 1, .singers = {{2, 1}}, .skew_ppm = {100, 100}, .audio_fraction = 0};
+  const Verdict healthy = run_workload();
+  EXPECT_TRUE(has_passed(healthy));
+  EXPECT_GT(healthy.summary.get_check(Check::kDrift).case_count, 0);
+  socket_bug = [](Duration time) { return time / 10'000; };
+  EXPECT_TRUE(has_violation(run_workload(), Check::kDrift, "fast singer to fast listener: lag"));
+}
+
+TEST_F(PlantedBug, FillerMixesAfterATakeoverFailFailoverGap) {
+  add_fault(FaultAction::kKill, "mixer:busiest");
+  engine_bug.before_mixing = [mix_counts =
+                                  std::map<mixing::ChannelId, int>()](RoomJob& room) mutable {
+    for (MemberJob& member : room.members) {
+      if (++mix_counts[member.channel] <= 16) member.input_state = InputState::kMissing;
+    }
+  };
+  EXPECT_TRUE(has_violation(run_workload(), Check::kFailoverGap, "no real audio"));
+}
+
+TEST_F(PlantedBug, OverloadAfterATakeoverFailsSurvivors) {
+  add_fault(FaultAction::kKill, "mixer:busiest");
+  socket_bug = [count = 0](Duration time) mutable {
+    return time > 7s && ++count % 50 == 0 ? std::nullopt : std::optional(0s);
+  };
+  EXPECT_TRUE(has_violation(run_workload(), Check::kSurvivors, "concealed percentage"));
+}
+
+TEST_F(PlantedBug, BlockingOnSlowStoresFailsStoreIsolation) {
+  add_fault(FaultAction::kSlowDisk, "store:all", 4);
+  socket_bug = [](Duration time) { return time > 7s ? 30ms : 0ms; };
+  EXPECT_TRUE(has_violation(run_workload(), Check::kStoreIsolation, "lag p99"));
+}
+
+TEST_F(PlantedBug, AcknowledgingBeforeSyncingFailsSavedDurable) {
+  add_fault(FaultAction::kKill, "store:all", 1);
+  hooks.adjust_disk = &harness::SimulatedDisk::plant_early_acknowledgement;
+  EXPECT_TRUE(has_violation(run_workload(), Check::kSavedDurable, "was acknowledged"));
+}
+
+TEST_F(PlantedBug, AcknowledgingUnwrittenFramesFailsSavedDurable) {
+  writer_bug = WriterBug::kAcknowledgesUnwritten;
+  EXPECT_TRUE(has_violation(run_workload(), Check::kSavedDurable, "is not in the take"));
+}
+
+TEST_F(PlantedBug, StoringOtherAudioFailsExactlyOnce) {
+  writer_bug = WriterBug::kStoresSilence;
+  EXPECT_TRUE(has_violation(run_workload(), Check::kExactlyOnce, "is not in the take"));
+}
+
+TEST_F(PlantedBug, AcknowledgingNothingFailsAllSaved) {
+  writer_bug = WriterBug::kNeverAcknowledges;
+  EXPECT_TRUE(has_violation(run_workload(), Check::kAllSaved, "never acknowledged"));
+}
+
+TEST_F(PlantedBug, RefusingRoomsOnAnIdleClusterFailsAdmission) {
+  workload.cluster.mixers = 1;
+  workload::RoomGroup latecomers = rooms;
+  latecomers.name = "latecomers";
+  latecomers.start_s = {4, 4};
+  workload.rooms.push_back(latecomers);
+  writer_bug = WriterBug::kRefusesRooms;
+  EXPECT_TRUE(has_violation(run_workload(), Check::kAdmission, "was refused"));
+}
+
+}  // namespace
+}  // namespace cuckoo::checker
