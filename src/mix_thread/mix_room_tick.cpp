@@ -45,6 +45,7 @@ size_t MixRoom::prepare_mix(Time now, std::span<mixing::MemberJob, kMaxSeats> jo
   const auto skipped_tick_count =
       static_cast<Tick>(lateness > kMaxMixLateness ? lateness / kFrameDuration : 0);
   next_tick_ += skipped_tick_count;
+  if (ownership_.is_primary()) ownership_.review_own_reach(now, evidence_);
 
   const Stamp stamp = view_->timeline.get_stamp(next_tick_);
   if (stamp.is_recorded() &&

@@ -59,10 +59,7 @@ void MixRoom::record_client_state(Time arrival_time, MemberSession& session,
 
   ClientEvidence& evidence = evidence_[session.seat_index];
   evidence.record_packet(arrival_time, ownership_.to_room_time(arrival_time), packet);
-  if (packet.epoch < ownership_.get_epoch()) {
-    // The client has not heard of the current primary, so its health report is out of date.
-    evidence.handover_start.reset();
-  }
+  evidence.knows_primary = packet.epoch >= ownership_.get_epoch();
   if (!packet.announcements.empty() && packet.applied_sequence > view_->sequence) {
     context_.post_notice(Notice::Kind::kRelayedAnnouncements, room_id_, {}, packet.announcements);
   }

@@ -154,7 +154,7 @@ void MixThread::run_tasks(Time now) {
 
 void MixThread::send_heartbeats(Time now) {
   next_heartbeat_ = now + PeerTable::kHeartbeatInterval;
-  if (std::exchange(context_.has_unsent_epochs, false)) {
+  if (std::exchange(context_.has_urgent_beacons, false)) {
     for (MixRoom* room : rooms_) room->queue_beacons(now, false);
   }
   for (size_t index = ++heartbeat_count_ % kHeartbeatsPerBeacon; index < rooms_.size();

@@ -17,6 +17,7 @@ void transfer_batch(auto& wire, auto& batch) {
     wire.transfer(beacon.room_id, beacon.epoch);
     wire.transfer_time(beacon.room_time);
     wire.transfer_duration(beacon.deadline);
+    wire.transfer_flags(beacon.is_unheard);
   }
 }
 

@@ -15,11 +15,13 @@ struct RoomBeacon {
   protocol::Epoch epoch = 0;
   RoomTime room_time;
   Duration deadline{};
+  /// No member has lately confirmed that it hears the primary.
+  bool is_unheard = false;
 };
 
 struct BeaconBatch {
   uint8_t count = 0;
-  std::array<RoomBeacon, 40> beacons;
+  std::array<RoomBeacon, 38> beacons;
 };
 
 /// Exchanges heartbeats with the mix threads that share a room with this one.

@@ -22,7 +22,9 @@ void RoomOwnership::raise_epoch(Time now, protocol::Epoch epoch) {
   epoch_ = epoch;
   epoch_change_time_ = now;
   handover_time_.reset();
-  context_.has_unsent_epochs |= is_primary();
+  is_primary_unheard_ = false;
+  is_beacon_urgent_ = is_primary();
+  context_.has_urgent_beacons |= is_beacon_urgent_;
   context_.post_notice(Notice::Kind::kEpochChanged, room_id_);
 }
 
@@ -37,6 +39,7 @@ bool RoomOwnership::follow_beacon(Time arrival_time, const RoomBeacon& beacon,
                                   const RoomView& view) {
   follow_epoch(arrival_time, beacon.epoch, view);
   if (beacon.epoch != epoch_ || is_primary()) return false;
+  is_primary_unheard_ = beacon.is_unheard;
   // Delay only makes the origin look later, so the origin moves later no faster than clocks drift.
   Time origin = arrival_time - beacon.room_time.time_since_epoch();
   if (last_beacon_)
@@ -50,10 +53,20 @@ void RoomOwnership::take_over(Time now) {
   raise_epoch(now, protocol::make_epoch(protocol::get_epoch_counter(epoch_) + 1, context_.own_id));
 }
 
+void RoomOwnership::review_own_reach(Time now, std::span<const ClientEvidence> clients) {
+  const bool is_unheard = std::ranges::none_of(clients, [now](const ClientEvidence& client) {
+    return client.is_streaming_at(now) && !client.alarm_start;
+  });
+  if (std::exchange(is_primary_unheard_, is_unheard) != is_unheard) {
+    context_.has_urgent_beacons = is_beacon_urgent_ = true;
+  }
+}
+
 std::optional<StandbyStatus> RoomOwnership::get_standby_status(Time now,
                                                                const RoomView& view) const {
   const uint32_t primary_id = protocol::get_primary_id(epoch_);
-  StandbyStatus status{.epoch_age = now - epoch_change_time_};
+  StandbyStatus status{.epoch_age = now - epoch_change_time_,
+                       .is_primary_unheard = is_primary_unheard_};
   // Clients do not follow a primary that a newer placement has dropped.
   status.primary_silence =
       has_mixer(view, primary_id) ? context_.peers.get_silence(now, primary_id) : 500ms;
@@ -90,14 +103,14 @@ bool RoomOwnership::review_evidence(Time now, const RoomView& view, protocol::He
 
 void RoomOwnership::queue_beacons(Time now, const RoomView& view, Duration deadline,
                                   bool is_periodic) {
-  if (!is_primary() || (!is_periodic && beacon_epoch_ == epoch_)) return;
+  if (!is_primary() || (!is_periodic && !is_beacon_urgent_)) return;
   bool is_queued = true;
   for (const RoomView::Mixer& mixer : view.mixers) {
-    is_queued &=
-        context_.peers.queue_beacon(mixer.id, {room_id_, epoch_, to_room_time(now), deadline});
+    is_queued &= context_.peers.queue_beacon(
+        mixer.id, {room_id_, epoch_, to_room_time(now), deadline, is_primary_unheard_});
   }
-  if (is_queued) beacon_epoch_ = epoch_;
-  context_.has_unsent_epochs |= beacon_epoch_ != epoch_;
+  is_beacon_urgent_ &= !is_queued;
+  context_.has_urgent_beacons |= is_beacon_urgent_;
 }
 
 }  // namespace cuckoo::mixer

@@ -35,12 +35,14 @@ class RoomOwnership {
   /// Returns true if the beacon is from the current primary, whose clock is then followed.
   bool follow_beacon(Time arrival_time, const RoomBeacon& beacon, const RoomView& view);
   void take_over(Time now);
+  /// Called by the primary every tick.
+  void review_own_reach(Time now, std::span<const ClientEvidence> clients);
 
   /// Runs a standby's takeover rules. Returns true if they must run again soon.
   bool review_evidence(Time now, const RoomView& view, protocol::Health health,
                        std::span<const ClientEvidence> clients);
 
-  /// Queues a beacon for each standby if the epoch is new, or if `is_periodic`.
+  /// Queues a beacon for each standby if there is news, or if `is_periodic`.
   void queue_beacons(Time now, const RoomView& view, Duration deadline, bool is_periodic);
 
  private:
@@ -50,7 +52,8 @@ class RoomOwnership {
   ThreadContext& context_;
   const RoomId room_id_;
   protocol::Epoch epoch_ = 0;
-  protocol::Epoch beacon_epoch_ = 0;
+  bool is_beacon_urgent_ = false;
+  bool is_primary_unheard_ = false;
   Time clock_origin_;
   Time epoch_change_time_;
   std::optional<Time> last_beacon_;

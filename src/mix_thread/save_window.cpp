@@ -28,6 +28,12 @@ void SaveWindow::mark_saved(uint32_t serial) {
   if (!contains(serial)) return;
   pending_count_ -= is_pending(serial);
   accepted_[serial % kSize] = saved_[serial % kSize] = true;
+  if (serial >= saved_run_end_) {
+    constexpr int kMaxRunLength = 64;
+    saved_run_length_ =
+        serial == saved_run_end_ ? std::min(saved_run_length_ + 1, kMaxRunLength) : 1;
+    saved_run_end_ = serial + 1;
+  }
   advance_ends();
 }
 
@@ -46,7 +52,7 @@ void SaveWindow::advance_ends() {
 }
 
 protocol::SaveProgress SaveWindow::get_progress() const {
-  protocol::SaveProgress progress{saved_end_, accepted_end_};
+  protocol::SaveProgress progress{saved_end_, accepted_end_, 0, saved_run_end_, saved_run_length_};
   for (uint32_t bit = 1; bit < 64 && accepted_end_ + bit <= highest_accepted_; ++bit) {
     progress.accepted_mask |= static_cast<uint64_t>(accepted_[(accepted_end_ + bit) % kSize])
                               << bit;

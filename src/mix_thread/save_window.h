@@ -41,6 +41,8 @@ class SaveWindow {
   uint32_t accepted_end_ = 0;
   uint32_t highest_accepted_ = 0;
   uint32_t pending_count_ = 0;
+  uint32_t saved_run_end_ = 0;
+  uint8_t saved_run_length_ = 0;
   /// Indexed by serial modulo kSize.
   std::bitset<kSize> accepted_;
   std::bitset<kSize> saved_;

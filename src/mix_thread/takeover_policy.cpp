@@ -13,13 +13,13 @@ constexpr Duration kHeartbeatTimeout = 45ms;
 constexpr Duration kMaxFreshSilence = 400ms;
 constexpr Duration kStreamTimeout = 70ms;
 /// An alarm that arrives this late was held up by the client's own link, and counts only if it
-/// outlasts that link's recovery.
+/// outlasts that link's recovery by a round trip and this margin.
 constexpr Duration kMaxAlarmDelay = 80ms;
-constexpr Duration kLinkRecoveryTime = 500ms;
+constexpr Duration kLinkRecoveryMargin = 60ms;
 /// With live heartbeats, an alarm must last as long as the 300 ms gap allows at its round trip.
 constexpr Duration kAlarmAndRoundTripBudget = 150ms;
-/// Alarms that an earlier primary caused end within this time of a takeover.
-constexpr Duration kAlarmWithdrawalTime = 250ms;
+/// After this long, an alarm counts against a new primary even if the client has not heard of it.
+constexpr Duration kNewPrimaryGrace = 3s;
 constexpr Duration kSecondRankDelay = 40ms;
 /// Longer than the stalls of a usable link.
 constexpr Duration kLoneAlarmDuration = 10s;
@@ -41,7 +41,8 @@ void ClientEvidence::record_packet(Time arrival_time, RoomTime room_time,
   } else if (!alarm_start || was_interrupted || alarm_time != *packet.alarm_time) {
     alarm_time = *packet.alarm_time;
     alarm_start =
-        arrival_time + (room_time - alarm_time > kMaxAlarmDelay ? kLinkRecoveryTime : Duration());
+        arrival_time +
+        (room_time - alarm_time > kMaxAlarmDelay ? round_trip + kLinkRecoveryMargin : Duration());
   }
 
   primary_health = packet.primary_health;
@@ -50,6 +51,10 @@ void ClientEvidence::record_packet(Time arrival_time, RoomTime room_time,
   } else if (!handover_start) {
     handover_start = arrival_time;
   }
+}
+
+bool ClientEvidence::is_streaming_at(Time now) const {
+  return is_streaming && now - *last_heard <= kStreamTimeout;
 }
 
 TakeoverDecision decide_takeover(Time now, const StandbyStatus& standby,
@@ -66,10 +71,10 @@ TakeoverDecision decide_takeover(Time now, const StandbyStatus& standby,
   for (const ClientEvidence& client : clients) {
     if (!client.last_heard || now - *client.last_heard > kConnectionTimeout) continue;
     ++connected_count;
-    if (!client.is_streaming || now - *client.last_heard > kStreamTimeout) continue;
+    if (!client.is_streaming_at(now)) continue;
     ++streaming_count;
     proven_silence = std::max(proven_silence, standby.primary_silence - (now - *client.last_heard));
-    if (client.alarm_start) {
+    if (client.alarm_start && (client.knows_primary || standby.epoch_age > kNewPrimaryGrace)) {
       // The client withdraws an alarm at once, so it stands until the next packet is due.
       const Duration alarm =
           std::min(now, *client.last_heard + kFrameDuration) - *client.alarm_start;
@@ -77,7 +82,7 @@ TakeoverDecision decide_takeover(Time now, const StandbyStatus& standby,
       alarm_count +=
           alarm >= rank_delay + std::max(Duration(), kAlarmAndRoundTripBudget - client.round_trip);
     }
-    if (client.handover_start && client.primary_health < standby.health) {
+    if (client.handover_start && client.knows_primary && client.primary_health < standby.health) {
       ++handover_count;
       longest_handover = std::max(longest_handover, now - *client.handover_start);
     }
@@ -89,11 +94,12 @@ TakeoverDecision decide_takeover(Time now, const StandbyStatus& standby,
   const bool has_just_fallen_silent =
       is_silent &&
       standby.primary_silence < std::min(kMaxFreshSilence, standby.epoch_age + kFrameDuration);
+  // Members that have just vanished still count as connected, and can hide a majority.
   const bool has_majority =
-      alarm_count * 2 > connected_count && standby.epoch_age > kAlarmWithdrawalTime;
+      alarm_count * 2 > connected_count || (alarm_count > 0 && standby.is_primary_unheard);
   if (has_just_fallen_silent ||
       (has_majority &&
-       (alarm_count >= 2 || is_silent || longest_alarm > kLoneAlarmDuration + rank_delay))) {
+       (connected_count >= 2 || is_silent || longest_alarm > kLoneAlarmDuration + rank_delay))) {
     return TakeoverDecision::kTakeOver;
   }
   const bool is_handover_due =

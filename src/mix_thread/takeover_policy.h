@@ -11,7 +11,11 @@ struct ClientEvidence {
   /// `room_time` is the packet's arrival by the room clock.
   void record_packet(Time arrival_time, RoomTime room_time, const protocol::UplinkPacket& packet);
 
+  [[nodiscard]] bool is_streaming_at(Time now) const;
+
   std::optional<Time> last_heard;
+  /// False while the client's reports are about an earlier primary.
+  bool knows_primary = true;
   bool is_streaming = false;
   Duration round_trip{};
   /// While the client is alarmed: from when that counts against the primary.
@@ -30,6 +34,8 @@ struct StandbyStatus {
   size_t member_count = 0;
   /// Since this standby learned of the current primary.
   Duration epoch_age{};
+  /// The primary's own report that no member hears it.
+  bool is_primary_unheard = false;
 };
 
 enum class TakeoverDecision {

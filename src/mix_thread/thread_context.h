@@ -80,8 +80,8 @@ struct ThreadContext {
   SpscQueue<FrameToSave> frames_to_save;
   SpscQueue<Notice> notices;
   ThreadCounters counters;
-  /// A room has become primary and not yet told its standbys.
-  bool has_unsent_epochs = false;
+  /// A room has news for its standbys.
+  bool has_urgent_beacons = false;
 };
 
 }  // namespace cuckoo::mixer

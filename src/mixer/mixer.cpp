@@ -91,6 +91,11 @@ class MixerNode final : public Mixer {
         return room.join_member(request);
       });
     });
+    transport.set_handler<pb::ConsentRequest>([this](const pb::ConsentRequest& request) {
+      return call_room<pb::Empty>(request.room_id(), [&](RoomController& room) {
+        return make_ready_future(room.give_consent(request));
+      });
+    });
     transport.set_handler<pb::RoomStatusRequest>([this](const pb::RoomStatusRequest& request) {
       return call_room<pb::RoomStatus>(request.room_id(), [](const RoomController& room) {
         return make_ready_future(room.get_status());

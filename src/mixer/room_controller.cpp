@@ -5,6 +5,7 @@
 namespace cuckoo::mixer {
 namespace {
 constexpr Duration kSyncTimeout = 500ms;
+constexpr Duration kConsentTimeout = 60ms;
 }  // namespace
 
 RoomController::RoomController(MixerContext& context, ThreadHandle& thread,
@@ -233,6 +234,32 @@ void RoomController::on_record_changed(const pb::Placement& previous_placement) 
 void RoomController::on_replaced(const pb::Placement& placement) {
   set_epoch(placement.epoch());
   if (!is_primary() && !is_listed(placement)) remove_room();
+}
+
+Future<bool> RoomController::request_consent(const pb::RoomState& state) {
+  pb::ConsentRequest request;
+  request.set_room_id(state.room_id());
+  request.set_epoch(state.placement().epoch());
+  request.set_sequence(state.sequence());
+  std::vector<Future<Result<pb::Empty>>> replies;
+  for (const pb::MixerEndpoint& endpoint : state.placement().mixers()) {
+    if (endpoint.id() == get_own_id()) continue;
+    const pb::NodeRecord* node = context_.directory.find_node(endpoint.node_id());
+    if (node == nullptr) co_return false;
+    replies.push_back(context_.environment.transport.call<pb::Empty>(node->rpc_address(), request,
+                                                                     kConsentTimeout));
+  }
+  for (auto& reply : replies) {
+    const Result<pb::Empty> consent = co_await reply;
+    if (!consent) co_return false;
+  }
+  co_return true;
+}
+
+Result<pb::Empty> RoomController::give_consent(const pb::ConsentRequest& request) {
+  if (request.epoch() < epoch_) return Error{ErrorCode::kConflict, "the room has a newer primary"};
+  log_->fix_positions(request.sequence());
+  return pb::Empty();
 }
 
 void RoomController::sync_standbys() {

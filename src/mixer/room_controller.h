@@ -30,6 +30,7 @@ class RoomController final : public RoomLog::Owner,
   /// Time since the oldest stopped, unfinished take ended; 0 if there is none.
   [[nodiscard]] Duration get_unfinished_take_age() const;
   void receive_sync(pb::SyncRoomRequest request);
+  Result<pb::Empty> give_consent(const pb::ConsentRequest& request);
   void receive_notice(const Notice& notice);
   void remove_room();
 
@@ -47,12 +48,14 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] RoomTime get_room_time() const override;
   [[nodiscard]] bool may_claim(const pb::Placement& placement) const override;
   pb::Placement plan_claim(const pb::RoomState& state) override;
+  Future<bool> request_consent(const pb::RoomState& state) override;
+  [[nodiscard]] bool is_listed(const pb::Placement& placement) const override;
   void on_record_changed(const pb::Placement& previous_placement) override;
   void on_replaced(const pb::Placement& placement) override;
   void on_record_lost() override { remove_room(); }
 
   [[nodiscard]] uint32_t get_own_id() const { return room_.get_thread().get_endpoint().id(); }
-  [[nodiscard]] bool is_listed(const pb::Placement& placement) const;
+
   [[nodiscard]] bool has_connected_member() const;
   RoomLog::Proposal limit_rate(RoomLog::Proposal proposal, TokenBucket& limit);
   void set_epoch(protocol::Epoch epoch);

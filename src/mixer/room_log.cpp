@@ -91,21 +91,40 @@ void RoomLog::append_claim(pb::RoomRecord& draft) {
   if (draft.state().placement().epoch() == owner_->get_primary_epoch()) return;
   pb::RoomEvent event = make_mixer_event(pb::COMMAND_PLACE);
   *event.mutable_placement() = owner_->plan_claim(draft.state());
+  draft.set_fixed_sequence(std::max(record_.state().sequence(), fixed_sequence_));
   append_to_draft(draft, event);
 }
 
 pb::RoomRecord RoomLog::reschedule_events(const pb::RoomRecord& draft) const {
+  if (!get_notice_period(draft)) return draft;
   pb::RoomRecord rescheduled = record_;
+  rescheduled.set_fixed_sequence(draft.fixed_sequence());
   for (pb::RoomEvent event : draft.recent_events()) {
-    if (event.sequence() > record_.state().sequence()) append_to_draft(rescheduled, event);
+    if (event.sequence() <= record_.state().sequence()) continue;
+    if (event.sequence() > fixed_sequence_) {
+      schedule_event(rescheduled.state(), get_earliest_tick(), event);
+    }
+    append_event(rescheduled, event);
   }
   return rescheduled;
+}
+
+void RoomLog::fix_inherited_positions(const pb::RoomRecord& stored) {
+  const uint32_t known_sequence = record_.state().sequence();
+  const auto drops_this_mixer = [&](const pb::RoomEvent& event) {
+    return event.sequence() > known_sequence && event.has_placement() &&
+           !owner_->is_listed(event.placement());
+  };
+  const bool was_always_asked = owner_->is_listed(record_.state().placement()) &&
+                                find_recent_event(stored, known_sequence + 1) != nullptr &&
+                                std::ranges::none_of(stored.recent_events(), drops_this_mixer);
+  fix_positions(was_always_asked ? stored.fixed_sequence() : stored.state().sequence());
 }
 
 std::optional<Duration> RoomLog::get_notice_period(const pb::RoomRecord& draft) const {
   for (const pb::RoomEvent& event : draft.recent_events()) {
     const Tick tick = std::max(event.segment().start_tick(), event.member().first_tick());
-    if (event.sequence() > record_.state().sequence() && tick != 0)
+    if (event.sequence() > std::max(record_.state().sequence(), fixed_sequence_) && tick != 0)
       return get_tick_start(tick) - owner_->get_room_time();
   }
   return std::nullopt;
@@ -148,16 +167,17 @@ Future<Result<pb::RoomRecord>> RoomLog::load_draft() {
     co_return make_not_primary_error();
   }
   revision_ = entry->revision;
-  // Events that this mixer wrote after its claim, and did not announce, are known to nobody.
-  if (is_own && is_claimed()) co_return reschedule_events(stored);
-  if (stored.state().placement().epoch() <= owner_->get_primary_epoch()) co_return stored;
+  if (stored.state().placement().epoch() <= owner_->get_primary_epoch()) {
+    if (!is_own) fix_inherited_positions(stored);
+    co_return reschedule_events(stored);
+  }
   owner_->on_replaced(stored.state().placement());
   co_return make_not_primary_error();
 }
 
 Future<> RoomLog::write_batch(pb::RoomRecord draft, bool must_write) {
   std::vector<Request> batch;
-  // A claim is written alone: the positions that it inherits must not be rescheduled.
+  // A claim is written alone, because the record that it inherits may be too far ahead to replay.
   const bool is_claim = !is_claimed();
   append_claim(draft);
   for (; !is_claim && !requests_.empty() &&
@@ -198,8 +218,15 @@ Future<Status> RoomLog::confirm_revision() {
   co_return Error{ErrorCode::kConflict, "another mixer has written the room's record"};
 }
 
+Future<bool> RoomLog::prepare_announcement(const pb::RoomRecord& draft, Duration notice_period) {
+  if (notice_period > kMaxNoticePeriod) {
+    co_await environment_.scheduler.sleep_for(notice_period - kMaxNoticePeriod);
+  }
+  if (owner_ == nullptr || draft.fixed_sequence() == draft.state().sequence()) co_return true;
+  co_return co_await owner_->request_consent(draft.state());
+}
+
 Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
-  const bool is_claim = draft.state().placement().epoch() != record_.state().placement().epoch();
   bool has_moved_earlier = false;
   for (bool has_committed = false;; has_committed = true) {
     const metadata::Transaction transaction{.conditions = {{key_, *revision_}},
@@ -213,18 +240,23 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
     is_established_ = true;
     commit_latency_ = environment_.scheduler.now() - start;
 
-    const Duration notice_period = get_notice_period(draft).value_or(kNoticePeriod);
-    // After a slow spell, writing an earlier position is quicker than waiting for this one.
-    const bool is_far_ahead = notice_period > 1s + commit_latency_;
-    if ((notice_period < kMinNoticePeriod ||
-         (is_far_ahead && !std::exchange(has_moved_earlier, true))) &&
-        !is_claim) {
-      draft = reschedule_events(draft);
-      continue;
+    if (const std::optional<Duration> notice_period = get_notice_period(draft)) {
+      // After a slow spell, writing an earlier position is quicker than waiting for this one.
+      const bool is_far_ahead = *notice_period > 1s + commit_latency_;
+      if (*notice_period < kMinNoticePeriod ||
+          (is_far_ahead && !std::exchange(has_moved_earlier, true))) {
+        draft = reschedule_events(draft);
+        continue;
+      }
+      const bool may_announce = co_await prepare_announcement(draft, *notice_period);
+      if (owner_ == nullptr) break;
+      // This mixer may have been paused while it waited.
+      if (!may_announce || get_notice_period(draft).value_or(kNoticePeriod) < kMinNoticePeriod) {
+        if (!may_announce) draft.set_fixed_sequence(draft.state().sequence());
+        draft = reschedule_events(draft);
+        continue;
+      }
     }
-    if (notice_period > kMaxNoticePeriod)
-      co_await environment_.scheduler.sleep_for(notice_period - kMaxNoticePeriod);
-    if (owner_ == nullptr) break;
     adopt_record(std::move(draft));
     co_return Status();
   }

@@ -14,6 +14,10 @@ inline Error make_not_primary_error() {
 
 /// A mixer's copy of a room's record. On the primary it orders proposals through etcd: nothing is
 /// announced before it has committed, and no announced position ever moves.
+///
+/// A primary announces a position only after all standbys have consented, or after it has recorded
+/// that they did not. So a successor can tell which committed events nobody has heard of, and gives
+/// those a new position with the full notice period.
 class RoomLog : public std::enable_shared_from_this<RoomLog> {
  public:
   /// Not called after close().
@@ -27,6 +31,9 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
     [[nodiscard]] virtual bool may_claim(const pb::Placement& placement) const = 0;
     /// Returns the placement with which this mixer claims a record in `state`.
     virtual pb::Placement plan_claim(const pb::RoomState& state) = 0;
+    /// Resolves quickly, with true if every standby of `state` consents to announcing its events.
+    virtual Future<bool> request_consent(const pb::RoomState& state) = 0;
+    [[nodiscard]] virtual bool is_listed(const pb::Placement& placement) const = 0;
     virtual void on_record_changed(const pb::Placement& previous_placement) = 0;
     /// Another mixer has claimed the record with a higher epoch.
     virtual void on_replaced(const pb::Placement& placement) = 0;
@@ -48,6 +55,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   Future<Status> delete_record();
   /// Takes over a record that has been announced elsewhere, if it is newer.
   void adopt_record(pb::RoomRecord record);
+  /// This mixer will not move the positions of events up to `sequence`.
+  void fix_positions(uint32_t sequence) { fixed_sequence_ = std::max(fixed_sequence_, sequence); }
   void close();
 
   [[nodiscard]] const pb::RoomRecord& get_record() const { return record_; }
@@ -73,12 +82,14 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   [[nodiscard]] std::optional<Duration> get_notice_period(const pb::RoomRecord& draft) const;
   [[nodiscard]] pb::RoomRecord reschedule_events(const pb::RoomRecord& draft) const;
   void append_to_draft(pb::RoomRecord& draft, pb::RoomEvent& event) const;
+  void fix_inherited_positions(const pb::RoomRecord& stored);
   void append_claim(pb::RoomRecord& draft);
   Detached run_writer();
   Future<Result<pb::RoomRecord>> load_draft();
   Future<> write_batch(pb::RoomRecord draft, bool must_write);
   /// Keeps a primary that has been replaced unawares from rejecting a request on stale state.
   Future<Status> confirm_revision();
+  Future<bool> prepare_announcement(const pb::RoomRecord& draft, Duration notice_period);
   Future<Status> commit_and_announce(pb::RoomRecord draft);
   void fail_requests(const Error& error);
 
@@ -92,6 +103,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   /// False from establish() until a write is known to have committed.
   bool is_established_ = true;
   bool is_writing_ = false;
+  /// Another mixer may have announced the events up to this one.
+  uint32_t fixed_sequence_ = 0;
   Duration commit_latency_{};
   std::deque<Request> requests_;
 };

@@ -57,7 +57,8 @@ void transfer_downlink(auto& wire, auto& packet) {
   wire.transfer_duration(packet.hold_time);
   wire.transfer_time(packet.room_time);
   auto& progress = packet.save_progress;
-  wire.transfer(progress.saved_end, progress.accepted_end, progress.accepted_mask);
+  wire.transfer(progress.saved_end, progress.accepted_end, progress.accepted_mask,
+                progress.saved_run_end, progress.saved_run_length);
   transfer_presence(wire, packet.path_token);
   if (packet.path_token) wire.transfer(*packet.path_token);
   wire.transfer_bytes(packet.announcements);

@@ -89,6 +89,9 @@ struct SaveProgress {
   uint32_t accepted_end = 0;
   /// Bit i: the mixer holds serial accepted_end + i.
   uint64_t accepted_mask = 0;
+  /// The newest run of saved serials, which can lie past a backlog.
+  uint32_t saved_run_end = 0;
+  uint8_t saved_run_length = 0;
 };
 
 struct DownlinkPacket {

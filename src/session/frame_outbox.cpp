@@ -43,28 +43,32 @@ void FrameOutbox::append_missing_frames(Time now, Time sent_before,
   for (uint32_t serial = std::max(progress.accepted_end, first_serial); serial < end; ++serial) {
     StoredFrame& frame = unsaved_[serial - first_serial];
     const bool is_accepted = (progress.accepted_mask >> (serial - progress.accepted_end) & 1) != 0;
-    if (is_accepted || frame.last_sent >= sent_before) continue;
+    if (is_accepted || frame.is_saved || frame.last_sent >= sent_before) continue;
     if (!append_frame(frame, packet, byte_budget)) return;
     frame.last_sent = now;
   }
 }
 
-Stamp FrameOutbox::pop_oldest_frame() {
-  const Stamp stamp = unsaved_.front().stamp;
-  unsaved_.pop_front();
-  return stamp;
+void FrameOutbox::mark_saved(uint32_t begin_serial, uint32_t end_serial) {
+  for (uint32_t serial = std::max(begin_serial, get_first_unsaved_serial());
+       serial < std::min(end_serial, next_serial_); ++serial) {
+    StoredFrame& frame = unsaved_[serial - get_first_unsaved_serial()];
+    if (!std::exchange(frame.is_saved, true)) observer_.on_frame_saved(frame.stamp);
+  }
 }
 
-void FrameOutbox::confirm_saved(uint32_t saved_end) {
-  while (!unsaved_.empty() && unsaved_.front().serial < saved_end) {
-    observer_.on_frame_saved(pop_oldest_frame());
-  }
+void FrameOutbox::confirm_saved(const protocol::SaveProgress& progress) {
+  mark_saved(0, progress.saved_end);
+  mark_saved(progress.saved_run_end - progress.saved_run_length, progress.saved_run_end);
+  while (!unsaved_.empty() && unsaved_.front().is_saved) unsaved_.pop_front();
 }
 
 void FrameOutbox::abandon_unwritable(const pb::RoomState& state) {
   while (!unsaved_.empty() &&
          !protocol::is_take_writable(state, unsaved_.front().stamp.take_number)) {
-    observer_.on_frame_abandoned(pop_oldest_frame());
+    const StoredFrame frame = std::move(unsaved_.front());
+    unsaved_.pop_front();
+    if (!frame.is_saved) observer_.on_frame_abandoned(frame.stamp);
   }
 }
 

@@ -25,7 +25,7 @@ class FrameOutbox {
   void append_missing_frames(Time now, Time sent_before, const protocol::SaveProgress& progress,
                              protocol::UplinkPacket& packet, size_t& byte_budget);
 
-  void confirm_saved(uint32_t saved_end);
+  void confirm_saved(const protocol::SaveProgress& progress);
   /// Drops the oldest frames as long as `state` does not list their take as writable.
   void abandon_unwritable(const pb::RoomState& state);
 
@@ -39,12 +39,14 @@ class FrameOutbox {
     Tick tick = 0;
     Stamp stamp;
     Time last_sent;
+    /// Reported as saved, but kept until all earlier frames are.
+    bool is_saved = false;
     std::vector<uint8_t> payload;
   };
 
   static bool append_frame(const StoredFrame& frame, protocol::UplinkPacket& packet,
                            size_t& byte_budget);
-  Stamp pop_oldest_frame();
+  void mark_saved(uint32_t begin_serial, uint32_t end_serial);
 
   SessionObserver& observer_;
   uint32_t next_serial_ = 0;

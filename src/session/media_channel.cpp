@@ -18,6 +18,7 @@ constexpr Duration kKeepaliveRetryInterval = 250ms;
 constexpr Duration kCaptureTimeout = 100ms;
 /// A frame is submitted within this time of its tick, whatever the device's latency.
 constexpr Duration kMaxCaptureDelay = 1s;
+constexpr Duration kMaxLiveFrameAge = 500ms;
 constexpr Tick kMaxResendTicks = 3;
 
 }  // namespace
@@ -140,7 +141,7 @@ void MediaChannel::receive_datagram(Time now, const SocketAddress& source, ByteS
     if (!reception) continue;
     const protocol::DownlinkPacket& packet = reception->packet;
     if (packet.epoch > epoch_) update_epoch(now);
-    outbox_.confirm_saved(packet.save_progress.saved_end);
+    outbox_.confirm_saved(packet.save_progress);
     if (is_primary(link) && packet.epoch == epoch_) {
       if (reception->clock_sample) record_clock_sample(*reception->clock_sample);
       if (reception->clock_sample || now < first_acknowledgement_due_) record_acknowledgement(now);
@@ -161,6 +162,7 @@ void MediaChannel::record_clock_sample(const ClockSample& sample) {
   // Follows a shorter path at once and a longer one slowly, so that a stall barely moves it.
   round_trip_ =
       last_clock_sample_ ? std::min<Duration>(round_trip, round_trip_ + 200us) : round_trip;
+  mean_round_trip_ += (round_trip - mean_round_trip_) / (last_clock_sample_ ? 50 : 1);
   last_clock_sample_ = sample;
   observer_.on_clock_sample(sample);
 }
@@ -236,6 +238,9 @@ bool MediaChannel::send_frame(Time now, const CapturedFrame& frame) {
   min_capture_stamp_ = {frame.stamp.segment, frame.stamp.frame_index + 1};
   last_capture_ = now;
   outbox_.add_frame(now, frame);
+  // An app that wakes from a suspension hands over seconds of frames at once. They are too late
+  // for the mix, and are saved at the resend pace.
+  if (estimate_room_time(now - kMaxLiveFrameAge) > get_tick_end(frame.tick)) return true;
   const size_t frame_count = uplink_repeats_.is_repeating(now) ? 2 : 1;
   for (MixerLink& link : links_) {
     if (is_streaming_to(link))
@@ -317,7 +322,7 @@ void MediaChannel::send_packet(Time now, MixerLink& link, const PacketContent& c
   if (content.requires_frames && packet.frame_count == 0) return;
 
   if (last_clock_sample_ && link.take_report_turn(now)) {
-    packet.report = {round_trip_, audio_report_.playout_delay, audio_report_.drift_ppm,
+    packet.report = {mean_round_trip_, audio_report_.playout_delay, audio_report_.drift_ppm,
                      audio_report_.concealed_frame_count};
   }
   for (const auto& frame : std::span(packet.frames).first(packet.frame_count)) {

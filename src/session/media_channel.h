@@ -88,6 +88,7 @@ class MediaChannel {
   Time first_acknowledgement_due_;
   std::optional<ClockSample> last_clock_sample_;
   Duration round_trip_{};
+  Duration mean_round_trip_{};
   std::optional<RoomTime> alarm_time_;
 
   FrameOutbox outbox_;

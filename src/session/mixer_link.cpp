@@ -52,6 +52,7 @@ void MixerLink::send_hello(Time now) {
   protocol::DatagramBuffer buffer;
   socket_->send_datagram(addresses_.front(), protocol::write_hello(hello_, member_key_, buffer));
   last_hello_sent_ = now;
+  has_returned_cookie_ = hello_.cookie != protocol::Nonce();
 }
 
 bool MixerLink::receive_welcome(Time now, const SocketAddress& source,
@@ -60,7 +61,10 @@ bool MixerLink::receive_welcome(Time now, const SocketAddress& source,
   const auto answering_address = std::ranges::find(addresses_, source);
   if (answering_address != addresses_.end()) std::iter_swap(addresses_.begin(), answering_address);
   if (welcome.session_id == 0) {
-    if (std::exchange(hello_.cookie, welcome.cookie) != welcome.cookie) send_hello(now);
+    if (std::exchange(hello_.cookie, welcome.cookie) == welcome.cookie) return false;
+    // The path works again. An open session gets one interval to prove that it does too.
+    last_hello_sent_ = now;
+    if (!is_open()) send_hello(now);
     return false;
   }
   if (welcome.cookie != hello_.cookie) return false;
@@ -90,7 +94,7 @@ std::optional<MixerLink::Reception> MixerLink::receive_downlink(Time now, ByteSp
 
   last_received_ = now;
   // Once the cookie is returned the mixer may replace this session, so that handshake must finish.
-  if (hello_.cookie == protocol::Nonce()) is_handshaking_ = false;
+  if (!has_returned_cookie_) is_handshaking_ = false;
   Reception reception{*packet};
   if (header->counter != replay_window_.get_highest_counter()) return reception;
 

@@ -67,6 +67,7 @@ class MixerLink {
   protocol::Key member_key_;
   protocol::Hello hello_;
   bool is_handshaking_ = false;
+  bool has_returned_cookie_ = false;
   int hello_count_ = 0;
   Time last_hello_sent_;
 

@@ -277,7 +277,7 @@ class Client:
     def receive_downlink(self, link: MixerLink, body: Reader) -> None:
         link.heard_at = time.monotonic()
         epoch, link.health, link.sequence, counter, hold_us, room_ns = body.read_fields("QBIIiq")
-        saved_end, link.accepted_end, link.accepted_mask, flags = body.read_fields("IIQB")
+        saved_end, link.accepted_end, link.accepted_mask, flags = body.read_fields("IIQ5xB")
         link.path_token = body.read_fields("Q")[0] if flags & 1 else None
         self.saved_end = max(self.saved_end, saved_end)
         if epoch > self.epoch and epoch % 2**32 in self.links:
