@@ -10,6 +10,8 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
                     -fno-semantic-interposition)
 # GCC 12 reports -Wrestrict falsely for std::string concatenation (GCC bug 105329).
 add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
+# Clang 19 reports a deprecated call inside std::stable_sort of libstdc++ 12.
+add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
 
 set(CUCKOO_SANITIZERS "" CACHE STRING "Value for -fsanitize=, such as address,undefined")
 if(CUCKOO_SANITIZERS)
