@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "common/scheduler.h"
@@ -27,8 +28,11 @@ class MemberSelector {
     const Time deadline = scheduler_.now() + KeyValueStore::kTimeout;
     while (true) {
       monitor_next_operation();
-      Result<T> reply =
-          co_await make_abortable(send_request(member_index_, deadline - scheduler_.now()));
+      const Time start = scheduler_.now();
+      Duration& attempt_timeout = attempt_timeouts_[static_cast<size_t>(idempotency)];
+      Result<T> reply = co_await make_abortable(
+          send_request(member_index_, std::min(attempt_timeout, deadline - start)));
+      attempt_timeout = std::max(kMinAttemptTimeout, 3 * (scheduler_.now() - start));
 
       const bool is_unknown = reply.has_error(ErrorCode::kUnknownOutcome);
       if (!is_unknown && !reply.has_error(ErrorCode::kUnavailable)) co_return reply;
@@ -61,6 +65,8 @@ class MemberSelector {
   [[nodiscard]] size_t get_member_index() const { return member_index_; }
 
  private:
+  static constexpr Duration kMinAttemptTimeout = 500ms;
+
   struct Probe {
     /// Operations that began before a failed probe of their member are lost or in TCP backoff.
     uint64_t last_lost_operation_id = 0;
@@ -81,6 +87,9 @@ class MemberSelector {
   /// Each function fails one operation that waits for the current member.
   std::map<uint64_t, std::function<void()>> abort_functions_;
   uint64_t operation_count_ = 0;
+  /// By Idempotency. etcd silently drops a request when its leader changes, so the timeout is short
+  /// unless requests have lately been slow.
+  std::array<Duration, 2> attempt_timeouts_{kMinAttemptTimeout, kMinAttemptTimeout};
 };
 
 }  // namespace cuckoo::metadata

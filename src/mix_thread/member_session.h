@@ -26,6 +26,8 @@ struct MemberSession {
   MixRoom* room = nullptr;
   size_t seat_index = 0;
   MemberLink link;
+  /// Another run of the app has the seat: nothing more is received or sent.
+  bool is_revoked = false;
 
   // From the client's newest packet.
   bool is_capturing = false;

@@ -23,6 +23,12 @@ void MixRoom::swap_view(Time now, std::shared_ptr<const RoomView>& view,
   for (const RoomView::Mixer& mixer : view_->mixers) context_.peers.release_peer(mixer.id);
   for (size_t index = 0; index < kMaxSeats; ++index) {
     if (view->seats[index].join_sequence == view_->seats[index].join_sequence) continue;
+    if (view->seats[index].member_id == view_->seats[index].member_id) {
+      // A relaunch. The frames that the previous run has sent are still mixed.
+      if (seats_[index].session) seats_[index].session->is_revoked = true;
+      seats_[index].settled_sequence = 0;
+      continue;
+    }
     swap_session(index, retired_sessions[index]);
     close_channel(seats_[index]);
     seats_[index] = {};
@@ -37,6 +43,10 @@ void MixRoom::swap_session(size_t seat_index, std::shared_ptr<MemberSession>& se
   if (session) {
     session->room = this;
     session->seat_index = seat_index;
+    if (const auto& previous = seats_[seat_index].session) {
+      session->live_frames = previous->live_frames;
+      session->is_capturing = previous->is_capturing;
+    }
   }
   seats_[seat_index].session.swap(session);
   if (!session) return;

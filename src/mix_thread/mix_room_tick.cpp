@@ -162,6 +162,7 @@ void MixRoom::append_sent_mix(const MemberSession& session, Tick tick,
 }
 
 void MixRoom::send_downlink(Time now, MemberSession& session, protocol::DownlinkPacket& packet) {
+  if (session.is_revoked) return;
   packet.epoch = ownership_.get_epoch();
   packet.health = ownership_.is_primary() ? health_as_primary_ : health_as_standby_;
   packet.sequence = view_->sequence;

@@ -107,7 +107,7 @@ void MixThread::receive_datagram(Time arrival_time, const SocketAddress& source,
 bool MixThread::receive_uplink(Time arrival_time, const SocketAddress& source, ByteSpan datagram) {
   const auto header = protocol::read_media_header(datagram);
   MemberSession* session = header ? find_session(header->session_id) : nullptr;
-  if (session == nullptr) return false;
+  if (session == nullptr || session->is_revoked) return false;
   protocol::DatagramBuffer buffer;
   const auto packet =
       session->link.receive_uplink(arrival_time, source, header->counter, datagram, buffer);

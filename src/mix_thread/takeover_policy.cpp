@@ -97,7 +97,10 @@ TakeoverDecision decide_takeover(Time now, const StandbyStatus& standby,
   // Members that have just vanished still count as connected, and can hide a majority.
   const bool has_majority =
       alarm_count * 2 > connected_count || (alarm_count > 0 && standby.is_primary_unheard);
-  if (has_just_fallen_silent ||
+  // A takeover would cut off the members who have no session here yet, so it needs more witnesses.
+  const bool has_witnesses =
+      connected_count >= standby.member_count || streaming_count * 2 > connected_count;
+  if ((has_just_fallen_silent && has_witnesses) ||
       (has_majority &&
        (connected_count >= 2 || is_silent || longest_alarm > kLoneAlarmDuration + rank_delay))) {
     return TakeoverDecision::kTakeOver;

@@ -17,6 +17,21 @@ constexpr Duration kMaxRoomAge = 365 * 24h;
 /// A recovered room's epoch passes takeovers that its clients saw but etcd did not.
 constexpr uint32_t kRecoveryEpochStep = 16;
 
+/// The wall clock is precise but may have jumped. A member's estimate, 0 if there is none, cannot
+/// have jumped but is as old as its request.
+RoomTime recover_room_time(const pb::RoomRecord& record, Duration member_estimate, WallTime now) {
+  constexpr Duration kMaxEstimateError = 100ms;
+  constexpr Duration kMaxEstimateAge = 5s;
+  Duration room_age = now - WallTime(record.clock_origin_unix_ms() * 1ms);
+  if (member_estimate > 0s && member_estimate < kMaxRoomAge &&
+      (room_age < member_estimate - kMaxEstimateError ||
+       room_age > member_estimate + kMaxEstimateAge)) {
+    room_age = member_estimate;
+  }
+  return std::max(RoomTime(std::clamp(room_age, kInitialRoomTime, kMaxRoomAge)),
+                  get_tick_start(record.state().segments().rbegin()->start_tick()) - 1s);
+}
+
 class MixerNode final : public Mixer {
  public:
   MixerNode(Environment environment, metadata::NodeDirectory& directory, MixerOptions options)
@@ -254,7 +269,6 @@ class MixerNode final : public Mixer {
   Future<Result<pb::RoomState>> recover_room(pb::RecoverRoomRequest request) {
     if (context_.is_draining || has_hung_thread() || !peers_.is_settled())
       co_return Error{ErrorCode::kNoCapacity, get_refusal_reason()};
-    const Time start = environment_.scheduler.now();
     const auto entry =
         co_await environment_.key_value_store.get(metadata::get_room_key(request.room_id()));
     if (!entry) co_return entry.error();
@@ -267,15 +281,8 @@ class MixerNode final : public Mixer {
     if (state.placement().epoch() != request.lost_epoch())
       co_return Error{ErrorCode::kConflict, "the room has a new primary already"};
 
-    // A member's estimate of the room clock is better than the wall clock, which may have jumped.
-    const Duration room_age =
-        request.room_time_ns() > 0 && Duration(request.room_time_ns()) < kMaxRoomAge
-            ? Duration(request.room_time_ns()) + (environment_.scheduler.now() - start)
-            : std::min<Duration>(kMaxRoomAge, environment_.scheduler.get_wall_time() -
-                                                  WallTime(record.clock_origin_unix_ms() * 1ms));
-    const RoomTime room_time =
-        std::max({RoomTime(room_age), RoomTime(kInitialRoomTime),
-                  get_tick_start(state.segments().rbegin()->start_tick()) - 1s});
+    const RoomTime room_time = recover_room_time(record, Duration(request.room_time_ns()),
+                                                 environment_.scheduler.get_wall_time());
     const auto thread_index =
         planner_.choose_recovery_thread(static_cast<int>(state.settings().seat_count()));
     const auto room = add_room(thread_index, record, room_time);

@@ -57,13 +57,21 @@ RoomLog::Proposal RoomController::limit_rate(RoomLog::Proposal proposal, TokenBu
 }
 
 Future<Result<pb::RoomEvent>> RoomController::apply_command(pb::RoomCommandRequest request) {
+  const auto self = shared_from_this();
+  const uint64_t command_id = request.command().id();
+  const auto rejection = std::ranges::find(rejections_, command_id, &Rejection::command_id);
+  if (rejection != rejections_.end()) co_return rejection->error;
+
   TokenBucket& limit =
       request.command().kind() <= pb::COMMAND_STOP ? playback_limit_ : setting_limit_;
-  return log_->propose(limit_rate(
-      [request = std::move(request)](const pb::RoomRecord& record) {
-        return decide_command(record, request);
-      },
-      limit));
+  auto proposal = limit_rate(
+      [request](const pb::RoomRecord& record) { return decide_command(record, request); }, limit);
+  Result<pb::RoomEvent> event = co_await log_->propose(std::move(proposal));
+  if (event.has_error(ErrorCode::kConflict)) {
+    if (rejections_.size() == protocol::kRecentEventCount) rejections_.erase(rejections_.begin());
+    rejections_.push_back({command_id, event.error()});
+  }
+  co_return event;
 }
 
 Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest request) {

@@ -44,6 +44,11 @@ class RoomController final : public RoomLog::Owner,
     Duration duration = 1h;
   };
 
+  struct Rejection {
+    uint64_t command_id = 0;
+    Error error;
+  };
+
   [[nodiscard]] std::optional<protocol::Epoch> get_primary_epoch() const override;
   [[nodiscard]] RoomTime get_room_time() const override;
   [[nodiscard]] bool may_claim(const pb::Placement& placement) const override;
@@ -93,6 +98,9 @@ class RoomController final : public RoomLog::Owner,
   TokenBucket playback_limit_{3, 10};
   TokenBucket setting_limit_{2, 16};
   TokenBucket join_limit_{2, 16};
+
+  /// Keeps a delayed copy of a rejected command from applying once the state has changed.
+  std::vector<Rejection> rejections_;
 
   /// By endpoint id: the sequence number that a standby has, or is being sent.
   std::map<uint32_t, uint32_t> synced_sequences_;
