@@ -71,6 +71,17 @@ TEST(TimeStretcherTest, PreservesThePitchAndPhaseOfATone) {
   }
 }
 
+TEST(TimeStretcherTest, RepeatsAPeriodWithoutAClickEvenBelowItsPitchRange) {
+  const auto tone = synthesize_tone(60, 3 * kFrameSamples, 0.5F);
+  TimeStretcher stretcher;
+  stretcher.stretch_frame(std::span(tone).first<kFrameSamples>(), 0);
+  const auto period = stretcher.repeat_period();
+  std::vector<float> extended = tone;
+  extended.insert(extended.begin() + kFrameSamples, period.begin(), period.end());
+  EXPECT_GE(period.size(), 300);
+  EXPECT_LT(measure_discontinuity(extended), 1e-4);
+}
+
 TEST(TimeStretcherTest, DoesNotShortenByLessThanAPitchPeriod) {
   const auto tone = synthesize_tone(100, 5 * kFrameSamples, 0.5F);
   EXPECT_EQ(stretch_stream(tone, -200).size(), tone.size());

@@ -16,6 +16,12 @@ constexpr float kMinShorteningCorrelation = 0.95F;
 /// Correlation given up to get one sample closer to the request.
 constexpr float kDistancePenalty = 0.1F / TimeStretcher::kMaxChangeSamples;
 
+/// 1 for equal signals, and less if they differ in shape or in level.
+float compute_similarity(std::span<const float> first, std::span<const float> second) {
+  const float energy = compute_dot_product(first, first) + compute_dot_product(second, second);
+  return 2 * compute_dot_product(first, second) / (energy + 1e-12F);
+}
+
 }  // namespace
 
 std::span<const float> TimeStretcher::stretch_frame(std::span<const float, kFrameSamples> frame,
@@ -34,6 +40,31 @@ std::span<const float> TimeStretcher::stretch_frame(std::span<const float, kFram
   return std::span(output_).first(shifted.size());
 }
 
+std::span<const float> TimeStretcher::repeat_period() {
+  constexpr int kMinPeriodSamples = kMaxChangeSamples / 2;
+  const auto get_tail = [&](int shift) { return get_window(shift - kMaxChangeSamples); };
+  int period = 0;
+  float best_similarity = -2;
+  for (int shift = kMinPeriodSamples; shift <= kMaxChangeSamples; ++shift) {
+    const float similarity = compute_similarity(get_tail(0), get_tail(shift));
+    if (similarity <= best_similarity) continue;
+    best_similarity = similarity;
+    period = shift;
+  }
+  std::ranges::copy(std::span(input_).last(period), output_.begin());
+
+  // Nothing unplayed is left to cross-fade with. Instead the mismatch before the splice is
+  // reflected about its last point and faded out, which keeps value and slope continuous.
+  const auto get_mismatch = [&](int age) {
+    return input_.rbegin()[age] - input_.rbegin()[age + period];
+  };
+  for (int i = 0; i < kMinPeriodSamples; ++i) {
+    const float gain = get_fade_gain(1 - static_cast<double>(i) / kMinPeriodSamples);
+    output_[i] += gain * (2 * get_mismatch(0) - get_mismatch(i + 1));
+  }
+  return std::span(output_).first(period);
+}
+
 std::span<const float> TimeStretcher::get_window(int change) const {
   return std::span(input_).subspan(kMaxChangeSamples - change, kCrossfadeSamples);
 }
@@ -46,14 +77,10 @@ int TimeStretcher::choose_change(int requested_change) const {
   const int lowest =
       target > 0 ? std::clamp(target, kMinChangeSamples, kMaxChangeSamples / 2) : target;
   const int highest = target > 0 ? kMaxChangeSamples : -kMinChangeSamples;
-  const auto current = get_window(0);
-  const float current_energy = compute_dot_product(current, current);
   int best_change = 0;
   float best_score = -2;
   for (int change = lowest; change <= highest; ++change) {
-    const auto candidate = get_window(change);
-    const float energy = current_energy + compute_dot_product(candidate, candidate);
-    const float correlation = 2 * compute_dot_product(current, candidate) / (energy + 1e-12F);
+    const float correlation = compute_similarity(get_window(0), get_window(change));
     const bool is_optional = target < 0 && target == requested_change;
     if (is_optional && correlation < kMinShorteningCorrelation) continue;
     const float score =

@@ -21,6 +21,9 @@ class TimeStretcher {
   std::span<const float> stretch_frame(std::span<const float, kFrameSamples> frame,
                                        int requested_change);
 
+  /// Returns the last pitch period once more, to be played before the next frame.
+  std::span<const float> repeat_period();
+
  private:
   [[nodiscard]] std::span<const float> get_window(int change) const;
   [[nodiscard]] int choose_change(int requested_change) const;

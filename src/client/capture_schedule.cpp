@@ -21,7 +21,8 @@ song_clock::SteeringInput make_steering_input(const Timing& timing, const Device
   const RoomTime room_time = timing.to_room_time(block.callback_time);
   return {.index = static_cast<double>(block.index),
           .clock_position = audio::to_samples(room_time.time_since_epoch()) + samples_until_sent,
-          .target_lead_samples = audio::to_samples(timing.lead)};
+          .target_lead_samples = audio::to_samples(timing.lead),
+          .deadline_samples = audio::to_samples(timing.deadline)};
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 namespace cuckoo::client {
 namespace {
 
-constexpr int kMinDownlinkSampleCount = 5;
+constexpr int kMinDownlinkSampleCount = 3;
 constexpr Tick kBudgetIntervalTicks = 8;
 /// A larger change of the clock estimate invalidates the delays measured against it.
 constexpr Duration kMaxClockCorrection = 10ms;
@@ -87,6 +87,7 @@ void Client::update_timing(const session::MixFrame& frame) {
   if (frame.tick % kBudgetIntervalTicks == 0 || downlink_.get_budget() == 0ns) {
     downlink_.update_budget(policy_);
   }
+  timing_.deadline = frame.next_deadline;
   timing_.playout_delay = frame.next_deadline + downlink_.get_budget();
   if (options_.uses_lead) {
     // Until the mixer has measured the uplink, it is assumed to be like the downlink.

@@ -6,7 +6,8 @@ namespace cuckoo::client {
 namespace {
 
 void fade_in(audio::PcmFrame& samples) {
-  for (int i = 0; i < song_clock::kFadeSamples; ++i) samples[i] *= song_clock::Gap{0, 0}.get_gain(i);
+  for (int i = 0; i < song_clock::kFadeSamples; ++i)
+    samples[i] *= song_clock::Gap{0, 0}.get_gain(i);
 }
 
 }  // namespace
@@ -35,6 +36,9 @@ void MixPlayer::append_period(const Timing& timing, const DeviceBlock& block, do
   previous_period_ = std::exchange(newest_period_, {});
   if (period.report) {
     append_frame(timing, *period.report, period.length_change);
+  } else if (period.is_extension && previous_period_.end_position) {
+    ring_.append_samples(stretcher_.repeat_period());
+    newest_period_.end_position = previous_period_.end_position;
   } else {
     const audio::PcmFrame silence{};
     ring_.append_samples(std::span(silence).first(kFrameSamples + period.length_change));

@@ -52,6 +52,11 @@ PlayoutPeriod PlayoutSchedule::begin_period(const Timing& timing, const DeviceBl
   }
   const Duration earliness = get_tick_end(*next_tick_) - arrived_until;
   if (earliness > kRestartThreshold) return {};
+  // When the delay has just grown, a frame that is not yet due is awaited, not concealed.
+  if (earliness > kFrameDuration / 4 && previous_ &&
+      !find_frame(*next_tick_, block.callback_time)) {
+    return {.length_change = -kFrameSamples / 2, .is_extension = true};
+  }
 
   const Tick tick = (*next_tick_)++;
   PlayoutReport report = take_frame(tick, timing.timeline, block.callback_time);
@@ -66,6 +71,12 @@ PlayoutPeriod PlayoutSchedule::begin_period(const Timing& timing, const DeviceBl
           song_clock::get_steering_rate(-early_samples)};
 }
 
+const PlayoutReport* PlayoutSchedule::find_frame(Tick tick, Time callback_time) const {
+  // Comparing times keeps a virtual sound card that runs late from playing frames too early.
+  const Slot& slot = slots_[get_slot_index(tick)];
+  return slot.received_at <= callback_time && slot.report.tick == tick ? &slot.report : nullptr;
+}
+
 PlayoutReport PlayoutSchedule::take_frame(Tick tick, const Timeline& timeline, Time callback_time) {
   // Either the timeline or the mixer can be a command behind. The newer segment wins.
   Stamp stamp = timeline.get_stamp(tick);
@@ -74,11 +85,8 @@ PlayoutReport PlayoutSchedule::take_frame(Tick tick, const Timeline& timeline, T
     continued.frame_index += tick - previous_->tick;
     stamp = std::max(stamp, continued);
   }
-  // Comparing times keeps a virtual sound card that runs late from playing frames too early.
-  const Slot& slot = slots_[get_slot_index(tick)];
-  if (slot.received_at <= callback_time && slot.report.tick == tick && slot.report.stamp >= stamp) {
-    return slot.report;
-  }
+  const PlayoutReport* frame = find_frame(tick, callback_time);
+  if (frame != nullptr && frame->stamp >= stamp) return *frame;
   ++concealed_count_;
   return {.tick = tick,
           .stamp = stamp,

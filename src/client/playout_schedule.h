@@ -16,6 +16,8 @@ struct PlayoutPeriod {
   int length_change = 0;
   /// Samples of the period to play per output sample.
   double rate = 1;
+  /// Instead of silence, the previous period continues for about half a frame.
+  bool is_extension = false;
 };
 
 /// The jitter buffer, without the payloads. It plays every tick once and in order, and follows
@@ -39,6 +41,7 @@ class PlayoutSchedule {
     PlayoutReport report;
   };
 
+  [[nodiscard]] const PlayoutReport* find_frame(Tick tick, Time callback_time) const;
   PlayoutReport take_frame(Tick tick, const Timeline& timeline, Time callback_time);
 
   uint32_t concealed_count_ = 0;

@@ -14,6 +14,7 @@ struct Timing {
   Duration clock_offset{};
   /// The target for AudioReport::lead.
   Duration lead{};
+  Duration deadline{};
   /// From the end of a tick until its mix frame can be expected to have arrived.
   Duration playout_delay{};
   Timeline timeline;

@@ -8,9 +8,11 @@ namespace {
 constexpr uint32_t kUpdateIntervalTicks = 10;
 /// A seat that has sent nothing for this long does not affect the deadline.
 constexpr uint32_t kInactivityTicks = 100;
-constexpr int kMinSampleCount = 5;
+constexpr int kMinSampleCount = 3;
+/// Until a window is this long, each of its late frames updates the deadline at once.
+constexpr int kNewSeatSampleCount = 25;
 /// Members learn each deadline one tick ahead, and stretch their playout at these rates.
-constexpr Duration kMaxGrowthPerTick = 6ms;
+constexpr Duration kMaxGrowthPerTick = 10ms;
 constexpr Duration kMaxShrinkPerTick = 2ms;
 constexpr Duration kMinDeadline = -100ms;
 /// Bounds a singer's reported lead, which is untrusted.
@@ -30,13 +32,15 @@ void DeadlineController::record_arrival(size_t seat_index, Duration lateness, Du
   seat.lead = std::clamp(lead, -kMaxLeadMagnitude, kMaxLeadMagnitude);
   seat.last_arrival_tick_count = tick_count_;
   // The sum is the link's own delay, so the window stays valid when the lead changes.
-  if (seat.uplink.record_delay(lateness + seat.lead)) update_target();
+  const bool has_stepped = seat.uplink.record_delay(lateness + seat.lead);
+  const bool is_new = seat.uplink.get_sample_count() <= kNewSeatSampleCount;
+  if (has_stepped || (is_new && lateness > target_)) is_update_due_ = true;
 }
 
 void DeadlineController::reset_seat(size_t seat_index) { seats_[seat_index] = {}; }
 
 Duration DeadlineController::advance_tick() {
-  if (++tick_count_ % kUpdateIntervalTicks == 0) update_target();
+  if (++tick_count_ % kUpdateIntervalTicks == 0 || is_update_due_) update_target();
   const Duration max_shrink = hold_tick_count_ > 0 ? 0ns : kMaxShrinkPerTick;
   if (hold_tick_count_ > 0) --hold_tick_count_;
   deadline_ += std::clamp(target_ - deadline_, -max_shrink, kMaxGrowthPerTick);
@@ -59,6 +63,7 @@ bool DeadlineController::is_active(const Seat& seat) const {
 }
 
 void DeadlineController::update_target() {
+  is_update_due_ = false;
   for (Seat& seat : seats_) seat.uplink.update_budget(policy_);
   const auto target =
       policy_.rule == DelayRule::kCost ? choose_by_pooled_cost() : choose_by_slowest_seat();

@@ -18,7 +18,7 @@ Duration run_ticks(DeadlineController& controller, Duration duration,
       controller.record_arrival(seat, source(seat, tick), 0ms);
     const Duration previous = controller.get_deadline();
     largest = std::max(largest, controller.advance_tick());
-    EXPECT_LE(std::chrono::abs(controller.get_deadline() - previous), 6ms);
+    EXPECT_LE(std::chrono::abs(controller.get_deadline() - previous), 10ms);
   }
   return largest;
 }
@@ -66,10 +66,10 @@ TEST(DeadlineControllerTest, IgnoresASingerBeyondTheCap) {
   }
 }
 
-TEST(DeadlineControllerTest, FollowsARouteChangeWithin300Milliseconds) {
+TEST(DeadlineControllerTest, FollowsARouteChangeWithin200Milliseconds) {
   DeadlineController controller;
   run_ticks(controller, 20s, make_constant_source(10ms));
-  run_ticks(controller, 300ms, [](size_t seat, int) { return seat == 0 ? 60ms : 10ms; });
+  run_ticks(controller, 200ms, [](size_t seat, int) { return seat == 0 ? 60ms : 10ms; });
   EXPECT_GT(controller.get_deadline(), 60ms);
 }
 

@@ -10,7 +10,7 @@ namespace {
 
 /// This many consecutive late frames within kLevelShiftSpread of each other mean a new route. The
 /// frames released after a stall differ by 20 ms each, and so do not qualify.
-constexpr int kLevelShiftFrames = 5;
+constexpr int kLevelShiftFrames = 4;
 constexpr Duration kLevelShiftSpread = 20ms;
 
 }  // namespace

@@ -43,7 +43,11 @@ void Steering::update_map(const SteeringInput& input, const Timeline& timeline) 
   if (input.index < map_.get_last_change_index() + kSteeringIntervalSamples) return;
   const double position = map_.get_position(input.index);
   const double clock_error = input.clock_position + lead_samples_ - position;
-  const double total_error = input.clock_position + input.target_lead_samples - position;
+  // A negative deadline relies on excess lead, and could not follow a jump that shed it.
+  const double jump_lead =
+      std::max(input.target_lead_samples,
+               std::min(lead_samples_, input.target_lead_samples - input.deadline_samples));
+  const double total_error = input.clock_position + jump_lead - position;
   const bool has_new_latency = std::exchange(is_resynchronization_requested_, false);
   const bool is_talking = !timeline.get_stamp(get_position_tick(position)).is_recorded();
   if (is_talking) anchor_lead_samples_ = lead_samples_;
@@ -52,11 +56,11 @@ void Steering::update_map(const SteeringInput& input, const Timeline& timeline) 
     map_.add_jump(position + kFadeSamples, clock_error);
     drift_origin_ = input;
   } else if (jump_at_segment_start(position, total_error, timeline)) {
-    anchor_lead_samples_ = lead_samples_ = input.target_lead_samples;
+    anchor_lead_samples_ = lead_samples_ = jump_lead;
   } else if (is_talking && std::abs(total_error) > kTalkJumpSamples &&
              !timeline.get_stamp(get_position_tick(position + total_error) + 1).is_recorded()) {
     map_.add_jump(position + kFadeSamples, total_error);
-    lead_samples_ = input.target_lead_samples;
+    lead_samples_ = jump_lead;
   } else {
     const double lead =
         std::min(input.target_lead_samples, anchor_lead_samples_ + kMaxLeadGrowthSamples);

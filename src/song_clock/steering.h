@@ -15,6 +15,7 @@ struct SteeringInput {
   /// The position that this sample has to carry for a lead of zero.
   double clock_position = 0;
   double target_lead_samples = 0;
+  double deadline_samples = 0;
 };
 
 /// Keeps a singer's backing track at the room clock plus the lead, knowing nothing of the sound
