@@ -5,7 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "harness/cli/commands.h"
-#include "harness/real_testbed/real_testbed.h"
+#include "server_runtime/scheduling.h"
 
 namespace cuckoo::harness_cli {
 namespace {
@@ -14,7 +14,7 @@ class CommandLine {
  public:
   CommandLine() {
     app_.require_subcommand(1);
-    arguments_.thread_count = load::count_available_cpus();
+    arguments_.thread_count = server_runtime::get_allowed_cores().size();
 
     CLI::App& run = add_command("run", "Run a workload and check every promise", run_workload);
     CLI::Option* config = add_run_options(run);

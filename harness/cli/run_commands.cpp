@@ -8,6 +8,7 @@
 #include "harness/report/report.h"
 #include "harness/simulated_testbed/simulate.h"
 #include "harness/workload/workload_file.h"
+#include "server_runtime/child_process.h"
 
 namespace cuckoo::harness_cli {
 namespace {
@@ -59,7 +60,7 @@ Result<history::History> run_own_cluster(const Arguments& arguments,
       directory / fmt::format("nodes-{}", to_unix_ms(std::chrono::system_clock::now()));
   fs::create_directory(nodes_directory);
   auto cluster = process::create_process_cluster(workload, nodes_directory,
-                                                 fs::read_symlink("/proc/self/exe").parent_path());
+                                                 server_runtime::get_program_path().parent_path());
   Result<history::History> history = load::run_real_workload(workload, *cluster, options);
   cluster.reset();
   for (const fs::directory_entry& node : fs::directory_iterator(nodes_directory)) {

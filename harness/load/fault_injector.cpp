@@ -11,11 +11,20 @@ using workload::Fault;
 using workload::FaultAction;
 
 constexpr Duration kLeaderPollInterval = 100ms;
+constexpr int kLeaderRetryCount = 5;
 
 /// A mixer under such a fault can still be listed as a primary, but carries no room.
 bool stops_mixing(FaultAction action) {
   return action == FaultAction::kKill || action == FaultAction::kWipe ||
          action == FaultAction::kPause || action == FaultAction::kDrain;
+}
+
+/// True if etcd keeps its leader, but no client or no mixer can reach it.
+bool isolates_etcd(const Fault& fault) {
+  using enum workload::PeerGroup;
+  return fault.action == FaultAction::kPartition && fault.target == "coordinator:all" &&
+         fault.stagger_s == 0 &&
+         std::ranges::count(fault.from, kClients) + std::ranges::count(fault.from, kMixers) > 0;
 }
 
 /// `names` are node ids, role names and rack names.
@@ -121,7 +130,9 @@ std::vector<NodeRef> FaultInjector::resolve_target(const Fault& fault) {
   const std::string selector = fault.get_target_selector();
   if (kind == "room") return select_nodes(spec, find_room_mixers(selector));
   if (selector == "leader") {
-    const Result<size_t> index = cluster_.find_etcd_leader();
+    Result<size_t> index = cluster_.find_etcd_leader();
+    for (int retry = 0; retry < kLeaderRetryCount && !index; ++retry)
+      index = cluster_.find_etcd_leader();
     if (index) return {{Role::kCoordinator, *index}};
   } else if (selector == "busiest") {
     std::vector<NodeRef> mixers = select_nodes(spec, {find_busiest_mixer()});
@@ -165,6 +176,7 @@ Detached FaultInjector::inject_fault(const Fault& fault, std::vector<NodeRef> no
     if (stops_mixing(fault.action)) stopped_node_ids_.insert(node.get_id());
     if (node.role == Role::kCoordinator) watch_etcd_leader(start_time);
   }
+  if (isolates_etcd(fault)) ++etcd_isolation_count_;
   const size_t end_record = history_.faults.size();
   if (!has_fired || !fault.duration_s) co_return;
   const Time undo_time = start_time + from_seconds(*fault.duration_s);
@@ -173,6 +185,7 @@ Detached FaultInjector::inject_fault(const Fault& fault, std::vector<NodeRef> no
   ++pending_count_;
   co_await sleep_until(undo_time);
   check_status("undo", cluster_.undo_fault(fault, nodes));
+  if (isolates_etcd(fault)) --etcd_isolation_count_;
   for (size_t index = first_record; index < end_record; ++index) {
     history_.faults[index].interval.end = get_timestamp();
   }
@@ -188,7 +201,7 @@ Detached FaultInjector::watch_etcd_leader(Time start_time) {
   history::Timestamp last_leader_time = history::to_timestamp(run_.to_run_time(start_time));
   for (bool had_leader = true;;) {
     co_await scheduler_.sleep_for(kLeaderPollInterval);
-    const bool has_leader = static_cast<bool>(cluster_.find_etcd_leader());
+    const bool has_leader = etcd_isolation_count_ == 0 && cluster_.find_etcd_leader();
     if (had_leader && !has_leader) intervals.push_back({last_leader_time});
     if (has_leader) last_leader_time = get_timestamp();
     if (!had_leader && has_leader) intervals.back().end = last_leader_time;

@@ -43,6 +43,7 @@ class FaultInjector {
   history::RunHistory& history_;
   std::multiset<std::string> stopped_node_ids_;
   size_t pending_count_ = 0;
+  size_t etcd_isolation_count_ = 0;
   bool is_watching_leader_ = false;
 };
 

@@ -147,6 +147,7 @@ void LoadClient::on_mix_frame(const session::MixFrame& frame) {
   const Transit& transit = network_.get_link().get_current_transit();
   const Duration departure_time = room_.run.to_run_time(transit.entry_time);
   recorder_.record_mix(frame, departure_time, get_link_fate(transit));
+  unrecorded_mix_.reset();
   if (!datagram_room_time_) return;
   recorder_.record_clock_sample(static_cast<uint32_t>(frame.epoch), *datagram_room_time_,
                                 departure_time);
@@ -190,11 +191,18 @@ void LoadClient::on_datagram_sent(const Transit& transit) {
 }
 
 void LoadClient::on_datagram_received(const SocketAddress& source, ByteSpan datagram) {
+  const Transit& transit = network_.get_link().get_current_transit();
   if (!member_ || app_scheduler_.is_suspended()) {
-    return record_dropped_mix(network_.get_link().get_current_transit().entry_time, datagram);
+    if (!transit.is_duplicate) record_dropped_mix(transit.entry_time, datagram);
+    return;
   }
+  session::Session& session = member_->get_session();
   datagram_room_time_.reset();
-  member_->get_session().receive_datagram(source, datagram);
+  // The session ignores a datagram that was held past its replay window, but the mixer did send it.
+  if (transit.outcome.is_held && !transit.is_duplicate)
+    unrecorded_mix_ = session.peek_mix_frame(datagram);
+  session.receive_datagram(source, datagram);
+  if (const auto frame = std::exchange(unrecorded_mix_, std::nullopt)) on_mix_frame(*frame);
 }
 
 }  // namespace cuckoo::load

@@ -100,6 +100,8 @@ class LoadClient final : private client::ClientObserver, private ClientNetwork::
   std::vector<PendingUplink> pending_uplinks_;
   /// The room clock's reading in the datagram being received.
   std::optional<RoomTime> datagram_room_time_;
+  /// The mix frame of a held datagram, until the session has passed it on.
+  std::optional<session::MixFrame> unrecorded_mix_;
   Time resume_time_;
   bool has_joined_ = false;
   bool is_ending_ = false;

@@ -84,9 +84,8 @@ class Run {
     context.start_time = scheduler_.now() + start_delay;
     if (start_delay >= 0s) {
       const FaultInjector faults(context, scheduler_, testbed_.get_cluster(), history_.run);
-      drive_rooms(rooms, faults);
-      read_takes(rooms);
-      if (!options_.take_path.empty()) save_take();
+      const bool is_complete = drive_rooms(rooms, faults) && read_takes(rooms);
+      if (is_complete && !options_.take_path.empty()) save_take();
     }
     std::ranges::move(testbed_.stop_client_hosts(),
                       std::back_inserter(history_.run.harness_errors));
@@ -175,7 +174,7 @@ class Run {
   /// Room N runs on host N modulo the number of hosts.
   std::deque<RoomDriver> create_rooms(std::vector<RoomPlan> plans, RunContext& context) {
     // A client with the audio path costs about as much as this many without.
-    constexpr size_t kAudioPathWeight = 12;
+    constexpr size_t kAudioPathWeight = 30;
     const auto get_weight = [](const RoomPlan& plan) {
       return plan.seat_count * (plan.has_audio_path ? kAudioPathWeight : 1);
     };
@@ -192,7 +191,8 @@ class Run {
     return rooms;
   }
 
-  void drive_rooms(std::deque<RoomDriver>& rooms, const FaultInjector& faults) {
+  /// Returns false if the load generator gave up, as does read_takes().
+  bool drive_rooms(std::deque<RoomDriver>& rooms, const FaultInjector& faults) {
     log_info("starting {} rooms for {} s; the cluster advertises {} seats", rooms.size(),
              workload_.duration_s, history_.run.advertised_seats);
     const std::vector<NodeUsage> usage_at_start = testbed_.get_cluster().measure_usage();
@@ -202,7 +202,8 @@ class Run {
         room.run_room().then([this](Unit) { --pending_count_; });
       });
     }
-    testbed_.run_until([&] { return pending_count_ == 0 && faults.is_finished(); });
+    const bool is_complete =
+        testbed_.run_until([&] { return pending_count_ == 0 && faults.is_finished(); });
 
     // Saving and sealing count as the servers' work. Start-up and reading the takes back do not.
     for (const NodeUsage& usage : testbed_.get_cluster().measure_usage()) {
@@ -214,6 +215,7 @@ class Run {
       history_.run.mixer_memory.push_back(
           {node_id, history_.run.duration, usage.peak_memory_bytes, memory_caps_[node_id]});
     }
+    return is_complete;
   }
 
   Detached play_take(TakeId take_id) {
@@ -242,7 +244,7 @@ class Run {
     --pending_count_;
   }
 
-  void read_takes(std::deque<RoomDriver>& rooms) {
+  bool read_takes(std::deque<RoomDriver>& rooms) {
     log_info("reading the takes back");
     const Time retry_deadline = scheduler_.now() + kReadRetryTimeout;
     for (size_t index = 0; index < hosts_.size() * kReadersPerHost; ++index) {
@@ -250,7 +252,7 @@ class Run {
       hosts_[index % hosts_.size()]->post_callback(
           [=, this, &rooms] { run_reader(rooms, index, retry_deadline); });
     }
-    testbed_.run_until([&] { return pending_count_ == 0; });
+    return testbed_.run_until([&] { return pending_count_ == 0; });
   }
 
   void save_take() {

@@ -34,7 +34,8 @@ class Testbed {
 
   /// Injects the faults. It runs on the calling thread, inside run_until().
   virtual ClientHost& get_control_host() = 0;
-  virtual void run_until(const std::function<bool()>& condition) = 0;
+  /// Returns false if a client host gave up first.
+  virtual bool run_until(const std::function<bool()>& condition) = 0;
 
   /// Starts enough hosts for `client_count` clients.
   virtual std::vector<ClientHost*> start_client_hosts(size_t client_count) = 0;

@@ -8,6 +8,8 @@
 
 namespace cuckoo::load {
 
+constexpr Duration kMaxBacklog = 2s;
+
 /// Not connected, so no ICMP error tells the client that a mixer is gone.
 class PollingHost::Socket final : public DatagramSender {
  public:
@@ -63,8 +65,10 @@ class PollingHost::Socket final : public DatagramSender {
   runtime::FileDescriptor descriptor_;
 };
 
-PollingHost::PollingHost(const std::string& ca_file)
-    : epoll_(epoll_create1(EPOLL_CLOEXEC)), next_slot_(loop_.now().time_since_epoch() / kQuantum) {
+PollingHost::PollingHost(Duration quantum, const std::string& ca_file)
+    : quantum_(quantum),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      next_slot_(loop_.now().time_since_epoch() / quantum_) {
   auto http_client = runtime::create_http_client(loop_, ca_file);
   if (http_client) {
     http_client_ = std::move(*http_client);
@@ -79,7 +83,7 @@ std::unique_ptr<DatagramSender> PollingHost::open_socket(DatagramHandler handler
 }
 
 void PollingHost::schedule_at(Time time, std::function<void()> callback) {
-  const int64_t slot = std::max(time.time_since_epoch() / kQuantum + 1, next_slot_);
+  const int64_t slot = std::max(time.time_since_epoch() / quantum_ + 1, next_slot_);
   // The slot before next_slot_ may be running.
   if (slot - next_slot_ >= kWheelSlotCount - 1) return loop_.schedule_at(time, std::move(callback));
   wheel_[slot % kWheelSlotCount].push_back(std::move(callback));
@@ -91,21 +95,32 @@ void PollingHost::run_quantum() {
       get_wall_time().time_since_epoch() - start_time.time_since_epoch();
   // A thread that was preempted between the two readings keeps the previous offset.
   if (now() - start_time < 10us) wall_clock_offset_ = wall_clock_offset;
+  if (start_time - Time(quantum_ * next_slot_) > kMaxBacklog) {
+    status_ =
+        Error{ErrorCode::kNoCapacity,
+              "a thread of the load generator fell 2 s behind; give it more CPUs or fewer rooms"};
+    is_overloaded_ = true;
+    return loop_.stop();
+  }
   receive_datagrams();
-  while (Time(kQuantum * next_slot_) <= start_time) {
+  while (Time(quantum_ * next_slot_) <= start_time) {
     Callbacks& callbacks = wheel_[next_slot_++ % kWheelSlotCount];
     for (const auto& callback : callbacks) callback();
     callbacks.clear();
   }
-  loop_.schedule_at(Time(kQuantum * next_slot_), [this] { run_quantum(); });
+  loop_.schedule_at(Time(quantum_ * next_slot_), [this] { run_quantum(); });
 }
 
 void PollingHost::receive_datagrams() {
   std::array<epoll_event, 1024> events;
-  const int ready_count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
-  for (int index = 0; index < ready_count; ++index) {
-    static_cast<Socket*>(events[index].data.ptr)->receive_datagram();
-  }
+  // A socket seldom holds two datagrams, so asking epoll again is cheaper than reading each twice.
+  int ready_count = 0;
+  do {
+    ready_count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+    for (int index = 0; index < ready_count; ++index) {
+      static_cast<Socket*>(events[index].data.ptr)->receive_datagram();
+    }
+  } while (ready_count > 0);
 }
 
 }  // namespace cuckoo::load

@@ -1,23 +1,25 @@
 #pragma once
 
+#include <atomic>
+
 #include "harness/load/testbed.h"
 #include "runtime/event_loop.h"
 #include "runtime/files.h"
 
 namespace cuckoo::load {
 
-/// An event loop for thousands of clients. It wakes once per kQuantum, reads every socket and runs
+/// An event loop for thousands of clients. It wakes once per quantum, reads every socket and runs
 /// the timers that are due, so neither a datagram nor a timer costs a wake-up of its own. The
 /// kernel's receive timestamps keep arrival times exact.
 class PollingHost final : public ClientHost, private Scheduler {
  public:
-  static constexpr Duration kQuantum = 250us;
-
-  explicit PollingHost(const std::string& ca_file);
+  PollingHost(Duration quantum, const std::string& ca_file);
 
   /// Carries this host's HTTP connections and its distant timers. Run it to run the host.
   runtime::EventLoop& get_event_loop() { return loop_; }
-  /// The first failure of a system call, if any.
+  /// True once the host has fallen so far behind that it gave up. Callable from any thread.
+  [[nodiscard]] bool is_overloaded() const { return is_overloaded_; }
+  /// The host's first failure, if any.
   [[nodiscard]] const Status& get_status() const { return status_; }
 
   Scheduler& get_scheduler() override { return *this; }
@@ -38,13 +40,15 @@ class PollingHost final : public ClientHost, private Scheduler {
   void run_quantum();
   void receive_datagrams();
 
+  Duration quantum_;
+  std::atomic<bool> is_overloaded_ = false;
   runtime::EventLoop loop_;
   Status status_;
   std::unique_ptr<http::Client> http_client_;
   runtime::FileDescriptor epoll_;
   /// CLOCK_REALTIME, which the kernel's timestamps use, minus the monotonic clock.
   Duration wall_clock_offset_{};
-  /// Slot N % kWheelSlotCount holds the timers that are due at N * kQuantum.
+  /// Slot N % kWheelSlotCount holds the timers that are due at N * quantum_.
   std::vector<Callbacks> wheel_{kWheelSlotCount};
   int64_t next_slot_;
 };

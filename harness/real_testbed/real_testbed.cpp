@@ -1,29 +1,29 @@
 #include "harness/real_testbed/real_testbed.h"
 
 #include <fcntl.h>
-#include <sched.h>
-#include <sys/resource.h>
+
 #include <unistd.h>
 
 #include <thread>
 
 #include "harness/real_testbed/polling_host.h"
+#include "server_runtime/scheduling.h"
 
 namespace cuckoo::load {
 namespace {
 
 /// Keeps a thread about half busy.
 constexpr size_t kClientsPerThread = 800;
+/// A wake-up can cost a virtual machine 45 us, so a shorter quantum takes a large share of a core.
+constexpr Duration kClientQuantum = 500us;
+constexpr Duration kControlQuantum = 5ms;
 
 /// Raises the descriptor limit, and grows the descriptor table now: growing it later would block
 /// each thread that opens a socket for an RCU grace period, tens of milliseconds.
 void reserve_descriptors(size_t count) {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
+  runtime::raise_open_file_limit();
   const runtime::FileDescriptor highest(
-      fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(count, limit.rlim_max - 1)));
+      fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min<size_t>(count, getdtablesize() - 1)));
 }
 
 class RealTestbed final : public Testbed {
@@ -35,17 +35,19 @@ class RealTestbed final : public Testbed {
   Cluster& get_cluster() override { return cluster_; }
   PollingHost& get_control_host() override { return control_host_; }
 
-  void run_until(const std::function<bool()>& condition) override {
+  bool run_until(const std::function<bool()>& condition) override {
     runtime::EventLoop& loop = control_host_.get_event_loop();
-    while (!condition()) loop.run_until_ready(loop.sleep_for(10ms));
+    while (!condition() && std::ranges::none_of(client_hosts_, &PollingHost::is_overloaded))
+      loop.run_until_ready(loop.sleep_for(10ms));
+    return condition();
   }
 
   std::vector<ClientHost*> start_client_hosts(size_t client_count) override {
     reserve_descriptors(4 * client_count + 1024);
     std::vector<ClientHost*> hosts(
-        std::min(client_count / kClientsPerThread + 1, count_available_cpus()));
+        std::min(client_count / kClientsPerThread + 1, server_runtime::get_allowed_cores().size()));
     for (ClientHost*& host : hosts) {
-      host = &client_hosts_.emplace_back(ca_file_);
+      host = &client_hosts_.emplace_back(kClientQuantum, ca_file_);
       threads_.emplace_back([&loop = client_hosts_.back().get_event_loop()] {
         pthread_setname_np(pthread_self(), "clients");
         loop.run();
@@ -67,17 +69,12 @@ class RealTestbed final : public Testbed {
  private:
   Cluster& cluster_;
   std::string ca_file_;
-  PollingHost control_host_{ca_file_};
+  PollingHost control_host_{kControlQuantum, ca_file_};
   std::deque<PollingHost> client_hosts_;
   std::vector<std::jthread> threads_;
 };
 
 }  // namespace
-
-size_t count_available_cpus() {
-  cpu_set_t cpus;
-  return sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
-}
 
 Result<history::History> run_real_workload(const workload::Workload& workload, Cluster& cluster,
                                            const RunOptions& options, const std::string& ca_file) {

@@ -4,9 +4,6 @@
 
 namespace cuckoo::load {
 
-/// Returns the number of CPUs that the calling thread may run on.
-size_t count_available_cpus();
-
 /// Runs `workload` against `cluster` on real threads and sockets. `ca_file` is as for
 /// runtime::create_http_client().
 Result<history::History> run_real_workload(const workload::Workload& workload, Cluster& cluster,

@@ -53,8 +53,9 @@ class SimulatedTestbed final : public load::Testbed {
   [[nodiscard]] bool is_simulated() const override { return true; }
   load::Cluster& get_cluster() override { return cluster_; }
   load::ClientHost& get_control_host() override { return host_; }
-  void run_until(const std::function<bool()>& condition) override {
+  bool run_until(const std::function<bool()>& condition) override {
     while (!condition()) simulation_.world.run_for(10ms);
+    return true;
   }
   std::vector<load::ClientHost*> start_client_hosts(size_t /*client_count*/) override {
     return {&host_};

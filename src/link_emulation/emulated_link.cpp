@@ -28,10 +28,11 @@ void EmulatedLink::forward_datagram(Direction direction, Time entry_time, const 
   const PacketOutcome& outcome = transit.outcome;
   if (observer_) observer_(transit, datagram);
   if (outcome.is_lost) return;
-  for (int copy_count = outcome.is_duplicated ? 2 : 1; copy_count > 0; --copy_count) {
+  for (int copy_index = 0; copy_index < (outcome.is_duplicated ? 2 : 1); ++copy_index) {
     const DatagramPool::Handle handle = datagrams_.store_datagram(peer, datagram);
     if (handle == transits_.size()) transits_.emplace_back();
     transits_[handle] = transit;
+    transits_[handle].is_duplicate = copy_index > 0;
     scheduler_.schedule_at(entry_time + outcome.delay, [this, handle] {
       current_transit_ = transits_[handle];
       datagrams_.consume_datagram(handle, [&](const SocketAddress& address, ByteSpan bytes) {

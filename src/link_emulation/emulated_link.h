@@ -15,6 +15,7 @@ struct Transit {
   uint64_t serial = 0;  ///< Unique within the link. A duplicate has that of its original.
   Time entry_time;
   PacketOutcome outcome;
+  bool is_duplicate = false;
 };
 
 /// Sits between a client and its socket, and delays, drops and duplicates datagrams in both
