@@ -62,7 +62,9 @@ bool are_all_mixers_down(const history::RoomHistory& room, const history::RunHis
 
 }  // namespace
 
-bool Failover::interrupts_mixing(Duration time) const {
+bool Failover::interrupts_mixing(Duration time, bool is_missing) const {
+  // A partition discards frames that left on time. `failover_gap` judges the interruption.
+  if (is_missing && Period(start, end).contains(time)) return true;
   if (is_total_loss) {
     return Period(start - kFrameDuration, end + kReconnectSpread).contains(time);
   }

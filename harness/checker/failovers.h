@@ -20,7 +20,7 @@ struct Failover {
   /// A gap that overlaps this period is attributed to the failover.
   [[nodiscard]] Period get_period() const { return {start - 100ms, end + 1s}; }
   /// Whether a mix frame due at `time` is inside the failover, and so exempt from `timeliness`.
-  [[nodiscard]] bool interrupts_mixing(Duration time) const;
+  [[nodiscard]] bool interrupts_mixing(Duration time, bool is_missing) const;
 };
 
 std::vector<Failover> find_failovers(const history::RoomHistory& room,

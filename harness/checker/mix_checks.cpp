@@ -161,7 +161,7 @@ void count_due_mixes(RoomView& room, const ClientView& client) {
     if (due_time >= client.presence.end) break;
     if ((mix == nullptr && !is_mix_expected(client, due_time)) ||
         std::ranges::any_of(room.failovers, [&](const Failover& failover) {
-          return failover.interrupts_mixing(due_time);
+          return failover.interrupts_mixing(due_time, mix == nullptr);
         })) {
       continue;
     }

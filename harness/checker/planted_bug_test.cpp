@@ -39,17 +39,19 @@ class FaultyEngine final : public mixing::MixEngine {
 };
 
 /// Returns how long to hold a mix packet, or nullopt to drop it. The argument is the time since the
-/// mixer started, which is about two seconds before the load does.
+/// mixer's first mix, which follows the start of the load within half a second.
 using SocketBug = std::function<std::optional<Duration>(Duration)>;
 
 class FaultySocket final : public DatagramSender {
  public:
   FaultySocket(DatagramSender& socket, Scheduler& scheduler, SocketBug bug)
-      : socket_(socket), scheduler_(scheduler), start_(scheduler.now()), bug_(std::move(bug)) {}
+      : socket_(socket), scheduler_(scheduler), bug_(std::move(bug)) {}
 
   void send_datagram(const SocketAddress& destination, ByteSpan datagram) override {
-    const std::optional<Duration> delay =
-        datagram.size() > kNominalPayloadBytes ? bug_(scheduler_.now() - start_) : 0s;
+    if (datagram.size() <= kNominalPayloadBytes)
+      return socket_.send_datagram(destination, datagram);
+    start_ = std::min(start_, scheduler_.now());
+    const std::optional<Duration> delay = bug_(scheduler_.now() - start_);
     if (delay == 0s) return socket_.send_datagram(destination, datagram);
     if (!delay) return;
     scheduler_.schedule_after(
@@ -61,7 +63,7 @@ class FaultySocket final : public DatagramSender {
  private:
   DatagramSender& socket_;
   Scheduler& scheduler_;
-  Time start_;
+  Time start_ = Time::max();
   SocketBug bug_;
 };
 
@@ -303,14 +305,14 @@ TEST_F(PlantedBug, FillerMixesAfterATakeoverFailFailoverGap) {
 TEST_F(PlantedBug, OverloadAfterATakeoverFailsSurvivors) {
   add_fault(FaultAction::kKill, "mixer:busiest");
   socket_bug = [count = 0](Duration time) mutable {
-    return time > 7s && ++count % 50 == 0 ? std::nullopt : std::optional(0s);
+    return time > 4s && ++count % 50 == 0 ? std::nullopt : std::optional(0s);
   };
   EXPECT_TRUE(has_violation(run_workload(), Check::kSurvivors, "concealed percentage"));
 }
 
 TEST_F(PlantedBug, BlockingOnSlowStoresFailsStoreIsolation) {
   add_fault(FaultAction::kSlowDisk, "store:all", 4);
-  socket_bug = [](Duration time) { return time > 7s ? 30ms : 0ms; };
+  socket_bug = [](Duration time) { return time > 4s ? 30ms : 0ms; };
   EXPECT_TRUE(has_violation(run_workload(), Check::kStoreIsolation, "lag p99"));
 }
 

@@ -100,8 +100,18 @@ class PairChecker {
     }
   }
 
+  /// Lag cannot be compared across a scripted change of the pair's own link or device.
+  [[nodiscard]] bool has_scripted_delay_change(Period period) const {
+    using enum history::ClientEventKind;
+    return std::ranges::any_of(std::array{kLinkChange, kLatencyChange}, [&](auto kind) {
+      return singer_.has_event(kind, period) || listener_.has_event(kind, period);
+    });
+  }
+
   void compare_drift_periods() {
-    if (presence_.end - presence_.start < kMinDriftSpan) return;
+    if (presence_.end - presence_.start < kMinDriftSpan || has_scripted_delay_change(presence_)) {
+      return;
+    }
     room_.require_cases(Check::kDrift);
     // Pooling opposite skews would let their drifts cancel.
     const std::string cohort =
@@ -126,7 +136,10 @@ class PairChecker {
       if (!failover.fault_index || !period.overlaps({before.start, after.end})) continue;
       after.end = period.start;
     }
-    if (before.end - before.start < 1s || after.end <= after.start) return;
+    if (before.end - before.start < 1s || after.end <= after.start ||
+        has_scripted_delay_change({before.start, after.end})) {
+      return;
+    }
     room_.require_cases(is_mixer_fault ? Check::kSurvivors : Check::kStoreIsolation);
     add_to_comparison(room_.summary.faults[fault_index].comparison, before, after);
   }

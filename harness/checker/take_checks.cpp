@@ -115,7 +115,8 @@ class TakeChecker {
       const Timestamp latency = history::to_timestamp(period.end - period.start);
       ++room_.group.frames_saved;
       room_.group.save_latency.add_value(latency);
-      if (period.start + 1s < first_fault_time && !stem.client->is_disconnected(period) &&
+      // Frames sung after an outage wait behind its backlog.
+      if (period.start + 1s < first_fault_time && !stem.client->is_disconnected({0s, period.end}) &&
           !stem.client->has_event(history::ClientEventKind::kLinkChange, period)) {
         room_.summary.fault_free_save_latency.add_value(latency);
       }

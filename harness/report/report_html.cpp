@@ -78,7 +78,7 @@ std::string render_time_plots(const checker::Summary& summary) {
   Plot concealed{
       "Concealed (%)", lag.x_title, {{"all"}, {"without scripted loss"}}, {}, lag.events};
   for (const auto& [second, quality] : summary.time_series) {
-    const auto x = static_cast<double>(second);
+    const double x = second + 0.5;
     if (quality.lag.count > 0) {
       lag.series[0].points.push_back({x, quality.lag.get_percentile_ms(0.5)});
       lag.series[1].points.push_back({x, quality.lag.get_percentile_ms(0.99)});
