@@ -86,7 +86,7 @@ std::vector<std::string> Replica::get_peer_addresses(RoomId room_id) {
     const size_t position = environment.random.draw_index(addresses.size() + 1);
     addresses.insert(addresses.begin() + position, store.address());
   }
-  std::ranges::stable_partition(addresses, [&](const std::string& address) {
+  std::ranges::partition(addresses, [&](const std::string& address) {
     return !unresponsive_addresses_.contains(address);
   });
   return addresses;
