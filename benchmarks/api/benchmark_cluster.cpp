@@ -25,9 +25,9 @@ BenchmarkCluster::BenchmarkCluster(const std::filesystem::path& data_directory, 
   get_or_throw(processes.wait_until_ready());
   http_client = get_or_throw(runtime::create_http_client(loop));
   const config::NodeConfig config = processes.get_etcd().create_node_config();
-  etcd_http_client =
-      get_or_throw(create_etcd_http_client(config, loop, runtime::create_tcp_connector(loop)));
-  etcd_gateway = std::make_unique<etcd::Gateway>(loop, *etcd_http_client, config.etcd_endpoints);
+  etcd_client = std::make_unique<etcd::Client>(loop, runtime::create_tcp_connector(loop),
+                                               get_or_throw(create_etcd_tls_context(config)),
+                                               config.etcd_endpoints);
 }
 
 api_client::ApiClient BenchmarkCluster::create_client() {

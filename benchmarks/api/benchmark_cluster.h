@@ -1,7 +1,7 @@
 #pragma once
 
 #include "api_client/api_client.h"
-#include "etcd/gateway.h"
+#include "etcd/client.h"
 #include "local_cluster/local_cluster.h"
 #include "runtime/event_loop.h"
 
@@ -29,8 +29,7 @@ struct BenchmarkCluster {
   runtime::EventLoop loop;
   SecureRandom random;
   std::unique_ptr<http::Client> http_client;
-  std::unique_ptr<http::Client> etcd_http_client;
-  std::unique_ptr<etcd::Gateway> etcd_gateway;
+  std::unique_ptr<etcd::Client> etcd_client;
 };
 
 /// Latencies and failures, by operation.

@@ -3,8 +3,6 @@
 
 #include <fmt/core.h>
 
-#include <nlohmann/json.hpp>
-
 #include "api/target.h"
 #include "benchmarks/api/room_churn.h"
 
@@ -21,18 +19,15 @@ class ResourceReporter {
   explicit ResourceReporter(BenchmarkCluster& cluster) : cluster_(cluster) {}
 
   void print_report() {
-    const nlohmann::json status = get_or_throw(cluster_.loop.run_until_ready(
-        cluster_.etcd_gateway->call("/v3/maintenance/status", nlohmann::json::object(),
-                                    etcd::Gateway::Idempotency::kIdempotent)));
-    const auto get_number = [](const nlohmann::json& text) {
-      return std::stod(text.get<std::string>());
-    };
+    const auto status =
+        get_or_throw(cluster_.loop.run_until_ready(cluster_.etcd_client->get_member_status(
+            cluster_.processes.get_etcd().create_node_config().etcd_endpoints.front())));
     const Time now = cluster_.loop.now();
     const double elapsed_s = to_seconds(now - std::exchange(last_time_, now));
-    const double revision = get_number(status["header"]["revision"]);
+    const int64_t revision = status.header().revision();
     fmt::print("etcd: {:.0f} writes/s, file {:.0f} MB, in use {:.0f} MB\n",
                (revision - std::exchange(last_revision_, revision)) / elapsed_s,
-               get_number(status["dbSize"]) / 1e6, get_number(status["dbSizeInUse"]) / 1e6);
+               status.database_bytes() / 1e6, status.used_database_bytes() / 1e6);
 
     std::map<std::string, server_runtime::ProcessUsage> usages;
     for (local_cluster::ManagedProcess* process : cluster_.processes.get_processes()) {
@@ -54,7 +49,7 @@ class ResourceReporter {
  private:
   BenchmarkCluster& cluster_;
   Time last_time_ = cluster_.loop.now();
-  double last_revision_ = 0;
+  int64_t last_revision_ = 0;
   std::map<std::string, server_runtime::ProcessUsage> last_usages_;
 };
 

@@ -31,7 +31,7 @@ class TakeRecorder {
   explicit TakeRecorder(BenchmarkCluster& cluster)
       : transport_(cluster.loop, runtime::create_tcp_connector(cluster.loop),
                    load_cluster_secret(cluster)),
-        etcd_(*cluster.etcd_gateway),
+        etcd_(*cluster.etcd_client),
         environment_{cluster.loop, cluster.random, transport_, etcd_},
         writer_(store::create_take_writer(environment_, [this](auto receipts) {
           unsaved_count_ -= receipts.size();

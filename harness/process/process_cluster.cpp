@@ -1,9 +1,9 @@
 #include "harness/process/process_cluster.h"
 
-#include <nlohmann/json.hpp>
+#include <cmath>
 
 #include "config/etcd_connection.h"
-#include "etcd/gateway.h"
+#include "etcd/client.h"
 #include "harness/process/fault_injector.h"
 #include "server_runtime/scheduling.h"
 
@@ -51,8 +51,9 @@ class ProcessCluster final : public load::Cluster {
     if (!status) return status.error();
     const config::NodeConfig etcd_config = cluster_.get_etcd().create_node_config();
     etcd_endpoints_ = etcd_config.etcd_endpoints;
-    etcd_client_ =
-        std::move(*create_etcd_http_client(etcd_config, loop_, create_tcp_connector(loop_)));
+    etcd_client_ = std::make_unique<etcd::Client>(loop_, create_tcp_connector(loop_),
+                                                  *create_etcd_tls_context(etcd_config),
+                                                  etcd_config.etcd_endpoints);
     const config::ClientConfig& config = cluster_.get_client_config();
     return load::ClusterAccess{config.coordinators, config.api_key};
   }
@@ -93,11 +94,8 @@ class ProcessCluster final : public load::Cluster {
  private:
   /// Resolves `leader` if member `index` leads.
   Detached query_member(size_t index, Promise<Result<size_t>> leader) {
-    const http::Request request{"POST", "/v3/maintenance/status", {}, "{}"};
-    const Result<http::Response> response =
-        co_await etcd_client_->send_request(etcd_endpoints_[index], request, 2s);
-    auto status = etcd::parse_gateway_message(response ? response->body : "");
-    if (status && (*status)["leader"] == (*status)["header"]["member_id"]) leader.resolve(index);
+    const auto status = co_await etcd_client_->get_member_status(etcd_endpoints_[index]);
+    if (status && status->leader_id() == status->header().member_id()) leader.resolve(index);
   }
 
   [[nodiscard]] std::vector<NodeRef> list_nodes() const {
@@ -145,7 +143,7 @@ class ProcessCluster final : public load::Cluster {
   FaultInjector injector_;
   runtime::EventLoop loop_;
   std::vector<std::string> etcd_endpoints_;
-  std::unique_ptr<http::Client> etcd_client_;
+  std::unique_ptr<etcd::Client> etcd_client_;
   bool has_faulted_coordinator_ = false;
 };
 

@@ -2,12 +2,11 @@
 
 #include "config/addresses.h"
 #include "config/secret_file.h"
-#include "runtime/http_client.h"
+#include "http/http.h"
 
 namespace cuckoo::config {
 
-Result<std::unique_ptr<http::Client>> create_etcd_http_client(
-    const NodeConfig& config, Scheduler& scheduler, std::shared_ptr<runtime::Connector> connector) {
+Result<runtime::TlsContext> create_etcd_tls_context(const NodeConfig& config) {
   const auto make_error = std::bind_front(make_setting_error, "etcd_endpoints");
   if (config.etcd_endpoints.empty()) return make_error("must list at least one URL");
   for (const std::string& endpoint : config.etcd_endpoints) {
@@ -22,10 +21,8 @@ Result<std::unique_ptr<http::Client>> create_etcd_http_client(
   }
   const Status status = check_file_is_private("etcd_key_file", config.etcd_key_file);
   if (!status) return status.error();
-  const Result<runtime::TlsContext> tls = runtime::create_client_tls_context(
+  return runtime::create_client_tls_context(
       {config.etcd_ca_file, config.etcd_cert_file, config.etcd_key_file});
-  if (!tls) return tls.error();
-  return runtime::create_http_client(scheduler, std::move(connector), *tls);
 }
 
 }  // namespace cuckoo::config

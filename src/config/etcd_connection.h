@@ -1,14 +1,12 @@
 #pragma once
 
 #include "config/node_config.h"
-#include "http/http.h"
-#include "runtime/stream.h"
+#include "runtime/tls.h"
 
 namespace cuckoo::config {
 
-/// Returns an HTTP client with the etcd credentials of `config`. Fails if an endpoint is malformed,
+/// Returns a TLS context with the etcd credentials of `config`. Fails if an endpoint is malformed,
 /// or is off loopback without mutual TLS.
-Result<std::unique_ptr<http::Client>> create_etcd_http_client(
-    const NodeConfig& config, Scheduler& scheduler, std::shared_ptr<runtime::Connector> connector);
+Result<runtime::TlsContext> create_etcd_tls_context(const NodeConfig& config);
 
 }  // namespace cuckoo::config

@@ -11,6 +11,8 @@
 namespace cuckoo::coordinator {
 namespace {
 
+/// A request that has waited longer would probably time out after doing its writes.
+constexpr Duration kMaxQueueDelay = 500ms;
 constexpr Duration kPlacementTimeout = 750ms;
 constexpr Duration kAdmissionTimeout = 850ms;
 /// Short, because etcd deletes all keys of an expired lease in one blocking step.
@@ -26,12 +28,25 @@ std::string get_creation_key(const std::string& idempotency_key) {
 
 Future<Result<pb::RoomState>> RoomAdmission::admit_room(const pb::RoomSettings& settings,
                                                         const std::string& idempotency_key) {
-  const Time deadline = environment_.scheduler.now() + kPlacementTimeout;
-  if (idempotency_key.empty()) return placer_.create_room(settings, deadline);
-  return limit_duration(environment_.scheduler,
-                        create_room_once(settings, get_creation_key(idempotency_key), deadline),
+  return limit_duration(environment_.scheduler, run_admission(settings, idempotency_key),
                         kAdmissionTimeout,
                         {ErrorCode::kNoCapacity, "etcd did not answer in time to admit the room"});
+}
+
+Future<Result<pb::RoomState>> RoomAdmission::run_admission(pb::RoomSettings settings,
+                                                           std::string idempotency_key) {
+  const Time arrival_time = environment_.scheduler.now();
+  co_await permits_.acquire_permit();
+  Result<pb::RoomState> state = Error{ErrorCode::kNoCapacity, "too many new rooms are waiting"};
+  if (environment_.scheduler.now() - arrival_time < kMaxQueueDelay) {
+    const Time deadline = arrival_time + kPlacementTimeout;
+    auto creation = idempotency_key.empty()
+                        ? placer_.create_room(settings, deadline)
+                        : create_room_once(settings, get_creation_key(idempotency_key), deadline);
+    state = co_await creation;
+  }
+  permits_.release_permit();
+  co_return state;
 }
 
 Future<Result<pb::RoomState>> RoomAdmission::create_room_once(pb::RoomSettings settings,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/room_placer.h"
+#include "coordinator/semaphore.h"
 
 namespace cuckoo::coordinator {
 
@@ -14,13 +15,20 @@ class RoomAdmission {
   static constexpr Duration kKeyRetention = 10min;
 
   RoomAdmission(Environment environment, RoomPlacer& placer)
-      : environment_(environment), placer_(placer) {}
+      : environment_(environment),
+        placer_(placer),
+        permits_(environment.scheduler, kMaxConcurrentAdmissions) {}
 
   /// Resolves within a second. `idempotency_key` can be empty.
   Future<Result<pb::RoomState>> admit_room(const pb::RoomSettings& settings,
                                            const std::string& idempotency_key);
 
  private:
+  /// Sheds new rooms, which need several writes each, when etcd slows down.
+  static constexpr size_t kMaxConcurrentAdmissions = 64;
+
+  Future<Result<pb::RoomState>> run_admission(pb::RoomSettings settings,
+                                              std::string idempotency_key);
   Future<Result<pb::RoomState>> create_room_once(pb::RoomSettings settings, std::string etcd_key,
                                                  Time deadline);
   /// Fails with kNotFound if the key is unused.
@@ -29,6 +37,7 @@ class RoomAdmission {
 
   Environment environment_;
   RoomPlacer& placer_;
+  Semaphore permits_;
   /// Shared by the keys that are claimed until `lease_rotation_time_`.
   metadata::LeaseId lease_id_ = 0;
   Time lease_rotation_time_ = Time::min();

@@ -1,1 +1,1 @@
-cuckoo_add_module(etcd DEPENDS cuckoo_http cuckoo_metadata nlohmann_json::nlohmann_json)
+cuckoo_add_module(etcd DEPENDS cuckoo_metadata cuckoo_runtime PkgConfig::libnghttp2)

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "etcd/gateway.h"
+#include "etcd/client.h"
 #include "metadata/key_value_store.h"
 
 namespace cuckoo::etcd {
@@ -8,7 +8,7 @@ namespace cuckoo::etcd {
 /// The KeyValueStore of a real etcd cluster, version 3.4 or later.
 class EtcdStore final : public metadata::KeyValueStore {
  public:
-  explicit EtcdStore(Gateway& gateway) : gateway_(gateway) {}
+  explicit EtcdStore(Client& client) : client_(client) {}
 
   Future<Result<metadata::KeyValue>> get(std::string key) override;
   Future<Result<metadata::RangePage>> get_range(metadata::RangeRequest request) override;
@@ -19,7 +19,7 @@ class EtcdStore final : public metadata::KeyValueStore {
                       WatchHandler handler) override;
 
  private:
-  Gateway& gateway_;
+  Client& client_;
 };
 
 }  // namespace cuckoo::etcd

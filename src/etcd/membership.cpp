@@ -2,85 +2,73 @@
 
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
 namespace cuckoo::etcd {
 namespace {
 
-using nlohmann::json;
-
-struct Member {
-  std::string id;
-  /// Empty until the member has started.
-  std::string name;
-  std::vector<std::string> peer_urls;
-  std::vector<std::string> client_urls;
-  bool is_learner = false;
-};
-
-Future<Result<std::vector<Member>>> call_member_api(Gateway& gateway, std::string action,
-                                                    json body) {
-  const Result<json> reply = co_await gateway.call("/v3/cluster/member/" + action, std::move(body),
-                                                   Gateway::Idempotency::kIdempotent);
-  if (!reply) co_return reply.error();
-  std::vector<Member> members;
-  for (const json& member : reply->value("members", json::array())) {
-    members.push_back({member.value("ID", ""), member.value("name", ""),
-                       member.value("peerURLs", std::vector<std::string>()),
-                       member.value("clientURLs", std::vector<std::string>()),
-                       member.value("isLearner", false)});
-  }
-  co_return members;
+Future<Result<wire::MemberListResponse>> list_members(Client& client) {
+  return client.call<wire::MemberListResponse>("Cluster/MemberList", wire::Empty(),
+                                               Client::Idempotency::kIdempotent);
 }
 
-std::string format_initial_cluster(const std::vector<Member>& members, const std::string& name) {
+Future<Result<wire::Empty>> add_learner(Client& client, const std::string& peer_url) {
+  wire::MemberAddRequest request;
+  request.add_peer_urls(peer_url);
+  request.set_is_learner(true);
+  return client.call<wire::Empty>("Cluster/MemberAdd", request, Client::Idempotency::kIdempotent);
+}
+
+Future<Result<wire::Empty>> change_member(Client& client, const char* method, uint64_t member_id) {
+  wire::MemberIdRequest request;
+  request.set_id(member_id);
+  return client.call<wire::Empty>(method, request, Client::Idempotency::kIdempotent);
+}
+
+std::string format_initial_cluster(const wire::MemberListResponse& list, const std::string& name) {
   std::vector<std::string> entries;
-  for (const Member& member : members) {
-    for (const std::string& url : member.peer_urls) {
-      entries.push_back((member.name.empty() ? name : member.name) + "=" + url);
+  for (const wire::Member& member : list.members()) {
+    for (const std::string& url : member.peer_urls()) {
+      entries.push_back((member.name().empty() ? name : member.name()) + "=" + url);
     }
   }
   return fmt::to_string(fmt::join(entries, ","));
 }
 
 /// Takes the next step that the member list calls for. Fails until no step is left.
-Future<Result<Learner>> advance_replacement(Gateway& gateway, http::Client& client,
-                                            std::string name, std::string peer_url) {
-  json body = json::object();
-  const auto members = co_await call_member_api(gateway, "list", body);
-  if (!members) co_return members.error();
-  for (const Member& member : *members) {
-    const bool has_url = std::ranges::count(member.peer_urls, peer_url) != 0;
-    if (!member.name.empty() && has_url != (member.name == name)) {
+Future<Result<Learner>> advance_replacement(Client& client, std::string name,
+                                            std::string peer_url) {
+  const auto list = co_await list_members(client);
+  if (!list) co_return list.error();
+  std::optional<uint64_t> old_member_id;
+  for (const wire::Member& member : list->members()) {
+    const bool has_url = std::ranges::count(member.peer_urls(), peer_url) != 0;
+    if (!member.name().empty() && has_url != (member.name() == name)) {
       co_return Error{ErrorCode::kConflict,
                       fmt::format("the name and peer URL disagree with etcd member {} at {}",
-                                  member.name, fmt::join(member.peer_urls, ","))};
+                                  member.name(), fmt::join(member.peer_urls(), ","))};
     }
     if (!has_url) continue;
-    if (member.is_learner && member.name.empty()) {
-      co_return Learner{member.id, format_initial_cluster(*members, name)};
+    if (member.is_learner() && member.name().empty()) {
+      co_return Learner{member.id(), format_initial_cluster(*list, name)};
     }
-    for (const std::string& url : member.client_urls) {
-      const http::Request request{.target = "/version"};
-      const Result<http::Response> response = co_await client.send_request(url, request, 1s);
-      if (response) co_return Error{ErrorCode::kConflict, "the etcd member still runs at " + url};
+    for (const std::string& url : member.client_urls()) {
+      const auto status = co_await client.get_member_status(url);
+      if (status) co_return Error{ErrorCode::kConflict, "the etcd member still runs at " + url};
     }
-    body["ID"] = member.id;
+    old_member_id = member.id();
   }
-  const std::string action = body.empty() ? "add" : "remove";
-  if (body.empty()) body = {{"peerURLs", json::array({peer_url})}, {"isLearner", true}};
-  const auto result = co_await call_member_api(gateway, action, body);
-  co_return result ? Error{ErrorCode::kUnavailable, "the membership change is incomplete"}
-                   : result.error();
+  auto change = old_member_id ? change_member(client, "Cluster/MemberRemove", *old_member_id)
+                              : add_learner(client, peer_url);
+  const Result<wire::Empty> result = co_await change;
+  if (!result) co_return result.error();
+  co_return Error{ErrorCode::kUnavailable, "the membership change is incomplete"};
 }
 
 }  // namespace
 
-Future<Result<Learner>> replace_with_learner(Scheduler& scheduler, Gateway& gateway,
-                                             http::Client& client, std::string name,
+Future<Result<Learner>> replace_with_learner(Scheduler& scheduler, Client& client, std::string name,
                                              std::string peer_url, Time deadline) {
   while (true) {
-    Result<Learner> learner = co_await advance_replacement(gateway, client, name, peer_url);
+    Result<Learner> learner = co_await advance_replacement(client, name, peer_url);
     if (learner || learner.has_error(ErrorCode::kConflict) || scheduler.now() > deadline) {
       co_return learner;
     }
@@ -88,17 +76,15 @@ Future<Result<Learner>> replace_with_learner(Scheduler& scheduler, Gateway& gate
   }
 }
 
-Future<Status> promote_learner(Gateway& gateway, Learner learner) {
-  json body = json::object();
-  auto members = co_await call_member_api(gateway, "list", body);
-  const auto is_promoted = [&](const Member& member) {
-    return member.id == learner.id && !member.is_learner;
-  };
-  body["ID"] = learner.id;
-  if (members && std::ranges::none_of(*members, is_promoted)) {
-    members = co_await call_member_api(gateway, "promote", body);
+Future<Status> promote_learner(Client& client, Learner learner) {
+  const auto list = co_await list_members(client);
+  if (!list) co_return list.error();
+  for (const wire::Member& member : list->members()) {
+    if (member.id() == learner.id && !member.is_learner()) co_return Status();
   }
-  co_return members ? Status() : members.error();
+  const auto result = co_await change_member(client, "Cluster/MemberPromote", learner.id);
+  if (!result) co_return result.error();
+  co_return Status();
 }
 
 }  // namespace cuckoo::etcd

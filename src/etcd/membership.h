@@ -1,6 +1,6 @@
 #pragma once
 
-#include "etcd/gateway.h"
+#include "etcd/client.h"
 
 // Replaces a member that lost its data. The replacement has a new identity, so it inherits no vote
 // and no acknowledgement, and it is a learner, which does not vote, until it has caught up.
@@ -8,18 +8,17 @@
 namespace cuckoo::etcd {
 
 struct Learner {
-  std::string id;
+  uint64_t id = 0;
   /// The value for the new member's --initial-cluster.
   std::string initial_cluster;
 };
 
 /// Removes the member at `peer_url`, if there is one, and adds a learner there. Retries until
-/// `deadline`. Fails with kConflict, changing nothing, if that member still answers `client`.
-Future<Result<Learner>> replace_with_learner(Scheduler& scheduler, Gateway& gateway,
-                                             http::Client& client, std::string name,
+/// `deadline`. Fails with kConflict, changing nothing, if that member still answers.
+Future<Result<Learner>> replace_with_learner(Scheduler& scheduler, Client& client, std::string name,
                                              std::string peer_url, Time deadline);
 
 /// Makes one attempt to turn the learner into a voter. etcd refuses until it has caught up.
-Future<Status> promote_learner(Gateway& gateway, Learner learner);
+Future<Status> promote_learner(Client& client, Learner learner);
 
 }  // namespace cuckoo::etcd

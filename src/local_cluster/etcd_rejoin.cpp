@@ -23,14 +23,14 @@ Result<std::unique_ptr<server_runtime::ChildProcess>> rejoin_etcd_member(
                  member_directory.string() + " may hold etcd data; move it away if it is damaged"};
   }
   runtime::EventLoop loop;
-  const auto client =
-      config::create_etcd_http_client(client_config, loop, runtime::create_tcp_connector(loop));
-  if (!client) return client.error();
-  etcd::Gateway gateway(loop, **client, client_config.etcd_endpoints);
+  const auto tls = config::create_etcd_tls_context(client_config);
+  if (!tls) return tls.error();
+  etcd::Client client(loop, runtime::create_tcp_connector(loop), *tls,
+                      client_config.etcd_endpoints);
   const Time deadline = loop.now() + options.timeout;
   log_info("replacing etcd member {} with a learner", options.name);
-  const Result<etcd::Learner> learner = loop.run_until_ready(etcd::replace_with_learner(
-      loop, gateway, **client, options.name, options.peer_url, deadline));
+  const Result<etcd::Learner> learner = loop.run_until_ready(
+      etcd::replace_with_learner(loop, client, options.name, options.peer_url, deadline));
   if (!learner) return learner.error();
 
   std::vector<std::string>& command = options.etcd.command;
@@ -43,7 +43,7 @@ Result<std::unique_ptr<server_runtime::ChildProcess>> rejoin_etcd_member(
   if (!process) return process;
   log_info("waiting for {} to catch up", options.name);
   while (true) {
-    const Status status = loop.run_until_ready(etcd::promote_learner(gateway, *learner));
+    const Status status = loop.run_until_ready(etcd::promote_learner(client, *learner));
     if (status) return process;
     if ((*process)->wait_for_exit(100ms) || loop.now() > deadline) {
       return Error{ErrorCode::kUnavailable,

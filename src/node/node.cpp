@@ -129,8 +129,8 @@ Status run_node(const NodeConfig& config, Platform& platform) {
   const auto secrets = load_cluster_secrets(config);
   if (!secrets) return secrets.error();
   runtime::EventLoop& loop = platform.get_loop();
-  const auto etcd_client = create_etcd_http_client(config, loop, platform.create_connector());
-  if (!etcd_client) return etcd_client.error();
+  const auto etcd_tls = create_etcd_tls_context(config);
+  if (!etcd_tls) return etcd_tls.error();
 
   server_runtime::TlsTransport transport(loop, platform.create_connector(), *secrets);
   const Result<SocketAddress> bound_address = transport.listen(*listen_address);
@@ -142,8 +142,8 @@ Status run_node(const NodeConfig& config, Platform& platform) {
   SecureRandom random;
   std::vector<std::string> endpoints = config.etcd_endpoints;
   std::ranges::shuffle(endpoints, random);
-  etcd::Gateway gateway(loop, **etcd_client, endpoints);
-  etcd::EtcdStore etcd_store(gateway);
+  etcd::Client etcd_client(loop, platform.create_connector(), *etcd_tls, endpoints);
+  etcd::EtcdStore etcd_store(etcd_client);
   const Environment environment{platform.get_scheduler(), random, transport,
                                 platform.wrap_key_value_store(etcd_store)};
   metadata::NodeDirectory directory(environment, *record);

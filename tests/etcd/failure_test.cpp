@@ -1,10 +1,10 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
-#include <nlohmann/json.hpp>
 
+#include "config/etcd_connection.h"
 #include "local_cluster/etcd_rejoin.h"
-#include "runtime/http_client.h"
+#include "runtime/tcp.h"
 #include "tests/etcd/real_etcd.h"
 
 namespace cuckoo::etcd {
@@ -32,16 +32,26 @@ TEST(RealProcessEtcdTest, ReportsAnUnknownOutcomeOnlyForAWriteThatWasSent) {
             ErrorCode::kUnavailable);
 }
 
+TEST(RealProcessEtcdTest, ConcurrentCallsLargerThanTheFlowControlWindowComplete) {
+  RealEtcd etcd;
+  const std::string value(200'000, 'v');
+  ASSERT_TRUE(
+      etcd.retry_until_success([&] { return etcd.store.commit({.puts = {{"a", value}}}); }));
+  std::vector<Future<Result<metadata::KeyValue>>> reads;
+  while (reads.size() < 50) reads.push_back(etcd.store.get("a"));
+  for (const auto& read : reads) EXPECT_TRUE(etcd.wait_for(read)->value == value);
+}
+
 TEST(RealProcessEtcdTest, RefusesAClientWithoutACertificate) {
   RealEtcd etcd;
   const config::NodeConfig config = etcd.cluster.create_node_config();
-  const auto read_version = [&](http::Client& client) {
-    return etcd.wait_for(
-        client.send_request(config.etcd_endpoints[0], {.target = "/version"}, 30s));
+  const auto get_status = [&](const Result<runtime::TlsContext>& tls) {
+    Client client(etcd.loop, runtime::create_tcp_connector(etcd.loop), *tls, config.etcd_endpoints);
+    return etcd.wait_for(client.get_member_status(config.etcd_endpoints[0]));
   };
-  EXPECT_TRUE(read_version(*etcd.client));
-  EXPECT_FALSE(read_version(**runtime::create_http_client(etcd.loop, config.etcd_ca_file)));
-  EXPECT_THAT(read_version(**runtime::create_http_client(etcd.loop)).error().message,
+  EXPECT_TRUE(get_status(create_etcd_tls_context(config)));
+  EXPECT_FALSE(get_status(runtime::create_client_tls_context({.ca_file = config.etcd_ca_file})));
+  EXPECT_THAT(get_status(runtime::create_client_tls_context({})).error().message,
               testing::HasSubstr("certificate verify failed"));
 }
 
@@ -49,15 +59,15 @@ TEST(RealProcessEtcdTest, WipedMemberRejoinsUnderANewIdentityWithTheData) {
   RealEtcd etcd(3);
   ASSERT_TRUE(etcd.retry_until_success([&] { return etcd.store.commit({.puts = {{"a", "b"}}}); }));
   const auto list_voters = [&] {
-    const auto reply = etcd.wait_for(etcd.gateway.call(
-        "/v3/cluster/member/list", nlohmann::json::object(), Gateway::Idempotency::kIdempotent));
-    std::set<std::string> ids;
-    for (const nlohmann::json& member : reply->at("members")) {
-      if (!member.contains("isLearner")) ids.insert(member.value("ID", ""));
+    const auto reply = etcd.wait_for(etcd.client.call<wire::MemberListResponse>(
+        "Cluster/MemberList", wire::Empty(), Client::Idempotency::kIdempotent));
+    std::set<uint64_t> ids;
+    for (const wire::Member& member : reply->members()) {
+      if (!member.is_learner()) ids.insert(member.id());
     }
     return ids;
   };
-  const std::set<std::string> old_voters = list_voters();
+  const std::set<uint64_t> old_voters = list_voters();
   std::vector<local_cluster::LocalEtcd::Member>& members = etcd.cluster.get_members();
   const auto mistake = local_cluster::rejoin_etcd_member(
       etcd.cluster.create_node_config(),

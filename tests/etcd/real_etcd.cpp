@@ -1,7 +1,5 @@
 #include "tests/etcd/real_etcd.h"
 
-#include <nlohmann/json.hpp>
-
 #include "common/check.h"
 #include "config/etcd_connection.h"
 #include "runtime/tcp.h"
@@ -11,17 +9,19 @@ namespace cuckoo::etcd {
 RealEtcd::RealEtcd(size_t member_count)
     : client([&] {
         CUCKOO_CHECK(cluster.plan_members(member_count, ports) && cluster.start_members());
-        return std::move(*config::create_etcd_http_client(cluster.create_node_config(), loop,
-                                                          runtime::create_tcp_connector(loop)));
-      }()),
-      gateway(loop, *client, cluster.create_node_config().etcd_endpoints) {
+        const config::NodeConfig config = cluster.create_node_config();
+        return Client(loop, runtime::create_tcp_connector(loop), *create_etcd_tls_context(config),
+                      config.etcd_endpoints);
+      }()) {
   CUCKOO_CHECK(retry_until_success([&] { return store.get("key"); }));
 }
 
 void RealEtcd::compact_history(metadata::Revision revision) {
+  wire::CompactionRequest request;
+  request.set_revision(revision);
+  request.set_physical(true);
   CUCKOO_CHECK(
-      wait_for(gateway.call("/v3/kv/compaction", {{"revision", revision}, {"physical", true}},
-                            Gateway::Idempotency::kAtMostOnce)));
+      wait_for(client.call<wire::Empty>("KV/Compact", request, Client::Idempotency::kAtMostOnce)));
 }
 
 }  // namespace cuckoo::etcd

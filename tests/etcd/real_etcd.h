@@ -28,9 +28,8 @@ struct RealEtcd {
   local_cluster::PortAllocator ports{*parse_socket_address("127.0.0.1:0")};
   local_cluster::LocalEtcd cluster{*directory};
   runtime::EventLoop loop;
-  std::unique_ptr<http::Client> client;
-  Gateway gateway;
-  EtcdStore store{gateway};
+  Client client;
+  EtcdStore store{client};
 };
 
 }  // namespace cuckoo::etcd

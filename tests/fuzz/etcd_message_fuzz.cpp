@@ -1,11 +1,13 @@
 // Links: cuckoo_etcd
 
-#include <nlohmann/json.hpp>
-
 #include "common/bytes.h"
-#include "etcd/gateway.h"
+#include "etcd/client.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  std::ignore = cuckoo::etcd::parse_gateway_message(cuckoo::as_string_view({data, size}));
+  std::string buffer(cuckoo::as_string_view({data, size}));
+  std::ignore = cuckoo::etcd::extract_grpc_messages(buffer, [](std::string_view message) {
+    cuckoo::etcd::wire::RangeResponse().ParseFromString(std::string(message));
+    return cuckoo::Status();
+  });
   return 0;
 }

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "etcd/etcd.pb.h"
+#include "etcd/grpc_connection.h"
+#include "metadata/member_selector.h"
+
+namespace cuckoo::etcd {
+
+/// Calls the gRPC API of an etcd cluster, over one connection per member. Must live as long as the
+/// event loop runs. A `method` is a service and a name, as in "KV/Range".
+class Client {
+ public:
+  using Idempotency = metadata::MemberSelector::Idempotency;
+  using Message = google::protobuf::MessageLite;
+
+  /// `endpoints` are origins. The first is used first. `tls` serves the https ones.
+  Client(Scheduler& scheduler, std::shared_ptr<runtime::Connector> connector,
+         runtime::TlsContext tls, std::vector<std::string> endpoints);
+
+  /// Resolves within KeyValueStore::kTimeout. Fails with kNotFound for a missing lease or a
+  /// compacted revision, and with kUnknownOutcome only for kAtMostOnce.
+  template <typename Response>
+  Future<Result<Response>> call(const std::string& method, const Message& request,
+                                Idempotency idempotency) {
+    return selector_.call<Response>(
+        [this, call = make_call(method, request)](size_t member_index, Duration timeout) {
+          return call_member<Response>(endpoints_[member_index], call, timeout);
+        },
+        idempotency);
+  }
+
+  /// Passes each response to `handler` until it fails, and returns why the watch ended. A silent
+  /// member is noticed only through other calls.
+  Future<Error> follow_watch(wire::WatchRequest request,
+                             std::function<Status(wire::WatchResponse&)> handler);
+
+  /// Asks one member, which answers even if it has no leader.
+  Future<Result<wire::StatusResponse>> get_member_status(const std::string& endpoint);
+
+ private:
+  static GrpcCall make_call(const std::string& method, const Message& request);
+  static Status parse_message(std::string_view bytes, Message& message);
+
+  template <typename Response>
+  Future<Result<Response>> call_member(std::string endpoint, GrpcCall call, Duration timeout) {
+    std::optional<Response> response;
+    call.handler = [&](std::string_view bytes) { return parse_message(bytes, response.emplace()); };
+    call.timeout = timeout;
+    Future<Status> completion = run_call(endpoint, std::move(call));
+    const Status status = co_await completion;
+    if (!status) co_return status.error();
+    if (!response) co_return Error{ErrorCode::kUnknownOutcome, "etcd sent no response message"};
+    co_return std::move(*response);
+  }
+
+  Future<Status> run_call(std::string endpoint, GrpcCall call);
+  Future<Status> send_probe(size_t member_index, Duration timeout);
+
+  Scheduler& scheduler_;
+  std::shared_ptr<runtime::Connector> connector_;
+  runtime::TlsContext tls_;
+  std::vector<std::string> endpoints_;
+  /// Each is owned by its pending read.
+  std::map<std::string, std::weak_ptr<GrpcConnection>> connections_;
+  metadata::MemberSelector selector_;
+};
+
+}  // namespace cuckoo::etcd
