@@ -22,9 +22,12 @@ bool stops_mixing(FaultAction action) {
 /// True if etcd keeps its leader, but no client or no mixer can reach it.
 bool isolates_etcd(const Fault& fault) {
   using enum workload::PeerGroup;
-  return fault.action == FaultAction::kPartition && fault.target == "coordinator:all" &&
-         fault.stagger_s == 0 &&
-         std::ranges::count(fault.from, kClients) + std::ranges::count(fault.from, kMixers) > 0;
+  const auto is_cut_from = [&](workload::PeerGroup group) {
+    return std::ranges::count(fault.from, group) > 0;
+  };
+  if (fault.action != FaultAction::kPartition || fault.stagger_s > 0) return false;
+  return (fault.target == "coordinator:all" && (is_cut_from(kClients) || is_cut_from(kMixers))) ||
+         (fault.target == "mixer:all" && is_cut_from(kCoordinators));
 }
 
 /// `names` are node ids, role names and rack names.

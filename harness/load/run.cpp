@@ -20,7 +20,7 @@ constexpr int kStablePollCount = 4;
 constexpr Duration kStartDelay = 200ms;
 constexpr Duration kReadRetryTimeout = 15s;
 constexpr size_t kReadersPerHost = 2;
-constexpr size_t kRealAudioRoomCount = 16;
+constexpr size_t kRealAudioRoomCount = 10;
 constexpr size_t kSimulatedAudioRoomCount = 4;
 
 /// Returns why the cluster is not ready, or an empty string.

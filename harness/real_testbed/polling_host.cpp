@@ -24,6 +24,7 @@ class PollingHost::Socket final : public DatagramSender {
     if (!descriptor_) open_descriptor(address.generic.sa_family);
     const ssize_t size = sendto(descriptor_.get(), datagram.data(), datagram.size(), 0,
                                 &address.generic, address.get_size());
+    ++host_.sent_count_;
     if (size < 0) report_failure("send a client's datagram");
   }
 
@@ -108,6 +109,7 @@ void PollingHost::run_quantum() {
     for (const auto& callback : callbacks) callback();
     callbacks.clear();
   }
+  busy_time_ += now() - start_time;
   loop_.schedule_at(Time(quantum_ * next_slot_), [this] { run_quantum(); });
 }
 

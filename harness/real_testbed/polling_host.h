@@ -22,6 +22,11 @@ class PollingHost final : public ClientHost, private Scheduler {
   /// The host's first failure, if any.
   [[nodiscard]] const Status& get_status() const { return status_; }
 
+  /// Time spent on sockets and timers, per datagram sent.
+  [[nodiscard]] Duration get_cost_per_datagram() const {
+    return busy_time_ / std::max<int64_t>(sent_count_, 1);
+  }
+
   Scheduler& get_scheduler() override { return *this; }
   http::Client& get_http_client() override { return *http_client_; }
   std::unique_ptr<DatagramSender> open_socket(DatagramHandler handler) override;
@@ -51,6 +56,8 @@ class PollingHost final : public ClientHost, private Scheduler {
   /// Slot N % kWheelSlotCount holds the timers that are due at N * quantum_.
   std::vector<Callbacks> wheel_{kWheelSlotCount};
   int64_t next_slot_;
+  Duration busy_time_{};
+  int64_t sent_count_ = 0;
 };
 
 }  // namespace cuckoo::load
