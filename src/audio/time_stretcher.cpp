@@ -8,13 +8,12 @@ namespace cuckoo::audio {
 namespace {
 
 constexpr int kCrossfadeSamples = kFrameSamples - TimeStretcher::kMaxChangeSamples;
-/// A smaller shift correlates well only because the signal is smooth, and would bend the pitch.
+/// One period at 1 kHz.
 constexpr int kMinChangeSamples = 48;
 /// Mean square of silence: -54 dBFS.
 constexpr float kSilencePower = 4e-6F;
-constexpr float kMinShorteningCorrelation = 0.95F;
 /// Correlation given up to get one sample closer to the request.
-constexpr float kDistancePenalty = 0.1F / TimeStretcher::kMaxChangeSamples;
+constexpr float kDistancePenalty = 0.4F / TimeStretcher::kMaxChangeSamples;
 
 /// 1 for equal signals, and less if they differ in shape or in level.
 float compute_similarity(std::span<const float> first, std::span<const float> second) {
@@ -77,17 +76,21 @@ int TimeStretcher::choose_change(int requested_change) const {
   const int lowest =
       target > 0 ? std::clamp(target, kMinChangeSamples, kMaxChangeSamples / 2) : target;
   const int highest = target > 0 ? kMaxChangeSamples : -kMinChangeSamples;
-  int best_change = 0;
+  const float min_similarity =
+      target > 0 ? -1 : 1 + static_cast<float>(requested_change) / kMaxChangeSamples;
+  int best_change = target > 0 || min_similarity < 0 ? target : 0;
   float best_score = -2;
+  // Only peaks are pitch periods. A shift beside a peak would bend the pitch.
+  std::array<float, 3> similarities{1, 1, 1};
   for (int change = lowest; change <= highest; ++change) {
-    const float correlation = compute_similarity(get_window(0), get_window(change));
-    const bool is_optional = target < 0 && target == requested_change;
-    if (is_optional && correlation < kMinShorteningCorrelation) continue;
-    const float score =
-        correlation - kDistancePenalty * static_cast<float>(std::abs(change - target));
+    similarities = {similarities[1], similarities[2],
+                    compute_similarity(get_window(0), get_window(change))};
+    const auto [before, peak, after] = similarities;
+    if (peak <= before || peak < after || peak < min_similarity) continue;
+    const float score = peak - kDistancePenalty * static_cast<float>(std::abs(change - target));
     if (score <= best_score) continue;
     best_score = score;
-    best_change = change;
+    best_change = change - 1;
   }
   return best_change;
 }

@@ -15,9 +15,9 @@ class TimeStretcher {
   static constexpr int kMaxChangeSamples = 600;
 
   /// Returns the next frame of the stream, with its length changed by about `requested_change`
-  /// samples. The change is exact in silence. Otherwise it errs towards a longer result, and a
-  /// frame that has no good splice is not shortened unless the request exceeds kMaxChangeSamples.
-  /// The result is valid until the next call.
+  /// samples. The change is exact in silence. Otherwise it errs towards a longer result: the
+  /// smaller a request to shorten, the better the splice that it requires. The result is valid
+  /// until the next call.
   std::span<const float> stretch_frame(std::span<const float, kFrameSamples> frame,
                                        int requested_change);
 

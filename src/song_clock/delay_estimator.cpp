@@ -70,7 +70,7 @@ void DelayEstimator::update_budget(const DelayPolicy& policy) {
     case DelayRule::kCost:
       budget_ = choose_by_cost(policy, limit);
       // A short window has not seen the tail yet, so it is extrapolated from the spread.
-      margin_ = policy.safety_margin + (budget_ - minimum + 1ms) * 15 / (sample_count_ + 15);
+      margin_ = policy.safety_margin + (budget_ - minimum + 1ms) * 10 / (sample_count_ + 10);
       budget_ += margin_;
       break;
     case DelayRule::kFixed:

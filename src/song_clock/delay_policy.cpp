@@ -10,7 +10,7 @@ DelayPolicy get_preset_policy(Preset preset) {
     case Preset::kSmooth:
       return {.late_frame_cost = 50ms, .safety_margin = 10ms, .cap = 300ms};
     default:
-      return {.late_frame_cost = 12ms, .safety_margin = 500us, .cap = 200ms};
+      return {.late_frame_cost = 12ms, .safety_margin = 250us, .cap = 200ms};
   }
 }
 
