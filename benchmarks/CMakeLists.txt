@@ -6,3 +6,7 @@ add_subdirectory(api)
 
 add_executable(store_disk_benchmark store_disk_benchmark.cpp)
 target_link_libraries(store_disk_benchmark PRIVATE cuckoo_store_disk cuckoo_runtime)
+
+
+add_executable(udp_io_benchmark udp_io_benchmark.cpp)
+target_link_libraries(udp_io_benchmark PRIVATE CLI11::CLI11 cuckoo_server_runtime)

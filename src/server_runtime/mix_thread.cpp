@@ -7,7 +7,7 @@ namespace cuckoo::server_runtime {
 namespace {
 
 /// Bounds the time spent receiving, so that a flood cannot keep the thread from mixing.
-constexpr int kMaxBatchesPerIteration = 32;
+const int kMaxBatchesPerIteration = kUnbatchedReceive ? 2048 : 32;
 /// Bounds the time that stopping the thread takes.
 constexpr Duration kMaxSleep = 100ms;
 

@@ -4,7 +4,10 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <sys/syscall.h>
+
 #include "common/check.h"
+#include "server_runtime/io_experiment.h"
 
 namespace cuckoo::server_runtime {
 
@@ -26,13 +29,26 @@ void pin_thread(std::span<const int> cores, pid_t thread_id) {
   CUCKOO_CHECK(sched_setaffinity(thread_id, sizeof(mask), &mask) == 0 || errno == ESRCH);
 }
 
-void minimize_wakeup_latency() { prctl(PR_SET_TIMERSLACK, 1UL); }
+static void set_scheduling(uint32_t policy, int nice_increment, uint64_t slice_us) {
+  struct {
+    uint32_t size, policy;
+    uint64_t flags;
+    int32_t nice;
+    uint32_t priority;
+    uint64_t runtime, deadline, period;
+  } attributes{48, policy, 0, getpriority(PRIO_PROCESS, 0) + nice_increment, 0, slice_us * 1000};
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+void minimize_wakeup_latency() {
+  prctl(PR_SET_TIMERSLACK, 1UL);
+  set_scheduling(SCHED_OTHER, 0, kMixSliceUs);
+}
 
 void lower_thread_priority() {
-  constexpr int kNiceIncrement = 10;
-  const sched_param parameters{};
-  sched_setscheduler(0, SCHED_BATCH, &parameters);
-  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNiceIncrement);
+  const int choices[][2] = {
+      {SCHED_BATCH, 10}, {SCHED_OTHER, 0}, {SCHED_IDLE, 0}, {SCHED_BATCH, 19}, {SCHED_OTHER, 10}};
+  set_scheduling(choices[kControlPriority][0], choices[kControlPriority][1], kControlSliceUs);
 }
 
 Duration read_cpu_time(clockid_t clock) {
