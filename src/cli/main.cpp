@@ -27,6 +27,12 @@ int main(int argument_count, char** arguments) {
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
+    // CLI11 reports a misspelt command only as a missing one.
+    if (error.get_name() == "RequiredError" && !app.remaining(true).empty()) {
+      app.exit(CLI::ExtrasError(app.remaining(true)));
+      return kBadInputStatus;
+    }
+    if (argument_count == 1) fmt::print(stderr, "{}", app.help());
     return app.exit(error) == 0 ? 0 : kBadInputStatus;
   }
 

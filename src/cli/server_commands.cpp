@@ -101,7 +101,6 @@ void register_etcd_command(CLI::App& app, Context& context) {
       .add_option("command", options->etcd.command, "After --, etcd with its listen and TLS flags")
       ->required();
   context.set_action(command, [=]() -> Status {
-    options->etcd.log_file = "/dev/stderr";
     options->timeout = 10min;
     const auto member = local_cluster::rejoin_etcd_member(*config, *options);
     if (!member) return member.error();

@@ -123,8 +123,9 @@ CredentialFiles::CredentialFiles(const fs::path& directory)
 Status generate_credentials(const fs::path& directory, const std::vector<std::string>& etcd_hosts) {
   const Result<std::string> member_names = format_alternative_names(etcd_hosts);
   if (!member_names) return member_names.error();
-  const Result<runtime::TemporaryDirectory> staging =
-      runtime::create_temporary_directory((fs::absolute(directory) / "..").lexically_normal());
+  const fs::path parent = (fs::current_path() / directory / "..").lexically_normal();
+  if (Status status = runtime::create_directories(parent); !status) return status;
+  const Result<runtime::TemporaryDirectory> staging = runtime::create_temporary_directory(parent);
   if (!staging) return staging.error();
   for (const auto& [path, content] : create_credential_files(**staging, *member_names)) {
     if (Status status = runtime::write_private_file(path, content); !status) return status;

@@ -46,10 +46,10 @@ Result<std::unique_ptr<server_runtime::ChildProcess>> rejoin_etcd_member(
     const Status status = loop.run_until_ready(etcd::promote_learner(client, *learner));
     if (status) return process;
     if ((*process)->wait_for_exit(100ms) || loop.now() > deadline) {
-      return Error{ErrorCode::kUnavailable,
-                   fmt::format("{} was not promoted: {}; see {}, then delete {} and try again",
-                               options.name, status.error().message, options.etcd.log_file.string(),
-                               member_directory.string())};
+      return Error{
+          ErrorCode::kUnavailable,
+          fmt::format("{} was not promoted: {}; read etcd's log, then delete {} and try again",
+                      options.name, status.error().message, member_directory.string())};
     }
   }
 }

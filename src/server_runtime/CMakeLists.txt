@@ -1,1 +1,1 @@
-cuckoo_add_module(server_runtime DEPENDS cuckoo_metadata cuckoo_runtime uring)
+cuckoo_add_module(server_runtime DEPENDS cuckoo_metadata cuckoo_runtime)

@@ -20,7 +20,9 @@ using runtime::FileDescriptor;
 
 Result<pid_t> spawn_process(const ProcessOptions& options) {
   const FileDescriptor log(
-      open(options.log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+      options.log_file.empty()
+          ? dup(STDERR_FILENO)
+          : open(options.log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   if (!log) return runtime::make_errno_error("open " + quote_text(options.log_file.string()));
   const FileDescriptor input(open("/dev/null", O_RDONLY | O_CLOEXEC));
   const std::string action = "run " + quote_text(options.command.front());

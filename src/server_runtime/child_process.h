@@ -28,7 +28,7 @@ std::filesystem::path get_program_path();
 struct ProcessOptions {
   /// The program, searched in PATH, and its arguments.
   std::vector<std::string> command;
-  /// Standard output and standard error are appended to this file.
+  /// Standard output and standard error are appended to this file. Empty: to our standard error.
   std::filesystem::path log_file;
   /// Empty: the affinity mask of the calling thread.
   std::vector<int> cores;

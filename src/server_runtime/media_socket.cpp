@@ -6,6 +6,7 @@
 
 #include "common/check.h"
 #include "common/log.h"
+#include "runtime/event_loop.h"
 
 namespace cuckoo::server_runtime {
 namespace {
@@ -34,8 +35,7 @@ Result<std::unique_ptr<MediaSocket>> MediaSocket::open(const SocketAddress& addr
   if (!socket) return runtime::make_errno_error(action);
   set_option(socket.get(), SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
   set_option(socket.get(), SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
-  if (kDontFragment) set_option(socket.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
-  if (kTimestamps) set_option(socket.get(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  set_option(socket.get(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
   if (!address.is_ipv4()) set_option(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, 1);
   if (bind(socket.get(), &native.generic, native.get_size()) != 0) {
     return runtime::make_errno_error(action);
@@ -47,64 +47,34 @@ Result<std::unique_ptr<MediaSocket>> MediaSocket::open(const SocketAddress& addr
   return std::make_unique<MediaSocket>(std::move(socket));
 }
 
-MediaSocket::MediaSocket(runtime::FileDescriptor socket) : socket_(std::move(socket)) {
-  for (size_t index = 0; kTimestamps && index < kBatchSize; ++index) {
+MediaSocket::MediaSocket(runtime::FileDescriptor socket)
+    : socket_(std::move(socket)), drained_time_(runtime::read_monotonic_clock()) {
+  for (size_t index = 0; index < kBatchSize; ++index) {
     incoming_.headers[index].msg_hdr.msg_control = incoming_.slots[index].control.data();
     incoming_.headers[index].msg_hdr.msg_controllen = incoming_.slots[index].control.size();
   }
 }
 
-void MediaSocket::provide_buffer(int buffer_id) {
-  std::atomic_ref tail(buffer_ring_[0].resv);
-  io_uring_buf& entry = buffer_ring_[tail % kRingBufferCount];
-  entry.addr = reinterpret_cast<uintptr_t>(ring_buffers_[buffer_id].data());
-  entry.len = ring_buffers_[buffer_id].size();
-  entry.bid = buffer_id;
-  tail.store(tail + 1, std::memory_order_release);
-}
-
-void MediaSocket::arm_receive() {
-  if (receive_ring_.ring_fd == 0) {
-    CUCKOO_CHECK(io_uring_queue_init(512, &receive_ring_,
-                                     IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN) == 0);
-    io_uring_buf_reg registration{.ring_addr = reinterpret_cast<uintptr_t>(buffer_ring_.data()),
-                                  .ring_entries = kRingBufferCount};
-    CUCKOO_CHECK(io_uring_register_buf_ring(&receive_ring_, &registration, 0) == 0);
-    for (int buffer_id = 0; buffer_id < kRingBufferCount; ++buffer_id) provide_buffer(buffer_id);
+bool MediaSocket::receive_batch(mixer::MixLoop& mix_loop) {
+  const Time call_time = runtime::read_monotonic_clock();
+  const int count = recvmmsg(socket_.get(), incoming_.headers.data(), kBatchSize, 0, nullptr);
+  // Preemption between these two readings makes arrivals look late, never early.
+  const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
+  const Time now = runtime::read_monotonic_clock();
+  for (int index = 0; index < count; ++index) {
+    const mmsghdr& header = incoming_.headers[index];
+    if ((header.msg_hdr.msg_flags & MSG_TRUNC) != 0) continue;
+    const Slot& slot = incoming_.slots[index];
+    timespec timestamp;
+    std::memcpy(&timestamp, &slot.control[CMSG_LEN(0)], sizeof(timestamp));
+    // The timestamp is wall time. Clamping bounds the error when that clock steps.
+    const Duration age = wall_time - timestamp.tv_sec * 1s - timestamp.tv_nsec * 1ns;
+    mix_loop.receive_datagram(std::clamp(now - age, drained_time_, now),
+                              runtime::to_socket_address(slot.address),
+                              ByteSpan(slot.bytes.data(), header.msg_len));
   }
-  if (std::exchange(is_armed_, true)) return;
-  io_uring_sqe* request = io_uring_get_sqe(&receive_ring_);
-  io_uring_prep_recvmsg_multishot(request, socket_.get(), &ring_header_, 0);
-  request->flags |= IOSQE_BUFFER_SELECT;
-}
-
-// An upper bound on the gain: these sockets do not share the mixer's port, as real ones would.
-int MediaSocket::get_connected_socket(const runtime::NativeAddress& destination) {
-  runtime::FileDescriptor& connected = connected_sockets_[destination.ipv4.sin_port];
-  if (!connected) {
-    connected = runtime::FileDescriptor(::socket(destination.generic.sa_family, SOCK_DGRAM, 0));
-    CUCKOO_CHECK(connect(connected.get(), &destination.generic, destination.get_size()) == 0);
-  }
-  return connected.get();
-}
-
-void MediaSocket::flush_to_ring() {
-  if (send_ring_.ring_fd == 0) {
-    CUCKOO_CHECK(io_uring_queue_init(kBatchSize, &send_ring_,
-                                     IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN) == 0);
-  }
-  for (size_t index = 0; index < outgoing_count_; ++index) {
-    const Slot& slot = outgoing_.slots[index];
-    io_uring_sqe* request = io_uring_get_sqe(&send_ring_);
-    io_uring_prep_send(request,
-                       kConnectedSockets ? get_connected_socket(slot.address) : socket_.get(),
-                       slot.bytes.data(), slot.vector.iov_len, MSG_DONTWAIT);
-    if (!kConnectedSockets)
-      io_uring_prep_send_set_addr(request, &slot.address.generic, slot.address.get_size());
-    request->flags |= IOSQE_CQE_SKIP_SUCCESS;
-  }
-  if (std::exchange(outgoing_count_, 0) != 0) io_uring_submit(&send_ring_);
-  CUCKOO_CHECK(io_uring_cq_ready(&send_ring_) == 0);
+  if (count != kBatchSize) drained_time_ = call_time;
+  return count == kBatchSize;
 }
 
 MediaSocket::Batch::Batch() {
@@ -128,17 +98,6 @@ void MediaSocket::queue_datagram(const SocketAddress& destination, ByteSpan data
 }
 
 void MediaSocket::flush() {
-  if (kUringSend) return flush_to_ring();
-  if (kUnbatchedSend || kConnectedSockets) {
-    for (const Slot& slot : std::span(outgoing_.slots).first(std::exchange(outgoing_count_, 0))) {
-      if (kConnectedSockets) {
-        send(get_connected_socket(slot.address), slot.bytes.data(), slot.vector.iov_len, 0);
-      } else {
-        sendto(socket_.get(), slot.bytes.data(), slot.vector.iov_len, 0, &slot.address.generic,
-               slot.address.get_size());
-      }
-    }
-  }
   for (size_t index = 0; index < outgoing_count_;) {
     const int sent_count =
         sendmmsg(socket_.get(), &outgoing_.headers[index], outgoing_count_ - index, 0);

@@ -7,7 +7,7 @@ namespace cuckoo::server_runtime {
 namespace {
 
 /// Bounds the time spent receiving, so that a flood cannot keep the thread from mixing.
-const int kMaxBatchesPerIteration = kUnbatchedReceive ? 2048 : 32;
+constexpr int kMaxBatchesPerIteration = 32;
 /// Bounds the time that stopping the thread takes.
 constexpr Duration kMaxSleep = 100ms;
 
@@ -36,12 +36,7 @@ void MixThread::run_iteration(mixer::MixLoop& mix_loop) {
   for (const std::unique_ptr<MediaSocket>& socket : sockets_) {
     bool has_more = socket != nullptr;
     for (int batch = 0; has_more && batch < kMaxBatchesPerIteration; ++batch) {
-      // Read after the system call, so that no datagram is dated before its arrival.
-      std::optional<Time> now;
-      has_more = socket->receive_batch([&](const SocketAddress& source, ByteSpan datagram) {
-        if (!now) now = runtime::read_monotonic_clock();
-        mix_loop.receive_datagram(*now, source, datagram);
-      });
+      has_more = socket->receive_batch(mix_loop);
     }
   }
   const Time now = runtime::read_monotonic_clock();

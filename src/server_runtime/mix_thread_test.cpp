@@ -52,6 +52,30 @@ TEST(ThreadedMixThreadTest, ExchangesDatagramsInBothFamilies) {
             EchoLoop::kCopyCount * addresses.size());
 }
 
+struct ArrivalRecorder final : mixer::MixLoop {
+  void receive_datagram(Time time, const SocketAddress&, ByteSpan) override {
+    arrival_times.push_back(time);
+  }
+  Time poll(Time now) override { return now; }
+
+  std::vector<Time> arrival_times;
+};
+
+TEST(MediaSocketTest, DatesADatagramByItsArrivalAndNotByItsReading) {
+  const auto socket = std::move(*MediaSocket::open(*parse_socket_address("127.0.0.1:0")));
+  // The kernel turns timestamping on asynchronously, and until then dates datagrams when read.
+  for (int attempt = 0; attempt < 500; ++attempt) {
+    socket->queue_datagram(socket->get_address(), as_byte_span("a"));
+    socket->flush();
+    std::this_thread::sleep_for(20ms);
+    const Time read_time = runtime::read_monotonic_clock();
+    ArrivalRecorder recorder;
+    socket->receive_batch(recorder);
+    if (recorder.arrival_times.at(0) < read_time - 19ms) return;
+  }
+  FAIL() << "no arrival time preceded the reading";
+}
+
 TEST(MediaSocketTest, CountsEveryDatagramAsReceivedOrDropped) {
   const auto socket = std::move(*MediaSocket::open(*parse_socket_address("127.0.0.1:0")));
   constexpr size_t kSentCount = 10000;
@@ -60,9 +84,10 @@ TEST(MediaSocketTest, CountsEveryDatagramAsReceivedOrDropped) {
     socket->queue_datagram(socket->get_address(), payload);
   }
   socket->flush();
-  size_t received_count = 0;
-  while (socket->receive_batch([&](const SocketAddress&, ByteSpan) { ++received_count; })) {
+  ArrivalRecorder recorder;
+  while (socket->receive_batch(recorder)) {
   }
+  const size_t received_count = recorder.arrival_times.size();
   EXPECT_LT(received_count, kSentCount);
   EXPECT_EQ(received_count + socket->get_receive_drop_count(), kSentCount);
 }

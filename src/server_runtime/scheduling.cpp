@@ -2,14 +2,31 @@
 
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
-#include <sys/syscall.h>
-
 #include "common/check.h"
-#include "server_runtime/io_experiment.h"
 
 namespace cuckoo::server_runtime {
+namespace {
+
+/// Linux 6.12 and later let a waking thread preempt one that has a longer slice. Earlier versions
+/// ignore the request. Keeps the thread's policy and nice value.
+void request_time_slice(Duration slice) {
+  // The kernel's sched_attr, which glibc 2.36 does not declare.
+  struct {
+    uint32_t size, policy;
+    uint64_t flags;
+    int32_t nice;
+    uint32_t priority;
+    uint64_t runtime_ns, deadline_ns, period_ns;
+  } attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0) return;
+  attributes.runtime_ns = slice.count();
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+}  // namespace
 
 std::vector<int> get_allowed_cores() {
   cpu_set_t mask;
@@ -29,26 +46,17 @@ void pin_thread(std::span<const int> cores, pid_t thread_id) {
   CUCKOO_CHECK(sched_setaffinity(thread_id, sizeof(mask), &mask) == 0 || errno == ESRCH);
 }
 
-static void set_scheduling(uint32_t policy, int nice_increment, uint64_t slice_us) {
-  struct {
-    uint32_t size, policy;
-    uint64_t flags;
-    int32_t nice;
-    uint32_t priority;
-    uint64_t runtime, deadline, period;
-  } attributes{48, policy, 0, getpriority(PRIO_PROCESS, 0) + nice_increment, 0, slice_us * 1000};
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
-}
-
 void minimize_wakeup_latency() {
   prctl(PR_SET_TIMERSLACK, 1UL);
-  set_scheduling(SCHED_OTHER, 0, kMixSliceUs);
+  request_time_slice(100us);
 }
 
+// Not SCHED_IDLE, under which any busy process would starve lease renewals and saving.
 void lower_thread_priority() {
-  const int choices[][2] = {
-      {SCHED_BATCH, 10}, {SCHED_OTHER, 0}, {SCHED_IDLE, 0}, {SCHED_BATCH, 19}, {SCHED_OTHER, 10}};
-  set_scheduling(choices[kControlPriority][0], choices[kControlPriority][1], kControlSliceUs);
+  constexpr int kNiceIncrement = 10;
+  const sched_param parameters{};
+  sched_setscheduler(0, SCHED_BATCH, &parameters);
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNiceIncrement);
 }
 
 Duration read_cpu_time(clockid_t clock) {

@@ -17,7 +17,7 @@ std::vector<int> get_allowed_cores();
 /// `cores`. Does nothing if `cores` is empty.
 void pin_thread(std::span<const int> cores, pid_t thread_id = 0);
 
-/// Makes the calling thread's timers fire as exactly as the kernel can.
+/// Makes the calling thread run as soon after its timers as an unprivileged thread can.
 void minimize_wakeup_latency();
 
 /// Makes the calling thread give way to threads of normal priority on its core. Irreversible
