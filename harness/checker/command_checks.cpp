@@ -17,6 +17,19 @@ bool overlaps_total_loss(const RoomView& room, Period period) {
   });
 }
 
+Duration measure_leaderless_time(const history::RunHistory& run, Period period) {
+  std::vector<Period> outages(run.leaderless_intervals.begin(), run.leaderless_intervals.end());
+  std::ranges::sort(outages, {}, &Period::start);
+  Duration total{};
+  for (const Period outage : outages) {
+    total += std::max<Duration>(
+        0s, std::min(period.end, outage.end) - std::max(period.start, outage.start));
+    // Outages can overlap.
+    period.start = std::max(period.start, outage.end);
+  }
+  return total;
+}
+
 Histogram& choose_latency_histogram(RoomView& room, Period period) {
   bool crosses_failover = std::ranges::any_of(room.failovers, [&](const Failover& failover) {
     return failover.get_period().overlaps(period);
@@ -36,11 +49,7 @@ void add_command_latency(RoomView& room, const ClientView& client, Period period
       overlaps_total_loss(room, period)) {
     return;
   }
-  Duration latency = period.end - period.start;
-  for (const Period leaderless : room.run.leaderless_intervals) {
-    latency -= std::max<Duration>(
-        0s, std::min(period.end, leaderless.end) - std::max(period.start, leaderless.start));
-  }
+  const Duration latency = period.end - period.start - measure_leaderless_time(room.run, period);
   choose_latency_histogram(room, period).add_value(history::to_timestamp(latency));
 }
 

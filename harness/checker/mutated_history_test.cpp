@@ -84,6 +84,13 @@ TEST_F(MutatedHistory, FailsCommandOrder) {
 
   for (history::EventRecord& event : get_singer().events) event.time += 1s;
   EXPECT_TRUE(is_caught(Check::kCommandOrder, "command latency p99"));
+
+  for (const int outage_ms : {600, 1200}) {
+    Timestamp& send_time = get_command(pb::COMMAND_PLAY).request.interval.start;
+    send_time -= 2s;
+    edited.run.leaderless_intervals.assign(2, {send_time, send_time + outage_ms * 1ms});
+    EXPECT_EQ(judge_and_restore().get_exit_status(), outage_ms < 1000 ? 1 : 0);
+  }
 }
 
 TEST_F(MutatedHistory, FailsSeekPosition) {

@@ -335,7 +335,7 @@ struct RunHistory {
   uint32_t advertised_seats = 0;  ///< At the start.
   double mixer_core_count = 0;
   std::vector<FaultRecord> faults;
-  /// When etcd had no leader or no coordinator was up.
+  /// When etcd had no leader, or commands had no path to it. They may overlap.
   std::vector<Interval> leaderless_intervals;
 
   // This shard's part. Merging adds these up, so each node is reported by one shard only.

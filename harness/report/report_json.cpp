@@ -163,6 +163,7 @@ Json build_json(const checker::Verdict& verdict) {
   report["mix_lateness_ms"]["p99.9"] = round_figure(summary.mix_lateness.get_percentile_ms(0.999));
   report["command_latency_ms"] = describe_histogram(summary.command_latency);
   report["failover_command_latency_ms"] = describe_histogram(summary.failover_command_latency);
+  report["slow_etcd_command_latency_ms"] = describe_histogram(summary.slow_etcd_command_latency);
   checker::Histogram admission_latency;
   for (const checker::RoomFigures& room : summary.rooms) {
     const history::Interval request = room.admission.interval;
