@@ -91,7 +91,7 @@ class Encoder {
     } else if constexpr (HasFields<T>) {
       write_value(value.get_fields());
     } else if constexpr (requires { std::tuple_size<T>::value; }) {
-      std::apply([this](const auto&... parts) { (write_value(parts), ...); }, value);
+      std::apply([&](const auto&... parts) { (write_value(parts), ...); }, value);
     } else {
       write_varint(value.size());
       if constexpr (ByteString<T>) {
@@ -148,7 +148,7 @@ class Decoder {
       auto parts = value.get_fields();
       read_value(parts);
     } else if constexpr (requires { std::tuple_size<T>::value; }) {
-      std::apply([this](auto&... parts) { (read_value(parts), ...); }, value);
+      std::apply([&](auto&... parts) { (read_value(parts), ...); }, value);
     } else {
       read_container(value);
     }
