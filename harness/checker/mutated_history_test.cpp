@@ -86,8 +86,9 @@ TEST_F(MutatedHistory, FailsCommandOrder) {
   EXPECT_TRUE(is_caught(Check::kCommandOrder, "command latency p99"));
 
   for (const int outage_ms : {600, 1200}) {
-    Timestamp& send_time = get_command(pb::COMMAND_PLAY).request.interval.start;
-    send_time -= 2s;
+    const history::CommandRecord& play = get_command(pb::COMMAND_PLAY);
+    std::ranges::find(get_singer().events, play.id, &history::EventRecord::command_id)->time += 2s;
+    const Timestamp send_time = play.request.interval.start;
     edited.run.leaderless_intervals.assign(2, {send_time, send_time + outage_ms * 1ms});
     EXPECT_EQ(judge_and_restore().get_exit_status(), outage_ms < 1000 ? 1 : 0);
   }
