@@ -44,8 +44,14 @@ Status ThreadedClient::start_joining(const CuckooConfig& config) {
   options.session.prefers_ipv6 = config.prefers_ipv6;
   client_.emplace(client::ClientEnvironment{loop_, random_, *socket_, *control_channel_, events_},
                   options, audio_path_.get_mix_frame_sink());
+  exchange_periodically();
   thread_ = std::thread([this] { loop_.run(); });
   return {};
+}
+
+void ThreadedClient::exchange_periodically() {
+  audio_path_.exchange_with(*client_);
+  loop_.schedule_after(100ms, [this] { exchange_periodically(); });
 }
 
 void ThreadedClient::leave_room() {

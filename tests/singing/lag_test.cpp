@@ -85,12 +85,20 @@ class DriftTest : public SingingFixture, public testing::WithParamInterface<Skew
     start_song();
     cluster.run_for(30s);
     const double early_lag_ms = measure_pair(members[0], members[1], 30s).median_lag_ms;
-    cluster.run_for(duration - 90s);
+    for (Duration elapsed = 90s; elapsed < duration; elapsed += 150s) {
+      simulator::Process& primary = cluster.get_placed_mixer(kRoomId, 0).node.process;
+      if (steers_clock) primary.pause();
+      cluster.run_for(40ms);
+      primary.resume();
+      cluster.run_for(150s);
+    }
     return measure_pair(members[0], members[1], 30s).median_lag_ms - early_lag_ms;
   }
 };
 
-TEST_P(DriftTest, MedianLagHoldsForAnHour) { EXPECT_NEAR(measure_lag_change_ms(1h, true), 0, 2); }
+TEST_P(DriftTest, MedianLagHoldsForAnHourOfMixerPauses) {
+  EXPECT_NEAR(measure_lag_change_ms(1h, true), 0, 2);
+}
 
 TEST_P(DriftTest, LagCreepsByTheSkewDifferenceWithoutSteering) {
   const double expected_ms = (GetParam().first - GetParam().second) * 180e-3;

@@ -11,24 +11,29 @@ RecordingMember::RecordingMember(MixerCluster& cluster, const pb::TicketClaims& 
                                  const MemberSetup& setup)
     : node(cluster.simulation, claims.user_id()),
       process(cluster.simulation.world.create_process(claims.user_id(), {})),
-      socket(cluster.simulation.network, process,
-             [this](const SocketAddress& source, ByteSpan datagram) {
-               link.receive_datagram(process.now(), source, datagram);
-             }),
+      own_socket(cluster.simulation.network, process),
       link(
-          process, socket,
+          process, *this,
           [this](const SocketAddress& source, ByteSpan datagram) {
             member->get_session().receive_datagram(source, datagram);
           },
           setup.link, std::hash<std::string>()(claims.user_id())),
       control_channel(cluster, node, claims),
       performer(setup.performer) {
+  use_socket(own_socket);
   const client::ClientEnvironment environment{process, node.random, link, control_channel, *this};
   const auto get_payload = [](Tick, Stamp) { return ByteSpan(kSilentPacket); };
   member = performer ? emulation::create_audio_member(environment, setup.client, setup.sound_card,
                                                       *performer)
                      : emulation::create_preencoded_member(environment, setup.client,
                                                            setup.sound_card, get_payload);
+}
+
+void RecordingMember::use_socket(simulator::Socket& socket) {
+  socket_ = &socket;
+  socket.set_handler([this](const SocketAddress& source, ByteSpan datagram) {
+    link.receive_datagram(process.now(), source, datagram);
+  });
 }
 
 void RecordingMember::on_frame_captured(const client::CaptureReport& report) {

@@ -18,13 +18,14 @@ struct MemberSetup {
 };
 
 /// A client on an emulated link that keeps what it captured and played. Its clock is the true one.
-class RecordingMember final : public client::ClientObserver {
+class RecordingMember final : public client::ClientObserver, private DatagramSender {
  public:
   RecordingMember(MixerCluster& cluster, const pb::TicketClaims& claims, const MemberSetup& setup);
+  void use_socket(simulator::Socket& socket);
 
   simulator::Node node;
   simulator::Process& process;
-  simulator::Socket socket;
+  simulator::Socket own_socket;
   link_emulation::EmulatedLink link;
   DirectControlChannel control_channel;
   std::shared_ptr<emulation::Performer> performer;
@@ -43,6 +44,11 @@ class RecordingMember final : public client::ClientObserver {
   void on_frame_captured(const client::CaptureReport& report) override;
   void on_frame_played(const client::PlayoutReport& report) override;
   void on_frame_saved(Stamp /*stamp*/) override { ++saved_frame_count; }
+  void send_datagram(const SocketAddress& destination, ByteSpan datagram) override {
+    socket_->send_datagram(destination, datagram);
+  }
+
+  simulator::Socket* socket_ = nullptr;
 };
 
 struct PairQuality {
