@@ -1,8 +1,9 @@
-// Measures a mix engine's time per member-frame with about 1,000 members on one thread.
+// Measures a mix engine's CPU time per member-frame with about 1,000 members on one thread.
 
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ctime>
 #include <random>
 
 #include "audio_file/audio_file.h"
@@ -64,8 +65,9 @@ void run_case(const Case& test_case, EngineKind kind, std::vector<float> voice) 
   }
   scenario.rooms_per_call =
       std::max<size_t>(test_case.members_per_call * scenario.room_sizes.size() / member_count, 1);
-  const std::vector<Duration> costs = measure_frame_costs(
-      kind, scenario, [] { return std::chrono::steady_clock::now().time_since_epoch(); });
+  const std::vector<Duration> costs = measure_frame_costs(kind, scenario, [] {
+    return from_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+  });
   const auto get_percentile = [&](size_t percent) {
     return 1e6 * to_seconds(costs[costs.size() * percent / 100]);
   };
