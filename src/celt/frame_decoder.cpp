@@ -1,9 +1,8 @@
 #include "celt/frame_decoder.h"
 
-#include <cmath>
+#include <bit>
 
 #include "celt/mdct.h"
-#include "celt/shape_traversal.h"
 #include "celt/vector_math.h"
 #include "common/check.h"
 
@@ -77,57 +76,7 @@ AllocationParameters read_allocation_parameters(RangeDecoder& decoder) {
 
 }  // namespace
 
-/// The Coder of a ShapeTraversal that reads symbols and queues their codewords.
-class FrameDecoder::ShapeReader {
- public:
-  ShapeReader(FrameDecoder& owner, RangeDecoder& decoder, int spread_factor, Spectrum& spectrum)
-      : owner_(owner), decoder_(decoder), spread_factor_(spread_factor), spectrum_(spectrum) {}
-
-  [[nodiscard]] int get_used_eighths() const { return decoder_.get_used_eighths(); }
-
-  int code_angle(const Partition& partition, const AngleQuantizer& quantizer) {
-    if (partition.block_count > 1) {
-      return static_cast<int>(decoder_.read_uniform(UniformCode(quantizer.step_count + 1)));
-    }
-    const uint32_t total = quantizer.get_triangular_total();
-    const uint32_t value = decoder_.peek_symbol(total);
-    // Invert the triangular number, counting from the nearer end.
-    const uint32_t distance = std::min(value, total - 1 - value);
-    const int offset = (static_cast<int>(std::sqrt(static_cast<float>(8 * distance + 1))) - 1) >> 1;
-    const int step =
-        offset + ((quantizer.step_count - 2 * offset) & -static_cast<int>(distance != value));
-    decoder_.consume_symbol(quantizer.get_triangular_interval(step));
-    return step;
-  }
-
-  void code_vector(const Partition& partition, const Codebook& codebook) {
-    const CodebookFamily& family = *partition.level->family;
-    float* output = &spectrum_.bins[partition.first_bin];
-    if (codebook.pulse_count == 0) [[unlikely]] {
-      owner_.fill_noise(output, family.dimension, partition.gain);
-      return;
-    }
-    CodewordGroup& group = owner_.groups_[family.index];
-    const int lane = group.size++;
-    group.indices[lane] = decoder_.read_uniform(codebook.index_code);
-    group.pulse_counts[lane] = codebook.pulse_count;
-    group.block_counts[lane] = partition.block_count;
-    group.spread_factors[lane] = spread_factor_;
-    group.norms[lane] = partition.gain;
-    group.outputs[lane] = output;
-    if (lane == kMaxLanes - 1) [[unlikely]] {
-      decode_codewords(owner_.tables_, family.dimension, group);
-    }
-  }
-
- private:
-  FrameDecoder& owner_;
-  RangeDecoder& decoder_;
-  int spread_factor_;
-  Spectrum& spectrum_;
-};
-
-FrameDecoder::FrameDecoder(size_t max_batch_size) : tables_(get_tables()) {
+FrameDecoder::FrameDecoder(size_t max_batch_size) {
   pending_frames_.reserve(max_batch_size);
   prepare_mdct();
 }
@@ -159,13 +108,9 @@ FrameDecoder::FrameDecoder(size_t max_batch_size) : tables_(get_tables()) {
     energies[band] += (level + 0.5F) / static_cast<float>(1 << bit_count) - 0.5F;
   }
 
-  ShapeReader reader(*this, decoder, spread_factor, spectrum);
-  ShapeTraversal(tables_, reader)
-      .code_bands(allocation, layout.block_counts,
-                  decoder.get_total_eighths() - 8 * anti_collapse_bits);
-  for (int band = allocation.coded_band_count; band < kBandCount; ++band) {
-    fill_noise(&spectrum.bins[kBandStart[band]], get_band_width(band), 1);
-  }
+  decoder = shape_decoder_.read_shapes({allocation, layout.block_counts, spread_factor,
+                                        decoder.get_total_eighths() - 8 * anti_collapse_bits},
+                                       decoder, spectrum);
 
   decoder.read_raw_bits(anti_collapse_bits);
   assign_leftover_bits(allocation, decoder.get_remaining_bits(), [&](int band) {
@@ -176,22 +121,13 @@ FrameDecoder::FrameDecoder(size_t max_batch_size) : tables_(get_tables()) {
 }
 
 void FrameDecoder::finish_batch() {
-  for (const CodebookFamily& family : tables_.families) {
-    CodewordGroup& group = groups_[family.index];
-    if (group.size > 0) decode_codewords(tables_, family.dimension, group);
-  }
+  shape_decoder_.finish_batch();
   for (const PendingFrame& frame : pending_frames_) {
     if (frame.layout.has_changes) undo_resolution_changes(frame.layout, *frame.spectrum);
     apply_band_energies(frame.energies, *frame.spectrum);
     if (frame.layout.has_short_blocks) convert_short_blocks(*frame.spectrum);
   }
   pending_frames_.clear();
-}
-
-void FrameDecoder::fill_noise(float* bins, int bin_count, float norm) {
-  noise_seed_ = noise_seed_ * 747796405U + 2891336453U;
-  scale_samples(std::span(tables_.noise).subspan(noise_seed_ >> 22, bin_count),
-                norm / std::sqrt(static_cast<float>(bin_count)), bins);
 }
 
 }  // namespace cuckoo::celt

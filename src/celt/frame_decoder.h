@@ -3,13 +3,12 @@
 #include <vector>
 
 #include "celt/frame_header.h"
-#include "celt/pvq_decoder.h"
+#include "celt/shape_decoder.h"
 #include "celt/time_frequency.h"
 
 namespace cuckoo::celt {
 
-/// Decodes batches of frames to long-block spectra. It parses symbols frame by frame, and expands
-/// codewords in vectors that span the batch.
+/// Decodes batches of frames to long-block spectra.
 ///
 /// Bins that the frame codes with pulses equal those of a standard decoder. Bins without pulses
 /// get noise of the coded energy, not the standard's spectral folding and anti-collapse, which
@@ -30,20 +29,14 @@ class FrameDecoder {
   void finish_batch();
 
  private:
-  class ShapeReader;
-
   struct PendingFrame {
     Spectrum* spectrum;
     PerBand<float> energies;
     BlockLayout layout;
   };
 
-  void fill_noise(float* bins, int bin_count, float norm);
-
-  const Tables& tables_;
-  std::array<CodewordGroup, kDimensionCount> groups_{};
+  ShapeDecoder shape_decoder_;
   std::vector<PendingFrame> pending_frames_;
-  uint32_t noise_seed_ = 0;
 };
 
 }  // namespace cuckoo::celt

@@ -5,7 +5,14 @@
 #include "celt/shape_traversal.h"
 #include "celt/vector_math.h"
 
-namespace cuckoo::celt {
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "celt/shape_encoder.cpp"
+#include <hwy/foreach_target.h>
+
+#include "celt/simd-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace cuckoo::celt::HWY_NAMESPACE {
 namespace {
 
 template <typename Coder>
@@ -27,7 +34,7 @@ int quantize_angle(const Spectrum& spectrum, const Partition& partition,
 struct ShapePlanner {
   const Tables& tables;
   const Spectrum& spectrum;
-  std::array<VectorGroup, kDimensionCount>& groups;
+  VectorGroups& groups;
   ShapePlan::Symbol* next_symbol;
   int32_t used_information;
 
@@ -115,11 +122,9 @@ bool replay_symbols(std::span<const ShapePlan::Symbol> symbols, RangeEncoder& en
   return true;
 }
 
-}  // namespace
-
-[[gnu::flatten]] void ShapeEncoder::plan_shapes(const Spectrum& spectrum,
-                                                const Allocation& allocation,
-                                                const RangePosition& position, ShapePlan& plan) {
+HWY_FLATTEN void build_plan(const Tables& tables, VectorGroups& groups, const Spectrum& spectrum,
+                            const Allocation& allocation, const RangePosition& position,
+                            ShapePlan& plan) {
   const float range_bits = 32 - std::log2(static_cast<float>(position.range));
   const int32_t information =
       ((position.shifted_bits + position.raw_bits) << (kInformationShift + 3)) +
@@ -127,10 +132,36 @@ bool replay_symbols(std::span<const ShapePlan::Symbol> symbols, RangeEncoder& en
   // The plan's starting position must be exact, since replay_symbols does not verify it.
   const int32_t upper_bound = position.get_used_eighths() << kInformationShift;
   ShapePlanner planner{
-      tables_, spectrum, groups_, plan.symbols.data(),
+      tables, spectrum, groups, plan.symbols.data(),
       std::clamp(information, upper_bound - (1 << kInformationShift), upper_bound - 1)};
-  traverse_long_block(tables_, allocation, planner);
+  traverse_long_block(tables, allocation, planner);
   plan.symbol_count = static_cast<int>(planner.next_symbol - plan.symbols.data());
+}
+
+HWY_FLATTEN void write_plan(const Tables& tables, const Spectrum& spectrum,
+                            const Allocation& allocation, const ShapePlan& plan,
+                            RangeEncoder& encoder) {
+  const auto symbols = std::span(plan.symbols).first(plan.symbol_count);
+  if (RangeEncoder attempt = encoder; replay_symbols(symbols, attempt)) {
+    encoder = attempt;
+    return;
+  }
+  ShapeRewriter rewriter{tables, spectrum, symbols, encoder};
+  traverse_long_block(tables, allocation, rewriter);
+  encoder = rewriter.encoder;
+}
+
+}  // namespace
+}  // namespace cuckoo::celt::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace cuckoo::celt {
+
+HWY_EXPORT(build_plan);
+void ShapeEncoder::plan_shapes(const Spectrum& spectrum, const Allocation& allocation,
+                               const RangePosition& position, ShapePlan& plan) {
+  HWY_DYNAMIC_DISPATCH(build_plan)(tables_, groups_, spectrum, allocation, position, plan);
 }
 
 void ShapeEncoder::finish_searches() {
@@ -139,18 +170,11 @@ void ShapeEncoder::finish_searches() {
   }
 }
 
-[[gnu::flatten]] void ShapeEncoder::write_shapes(const Spectrum& spectrum,
-                                                 const Allocation& allocation,
-                                                 const ShapePlan& plan,
-                                                 RangeEncoder& encoder) const {
-  const auto symbols = std::span(plan.symbols).first(plan.symbol_count);
-  if (RangeEncoder attempt = encoder; replay_symbols(symbols, attempt)) {
-    encoder = attempt;
-    return;
-  }
-  ShapeRewriter rewriter{tables_, spectrum, symbols, encoder};
-  traverse_long_block(tables_, allocation, rewriter);
-  encoder = rewriter.encoder;
+HWY_EXPORT(write_plan);
+void ShapeEncoder::write_shapes(const Spectrum& spectrum, const Allocation& allocation,
+                                const ShapePlan& plan, RangeEncoder& encoder) const {
+  HWY_DYNAMIC_DISPATCH(write_plan)(tables_, spectrum, allocation, plan, encoder);
 }
 
 }  // namespace cuckoo::celt
+#endif

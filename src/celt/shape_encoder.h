@@ -6,6 +6,9 @@
 
 namespace cuckoo::celt {
 
+/// By CodebookFamily::index.
+using VectorGroups = std::array<VectorGroup, kDimensionCount>;
+
 /// The split angles and codewords of one frame, in bitstream order.
 struct ShapePlan {
   struct Symbol {
@@ -47,7 +50,7 @@ class ShapeEncoder {
 
  private:
   const Tables& tables_ = get_tables();
-  std::array<VectorGroup, kDimensionCount> groups_{};
+  VectorGroups groups_{};
 };
 
 }  // namespace cuckoo::celt
