@@ -35,7 +35,8 @@ void write_coarse_energies(const PerBand<float>& energies, RangeEncoder& encoder
     const int limited = std::min(std::max(error, -16 * kOne), 17 * kOne - 1);
     const int residual = limited >> 15;
     fractions[band] = (limited & (kOne - 1)) >> (15 - kFractionBits);
-    encoder.write_symbol(tables.intra_energy[band].get_interval((2 * residual) ^ (residual >> 31)));
+    encoder.write_symbol(tables.intra_energy[band].get_interval((2 * residual) ^ (residual >> 31)),
+                         SymbolTotal(EnergyDistribution::kTotal));
     prediction += kResidualWeight * residual;
   }
 }

@@ -31,7 +31,7 @@ int read_energy_symbol(RangeDecoder& decoder, const EnergyDistribution& distribu
     if (remaining_bits >= 2) return decoder.read_symbol(kTernaryDistribution);
     return remaining_bits < 1 || decoder.read_flag(1);
   }
-  const uint32_t value = decoder.peek_symbol(EnergyDistribution::kTotal);
+  const uint32_t value = decoder.peek_symbol(SymbolTotal(EnergyDistribution::kTotal));
   int symbol = distribution.first_symbol[value >> EnergyDistribution::kLookupShift];
   while (distribution.cumulative[symbol + 1] <= value) ++symbol;
   decoder.consume_symbol(distribution.get_interval(symbol));

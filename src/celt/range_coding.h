@@ -54,24 +54,37 @@ struct RangePosition {
   }
 };
 
-/// How an integer in [0, value_count) is coded: a uniform symbol, then its low bits verbatim.
-struct UniformCode {
-  uint32_t max_value = 0;
-  uint16_t symbol_count = 1;
-  uint16_t raw_bit_count = 0;
-
-  UniformCode() = default;
-  explicit constexpr UniformCode(uint32_t value_count) : max_value(value_count - 1) {
-    raw_bit_count = std::bit_width(max_value >> 8);
-    symbol_count = (max_value >> raw_bit_count) + 1;
-  }
-};
-
-/// A symbol's interval [low, low + width) among `total` equally likely values.
+/// A symbol's interval [low, low + width) among a number of equally likely values.
 struct SymbolInterval {
   uint32_t low;
   uint32_t width;
-  uint32_t total;
+};
+
+/// A number of equally likely values, at least 2, with the reciprocal that replaces dividing by it.
+struct SymbolTotal {
+  uint64_t reciprocal = 0;
+  uint32_t count = 0;
+
+  SymbolTotal() = default;
+  explicit constexpr SymbolTotal(uint32_t value_count)
+      : reciprocal(~uint64_t{0} / value_count + 1), count(value_count) {}
+
+  [[nodiscard]] uint32_t divide_range(uint32_t range) const {
+    return __uint128_t{reciprocal} * range >> 64;
+  }
+};
+
+/// How an integer in [0, value_count) is coded: a uniform symbol, then its low bits verbatim.
+struct UniformCode {
+  uint32_t max_value = 0;
+  int raw_bit_count = 0;
+  SymbolTotal total;
+
+  UniformCode() = default;
+  explicit constexpr UniformCode(uint32_t value_count)
+      : max_value(value_count - 1),
+        raw_bit_count(static_cast<int>(std::bit_width(max_value >> 8))),
+        total((max_value >> raw_bit_count) + 1) {}
 };
 
 }  // namespace cuckoo::celt

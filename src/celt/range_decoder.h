@@ -28,7 +28,7 @@ class PaddedPayload {
   std::array<uint8_t, kMaxPayloadBytes + 2 * kPaddingBytes> bytes_;
 };
 
-/// The range decoder of RFC 6716, section 4.1, without data-dependent branches.
+/// The range decoder of RFC 6716, section 4.1.
 class RangeDecoder {
  public:
   struct State : RangePosition {
@@ -49,15 +49,16 @@ class RangeDecoder {
   [[nodiscard]] int get_remaining_bits() const { return 8 * size_ - state_.get_used_bits(); }
 
   /// Returns a value in the next symbol's interval. consume_symbol must follow.
-  uint32_t peek_symbol(uint32_t total) {
-    step_ = state_.range / total;
-    return total - std::min(state_.value / step_ + 1, total);
+  uint32_t peek_symbol(const SymbolTotal& total) {
+    total_ = total.count;
+    step_ = total.divide_range(state_.range);
+    return total_ - 1 - std::min(state_.value / step_, total_ - 1);
   }
 
   void consume_symbol(const SymbolInterval& symbol) {
-    const uint32_t above = step_ * (symbol.total - symbol.low - symbol.width);
+    const uint32_t above = step_ * (total_ - symbol.low - symbol.width);
     // The first symbol also gets the remainder of the division.
-    const uint32_t remainder = state_.range - step_ * symbol.total;
+    const uint32_t remainder = state_.range - step_ * total_;
     state_.value -= above;
     state_.range = step_ * symbol.width + (remainder & -static_cast<uint32_t>(symbol.low == 0));
     normalize_range();
@@ -75,11 +76,11 @@ class RangeDecoder {
 
   template <size_t kSize>
   int read_symbol(const std::array<uint8_t, kSize>& cumulative) {
-    const uint32_t value = peek_symbol(cumulative.back());
+    const uint32_t value = peek_symbol(SymbolTotal(cumulative.back()));
     int symbol = 0;
     for (size_t i = 1; i + 1 < kSize; ++i) symbol += value >= cumulative[i];
     const uint32_t low = cumulative[symbol];
-    consume_symbol({low, cumulative[symbol + 1] - low, cumulative.back()});
+    consume_symbol({low, cumulative[symbol + 1] - low});
     return symbol;
   }
 
@@ -93,8 +94,19 @@ class RangeDecoder {
 
   /// A value that is out of range saturates, as in libopus.
   uint32_t read_uniform(const UniformCode& code) {
-    const uint32_t symbol = peek_symbol(code.symbol_count);
-    consume_symbol({symbol, 1, code.symbol_count});
+    const uint32_t step = code.total.divide_range(state_.range);
+    const uint32_t last_symbol = code.total.count - 1;
+    uint32_t symbol = 0;
+    // With a predicted branch, the new range does not wait for the division.
+    if (state_.value < step * last_symbol) [[likely]] {
+      symbol = last_symbol - state_.value / step;
+      state_.value %= step;
+      state_.range = step;
+    } else {
+      state_.value -= step * last_symbol;
+      state_.range -= step * last_symbol;
+    }
+    normalize_range();
     return std::min(symbol << code.raw_bit_count | read_raw_bits(code.raw_bit_count),
                     code.max_value);
   }
@@ -113,6 +125,7 @@ class RangeDecoder {
   const uint8_t* bytes_;
   int size_;
   State state_;
+  uint32_t total_ = 0;
   uint32_t step_ = 0;
 };
 

@@ -18,7 +18,7 @@ class RangeEncoder {
  public:
   /// Separate from the encoder so that the compiler can keep the encoder in registers.
   struct Buffer {
-    std::array<uint32_t, kEncodedFrameBytes + 1> increments;
+    std::array<uint32_t, kEncodedFrameBytes + 9> increments;
     std::array<uint8_t, kEncodedFrameBytes + 9> raw_bytes;
   };
 
@@ -34,9 +34,9 @@ class RangeEncoder {
     return 8 * kEncodedFrameBytes - position_.get_used_bits();
   }
 
-  void write_symbol(const SymbolInterval& symbol) {
-    const uint32_t step = position_.range / symbol.total;
-    const uint32_t remainder = position_.range % symbol.total;
+  void write_symbol(const SymbolInterval& symbol, const SymbolTotal& total) {
+    const uint32_t step = total.divide_range(position_.range);
+    const uint32_t remainder = position_.range - step * total.count;
     // The first symbol also gets the remainder of the division.
     const uint32_t extra_width = remainder & -static_cast<uint32_t>(symbol.low == 0);
     increment_ += step * symbol.low + remainder - extra_width;
@@ -47,7 +47,7 @@ class RangeEncoder {
   template <size_t kSize>
   void write_symbol(int symbol, const std::array<uint8_t, kSize>& cumulative) {
     const uint32_t low = cumulative[symbol];
-    write_symbol({low, cumulative[symbol + 1] - low, cumulative.back()});
+    write_symbol({low, cumulative[symbol + 1] - low}, SymbolTotal(cumulative.back()));
   }
 
   /// Writes a flag that is set with probability 2^-log_probability.

@@ -29,14 +29,13 @@ struct ShapeReader {
     if (partition.block_count > 1) {
       return static_cast<int>(decoder.read_uniform(UniformCode(quantizer.step_count + 1)));
     }
-    const uint32_t total = quantizer.get_triangular_total();
-    const uint32_t value = decoder.peek_symbol(total);
-    // Invert the triangular number, counting from the nearer end.
-    const uint32_t distance = std::min(value, total - 1 - value);
-    const int offset = (static_cast<int>(std::sqrt(static_cast<float>(8 * distance + 1))) - 1) >> 1;
+    const uint32_t value = decoder.peek_symbol(quantizer.triangular_total);
+    // The distribution is symmetric, so count from the nearer end.
+    const uint32_t distance = std::min(value, quantizer.triangular_total.count - 1 - value);
+    const int offset = tables.triangular_steps[distance];
     const int step =
         offset + ((quantizer.step_count - 2 * offset) & -static_cast<int>(distance != value));
-    decoder.consume_symbol(quantizer.get_triangular_interval(step));
+    decoder.consume_symbol({quantizer.angles[step].interval_low, offset + 1U});
     return step;
   }
 

@@ -35,36 +35,38 @@ struct ShapePlanner {
   const Tables& tables;
   const Spectrum& spectrum;
   VectorGroups& groups;
-  ShapePlan::Symbol* next_symbol;
+  ShapePlan& plan;
   int32_t used_information;
+  int symbol_count = 0;
 
   [[nodiscard]] int get_used_eighths() const { return (used_information >> kInformationShift) + 1; }
 
+  ShapePlan::Symbol& add_symbol(int32_t information) {
+    used_information += information;
+    plan.used_eighths[symbol_count] = get_used_eighths();
+    return plan.symbols[symbol_count++];
+  }
+
   int code_angle(const Partition& partition, const AngleQuantizer& quantizer) {
     const int step = quantize_angle(spectrum, partition, quantizer);
-    const SymbolInterval interval = quantizer.get_triangular_interval(step);
-    used_information += quantizer.angles[step].information;
-    ShapePlan::Symbol& symbol = *next_symbol++;
-    symbol.value = interval.low;
-    symbol.width = interval.width;
-    symbol.total = interval.total;
-    symbol.raw_bit_count = symbol.pulse_count = 0;
-    symbol.used_eighths = get_used_eighths();
+    const SplitAngle& angle = quantizer.angles[step];
+    ShapePlan::Symbol& symbol =
+        add_symbol(quantizer.information - tables.width_information[angle.interval_width]);
+    symbol.total = &quantizer.triangular_total;
+    symbol.value = angle.interval_low;
+    symbol.width = angle.interval_width;
+    symbol.raw_bit_count = 0;
     return step;
   }
 
   void code_vector(const Partition& partition, const Codebook& codebook) {
     if (codebook.pulse_count == 0) return;
     const CodebookFamily& family = *partition.level->family;
-    used_information += codebook.information;
-    ShapePlan::Symbol& symbol = *next_symbol++;
+    ShapePlan::Symbol& symbol = add_symbol(codebook.information);
+    symbol.total = &codebook.index_code.total;
     symbol.width = 1;
-    symbol.total = codebook.index_code.symbol_count;
     symbol.raw_bit_count = codebook.index_code.raw_bit_count;
-    symbol.pulse_count = codebook.pulse_count;
     symbol.first_bin = partition.first_bin;
-    symbol.dimension = family.dimension;
-    symbol.used_eighths = get_used_eighths();
 
     VectorGroup& group = groups[family.index];
     group.add_vector(&spectrum.bins[partition.first_bin], codebook.pulse_count, &symbol.value);
@@ -86,16 +88,15 @@ struct ShapeRewriter {
 
   int code_angle(const Partition& partition, const AngleQuantizer& quantizer) {
     const int step = quantize_angle(spectrum, partition, quantizer);
-    encoder.write_symbol(quantizer.get_triangular_interval(step));
+    const SplitAngle& angle = quantizer.angles[step];
+    encoder.write_symbol({angle.interval_low, angle.interval_width}, quantizer.triangular_total);
     return step;
   }
 
   void code_vector(const Partition& partition, const Codebook& codebook) {
     if (codebook.pulse_count == 0) return;
     const auto match = std::ranges::find_if(planned, [&](const ShapePlan::Symbol& symbol) {
-      return symbol.pulse_count == codebook.pulse_count &&
-             symbol.first_bin == partition.first_bin &&
-             symbol.dimension == partition.level->dimension;
+      return symbol.total == &codebook.index_code.total && symbol.first_bin == partition.first_bin;
     });
     uint32_t index = 0;
     if (match != planned.end()) {
@@ -107,17 +108,37 @@ struct ShapeRewriter {
       quantize_vectors(tables, partition.level->dimension, group);
     }
     const UniformCode& code = codebook.index_code;
-    encoder.write_symbol({index >> code.raw_bit_count, 1, code.symbol_count});
+    encoder.write_symbol({index >> code.raw_bit_count, 1}, code.total);
     encoder.write_raw_bits(index, code.raw_bit_count);
   }
 };
 
-/// Returns false, with part of the plan written, at the first position that differs from it.
-bool replay_symbols(std::span<const ShapePlan::Symbol> symbols, RangeEncoder& encoder) {
-  for (const ShapePlan::Symbol& symbol : symbols) {
-    encoder.write_symbol({symbol.value >> symbol.raw_bit_count, symbol.width, symbol.total});
+/// Writes `plan`. Returns false if a coder position differed from the planned one.
+bool replay_plan(const ShapePlan& plan, RangeEncoder& encoder) {
+  const int symbol_count = plan.symbol_count;
+  alignas(64) std::array<uint32_t, ShapePlan::kMaxSymbols> ranges;
+  hn::StoreU(hn::Zero(kUints), kUints, &ranges[symbol_count]);
+  for (int i = 0; i < symbol_count; ++i) {
+    const ShapePlan::Symbol symbol = plan.symbols[i];
+    encoder.write_symbol({symbol.value >> symbol.raw_bit_count, symbol.width}, *symbol.total);
     encoder.write_raw_bits(symbol.value, symbol.raw_bit_count);
-    if (encoder.get_used_eighths() != symbol.used_eighths) return false;
+    ranges[i] = encoder.get_range();
+  }
+  // One symbol deviates by far less than a bit, so the first difference shows modulo 8.
+  for (int first = 0; first < symbol_count; first += kLanes) {
+    const Ints top_bits = hn::BitCast(kInts, hn::ShiftRight<8>(hn::Load(kUints, &ranges[first])));
+    const Ints float_bits = hn::BitCast(kInts, hn::ConvertTo(kFloats, top_bits));
+    const Ints mantissa =
+        hn::OrAnd(hn::Set(kInts, 0x8000), hn::ShiftRight<8>(float_bits), hn::Set(kInts, 0x7FFF));
+    Ints eighths = hn::Load(kInts, &plan.used_eighths[first]);
+    for (const uint32_t limit : kLogFractionLimits) {
+      eighths = hn::Sub(eighths, hn::VecFromMask(kInts, hn::Gt(mantissa, hn::Set(kInts, limit))));
+    }
+    const auto differs = hn::Ne(hn::And(eighths, hn::Set(kInts, 7)), hn::Zero(kInts));
+    if (!hn::AllFalse(
+            kInts, hn::And(differs, hn::FirstN(kInts, std::min(symbol_count - first, kLanes))))) {
+      return false;
+    }
   }
   return true;
 }
@@ -129,20 +150,20 @@ HWY_FLATTEN void build_plan(const Tables& tables, VectorGroups& groups, const Sp
   const int32_t information =
       ((position.shifted_bits + position.raw_bits) << (kInformationShift + 3)) +
       static_cast<int32_t>(range_bits * (8 << kInformationShift));
-  // The plan's starting position must be exact, since replay_symbols does not verify it.
+  // The plan's starting position must be exact, since replay_plan does not verify it.
   const int32_t upper_bound = position.get_used_eighths() << kInformationShift;
   ShapePlanner planner{
-      tables, spectrum, groups, plan.symbols.data(),
+      tables, spectrum, groups, plan,
       std::clamp(information, upper_bound - (1 << kInformationShift), upper_bound - 1)};
   traverse_long_block(tables, allocation, planner);
-  plan.symbol_count = static_cast<int>(planner.next_symbol - plan.symbols.data());
+  plan.symbol_count = planner.symbol_count;
 }
 
 HWY_FLATTEN void write_plan(const Tables& tables, const Spectrum& spectrum,
                             const Allocation& allocation, const ShapePlan& plan,
                             RangeEncoder& encoder) {
   const auto symbols = std::span(plan.symbols).first(plan.symbol_count);
-  if (RangeEncoder attempt = encoder; replay_symbols(symbols, attempt)) {
+  if (RangeEncoder attempt = encoder; replay_plan(plan, attempt)) {
     encoder = attempt;
     return;
   }

@@ -11,23 +11,23 @@ using VectorGroups = std::array<VectorGroup, kDimensionCount>;
 
 /// The split angles and codewords of one frame, in bitstream order.
 struct ShapePlan {
+  /// At most 31 for each band.
+  static constexpr int kMaxSymbols = kBandCount * (2 << kMaxSplitDepth);
+
   struct Symbol {
+    const SymbolTotal* total;
     /// The start of the symbol's interval, followed by raw_bit_count bits.
     uint32_t value;
-    uint16_t width;
-    uint16_t total;
+    uint8_t width;
     uint8_t raw_bit_count;
-    /// 0 for a split angle.
-    uint8_t pulse_count;
+    /// Set for codewords only.
     uint16_t first_bin;
-    uint16_t dimension;
-    /// The coder position after this symbol that the rest of the plan assumes.
-    uint16_t used_eighths;
   };
 
   int symbol_count;
-  /// At most 31 for each band.
-  std::array<Symbol, kBandCount * (2 << kMaxSplitDepth)> symbols;
+  std::array<Symbol, kMaxSymbols> symbols;
+  /// The coder position after each symbol that the rest of the plan assumes.
+  alignas(64) std::array<int32_t, kMaxSymbols> used_eighths;
 };
 
 /// Encodes the band shapes of a batch of frames.

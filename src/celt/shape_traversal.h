@@ -16,6 +16,8 @@ struct Partition {
   int block_count;
   /// The partition's norm, relative to that of its band.
   float gain;
+
+  [[nodiscard]] bool needs_split() const { return budget_eighths > level->max_unsplit_eighths; }
 };
 
 /// Visits the split angles and codewords of a frame in bitstream order and tracks their budgets,
@@ -26,14 +28,15 @@ struct Partition {
 template <typename Coder>
 class ShapeTraversal {
  public:
-  ShapeTraversal(const Tables& tables, Coder& coder) : tables_(tables), coder_(coder) {}
+  ShapeTraversal(const Tables& tables, Coder& coder)
+      : tables_(tables), coder_(coder), used_eighths_(coder.get_used_eighths()) {}
 
   [[gnu::always_inline]] void code_bands(const Allocation& allocation,
                                          const PerBand<uint8_t>& block_counts, int total_eighths) {
     // What would have been used by now if every band had used exactly its allocation.
-    int scheduled = coder_.get_used_eighths() + allocation.excess_eighths;
+    int scheduled = used_eighths_ + allocation.excess_eighths;
     for (int band = 0; band < allocation.coded_band_count; ++band) {
-      const int used = coder_.get_used_eighths();
+      const int used = used_eighths_;
       const int bands_left = allocation.coded_band_count - band;
       const int balance = scheduled - used;
       const int share = bands_left >= 3 ? balance / 3 : bands_left == 2 ? balance / 2 : balance;
@@ -42,6 +45,7 @@ class ShapeTraversal {
       code_band({tables_.levels[band].data(), kBandStart[band],
                  std::min(std::max(budget, 0), 16383), block_counts[band], 1});
       scheduled += allocation.shape_eighths[band];
+      used_eighths_ = coder_.get_used_eighths();
     }
   }
 
@@ -57,7 +61,7 @@ class ShapeTraversal {
     std::array<DeferredHalf, kMaxSplitDepth> stack;
     int depth = 0;
     while (true) {
-      while (partition.budget_eighths > partition.level->max_unsplit_eighths) {
+      while (partition.needs_split()) {
         split_partition(partition, stack[depth++]);
       }
       code_leaf(partition);
@@ -66,6 +70,7 @@ class ShapeTraversal {
       partition = half.partition;
       partition.budget_eighths +=
           std::max(remaining_eighths_ - half.inheritance_threshold_eighths, 0);
+      if (partition.needs_split()) used_eighths_ = coder_.get_used_eighths();
     }
   }
 
@@ -80,8 +85,6 @@ class ShapeTraversal {
   /// How much more budget the upper half gets than the lower one.
   static int compute_budget_difference(const Partition& partition, const AngleQuantizer& quantizer,
                                        int step) {
-    if (step == 0) return -16384;
-    if (step == quantizer.step_count) return 16384;
     const int half_dimension = partition.level->dimension >> 1;
     const int difference = ((half_dimension - 1) * quantizer.angles[step].log_tangent + 128) >> 8;
     if (partition.block_count == 1) return difference;
@@ -94,9 +97,10 @@ class ShapeTraversal {
   /// Codes the angle, then replaces `partition` with the half that has the larger budget.
   [[gnu::always_inline]] void split_partition(Partition& partition, DeferredHalf& deferred) {
     const AngleQuantizer& quantizer = select_quantizer(partition);
-    const int used_before = coder_.get_used_eighths();
+
     const int step = coder_.code_angle(partition, quantizer);
-    const int angle_cost = coder_.get_used_eighths() - used_before;
+    const int angle_cost = coder_.get_used_eighths() - used_eighths_;
+    used_eighths_ += angle_cost;
     remaining_eighths_ -= angle_cost;
 
     const int budget = partition.budget_eighths - angle_cost;
@@ -127,6 +131,7 @@ class ShapeTraversal {
 
   const Tables& tables_;
   Coder& coder_;
+  int used_eighths_;
   int remaining_eighths_ = 0;
 };
 

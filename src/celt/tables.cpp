@@ -81,7 +81,7 @@ void fill_codebooks(const Tables::CountRow& positive_counts, CodebookFamily& fam
         .index_code = code,
         .pulse_count = static_cast<int16_t>(pulses),
         .cost_eighths = compute_cost_eighths(size),
-        .information = compute_information(std::ldexp(code.symbol_count, code.raw_bit_count))};
+        .information = compute_information(std::ldexp(code.total.count, code.raw_bit_count))};
   }
   int upper = 1;
   for (int budget = 0; budget <= CodebookFamily::kMaxCostEighths; ++budget) {
@@ -140,30 +140,38 @@ int compute_log_q11(unsigned value) {
   return (exponent << 11) + multiply_q15(mantissa, multiply_q15(mantissa, -2597) + 7932);
 }
 
-SplitAngle build_split_angle(const AngleQuantizer& quantizer, int step) {
-  const SymbolInterval interval = quantizer.get_triangular_interval(step);
-  const int32_t information = compute_information(1.0 * interval.total / interval.width);
-  if (step == 0) return {{1, 0}, 0, information};
-  if (step == quantizer.step_count) return {{0, 1}, 0, information};
-  const int angle = step * 16384 / quantizer.step_count;
+SplitAngle build_split_angle(int step, int step_count) {
+  constexpr int32_t kInfiniteLogTangent = 1 << 24;
+  if (step == 0) return {{1, 0}, -kInfiniteLogTangent};
+  if (step == step_count) return {{0, 1}, kInfiniteLogTangent};
+  const int angle = step * 16384 / step_count;
   const int cosine = compute_cosine_q15(angle);
   const int sine = compute_cosine_q15(16384 - angle);
   return {{static_cast<float>(cosine) / 32768, static_cast<float>(sine) / 32768},
-          compute_log_q11(sine) - compute_log_q11(cosine),
-          information};
+          compute_log_q11(sine) - compute_log_q11(cosine)};
+}
+
+AngleQuantizer build_angle_quantizer(int step_count, std::vector<SplitAngle>& storage) {
+  uint32_t total = 0;
+  for (int step = 0; step <= step_count; ++step) {
+    SplitAngle& angle = storage.emplace_back(build_split_angle(step, step_count));
+    angle.interval_low = total;
+    angle.interval_width = std::min(step, step_count - step) + 1;
+    total += angle.interval_width;
+  }
+  return {step_count, compute_information(total), SymbolTotal(total), storage.data()};
 }
 
 void fill_angle_quantizers(Tables& tables) {
+  for (int width = 1; width <= AngleQuantizer::kMaxIntervalWidth; ++width) {
+    tables.width_information[width] = compute_information(width);
+    tables.triangular_steps.insert(tables.triangular_steps.end(), width, width - 1);
+  }
   AngleQuantizer quantizer;
   for (int eighths = 0; eighths <= Tables::kMaxAngleEighths; ++eighths) {
     const int step_count = (static_cast<int>(std::exp2(eighths / 8.0)) + 1) & ~1;
     if (step_count != quantizer.step_count) {
-      quantizer.step_count = step_count;
-      std::vector<SplitAngle>& angles = tables.angle_storage[eighths];
-      for (int step = 0; step <= step_count; ++step) {
-        angles.push_back(build_split_angle(quantizer, step));
-      }
-      quantizer.angles = angles.data();
+      quantizer = build_angle_quantizer(step_count, tables.angle_storage[eighths]);
     }
     tables.angle_quantizers[eighths] = quantizer;
   }

@@ -27,7 +27,7 @@ struct EnergyDistribution {
 
   [[nodiscard]] SymbolInterval get_interval(int symbol) const {
     const uint32_t low = cumulative[symbol];
-    return {low, cumulative[symbol + 1] - low, kTotal};
+    return {low, cumulative[symbol + 1] - low};
   }
 };
 
@@ -61,30 +61,25 @@ struct CodebookFamily {
 struct SplitAngle {
   /// The cosine and the sine: the gains of the lower and the upper half.
   std::array<float, 2> gains;
-  /// log2 of the tangent in 1/2048, rounded as the standard requires. Unused at 0 and 90 degrees.
+  /// log2 of the tangent in 1/2048, rounded as the standard requires. At 0 and 90 degrees it is
+  /// large enough to give one half the whole budget.
   int32_t log_tangent;
   /// Under the triangular distribution.
-  int32_t information;
+  uint16_t interval_low;
+  uint16_t interval_width;
 };
 
 /// Divides 90 degrees into step_count steps, an even number.
 struct AngleQuantizer {
+  static constexpr int kMaxStepCount = 256;
+  static constexpr int kMaxIntervalWidth = kMaxStepCount / 2 + 1;
+
   int step_count = 0;
+  /// Of an interval of width 1.
+  int32_t information = 0;
+  SymbolTotal triangular_total;
   /// step_count + 1 entries.
   const SplitAngle* angles = nullptr;
-
-  [[nodiscard]] uint32_t get_triangular_total() const {
-    const uint32_t peak_width = (step_count >> 1) + 1;
-    return peak_width * peak_width;
-  }
-
-  [[nodiscard]] SymbolInterval get_triangular_interval(int step) const {
-    const uint32_t total = get_triangular_total();
-    const uint32_t width = std::min(step, step_count - step) + 1;
-    const uint32_t outside = width * (width - 1) / 2;
-    const uint32_t upper_mask = -static_cast<uint32_t>(2 * step > step_count);
-    return {outside + ((total - 2 * outside - width) & upper_mask), width, total};
-  }
 };
 
 /// What is fixed about the vectors that result from halving one band a given number of times.
@@ -117,6 +112,10 @@ struct Tables {
   /// By the angle's resolution in 1/8 bits.
   std::array<AngleQuantizer, kMaxAngleEighths + 1> angle_quantizers{};
   std::array<std::vector<SplitAngle>, kMaxAngleEighths + 1> angle_storage;
+  /// By the width of an angle's interval, how much less information it has than one of width 1.
+  std::array<int32_t, AngleQuantizer::kMaxIntervalWidth + 1> width_information{};
+  /// The step whose interval contains each value in the lower half of a triangular distribution.
+  std::vector<uint8_t> triangular_steps;
   PerBand<EnergyDistribution> inter_energy{};
   PerBand<EnergyDistribution> intra_energy{};
   /// The magnitude response of the de-emphasis filter.
