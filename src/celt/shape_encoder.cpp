@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "celt/shape_traversal.h"
-#include "celt/vector_math.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "celt/shape_encoder.cpp"
@@ -23,11 +22,29 @@ void traverse_long_block(const Tables& tables, const Allocation& allocation, Cod
       .code_bands(allocation, block_counts, RangeEncoder::get_total_eighths());
 }
 
-int quantize_angle(const Spectrum& spectrum, const Partition& partition,
+/// The energy of the upper half of the 2 * half_size values at `bins`, over that of the lower half.
+float measure_energy_ratio(const float* bins, int half_size) {
+  // Most halves are short, and a narrow vector is faster to sum across.
+  constexpr hn::CappedTag<float, 8> kTag;
+  constexpr int kTagLanes = hn::MaxLanes(kTag);
+  auto lower_sum = hn::Set(kTag, 1e-30F);
+  auto upper_sum = lower_sum;
+  for (int i = 0; i < half_size; i += kTagLanes) {
+    const auto mask = hn::FirstN(kTag, half_size - i);
+    const auto lower = hn::IfThenElseZero(mask, hn::LoadU(kTag, bins + i));
+    const auto upper = hn::IfThenElseZero(mask, hn::LoadU(kTag, bins + half_size + i));
+    lower_sum = hn::MulAdd(lower, lower, lower_sum);
+    upper_sum = hn::MulAdd(upper, upper, upper_sum);
+  }
+  return hn::GetLane(hn::SumOfLanes(kTag, upper_sum)) /
+         hn::GetLane(hn::SumOfLanes(kTag, lower_sum));
+}
+
+int quantize_angle(const Tables& tables, const Spectrum& spectrum, const Partition& partition,
                    const AngleQuantizer& quantizer) {
-  const float angle =
-      measure_split_angle(&spectrum.bins[partition.first_bin], partition.level->dimension >> 1);
-  return (static_cast<int>(angle * static_cast<float>(2 * quantizer.step_count)) + 1) >> 1;
+  const float ratio =
+      measure_energy_ratio(&spectrum.bins[partition.first_bin], partition.level->dimension >> 1);
+  return (tables.ratio_angles.get_angle_q15(ratio) * quantizer.step_count + (1 << 14)) >> 15;
 }
 
 /// The Coder of a ShapeTraversal that sums the symbols' information instead of coding them.
@@ -48,7 +65,7 @@ struct ShapePlanner {
   }
 
   int code_angle(const Partition& partition, const AngleQuantizer& quantizer) {
-    const int step = quantize_angle(spectrum, partition, quantizer);
+    const int step = quantize_angle(tables, spectrum, partition, quantizer);
     const SplitAngle& angle = quantizer.angles[step];
     ShapePlan::Symbol& symbol =
         add_symbol(quantizer.information - tables.width_information[angle.interval_width]);
@@ -87,7 +104,7 @@ struct ShapeRewriter {
   [[nodiscard]] int get_used_eighths() const { return encoder.get_used_eighths(); }
 
   int code_angle(const Partition& partition, const AngleQuantizer& quantizer) {
-    const int step = quantize_angle(spectrum, partition, quantizer);
+    const int step = quantize_angle(tables, spectrum, partition, quantizer);
     const SplitAngle& angle = quantizer.angles[step];
     encoder.write_symbol({angle.interval_low, angle.interval_width}, quantizer.triangular_total);
     return step;

@@ -188,6 +188,13 @@ void fill_post_filter_weights(Tables& tables) {
 
 }  // namespace
 
+RatioAngles::RatioAngles() {
+  for (int i = 0; i < kEntryCount; ++i) {
+    const auto center = std::bit_cast<float>((2 * (kFirstKey + i) + 1) << (kDroppedBits - 1));
+    angles_[i] = std::lround(std::atan(std::sqrt(center)) * (1 << 16) / std::numbers::pi);
+  }
+}
+
 Tables::Tables() {
   fill_positive_counts(*this);
   fill_angle_quantizers(*this);

@@ -82,6 +82,25 @@ struct AngleQuantizer {
   const SplitAngle* angles = nullptr;
 };
 
+/// A table of atan(sqrt(energy_ratio)), indexed by the leading bits of the ratio.
+class RatioAngles {
+ public:
+  RatioAngles();
+
+  /// Returns a fraction of 90 degrees.
+  [[nodiscard]] int get_angle_q15(float energy_ratio) const {
+    const int index = (std::bit_cast<int32_t>(energy_ratio) >> kDroppedBits) - kFirstKey;
+    return angles_[std::min(std::max(index, 0), kEntryCount - 1)];
+  }
+
+ private:
+  static constexpr int kDroppedBits = 17;
+  static constexpr int kFirstKey = std::bit_cast<int32_t>(0x1p-18F) >> kDroppedBits;
+  static constexpr int kEntryCount = (std::bit_cast<int32_t>(0x1p18F) >> kDroppedBits) - kFirstKey;
+
+  std::array<uint16_t, kEntryCount> angles_{};
+};
+
 /// What is fixed about the vectors that result from halving one band a given number of times.
 struct PartitionLevel {
   const CodebookFamily* family = nullptr;
@@ -116,6 +135,7 @@ struct Tables {
   std::array<int32_t, AngleQuantizer::kMaxIntervalWidth + 1> width_information{};
   /// The step whose interval contains each value in the lower half of a triangular distribution.
   std::vector<uint8_t> triangular_steps;
+  RatioAngles ratio_angles;
   PerBand<EnergyDistribution> inter_energy{};
   PerBand<EnergyDistribution> intra_energy{};
   /// The magnitude response of the de-emphasis filter.

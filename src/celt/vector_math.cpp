@@ -147,25 +147,6 @@ PerBand<float> measure_band_energies(const Spectrum& spectrum) {
   return energies;
 }
 
-float measure_split_angle(const float* bins, int half_size) {
-  Floats lower_sum = broadcast_float(1e-30F);
-  Floats upper_sum = lower_sum;
-  for (int i = 0; i < half_size; i += kLanes) {
-    const auto mask = hn::FirstN(kFloats, std::min(half_size - i, kLanes));
-    const Floats lower = hn::IfThenElseZero(mask, hn::LoadU(kFloats, bins + i));
-    const Floats upper = hn::IfThenElseZero(mask, hn::LoadU(kFloats, bins + half_size + i));
-    lower_sum = hn::MulAdd(lower, lower, lower_sum);
-    upper_sum = hn::MulAdd(upper, upper, upper_sum);
-  }
-  const float lower = std::sqrt(sum_lanes(lower_sum));
-  const float upper = std::sqrt(sum_lanes(upper_sum));
-  // The tangent of the angle's distance from 45 degrees, then a polynomial for the arctangent.
-  const float tangent = (upper - lower) / (upper + lower);
-  const float square = tangent * tangent;
-  return 0.5F + tangent * ((0.636120F - 0.204467F * square) +
-                           square * square * (0.093114F - 0.024819F * square));
-}
-
 }  // namespace
 }  // namespace cuckoo::celt::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -218,11 +199,6 @@ void apply_band_energies(const PerBand<float>& energies, Spectrum& spectrum) {
 HWY_EXPORT(measure_band_energies);
 PerBand<float> measure_band_energies(const Spectrum& spectrum) {
   return HWY_DYNAMIC_DISPATCH(measure_band_energies)(spectrum);
-}
-
-HWY_EXPORT(measure_split_angle);
-float measure_split_angle(const float* bins, int half_size) {
-  return HWY_DYNAMIC_DISPATCH(measure_split_angle)(bins, half_size);
 }
 
 }  // namespace cuckoo::celt

@@ -44,8 +44,4 @@ void apply_deemphasis(std::span<float> samples);
 void apply_band_energies(const PerBand<float>& energies, Spectrum& spectrum);
 PerBand<float> measure_band_energies(const Spectrum& spectrum);
 
-/// atan(norm of the upper half / norm of the lower half) of the 2 * half_size bins of a Spectrum
-/// at `bins`, as a fraction of 90 degrees.
-float measure_split_angle(const float* bins, int half_size);
-
 }  // namespace cuckoo::celt
