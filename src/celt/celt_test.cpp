@@ -77,16 +77,16 @@ double get_percentile(std::vector<double> values, size_t percent) {
 }
 
 DecodedStream decode_natively(std::span<const audio::Packet> packets) {
-  FrameDecoder decoder(1);
+  FrameDecoder decoder(packets.size());
   std::vector<Spectrum> spectra(packets.size());
   std::vector<OpenedFrame> frames(packets.size());
   PerBand<float> energies{};
   for (size_t i = 0; i < packets.size(); ++i) {
     EXPECT_EQ(packets[i][0], kTocByte);
     EXPECT_TRUE(open_frame(ByteSpan(packets[i]).subspan(1), energies, frames[i]));
-    decoder.add_frame(frames[i], spectra[i], energies);
-    decoder.finish_batch();
+    energies = decoder.add_frame(frames[i], spectra[i]).energies;
   }
+  decoder.finish_batch();
   DecodedStream stream;
   Waveform waveform;
   for (size_t i = 0; i < packets.size(); ++i) {
@@ -101,34 +101,24 @@ DecodedStream decode_natively(std::span<const audio::Packet> packets) {
 }
 
 TEST_P(Celt, ParsesRandomBytesLikeLibopus) {
-  struct Frame {
-    Spectrum spectrum;
-    audio::Packet packet;
-    OpenedFrame opened;
-    PerBand<float> energies;
-  };
-  constexpr size_t kMaxBatchSize = 75;
-  FrameDecoder decoder(kMaxBatchSize);
+  FrameDecoder decoder(1);
   audio::Decoder reference;
-  for (size_t batch_size = 1; batch_size <= kMaxBatchSize; ++batch_size) {
-    std::vector<Frame> frames(batch_size);
-    for (Frame& frame : frames) {
-      do {
-        const size_t size_count = random() % 2 == 0 ? kMaxPayloadBytes - 2 : 30;
-        frame.packet.resize(3 + random() % size_count);
-        std::ranges::generate(frame.packet, std::ref(random));
-        frame.packet[0] = kTocByte;
-      } while (!open_frame(ByteSpan(frame.packet).subspan(1), {}, frame.opened) ||
-               frame.opened.is_silence);
-      decoder.add_frame(frame.opened, frame.spectrum, frame.energies);
-    }
+  int parsed_count = 0;
+  for (int i = 0; i < 3000; ++i) {
+    audio::Packet packet(3 + random() % (i % 2 == 0 ? kMaxPayloadBytes - 2 : 30));
+    std::ranges::generate(packet, std::ref(random));
+    packet[0] = kTocByte;
+    OpenedFrame frame;
+    if (!open_frame(ByteSpan(packet).subspan(1), {}, frame)) continue;
+    ++parsed_count;
+    Spectrum spectrum;
+    const uint32_t final_range = decoder.add_frame(frame, spectrum).final_range;
     decoder.finish_batch();
-    for (size_t i = 0; i < batch_size; ++i) {
-      audio::PcmFrame samples;
-      ASSERT_TRUE(reference.decode_frame(frames[i].packet, samples));
-      ASSERT_EQ(decoder.get_final_range(i), reference.get_final_range()) << batch_size << " " << i;
-    }
+    audio::PcmFrame samples;
+    ASSERT_TRUE(reference.decode_frame(packet, samples));
+    ASSERT_EQ(final_range, reference.get_final_range()) << "packet " << i;
   }
+  EXPECT_GT(parsed_count, 2900);
 }
 
 // Frames agree to rounding error unless they have noise-filled bins, as most with a burst do.

@@ -74,62 +74,60 @@ AllocationParameters read_allocation_parameters(RangeDecoder& decoder) {
   return parameters;
 }
 
-void read_leftover_bits(ShapeReadJob& job, PerBand<float>& energies) {
-  RangeDecoder& decoder = job.decoder;
-  if (job.total_eighths < decoder.get_total_eighths()) decoder.read_raw_bits(1);  // Anti-collapse.
-  assign_leftover_bits(job.allocation, decoder.get_remaining_bits(), [&](int band) {
-    const auto bit = static_cast<float>(decoder.read_raw_bits(1));
-    energies[band] += (bit - 0.5F) / static_cast<float>(2 << job.allocation.fine_bits[band]);
-  });
-}
-
 }  // namespace
 
-FrameDecoder::FrameDecoder(size_t max_batch_size)
-    : jobs_(max_batch_size), energy_outputs_(max_batch_size) {
+FrameDecoder::FrameDecoder(size_t max_batch_size) {
+  pending_frames_.reserve(max_batch_size);
   prepare_mdct();
 }
 
 // Flattening keeps the range decoder in registers.
-[[gnu::flatten]] void FrameDecoder::add_frame(const OpenedFrame& frame, Spectrum& spectrum,
-                                              PerBand<float>& energies) {
-  energies = frame.coarse_energies;
+[[gnu::flatten]] FrameDecoder::ParseResult FrameDecoder::add_frame(const OpenedFrame& frame,
+                                                                   Spectrum& spectrum) {
   if (frame.is_silence) {
     spectrum.bins.fill(0);
-    return;
+    return {frame.coarse_energies, frame.decoder_state.range};
   }
-  CUCKOO_CHECK(frame_count_ < jobs_.size());
-  energy_outputs_[frame_count_] = &energies;
-  ShapeReadJob& job = jobs_[frame_count_++];
-  job.spectrum = &spectrum;
+  CUCKOO_CHECK(pending_frames_.size() < pending_frames_.capacity());
+  pending_frames_.push_back({&spectrum, frame.coarse_energies});
+  PerBand<float>& energies = pending_frames_.back().energies;
+  BlockLayout& layout = pending_frames_.back().layout;
 
   RangeDecoder decoder(frame.payload, frame.decoder_state);
-  read_block_layout(decoder, frame.has_short_blocks, job.layout);
-  job.spread_factor = read_spread_factor(decoder);
+  read_block_layout(decoder, frame.has_short_blocks, layout);
+  const int spread_factor = read_spread_factor(decoder);
   AllocationParameters parameters = read_allocation_parameters(decoder);
-  const int anti_collapse_eighths =
-      frame.has_short_blocks && parameters.total_eighths >= 40 ? 8 : 0;
-  parameters.total_eighths -= anti_collapse_eighths;
-  job.total_eighths = decoder.get_total_eighths() - anti_collapse_eighths;
-  compute_allocation(parameters, job.allocation, [&](int, int) { return decoder.read_flag(1); });
+  const int anti_collapse_bits = frame.has_short_blocks && parameters.total_eighths >= 40;
+  parameters.total_eighths -= 8 * anti_collapse_bits;
+  Allocation allocation;
+  compute_allocation(parameters, allocation, [&](int, int) { return decoder.read_flag(1); });
+
   for (int band = 0; band < kBandCount; ++band) {
-    const int bit_count = job.allocation.fine_bits[band];
+    const int bit_count = allocation.fine_bits[band];
     const auto level = static_cast<float>(decoder.read_raw_bits(bit_count));
     energies[band] += (level + 0.5F) / static_cast<float>(1 << bit_count) - 0.5F;
   }
-  job.decoder = decoder;
+
+  decoder = shape_decoder_.read_shapes({allocation, layout.block_counts, spread_factor,
+                                        decoder.get_total_eighths() - 8 * anti_collapse_bits},
+                                       decoder, spectrum);
+
+  decoder.read_raw_bits(anti_collapse_bits);
+  assign_leftover_bits(allocation, decoder.get_remaining_bits(), [&](int band) {
+    const auto bit = static_cast<float>(decoder.read_raw_bits(1));
+    energies[band] += (bit - 0.5F) / static_cast<float>(2 << allocation.fine_bits[band]);
+  });
+  return {energies, decoder.get_state().range};
 }
 
 void FrameDecoder::finish_batch() {
-  shape_decoder_.decode_shapes(std::span(jobs_).first(frame_count_));
-  for (size_t i = 0; i < frame_count_; ++i) {
-    ShapeReadJob& job = jobs_[i];
-    read_leftover_bits(job, *energy_outputs_[i]);
-    if (job.layout.has_changes) undo_resolution_changes(job.layout, *job.spectrum);
-    apply_band_energies(*energy_outputs_[i], *job.spectrum);
-    if (job.layout.has_short_blocks) convert_short_blocks(*job.spectrum);
+  shape_decoder_.finish_batch();
+  for (const PendingFrame& frame : pending_frames_) {
+    if (frame.layout.has_changes) undo_resolution_changes(frame.layout, *frame.spectrum);
+    apply_band_energies(frame.energies, *frame.spectrum);
+    if (frame.layout.has_short_blocks) convert_short_blocks(*frame.spectrum);
   }
-  frame_count_ = 0;
+  pending_frames_.clear();
 }
 
 }  // namespace cuckoo::celt

@@ -15,24 +15,28 @@ namespace cuckoo::celt {
 /// are no closer to the original signal.
 class FrameDecoder {
  public:
+  struct ParseResult {
+    /// What the next frame of the stream is predicted from.
+    PerBand<float> energies;
+    /// Equals libopus's OPUS_GET_FINAL_RANGE.
+    uint32_t final_range;
+  };
+
   explicit FrameDecoder(size_t max_batch_size);
 
-  /// Queues the rest of `frame`, which must stay valid until finish_batch(). That writes `spectrum`
-  /// and `energies`, from which the stream's next frame is predicted.
-  void add_frame(const OpenedFrame& frame, Spectrum& spectrum, PerBand<float>& energies);
+  /// Parses the rest of `frame`. `spectrum` is complete after finish_batch().
+  ParseResult add_frame(const OpenedFrame& frame, Spectrum& spectrum);
   void finish_batch();
 
-  /// What OPUS_GET_FINAL_RANGE returns for frame `index` of the finished batch. Frames with the
-  /// silence flag are not counted.
-  [[nodiscard]] uint32_t get_final_range(size_t index) const {
-    return jobs_[index].decoder.get_state().range;
-  }
-
  private:
+  struct PendingFrame {
+    Spectrum* spectrum;
+    PerBand<float> energies;
+    BlockLayout layout;
+  };
+
   ShapeDecoder shape_decoder_;
-  std::vector<ShapeReadJob> jobs_;
-  std::vector<PerBand<float>*> energy_outputs_;
-  size_t frame_count_ = 0;
+  std::vector<PendingFrame> pending_frames_;
 };
 
 }  // namespace cuckoo::celt

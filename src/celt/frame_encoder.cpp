@@ -82,15 +82,13 @@ AllocationParameters write_allocation_parameters(const PerBand<float>& energies,
 
 }  // namespace
 
-FrameEncoder::FrameEncoder(size_t max_batch_size)
-    : frames_(max_batch_size), jobs_(max_batch_size) {}
+FrameEncoder::FrameEncoder(size_t max_batch_size) : frames_(max_batch_size) {}
 
 // Flattening keeps the range encoder in registers.
 [[gnu::flatten]] void FrameEncoder::add_frame(const Spectrum& spectrum, PacketBuffer packet) {
   CUCKOO_CHECK(frame_count_ < frames_.size());
-  ShapeWriteJob& job = jobs_[frame_count_];
   PendingFrame& frame = frames_[frame_count_++];
-  job.spectrum = &spectrum;
+  frame.spectrum = &spectrum;
   frame.packet = packet.data();
   PerBand<float> energies = measure_band_energies(spectrum);
   limit_dynamic_range(energies);
@@ -106,27 +104,27 @@ FrameEncoder::FrameEncoder(size_t max_batch_size)
   encoder.write_symbol(0, kSpreadDistribution);
 
   const AllocationParameters parameters = write_allocation_parameters(energies, encoder);
-  compute_allocation(parameters, job.allocation, [&](int band, int eighths) {
+  compute_allocation(parameters, frame.allocation, [&](int band, int eighths) {
     // Under half a bit per bin, a shape is too sparse to sound better than noise.
     const bool is_kept = eighths > 4 * get_band_width(band);
     encoder.write_flag(is_kept, 1);
     return is_kept;
   });
   for (int band = 0; band < kBandCount; ++band) {
-    const int bit_count = job.allocation.fine_bits[band];
+    const int bit_count = frame.allocation.fine_bits[band];
     encoder.write_raw_bits(frame.energy_fractions[band] >> (kFractionBits - bit_count), bit_count);
   }
-  job.encoder = encoder;
+  frame.encoder = encoder;
+  shape_encoder_.plan_shapes(spectrum, frame.allocation, frame.encoder.get_position(), frame.plan);
 }
 
 void FrameEncoder::finish_batch() {
-  shape_encoder_.encode_shapes(std::span(jobs_).first(frame_count_));
-  for (size_t i = 0; i < frame_count_; ++i) {
-    const PendingFrame& frame = frames_[i];
-    ShapeWriteJob& job = jobs_[i];
-    RangeEncoder& encoder = job.encoder;
-    assign_leftover_bits(job.allocation, encoder.get_remaining_bits(), [&](int band) {
-      const int shift = kFractionBits - 1 - job.allocation.fine_bits[band];
+  shape_encoder_.finish_searches();
+  for (PendingFrame& frame : std::span(frames_).first(frame_count_)) {
+    RangeEncoder& encoder = frame.encoder;
+    shape_encoder_.write_shapes(*frame.spectrum, frame.allocation, frame.plan, encoder);
+    assign_leftover_bits(frame.allocation, encoder.get_remaining_bits(), [&](int band) {
+      const int shift = kFractionBits - 1 - frame.allocation.fine_bits[band];
       encoder.write_raw_bits(frame.energy_fractions[band] >> shift, 1);
     });
     const PacketBuffer packet(frame.packet, kNominalPayloadBytes);

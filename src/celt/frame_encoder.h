@@ -26,20 +26,23 @@ class FrameEncoder {
 
   /// What OPUS_GET_FINAL_RANGE returns after decoding frame `index` of the finished batch.
   [[nodiscard]] uint32_t get_final_range(size_t index) const {
-    return jobs_[index].encoder.get_range();
+    return frames_[index].encoder.get_range();
   }
 
  private:
   struct PendingFrame {
+    const Spectrum* spectrum;
     uint8_t* packet;
+    RangeEncoder encoder;
     /// Each energy's position within its coarse step, in kMaxFineBits + 1 bits.
     PerBand<int> energy_fractions;
+    Allocation allocation;
     RangeEncoder::Buffer buffer;
+    ShapePlan plan;
   };
 
   ShapeEncoder shape_encoder_;
   std::vector<PendingFrame> frames_;
-  std::vector<ShapeWriteJob> jobs_;
   size_t frame_count_ = 0;
 };
 

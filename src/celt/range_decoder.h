@@ -36,7 +36,6 @@ class RangeDecoder {
     uint32_t value = 0;
   };
 
-  RangeDecoder() = default;
   explicit RangeDecoder(const PaddedPayload& payload) : RangeDecoder(payload, {}) {
     state_.value = ~boost::endian::load_big_u32(bytes_) >> 1;
   }
@@ -123,8 +122,8 @@ class RangeDecoder {
     state_.shifted_bits += shift;
   }
 
-  const uint8_t* bytes_ = nullptr;
-  int size_ = 0;
+  const uint8_t* bytes_;
+  int size_;
   State state_;
   uint32_t total_ = 0;
   uint32_t step_ = 0;

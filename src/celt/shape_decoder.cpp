@@ -17,18 +17,15 @@ namespace {
 
 /// The Coder of a ShapeTraversal that reads symbols and queues their codewords.
 struct ShapeReader {
-  static constexpr bool kIsDecoder = true;
-
+  const Tables& tables;
+  ShapeDecoder& owner;
   RangeDecoder decoder;
-  ShapeDecoder* owner;
-  const ShapeReadJob* job;
-
-  [[nodiscard]] int get_block_count(int band) const { return job->layout.block_counts[band]; }
+  int spread_factor;
+  Spectrum& spectrum;
 
   [[nodiscard]] int get_used_eighths() const { return decoder.get_used_eighths(); }
 
-  int code_angle(const Tables& tables, const Partition& partition,
-                 const AngleQuantizer& quantizer) {
+  int code_angle(const Partition& partition, const AngleQuantizer& quantizer) {
     if (partition.block_count > 1) {
       return static_cast<int>(decoder.read_uniform(UniformCode(quantizer.step_count + 1)));
     }
@@ -42,19 +39,19 @@ struct ShapeReader {
     return step;
   }
 
-  void code_vector(const Tables& tables, const Partition& partition, const Codebook& codebook) {
+  void code_vector(const Partition& partition, const Codebook& codebook) {
     const CodebookFamily& family = *partition.level->family;
-    float* output = &job->spectrum->bins[partition.first_bin];
+    float* output = &spectrum.bins[partition.first_bin];
     if (codebook.pulse_count == 0) [[unlikely]] {
-      owner->fill_noise(output, family.dimension, partition.gain);
+      owner.fill_noise(output, family.dimension, partition.gain);
       return;
     }
-    CodewordGroup& group = owner->get_group(family);
+    CodewordGroup& group = owner.get_group(family);
     const int lane = group.size++;
     group.indices[lane] = decoder.read_uniform(codebook.index_code);
     group.pulse_counts[lane] = codebook.pulse_count;
     group.block_counts[lane] = partition.block_count;
-    group.spread_factors[lane] = job->spread_factor;
+    group.spread_factors[lane] = spread_factor;
     group.norms[lane] = partition.gain;
     group.outputs[lane] = output;
     if (lane == kMaxLanes - 1) [[unlikely]] {
@@ -63,15 +60,14 @@ struct ShapeReader {
   }
 };
 
+// Flattening keeps the range decoder in registers.
 HWY_FLATTEN void read_coded_bands(const Tables& tables, ShapeDecoder& owner,
-                                  std::span<ShapeReadJob> jobs) {
-  std::array<ShapeTraversal<ShapeReader>, kMaxInterleavedFrames> traversals;
-  for (size_t i = 0; i < jobs.size(); ++i) {
-    traversals[i].start_frame({jobs[i].decoder, &owner, &jobs[i]}, jobs[i].allocation,
-                              jobs[i].total_eighths);
-  }
-  run_traversals(tables, std::span(traversals).first(jobs.size()));
-  for (size_t i = 0; i < jobs.size(); ++i) jobs[i].decoder = traversals[i].get_coder().decoder;
+                                  const ShapeParameters& parameters, RangeDecoder& decoder,
+                                  Spectrum& spectrum) {
+  ShapeReader reader{tables, owner, decoder, parameters.spread_factor, spectrum};
+  ShapeTraversal(tables, reader)
+      .code_bands(parameters.allocation, parameters.block_counts, parameters.total_eighths);
+  decoder = reader.decoder;
 }
 
 }  // namespace
@@ -82,16 +78,16 @@ HWY_AFTER_NAMESPACE();
 namespace cuckoo::celt {
 
 HWY_EXPORT(read_coded_bands);
-void ShapeDecoder::decode_shapes(std::span<ShapeReadJob> jobs) {
-  for (size_t first = 0; first < jobs.size(); first += kMaxInterleavedFrames) {
-    const auto part = jobs.subspan(first, std::min(kMaxInterleavedFrames, jobs.size() - first));
-    HWY_DYNAMIC_DISPATCH(read_coded_bands)(tables_, *this, part);
+RangeDecoder ShapeDecoder::read_shapes(const ShapeParameters& parameters, RangeDecoder decoder,
+                                       Spectrum& spectrum) {
+  HWY_DYNAMIC_DISPATCH(read_coded_bands)(tables_, *this, parameters, decoder, spectrum);
+  for (int band = parameters.allocation.coded_band_count; band < kBandCount; ++band) {
+    fill_noise(&spectrum.bins[kBandStart[band]], get_band_width(band), 1);
   }
-  for (const ShapeReadJob& job : jobs) {
-    for (int band = job.allocation.coded_band_count; band < kBandCount; ++band) {
-      fill_noise(&job.spectrum->bins[kBandStart[band]], get_band_width(band), 1);
-    }
-  }
+  return decoder;
+}
+
+void ShapeDecoder::finish_batch() {
   for (int i = 0; i < kDimensionCount; ++i) {
     if (groups_[i].size > 0) decode_codewords(tables_, tables_.families[i].dimension, groups_[i]);
   }

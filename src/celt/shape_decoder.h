@@ -3,27 +3,27 @@
 #include "celt/allocation.h"
 #include "celt/pvq_decoder.h"
 #include "celt/range_decoder.h"
-#include "celt/time_frequency.h"
 
 namespace cuckoo::celt {
 
-/// A frame that is parsed up to its shapes.
-struct ShapeReadJob {
-  RangeDecoder decoder;
-  Spectrum* spectrum;
+/// What the symbols before a frame's shapes determine about them.
+struct ShapeParameters {
+  const Allocation& allocation;
+  const PerBand<uint8_t>& block_counts;
   int spread_factor;
   /// The coder position that the shapes must not pass.
   int total_eighths;
-  BlockLayout layout;
-  Allocation allocation;
 };
 
-/// Decodes the band shapes of a batch of frames.
+/// Decodes the band shapes of a batch of frames. It reads symbols frame by frame, and expands
+/// codewords in vectors that span the batch.
 class ShapeDecoder {
  public:
-  /// Advances each job's decoder past the shapes, and writes them to its spectrum with a norm of 1
-  /// per band.
-  void decode_shapes(std::span<ShapeReadJob> jobs);
+  /// After finish_batch(), each band of `spectrum` holds its shape, with a norm of 1. Returns
+  /// `decoder` positioned after the shapes.
+  RangeDecoder read_shapes(const ShapeParameters& parameters, RangeDecoder decoder,
+                           Spectrum& spectrum);
+  void finish_batch();
 
   CodewordGroup& get_group(const CodebookFamily& family) { return groups_[family.index]; }
   void fill_noise(float* bins, int bin_count, float norm);

@@ -14,18 +14,30 @@ HWY_BEFORE_NAMESPACE();
 namespace cuckoo::celt::HWY_NAMESPACE {
 namespace {
 
+template <typename Coder>
+void traverse_long_block(const Tables& tables, const Allocation& allocation, Coder& coder) {
+  PerBand<uint8_t> block_counts;
+  block_counts.fill(1);
+  ShapeTraversal(tables, coder)
+      .code_bands(allocation, block_counts, RangeEncoder::get_total_eighths());
+}
+
 /// The energy of the upper half of the 2 * half_size values at `bins`, over that of the lower half.
 float measure_energy_ratio(const float* bins, int half_size) {
-  auto lower_sum = hn::Set(kFloats, 1e-30F);
+  // Most halves are short, and a narrow vector is faster to sum across.
+  constexpr hn::CappedTag<float, 8> kTag;
+  constexpr int kTagLanes = hn::MaxLanes(kTag);
+  auto lower_sum = hn::Set(kTag, 1e-30F);
   auto upper_sum = lower_sum;
-  for (int i = 0; i < half_size; i += kLanes) {
-    const auto mask = hn::FirstN(kFloats, half_size - i);
-    const auto lower = hn::IfThenElseZero(mask, hn::LoadU(kFloats, bins + i));
-    const auto upper = hn::IfThenElseZero(mask, hn::LoadU(kFloats, bins + half_size + i));
+  for (int i = 0; i < half_size; i += kTagLanes) {
+    const auto mask = hn::FirstN(kTag, half_size - i);
+    const auto lower = hn::IfThenElseZero(mask, hn::LoadU(kTag, bins + i));
+    const auto upper = hn::IfThenElseZero(mask, hn::LoadU(kTag, bins + half_size + i));
     lower_sum = hn::MulAdd(lower, lower, lower_sum);
     upper_sum = hn::MulAdd(upper, upper, upper_sum);
   }
-  return sum_lanes(upper_sum) / sum_lanes(lower_sum);
+  return hn::GetLane(hn::SumOfLanes(kTag, upper_sum)) /
+         hn::GetLane(hn::SumOfLanes(kTag, lower_sum));
 }
 
 int quantize_angle(const Tables& tables, const Spectrum& spectrum, const Partition& partition,
@@ -37,25 +49,23 @@ int quantize_angle(const Tables& tables, const Spectrum& spectrum, const Partiti
 
 /// The Coder of a ShapeTraversal that sums the symbols' information instead of coding them.
 struct ShapePlanner {
-  static constexpr bool kIsDecoder = false;
-
-  const Spectrum* spectrum;
-  VectorGroups* groups;
-  ShapePlan* plan;
+  const Tables& tables;
+  const Spectrum& spectrum;
+  VectorGroups& groups;
+  ShapePlan& plan;
   int32_t used_information;
-  int symbol_count;
+  int symbol_count = 0;
 
   [[nodiscard]] int get_used_eighths() const { return (used_information >> kInformationShift) + 1; }
 
   ShapePlan::Symbol& add_symbol(int32_t information) {
     used_information += information;
-    plan->used_eighths[symbol_count] = get_used_eighths();
-    return plan->symbols[symbol_count++];
+    plan.used_eighths[symbol_count] = get_used_eighths();
+    return plan.symbols[symbol_count++];
   }
 
-  int code_angle(const Tables& tables, const Partition& partition,
-                 const AngleQuantizer& quantizer) {
-    const int step = quantize_angle(tables, *spectrum, partition, quantizer);
+  int code_angle(const Partition& partition, const AngleQuantizer& quantizer) {
+    const int step = quantize_angle(tables, spectrum, partition, quantizer);
     const SplitAngle& angle = quantizer.angles[step];
     ShapePlan::Symbol& symbol =
         add_symbol(quantizer.information - tables.width_information[angle.interval_width]);
@@ -66,7 +76,7 @@ struct ShapePlanner {
     return step;
   }
 
-  void code_vector(const Tables& tables, const Partition& partition, const Codebook& codebook) {
+  void code_vector(const Partition& partition, const Codebook& codebook) {
     if (codebook.pulse_count == 0) return;
     const CodebookFamily& family = *partition.level->family;
     ShapePlan::Symbol& symbol = add_symbol(codebook.information);
@@ -75,8 +85,8 @@ struct ShapePlanner {
     symbol.raw_bit_count = codebook.index_code.raw_bit_count;
     symbol.first_bin = partition.first_bin;
 
-    VectorGroup& group = (*groups)[family.index];
-    group.add_vector(&spectrum->bins[partition.first_bin], codebook.pulse_count, &symbol.value);
+    VectorGroup& group = groups[family.index];
+    group.add_vector(&spectrum.bins[partition.first_bin], codebook.pulse_count, &symbol.value);
     if (group.size == kMaxLanes) [[unlikely]] {
       quantize_vectors(tables, family.dimension, group);
     }
@@ -86,23 +96,21 @@ struct ShapePlanner {
 /// The Coder of a ShapeTraversal that writes symbols at once. It takes codewords from an inexact
 /// plan where their codebook is unchanged, and searches for the others one at a time.
 struct ShapeRewriter {
-  static constexpr bool kIsDecoder = false;
-
-  const Spectrum* spectrum;
+  const Tables& tables;
+  const Spectrum& spectrum;
   std::span<const ShapePlan::Symbol> planned;
   RangeEncoder encoder;
 
   [[nodiscard]] int get_used_eighths() const { return encoder.get_used_eighths(); }
 
-  int code_angle(const Tables& tables, const Partition& partition,
-                 const AngleQuantizer& quantizer) {
-    const int step = quantize_angle(tables, *spectrum, partition, quantizer);
+  int code_angle(const Partition& partition, const AngleQuantizer& quantizer) {
+    const int step = quantize_angle(tables, spectrum, partition, quantizer);
     const SplitAngle& angle = quantizer.angles[step];
     encoder.write_symbol({angle.interval_low, angle.interval_width}, quantizer.triangular_total);
     return step;
   }
 
-  void code_vector(const Tables& tables, const Partition& partition, const Codebook& codebook) {
+  void code_vector(const Partition& partition, const Codebook& codebook) {
     if (codebook.pulse_count == 0) return;
     const auto match = std::ranges::find_if(planned, [&](const ShapePlan::Symbol& symbol) {
       return symbol.total == &codebook.index_code.total && symbol.first_bin == partition.first_bin;
@@ -113,7 +121,7 @@ struct ShapeRewriter {
       planned = {match + 1, planned.end()};
     } else {
       VectorGroup group;
-      group.add_vector(&spectrum->bins[partition.first_bin], codebook.pulse_count, &index);
+      group.add_vector(&spectrum.bins[partition.first_bin], codebook.pulse_count, &index);
       quantize_vectors(tables, partition.level->dimension, group);
     }
     const UniformCode& code = codebook.index_code;
@@ -152,45 +160,33 @@ bool replay_plan(const ShapePlan& plan, RangeEncoder& encoder) {
   return true;
 }
 
-/// Rounds to exactly position.get_used_eighths(), since replay_plan does not verify the start.
-int32_t compute_used_information(const RangePosition& position) {
+HWY_FLATTEN void build_plan(const Tables& tables, VectorGroups& groups, const Spectrum& spectrum,
+                            const Allocation& allocation, const RangePosition& position,
+                            ShapePlan& plan) {
   const float range_bits = 32 - std::log2(static_cast<float>(position.range));
   const int32_t information =
       ((position.shifted_bits + position.raw_bits) << (kInformationShift + 3)) +
       static_cast<int32_t>(range_bits * (8 << kInformationShift));
+  // The plan's starting position must be exact, since replay_plan does not verify it.
   const int32_t upper_bound = position.get_used_eighths() << kInformationShift;
-  return std::clamp(information, upper_bound - (1 << kInformationShift), upper_bound - 1);
+  ShapePlanner planner{
+      tables, spectrum, groups, plan,
+      std::clamp(information, upper_bound - (1 << kInformationShift), upper_bound - 1)};
+  traverse_long_block(tables, allocation, planner);
+  plan.symbol_count = planner.symbol_count;
 }
 
-HWY_FLATTEN void build_plans(const Tables& tables, VectorGroups& groups,
-                             std::span<ShapeWriteJob> jobs) {
-  std::array<ShapeTraversal<ShapePlanner>, kMaxInterleavedFrames> traversals;
-  for (size_t i = 0; i < jobs.size(); ++i) {
-    ShapeWriteJob& job = jobs[i];
-    const ShapePlanner planner{job.spectrum, &groups, &job.plan,
-                               compute_used_information(job.encoder.get_position())};
-    traversals[i].start_frame(planner, job.allocation, RangeEncoder::get_total_eighths());
+HWY_FLATTEN void write_plan(const Tables& tables, const Spectrum& spectrum,
+                            const Allocation& allocation, const ShapePlan& plan,
+                            RangeEncoder& encoder) {
+  const auto symbols = std::span(plan.symbols).first(plan.symbol_count);
+  if (RangeEncoder attempt = encoder; replay_plan(plan, attempt)) {
+    encoder = attempt;
+    return;
   }
-  run_traversals(tables, std::span(traversals).first(jobs.size()));
-  for (size_t i = 0; i < jobs.size(); ++i)
-    jobs[i].plan.symbol_count = traversals[i].get_coder().symbol_count;
-}
-
-HWY_NOINLINE HWY_FLATTEN void rewrite_shapes(const Tables& tables, ShapeWriteJob& job) {
-  const auto planned = std::span(job.plan.symbols).first(job.plan.symbol_count);
-  ShapeTraversal<ShapeRewriter> traversal;
-  traversal.start_frame({job.spectrum, planned, job.encoder}, job.allocation,
-                        RangeEncoder::get_total_eighths());
-  run_traversals(tables, std::span(&traversal, 1));
-  job.encoder = traversal.get_coder().encoder;
-}
-
-HWY_FLATTEN void write_shapes(const Tables& tables, ShapeWriteJob& job) {
-  if (RangeEncoder attempt = job.encoder; replay_plan(job.plan, attempt)) {
-    job.encoder = attempt;
-  } else {
-    rewrite_shapes(tables, job);
-  }
+  ShapeRewriter rewriter{tables, spectrum, symbols, encoder};
+  traverse_long_block(tables, allocation, rewriter);
+  encoder = rewriter.encoder;
 }
 
 }  // namespace
@@ -200,18 +196,22 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace cuckoo::celt {
 
-HWY_EXPORT(build_plans);
-HWY_EXPORT(write_shapes);
+HWY_EXPORT(build_plan);
+void ShapeEncoder::plan_shapes(const Spectrum& spectrum, const Allocation& allocation,
+                               const RangePosition& position, ShapePlan& plan) {
+  HWY_DYNAMIC_DISPATCH(build_plan)(tables_, groups_, spectrum, allocation, position, plan);
+}
 
-void ShapeEncoder::encode_shapes(std::span<ShapeWriteJob> jobs) {
-  for (size_t first = 0; first < jobs.size(); first += kMaxInterleavedFrames) {
-    const auto part = jobs.subspan(first, std::min(kMaxInterleavedFrames, jobs.size() - first));
-    HWY_DYNAMIC_DISPATCH(build_plans)(tables_, groups_, part);
-  }
+void ShapeEncoder::finish_searches() {
   for (int i = 0; i < kDimensionCount; ++i) {
     if (groups_[i].size > 0) quantize_vectors(tables_, tables_.families[i].dimension, groups_[i]);
   }
-  for (ShapeWriteJob& job : jobs) HWY_DYNAMIC_DISPATCH(write_shapes)(tables_, job);
+}
+
+HWY_EXPORT(write_plan);
+void ShapeEncoder::write_shapes(const Spectrum& spectrum, const Allocation& allocation,
+                                const ShapePlan& plan, RangeEncoder& encoder) const {
+  HWY_DYNAMIC_DISPATCH(write_plan)(tables_, spectrum, allocation, plan, encoder);
 }
 
 }  // namespace cuckoo::celt

@@ -30,15 +30,6 @@ struct ShapePlan {
   alignas(64) std::array<int32_t, kMaxSymbols> used_eighths;
 };
 
-/// A frame that is written up to its shapes.
-struct ShapeWriteJob {
-  RangeEncoder encoder;
-  const Spectrum* spectrum;
-  Allocation allocation;
-  /// Scratch space.
-  ShapePlan plan;
-};
-
 /// Encodes the band shapes of a batch of frames.
 ///
 /// Each codebook depends on the bits used before it, which depend slightly on the earlier
@@ -46,8 +37,16 @@ struct ShapeWriteJob {
 /// codewords' nominal sizes, searches across the batch, and verifies the plan while writing it.
 class ShapeEncoder {
  public:
-  /// Writes the shapes of each job's spectrum to its encoder.
-  void encode_shapes(std::span<ShapeWriteJob> jobs);
+  /// Plans the shapes that will be written at `position`, and queues their searches.
+  void plan_shapes(const Spectrum& spectrum, const Allocation& allocation,
+                   const RangePosition& position, ShapePlan& plan);
+
+  /// Completes all plans.
+  void finish_searches();
+
+  /// Writes a completed plan, correcting it if the actual bit usage differs.
+  void write_shapes(const Spectrum& spectrum, const Allocation& allocation, const ShapePlan& plan,
+                    RangeEncoder& encoder) const;
 
  private:
   const Tables& tables_ = get_tables();

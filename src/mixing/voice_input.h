@@ -14,7 +14,6 @@ class VoiceInput {
     /// The result.
     celt::Spectrum current;
     celt::Spectrum scratch;
-    celt::PerBand<float> scratch_energies;
   };
 
   explicit VoiceInput(FallbackDecoders& fallback_decoders)

@@ -30,12 +30,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   audio::Packet packet(size + 1, celt::kTocByte);
   std::copy_n(data, size, &packet[1]);
   celt::Spectrum spectrum{};
-  celt::PerBand<float> energies;
-  decoder.add_frame(frame, spectrum, energies);
+  CUCKOO_CHECK(decoder.add_frame(frame, spectrum).final_range == decode_final_range(packet));
   decoder.finish_batch();
-  const uint32_t final_range =
-      frame.is_silence ? frame.decoder_state.range : decoder.get_final_range(0);
-  CUCKOO_CHECK(final_range == decode_final_range(packet));
   CUCKOO_CHECK(std::ranges::all_of(spectrum.bins, [](float bin) { return std::isfinite(bin); }));
 
   std::array<uint8_t, kNominalPayloadBytes> encoded;
