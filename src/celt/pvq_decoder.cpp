@@ -11,38 +11,76 @@ HWY_BEFORE_NAMESPACE();
 namespace cuckoo::celt::HWY_NAMESPACE {
 namespace {
 
-/// Converts codeword indices to integer vectors. Returns their squared norms.
-HWY_INLINE Floats expand_indices(const Tables& tables, int dimension, Uints index, Ints pulses,
-                                 Floats* rows) {
-  const int max_pulses = get_max_lane(pulses);
-  const int scan_limit = (max_pulses + 1) & ~1;
-  const Ints one = hn::Set(kInts, 1);
+/// Returns the largest k with counts[k] <= index. max_pulses is an even upper bound.
+HWY_INLINE Ints count_pulses_left(const uint32_t* counts, Uints index, int max_pulses) {
+  // Two sums halve the dependency chain.
+  Ints sums[2] = {hn::Set(kInts, max_pulses), hn::Zero(kInts)};
+  for (int k = 1; k <= max_pulses; k += 2) {
+    for (int i = 0; i < 2; ++i) {
+      const auto is_below = hn::RebindMask(kInts, hn::Lt(index, hn::Set(kUints, counts[k + i])));
+      sums[i] = hn::IfThenElse(is_below, hn::Sub(sums[i], hn::Set(kInts, 1)), sums[i]);
+    }
+  }
+  return hn::Add(sums[0], sums[1]);
+}
+
+/// Extracts the elements of integer vectors from their codeword indices, first to last.
+struct IndexExpander {
+  Uints index;
+  Ints pulses;
+  int max_pulses;
   Floats squared_norm = hn::Zero(kFloats);
-  for (int i = 0; i < dimension; ++i) {
-    const uint32_t* counts = tables.positive_counts[dimension - i].data();
+
+  /// `counts` is the row of positive_counts for the number of elements left. That number is
+  /// kElementsLeft, unless it is above 3, where the row has no simple inverse.
+  template <int kElementsLeft>
+  HWY_INLINE Floats extract_element(const uint32_t* counts) {
     // Codewords are ordered by the sign of this element, then by the pulses left after it.
+    const Ints one = hn::Set(kInts, 1);
     const Uints first_negative = look_up_lanes(counts, hn::Add(pulses, one), max_pulses + 1);
     const auto is_positive = hn::RebindMask(kInts, hn::Lt(index, first_negative));
     index = hn::Min(index, hn::Sub(index, first_negative));
 
-    Ints odd_count = hn::Set(kInts, scan_limit);
-    Ints even_count = hn::Zero(kInts);
-    for (int k = 1; k <= scan_limit; k += 2) {
-      const auto is_below_odd = hn::RebindMask(kInts, hn::Lt(index, hn::Set(kUints, counts[k])));
-      const auto is_below_even =
-          hn::RebindMask(kInts, hn::Lt(index, hn::Set(kUints, counts[k + 1])));
-      odd_count = hn::IfThenElse(is_below_odd, hn::Sub(odd_count, one), odd_count);
-      even_count = hn::IfThenElse(is_below_even, hn::Sub(even_count, one), even_count);
+    Ints pulses_left = hn::Zero(kInts);
+    if constexpr (kElementsLeft > 3) {
+      pulses_left = count_pulses_left(counts, index, max_pulses);
+    } else if constexpr (kElementsLeft == 3) {  // 2 counts[k] = (2k - 1)^2 + 1
+      const Floats root =
+          hn::Sqrt(hn::ConvertTo(kFloats, hn::BitCast(kInts, hn::Add(index, index))));
+      pulses_left = hn::ShiftRight<1>(hn::Add(hn::ConvertTo(kInts, root), one));
+    } else if constexpr (kElementsLeft == 2) {  // counts[k] = 2k - 1
+      pulses_left = hn::ShiftRight<1>(hn::Add(hn::BitCast(kInts, index), one));
     }
-    const Ints pulses_left = hn::Add(odd_count, even_count);
     index = hn::Sub(index, look_up_lanes(counts, pulses_left, max_pulses));
 
-    rows[i] = hn::ConvertTo(kFloats, hn::IfThenElse(is_positive, hn::Sub(pulses, pulses_left),
-                                                    hn::Sub(pulses_left, pulses)));
-    squared_norm = hn::MulAdd(rows[i], rows[i], squared_norm);
+    const Floats element = hn::ConvertTo(
+        kFloats,
+        hn::IfThenElse(is_positive, hn::Sub(pulses, pulses_left), hn::Sub(pulses_left, pulses)));
+    squared_norm = hn::MulAdd(element, element, squared_norm);
     pulses = pulses_left;
+    return element;
   }
-  return squared_norm;
+
+  /// Returns the squared norms.
+  HWY_INLINE Floats extract_rows(const Tables& tables, int dimension, Floats* rows) {
+    const auto& counts = tables.positive_counts;
+    for (int left = dimension; left > 3; --left) *rows++ = extract_element<4>(counts[left].data());
+    if (dimension >= 3) *rows++ = extract_element<3>(counts[3].data());
+    rows[0] = extract_element<2>(counts[2].data());
+    rows[1] = extract_element<1>(counts[1].data());
+    return squared_norm;
+  }
+};
+
+/// Converts codeword indices to integer vectors. Returns their squared norms.
+HWY_INLINE Floats expand_indices(const Tables& tables, int dimension, Uints index, Ints pulses,
+                                 Floats* rows) {
+  // Long vectors have few pulses. A constant bound lets the compiler unroll their inner loops.
+  const int max_pulses = get_max_lane(pulses);
+  if (max_pulses <= 6) return IndexExpander{index, pulses, 6}.extract_rows(tables, dimension, rows);
+  if (max_pulses <= 12)
+    return IndexExpander{index, pulses, 12}.extract_rows(tables, dimension, rows);
+  return IndexExpander{index, pulses, (max_pulses + 1) & ~1}.extract_rows(tables, dimension, rows);
 }
 
 HWY_INLINE void rotate_pair(Floats& lower, Floats& upper, Floats cosine, Floats sine) {
@@ -57,6 +95,27 @@ HWY_INLINE void rotate_rows(Floats* rows, int row_count, int stride, Floats cosi
   for (int i = row_count - 2 * stride - 1; i >= 0; --i) {
     rotate_pair(rows[i], rows[i + stride], cosine, sine);
   }
+}
+
+/// rotate_rows for a stride of 1, with the row that consecutive pairs share in a register.
+HWY_INLINE void rotate_adjacent_rows(Floats* rows, int row_count, Floats cosine, Floats sine) {
+  Floats shared = rows[0];
+  for (int i = 0; i + 1 < row_count; ++i) {
+    Floats upper = rows[i + 1];
+    rotate_pair(shared, upper, cosine, sine);
+    rows[i] = shared;
+    shared = upper;
+  }
+  rows[row_count - 1] = shared;
+  if (row_count < 3) return;
+  shared = rows[row_count - 2];
+  for (int i = row_count - 3; i >= 0; --i) {
+    Floats lower = rows[i];
+    rotate_pair(shared, lower, cosine, hn::Neg(sine));
+    rows[i + 1] = shared;
+    shared = lower;
+  }
+  rows[0] = shared;
 }
 
 /// Applies the spreading rotation to the lanes that have one.
@@ -94,8 +153,8 @@ HWY_INLINE void spread_pulses(int dimension, Ints pulses, Ints factors, Ints blo
         rotate_rows(block_rows, block_size, stride, hn::IfThenElse(mask, sine, one),
                     hn::IfThenElseZero(mask, cosine));
       }
-      rotate_rows(block_rows, block_size, 1, hn::IfThenElse(mask, cosine, one),
-                  hn::IfThenElseZero(mask, sine));
+      rotate_adjacent_rows(block_rows, block_size, hn::IfThenElse(mask, cosine, one),
+                           hn::IfThenElseZero(mask, sine));
     }
   }
 }
