@@ -1,5 +1,7 @@
 #include "celt/pvq_encoder.h"
 
+#include <limits>
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "celt/pvq_encoder.cpp"
 #include <hwy/foreach_target.h>
@@ -35,35 +37,20 @@ class PulseSearch {
     const Floats scale = hn::Div(hn::Add(pulse_count, broadcast_float(0.9F)), sum);
 
     Floats missing = pulse_count;
-    Floats correlation = zero;
-    Floats energy = zero;
+    Floats input_energy = zero;
+    Floats rounding_energy = zero;
     for (int i = 0; i < dimension_; ++i) {
-      magnitudes_[i] = hn::Mul(hn::Abs(inputs_[i]), scale);
-      pulses_[i] = hn::Floor(magnitudes_[i]);
+      const Floats magnitude = hn::Mul(hn::Abs(inputs_[i]), scale);
+      pulses_[i] = hn::Floor(magnitude);
+      const Floats fraction = hn::Sub(magnitude, pulses_[i]);
       missing = hn::Sub(missing, pulses_[i]);
-      correlation = hn::MulAdd(pulses_[i], magnitudes_[i], correlation);
-      energy = hn::MulAdd(pulses_[i], pulses_[i], energy);
+      input_energy = hn::MulAdd(magnitude, magnitude, input_energy);
+      rounding_energy = hn::MulAdd(fraction, hn::Sub(one, fraction), rounding_energy);
     }
-
-    for (int round = get_max_lane(hn::ConvertTo(kInts, missing)); round > 0; --round) {
-      const Ints best =
-          find_best_element(hn::Div(correlation, hn::Add(energy, broadcast_float(0.75F))));
-      const Ints target =
-          hn::IfThenElse(hn::RebindMask(kInts, hn::Gt(missing, zero)), best, hn::Set(kInts, -1));
-      Floats magnitude = zero;
-      Floats old_pulses = zero;
-      Ints position = hn::Zero(kInts);
-      for (int i = 0; i < dimension_; ++i) {
-        const auto is_target = hn::RebindMask(kFloats, hn::Eq(target, position));
-        magnitude = hn::IfThenElse(is_target, magnitudes_[i], magnitude);
-        old_pulses = hn::IfThenElse(is_target, pulses_[i], old_pulses);
-        pulses_[i] = hn::Add(pulses_[i], hn::IfThenElseZero(is_target, one));
-        position = hn::Add(position, hn::Set(kInts, 1));
-      }
-      correlation = hn::Add(correlation, magnitude);
-      energy = hn::Add(hn::Add(energy, one), hn::Add(old_pulses, old_pulses));
-      missing = hn::Sub(missing, one);
-    }
+    // The magnitude that one pulse will stand for: the input's norm over the codeword's expected
+    // one.
+    const Floats step = hn::Sqrt(hn::Div(input_energy, hn::Add(input_energy, rounding_energy)));
+    add_missing_pulses(hn::ConvertTo(kInts, missing), hn::Div(scale, step));
   }
 
   [[nodiscard]] HWY_INLINE Uints compute_indices(const Tables& tables, int max_pulses) const {
@@ -84,24 +71,47 @@ class PulseSearch {
   }
 
  private:
-  /// To first order, a pulse raises the cosine to the input in proportion to the element's
-  /// residual, magnitude - step * pulses. The low byte of each score carries the element's index.
-  [[nodiscard]] HWY_INLINE Ints find_best_element(Floats step) const {
-    const Ints index_mask = hn::Set(kInts, 0xFF);
-    Floats best = broadcast_float(-1e30F);
-    Ints position = hn::Zero(kInts);
-    for (int i = 0; i < dimension_; ++i) {
-      const Ints residual = hn::BitCast(
-          kInts, hn::NegMulAdd(step, pulses_[i], hn::Add(magnitudes_[i], broadcast_float(4))));
-      best =
-          hn::Max(best, hn::BitCast(kFloats, hn::OrAnd(position, residual, hn::Not(index_mask))));
-      position = hn::Add(position, hn::Set(kInts, 1));
+  /// To first order, a pulse raises the cosine to the input in proportion to its element's
+  /// residual, scale * magnitude - pulses. Each round gives one to the largest residual.
+  HWY_INLINE void add_missing_pulses(Ints missing, Floats scale) {
+    // A score is a fixed-point residual. Its low byte is the element's index, which breaks ties.
+    // The bias puts residuals under 64 into one binade, where a float's low bits are fixed-point.
+    constexpr float kBias = 192;
+    const Ints pulse_score = hn::Set(kInts, 1 << 24);
+    const int dimension = dimension_;
+    Ints initial_scores[kMaxBandWidth];
+    Ints scores[kMaxBandWidth];
+    const Ints lowest = hn::Set(kInts, std::numeric_limits<int32_t>::min());
+    Ints best = lowest;
+    for (int i = 0; i < dimension; ++i) {
+      const Floats biased =
+          hn::MulAdd(hn::Abs(inputs_[i]), scale, hn::Sub(broadcast_float(kBias), pulses_[i]));
+      const Ints residual =
+          hn::Sub(hn::BitCast(kInts, biased), hn::BitCast(kInts, broadcast_float(kBias)));
+      initial_scores[i] = scores[i] = hn::Or(hn::ShiftLeft<8>(residual), hn::Set(kInts, i));
+      best = hn::Max(best, scores[i]);
     }
-    return hn::And(hn::BitCast(kInts, best), index_mask);
+    const int round_count = get_max_lane(missing);
+    for (int round = 0; round < round_count; ++round) {
+      const Ints decrement =
+          hn::IfThenElseZero(hn::Gt(missing, hn::Set(kInts, round)), pulse_score);
+      const Ints target = best;
+      best = lowest;
+#pragma GCC unroll 4
+      for (int i = 0; i < dimension; ++i) {
+        scores[i] =
+            hn::IfThenElse(hn::Eq(scores[i], target), hn::Sub(scores[i], decrement), scores[i]);
+        best = hn::Max(best, scores[i]);
+      }
+    }
+    for (int i = 0; i < dimension; ++i) {
+      const Ints added = hn::ShiftRight<24>(hn::Sub(initial_scores[i], scores[i]));
+      pulses_[i] = hn::Add(pulses_[i], hn::ConvertTo(kFloats, added));
+    }
   }
 
   Floats inputs_[kMaxBandWidth];
-  Floats magnitudes_[kMaxBandWidth];
+
   Floats pulses_[kMaxBandWidth];
   int dimension_;
 };
