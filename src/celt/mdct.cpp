@@ -49,17 +49,15 @@ template <int kRadix, int kLength, int kStride, int kColumns>
 class FftPass {
  public:
   FftPass() {
-    for (int group = 0; group < kGroups; ++group) {
-      for (int output = 0; output < kRadix; ++output) {
-        for (int input = 0; input < kRadix; ++input) {
-          const double turns = 1.0 * output * (group + input * kGroups) / kLength;
-          weights_[group][output][input] = std::polar(1.0, -2 * std::numbers::pi * turns);
-        }
+    for (int row = 0; row < kRadix; ++row) {
+      roots_[row] = std::polar(1.0, -2 * std::numbers::pi * row / kRadix);
+      for (int group = 0; group < kGroups; ++group) {
+        twiddles_[group][row] = std::polar(1.0, -2 * std::numbers::pi * row * group / kLength);
       }
     }
   }
 
-  void transform_columns(const Matrix& input, Matrix& output) const {
+  void transform_columns(const Matrix& input, Matrix& HWY_RESTRICT output) const {
     for (int group = 0; group < kGroups; ++group) {
       for (int offset = 0; offset < kSpan; offset += hn::MaxLanes(Tag())) {
         compute_butterfly(input, group, offset, output);
@@ -72,31 +70,70 @@ class FftPass {
   /// The number of consecutive elements that share their weights.
   static constexpr int kSpan = kStride * kColumns;
   using Tag = hn::CappedTag<float, kSpan % kMaxLanes == 0 ? kMaxLanes : kColumns>;
+  using Vector = hn::Vec<Tag>;
 
   HWY_INLINE void compute_butterfly(const Matrix& input, int group, int offset,
                                     Matrix& output) const {
     const Tag tag;
-    hn::Vec<Tag> real[kRadix];
-    hn::Vec<Tag> imaginary[kRadix];
+    Vector real[kRadix];
+    Vector imaginary[kRadix];
     for (int i = 0; i < kRadix; ++i) {
       real[i] = hn::Load(tag, &input.real[(group + i * kGroups) * kSpan + offset]);
       imaginary[i] = hn::Load(tag, &input.imaginary[(group + i * kGroups) * kSpan + offset]);
     }
-    for (int row = 0; row < kRadix; ++row) {
-      auto sum_real = hn::Zero(tag);
-      auto sum_imaginary = hn::Zero(tag);
-      for (int i = 0; i < kRadix; ++i) {
-        const auto cosine = hn::Set(tag, weights_[group][row][i].real());
-        const auto sine = hn::Set(tag, weights_[group][row][i].imag());
-        sum_real = hn::NegMulAdd(imaginary[i], sine, hn::MulAdd(real[i], cosine, sum_real));
-        sum_imaginary = hn::MulAdd(imaginary[i], cosine, hn::MulAdd(real[i], sine, sum_imaginary));
+    // Rows i and kRadix - i have conjugate weights, so only their sum and difference are needed.
+    constexpr int kPairCount = (kRadix - 1) / 2;
+    for (int i = 1; i <= kPairCount; ++i) {
+      replace_by_sum_and_difference(real[i], real[kRadix - i]);
+      replace_by_sum_and_difference(imaginary[i], imaginary[kRadix - i]);
+    }
+#pragma GCC unroll 4
+    for (int row = 0; 2 * row <= kRadix; ++row) {
+      Vector even_real = real[0];
+      Vector even_imaginary = imaginary[0];
+      for (int i = 1; 2 * i <= kRadix; ++i) {
+        const Vector cosine = hn::Set(tag, roots_[i * row % kRadix].real());
+        even_real = hn::MulAdd(real[i], cosine, even_real);
+        even_imaginary = hn::MulAdd(imaginary[i], cosine, even_imaginary);
       }
-      hn::Store(sum_real, tag, &output.real[(group * kRadix + row) * kSpan + offset]);
-      hn::Store(sum_imaginary, tag, &output.imaginary[(group * kRadix + row) * kSpan + offset]);
+      if (row >= 1 && row <= kPairCount) {
+        Vector odd_real = hn::Zero(tag);
+        Vector odd_imaginary = hn::Zero(tag);
+        for (int i = 1; i <= kPairCount; ++i) {
+          const Vector sine = hn::Set(tag, roots_[i * row % kRadix].imag());
+          odd_real = hn::NegMulAdd(imaginary[kRadix - i], sine, odd_real);
+          odd_imaginary = hn::MulAdd(real[kRadix - i], sine, odd_imaginary);
+        }
+        replace_by_sum_and_difference(even_real, odd_real);
+        replace_by_sum_and_difference(even_imaginary, odd_imaginary);
+        store_row(odd_real, odd_imaginary, group, kRadix - row, offset, output);
+      }
+      store_row(even_real, even_imaginary, group, row, offset, output);
     }
   }
 
-  std::complex<float> weights_[kGroups][kRadix][kRadix];
+  static HWY_INLINE void replace_by_sum_and_difference(Vector& first, Vector& second) {
+    const Vector difference = hn::Sub(first, second);
+    first = hn::Add(first, second);
+    second = difference;
+  }
+
+  HWY_INLINE void store_row(Vector real, Vector imaginary, int group, int row, int offset,
+                            Matrix& output) const {
+    const Tag tag;
+    if (kGroups > 1 && row > 0) {
+      const Vector cosine = hn::Set(tag, twiddles_[group][row].real());
+      const Vector sine = hn::Set(tag, twiddles_[group][row].imag());
+      const Vector rotated_real = hn::NegMulAdd(imaginary, sine, hn::Mul(real, cosine));
+      imaginary = hn::MulAdd(real, sine, hn::Mul(imaginary, cosine));
+      real = rotated_real;
+    }
+    hn::Store(real, tag, &output.real[(group * kRadix + row) * kSpan + offset]);
+    hn::Store(imaginary, tag, &output.imaginary[(group * kRadix + row) * kSpan + offset]);
+  }
+
+  std::complex<float> roots_[kRadix];
+  std::complex<float> twiddles_[kGroups][kRadix];
 };
 
 /// Transposes 32 rows of 16 columns.
