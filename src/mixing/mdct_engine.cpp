@@ -41,6 +41,11 @@ void set_output(MemberJob& job, ByteSpan packet) {
   job.output_size = packet.size();
 }
 
+void prefetch_bytes(const void* start, size_t size) {
+  for (size_t offset = 0; offset < size; offset += 64)
+    __builtin_prefetch(static_cast<const char*>(start) + offset);
+}
+
 class MdctEngine final : public MixEngine {
  public:
   explicit MdctEngine(size_t capacity)
@@ -86,6 +91,9 @@ class MdctEngine final : public MixEngine {
       room[i] = {.job = &job.members[i],
                  .channel = channels_.get_slot<MdctChannel>(job.members[i].channel),
                  .spectra = &spectra_[&room[i] - members_.data()]};
+      prefetch_bytes(room[i].channel, sizeof(MdctChannel) - sizeof(celt::Waveform));
+      prefetch_bytes(job.members[i].input.data(),
+                     std::min(job.members[i].input.size(), kMaxPayloadBytes));
     }
   }
 

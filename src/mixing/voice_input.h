@@ -67,6 +67,7 @@ class VoiceInput {
   /// The last two native frames. One that only passed through is decoded again if the next frame
   /// needs its waveform, which is cheaper than storing every spectrum.
   std::array<celt::OpenedFrame, 2> frames_;
+  /// Last, because most frames use everything else and the engine prefetches that.
   celt::Waveform waveform_;
 };
 
