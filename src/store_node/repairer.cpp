@@ -232,12 +232,18 @@ Future<Status> Repairer::repair_take(TakeId take_id, Throttle& read_throttle,
 
 Future<Result<pb::Empty>> Repairer::accept_offer(pb::OfferTakeRequest request) {
   const TakeId take_id = to_take_id(request.take());
+  // A long copy outlasts the call. It runs on, and a later offer finds the take complete.
+  if (busy_takes_.contains(take_id)) {
+    co_return Error{ErrorCode::kUnavailable, "the take is being copied"};
+  }
   const uint64_t incarnation = replica_.get_incarnation();
   Status status = replica_.check_epoch(take_id.room_id, request.group_epoch());
   if (status) status = co_await pull_take(take_id, request.source_address());
-  // The source deletes its copy next, so this one is verified even if it is not marked incomplete.
-  const std::optional<std::string> source_address = request.source_address();
-  if (status) status = co_await repair_take(take_id, repair_throttle_, source_address);
+  bool needs_repair = false;
+  const auto read_mark = [&](DiskReader& reader) { needs_repair = is_incomplete(reader, take_id); };
+  if (status) status = co_await replica_.run_read(read_mark);
+  const std::optional<std::string> source = request.source_address();
+  if (status && needs_repair) status = co_await repair_take(take_id, repair_throttle_, source);
   if (status)
     status = replica_.check_unchanged(incarnation, take_id.room_id, request.group_epoch());
   co_return make_response<pb::Empty>(status);

@@ -10,7 +10,7 @@
 namespace cuckoo::store {
 
 /// Deletes the takes of groups that this store no longer holds, each only after all three current
-/// replicas have confirmed a verified copy.
+/// replicas have confirmed a complete copy.
 Detached hand_off_takes(Replica& replica, std::string own_address);
 
 /// Seals idle open takes that no room record lists, as after a loss of etcd, and finishes seals

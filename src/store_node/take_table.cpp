@@ -157,10 +157,14 @@ pb::TakeState apply_fence(DiskTransaction& transaction, TakeId take_id) {
   return apply_state(transaction, state);
 }
 
-void set_incomplete(DiskTransaction& transaction, TakeId take_id, bool is_incomplete) {
+bool is_incomplete(DiskReader& reader, TakeId take_id) {
+  return reader.read_record(make_take_key(TakeIndex::kIncomplete, take_id)).has_value();
+}
+
+void set_incomplete(DiskTransaction& transaction, TakeId take_id, bool needs_repair) {
   const std::string key = make_take_key(TakeIndex::kIncomplete, take_id);
-  if (is_incomplete == transaction.read_record(key).has_value()) return;
-  if (is_incomplete) {
+  if (needs_repair == is_incomplete(transaction, take_id)) return;
+  if (needs_repair) {
     transaction.write_record(key, "");
   } else {
     transaction.delete_record(key);

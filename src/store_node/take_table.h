@@ -49,7 +49,8 @@ std::optional<BlobKeys> list_needed_blobs(DiskReader& reader, const pb::TakeStat
 pb::TakeState apply_state(DiskTransaction& transaction, const pb::TakeState& state);
 
 pb::TakeState apply_fence(DiskTransaction& transaction, TakeId take_id);
-void set_incomplete(DiskTransaction& transaction, TakeId take_id, bool is_incomplete);
+bool is_incomplete(DiskReader& reader, TakeId take_id);
+void set_incomplete(DiskTransaction& transaction, TakeId take_id, bool needs_repair);
 
 /// Removes every trace of the take, and leaves no tombstone.
 void remove_take(DiskTransaction& transaction, TakeId take_id);

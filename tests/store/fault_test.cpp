@@ -274,6 +274,14 @@ TEST(Fault, AllStoresCanBeReplacedByAddingAndDraining) {
   EXPECT_TRUE(cluster.verify_takes(take_ids));
 }
 
+TEST(Fault, DrainCompletesWhenCopyingATakeOutlastsTheCallTimeout) {
+  StoreCluster cluster(4, 1, {.repair_bytes_per_second = 10e3});
+  cluster.record_takes(4, 1500);
+  ASSERT_TRUE(cluster.wait_for(cluster.get_client().drain_store("store-0")));
+  EXPECT_TRUE(cluster.wait_until_settled(5min));
+  EXPECT_TRUE(cluster.has_three_copies());
+}
+
 TEST(Fault, OperatorCanRebuildFromTheLastReplica) {
   StoreCluster cluster;
   const std::vector<TakeId> take_ids = cluster.record_takes(10);
