@@ -77,16 +77,16 @@ double get_percentile(std::vector<double> values, size_t percent) {
 }
 
 DecodedStream decode_natively(std::span<const audio::Packet> packets) {
-  FrameDecoder decoder(packets.size());
+  FrameDecoder decoder(1);
   std::vector<Spectrum> spectra(packets.size());
   std::vector<OpenedFrame> frames(packets.size());
   PerBand<float> energies{};
   for (size_t i = 0; i < packets.size(); ++i) {
     EXPECT_EQ(packets[i][0], kTocByte);
     EXPECT_TRUE(open_frame(ByteSpan(packets[i]).subspan(1), energies, frames[i]));
-    energies = decoder.add_frame(frames[i], spectra[i]).energies;
+    decoder.add_frame(frames[i], spectra[i], energies);
+    decoder.finish_batch();
   }
-  decoder.finish_batch();
   DecodedStream stream;
   Waveform waveform;
   for (size_t i = 0; i < packets.size(); ++i) {
@@ -101,24 +101,34 @@ DecodedStream decode_natively(std::span<const audio::Packet> packets) {
 }
 
 TEST_P(Celt, ParsesRandomBytesLikeLibopus) {
-  FrameDecoder decoder(1);
-  audio::Decoder reference;
-  int parsed_count = 0;
-  for (int i = 0; i < 3000; ++i) {
-    audio::Packet packet(3 + random() % (i % 2 == 0 ? kMaxPayloadBytes - 2 : 30));
-    std::ranges::generate(packet, std::ref(random));
-    packet[0] = kTocByte;
-    OpenedFrame frame;
-    if (!open_frame(ByteSpan(packet).subspan(1), {}, frame)) continue;
-    ++parsed_count;
+  struct Frame {
     Spectrum spectrum;
-    const uint32_t final_range = decoder.add_frame(frame, spectrum).final_range;
+    audio::Packet packet;
+    OpenedFrame opened;
+    PerBand<float> energies;
+  };
+  constexpr size_t kMaxBatchSize = 75;
+  FrameDecoder decoder(kMaxBatchSize);
+  audio::Decoder reference;
+  for (size_t batch_size = 1; batch_size <= kMaxBatchSize; ++batch_size) {
+    std::vector<Frame> frames(batch_size);
+    for (Frame& frame : frames) {
+      do {
+        const size_t size_count = random() % 2 == 0 ? kMaxPayloadBytes - 2 : 30;
+        frame.packet.resize(3 + random() % size_count);
+        std::ranges::generate(frame.packet, std::ref(random));
+        frame.packet[0] = kTocByte;
+      } while (!open_frame(ByteSpan(frame.packet).subspan(1), {}, frame.opened) ||
+               frame.opened.is_silence);
+      decoder.add_frame(frame.opened, frame.spectrum, frame.energies);
+    }
     decoder.finish_batch();
-    audio::PcmFrame samples;
-    ASSERT_TRUE(reference.decode_frame(packet, samples));
-    ASSERT_EQ(final_range, reference.get_final_range()) << "packet " << i;
+    for (size_t i = 0; i < batch_size; ++i) {
+      audio::PcmFrame samples;
+      ASSERT_TRUE(reference.decode_frame(frames[i].packet, samples));
+      ASSERT_EQ(decoder.get_final_range(i), reference.get_final_range()) << batch_size << " " << i;
+    }
   }
-  EXPECT_GT(parsed_count, 2900);
 }
 
 // Frames agree to rounding error unless they have noise-filled bins, as most with a burst do.
@@ -144,7 +154,7 @@ TEST_P(Celt, ApproximatesPostFilterPeriodsShorterThanTheOverlap) {
 
 TEST_P(Celt, LibopusDecodesExtremeSpectraWithTheEncodersFinalRange) {
   constexpr size_t kBatchSize = 20;
-  FrameEncoder encoder(kBatchSize);
+  FrameEncoder encoder;
   audio::Decoder reference;
   for (int batch = 0; batch < 100; ++batch) {
     std::vector<Spectrum> spectra(1 + batch % kBatchSize);
@@ -169,9 +179,9 @@ TEST_P(Celt, LibopusDecodesExtremeSpectraWithTheEncodersFinalRange) {
 }
 
 TEST_P(Celt, EncodesAsAccuratelyAsLibopus) {
-  constexpr int kFrameCount = 100;
+  constexpr int kFrameCount = FrameEncoder::kMaxBatchSize;
   const std::vector<float> voice = audio::synthesize_voice(1, kFrameCount, 0.5F);
-  FrameEncoder encoder(kFrameCount);
+  FrameEncoder encoder;
   PcmAnalyzer analyzer;
   std::vector<Spectrum> spectra(kFrameCount);
   std::vector<audio::Packet> packets(kFrameCount, audio::Packet(kNominalPayloadBytes));

@@ -3,8 +3,7 @@
 #include <vector>
 
 #include "celt/frame_header.h"
-#include "celt/shape_decoder.h"
-#include "celt/time_frequency.h"
+#include "celt/frame_parser.h"
 
 namespace cuckoo::celt {
 
@@ -15,28 +14,21 @@ namespace cuckoo::celt {
 /// are no closer to the original signal.
 class FrameDecoder {
  public:
-  struct ParseResult {
-    /// What the next frame of the stream is predicted from.
-    PerBand<float> energies;
-    /// Equals libopus's OPUS_GET_FINAL_RANGE.
-    uint32_t final_range;
-  };
-
   explicit FrameDecoder(size_t max_batch_size);
 
-  /// Parses the rest of `frame`. `spectrum` is complete after finish_batch().
-  ParseResult add_frame(const OpenedFrame& frame, Spectrum& spectrum);
+  /// Queues the rest of `frame`, which must stay valid until finish_batch(). That writes `spectrum`
+  /// and `energies`, from which the stream's next frame is predicted.
+  void add_frame(const OpenedFrame& frame, Spectrum& spectrum, PerBand<float>& energies);
   void finish_batch();
 
- private:
-  struct PendingFrame {
-    Spectrum* spectrum;
-    PerBand<float> energies;
-    BlockLayout layout;
-  };
+  /// What OPUS_GET_FINAL_RANGE returns for frame `index` of the finished batch. Frames with the
+  /// silence flag are not counted.
+  [[nodiscard]] uint32_t get_final_range(size_t index) const { return jobs_[index].final_range; }
 
-  ShapeDecoder shape_decoder_;
-  std::vector<PendingFrame> pending_frames_;
+ private:
+  std::vector<ParseJob> jobs_;
+  size_t job_count_ = 0;
+  uint32_t noise_seed_ = 0;
 };
 
 }  // namespace cuckoo::celt

@@ -1,137 +1,260 @@
 #include "celt/frame_encoder.h"
 
-#include <cmath>
+#include <new>
 
 #include "celt/frame_header.h"
-#include "celt/vector_math.h"
+#include "celt/pvq_encoder.h"
+#include "common/check.h"
 
-namespace cuckoo::celt {
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "celt/frame_encoder.cpp"
+#include <hwy/foreach_target.h>
+
+// These must follow foreach_target.h.
+#include <hwy/contrib/math/math-inl.h>
+
+#include "celt/shape_encoder-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace cuckoo::celt::HWY_NAMESPACE {
 namespace {
 
 constexpr int kFractionBits = kMaxFineBits + 1;
 
-/// Unlike std::ranges::max, this compiles to no branches.
-float find_maximum(std::span<const float> values) {
-  float maximum = values[0];
-  for (const float value : values) maximum = value > maximum ? value : maximum;
-  return maximum;
+/// Returns the sum of `dimension` squared bins, and overwrites the middle bin of each of their
+/// partitions with its split angle.
+FloatLanes measure_split_angles(FloatLanes* squares, int dimension, int depth) {
+  if (depth == kMaxSplitDepth || dimension == 2) {
+    FloatLanes sum = squares[0] + 1e-30F;
+    for (int i = 1; i < dimension; ++i) sum += squares[i];
+    return sum;
+  }
+  const int half = dimension / 2;
+  const FloatLanes lower = measure_split_angles(squares, half, depth + 1);
+  const FloatLanes upper = measure_split_angles(squares + half, half, depth + 1);
+  // The tangent of the angle's distance from 45 degrees, then a polynomial for the arctangent.
+  const FloatLanes lower_norm = compute_square_root(lower);
+  const FloatLanes upper_norm = compute_square_root(upper);
+  const FloatLanes tangent = (upper_norm - lower_norm) / (upper_norm + lower_norm);
+  FloatLanes series{};
+  for (const float coefficient : {-0.024819F, 0.093114F, -0.204467F, 0.636120F}) {
+    series = series * (tangent * tangent) + coefficient;
+  }
+  squares[half] = 0.5F + tangent * series;
+  return lower + upper;
 }
 
-/// Raises inaudible bands, so that every coarse residual is within the +-16 that all of the
-/// standard's distributions can code.
-void limit_dynamic_range(PerBand<float>& energies) {
-  const float floor = std::max(find_maximum(energies) - 14, -12.0F);
-  for (float& energy : energies) energy = std::max(energy, floor);
-}
-
-void write_coarse_energies(const PerBand<float>& energies, RangeEncoder& encoder,
-                           PerBand<int>& fractions) {
-  constexpr int kOne = 1 << 15;
-  constexpr auto kResidualWeight = static_cast<int>(kIntraResidualWeight * kOne);
-  const Tables& tables = get_tables();
-  int prediction = 0;
+HWY_NOINLINE void analyze_spectra(AnalyzedSpectra& spectra) {
+  int transposed_count = 0;
   for (int band = 0; band < kBandCount; ++band) {
-    const int error = static_cast<int>(energies[band] * kOne) + kOne / 2 - prediction;
-    const int limited = std::min(std::max(error, -16 * kOne), 17 * kOne - 1);
-    const int residual = limited >> 15;
-    fractions[band] = (limited & (kOne - 1)) >> (15 - kFractionBits);
-    encoder.write_symbol(tables.intra_energy[band].get_interval((2 * residual) ^ (residual >> 31)),
-                         SymbolTotal(EnergyDistribution::kTotal));
-    prediction += kResidualWeight * residual;
+    for (; transposed_count < kBandStart[band + 1]; transposed_count += kLanes) {
+      Floats rows[kLanes];
+      for (int lane = 0; lane < kLanes; ++lane)
+        rows[lane] = hn::Load(kFloats, spectra.bins[lane] + transposed_count);
+      transpose_square(rows);
+      for (int i = 0; i < kLanes; ++i)
+        spectra.angles[transposed_count + i] = as_floats(as_ints(hn::Mul(rows[i], rows[i])));
+    }
+    const FloatLanes sum =
+        measure_split_angles(&spectra.angles[kBandStart[band]], get_band_width(band), 0);
+    const Floats log_sum = hn::Log2(kFloats, __builtin_bit_cast(Floats, sum));
+    spectra.energies[band] = as_floats(as_ints(log_sum)) / 2 - kEnergyOffset[band];
   }
 }
 
-/// Returns a mask of the low bands that get one boost step: those that hold the spectrum's peaks,
-/// and therefore most of the coding noise.
-uint32_t choose_boosted_bands(const PerBand<float>& energies) {
-  constexpr int kCandidateCount = 12;
-  constexpr int kMaxBoostedBands = 4;
-  const PerBand<float>& offsets = get_tables().log_level_offsets;
-  std::array<float, kCandidateCount> levels;
-  for (int band = 0; band < kCandidateCount; ++band) levels[band] = energies[band] + offsets[band];
-  const float threshold = find_maximum(levels) - 1;
-  uint32_t mask = 0;
-  int count = 0;
-  for (int band = 0; band < kCandidateCount; ++band) {
-    const uint32_t is_peak = levels[band] > threshold;
-    count += is_peak;
-    mask |= (is_peak & uint32_t{count <= kMaxBoostedBands}) << band;
-  }
-  return mask;
-}
+struct KeepFlagWriter {
+  RangeEncoders& encoders;
 
-/// Writes the boosts and the trim.
-AllocationParameters write_allocation_parameters(const PerBand<float>& energies,
-                                                 RangeEncoder& encoder) {
-  AllocationParameters parameters;
-  const uint32_t boosted_bands = choose_boosted_bands(energies);
-  int first_log_probability = kInitialBoostLogProbability;
-  for (int band = 0; band < kBandCount; ++band) {
-    const bool is_boosted = boosted_bands >> band & 1;
-    encoder.write_flag(is_boosted, first_log_probability);
-    if (!is_boosted) continue;
-    encoder.write_flag(false, 1);  // No second step.
-    parameters.boost_eighths[band] = get_boost_step_eighths(band);
-    first_log_probability = std::max(first_log_probability - 1, 2);
+  LaneMask operator()(int band, IntLanes eighths, LaneMask active) const {
+    // Under half a bit per bin, a shape is too sparse to sound better than noise.
+    const LaneMask is_kept = eighths > 4 * get_band_width(band);
+    encoders.write_flag(is_kept, broadcast_int(1), active);
+    return is_kept;
+  }
+};
+
+/// Encodes up to kLanes frames, in two steps with the batch's codeword searches between them.
+class LaneEncoder {
+ public:
+  LaneEncoder(const Tables& tables, std::span<FrameEncoder::Job> jobs)
+      : tables_(tables), jobs_(jobs) {}
+
+  void plan_frames(VectorGroups& groups) {
+    // Spare lanes repeat the last frame.
+    for (size_t lane = 0; lane < kLanes; ++lane) {
+      spectra_.bins[lane] = jobs_[std::min(lane, jobs_.size() - 1)].spectrum->bins.data();
+    }
+    analyze_spectra(spectra_);
+    write_side_information();
+    plan_shapes();
+    queue_searches(tables_, spectra_, plan_, groups);
   }
 
-  encoder.write_symbol(parameters.trim, kTrimDistribution);
-  parameters.total_eighths = RangeEncoder::get_total_eighths() - encoder.get_used_eighths() - 1;
-  return parameters;
+  void finish_frames() {
+    write_shapes();
+    const LeftoverBits leftover = assign_leftover_bits(allocation_, encoders_.get_remaining_bits());
+    IntLanes leftover_word{};
+    for (int band = 0; band < kBandCount; ++band) {
+      const IntLanes bit =
+          energy_fractions_[band] >> (kMaxFineBits - allocation_.fine_bits[band]) & 1;
+      leftover_word |= bit << leftover.indices[band];
+    }
+    encoders_.write_raw_bits(leftover_word, leftover.count);
+    store_packets();
+  }
+
+ private:
+  [[nodiscard]] LaneMask get_used_lanes() const {
+    return get_lane_indices() < static_cast<int>(jobs_.size());
+  }
+
+  HWY_NOINLINE void write_side_information() {
+    encoders_.write_flag(kZeroLanes, broadcast_int(15));  // Silence.
+    encoders_.write_flag(kZeroLanes, broadcast_int(1));   // Post-filter.
+    encoders_.write_flag(kZeroLanes, broadcast_int(3));   // Short blocks.
+    encoders_.write_flag(kAllLanes, broadcast_int(3));    // Intra.
+    write_coarse_energies();
+    // No band changes its time-frequency resolution, and there is no spreading.
+    for (int band = 0; band < kBandCount; ++band)
+      encoders_.write_flag(kZeroLanes, broadcast_int(band == 0 ? 4 : 5));
+    encoders_.write_symbol(0, kSpreadDistribution);
+
+    AllocationParameters parameters;
+    write_boosts(parameters.boost_eighths);
+    encoders_.write_symbol(kDefaultTrim, kTrimDistribution);
+    parameters.trim = broadcast_int(kDefaultTrim);
+    parameters.total_eighths =
+        kEncodedFrameEighths - encoders_.get_positions().get_used_eighths() - 1;
+    compute_allocation(parameters, KeepFlagWriter{encoders_}, allocation_);
+    for (int band = 0; band < kBandCount; ++band) {
+      const IntLanes bit_count = allocation_.fine_bits[band];
+      encoders_.write_raw_bits(energy_fractions_[band] >> (kFractionBits - bit_count), bit_count);
+    }
+  }
+
+  void write_coarse_energies() {
+    constexpr int kOne = 1 << 15;
+    constexpr auto kResidualWeight = static_cast<int>(kIntraResidualWeight * kOne);
+    // Inaudible bands are raised, because only residuals within +-16 are certain to have a code.
+    FloatLanes floor = FloatLanes{} - 12;
+    for (const FloatLanes& energy : spectra_.energies) floor = get_max(floor, energy - 14);
+    IntLanes prediction{};
+    for (int band = 0; band < kBandCount; ++band) {
+      const IntLanes energy = to_ints(get_max(spectra_.energies[band], floor) * float{kOne});
+      const IntLanes error =
+          get_min(get_max(energy + kOne / 2 - prediction, -16 * kOne), 17 * kOne - 1);
+      const IntLanes residual = error >> 15;
+      energy_fractions_[band] = (error & (kOne - 1)) >> (15 - kFractionBits);
+      prediction += kResidualWeight * residual;
+
+      const IntLanes symbol = (2 * residual) ^ (residual >> 31);
+      const IntLanes bounds =
+          gather_words(tables_.intra_energy[band].cumulative.data(), 2 * symbol);
+      const IntLanes low = bounds & 0xFFFF;
+      encoders_.write_symbol({low, (bounds >> 16 & 0xFFFF) - low},
+                             broadcast_int(EnergyDistribution::kTotal), kAllLanes);
+    }
+  }
+
+  /// Gives one boost step to the first few low bands within 6 dB of the loudest one. They hold most
+  /// of the coding noise.
+  void write_boosts(PerBand<IntLanes>& boost_eighths) {
+    constexpr int kCandidateCount = 12;
+    constexpr int kMaxBoostedBands = 4;
+    PerBand<FloatLanes> levels;
+    for (int band = 0; band < kBandCount; ++band)
+      levels[band] = spectra_.energies[band] + tables_.log_level_offsets[band];
+    FloatLanes loudest = levels[0];
+    for (int band = 1; band < kCandidateCount; ++band) loudest = get_max(loudest, levels[band]);
+
+    IntLanes boosted_count{};
+    for (int band = 0; band < kBandCount; ++band) {
+      const LaneMask is_boosted =
+          band < kCandidateCount ? (levels[band] > loudest - 1) & (boosted_count < kMaxBoostedBands)
+                                 : kZeroLanes;
+      encoders_.write_flag(is_boosted, kInitialBoostLogProbability - boosted_count);
+      encoders_.write_flag(kZeroLanes, broadcast_int(1), is_boosted);  // No second step.
+      boost_eighths[band] = is_boosted & get_boost_step_eighths(band);
+      boosted_count += is_boosted & 1;
+    }
+  }
+
+  HWY_NOINLINE void plan_shapes() {
+    plan_.round_count = 0;
+    ShapePlanner planner{spectra_, plan_, encoders_.get_positions()};
+    ShapeTraversal(tables_, allocation_, nullptr, broadcast_int(kEncodedFrameEighths), planner)
+        .code_bands(get_used_lanes());
+  }
+
+  HWY_NOINLINE void write_shapes() {
+    ShapeWriter writer{tables_, spectra_, plan_, encoders_};
+    ShapeTraversal(tables_, allocation_, nullptr, broadcast_int(kEncodedFrameEighths), writer)
+        .code_bands(get_used_lanes());
+  }
+
+  HWY_NOINLINE void store_packets() {
+    RangeEncoders::Bytes bytes;
+    encoders_.finish_frames(bytes);
+    std::array<UintLanes, kNominalPayloadBytes / 4> words{};
+    words[0] += kTocByte;
+    for (size_t i = 1; i < kNominalPayloadBytes; ++i)
+      words[i / 4] |= as_uints(bytes[i - 1] & 0xFF) << static_cast<uint32_t>(i % 4 * 8);
+    for (size_t lane = 0; lane < jobs_.size(); ++lane) {
+      uint8_t* packet = jobs_[lane].packet;
+      for (size_t i = 0; i < words.size(); ++i) {
+        const uint32_t word = words[i][lane];
+        __builtin_memcpy(packet + 4 * i, &word, sizeof word);
+      }
+      jobs_[lane].final_range = encoders_.get_positions().range[lane];
+    }
+  }
+
+  const Tables& tables_;
+  std::span<FrameEncoder::Job> jobs_;
+  RangeEncoders encoders_;
+  /// Each energy's position within its coarse step, in kFractionBits bits.
+  PerBand<IntLanes> energy_fractions_;
+  Allocation allocation_;
+  AnalyzedSpectra spectra_;
+  ShapePlan plan_;
+};
+
+void encode_frames(const Tables& tables, std::span<FrameEncoder::Job> jobs) {
+  // Uninitialized storage: only the encoders in use are constructed, as each has large buffers.
+  union Slot {
+    Slot() {}
+    LaneEncoder encoder;
+  };
+  Slot slots[FrameEncoder::kMaxBatchSize / kLanes];
+  VectorGroups groups;
+  size_t slot_count = 0;
+  for (size_t first = 0; first < jobs.size(); first += kLanes) {
+    const auto part = jobs.subspan(first, std::min<size_t>(kLanes, jobs.size() - first));
+    (new (&slots[slot_count++].encoder) LaneEncoder(tables, part))->plan_frames(groups);
+  }
+  for (int i = 0; i < kDimensionCount; ++i) {
+    if (groups[i].size > 0) quantize_vectors(tables, tables.dimensions[i], groups[i]);
+  }
+  for (size_t i = 0; i < slot_count; ++i) slots[i].encoder.finish_frames();
 }
 
 }  // namespace
+}  // namespace cuckoo::celt::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
 
-FrameEncoder::FrameEncoder(size_t max_batch_size) : frames_(max_batch_size) {}
+#if HWY_ONCE
+namespace cuckoo::celt {
 
-// Flattening keeps the range encoder in registers.
-[[gnu::flatten]] void FrameEncoder::add_frame(const Spectrum& spectrum, PacketBuffer packet) {
-  CUCKOO_CHECK(frame_count_ < frames_.size());
-  PendingFrame& frame = frames_[frame_count_++];
-  frame.spectrum = &spectrum;
-  frame.packet = packet.data();
-  PerBand<float> energies = measure_band_energies(spectrum);
-  limit_dynamic_range(energies);
-
-  RangeEncoder encoder(frame.buffer);
-  encoder.write_flag(false, 15);  // Silence.
-  encoder.write_flag(false, 1);   // Post-filter.
-  encoder.write_flag(false, 3);   // Short blocks.
-  encoder.write_flag(true, 3);    // Intra.
-  write_coarse_energies(energies, encoder, frame.energy_fractions);
-  // No band changes its time-frequency resolution, and there is no spreading.
-  for (int band = 0; band < kBandCount; ++band) encoder.write_flag(false, band == 0 ? 4 : 5);
-  encoder.write_symbol(0, kSpreadDistribution);
-
-  const AllocationParameters parameters = write_allocation_parameters(energies, encoder);
-  compute_allocation(parameters, frame.allocation, [&](int band, int eighths) {
-    // Under half a bit per bin, a shape is too sparse to sound better than noise.
-    const bool is_kept = eighths > 4 * get_band_width(band);
-    encoder.write_flag(is_kept, 1);
-    return is_kept;
-  });
-  for (int band = 0; band < kBandCount; ++band) {
-    const int bit_count = frame.allocation.fine_bits[band];
-    encoder.write_raw_bits(frame.energy_fractions[band] >> (kFractionBits - bit_count), bit_count);
-  }
-  frame.encoder = encoder;
-  shape_encoder_.plan_shapes(spectrum, frame.allocation, frame.encoder.get_position(), frame.plan);
+void FrameEncoder::add_frame(const Spectrum& spectrum, PacketBuffer packet) {
+  CUCKOO_CHECK(job_count_ < jobs_.size());
+  jobs_[job_count_++] = {&spectrum, packet.data()};
 }
 
+HWY_EXPORT(encode_frames);
 void FrameEncoder::finish_batch() {
-  shape_encoder_.finish_searches();
-  for (PendingFrame& frame : std::span(frames_).first(frame_count_)) {
-    RangeEncoder& encoder = frame.encoder;
-    shape_encoder_.write_shapes(*frame.spectrum, frame.allocation, frame.plan, encoder);
-    assign_leftover_bits(frame.allocation, encoder.get_remaining_bits(), [&](int band) {
-      const int shift = kFractionBits - 1 - frame.allocation.fine_bits[band];
-      encoder.write_raw_bits(frame.energy_fractions[band] >> shift, 1);
-    });
-    const PacketBuffer packet(frame.packet, kNominalPayloadBytes);
-    packet[0] = kTocByte;
-    encoder.finish_frame(packet.subspan<1>());
-  }
-  frame_count_ = 0;
+  HWY_DYNAMIC_DISPATCH(encode_frames)(tables_, std::span(jobs_).first(job_count_));
+  job_count_ = 0;
 }
 
 }  // namespace cuckoo::celt
+#endif

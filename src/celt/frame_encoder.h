@@ -1,9 +1,8 @@
 #pragma once
 
-#include <memory>
 #include <span>
 
-#include "celt/shape_encoder.h"
+#include "celt/tables.h"
 
 namespace cuckoo::celt {
 
@@ -17,33 +16,27 @@ using PacketBuffer = std::span<uint8_t, kNominalPayloadBytes>;
 /// encoder has no state per stream.
 class FrameEncoder {
  public:
-  explicit FrameEncoder(size_t max_batch_size);
+  static constexpr size_t kMaxBatchSize = 64;
+
+  struct Job {
+    const Spectrum* spectrum;
+    uint8_t* packet;
+    uint32_t final_range;
+  };
 
   /// `packet` is written by finish_batch(). Until then `spectrum`, which must be finite, must not
   /// change.
   void add_frame(const Spectrum& spectrum, PacketBuffer packet);
+  /// Uses 0.6 MB of stack.
   void finish_batch();
 
   /// What OPUS_GET_FINAL_RANGE returns after decoding frame `index` of the finished batch.
-  [[nodiscard]] uint32_t get_final_range(size_t index) const {
-    return frames_[index].encoder.get_range();
-  }
+  [[nodiscard]] uint32_t get_final_range(size_t index) const { return jobs_[index].final_range; }
 
  private:
-  struct PendingFrame {
-    const Spectrum* spectrum;
-    uint8_t* packet;
-    RangeEncoder encoder;
-    /// Each energy's position within its coarse step, in kMaxFineBits + 1 bits.
-    PerBand<int> energy_fractions;
-    Allocation allocation;
-    RangeEncoder::Buffer buffer;
-    ShapePlan plan;
-  };
-
-  ShapeEncoder shape_encoder_;
-  std::vector<PendingFrame> frames_;
-  size_t frame_count_ = 0;
+  const Tables& tables_ = get_tables();
+  std::array<Job, kMaxBatchSize> jobs_{};
+  size_t job_count_ = 0;
 };
 
 }  // namespace cuckoo::celt

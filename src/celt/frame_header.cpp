@@ -14,7 +14,7 @@ PostFilter read_post_filter(RangeDecoder& decoder) {
        {0.4638671875F, 0.2680664062F, 0},
        {0.7998046875F, 0.1000976562F, 0}}};
   if (decoder.get_remaining_bits() < 16 || !decoder.read_flag(1)) return {};
-  const auto octave = static_cast<int>(decoder.read_uniform(UniformCode(6)));
+  const int octave = decoder.read_symbol(std::array<uint8_t, 7>{0, 1, 2, 3, 4, 5, 6});
   const auto period = static_cast<int>((16 << octave) + decoder.read_raw_bits(4 + octave) - 1);
   const float gain = static_cast<float>(decoder.read_raw_bits(3) + 1) * 3 / 32;
   const int tap_set =
@@ -31,10 +31,10 @@ int read_energy_symbol(RangeDecoder& decoder, const EnergyDistribution& distribu
     if (remaining_bits >= 2) return decoder.read_symbol(kTernaryDistribution);
     return remaining_bits < 1 || decoder.read_flag(1);
   }
-  const uint32_t value = decoder.peek_symbol(SymbolTotal(EnergyDistribution::kTotal));
+  const uint32_t value = decoder.peek_symbol(EnergyDistribution::kTotal);
   int symbol = distribution.first_symbol[value >> EnergyDistribution::kLookupShift];
   while (distribution.cumulative[symbol + 1] <= value) ++symbol;
-  decoder.consume_symbol(distribution.get_interval(symbol));
+  decoder.consume_symbol(distribution.cumulative[symbol], distribution.cumulative[symbol + 1]);
   return symbol;
 }
 
@@ -70,8 +70,9 @@ float estimate_log_level(const OpenedFrame& frame) {
 
 [[gnu::flatten]] bool open_frame(ByteSpan payload, const PerBand<float>& previous_energies,
                                  OpenedFrame& frame) {
-  frame.payload.assign_bytes(payload);
-  RangeDecoder decoder(frame.payload);
+  frame.payload_size = static_cast<int>(payload.size());
+  std::ranges::copy(payload, frame.payload.begin());
+  RangeDecoder decoder(payload);
   frame.is_silence = decoder.read_flag(15);
   if (frame.is_silence) {
     frame.post_filter = {};

@@ -27,7 +27,8 @@ struct OpenedFrame {
   /// log2 of the RMS amplitude of the loudest band after de-emphasis, within about 0.5.
   float log_level;
   RangeDecoder::State decoder_state;
-  PaddedPayload payload;
+  int payload_size;
+  std::array<uint8_t, kMaxPayloadBytes> payload;
 };
 
 /// Parses the start of `payload`, a frame of 2 to kMaxPayloadBytes bytes without the TOC byte.

@@ -64,6 +64,12 @@ struct IndexExpander {
   /// Returns the squared norms.
   HWY_INLINE Floats extract_rows(const Tables& tables, int dimension, Floats* rows) {
     const auto& counts = tables.positive_counts;
+    // An index past the end of its codebook saturates, as in libopus.
+    const Uints codebook_size =
+        hn::Add(look_up_lanes(counts[dimension].data(), pulses, max_pulses),
+                look_up_lanes(counts[dimension].data(), hn::Add(pulses, hn::Set(kInts, 1)),
+                              max_pulses + 1));
+    index = hn::Min(index, hn::Sub(codebook_size, hn::Set(kUints, 1)));
     for (int left = dimension; left > 3; --left) *rows++ = extract_element<4>(counts[left].data());
     if (dimension >= 3) *rows++ = extract_element<3>(counts[3].data());
     rows[0] = extract_element<2>(counts[2].data());
@@ -164,19 +170,20 @@ void decode_codewords(const Tables& tables, int dimension, CodewordGroup& group)
   float discarded[kMaxBandWidth];
   for (int lane = group.size; lane < kMaxLanes; ++lane) {
     group.indices[lane] = 0;
-    group.pulse_counts[lane] = 1;
-    group.spread_factors[lane] = 0;
+    group.parameters[lane] = 1;
+    group.norms[lane] = 0;
     group.outputs[lane] = discarded;
   }
   for (int i = 0; i < kLanes; ++i) rows[dimension + i] = hn::Zero(kFloats);
 
   for (int first = 0; first < group.size; first += kLanes) {
-    const Ints pulses = hn::Load(kInts, &group.pulse_counts[first]);
+    const Ints parameters = hn::Load(kInts, &group.parameters[first]);
+    const Ints pulses = hn::And(parameters, hn::Set(kInts, 0xFF));
     const Floats squared_norm =
         expand_indices(tables, dimension, hn::Load(kUints, &group.indices[first]), pulses, rows);
     const Floats scale = hn::Div(hn::Load(kFloats, &group.norms[first]), hn::Sqrt(squared_norm));
-    spread_pulses(dimension, pulses, hn::Load(kInts, &group.spread_factors[first]),
-                  hn::Load(kInts, &group.block_counts[first]), rows);
+    spread_pulses(dimension, pulses, hn::ShiftRight<16>(parameters),
+                  hn::And(hn::ShiftRight<8>(parameters), hn::Set(kInts, 0xFF)), rows);
 
     for (int offset = 0; offset < dimension; offset += kLanes) {
       Floats square[kLanes];

@@ -7,10 +7,9 @@ namespace cuckoo::celt {
 /// Codewords of one dimension, from any bands and frames. Each one occupies a vector lane.
 struct alignas(64) CodewordGroup {
   std::array<uint32_t, kMaxLanes> indices;
-  std::array<int32_t, kMaxLanes> pulse_counts;
-  std::array<int32_t, kMaxLanes> block_counts;
-  /// f_r of section 4.3.4.3, or 0 for no spreading.
-  std::array<int32_t, kMaxLanes> spread_factors;
+  /// One byte each, from the lowest: the pulse count, the number of time blocks, and f_r of section
+  /// 4.3.4.3, which is 0 for no spreading.
+  std::array<int32_t, kMaxLanes> parameters;
   std::array<float, kMaxLanes> norms;
   std::array<float*, kMaxLanes> outputs;
   int size = 0;

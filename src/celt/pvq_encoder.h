@@ -12,8 +12,10 @@ struct alignas(64) VectorGroup {
   std::array<uint32_t*, kMaxLanes> index_outputs;
   int size = 0;
 
+  /// Does nothing if pulse_count is 0.
   void add_vector(const float* input, int pulse_count, uint32_t* index_output) {
-    const int lane = size++;
+    const int lane = size;
+    size += pulse_count > 0;
     inputs[lane] = input;
     pulse_counts[lane] = pulse_count;
     index_outputs[lane] = index_output;

@@ -1,6 +1,7 @@
 #include "celt/tables.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <complex>
 #include <limits>
@@ -8,7 +9,6 @@
 #include <random>
 
 #include "celt/mdct.h"
-#include "common/check.h"
 
 namespace cuckoo::celt {
 namespace {
@@ -26,11 +26,6 @@ constexpr PerBand<LaplaceParameters> kIntraParameters = {
     {{22, 178}, {63, 114}, {74, 82},  {84, 83},  {92, 82},  {103, 62}, {96, 72},
      {96, 67},  {101, 73}, {107, 72}, {113, 55}, {118, 52}, {125, 52}, {118, 52},
      {117, 55}, {135, 49}, {137, 39}, {157, 32}, {145, 29}, {97, 33},  {77, 40}}};
-
-int32_t compute_information(double inverse_probability) {
-  return static_cast<int32_t>(
-      std::lround(std::log2(inverse_probability) * (8 << kInformationShift)));
-}
 
 EnergyDistribution build_energy_distribution(const LaplaceParameters& parameters) {
   constexpr uint32_t kTotal = EnergyDistribution::kTotal;
@@ -63,118 +58,72 @@ void fill_positive_counts(Tables& tables) {
 }
 
 /// The standard rounds codebook_size up to 16 significant bits before it takes the logarithm.
-int16_t compute_cost_eighths(uint64_t codebook_size) {
+int compute_cost_eighths(uint64_t codebook_size) {
   const auto shift = static_cast<int>(std::bit_width(codebook_size >> 16));
   const uint64_t mantissa = ((codebook_size - 1) >> shift) + 1;
-  return static_cast<int16_t>(8 * shift + std::ceil(8 * std::log2(mantissa)));
+  return static_cast<int>(8 * shift + std::ceil(8 * std::log2(mantissa)));
 }
 
-void fill_codebooks(const Tables::CountRow& positive_counts, CodebookFamily& family) {
-  family.codebook_count = 1;
+void fill_codebooks(Tables& tables, size_t dimension_index) {
+  const Tables::CountRow& counts = tables.positive_counts[tables.dimensions[dimension_index]];
+  Tables::CodebookRow& nearest = tables.nearest_codebooks[dimension_index];
+  Tables::CodebookRow& affordable = tables.affordable_codebooks[dimension_index];
+  // Without pulses there is no symbol. A count of 2 keeps the unused division valid.
+  nearest.fill(2 << kCodebookSymbolsShift);
+  affordable = nearest;
+  int previous_cost = 0;
+
   // The permitted pulse counts are those with at most four significant bits.
   for (uint32_t pulses = 1; pulses <= kMaxPulseCount;
        pulses += std::max(1U, std::bit_floor(pulses) / 8)) {
-    const uint64_t size = uint64_t{positive_counts[pulses]} + positive_counts[pulses + 1];
+    const uint64_t size = uint64_t{counts[pulses]} + counts[pulses + 1];
     if (size > std::numeric_limits<uint32_t>::max()) break;
-    const UniformCode code(size);
-    family.codebooks[family.codebook_count++] = {
-        .index_code = code,
-        .pulse_count = static_cast<int16_t>(pulses),
-        .cost_eighths = compute_cost_eighths(size),
-        .information = compute_information(std::ldexp(code.total.count, code.raw_bit_count))};
-  }
-  int upper = 1;
-  for (int budget = 0; budget <= CodebookFamily::kMaxCostEighths; ++budget) {
-    const auto get_cost = [&](int index) { return family.codebooks[index].cost_eighths; };
-    while (upper + 1 < family.codebook_count && get_cost(upper) < budget) ++upper;
-    family.nearest_codebook[budget] = upper - (2 * budget <= get_cost(upper - 1) + get_cost(upper));
+    const int cost = compute_cost_eighths(size);
+    const uint32_t raw_bit_count = std::bit_width((size - 1) >> 8);
+    const uint32_t symbol_count = ((size - 1) >> raw_bit_count) + 1;
+    const uint32_t codebook = pulses | cost << kCodebookCostShift |
+                              raw_bit_count << kCodebookRawBitsShift |
+                              symbol_count << kCodebookSymbolsShift;
+    std::fill(nearest.begin() + (previous_cost + cost) / 2 + 1, nearest.end(), codebook);
+    std::fill(affordable.begin() + cost, affordable.end(), codebook);
+    previous_cost = cost;
   }
 }
 
-const CodebookFamily& find_or_add_family(Tables& tables, int dimension) {
-  auto* family = std::ranges::find_if(tables.families, [&](const CodebookFamily& candidate) {
-    return candidate.dimension == dimension || candidate.dimension == 0;
-  });
-  CUCKOO_CHECK(family != tables.families.end());
-  if (family->dimension == 0) {
-    family->dimension = dimension;
-    family->index = static_cast<int>(family - tables.families.begin());
-    fill_codebooks(tables.positive_counts[dimension], *family);
-  }
-  return *family;
+size_t find_or_add_dimension(Tables& tables, int dimension) {
+  size_t index = 0;
+  while (tables.dimensions.at(index) != dimension && tables.dimensions[index] != 0) ++index;
+  tables.dimensions[index] = dimension;
+  return index;
 }
 
-void fill_partition_levels(Tables& tables, int band) {
-  for (int depth = 0;; ++depth) {
-    PartitionLevel& level = tables.levels[band][depth];
-    level.dimension = get_band_width(band) >> depth;
-    level.depth = depth;
-    const CodebookFamily& family = find_or_add_family(tables, level.dimension);
-    level.family = &family;
-    if (depth == kMaxSplitDepth || level.dimension == 2) {
-      level.max_unsplit_eighths = std::numeric_limits<int>::max();
-      return;
+void fill_partition_levels(Tables& tables) {
+  // Bands of 16 and 8 bins share the levels of the halves of this band.
+  constexpr int kFirstBandOf32Bins = 12;
+  PartitionLevels& levels = tables.levels;
+  int level = 0;
+  for (int band = kFirstBandOf32Bins; band < kBandCount; ++band) {
+    for (int depth = 0; depth <= kMaxSplitDepth && get_band_width(band) != get_band_width(band - 1);
+         ++depth, ++level) {
+      const int dimension = get_band_width(band) >> depth;
+      const size_t index = find_or_add_dimension(tables, dimension);
+      fill_codebooks(tables, index);
+      const uint32_t max_cost =
+          tables.affordable_codebooks[index].back() >> kCodebookCostShift & 0x1FF;
+      levels.dimensions[level] = dimension;
+      levels.dimension_indices[level] = index;
+      levels.max_unsplit_eighths[level] =
+          depth < kMaxSplitDepth ? max_cost + 11 : std::numeric_limits<int32_t>::max();
+      levels.share_factor_bits[level] =
+          std::bit_cast<uint32_t>(1 / static_cast<float>(dimension - 1));
+      levels.angle_offset_eighths[level] =
+          std::max((kLogWidthEighths[band] - 8 * depth) / 2 - 8, 0);
     }
-    level.max_unsplit_eighths = family.codebooks[family.codebook_count - 1].cost_eighths + 11;
-    level.log_half_eighths = kLogWidthEighths[band] - 8 * (depth + 1);
-    level.degrees_of_freedom_reciprocal = (uint64_t{1} << 32) / (level.dimension - 1) + 1;
+    tables.band_levels[band] = level - kMaxSplitDepth - 1;
   }
-}
-
-int multiply_q15(int left, int right) { return (left * right + (1 << 14)) >> 15; }
-
-// The allocation depends on the next two polynomials, so their rounding is normative.
-
-/// `angle` is in 1/16384 of 90 degrees.
-int compute_cosine_q15(int angle) {
-  const int square = (angle * angle + (1 << 12)) >> 13;
-  int sum = 0;
-  for (const int coefficient : {-626, 8277, -7651}) sum = multiply_q15(square, sum + coefficient);
-  return (1 << 15) - square + sum;
-}
-
-/// log2(value) in 1/2048, plus a constant.
-int compute_log_q11(unsigned value) {
-  const auto exponent = static_cast<int>(std::bit_width(value));
-  const auto mantissa = static_cast<int>(value << (15 - exponent));
-  return (exponent << 11) + multiply_q15(mantissa, multiply_q15(mantissa, -2597) + 7932);
-}
-
-SplitAngle build_split_angle(int step, int step_count) {
-  constexpr int32_t kInfiniteLogTangent = 1 << 24;
-  if (step == 0) return {{1, 0}, -kInfiniteLogTangent};
-  if (step == step_count) return {{0, 1}, kInfiniteLogTangent};
-  const int angle = step * 16384 / step_count;
-  const int cosine = compute_cosine_q15(angle);
-  const int sine = compute_cosine_q15(16384 - angle);
-  return {{static_cast<float>(cosine) / 32768, static_cast<float>(sine) / 32768},
-          compute_log_q11(sine) - compute_log_q11(cosine)};
-}
-
-AngleQuantizer build_angle_quantizer(int step_count, std::vector<SplitAngle>& storage) {
-  uint32_t total = 0;
-  for (int step = 0; step <= step_count; ++step) {
-    SplitAngle& angle = storage.emplace_back(build_split_angle(step, step_count));
-    angle.interval_low = total;
-    angle.interval_width = std::min(step, step_count - step) + 1;
-    total += angle.interval_width;
-  }
-  return {step_count, compute_information(total), SymbolTotal(total), storage.data()};
-}
-
-void fill_angle_quantizers(Tables& tables) {
-  for (int width = 1; width <= AngleQuantizer::kMaxIntervalWidth; ++width) {
-    tables.width_information[width] = compute_information(width);
-    tables.triangular_steps.insert(tables.triangular_steps.end(), width, width - 1);
-  }
-  AngleQuantizer quantizer;
-  for (int eighths = 0; eighths <= Tables::kMaxAngleEighths; ++eighths) {
-    const int step_count = (static_cast<int>(std::exp2(eighths / 8.0)) + 1) & ~1;
-    if (step_count != quantizer.step_count) {
-      quantizer = build_angle_quantizer(step_count, tables.angle_storage[eighths]);
-    }
-    tables.angle_quantizers[eighths] = quantizer;
-  }
+  for (int band = 0; band < kFirstBandOf32Bins; ++band)
+    tables.band_levels[band] = get_band_width(band) == 16 ? 1 : 2;
+  std::ranges::copy(kBandStart, tables.band_starts.begin());
 }
 
 void fill_post_filter_weights(Tables& tables) {
@@ -188,16 +137,9 @@ void fill_post_filter_weights(Tables& tables) {
 
 }  // namespace
 
-RatioAngles::RatioAngles() {
-  for (int i = 0; i < kEntryCount; ++i) {
-    const auto center = std::bit_cast<float>((2 * (kFirstKey + i) + 1) << (kDroppedBits - 1));
-    angles_[i] = std::lround(std::atan(std::sqrt(center)) * (1 << 16) / std::numbers::pi);
-  }
-}
-
 Tables::Tables() {
   fill_positive_counts(*this);
-  fill_angle_quantizers(*this);
+  fill_partition_levels(*this);
   fill_post_filter_weights(*this);
   for (int bin = 0; bin < kBinCount; ++bin) {
     const float frequency =
@@ -208,7 +150,7 @@ Tables::Tables() {
     const float center_gain = deemphasis_gains.bins[kBandStart[band] + get_band_width(band) / 2];
     // A coefficient is the amplitude of a cosine, whose RMS is 2^-0.5 of that.
     log_level_offsets[band] = kEnergyOffset[band] + std::log2(center_gain) - 0.5F;
-    fill_partition_levels(*this, band);
+
     inter_energy[band] = build_energy_distribution(kInterParameters[band]);
     intra_energy[band] = build_energy_distribution(kIntraParameters[band]);
   }

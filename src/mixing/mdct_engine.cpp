@@ -11,8 +11,7 @@
 namespace cuckoo::mixing {
 namespace {
 
-/// Larger batches fill more vector lanes, and smaller ones need less cache.
-constexpr size_t kMaxBatchMembers = 64;
+constexpr size_t kMaxBatchMembers = celt::FrameEncoder::kMaxBatchSize;
 
 /// A single voice fitted its sender's full scale. It is limited only beyond that and its coding
 /// noise, so that its level is the same whether it is forwarded or encoded.
@@ -212,7 +211,7 @@ class MdctEngine final : public MixEngine {
   FallbackDecoders fallback_decoders_;
   /// A member can need its previous frame as well as its current one.
   celt::FrameDecoder decoder_{2 * kMaxBatchMembers};
-  celt::FrameEncoder encoder_{kMaxBatchMembers};
+  celt::FrameEncoder encoder_;
   std::array<BatchMember, kMaxBatchMembers> members_;
   std::array<VoiceInput::Spectra, kMaxBatchMembers> spectra_{};
   celt::Spectrum room_sum_{};

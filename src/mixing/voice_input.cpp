@@ -80,10 +80,11 @@ bool VoiceInput::accept_input(const MemberJob& member, size_t room_fallback_coun
 void VoiceInput::queue_decoding(bool is_needed, celt::FrameDecoder& decoder, Spectra& spectra) {
   const bool has_frame = !accepted_packet_.empty() && !fallback_id_;
   if (uses_waveform() && previous_source_ == Source::kFrame) {
-    decoder.add_frame(frames_[has_frame ? 1 - frame_index_ : frame_index_], spectra.scratch);
+    decoder.add_frame(frames_[has_frame ? 1 - frame_index_ : frame_index_], spectra.scratch,
+                      spectra.scratch_energies);
   }
   if (has_frame && (is_needed || uses_waveform() || uses_prediction_)) {
-    energies_ = decoder.add_frame(frames_[frame_index_], spectra.current).energies;
+    decoder.add_frame(frames_[frame_index_], spectra.current, energies_);
   }
 }
 

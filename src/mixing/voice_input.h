@@ -14,6 +14,7 @@ class VoiceInput {
     /// The result.
     celt::Spectrum current;
     celt::Spectrum scratch;
+    celt::PerBand<float> scratch_energies;
   };
 
   explicit VoiceInput(FallbackDecoders& fallback_decoders)

@@ -8,6 +8,7 @@
 #include "audio/opus_codec.h"
 #include "celt/frame_decoder.h"
 #include "celt/frame_encoder.h"
+#include "common/check.h"
 
 namespace {
 
@@ -23,15 +24,19 @@ uint32_t decode_final_range(cuckoo::ByteSpan packet) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace cuckoo;
   static celt::FrameDecoder decoder(1);
-  static celt::FrameEncoder encoder(1);
+  static celt::FrameEncoder encoder;
   celt::OpenedFrame frame;
   if (size < 2 || size >= kMaxPayloadBytes || !celt::open_frame({data, size}, {}, frame)) return 0;
 
   audio::Packet packet(size + 1, celt::kTocByte);
   std::copy_n(data, size, &packet[1]);
   celt::Spectrum spectrum{};
-  CUCKOO_CHECK(decoder.add_frame(frame, spectrum).final_range == decode_final_range(packet));
+  celt::PerBand<float> energies;
+  decoder.add_frame(frame, spectrum, energies);
   decoder.finish_batch();
+  const uint32_t final_range =
+      frame.is_silence ? frame.decoder_state.range : decoder.get_final_range(0);
+  CUCKOO_CHECK(final_range == decode_final_range(packet));
   CUCKOO_CHECK(std::ranges::all_of(spectrum.bins, [](float bin) { return std::isfinite(bin); }));
 
   std::array<uint8_t, kNominalPayloadBytes> encoded;

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <span>
+
+#include "celt/frame_header.h"
+#include "celt/time_frequency.h"
+
+namespace cuckoo::celt {
+
+struct ParseJob {
+  /// Must not have the silence flag.
+  const OpenedFrame* frame;
+  /// Receives each band's shape with a norm of 1, at its coded resolution.
+  Spectrum* spectrum;
+  PerBand<float>* energies;
+  /// Results.
+  BlockLayout layout;
+  uint32_t final_range;
+};
+
+/// Parses everything after the coarse energies. noise_seed drives the filling of bins without
+/// pulses.
+void parse_frames(std::span<ParseJob> jobs, uint32_t& noise_seed);
+
+}  // namespace cuckoo::celt

@@ -1,0 +1,97 @@
+#if defined(CUCKOO_CELT_LANES_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef CUCKOO_CELT_LANES_INL_H
+#undef CUCKOO_CELT_LANES_INL_H
+#else
+#define CUCKOO_CELT_LANES_INL_H
+#endif
+
+#include <bit>
+
+#include "celt/simd-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace cuckoo::celt::HWY_NAMESPACE {
+
+// Symbols are coded for kLanes frames at once, one frame per lane. That code uses the compiler's
+// vector types, because their operators, including ?:, keep it as readable as scalar code.
+using IntLanes [[gnu::vector_size(4 * kLanes)]] = int32_t;
+using UintLanes [[gnu::vector_size(4 * kLanes)]] = uint32_t;
+using FloatLanes [[gnu::vector_size(4 * kLanes)]] = float;
+/// The result of a comparison: -1 where it holds, and 0 elsewhere.
+using LaneMask = IntLanes;
+
+inline constexpr IntLanes kZeroLanes{};
+inline constexpr LaneMask kAllLanes = ~kZeroLanes;
+
+HWY_INLINE Ints to_highway(IntLanes lanes) { return __builtin_bit_cast(Ints, lanes); }
+template <typename Vector>
+HWY_INLINE IntLanes as_ints(Vector bits) {
+  return __builtin_bit_cast(IntLanes, bits);
+}
+HWY_INLINE UintLanes as_uints(IntLanes bits) { return __builtin_bit_cast(UintLanes, bits); }
+HWY_INLINE FloatLanes as_floats(IntLanes bits) { return __builtin_bit_cast(FloatLanes, bits); }
+HWY_INLINE FloatLanes to_floats(IntLanes values) {
+  return __builtin_convertvector(values, FloatLanes);
+}
+/// Rounds toward zero.
+HWY_INLINE IntLanes to_ints(FloatLanes values) { return __builtin_convertvector(values, IntLanes); }
+
+HWY_INLINE IntLanes broadcast_int(int value) { return kZeroLanes + value; }
+HWY_INLINE IntLanes get_lane_indices() { return as_ints(hn::Iota(kInts, 0)); }
+HWY_INLINE bool is_any_set(LaneMask mask) {
+  return !hn::AllFalse(kInts, hn::MaskFromVec(to_highway(mask)));
+}
+
+template <typename Vector, typename VectorOrScalar>
+HWY_INLINE Vector get_min(Vector left, VectorOrScalar right) {
+  return left < right ? left : right;
+}
+template <typename Vector, typename VectorOrScalar>
+HWY_INLINE Vector get_max(Vector left, VectorOrScalar right) {
+  return left > right ? left : right;
+}
+
+HWY_INLINE FloatLanes compute_square_root(FloatLanes values) {
+  return as_floats(as_ints(hn::Sqrt(__builtin_bit_cast(Floats, values))));
+}
+
+/// Exact integer division of a `dividend` in [0, 2^22), given the divisor's reciprocal.
+template <typename VectorOrScalar>
+HWY_INLINE IntLanes divide_by_reciprocal(IntLanes dividend, VectorOrScalar reciprocal) {
+  return to_ints((to_floats(dividend) + 0.5F) * reciprocal);
+}
+
+/// Loads a little-endian word from each of byte_offsets.
+HWY_INLINE IntLanes gather_words(const void* base, IntLanes byte_offsets) {
+  static_assert(std::endian::native == std::endian::little);
+#if HWY_TARGET == HWY_SCALAR  // Its gather requires aligned words.
+  IntLanes word;
+  __builtin_memcpy(&word, static_cast<const char*>(base) + byte_offsets[0], sizeof word);
+  return word;
+#else
+  return as_ints(
+      hn::GatherOffset(kInts, static_cast<const int32_t*>(base), to_highway(byte_offsets)));
+#endif
+}
+
+/// Returns rows[row_indices[lane]][lane] in each lane.
+HWY_INLINE IntLanes gather_rows(const void* rows, IntLanes row_indices) {
+  return gather_words(rows, (row_indices * kLanes + get_lane_indices()) * 4);
+}
+
+/// Sets rows[row_indices[lane]][lane] in each lane.
+HWY_INLINE void scatter_rows(IntLanes values, IntLanes* rows, IntLanes row_indices) {
+  hn::ScatterIndex(to_highway(values), kInts, reinterpret_cast<int32_t*>(rows),
+                   to_highway(row_indices * kLanes + get_lane_indices()));
+}
+
+/// Returns table[indices], for a small table that is aligned and padded to whole vectors.
+template <size_t kSize>
+HWY_INLINE IntLanes look_up_entries(const std::array<uint32_t, kSize>& table, IntLanes indices) {
+  return as_ints(look_up_lanes(table.data(), to_highway(indices), kSize - 1));
+}
+
+}  // namespace cuckoo::celt::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif
