@@ -16,5 +16,5 @@ build_preset() {
   local preset=$1
   shift
   cmake --preset "$preset" --log-level=WARNING >/dev/null
-  ninja -C "build/$preset" -j "$job_count" "$@"
+  ninja -C "build/$preset" -j "$job_count" -k 0 "$@"
 }
