@@ -112,12 +112,14 @@ std::vector<FaultInjector::Peer*> FaultInjector::find_peers(const Nodes& nodes) 
 
 Status FaultInjector::apply_fault(const Fault& fault, const Nodes& nodes) {
   const std::vector<Peer*> peers = find_peers(nodes);
-  for (const Peer* peer : peers) {
-    if (peer->is_killed || peer->process->is_running()) continue;
-    return Error{ErrorCode::kUnavailable, peer->process->describe_exit()};
-  }
-  if (std::ranges::all_of(peers, &Peer::is_killed)) {
-    return Error{ErrorCode::kConflict, fault.target + " is already killed"};
+  // The other faults concern a node's machine, and stay in force when the node restarts.
+  const bool needs_live_process = fault.action == kKill || fault.action == kPause ||
+                                  fault.action == kDrain || fault.action == kHangThread;
+  const auto is_live = [](const Peer* peer) {
+    return !peer->is_killed && peer->process->is_running();
+  };
+  if (needs_live_process && std::ranges::none_of(peers, is_live)) {
+    return Error{ErrorCode::kConflict, fault.target + " is not running"};
   }
   if (set_switches(fault, nodes, true)) return {};
   // A killed process is stopped for good. Its sockets stay open, so the kernel sends no reset and

@@ -27,8 +27,9 @@ class ConfigTest : public testing::Test {
 };
 
 TEST_F(ConfigTest, ReadsAFileSavedOnWindows) {
-  ASSERT_TRUE(load_node_config("\xef\xbb\xbfthreads = 2\r\ncluster_secret_file = 'a/b'\r\n"
-                               "media_listen = \"[::1]:1\""));
+  ASSERT_TRUE(
+      load_node_config("\xef\xbb\xbfthreads = 2\r\ncluster_secret_file = 'a/b'\r\n"
+                       "media_listen = \"[::1]:1\""));
   EXPECT_EQ(config.threads, 2);
   EXPECT_EQ(config.cluster_secret_file, *directory / "a/b");
   EXPECT_THAT(config.media_listen, ElementsAre("[::1]:1"));
@@ -56,7 +57,8 @@ TEST_F(ConfigTest, LoadsWhatItSaved) {
 }
 
 TEST_F(ConfigTest, RefusesMalformedCoordinatorUrls) {
-  for (const std::string url : {"localhost:1", "http://", "http://a:", "http://a:65536", "http://a/b"}) {
+  for (const std::string url :
+       {"localhost:1", "http://", "http://a:", "http://a:65536", "http://a/b"}) {
     EXPECT_THAT(load_client_config(write_file("coordinators = '" + url + "'")).error().message,
                 HasSubstr("coordinators: URL \"" + url));
   }

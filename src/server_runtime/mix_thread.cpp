@@ -8,6 +8,9 @@ namespace {
 
 /// Bounds the time spent receiving, so that a flood cannot keep the thread from mixing.
 constexpr int kMaxBatchesPerIteration = 32;
+/// If the sockets were read longer ago than this, as after a preemption, they are read again before
+/// mixing. Otherwise a frame that arrived before its deadline would be concealed.
+constexpr Duration kMaxReceiveAge = 500us;
 /// Bounds the time that stopping the thread takes.
 constexpr Duration kMaxSleep = 100ms;
 
@@ -32,14 +35,22 @@ void MixThread::start(mixer::MixLoop& mix_loop, size_t thread_index, std::vector
   pthread_getcpuclockid(thread_.native_handle(), &cpu_clock_);
 }
 
-void MixThread::run_iteration(mixer::MixLoop& mix_loop) {
-  for (const std::unique_ptr<MediaSocket>& socket : sockets_) {
-    bool has_more = socket != nullptr;
-    for (int batch = 0; has_more && batch < kMaxBatchesPerIteration; ++batch) {
-      has_more = socket->receive_batch(mix_loop);
+Time MixThread::receive_datagrams(mixer::MixLoop& mix_loop) {
+  Time now = runtime::read_monotonic_clock();
+  bool has_more = true;
+  for (int batch = 0; has_more && batch < kMaxBatchesPerIteration; ++batch) {
+    has_more = false;
+    for (const std::unique_ptr<MediaSocket>& socket : sockets_) {
+      if (socket) has_more |= socket->receive_batch(mix_loop);
     }
+    const Time batch_start = std::exchange(now, runtime::read_monotonic_clock());
+    has_more |= now - batch_start > kMaxReceiveAge;
   }
-  const Time now = runtime::read_monotonic_clock();
+  return now;
+}
+
+void MixThread::run_iteration(mixer::MixLoop& mix_loop) {
+  const Time now = receive_datagrams(mix_loop);
   const Time next_poll_time = std::min(mix_loop.poll(now), now + kMaxSleep);
   for (const std::unique_ptr<MediaSocket>& socket : sockets_) {
     if (socket) socket->flush();

@@ -23,6 +23,8 @@ class MixThread final : public DatagramSender {
   void collect_metrics(Metrics& metrics) const;
 
  private:
+  /// Returns the time at which it finished.
+  Time receive_datagrams(mixer::MixLoop& mix_loop);
   void run_iteration(mixer::MixLoop& mix_loop);
 
   /// IPv4, then IPv6. Either can be null.

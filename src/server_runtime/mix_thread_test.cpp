@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <future>
 
 #include "runtime/udp_socket.h"
 
@@ -50,6 +51,40 @@ TEST(ThreadedMixThreadTest, ExchangesDatagramsInBothFamilies) {
   thread.collect_metrics(metrics);
   EXPECT_EQ(std::ranges::find(metrics, "cuckoo_udp_send_drops_total", &Metric::name)->value,
             EchoLoop::kCopyCount * addresses.size());
+}
+
+/// Stalls in its first datagram while a second one arrives.
+struct StallingLoop final : mixer::MixLoop {
+  void send_to_self() {
+    sender->queue_datagram(address, as_byte_span("a"));
+    sender->flush();
+  }
+  void receive_datagram(Time, const SocketAddress&, ByteSpan) override {
+    if (++received_count > 1) return;
+    send_to_self();
+    std::this_thread::sleep_for(5ms);
+  }
+  Time poll(Time now) override {
+    if (!std::exchange(has_polled, true)) count_at_first_poll.set_value(received_count);
+    return now + 1ms;
+  }
+
+  std::unique_ptr<MediaSocket> sender =
+      std::move(*MediaSocket::open(*parse_socket_address("127.0.0.1:0")));
+  SocketAddress address;
+  int received_count = 0;
+  bool has_polled = false;
+  std::promise<int> count_at_first_poll;
+};
+
+TEST(ThreadedMixThreadTest, ReceivesWhatArrivedDuringAStallBeforeMixing) {
+  StallingLoop loop;
+  MixThread thread;
+  loop.address = *thread.listen(*parse_socket_address("127.0.0.1:0"));
+  loop.send_to_self();
+  std::future<int> count = loop.count_at_first_poll.get_future();
+  thread.start(loop, 0, {});
+  EXPECT_EQ(count.get(), 2);
 }
 
 struct ArrivalRecorder final : mixer::MixLoop {

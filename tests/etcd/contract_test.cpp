@@ -12,7 +12,7 @@ struct SimulatedEtcd {
 
   template <typename T>
   T wait_for(Future<T> future) {
-    return simulation.world.wait_for(future);
+    return simulation.world.wait_for(std::move(future));
   }
   void compact_history(metadata::Revision revision) {
     simulation.etcd.get_key_space().compact_history(revision);

@@ -13,7 +13,7 @@ struct RealEtcd {
 
   template <typename T>
   T wait_for(Future<T> future) {
-    return loop.run_until_ready(future);
+    return loop.run_until_ready(std::move(future));
   }
   /// Calls `start_attempt` until its future holds a success. Returns false after a minute.
   bool retry_until_success(const auto& start_attempt) {

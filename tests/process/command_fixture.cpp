@@ -8,7 +8,8 @@ namespace {
 constexpr Duration kCommandTimeout = 2min;
 }
 
-local_cluster::ManagedProcess RealProcessCommandTest::start_command(std::vector<std::string> arguments) {
+local_cluster::ManagedProcess RealProcessCommandTest::start_command(
+    std::vector<std::string> arguments) {
   local_cluster::ManagedProcess process{arguments[0], *directory / std::to_string(++command_count)};
   arguments.insert(arguments.begin(), program);
   CUCKOO_CHECK(process.start(arguments));
@@ -21,7 +22,8 @@ RealProcessCommandTest::Outcome RealProcessCommandTest::wait_for_outcome(
           *runtime::read_file(process.get_log_file())};
 }
 
-RealProcessCommandTest::Outcome RealProcessCommandTest::run_command(std::vector<std::string> arguments) {
+RealProcessCommandTest::Outcome RealProcessCommandTest::run_command(
+    std::vector<std::string> arguments) {
   return wait_for_outcome(start_command(std::move(arguments)));
 }
 

@@ -14,7 +14,8 @@ using local_cluster::LocalCluster;
 using testing::HasSubstr;
 
 TEST_F(RealProcessCommandTest, NodesRefuseUnsafeAndMalformedSettings) {
-  const std::vector<std::string> generate{"secrets", "generate", "--output-dir", *directory / "secrets"};
+  const std::vector<std::string> generate{"secrets", "generate", "--output-dir",
+                                          *directory / "secrets"};
   ASSERT_EQ(run_command(generate).exit_status, 0);
   EXPECT_THAT(run_command(generate).output, HasSubstr("not empty"));
   const local_cluster::CredentialFiles files(*directory / "secrets");
@@ -22,8 +23,10 @@ TEST_F(RealProcessCommandTest, NodesRefuseUnsafeAndMalformedSettings) {
   const std::filesystem::path config_file = *directory / "node.toml";
   local_cluster::PortAllocator ports(*parse_socket_address("127.0.0.1:0"));
   ASSERT_TRUE(runtime::write_private_file(
-      config_file, "listen = '127.0.0.1:0'\ncluster_secret_file = 'secrets/cluster-secret'\n"
-                   "etcd_endpoints = 'http://" + format_socket_address(*ports.allocate_ports(1)) + "'"));
+      config_file,
+      "listen = '127.0.0.1:0'\ncluster_secret_file = 'secrets/cluster-secret'\n"
+      "etcd_endpoints = 'http://" +
+          format_socket_address(*ports.allocate_ports(1)) + "'"));
 
   const std::vector<std::pair<std::vector<std::string>, std::string>> cases{
       {{"store"}, "data_dir (--data-dir): is required"},
@@ -34,7 +37,8 @@ TEST_F(RealProcessCommandTest, NodesRefuseUnsafeAndMalformedSettings) {
       {{"store", "--etcd-endpoints=http://etcd.invalid:2379"}, "needs https and etcd_cert_file"},
       {{"mixer", "--media-listen=0.0.0.0:0"}, "media_advertise"},
       {{"mixer", "--media-listen=127.0.0.1:65535", "--threads=2"}, "exceed 65535"},
-      {{"mixer", "--media-listen=127.0.0.1:0", "--threads=1", "--metrics-listen=0.0.0.0:0"}, "metrics_token_file"},
+      {{"mixer", "--media-listen=127.0.0.1:0", "--threads=1", "--metrics-listen=0.0.0.0:0"},
+       "metrics_token_file"},
       {{"coordinator"}, "api_key_file"},
       {{"coordinator", api_key_flag, "--api-listen=0.0.0.0:0"}, "tls_cert_file"},
       {{"coordinator", api_key_flag, "--tls-cert-file=absent"}, "No such file"},
@@ -52,7 +56,8 @@ TEST_F(RealProcessCommandTest, NodeLinkRefusesAServerThatPresentsACertificate) {
   const runtime::TlsContext tls = *runtime::create_server_tls_context(
       local_cluster::CredentialFiles(*directory / "secrets").etcd_member);
   runtime::EventLoop loop;
-  const auto listener = listen_tcp(loop, *parse_socket_address("127.0.0.1:0"), tls, [](const auto&) {});
+  const auto listener =
+      listen_tcp(loop, *parse_socket_address("127.0.0.1:0"), tls, [](const auto&) {});
   server_runtime::TlsTransport transport(loop, create_tcp_connector(loop), {protocol::Key{}});
   const Result<std::string> reply = loop.run_until_ready(
       transport.call_method(format_socket_address((*listener)->get_address()), "method", "", 30s));
@@ -78,7 +83,8 @@ TEST_F(RealProcessSecureClusterTest, ServesTheApiOverTlsAndMetricsToATokenHolder
   coordinator.tls_key_file = files.etcd_member.key_file;
   coordinator.metrics_token_file = files.api_key;
   ASSERT_TRUE(cluster.start_nodes() && cluster.wait_until_ready());
-  config::ClientConfig config{{"https://" + coordinator.api_listen}, cluster.get_client_config().api_key};
+  config::ClientConfig config{{"https://" + coordinator.api_listen},
+                              cluster.get_client_config().api_key};
   EXPECT_THAT(create_room(config).output, HasSubstr("certificate verify failed"));
   config.ca_file = files.etcd_member.ca_file;
   EXPECT_EQ(create_room(config).exit_status, 0);
@@ -87,7 +93,8 @@ TEST_F(RealProcessSecureClusterTest, ServesTheApiOverTlsAndMetricsToATokenHolder
   const auto client = runtime::create_http_client(loop);
   for (const auto& [token, expected] : {std::pair(config.api_key, 200), {"wrong", 401}}) {
     const http::Request request{"GET", "/metrics", {{"authorization", "Bearer " + token}}};
-    const auto response = (*client)->send_request("http://" + coordinator.metrics_listen, request, 30s);
+    const auto response =
+        (*client)->send_request("http://" + coordinator.metrics_listen, request, 30s);
     EXPECT_EQ(loop.run_until_ready(response)->status, expected);
   }
 }

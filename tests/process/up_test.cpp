@@ -60,7 +60,8 @@ TEST_F(RealProcessUpTest, OutlivesAKilledNodeAndRestartsWithItsRooms) {
 
   remove_all(data_directory / "etcd-1");
   ASSERT_NO_FATAL_FAILURE(start_cluster());
-  EXPECT_TRUE(wait_until([&] { return run_client_command({"room", "show", room_id}).contains("primary"); }));
+  EXPECT_TRUE(wait_until(
+      [&] { return run_client_command({"room", "show", room_id}).contains("primary"); }));
   stop_cluster(SIGINT);
 }
 
@@ -79,7 +80,8 @@ TEST_F(RealProcessUpTest, ReportsWhyItCannotStart) {
   const std::string port = std::to_string(ports.allocate_ports(1)->port);
   EXPECT_THAT(run_command({"up", "--data-dir", data_directory, "--base-port", port}).output,
               HasSubstr(port + "; choose another --base-port"));
-  const Outcome outcome = run_command({"up", "--data-dir", data_directory, "--base-port", "0", "--engine", "x"});
+  const Outcome outcome =
+      run_command({"up", "--data-dir", data_directory, "--base-port", "0", "--engine", "x"});
   EXPECT_EQ(outcome.exit_status, 1);
   EXPECT_THAT(outcome.output, HasSubstr("unknown engine"));
 }
