@@ -33,6 +33,7 @@ Detached MemberSelector::probe_members() {
   while (true) {
     co_await scheduler_.sleep_for(kProbeInterval);
     if (probe != probe_) co_return;
+    probe->last_lost_operation_id = operation_count_;
     for (size_t index = 0; index < member_count_; ++index)
       probe_member((member_index_ + index) % member_count_);
   }
@@ -40,7 +41,7 @@ Detached MemberSelector::probe_members() {
 
 Detached MemberSelector::probe_member(size_t index) {
   const std::shared_ptr<Probe> probe = probe_;
-  const uint64_t operation_count = operation_count_;
+
   const bool is_first = !std::exchange(probe->has_started, true);
   const Status status = co_await send_probe_(index, kProbeTimeout);
   if (probe != probe_) co_return;
@@ -48,8 +49,6 @@ Detached MemberSelector::probe_member(size_t index) {
     // If a later probe overtakes the first, that one and what preceded it were lost.
     if (is_first) probe->last_lost_operation_id = 0;
     finish_probe(index);
-  } else if (index == member_index_) {
-    probe->last_lost_operation_id = std::max(probe->last_lost_operation_id, operation_count);
   }
 }
 

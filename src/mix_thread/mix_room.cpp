@@ -4,7 +4,7 @@
 namespace cuckoo::mixer {
 namespace {
 
-constexpr Duration kLostMixerSilence = 1s;
+constexpr Duration kLostMixerSilence = 200ms;
 
 }  // namespace
 

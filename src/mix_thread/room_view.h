@@ -68,7 +68,7 @@ struct RoomSnapshot {
   /// On a standby, the time since the primary last mentioned the room.
   Duration beacon_silence{};
   std::array<Seat, kMaxSeats> seats;
-  /// Ids of the room's mixers that have sent no heartbeat for a second; 0 where unused.
+  /// Ids of the room's mixers that have sent no heartbeat for 200 ms; 0 where unused.
   std::array<uint32_t, 3> lost_mixer_ids{};
 };
 

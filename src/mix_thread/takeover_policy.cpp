@@ -20,6 +20,7 @@ constexpr Duration kLinkRecoveryMargin = 60ms;
 constexpr Duration kAlarmAndRoundTripBudget = 150ms;
 /// After this long, an alarm counts against a new primary even if the client has not heard of it.
 constexpr Duration kNewPrimaryGrace = 3s;
+constexpr Duration kSessionSetupTime = 1s;
 constexpr Duration kSecondRankDelay = 40ms;
 /// Longer than the stalls of a usable link.
 constexpr Duration kLoneAlarmDuration = 10s;
@@ -98,8 +99,9 @@ TakeoverDecision decide_takeover(Time now, const StandbyStatus& standby,
   const bool has_majority =
       alarm_count * 2 > connected_count || (alarm_count > 0 && standby.is_primary_unheard);
   // A takeover would cut off the members who have no session here yet, so it needs more witnesses.
-  const bool has_witnesses =
-      connected_count >= standby.member_count || streaming_count * 2 > connected_count;
+  const bool has_witnesses = connected_count >= standby.member_count ||
+                             streaming_count * 2 > connected_count ||
+                             standby.epoch_age > kSessionSetupTime;
   if ((has_just_fallen_silent && has_witnesses) ||
       (has_majority &&
        (connected_count >= 2 || is_silent || longest_alarm > kLoneAlarmDuration + rank_delay))) {

@@ -101,14 +101,24 @@ std::vector<pb::MixerEndpoint> CapacityPlanner::choose_standbys(const StandbyReq
   if (candidates.empty()) return complete_standbys(request, candidates, nullptr);
   const Candidate& roomiest = *std::ranges::max_element(candidates, {}, &Candidate::unused_quota);
   if (request.healthy.empty()) return complete_standbys(request, candidates, &roomiest);
-  // Clients have sessions with the present first standby, so it changes only for a clear gain.
-  const auto is_present_with_quota = [&](const Candidate& candidate) {
-    return candidate.thread->endpoint().id() == request.healthy.front().id() &&
-           candidate.unused_quota > 0;
-  };
-  const bool keeps_first = roomiest.unused_quota < request.seat_count ||
-                           std::ranges::any_of(candidates, is_present_with_quota);
-  return complete_standbys(request, candidates, keeps_first ? nullptr : &roomiest);
+  for (const pb::MixerEndpoint& standby : request.healthy) {
+    const int required_quota = &standby == &request.healthy.front() ? 1 : request.seat_count;
+    for (const Candidate& candidate : candidates) {
+      if (candidate.thread->endpoint().id() == standby.id() &&
+          candidate.unused_quota >= required_quota) {
+        return complete_standbys(request, candidates, &candidate);
+      }
+    }
+  }
+  // A recruit ranks second until clients have had time to open sessions with it.
+  std::vector<Candidate> recruits = candidates;
+  std::erase_if(recruits, [&](const Candidate& candidate) {
+    return candidate.unused_quota < request.seat_count ||
+           has_node(request.healthy, candidate.thread->endpoint());
+  });
+  if (recruits.empty()) return complete_standbys(request, candidates, nullptr);
+  return {request.healthy.front(),
+          recruits[random_.draw_index(recruits.size())].thread->endpoint()};
 }
 
 std::vector<pb::MixerEndpoint> CapacityPlanner::choose_drain_standbys(
@@ -137,6 +147,9 @@ std::vector<pb::MixerEndpoint> CapacityPlanner::complete_standbys(const StandbyR
   };
   if (first != nullptr) add_standby(first->thread->endpoint());
   std::ranges::for_each(request.healthy, add_standby);
+  // If all standbys look lost, this mixer may be the one that is cut off. Clients keep one they
+  // know.
+  if (request.healthy.empty()) std::ranges::for_each(request.suspect, add_standby);
   if (standbys.size() == 1) {
     const auto first_peer = peers_.get_peers().find(standbys.front().node_id());
     std::shuffle(candidates.begin(), candidates.end(), random_);

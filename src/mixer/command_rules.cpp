@@ -217,6 +217,9 @@ Result<pb::RoomEvent> decide_command(const pb::RoomRecord& record,
       return status.error();
   }
   if (const Status status = check_state(record, *command); !status) return status.error();
+  if (was_rejected(record, command->id())) {
+    return make_conflict("an earlier attempt of this command was rejected");
+  }
   pb::RoomEvent event;
   *event.mutable_command() = *command;
   return event;

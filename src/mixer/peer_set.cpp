@@ -75,6 +75,15 @@ Detached PeerSet::poll_peer(pb::NodeRecord node) {
     peer->second.status = status ? std::optional(std::move(*status)) : std::nullopt;
 }
 
+Future<bool> PeerSet::check_reachable(std::string node_id) const {
+  const pb::NodeRecord* node = directory_.find_node(node_id);
+  if (node == nullptr) co_return false;
+  const pb::PeerStatusRequest request;
+  const auto status = co_await environment_.transport.call<pb::PeerStatus>(
+      node->rpc_address(), request, kPeerPollInterval);
+  co_return static_cast<bool>(status);
+}
+
 bool PeerSet::has_left(const pb::MixerEndpoint& endpoint) const {
   const auto peer = peers_.find(endpoint.node_id());
   if (peer != peers_.end() && peer->second.status) {

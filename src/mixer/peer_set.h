@@ -30,6 +30,8 @@ class PeerSet {
   /// True if the endpoint's mixer is unregistered, has restarted or is draining.
   [[nodiscard]] bool has_left(const pb::MixerEndpoint& endpoint) const;
 
+  [[nodiscard]] Future<bool> check_reachable(std::string node_id) const;
+
  private:
   Detached poll_peers();
   void update_membership();

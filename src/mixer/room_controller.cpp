@@ -1,5 +1,6 @@
 #include "mixer/room_controller.h"
 
+#include "common/log.h"
 #include "mixer/command_rules.h"
 
 namespace cuckoo::mixer {
@@ -57,21 +58,13 @@ RoomLog::Proposal RoomController::limit_rate(RoomLog::Proposal proposal, TokenBu
 }
 
 Future<Result<pb::RoomEvent>> RoomController::apply_command(pb::RoomCommandRequest request) {
-  const auto self = shared_from_this();
-  const uint64_t command_id = request.command().id();
-  const auto rejection = std::ranges::find(rejections_, command_id, &Rejection::command_id);
-  if (rejection != rejections_.end()) co_return rejection->error;
-
   TokenBucket& limit =
       request.command().kind() <= pb::COMMAND_STOP ? playback_limit_ : setting_limit_;
-  auto proposal = limit_rate(
-      [request](const pb::RoomRecord& record) { return decide_command(record, request); }, limit);
-  Result<pb::RoomEvent> event = co_await log_->propose(std::move(proposal));
-  if (event.has_error(ErrorCode::kConflict)) {
-    if (rejections_.size() == protocol::kRecentEventCount) rejections_.erase(rejections_.begin());
-    rejections_.push_back({command_id, event.error()});
-  }
-  co_return event;
+  const uint64_t command_id = request.command().id();
+  auto proposal = [request = std::move(request)](const pb::RoomRecord& record) {
+    return decide_command(record, request);
+  };
+  return log_->propose(limit_rate(std::move(proposal), limit), command_id);
 }
 
 Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest request) {
@@ -169,10 +162,13 @@ RoomTime RoomController::get_room_time() const {
 
 bool RoomController::may_claim(const pb::Placement& placement) const {
   // A mixer that has been dropped matters only if members still follow it.
-  return is_listed(placement) ||
-         std::ranges::any_of(snapshot_.seats, [](const RoomSnapshot::Seat& seat) {
-           return seat.silence && *seat.silence < 250ms;
-         });
+  return is_listed(placement) || hears_members();
+}
+
+bool RoomController::hears_members() const {
+  return std::ranges::any_of(snapshot_.seats, [](const RoomSnapshot::Seat& seat) {
+    return seat.silence && *seat.silence < 100ms;
+  });
 }
 
 pb::Placement RoomController::plan_claim(const pb::RoomState& state) {
@@ -192,7 +188,7 @@ pb::Placement RoomController::plan_claim(const pb::RoomState& state) {
 }
 
 bool RoomController::is_listed(const pb::Placement& placement) const {
-  return std::ranges::count(placement.mixers(), get_own_id(), &pb::MixerEndpoint::id) > 0;
+  return has_endpoint(placement, get_own_id());
 }
 
 bool RoomController::has_connected_member() const {
@@ -205,9 +201,12 @@ void RoomController::set_epoch(protocol::Epoch epoch) {
   room_.raise_epoch(epoch);
   synced_sequences_.clear();
   drain_target_id_ = 0;
-  drain_time_ = epoch_age_ = primary_silence_ = {};
+  drain_time_ = placement_age_ = primary_silence_ = {};
   update_reservation(get_state().placement());
-  if (is_primary()) log_->reclaim();
+  if (!is_primary()) return;
+  log_info("{} takes over room {} at epoch {}", context_.directory.get_self().id(),
+           format_room_id(get_state().room_id()), protocol::get_epoch_counter(epoch));
+  log_->reclaim();
 }
 
 void RoomController::take_over() {
@@ -230,10 +229,12 @@ void RoomController::on_record_changed(const pb::Placement& previous_placement) 
   on_replaced(placement);
   if (is_removed_) return;
   update_reservation(placement);
-  if (!is_primary()) return;
+  // The writer of a record passes it on, even if a successor is mixing already.
+  if (protocol::get_primary_id(placement.epoch()) != get_own_id()) return;
+  if (placement.SerializeAsString() != previous_placement.SerializeAsString()) placement_age_ = {};
   sync_standbys();
   for (const pb::MixerEndpoint& endpoint : previous_placement.mixers()) {
-    if (std::ranges::count(placement.mixers(), endpoint.id(), &pb::MixerEndpoint::id) > 0) continue;
+    if (has_endpoint(placement, endpoint.id())) continue;
     synced_sequences_.erase(endpoint.id());
     send_sync(endpoint, {});
   }

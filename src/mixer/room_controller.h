@@ -44,11 +44,6 @@ class RoomController final : public RoomLog::Owner,
     Duration duration = 1h;
   };
 
-  struct Rejection {
-    uint64_t command_id = 0;
-    Error error;
-  };
-
   [[nodiscard]] std::optional<protocol::Epoch> get_primary_epoch() const override;
   [[nodiscard]] RoomTime get_room_time() const override;
   [[nodiscard]] bool may_claim(const pb::Placement& placement) const override;
@@ -62,6 +57,8 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] uint32_t get_own_id() const { return room_.get_thread().get_endpoint().id(); }
 
   [[nodiscard]] bool has_connected_member() const;
+  /// True if a member has sent a packet within the last few ticks.
+  [[nodiscard]] bool hears_members() const;
   RoomLog::Proposal limit_rate(RoomLog::Proposal proposal, TokenBucket& limit);
   void set_epoch(protocol::Epoch epoch);
   void take_over();
@@ -76,7 +73,7 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] protocol::Health get_health(bool as_primary) const;
   void maintain_as_primary();
   pb::Placement plan_placement();
-  void review_placement();
+  Detached review_placement();
   void advance_drain();
   void propose_events(const std::vector<pb::RoomEvent>& events);
   Detached seal_take(pb::TakeDescription take);
@@ -92,15 +89,13 @@ class RoomController final : public RoomLog::Owner,
   protocol::Epoch epoch_ = 0;
   CapacityPlanner::Reservation reservation_;
   bool is_removed_ = false;
+  bool is_recruiting_ = false;
 
   /// With these limits a command's id stays among the recent events for as long as it is retried,
   /// and the segments that are announced at one time fit in a Timeline.
   TokenBucket playback_limit_{3, 10};
   TokenBucket setting_limit_{2, 16};
   TokenBucket join_limit_{2, 16};
-
-  /// Keeps a delayed copy of a rejected command from applying once the state has changed.
-  std::vector<Rejection> rejections_;
 
   /// By endpoint id: the sequence number that a standby has, or is being sent.
   std::map<uint32_t, uint32_t> synced_sequences_;
@@ -113,7 +108,7 @@ class RoomController final : public RoomLog::Owner,
   Duration drain_time_{};
   Duration closed_time_{};
   /// Both are counted in maintenance rounds, so that this mixer's own pauses add nothing.
-  Duration epoch_age_{};
+  Duration placement_age_{};
   Duration primary_silence_{};
   Time next_primary_review_ = Time::min();
 };

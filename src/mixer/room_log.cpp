@@ -37,12 +37,12 @@ Future<Status> RoomLog::establish(metadata::Revision revision) {
   co_return status;
 }
 
-Future<Result<pb::RoomEvent>> RoomLog::propose(Proposal proposal) {
+Future<Result<pb::RoomEvent>> RoomLog::propose(Proposal proposal, uint64_t command_id) {
   const Promise<Result<pb::RoomEvent>> promise;
   if (requests_.size() >= kMaxQueuedRequests) {
     promise.resolve(Error{ErrorCode::kRateLimited, "too many commands are waiting in this room"});
   } else {
-    requests_.push_back({std::move(proposal), promise});
+    requests_.push_back({std::move(proposal), command_id, promise});
     run_writer();
   }
   return promise.get_future();
@@ -99,6 +99,7 @@ pb::RoomRecord RoomLog::reschedule_events(const pb::RoomRecord& draft) const {
   if (!get_notice_period(draft)) return draft;
   pb::RoomRecord rescheduled = record_;
   rescheduled.set_fixed_sequence(draft.fixed_sequence());
+  *rescheduled.mutable_rejected_command_ids() = draft.rejected_command_ids();
   for (pb::RoomEvent event : draft.recent_events()) {
     if (event.sequence() <= record_.state().sequence()) continue;
     if (event.sequence() > fixed_sequence_) {
@@ -185,14 +186,16 @@ Future<> RoomLog::write_batch(pb::RoomRecord draft, bool must_write) {
        requests_.pop_front()) {
     Request& request = batch.emplace_back(std::move(requests_.front()));
     request.decision = request.proposal(draft);
+    // The write also keeps a primary that was replaced unawares from rejecting on stale state.
+    must_write |= request.is_rejected_by_state();
+    if (request.decision.has_error(ErrorCode::kConflict))
+      record_rejection(draft, request.command_id);
     if (request.decision && request.decision->sequence() == 0)
       append_to_draft(draft, *request.decision);
   }
   Status status;
   if (must_write || draft.state().sequence() != record_.state().sequence()) {
     status = co_await commit_and_announce(std::move(draft));
-  } else if (std::ranges::any_of(batch, &Request::is_rejected_by_state)) {
-    status = co_await confirm_revision();
   }
   if (status.has_error(ErrorCode::kConflict)) {
     requests_.insert(requests_.begin(), batch.begin(), batch.end());
@@ -208,14 +211,6 @@ Future<> RoomLog::write_batch(pb::RoomRecord draft, bool must_write) {
     request.promise.resolve(std::move(request.decision));
   }
   co_return Unit();
-}
-
-Future<Status> RoomLog::confirm_revision() {
-  const auto entry = co_await environment_.key_value_store.get(key_);
-  if (!entry) co_return Error{ErrorCode::kUnavailable, entry.error().message};
-  if (entry->revision == revision_) co_return Status();
-  revision_.reset();
-  co_return Error{ErrorCode::kConflict, "another mixer has written the room's record"};
 }
 
 Future<bool> RoomLog::prepare_announcement(const pb::RoomRecord& draft, Duration notice_period) {
@@ -257,6 +252,7 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
         continue;
       }
     }
+    *record_.mutable_rejected_command_ids() = draft.rejected_command_ids();
     adopt_record(std::move(draft));
     co_return Status();
   }

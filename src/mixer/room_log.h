@@ -49,7 +49,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
 
   /// Writes the record, and claims it, if its revision in etcd is still `revision` (0: absent).
   Future<Status> establish(metadata::Revision revision);
-  Future<Result<pb::RoomEvent>> propose(Proposal proposal);
+  /// A conflict is recorded under `command_id`, unless that is 0.
+  Future<Result<pb::RoomEvent>> propose(Proposal proposal, uint64_t command_id = 0);
   /// On the primary: reads the record again and claims it.
   void reclaim();
   Future<Status> delete_record();
@@ -70,6 +71,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
     }
 
     Proposal proposal;
+    uint64_t command_id = 0;
     Promise<Result<pb::RoomEvent>> promise;
     Result<pb::RoomEvent> decision;
   };
@@ -87,8 +89,6 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   Detached run_writer();
   Future<Result<pb::RoomRecord>> load_draft();
   Future<> write_batch(pb::RoomRecord draft, bool must_write);
-  /// Keeps a primary that has been replaced unawares from rejecting a request on stale state.
-  Future<Status> confirm_revision();
   Future<bool> prepare_announcement(const pb::RoomRecord& draft, Duration notice_period);
   Future<Status> commit_and_announce(pb::RoomRecord draft);
   void fail_requests(const Error& error);

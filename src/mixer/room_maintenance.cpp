@@ -16,7 +16,7 @@ constexpr Duration kRecoveryReportDelay = 3s;
 constexpr Duration kDrainPreparationTime = 750ms;
 /// If the target has not taken over by then, another is chosen.
 constexpr Duration kDrainHandoverTimeout = 4s;
-/// A new primary keeps the mixers that clients know until rival takeovers have settled.
+/// A placement stands until rival takeovers have settled and clients have opened their sessions.
 constexpr Duration kRecruitDelay = 750ms;
 /// Time for the members of a closed room to receive its last events.
 constexpr Duration kCloseLinger = 1500ms;
@@ -46,7 +46,7 @@ Detached RoomController::run_maintenance() {
     if (is_removed_) co_return;
     housekeeper_.observe(log_->get_record(), snapshot_,
                          {kMaintenanceInterval, is_primary(), store_reachability_.is_reachable});
-    epoch_age_ += kMaintenanceInterval;
+    placement_age_ += kMaintenanceInterval;
     const bool is_primary_silent =
         snapshot_.beacon_silence > 2 * kMaintenanceInterval && !has_connected_member();
     primary_silence_ = is_primary_silent ? primary_silence_ + kMaintenanceInterval : Duration();
@@ -94,7 +94,7 @@ void RoomController::maintain_as_primary() {
   }
   propose_events(housekeeper_.list_due_events(record, get_tick_at(get_room_time())));
   // Without etcd the directory is stale, and a new placement could not be committed anyway.
-  if (log_->is_idle() && etcd_reachability_.is_reachable && epoch_age_ >= kRecruitDelay) {
+  if (log_->is_idle() && etcd_reachability_.is_reachable && placement_age_ >= kRecruitDelay) {
     review_placement();
   }
 }
@@ -135,20 +135,38 @@ pb::Placement RoomController::plan_placement() {
   return placement;
 }
 
-void RoomController::review_placement() {
+Detached RoomController::review_placement() {
+  // A primary that has just stopped hearing its members is probably being replaced.
+  if (is_recruiting_ || (has_connected_member() && !hears_members())) co_return;
   const auto& mixers = get_state().placement().mixers();
   if (context_.is_draining && mixers.size() > 1 && mixers[1].id() == drain_target_id_ &&
       drain_time_ < kDrainHandoverTimeout)
-    return;
+    co_return;
   pb::RoomEvent event = make_mixer_event(pb::COMMAND_PLACE);
   const pb::Placement& placement = *event.mutable_placement() = plan_placement();
   if (context_.is_draining && placement.mixers_size() > 1) {
     drain_target_id_ = placement.mixers(1).id();
     drain_time_ = {};
   }
-  if (!std::ranges::equal(placement.mixers(), mixers, {}, &pb::MixerEndpoint::id,
-                          &pb::MixerEndpoint::id))
+  if (std::ranges::equal(placement.mixers(), mixers, {}, &pb::MixerEndpoint::id,
+                         &pb::MixerEndpoint::id)) {
+    co_return;
+  }
+
+  // The peers' status can be older than a partition, so a recruit must answer now.
+  const auto self = shared_from_this();
+  const pb::RoomState reviewed_state = get_state();
+  is_recruiting_ = true;
+  bool are_recruits_reachable = true;
+  for (const pb::MixerEndpoint& endpoint : placement.mixers()) {
+    if (has_endpoint(reviewed_state.placement(), endpoint.id())) continue;
+    are_recruits_reachable &= co_await context_.peers.check_reachable(endpoint.node_id());
+  }
+  is_recruiting_ = false;
+  if (are_recruits_reachable && !is_removed_ && epoch_ == placement.epoch() &&
+      get_state().sequence() == reviewed_state.sequence()) {
     propose_events({event});
+  }
 }
 
 void RoomController::advance_drain() {

@@ -132,6 +132,23 @@ void append_event(pb::RoomRecord& record, const pb::RoomEvent& event) {
   if (events.size() > protocol::kRecentEventCount) events.erase(events.begin());
 }
 
+void record_rejection(pb::RoomRecord& record, uint64_t command_id) {
+  constexpr int kMaxRejectedCommands = 32;
+  if (command_id == 0 || was_rejected(record, command_id)) return;
+  auto& ids = *record.mutable_rejected_command_ids();
+  if (ids.size() == kMaxRejectedCommands) ids.erase(ids.begin());
+  ids.Add(command_id);
+}
+
+bool was_rejected(const pb::RoomRecord& record, uint64_t command_id) {
+  const auto& ids = record.rejected_command_ids();
+  return std::find(ids.begin(), ids.end(), command_id) != ids.end();
+}
+
+bool has_endpoint(const pb::Placement& placement, uint32_t endpoint_id) {
+  return std::ranges::count(placement.mixers(), endpoint_id, &pb::MixerEndpoint::id) > 0;
+}
+
 const pb::RoomEvent* find_recent_event(const pb::RoomRecord& record, uint32_t sequence) {
   const auto event = std::ranges::find(record.recent_events(), sequence, &pb::RoomEvent::sequence);
   return event == record.recent_events().end() ? nullptr : &*event;

@@ -17,6 +17,10 @@ void schedule_event(const pb::RoomState& state, Tick earliest_tick, pb::RoomEven
 /// Applies a scheduled event to the state, the open takes and the log.
 void append_event(pb::RoomRecord& record, const pb::RoomEvent& event);
 
+void record_rejection(pb::RoomRecord& record, uint64_t command_id);
+bool was_rejected(const pb::RoomRecord& record, uint64_t command_id);
+
+bool has_endpoint(const pb::Placement& placement, uint32_t endpoint_id);
 const pb::RoomEvent* find_recent_event(const pb::RoomRecord& record, uint32_t sequence);
 const pb::TakeDescription* find_open_take(const pb::RoomRecord& record, uint32_t take_number);
 
