@@ -13,11 +13,11 @@ constexpr size_t kNoticeCapacity = 1024;
 constexpr size_t kTaskCapacity = 4096;
 constexpr size_t kMaxTasksPerPoll = 128;
 /// Mixes leave when their batch ends, so a batch must be short.
-constexpr size_t kMaxRoomsPerPoll = 8;
+constexpr size_t kMaxRoomsPerPoll = 16;
 /// Rooms that fall due within one step share a wake-up.
-constexpr Duration kWakeUpStep = 500us;
+constexpr Duration kWakeUpStep = 1ms;
 /// Bounds how long a datagram or task waits.
-constexpr Duration kMaxSleep = 2ms;
+constexpr Duration kMaxSleep = 4ms;
 /// A longer pause between polls means that this thread, not its peers, was silent.
 constexpr Duration kOwnStallThreshold = 20ms;
 constexpr size_t kHeartbeatsPerBeacon = 16;
