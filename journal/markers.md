@@ -45,6 +45,10 @@ was: the coding noise of seven loud voices spills into it. The remaining misses 
 loss and vanished without prediction, so they came from band energies that the decoder mispredicted
 after a lost frame. Clients encode without prediction.
 
+A real run then reported a foreign voice at level 0.53 where four voices were concealed together
+for several frames. Concealment does not keep to a marker's band, so the threshold for an audible
+voice is 0.85 instead of 0.5 in frames that conceal anyone.
+
 ## Cost
 
 The synthetic voice also supplies the load generator's pre-encoded frames, so it must not be cheaper

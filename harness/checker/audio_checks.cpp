@@ -9,6 +9,8 @@ constexpr Duration kMaxAlignmentError = 10ms;
 constexpr Duration kMaxLatencyExemption = 1s;
 /// A band level that the concealment of a voiced frame stays above.
 constexpr double kSilentLevel = 0.15;
+/// Concealment smears the markers of several voices into the bands between them.
+constexpr double kAudibleLevelInConcealment = 0.85;
 /// Opus mutes a concealed frame whose extrapolation is unstable, so one silent frame is no proof.
 constexpr int kSilentConcealmentLimit = 3;
 
@@ -144,7 +146,9 @@ class MixStreamChecker {
       if (may_be_fading) return;
     }
     const double level = analyze_band(mix, seat_index).get_level();
-    if (level <= markers::kAudibleLevel) return;
+    if (level <= (mix.concealed_seats == 0 ? markers::kAudibleLevel : kAudibleLevelInConcealment)) {
+      return;
+    }
     // A click also fills the band, but for one frame only.
     if (std::exchange(last_audible_ticks_[seat_index], mix.tick) + 1 != mix.tick) return;
     const bool is_own_seat = seat_index == listener_.get_seat_index(mix.departure_time);

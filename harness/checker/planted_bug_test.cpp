@@ -131,7 +131,7 @@ class PlantedBug : public testing::Test {
         return std::make_unique<FaultyEngine>(create_engine(capacity), engine_bug);
       };
       options.create_take_writer = [this](Environment environment, auto handler) {
-        return std::make_unique<FaultyWriter>(environment, handler, writer_bug);
+        return std::make_unique<FaultyWriter>(environment, std::move(handler), writer_bug);
       };
       for (mixer::MixThreadOptions& thread : options.threads) {
         thread.socket = &sockets.emplace_back(*thread.socket, scheduler, socket_bug);

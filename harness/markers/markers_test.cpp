@@ -131,9 +131,15 @@ TEST(Markers, ShowTheDriftOfA500PpmResampler) {
   }
 }
 
-TEST(Markers, SurviveTwoOpusPassesInALossyMixOfEight) {
+class MixedMarkers : public testing::TestWithParam<mixing::EngineKind> {};
+
+INSTANTIATE_TEST_SUITE_P(Engines, MixedMarkers,
+                         testing::Values(mixing::EngineKind::kLibopus, mixing::EngineKind::kMdct),
+                         [](const auto& info) { return std::string(get_engine_name(info.param)); });
+
+TEST_P(MixedMarkers, SurviveTwoOpusPassesInALossyMixOfEight) {
   constexpr uint32_t kFrameCount = 250;
-  const auto engine = mixing::create_mix_engine(mixing::kDefaultEngineKind, kMaxSeats);
+  const auto engine = mixing::create_mix_engine(GetParam(), kMaxSeats);
   const auto heard = mix_eight_voices(*engine, kFrameCount + 1, 0.05);
   for (size_t seat = 0; seat < kMaxSeats; ++seat) {
     const Voice voice(kSeed + seat, seat, 0.9);
