@@ -50,7 +50,13 @@ class MixContentChecker {
       room_.add_violation(Check::kMixComplete, mix.departure_time, &listener,
                           "one mixer sent two mix frames for tick {}", mix.tick);
     }
-    const Duration due_time = room_.get_due_time(listener, mix);
+    Duration due_time = room_.get_due_time(listener, mix);
+    // Times are observed at the load generator. A frame reaches the mixer one network delay later,
+    // and the mixer's deadline passes one network delay earlier.
+    const auto round_trip = room_.records.network_round_trips_us.find(mix.mixer_id);
+    if (round_trip != room_.records.network_round_trips_us.end()) {
+      due_time -= round_trip->second * 1us;
+    }
     uint8_t unexplained_seats = mix.mixed_seats;
     for (const ClientView& singer : room_.clients) {
       const TickRecords& sung = singer.get_records(mix.tick);

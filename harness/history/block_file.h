@@ -10,7 +10,7 @@
 namespace cuckoo::history {
 
 /// Covers the history and the summary.
-inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
 
 /// A versioned file of checksummed blocks. `kind` is "history" or "summary".
 Status write_block_file(const std::filesystem::path& path, std::string_view kind,

@@ -66,7 +66,7 @@ TEST_F(HistoryFile, ReadsBackWhatWasWritten) {
 
 TEST_F(HistoryFile, RefusesAnotherVersion) {
   overwrite_byte(std::ssize(std::string_view("cuckoo history ")));
-  EXPECT_THAT(read_history(path, 1).error().message, HasSubstr("format version 1"));
+  EXPECT_THAT(read_history(path, 1).error().message, HasSubstr("format version 2"));
 }
 
 TEST_F(HistoryFile, RefusesACorruptFile) {
@@ -104,6 +104,17 @@ TEST(Recorder, KeepsTheLeastDelayedClockSampleOfEachPeriod) {
   recorder.record_clock_sample(1, RoomTime(210ms), 1219ms);
   ASSERT_EQ(room.clock_samples.size(), 2);
   EXPECT_EQ(room.clock_samples[0].departure_time, 1031ms);
+}
+
+TEST(Recorder, MeasuresTheNetworkRoundTripWithoutTheEmulatedLink) {
+  RoomHistory room;
+  ClientRecorder recorder(room, {}, 0s);
+  recorder.record_uplink({.mixer_id = 1, .send_time = 100ms, .arrival_time = 130ms});
+  recorder.record_uplink({.mixer_id = 1, .send_time = 120ms, .arrival_time = 155ms});
+  recorder.record_round_trip(1, 100ms, 7ms, 140ms);
+  recorder.record_round_trip(1, 120ms, 1ms, 160ms);
+  recorder.record_round_trip(1, 125ms, 5ms, 160ms);
+  EXPECT_EQ(room.network_round_trips_us.at(1), 3000);
 }
 
 TEST(Recorder, MeasuresTheBackingTrackInAListenersSpeakerOutput) {

@@ -153,6 +153,20 @@ void ClientRecorder::record_clock_sample(uint32_t mixer_id, RoomTime room_time,
   room_.clock_samples.push_back(sample);
 }
 
+void ClientRecorder::record_round_trip(uint32_t mixer_id, Duration request_time, Duration hold_time,
+                                       Duration departure_time) {
+  // The reply has crossed the emulated downlink, so a few frames have followed its request.
+  const auto end = client_.uplinks.rbegin() + std::min<ptrdiff_t>(std::ssize(client_.uplinks), 8);
+  const auto request = std::find_if(client_.uplinks.rbegin(), end, [&](const UplinkRecord& uplink) {
+    return uplink.mixer_id == mixer_id && std::chrono::abs(uplink.send_time - request_time) < 100us;
+  });
+  if (request == end || request->fate != LinkFate::kDelivered) return;
+  const auto round_trip_us = static_cast<uint32_t>(
+      std::max<Duration>(0s, departure_time - hold_time - request->arrival_time) / 1us);
+  uint32_t& least = room_.network_round_trips_us.try_emplace(mixer_id, UINT32_MAX).first->second;
+  least = std::min(least, round_trip_us);
+}
+
 void ClientRecorder::record_playout(const PlayoutRecord& playout) {
   client_.playouts.push_back(playout);
 }

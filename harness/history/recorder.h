@@ -45,6 +45,10 @@ class ClientRecorder {
   void record_mix(const session::MixFrame& frame, Duration departure_time, LinkFate fate);
   /// Call for each clock sample. The room keeps the least delayed one per mixer per 200 ms.
   void record_clock_sample(uint32_t mixer_id, RoomTime room_time, Duration departure_time);
+  /// Call for each clock sample too. `request_time` is when its request entered the emulated
+  /// uplink.
+  void record_round_trip(uint32_t mixer_id, Duration request_time, Duration hold_time,
+                         Duration departure_time);
   void record_playout(const PlayoutRecord& playout);
   /// For clients with the audio path: consecutive blocks of what leaves the speaker, passed within
   /// 500 ms of the record_playout() calls that describe them.

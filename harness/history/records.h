@@ -268,13 +268,15 @@ struct RoomHistory {
   RequestRecord admission;
   Timestamp close_time = kNever;
   std::map<uint32_t, std::string> mixer_nodes;  ///< Node id by mixer id.
+  /// By mixer id: the least round trip between it and the far end of the emulated links.
+  std::map<uint32_t, uint32_t> network_round_trips_us;
   std::vector<PlacementRecord> placements;
   std::vector<CommandRecord> commands;
   Table<ClockRecord> clock_samples;
   std::deque<ClientHistory> clients;
   std::vector<TakeHistory> takes;
   CUCKOO_FIELDS(group_name, room_index, seat_count, room_id, admission, close_time, mixer_nodes,
-                placements, commands, clock_samples, clients, takes)
+                network_round_trips_us, placements, commands, clock_samples, clients, takes)
 };
 
 enum class NodeRole : uint8_t { kMixer, kStore, kCoordinator };
