@@ -6,6 +6,8 @@ add_subdirectory(api)
 
 add_executable(store_disk_benchmark store_disk_benchmark.cpp)
 target_link_libraries(store_disk_benchmark PRIVATE cuckoo_store_disk cuckoo_runtime)
+add_executable(store_benchmark store_benchmark.cpp)
+target_link_libraries(store_benchmark PRIVATE cuckoo_store_process)
 
 
 add_executable(udp_io_benchmark udp_io_benchmark.cpp)

@@ -1,0 +1,122 @@
+// Measures three store processes and one writer, with the network and encryption, but no audio.
+//
+//   store_benchmark NEW_DIRECTORY load ROOM_COUNT      CPU, save latency and repair under load
+//   store_benchmark NEW_DIRECTORY restart TAKE_COUNT   restart time and memory with many takes
+
+#include <fmt/core.h>
+
+#include "common/check.h"
+#include "server_runtime/scheduling.h"
+#include "store/concurrency.h"
+#include "store_node/take_table.h"
+#include "tests/store_process/process_stores.h"
+
+namespace cuckoo::store {
+namespace {
+
+constexpr uint32_t kTicksPerPhase = 500;
+
+Duration measure_store_cpu(ProcessStores& stores) {
+  Duration cpu_time{};
+  for (auto& store : stores.get_stores()) cpu_time += store.process.measure_usage().cpu_time;
+  return cpu_time;
+}
+
+/// `phase` returns save latencies, if it has any.
+void measure_phase(ProcessStores& stores, const char* name, size_t room_count,
+                   const std::function<std::vector<Duration>()>& phase) {
+  const Duration store_cpu = measure_store_cpu(stores);
+  const Duration writer_cpu = server_runtime::read_cpu_time();
+  const Time start_time = runtime::read_monotonic_clock();
+  std::vector<Duration> latencies = phase();
+  const double million_frames = 1e-6 * room_count * kTicksPerPhase * ProcessStores::kSingerCount;
+  fmt::print("{:<13} {:5.1f} s, us per frame: three stores {:.2f}, writer {:.2f}", name,
+             to_seconds(runtime::read_monotonic_clock() - start_time),
+             to_seconds(measure_store_cpu(stores) - store_cpu) / million_frames,
+             to_seconds(server_runtime::read_cpu_time() - writer_cpu) / million_frames);
+  std::ranges::sort(latencies);
+  if (!latencies.empty()) {
+    fmt::print(", save latency p50 {} ms, p99 {} ms", latencies[latencies.size() / 2] / 1ms,
+               latencies[latencies.size() * 99 / 100] / 1ms);
+  }
+  fmt::print("\n");
+}
+
+void measure_load(ProcessStores& stores, size_t room_count) {
+  stores.start_processes();
+  const auto record = [&] { return stores.record_takes(room_count, kTicksPerPhase); };
+  measure_phase(stores, "append", room_count, record);
+  measure_phase(stores, "seal", room_count, [&] {
+    stores.seal_takes();
+    return std::vector<Duration>();
+  });
+  std::optional<double> repair_rate;
+  const Time start_time = runtime::read_monotonic_clock();
+  stores.rebuild_store(stores.get_stores()[0]).then([&](uint64_t byte_count) {
+    repair_rate = byte_count / 1e6 / to_seconds(runtime::read_monotonic_clock() - start_time);
+  });
+  measure_phase(stores, "during repair", room_count, record);
+  stores.wait_until([&] { return repair_rate.has_value(); });
+  fmt::print("repair: {:.0f} MB/s from the loss of the disk to the last take\n", *repair_rate);
+  ProcessStores::get_switches(stores.get_stores()[1])->disk.sync_delay_ms = 500;
+  measure_phase(stores, "one slow disk", room_count, record);
+  ProcessStores::get_switches(stores.get_stores()[1])->disk.sync_delay_ms = 0;
+  stores.seal_takes();
+  CUCKOO_CHECK(stores.read_takes() == 1.0);
+  fmt::print("all {} saved frames read back\n", stores.get_saved_count());
+}
+
+/// Writes a finished take of one frame and one user.
+void write_short_take(DiskTransaction& transaction, TakeId take_id) {
+  auto state = make_take_message<pb::TakeState>(take_id);
+  state.set_manifest_id(1);
+  state.add_users()->set_user_hash(hash_user_id(format_take_id(take_id)));
+  const SealedTake sealed{{}, {{1, 0, 1}}};
+  std::string blob = start_blob();
+  append_chunk_frame(blob, {1, 0, std::string(kNominalPayloadBytes, 'a')});
+  finish_blob(blob, take_id, sealed.chunk_keys[0]);
+  write_copied_blob(transaction, state, sealed.chunk_keys[0], blob);
+  write_copied_blob(transaction, state, make_manifest_key(1),
+                    encode_manifest_blob(sealed, take_id, 1));
+  apply_state(transaction, state);
+}
+
+void measure_restart(ProcessStores& stores, size_t take_count) {
+  runtime::EventLoop loop;
+  for (const ProcessStores::Node& store : stores.get_stores()) {
+    const auto disk =
+        open_disk_chunk_store(store.process.get_data_directory(),
+                              std::bind_front(&runtime::EventLoop::post_callback, &loop));
+    const auto write_take = [&](size_t index) {
+      return (*disk)->run_write([index](DiskTransaction& transaction) {
+        write_short_take(transaction, ProcessStores::get_take_id(~index));
+      });
+    };
+    CUCKOO_CHECK(loop.run_until_ready(run_concurrently(take_count, 10'000, write_take)));
+  }
+  stores.start_processes();
+  for (ProcessStores::Node& store : stores.get_stores()) {
+    stores.record_takes(10, 2 * kTicksPerPhase);
+    const uint64_t peak_memory_bytes = store.process.measure_usage().peak_memory_bytes;
+    ProcessStores::cut_power(store);
+    const Time start_time = loop.now();
+    stores.start_processes();
+    fmt::print("{}: peak memory {} MB, ready {:.2f} s after a power loss\n", store.config.id,
+               peak_memory_bytes >> 20, to_seconds(loop.now() - start_time));
+  }
+}
+
+}  // namespace
+}  // namespace cuckoo::store
+
+int main(int argument_count, char** arguments) {
+  const std::string mode = argument_count == 4 ? arguments[2] : "";
+  if ((mode != "load" && mode != "restart") || std::filesystem::exists(arguments[1])) {
+    fmt::print(stderr,
+               "usage: store_benchmark NEW_DIRECTORY (load ROOM_COUNT | restart TAKE_COUNT)\n");
+    return 2;
+  }
+  cuckoo::store::ProcessStores stores(arguments[1]);
+  (mode == "load" ? cuckoo::store::measure_load : cuckoo::store::measure_restart)(
+      stores, std::stoul(arguments[3]));
+}

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "etcd/etcd_store.h"
+#include "harness/process/fault_switches.h"
+#include "local_cluster/local_cluster.h"
+#include "server_runtime/tls_transport.h"
+#include "store/store_client.h"
+#include "store/take_writer.h"
+
+namespace cuckoo::store {
+
+/// Three store processes and etcd on real sockets and disks, with a writer and a client in this
+/// process. Throws std::runtime_error if something does not start.
+class ProcessStores {
+ public:
+  using Node = local_cluster::LocalCluster::Node;
+  static constexpr MemberId kSingerCount = 4;
+
+  explicit ProcessStores(const std::filesystem::path& directory);
+
+  /// Starts whatever is not running, and waits until all stores are ready.
+  void start_processes();
+  /// Kills the store and drops its unsynced writes.
+  static void cut_power(Node& store);
+  /// Kills etcd and deletes its data.
+  void lose_etcd();
+  std::span<Node> get_stores() { return cluster_.get_nodes(); }
+  static std::shared_ptr<process::FaultSwitches> get_switches(const Node& store);
+
+  /// Take `index` of this cluster, in a room of its own.
+  static TakeId get_take_id(size_t index) { return {SeededRandom(index)(), 1}; }
+  /// Appends kSingerCount frames to each of `take_count` new takes every 20 ms, and waits until
+  /// they are saved. Returns the save latencies of the first singer's frames.
+  std::vector<Duration> record_takes(size_t take_count, uint32_t tick_count);
+  void seal_takes();
+  /// Returns the share of the saved frames that read back with their payload.
+  double read_takes();
+  /// Restarts the store with an empty disk. Returns the bytes that it copied to catch up.
+  Future<uint64_t> rebuild_store(Node& store);
+  void wait_until(const std::function<bool()>& condition);
+  [[nodiscard]] size_t get_saved_count() const { return saved_count_; }
+
+ private:
+  Future<Result<size_t>> count_stem_frames(TakeId take_id, MemberId member_id);
+
+  local_cluster::LocalCluster cluster_;
+  runtime::EventLoop loop_;
+  SeededRandom random_{1};
+  std::optional<server_runtime::TlsTransport> transport_;
+  std::optional<etcd::Client> etcd_client_;
+  std::optional<etcd::EtcdStore> etcd_store_;
+  std::unique_ptr<TakeWriter> writer_;
+  std::unique_ptr<StoreClient> client_;
+  size_t take_count_ = 0;
+  size_t saved_count_ = 0;
+  std::vector<Duration> latencies_;
+};
+
+}  // namespace cuckoo::store
