@@ -35,7 +35,8 @@ bool AudioPath::process_block(Time callback_time, DeviceLatency latency,
   limiter_.limit_frame(output);
   if (timing.has_ended) {
     for (float& sample : output) {
-      sample *= audio::get_fade_gain(static_cast<double>(remaining_fade_samples_--) / song_clock::kFadeSamples);
+      sample *= audio::get_fade_gain(static_cast<double>(remaining_fade_samples_--) /
+                                     song_clock::kFadeSamples);
     }
   }
   concealed_count_.store(player_.get_concealed_count(), std::memory_order_relaxed);

@@ -53,8 +53,9 @@ PlayoutPeriod PlayoutSchedule::begin_period(const Timing& timing, const DeviceBl
   const Duration earliness = get_tick_end(*next_tick_) - arrived_until;
   if (earliness > kRestartThreshold) return {};
   // When the delay has just grown, a frame that is not yet due is awaited, not concealed.
-  if (earliness > kFrameDuration / 4 && previous_ &&
-      !find_frame(*next_tick_, block.callback_time)) {
+  const bool is_due =
+      timing.to_room_time(block.callback_time) >= get_tick_end(*next_tick_) + timing.playout_delay;
+  if (!is_due && previous_ && !find_frame(*next_tick_, block.callback_time)) {
     return {.length_change = -kFrameSamples / 2, .is_extension = true};
   }
 

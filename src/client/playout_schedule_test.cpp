@@ -45,7 +45,19 @@ TEST_F(PlayoutScheduleTest, PlaysEveryTickOnceWhileTheDelayChanges) {
       report = play_frame();
       ASSERT_EQ(report.tick, expected_tick++);
     }
-    EXPECT_NEAR(to_milliseconds(timing.to_room_time(report.heard_at) - get_tick_end(report.tick) - delay), 2.3, 2);
+    EXPECT_NEAR(
+        to_milliseconds(timing.to_room_time(report.heard_at) - get_tick_end(report.tick) - delay),
+        2.3, 2);
+  }
+}
+
+TEST_F(PlayoutScheduleTest, WaitsForAFrameUntilItIsDue) {
+  play_frame();
+  for (Tick tick = 1; tick < 100; ++tick) {
+    timing.playout_delay += tick % 4 * 1ms;
+    store_frame(tick, {1, tick, 1},
+                Time(get_tick_end(tick).time_since_epoch() + timing.playout_delay));
+    ASSERT_FALSE(play_frame().is_concealed) << tick;
   }
 }
 

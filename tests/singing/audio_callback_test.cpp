@@ -63,7 +63,8 @@ TEST_F(AudioCallbackTest, NeverAllocatesOrLocks) {
   apply_command(pb::COMMAND_SEEK, 10);
   members[0].member->change_latency({.output = 270ms}, 100ms);
   EXPECT_GT(measure_pair(members[1], members[2], 3s).concealed_percent, 0);
-  for (const RecordingMember& member : members) probe->violation_count -= member.own_allocation_count;
+  for (const RecordingMember& member : members)
+    probe->violation_count -= member.own_allocation_count;
   EXPECT_EQ(probe->violation_count, 0);
 }
 
