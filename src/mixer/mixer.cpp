@@ -296,6 +296,9 @@ class MixerNode final : public Mixer {
   Result<pb::Empty> sync_room(pb::SyncRoomRequest request) {
     const auto room = rooms_.find(request.record().state().room_id());
     if (room != rooms_.end()) {
+      if (!room->second->is_established()) {
+        return Error{ErrorCode::kUnavailable, "this mixer is trying to create the same room"};
+      }
       room->second->receive_sync(std::move(request));
       return pb::Empty();
     }

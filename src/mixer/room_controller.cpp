@@ -14,11 +14,10 @@ RoomController::RoomController(MixerContext& context, ThreadHandle& thread,
     : context_(context),
       snapshot_{.clock_origin = context.environment.scheduler.now() - room_time.time_since_epoch()},
       room_(context, thread, record.state(), snapshot_.clock_origin),
-      log_(std::make_shared<RoomLog>(context.environment, *this, record)) {
-  room_.publish_record(record);
-}
+      log_(std::make_shared<RoomLog>(context.environment, *this, record)) {}
 
 void RoomController::start_as_standby() {
+  room_.publish_record(log_->get_record());
   set_epoch(get_state().placement().epoch());
   run_maintenance();
 }
@@ -26,13 +25,12 @@ void RoomController::start_as_standby() {
 Future<Result<pb::RoomState>> RoomController::start_as_primary(protocol::Epoch epoch,
                                                                metadata::Revision revision) {
   const auto self = shared_from_this();
+  // The mix thread learns of the room only after the commit, which another mixer may win.
   epoch_ = epoch;
-  room_.raise_epoch(epoch);
   update_reservation(get_state().placement());
   run_maintenance();
   const Status status = co_await log_->establish(revision);
   if (!status) co_return status.error();
-  sync_standbys();
   co_return get_state();
 }
 

@@ -35,6 +35,7 @@ class RoomController final : public RoomLog::Owner,
   void remove_room();
 
   [[nodiscard]] bool is_primary() const { return protocol::get_primary_id(epoch_) == get_own_id(); }
+  [[nodiscard]] bool is_established() const { return log_->is_established(); }
   [[nodiscard]] const pb::RoomState& get_state() const { return log_->get_record().state(); }
 
  private:

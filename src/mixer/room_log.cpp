@@ -232,7 +232,9 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
     if (!revision && !has_committed) co_return revision.error();
     if (!revision || owner_ == nullptr) break;
     revision_ = *revision;
-    is_established_ = true;
+    const bool is_creation = !std::exchange(is_established_, true) &&
+                             draft.state().sequence() == record_.state().sequence();
+    if (is_creation) owner_->on_record_changed({});
     commit_latency_ = environment_.scheduler.now() - start;
 
     if (const std::optional<Duration> notice_period = get_notice_period(draft)) {

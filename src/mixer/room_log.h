@@ -61,6 +61,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   void close();
 
   [[nodiscard]] const pb::RoomRecord& get_record() const { return record_; }
+  [[nodiscard]] bool is_established() const { return is_established_; }
   [[nodiscard]] bool is_idle() const { return !is_writing_; }
 
  private:

@@ -228,6 +228,8 @@ Detached RoomController::review_silent_primary() {
   const pb::Placement& placement = stored.state().placement();
   on_replaced(placement);
   if (is_removed_ || epoch_ != reviewed_epoch) co_return;
+  // The takeover that this mixer yielded to was never claimed.
+  if (placement.mixers(0).id() == get_own_id()) co_return take_over();
   const bool is_first_standby =
       placement.mixers_size() > 1 && placement.mixers(1).id() == get_own_id();
   const Duration timeout =

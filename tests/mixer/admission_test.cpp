@@ -30,6 +30,21 @@ TEST(Admission, ARoomWithoutMembersOutlivesItsPrimary) {
   EXPECT_NE(cluster.add_singer(1, "first").session->get_member().id(), 0);
 }
 
+TEST(Admission, TheLoserOfACreationRaceDoesNotDisturbTheWinner) {
+  MixerCluster cluster(3);
+  cluster.simulation.etcd.set_commit_delay(300ms);
+  // Either mixer's endpoint id can be the higher one.
+  for (const size_t winner_index : {0, 1}) {
+    const RoomId room_id = 1 + winner_index;
+    auto offer = cluster.offer_room(room_id, 2, winner_index);
+    cluster.run_for(200ms);
+    EXPECT_TRUE(cluster.create_room(room_id, 2, 1 - winner_index).has_error(ErrorCode::kConflict));
+    cluster.run_for(12s);
+    EXPECT_EQ(cluster.read_record(room_id).state().placement().epoch(),
+              offer.take_value()->placement().epoch());
+  }
+}
+
 TEST(PeerSet, IsBoundedSymmetricAndSpreadOverRacks) {
   for (const int mixer_count : {30, 300}) {
     std::map<std::string, pb::NodeRecord> nodes;

@@ -147,11 +147,16 @@ MixerCluster::MixerCluster(size_t mixer_count) {
 
 Result<pb::RoomState> MixerCluster::create_room(RoomId room_id, uint32_t seat_count,
                                                 size_t mixer_index) {
+  return simulation.world.wait_for(offer_room(room_id, seat_count, mixer_index));
+}
+
+Future<Result<pb::RoomState>> MixerCluster::offer_room(RoomId room_id, uint32_t seat_count,
+                                                       size_t mixer_index) {
   pb::CreateRoomRequest request;
   request.set_room_id(room_id);
   request.mutable_settings()->set_seat_count(seat_count);
-  return simulation.world.wait_for(backend_.transport.call<pb::RoomState>(
-      mixers[mixer_index].node.process.get_host(), request, 1s));
+  return backend_.transport.call<pb::RoomState>(mixers[mixer_index].node.process.get_host(),
+                                                request, 1s);
 }
 
 TestSinger& MixerCluster::add_singer(RoomId room_id, const std::string& user_id) {

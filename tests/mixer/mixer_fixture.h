@@ -77,6 +77,7 @@ class MixerCluster {
   ~MixerCluster() { simulation.world.kill_all(); }
 
   void run_for(Duration duration) { simulation.world.run_for(duration); }
+  Future<Result<pb::RoomState>> offer_room(RoomId room_id, uint32_t seat_count, size_t mixer_index);
   Result<pb::RoomState> create_room(RoomId room_id, uint32_t seat_count, size_t mixer_index = 0);
   /// Starts a singer and lets it join.
   TestSinger& add_singer(RoomId room_id, const std::string& user_id);

@@ -110,6 +110,28 @@ TEST_F(SingingRoom, ASlowCommitIsAppliedOnceAndStillAnnouncedAhead) {
   }
 }
 
+TEST_F(SingingRoom, ASuccessorReschedulesACommandThatNobodyHeardOf) {
+  MixerHost& primary = cluster.get_placed_mixer(kRoom, 0);
+  first->events.clear();
+  cluster.simulation.etcd.set_commit_delay(400ms);
+  cluster.send_command(kRoom, make_command(pb::COMMAND_SEEK, 7));
+  cluster.run_for(390ms);
+  primary.node.process.kill();
+  cluster.run_for(4s);
+  std::erase_if(first->events, [](const auto& entry) { return !entry.first.has_segment(); });
+  ASSERT_EQ(first->events.size(), 1);
+  EXPECT_GT(first->events[0].second, 400ms);
+}
+
+TEST_F(SingingRoom, ARejectedCommandStaysRejectedAcrossAFailover) {
+  pb::Command play = make_command(pb::COMMAND_PLAY);
+  play.set_id(7);
+  ASSERT_TRUE(cluster.apply_command(kRoom, play).has_error(ErrorCode::kConflict));
+  cluster.get_placed_mixer(kRoom, 0).node.process.kill();
+  ASSERT_TRUE(apply_command(pb::COMMAND_PAUSE));
+  EXPECT_TRUE(cluster.apply_command(kRoom, play).has_error(ErrorCode::kConflict));
+}
+
 TEST_F(SingingRoom, ARelaunchedAppKeepsItsMemberIdAndRepeatsNoStamp) {
   const TestSinger& relaunched = cluster.add_singer(kRoom, "second");
   cluster.run_for(3s);
