@@ -68,7 +68,8 @@ void MixRoom::record_client_state(Time arrival_time, MemberSession& session,
 void MixRoom::save_frame(Time arrival_time, MemberSession& session,
                          const protocol::UplinkFrame& frame) {
   const Stamp stamp = frame.stamp;
-  const bool is_valid = std::ranges::count(view_->writable_take_numbers, stamp.take_number) > 0 &&
+  const bool is_valid = std::ranges::count(view_->seats[session.seat_index].writable_take_numbers,
+                                           stamp.take_number) > 0 &&
                         stamp.segment >= stamp.take_number && stamp.segment <= view_->sequence &&
                         stamp.frame_index < 2 * protocol::kMaxFrameIndex;
   if (!is_valid || !session.save_window.can_accept(frame.serial)) return;

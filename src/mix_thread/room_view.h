@@ -20,6 +20,8 @@ struct RoomView {
     bool may_sing = false;
     bool is_muted = false;
     float gain = 1;
+    /// The takes that accept frames and list this member as a participant.
+    std::vector<uint32_t> writable_take_numbers;
   };
   struct Mixer {
     uint32_t id = 0;
@@ -29,7 +31,7 @@ struct RoomView {
   uint32_t sequence = 0;
   protocol::Epoch epoch = 0;
   std::array<Seat, kMaxSeats> seats;
-  std::vector<uint32_t> writable_take_numbers;
+
   std::vector<Mixer> mixers;
   protocol::AnnouncementLog announcements;
   Timeline timeline;

@@ -6,6 +6,21 @@
 
 namespace cuckoo::mixer {
 
+namespace {
+
+std::vector<uint32_t> list_writable_takes(const pb::RoomRecord& record, MemberId member_id) {
+  std::vector<uint32_t> numbers;
+  for (const pb::TakeDescription& take : record.open_takes()) {
+    if (!take.is_sealing() &&
+        std::ranges::count(take.participants(), member_id, &pb::Participant::member_id) > 0) {
+      numbers.push_back(take.number());
+    }
+  }
+  return numbers;
+}
+
+}  // namespace
+
 RoomHandle::RoomHandle(const MixerContext& context, ThreadHandle& thread,
                        const pb::RoomState& state, Time clock_origin)
     : context_(context),
@@ -30,14 +45,15 @@ void RoomHandle::publish_record(const pb::RoomRecord& record) {
   auto view = std::make_shared<RoomView>();
   view->sequence = state.sequence();
   view->epoch = state.placement().epoch();
-  view->writable_take_numbers.assign(state.writable_take_numbers().begin(),
-                                     state.writable_take_numbers().end());
   view->announcements = announcements_;
   view->timeline = protocol::make_timeline(state);
   for (const pb::Member& member : state.members()) {
-    view->seats.at(member.seat_index()) = {member.id(), member.join_sequence(),
-                                           member.role() != pb::ROLE_LISTENER, member.is_muted(),
-                                           std::pow(10.0F, member.gain_db() / 20)};
+    view->seats.at(member.seat_index()) = {member.id(),
+                                           member.join_sequence(),
+                                           member.role() != pb::ROLE_LISTENER,
+                                           member.is_muted(),
+                                           std::pow(10.0F, member.gain_db() / 20),
+                                           list_writable_takes(record, member.id())};
   }
   for (const pb::MixerEndpoint& endpoint : state.placement().mixers()) {
     view->mixers.push_back({endpoint.id(), *parse_socket_address(endpoint.media_addresses(0))});

@@ -124,7 +124,7 @@ void RoomLog::fix_inherited_positions(const pb::RoomRecord& stored) {
 
 std::optional<Duration> RoomLog::get_notice_period(const pb::RoomRecord& draft) const {
   for (const pb::RoomEvent& event : draft.recent_events()) {
-    const Tick tick = std::max(event.segment().start_tick(), event.member().first_tick());
+    const Tick tick = is_rejoin(event) ? event.member().first_tick() : event.segment().start_tick();
     if (event.sequence() > std::max(record_.state().sequence(), fixed_sequence_) && tick != 0)
       return get_tick_start(tick) - owner_->get_room_time();
   }
@@ -229,13 +229,13 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
     const Time start = environment_.scheduler.now();
     revision_.reset();
     const auto revision = co_await environment_.key_value_store.commit(transaction);
+    commit_latency_ = environment_.scheduler.now() - start;
     if (!revision && !has_committed) co_return revision.error();
     if (!revision || owner_ == nullptr) break;
     revision_ = *revision;
     const bool is_creation = !std::exchange(is_established_, true) &&
                              draft.state().sequence() == record_.state().sequence();
     if (is_creation) owner_->on_record_changed({});
-    commit_latency_ = environment_.scheduler.now() - start;
 
     if (const std::optional<Duration> notice_period = get_notice_period(draft)) {
       // After a slow spell, writing an earlier position is quicker than waiting for this one.

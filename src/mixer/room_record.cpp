@@ -80,9 +80,10 @@ Tick get_tick_of_frame(const pb::RoomState& state, uint32_t frame_index) {
 void schedule_event(const pb::RoomState& state, Tick earliest_tick, pb::RoomEvent& event) {
   event.set_sequence(state.sequence() + 1);
   event.clear_segment();
-  if (event.has_member() && event.member().id() != event.sequence()) {
+  if (is_rejoin(event)) {
     // The member's previous run can send frames until this event is announced.
-    event.mutable_member()->set_first_tick(earliest_tick);
+    event.mutable_member()->set_first_tick(
+        std::max(earliest_tick, state.segments().rbegin()->start_tick()));
   }
   const pb::Command& command = event.command();
   const bool is_playing = state.playback() == pb::PLAYBACK_PLAYING;

@@ -14,6 +14,10 @@ pb::RoomRecord make_room_record(RoomId room_id, const pb::RoomSettings& settings
 /// that starts at or after `earliest_tick`. Replaces what an earlier call assigned.
 void schedule_event(const pb::RoomState& state, Tick earliest_tick, pb::RoomEvent& event);
 
+inline bool is_rejoin(const pb::RoomEvent& event) {
+  return event.has_member() && event.member().id() != event.sequence();
+}
+
 /// Applies a scheduled event to the state, the open takes and the log.
 void append_event(pb::RoomRecord& record, const pb::RoomEvent& event);
 

@@ -166,6 +166,16 @@ TEST_F(SingingRoom, RefusesAThirdMemberAndARevokedTicket) {
                   .has_error(ErrorCode::kPermissionDenied));
 }
 
+TEST_F(SingingRoom, ASingerWhoJoinsAfterTheStopRecordsNothing) {
+  second->session->leave_room();
+  cluster.run_for(1s);
+  ASSERT_TRUE(apply_command(pb::COMMAND_STOP));
+  const TestSinger& third = cluster.add_singer(kRoom, "third");
+  cluster.run_for(2s);
+  EXPECT_FALSE(third.heard_stamps.empty());
+  EXPECT_TRUE(third.recorded_stamps.empty());
+}
+
 TEST_F(SingingRoom, ATakeEndsExactlyWithItsSong) {
   ASSERT_TRUE(apply_command(pb::COMMAND_STOP));
   pb::Command set_song = make_command(pb::COMMAND_SET_SONG);
