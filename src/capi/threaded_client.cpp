@@ -15,7 +15,7 @@ ThreadedClient::ThreadedClient(const CuckooConfig& config)
     : audio_path_({}, *this, events_),
       backing_reader_(config.read_backing),
       user_data_(config.user_data),
-      wakeup_pipe_(loop_, [this] { audio_path_.exchange_with(*client_); }) {}
+      wakeup_pipe_(loop_, [this] { submit_captured_frames(); }) {}
 
 ThreadedClient::~ThreadedClient() {
   if (!thread_.joinable()) return;
@@ -38,7 +38,7 @@ Status ThreadedClient::start_joining(const CuckooConfig& config) {
   socket_ =
       runtime::create_udp_socket(loop_, [this](const SocketAddress& source, ByteSpan datagram) {
         client_->get_session().receive_datagram(source, datagram);
-        audio_path_.exchange_with(*client_);
+        audio_path_.exchange_with(*client_, loop_.now());
       });
   client::ClientOptions options;
   options.session.prefers_ipv6 = config.prefers_ipv6;
@@ -49,14 +49,20 @@ Status ThreadedClient::start_joining(const CuckooConfig& config) {
   return {};
 }
 
+void ThreadedClient::submit_captured_frames() {
+  if (const auto next_time = audio_path_.exchange_with(*client_, loop_.now())) {
+    loop_.schedule_at(*next_time, [this] { submit_captured_frames(); });
+  }
+}
+
 void ThreadedClient::exchange_periodically() {
-  audio_path_.exchange_with(*client_);
+  audio_path_.exchange_with(*client_, loop_.now());
   loop_.schedule_after(100ms, [this] { exchange_periodically(); });
 }
 
 void ThreadedClient::leave_room() {
   loop_.post_callback([this] {
-    audio_path_.exchange_with(*client_);
+    audio_path_.exchange_with(*client_, Time::max());
     client_->get_session().leave_room();
   });
 }
@@ -77,7 +83,7 @@ CuckooStatus ThreadedClient::get_status() {
   const auto status = std::make_shared<std::promise<CuckooStatus>>();
   std::future<CuckooStatus> future = status->get_future();
   loop_.post_callback([this, status] {
-    audio_path_.exchange_with(*client_);
+    audio_path_.exchange_with(*client_, loop_.now());
     status->set_value(
         events_.make_status(client_->get_session(), audio_path_.get_audio_report(), loop_.now()));
   });

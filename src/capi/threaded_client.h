@@ -38,6 +38,7 @@ class ThreadedClient : private client::BackingTrack {
   static_assert(std::atomic<Latency>::is_always_lock_free);
 
   void read_backing(int64_t position, std::span<float> samples) override;
+  void submit_captured_frames();
   /// Tells the audio thread of changes that no datagram causes, such as the session's end.
   void exchange_periodically();
 

@@ -71,18 +71,20 @@ Client::MixFrameSink AudioPath::get_mix_frame_sink() {
   };
 }
 
-void AudioPath::exchange_with(Client& client) {
+std::optional<Time> AudioPath::exchange_with(Client& client, Time now) {
   timing_.write_value(client.get_timing());
   sent_report_.playout_delay = client.get_timing().playout_delay;
   sent_report_.concealed_frame_count = concealed_count_.load(std::memory_order_relaxed);
   client.get_session().set_audio_report(sent_report_);
   for (; EncodedFrame* frame = encoded_frames_.get_front(); encoded_frames_.pop()) {
+    if (frame->report.ready_at > now) return frame->report.ready_at;
     sent_report_.lead = frame->audio_report.lead;
     sent_report_.drift_ppm = frame->audio_report.drift_ppm;
     client.get_session().set_audio_report(sent_report_);
     frame->report.payload = frame->payload.get_bytes();
     client.submit_frame(frame->report);
   }
+  return std::nullopt;
 }
 
 }  // namespace cuckoo::client

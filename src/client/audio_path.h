@@ -26,8 +26,9 @@ class AudioPath {
 
   /// Network thread: the sink to construct the Client with.
   Client::MixFrameSink get_mix_frame_sink();
-  /// Network thread: submits the captured frames, and passes the client's timing on.
-  void exchange_with(Client& client);
+  /// Network thread: submits the captured frames that are due, and passes the client's timing on.
+  /// Returns when the next captured frame is due, if there is one.
+  std::optional<Time> exchange_with(Client& client, Time now);
   /// Network thread: the report that was last given to the session.
   [[nodiscard]] const session::AudioReport& get_audio_report() const { return sent_report_; }
 

@@ -64,6 +64,13 @@ double CaptureSchedule::get_ready_index() const {
   return get_input_index(get_frame_position() + kFrameSamples - 1) + audio::Interpolator::kRadius;
 }
 
+// With skew, a frame's end drifts through the blocks, and on crossing into the next one would make
+// the frame a whole block later at once. Holding frames that end late in a block removes that step.
+Time CaptureSchedule::get_send_time(const DeviceBlock& block) const {
+  const double offset = get_ready_index() - static_cast<double>(block.index);
+  return block.callback_time + audio::from_samples(std::max(0.0, 2 * offset - block.sample_count));
+}
+
 CaptureReport CaptureSchedule::finish_frame(const Timing& timing, const DeviceBlock& block,
                                             session::AudioReport& audio_report) {
   audio_report.lead =
@@ -77,7 +84,7 @@ CaptureReport CaptureSchedule::finish_frame(const Timing& timing, const DeviceBl
   const CaptureReport report{
       .tick = tick_,
       .sung_at = block.get_sample_time(get_input_index(position)) - block.latency.input,
-      .ready_at = block.callback_time,
+      .ready_at = get_send_time(block),
       .is_complete = !overlaps_frame(latency_gap_) &&
                      std::ranges::none_of(get_output_map().get_recent_gaps(), overlaps_frame)};
   ++tick_;

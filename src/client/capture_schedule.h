@@ -28,6 +28,8 @@ class CaptureSchedule {
   [[nodiscard]] double get_frame_position() const;
   /// The last input sample that the frame of get_tick() depends on.
   [[nodiscard]] double get_ready_index() const;
+  /// When to send the frame of get_tick(), which `block` completes.
+  [[nodiscard]] Time get_send_time(const DeviceBlock& block) const;
 
   /// Describes the frame of get_tick(), which `block` completed, except for its stamp and payload.
   /// Updates the lead and drift in `audio_report`, and moves to the next frame.

@@ -13,7 +13,7 @@ struct CaptureReport {
   ByteSpan payload;
   /// When the first sample was sung: before the device's input latency.
   Time sung_at;
-  /// When the sound card delivered the last sample, and so when sending was planned.
+  /// When sending was planned: within a block of the callback that delivered the last sample.
   Time ready_at;
   /// False if part of the frame is silence because the song clock jumped over it.
   bool is_complete = true;

@@ -20,14 +20,25 @@ class AudioMember final : public ClockedMember {
 
   session::Session& get_session() override { return client_.get_session(); }
 
+  void schedule_block(int64_t sample_index) {
+    const client::DeviceBlock block = get_sound_card().get_block(sample_index);
+    schedule_at(block.callback_time, [this, block] { process_block(block); });
+  }
+
  private:
-  void process_block(const client::DeviceBlock& block) override {
+  void submit_captured_frames(Time time) {
+    if (const auto next_time = audio_path_.exchange_with(client_, time)) {
+      schedule_at(*next_time, [this, next_time] { submit_captured_frames(*next_time); });
+    }
+  }
+
+  void process_block(const client::DeviceBlock& block) {
     sing_block();
     audio_path_.process_block(block.callback_time, block.latency, microphone_, speaker_,
                               positions_);
     performer_.hear_block(positions_, speaker_,
                           block.callback_time + get_sound_card().get_true_output_latency());
-    audio_path_.exchange_with(client_);
+    submit_captured_frames(block.callback_time);
     positions_in_flight_.insert(positions_in_flight_.end(), positions_.begin(), positions_.end());
     schedule_block(block.index + block.sample_count);
   }

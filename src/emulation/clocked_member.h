@@ -14,18 +14,14 @@ class ClockedMember : public VirtualMember, public std::enable_shared_from_this<
     sound_card_.change_latency(latency, scheduler_.now() + report_delay);
   }
 
-  /// Calls process_block() when the block that contains `sample_index` is due.
-  void schedule_block(int64_t sample_index) {
-    scheduler_.schedule_at(sound_card_.get_block(sample_index).callback_time,
-                           [weak_self = weak_from_this(), sample_index] {
-                             if (const auto self = weak_self.lock()) {
-                               self->process_block(self->sound_card_.get_block(sample_index));
-                             }
-                           });
-  }
-
  protected:
-  virtual void process_block(const client::DeviceBlock& block) = 0;
+  /// Runs `callback` at `time`, unless the member has been destroyed.
+  template <typename Callback>
+  void schedule_at(Time time, Callback callback) {
+    scheduler_.schedule_at(time, [weak_self = weak_from_this(), callback] {
+      if (const auto self = weak_self.lock()) callback();
+    });
+  }
   [[nodiscard]] const SoundCard& get_sound_card() const { return sound_card_; }
 
  private:

@@ -30,8 +30,19 @@ class PreencodedMember final : public ClockedMember {
 
   session::Session& get_session() override { return client_.get_session(); }
 
+  /// Wakes when the next frame is to be sent, or else about one frame after `previous_index`.
+  void schedule_block(int64_t previous_index) {
+    const int64_t period = get_sound_card().get_block(previous_index).sample_count;
+    const int64_t ready_index = capture_ ? static_cast<int64_t>(capture_->get_ready_index()) : 0;
+    const bool has_frame = capture_ && ready_index < previous_index + 2 * kFrameSamples + period;
+    const client::DeviceBlock block = get_sound_card().get_block(
+        has_frame ? ready_index : previous_index + std::max<int64_t>(kFrameSamples, period));
+    schedule_at(has_frame ? capture_->get_send_time(block) : block.callback_time,
+                [this, block] { process_block(block); });
+  }
+
  private:
-  void process_block(const client::DeviceBlock& block) override {
+  void process_block(const client::DeviceBlock& block) {
     const client::Timing& timing = client_.get_timing();
     if (timing.has_ended) return;
     play_due_periods(timing, block);
@@ -39,12 +50,10 @@ class PreencodedMember final : public ClockedMember {
     audio_report_.concealed_frame_count = playout_.get_concealed_count();
     if (timing.is_running && timing.is_singer) {
       capture_due_frames(timing, block);
-      schedule_block(std::min(static_cast<int64_t>(capture_->get_ready_index()),
-                              block.index + 2 * kFrameSamples + block.sample_count));
     } else {
       get_session().set_audio_report(audio_report_);
-      schedule_block(block.index + std::max(kFrameSamples, block.sample_count));
     }
+    schedule_block(block.index);
   }
 
   /// Decides each period after the fact, as of the block in which a real device would need it.

@@ -64,6 +64,18 @@ TEST_F(LagTest, RecoversWithinTwentySecondsOfABadSpell) {
   }
 }
 
+TEST_F(LagTest, LinksWithoutJitterLeaveEnoughMargin) {
+  for (const double skew_ppm : {-100, -50, 30, 100}) {
+    add_member({.link = {.delay_ms = 10}, .sound_card = {.skew_ppm = skew_ppm}});
+  }
+  start_song();
+  for (size_t index = 0; index < members.size(); ++index) {
+    EXPECT_LT(
+        measure_pair(members[index], members[(index + 1) % members.size()], 100s).concealed_percent,
+        0.05);
+  }
+}
+
 TEST_F(LagTest, WithLeadAPairPaysOnlyForItsOwnLinks) {
   start_trio({.link = {.delay_ms = 90}});
   EXPECT_LT(measure_pair(members[0], members[1], 30s).p99_lag_ms, 70);
