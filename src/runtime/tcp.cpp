@@ -67,12 +67,11 @@ class TcpStream final : public Stream {
 
   Future<Status> write_all(std::string bytes) override {
     write_buffer_ = std::move(bytes);
-    const Completion completion = make_completion();
-    if (tls_) {
-      asio::async_write(*tls_, asio::buffer(write_buffer_), completion);
-    } else {
-      asio::async_write(socket_, asio::buffer(write_buffer_), completion);
+    if (tls_ && !encrypt_write_buffer()) {
+      return make_ready_future(Status(Error{ErrorCode::kUnknownOutcome, "the TLS session failed"}));
     }
+    const Completion completion = make_completion();
+    asio::async_write(socket_, asio::buffer(write_buffer_), completion);
     return completion.promise.get_future();
   }
 
@@ -102,6 +101,24 @@ class TcpStream final : public Stream {
     std::shared_ptr<TcpStream> stream;
     Promise<Status> promise;
   };
+
+  /// Asio would send each 16 kB record with a system call of its own.
+  bool encrypt_write_buffer() {
+    SSL* session = tls_->native_handle();
+    if (SSL_get_wbio(session) == SSL_get_rbio(session))
+      SSL_set0_wbio(session, BIO_new(BIO_s_mem()));
+    const std::string plaintext = std::exchange(write_buffer_, {});
+    write_buffer_.reserve(plaintext.size() + plaintext.size() / 64);
+    for (size_t offset = 0; offset < plaintext.size(); offset += kReadBufferBytes) {
+      const int size = std::min(kReadBufferBytes, plaintext.size() - offset);
+      if (SSL_write(session, &plaintext[offset], size) != size) return false;
+      char* record = nullptr;
+      const auto record_size = BIO_get_mem_data(SSL_get_wbio(session), &record);
+      write_buffer_.append(record, record_size);
+      BIO_reset(SSL_get_wbio(session));
+    }
+    return true;
+  }
 
   Completion make_completion() { return {std::static_pointer_cast<TcpStream>(shared_from_this())}; }
 
