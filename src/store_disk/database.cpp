@@ -75,12 +75,12 @@ class Database::Transaction final : public DiskTransaction {
 
   std::optional<std::string> read_blob(std::string_view key) override {
     while (true) {
-      const uint64_t erasure_count = database_.erasure_count_;
-      const std::optional<Extent> extent = parse_extent(read_record(key).value_or(""));
+      const std::optional<Extent> extent = find_extent(key);
       if (!extent) return std::nullopt;
       auto bytes = has_blobs_ ? database_.log_.find_unsynced_blob(*extent) : std::nullopt;
       if (!bytes) record_status(log_reader_.read_extent(*extent, bytes));
-      if (erasure_count == database_.erasure_count_) return bytes;
+      if (erasure_count_ == database_.erasure_count_) return bytes;
+      cursor_.reset();
     }
   }
 
@@ -140,6 +140,18 @@ class Database::Transaction final : public DiskTransaction {
     return cache_ != nullptr && key.size() == kTakePrefixBytes;
   }
 
+  /// Read jobs read a take's chunks in key order, so stepping a cursor beats a search for each.
+  std::optional<Extent> find_extent(std::string_view key) {
+    if (!cursor_) erasure_count_ = database_.erasure_count_;
+    if (cache_ != nullptr) return parse_extent(read_value(key).value_or(""));
+    if (!cursor_) cursor_.reset(index_.NewIterator({}));
+    const auto is_at_key = [&] { return cursor_->Valid() && cursor_->key() == key; };
+    if (cursor_->Valid()) cursor_->Next();
+    if (!is_at_key()) cursor_->Seek(key);
+    record_status(cursor_->status());
+    return is_at_key() ? parse_extent(cursor_->value().ToStringView()) : std::nullopt;
+  }
+
   std::optional<std::string> read_value(std::string_view key) {
     std::string value;
     const rocksdb::Status status = batch_.GetFromBatchAndDB(&index_, {}, key, &value);
@@ -157,6 +169,9 @@ class Database::Transaction final : public DiskTransaction {
   RecordCache* cache_;
   SegmentLog::Reader log_reader_;
   rocksdb::WriteBatchWithIndex batch_{rocksdb::BytewiseComparator(), 0, true};
+  std::unique_ptr<rocksdb::Iterator> cursor_;
+  /// Database::erasure_count_ before the last extent was looked up.
+  uint64_t erasure_count_ = 0;
   bool has_blobs_ = false;
   rocksdb::Status status_;
 };
