@@ -20,10 +20,7 @@ struct FlagAdder {
     command.add_option_function<std::string>(name, assign, help)->type_name("PATH");
   }
   void operator()(std::vector<std::string>* variable) const {
-    command.add_option(name, *variable, help)
-        ->delimiter(',')
-        ->allow_extra_args(false)
-        ->capture_default_str();
+    command.add_option(name, *variable, help)->delimiter(',')->capture_default_str();
   }
   void operator()(auto* variable) const {
     command.add_option(name, *variable, help)->capture_default_str();
@@ -64,8 +61,7 @@ void register_node_command(CLI::App& app, Context& context, config::Role role) {
   const auto file = std::make_shared<std::string>();
   const auto flag_values = std::make_shared<NodeConfig>(role);
   command
-      .add_option("file,--config", *file,
-                  "TOML file of these flags, with _ for -. Flags override it")
+      .add_option("--config", *file, "TOML file of these flags, with _ for -. Flags override it")
       ->type_name("FILE");
   add_setting_flags(command, config::bind_node_settings(*flag_values));
   context.set_action(command,
