@@ -33,7 +33,8 @@ Detached RoomChurn::add_room() {
 
 Future<bool> RoomChurn::open_room(Room& room) {
   Random& random = cluster_.random;
-  room.commands_per_second = speedup_ * (random.draw_index(50) == 0 ? 30 : 0.5) / 60;
+  // A speedup makes busy rooms more common, not busier, which would pass a room's rate limit.
+  room.commands_per_second = (random.draw_fraction() < 0.02 * speedup_ ? 30 : 0.5 * speedup_) / 60;
   api::NewRoom new_room;
   new_room.set_seat_count(2 + std::discrete_distribution({30, 24, 18, 11, 8, 4, 5})(random));
   const auto created =

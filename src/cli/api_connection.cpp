@@ -31,6 +31,9 @@ void set_api_action(CLI::App& command, Context& context,
   context.set_action(command, [&context, action = std::move(action)]() -> Status {
     const Result<config::ClientConfig> config = context.load_client_config();
     if (!config) return config.error();
+    if (config->api_key.empty()) {
+      return Error{ErrorCode::kInvalidArgument, "client.toml has no api_key"};
+    }
     runtime::EventLoop loop;
     const auto http_client = runtime::create_http_client(loop, config->ca_file);
     if (!http_client) return http_client.error();

@@ -43,8 +43,12 @@ Detached MemberSelector::probe_member(size_t index) {
   const std::shared_ptr<Probe> probe = probe_;
 
   const bool is_first = !std::exchange(probe->has_started, true);
+  const Time silence_start = scheduler_.now() - kProbeInterval;
   const Status status = co_await send_probe_(index, kProbeTimeout);
   if (probe != probe_) co_return;
+  // A member that still answers calls is only slow. Leaving it would abort writes and restart
+  // watches, and so add to the load that made it slow.
+  if (last_answer_time_ > silence_start && (index != member_index_ || !status)) co_return;
   if (status) {
     // If a later probe overtakes the first, that one and what preceded it were lost.
     if (is_first) probe->last_lost_operation_id = 0;

@@ -56,7 +56,13 @@ class MemberSelector {
     operation.then([this, promise, operation_id](Result<T> result) {
       const bool has_failed =
           result.has_error(ErrorCode::kUnknownOutcome) || result.has_error(ErrorCode::kUnavailable);
-      if (abort_functions_.erase(operation_id) != 0 && has_failed) probe_members();
+      if (abort_functions_.erase(operation_id) != 0) {
+        if (has_failed) {
+          probe_members();
+        } else {
+          last_answer_time_ = scheduler_.now();
+        }
+      }
       promise.resolve(std::move(result));
     });
     return promise.get_future();
@@ -87,6 +93,7 @@ class MemberSelector {
   /// Each function fails one operation that waits for the current member.
   std::map<uint64_t, std::function<void()>> abort_functions_;
   uint64_t operation_count_ = 0;
+  Time last_answer_time_ = Time::min();
   /// By Idempotency. etcd silently drops a request when its leader changes, so the timeout is short
   /// unless requests have lately been slow.
   std::array<Duration, 2> attempt_timeouts_{kMinAttemptTimeout, kMinAttemptTimeout};
