@@ -8,6 +8,8 @@
 namespace cuckoo::coordinator {
 namespace {
 constexpr size_t kMaxQueuedTasksPerWorker = 64;
+/// They inherit the worker's low priority.
+constexpr unsigned kThreadsPerTask = 4;
 }  // namespace
 
 /// Passes frames from the event loop to blocked workers.
@@ -48,7 +50,7 @@ exporting::Take RenderQueue::make_take(const pb::TakeDescription& description) {
     lock.unlock();
     return api::extract_packets<exporting::StoredPacket>(std::move(**reply));
   };
-  return {description, read_frames};
+  return {description, read_frames, kThreadsPerTask};
 }
 
 Status RenderQueue::check_capacity() const {

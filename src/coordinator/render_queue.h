@@ -6,7 +6,7 @@
 
 namespace cuckoo::coordinator {
 
-/// Connects the event loop to the blocking renderer on the worker threads. Each worker waits for
+/// Connects the event loop to the blocking renderer on the worker threads. Each thread waits for
 /// one store read at a time, so downloads cannot load the stores beyond the workers' pace.
 class RenderQueue {
  public:

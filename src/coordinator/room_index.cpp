@@ -33,7 +33,7 @@ RoomIndex::RoomIndex(Environment environment, EventFeed& feed)
     : scheduler_(environment.scheduler),
       feed_(feed),
       mirror_(environment, metadata::kRoomPrefix,
-              [this](const auto& changes) { apply_changes(changes); }) {}
+              [this](const auto& changes) { apply_changes(changes); }, metadata::PrefixMirror::Resumption::kReplay) {}
 
 RoomIndex::Entry* RoomIndex::find_room(RoomId room_id) {
   const auto entry = rooms_.find(room_id);

@@ -5,12 +5,12 @@
 namespace cuckoo::metadata {
 
 PrefixMirror::PrefixMirror(Environment environment, std::string prefix,
-                           KeyValueStore::WatchHandler handler)
+                           KeyValueStore::WatchHandler handler, Resumption resumption)
     : environment_(environment), prefix_(std::move(prefix)), handler_(std::move(handler)) {
-  follow_prefix();
+  follow_prefix(resumption);
 }
 
-Detached PrefixMirror::follow_prefix() {
+Detached PrefixMirror::follow_prefix(Resumption resumption) {
   const KeyValueStore::WatchHandler watch_handler = [this](const std::vector<WatchEvent>& events) {
     if (!events.empty()) apply_events(events, events.back().entry.revision);
   };
@@ -23,7 +23,7 @@ Detached PrefixMirror::follow_prefix() {
     if (history_id && !needs_listing) {
       const Error error =
           co_await environment_.key_value_store.watch(prefix_, revision_, watch_handler);
-      needs_listing = error.code == ErrorCode::kNotFound;
+      needs_listing = resumption == Resumption::kList || error.code == ErrorCode::kNotFound;
     }
     // Jittered, because the loss of an etcd member breaks many nodes' watches at once.
     co_await environment_.scheduler.sleep_for(

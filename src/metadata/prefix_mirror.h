@@ -12,10 +12,14 @@ namespace cuckoo::metadata {
 /// runs.
 class PrefixMirror {
  public:
+  /// What follows a broken watch. To replay changes, etcd scans the history of all keys while
+  /// writes wait, so replaying suits only a prefix that changes often.
+  enum class Resumption { kList, kReplay };
+
   /// Starts at once. Each call of `handler` takes the keys from one consistent state to a later
   /// one. The first call, made even if it has no event, carries the initial listing. After a
   /// compaction, one call carries the net difference, so changes can be skipped.
-  PrefixMirror(Environment environment, std::string prefix, KeyValueStore::WatchHandler handler);
+  PrefixMirror(Environment environment, std::string prefix, KeyValueStore::WatchHandler handler, Resumption resumption = Resumption::kList);
   PrefixMirror(const PrefixMirror&) = delete;
 
   /// True once the handler's first call has returned.
@@ -26,7 +30,7 @@ class PrefixMirror {
   [[nodiscard]] Revision get_listed_revision() const { return listed_revision_; }
 
  private:
-  Detached follow_prefix();
+  Detached follow_prefix(Resumption resumption);
   Future<Result<std::string>> read_history_id();
   Future<Status> list_prefix(std::string history_id);
   void apply_events(const std::vector<WatchEvent>& events, Revision revision);
