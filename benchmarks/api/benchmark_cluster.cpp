@@ -24,6 +24,8 @@ BenchmarkCluster::BenchmarkCluster(const std::filesystem::path& data_directory, 
   }
   get_or_throw(processes.start_nodes());
   get_or_throw(processes.wait_until_ready());
+  get_or_throw(
+      config::save_client_config(data_directory / "client.toml", processes.get_client_config()));
   http_client = get_or_throw(runtime::create_http_client(loop));
   const config::NodeConfig config = processes.get_etcd().create_node_config();
   etcd_client = std::make_unique<etcd::Client>(loop, runtime::create_tcp_connector(loop),

@@ -9,7 +9,7 @@
 namespace cuckoo::benchmarks {
 namespace {
 
-constexpr size_t kMixerCount = 12;
+constexpr size_t kMixerCount = 24;
 constexpr int kRampRoomsPerSecond = 250;
 constexpr Duration kReportInterval = 30s;
 
@@ -62,14 +62,14 @@ Detached poll_console_routes(BenchmarkCluster& cluster, LatencyTable& latencies)
   const http::Request list_request{.target = "/v1/rooms?primary=mixer-0"};
   for (;;) {
     co_await cluster.loop.sleep_for(1s);
-    co_await latencies.time_call("status", client.get_status());
+    std::ignore = co_await latencies.time_call("status", client.get_status());
     const auto page =
         co_await latencies.time_call("list 100 rooms", pool.call_api<api::RoomPage>(list_request));
     if (!page) continue;
     // A stopped room could close before it is read.
     const auto room = std::ranges::find(page->rooms(), pb::PLAYBACK_PLAYING, &api::Room::playback);
     if (room != page->rooms().end())
-      co_await latencies.time_call("show room", client.get_room(room->room_id()));
+      std::ignore = co_await latencies.time_call("show room", client.get_room(room->room_id()));
   }
 }
 

@@ -27,7 +27,8 @@ Detached RoomChurn::add_room() {
     if (room.room_id == 0) continue;
     pb::Command command;
     command.set_kind(pb::COMMAND_CLOSE);
-    co_await latencies_.time_call("command", room.backend.send_command(room.room_id, command));
+    std::ignore =
+        co_await latencies_.time_call("command", room.backend.send_command(room.room_id, command));
   }
 }
 

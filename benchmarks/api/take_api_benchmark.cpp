@@ -93,10 +93,7 @@ class TakeRecorder {
 class TakeApiBenchmark {
  public:
   explicit TakeApiBenchmark(const std::filesystem::path& directory)
-      : directory_(directory), cluster_(directory, 3, 6000) {
-    get_or_throw(config::save_client_config(directory / "client.toml",
-                                            cluster_.processes.get_client_config()));
-  }
+      : directory_(directory), cluster_(directory, 3, 6000) {}
 
   size_t time_room_commands() {
     for (int repeat = 0; repeat < kRepeatCount; ++repeat) {

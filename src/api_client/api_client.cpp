@@ -49,7 +49,7 @@ Future<Result<api::Node>> ApiClient::drain_node(const std::string& node_id) {
 Future<Result<api::Room>> ApiClient::create_room(const api::NewRoom& room) {
   http::Request request = make_post_request("/v1/rooms", room);
   request.headers["idempotency-key"] = fmt::format("{:016x}", random_());
-  return pool_.call_api<api::Room>(std::move(request));
+  return pool_.call_api<api::Room>(std::move(request), {.waits_for_busy_coordinator = true});
 }
 
 Future<Result<api::Room>> ApiClient::get_room(RoomId room_id) {

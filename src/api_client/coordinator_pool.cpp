@@ -10,6 +10,8 @@ struct CoordinatorPool::State {
   std::vector<std::string> origins;
   std::string authorization;
   size_t preferred_index = 0;
+  /// By origin, of the calls with waits_for_busy_coordinator.
+  std::vector<Time> last_success_times = std::vector(origins.size(), Time::min());
 };
 
 /// One request, sent to each coordinator at most once.
@@ -36,11 +38,10 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
     ++started_count_;
     ++pending_count_;
     pool_->scheduler.schedule_after(
-        policy_.hedge_delay, [weak_call = weak_from_this(), started_count = started_count_] {
+        policy_.hedge_delay,
+        [weak_call = weak_from_this(), origin_index, started_count = started_count_] {
           const auto call = weak_call.lock();
-          if (call && !call->is_answered_ && call->started_count_ == started_count) {
-            call->start_attempt();
-          }
+          if (call && call->started_count_ == started_count) call->hedge_attempt(origin_index);
         });
     pool_->http_client.send_request(pool_->origins[origin_index], request_, timeout)
         .then([call = shared_from_this(), origin_index](Result<http::Response> response) {
@@ -49,9 +50,19 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
     return true;
   }
 
+  void hedge_attempt(size_t origin_index) {
+    const bool is_busy =
+        policy_.waits_for_busy_coordinator &&
+        pool_->last_success_times[origin_index] > pool_->scheduler.now() - policy_.hedge_delay / 2;
+    if (!is_answered_ && !is_busy) start_attempt();
+  }
+
   void finish_attempt(size_t origin_index, Result<http::Response> response) {
     --pending_count_;
     if (response && response->status / 100 == 2) {
+      if (policy_.waits_for_busy_coordinator) {
+        pool_->last_success_times[origin_index] = pool_->scheduler.now();
+      }
       mark_answered(origin_index);
       return promise_.resolve(std::move(response));
     }

@@ -7,13 +7,17 @@ class AdmissionTest : public ClusterTest {
  protected:
   /// Sends all requests at once, through all coordinators. Returns the admitted seats.
   uint32_t offer_rooms(uint32_t offered_seat_count) {
+    std::vector<api_client::ApiClient> backends;
+    // The counter starts each backend at a different coordinator.
+    while (backends.size() < origins.size()) {
+      backends.emplace_back(app, counter_, *this, origins, kTestApiKey);
+    }
     std::vector<Future<Result<api::Room>>> replies;
     for (uint32_t seat_count = 0; seat_count < offered_seat_count;) {
       api::NewRoom room;
       room.set_seat_count(2 + world.get_random().draw_index(7));
       seat_count += room.seat_count();
-      replies.push_back(api_client::ApiClient(app, world.get_random(), *this, origins, kTestApiKey)
-                            .create_room(room));
+      replies.push_back(backends[replies.size() % backends.size()].create_room(room));
     }
     world.run_for(1s);
     uint32_t admitted_seat_count = 0;
@@ -26,6 +30,13 @@ class AdmissionTest : public ClusterTest {
   }
 
   static http::Headers make_key_header() { return {{"idempotency-key", "party-1"}}; }
+
+ private:
+  struct Counter final : Random {
+    uint64_t operator()() override { return value++; }
+    uint64_t value = 0;
+  };
+  Counter counter_;
 };
 
 TEST_F(AdmissionTest, BurstOfTwiceTheCapacityFillsTheCluster) {
@@ -73,6 +84,14 @@ TEST_F(AdmissionTest, RefusesWithinASecondWithoutEtcd) {
   EXPECT_EQ(offer_rooms(40), 0);
 }
 
+TEST_F(AdmissionTest, SlowEtcdShedsRequestsBeforeTheyWrite) {
+  start_mixers(std::vector<uint32_t>(30, 2000));
+  simulation.etcd.set_commit_delay(100ms);
+  const uint32_t admitted_seat_count = offer_rooms(20'000);
+  EXPECT_THAT(admitted_seat_count, testing::AllOf(testing::Gt(1500), testing::Lt(4000)));
+  EXPECT_EQ(count_reserved_seats(), admitted_seat_count);
+}
+
 TEST_F(AdmissionTest, RoomAdmittedAfterTheRefusalIsClosed) {
   start_mixers({80});
   mixers["mixer-0"]->node.process.pause();
@@ -80,6 +99,18 @@ TEST_F(AdmissionTest, RoomAdmittedAfterTheRefusalIsClosed) {
   mixers["mixer-0"]->node.process.resume();
   world.run_for(1s);
   EXPECT_EQ(mixers["mixer-0"]->received_commands.size(), 1);
+  EXPECT_EQ(count_reserved_seats(), 0);
+}
+
+TEST_F(AdmissionTest, RoomAdmittedAfterItsOfferTimedOutIsClosed) {
+  start_mixers({80});
+  mixers["mixer-0"]->node.process.pause();
+  EXPECT_EQ(call_api("POST", "/v1/rooms").status, 503);
+  world.run_for(6s);
+  mixers["mixer-0"]->node.process.resume();
+  world.run_for(1s);
+  EXPECT_EQ(count_reserved_seats(), 8);
+  world.run_for(4s);
   EXPECT_EQ(count_reserved_seats(), 0);
 }
 

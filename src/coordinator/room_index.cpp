@@ -32,8 +32,10 @@ Future<Result<VersionedRecord>> read_room_record(metadata::KeyValueStore& store,
 RoomIndex::RoomIndex(Environment environment, EventFeed& feed)
     : scheduler_(environment.scheduler),
       feed_(feed),
-      mirror_(environment, metadata::kRoomPrefix,
-              [this](const auto& changes) { apply_changes(changes); }, metadata::PrefixMirror::Resumption::kReplay) {}
+      mirror_(
+          environment, metadata::kRoomPrefix,
+          [this](const auto& changes) { apply_changes(changes); },
+          metadata::PrefixMirror::Resumption::kReplay) {}
 
 RoomIndex::Entry* RoomIndex::find_room(RoomId room_id) {
   const auto entry = rooms_.find(room_id);

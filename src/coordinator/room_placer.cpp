@@ -131,6 +131,8 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
         state.has_error(ErrorCode::kInvalidArgument)) {
       return finish_search(std::move(state));
     }
+    if (is_new_ && state.has_error(ErrorCode::kUnknownOutcome))
+      discard_if_refused(shared_from_this());
     mixer.refused_seat_count = std::min(mixer.refused_seat_count, seat_count_);
     if (error_.code != ErrorCode::kNoCapacity) {
       error_ = {state.has_error(ErrorCode::kNoCapacity) ? ErrorCode::kNoCapacity
@@ -139,6 +141,15 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
                             mixer.node.id(), state.error().message)};
     }
     offer_room();
+  }
+
+  /// Follows an offer whose outcome is unknown: it can still create the room.
+  static Detached discard_if_refused(std::shared_ptr<Search> search) {
+    co_await search->environment_.scheduler.sleep_for(kOfferTimeout);
+    if (!search->is_refused_) co_return;
+    const auto room =
+        co_await read_room_record(search->environment_.key_value_store, search->room_id_);
+    if (room) search->placer_.discard_room(room->record.state());
   }
 
   void finish_search(Result<pb::RoomState> state) {

@@ -62,9 +62,12 @@ TEST_F(RoomRouterTest, RejectionIsUnknownWhileAFrozenPrimaryHoldsAnAttempt) {
   EXPECT_EQ(world.wait_for(reply).error().code, ErrorCode::kUnknownOutcome);
 }
 
-TEST_F(RoomRouterTest, SlowCommitGetsOneAttemptPerCoordinator) {
-  simulation.etcd.set_commit_delay(1500ms);
-  EXPECT_EQ(world.wait_for(send_pause())->sequence(), 1);
+TEST_F(RoomRouterTest, SlowPrimaryGetsOneAttemptPerCoordinator) {
+  get_primary().node.process.pause();
+  const auto reply = send_pause();
+  world.run_for(1500ms);
+  get_primary().node.process.resume();
+  EXPECT_EQ(world.wait_for(reply)->sequence(), 1);
   EXPECT_EQ(get_primary().received_commands.size(), origins.size());
 }
 

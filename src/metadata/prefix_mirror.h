@@ -19,7 +19,8 @@ class PrefixMirror {
   /// Starts at once. Each call of `handler` takes the keys from one consistent state to a later
   /// one. The first call, made even if it has no event, carries the initial listing. After a
   /// compaction, one call carries the net difference, so changes can be skipped.
-  PrefixMirror(Environment environment, std::string prefix, KeyValueStore::WatchHandler handler, Resumption resumption = Resumption::kList);
+  PrefixMirror(Environment environment, std::string prefix, KeyValueStore::WatchHandler handler,
+               Resumption resumption = Resumption::kList);
   PrefixMirror(const PrefixMirror&) = delete;
 
   /// True once the handler's first call has returned.
