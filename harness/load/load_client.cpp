@@ -139,18 +139,18 @@ void LoadClient::on_frame_played(const client::PlayoutReport& report) {
                             .is_concealed = report.is_concealed});
 }
 
-void LoadClient::on_clock_sample(const session::ClockSample& sample) {
-  datagram_room_time_ = sample.room_time;
-}
+void LoadClient::on_clock_sample(const session::ClockSample& sample) { clock_sample_ = sample; }
 
 void LoadClient::on_mix_frame(const session::MixFrame& frame) {
   const Transit& transit = network_.get_link().get_current_transit();
   const Duration departure_time = room_.run.to_run_time(transit.entry_time);
   recorder_.record_mix(frame, departure_time, get_link_fate(transit));
   unrecorded_mix_.reset();
-  if (!datagram_room_time_) return;
-  recorder_.record_clock_sample(static_cast<uint32_t>(frame.epoch), *datagram_room_time_,
-                                departure_time);
+  if (!clock_sample_) return;
+  const auto mixer_id = static_cast<uint32_t>(frame.epoch);
+  recorder_.record_clock_sample(mixer_id, clock_sample_->room_time, departure_time);
+  recorder_.record_round_trip(mixer_id, to_run_time(clock_sample_->request_sent),
+                              clock_sample_->hold_time, departure_time);
 }
 
 void LoadClient::record_dropped_mix(Time departure_time, ByteSpan datagram) {
@@ -197,7 +197,7 @@ void LoadClient::on_datagram_received(const SocketAddress& source, ByteSpan data
     return;
   }
   session::Session& session = member_->get_session();
-  datagram_room_time_.reset();
+  clock_sample_.reset();
   // The session ignores a datagram that was held past its replay window, but the mixer did send it.
   if (transit.outcome.is_held && !transit.is_duplicate)
     unrecorded_mix_ = session.peek_mix_frame(datagram);

@@ -98,8 +98,8 @@ class LoadClient final : private client::ClientObserver, private ClientNetwork::
   ClientNetwork network_;
   std::unique_ptr<MarkedPerformer> performer_;
   std::vector<PendingUplink> pending_uplinks_;
-  /// The room clock's reading in the datagram being received.
-  std::optional<RoomTime> datagram_room_time_;
+  /// From the datagram being received.
+  std::optional<session::ClockSample> clock_sample_;
   /// The mix frame of a held datagram, until the session has passed it on.
   std::optional<session::MixFrame> unrecorded_mix_;
   Time resume_time_;

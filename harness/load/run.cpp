@@ -116,17 +116,19 @@ class Run {
     const Time deadline = scheduler_.now() + kReadyTimeout;
     const std::vector<std::string>& origins = access_.coordinator_addresses;
     uint32_t seat_capacity = 0;
+    std::string last_obstacle = "its advertised capacity keeps changing";
     for (size_t poll_count = 0, stable_count = 0;; ++poll_count) {
-      auto status =
-          wait_for(create_api_client({origins[poll_count % origins.size()]}).get_status());
+      const std::string& origin = origins[poll_count % origins.size()];
+      auto status = wait_for(create_api_client({origin}).get_status());
       const std::string obstacle = find_obstacle(status, workload_.cluster.mixers);
+      if (!obstacle.empty()) last_obstacle = fmt::format("{}: {}", origin, obstacle);
       const bool is_stable =
           obstacle.empty() &&
           std::exchange(seat_capacity, status->seat_capacity()) == status->seat_capacity();
       stable_count = is_stable ? stable_count + 1 : 0;
       if (stable_count >= std::max<size_t>(kStablePollCount, origins.size())) return status;
       if (scheduler_.now() > deadline) {
-        return Error{ErrorCode::kUnavailable, "the cluster did not become ready: " + obstacle};
+        return Error{ErrorCode::kUnavailable, "the cluster did not become ready: " + last_obstacle};
       }
       wait_for(scheduler_.sleep_for(kReadyPollInterval));
     }

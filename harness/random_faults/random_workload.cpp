@@ -38,7 +38,6 @@ jitter_ms = 2
 [expect]
 max_concealed_percent = 100
 max_mix_lag_p99_ms = 1000
-refused_rooms = [0, 0]
 )";
 
 /// Draws one value per statement, because the order in which arguments are evaluated differs
@@ -54,6 +53,7 @@ class Generator {
     add_store_faults();
     add_coordinator_faults();
     for (size_t count = random_.draw_index(4); count > 0; --count) add_client_event();
+    if (draw_chance(0.3)) add_late_rooms();
   }
 
   [[nodiscard]] const std::string& get_text() const { return text_; }
@@ -116,6 +116,13 @@ class Generator {
                           "commands_per_minute = { pause = 6, seek = 30, join = 4, leave = 4 }"}));
     if (draw_chance(0.2)) add_line("listeners = 1");
     if (draw_chance(0.2)) add_line("duplicates_uplink = true");
+  }
+
+  /// Rooms that ask for admission during the faults.
+  void add_late_rooms() {
+    add_line(
+        "\n[[rooms]]\ncount = 12\nsingers = { 2 = 1 }\nlinks = { wired = 1 }\naudio_fraction = 0");
+    add_line("start_s = [4, 16]\nsong_s = [1, 2]");
   }
 
   /// Hits at most two mixers.

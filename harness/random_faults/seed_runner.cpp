@@ -13,6 +13,15 @@ using checker::Summary;
 
 constexpr std::array kPooledChecks{Check::kSurvivors, Check::kStoreIsolation};
 
+bool has_very_slow_commits(const workload::Workload& workload) {
+  constexpr double kMaxJudgedCommitDelayMs = 650;
+  return std::ranges::any_of(workload.faults, [](const workload::Fault& fault) {
+    return fault.action == workload::FaultAction::kSlowDisk &&
+           fault.get_target_kind() == "coordinator" &&
+           fault.fsync_delay_ms > kMaxJudgedCommitDelayMs;
+  });
+}
+
 std::string describe_failure(const Summary& summary, Check check) {
   const checker::CheckResult& result = summary.get_check(check);
   if (result.violation_count == 0) return "";
@@ -57,6 +66,9 @@ std::string SeedBatch::add_run(const Result<workload::Workload>& workload) {
     Summary contribution;
     const auto role_index = static_cast<uint32_t>(summary->run.faults.at(fault_index).role);
     contribution.faults[role_index].comparison = std::exchange(figures.comparison, {});
+    if (has_very_slow_commits(*workload)) {
+      std::swap(contribution.slow_etcd_command_latency, summary->slow_etcd_command_latency);
+    }
     const std::lock_guard lock(mutex_);
     checker::merge_summary(pool_, contribution);
   }
@@ -72,6 +84,11 @@ std::string SeedBatch::find_pooled_failures() {
   std::string failures;
   for (const Check check : kPooledChecks) failures += describe_failure(summary, check);
   return failures;
+}
+
+checker::Histogram SeedBatch::get_unjudged_command_latency() {
+  const std::lock_guard lock(mutex_);
+  return pool_.slow_etcd_command_latency;
 }
 
 }  // namespace cuckoo::random_faults

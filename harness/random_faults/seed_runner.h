@@ -13,11 +13,15 @@ std::string find_failures(const Result<workload::Workload>& workload);
 /// A batch of small runs. `survivors` and `store_isolation` compare shares to 0.2 points, which is
 /// one frame in a run of three rooms, so they pool the rooms of the whole batch. Every other check
 /// judges each run alone. Thread-safe.
+///
+/// A command can take three commits, so no system meets the 2 s limit on its latency if a fault
+/// delays each commit by more than 650 ms. Those latencies are reported instead of judged.
 class SeedBatch {
  public:
   /// As find_failures(), without the two pooled checks.
   std::string add_run(const Result<workload::Workload>& workload);
   std::string find_pooled_failures();
+  checker::Histogram get_unjudged_command_latency();
 
  private:
   load::VoiceLibrary voices_{0, 0};

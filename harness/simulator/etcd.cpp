@@ -189,20 +189,23 @@ Future<Status> EtcdClient::renew_lease(metadata::LeaseId lease_id) {
 Future<Error> EtcdClient::watch(std::string prefix, metadata::Revision after_revision,
                                 WatchHandler handler) {
   Process& member = etcd_.get_member(selector_.get_member_index());
-  const auto watch = std::make_shared<Etcd::Watch>(Etcd::Watch{&process_,
-                                                               &member,
-                                                               std::move(prefix),
-                                                               after_revision,
-                                                               std::move(handler),
-                                                               {},
-                                                               process_.now()});
+  auto watch = std::make_shared<Etcd::Watch>(Etcd::Watch{&process_,
+                                                         &member,
+                                                         std::move(prefix),
+                                                         after_revision,
+                                                         std::move(handler),
+                                                         {},
+                                                         process_.now()});
   etcd_.network_.send_message(process_, member, [&etcd = etcd_, weak = std::weak_ptr(watch)] {
     etcd.watches_.push_back(weak);
     etcd.notify_watches();
   });
   monitor_watch(watch);
-  const Status end = co_await selector_.make_abortable(watch->end.get_future());
-  watch->end.resolve(end);
+  auto outcome = selector_.make_abortable(watch->end.get_future());
+  // Only the monitor's timer owns the watch, so killing the process destroys this coroutine.
+  const std::weak_ptr<Etcd::Watch> weak_watch = std::exchange(watch, nullptr);
+  const Status end = co_await outcome;
+  if (const auto aborted = weak_watch.lock()) aborted->end.resolve(end);
   co_return end.error();
 }
 

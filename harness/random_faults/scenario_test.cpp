@@ -1,0 +1,78 @@
+#include <gmock/gmock.h>
+
+#include "harness/history/codec.h"
+#include "harness/random_faults/random_workload.h"
+#include "harness/random_faults/seed_runner.h"
+#include "harness/simulated_testbed/simulate.h"
+#include "harness/workload/workload_file.h"
+
+namespace cuckoo::random_faults {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::vector<std::string> list_workloads(const fs::path& directory) {
+  std::vector<std::string> paths;
+  for (const auto& entry : fs::directory_iterator(directory)) paths.push_back(entry.path());
+  std::ranges::sort(paths);
+  return paths;
+}
+
+std::string get_test_name(const testing::TestParamInfo<std::string>& parameter) {
+  std::string name = fs::path(parameter.param).stem();
+  std::ranges::replace(name, '-', '_');
+  return name;
+}
+
+class FaultScenarioTest : public testing::TestWithParam<std::string> {};
+
+// The scenarios size their load by the cluster's capacity, so small mixers make them cheap.
+TEST_P(FaultScenarioTest, PassesOnSmallMixersWithoutAudio) {
+  auto workload = workload::load_workload(GetParam(), {"cluster.thread_seat_limit=40"});
+  for (workload::RoomGroup& group : workload->rooms) group.audio_fraction = 0;
+  if (workload->name == "etcd-commit-timeouts") {
+    // Commits of 2.5 s must cost nothing but command latency.
+    EXPECT_THAT(find_failures(workload),
+                testing::MatchesRegex("  command_order .1 violations[^\n]*slow etcd[^\n]*\n"));
+  } else {
+    EXPECT_EQ(find_failures(workload), "");
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Slow, FaultScenarioTest,
+                         testing::ValuesIn(list_workloads("workloads/faults")), get_test_name);
+
+class AudioScenarioTest : public testing::TestWithParam<std::string> {};
+
+TEST_P(AudioScenarioTest, PassesWithMarkersInOneRoom) {
+  EXPECT_EQ(find_failures(workload::load_workload(
+                GetParam(), {"cluster.thread_seat_limit=40", "rooms[0].audio_fraction=0.01"})),
+            "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Slow, AudioScenarioTest,
+                         testing::Values("workloads/demo.toml",
+                                         "workloads/faults/client-device-changes.toml"),
+                         get_test_name);
+
+class RegressionTest : public testing::TestWithParam<std::string> {};
+
+TEST_P(RegressionTest, Passes) {
+  EXPECT_EQ(SeedBatch().add_run(workload::load_workload(GetParam())), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RegressionTest,
+                         testing::ValuesIn(list_workloads("workloads/regressions")), get_test_name);
+
+TEST(SimulatedRunTest, SameSeedGivesTheSameHistory) {
+  const auto workload = workload::parse_workload(generate_workload(1));
+  const auto encode_run = [&] {
+    return history::encode_value(simulator::simulate_workload(*workload)->rooms);
+  };
+  const std::string first_run = encode_run();
+  EXPECT_GT(first_run.size(), 10'000);
+  EXPECT_TRUE(encode_run() == first_run);
+}
+
+}  // namespace
+}  // namespace cuckoo::random_faults

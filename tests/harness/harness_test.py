@@ -1,0 +1,103 @@
+"""Runs cuckoo-harness as users do. Real runs are judged only by checks that ignore timing."""
+
+import json
+import os
+import subprocess
+import tempfile
+import time
+import unittest
+import wave
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from local_cluster import start_cluster
+
+WORKLOAD = """
+name = "small"
+seed = 1
+duration_s = 6
+cluster = { thread_seat_limit = 30 }
+[links.home]
+delay_ms = 10
+[[rooms]]
+count = 2
+singers = { 2 = 1 }
+links = { home = 1 }
+audio_fraction = 0
+"""
+MIXER_KILL = "{at_s = 4, action = 'kill', target = 'mixer:busiest'}"
+
+
+class HarnessTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        (self.directory / "workload.toml").write_text(WORKLOAD)
+
+    def run_harness(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        result = subprocess.run([os.environ["CUCKOO_PROGRAM"] + "-harness", *arguments],
+                                cwd=self.directory, capture_output=True, text=True, timeout=180)
+        print(result.stdout, result.stderr)
+        return result
+
+    def run_workload(self, *options: str,
+                     output_directory: str = "output") -> subprocess.CompletedProcess[str]:
+        return self.run_harness("run", "workload.toml", "--output-dir", output_directory, *options)
+
+    def read_report(self) -> Any:
+        return json.loads((self.directory / "output/report.json").read_text())
+
+    def assert_takes_are_intact(self) -> None:
+        report = self.read_report()
+        self.assertEqual((report["mode"], report["rooms_admitted"]), ("real", 2))
+        for name in ("monotonic", "saved_durable", "exactly_once"):
+            self.assertGreater(report["checks"][name]["cases"], 100, name)
+            self.assertEqual(report["checks"][name]["violations"], 0, name)
+
+    def test_exit_status_is_the_same_when_checked_again(self) -> None:
+        unfired_fault = MIXER_KILL.replace("at_s = 4", "at_s = 0")
+        for override, status in (("seed=2", 0), ("expect.max_mix_lag_p99_ms=5", 1),
+                                 (f"faults=[{unfired_fault}]", 3)):
+            self.assertEqual(self.run_workload("--simulate", "--set", override).returncode, status)
+            self.assertEqual(self.run_harness("check", "output").returncode, status)
+
+    def test_bad_input_is_named(self) -> None:
+        for result, cause in ((self.run_workload("--set", "cluster.mixer=4"), "cluster.mixer "),
+                              (self.run_workload("--shard-index", "1"), "--shard-index"),
+                              (self.run_harness("check", "absent"), "absent")):
+            self.assertEqual(result.returncode, 2)
+            self.assertIn(cause, result.stderr)
+
+    def test_capacity_fills_the_cluster(self) -> None:
+        result = self.run_harness("capacity", "workload.toml", "--simulate", "--output-dir=output")
+        self.assertEqual(result.returncode, 0, result.stdout)
+        self.assertGreaterEqual(self.read_report()["peak_singers"], 0.9 * 60)
+
+    def test_real_run_survives_a_crash_and_leaves_a_take(self) -> None:
+        self.run_workload("--set", f"faults=[{MIXER_KILL}]", "--set", "playback_fraction=1")
+        self.assert_takes_are_intact()
+        self.assertGreater(self.read_report()["cpu_seconds"]["mixer"], 0)
+        with wave.open(str(self.directory / "output/take.wav")) as take:
+            self.assertGreater(take.getnframes(), 48_000)
+
+    def test_shards_merge_into_one_run(self) -> None:
+        with start_cluster() as cluster, ThreadPoolExecutor() as executor:
+            options = ("--config", str(cluster.directory / "client.toml"), "--shard-count", "2",
+                       "--start-at", str(time.time() + 8))
+            for index in "01":
+                executor.submit(self.run_workload, *options, "--shard-index", index,
+                                output_directory=index)
+        self.run_harness("check", "0", "1", "--output-dir", "output")
+        self.assert_takes_are_intact()
+        self.assertIn("only 1 of 2 shards", self.run_harness("check", "0").stdout)
+
+    def test_added_faults_are_judged(self) -> None:
+        self.run_workload("--simulate")
+        self.assertEqual(self.read_report()["checks"]["store_isolation"]["cases"], 0)
+        self.run_harness("add-faults", "output", "workload.toml", "--set",
+                         "faults=[{at_s = 5, action = 'slow_disk', target = 'store:all'}]")
+        self.assertGreater(self.read_report()["checks"]["store_isolation"]["cases"], 0)
+
+
+if __name__ == "__main__":
+    unittest.main(buffer=True)
