@@ -117,12 +117,14 @@ class LaneEncoder {
     // No band changes its time-frequency resolution, and there is no spreading.
     for (int band = 0; band < kBandCount; ++band)
       encoders_.write_flag(kZeroLanes, broadcast_int(band == 0 ? 4 : 5));
-    encoders_.write_symbol(0, kSpreadDistribution);
+    encoders_.write_symbol(kZeroLanes, kSpreadDistribution);
 
     AllocationParameters parameters;
-    write_boosts(parameters.boost_eighths);
-    encoders_.write_symbol(kDefaultTrim, kTrimDistribution);
-    parameters.trim = broadcast_int(kDefaultTrim);
+    // Sibilants need their bits in the high bands.
+    const LaneMask is_sibilant = measure_tilt() > 2;
+    write_boosts(~is_sibilant, parameters.boost_eighths);
+    parameters.trim = kDefaultTrim - (is_sibilant & 2);
+    encoders_.write_symbol(parameters.trim, kTrimDistribution);
     parameters.total_eighths =
         kEncodedFrameEighths - encoders_.get_positions().get_used_eighths() - 1;
     compute_allocation(parameters, KeepFlagWriter{encoders_}, allocation_);
@@ -156,9 +158,17 @@ class LaneEncoder {
     }
   }
 
+  /// The mean energy from 8 to 15.6 kHz minus that up to 600 Hz.
+  [[nodiscard]] FloatLanes measure_tilt() const {
+    FloatLanes sum{};
+    for (int band = 0; band < 3; ++band)
+      sum += spectra_.energies[17 + band] - spectra_.energies[band];
+    return sum / 3;
+  }
+
   /// Gives one boost step to the first few low bands within 6 dB of the loudest one. They hold most
   /// of the coding noise.
-  void write_boosts(PerBand<IntLanes>& boost_eighths) {
+  void write_boosts(LaneMask is_allowed, PerBand<IntLanes>& boost_eighths) {
     constexpr int kCandidateCount = 12;
     constexpr int kMaxBoostedBands = 4;
     PerBand<FloatLanes> levels;
@@ -170,8 +180,9 @@ class LaneEncoder {
     IntLanes boosted_count{};
     for (int band = 0; band < kBandCount; ++band) {
       const LaneMask is_boosted =
-          band < kCandidateCount ? (levels[band] > loudest - 1) & (boosted_count < kMaxBoostedBands)
-                                 : kZeroLanes;
+          band < kCandidateCount
+              ? is_allowed & (levels[band] > loudest - 1) & (boosted_count < kMaxBoostedBands)
+              : kZeroLanes;
       encoders_.write_flag(is_boosted, kInitialBoostLogProbability - boosted_count);
       encoders_.write_flag(kZeroLanes, broadcast_int(1), is_boosted);  // No second step.
       boost_eighths[band] = is_boosted & get_boost_step_eighths(band);

@@ -21,6 +21,15 @@ struct SymbolInterval {
   IntLanes width;
 };
 
+template <size_t kSize>
+HWY_INLINE SymbolInterval get_symbol_interval(IntLanes symbol,
+                                              const std::array<uint8_t, kSize>& cumulative) {
+  alignas(64) std::array<uint32_t, kMaxLanes> table{};
+  for (size_t i = 0; i < kSize; ++i) table[i] = cumulative[i];
+  const IntLanes low = look_up_entries(table, symbol);
+  return {low, look_up_entries(table, symbol + 1) - low};
+}
+
 /// The part of the range coders' state that is equal in the encoder and the decoder (RFC 6716,
 /// sections 4.1 and 5.1). In all coders, a lane outside the `active` mask does not change.
 struct RangePositions {

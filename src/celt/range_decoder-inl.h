@@ -68,14 +68,8 @@ class RangeDecoders {
                                   int inactive_symbol) {
     const IntLanes value = peek_symbol(broadcast_int(cumulative.back()));
     IntLanes symbol{};
-    SymbolInterval interval{};
-    for (int i = 0; i + 1 < static_cast<int>(kSize); ++i) {
-      const int low = cumulative[i];
-      symbol = value >= low ? i : symbol;
-      interval.low = value >= low ? low : interval.low;
-      interval.width = value >= low ? cumulative[i + 1] - low : interval.width;
-    }
-    consume_symbol(interval, active);
+    for (size_t i = 1; i < kSize; ++i) symbol += (value >= int{cumulative[i]}) & 1;
+    consume_symbol(get_symbol_interval(symbol, cumulative), active);
     return active ? symbol : inactive_symbol;
   }
 

@@ -34,11 +34,9 @@ class RangeEncoders {
     normalize_range();
   }
 
-  /// Writes the same symbol in all lanes.
   template <size_t kSize>
-  HWY_INLINE void write_symbol(int symbol, const std::array<uint8_t, kSize>& cumulative) {
-    const IntLanes low = broadcast_int(cumulative[symbol]);
-    write_symbol({low, int{cumulative[symbol + 1]} - low}, broadcast_int(cumulative.back()),
+  HWY_INLINE void write_symbol(IntLanes symbol, const std::array<uint8_t, kSize>& cumulative) {
+    write_symbol(get_symbol_interval(symbol, cumulative), broadcast_int(cumulative.back()),
                  kAllLanes);
   }
 
