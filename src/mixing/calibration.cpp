@@ -41,12 +41,19 @@ std::vector<Duration> measure_frame_costs(EngineKind kind, const CostScenario& s
 
 Duration measure_member_cost(EngineKind kind,
                              const std::function<Duration()>& read_thread_cpu_time) {
-  const std::vector<audio::Packet> packets =
-      audio::encode_stream(audio::synthesize_voice(1, 150, 0.3F), audio::kUplinkEncoderSettings);
-  const CostScenario scenario{.packets = packets,
-                              .room_sizes = std::vector<size_t>(64, 4),
-                              .rooms_per_call = 8,
-                              .frame_count = 9};
+  // Loud voices keep the limiter busy.
+  std::vector<audio::Packet> packets =
+      audio::encode_stream(audio::synthesize_voice(1, 150, 0.9F), audio::kUplinkEncoderSettings);
+  CostScenario scenario{.packets = packets,
+                        .room_sizes = std::vector<size_t>(32, kMaxSeats),
+                        .rooms_per_call = 3,
+                        .frame_count = 9};
+  if (kind == EngineKind::kMdct) {
+    for (size_t i = 0; i < packets.size(); i += 10) packets[i].clear();
+    // The faster engine has time for more members and frames.
+    scenario.room_sizes.resize(63, kMaxSeats);
+    scenario.frame_count = 25;
+  }
   return measure_frame_costs(kind, scenario, read_thread_cpu_time)[scenario.frame_count / 2];
 }
 

@@ -57,13 +57,21 @@ class MixEngine {
   virtual void close_channel(ChannelId channel) = 0;
 
   /// Mixes one frame for each of up to kMaxRoomsPerCall rooms. A channel appears at most once.
+  /// The cost per member falls until a call has about 48 members. Needs 1 MB of stack.
   virtual void mix_rooms(std::span<RoomJob> rooms) = 0;
 
   /// How much later than the decoded input the decoded output is.
   virtual int get_delay_samples() const = 0;
 };
 
-enum class EngineKind { kLibopus, kMdct };
+enum class EngineKind {
+  /// Decodes and encodes with libopus. It accepts any number of SILK, hybrid or stereo senders, so
+  /// choose it if most clients send those. It costs about ten times the CPU and adds 2.5 ms
+  /// (journal/mdct-mixing.md).
+  kLibopus,
+  /// Sums CELT frames as MDCT coefficients.
+  kMdct,
+};
 inline constexpr EngineKind kDefaultEngineKind = EngineKind::kLibopus;
 
 /// The inverse of get_engine_name.
@@ -73,7 +81,9 @@ std::string_view get_engine_name(EngineKind kind);
 /// Reserves address space for `channel_capacity` channels. Only opened ones become resident.
 std::unique_ptr<MixEngine> create_mix_engine(EngineKind kind, size_t channel_capacity);
 
-/// Measures CPU time per member-frame with everyone singing and cold caches, in under 0.3 s.
+/// Measures CPU time per member-frame in about 0.2 s, with everyone singing loudly in rooms of
+/// eight and, for kMdct, 10% loss. That is the price of any seat: a duet is nearly free only until
+/// a gain changes or a listener joins.
 Duration measure_member_cost(EngineKind kind,
                              const std::function<Duration()>& read_thread_cpu_time);
 
