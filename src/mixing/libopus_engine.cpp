@@ -98,8 +98,9 @@ class LibopusEngine final : public MixEngine {
                                        kMaxPayloadBytes);
     CUCKOO_CHECK(size > 0);
     member.output_size = size;
-    if (channel.intra_frames_left > 0 && --channel.intra_frames_left == 0) {
-      opus_encoder_ctl(encoder, OPUS_SET_PREDICTION_DISABLED(0));
+    if (channel.intra_frames_left > 0) {
+      --channel.intra_frames_left;
+      opus_encoder_ctl(encoder, OPUS_SET_PREDICTION_DISABLED(channel.intra_frames_left > 0));
     }
   }
 
