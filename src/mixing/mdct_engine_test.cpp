@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <bit>
 
 #include "mixing/fallback_decoders.h"
@@ -62,6 +63,20 @@ TEST(MdctEngine, MixesSilkSendersOneOverlapLate) {
             20);
 }
 
+TEST(MdctEngine, MovesSustainedHighBitratesToAFallbackDecoder) {
+  TestRoom room(EngineKind::kMdct, synthesize_voices(2),
+                {.prediction_disabled = true, .bitrate = 128'000});
+  EXPECT_EQ(room.mix_until(kTestFrames).mixed_mask, 0b11);
+  const Samples voice = synthesize_voices(2)[1];
+  const Samples heard = room.decode_output(0);
+  const auto find_offset = [&](size_t frame) {
+    return audio::find_best_match(get_frames(voice, frame, 6), get_frames(heard, frame, 6), 130)
+        .offset_samples;
+  };
+  EXPECT_EQ(find_offset(2), 0);
+  EXPECT_EQ(find_offset(20), celt::kOverlapSamples);
+}
+
 TEST(MdctEngine, SenderReturnsToExactAlignmentAfterForeignFrames) {
   TestRoom room(EngineKind::kMdct, synthesize_tones(2));
   // The same frame in a code 3 packet.
@@ -93,9 +108,10 @@ TEST(MdctEngine, ConcealsForeignSendersBeyondTheBudgetUntilDecodersAreFree) {
   EXPECT_EQ(last_room.mix_frame().mixed_mask, 0xFF);
 }
 
-TEST(MdctEngine, ConcealsFramesFarAboveFullScale) {
+TEST(MdctEngine, ClampsFramesFarAboveFullScale) {
   TestRoom room(EngineKind::kMdct, {synthesize_voices(1)[0], synthesize_voices(1, 100)[0]});
-  EXPECT_EQ(room.mix_until(10).concealed_mask, 0b10);
+  EXPECT_EQ(room.mix_until(10).mixed_mask, 0b11);
+  EXPECT_LT(std::ranges::max(room.decode_output(0)), 3);
 }
 
 }  // namespace

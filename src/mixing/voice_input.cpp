@@ -14,6 +14,11 @@ constexpr int kMaxConcealedFrames = 25;
 /// Leaving the fallback decoder skips 2.5 ms, so a sender that alternates between modes keeps it.
 constexpr int kNativeFramesBeforeRelease = 50;
 
+// Parsing costs time per bit, and a seat is priced for 64 kbit/s. A sender that sustains more than
+// 80 kbit/s therefore needs a fallback decoder.
+constexpr int kMaxMeanPacketBytes = 200;
+constexpr int kMaxExcessBytes = 1200;
+
 bool is_valid_opus_frame(ByteSpan packet) {
   if (packet.empty() || packet.size() > kMaxPayloadBytes) return false;
   const auto size = static_cast<opus_int32>(packet.size());
@@ -25,14 +30,17 @@ bool is_valid_opus_frame(ByteSpan packet) {
 }  // namespace
 
 VoiceInput::PacketKind VoiceInput::open_packet(ByteSpan packet) {
-  if (packet.size() <= 2 || packet.size() > kMaxPayloadBytes || packet[0] != celt::kTocByte) {
+  const int size = static_cast<int>(std::min(packet.size(), kMaxPayloadBytes));
+  excess_bytes_ = std::clamp(excess_bytes_ + size - kMaxMeanPacketBytes, 0, kMaxExcessBytes);
+  if (packet.size() <= 2 || packet.size() > kMaxPayloadBytes || excess_bytes_ == kMaxExcessBytes ||
+      packet[0] != celt::kTocByte) {
     if (!is_valid_opus_frame(packet)) return PacketKind::kUnusable;
     return packet.size() <= 2 ? PacketKind::kEmpty : PacketKind::kForeign;
   }
   celt::OpenedFrame& frame = frames_[1 - frame_index_];
   if (!celt::open_frame(packet.subspan(1), energies_, frame) ||
       frame.log_level > kMaxPlausibleLogLevel) {
-    return PacketKind::kUnusable;
+    return PacketKind::kForeign;  // It is valid Opus, and the fallback decoder clamps its samples.
   }
   frame_index_ = 1 - frame_index_;
   energies_ = frame.coarse_energies;

@@ -41,7 +41,7 @@ class VoiceInput {
     kUnusable,  ///< Missing or corrupt.
     kEmpty,     ///< Discontinuous transmission: the sender asks for concealment.
     kNative,    ///< In src/celt's mode.
-    kForeign,   ///< Any other 20 ms of Opus.
+    kForeign,   ///< Any other 20 ms of Opus, or too high a bitrate or level.
   };
   /// Where a frame's spectrum comes from, apart from a fallback decoder.
   enum class Source : uint8_t { kNone, kFrame, kPostFilteredFrame, kConcealment };
@@ -63,6 +63,8 @@ class VoiceInput {
   bool uses_prediction_ = false;
   int consecutive_lost_frames_ = 0;
   int consecutive_native_frames_ = 0;
+  /// The level of a leaky bucket that limits the native path's bitrate.
+  int excess_bytes_ = 0;
   int frame_index_ = 0;
   celt::PerBand<float> energies_{};
   /// The last two native frames. One that only passed through is decoded again if the next frame
