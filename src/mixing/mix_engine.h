@@ -72,7 +72,7 @@ enum class EngineKind {
   /// Sums CELT frames as MDCT coefficients.
   kMdct,
 };
-inline constexpr EngineKind kDefaultEngineKind = EngineKind::kLibopus;
+inline constexpr EngineKind kDefaultEngineKind = EngineKind::kMdct;
 
 /// The inverse of get_engine_name.
 std::optional<EngineKind> parse_engine_kind(std::string_view name);
