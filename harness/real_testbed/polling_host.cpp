@@ -8,8 +8,6 @@
 
 namespace cuckoo::load {
 
-constexpr Duration kMaxBacklog = 2s;
-
 /// Not connected, so no ICMP error tells the client that a mixer is gone.
 class PollingHost::Socket final : public DatagramSender {
  public:
@@ -66,8 +64,9 @@ class PollingHost::Socket final : public DatagramSender {
   runtime::FileDescriptor descriptor_;
 };
 
-PollingHost::PollingHost(Duration quantum, const std::string& ca_file)
+PollingHost::PollingHost(Duration quantum, Duration max_backlog, const std::string& ca_file)
     : quantum_(quantum),
+      max_backlog_(max_backlog),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       next_slot_(loop_.now().time_since_epoch() / quantum_) {
   auto http_client = runtime::create_http_client(loop_, ca_file);
@@ -96,10 +95,9 @@ void PollingHost::run_quantum() {
       get_wall_time().time_since_epoch() - start_time.time_since_epoch();
   // A thread that was preempted between the two readings keeps the previous offset.
   if (now() - start_time < 10us) wall_clock_offset_ = wall_clock_offset;
-  if (start_time - Time(quantum_ * next_slot_) > kMaxBacklog) {
-    status_ =
-        Error{ErrorCode::kNoCapacity,
-              "a thread of the load generator fell 2 s behind; give it more CPUs or fewer rooms"};
+  if (start_time - Time(quantum_ * next_slot_) > max_backlog_) {
+    status_ = Error{ErrorCode::kNoCapacity,
+                    "a thread of the load generator fell behind; give it more CPUs or fewer rooms"};
     is_overloaded_ = true;
     return loop_.stop();
   }

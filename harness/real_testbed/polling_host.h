@@ -13,7 +13,8 @@ namespace cuckoo::load {
 /// kernel's receive timestamps keep arrival times exact.
 class PollingHost final : public ClientHost, private Scheduler {
  public:
-  PollingHost(Duration quantum, const std::string& ca_file);
+  /// The host gives up once it is `max_backlog` behind.
+  PollingHost(Duration quantum, Duration max_backlog, const std::string& ca_file);
 
   /// Carries this host's HTTP connections and its distant timers. Run it to run the host.
   runtime::EventLoop& get_event_loop() { return loop_; }
@@ -46,6 +47,7 @@ class PollingHost final : public ClientHost, private Scheduler {
   void receive_datagrams();
 
   Duration quantum_;
+  Duration max_backlog_;
   std::atomic<bool> is_overloaded_ = false;
   runtime::EventLoop loop_;
   Status status_;

@@ -19,6 +19,7 @@ constexpr size_t kClientsPerThread = 350;
 /// A wake-up can cost a virtual machine 45 us, so a shorter quantum takes a large share of a core.
 constexpr Duration kClientQuantum = 500us;
 constexpr Duration kControlQuantum = 5ms;
+constexpr Duration kMaxClientBacklog = 2s;
 
 /// Raises the descriptor limit, and grows the descriptor table now: growing it later would block
 /// each thread that opens a socket for an RCU grace period, tens of milliseconds.
@@ -68,7 +69,7 @@ class RealTestbed final : public Testbed {
         std::min(client_count / kClientsPerThread + 1, max_thread_count));
     ticks_at_start_ = read_cpu_ticks();
     for (ClientHost*& host : hosts) {
-      host = &client_hosts_.emplace_back(kClientQuantum, ca_file_);
+      host = &client_hosts_.emplace_back(kClientQuantum, kMaxClientBacklog, ca_file_);
       threads_.emplace_back([&loop = client_hosts_.back().get_event_loop()] {
         pthread_setname_np(pthread_self(), "clients");
         loop.run();
@@ -99,7 +100,8 @@ class RealTestbed final : public Testbed {
   Cluster& cluster_;
   std::string ca_file_;
   CpuTicks ticks_at_start_;
-  PollingHost control_host_{kControlQuantum, ca_file_};
+  /// Starting nodes and undoing faults block it for seconds.
+  PollingHost control_host_{kControlQuantum, Duration::max(), ca_file_};
   std::deque<PollingHost> client_hosts_;
   std::vector<std::jthread> threads_;
 };
