@@ -14,9 +14,9 @@ namespace cuckoo::session {
 inline constexpr Duration kMaxLead = 200ms;
 
 /// How a lost frame can still make the live mix. The default, kAdaptive, conceals about as little
-/// as kRepeat and spares clean links the doubled payload. kNone suits metered links. kResend costs
-/// no bandwidth but is in time only on round trips of a few milliseconds. See
-/// journal/loss-repair.md.
+/// as kRepeat and spares clean links the doubled payload. kNone suits metered links. kResend adds
+/// no bandwidth, but gains only where a lossy link has a short round trip; it gains nothing on the
+/// reference links. See journal/loss-repair.md.
 enum class LossRepair {
   kNone,
   kRepeat,    ///< Every packet also carries the previous frame.
