@@ -1,0 +1,35 @@
+# Announcing a command ahead of its effect
+
+## Problem
+
+Nothing may be announced before it commits, and a seek must be announced before it takes effect. The
+starting design lets the writer move a position that committed too late, and forbids a successor to move
+any. In 3 of 1,000 simulated seeds a successor then announced a seek seconds after its position: the write
+had committed during a slow spell, and the primary had been replaced before it could move it.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Accept it as a limit | The first answer, on the argument that a successor cannot know who was told. The promise does not allow it |
+| Ask the members what they have heard | Not built. A member who is unreachable blocks the answer, and the other standby may have the event |
+| Infer it from the sequence number in heartbeats | Not built. It misses a failure during the write, which is the likely time with a slow etcd |
+| Get the standbys' consent before announcing (kept) | None of those three seeds failed afterwards |
+
+Consent costs one round trip inside the cluster for each command that names a position. If a standby does
+not answer within 60 ms, the primary writes that fact to the record and announces anyway. The late
+announcement remains possible if the primary then fails before it announces. No protocol closes that
+window, because the last message can always be lost.
+
+## Command latency
+
+About 20 of 200 seeds passed the 2 s limit, for three reasons.
+
+- A request waited its whole 2 s on a dead etcd member, or was dropped in an election. The real client
+  already probed the other members, but the simulator had its own simpler one; both now use
+  `MemberSelector`. Probes overlap, and an attempt times out after 500 ms unless requests have been slow.
+- A rejected command applied up to 7 s later, when a copy held in a frozen or cut-off coordinator arrived
+  after the state had changed. Remembering rejections in memory fixed that until a seed added a failover,
+  so they are now in the record.
+- The seed slowed etcd's commits by 0.9 to 3 s. No design that commits first can meet 2 s then. This
+  remains, and the sweep counts those seeds apart.
