@@ -6,7 +6,8 @@ namespace cuckoo::store {
 namespace {
 
 constexpr size_t kWindowBytes = 16 << 20;
-constexpr size_t kMaxBatchBytes = 1 << 20;
+/// Larger requests make malloc fetch fresh pages from the kernel for each.
+constexpr size_t kMaxBatchBytes = 96 << 10;
 constexpr Duration kProbeInterval = 350ms;
 /// A store that has not answered for this long is sent probes only.
 constexpr Duration kSilenceTimeout = 1100ms;

@@ -21,7 +21,7 @@ class ChunkReplicator {
   ChunkReplicator(Environment environment, TakeWriter::SavedHandler saved_handler);
 
   void add_chunk(pb::Chunk chunk, std::vector<uint64_t> receipts);
-  /// Makes one call to each store with the chunks added since the last call and part of the
+  /// Sends each store the chunks added since the last call and part of the
   /// backlog.
   void send_batches();
   void drop_room(RoomId room_id);

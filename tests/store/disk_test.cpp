@@ -171,7 +171,9 @@ TEST_F(ThreadedDisk, CorruptIndexIsSetAsideAndTheStoreStartsEmpty) {
   EXPECT_TRUE(is_in_a_segment("first"));
 }
 
-TEST_F(ThreadedDisk, StoreWorksAfterDamageToAnyFile) {
+using SlowDiskDamage = ThreadedDisk;
+
+TEST_F(SlowDiskDamage, StoreWorksAfterDamageToAnyFile) {
   SeededRandom random(1);
   for (int round = 0; round < 40; ++round) {
     store.reset();

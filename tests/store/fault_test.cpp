@@ -76,6 +76,42 @@ TEST(Fault, WipedStoreDoesNotAcknowledgePastAForgottenFence) {
   EXPECT_TRUE(cluster.verify_take(take_id));
 }
 
+TEST(Fault, NewReplicaDoesNotAcknowledgePastAFenceItHasNotSeen) {
+  StoreCluster cluster;
+  simulator::Network& network = cluster.simulation.network;
+  const auto partition = cluster.isolate_store(2);
+  cluster.run_for(2s);
+  const TakeId take_id = cluster.record_takes(1, 20)[0];
+  cluster.kill_store(1);
+  network.add_partition({"store-0", "store-1"}, {"store-2", "store-3", "mixer-0"});
+  network.heal_partition(partition);
+  cluster.run_for(20s);
+  cluster.add_store("");
+  cluster.run_for(5s);
+  ASSERT_EQ(count_groups_per_store(*cluster.get_map())[3], kGroupCount);
+  cluster.append_range(take_id, 20, 30);
+  EXPECT_FALSE(cluster.wait_until_saved());
+}
+
+TEST(Fault, StoreWipedBetweenTheTwoAcknowledgementsFetchesTheChunkAgain) {
+  StoreCluster cluster;
+  simulator::Network& network = cluster.simulation.network;
+  network.add_partition({"mixer-0"}, {"store-2"});
+  const auto delay = network.add_partition({"mixer-0"}, {"store-1"});
+  const TakeId take_id = cluster.draw_take_id();
+  cluster.append_range(take_id, 0, 20);
+  cluster.run_for(300ms);
+  cluster.stores[0].disk.wipe_contents();
+  cluster.start_store(0);
+  cluster.run_for(3s);
+  network.heal_partition(delay);
+  ASSERT_TRUE(cluster.wait_until_saved(1s));
+  ASSERT_TRUE(cluster.wait_until_settled());
+  cluster.kill_store(1);
+  cluster.wait_for(cluster.start_seal(make_description(take_id, 20), 1));
+  EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
 TEST(Fault, OneSlowFrozenOrDeadStoreDelaysNeitherSavesNorSeals) {
   for (size_t fault_index = 0; fault_index < 3; ++fault_index) {
     StoreCluster cluster;

@@ -179,7 +179,7 @@ class RandomFaultRun {
   size_t readable_frame_count_ = 0;
 };
 
-TEST(RandomFaults, LoseNoSavedFrame) {
+TEST(SlowRandomFaults, LoseNoSavedFrame) {
   const char* seed_range = std::getenv("CUCKOO_STORE_SEEDS");
   uint64_t seed = 0;
   uint64_t last_seed = 0;
