@@ -148,7 +148,9 @@ class PlantedBug : public testing::Test {
   WriterBug writer_bug = WriterBug::kNone;
 };
 
-TEST_F(PlantedBug, NoneLetsEveryCheckPass) {
+using SlowPlantedBug = PlantedBug;
+
+TEST_F(SlowPlantedBug, NoneLetsEveryCheckPass) {
   rooms.audio_fraction = 0.34;
   add_fault(FaultAction::kKill, "mixer:busiest");
   add_fault(FaultAction::kKill, "store:all", 1);
@@ -160,21 +162,21 @@ TEST_F(PlantedBug, NoneLetsEveryCheckPass) {
   }
 }
 
-TEST_F(PlantedBug, UncorrectedDeviceLatencyFailsAlignment) {
+TEST_F(SlowPlantedBug, UncorrectedDeviceLatencyFailsAlignment) {
   use_audio_path();
   rooms.sound_card.latency = {.input = 6ms, .output = 6ms};
   rooms.sound_card.is_calibrated = false;
   EXPECT_TRUE(has_violation(run_workload(), Check::kAlignment, "ms from each other or the stamp"));
 }
 
-TEST_F(PlantedBug, MarkersOutsideTheSearchRangeFailAlignment) {
+TEST_F(SlowPlantedBug, MarkersOutsideTheSearchRangeFailAlignment) {
   use_audio_path();
   rooms.sound_card.latency.input = 100ms;
   rooms.sound_card.is_calibrated = false;
   EXPECT_TRUE(has_violation(run_workload(), Check::kAlignment, "is not within 30 ms"));
 }
 
-TEST_F(PlantedBug, MisreportedEngineDelayFailsAlignment) {
+TEST_F(SlowPlantedBug, MisreportedEngineDelayFailsAlignment) {
   use_audio_path();
   engine_bug.delay_error_samples = 500;
   EXPECT_TRUE(has_violation(run_workload(), Check::kAlignment, "are 10."));
@@ -189,7 +191,7 @@ TEST_F(PlantedBug, MixingOnlyTwoVoicesFailsMixComplete) {
   EXPECT_TRUE(has_violation(run_workload(), Check::kMixComplete, "is not in the mix"));
 }
 
-TEST_F(PlantedBug, HearingOneselfFailsMixComplete) {
+TEST_F(SlowPlantedBug, HearingOneselfFailsMixComplete) {
   use_audio_path();
   engine_bug.after_mixing = [](RoomJob& room) {
     std::swap(room.members.front().output, room.members.back().output);
@@ -198,7 +200,7 @@ TEST_F(PlantedBug, HearingOneselfFailsMixComplete) {
   EXPECT_TRUE(has_violation(run_workload(), Check::kMixComplete, "the listener's own seat"));
 }
 
-TEST_F(PlantedBug, HearingAnotherRoomFailsMixComplete) {
+TEST_F(SlowPlantedBug, HearingAnotherRoomFailsMixComplete) {
   use_audio_path();
   workload.cluster.mixers = 1;
   workload::RoomGroup duet = rooms;
@@ -280,7 +282,7 @@ TEST_F(PlantedBug, LongClientBufferFailsLag) {
   EXPECT_TRUE(has_violation(run_workload(), Check::kLag, "lag p99"));
 }
 
-TEST_F(PlantedBug, CreepingQueueFailsDrift) {
+TEST_F(SlowPlantedBug, CreepingQueueFailsDrift) {
   workload.duration_s = 240;
   rooms = {
       .name = "duet", .count = 1, .singers = {{2, 1}}, .skew_ppm = {100, 100}, .audio_fraction = 0};
