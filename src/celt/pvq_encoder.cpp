@@ -47,8 +47,7 @@ class PulseSearch {
       input_energy = hn::MulAdd(magnitude, magnitude, input_energy);
       rounding_energy = hn::MulAdd(fraction, hn::Sub(one, fraction), rounding_energy);
     }
-    // The magnitude that one pulse will stand for: the input's norm over the codeword's expected
-    // one.
+    // What one pulse will stand for: the input's norm over the codeword's expected norm.
     const Floats step = hn::Sqrt(hn::Div(input_energy, hn::Add(input_energy, rounding_energy)));
     add_missing_pulses(hn::ConvertTo(kInts, missing), hn::Div(scale, step));
   }

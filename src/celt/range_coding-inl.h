@@ -60,8 +60,7 @@ struct RangePositions {
     return estimate + as_uints(divide_by_reciprocal(remainder, reciprocal));
   }
 
-  /// The range of `symbol`, where `step` is range / total. The first symbol also gets the
-  /// remainder.
+  /// The range of `symbol`. `step` is range / total, and the first symbol gets the remainder.
   [[nodiscard]] HWY_INLINE UintLanes get_subrange(const SymbolInterval& symbol, IntLanes total,
                                                   UintLanes step) const {
     return symbol.low == 0 ? range - step * as_uints(total - symbol.width)
