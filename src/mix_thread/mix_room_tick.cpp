@@ -43,7 +43,7 @@ size_t MixRoom::prepare_mix(Time now, std::span<mixing::MemberJob, kMaxSeats> jo
   if (!is_mixing_ || now < get_mix_time()) return 0;
   const Duration lateness = now - get_mix_time();
   const auto skipped_tick_count =
-      static_cast<Tick>(lateness > kMaxMixLateness ? lateness / kFrameDuration : 0);
+      static_cast<Tick>(lateness > kMaxMixLateness ? lateness / kFrameDuration + 1 : 0);
   next_tick_ += skipped_tick_count;
   if (ownership_.is_primary()) ownership_.review_own_reach(now, evidence_);
 

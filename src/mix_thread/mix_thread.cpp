@@ -18,6 +18,7 @@ constexpr size_t kMaxRoomsPerPoll = 16;
 constexpr Duration kWakeUpStep = 1ms;
 /// Bounds how long a datagram or task waits.
 constexpr Duration kMaxSleep = 4ms;
+constexpr Duration kIdleSleep = 50ms;
 /// A longer pause between polls means that this thread, not its peers, was silent.
 constexpr Duration kOwnStallThreshold = 20ms;
 constexpr size_t kHeartbeatsPerBeacon = 16;
@@ -193,6 +194,7 @@ Time MixThread::poll(Time now) {
     context_.peers.discount_stall(now, now - *last_poll_);
   last_poll_ = now;
   run_tasks(now);
+  if (rooms_.empty() && tasks_.get_front() == nullptr) return now + kIdleSleep;
   if (now >= next_heartbeat_) {
     // Returning flushes the heartbeats, which carry clock readings, before any mixing delays them.
     send_heartbeats(now);
@@ -200,7 +202,7 @@ Time MixThread::poll(Time now) {
   }
   mix_due_rooms(now);
 
-  Time next_due = std::min(next_heartbeat_, rooms_.empty() ? Time::max() : now + kMaxSleep);
+  Time next_due = std::min(next_heartbeat_, now + kMaxSleep);
   for (const Time due_time : due_times_) next_due = std::min(next_due, due_time);
   if (next_due <= now || tasks_.get_front() != nullptr) return now;
   return std::max(next_due, now + kWakeUpStep);
