@@ -11,7 +11,6 @@ namespace cuckoo::store {
 
 inline constexpr std::string_view kIdentityKey = "i";
 inline constexpr std::string_view kStoredMapKey = "p";
-inline constexpr std::string_view kScrubCursorKey = "s";
 
 /// The first byte of the keys that continue with a take id.
 enum class TakeIndex : char { kBlobs = 'b', kOpen = 'o', kIncomplete = 'r', kStates = 't' };

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "store/replica.pb.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -110,6 +111,22 @@ TEST(Fault, StoreWipedBetweenTheTwoAcknowledgementsFetchesTheChunkAgain) {
   cluster.kill_store(1);
   cluster.wait_for(cluster.start_seal(make_description(take_id, 20), 1));
   EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
+TEST(Fault, AppendsAndFencesOfAnOldEpochAreRefused) {
+  StoreCluster cluster;
+  Transport& transport = cluster.stores[1].node->transport;
+  const uint64_t old_epoch = cluster.get_map()->groups(0).epoch() - 1;
+  pb::AppendRequest append;
+  append.add_chunks();
+  append.add_group_epochs(old_epoch);
+  EXPECT_EQ(
+      cluster.wait_for(transport.call<pb::AppendResponse>("store-0", append, 1s))->outcomes(0),
+      pb::APPEND_WRONG_EPOCH);
+  pb::FenceRequest fence;
+  fence.set_group_epoch(old_epoch);
+  EXPECT_TRUE(cluster.wait_for(transport.call<pb::TakeStateResponse>("store-0", fence, 1s))
+                  .has_error(ErrorCode::kConflict));
 }
 
 TEST(Fault, OneSlowFrozenOrDeadStoreDelaysNeitherSavesNorSeals) {
