@@ -1,54 +1,49 @@
 #include "protocol/packet_cipher.h"
 
-#include <openssl/evp.h>
+#include <nettle/gcm.h>
+#include <nettle/memops.h>
 
 #include <algorithm>
 
 #include "common/check.h"
 
 namespace cuckoo::protocol {
+namespace {
 
-PacketCipher::PacketCipher(const Key& key) : context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
-  CUCKOO_CHECK(
-      EVP_CipherInit_ex2(context_.get(), EVP_aes_128_gcm(), key.data(), nullptr, 1, nullptr) == 1);
-}
-
-void PacketCipher::process(ByteSpan header, ByteSpan input, uint8_t* output, bool is_encrypting) {
-  std::array<uint8_t, kMaxHeaderBytes> nonce{};
+void start_packet(gcm_aes128_ctx& context, ByteSpan key, ByteSpan header) {
+  std::array<uint8_t, PacketCipher::kMaxHeaderBytes> nonce{};
   CUCKOO_CHECK(header.size() <= nonce.size());
   std::ranges::copy(header, nonce.begin());
-  int size = 0;
-  CUCKOO_CHECK(EVP_CipherInit_ex2(context_.get(), nullptr, nullptr, nonce.data(), is_encrypting,
-                                  nullptr) == 1);
-  CUCKOO_CHECK(EVP_CipherUpdate(context_.get(), output, &size, input.data(),
-                                static_cast<int>(input.size())) == 1);
+  gcm_aes128_set_key(&context, key.data());
+  gcm_aes128_set_iv(&context, nonce.size(), nonce.data());
 }
+
+}  // namespace
+
+PacketCipher::PacketCipher(const Key& key) { std::copy_n(key.begin(), key_.size(), key_.begin()); }
 
 ByteSpan PacketCipher::encrypt(MutableByteSpan buffer, size_t header_size, size_t size) {
   CUCKOO_CHECK(size + kTagBytes <= buffer.size());
-  const MutableByteSpan body = buffer.subspan(header_size, size - header_size);
-  process(buffer.first(header_size), body, body.data(), true);
-  int final_size = 0;
-  CUCKOO_CHECK(EVP_CipherFinal_ex(context_.get(), &buffer[size], &final_size) == 1);
-  CUCKOO_CHECK(
-      EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, kTagBytes, &buffer[size]) == 1);
+  gcm_aes128_ctx context;
+  start_packet(context, key_, buffer.first(header_size));
+  gcm_aes128_encrypt(&context, size - header_size, &buffer[header_size], &buffer[header_size]);
+  gcm_aes128_digest(&context, kTagBytes, &buffer[size]);
   return buffer.first(size + kTagBytes);
 }
 
 std::optional<ByteSpan> PacketCipher::decrypt(ByteSpan datagram, size_t header_size,
                                               MutableByteSpan buffer) {
-  if (datagram.size() <= header_size + kTagBytes || datagram.size() > buffer.size())
+  if (datagram.size() <= header_size + kTagBytes || datagram.size() > buffer.size()) {
     return std::nullopt;
-  const ByteSpan body = datagram.subspan(header_size, datagram.size() - header_size - kTagBytes);
-  process(datagram.first(header_size), body, buffer.data(), false);
+  }
+  const size_t body_size = datagram.size() - header_size - kTagBytes;
+  gcm_aes128_ctx context;
+  start_packet(context, key_, datagram.first(header_size));
+  gcm_aes128_decrypt(&context, body_size, buffer.data(), &datagram[header_size]);
   std::array<uint8_t, kTagBytes> tag;
-  std::ranges::copy(datagram.last(kTagBytes), tag.begin());
-  CUCKOO_CHECK(EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, kTagBytes, tag.data()) ==
-               1);
-  int final_size = 0;
-  if (EVP_CipherFinal_ex(context_.get(), &buffer[body.size()], &final_size) != 1)
-    return std::nullopt;
-  return buffer.first(body.size());
+  gcm_aes128_digest(&context, tag.size(), tag.data());
+  if (memeql_sec(tag.data(), datagram.last(kTagBytes).data(), kTagBytes) == 0) return std::nullopt;
+  return buffer.first(body_size);
 }
 
 }  // namespace cuckoo::protocol

@@ -1,16 +1,13 @@
 #pragma once
 
-#include <openssl/types.h>
-
-#include <memory>
-
 #include "protocol/crypto.h"
 
 namespace cuckoo::protocol {
 
 /// AES-128-GCM over a datagram that starts with a cleartext header. The header, zero-padded to 12
 /// bytes, is the nonce: it is thereby authenticated, and must never repeat under one key.
-/// Only the constructor allocates.
+/// Holds only the key: expanding it for each packet costs less than the cache misses of a stored
+/// context.
 class PacketCipher {
  public:
   static constexpr size_t kTagBytes = 16;
@@ -26,9 +23,7 @@ class PacketCipher {
   std::optional<ByteSpan> decrypt(ByteSpan datagram, size_t header_size, MutableByteSpan buffer);
 
  private:
-  void process(ByteSpan header, ByteSpan input, uint8_t* output, bool is_encrypting);
-
-  std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> context_;
+  std::array<uint8_t, 16> key_{};
 };
 
 }  // namespace cuckoo::protocol
