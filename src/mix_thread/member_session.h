@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mix_thread/member_link.h"
+#include "mix_thread/prefetch.h"
 #include "mix_thread/thread_context.h"
 
 namespace cuckoo::mixer {
@@ -22,6 +23,13 @@ struct MemberSession {
 
   explicit MemberSession(MemberLink member_link) : link(std::move(member_link)) {}
 
+  /// Loads the fields that every packet uses: those up to the start of `save_window`.
+  void prefetch_header() const {
+    const auto size =
+        reinterpret_cast<const char*>(&save_window) - reinterpret_cast<const char*>(this);
+    prefetch_object(*this, size + 64);
+  }
+
   /// Set while the session has a seat.
   MixRoom* room = nullptr;
   size_t seat_index = 0;
@@ -34,6 +42,7 @@ struct MemberSession {
   bool requests_repeats = false;
   bool requests_mix_history = false;
   uint32_t applied_sequence = 0;
+  Tick newest_tick = 0;
 
   /// Lets a client clear its backlog at five times real time.
   TokenBucket save_limit{300, 600};

@@ -24,6 +24,13 @@ class MixRoom {
   RoomOwnership& get_ownership() { return ownership_; }
   [[nodiscard]] RoomSnapshot take_snapshot(Time now) const;
 
+  void prefetch_seat(size_t seat_index) const {
+    prefetch_object(view_);
+    prefetch_object(ownership_);
+    prefetch_object(next_tick_);
+    prefetch_object(seats_[seat_index]);
+    prefetch_object(evidence_[seat_index]);
+  }
   /// `is_newest` is false for a reordered packet, of which only the frames count.
   void receive_uplink(Time arrival_time, MemberSession& session,
                       const protocol::UplinkPacket& packet, bool is_newest);

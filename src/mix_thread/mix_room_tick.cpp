@@ -75,6 +75,7 @@ bool MixRoom::prepare_member(Time now, size_t seat_index, Stamp stamp, mixing::M
 
   const RoomView::Seat& member = view_->seats[seat_index];
   const MemberSession& session = *seat.session;
+  session.prefetch_header();
   const MemberSession::LiveFrame& frame =
       session.live_frames[next_tick_ % session.live_frames.size()];
   job.channel = *seat.channel;

@@ -84,6 +84,7 @@ void MixThread::unregister_session(const MemberSession* session) {
 
 MemberSession* MixThread::find_session(uint32_t session_id) const {
   MemberSession* session = sessions_[session_id % sessions_.size()];
+  if (session != nullptr) session->prefetch_header();
   return session != nullptr && session->link.get_session_id() == session_id ? session : nullptr;
 }
 
@@ -109,10 +110,19 @@ bool MixThread::receive_uplink(Time arrival_time, const SocketAddress& source, B
   const auto header = protocol::read_media_header(datagram);
   MemberSession* session = header ? find_session(header->session_id) : nullptr;
   if (session == nullptr || session->is_revoked) return false;
+  // These loads overlap with the decryption.
+  constexpr size_t kUsedFrameBytes = kNominalPayloadBytes + 96;
+  session->room->prefetch_seat(session->seat_index);
+  prefetch_object(session->live_frames[(session->newest_tick + 1) % session->live_frames.size()],
+                  kUsedFrameBytes);
+  if (const FrameToSave* slot = context_.frames_to_save.get_free_slot()) {
+    prefetch_object(*slot, kUsedFrameBytes);
+  }
   protocol::DatagramBuffer buffer;
   const auto packet =
       session->link.receive_uplink(arrival_time, source, header->counter, datagram, buffer);
   if (!packet) return false;
+  if (packet->frame_count > 0) session->newest_tick = packet->frames.front().tick;
   session->room->receive_uplink(arrival_time, *session, *packet,
                                 header->counter == session->link.get_highest_counter());
   reschedule_room(*session->room);
