@@ -109,8 +109,8 @@ class TakeApiBenchmark {
   }
 
   /// Times a take of `frame_count` frames, in a room that has `take_count` takes.
-  size_t time_take_calls(uint32_t frame_count, uint32_t take_count) {
-    for (int repeat = 0; repeat < kRepeatCount; ++repeat) {
+  size_t time_take_calls(uint32_t frame_count, uint32_t take_count, int repeat_count) {
+    for (int repeat = 0; repeat < repeat_count; ++repeat) {
       const TakeId take_id = record_take({cluster_.random(), 1}, frame_count);
       for (uint32_t number = 2; number <= take_count; ++number)
         record_take({take_id.room_id, number}, 50);
@@ -232,15 +232,21 @@ class TakeApiBenchmark {
 
 int main(int argument_count, char** arguments) {
   using namespace cuckoo::benchmarks;
-  if (argument_count != 2 || std::filesystem::exists(arguments[1])) {
-    fmt::print(stderr, "usage: {} NEW_DATA_DIRECTORY\n", arguments[0]);
+  const std::string_view part = argument_count == 3 ? arguments[2] : "";
+  if ((part != "usual" && part != "large" && part != "downloads") || std::filesystem::exists(arguments[1])) {
+    fmt::print(stderr, "usage: {} NEW_DATA_DIRECTORY usual|large|downloads\n", arguments[0]);
     return 2;
   }
   TakeApiBenchmark benchmark(arguments[1]);
-  size_t failure_count = benchmark.time_room_commands();
-  failure_count += benchmark.time_take_calls(kUsualFrameCount / 10, 1);
-  failure_count += benchmark.time_take_calls(kUsualFrameCount, 4);
-  failure_count += benchmark.time_take_calls(kUsualFrameCount * 10, 40);
-  failure_count += benchmark.time_download_interference();
+  size_t failure_count = 0;
+  if (part == "usual") {
+    failure_count += benchmark.time_room_commands();
+    failure_count += benchmark.time_take_calls(kUsualFrameCount / 10, 1, kRepeatCount);
+    failure_count += benchmark.time_take_calls(kUsualFrameCount, 4, kRepeatCount);
+  } else if (part == "large") {
+    failure_count = benchmark.time_take_calls(kUsualFrameCount * 10, 40, 1);
+  } else {
+    failure_count = benchmark.time_download_interference();
+  }
   return failure_count == 0 ? 0 : 1;
 }
