@@ -1,4 +1,4 @@
-#include <sys/resource.h>
+#include <pthread.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
@@ -64,7 +64,9 @@ class CoordinatorService final : public Service {
  private:
   void post_to_worker(std::function<void()> task) {
     boost::asio::post(workers_, [task = std::move(task)] {
-      setpriority(PRIO_PROCESS, 0, 19);  // On Linux, this applies to the calling thread.
+      // Unlike a nice value, this policy lets any other thread preempt the worker at once.
+      const sched_param parameters{};
+      pthread_setschedparam(pthread_self(), SCHED_IDLE, &parameters);
       task();
     });
   }
