@@ -231,12 +231,16 @@ Future<> RoomDriver::close_room() {
   room_.run.placements.set_entry(plan_.room_index, {});
   for (LoadClient& client : clients_) client.record_end(history::EndReason::kLeft);
   co_await retry_command(pb::COMMAND_CLOSE, get_sealing_deadline());
-  while (!are_takes_finished() && get_run_time() < get_sealing_deadline()) {
+  // The list can name a take that no member heard of, such as one whose play timed out.
+  for (bool has_listed = false;
+       !(has_listed && are_takes_finished()) && get_run_time() < get_sealing_deadline();) {
     co_await scheduler_.sleep_for(kRetryInterval);
     const auto takes = co_await api_.list_room_takes(room_.history.room_id);
     if (!takes) continue;
+    has_listed = true;
     for (const api::TakeSummary& take : *takes) {
       const Result<TakeId> take_id = parse_take_id(take.take_id());
+      if (take_id) take_numbers_.insert(take_id->number);
       if (!take_id || take.state() != api::TAKE_STATE_FINISHED) continue;
       history::record_take_finished(room_.history, take_id->number, get_run_time());
     }

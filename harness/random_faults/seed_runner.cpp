@@ -62,14 +62,17 @@ std::string find_failures(const Result<workload::Workload>& workload) {
 std::string SeedBatch::add_run(const Result<workload::Workload>& workload) {
   Result<Summary> summary = summarize_run(workload, &voices_);
   if (!summary) return describe_failures(summary);
+  const std::lock_guard lock(mutex_);
+  if (has_very_slow_commits(*workload)) {
+    Summary contribution;
+    std::swap(contribution.slow_etcd_command_latency, summary->slow_etcd_command_latency);
+    checker::merge_summary(pool_, contribution);
+  }
   for (auto& [fault_index, figures] : summary->faults) {
     Summary contribution;
     const auto role_index = static_cast<uint32_t>(summary->run.faults.at(fault_index).role);
     contribution.faults[role_index].comparison = std::exchange(figures.comparison, {});
-    if (has_very_slow_commits(*workload)) {
-      std::swap(contribution.slow_etcd_command_latency, summary->slow_etcd_command_latency);
-    }
-    const std::lock_guard lock(mutex_);
+
     checker::merge_summary(pool_, contribution);
   }
   for (const Check check : kPooledChecks) summary->get_check(check).is_required = false;
