@@ -19,6 +19,8 @@ class NodeDirectory {
   /// By node id, this node included.
   [[nodiscard]] const std::map<std::string, pb::NodeRecord>& get_nodes() const;
   [[nodiscard]] const pb::NodeRecord* find_node(const std::string& node_id) const;
+  /// Rises whenever get_nodes() may have changed in etcd.
+  [[nodiscard]] uint64_t get_version() const { return version_; }
   /// True if the nodes are loaded and the lease was renewed within the last 650 ms.
   [[nodiscard]] bool is_connected() const;
   /// Publishes is_draining.
@@ -36,6 +38,7 @@ class NodeDirectory {
   std::map<std::string, pb::NodeRecord> nodes_;
   /// What etcd holds under this node's id.
   std::optional<pb::NodeRecord> registered_record_;
+  uint64_t version_ = 0;
   LeaseId lease_id_ = 0;
   Time connected_until_ = Time::min();
   bool has_registered_ = false;

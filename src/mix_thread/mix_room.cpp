@@ -46,6 +46,7 @@ void MixRoom::swap_session(size_t seat_index, std::shared_ptr<MemberSession>& se
     if (const auto& previous = seats_[seat_index].session) {
       session->live_frames = previous->live_frames;
       session->is_capturing = previous->is_capturing;
+      session->save_limit = previous->save_limit;
     }
   }
   seats_[seat_index].session.swap(session);

@@ -59,6 +59,8 @@ class MixRoom {
     uint32_t settled_sequence = 0;
     SeatStatistics statistics;
     protocol::ClientReport report;
+    /// Keeps one member's relayed announcements from filling the notice queue.
+    TokenBucket relay_limit{20, 5};
   };
 
   void record_client_state(Time arrival_time, MemberSession& session,

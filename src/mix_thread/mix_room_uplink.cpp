@@ -60,7 +60,8 @@ void MixRoom::record_client_state(Time arrival_time, MemberSession& session,
   ClientEvidence& evidence = evidence_[session.seat_index];
   evidence.record_packet(arrival_time, ownership_.to_room_time(arrival_time), packet);
   evidence.knows_primary = packet.epoch >= ownership_.get_epoch();
-  if (!packet.announcements.empty() && packet.applied_sequence > view_->sequence) {
+  if (!packet.announcements.empty() && packet.applied_sequence > view_->sequence &&
+      seat.relay_limit.try_consume(arrival_time)) {
     context_.post_notice(Notice::Kind::kRelayedAnnouncements, room_id_, {}, packet.announcements);
   }
 }

@@ -43,9 +43,10 @@ PeerSet::PeerSet(Environment environment, const metadata::NodeDirectory& directo
 }
 
 Detached PeerSet::poll_peers() {
-  while (true) {
+  for (uint64_t version = 0;;) {
     connected_round_count_ += directory_.is_connected();
-    update_membership();
+    if (std::exchange(version, directory_.get_version()) != directory_.get_version())
+      update_membership();
     for (const auto& [node_id, peer] : peers_) poll_peer(*directory_.find_node(node_id));
     co_await environment_.scheduler.sleep_for(kPeerPollInterval);
   }

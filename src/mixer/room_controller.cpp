@@ -4,19 +4,17 @@
 #include "mixer/command_rules.h"
 
 namespace cuckoo::mixer {
-namespace {
-constexpr Duration kSyncTimeout = 500ms;
-constexpr Duration kConsentTimeout = 60ms;
-}  // namespace
 
 RoomController::RoomController(MixerContext& context, ThreadHandle& thread,
                                const pb::RoomRecord& record, RoomTime room_time)
     : context_(context),
       snapshot_{.clock_origin = context.environment.scheduler.now() - room_time.time_since_epoch()},
       room_(context, thread, record.state(), snapshot_.clock_origin),
-      log_(std::make_shared<RoomLog>(context.environment, *this, record)) {}
+      log_(std::make_shared<RoomLog>(context.environment, *this, record)),
+      standby_sync_(std::make_shared<StandbySync>(context, get_own_id())) {}
 
-void RoomController::start_as_standby() {
+void RoomController::start_as_standby(const pb::RoomTimers& timers) {
+  housekeeper_.import_timers(timers);
   room_.publish_record(log_->get_record());
   set_epoch(get_state().placement().epoch());
   run_maintenance();
@@ -48,8 +46,13 @@ RoomLog::Proposal RoomController::limit_rate(RoomLog::Proposal proposal, TokenBu
   return [this, &limit,
           proposal = std::move(proposal)](const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
     Result<pb::RoomEvent> event = proposal(record);
-    if (!event || event->sequence() != 0 || limit.try_consume(context_.environment.scheduler.now()))
-      return event;
+    const Time now = context_.environment.scheduler.now();
+    if (is_rejected_by_state(event) && !rejection_limit_.try_consume(now)) {
+      return Error{ErrorCode::kRateLimited,
+                   "the room has rejected more than 2 requests a second; the last because " +
+                       event.error().message};
+    }
+    if (!event || event->sequence() != 0 || limit.try_consume(now)) return event;
     return Error{ErrorCode::kRateLimited,
                  "each second a room accepts 3 playback commands, 2 others and 2 joins"};
   };
@@ -122,6 +125,7 @@ void RoomController::receive_sync(pb::SyncRoomRequest request) {
 }
 
 void RoomController::receive_notice(const Notice& notice) {
+  if (!is_established()) return;
   const ByteSpan bytes = std::span(notice.bytes).first(notice.size);
   switch (notice.kind) {
     case Notice::Kind::kHello:
@@ -140,10 +144,9 @@ void RoomController::adopt_announcements(ByteSpan bytes) {
     const auto is_signer = [&](const protocol::Key& secret) {
       return protocol::verify_announcement(secret, get_state().room_id(), announcement);
     };
-    if (announcement.empty() || std::ranges::none_of(context_.options.list_secrets(), is_signer)) {
-      return;
-    }
+    if (announcement.empty()) return;
     if (event.sequence() != get_state().sequence() + 1) continue;
+    if (std::ranges::none_of(context_.options.list_secrets(), is_signer)) return;
     pb::RoomRecord record = log_->get_record();
     append_event(record, event);
     log_->adopt_record(std::move(record));
@@ -197,7 +200,7 @@ void RoomController::set_epoch(protocol::Epoch epoch) {
   if (epoch <= epoch_) return;
   epoch_ = epoch;
   room_.raise_epoch(epoch);
-  synced_sequences_.clear();
+  standby_sync_->forget_standbys();
   drain_target_id_ = 0;
   drain_time_ = placement_age_ = primary_silence_ = {};
   update_reservation(get_state().placement());
@@ -232,9 +235,8 @@ void RoomController::on_record_changed(const pb::Placement& previous_placement) 
   if (placement.SerializeAsString() != previous_placement.SerializeAsString()) placement_age_ = {};
   sync_standbys();
   for (const pb::MixerEndpoint& endpoint : previous_placement.mixers()) {
-    if (has_endpoint(placement, endpoint.id())) continue;
-    synced_sequences_.erase(endpoint.id());
-    send_sync(endpoint, {});
+    if (!has_endpoint(placement, endpoint.id()))
+      standby_sync_->send_sync(endpoint, make_sync_request());
   }
 }
 
@@ -243,53 +245,25 @@ void RoomController::on_replaced(const pb::Placement& placement) {
   if (!is_primary() && !is_listed(placement)) remove_room();
 }
 
-Future<bool> RoomController::request_consent(const pb::RoomState& state) {
-  pb::ConsentRequest request;
-  request.set_room_id(state.room_id());
-  request.set_epoch(state.placement().epoch());
-  request.set_sequence(state.sequence());
-  std::vector<Future<Result<pb::Empty>>> replies;
-  for (const pb::MixerEndpoint& endpoint : state.placement().mixers()) {
-    if (endpoint.id() == get_own_id()) continue;
-    const pb::NodeRecord* node = context_.directory.find_node(endpoint.node_id());
-    if (node == nullptr) co_return false;
-    replies.push_back(context_.environment.transport.call<pb::Empty>(node->rpc_address(), request,
-                                                                     kConsentTimeout));
-  }
-  for (auto& reply : replies) {
-    const Result<pb::Empty> consent = co_await reply;
-    if (!consent) co_return false;
-  }
-  co_return true;
-}
-
 Result<pb::Empty> RoomController::give_consent(const pb::ConsentRequest& request) {
   if (request.epoch() < epoch_) return Error{ErrorCode::kConflict, "the room has a newer primary"};
   log_->fix_positions(request.sequence());
   return pb::Empty();
 }
 
-void RoomController::sync_standbys() {
-  for (const pb::MixerEndpoint& endpoint : get_state().placement().mixers()) {
-    const uint32_t sequence = get_state().sequence();
-    if (std::exchange(synced_sequences_[endpoint.id()], sequence) != sequence)
-      send_sync(endpoint, {});
-  }
+pb::SyncRoomRequest RoomController::make_sync_request() const {
+  pb::SyncRoomRequest request;
+  *request.mutable_record() = log_->get_record();
+  request.set_room_time_ns(get_room_time().time_since_epoch().count());
+  *request.mutable_timers() = housekeeper_.export_timers();
+  return request;
 }
 
-Detached RoomController::send_sync(pb::MixerEndpoint endpoint, pb::SyncRoomRequest request) {
-  const auto self = shared_from_this();
-  if (endpoint.id() == get_own_id()) co_return;
-  const pb::NodeRecord* node = context_.directory.find_node(endpoint.node_id());
-  if (node != nullptr) {
-    *request.mutable_record() = log_->get_record();
-    request.set_room_time_ns(get_room_time().time_since_epoch().count());
-    const auto reply = co_await context_.environment.transport.call<pb::Empty>(
-        node->rpc_address(), request, kSyncTimeout);
-    if (reply) co_return;
-    if (reply.has_error(ErrorCode::kNoCapacity)) refusing_standby_ids_.insert(endpoint.id());
+void RoomController::sync_standbys() {
+  for (const pb::MixerEndpoint& endpoint : get_state().placement().mixers()) {
+    if (standby_sync_->is_behind(endpoint.id(), get_state().sequence()))
+      standby_sync_->send_sync(endpoint, make_sync_request());
   }
-  synced_sequences_.erase(endpoint.id());
 }
 
 }  // namespace cuckoo::mixer

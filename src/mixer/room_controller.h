@@ -3,9 +3,11 @@
 #include <set>
 
 #include "common/token_bucket.h"
+#include "mixer/reachability.h"
 #include "mixer/room_handle.h"
 #include "mixer/room_housekeeper.h"
 #include "mixer/room_log.h"
+#include "mixer/standby_sync.h"
 #include "protocol/mixer_rpc.pb.h"
 
 namespace cuckoo::mixer {
@@ -19,7 +21,7 @@ class RoomController final : public RoomLog::Owner,
   RoomController(MixerContext& context, ThreadHandle& thread, const pb::RoomRecord& record,
                  RoomTime room_time);
 
-  void start_as_standby();
+  void start_as_standby(const pb::RoomTimers& timers);
   /// Starts with `epoch`, provided that the record's revision is still `revision` (0: absent).
   Future<Result<pb::RoomState>> start_as_primary(protocol::Epoch epoch,
                                                  metadata::Revision revision);
@@ -39,17 +41,13 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] const pb::RoomState& get_state() const { return log_->get_record().state(); }
 
  private:
-  /// Since when a dependency has been reachable, or unreachable.
-  struct Reachability {
-    bool is_reachable = true;
-    Duration duration = 1h;
-  };
-
   [[nodiscard]] std::optional<protocol::Epoch> get_primary_epoch() const override;
   [[nodiscard]] RoomTime get_room_time() const override;
   [[nodiscard]] bool may_claim(const pb::Placement& placement) const override;
   pb::Placement plan_claim(const pb::RoomState& state) override;
-  Future<bool> request_consent(const pb::RoomState& state) override;
+  Future<bool> request_consent(const pb::RoomState& state) override {
+    return standby_sync_->request_consent(state);
+  }
   [[nodiscard]] bool is_listed(const pb::Placement& placement) const override;
   void on_record_changed(const pb::Placement& previous_placement) override;
   void on_replaced(const pb::Placement& placement) override;
@@ -66,7 +64,7 @@ class RoomController final : public RoomLog::Owner,
   void update_reservation(const pb::Placement& placement);
   void adopt_announcements(ByteSpan bytes);
   void sync_standbys();
-  Detached send_sync(pb::MixerEndpoint endpoint, pb::SyncRoomRequest request);
+  [[nodiscard]] pb::SyncRoomRequest make_sync_request() const;
 
   // Periodic work, in room_maintenance.cpp.
   Detached run_maintenance();
@@ -85,6 +83,7 @@ class RoomController final : public RoomLog::Owner,
   RoomSnapshot snapshot_;
   RoomHandle room_;
   const std::shared_ptr<RoomLog> log_;
+  const std::shared_ptr<StandbySync> standby_sync_;
   RoomHousekeeper housekeeper_{context_.options.silence_timeouts};
 
   protocol::Epoch epoch_ = 0;
@@ -97,10 +96,9 @@ class RoomController final : public RoomLog::Owner,
   TokenBucket playback_limit_{3, 10};
   TokenBucket setting_limit_{2, 16};
   TokenBucket join_limit_{2, 16};
+  /// A rejection costs a write to etcd too.
+  TokenBucket rejection_limit_{2, 16};
 
-  /// By endpoint id: the sequence number that a standby has, or is being sent.
-  std::map<uint32_t, uint32_t> synced_sequences_;
-  std::set<uint32_t> refusing_standby_ids_;
   std::set<uint32_t> sealing_take_numbers_;
   Reachability etcd_reachability_;
   Reachability store_reachability_;

@@ -108,11 +108,13 @@ void RoomHandle::answer_hello(const pb::RoomState& state, const SocketAddress& s
       hello->cookie == accepted.welcome.cookie) {
     welcome = accepted.welcome;
   } else if (hello->cookie == welcome.cookie) {
+    if (!accepted.session_limit.try_consume(context_.environment.scheduler.now())) return;
     session = thread_.create_session(protocol::derive_session_key(member_key, welcome), source,
                                      protocol::derive_session_key(context_.cookie_key, welcome));
     if (!session) return;
     welcome.session_id = session->link.get_session_id();
-    accepted = {accepted.generation + 1, welcome};
+    ++accepted.generation;
+    accepted.welcome = welcome;
   }
   protocol::DatagramBuffer buffer;
   const ByteSpan reply = protocol::write_welcome(welcome, member_key, buffer);

@@ -28,6 +28,8 @@ class RoomHandle {
   struct Handshake {
     uint64_t generation = 0;
     protocol::Welcome welcome;
+    /// Each new session may send a burst of packets.
+    TokenBucket session_limit{1, 4};
   };
 
   void publish_view(std::shared_ptr<const RoomView> view);

@@ -37,6 +37,8 @@ pb::LinkReport make_link_report(const RoomSnapshot::Seat& seat) {
 void RoomHousekeeper::observe(const pb::RoomRecord& record, const RoomSnapshot& snapshot,
                               const Observation& observation) {
   primary_time_ = observation.is_primary ? primary_time_ + observation.elapsed : Duration();
+  store_writable_time_ =
+      observation.is_store_writable ? store_writable_time_ + observation.elapsed : Duration();
   idle_time_ += observation.elapsed;
   for (auto event = record.recent_events().rbegin();
        event != record.recent_events().rend() && event->sequence() > observed_sequence_; ++event) {
@@ -55,20 +57,29 @@ void RoomHousekeeper::observe(const pb::RoomRecord& record, const RoomSnapshot& 
                 [&](const auto& entry) { return find_open_take(record, entry.first) == nullptr; });
   for (const pb::TakeDescription& take : record.open_takes()) {
     if (take.stop_sequence() == 0 || take.is_sealing()) continue;
-    observe_stopped_take(record.state(), take, snapshot,
-                         observation.is_store_writable ? observation.elapsed : Duration());
+    observe_stopped_take(record.state(), take, snapshot, observation);
   }
 }
 
 void RoomHousekeeper::observe_stopped_take(const pb::RoomState& state,
                                            const pb::TakeDescription& take,
-                                           const RoomSnapshot& snapshot, Duration writable_time) {
+                                           const RoomSnapshot& snapshot,
+                                           const Observation& observation) {
+  const Duration writable_time = observation.is_store_writable ? observation.elapsed : Duration();
+  // A mixer can learn of the stop late, after a partition or as a new standby.
+  const Duration missed_time =
+      std::clamp<Duration>(observation.room_time - observation.elapsed -
+                               get_tick_start(take.segments().rbegin()->start_tick()),
+                           {}, store_writable_time_);
   StoppedTake& stopped = stopped_takes_[take.number()];
   stopped.writable_time += writable_time;
   for (const pb::Participant& participant : take.participants()) {
-    Tail& tail = stopped.tails[participant.member_id()];
-    tail.unreachable_time += writable_time;
     const pb::Member* member = protocol::find_member(state, participant.member_id());
+    const Duration silence =
+        member == nullptr ? missed_time : seat_timers_.at(member->seat_index()).silence;
+    const Tail new_tail{.unreachable_time = std::min(missed_time, silence)};
+    Tail& tail = stopped.tails.try_emplace(participant.member_id(), new_tail).first->second;
+    tail.unreachable_time += writable_time;
     // A member who lost the seat to a timeout can still return with frames.
     tail.is_awaited = member != nullptr || !participant.is_complete();
     if (member == nullptr) continue;
@@ -78,6 +89,29 @@ void RoomHousekeeper::observe_stopped_take(const pb::RoomState& state,
     tail.is_saved |= seat.settled_sequence >= take.segments().rbegin()->sequence();
     if (seat.is_connected() || seat.pending_frame_count > 0) tail.unreachable_time = {};
   }
+}
+
+pb::RoomTimers RoomHousekeeper::export_timers() const {
+  pb::RoomTimers timers;
+  for (const SeatTimer& timer : seat_timers_) {
+    pb::RoomTimers::Seat& seat = *timers.add_seats();
+    seat.set_join_sequence(timer.join_sequence);
+    seat.set_silence_ms(timer.silence / 1ms);
+  }
+  timers.set_idle_ms(idle_time_ / 1ms);
+  timers.set_store_writable_ms(store_writable_time_ / 1ms);
+  timers.set_observed_sequence(observed_sequence_);
+  return timers;
+}
+
+void RoomHousekeeper::import_timers(const pb::RoomTimers& timers) {
+  for (int index = 0; index < timers.seats_size(); ++index) {
+    seat_timers_.at(index) = {timers.seats(index).join_sequence(),
+                              timers.seats(index).silence_ms() * 1ms};
+  }
+  idle_time_ = timers.idle_ms() * 1ms;
+  store_writable_time_ = timers.store_writable_ms() * 1ms;
+  observed_sequence_ = timers.observed_sequence();
 }
 
 bool RoomHousekeeper::may_time_out() const { return primary_time_ >= kMinPrimaryTime; }

@@ -4,6 +4,7 @@
 
 #include "mix_thread/room_view.h"
 #include "mixer/mixer.h"
+#include "mixer/peer_rpc.pb.h"
 #include "mixer/room_record.h"
 
 namespace cuckoo::mixer {
@@ -19,12 +20,16 @@ class RoomHousekeeper {
     Duration elapsed{};
     bool is_primary = false;
     bool is_store_writable = false;
+    RoomTime room_time;
   };
 
   explicit RoomHousekeeper(SilenceTimeouts timeouts) : timeouts_(timeouts) {}
 
   void observe(const pb::RoomRecord& record, const RoomSnapshot& snapshot,
                const Observation& observation);
+
+  [[nodiscard]] pb::RoomTimers export_timers() const;
+  void import_timers(const pb::RoomTimers& timers);
 
   /// Returns the events that are due. They are valid together, after `record`.
   [[nodiscard]] std::vector<pb::RoomEvent> list_due_events(const pb::RoomRecord& record,
@@ -51,7 +56,7 @@ class RoomHousekeeper {
   };
 
   void observe_stopped_take(const pb::RoomState& state, const pb::TakeDescription& take,
-                            const RoomSnapshot& snapshot, Duration writable_time);
+                            const RoomSnapshot& snapshot, const Observation& observation);
   [[nodiscard]] bool is_seal_due(const pb::TakeDescription& take, Tick current_tick) const;
   [[nodiscard]] std::optional<pb::RoomEvent> get_due_stop(const pb::RoomRecord& record,
                                                           Tick current_tick) const;
@@ -59,6 +64,8 @@ class RoomHousekeeper {
 
   SilenceTimeouts timeouts_;
   Duration primary_time_{};
+  /// Since the stores were last unwritable.
+  Duration store_writable_time_{};
   /// Since a member was last connected, or a user's command was applied.
   Duration idle_time_{};
   uint32_t observed_sequence_ = 0;

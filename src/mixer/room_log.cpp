@@ -187,7 +187,7 @@ Future<> RoomLog::write_batch(pb::RoomRecord draft, bool must_write) {
     Request& request = batch.emplace_back(std::move(requests_.front()));
     request.decision = request.proposal(draft);
     // The write also keeps a primary that was replaced unawares from rejecting on stale state.
-    must_write |= request.is_rejected_by_state();
+    must_write |= is_rejected_by_state(request.decision);
     if (request.decision.has_error(ErrorCode::kConflict))
       record_rejection(draft, request.command_id);
     if (request.decision && request.decision->sequence() == 0)

@@ -12,6 +12,12 @@ inline Error make_not_primary_error() {
   return {ErrorCode::kUnavailable, "this mixer is not the room's primary"};
 }
 
+/// True for a rejection that depends on the record, which a write must therefore confirm.
+inline bool is_rejected_by_state(const Result<pb::RoomEvent>& decision) {
+  return decision.has_error(ErrorCode::kConflict) ||
+         decision.has_error(ErrorCode::kPermissionDenied);
+}
+
 /// A mixer's copy of a room's record. On the primary it orders proposals through etcd: nothing is
 /// announced before it has committed, and no announced position ever moves.
 ///
@@ -66,11 +72,6 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
 
  private:
   struct Request {
-    [[nodiscard]] bool is_rejected_by_state() const {
-      return decision.has_error(ErrorCode::kConflict) ||
-             decision.has_error(ErrorCode::kPermissionDenied);
-    }
-
     Proposal proposal;
     uint64_t command_id = 0;
     Promise<Result<pb::RoomEvent>> promise;

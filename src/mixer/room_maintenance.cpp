@@ -8,10 +8,6 @@ namespace cuckoo::mixer {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 250ms;
-/// A primary reports a lost dependency late, and a standby a regained one later still, so that an
-/// outage which hits both moves no room.
-constexpr Duration kLossReportDelay = 250ms;
-constexpr Duration kRecoveryReportDelay = 3s;
 /// Time for clients to open sessions with the target of a drain.
 constexpr Duration kDrainPreparationTime = 750ms;
 /// If the target has not taken over by then, another is chosen.
@@ -28,24 +24,20 @@ constexpr Duration kRegisteredPrimaryTimeout = 5s;
 
 Detached RoomController::run_maintenance() {
   const auto self = shared_from_this();
-  const auto update_reachability = [](Reachability& reachability, bool is_reachable) {
-    reachability = {is_reachable, reachability.is_reachable == is_reachable
-                                      ? reachability.duration + kMaintenanceInterval
-                                      : Duration()};
-  };
   Future<> timer = context_.environment.scheduler.sleep_for(kMaintenanceInterval);
   while (true) {
     co_await timer;
     if (is_removed_) co_return;
     timer = context_.environment.scheduler.sleep_for(kMaintenanceInterval);
-    update_reachability(etcd_reachability_, context_.directory.is_connected());
-    update_reachability(store_reachability_,
-                        context_.take_writer.is_writable(get_state().room_id()));
+    etcd_reachability_.record_observation(context_.directory.is_connected(), kMaintenanceInterval);
+    store_reachability_.record_observation(context_.take_writer.is_writable(get_state().room_id()),
+                                           kMaintenanceInterval);
     const bool had_connected_member = has_connected_member();
     co_await refresh_snapshot();
     if (is_removed_) co_return;
-    housekeeper_.observe(log_->get_record(), snapshot_,
-                         {kMaintenanceInterval, is_primary(), store_reachability_.is_reachable});
+    housekeeper_.observe(
+        log_->get_record(), snapshot_,
+        {kMaintenanceInterval, is_primary(), store_reachability_.is_reachable(), get_room_time()});
     placement_age_ += kMaintenanceInterval;
     const bool is_primary_silent =
         snapshot_.beacon_silence > 2 * kMaintenanceInterval && !has_connected_member();
@@ -71,11 +63,8 @@ Future<> RoomController::refresh_snapshot() {
 
 protocol::Health RoomController::get_health(bool as_primary) const {
   if (context_.is_draining && (!as_primary || drain_time_ >= kDrainPreparationTime)) return 0;
-  const auto is_usable = [as_primary](const Reachability& dependency) {
-    return as_primary ? dependency.is_reachable || dependency.duration < kLossReportDelay
-                      : dependency.is_reachable && dependency.duration >= kRecoveryReportDelay;
-  };
-  return 1 + (is_usable(etcd_reachability_) ? 1 : 0) + (is_usable(store_reachability_) ? 2 : 0);
+  return 1 + (etcd_reachability_.is_usable(as_primary) ? 1 : 0) +
+         (store_reachability_.is_usable(as_primary) ? 2 : 0);
 }
 
 void RoomController::maintain_as_primary() {
@@ -94,7 +83,7 @@ void RoomController::maintain_as_primary() {
   }
   propose_events(housekeeper_.list_due_events(record, get_tick_at(get_room_time())));
   // Without etcd the directory is stale, and a new placement could not be committed anyway.
-  if (log_->is_idle() && etcd_reachability_.is_reachable && placement_age_ >= kRecruitDelay) {
+  if (log_->is_idle() && etcd_reachability_.is_reachable() && placement_age_ >= kRecruitDelay) {
     review_placement();
   }
 }
@@ -119,7 +108,7 @@ pb::Placement RoomController::plan_placement() {
         context_.peers.has_left(endpoint))
       continue;
     const bool is_suspect = std::ranges::count(snapshot_.lost_mixer_ids, endpoint.id()) > 0 ||
-                            refusing_standby_ids_.erase(endpoint.id()) > 0;
+                            standby_sync_->has_refused(endpoint.id());
     (is_suspect ? request.suspect : request.healthy).push_back(endpoint);
   }
   pb::Placement placement;
@@ -174,9 +163,9 @@ void RoomController::advance_drain() {
   const auto& mixers = get_state().placement().mixers();
   // Members carry out the handover themselves, to a standby that they can reach.
   if (mixers.size() < 2 || drain_time_ < kDrainPreparationTime || has_connected_member()) return;
-  pb::SyncRoomRequest request;
+  pb::SyncRoomRequest request = make_sync_request();
   request.set_requests_takeover(true);
-  send_sync(mixers[1], request);
+  standby_sync_->send_sync(mixers[1], request);
 }
 
 Detached RoomController::seal_take(pb::TakeDescription take) {
@@ -205,10 +194,10 @@ Detached RoomController::delete_room() {
   const auto self = shared_from_this();
   const Status status = co_await log_->delete_record();
   if (!status) co_return;
-  pb::SyncRoomRequest request;
+  pb::SyncRoomRequest request = make_sync_request();
   request.set_is_deleted(true);
   for (const pb::MixerEndpoint& endpoint : get_state().placement().mixers())
-    send_sync(endpoint, request);
+    standby_sync_->send_sync(endpoint, request);
   remove_room();
 }
 

@@ -34,6 +34,7 @@ ThreadHandle::ThreadHandle(const MixerOptions& options, size_t index, const std:
 Future<> ThreadHandle::post_task(MixThread::Task task) {
   tasks_.push_back({std::move(task)});
   fill_queues();
+  task_posted_.resolve({});
   return tasks_.back().completion.get_future();
 }
 

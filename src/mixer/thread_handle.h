@@ -20,6 +20,10 @@ class ThreadHandle {
   void post_saved_receipt(uint64_t receipt);
   /// Passes on what did not fit in the queues, and completes the tasks that have run.
   void exchange_tasks();
+  /// True if the thread has no room and no task, so that there is nothing to exchange.
+  [[nodiscard]] bool is_idle() const { return seat_count_ == 0 && tasks_.empty(); }
+  /// Resolves at the next post_task().
+  Future<> wait_for_task() { return (task_posted_ = {}).get_future(); }
 
   /// Returns nullptr if the thread's session table is full.
   std::shared_ptr<MemberSession> create_session(const protocol::Key& session_key,
@@ -59,6 +63,7 @@ class ThreadHandle {
       std::make_shared<std::deque<uint32_t>>();
   /// The first `queued_task_count_` have been passed to the thread.
   std::deque<PostedTask> tasks_;
+  Promise<> task_posted_;
   size_t queued_task_count_ = 0;
   size_t completed_task_count_ = 0;
   size_t stalled_exchange_count_ = 0;

@@ -1,0 +1,157 @@
+#include "mixer/room_table.h"
+
+#include <fmt/format.h>
+
+#include "metadata/keys.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+/// Room clocks start here, so that leads and negative deadlines never reach below zero.
+constexpr Duration kInitialRoomTime = 10s;
+constexpr Duration kMaxRoomAge = 365 * 24h;
+/// A recovered room's epoch passes takeovers that its clients saw but etcd did not.
+constexpr uint32_t kRecoveryEpochStep = 16;
+
+/// The wall clock is precise but may have jumped. A member's estimate, 0 if there is none, cannot
+/// have jumped but is as old as its request.
+RoomTime recover_room_time(const pb::RoomRecord& record, Duration member_estimate, WallTime now) {
+  constexpr Duration kMaxEstimateError = 100ms;
+  constexpr Duration kMaxEstimateAge = 5s;
+  Duration room_age = now - WallTime(record.clock_origin_unix_ms() * 1ms);
+  if (member_estimate > 0s && member_estimate < kMaxRoomAge &&
+      (room_age < member_estimate - kMaxEstimateError ||
+       room_age > member_estimate + kMaxEstimateAge)) {
+    room_age = member_estimate;
+  }
+  return std::max(RoomTime(std::clamp(room_age, kInitialRoomTime, kMaxRoomAge)),
+                  get_tick_start(record.state().segments().rbegin()->start_tick()) - 1s);
+}
+
+}  // namespace
+
+RoomTable::RoomTable(MixerContext& context, std::deque<ThreadHandle>& threads)
+    : context_(context), threads_(threads) {
+  context_.forget_room = [this](RoomId room_id) {
+    context_.take_writer.release_room(room_id);
+    rooms_.erase(room_id);
+  };
+}
+
+RoomController* RoomTable::find_room(RoomId room_id) const {
+  const auto room = rooms_.find(room_id);
+  return room == rooms_.end() ? nullptr : room->second.get();
+}
+
+std::string RoomTable::get_refusal_reason() const {
+  if (context_.is_draining) return "the mixer is draining";
+  if (!context_.directory.is_connected()) return "the mixer cannot reach etcd";
+  if (!context_.peers.is_settled()) return "the mixer is starting";
+  if (context_.planner.get_seat_capacity() == 0) return "the mixer cannot reach a standby";
+  if (has_hung_thread()) return "a mix thread is not running";
+  return context_.take_writer.get_refusal_reason();
+}
+
+bool RoomTable::has_hung_thread() const {
+  return std::ranges::any_of(threads_, &ThreadHandle::is_hung);
+}
+
+Result<std::shared_ptr<RoomController>> RoomTable::add_room(std::optional<size_t> thread_index,
+                                                            const pb::RoomRecord& record,
+                                                            RoomTime room_time) {
+  const pb::RoomState& state = record.state();
+  if (rooms_.contains(state.room_id()))
+    return Error{ErrorCode::kConflict, "the mixer already holds this room"};
+  if (!thread_index || !threads_[*thread_index].try_add_seats(state.settings().seat_count())) {
+    return Error{ErrorCode::kNoCapacity, fmt::format("the mixer has fewer than {} free seats",
+                                                     state.settings().seat_count())};
+  }
+  return rooms_[state.room_id()] =
+             std::make_shared<RoomController>(context_, threads_[*thread_index], record, room_time);
+}
+
+Future<Result<pb::RoomState>> RoomTable::create_room(pb::CreateRoomRequest request) {
+  const uint32_t seat_count = request.settings().seat_count();
+  if (seat_count < 2 || seat_count > kMaxSeats ||
+      !pb::Preset_IsValid(request.settings().preset())) {
+    co_return Error{ErrorCode::kInvalidArgument,
+                    "seat_count must be from 2 to 8, and preset a known one"};
+  }
+  std::string refusal_reason = get_refusal_reason();
+  if (refusal_reason.empty() && !context_.take_writer.is_writable(request.room_id()))
+    refusal_reason = "the room's stores are not writable";
+  if (!refusal_reason.empty()) co_return Error{ErrorCode::kNoCapacity, refusal_reason};
+
+  const std::optional<size_t> thread_index =
+      context_.planner.choose_thread(static_cast<int>(seat_count));
+  pb::Placement placement;
+  if (thread_index) {
+    placement.set_epoch(protocol::make_epoch(1, threads_[*thread_index].get_endpoint().id()));
+    *placement.add_mixers() = threads_[*thread_index].get_endpoint();
+    for (const auto& standby :
+         context_.planner.choose_standbys({*thread_index, static_cast<int>(seat_count)}))
+      *placement.add_mixers() = standby;
+  }
+  // Golden-ratio steps spread the rooms' ticks evenly over the frame period.
+  next_phase_ = (next_phase_ + kFrameDuration * 618034 / 1000000) % kFrameDuration;
+  const Duration room_age =
+      kInitialRoomTime +
+      (context_.environment.scheduler.now().time_since_epoch() + next_phase_) % kFrameDuration;
+  const auto room =
+      add_room(thread_index,
+               make_room_record(request.room_id(), request.settings(), placement,
+                                context_.environment.scheduler.get_wall_time() - room_age),
+               RoomTime(room_age));
+  if (!room) co_return room.error();
+  co_return co_await (*room)->start_as_primary(placement.epoch(), 0);
+}
+
+Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest request) {
+  if (context_.is_draining || has_hung_thread() || !context_.peers.is_settled())
+    co_return Error{ErrorCode::kNoCapacity, get_refusal_reason()};
+  const auto entry =
+      co_await context_.environment.key_value_store.get(metadata::get_room_key(request.room_id()));
+  if (!entry) co_return entry.error();
+  pb::RoomRecord record;
+  if (entry->revision == 0 || !record.ParseFromString(entry->value)) {
+    co_return Error{ErrorCode::kNotFound,
+                    fmt::format("room {} does not exist", format_room_id(request.room_id()))};
+  }
+  const pb::RoomState& state = record.state();
+  if (state.placement().epoch() != request.lost_epoch())
+    co_return Error{ErrorCode::kConflict, "the room has a new primary already"};
+
+  const RoomTime room_time = recover_room_time(record, Duration(request.room_time_ns()),
+                                               context_.environment.scheduler.get_wall_time());
+  const auto thread_index =
+      context_.planner.choose_recovery_thread(static_cast<int>(state.settings().seat_count()));
+  const auto room = add_room(thread_index, record, room_time);
+  if (!room) co_return room.error();
+  const uint32_t counter = protocol::get_epoch_counter(request.lost_epoch()) + kRecoveryEpochStep;
+  co_return co_await (*room)->start_as_primary(
+      protocol::make_epoch(counter, threads_[*thread_index].get_endpoint().id()), entry->revision);
+}
+
+Result<pb::Empty> RoomTable::sync_room(pb::SyncRoomRequest request) {
+  const auto room = rooms_.find(request.record().state().room_id());
+  if (room != rooms_.end()) {
+    if (!room->second->is_established()) {
+      return Error{ErrorCode::kUnavailable, "this mixer is trying to create the same room"};
+    }
+    room->second->receive_sync(std::move(request));
+    return pb::Empty();
+  }
+  for (const ThreadHandle& thread : threads_) {
+    const auto& mixers = request.record().state().placement().mixers();
+    if (request.is_deleted() ||
+        std::ranges::count(mixers, thread.get_endpoint().id(), &pb::MixerEndpoint::id) == 0)
+      continue;
+    const auto standby =
+        add_room(thread.get_index(), request.record(), RoomTime(Duration(request.room_time_ns())));
+    if (!standby) return standby.error();
+    (*standby)->start_as_standby(request.timers());
+  }
+  return pb::Empty();
+}
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,58 @@
+#include "mixer/standby_sync.h"
+
+#include "mixer/room_record.h"
+
+namespace cuckoo::mixer {
+namespace {
+constexpr Duration kSyncTimeout = 500ms;
+constexpr Duration kConsentTimeout = 60ms;
+}  // namespace
+
+Future<bool> StandbySync::request_consent(const pb::RoomState& state) {
+  pb::ConsentRequest request;
+  request.set_room_id(state.room_id());
+  request.set_epoch(state.placement().epoch());
+  request.set_sequence(state.sequence());
+  std::vector<Future<Result<pb::Empty>>> replies;
+  for (const pb::MixerEndpoint& endpoint : state.placement().mixers()) {
+    if (endpoint.id() == own_id_) continue;
+    const pb::NodeRecord* node = context_.directory.find_node(endpoint.node_id());
+    if (node == nullptr) co_return false;
+    replies.push_back(context_.environment.transport.call<pb::Empty>(node->rpc_address(), request,
+                                                                     kConsentTimeout));
+  }
+  for (auto& reply : replies) {
+    const Result<pb::Empty> consent = co_await reply;
+    if (!consent) co_return false;
+  }
+  co_return true;
+}
+
+Detached StandbySync::send_sync(pb::MixerEndpoint endpoint, pb::SyncRoomRequest request) {
+  const auto self = shared_from_this();
+  const pb::RoomState& state = request.record().state();
+  const bool is_listed = has_endpoint(state.placement(), endpoint.id());
+  if (!is_listed) standbys_.erase(endpoint.id());
+  const pb::NodeRecord* node = context_.directory.find_node(endpoint.node_id());
+  if (node == nullptr || endpoint.id() == own_id_) co_return;
+  if (is_listed) standbys_[endpoint.id()].sequence = state.sequence();
+  const auto reply = co_await context_.environment.transport.call<pb::Empty>(node->rpc_address(),
+                                                                             request, kSyncTimeout);
+  const auto standby = standbys_.find(endpoint.id());
+  if (standby == standbys_.end()) co_return;
+  standby->second.has_refused = reply.has_error(ErrorCode::kNoCapacity);
+  if (!reply) standby->second.sequence = 0;
+}
+
+bool StandbySync::is_behind(uint32_t endpoint_id, uint32_t sequence) const {
+  const auto standby = standbys_.find(endpoint_id);
+  return endpoint_id != own_id_ &&
+         (standby == standbys_.end() || standby->second.sequence != sequence);
+}
+
+bool StandbySync::has_refused(uint32_t endpoint_id) const {
+  const auto standby = standbys_.find(endpoint_id);
+  return standby != standbys_.end() && standby->second.has_refused;
+}
+
+}  // namespace cuckoo::mixer
