@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kMaxQueueDelay = 500ms;
 constexpr Duration kPlacementTimeout = 750ms;
 constexpr Duration kAdmissionTimeout = 850ms;
+/// A later failure is a refusal, because no other coordinator could still answer within 1 s.
+constexpr Duration kMaxRetriableDelay = 100ms;
 /// Short, because etcd deletes all keys of an expired lease in one blocking step.
 constexpr Duration kLeaseRotationInterval = 5s;
 
@@ -46,6 +48,11 @@ Future<Result<pb::RoomState>> RoomAdmission::run_admission(pb::RoomSettings sett
     state = co_await creation;
   }
   permits_.release_permit();
+  const bool is_retriable =
+      state.has_error(ErrorCode::kUnavailable) || state.has_error(ErrorCode::kUnknownOutcome);
+  if (is_retriable && environment_.scheduler.now() - arrival_time > kMaxRetriableDelay) {
+    co_return Error{ErrorCode::kNoCapacity, state.error().message};
+  }
   co_return state;
 }
 
