@@ -11,6 +11,10 @@ namespace {
 constexpr Duration kAlarmTimeout = 50ms;
 /// The same before the first acknowledgement, which takes three round trips.
 constexpr Duration kFirstAlarmTimeout = 1500ms;
+/// On a link where an alarm would leave a gap above 100 ms, frames go to the first standby as soon
+/// as a mix is this much later than its mean arrival time.
+constexpr Duration kOverdueMixMargin = 12ms;
+constexpr Duration kMinEarlyDuplicationRoundTrip = 55ms;
 constexpr Duration kKeepaliveInterval = 1s;
 /// Applies while a standby has not answered, or is behind on room events.
 constexpr Duration kKeepaliveRetryInterval = 250ms;
@@ -99,10 +103,21 @@ protocol::Health MediaChannel::get_primary_health() const {
                                                                      : protocol::kFullHealth;
 }
 
+bool MediaChannel::is_primary_isolated(Time now) const {
+  return get_primary_health() != protocol::kFullHealth &&
+         std::ranges::all_of(links_, [&](const MixerLink& link) {
+           return is_primary(link) || link.is_silent(now);
+         });
+}
+
 bool MediaChannel::is_streaming_to(const MixerLink& link) const {
   if (is_primary(link) || alarm_time_ || link.get_status().health > get_primary_health())
     return true;
-  return options_.duplicates_uplink && &link == &links_[is_primary(links_.front()) ? 1 : 0];
+  return (options_.duplicates_uplink || is_mix_overdue_) && is_first_standby(link);
+}
+
+bool MediaChannel::is_first_standby(const MixerLink& link) const {
+  return &link - links_.data() == (is_primary(links_.front()) ? 1 : 0);
 }
 
 bool MediaChannel::is_capturing(Time now) const {
@@ -145,6 +160,7 @@ void MediaChannel::receive_datagram(Time now, const SocketAddress& source, ByteS
     if (is_primary(link) && packet.epoch == epoch_) {
       if (reception->clock_sample) record_clock_sample(*reception->clock_sample);
       if (reception->clock_sample || now < first_acknowledgement_due_) record_acknowledgement(now);
+      record_mix_arrival(now, packet.room_time);
       request_repairs(now, link, packet);
     }
     if (link.owes_path_token() && now - link.get_last_sent() > kFrameDuration / 4)
@@ -174,6 +190,27 @@ void MediaChannel::record_acknowledgement(Time now) {
     for (MixerLink& link : links_) {
       if (!is_primary(link)) send_packet(now, link, {});
     }
+  }
+}
+
+void MediaChannel::record_mix_arrival(Time now, RoomTime send_time) {
+  const Time origin = now - send_time.time_since_epoch();
+  const Duration deviation = origin - mean_arrival_origin_;
+  mean_arrival_origin_ += deviation / (std::chrono::abs(deviation) < kAlarmTimeout ? 16 : 1);
+  is_mix_overdue_ = false;
+  mix_overdue_time_ = Time::max();
+  if (options_.duplicates_uplink || mean_round_trip_ < kMinEarlyDuplicationRoundTrip) return;
+  mix_overdue_time_ =
+      std::max(now, mean_arrival_origin_ + send_time.time_since_epoch() + kFrameDuration) +
+      kOverdueMixMargin;
+}
+
+void MediaChannel::start_early_duplication(Time now) {
+  mix_overdue_time_ = Time::max();
+  is_mix_overdue_ = is_capturing(now);
+  for (MixerLink& link : links_) {
+    if (is_mix_overdue_ && is_first_standby(link))
+      send_packet(now, link, {.recent_frame_count = 2});
   }
 }
 
@@ -275,7 +312,8 @@ void MediaChannel::settle_idle_segments(Time now) {
 Time MediaChannel::poll(Time now, Random& random) {
   settle_idle_segments(now);
   if (!alarm_time_ && now >= alarm_deadline_) raise_alarm(now);
-  Time next_poll = now + kAlarmTimeout;
+  if (now >= mix_overdue_time_) start_early_duplication(now);
+  Time next_poll = std::min(now + kAlarmTimeout, mix_overdue_time_);
   if (!alarm_time_) next_poll = std::min(next_poll, alarm_deadline_);
   for (MixerLink& link : links_) {
     link.advance_handshake(now, random);

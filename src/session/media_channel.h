@@ -36,6 +36,8 @@ class MediaChannel {
   [[nodiscard]] const FrameOutbox& get_outbox() const { return outbox_; }
   /// When a primary last acknowledged a new packet, or the links were opened.
   [[nodiscard]] Time get_last_acknowledged() const { return last_acknowledged_; }
+  /// True if the primary is unhealthy and no standby answers, so the room may have moved unheard.
+  [[nodiscard]] bool is_primary_isolated(Time now) const;
   /// False while the newest frame may still be waiting for its deadline.
   [[nodiscard]] bool is_last_frame_mixed(Time now) const;
   /// The highest event sequence number that a mixer has reported.
@@ -54,6 +56,7 @@ class MediaChannel {
 
   [[nodiscard]] const MixerLink* find_link(uint32_t mixer_id) const;
   [[nodiscard]] bool is_primary(const MixerLink& link) const;
+  [[nodiscard]] bool is_first_standby(const MixerLink& link) const;
   [[nodiscard]] bool is_streaming_to(const MixerLink& link) const;
   [[nodiscard]] protocol::Health get_primary_health() const;
 
@@ -65,6 +68,8 @@ class MediaChannel {
   void raise_alarm(Time now);
   void record_clock_sample(const ClockSample& sample);
   void record_acknowledgement(Time now);
+  void record_mix_arrival(Time now, RoomTime send_time);
+  void start_early_duplication(Time now);
   void request_repairs(Time now, MixerLink& link, const protocol::DownlinkPacket& packet);
   void deliver_mixes(const protocol::DownlinkPacket& packet);
   void settle_idle_segments(Time now);
@@ -90,6 +95,10 @@ class MediaChannel {
   Duration round_trip_{};
   Duration mean_round_trip_{};
   std::optional<RoomTime> alarm_time_;
+  /// The mean of arrival time minus room time, over the primary's recent packets.
+  Time mean_arrival_origin_;
+  Time mix_overdue_time_ = Time::max();
+  bool is_mix_overdue_ = false;
 
   FrameOutbox outbox_;
   AudioReport audio_report_;

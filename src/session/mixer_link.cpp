@@ -8,7 +8,6 @@ namespace {
 constexpr Duration kHelloInterval = 150ms;
 /// Unanswered first-round Hellos after which the other address family is tried.
 constexpr int kHellosPerAddress = 3;
-/// A mixer that is silent this long may have dropped the session.
 constexpr Duration kSessionTimeout = 2500ms;
 constexpr Duration kReportInterval = 900ms;
 
@@ -32,6 +31,8 @@ MixerLink::MixerLink(DatagramSender& socket, const pb::MixerEndpoint& endpoint, 
   }
 }
 
+bool MixerLink::is_silent(Time now) const { return now - last_received_ >= kSessionTimeout; }
+
 void MixerLink::advance_handshake(Time now, Random& random) {
   if (is_handshaking_) {
     if (now - last_hello_sent_ < kHelloInterval) return;
@@ -40,7 +41,7 @@ void MixerLink::advance_handshake(Time now, Random& random) {
       std::ranges::rotate(addresses_, addresses_.begin() + 1);
     }
   } else {
-    if (addresses_.empty() || (is_open() && now - last_received_ < kSessionTimeout)) return;
+    if (addresses_.empty() || (is_open() && !is_silent(now))) return;
     is_handshaking_ = true;
     hello_.client_nonce = {random(), random()};
     hello_.cookie = {};

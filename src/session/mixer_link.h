@@ -53,8 +53,8 @@ class MixerLink {
     return acknowledged_counter_ < send_counter_;
   }
   [[nodiscard]] Time get_last_sent() const { return last_sent_; }
-  /// The link's creation, if nothing has arrived.
-  [[nodiscard]] Time get_last_received() const { return last_received_; }
+  /// True if the mixer has sent nothing for so long that it may have dropped the session.
+  [[nodiscard]] bool is_silent(Time now) const;
   /// When the newest acknowledged packet was sent.
   [[nodiscard]] Time get_acknowledged_send_time() const { return acknowledged_send_time_; }
 

@@ -118,6 +118,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
   [[nodiscard]] bool needs_rejoin() const {
     return !has_sent_leave_ &&
            (scheduler_.now() - media_.get_last_acknowledged() > kRejoinTimeout ||
+            media_.is_primary_isolated(scheduler_.now()) ||
             media_.get_newest_sequence() > state_.sequence() + protocol::kRecentEventCount);
   }
 
@@ -142,7 +143,8 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     const bool has_same_key = std::exchange(member_key_, member_key) == member_key;
     if (has_same_key) {
       for (const pb::RoomEvent& event : grant.recent_events()) apply_event(event);
-      if (has_ended_ || state_.sequence() >= grant.state().sequence()) return;
+      if (state_.sequence() >= grant.state().sequence())
+        return media_.update_placement(scheduler_.now(), random_);
     }
     state_ = grant.state();
     member_ = grant.member();
@@ -153,14 +155,17 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
   }
 
   void apply_announcements(ByteSpan bytes) {
+    const uint32_t previous_sequence = state_.sequence();
     pb::RoomEvent event;
     while (true) {
       const ByteSpan announcement = protocol::read_announcement(bytes, event);
-      if (announcement.empty()) return;
+      if (announcement.empty()) break;
       if (event.sequence() == state_.sequence() + 1)
         announcements_.append(event.sequence(), announcement);
       apply_event(event);
     }
+    // Only now, because one event can drop a mixer that the next lists again.
+    if (state_.sequence() != previous_sequence) media_.update_placement(scheduler_.now(), random_);
   }
 
   void apply_event(const pb::RoomEvent& event) {
@@ -168,7 +173,6 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     protocol::apply_event(state_, event);
     const pb::Member* member = protocol::find_member(state_, member_.id());
     if (member != nullptr && member->join_sequence() == member_.join_sequence()) member_ = *member;
-    if (event.has_placement()) media_.update_placement(scheduler_.now(), random_);
     observer_.on_room_event(event, state_);
   }
 
