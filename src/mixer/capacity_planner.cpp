@@ -1,6 +1,7 @@
 #include "mixer/capacity_planner.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "common/frame.h"
@@ -21,14 +22,12 @@ CapacityPlanner::CapacityPlanner(const PeerSet& peers, Random& random, size_t th
       thread_seat_limit_(thread_seat_limit),
       thread_seats_(thread_count) {}
 
-int CapacityPlanner::get_standby_quota() const {
-  const size_t share_count = peers_.get_peers().size() + peers_.get_tolerated_loss_count();
-  return share_count == 0 ? 0 : static_cast<int>(thread_seat_limit_ / share_count);
+int CapacityPlanner::get_standby_quota(const pb::PeerStatus::Thread& thread) const {
+  return static_cast<int>(std::lround(thread.seat_capacity() * peers_.compute_load_share()));
 }
 
 int CapacityPlanner::get_thread_capacity() const {
-  return thread_seat_limit_ -
-         get_standby_quota() * static_cast<int>(peers_.get_tolerated_loss_count());
+  return static_cast<int>(std::lround(thread_seat_limit_ / (1 + peers_.compute_reserve_share())));
 }
 
 int CapacityPlanner::get_reserved_seats() const {
@@ -40,8 +39,7 @@ int CapacityPlanner::get_seat_capacity() const {
   int granted_quota = 0;
   for (const auto& [node_id, peer] : peers_.get_peers()) {
     if (!peer.status || peer.status->is_draining()) continue;
-    for (const auto& thread : peer.status->threads())
-      granted_quota += static_cast<int>(thread.standby_quota());
+    for (const auto& thread : peer.status->threads()) granted_quota += get_standby_quota(thread);
   }
   return peers_.get_peers().empty() ? own_capacity : std::min(own_capacity, granted_quota);
 }
@@ -57,9 +55,9 @@ std::vector<CapacityPlanner::Candidate> CapacityPlanner::list_candidates(
     for (size_t index = thread_index % stride; index < peer_thread_count; index += stride) {
       const auto& thread = peer.status->threads(static_cast<int>(index));
       const auto used = first_standby_seats_.find(thread.endpoint().id());
-      candidates.push_back({&thread, peer.rack,
-                            static_cast<int>(thread.standby_quota()) -
-                                (used == first_standby_seats_.end() ? 0 : used->second)});
+      candidates.push_back(
+          {&thread, peer.rack,
+           get_standby_quota(thread) - (used == first_standby_seats_.end() ? 0 : used->second)});
     }
   }
   return candidates;

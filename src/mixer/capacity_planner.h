@@ -6,8 +6,9 @@ namespace cuckoo::mixer {
 
 /// Accounts for the seats that this mixer serves, and chooses threads and standbys for them.
 ///
-/// A thread with P peers, K of which may fail together, admits P / (P + K) of its seat limit and
-/// lets each peer name it as first standby for 1 / (P + K). So standbys need no negotiation.
+/// Each peer may name a thread as first standby for that peer's load share of the thread's
+/// capacity, and the thread keeps a reserve for the largest shares. So standbys need no
+/// negotiation.
 class CapacityPlanner {
  public:
   /// What one room takes. Empty unless this mixer is its primary.
@@ -40,7 +41,7 @@ class CapacityPlanner {
 
   void replace_reservation(Reservation& reservation, const Reservation& replacement);
 
-  [[nodiscard]] int get_standby_quota() const;
+  [[nodiscard]] int get_thread_capacity() const;
   [[nodiscard]] int get_free_seats(size_t thread_index) const {
     return get_thread_capacity() - thread_seats_[thread_index];
   }
@@ -55,7 +56,7 @@ class CapacityPlanner {
     int unused_quota = 0;
   };
 
-  [[nodiscard]] int get_thread_capacity() const;
+  [[nodiscard]] int get_standby_quota(const pb::PeerStatus::Thread& thread) const;
   [[nodiscard]] std::vector<Candidate> list_candidates(size_t thread_index) const;
   [[nodiscard]] std::vector<Candidate> list_trusted_candidates(const StandbyRequest& request) const;
   std::vector<pb::MixerEndpoint> complete_standbys(const StandbyRequest& request,

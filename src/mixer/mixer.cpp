@@ -18,7 +18,7 @@ class MixerNode final : public Mixer {
         options_(std::move(options)),
         take_writer_(options_.create_take_writer(
             environment, [this](std::span<const uint64_t> receipts) { confirm_saved(receipts); })),
-        peers_(environment, directory),
+        peers_(environment, directory, options_.threads.size() * options_.thread_seat_limit),
         planner_(peers_, environment.random, options_.threads.size(),
                  static_cast<int>(options_.thread_seat_limit)),
         context_{environment, directory, options_, *take_writer_, peers_, planner_},
@@ -166,12 +166,14 @@ class MixerNode final : public Mixer {
 
   [[nodiscard]] pb::PeerStatus get_peer_status() const {
     pb::PeerStatus status;
+    status.set_seat_limit(peers_.get_seat_limit());
+    status.set_load_share(peers_.compute_load_share());
     status.set_is_draining(context_.is_draining);
     for (const ThreadHandle& thread : threads_) {
       if (thread.is_hung()) continue;
       pb::PeerStatus::Thread& entry = *status.add_threads();
       *entry.mutable_endpoint() = thread.get_endpoint();
-      entry.set_standby_quota(planner_.get_standby_quota());
+      entry.set_seat_capacity(planner_.get_thread_capacity());
       entry.set_free_seats(planner_.get_free_seats(thread.get_index()));
     }
     return status;

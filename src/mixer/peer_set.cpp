@@ -1,6 +1,7 @@
 #include "mixer/peer_set.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace cuckoo::mixer {
 namespace {
@@ -37,8 +38,9 @@ std::vector<const pb::NodeRecord*> choose_peers(
   return peers;
 }
 
-PeerSet::PeerSet(Environment environment, const metadata::NodeDirectory& directory)
-    : environment_(environment), directory_(directory) {
+PeerSet::PeerSet(Environment environment, const metadata::NodeDirectory& directory,
+                 uint32_t seat_limit)
+    : environment_(environment), directory_(directory), seat_limit_(seat_limit) {
   poll_peers();
 }
 
@@ -57,7 +59,8 @@ void PeerSet::update_membership() {
   std::map<std::string_view, size_t> rack_sizes;
   size_t largest_rack = 0;
   for (const pb::NodeRecord* node : choose_peers(directory_.get_self(), directory_.get_nodes())) {
-    peers[node->id()] = {node->rack(), std::move(peers_[node->id()].status)};
+    Peer& peer = peers[node->id()] = std::move(peers_[node->id()]);
+    peer.rack = node->rack();
     const bool is_in_other_rack =
         !node->rack().empty() && node->rack() != directory_.get_self().rack();
     largest_rack = std::max(largest_rack, is_in_other_rack ? ++rack_sizes[node->rack()] : 1);
@@ -72,8 +75,29 @@ Detached PeerSet::poll_peer(pb::NodeRecord node) {
   auto status = co_await environment_.transport.call<pb::PeerStatus>(node.rpc_address(), request,
                                                                      kPeerPollInterval);
   const auto peer = peers_.find(node.id());
-  if (peer != peers_.end())
-    peer->second.status = status ? std::optional(std::move(*status)) : std::nullopt;
+  if (peer == peers_.end()) co_return;
+  peer->second.status.reset();
+  if (!status) co_return;
+  peer->second.seat_limit = status->seat_limit();
+  peer->second.load_share = status->load_share();
+  peer->second.status = std::move(*status);
+}
+
+double PeerSet::compute_load_share() const {
+  double total_seat_limit = 0;
+  for (const auto& [node_id, peer] : peers_)
+    total_seat_limit += peer.seat_limit != 0 ? peer.seat_limit : seat_limit_;
+  return peers_.empty() ? 0 : seat_limit_ / total_seat_limit;
+}
+
+double PeerSet::compute_reserve_share() const {
+  std::array<double, 2 * kRingRadius> shares{};
+  std::ranges::transform(peers_, shares.begin(), [this](const auto& entry) {
+    const Peer& peer = entry.second;
+    return peer.load_share != 0 ? peer.load_share : 1 / static_cast<double>(peers_.size());
+  });
+  std::ranges::sort(shares, std::greater());
+  return std::accumulate(shares.begin(), shares.begin() + tolerated_loss_count_, 0.0);
 }
 
 Future<bool> PeerSet::check_reachable(std::string node_id) const {

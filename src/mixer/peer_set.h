@@ -17,14 +17,21 @@ class PeerSet {
     std::string rack;
     /// Absent until the peer answers, and whenever its last poll failed.
     std::optional<pb::PeerStatus> status;
+    /// From the last answer; 0 before the first.
+    uint32_t seat_limit = 0;
+    double load_share = 0;
   };
 
-  PeerSet(Environment environment, const metadata::NodeDirectory& directory);
+  /// `seat_limit` is the sum over all mix threads.
+  PeerSet(Environment environment, const metadata::NodeDirectory& directory, uint32_t seat_limit);
 
   /// By node id.
   [[nodiscard]] const std::map<std::string, Peer>& get_peers() const { return peers_; }
-  /// How many peers this mixer must be able to lose together.
-  [[nodiscard]] size_t get_tolerated_loss_count() const { return tolerated_loss_count_; }
+  [[nodiscard]] uint32_t get_seat_limit() const { return seat_limit_; }
+  /// The fraction by which the loss of this mixer raises the load of each peer.
+  [[nodiscard]] double compute_load_share() const;
+  /// The fraction by which the worst tolerated loss of peers raises the load of this mixer.
+  [[nodiscard]] double compute_reserve_share() const;
   /// False until the peers have had time to learn of each other after this mixer's start.
   [[nodiscard]] bool is_settled() const { return connected_round_count_ >= 3; }
   /// True if the endpoint's mixer is unregistered, has restarted or is draining.
@@ -39,6 +46,7 @@ class PeerSet {
 
   Environment environment_;
   const metadata::NodeDirectory& directory_;
+  const uint32_t seat_limit_;
   std::map<std::string, Peer> peers_;
   size_t tolerated_loss_count_ = 0;
   size_t connected_round_count_ = 0;
