@@ -614,6 +614,9 @@ components:
       properties:
         epoch: {$ref: "#/components/schemas/Id"}
         mixers: {type: array, items: {$ref: "#/components/schemas/MixerEndpoint"}}
+        has_unseen_members:
+          type: boolean
+          description: The primary has connected members and cannot reach a standby.
     MixerEndpoint:
       type: object
       required: [id, node_id, media_addresses]

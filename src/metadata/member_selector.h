@@ -71,7 +71,8 @@ class MemberSelector {
   [[nodiscard]] size_t get_member_index() const { return member_index_; }
 
  private:
-  static constexpr Duration kMinAttemptTimeout = 500ms;
+  /// Above the 650 ms commits with which commands must still apply in time.
+  static constexpr Duration kMinAttemptTimeout = 700ms;
 
   struct Probe {
     /// Operations that began before a failed probe of their member are lost or in TCP backoff.

@@ -60,9 +60,15 @@ void MixRoom::close_channel(Seat& seat) {
   seat.channel.reset();
 }
 
-void MixRoom::set_health(protocol::Health as_primary, protocol::Health as_standby) {
+void MixRoom::set_health(Time now, protocol::Health as_primary, protocol::Health as_standby) {
   health_as_primary_ = as_primary;
-  health_as_standby_ = as_standby;
+  if (std::exchange(health_as_standby_, as_standby) >= as_standby || ownership_.is_primary())
+    return;
+  // A handover would otherwise wait for the members' next keepalives.
+  for (const Seat& seat : seats_) {
+    protocol::DownlinkPacket packet;
+    if (seat.session) send_downlink(now, *seat.session, packet);
+  }
 }
 
 RoomSnapshot MixRoom::take_snapshot(Time now) const {

@@ -20,7 +20,7 @@ class MixRoom {
                  RetiredSessions& retired_sessions);
   void swap_session(size_t seat_index, std::shared_ptr<MemberSession>& session);
   /// A standby must have been healthy for longer than a primary, so that rooms do not flap.
-  void set_health(protocol::Health as_primary, protocol::Health as_standby);
+  void set_health(Time now, protocol::Health as_primary, protocol::Health as_standby);
   RoomOwnership& get_ownership() { return ownership_; }
   [[nodiscard]] RoomSnapshot take_snapshot(Time now) const;
 

@@ -25,6 +25,7 @@ Future<Result<pb::RoomState>> RoomController::start_as_primary(protocol::Epoch e
   const auto self = shared_from_this();
   // The mix thread learns of the room only after the commit, which another mixer may win.
   epoch_ = epoch;
+  is_first_holder_ = get_state().members().empty() && log_->get_record().open_takes().empty();
   update_reservation(get_state().placement());
   run_maintenance();
   const Status status = co_await log_->establish(revision);
@@ -70,6 +71,8 @@ Future<Result<pb::RoomEvent>> RoomController::apply_command(pb::RoomCommandReque
 
 Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest request) {
   const auto self = shared_from_this();
+  if (awaits_first_standby())
+    co_return Error{ErrorCode::kUnavailable, "no standby holds the room yet"};
   auto proposal =
       limit_rate([request](const pb::RoomRecord& record) { return decide_join(record, request); },
                  join_limit_);
@@ -161,11 +164,6 @@ RoomTime RoomController::get_room_time() const {
   return RoomTime(context_.environment.scheduler.now() - snapshot_.clock_origin);
 }
 
-bool RoomController::may_claim(const pb::Placement& placement) const {
-  // A mixer that has been dropped matters only if members still follow it.
-  return is_listed(placement) || hears_members();
-}
-
 bool RoomController::hears_members() const {
   return std::ranges::any_of(snapshot_.seats, [](const RoomSnapshot::Seat& seat) {
     return seat.silence && *seat.silence < 100ms;
@@ -194,6 +192,11 @@ bool RoomController::is_listed(const pb::Placement& placement) const {
 
 bool RoomController::has_connected_member() const {
   return std::ranges::any_of(snapshot_.seats, &RoomSnapshot::Seat::is_connected);
+}
+
+bool RoomController::awaits_first_standby() const {
+  return is_first_holder_ && is_established() && !standby_sync_->has_reached_standby() &&
+         get_state().members().empty() && get_state().placement().mixers_size() > 1;
 }
 
 void RoomController::set_epoch(protocol::Epoch epoch) {

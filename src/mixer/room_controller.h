@@ -43,10 +43,11 @@ class RoomController final : public RoomLog::Owner,
  private:
   [[nodiscard]] std::optional<protocol::Epoch> get_primary_epoch() const override;
   [[nodiscard]] RoomTime get_room_time() const override;
-  [[nodiscard]] bool may_claim(const pb::Placement& placement) const override;
+  [[nodiscard]] bool hears_members() const override;
+  [[nodiscard]] bool is_settled() const override;
   pb::Placement plan_claim(const pb::RoomState& state) override;
-  Future<bool> request_consent(const pb::RoomState& state) override {
-    return standby_sync_->request_consent(state);
+  Future<bool> request_consent(const pb::RoomState& state, uint32_t sequence) override {
+    return standby_sync_->request_consent(state, sequence);
   }
   [[nodiscard]] bool is_listed(const pb::Placement& placement) const override;
   void on_record_changed(const pb::Placement& previous_placement) override;
@@ -56,8 +57,8 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] uint32_t get_own_id() const { return room_.get_thread().get_endpoint().id(); }
 
   [[nodiscard]] bool has_connected_member() const;
-  /// True if a member has sent a packet within the last few ticks.
-  [[nodiscard]] bool hears_members() const;
+  /// True while a room that has had no member is on this mixer alone, which may be cut off.
+  [[nodiscard]] bool awaits_first_standby() const;
   RoomLog::Proposal limit_rate(RoomLog::Proposal proposal, TokenBucket& limit);
   void set_epoch(protocol::Epoch epoch);
   void take_over();
@@ -88,6 +89,7 @@ class RoomController final : public RoomLog::Owner,
 
   protocol::Epoch epoch_ = 0;
   CapacityPlanner::Reservation reservation_;
+  bool is_first_holder_ = false;
   bool is_removed_ = false;
   bool is_recruiting_ = false;
 
@@ -100,8 +102,9 @@ class RoomController final : public RoomLog::Owner,
   TokenBucket rejection_limit_{2, 16};
 
   std::set<uint32_t> sealing_take_numbers_;
-  Reachability etcd_reachability_;
-  Reachability store_reachability_;
+  /// Commands wait for the handover from a primary without etcd, so that delay is short.
+  Reachability etcd_reachability_{500ms};
+  Reachability store_reachability_{3s};
   /// The standby chosen to take the room in a drain, and for how long it has been first in rank.
   uint32_t drain_target_id_ = 0;
   Duration drain_time_{};

@@ -78,7 +78,7 @@ Future<RoomSnapshot> RoomHandle::take_snapshot(protocol::Health health_as_primar
                                                protocol::Health health_as_standby) {
   const auto snapshot = std::make_shared<RoomSnapshot>();
   Future<> completion = thread_.post_task([=, room = room_](MixThread&, Time now) {
-    room->set_health(health_as_primary, health_as_standby);
+    room->set_health(now, health_as_primary, health_as_standby);
     *snapshot = room->take_snapshot(now);
   });
   co_await completion;

@@ -12,6 +12,7 @@ constexpr Duration kMinNoticePeriod = 450ms;
 constexpr Duration kMaxNoticePeriod = 700ms;
 constexpr size_t kMaxBatchSize = 8;
 constexpr size_t kMaxQueuedRequests = 64;
+constexpr Duration kSlowCommitThreshold = 300ms;
 constexpr Duration kReloadInterval = 150ms;
 
 }  // namespace
@@ -162,11 +163,14 @@ Future<Result<pb::RoomRecord>> RoomLog::load_draft() {
   if (!stored.ParseFromString(entry->value))
     co_return Error{ErrorCode::kDataLoss, "the room's record in etcd is malformed"};
   const bool is_own = stored.state().placement().epoch() == owner_->get_primary_epoch();
+  const bool is_dropped = !owner_->is_listed(stored.state().placement());
   if (entry->revision == 0 || (!is_established_ && !is_own) ||
-      !owner_->may_claim(stored.state().placement())) {
+      (is_dropped && !owner_->hears_members())) {
     owner_->on_record_lost();
     co_return make_not_primary_error();
   }
+  // Members leave a dropped mixer when they hear of that. If they stay, it was never announced.
+  if (is_dropped && !owner_->is_settled()) co_return make_not_primary_error();
   revision_ = entry->revision;
   if (stored.state().placement().epoch() <= owner_->get_primary_epoch()) {
     if (!is_own) fix_inherited_positions(stored);
@@ -176,27 +180,30 @@ Future<Result<pb::RoomRecord>> RoomLog::load_draft() {
   co_return make_not_primary_error();
 }
 
-Future<> RoomLog::write_batch(pb::RoomRecord draft, bool must_write) {
-  std::vector<Request> batch;
+void RoomLog::fill_batch(pb::RoomRecord& draft) {
   // A claim is written alone, because the record that it inherits may be too far ahead to replay.
-  const bool is_claim = !is_claimed();
-  append_claim(draft);
-  for (; !is_claim && !requests_.empty() &&
+  for (; is_claimed() && !requests_.empty() &&
          draft.state().sequence() < record_.state().sequence() + kMaxBatchSize;
        requests_.pop_front()) {
-    Request& request = batch.emplace_back(std::move(requests_.front()));
+    Request& request = batch_.emplace_back(std::move(requests_.front()));
     request.decision = request.proposal(draft);
-    // The write also keeps a primary that was replaced unawares from rejecting on stale state.
-    must_write |= is_rejected_by_state(request.decision);
     if (request.decision.has_error(ErrorCode::kConflict))
       record_rejection(draft, request.command_id);
     if (request.decision && request.decision->sequence() == 0)
       append_to_draft(draft, *request.decision);
   }
+}
+
+Future<> RoomLog::write_batch(pb::RoomRecord draft, bool must_write) {
+  append_claim(draft);
+  fill_batch(draft);
+  // The write also keeps a primary that was replaced unawares from rejecting on stale state.
+  must_write |= std::ranges::any_of(batch_, is_rejected_by_state, &Request::decision);
   Status status;
   if (must_write || draft.state().sequence() != record_.state().sequence()) {
     status = co_await commit_and_announce(std::move(draft));
   }
+  std::vector<Request> batch = std::exchange(batch_, {});
   if (status.has_error(ErrorCode::kConflict)) {
     requests_.insert(requests_.begin(), batch.begin(), batch.end());
     co_return Unit();
@@ -218,12 +225,23 @@ Future<bool> RoomLog::prepare_announcement(const pb::RoomRecord& draft, Duration
     co_await environment_.scheduler.sleep_for(notice_period - kMaxNoticePeriod);
   }
   if (owner_ == nullptr || draft.fixed_sequence() == draft.state().sequence()) co_return true;
-  co_return co_await owner_->request_consent(draft.state());
+  co_return co_await owner_->request_consent(draft.state(), draft.state().sequence());
 }
 
 Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
+  // A successor that asks for consent has moved the positions of `draft`.
+  const auto is_superseded = [this, fixed_sequence = fixed_sequence_] {
+    return owner_ == nullptr || fixed_sequence_ != fixed_sequence;
+  };
   bool has_moved_earlier = false;
   for (bool has_committed = false;; has_committed = true) {
+    if (has_committed) fill_batch(draft);
+    if (commit_latency_ > kSlowCommitThreshold && get_notice_period(draft)) {
+      // Consent to nothing new finds an unreachable standby now, and not after one more commit.
+      const bool are_standbys_reachable = co_await owner_->request_consent(draft.state(), 0);
+      if (is_superseded()) break;
+      if (!are_standbys_reachable) draft.set_fixed_sequence(draft.state().sequence());
+    }
     const metadata::Transaction transaction{.conditions = {{key_, *revision_}},
                                             .puts = {{key_, draft.SerializeAsString()}}};
     const Time start = environment_.scheduler.now();
@@ -231,7 +249,7 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
     const auto revision = co_await environment_.key_value_store.commit(transaction);
     commit_latency_ = environment_.scheduler.now() - start;
     if (!revision && !has_committed) co_return revision.error();
-    if (!revision || owner_ == nullptr) break;
+    if (!revision || is_superseded()) break;
     revision_ = *revision;
     const bool is_creation = !std::exchange(is_established_, true) &&
                              draft.state().sequence() == record_.state().sequence();
@@ -246,7 +264,7 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
         continue;
       }
       const bool may_announce = co_await prepare_announcement(draft, *notice_period);
-      if (owner_ == nullptr) break;
+      if (is_superseded()) break;
       // This mixer may have been paused while it waited.
       if (!may_announce || get_notice_period(draft).value_or(kNoticePeriod) < kMinNoticePeriod) {
         if (!may_announce) draft.set_fixed_sequence(draft.state().sequence());

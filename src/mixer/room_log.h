@@ -33,12 +33,15 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
     /// The media epoch, if this mixer is the primary.
     [[nodiscard]] virtual std::optional<protocol::Epoch> get_primary_epoch() const = 0;
     [[nodiscard]] virtual RoomTime get_room_time() const = 0;
-    /// Whether to replace `placement`, whose epoch is lower than this mixer's.
-    [[nodiscard]] virtual bool may_claim(const pb::Placement& placement) const = 0;
+    /// True if a member has sent a packet within the last few ticks.
+    [[nodiscard]] virtual bool hears_members() const = 0;
+    /// True if, since this mixer took over, members have had time to hear of any other placement.
+    [[nodiscard]] virtual bool is_settled() const = 0;
     /// Returns the placement with which this mixer claims a record in `state`.
     virtual pb::Placement plan_claim(const pb::RoomState& state) = 0;
-    /// Resolves quickly, with true if every standby of `state` consents to announcing its events.
-    virtual Future<bool> request_consent(const pb::RoomState& state) = 0;
+    /// Resolves quickly, with true if every standby of `state` consents to announcing the events up
+    /// to `sequence`.
+    virtual Future<bool> request_consent(const pb::RoomState& state, uint32_t sequence) = 0;
     [[nodiscard]] virtual bool is_listed(const pb::Placement& placement) const = 0;
     virtual void on_record_changed(const pb::Placement& previous_placement) = 0;
     /// Another mixer has claimed the record with a higher epoch.
@@ -90,6 +93,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   void append_claim(pb::RoomRecord& draft);
   Detached run_writer();
   Future<Result<pb::RoomRecord>> load_draft();
+  void fill_batch(pb::RoomRecord& draft);
   Future<> write_batch(pb::RoomRecord draft, bool must_write);
   Future<bool> prepare_announcement(const pb::RoomRecord& draft, Duration notice_period);
   Future<Status> commit_and_announce(pb::RoomRecord draft);
@@ -109,6 +113,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   uint32_t fixed_sequence_ = 0;
   Duration commit_latency_{};
   std::deque<Request> requests_;
+  /// The requests that the write in progress decides.
+  std::vector<Request> batch_;
 };
 
 }  // namespace cuckoo::mixer

@@ -14,6 +14,7 @@ constexpr Duration kDrainPreparationTime = 750ms;
 constexpr Duration kDrainHandoverTimeout = 4s;
 /// A placement stands until rival takeovers have settled and clients have opened their sessions.
 constexpr Duration kRecruitDelay = 750ms;
+constexpr Duration kFirstStandbyTimeout = 3s;
 /// Time for the members of a closed room to receive its last events.
 constexpr Duration kCloseLinger = 1500ms;
 /// Without members, a standby has only the primary's silence to go by.
@@ -39,8 +40,10 @@ Detached RoomController::run_maintenance() {
         log_->get_record(), snapshot_,
         {kMaintenanceInterval, is_primary(), store_reachability_.is_reachable(), get_room_time()});
     placement_age_ += kMaintenanceInterval;
-    const bool is_primary_silent =
-        snapshot_.beacon_silence > 2 * kMaintenanceInterval && !has_connected_member();
+    // Without etcd, the primary could not have recorded that it has members.
+    const bool is_primary_silent = etcd_reachability_.is_reachable() &&
+                                   snapshot_.beacon_silence > 2 * kMaintenanceInterval &&
+                                   !has_connected_member();
     primary_silence_ = is_primary_silent ? primary_silence_ + kMaintenanceInterval : Duration();
     if (!is_primary()) {
       if (primary_silence_ > kBeaconTimeout) review_silent_primary();
@@ -67,7 +70,11 @@ protocol::Health RoomController::get_health(bool as_primary) const {
          (store_reachability_.is_usable(as_primary) ? 2 : 0);
 }
 
+bool RoomController::is_settled() const { return placement_age_ >= kRecruitDelay; }
+
 void RoomController::maintain_as_primary() {
+  // A coordinator places the room again when a member asks for it.
+  if (awaits_first_standby() && placement_age_ >= kFirstStandbyTimeout) return remove_room();
   if (context_.is_draining) advance_drain();
   if (!log_->is_idle()) return;
   const pb::RoomRecord& record = log_->get_record();
@@ -83,7 +90,7 @@ void RoomController::maintain_as_primary() {
   }
   propose_events(housekeeper_.list_due_events(record, get_tick_at(get_room_time())));
   // Without etcd the directory is stale, and a new placement could not be committed anyway.
-  if (log_->is_idle() && etcd_reachability_.is_reachable() && placement_age_ >= kRecruitDelay) {
+  if (log_->is_idle() && etcd_reachability_.is_reachable() && is_settled()) {
     review_placement();
   }
 }
@@ -101,14 +108,16 @@ void RoomController::propose_events(const std::vector<pb::RoomEvent>& events) {
 
 pb::Placement RoomController::plan_placement() {
   const pb::RoomState& state = get_state();
+  const auto is_lost = [this](const pb::MixerEndpoint& endpoint) {
+    return std::ranges::count(snapshot_.lost_mixer_ids, endpoint.id()) > 0;
+  };
   CapacityPlanner::StandbyRequest request{room_.get_thread().get_index(),
                                           static_cast<int>(state.settings().seat_count())};
   for (const pb::MixerEndpoint& endpoint : state.placement().mixers()) {
     if (endpoint.node_id() == context_.directory.get_self().id() ||
         context_.peers.has_left(endpoint))
       continue;
-    const bool is_suspect = std::ranges::count(snapshot_.lost_mixer_ids, endpoint.id()) > 0 ||
-                            standby_sync_->has_refused(endpoint.id());
+    const bool is_suspect = is_lost(endpoint) || standby_sync_->has_refused(endpoint.id());
     (is_suspect ? request.suspect : request.healthy).push_back(endpoint);
   }
   pb::Placement placement;
@@ -119,6 +128,7 @@ pb::Placement RoomController::plan_placement() {
   for (const auto& standby : context_.is_draining ? planner.choose_drain_standbys(request)
                                                   : planner.choose_standbys(request)) {
     *placement.add_mixers() = standby;
+    if (is_lost(standby) && has_connected_member()) placement.set_has_unseen_members(true);
   }
   update_reservation(placement);
   return placement;
@@ -137,8 +147,7 @@ Detached RoomController::review_placement() {
     drain_target_id_ = placement.mixers(1).id();
     drain_time_ = {};
   }
-  if (std::ranges::equal(placement.mixers(), mixers, {}, &pb::MixerEndpoint::id,
-                         &pb::MixerEndpoint::id)) {
+  if (placement.SerializeAsString() == get_state().placement().SerializeAsString()) {
     co_return;
   }
 
@@ -221,8 +230,9 @@ Detached RoomController::review_silent_primary() {
   if (placement.mixers(0).id() == get_own_id()) co_return take_over();
   const bool is_first_standby =
       placement.mixers_size() > 1 && placement.mixers(1).id() == get_own_id();
-  const Duration timeout =
-      context_.peers.has_left(placement.mixers(0)) ? kBeaconTimeout : kRegisteredPrimaryTimeout;
+  const bool has_primary_left = context_.peers.has_left(placement.mixers(0));
+  if (placement.has_unseen_members() && !has_primary_left) co_return;
+  const Duration timeout = has_primary_left ? kBeaconTimeout : kRegisteredPrimaryTimeout;
   if (primary_silence_ > timeout + (is_first_standby ? Duration() : kRegisteredPrimaryTimeout))
     take_over();
 }

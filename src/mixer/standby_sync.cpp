@@ -1,6 +1,7 @@
 #include "mixer/standby_sync.h"
 
 #include "mixer/room_record.h"
+#include "protocol/mixer_rpc.pb.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -8,11 +9,11 @@ constexpr Duration kSyncTimeout = 500ms;
 constexpr Duration kConsentTimeout = 60ms;
 }  // namespace
 
-Future<bool> StandbySync::request_consent(const pb::RoomState& state) {
+Future<bool> StandbySync::request_consent(const pb::RoomState& state, uint32_t sequence) {
   pb::ConsentRequest request;
   request.set_room_id(state.room_id());
   request.set_epoch(state.placement().epoch());
-  request.set_sequence(state.sequence());
+  request.set_sequence(sequence);
   std::vector<Future<Result<pb::Empty>>> replies;
   for (const pb::MixerEndpoint& endpoint : state.placement().mixers()) {
     if (endpoint.id() == own_id_) continue;
@@ -38,6 +39,7 @@ Detached StandbySync::send_sync(pb::MixerEndpoint endpoint, pb::SyncRoomRequest 
   if (is_listed) standbys_[endpoint.id()].sequence = state.sequence();
   const auto reply = co_await context_.environment.transport.call<pb::Empty>(node->rpc_address(),
                                                                              request, kSyncTimeout);
+  has_reached_standby_ |= reply && is_listed;
   const auto standby = standbys_.find(endpoint.id());
   if (standby == standbys_.end()) co_return;
   standby->second.has_refused = reply.has_error(ErrorCode::kNoCapacity);

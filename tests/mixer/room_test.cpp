@@ -123,6 +123,60 @@ TEST_F(SingingRoom, ASuccessorReschedulesACommandThatNobodyHeardOf) {
   EXPECT_GT(first->events[0].second, 400ms);
 }
 
+TEST_F(SingingRoom, AReplacedPrimaryDoesNotAnnounceAPositionThatItsSuccessorMoved) {
+  simulator::Process& primary = cluster.mixers[0].node.process;
+  pb::RoomCommandRequest request;
+  request.set_room_id(kRoom);
+  *request.mutable_command() = make_command(pb::COMMAND_SEEK, 7);
+  request.mutable_command()->set_id(7);
+  cluster.simulation.etcd.set_commit_delay(100ms);
+  auto reply = first->node.transport.call<pb::RoomEvent>("mixer-0", request, 2s);
+  cluster.run_for(50ms);
+  // The commit's reply is retransmitted, and arrives after the successor's request for consent.
+  primary.pause();
+  simulator::Network& network = cluster.simulation.network;
+  const auto partition = network.add_partition({"etcd-0", "etcd-1", "etcd-2"}, {"mixer-0"});
+  cluster.run_for(100ms);
+  network.heal_partition(partition);
+  cluster.run_for(170ms);
+  primary.resume();
+  EXPECT_TRUE(cluster.simulation.world.wait_for(reply).has_error(ErrorCode::kUnknownOutcome));
+}
+
+TEST_F(SingingRoom, AStandbyThatReachesOnlyEtcdDoesNotTakeTheRoom) {
+  const pb::Placement placement = cluster.read_record(kRoom).state().placement();
+  const std::string& standby_id = placement.mixers(1).node_id();
+  for (MixerHost& host : cluster.mixers) {
+    const std::string& node_id = host.node.process.get_host();
+    if (node_id != "mixer-0" && node_id != standby_id) host.node.process.kill();
+  }
+  cluster.simulation.network.add_partition({"mixer-0", "first", "second"}, {standby_id});
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.read_record(kRoom).state().placement().epoch(), placement.epoch());
+}
+
+TEST_F(SingingRoom, ANewStandbyContinuesTheGracePeriodOfAStoppedTake) {
+  first->node.process.kill();
+  second->node.process.kill();
+  cluster.run_for(3s);
+  ASSERT_TRUE(apply_command(pb::COMMAND_STOP));
+  cluster.run_for(12s);
+  for (const int rank : {1, 2}) cluster.get_placed_mixer(kRoom, rank).node.process.kill();
+  cluster.run_for(7s);
+  cluster.mixers[0].node.process.kill();
+  EXPECT_TRUE(cluster.sealed_takes.empty());
+  cluster.run_for(11s);
+  EXPECT_EQ(cluster.sealed_takes.size(), 1);
+}
+
+TEST_F(SingingRoom, RejectedCommandsCauseFewWritesToEtcd) {
+  const simulator::KeySpace& key_space = cluster.simulation.etcd.get_key_space();
+  const metadata::Revision revision = key_space.get_revision();
+  for (int count = 0; count < 100; ++count) ASSERT_FALSE(apply_command(pb::COMMAND_PLAY));
+  EXPECT_LT(key_space.get_revision() - revision, 20);
+  EXPECT_TRUE(apply_command(pb::COMMAND_PAUSE));
+}
+
 TEST_F(SingingRoom, ARejectedCommandStaysRejectedAcrossAFailover) {
   pb::Command play = make_command(pb::COMMAND_PLAY);
   play.set_id(7);
