@@ -7,7 +7,7 @@ p99 of 70 ms on wired links, and 170 ms at 1% concealed on the reference links, 
 0.82% of frames by themselves.
 
 Unless marked measured, figures are simulated by `benchmarks/lag_tradeoff.py`, one run each. Its
-clients are pre-encoded and its mixers skip the codec, so the libopus engine adds 2.5 ms. Tuning used
+clients are pre-encoded and its mixers skip the codec, which gives the timing of the default engine. Tuning used
 seed 1 and the road and urban traces; seed 101, used below, and the rural trace were held out. The
 traces are CICV5G (Zhang et al. 2025, doi:10.5281/zenodo.17475688), plus 10 ms each way.
 
@@ -64,16 +64,29 @@ Against the fixed margin that gives the same concealment in hindsight (interpola
 median lag is 8 ms higher on rural, equal on road, 6 ms lower on urban and 27 ms lower on the
 reference links. Its p99 is 29 ms higher on rural, 7 ms higher on road and about equal on the other two.
 
-Two goals are missed. The wired p99 is 61 ms against 55 ms; frame, look-ahead and links alone are
-45 ms. The reference p99 at 1% concealed is 141 ms against 130 ms. That percentile consists of
+Two goals are missed. The wired p99 is 58 ms against 55 ms; frame, look-ahead and links alone are
+42.5 ms. The reference p99 at 1% concealed is 141 ms against 130 ms. That percentile consists of
 mobile-to-mobile pairs, and a linear cost minimizes the mean instead: `fixed_30` reaches 136 ms by
 giving those pairs less margin and everyone else 19 ms more lag.
+
+## On real processes
+
+Measured once each with seed 101, on 12 cores of a 32-core AMD EPYC VM whose other cores were busy.
+
+| Workload | Singers | Lag p50 (ms) | Lag p99 (ms) | Concealed (%) |
+|---|---|---|---|---|
+| `wired`, shortened to 80 s | 82 | 56.9 | 61.7 | 0.09 |
+| `reference` without its fault, three mixers of 80 seats | 151 | 102.6 | 143.2 | 0.66 |
+
+Both passed `lag` but failed `timeliness`, with mixes up to 14 and 22 ms late, and the second
+therefore failed `admission`. Earlier runs with the libopus engine gave 67.8 ms at 0.24% and 147.0 ms
+at 0.73%, with the same failed checks.
 
 ## Lead
 
 Lead lowers the median by 12 ms and concealment by 0.09 points, and raises the p99 by 2 ms, as the
 slowest pairs gain nothing. With one 90 ms singer in the room, two wired singers hear each other at
-57 ms with it and 134 ms without.
+57 ms with it and 134 ms without (libopus engine).
 
 The design set the lead at every seek too. Raising it there would cut the end off the segment being
 left, and a seek in a bad spell would lock in lag that takes minutes to slew away. So within a song it

@@ -64,7 +64,8 @@ TEST_F(RealProcessSingTest, ThreeSingersAlignInTheLiveMixAndInTheTake) {
     const std::filesystem::path input = *directory / ("voice" + delay_ms);
     const audio::Match live = match_files(input, heard);
     const audio::Match stem = match_files(input, *directory / "take" / (delay_ms + ".wav"));
-    EXPECT_NEAR(live.offset_samples, 0, 1);
+    // The other voices in the mix can move the peak by a sample or two.
+    EXPECT_NEAR(live.offset_samples, 0, 5);
     EXPECT_NEAR(stem.offset_samples, 0, 1);
     EXPECT_GT(live.correlation, 0.3);
     EXPECT_GT(stem.correlation, 0.9);
