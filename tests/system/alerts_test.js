@@ -1,0 +1,60 @@
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import { test } from "node:test";
+
+import { Cluster, runProgram } from "./cluster.js";
+
+const RULES_PATH = "deploy/prometheus/alerts.yml";
+const RULE_TESTS_PATH = "tests/system/alerts_test.yml";
+
+function findMatches(path, pattern) {
+  return new Set(
+    fs.readFileSync(path, "utf8").match(pattern) ?? assert.fail(`no ${pattern} in ${path}`),
+  );
+}
+
+test("promtool accepts the rules, and each has a passing unit test", async () => {
+  await runProgram("promtool", [
+    "check",
+    "config",
+    "--syntax-only",
+    "deploy/prometheus/prometheus.yml",
+  ]);
+  await runProgram("promtool", ["check", "rules", RULES_PATH]);
+  await runProgram("promtool", ["test", "rules", RULE_TESTS_PATH]);
+  assert.deepEqual(
+    findMatches(RULE_TESTS_PATH, /Cuckoo[A-Z]\w+/g),
+    findMatches(RULES_PATH, /Cuckoo[A-Z]\w+/g),
+  );
+});
+
+test("each rule's runbook exists", () => {
+  for (const path of findMatches(RULES_PATH, /docs\/[\w/-]+\.md/g))
+    assert.ok(fs.existsSync(path), path);
+});
+
+test("real nodes expose every series that the rules' unit tests assume", async (t) => {
+  const cluster = new Cluster();
+  t.after(() => cluster.stop());
+  await cluster.start();
+  await cluster.finishTake(await cluster.startTake({ Ann: [], Bo: [] }));
+
+  const lines = [];
+  for (const { id } of (await cluster.queryJson("status")).nodes) {
+    const [address] = findMatches(
+      `${cluster.directory}/data/${id}/node.toml`,
+      /(?<=metrics_listen = .)[\d.:]+/g,
+    );
+    lines.push(...(await (await fetch(`http://${address}/metrics`)).text()).split("\n"));
+  }
+  const exposedSeries = new Set(lines.map((line) => line.slice(0, line.lastIndexOf(" "))));
+  const assumedSeries = [...findMatches(RULE_TESTS_PATH, /cuckoo_\w+(\{.*?\})?/g)];
+  assert.deepEqual(
+    assumedSeries.filter((series) => !exposedSeries.has(series)),
+    [],
+  );
+  assert.deepEqual(
+    findMatches(RULES_PATH, /cuckoo_\w+/g),
+    findMatches(RULE_TESTS_PATH, /cuckoo_\w+/g),
+  );
+});
