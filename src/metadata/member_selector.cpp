@@ -33,7 +33,9 @@ Detached MemberSelector::probe_members() {
   while (true) {
     co_await scheduler_.sleep_for(kProbeInterval);
     if (probe != probe_) co_return;
-    probe->last_lost_operation_id = operation_count_;
+    if (last_answer_time_ <= scheduler_.now() - kProbeInterval) {
+      probe->last_lost_operation_id = operation_count_;
+    }
     for (size_t index = 0; index < member_count_; ++index)
       probe_member((member_index_ + index) % member_count_);
   }
