@@ -72,8 +72,8 @@ TEST_F(SimulationTest, SlowWriteTimesOutAndCommitsLater) {
   etcd.set_commit_delay(3s);
   EXPECT_TRUE(put_value("key").has_error(ErrorCode::kUnknownOutcome));
   EXPECT_FALSE(has_key("key"));
-  world.run_for(2s);
-  EXPECT_TRUE(has_key("key"));
+  EXPECT_TRUE(world.run_until([&] { return has_key("key"); }));
+  EXPECT_NEAR(to_seconds(world.get_true_time().time_since_epoch()), 3, 0.01);
 }
 
 TEST_F(SimulationTest, LeaseSurvivesAnOutageAndThenExpires) {
