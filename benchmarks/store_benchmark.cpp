@@ -81,28 +81,34 @@ void write_short_take(DiskTransaction& transaction, TakeId take_id) {
   apply_state(transaction, state);
 }
 
-void measure_restart(ProcessStores& stores, size_t take_count) {
+void write_short_takes(const std::filesystem::path& data_directory, size_t take_count) {
   runtime::EventLoop loop;
-  for (const ProcessStores::Node& store : stores.get_stores()) {
-    const auto disk =
-        open_disk_chunk_store(store.process.get_data_directory(),
-                              std::bind_front(&runtime::EventLoop::post_callback, &loop));
-    const auto write_take = [&](size_t index) {
-      return (*disk)->run_write([index](DiskTransaction& transaction) {
-        write_short_take(transaction, ProcessStores::get_take_id(~index));
-      });
-    };
-    CUCKOO_CHECK(loop.run_until_ready(run_concurrently(take_count, 10'000, write_take)));
+  const auto disk = open_disk_chunk_store(
+      data_directory, std::bind_front(&runtime::EventLoop::post_callback, &loop));
+  const auto write_take = [&](size_t index) {
+    return (*disk)->run_write([index](DiskTransaction& transaction) {
+      write_short_take(transaction, ProcessStores::get_take_id(~index));
+    });
+  };
+  CUCKOO_CHECK(loop.run_until_ready(run_concurrently(take_count, 10'000, write_take)));
+}
+
+void measure_restart(ProcessStores& stores, size_t take_count) {
+  const std::filesystem::path first_directory = stores.get_stores()[0].process.get_data_directory();
+  write_short_takes(first_directory, take_count);
+  for (const ProcessStores::Node& store : stores.get_stores().subspan(1)) {
+    create_directories(store.process.directory);
+    harness::copy_data_directory(first_directory, store.process.get_data_directory());
   }
   stores.start_processes();
   for (ProcessStores::Node& store : stores.get_stores()) {
-    stores.record_takes(10, 2 * kTicksPerPhase);
+    stores.record_takes(10, 4 * kTicksPerPhase);
     const uint64_t peak_memory_bytes = store.process.measure_usage().peak_memory_bytes;
     ProcessStores::cut_power(store);
-    const Time start_time = loop.now();
+    const Time start_time = runtime::read_monotonic_clock();
     stores.start_processes();
     fmt::print("{}: peak memory {} MB, ready {:.2f} s after a power loss\n", store.config.id,
-               peak_memory_bytes >> 20, to_seconds(loop.now() - start_time));
+               peak_memory_bytes >> 20, to_seconds(runtime::read_monotonic_clock() - start_time));
   }
 }
 
