@@ -24,6 +24,9 @@ struct TakeIdPage {
   std::string last_sort_key;  ///< Empty on the last page.
 };
 
+/// A change that reached one replica spreads to the others.
+Error to_unknown_outcome(const Error& error) { return {ErrorCode::kUnknownOutcome, error.message}; }
+
 pb::StoreState get_store_state(const pb::PlacedStore& store, const pb::StoreReport& report,
                                uint32_t group_count, bool is_in_changing_group) {
   if (store.presence() == pb::PRESENCE_LOST) return pb::STORE_STATE_LOST;
@@ -75,7 +78,8 @@ class QuorumStoreClient final : public StoreClient {
     if (!current) co_return current.error();
     if (is_open(current->state)) co_return make_no_take_error(take_id);
     current->state.set_is_deleted(true);
-    co_return co_await write_state(current->state);
+    const Status status = co_await write_state(current->state);
+    co_return status ? status : to_unknown_outcome(status.error());
   }
 
   Future<Result<size_t>> erase_user(std::string user_id) override {
@@ -85,7 +89,7 @@ class QuorumStoreClient final : public StoreClient {
     size_t erased_count = 0;
     do {
       const Result<TakeIdPage> page = co_await list_take_ids(request);
-      if (!page) co_return page.error();
+      if (!page) co_return erased_count == 0 ? page.error() : to_unknown_outcome(page.error());
       const auto erase_from_take = [&](size_t index) -> Future<Status> {
         Result<QuorumState> current = co_await read_state(page->take_ids[index]);
         if (!current) co_return current.error();
@@ -101,7 +105,7 @@ class QuorumStoreClient final : public StoreClient {
       };
       const Status status =
           co_await run_concurrently(page->take_ids.size(), kTakeConcurrency, erase_from_take);
-      if (!status) co_return status.error();
+      if (!status) co_return to_unknown_outcome(status.error());
       request.set_start_after(page->last_sort_key);
     } while (!request.start_after().empty());
     co_return erased_count;
@@ -142,6 +146,7 @@ class QuorumStoreClient final : public StoreClient {
       status.set_rack(store.rack());
       status.set_state(
           get_store_state(store, report, group_counts[index], changing_stores.contains(index)));
+      status.set_node_incarnation(report.node_incarnation());
       status.set_group_count(group_counts[index]);
       status.set_free_bytes(report.free_bytes());
       status.set_capacity_bytes(report.capacity_bytes());

@@ -23,8 +23,9 @@ struct TakePage {
 
 /// Reads and administers finished takes. Open takes are listed in their room's record instead.
 ///
-/// Calls fail with kUnavailable while too few replicas answer, and can then be repeated. Only
-/// drain_store() and get_store_statuses() need etcd once the placement map is loaded.
+/// While too few replicas answer, calls fail with kUnavailable, or with kUnknownOutcome if one of
+/// them may have applied a change. Every call can be repeated.
+/// Only drain_store() and get_store_statuses() need etcd once the placement map is loaded.
 class StoreClient {
  public:
   virtual ~StoreClient() = default;

@@ -36,6 +36,7 @@ Reporter::Reporter(Replica& replica, const Repairer& repairer, const pb::NodeRec
   report_.mutable_store()->set_node_id(self.id());
   report_.mutable_store()->set_address(self.rpc_address());
   report_.mutable_store()->set_rack(self.rack());
+  report_.set_node_incarnation(self.incarnation());
   report_periodically();
 }
 

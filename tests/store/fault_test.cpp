@@ -292,6 +292,24 @@ TEST(Fault, EveryDiskCanBeLostInTurn) {
   EXPECT_TRUE(cluster.verify_takes(take_ids));
 }
 
+TEST(Fault, StatusOfAWipedStoreIsActiveOnlyOnceItIsRebuilt) {
+  StoreCluster cluster;
+  cluster.record_takes(5);
+  cluster.stores[0].disk.wipe_contents();
+  cluster.start_store(0);
+  const auto is_active = [&] {
+    const pb::StoreStatus status =
+        cluster.wait_for(cluster.get_client().get_store_statuses())->at(0);
+    return status.state() == pb::STORE_STATE_ACTIVE &&
+           status.node_incarnation() == cluster.stores[0].directory->get_self().incarnation();
+  };
+  for (int poll_count = 0; !is_active(); ++poll_count) {
+    ASSERT_LT(poll_count, 1000);
+    cluster.run_for(10ms);
+  }
+  EXPECT_TRUE(cluster.has_three_copies());
+}
+
 TEST(Fault, DeadStoresAreReplacedAndThenForgotten) {
   StoreCluster cluster(6, 1, {.lost_timeout = 1min}, 2);
   const std::vector<TakeId> take_ids = cluster.record_takes(50);

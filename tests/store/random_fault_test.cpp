@@ -64,6 +64,7 @@ class RandomFaultRun {
   Future<Status> delete_take(TakeId take_id) {
     while (true) {
       const Status status = co_await cluster_.get_client().delete_take(take_id);
+      if (status.has_error(ErrorCode::kUnknownOutcome)) continue;
       if (!status.has_error(ErrorCode::kUnavailable)) co_return status;
     }
   }

@@ -73,6 +73,15 @@ TEST(Removal, ErasedUserLeavesEveryDiskAndFriendsKeepTheirStems) {
   EXPECT_TRUE(is_on_any_disk(cluster, "name-2"));
 }
 
+TEST(Removal, ChangeThatReachesOneReplicaHasAnUnknownOutcome) {
+  StoreCluster cluster;
+  StoreClient& client = cluster.get_client();
+  const TakeId take_id = cluster.record_takes(1)[0];
+  for (const size_t index : {0, 1}) cluster.stores[index].disk.set_full(true);
+  EXPECT_TRUE(cluster.wait_for(client.erase_user("user-1")).has_error(ErrorCode::kUnknownOutcome));
+  EXPECT_TRUE(cluster.wait_for(client.delete_take(take_id)).has_error(ErrorCode::kUnknownOutcome));
+}
+
 TEST(Removal, RetentionDeletesOnlyExpiredTakes) {
   StoreCluster cluster(3, 1, {.retention = 60s});
   const TakeId old_id = cluster.record_takes(1)[0];
