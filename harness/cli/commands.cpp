@@ -45,6 +45,15 @@ Result<int> add_faults(const Arguments& arguments) {
   const Status status =
       history ? load::record_external_faults(*workload, history->run) : history.error();
   if (!status) return status.error();
+  history->run.leaderless_intervals.clear();
+  for (const auto& [start_s, end_s] : arguments.leaderless_intervals_s) {
+    if (end_s <= start_s)
+      return Error{
+          ErrorCode::kInvalidArgument,
+          fmt::format("--leaderless: the end {} is not after the start {}", end_s, start_s)};
+    history->run.leaderless_intervals.push_back(
+        {history::to_timestamp(from_seconds(start_s)), history::to_timestamp(from_seconds(end_s))});
+  }
   return print_verdict(report::check_and_write_run(*history, arguments.run_directories.front(),
                                                    arguments.thread_count));
 }

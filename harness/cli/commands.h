@@ -28,6 +28,7 @@ struct Arguments {
   std::optional<double> start_unix_s;
   std::vector<std::filesystem::path> run_directories;
   std::optional<size_t> room_index;
+  std::vector<std::pair<double, double>> leaderless_intervals_s;
   size_t seed_count = 100;
   size_t thread_count = 1;
 };

@@ -43,6 +43,11 @@ class CommandLine {
         add_faults);
     add_directory_argument(faults);
     add_workload_options(faults);
+    faults
+        .add_option("--leaderless", arguments_.leaderless_intervals_s,
+                    "Start and end, in seconds of the run, of a period without an etcd leader")
+        ->check(CLI::Range(0.0, 20'000.0))
+        ->allow_extra_args(false);
 
     CLI::App& dump =
         add_command("dump", "Print a history as one JSON object per line", dump_history);

@@ -27,12 +27,13 @@ Json describe_histogram(const checker::Histogram& histogram) {
           {"max", round_figure(histogram.get_percentile_ms(1))}};
 }
 
+Json describe_period(const checker::Quality& quality) {
+  return {{"frames", quality.concealed.total},
+          {"mix_lag_ms", describe_histogram(quality.lag)},
+          {"concealed_percent", round_figure(quality.unscripted_concealed.get_percent())}};
+}
+
 Json describe_comparison(const checker::Comparison& comparison) {
-  const auto describe_period = [](const checker::Quality& quality) -> Json {
-    return {{"frames", quality.concealed.total},
-            {"mix_lag_ms", describe_histogram(quality.lag)},
-            {"concealed_percent", round_figure(quality.unscripted_concealed.get_percent())}};
-  };
   return {{"before", describe_period(comparison.before)},
           {"after", describe_period(comparison.after)}};
 }
@@ -182,6 +183,10 @@ Json build_json(const checker::Verdict& verdict) {
   report["drift"] = Json::object();
   for (const auto& [name, comparison] : summary.drift_cohorts) {
     report["drift"][name] = describe_comparison(comparison);
+  }
+  report["time_series"] = Json::array();
+  for (const auto& [second, quality] : summary.time_series) {
+    report["time_series"].emplace_back(describe_period(quality))["start_s"] = second;
   }
   report["load_generator"] = {{"frames", run.punctuality.frame_count},
                               {"late_frames", run.punctuality.late_frame_count},

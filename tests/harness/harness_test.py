@@ -98,6 +98,21 @@ class HarnessTest(unittest.TestCase):
                          "faults=[{at_s = 5, action = 'slow_disk', target = 'store:all'}]")
         self.assertGreater(self.read_report()["checks"]["store_isolation"]["cases"], 0)
 
+    def test_added_leaderless_periods_are_recorded(self) -> None:
+        self.run_workload("--simulate")
+        command = ("add-faults", "output", "workload.toml", "--leaderless")
+        self.assertEqual(self.run_harness(*command, "3", "2").returncode, 2)
+        self.run_harness(*command, "2", "3.5")
+        records = map(json.loads, self.run_harness("dump", "output").stdout.splitlines())
+        self.assertEqual([(record["start"], record["end"]) for record in records
+                          if record["type"] == "leaderless_intervals"], [(2000, 3500)])
+
+    def test_time_series_covers_every_delivery(self) -> None:
+        self.run_workload("--simulate")
+        report = self.read_report()
+        self.assertEqual(sum(period["frames"] for period in report["time_series"]),
+                         report["checks"]["lag"]["cases"])
+
 
 if __name__ == "__main__":
     unittest.main(buffer=True)
