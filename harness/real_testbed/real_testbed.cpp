@@ -16,6 +16,8 @@ namespace {
 
 /// Threads take more only when the CPUs run out.
 constexpr size_t kClientsPerThread = 350;
+/// A shard sends over a network device, where a datagram was measured at up to 49 us.
+constexpr size_t kClientsPerShardThread = 200;
 /// A wake-up can cost a virtual machine 45 us, so a shorter quantum takes a large share of a core.
 constexpr Duration kClientQuantum = 500us;
 constexpr Duration kControlQuantum = 5ms;
@@ -46,8 +48,8 @@ CpuTicks read_cpu_ticks() {
 
 class RealTestbed final : public Testbed {
  public:
-  RealTestbed(Cluster& cluster, std::string ca_file)
-      : cluster_(cluster), ca_file_(std::move(ca_file)) {}
+  RealTestbed(Cluster& cluster, std::string ca_file, size_t clients_per_thread)
+      : cluster_(cluster), ca_file_(std::move(ca_file)), clients_per_thread_(clients_per_thread) {}
 
   [[nodiscard]] bool is_simulated() const override { return false; }
   Cluster& get_cluster() override { return cluster_; }
@@ -66,7 +68,7 @@ class RealTestbed final : public Testbed {
     const size_t max_thread_count =
         std::max<size_t>(server_runtime::get_allowed_cores().size() * 4 / 5, 1);
     std::vector<ClientHost*> hosts(
-        std::min(client_count / kClientsPerThread + 1, max_thread_count));
+        std::min(client_count / clients_per_thread_ + 1, max_thread_count));
     ticks_at_start_ = read_cpu_ticks();
     for (ClientHost*& host : hosts) {
       host = &client_hosts_.emplace_back(kClientQuantum, kMaxClientBacklog, ca_file_);
@@ -99,6 +101,7 @@ class RealTestbed final : public Testbed {
  private:
   Cluster& cluster_;
   std::string ca_file_;
+  size_t clients_per_thread_;
   CpuTicks ticks_at_start_;
   /// Starting nodes and undoing faults block it for seconds.
   PollingHost control_host_{kControlQuantum, Duration::max(), ca_file_};
@@ -110,7 +113,8 @@ class RealTestbed final : public Testbed {
 
 Result<history::History> run_real_workload(const workload::Workload& workload, Cluster& cluster,
                                            const RunOptions& options, const std::string& ca_file) {
-  RealTestbed testbed(cluster, ca_file);
+  RealTestbed testbed(cluster, ca_file,
+                      options.shard_count > 1 ? kClientsPerShardThread : kClientsPerThread);
   const Status& status = testbed.get_control_host().get_status();
   if (!status) return status.error();
   return run_workload(workload, testbed, options);
