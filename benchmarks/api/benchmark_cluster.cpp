@@ -7,6 +7,7 @@
 #include "config/etcd_connection.h"
 #include "runtime/http_client.h"
 #include "runtime/tcp.h"
+#include "server_runtime/scheduling.h"
 
 namespace cuckoo::benchmarks {
 
@@ -21,6 +22,12 @@ BenchmarkCluster::BenchmarkCluster(const std::filesystem::path& data_directory, 
   for (local_cluster::LocalCluster::Node& node : processes.get_nodes()) {
     node.config.thread_seat_limit = 2 * seat_count / mixer_count;  // Covers the failover reserve.
     node.config.extra_silence_timeout_s = 24h / 1s;
+  }
+  // A mixer's control thread has a low priority, so the other roles get cores of their own.
+  const std::vector<int> cores = server_runtime::get_allowed_cores();
+  const auto middle = cores.begin() + std::min(cores.size() * 2 / 3, mixer_count);
+  for (local_cluster::ManagedProcess* process : processes.get_processes()) {
+    process->cores = process->id.starts_with("mixer") ? std::vector(cores.begin(), middle) : std::vector(middle, cores.end());
   }
   get_or_throw(processes.start_nodes());
   get_or_throw(processes.wait_until_ready());
