@@ -52,7 +52,12 @@ api::Node make_store_view(const pb::NodeRecord& record,
                           const std::vector<pb::StoreStatus>& statuses) {
   api::Node node = make_node_view(record);
   const auto status = std::ranges::find(statuses, record.id(), &pb::StoreStatus::node_id);
-  if (status == statuses.end()) return node;
+  // The report of an earlier run says nothing about the disk of this one.
+  if (status == statuses.end() ||
+      (record.incarnation() != 0 && record.incarnation() != status->node_incarnation())) {
+    node.set_state(api::NODE_STATE_CATCHING_UP);
+    return node;
+  }
   node.set_state(convert_store_state(status->state()));
   if (node.state() == api::NODE_STATE_UNREACHABLE) return node;
   api::StoreUsage& usage = *node.mutable_usage();

@@ -1,0 +1,48 @@
+# Admission and retries in the coordinator
+
+## Choosing a mixer
+
+The design called for the better of two random mixers. A simulated cluster of unequal mixers (six of 400
+seats, three of 800, one of 3,200), filled to half, showed the flaw: uniform draws put one of N mixers in
+at most 2/N of the pairs. The large mixer ended at 27% and the others at 65-72%. Drawing in proportion to
+capacity keeps all of them within 8 points of 50% (simulated, `admission_test.cpp`).
+
+## Idempotency keys
+
+| Option | etcd calls per room | Why not |
+|---|---|---|
+| Derive the room id from the key | 1 write | A retry after the room closed creates the id again. Take numbers restart, and collide with sealed takes, which accept no frames |
+| Claim the key with a random id, then create | 2 writes | A missing record is either "not yet created" or "closed". Telling them apart needs a clock or a third write |
+| Read the key, create with a random id, claim (chosen) | 1 read, 2 writes | Concurrent duplicates briefly hold two rooms |
+
+The first two were rejected on paper. The price of the third is three sequential etcd calls: 9 ms on an
+idle cluster (measured), and three times a command's latency on a loaded one.
+
+## Hedging
+
+A silently dead coordinator must not cost an admission its second, so the client also asks the next one
+after 400 ms. That was wrong for a coordinator that is only busy. With commits of 100 ms and a burst of
+4,000 rooms, the caller accepted the first coordinator's refusal while the hedge went on to create the
+room: 3,456 seats were reserved for 1,964 admitted (simulated). The client now hedges a new room only if
+the coordinator has admitted nothing for 200 ms, and the two numbers are equal.
+
+Inside the coordinator, the first plan was to time out each attempt at the primary after a few hundred
+milliseconds. That makes the outcome of every slow command unknown, and multiplies the load when etcd is
+slow. The attempt now stays open, and a second is sent only to a different primary.
+
+## When a room is lost
+
+"None of its mixers is registered" is not enough. Mixers cut off from etcd lose their leases and keep
+singing, and a recovered copy of the room would seal the take under them. The coordinator keeps polling
+an unregistered mixer, and counts it as gone only when it is silent too.
+
+## Downloads
+
+The worst gap in the timings was the mix of a long take, rendered on one thread. A four-minute WAV mix
+took 4.2 s, and 0.9 s with four threads a task. The two runs had different background loads, so only the
+direction is certain. A single stem still decodes on one thread.
+
+With 48 downloads saturating the cores, admission's median rose from 10 ms to 32-41 ms with the workers
+at nice 19, and from 9 ms to 19-27 ms under `SCHED_IDLE` (measured, three phases each). The p99 was 75-105 ms
+in both. I did not find its cause; the benchmark's client receives the downloads on the event loop that
+times the admissions.
