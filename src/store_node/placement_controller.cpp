@@ -79,16 +79,30 @@ Detached PlacementController::control_placement() {
   }
 }
 
+bool PlacementController::is_cut_off(const std::string& address,
+                                     const PlacementSnapshot& snapshot) const {
+  const Time earliest_time = environment_.scheduler.now() - kMaxObservationGap;
+  int majority = 0;
+  for (const auto& [node_id, report] : snapshot.reports) {
+    const auto known = observations_.find(node_id);
+    if (known == observations_.end() || known->second.report_time < earliest_time) continue;
+    const auto& addresses = report.unresponsive_addresses();
+    majority += std::find(addresses.begin(), addresses.end(), address) != addresses.end() ? 1 : -1;
+  }
+  return majority > 0;
+}
+
 bool PlacementController::observe_reports(const PlacementSnapshot& snapshot) {
   const Time now = environment_.scheduler.now();
   if (now > std::exchange(last_observation_time_, now) + kMaxObservationGap) observations_.clear();
   const size_t initial_count = observations_.size();
   for (const auto& [node_id, report] : snapshot.reports) {
-    const Observation current{report.disk_id(), report.generation(), now};
+    const Observation current{report.disk_id(), report.generation(), now, now};
     Observation& known = observations_.try_emplace(node_id, current).first->second;
     if (known.disk_id == current.disk_id && known.generation == current.generation) continue;
-    known = current;
-    known.has_changed = true;
+    const bool is_healthy = !is_cut_off(report.store().address(), snapshot);
+    known = {current.disk_id, current.generation, now, is_healthy ? now : known.healthy_time,
+             is_healthy || known.was_healthy};
   }
   return observations_.size() != initial_count;
 }
@@ -107,11 +121,11 @@ void PlacementController::update_stores(pb::PlacementMap& map, const PlacementSn
   const size_t present_count = std::count_if(map.stores().begin(), map.stores().end(), is_present);
   for (pb::PlacedStore& store : *map.mutable_stores()) {
     const Observation& observation =
-        observations_.try_emplace(store.node_id(), Observation{.time = now}).first->second;
-    const Duration silence = now - observation.time;
+        observations_.try_emplace(store.node_id(), Observation{0, 0, now, now}).first->second;
+    const Duration silence = now - observation.report_time;
     pb::Presence presence = store.presence();
-    if (silence < options_.absent_timeout) {
-      if (observation.has_changed) presence = pb::PRESENCE_PRESENT;
+    if (now - observation.healthy_time < options_.absent_timeout) {
+      if (observation.was_healthy) presence = pb::PRESENCE_PRESENT;
     } else if (silence >= options_.lost_timeout && present_count >= kWriteQuorum) {
       presence = pb::PRESENCE_LOST;
     } else {

@@ -17,14 +17,18 @@ class PlacementController {
     uint64_t disk_id = 0;
     uint64_t generation = 0;
     /// When the report last changed or, failing that, was first seen.
-    Time time;
-    bool has_changed = false;
+    Time report_time;
+    /// Likewise, but only counting changes while most stores could reach this one.
+    Time healthy_time;
+    bool was_healthy = false;
   };
 
   Detached control_placement();
   [[nodiscard]] bool is_leader() const;
   /// Returns true if a store was seen for the first time.
   bool observe_reports(const PlacementSnapshot& snapshot);
+  [[nodiscard]] bool is_cut_off(const std::string& address,
+                                const PlacementSnapshot& snapshot) const;
   void update_stores(pb::PlacementMap& map, const PlacementSnapshot& snapshot);
   Future<> update_map(PlacementSnapshot snapshot);
 

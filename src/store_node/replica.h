@@ -66,6 +66,9 @@ class Replica {
 
   /// Addresses of the room's other holders that are not lost. Responsive ones come first.
   std::vector<std::string> get_peer_addresses(RoomId room_id);
+  [[nodiscard]] const std::set<std::string>& get_unresponsive_addresses() const {
+    return unresponsive_addresses_;
+  }
   void set_peer_responsive(const std::string& address, bool is_responsive);
 
   pb::Trust get_trust();

@@ -91,6 +91,8 @@ Future<Status> Reporter::update_report() {
   report.set_generation(replica_.get_synced_identity().generation());
   report.set_map_version(replica_.get_placement().get_version());
   report.set_repaired_bytes(repairer_.get_copied_bytes());
+  const std::set<std::string>& addresses = replica_.get_unresponsive_addresses();
+  report.mutable_unresponsive_addresses()->Assign(addresses.begin(), addresses.end());
   // Taken before the count, which then covers every take that the synchronization marked.
   *report.mutable_unsynchronized_groups() = to_group_indexes(replica_.get_unsynchronized_groups());
   const auto count = [&](DiskReader& reader) { count_takes(reader, report); };

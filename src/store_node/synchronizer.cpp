@@ -38,16 +38,20 @@ Detached Synchronizer::discover_peers() {
 
 Detached Synchronizer::follow_peer(std::string node_id) {
   Peer& peer = peers_[node_id];
+  std::string address;
   const MapPointer& current_map = replica_.get_placement().get_map();
   for (auto index = find_store(*current_map, node_id); index;
        index = find_store(*current_map, node_id)) {
-    const std::string address = current_map->stores(*index).address();
+    if (address != current_map->stores(*index).address())
+      replica_.set_peer_responsive(address, true);
+    address = current_map->stores(*index).address();
     Status status = co_await poll_peer(peer, address);
     index = find_store(*current_map, node_id);
     if (status && index) status = co_await scan_peer(peer, address, select_groups(peer, *index));
     if (status) update_trust();
     co_await replica_.environment.scheduler.sleep_for(kPollInterval);
   }
+  replica_.set_peer_responsive(address, true);
   peers_.erase(node_id);
 }
 

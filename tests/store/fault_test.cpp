@@ -310,6 +310,20 @@ TEST(Fault, StatusOfAWipedStoreIsActiveOnlyOnceItIsRebuilt) {
   EXPECT_TRUE(cluster.has_three_copies());
 }
 
+TEST(Fault, StoreThatReachesOnlyEtcdIsAbsentUntilItsLinksReturn) {
+  StoreCluster cluster;
+  cluster.start_store(2);
+  const auto partition =
+      cluster.simulation.network.add_partition({"store-0"}, {"store-1", "store-2", "mixer-0"});
+  const Time start_time = cluster.simulation.world.get_true_time();
+  EXPECT_TRUE(cluster.verify_takes(cluster.record_takes(1)));
+  EXPECT_LT(cluster.simulation.world.get_true_time() - start_time, 30s);
+  EXPECT_EQ(cluster.get_store_state(0), pb::STORE_STATE_ABSENT);
+  cluster.simulation.network.heal_partition(partition);
+  EXPECT_TRUE(cluster.wait_until_settled());
+  EXPECT_TRUE(cluster.has_three_copies());
+}
+
 TEST(Fault, DeadStoresAreReplacedAndThenForgotten) {
   StoreCluster cluster(6, 1, {.lost_timeout = 1min}, 2);
   const std::vector<TakeId> take_ids = cluster.record_takes(50);
