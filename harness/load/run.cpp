@@ -62,9 +62,7 @@ class Run {
     describe_run(*status);
 
     std::vector<RoomPlan> plans =
-        plan_rooms(workload_, status->seat_capacity(),
-                   testbed_.is_simulated() ? kSimulatedAudioRoomCount
-                                           : kRealAudioRoomCount * options_.shard_count);
+        plan_rooms(workload_, status->seat_capacity(), get_audio_room_count());
     VoiceLibrary own_voices(workload_.seed,
                             plans.back().first_member_index + plans.back().member_count);
     RunContext context{workload_, options_.voices != nullptr ? *options_.voices : own_voices,
@@ -132,6 +130,13 @@ class Run {
       }
       wait_for(scheduler_.sleep_for(kReadyPollInterval));
     }
+  }
+
+  [[nodiscard]] size_t get_audio_room_count() const {
+    if (testbed_.is_simulated()) return kSimulatedAudioRoomCount;
+    // Shards must agree on the count, whatever their CPUs.
+    if (options_.shard_count > 1) return kRealAudioRoomCount * options_.shard_count;
+    return std::clamp<size_t>(options_.thread_count / 2, 1, kRealAudioRoomCount);
   }
 
   void describe_run(const api::ClusterStatus& status) {

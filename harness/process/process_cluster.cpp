@@ -13,8 +13,6 @@ namespace {
 using load::NodeRef;
 using load::Role;
 
-constexpr size_t kMinSharedCoreCount = 2;
-
 void pin_all_threads(const std::vector<int>& cores) {
   for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
     server_runtime::pin_thread(cores, std::stoi(task.path().filename()));
@@ -29,7 +27,8 @@ class ProcessCluster final : public load::Cluster {
         cluster_(options),
         injector_(cluster_, workload.seed) {
     const size_t mixer_core_count = workload.cluster.mixers * workload.cluster.mixer_cores;
-    if (allowed_cores_.size() >= mixer_core_count + kMinSharedCoreCount) {
+    // The clients and the other roles together need about as much CPU as the mixers.
+    if (allowed_cores_.size() >= 2 * mixer_core_count) {
       shared_cores_.resize(allowed_cores_.size() - mixer_core_count);
     }
     pin_all_threads(shared_cores_);
