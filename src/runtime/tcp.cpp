@@ -109,9 +109,10 @@ class TcpStream final : public Stream {
       SSL_set0_wbio(session, BIO_new(BIO_s_mem()));
     const std::string plaintext = std::exchange(write_buffer_, {});
     write_buffer_.reserve(plaintext.size() + plaintext.size() / 64);
-    for (size_t offset = 0; offset < plaintext.size(); offset += kReadBufferBytes) {
-      const int size = std::min(kReadBufferBytes, plaintext.size() - offset);
-      if (SSL_write(session, &plaintext[offset], size) != size) return false;
+    // Asio enables partial writes, so each call writes one record, whose size the peer can limit.
+    for (size_t offset = 0, size = 0; offset < plaintext.size(); offset += size) {
+      if (SSL_write_ex(session, &plaintext[offset], plaintext.size() - offset, &size) != 1)
+        return false;
       char* record = nullptr;
       const auto record_size = BIO_get_mem_data(SSL_get_wbio(session), &record);
       write_buffer_.append(record, record_size);

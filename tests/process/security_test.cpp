@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <openssl/ssl.h>
 
 #include <csignal>
 
@@ -62,6 +63,30 @@ TEST_F(RealProcessCommandTest, NodeLinkRefusesAServerThatPresentsACertificate) {
   const Result<std::string> reply = loop.run_until_ready(
       transport.call_method(format_socket_address((*listener)->get_address()), "method", "", 30s));
   EXPECT_THAT(reply.error().message, HasSubstr("certificate verify failed"));
+}
+
+TEST_F(RealProcessCommandTest, TlsServerHonoursAClientsMaximumFragmentLength) {
+  ASSERT_TRUE(local_cluster::generate_credentials(*directory / "secrets", {}));
+  const runtime::TlsFiles files =
+      local_cluster::CredentialFiles(*directory / "secrets").etcd_member;
+  const runtime::TlsContext client_tls = *runtime::create_client_tls_context(files);
+  SSL_CTX_set_tlsext_max_fragment_length(client_tls.get(), TLSEXT_max_fragment_length_512);
+  const std::string expected(40'000, 'x');
+  runtime::EventLoop loop;
+  const auto listener = listen_tcp(
+      loop, *parse_socket_address("127.0.0.1:0"), *runtime::create_server_tls_context(files),
+      [&](const runtime::StreamPointer& stream) { stream->write_all(expected); });
+  const auto connector = create_tcp_connector(loop);
+  const auto stream = loop.run_until_ready(connector->connect(
+      format_socket_address((*listener)->get_address()), client_tls, loop.now() + 30s));
+  ASSERT_TRUE(stream) << stream.error().message;
+  std::string received;
+  while (received.size() < expected.size()) {
+    const Result<std::string_view> part = loop.run_until_ready((*stream)->read_some());
+    ASSERT_TRUE(part && !part->empty());
+    received += *part;
+  }
+  EXPECT_EQ(received, expected);
 }
 
 class RealProcessSecureClusterTest : public RealProcessCommandTest {
