@@ -137,6 +137,11 @@ Status run_take_export(const ApiConnection& connection, TakeId take_id,
   manifest << api::format_json(*take, 2) << '\n';
   manifest.close();
   if (!manifest) return runtime::make_errno_error("write " + paths->back().string());
+  // The caller may delete the take next, which leaves these files as its only copy.
+  for (const std::filesystem::path& path : *paths) {
+    if (Status status = runtime::sync_path(path); !status) return status;
+  }
+  if (Status status = runtime::sync_path(arguments.output_directory); !status) return status;
 
   api::TakeExport result;
   result.set_take_id(take->take_id());

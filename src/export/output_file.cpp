@@ -36,7 +36,7 @@ Result<std::shared_ptr<OutputFile>> OutputFile::create_unnamed() {
   const auto directory = std::filesystem::temp_directory_path(error);
   if (error) return Error{ErrorCode::kInternal, "TMPDIR is not usable: " + error.message()};
   auto file = create_file(directory, 0600);
-  if (file) ::unlink((*file)->path_.c_str());
+  if (file) (*file)->is_unnamed_ = ::unlink((*file)->path_.c_str()) == 0;
   return file;
 }
 
@@ -54,6 +54,8 @@ Status OutputFile::append_bytes(std::string_view bytes) {
     if (count < 0) return make_errno_error("write", path_);
     bytes.remove_prefix(count);
   }
+  // Starts write-back, so that it overlaps rendering instead of delaying the caller's sync.
+  if (!is_unnamed_) ::sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WRITE);
   return {};
 }
 

@@ -28,6 +28,7 @@ class OutputFile final : public RenderedFile {
  private:
   int descriptor_;
   std::filesystem::path path_;
+  bool is_unnamed_ = false;
 };
 
 }  // namespace cuckoo::exporting

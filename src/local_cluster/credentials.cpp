@@ -130,7 +130,7 @@ Status generate_credentials(const fs::path& directory, const std::vector<std::st
   for (const auto& [path, content] : create_credential_files(**staging, *member_names)) {
     if (Status status = runtime::write_private_file(path, content); !status) return status;
   }
-  if (std::rename((*staging)->c_str(), directory.c_str()) == 0) return {};
+  if (std::rename((*staging)->c_str(), directory.c_str()) == 0) return runtime::sync_path(parent);
   return runtime::make_errno_error("create " + quote_text(directory.string()));
 }
 

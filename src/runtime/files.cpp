@@ -35,6 +35,12 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t max_byte
                fmt::format("cannot {}: it is longer than {} bytes", action, max_bytes)};
 }
 
+Status sync_path(const std::filesystem::path& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file && fsync(file.get()) == 0) return {};
+  return make_errno_error("sync " + quote_text(path.string()));
+}
+
 Status write_private_file(const std::filesystem::path& path, std::string_view content) {
   const std::string action = "write " + quote_text(path.string());
   std::string temporary_path = path.string() + ".XXXXXX";
@@ -43,7 +49,7 @@ Status write_private_file(const std::filesystem::path& path, std::string_view co
   errno = ENOSPC;  // A short write sets no errno.
   if (write(file.get(), content.data(), content.size()) == std::ssize(content) &&
       fsync(file.get()) == 0 && rename(temporary_path.c_str(), path.c_str()) == 0) {
-    return {};
+    return sync_path(absolute(path).parent_path());
   }
   const Error error = make_errno_error(action);
   unlink(temporary_path.c_str());

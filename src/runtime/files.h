@@ -33,6 +33,9 @@ class FileDescriptor {
 /// Fails with kInvalidArgument if the file cannot be read or is longer than `max_bytes`.
 Result<std::string> read_file(const std::filesystem::path& path, size_t max_bytes = 1 << 20);
 
+/// Makes a file's content, or a directory's entries, survive a power loss.
+Status sync_path(const std::filesystem::path& path);
+
 /// Replaces `path` atomically with a synced file that only its owner can read.
 Status write_private_file(const std::filesystem::path& path, std::string_view content);
 

@@ -48,6 +48,12 @@ class CliTest(unittest.TestCase):
             self.assertEqual(stem.getparams()[:4], (1, 2, 48000, take["frame_count"] * 960))
             self.assertFalse(any(stem.readframes(72000)))
             self.assertTrue(any(stem.readframes(stem.getnframes())))
+        # /dev/null accepts the write and refuses the sync.
+        (output_directory / "manifest.json").unlink()
+        (output_directory / "manifest.json").symlink_to("/dev/null")
+        export = self.cluster.run_cli("take", "export", take_id, f"--output-dir={output_directory}")
+        self.assertEqual(export.returncode, 1)
+        self.assertIn("cannot sync", export.stderr)
         self.get_output("room", "close", room_id)
         self.assertIn(take_id, self.get_output("user", "takes", "Zoë"))
         self.get_output("take", "delete", take_id)
