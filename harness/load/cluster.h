@@ -40,6 +40,8 @@ struct NodeUsage {
   /// User and system time of all runs of the node, killed ones included.
   double cpu_seconds = 0;
   uint64_t peak_memory_bytes = 0;
+  /// Empty unless a run of the node ended without a fault having ended it.
+  std::string crash_description;
 };
 
 /// The servers of one run, built from a workload::ClusterSpec. A real cluster's functions may

@@ -217,6 +217,9 @@ class Run {
       const auto start = std::ranges::find(usage_at_start, usage.node, &NodeUsage::node);
       history_.run.cpu_seconds[get_role_name(usage.node.role)] +=
           usage.cpu_seconds - (start == usage_at_start.end() ? 0 : start->cpu_seconds);
+      // The other nodes hide a crash from the clients, so no check would report it.
+      if (!usage.crash_description.empty())
+        history_.run.harness_errors.push_back(usage.crash_description);
       if (usage.node.role != Role::kMixer) continue;
       const std::string node_id = usage.node.get_id();
       history_.run.mixer_memory.push_back(

@@ -110,8 +110,23 @@ std::vector<FaultInjector::Peer*> FaultInjector::find_peers(const Nodes& nodes) 
   return peers;
 }
 
+void FaultInjector::Peer::record_crash() {
+  if (!is_killed && !is_draining && process->child && !process->is_running())
+    crash_description = process->describe_exit();
+}
+
+std::string FaultInjector::describe_crash(const load::NodeRef& node) {
+  Peer& peer = peers_.at(node.get_id());
+  peer.record_crash();
+  return peer.crash_description;
+}
+
 Status FaultInjector::apply_fault(const Fault& fault, const Nodes& nodes) {
   const std::vector<Peer*> peers = find_peers(nodes);
+  for (Peer* peer : peers) {
+    peer->record_crash();
+    peer->is_draining |= fault.action == kDrain;
+  }
   // The other faults concern a node's machine, and stay in force when the node restarts.
   const bool needs_live_process = fault.action == kKill || fault.action == kPause ||
                                   fault.action == kDrain || fault.action == kHangThread;
@@ -163,7 +178,7 @@ Status FaultInjector::undo_fault(const Fault& fault, const Nodes& nodes) {
         !peer->process->child->wait_for_exit(kDrainExitTimeout)) {
       return Error{ErrorCode::kUnavailable, peer->process->id + " did not finish draining"};
     }
-    if (fault.action != kPause) peer->is_killed = false;
+    if (fault.action != kPause) peer->is_killed = peer->is_draining = false;
     if (fault.action == kPause && !peer->is_killed) peer->process->send_signal(SIGCONT);
   }
   return fault.action == kPause ? Status() : restart_nodes(nodes);

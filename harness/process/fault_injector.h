@@ -26,15 +26,21 @@ class FaultInjector {
 
   Status apply_fault(const workload::Fault& fault, const Nodes& nodes);
   Status undo_fault(const workload::Fault& fault, const Nodes& nodes);
+  /// Describes the last exit of the node that no fault caused. Empty if there was none.
+  std::string describe_crash(const load::NodeRef& node);
 
  private:
   /// One side of a connection: a node, an etcd member, or all clients.
   struct Peer {
+    void record_crash();
+
     workload::PeerGroup group = workload::PeerGroup::kClients;
     std::vector<uint16_t> ports;
     local_cluster::ManagedProcess* process = nullptr;
     std::shared_ptr<FaultSwitches> switches;
     bool is_killed = false;
+    bool is_draining = false;
+    std::string crash_description;
   };
 
   struct Partition {

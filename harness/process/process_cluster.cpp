@@ -85,7 +85,8 @@ class ProcessCluster final : public load::Cluster {
     std::vector<load::NodeUsage> usages;
     for (const NodeRef& node : list_nodes()) {
       const server_runtime::ProcessUsage usage = get_process(node).measure_usage();
-      usages.push_back({node, to_seconds(usage.cpu_time), usage.peak_memory_bytes});
+      usages.push_back({node, to_seconds(usage.cpu_time), usage.peak_memory_bytes,
+                        injector_.describe_crash(node)});
     }
     return usages;
   }

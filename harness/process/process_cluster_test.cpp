@@ -88,6 +88,20 @@ TEST_F(RealProcessFaultTest, KillIsSilentAndKeepsTheCpuTime) {
   ASSERT_TRUE(cluster->apply_fault({.action = kDrain}, {mixer}));
   ASSERT_TRUE(cluster->undo_fault({.action = kDrain}, {mixer}));
   EXPECT_GE(cluster->measure_usage().front().cpu_seconds, cpu_seconds);
+  EXPECT_EQ(cluster->measure_usage().front().crash_description, "");
+}
+
+TEST_F(RealProcessFaultTest, ReportsANodeThatExitsWithoutAFault) {
+  // The restarted store refuses a data directory of an unknown version.
+  const NodeRef store{kStore, 0};
+  ASSERT_TRUE(cluster->apply_fault({.action = kKill}, {store}));
+  create_directories(*directory / store.get_id() / "data/takes-v999");
+  ASSERT_TRUE(cluster->undo_fault({.action = kKill}, {store}));
+  EXPECT_TRUE(wait_until([&] {
+    return std::ranges::any_of(cluster->measure_usage(), [](const load::NodeUsage& usage) {
+      return usage.crash_description.starts_with("store-0 exited with status");
+    });
+  }));
 }
 
 TEST_F(RealProcessFaultTest, MixerLosesAndRegainsItsServers) {
