@@ -47,7 +47,7 @@ after a lost frame. Clients encode without prediction.
 
 A real run then reported a foreign voice at level 0.53 where four voices were concealed together
 for several frames. Concealment does not keep to a marker's band, so the threshold for an audible
-voice is 0.85 instead of 0.5 in frames that conceal anyone.
+voice rises with the number of concealed voices: 0.5 up to two, 0.6 for four and 0.79 for seven.
 
 ## Cost
 

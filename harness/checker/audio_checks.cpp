@@ -1,3 +1,6 @@
+#include <bit>
+#include <cmath>
+
 #include "audio/opus_codec.h"
 #include "harness/checker/room_checks.h"
 #include "harness/markers/detector.h"
@@ -9,8 +12,6 @@ constexpr Duration kMaxAlignmentError = 10ms;
 constexpr Duration kMaxLatencyExemption = 1s;
 /// A band level that the concealment of a voiced frame stays above.
 constexpr double kSilentLevel = 0.15;
-/// Concealment smears the markers of several voices into the bands between them.
-constexpr double kAudibleLevelInConcealment = 0.85;
 /// Opus mutes a concealed frame whose extrapolation is unstable, so one silent frame is no proof.
 constexpr int kSilentConcealmentLimit = 3;
 
@@ -27,6 +28,13 @@ class OffsetSpread {
   Duration earliest_{};
   Duration latest_{};
 };
+
+/// Concealment smears markers into the bands between them, and the powers of the smears add.
+double get_audible_level(const history::MixRecord& mix) {
+  constexpr double kSmearLevel = 0.3;
+  return std::max(markers::kAudibleLevel,
+                  kSmearLevel * std::sqrt(std::popcount(mix.concealed_seats)));
+}
 
 /// `time` is the start of a frame, whose marker is looked for in the 50 ms that follow.
 bool is_exempt_from_alignment(const ClientView& client, Duration time) {
@@ -146,9 +154,7 @@ class MixStreamChecker {
       if (may_be_fading) return;
     }
     const double level = analyze_band(mix, seat_index).get_level();
-    if (level <= (mix.concealed_seats == 0 ? markers::kAudibleLevel : kAudibleLevelInConcealment)) {
-      return;
-    }
+    if (level <= get_audible_level(mix)) return;
     // A click also fills the band, but for one frame only.
     if (std::exchange(last_audible_ticks_[seat_index], mix.tick) + 1 != mix.tick) return;
     const bool is_own_seat = seat_index == listener_.get_seat_index(mix.departure_time);

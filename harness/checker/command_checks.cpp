@@ -31,14 +31,13 @@ Duration measure_leaderless_time(const history::RunHistory& run, Period period) 
 }
 
 Histogram& choose_latency_histogram(RoomView& room, Period period) {
-  bool crosses_failover = std::ranges::any_of(room.failovers, [&](const Failover& failover) {
+  const bool crosses_failover = std::ranges::any_of(room.failovers, [&](const Failover& failover) {
     return failover.get_period().overlaps(period);
   });
   for (const history::FaultRecord& fault : room.run.faults) {
-    if (disrupts_role(fault, history::NodeRole::kCoordinator) &&
+    if (disrupts_role(fault, history::NodeRole::kCoordinator) && fault.action == "slow_disk" &&
         Period(fault.interval).widen_by(0s, kNodeRecoveryTime).overlaps(period)) {
-      if (fault.action == "slow_disk") return room.summary.slow_etcd_command_latency;
-      crosses_failover = true;
+      return room.summary.slow_etcd_command_latency;
     }
   }
   return crosses_failover ? room.summary.failover_command_latency : room.summary.command_latency;

@@ -49,6 +49,18 @@ struct TakeState {
   [[nodiscard]] bool is_read() const { return records != nullptr && !records->read_hashes.empty(); }
 };
 
+/// Frames sung after an outage wait behind its backlog, which takes no longer than the outage to
+/// clear.
+bool has_backlog(const ClientView& client, Period period) {
+  constexpr Duration kRejoinTime = 3s;
+  return client.is_disconnected(period) ||
+         std::ranges::any_of(client.records.client_events, [&](const auto& event) {
+           const Period outage(event.interval);
+           return event.kind == history::ClientEventKind::kOutage &&
+                  outage.widen_by(0s, outage.end - outage.start + kRejoinTime).overlaps(period);
+         });
+}
+
 class TakeChecker {
  public:
   explicit TakeChecker(RoomView& room)
@@ -115,8 +127,7 @@ class TakeChecker {
       const Timestamp latency = history::to_timestamp(period.end - period.start);
       ++room_.group.frames_saved;
       room_.group.save_latency.add_value(latency);
-      // Frames sung after an outage wait behind its backlog.
-      if (period.start + 1s < first_fault_time && !stem.client->is_disconnected({0s, period.end}) &&
+      if (period.start + 1s < first_fault_time && !has_backlog(*stem.client, period) &&
           !stem.client->has_event(history::ClientEventKind::kLinkChange, period)) {
         room_.summary.fault_free_save_latency.add_value(latency);
       }
