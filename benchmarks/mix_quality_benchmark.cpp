@@ -174,8 +174,7 @@ bool compare_engines(const Recording& recording, size_t room_size, double loss_r
   celt::PerBand<double> band_margins;
   std::ranges::transform(mdct.band_snrs, low.band_snrs, band_margins.begin(), std::minus());
   const bool passed = mdct.snr >= high.snr - 0.5 && mdct.onset_snr >= low.onset_snr &&
-                      mdct.mean_band_snr >= low.mean_band_snr &&
-                      mdct.level_error <= low.level_error;
+                      std::ranges::min(band_margins) >= 0 && mdct.level_error <= low.level_error;
   fmt::print("{}; band SNR of mdct minus libopus 0: {:.1f}\n", passed ? "pass" : "FAIL",
              fmt::join(band_margins, " "));
   return passed;
