@@ -1,0 +1,56 @@
+"""Lookup tables over one room's history."""
+
+import bisect
+from collections import defaultdict
+
+from history import FRAME_MS, Room, Run, Segment, Stamp
+from results import IntervalSet
+
+CLOCK_SAMPLE_RADIUS = 3
+
+
+class RoomIndex:
+    def __init__(self, run: Run, room: Room, cpu_stalls: IntervalSet,
+                 all_stalls: IntervalSet) -> None:
+        self.run = run
+        self.room = room
+        self.cpu_stalls = cpu_stalls
+        self.all_stalls = all_stalls  # Of the CPU or the disk.
+        self.mixer_nodes: dict[int, str] = dict(room.header["mixer_nodes"])
+        self.outages = {client: IntervalSet(client.list_outages()) for client in room.clients}
+        self.captures = {client: {capture.tick: capture for capture in client.captures}
+                         for client in room.clients}
+        self.playouts = {client: {playout.tick: playout for playout in client.playouts}
+                         for client in room.clients}
+        # Each segment as the first client to learn of it recorded it.
+        self.segments: dict[int, Segment] = {}
+        for segment in sorted(segment for client in room.clients for segment in client.segments):
+            self.segments.setdefault(segment.first_stamp.segment, segment)
+        self.timeline = [self.segments[sequence] for sequence in sorted(self.segments)]
+        self.start_ticks = [segment.start_tick for segment in self.timeline]
+        # (room time, true time minus room time) by mixer id; id 0 has those of all mixers.
+        self.clock_offsets: dict[int, list[tuple[float, float]]] = defaultdict(list)
+        for sample in sorted(room.clock_samples, key=lambda sample: int(sample["room_time_ns"])):
+            room_time = sample["room_time_ns"] / 1e6
+            offset = sample["departure_time"] - room_time
+            for mixer_id in (0, sample["mixer_id"]):
+                self.clock_offsets[mixer_id].append((room_time, offset))
+        self.tick_times: dict[tuple[int, int], float] = {}
+
+    def get_stamp(self, tick: int) -> Stamp:
+        return self.timeline[bisect.bisect_right(self.start_ticks, tick) - 1].get_stamp(tick)
+
+    def get_tick_time(self, tick: int, mixer_id: int = 0) -> float:
+        """Returns the true time at which `tick` starts on that mixer's room clock."""
+        if (tick, mixer_id) not in self.tick_times:
+            samples = self.clock_offsets[mixer_id] or self.clock_offsets[0]
+            index = bisect.bisect_left(samples, (tick * FRAME_MS,))
+            nearest = samples[max(index - CLOCK_SAMPLE_RADIUS, 0):index + CLOCK_SAMPLE_RADIUS]
+            self.tick_times[tick, mixer_id] = tick * FRAME_MS + min(pair[1] for pair in nearest)
+        return self.tick_times[tick, mixer_id]
+
+    def find_total_outages(self, recovery_ms: float) -> IntervalSet:
+        """Returns the faults that hit all mixers at once, for which no gap is promised."""
+        node_intervals = [set(self.run.list_fault_intervals(node, recovery_ms))
+                          for node in self.mixer_nodes.values()]
+        return IntervalSet(set.intersection(*node_intervals) if node_intervals else ())
