@@ -27,7 +27,8 @@ BenchmarkCluster::BenchmarkCluster(const std::filesystem::path& data_directory, 
   const std::vector<int> cores = server_runtime::get_allowed_cores();
   const auto middle = cores.begin() + std::min(cores.size() * 2 / 3, mixer_count);
   for (local_cluster::ManagedProcess* process : processes.get_processes()) {
-    process->cores = process->id.starts_with("mixer") ? std::vector(cores.begin(), middle) : std::vector(middle, cores.end());
+    process->cores = process->id.starts_with("mixer") ? std::vector(cores.begin(), middle)
+                                                      : std::vector(middle, cores.end());
   }
   get_or_throw(processes.start_nodes());
   get_or_throw(processes.wait_until_ready());

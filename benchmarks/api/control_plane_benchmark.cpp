@@ -75,7 +75,8 @@ Detached poll_console_routes(BenchmarkCluster& cluster, LatencyTable& latencies)
 size_t run_churn(const char* data_directory, uint32_t room_count, double speedup,
                  Duration duration) {
   // As few mixers as can carry the rooms and their calls: each also costs heartbeats.
-  const auto mixer_count = static_cast<size_t>(std::max({3.0, room_count / 2000.0, room_count * speedup / 10'000}));
+  const auto mixer_count =
+      static_cast<size_t>(std::max({3.0, room_count / 2000.0, room_count * speedup / 10'000}));
   BenchmarkCluster cluster(data_directory, mixer_count, 4 * room_count + 1000);
   LatencyTable latencies(cluster.loop);
   ResourceReporter resources(cluster);

@@ -233,7 +233,8 @@ class TakeApiBenchmark {
 int main(int argument_count, char** arguments) {
   using namespace cuckoo::benchmarks;
   const std::string_view part = argument_count == 3 ? arguments[2] : "";
-  if ((part != "usual" && part != "large" && part != "downloads") || std::filesystem::exists(arguments[1])) {
+  if ((part != "usual" && part != "large" && part != "downloads") ||
+      std::filesystem::exists(arguments[1])) {
     fmt::print(stderr, "usage: {} NEW_DATA_DIRECTORY usual|large|downloads\n", arguments[0]);
     return 2;
   }
