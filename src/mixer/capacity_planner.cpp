@@ -89,9 +89,8 @@ std::optional<size_t> CapacityPlanner::choose_thread(int seat_count) const {
 }
 
 std::optional<size_t> CapacityPlanner::choose_recovery_thread(int seat_count) const {
-  const auto least_loaded = std::ranges::min_element(thread_seats_);
-  if (*least_loaded + seat_count > thread_seat_limit_) return std::nullopt;
-  return least_loaded - thread_seats_.begin();
+  const size_t index = std::ranges::min_element(thread_seats_) - thread_seats_.begin();
+  return has_reserve(index, seat_count) ? std::optional(index) : std::nullopt;
 }
 
 std::vector<pb::MixerEndpoint> CapacityPlanner::choose_standbys(const StandbyRequest& request) {

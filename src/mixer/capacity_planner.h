@@ -45,6 +45,10 @@ class CapacityPlanner {
   [[nodiscard]] int get_free_seats(size_t thread_index) const {
     return get_thread_capacity() - thread_seats_[thread_index];
   }
+  /// True if the thread can serve `seat_count` more seats on time, using its failover reserve.
+  [[nodiscard]] bool has_reserve(size_t thread_index, int seat_count) const {
+    return thread_seats_[thread_index] + seat_count <= thread_seat_limit_;
+  }
   [[nodiscard]] int get_seat_capacity() const;
   [[nodiscard]] int get_reserved_seats() const;
 

@@ -3,8 +3,8 @@
 #include <set>
 
 #include "common/token_bucket.h"
-#include "mixer/reachability.h"
 #include "mixer/room_handle.h"
+#include "mixer/room_health.h"
 #include "mixer/room_housekeeper.h"
 #include "mixer/room_log.h"
 #include "mixer/standby_sync.h"
@@ -70,7 +70,8 @@ class RoomController final : public RoomLog::Owner,
   // Periodic work, in room_maintenance.cpp.
   Detached run_maintenance();
   Future<> refresh_snapshot();
-  [[nodiscard]] protocol::Health get_health(bool as_primary) const;
+  [[nodiscard]] protocol::Health get_primary_health() const;
+  [[nodiscard]] protocol::Health get_standby_health() const;
   void maintain_as_primary();
   pb::Placement plan_placement();
   Detached review_placement();
@@ -102,9 +103,7 @@ class RoomController final : public RoomLog::Owner,
   TokenBucket rejection_limit_{2, 16};
 
   std::set<uint32_t> sealing_take_numbers_;
-  /// Commands wait for the handover from a primary without etcd, so that delay is short.
-  Reachability etcd_reachability_{500ms};
-  Reachability store_reachability_{3s};
+  RoomHealth health_;
   /// The standby chosen to take the room in a drain, and for how long it has been first in rank.
   uint32_t drain_target_id_ = 0;
   Duration drain_time_{};

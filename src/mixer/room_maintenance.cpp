@@ -25,23 +25,24 @@ constexpr Duration kRegisteredPrimaryTimeout = 5s;
 
 Detached RoomController::run_maintenance() {
   const auto self = shared_from_this();
-  Future<> timer = context_.environment.scheduler.sleep_for(kMaintenanceInterval);
-  while (true) {
-    co_await timer;
+  Scheduler& scheduler = context_.environment.scheduler;
+  for (Time due_time = scheduler.now() + kMaintenanceInterval;;) {
+    co_await scheduler.sleep_for(due_time - scheduler.now());
     if (is_removed_) co_return;
-    timer = context_.environment.scheduler.sleep_for(kMaintenanceInterval);
-    etcd_reachability_.record_observation(context_.directory.is_connected(), kMaintenanceInterval);
-    store_reachability_.record_observation(context_.take_writer.is_writable(get_state().room_id()),
-                                           kMaintenanceInterval);
+    const RoomHealth::Observation observation{
+        kMaintenanceInterval, scheduler.now() - due_time, context_.directory.is_connected(),
+        context_.take_writer.is_writable(get_state().room_id())};
+    health_.record_observation(observation);
+    due_time = scheduler.now() + kMaintenanceInterval;
     const bool had_connected_member = has_connected_member();
     co_await refresh_snapshot();
     if (is_removed_) co_return;
     housekeeper_.observe(
         log_->get_record(), snapshot_,
-        {kMaintenanceInterval, is_primary(), store_reachability_.is_reachable(), get_room_time()});
+        {kMaintenanceInterval, is_primary(), observation.is_store_writable, get_room_time()});
     placement_age_ += kMaintenanceInterval;
     // Without etcd, the primary could not have recorded that it has members.
-    const bool is_primary_silent = etcd_reachability_.is_reachable() &&
+    const bool is_primary_silent = observation.is_etcd_reachable &&
                                    snapshot_.beacon_silence > 2 * kMaintenanceInterval &&
                                    !has_connected_member();
     primary_silence_ = is_primary_silent ? primary_silence_ + kMaintenanceInterval : Duration();
@@ -58,16 +59,21 @@ Detached RoomController::run_maintenance() {
 
 Future<> RoomController::refresh_snapshot() {
   const auto self = shared_from_this();
-  const RoomSnapshot snapshot = co_await room_.take_snapshot(get_health(true), get_health(false));
+  const RoomSnapshot snapshot =
+      co_await room_.take_snapshot(get_primary_health(), get_standby_health());
   snapshot_ = snapshot;
   if (!is_removed_) set_epoch(snapshot_.epoch);
   co_return Unit();
 }
 
-protocol::Health RoomController::get_health(bool as_primary) const {
-  if (context_.is_draining && (!as_primary || drain_time_ >= kDrainPreparationTime)) return 0;
-  return 1 + (etcd_reachability_.is_usable(as_primary) ? 1 : 0) +
-         (store_reachability_.is_usable(as_primary) ? 2 : 0);
+protocol::Health RoomController::get_primary_health() const {
+  return drain_time_ >= kDrainPreparationTime ? 0 : health_.get_primary_health();
+}
+
+protocol::Health RoomController::get_standby_health() const {
+  if (context_.is_draining) return 0;
+  const bool has_reserve = context_.planner.has_reserve(room_.get_thread().get_index(), 1);
+  return has_reserve ? health_.get_standby_health() : RoomHealth::kMinHealth;
 }
 
 bool RoomController::is_settled() const { return placement_age_ >= kRecruitDelay; }
@@ -90,7 +96,7 @@ void RoomController::maintain_as_primary() {
   }
   propose_events(housekeeper_.list_due_events(record, get_tick_at(get_room_time())));
   // Without etcd the directory is stale, and a new placement could not be committed anyway.
-  if (log_->is_idle() && etcd_reachability_.is_reachable() && is_settled()) {
+  if (log_->is_idle() && context_.directory.is_connected() && is_settled()) {
     review_placement();
   }
 }

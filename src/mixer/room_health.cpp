@@ -1,0 +1,47 @@
+#include "mixer/room_health.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+constexpr Duration kLossReportDelay = 250ms;
+/// Commands wait for the handover from a primary without etcd, so that delay is short.
+constexpr Duration kEtcdRecoveryReportDelay = 500ms;
+constexpr Duration kStoreRecoveryReportDelay = 3s;
+/// The calls of a control thread that is short of CPU time out, whatever the state of their
+/// servers.
+constexpr Duration kStallThreshold = 100ms;
+constexpr Duration kStallRecoveryTime = 1s;
+constexpr Duration kLossReportDelayAfterStall = 5s;
+
+protocol::Health make_health(bool has_etcd, bool has_stores) {
+  return RoomHealth::kMinHealth + (has_etcd ? 1 : 0) + (has_stores ? 2 : 0);
+}
+
+}  // namespace
+
+void RoomHealth::Dependency::record_observation(bool is_reachable, Duration interval) {
+  reachable_time = is_reachable ? reachable_time + interval : Duration();
+  unreachable_time = is_reachable ? Duration() : unreachable_time + interval;
+}
+
+void RoomHealth::record_observation(const Observation& observation) {
+  etcd_.record_observation(observation.is_etcd_reachable, observation.interval);
+  stores_.record_observation(observation.is_store_writable, observation.interval);
+  time_since_stall_ = observation.lateness > kStallThreshold
+                          ? Duration()
+                          : time_since_stall_ + observation.interval;
+}
+
+protocol::Health RoomHealth::get_primary_health() const {
+  const Duration delay =
+      time_since_stall_ < kStallRecoveryTime ? kLossReportDelayAfterStall : kLossReportDelay;
+  return make_health(etcd_.unreachable_time <= delay, stores_.unreachable_time <= delay);
+}
+
+protocol::Health RoomHealth::get_standby_health() const {
+  if (time_since_stall_ < kStallRecoveryTime) return kMinHealth;
+  return make_health(etcd_.reachable_time > kEtcdRecoveryReportDelay,
+                     stores_.reachable_time > kStoreRecoveryReportDelay);
+}
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "protocol/media_packets.h"
+
+namespace cuckoo::mixer {
+
+/// The health that a mixer reports for one room. Members hand the room to a healthier standby, so
+/// a primary reports a lost dependency late, and a standby a regained one later still: an outage
+/// that hits both then moves no room.
+class RoomHealth {
+ public:
+  struct Observation {
+    /// The planned time since the previous observation, and how much later this one is.
+    Duration interval{};
+    Duration lateness{};
+    bool is_etcd_reachable = false;
+    bool is_store_writable = false;
+  };
+
+  /// Takes rooms only from a primary that drains.
+  static constexpr protocol::Health kMinHealth = 1;
+
+  void record_observation(const Observation& observation);
+
+  [[nodiscard]] protocol::Health get_primary_health() const;
+  [[nodiscard]] protocol::Health get_standby_health() const;
+
+ private:
+  struct Dependency {
+    void record_observation(bool is_reachable, Duration interval);
+
+    /// At least one of the two is 0.
+    Duration reachable_time = 1h;
+    Duration unreachable_time{};
+  };
+
+  Dependency etcd_;
+  Dependency stores_;
+  Duration time_since_stall_ = 1h;
+};
+
+}  // namespace cuckoo::mixer

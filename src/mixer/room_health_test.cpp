@@ -1,0 +1,35 @@
+#include "mixer/room_health.h"
+
+#include <gtest/gtest.h>
+
+namespace cuckoo::mixer {
+namespace {
+
+void observe_for(RoomHealth& health, Duration duration, bool is_reachable, Duration lateness = {}) {
+  for (; duration > 0s; duration -= 250ms)
+    health.record_observation({250ms, lateness, is_reachable, is_reachable});
+}
+
+TEST(RoomHealth, APrimaryReportsARecoveryBeforeAStandby) {
+  RoomHealth health;
+  observe_for(health, 500ms, false);
+  EXPECT_EQ(health.get_primary_health(), RoomHealth::kMinHealth);
+  observe_for(health, 500ms, true);
+  EXPECT_EQ(health.get_primary_health(), protocol::kFullHealth);
+  EXPECT_EQ(health.get_standby_health(), RoomHealth::kMinHealth);
+  observe_for(health, 3s, true);
+  EXPECT_EQ(health.get_standby_health(), protocol::kFullHealth);
+}
+
+TEST(RoomHealth, AStalledMixerTakesNoRoomAndReportsOnlyALongOutage) {
+  RoomHealth health;
+  observe_for(health, 1s, true, 200ms);
+  EXPECT_EQ(health.get_standby_health(), RoomHealth::kMinHealth);
+  observe_for(health, 4s, false, 200ms);
+  EXPECT_EQ(health.get_primary_health(), protocol::kFullHealth);
+  observe_for(health, 2s, false, 200ms);
+  EXPECT_EQ(health.get_primary_health(), RoomHealth::kMinHealth);
+}
+
+}  // namespace
+}  // namespace cuckoo::mixer
