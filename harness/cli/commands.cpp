@@ -4,6 +4,8 @@
 
 #include <fstream>
 #include <iostream>
+#include <regex>
+#include "runtime/files.h"
 
 #include "harness/history/history_file.h"
 #include "harness/history/parallel.h"
@@ -70,11 +72,18 @@ Result<int> dump_history(const Arguments& arguments) {
 }
 
 Result<int> run_seeds(const Arguments& arguments) {
+  const bool has_file = !arguments.workload_path.empty();
+  const Result<std::string> file_text =
+      has_file ? runtime::read_file(arguments.workload_path) : std::string();
+  if (!file_text) return file_text.error();
   random_faults::SeedBatch batch;
   std::atomic<size_t> failure_count = 0;
   history::run_in_parallel(arguments.seed_count, arguments.thread_count, [&](size_t index, size_t) {
     const uint64_t seed = arguments.seed.value_or(1) + index;
-    const std::string text = random_faults::generate_workload(seed);
+    const std::string text = has_file
+                                 ? std::regex_replace(*file_text, std::regex(R"((^|\n)seed\s*=.*)"),
+                                                      fmt::format("$1seed = {}", seed))
+                                 : random_faults::generate_workload(seed);
     // Written first, so that it is there if the seed crashes the process.
     const std::filesystem::path path =
         arguments.output_directory / fmt::format("seed-{}.toml", seed);

@@ -56,6 +56,8 @@ class CommandLine {
 
     CLI::App& seeds = add_command("seeds", "Simulate random combinations of faults", run_seeds);
     seeds.add_option("--first", arguments_.seed, "First seed (default: 1)");
+    seeds.add_option("--workload", arguments_.workload_path,
+                     "Vary only the seed of this file, to repeat its faults with other timings");
     seeds.add_option("--count", arguments_.seed_count, "Number of seeds")->capture_default_str();
     seeds
         .add_option("--output-dir", arguments_.output_directory,

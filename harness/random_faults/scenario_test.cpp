@@ -64,6 +64,20 @@ TEST_P(RegressionTest, Passes) {
 INSTANTIATE_TEST_SUITE_P(Seeds, RegressionTest,
                          testing::ValuesIn(list_workloads("workloads/regressions")), get_test_name);
 
+class RandomFaultsTest : public testing::TestWithParam<int> {};
+constexpr int kSeedsPerTest = 20;
+
+TEST_P(RandomFaultsTest, BatchPasses) {
+  SeedBatch batch;
+  for (int seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
+    EXPECT_EQ(batch.add_run(workload::parse_workload(generate_workload(seed))), "")
+        << "seed " << seed;
+  }
+  EXPECT_EQ(batch.find_pooled_failures(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Slow, RandomFaultsTest, testing::Range(1, 201, kSeedsPerTest));
+
 TEST(SimulatedRunTest, SameSeedGivesTheSameHistory) {
   const auto workload = workload::parse_workload(generate_workload(1));
   const auto encode_run = [&] {

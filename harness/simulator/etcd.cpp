@@ -50,6 +50,13 @@ std::optional<size_t> Etcd::get_leader_index() const {
   return std::ranges::find(members_, leader_) - members_.begin();
 }
 
+size_t Etcd::count_watches(const std::string& client_host) const {
+  return std::ranges::count_if(watches_, [&](const std::weak_ptr<Watch>& entry) {
+    const auto watch = entry.lock();
+    return watch && watch->client->get_host() == client_host;
+  });
+}
+
 bool Etcd::are_connected(const Process& first, const Process& second) const {
   return first.is_running() && second.is_running() && network_.can_reach(first, second) &&
          network_.can_reach(second, first);

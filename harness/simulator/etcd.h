@@ -25,6 +25,7 @@ class Etcd {
   /// Kills every member and restarts it empty, as a new cluster.
   void lose_all_data();
   [[nodiscard]] std::optional<size_t> get_leader_index() const;
+  [[nodiscard]] size_t count_watches(const std::string& client_host) const;
 
   /// Added to the 1 to 3 ms that a write takes. Past KeyValueStore::kTimeout, writes time out and
   /// then commit.

@@ -28,6 +28,20 @@ bool Network::can_reach(const Process& source, const Process& destination) const
   });
 }
 
+std::map<std::string, Network::Traffic> Network::count_traffic() const {
+  std::map<std::string, Traffic> hosts;
+  for (const SocketSlot& slot : sockets_) {
+    if (slot.socket != nullptr)
+      hosts[slot.socket->process_.get_host()].sent_datagram_count += slot.sent_count;
+  }
+  for (const auto& [processes, connection] : connections_) {
+    Traffic& traffic = hosts[connection.source->get_host()];
+    traffic.sent_message_count += connection.sent_count;
+    ++traffic.peer_count;
+  }
+  return hosts;
+}
+
 Duration Network::draw_latency() {
   return 50us + Duration(world_.get_random().draw_index(200'000));
 }
@@ -35,6 +49,7 @@ Duration Network::draw_latency() {
 void Network::send_message(Process& source, Process& destination, std::function<void()> deliver) {
   if (!source.is_alive() || !destination.is_alive()) return;
   Connection& connection = connections_[{&source, &destination}];
+  ++connection.sent_count;
   connection.source = &source;
   connection.destination = &destination;
   connection.held_messages.emplace_back(world_.get_true_time(), std::move(deliver));
@@ -60,6 +75,7 @@ void Network::transmit_messages(Connection& connection) {
 void Network::send_datagram(const Socket& source, const SocketAddress& destination,
                             ByteSpan datagram) {
   CUCKOO_CHECK(datagram.size() <= kMaxDatagramBytes);
+  ++sockets_[source.index_].sent_count;
   const uint32_t index = destination.ip[13] << 16 | destination.ip[14] << 8 | destination.ip[15];
   if (index >= sockets_.size()) return;
   SocketSlot& slot = sockets_[index];

@@ -21,7 +21,16 @@ class Network {
   /// How long a message is retransmitted into a partition before its connection gives up.
   static constexpr Duration kRetransmissionLimit = 10s;
 
+  struct Traffic {
+    uint64_t sent_datagram_count = 0;
+    uint64_t sent_message_count = 0;
+    /// The processes to which a message was ever sent.
+    size_t peer_count = 0;
+  };
+
   explicit Network(World& world) : world_(world) {}
+  /// By host, since the start. Datagrams of closed sockets are left out.
+  [[nodiscard]] std::map<std::string, Traffic> count_traffic() const;
   World& get_world() { return world_; }
 
   /// Blocks traffic between the two sets of hosts or, if `is_one_way`, only towards `destinations`.
@@ -68,11 +77,13 @@ class Network {
     Process* source = nullptr;
     Process* destination = nullptr;
     Time last_delivery_time;
+    uint64_t sent_count = 0;
     std::deque<std::pair<Time, std::function<void()>>> held_messages;
   };
   struct SocketSlot {
     Socket* socket = nullptr;
     size_t queued_count = 0;
+    uint64_t sent_count = 0;
   };
 
   Duration draw_latency();

@@ -1,0 +1,1 @@
+cuckoo_add_module(cluster_size DEPENDS cuckoo_simulated_testbed)
