@@ -144,6 +144,11 @@ class PairChecker {
     add_to_comparison(room_.summary.faults[fault_index].comparison, before, after);
   }
 
+  [[nodiscard]] bool ends_disconnected() const {
+    const Period ending(presence_.end - 1s, presence_.end);
+    return singer_.is_disconnected(ending) || listener_.is_disconnected(ending);
+  }
+
   struct Gap {
     Duration length{};
     Tick last_real_tick = 0;
@@ -174,9 +179,7 @@ class PairChecker {
       scripted_tick_count = 0;
     }
     // Audio that never resumes is a gap until one of the two leaves.
-    const Period ending(presence_.end - 1s, presence_.end);
-    if (previous != nullptr && !singer_.is_disconnected(ending) &&
-        !listener_.is_disconnected(ending)) {
+    if (previous != nullptr && !ends_disconnected()) {
       close_gap(previous->tick, presence_.end);
     }
     return longest;
@@ -184,7 +187,9 @@ class PairChecker {
 
   void check_gap(const Failover& failover) {
     if (!presence_.contains(failover.start)) return;
-    if (failover.start > presence_.start + 1s) room_.require_cases(Check::kFailoverGap);
+    // A pair whose scripted outage outlasts its presence has no audio after the failover.
+    if (failover.start > presence_.start + 1s && !ends_disconnected())
+      room_.require_cases(Check::kFailoverGap);
     const std::optional<Gap> gap = find_longest_gap(failover.get_period());
     if (!gap) return;
     const Timestamp length = history::to_timestamp(gap->length);
