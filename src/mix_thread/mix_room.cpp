@@ -36,7 +36,7 @@ void MixRoom::swap_view(Time now, std::shared_ptr<const RoomView>& view,
     deadline_controller_.reset_seat(index);
   }
   view_.swap(view);
-  ownership_.raise_epoch(now, view_->epoch);
+  ownership_.record_claim(now, view_->epoch);
 }
 
 void MixRoom::swap_session(size_t seat_index, std::shared_ptr<MemberSession>& session) {

@@ -57,6 +57,7 @@ void MixRoom::record_client_state(Time arrival_time, MemberSession& session,
   seat.settled_sequence = packet.settled_sequence;
   if (packet.report) seat.report = *packet.report;
 
+  ownership_.record_uplink();
   ClientEvidence& evidence = evidence_[session.seat_index];
   evidence.record_packet(arrival_time, ownership_.to_room_time(arrival_time), packet);
   evidence.knows_primary = packet.epoch >= ownership_.get_epoch();

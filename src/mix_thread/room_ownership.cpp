@@ -10,6 +10,8 @@ constexpr uint32_t kMaxEpochStep = 8;
 /// Two servers' monotonic clocks differ in rate by less than one part in this many.
 constexpr int64_t kClockRateTolerance = 1000;
 constexpr Duration kHandoverWarmUp = 120ms;
+/// Shorter than the notice period of a seek that another mixer announces.
+constexpr Duration kUnclaimedMixTimeout = 250ms;
 
 bool has_mixer(const RoomView& view, uint32_t mixer_id) {
   return std::ranges::find(view.mixers, mixer_id, &RoomView::Mixer::id) != view.mixers.end();
@@ -26,6 +28,11 @@ void RoomOwnership::raise_epoch(Time now, protocol::Epoch epoch) {
   is_beacon_urgent_ = is_primary();
   context_.has_urgent_beacons |= is_beacon_urgent_;
   context_.post_notice(Notice::Kind::kEpochChanged, room_id_);
+}
+
+void RoomOwnership::record_claim(Time now, protocol::Epoch epoch) {
+  claimed_epoch_ = epoch;
+  raise_epoch(now, epoch);
 }
 
 void RoomOwnership::follow_epoch(Time now, protocol::Epoch epoch, const RoomView& view) {
@@ -54,6 +61,10 @@ void RoomOwnership::take_over(Time now) {
 }
 
 void RoomOwnership::review_own_reach(Time now, std::span<const ClientEvidence> clients) {
+  is_abandoned_ = epoch_ != claimed_epoch_ &&
+                  std::ranges::none_of(clients, [now](const ClientEvidence& client) {
+                    return client.last_heard > now - kUnclaimedMixTimeout;
+                  });
   const bool is_unheard = std::ranges::none_of(clients, [now](const ClientEvidence& client) {
     return client.is_streaming_at(now) && !client.alarm_start;
   });

@@ -17,7 +17,9 @@ class RoomOwnership {
     return protocol::get_primary_id(epoch_) == context_.own_id;
   }
   /// True also just before a handover, when a standby mixes without sending to warm its codecs.
-  [[nodiscard]] bool is_mixing() const { return is_primary() || handover_time_.has_value(); }
+  [[nodiscard]] bool is_mixing() const {
+    return (is_primary() && !is_abandoned_) || handover_time_.has_value();
+  }
 
   [[nodiscard]] RoomTime to_room_time(Time time) const { return RoomTime(time - clock_origin_); }
   [[nodiscard]] Time to_local_time(RoomTime time) const {
@@ -30,6 +32,9 @@ class RoomOwnership {
 
   /// Adopts `epoch` if it is higher.
   void raise_epoch(Time now, protocol::Epoch epoch);
+  /// The same for an epoch that a mixer has claimed in etcd.
+  void record_claim(Time now, protocol::Epoch epoch);
+  void record_uplink() { is_abandoned_ = false; }
   /// Adopts an uncommitted epoch that a client or peer reports, if it is plausible.
   void follow_epoch(Time now, protocol::Epoch epoch, const RoomView& view);
   /// Returns true if the beacon is from the current primary, whose clock is then followed.
@@ -52,6 +57,9 @@ class RoomOwnership {
   ThreadContext& context_;
   const RoomId room_id_;
   protocol::Epoch epoch_ = 0;
+  protocol::Epoch claimed_epoch_ = 0;
+  /// All members fell silent before the claim: they may follow a placement without this mixer.
+  bool is_abandoned_ = false;
   bool is_beacon_urgent_ = false;
   bool is_primary_unheard_ = false;
   Time clock_origin_;

@@ -95,7 +95,8 @@ std::optional<size_t> CapacityPlanner::choose_recovery_thread(int seat_count) co
 
 std::vector<pb::MixerEndpoint> CapacityPlanner::choose_standbys(const StandbyRequest& request) {
   const std::vector<Candidate> candidates = list_trusted_candidates(request);
-  if (candidates.empty()) return complete_standbys(request, candidates, nullptr);
+  if (candidates.empty() || request.keeps_first_standby)
+    return complete_standbys(request, candidates, nullptr);
   const Candidate& roomiest = *std::ranges::max_element(candidates, {}, &Candidate::unused_quota);
   if (request.healthy.empty()) return complete_standbys(request, candidates, &roomiest);
   for (const pb::MixerEndpoint& standby : request.healthy) {
@@ -121,7 +122,8 @@ std::vector<pb::MixerEndpoint> CapacityPlanner::choose_standbys(const StandbyReq
 std::vector<pb::MixerEndpoint> CapacityPlanner::choose_drain_standbys(
     const StandbyRequest& request) {
   const std::vector<Candidate> candidates = list_trusted_candidates(request);
-  if (candidates.empty()) return complete_standbys(request, candidates, nullptr);
+  if (candidates.empty() || request.keeps_first_standby)
+    return complete_standbys(request, candidates, nullptr);
   // Peers report a handover only after it, so their free seats are counted down here.
   const auto get_free_seats = [this](const Candidate& candidate) -> int& {
     return drain_free_seats_

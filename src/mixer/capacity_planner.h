@@ -25,6 +25,8 @@ class CapacityPlanner {
     std::vector<pb::MixerEndpoint> healthy;
     /// Mixers to use only if no other is available.
     std::vector<pb::MixerEndpoint> suspect;
+    /// The first of `healthy` stays first, whatever its quota.
+    bool keeps_first_standby = false;
   };
 
   CapacityPlanner(const PeerSet& peers, Random& random, size_t thread_count, int thread_seat_limit);

@@ -120,11 +120,15 @@ Duration RoomController::get_unfinished_take_age() const {
 
 void RoomController::receive_sync(pb::SyncRoomRequest request) {
   if (request.is_deleted()) return remove_room();
-  const protocol::Epoch sender_epoch = request.record().state().placement().epoch();
   log_->adopt_record(std::move(*request.mutable_record()));
-  if (request.requests_takeover() && sender_epoch == epoch_ && !is_removed_ &&
-      !context_.is_draining)
-    take_over();
+}
+
+Result<pb::Empty> RoomController::accept_handover(const pb::HandoverRequest& request) {
+  if (request.epoch() != epoch_ || request.primary_health() >= get_standby_health())
+    return Error{ErrorCode::kConflict,
+                 "the room's primary has changed, or is as healthy as this mixer"};
+  take_over();
+  return pb::Empty();
 }
 
 void RoomController::receive_notice(const Notice& notice) {

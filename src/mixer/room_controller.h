@@ -33,6 +33,7 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] Duration get_unfinished_take_age() const;
   void receive_sync(pb::SyncRoomRequest request);
   Result<pb::Empty> give_consent(const pb::ConsentRequest& request);
+  Result<pb::Empty> accept_handover(const pb::HandoverRequest& request);
   void receive_notice(const Notice& notice);
   void remove_room();
 
@@ -75,7 +76,6 @@ class RoomController final : public RoomLog::Owner,
   void maintain_as_primary();
   pb::Placement plan_placement();
   Detached review_placement();
-  void advance_drain();
   void propose_events(const std::vector<pb::RoomEvent>& events);
   Detached seal_take(pb::TakeDescription take);
   Detached delete_room();

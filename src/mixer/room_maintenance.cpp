@@ -14,6 +14,9 @@ constexpr Duration kDrainPreparationTime = 750ms;
 constexpr Duration kDrainHandoverTimeout = 4s;
 /// A placement stands until rival takeovers have settled and clients have opened their sessions.
 constexpr Duration kRecruitDelay = 750ms;
+/// The silences of a member that count as an outage of its link.
+constexpr Duration kMinOutage = 100ms;
+constexpr Duration kMaxOutage = 10s;
 constexpr Duration kFirstStandbyTimeout = 3s;
 /// Time for the members of a closed room to receive its last events.
 constexpr Duration kCloseLinger = 1500ms;
@@ -81,7 +84,10 @@ bool RoomController::is_settled() const { return placement_age_ >= kRecruitDelay
 void RoomController::maintain_as_primary() {
   // A coordinator places the room again when a member asks for it.
   if (awaits_first_standby() && placement_age_ >= kFirstStandbyTimeout) return remove_room();
-  if (context_.is_draining) advance_drain();
+  if (context_.is_draining) drain_time_ += kMaintenanceInterval;
+  // Members carry out a handover themselves, to a standby that they can reach.
+  if (get_primary_health() < protocol::kFullHealth && !has_connected_member() && is_established())
+    standby_sync_->offer_room(get_state(), epoch_, get_primary_health());
   if (!log_->is_idle()) return;
   const pb::RoomRecord& record = log_->get_record();
   sync_standbys();
@@ -126,6 +132,12 @@ pb::Placement RoomController::plan_placement() {
     const bool is_suspect = is_lost(endpoint) || standby_sync_->has_refused(endpoint.id());
     (is_suspect ? request.suspect : request.healthy).push_back(endpoint);
   }
+  // A member who returns from an outage needs four round trips to reach a mixer that is new to it.
+  request.keeps_first_standby =
+      !request.healthy.empty() &&
+      std::ranges::any_of(snapshot_.seats, [](const RoomSnapshot::Seat& seat) {
+        return seat.silence > kMinOutage && seat.silence < kMaxOutage;
+      });
   pb::Placement placement;
   placement.set_epoch(epoch_);
   *placement.add_mixers() = room_.get_thread().get_endpoint();
@@ -171,16 +183,6 @@ Detached RoomController::review_placement() {
       get_state().sequence() == reviewed_state.sequence()) {
     propose_events({event});
   }
-}
-
-void RoomController::advance_drain() {
-  drain_time_ += kMaintenanceInterval;
-  const auto& mixers = get_state().placement().mixers();
-  // Members carry out the handover themselves, to a standby that they can reach.
-  if (mixers.size() < 2 || drain_time_ < kDrainPreparationTime || has_connected_member()) return;
-  pb::SyncRoomRequest request = make_sync_request();
-  request.set_requests_takeover(true);
-  standby_sync_->send_sync(mixers[1], request);
 }
 
 Detached RoomController::seal_take(pb::TakeDescription take) {

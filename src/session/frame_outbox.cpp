@@ -5,6 +5,9 @@
 #include "protocol/room_state.h"
 
 namespace cuckoo::session {
+namespace {
+constexpr Duration kMaxCaptureInterval = 150ms;
+}  // namespace
 
 void FrameOutbox::add_frame(Time now, const CapturedFrame& frame) {
   std::ranges::rotate(recent_, recent_.end() - 1);
@@ -30,8 +33,13 @@ bool FrameOutbox::append_frame(const StoredFrame& frame, protocol::UplinkPacket&
 
 void FrameOutbox::append_recent_frames(size_t count, protocol::UplinkPacket& packet,
                                        size_t& byte_budget) const {
-  for (const StoredFrame& frame : std::span(recent_).first(count))
+  for (const StoredFrame& frame : std::span(recent_).first(count)) {
+    // What preceded a break in capturing is too late for the mix.
+    if (frame.tick + kRecentFrameCount <= recent_.front().tick ||
+        frame.last_sent + kMaxCaptureInterval < recent_.front().last_sent)
+      return;
     append_frame(frame, packet, byte_budget);
+  }
 }
 
 void FrameOutbox::append_missing_frames(Time now, Time sent_before,
