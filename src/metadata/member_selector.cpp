@@ -10,6 +10,7 @@ constexpr Duration kSlowCallThreshold = 150ms;
 /// overlap, because one that an election swallows is never answered.
 constexpr Duration kProbeInterval = 150ms;
 constexpr Duration kProbeTimeout = 750ms;
+constexpr Duration kQuickProbeTimeout = 50ms;
 
 }  // namespace
 
@@ -45,16 +46,17 @@ Detached MemberSelector::probe_member(size_t index) {
   const std::shared_ptr<Probe> probe = probe_;
 
   const bool is_first = !std::exchange(probe->has_started, true);
-  const Time silence_start = scheduler_.now() - kProbeInterval;
+  const Time start = scheduler_.now();
   const Status status = co_await send_probe_(index, kProbeTimeout);
   if (probe != probe_) co_return;
   // A member that still answers calls is only slow. Leaving it would abort writes and restart
   // watches, and so add to the load that made it slow.
-  if (last_answer_time_ > silence_start && (index != member_index_ || !status)) co_return;
+  if (last_answer_time_ > start - kProbeInterval && (index != member_index_ || !status)) co_return;
   if (status) {
     // If a later probe overtakes the first, that one and what preceded it were lost.
     if (is_first) probe->last_lost_operation_id = 0;
     finish_probe(index);
+    if (scheduler_.now() - start > kProbeInterval) abort_lost_operations();
   }
 }
 
@@ -64,6 +66,20 @@ void MemberSelector::finish_probe(size_t healthy_index) {
     log_info("using the etcd member at index {} of the endpoints", healthy_index);
     last_lost_operation_id = operation_count_;
   }
+  abort_operations(last_lost_operation_id);
+}
+
+// A slow probe and then a quick one mean that an election has ended, not that etcd is slow.
+Detached MemberSelector::abort_lost_operations() {
+  const uint64_t last_lost_operation_id = operation_count_;
+  co_await scheduler_.sleep_for(kSlowCallThreshold);
+  if (abort_functions_.empty() || abort_functions_.begin()->first > last_lost_operation_id)
+    co_return;
+  const Status status = co_await send_probe_(member_index_, kQuickProbeTimeout);
+  if (status) abort_operations(last_lost_operation_id);
+}
+
+void MemberSelector::abort_operations(uint64_t last_lost_operation_id) {
   while (!abort_functions_.empty() && abort_functions_.begin()->first <= last_lost_operation_id) {
     abort_functions_.extract(abort_functions_.begin()).mapped()();
   }

@@ -84,6 +84,8 @@ class MemberSelector {
   Detached probe_members();
   Detached probe_member(size_t index);
   void finish_probe(size_t healthy_index);
+  Detached abort_lost_operations();
+  void abort_operations(uint64_t last_lost_operation_id);
 
   Scheduler& scheduler_;
   const size_t member_count_;

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kAlarmTimeout = 50ms;
 /// The same before the first acknowledgement, which takes three round trips.
 constexpr Duration kFirstAlarmTimeout = 1500ms;
+/// Once any mixer has opened a session, one round trip and one repeated Hello remain.
+constexpr Duration kOpenSessionAlarmTimeout = 400ms;
 /// On a link where an alarm would leave a gap above 100 ms, frames go to the first standby as soon
 /// as a mix is this much later than its mean arrival time.
 constexpr Duration kOverdueMixMargin = 12ms;
@@ -146,7 +148,9 @@ void MediaChannel::receive_datagram(Time now, const SocketAddress& source, ByteS
                                     const AnnouncementHandler& announcement_handler) {
   if (const auto welcome = protocol::read_welcome(datagram, member_key_)) {
     for (MixerLink& link : links_) {
-      if (link.receive_welcome(now, source, *welcome)) send_packet(now, link, {});
+      if (!link.receive_welcome(now, source, *welcome)) continue;
+      alarm_deadline_ = std::min(alarm_deadline_, now + kOpenSessionAlarmTimeout);
+      send_packet(now, link, {});
     }
     return;
   }
