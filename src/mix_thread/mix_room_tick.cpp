@@ -42,9 +42,13 @@ size_t MixRoom::prepare_mix(Time now, std::span<mixing::MemberJob, kMaxSeats> jo
   update_mixing_state(now);
   if (!is_mixing_ || now < get_mix_time()) return 0;
   const Duration lateness = now - get_mix_time();
-  const auto skipped_tick_count =
-      static_cast<Tick>(lateness > kMaxMixLateness ? lateness / kFrameDuration + 1 : 0);
-  next_tick_ += skipped_tick_count;
+  if (lateness > kMaxMixLateness) {
+    const auto skipped_tick_count = static_cast<Tick>(lateness / kFrameDuration + 1);
+    next_tick_ += skipped_tick_count;
+    for (const Seat& seat : seats_)
+      context_.counters.late_mixes += seat.channel ? skipped_tick_count : 0;
+    return 0;
+  }
   if (ownership_.is_primary()) ownership_.review_own_reach(now, evidence_);
 
   const Stamp stamp = view_->timeline.get_stamp(next_tick_);
@@ -57,8 +61,7 @@ size_t MixRoom::prepare_mix(Time now, std::span<mixing::MemberJob, kMaxSeats> jo
     if (view_->seats[index].member_id != 0 && prepare_member(now, index, stamp, jobs[job_count]))
       ++job_count;
   }
-  if (lateness > kLateMixThreshold)
-    context_.counters.late_mixes += job_count * (1 + skipped_tick_count);
+  if (lateness > kLateMixThreshold) context_.counters.late_mixes += job_count;
   if (job_count == 0) advance_tick();
   return job_count;
 }
