@@ -59,7 +59,12 @@ bool could_be_told(const ClientView& client, const SegmentRecord& segment, Durat
   constexpr Tick kLeadTicks = kMaxAnnouncementLead / kFrameDuration;
   size_t scripted_count = 0;
   for (Tick age = 1; age <= kLeadTicks; ++age) {
-    scripted_count += client.get_records(segment.start_tick - age).is_downlink_scripted ? 1 : 0;
+    // An outage that prevents the handshake leaves no record of dropped mixes.
+    const Duration tick_time = time - age * kFrameDuration;
+    const bool is_scripted =
+        client.get_records(segment.start_tick - age).is_downlink_scripted ||
+        client.has_event(history::ClientEventKind::kOutage, {tick_time, tick_time});
+    scripted_count += is_scripted ? 1 : 0;
   }
   return client.presence.contains(time - kMaxAnnouncementLead) && client.presence.contains(time) &&
          scripted_count < 5;
