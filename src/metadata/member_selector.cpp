@@ -56,7 +56,7 @@ Detached MemberSelector::probe_member(size_t index) {
     // If a later probe overtakes the first, that one and what preceded it were lost.
     if (is_first) probe->last_lost_operation_id = 0;
     finish_probe(index);
-    if (scheduler_.now() - start > kProbeInterval) abort_lost_operations();
+    if (!is_first || scheduler_.now() - start > kProbeInterval) abort_lost_operations();
   }
 }
 
@@ -73,10 +73,11 @@ void MemberSelector::finish_probe(size_t healthy_index) {
 Detached MemberSelector::abort_lost_operations() {
   const uint64_t last_lost_operation_id = operation_count_;
   co_await scheduler_.sleep_for(kSlowCallThreshold);
-  if (abort_functions_.empty() || abort_functions_.begin()->first > last_lost_operation_id)
-    co_return;
+
   const Status status = co_await send_probe_(member_index_, kQuickProbeTimeout);
-  if (status) abort_operations(last_lost_operation_id);
+  if (!status) co_return;
+  attempt_timeouts_.fill(kMinAttemptTimeout);
+  abort_operations(last_lost_operation_id);
 }
 
 void MemberSelector::abort_operations(uint64_t last_lost_operation_id) {

@@ -62,6 +62,11 @@ void MixRoom::close_channel(Seat& seat) {
 
 void MixRoom::set_health(Time now, protocol::Health as_primary, protocol::Health as_standby) {
   health_as_primary_ = as_primary;
+  const bool has_members = std::ranges::any_of(evidence_, [now](const ClientEvidence& client) {
+    return client.last_heard > now - kConnectionTimeout;
+  });
+  if (ownership_.is_primary())
+    ownership_.set_empty_room_health(has_members ? protocol::kFullHealth : as_primary);
   if (std::exchange(health_as_standby_, as_standby) >= as_standby || ownership_.is_primary())
     return;
   // A handover would otherwise wait for the members' next keepalives.

@@ -14,7 +14,7 @@ constexpr size_t kHeartbeatNonceBytes = 12;
 void transfer_batch(auto& wire, auto& batch) {
   wire.transfer_count(batch.count, batch.beacons.size());
   for (auto& beacon : std::span(batch.beacons).first(batch.count)) {
-    wire.transfer(beacon.room_id, beacon.epoch);
+    wire.transfer(beacon.room_id, beacon.epoch, beacon.empty_room_health);
     wire.transfer_time(beacon.room_time);
     wire.transfer_duration(beacon.deadline);
     wire.transfer_flags(beacon.is_unheard);

@@ -4,6 +4,7 @@
 
 #include "common/ids.h"
 #include "common/time.h"
+#include "protocol/media_packets.h"
 #include "protocol/packet_cipher.h"
 #include "protocol/packet_type.h"
 
@@ -17,6 +18,8 @@ struct RoomBeacon {
   Duration deadline{};
   /// No member has lately confirmed that it hears the primary.
   bool is_unheard = false;
+  /// The primary's health if no member is connected, and otherwise full health.
+  protocol::Health empty_room_health = protocol::kFullHealth;
 };
 
 struct BeaconBatch {

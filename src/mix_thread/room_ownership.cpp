@@ -25,6 +25,7 @@ void RoomOwnership::raise_epoch(Time now, protocol::Epoch epoch) {
   epoch_change_time_ = now;
   handover_time_.reset();
   is_primary_unheard_ = false;
+  empty_room_health_ = protocol::kFullHealth;
   is_beacon_urgent_ = is_primary();
   context_.has_urgent_beacons |= is_beacon_urgent_;
   context_.post_notice(Notice::Kind::kEpochChanged, room_id_);
@@ -32,6 +33,7 @@ void RoomOwnership::raise_epoch(Time now, protocol::Epoch epoch) {
 
 void RoomOwnership::record_claim(Time now, protocol::Epoch epoch) {
   claimed_epoch_ = epoch;
+  is_abandoned_ = false;
   raise_epoch(now, epoch);
 }
 
@@ -47,6 +49,7 @@ bool RoomOwnership::follow_beacon(Time arrival_time, const RoomBeacon& beacon,
   follow_epoch(arrival_time, beacon.epoch, view);
   if (beacon.epoch != epoch_ || is_primary()) return false;
   is_primary_unheard_ = beacon.is_unheard;
+  empty_room_health_ = beacon.empty_room_health;
   // Delay only makes the origin look later, so the origin moves later no faster than clocks drift.
   Time origin = arrival_time - beacon.room_time.time_since_epoch();
   if (last_beacon_)
@@ -118,7 +121,8 @@ void RoomOwnership::queue_beacons(Time now, const RoomView& view, Duration deadl
   bool is_queued = true;
   for (const RoomView::Mixer& mixer : view.mixers) {
     is_queued &= context_.peers.queue_beacon(
-        mixer.id, {room_id_, epoch_, to_room_time(now), deadline, is_primary_unheard_});
+        mixer.id,
+        {room_id_, epoch_, to_room_time(now), deadline, is_primary_unheard_, empty_room_health_});
   }
   is_beacon_urgent_ &= !is_queued;
   context_.has_urgent_beacons |= is_beacon_urgent_;

@@ -30,6 +30,8 @@ class RoomOwnership {
     return now - std::max(epoch_change_time_, last_beacon_.value_or(epoch_change_time_));
   }
 
+  [[nodiscard]] protocol::Health get_empty_room_health() const { return empty_room_health_; }
+
   /// Adopts `epoch` if it is higher.
   void raise_epoch(Time now, protocol::Epoch epoch);
   /// The same for an epoch that a mixer has claimed in etcd.
@@ -39,6 +41,8 @@ class RoomOwnership {
   void follow_epoch(Time now, protocol::Epoch epoch, const RoomView& view);
   /// Returns true if the beacon is from the current primary, whose clock is then followed.
   bool follow_beacon(Time arrival_time, const RoomBeacon& beacon, const RoomView& view);
+  /// Called by the primary.
+  void set_empty_room_health(protocol::Health health) { empty_room_health_ = health; }
   void take_over(Time now);
   /// Called by the primary every tick.
   void review_own_reach(Time now, std::span<const ClientEvidence> clients);
@@ -62,6 +66,7 @@ class RoomOwnership {
   bool is_abandoned_ = false;
   bool is_beacon_urgent_ = false;
   bool is_primary_unheard_ = false;
+  protocol::Health empty_room_health_ = protocol::kFullHealth;
   Time clock_origin_;
   Time epoch_change_time_;
   std::optional<Time> last_beacon_;

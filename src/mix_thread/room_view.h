@@ -69,6 +69,8 @@ struct RoomSnapshot {
   Duration deadline{};
   /// On a standby, the time since the primary last mentioned the room.
   Duration beacon_silence{};
+  /// On a standby, from the primary's last beacon.
+  protocol::Health empty_room_health = protocol::kFullHealth;
   std::array<Seat, kMaxSeats> seats;
   /// Ids of the room's mixers that have sent no heartbeat for 200 ms; 0 where unused.
   std::array<uint32_t, 3> lost_mixer_ids{};

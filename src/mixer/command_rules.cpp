@@ -171,6 +171,13 @@ bool was_dismissed(const pb::RoomRecord& record, const std::string& user_id) {
   return is_dismissed;
 }
 
+bool has_joined_before(const pb::RoomRecord& record, const pb::RoomJoinRequest& request) {
+  return std::ranges::any_of(record.recent_events(), [&](const pb::RoomEvent& event) {
+    return event.has_member() && event.member().user_id() == request.claims().user_id() &&
+           event.member().instance_id() == request.join().instance_id();
+  });
+}
+
 Result<pb::Member> assign_seat(const pb::RoomRecord& record, const std::string& user_id) {
   const pb::RoomState& state = record.state();
   if (std::cmp_greater_equal(state.members_size(), state.settings().seat_count())) {
@@ -243,6 +250,8 @@ Result<pb::RoomEvent> decide_join(const pb::RoomRecord& record,
     if (seated != nullptr)
       return make_denial("the same user has joined the room from another app instance");
     if (was_dismissed(record, claims.user_id())) return make_denial("the member has left the room");
+  } else if (has_joined_before(record, request)) {
+    return make_denial("this app instance has joined before, and has left or been replaced");
   } else if (record.state().is_closed()) {
     return make_conflict("the room is closed");
   }

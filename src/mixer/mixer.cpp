@@ -86,11 +86,6 @@ class MixerNode final : public Mixer {
         return make_ready_future(room.give_consent(request));
       });
     });
-    transport.set_handler<pb::HandoverRequest>([this](const pb::HandoverRequest& request) {
-      return call_room<pb::Empty>(request.room_id(), [&](RoomController& room) {
-        return make_ready_future(room.accept_handover(request));
-      });
-    });
     transport.set_handler<pb::RoomStatusRequest>([this](const pb::RoomStatusRequest& request) {
       return call_room<pb::RoomStatus>(request.room_id(), [](const RoomController& room) {
         return make_ready_future(room.get_status());

@@ -123,14 +123,6 @@ void RoomController::receive_sync(pb::SyncRoomRequest request) {
   log_->adopt_record(std::move(*request.mutable_record()));
 }
 
-Result<pb::Empty> RoomController::accept_handover(const pb::HandoverRequest& request) {
-  if (request.epoch() != epoch_ || request.primary_health() >= get_standby_health())
-    return Error{ErrorCode::kConflict,
-                 "the room's primary has changed, or is as healthy as this mixer"};
-  take_over();
-  return pb::Empty();
-}
-
 void RoomController::receive_notice(const Notice& notice) {
   if (!is_established()) return;
   const ByteSpan bytes = std::span(notice.bytes).first(notice.size);
@@ -209,7 +201,7 @@ void RoomController::set_epoch(protocol::Epoch epoch) {
   room_.raise_epoch(epoch);
   standby_sync_->forget_standbys();
   drain_target_id_ = 0;
-  drain_time_ = placement_age_ = primary_silence_ = {};
+  drain_time_ = placement_age_ = primary_silence_ = healthier_time_ = {};
   update_reservation(get_state().placement());
   if (!is_primary()) return;
   log_info("{} takes over room {} at epoch {}", context_.directory.get_self().id(),

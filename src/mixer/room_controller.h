@@ -33,7 +33,6 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] Duration get_unfinished_take_age() const;
   void receive_sync(pb::SyncRoomRequest request);
   Result<pb::Empty> give_consent(const pb::ConsentRequest& request);
-  Result<pb::Empty> accept_handover(const pb::HandoverRequest& request);
   void receive_notice(const Notice& notice);
   void remove_room();
 
@@ -73,6 +72,8 @@ class RoomController final : public RoomLog::Owner,
   Future<> refresh_snapshot();
   [[nodiscard]] protocol::Health get_primary_health() const;
   [[nodiscard]] protocol::Health get_standby_health() const;
+  [[nodiscard]] bool is_first_standby(const pb::Placement& placement) const;
+  void maintain_as_standby();
   void maintain_as_primary();
   pb::Placement plan_placement();
   Detached review_placement();
@@ -108,9 +109,10 @@ class RoomController final : public RoomLog::Owner,
   uint32_t drain_target_id_ = 0;
   Duration drain_time_{};
   Duration closed_time_{};
-  /// Both are counted in maintenance rounds, so that this mixer's own pauses add nothing.
+  /// These are counted in maintenance rounds, so that this mixer's own pauses add nothing.
   Duration placement_age_{};
   Duration primary_silence_{};
+  Duration healthier_time_{};
   Time next_primary_review_ = Time::min();
 };
 

@@ -23,6 +23,7 @@ constexpr Duration kCloseLinger = 1500ms;
 /// Without members, a standby has only the primary's silence to go by.
 constexpr Duration kBeaconTimeout = 1s;
 constexpr Duration kRegisteredPrimaryTimeout = 5s;
+constexpr Duration kSecondRankDelay = 750ms;
 
 }  // namespace
 
@@ -44,13 +45,8 @@ Detached RoomController::run_maintenance() {
         log_->get_record(), snapshot_,
         {kMaintenanceInterval, is_primary(), observation.is_store_writable, get_room_time()});
     placement_age_ += kMaintenanceInterval;
-    // Without etcd, the primary could not have recorded that it has members.
-    const bool is_primary_silent = observation.is_etcd_reachable &&
-                                   snapshot_.beacon_silence > 2 * kMaintenanceInterval &&
-                                   !has_connected_member();
-    primary_silence_ = is_primary_silent ? primary_silence_ + kMaintenanceInterval : Duration();
     if (!is_primary()) {
-      if (primary_silence_ > kBeaconTimeout) review_silent_primary();
+      maintain_as_standby();
     } else if (had_connected_member && !has_connected_member()) {
       // The members may be following a mixer of which this one has not heard.
       log_->reclaim();
@@ -81,13 +77,29 @@ protocol::Health RoomController::get_standby_health() const {
 
 bool RoomController::is_settled() const { return placement_age_ >= kRecruitDelay; }
 
+void RoomController::maintain_as_standby() {
+  // Without etcd, the primary could not have recorded that it has members.
+  const bool is_primary_silent = context_.directory.is_connected() &&
+                                 snapshot_.beacon_silence > 2 * kMaintenanceInterval &&
+                                 !has_connected_member();
+  primary_silence_ = is_primary_silent ? primary_silence_ + kMaintenanceInterval : Duration();
+  if (primary_silence_ > kBeaconTimeout) review_silent_primary();
+  // Where there are members, they carry out the handover, to a standby that they can reach.
+  const bool is_healthier = snapshot_.beacon_silence < kBeaconTimeout &&
+                            snapshot_.empty_room_health < get_standby_health();
+  healthier_time_ = is_healthier ? healthier_time_ + kMaintenanceInterval : Duration();
+  if (healthier_time_ > (is_first_standby(get_state().placement()) ? Duration() : kSecondRankDelay))
+    take_over();
+}
+
+bool RoomController::is_first_standby(const pb::Placement& placement) const {
+  return placement.mixers_size() > 1 && placement.mixers(1).id() == get_own_id();
+}
+
 void RoomController::maintain_as_primary() {
   // A coordinator places the room again when a member asks for it.
   if (awaits_first_standby() && placement_age_ >= kFirstStandbyTimeout) return remove_room();
   if (context_.is_draining) drain_time_ += kMaintenanceInterval;
-  // Members carry out a handover themselves, to a standby that they can reach.
-  if (get_primary_health() < protocol::kFullHealth && !has_connected_member() && is_established())
-    standby_sync_->offer_room(get_state(), epoch_, get_primary_health());
   if (!log_->is_idle()) return;
   const pb::RoomRecord& record = log_->get_record();
   sync_standbys();
@@ -236,12 +248,11 @@ Detached RoomController::review_silent_primary() {
   if (is_removed_ || epoch_ != reviewed_epoch) co_return;
   // The takeover that this mixer yielded to was never claimed.
   if (placement.mixers(0).id() == get_own_id()) co_return take_over();
-  const bool is_first_standby =
-      placement.mixers_size() > 1 && placement.mixers(1).id() == get_own_id();
   const bool has_primary_left = context_.peers.has_left(placement.mixers(0));
   if (placement.has_unseen_members() && !has_primary_left) co_return;
   const Duration timeout = has_primary_left ? kBeaconTimeout : kRegisteredPrimaryTimeout;
-  if (primary_silence_ > timeout + (is_first_standby ? Duration() : kRegisteredPrimaryTimeout))
+  if (primary_silence_ >
+      timeout + (is_first_standby(placement) ? Duration() : kRegisteredPrimaryTimeout))
     take_over();
 }
 

@@ -29,24 +29,6 @@ Future<bool> StandbySync::request_consent(const pb::RoomState& state, uint32_t s
   co_return true;
 }
 
-Detached StandbySync::offer_room(pb::RoomState state, protocol::Epoch epoch,
-                                 protocol::Health primary_health) {
-  if (std::exchange(is_offering_, true)) co_return;
-  const auto self = shared_from_this();
-  pb::HandoverRequest request;
-  request.set_room_id(state.room_id());
-  request.set_epoch(epoch);
-  request.set_primary_health(primary_health);
-  for (const pb::MixerEndpoint& endpoint : state.placement().mixers()) {
-    const pb::NodeRecord* node = context_.directory.find_node(endpoint.node_id());
-    if (node == nullptr || endpoint.id() == own_id_) continue;
-    const auto reply = co_await context_.environment.transport.call<pb::Empty>(
-        node->rpc_address(), request, kSyncTimeout);
-    if (reply) break;
-  }
-  is_offering_ = false;
-}
-
 Detached StandbySync::send_sync(pb::MixerEndpoint endpoint, pb::SyncRoomRequest request) {
   const auto self = shared_from_this();
   const pb::RoomState& state = request.record().state();

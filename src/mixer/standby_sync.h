@@ -1,7 +1,6 @@
 #pragma once
 
 #include "mixer/mixer_context.h"
-#include "protocol/media_packets.h"
 
 namespace cuckoo::mixer {
 
@@ -13,8 +12,6 @@ class StandbySync : public std::enable_shared_from_this<StandbySync> {
   /// Resolves quickly, with true if every standby of `state` consents to announcing the events up
   /// to `sequence`.
   Future<bool> request_consent(const pb::RoomState& state, uint32_t sequence);
-  /// Asks the standbys, by rank, until one that is healthier takes over.
-  Detached offer_room(pb::RoomState state, protocol::Epoch epoch, protocol::Health primary_health);
   /// Does nothing for this mixer's own endpoint.
   Detached send_sync(pb::MixerEndpoint endpoint, pb::SyncRoomRequest request);
   /// True unless the standby has the record at `sequence`, or is being sent it.
@@ -34,7 +31,6 @@ class StandbySync : public std::enable_shared_from_this<StandbySync> {
   const uint32_t own_id_;
   /// By endpoint id.
   std::map<uint32_t, Standby> standbys_;
-  bool is_offering_ = false;
   bool has_reached_standby_ = false;
 };
 
