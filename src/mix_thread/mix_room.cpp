@@ -78,7 +78,7 @@ void MixRoom::set_health(Time now, protocol::Health as_primary, protocol::Health
 
 RoomSnapshot MixRoom::take_snapshot(Time now) const {
   RoomSnapshot snapshot{ownership_.get_epoch(), ownership_.to_local_time(RoomTime()), deadline_,
-                        ownership_.get_beacon_silence(now)};
+                        ownership_.get_beacon_silence(now), ownership_.get_empty_room_health()};
   for (size_t index = 0; index < kMaxSeats; ++index) {
     RoomSnapshot::Seat& result = snapshot.seats[index];
     result.join_sequence = view_->seats[index].join_sequence;

@@ -166,7 +166,8 @@ void MixRoom::append_sent_mix(const MemberSession& session, Tick tick,
 }
 
 void MixRoom::send_downlink(Time now, MemberSession& session, protocol::DownlinkPacket& packet) {
-  if (session.is_revoked) return;
+  // Before its first packet, the client may not have the session's key.
+  if (session.is_revoked || session.link.get_highest_counter() == 0) return;
   packet.epoch = ownership_.get_epoch();
   packet.health = ownership_.is_primary() ? health_as_primary_ : health_as_standby_;
   packet.sequence = view_->sequence;

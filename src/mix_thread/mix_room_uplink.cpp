@@ -21,6 +21,8 @@ void MixRoom::receive_uplink(Time arrival_time, MemberSession& session,
                              const protocol::UplinkPacket& packet, bool is_newest) {
   if (packet.epoch > ownership_.get_epoch() && client_epoch_limit_.try_consume(arrival_time)) {
     ownership_.follow_epoch(arrival_time, packet.epoch, *view_);
+    if (packet.applied_sequence == view_->sequence)
+      ownership_.supersede_epoch(arrival_time, packet.epoch);
   }
   if (is_newest) record_client_state(arrival_time, session, packet);
   for (const protocol::UplinkFrame& frame : std::span(packet.frames).first(packet.frame_count)) {

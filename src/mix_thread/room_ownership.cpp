@@ -37,11 +37,18 @@ void RoomOwnership::record_claim(Time now, protocol::Epoch epoch) {
   raise_epoch(now, epoch);
 }
 
+bool RoomOwnership::is_plausible_successor(protocol::Epoch epoch) const {
+  return epoch > epoch_ && protocol::get_epoch_counter(epoch - epoch_) <= kMaxEpochStep;
+}
+
 void RoomOwnership::follow_epoch(Time now, protocol::Epoch epoch, const RoomView& view) {
-  if (epoch > epoch_ && protocol::get_epoch_counter(epoch - epoch_) <= kMaxEpochStep &&
-      has_mixer(view, protocol::get_primary_id(epoch))) {
+  if (is_plausible_successor(epoch) && has_mixer(view, protocol::get_primary_id(epoch)))
     raise_epoch(now, epoch);
-  }
+}
+
+void RoomOwnership::supersede_epoch(Time now, protocol::Epoch epoch) {
+  if (is_primary() && is_plausible_successor(epoch))
+    raise_epoch(now, protocol::make_epoch(protocol::get_epoch_counter(epoch) + 1, context_.own_id));
 }
 
 bool RoomOwnership::follow_beacon(Time arrival_time, const RoomBeacon& beacon,
@@ -85,14 +92,15 @@ std::optional<StandbyStatus> RoomOwnership::get_standby_status(Time now,
   status.primary_silence =
       has_mixer(view, primary_id) ? context_.peers.get_silence(now, primary_id) : 500ms;
   status.member_count = kMaxSeats - std::ranges::count(view.seats, 0, &RoomView::Seat::member_id);
+  bool is_listed = false;
   for (const RoomView::Mixer& mixer : view.mixers) {
-    if (mixer.id == context_.own_id) return status;
-    if (mixer.id != primary_id &&
-        context_.peers.get_silence(now, mixer.id) < 2 * PeerTable::kHeartbeatInterval) {
-      status.is_next_in_rank = false;
-    }
+    is_listed |= mixer.id == context_.own_id;
+    if (mixer.id == context_.own_id || mixer.id == primary_id) continue;
+    status.is_other_standby_silent =
+        context_.peers.get_silence(now, mixer.id) >= 2 * PeerTable::kHeartbeatInterval;
+    if (!is_listed && !status.is_other_standby_silent) status.is_next_in_rank = false;
   }
-  return std::nullopt;
+  return is_listed ? std::optional(status) : std::nullopt;
 }
 
 bool RoomOwnership::review_evidence(Time now, const RoomView& view, protocol::Health health,

@@ -39,6 +39,8 @@ class RoomOwnership {
   void record_uplink() { is_abandoned_ = false; }
   /// Adopts an uncommitted epoch that a client or peer reports, if it is plausible.
   void follow_epoch(Time now, protocol::Epoch epoch, const RoomView& view);
+  /// A primary raises its epoch above `epoch`, which is that of a mixer that it has dropped.
+  void supersede_epoch(Time now, protocol::Epoch epoch);
   /// Returns true if the beacon is from the current primary, whose clock is then followed.
   bool follow_beacon(Time arrival_time, const RoomBeacon& beacon, const RoomView& view);
   /// Called by the primary.
@@ -55,6 +57,7 @@ class RoomOwnership {
   void queue_beacons(Time now, const RoomView& view, Duration deadline, bool is_periodic);
 
  private:
+  [[nodiscard]] bool is_plausible_successor(protocol::Epoch epoch) const;
   [[nodiscard]] std::optional<StandbyStatus> get_standby_status(Time now,
                                                                 const RoomView& view) const;
 

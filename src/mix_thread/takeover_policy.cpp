@@ -74,7 +74,9 @@ TakeoverDecision decide_takeover(Time now, const StandbyStatus& standby,
     ++connected_count;
     if (!client.is_streaming_at(now)) continue;
     ++streaming_count;
-    proven_silence = std::max(proven_silence, standby.primary_silence - (now - *client.last_heard));
+    if (client.alarm_start || !standby.is_other_standby_silent)
+      proven_silence =
+          std::max(proven_silence, standby.primary_silence - (now - *client.last_heard));
     if (client.alarm_start && (client.knows_primary || standby.epoch_age > kNewPrimaryGrace)) {
       // The client withdraws an alarm at once, so it stands until the next packet is due.
       const Duration alarm =

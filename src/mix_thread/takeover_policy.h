@@ -36,6 +36,8 @@ struct StandbyStatus {
   Duration epoch_age{};
   /// The primary's own report that no member hears it.
   bool is_primary_unheard = false;
+  /// Then this standby may be the one that is cut off.
+  bool is_other_standby_silent = false;
 };
 
 enum class TakeoverDecision {

@@ -264,10 +264,6 @@ Result<pb::RoomEvent> decide_join(const pb::RoomRecord& record,
   member->set_role(claims.role());
   member->set_join_sequence(record.state().sequence() + 1);
   member->set_instance_id(request.join().instance_id());
-  // A take whose stop is announced admits no new singer.
-  if (record.state().take_number() == 0) {
-    member->set_first_tick(record.state().segments().rbegin()->start_tick());
-  }
   event.mutable_command()->set_user_id(claims.user_id());
   *event.mutable_member() = *member;
   return event;

@@ -63,8 +63,8 @@ class MixerNode final : public Mixer {
         [this](const pb::CreateRoomRequest& request) { return rooms_.create_room(request); });
     transport.set_handler<pb::RecoverRoomRequest>(
         [this](const pb::RecoverRoomRequest& request) { return rooms_.recover_room(request); });
-    transport.set_handler<pb::SyncRoomRequest>([this](pb::SyncRoomRequest request) {
-      return make_ready_future(rooms_.sync_room(std::move(request)));
+    transport.set_handler<pb::SyncRoomRequest>([this](const pb::SyncRoomRequest& request) {
+      return make_ready_future(rooms_.sync_room(request));
     });
     transport.set_handler<pb::MixerLoadRequest>(
         [this](const auto&) { return make_ready_future(Result(get_load())); });

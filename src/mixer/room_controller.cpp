@@ -70,7 +70,8 @@ Future<Result<pb::RoomEvent>> RoomController::apply_command(pb::RoomCommandReque
 }
 
 Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest request) {
-  const auto self = shared_from_this();
+  // The log owns the promise that this coroutine waits on, so owning the log would form a cycle.
+  const std::weak_ptr<RoomController> room = weak_from_this();
   if (awaits_first_standby())
     co_return Error{ErrorCode::kUnavailable, "no standby holds the room yet"};
   auto proposal =
@@ -78,6 +79,7 @@ Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest re
                  join_limit_);
   const Result<pb::RoomEvent> event = co_await log_->propose(std::move(proposal));
   if (!event) co_return event.error();
+  if (room.expired()) co_return make_not_primary_error();
   const pb::Member* member = protocol::find_member(get_state(), request.claims().user_id());
   if (member == nullptr || member->join_sequence() != event->sequence()) {
     co_return Error{ErrorCode::kPermissionDenied,
@@ -118,9 +120,14 @@ Duration RoomController::get_unfinished_take_age() const {
                   get_room_time() - get_tick_start(takes[0].segments().rbegin()->start_tick()));
 }
 
-void RoomController::receive_sync(pb::SyncRoomRequest request) {
+void RoomController::receive_sync(const pb::SyncRoomRequest& request) {
   if (request.is_deleted()) return remove_room();
-  log_->adopt_record(std::move(*request.mutable_record()));
+  // The takeover of a mixer that was dropped must not take effect when it is recruited again.
+  if (is_primary() && !hears_members() &&
+      request.record().state().sequence() > get_state().sequence() &&
+      log_->was_dropped(request.record()))
+    return remove_room();
+  log_->adopt_record(request.record());
 }
 
 void RoomController::receive_notice(const Notice& notice) {

@@ -31,7 +31,7 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] Result<pb::RoomStatus> get_status() const;
   /// Time since the oldest stopped, unfinished take ended; 0 if there is none.
   [[nodiscard]] Duration get_unfinished_take_age() const;
-  void receive_sync(pb::SyncRoomRequest request);
+  void receive_sync(const pb::SyncRoomRequest& request);
   Result<pb::Empty> give_consent(const pb::ConsentRequest& request);
   void receive_notice(const Notice& notice);
   void remove_room();

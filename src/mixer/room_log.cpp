@@ -111,15 +111,18 @@ pb::RoomRecord RoomLog::reschedule_events(const pb::RoomRecord& draft) const {
   return rescheduled;
 }
 
+bool RoomLog::was_dropped(const pb::RoomRecord& record) const {
+  return !owner_->is_listed(record.state().placement()) ||
+         std::ranges::any_of(record.recent_events(), [&](const pb::RoomEvent& event) {
+           return event.sequence() > record_.state().sequence() && event.has_placement() &&
+                  !owner_->is_listed(event.placement());
+         });
+}
+
 void RoomLog::fix_inherited_positions(const pb::RoomRecord& stored) {
-  const uint32_t known_sequence = record_.state().sequence();
-  const auto drops_this_mixer = [&](const pb::RoomEvent& event) {
-    return event.sequence() > known_sequence && event.has_placement() &&
-           !owner_->is_listed(event.placement());
-  };
-  const bool was_always_asked = owner_->is_listed(record_.state().placement()) &&
-                                find_recent_event(stored, known_sequence + 1) != nullptr &&
-                                std::ranges::none_of(stored.recent_events(), drops_this_mixer);
+  const bool was_always_asked =
+      owner_->is_listed(record_.state().placement()) &&
+      find_recent_event(stored, record_.state().sequence() + 1) != nullptr && !was_dropped(stored);
   fix_positions(was_always_asked ? stored.fixed_sequence() : stored.state().sequence());
 }
 
@@ -163,7 +166,7 @@ Future<Result<pb::RoomRecord>> RoomLog::load_draft() {
   if (!stored.ParseFromString(entry->value))
     co_return Error{ErrorCode::kDataLoss, "the room's record in etcd is malformed"};
   const bool is_own = stored.state().placement().epoch() == owner_->get_primary_epoch();
-  const bool is_dropped = !owner_->is_listed(stored.state().placement());
+  const bool is_dropped = !is_own && was_dropped(stored);
   if (entry->revision == 0 || (!is_established_ && !is_own) ||
       (is_dropped && !owner_->hears_members())) {
     owner_->on_record_lost();

@@ -70,6 +70,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   void close();
 
   [[nodiscard]] const pb::RoomRecord& get_record() const { return record_; }
+  /// True if a placement of `record` that this mixer has not heard of leaves it out.
+  [[nodiscard]] bool was_dropped(const pb::RoomRecord& record) const;
   [[nodiscard]] bool is_established() const { return is_established_; }
   [[nodiscard]] bool is_idle() const { return !is_writing_; }
 

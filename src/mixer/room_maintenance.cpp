@@ -198,8 +198,9 @@ Detached RoomController::review_placement() {
 }
 
 Detached RoomController::seal_take(pb::TakeDescription take) {
-  const auto self = shared_from_this();
+  const std::weak_ptr<RoomController> room = weak_from_this();
   const Status status = co_await context_.take_writer.seal_take(take);
+  if (room.expired()) co_return;
   if (status) {
     RoomLog::Proposal proposal =
         [number = take.number()](const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
@@ -216,7 +217,7 @@ Detached RoomController::seal_take(pb::TakeDescription take) {
                 format_take_id({take.room_id(), take.number()}), status.error().message);
     co_await context_.environment.scheduler.sleep_for(1s);
   }
-  sealing_take_numbers_.erase(take.number());
+  if (!room.expired()) sealing_take_numbers_.erase(take.number());
 }
 
 Detached RoomController::delete_room() {

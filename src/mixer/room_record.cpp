@@ -84,6 +84,9 @@ void schedule_event(const pb::RoomState& state, Tick earliest_tick, pb::RoomEven
     // The member's previous run can send frames until this event is announced.
     event.mutable_member()->set_first_tick(
         std::max(earliest_tick, state.segments().rbegin()->start_tick()));
+  } else if (event.has_member() && state.take_number() == 0) {
+    // A take whose stop is announced admits no new singer.
+    event.mutable_member()->set_first_tick(state.segments().rbegin()->start_tick());
   }
   const pb::Command& command = event.command();
   const bool is_playing = state.playback() == pb::PLAYBACK_PLAYING;

@@ -132,14 +132,14 @@ Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest req
       protocol::make_epoch(counter, threads_[*thread_index].get_endpoint().id()), entry->revision);
 }
 
-Result<pb::Empty> RoomTable::sync_room(pb::SyncRoomRequest request) {
+Result<pb::Empty> RoomTable::sync_room(const pb::SyncRoomRequest& request) {
   const auto room = rooms_.find(request.record().state().room_id());
   if (room != rooms_.end()) {
     if (!room->second->is_established()) {
       return Error{ErrorCode::kUnavailable, "this mixer is trying to create the same room"};
     }
-    room->second->receive_sync(std::move(request));
-    return pb::Empty();
+    room->second->receive_sync(request);
+    if (rooms_.contains(request.record().state().room_id())) return pb::Empty();
   }
   for (const ThreadHandle& thread : threads_) {
     const auto& mixers = request.record().state().placement().mixers();

@@ -14,7 +14,7 @@ class RoomTable {
 
   Future<Result<pb::RoomState>> create_room(pb::CreateRoomRequest request);
   Future<Result<pb::RoomState>> recover_room(pb::RecoverRoomRequest request);
-  Result<pb::Empty> sync_room(pb::SyncRoomRequest request);
+  Result<pb::Empty> sync_room(const pb::SyncRoomRequest& request);
 
   [[nodiscard]] const RoomMap& get_rooms() const { return rooms_; }
   [[nodiscard]] RoomController* find_room(RoomId room_id) const;

@@ -87,6 +87,7 @@ void MediaChannel::update_epoch(Time now) {
     const protocol::Epoch epoch = link.get_status().epoch;
     if (epoch > epoch_ && find_link(protocol::get_primary_id(epoch)) != nullptr) epoch_ = epoch;
   }
+  highest_epoch_ = std::max(highest_epoch_, epoch_);
   if (protocol::get_primary_id(epoch_) == protocol::get_primary_id(previous_epoch)) return;
   // The new primary needs a round trip to acknowledge anything, and the frames that it still lacks.
   first_acknowledgement_due_ = now + round_trip_ + kFrameDuration;
@@ -336,7 +337,7 @@ void MediaChannel::send_packet(Time now, MixerLink& link, const PacketContent& c
       .is_capturing = is_capturing(now),
       .requests_repeats = downlink_repeats_.is_repeating(now),
       .requests_mix_history = options_.downlink_repair == LossRepair::kResend,
-      .epoch = epoch_,
+      .epoch = highest_epoch_,
       .primary_health = get_primary_health(),
       .applied_sequence = state_.sequence(),
       .settled_sequence = outbox_.get_first_unsaved_stamp().value_or(min_capture_stamp_).segment,

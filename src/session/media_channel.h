@@ -87,6 +87,8 @@ class MediaChannel {
   /// In the placement's order.
   std::vector<MixerLink> links_;
   protocol::Epoch epoch_ = 0;
+  /// Above `epoch_` after a placement has dropped the mixer that the channel followed.
+  protocol::Epoch highest_epoch_ = 0;
   Time last_acknowledged_;
   Time alarm_deadline_;
   /// Until then, any packet of a new primary counts as an acknowledgement.
