@@ -1,0 +1,39 @@
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import { test } from "node:test";
+
+import { BUILD_DIRECTORY, Cluster, runProgram } from "./cluster.js";
+
+const NOBODY_ID = 65534;
+
+test("the Debian package records and exports a take without root or the checkout", async (t) => {
+  const cluster = new Cluster();
+  t.after(() => cluster.stop());
+  const { directory } = cluster;
+  await runProgram("cpack", ["--config", `${BUILD_DIRECTORY}/CPackConfig.cmake`, "-B", directory]);
+  const packageName = fs.readdirSync(directory).find((name) => name.endsWith(".deb"));
+  await runProgram("dpkg-deb", ["--extract", packageName, "root"], { cwd: directory });
+  cluster.program = `${directory}/root/usr/bin/cuckoo`;
+  if (process.getuid() === 0) {
+    fs.chownSync(directory, NOBODY_ID, NOBODY_ID);
+    Object.assign(cluster.processOptions, { uid: NOBODY_ID, gid: NOBODY_ID });
+  }
+
+  await cluster.start();
+  const takeId = await cluster.finishTake(await cluster.startTake({ Zoë: [], "../x": [] }));
+  await cluster.runCommand("take", "export", takeId, "--output-dir", "take");
+
+  const audioNames = ["Zoë.wav", "_._x.wav", "mix.wav"];
+  assert.deepEqual(
+    fs.readdirSync(`${directory}/take`).sort(),
+    [...audioNames, "manifest.json"].sort(),
+  );
+  for (const name of audioNames) {
+    const samples = new Int16Array(fs.readFileSync(`${directory}/take/${name}`).buffer, 44);
+    assert.ok(samples.length >= 3 * 48000, `${name} has ${samples.length} samples`);
+    assert.ok(
+      samples.some((sample) => sample > 5000),
+      `${name} is silent`,
+    );
+  }
+});
