@@ -1,6 +1,7 @@
 #include "harness/checker/checker.h"
 
 #include "harness/checker/room_checks.h"
+#include "harness/history/codec.h"
 #include "harness/history/parallel.h"
 
 namespace cuckoo::checker {
@@ -91,6 +92,14 @@ Status merge_shard(Summary& total, const Summary& shard) {
   if (get_identity(total.run) != get_identity(shard.run)) {
     return Error{ErrorCode::kInvalidArgument,
                  "the shards differ in workload name, seed, mode, shard count or duration"};
+  }
+  // Summaries refer to faults by index, and were judged against their own shard's list.
+  const auto encode_faults = [](const history::RunHistory& run) {
+    return history::encode_value(std::pair(run.faults, run.leaderless_intervals));
+  };
+  if (encode_faults(total.run) != encode_faults(shard.run)) {
+    return Error{ErrorCode::kInvalidArgument,
+                 "the shards differ in their faults; run the same add-faults command on each"};
   }
   for (const uint32_t index : shard.shard_indexes) {
     if (std::ranges::count(total.shard_indexes, index) > 0) {

@@ -207,6 +207,9 @@ TEST_F(MutatedHistory, GivesTheSameSummaryFromThreadsAndShards) {
   Summary total = summarize_history(edited, 1);
   EXPECT_FALSE(merge_shard(total, summarize_history(shard, 1)));
   shard.run.shard_index = 1;
+  shard.run.faults.emplace_back();
+  EXPECT_FALSE(merge_shard(total, summarize_history(shard, 1)));
+  shard.run.faults.pop_back();
   ASSERT_TRUE(merge_shard(total, summarize_history(shard, 1)));
   total.shard_indexes = {0};
   EXPECT_TRUE(history::encode_value(total) == expected);
