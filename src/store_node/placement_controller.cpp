@@ -104,7 +104,23 @@ bool PlacementController::observe_reports(const PlacementSnapshot& snapshot) {
     known = {current.disk_id, current.generation, now, is_healthy ? now : known.healthy_time,
              is_healthy || known.was_healthy};
   }
+  discount_common_stall();
   return observations_.size() != initial_count;
+}
+
+void PlacementController::discount_common_stall() {
+  const Time now = environment_.scheduler.now();
+  std::vector<Observation*> stalled;
+  size_t registered_count = 0;
+  for (auto& [node_id, observation] : observations_) {
+    if (directory_.find_node(node_id) == nullptr) continue;
+    ++registered_count;
+    if (now - observation.report_time > kMaxObservationGap) stalled.push_back(&observation);
+  }
+  if (stalled.size() * 2 <= registered_count) return;
+  for (Observation* observation : stalled) {
+    if (now - observation->healthy_time < options_.absent_timeout) observation->healthy_time = now;
+  }
 }
 
 void PlacementController::update_stores(pb::PlacementMap& map, const PlacementSnapshot& snapshot) {

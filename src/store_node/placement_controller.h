@@ -27,6 +27,9 @@ class PlacementController {
   [[nodiscard]] bool is_leader() const;
   /// Returns true if a store was seen for the first time.
   bool observe_reports(const PlacementSnapshot& snapshot);
+  /// While most disks are stalled, restarts the absence timeout of each store that is still
+  /// registered. Moving groups between equally slow disks only delays their backlog.
+  void discount_common_stall();
   [[nodiscard]] bool is_cut_off(const std::string& address,
                                 const PlacementSnapshot& snapshot) const;
   void update_stores(pb::PlacementMap& map, const PlacementSnapshot& snapshot);

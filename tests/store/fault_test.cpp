@@ -177,6 +177,19 @@ TEST(Fault, AllStoresSlow) {
   });
 }
 
+TEST(Fault, StalledDisksMoveGroupsOnlyIfMostDisksWork) {
+  for (const size_t stalled_count : {1, 4}) {
+    StoreCluster cluster(5);
+    ASSERT_TRUE(cluster.wait_until_settled());
+    const uint64_t initial_version = cluster.get_map()->version();
+    for (size_t index = 1; index <= stalled_count; ++index) {
+      cluster.stores[index].disk.set_sync_delay(18s + index * 1s);
+    }
+    cluster.run_for(30s);
+    EXPECT_EQ(cluster.get_map()->version() == initial_version, stalled_count == 4);
+  }
+}
+
 TEST(Fault, AllStoresFull) {
   expect_backlog_to_clear("too few", false, [](StoreCluster& cluster, size_t index, bool is_on) {
     cluster.stores[index].disk.set_full(is_on);
