@@ -9,8 +9,10 @@
 namespace cuckoo::local_cluster {
 namespace {
 
+/// Below the ephemeral ports, which some hosts start at 16384: an outgoing connection could take
+/// one of those between its allocation and its use.
 constexpr size_t kFirstAutomaticPort = 15000;
-constexpr size_t kAutomaticPortSpread = 15000;
+constexpr size_t kAutomaticPortSpread = 1000;
 
 Status check_port_is_free(const SocketAddress& address) {
   const runtime::NativeAddress native = runtime::to_native_address(address);
