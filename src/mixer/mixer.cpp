@@ -206,11 +206,13 @@ std::unique_ptr<Mixer> create_mixer(Environment environment, metadata::NodeDirec
 }
 
 uint32_t compute_thread_seat_limit(Duration engine_cost_per_member) {
-  // Kernel I/O, encryption, protocol and saving, per member-frame.
-  constexpr Duration kOverheadPerMember = 9us;
+  // Both are measured in a loaded mixer; see journal/mixer-roofline.md. The overhead is kernel I/O,
+  // encryption, protocol and saving, which also evict the engine from the caches.
+  constexpr Duration kOverheadPerMember = 27us;
+  const Duration engine_cost_in_service = engine_cost_per_member * 3 / 2;
   constexpr int kMaxUtilizationPercent = 85;
   return kFrameDuration * kMaxUtilizationPercent / 100 /
-         (engine_cost_per_member + kOverheadPerMember);
+         (engine_cost_in_service + kOverheadPerMember);
 }
 
 }  // namespace cuckoo::mixer
