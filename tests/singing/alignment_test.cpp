@@ -23,9 +23,9 @@ class AlignmentTest : public SingingFixture {
     return audio::find_best_match(std::span(voice).subspan(second * kSampleRate), heard, 1500);
   }
 
-  void expect_alignment() {
+  void expect_alignment(int first_second = 0) {
     cluster.run_for(9s);
-    for (const int second : {0, 3, 8, 10, 12}) {
+    for (const int second : {first_second, 3, 8, 10, 12}) {
       const audio::Match match = match_at(second);
       EXPECT_NEAR(match.offset_samples, 0, 1) << "at " << second << " s";
       EXPECT_GT(match.correlation, 0.9) << "at " << second << " s";
@@ -54,6 +54,14 @@ TEST_F(AlignmentTest, HoldsWhileTheSkewWanders) {
 TEST_F(AlignmentTest, HoldsWithLargeBlocksAndLatencies) {
   start_singer_and_listener({.sound_card = {.period_samples = 4096, .latency = {50ms, 200ms}}});
   expect_alignment();
+}
+
+// The latency exceeds the notice period of the play, so the singer joins the song late.
+TEST_F(AlignmentTest, HoldsWithTheLargestAcceptedLatencies) {
+  constexpr Duration kLatency = client::kMaxDeviceLatency;
+  start_singer_and_listener(
+      {.sound_card = {.period_samples = 4096, .latency = {kLatency, kLatency}}});
+  expect_alignment(1);
 }
 
 TEST_F(AlignmentTest, HoldsWhenLatencyRisesAndIsReportedLate) {
