@@ -16,7 +16,7 @@ from audio_checks import FRAME_SAMPLES, Samples, check_absence, check_presence, 
 from audit import HISTORY_CHECKS, LONG_RUN_CHECKS
 from history import COMMAND_SEEK, END_FAILED, Hole, Interval, Record, Run, read_history
 from results import IntervalSet, Results
-from run_checks import check_admission, check_pools, check_rooms, check_usage
+from run_checks import check_admission, check_pools, check_rooms, check_usage, check_validity
 
 Mutation = Callable[[Run], object]
 
@@ -54,6 +54,7 @@ def check_run(run: Run, stalls: IntervalSet = IntervalSet()) -> Results:
     results = check_rooms(run, stalls, stalls)
     check_admission(run, stalls, results)
     check_pools(run, results)
+    check_validity(run, stalls, results)
     return results
 
 

@@ -163,11 +163,15 @@ def check_audio_files(directory: Path, take: Any, sources: dict[str, Source],
         samples = read_wav(directory / file_name)
         for name, source in sources.items():
             label = f"{name} in {file_name}"
-            if name in expected_names:
-                check_presence(results, label, samples, source, spans,
-                               MAX_GAP_MS if "heard" in file_name else 0)
-            for frames in [skipped_frames] if name in expected_names else spans:
-                check_absence(results, label, samples, source, frames)
+            if name not in expected_names:
+                for frames in spans:
+                    check_absence(results, label, samples, source, frames)
+                continue
+            check_presence(results, label, samples, source, spans,
+                           MAX_GAP_MS if "heard" in file_name else 0)
+            # `cuckoo listen` writes the backing track at every position, played or not.
+            if name != LISTENER:
+                check_absence(results, label, samples, source, skipped_frames)
 
 
 def check_stored_take(cluster: LocalCluster, take_id: str, files: dict[str, bytes],

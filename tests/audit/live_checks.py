@@ -34,14 +34,15 @@ def check_alignment(index: RoomIndex, results: Results) -> None:
             if not playouts.keys() >= {tick - 1, tick, tick + 1}:
                 continue
             markers = list(group)
-            # A time stretch moves all that follows it in the frame, and can cut a marker in two.
+            # Lengthening a frame moves all its markers together. Shortening destroys them.
             stretch_ms = playouts[tick + 1].time - playouts[tick].time - FRAME_MS
-            intact_seats = 0xff if abs(stretch_ms) < 0.1 else 0
+            if stretch_ms < -0.1:
+                continue
+            intact_seats = 0xff if stretch_ms < 0.1 else 0
             for playout in (playouts[tick - 1], playouts[tick], playouts[tick + 1]):
                 intact_seats &= 0 if playout.is_concealed else playout.mixed_seats
             offsets = [marker.offset for marker in markers if marker.is_found] or [0]
-            error_ms = max(max(offsets) - min(offsets), max(offsets) - max(stretch_ms, 0),
-                           min(stretch_ms, 0) - min(offsets))
+            error_ms = max(max(offsets) - min(offsets), max(offsets) - stretch_ms, -min(offsets))
             results.add_figure("alignment_error_ms", error_ms, 2)
             is_complete = all(marker.is_found for marker in markers
                               if intact_seats >> marker.seat_index & 1)

@@ -22,6 +22,8 @@ ADMISSION_RECOVERY_MS = 5000
 # Caches and allocators take a few minutes to reach their steady size.
 MIN_FLAT_USAGE_LIFETIME_S = 600
 MAX_USAGE_GROWTH = 1.2
+# Stalls that cover more of a run would explain any missed time limit.
+MAX_STALLED_PERCENT = 20
 
 
 def list_stalls(host_records: list[Record], *types: str) -> list[Interval]:
@@ -88,6 +90,16 @@ def check_pools(run: Run, results: Results) -> None:
             results.stalled_counts["timeliness"] += 1
         else:
             results.add_case("timeliness", outcomes["late"] <= allowed_count, window, outcomes)
+
+
+def check_validity(run: Run, cpu_stalls: IntervalSet, results: Results) -> None:
+    duration_ms, punctuality = run.header["duration"], run.header["punctuality"]
+    stalled_percent = 100 * cpu_stalls.measure_overlap(0, duration_ms) / duration_ms
+    results.add_figure("host_stalled_percent", stalled_percent, 2)
+    results.add_figure("load_sent_late_percent",
+                       100 * punctuality["late_frame_count"] / punctuality["frame_count"], 2)
+    results.add_case("valid_run", stalled_percent <= MAX_STALLED_PERCENT,
+                     f"the host stalled for {stalled_percent:.0f}% of the run")
     for fault in run.faults:
         results.add_case("valid_run", fault["has_fired"], fault)
     results.add_case("valid_run", not run.header["harness_errors"], run.header["harness_errors"])
@@ -125,8 +137,8 @@ def check_directory(harness_program: Path, directory: Path) -> Results:
     host_lines = host_path.read_text().splitlines() if host_path.exists() else []
     host_records = [json.loads(line) for line in host_lines]
     all_stalls = IntervalSet(list_stalls(host_records, "cpu_stall", "disk_stall"))
-    check_part = functools.partial(check_history_part, harness_program,
-                                   IntervalSet(list_stalls(host_records, "cpu_stall")), all_stalls)
+    cpu_stalls = IntervalSet(list_stalls(host_records, "cpu_stall"))
+    check_part = functools.partial(check_history_part, harness_program, cpu_stalls, all_stalls)
     results = Results()
     # The rows have no reference cycles, and scanning millions of them would double the run time.
     with multiprocessing.Pool(min(len(os.sched_getaffinity(0)), 8), gc.disable) as pool:
@@ -138,6 +150,7 @@ def check_directory(harness_program: Path, directory: Path) -> Results:
     check_admission(run, all_stalls, results)
     check_pools(run, results)
     check_usage(host_records, results)
+    check_validity(run, cpu_stalls, results)
     for stall_type in ("cpu_stall", "disk_stall"):
         for start, end in list_stalls(host_records, stall_type):
             if 0 <= start <= run.header["duration"]:
