@@ -98,9 +98,10 @@ Result<int> run_seeds(const Arguments& arguments) {
   });
   const std::string pooled_failures = batch.find_pooled_failures();
   if (!pooled_failures.empty()) std::cout << "all seeds pooled\n" << pooled_failures;
-  const checker::Histogram latency = batch.get_unjudged_command_latency();
+  const checker::Histogram latency = batch.get_slow_etcd_command_latency();
   std::cout << fmt::format(
-      "not judged: {} command latencies under etcd commits slower than 650 ms (p99 {:.0f} ms)\n",
+      "{} command latencies under etcd commits slower than 650 ms are counted apart (p99 {:.0f} "
+      "ms)\n",
       latency.count, latency.get_percentile_ms(0.99));
   std::cout << fmt::format("{} of {} seeds failed\n", failure_count.load(), arguments.seed_count);
   return failure_count == 0 && pooled_failures.empty() ? 0 : kFailedStatus;

@@ -4,6 +4,7 @@
 
 #include "harness/checker/checker.h"
 #include "harness/simulated_testbed/simulate.h"
+#include "metadata/key_value_store.h"
 
 namespace cuckoo::random_faults {
 namespace {
@@ -13,13 +14,19 @@ using checker::Summary;
 
 constexpr std::array kPooledChecks{Check::kSurvivors, Check::kStoreIsolation};
 
-bool has_very_slow_commits(const workload::Workload& workload) {
-  constexpr double kMaxJudgedCommitDelayMs = 650;
-  return std::ranges::any_of(workload.faults, [](const workload::Fault& fault) {
-    return fault.action == workload::FaultAction::kSlowDisk &&
-           fault.get_target_kind() == "coordinator" &&
-           fault.fsync_delay_ms > kMaxJudgedCommitDelayMs;
-  });
+constexpr double kMaxCommandLatencyMs = 2000;
+constexpr int kMaxCommitsPerCommand = 3;
+/// Slower commits leave no way to meet kMaxCommandLatencyMs.
+constexpr double kMaxToleratedCommitDelayMs = 650;
+
+double find_max_commit_delay_ms(const workload::Workload& workload) {
+  double delay_ms = 0;
+  for (const workload::Fault& fault : workload.faults) {
+    if (fault.action == workload::FaultAction::kSlowDisk &&
+        fault.get_target_kind() == "coordinator")
+      delay_ms = std::max(delay_ms, fault.fsync_delay_ms);
+  }
+  return delay_ms;
 }
 
 std::string describe_failure(const Summary& summary, Check check) {
@@ -63,7 +70,18 @@ std::string SeedBatch::add_run(const Result<workload::Workload>& workload) {
   Result<Summary> summary = summarize_run(workload, &voices_);
   if (!summary) return describe_failures(summary);
   const std::lock_guard lock(mutex_);
-  if (has_very_slow_commits(*workload)) {
+  std::string failures;
+  const double commit_delay_ms = find_max_commit_delay_ms(*workload);
+  if (commit_delay_ms > kMaxToleratedCommitDelayMs) {
+    const double latency_ms = summary->slow_etcd_command_latency.get_percentile_ms(0.99);
+    const bool commits_time_out =
+        from_milliseconds(commit_delay_ms) >= metadata::KeyValueStore::kTimeout;
+    if (!commits_time_out &&
+        latency_ms > kMaxCommandLatencyMs + kMaxCommitsPerCommand * commit_delay_ms) {
+      failures =
+          fmt::format("  command_order: latency p99 is {:.0f} ms with commits of {:.0f} ms\n",
+                      latency_ms, commit_delay_ms);
+    }
     Summary contribution;
     std::swap(contribution.slow_etcd_command_latency, summary->slow_etcd_command_latency);
     checker::merge_summary(pool_, contribution);
@@ -76,7 +94,7 @@ std::string SeedBatch::add_run(const Result<workload::Workload>& workload) {
     checker::merge_summary(pool_, contribution);
   }
   for (const Check check : kPooledChecks) summary->get_check(check).is_required = false;
-  return describe_failures(summary);
+  return failures + describe_failures(summary);
 }
 
 std::string SeedBatch::find_pooled_failures() {
@@ -89,7 +107,7 @@ std::string SeedBatch::find_pooled_failures() {
   return failures;
 }
 
-checker::Histogram SeedBatch::get_unjudged_command_latency() {
+checker::Histogram SeedBatch::get_slow_etcd_command_latency() {
   const std::lock_guard lock(mutex_);
   return pool_.slow_etcd_command_latency;
 }

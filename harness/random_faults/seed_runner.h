@@ -14,14 +14,15 @@ std::string find_failures(const Result<workload::Workload>& workload);
 /// one frame in a run of three rooms, so they pool the rooms of the whole batch. Every other check
 /// judges each run alone. Thread-safe.
 ///
-/// A command can take three commits, so no system meets the 2 s limit on its latency if a fault
-/// delays each commit by more than 650 ms. Those latencies are reported instead of judged.
+/// A command can take three commits, so the system misses the 2 s limit on its latency if a fault
+/// delays each commit by more than 650 ms. Those latencies are reported apart, and their limit is
+/// 2 s plus three commits, or none if every commit times out.
 class SeedBatch {
  public:
   /// As find_failures(), without the two pooled checks.
   std::string add_run(const Result<workload::Workload>& workload);
   std::string find_pooled_failures();
-  checker::Histogram get_unjudged_command_latency();
+  checker::Histogram get_slow_etcd_command_latency();
 
  private:
   load::VoiceLibrary voices_{0, 0};
