@@ -51,8 +51,13 @@ Detached MixerMonitor::poll_mixer(std::shared_ptr<Mixer> mixer) {
     mixer->refused_seat_count = std::numeric_limits<uint32_t>::max();
     const Duration interval =
         std::max(kMinPollInterval, kPollIntervalPerMixer * std::ssize(mixers_));
-    co_await environment_.scheduler.sleep_for(
-        from_seconds(to_seconds(interval) * (0.75 + environment_.random.draw_fraction() / 2)));
+    auto trigger = std::make_shared<Promise<>>();
+    mixer->poll_trigger = trigger;
+    Future<> next_poll = trigger->get_future();
+    environment_.scheduler.schedule_after(
+        from_seconds(to_seconds(interval) * (0.75 + environment_.random.draw_fraction() / 2)),
+        [trigger = std::move(trigger)] { trigger->resolve({}); });
+    co_await next_poll;
   }
 }
 

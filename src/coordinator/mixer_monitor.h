@@ -21,6 +21,8 @@ class MixerMonitor {
     std::optional<pb::MixerLoad> load;
     /// Seats admitted through this coordinator since the last poll.
     uint32_t admitted_seats = 0;
+    /// Resolving it starts the next poll at once.
+    std::weak_ptr<Promise<>> poll_trigger;
     /// Seats of this coordinator's unanswered offers.
     uint32_t offered_seats = 0;
     /// The smallest room that the mixer has not taken since the last poll.

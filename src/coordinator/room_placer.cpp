@@ -33,6 +33,16 @@ bool has_free_seats(const MixerMonitor::Mixer& mixer, uint32_t seat_count) {
          mixer.load->reserved_seats() + seat_count <= mixer.load->seat_capacity();
 }
 
+/// Other coordinators are probably filling the mixer as fast, so its load is read again early.
+void record_admission(MixerMonitor::Mixer& mixer, uint32_t seat_count) {
+  constexpr double kMaxUnreportedFraction = 0.03;
+  mixer.admitted_seats += seat_count;
+  const auto trigger = mixer.poll_trigger.lock();
+  if (trigger && mixer.load &&
+      mixer.admitted_seats > kMaxUnreportedFraction * mixer.load->seat_capacity())
+    trigger->resolve({});
+}
+
 /// Draws in proportion to capacity. Uniform draws give one of N mixers at most 2/N of the rooms,
 /// however large it is.
 const MixerPointer& extract_candidate(std::vector<const MixerPointer*>& candidates,
@@ -126,7 +136,7 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
       return;
     }
     --pending_count_;
-    if (state) mixer.admitted_seats += seat_count_;
+    if (state) record_admission(mixer, seat_count_);
     if (state || state.has_error(ErrorCode::kNotFound) ||
         state.has_error(ErrorCode::kInvalidArgument)) {
       return finish_search(std::move(state));
