@@ -2,11 +2,6 @@
 #include "mix_thread/mix_room.h"
 
 namespace cuckoo::mixer {
-namespace {
-
-constexpr Duration kLostMixerSilence = 200ms;
-
-}  // namespace
 
 MixRoom::MixRoom(ThreadContext& context, RoomId room_id, Time clock_origin,
                  const song_clock::DeadlineController& deadline_controller)
@@ -93,8 +88,7 @@ RoomSnapshot MixRoom::take_snapshot(Time now) const {
   }
   for (size_t index = 0; index < view_->mixers.size(); ++index) {
     const uint32_t mixer_id = view_->mixers[index].id;
-    if (context_.peers.get_silence(now, mixer_id) > kLostMixerSilence)
-      snapshot.lost_mixer_ids.at(index) = mixer_id;
+    if (context_.peers.is_lost(now, mixer_id)) snapshot.lost_mixer_ids.at(index) = mixer_id;
   }
   return snapshot;
 }

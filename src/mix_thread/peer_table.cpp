@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kMaxPeers = 1024;
 /// A new peer sends no heartbeat until it has heard of the shared room.
 constexpr Duration kNewPeerGrace = 250ms;
+constexpr Duration kLostPeerSilence = 200ms;
+constexpr uint8_t kMaxUnansweredCount = 1s / PeerTable::kHeartbeatInterval;
 /// The sender's id and counter, which follow the type byte and make the nonce.
 constexpr size_t kHeartbeatNonceBytes = 12;
 
@@ -57,6 +59,12 @@ Duration PeerTable::get_silence(Time now, uint32_t peer_id) const {
   return peer == peers_.end() ? Duration() : now - peer->last_heard;
 }
 
+bool PeerTable::is_lost(Time now, uint32_t peer_id) const {
+  const auto peer = std::ranges::find(peers_, peer_id, &Peer::id);
+  return peer != peers_.end() && (now - peer->last_heard > kLostPeerSilence ||
+                                  peer->reported_unanswered_count == kMaxUnansweredCount);
+}
+
 void PeerTable::discount_stall(Time now, Duration stall) {
   for (Peer& peer : peers_)
     peer.last_heard = std::max(peer.last_heard, std::min(now, peer.last_heard + stall));
@@ -75,7 +83,9 @@ void PeerTable::send_heartbeats() {
   protocol::DatagramBuffer buffer;
   for (Peer& peer : peers_) {
     protocol::WireWriter writer(buffer);
-    writer.transfer(protocol::PacketType::kHeartbeat, own_id_, ++counter_, peer.id);
+    writer.transfer(protocol::PacketType::kHeartbeat, own_id_, ++counter_, peer.id,
+                    peer.unanswered_count);
+    if (peer.unanswered_count < kMaxUnansweredCount) ++peer.unanswered_count;
     transfer_batch(writer, peer.outgoing);
     peer.outgoing.count = 0;
     const size_t size = ciphers_.front()
@@ -98,7 +108,8 @@ bool PeerTable::receive_heartbeat(Time arrival_time, ByteSpan datagram, BeaconBa
   protocol::WireReader(datagram.subspan(1)).transfer(sender_id, counter);
   protocol::WireReader reader(*body);
   uint32_t receiver_id = 0;
-  reader.transfer(receiver_id);
+  uint8_t unanswered_count = 0;
+  reader.transfer(receiver_id, unanswered_count);
   transfer_batch(reader, batch);
   if (!reader.is_valid() || receiver_id != own_id_) return false;
 
@@ -108,6 +119,8 @@ bool PeerTable::receive_heartbeat(Time arrival_time, ByteSpan datagram, BeaconBa
   } else {
     peer->highest_counter = counter;
     peer->last_heard = arrival_time;
+    peer->unanswered_count = 0;
+    peer->reported_unanswered_count = unanswered_count;
   }
   return true;
 }

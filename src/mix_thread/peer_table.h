@@ -42,6 +42,8 @@ class PeerTable {
 
   /// Time since the peer's last heartbeat, not counting this thread's own stalls.
   [[nodiscard]] Duration get_silence(Time now, uint32_t peer_id) const;
+  /// True if heartbeats have not arrived for 200 ms, or the peer reports none for a second.
+  [[nodiscard]] bool is_lost(Time now, uint32_t peer_id) const;
   void discount_stall(Time now, Duration stall);
 
   /// Returns false if the peer's next heartbeat is full.
@@ -58,6 +60,9 @@ class PeerTable {
     uint32_t room_count = 0;
     uint64_t highest_counter = 0;
     Time last_heard;
+    /// Heartbeats sent since the last one was received: by this thread, and by the peer.
+    uint8_t unanswered_count = 0;
+    uint8_t reported_unanswered_count = 0;
     SocketAddress address;
     BeaconBatch outgoing;
   };

@@ -72,7 +72,7 @@ struct RoomSnapshot {
   /// On a standby, from the primary's last beacon.
   protocol::Health empty_room_health = protocol::kFullHealth;
   std::array<Seat, kMaxSeats> seats;
-  /// Ids of the room's mixers that have sent no heartbeat for 200 ms; 0 where unused.
+  /// Ids of the room's mixers for which PeerTable::is_lost() holds; 0 where unused.
   std::array<uint32_t, 3> lost_mixer_ids{};
 };
 
