@@ -13,7 +13,33 @@ constexpr Duration kMaxNoticePeriod = 700ms;
 constexpr size_t kMaxBatchSize = 8;
 constexpr size_t kMaxQueuedRequests = 64;
 constexpr Duration kSlowCommitThreshold = 300ms;
+constexpr Duration kConflictPollInterval = 25ms;
 constexpr Duration kReloadInterval = 150ms;
+
+Detached poll_for_conflict(Environment environment, metadata::Transaction transaction,
+                           Promise<Result<metadata::Revision>> outcome) {
+  while (true) {
+    co_await environment.scheduler.sleep_for(kConflictPollInterval);
+    if (outcome.get_future().is_ready()) co_return;
+    const auto entry = co_await environment.key_value_store.get(transaction.puts[0].key);
+    if (entry && entry->revision != transaction.conditions[0].expected_revision &&
+        entry->value != transaction.puts[0].value) {
+      outcome.resolve(Error{ErrorCode::kConflict, "another mixer has written the room's record"});
+    }
+  }
+}
+
+/// Commits one conditional put, and reports a conflict as soon as a read shows another write.
+/// That write may have followed this one, so this suits only a claim, which decides no request.
+Future<Result<metadata::Revision>> commit_with_early_conflict(
+    Environment environment, const metadata::Transaction& transaction) {
+  const Promise<Result<metadata::Revision>> outcome;
+  environment.key_value_store.commit(transaction)
+      .then(
+          [outcome](Result<metadata::Revision> revision) { outcome.resolve(std::move(revision)); });
+  poll_for_conflict(environment, transaction, outcome);
+  return outcome.get_future();
+}
 
 }  // namespace
 
@@ -176,7 +202,10 @@ Future<Result<pb::RoomRecord>> RoomLog::load_draft() {
   if (is_dropped && !owner_->is_settled()) co_return make_not_primary_error();
   revision_ = entry->revision;
   if (stored.state().placement().epoch() <= owner_->get_primary_epoch()) {
-    if (!is_own) fix_inherited_positions(stored);
+    if (!is_own) {
+      fix_inherited_positions(stored);
+      commit_latency_ = stored.commit_latency_ms() * 1ms;
+    }
     co_return reschedule_events(stored);
   }
   owner_->on_replaced(stored.state().placement());
@@ -231,6 +260,34 @@ Future<bool> RoomLog::prepare_announcement(const pb::RoomRecord& draft, Duration
   co_return co_await owner_->request_consent(draft.state(), draft.state().sequence());
 }
 
+Future<Result<metadata::Revision>> RoomLog::commit_draft(pb::RoomRecord& draft) {
+  const bool has_new_positions = get_notice_period(draft).has_value();
+  if (has_new_positions && commit_latency_ > kSlowCommitThreshold) {
+    // Consent to nothing new finds an unreachable standby now, and not after one more commit.
+    if (environment_.scheduler.now() >= standby_unreachable_until_) {
+      const bool are_standbys_reachable = co_await owner_->request_consent(draft.state(), 0);
+      if (owner_ == nullptr) co_return make_not_primary_error();
+      if (!are_standbys_reachable)
+        standby_unreachable_until_ = environment_.scheduler.now() + commit_latency_;
+    }
+    if (environment_.scheduler.now() < standby_unreachable_until_)
+      draft.set_fixed_sequence(draft.state().sequence());
+  }
+  draft.set_commit_latency_ms(commit_latency_ / 1ms);
+  const metadata::Transaction transaction{.conditions = {{key_, *revision_}},
+                                          .puts = {{key_, draft.SerializeAsString()}}};
+  const Time start = environment_.scheduler.now();
+  revision_.reset();
+  // A predecessor that left positions unannounced was probably writing new ones.
+  auto commit = has_new_positions && !is_claimed()
+                    ? commit_with_early_conflict(environment_, transaction)
+                    : environment_.key_value_store.commit(transaction);
+  const Result<metadata::Revision> revision = co_await commit;
+  if (!revision.has_error(ErrorCode::kConflict))
+    commit_latency_ = environment_.scheduler.now() - start;
+  co_return revision;
+}
+
 Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
   // A successor that asks for consent has moved the positions of `draft`.
   const auto is_superseded = [this, fixed_sequence = fixed_sequence_] {
@@ -239,18 +296,7 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
   bool has_moved_earlier = false;
   for (bool has_committed = false;; has_committed = true) {
     if (has_committed) fill_batch(draft);
-    if (commit_latency_ > kSlowCommitThreshold && get_notice_period(draft)) {
-      // Consent to nothing new finds an unreachable standby now, and not after one more commit.
-      const bool are_standbys_reachable = co_await owner_->request_consent(draft.state(), 0);
-      if (is_superseded()) break;
-      if (!are_standbys_reachable) draft.set_fixed_sequence(draft.state().sequence());
-    }
-    const metadata::Transaction transaction{.conditions = {{key_, *revision_}},
-                                            .puts = {{key_, draft.SerializeAsString()}}};
-    const Time start = environment_.scheduler.now();
-    revision_.reset();
-    const auto revision = co_await environment_.key_value_store.commit(transaction);
-    commit_latency_ = environment_.scheduler.now() - start;
+    const Result<metadata::Revision> revision = co_await commit_draft(draft);
     if (!revision && !has_committed) co_return revision.error();
     if (!revision || is_superseded()) break;
     revision_ = *revision;

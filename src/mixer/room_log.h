@@ -98,6 +98,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   void fill_batch(pb::RoomRecord& draft);
   Future<> write_batch(pb::RoomRecord draft, bool must_write);
   Future<bool> prepare_announcement(const pb::RoomRecord& draft, Duration notice_period);
+  /// `draft` must outlive the call.
+  Future<Result<metadata::Revision>> commit_draft(pb::RoomRecord& draft);
   Future<Status> commit_and_announce(pb::RoomRecord draft);
   void fail_requests(const Error& error);
 
@@ -114,6 +116,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   /// Another mixer may have announced the events up to this one.
   uint32_t fixed_sequence_ = 0;
   Duration commit_latency_{};
+  Time standby_unreachable_until_ = Time::min();
   std::deque<Request> requests_;
   /// The requests that the write in progress decides.
   std::vector<Request> batch_;
