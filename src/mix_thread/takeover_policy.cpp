@@ -28,6 +28,15 @@ constexpr Duration kLoneAlarmDuration = 10s;
 constexpr Duration kHandoverTimeout = 300ms;
 constexpr Duration kSecondRankHandoverDelay = 600ms;
 
+/// Whether a streaming client counts as a witness of the primary's silence.
+bool confirms_silence(Time now, const StandbyStatus& standby, const ClientEvidence& client) {
+  // An alarm reaches both standbys at once, and the first needs a heartbeat to report its takeover.
+  constexpr Duration kTakeoverReportDelay = 25ms;
+  if (!standby.is_next_in_rank)
+    return client.alarm_start && now - *client.alarm_start >= kTakeoverReportDelay;
+  return client.alarm_start || !standby.is_other_standby_silent;
+}
+
 }  // namespace
 
 void ClientEvidence::record_packet(Time arrival_time, RoomTime room_time,
@@ -74,7 +83,7 @@ TakeoverDecision decide_takeover(Time now, const StandbyStatus& standby,
     ++connected_count;
     if (!client.is_streaming_at(now)) continue;
     ++streaming_count;
-    if (client.alarm_start || !standby.is_other_standby_silent)
+    if (confirms_silence(now, standby, client))
       proven_silence =
           std::max(proven_silence, standby.primary_silence - (now - *client.last_heard));
     if (client.alarm_start && (client.knows_primary || standby.epoch_age > kNewPrimaryGrace)) {
