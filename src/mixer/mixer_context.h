@@ -12,7 +12,7 @@ struct MixerContext {
   metadata::NodeDirectory& directory;
   const MixerOptions& options;
   store::TakeWriter& take_writer;
-  const PeerSet& peers;
+  PeerSet& peers;
   CapacityPlanner& planner;
   /// Random per run of the process.
   protocol::Key cookie_key{};

@@ -10,6 +10,7 @@ constexpr size_t kRingRadius = 6;
 /// With fewer peers than this, a mixer reserves for the loss of one instead of two.
 constexpr size_t kMinPeersForTwoLosses = 5;
 constexpr Duration kPeerPollInterval = 500ms;
+constexpr size_t kIdlePollRounds = 6;
 
 }  // namespace
 
@@ -45,11 +46,18 @@ PeerSet::PeerSet(Environment environment, const metadata::NodeDirectory& directo
 }
 
 Detached PeerSet::poll_peers() {
-  for (uint64_t version = 0;;) {
+  uint64_t version = 0;
+  for (size_t stable_round_count = 0;; ++stable_round_count) {
     connected_round_count_ += directory_.is_connected();
-    if (std::exchange(version, directory_.get_version()) != directory_.get_version())
+    if (std::exchange(version, directory_.get_version()) != directory_.get_version()) {
       update_membership();
-    for (const auto& [node_id, peer] : peers_) poll_peer(*directory_.find_node(node_id));
+      stable_round_count = 0;
+    }
+    const bool polls_all = has_rooms_ || stable_round_count < kIdlePollRounds ||
+                           stable_round_count % kIdlePollRounds == 0;
+    for (const auto& [node_id, peer] : peers_) {
+      if (polls_all || !peer.status) poll_peer(*directory_.find_node(node_id));
+    }
     co_await environment_.scheduler.sleep_for(kPeerPollInterval);
   }
 }

@@ -25,6 +25,9 @@ class PeerSet {
   /// `seat_limit` is the sum over all mix threads.
   PeerSet(Environment environment, const metadata::NodeDirectory& directory, uint32_t seat_limit);
 
+  /// A mixer without rooms polls less often, while no node joins, leaves or fails to answer.
+  void set_has_rooms(bool has_rooms) { has_rooms_ = has_rooms; }
+
   /// By node id.
   [[nodiscard]] const std::map<std::string, Peer>& get_peers() const { return peers_; }
   [[nodiscard]] uint32_t get_seat_limit() const { return seat_limit_; }
@@ -50,6 +53,7 @@ class PeerSet {
   std::map<std::string, Peer> peers_;
   size_t tolerated_loss_count_ = 0;
   size_t connected_round_count_ = 0;
+  bool has_rooms_ = false;
 };
 
 }  // namespace cuckoo::mixer

@@ -35,6 +35,7 @@ RoomTable::RoomTable(MixerContext& context, std::deque<ThreadHandle>& threads)
   context_.forget_room = [this](RoomId room_id) {
     context_.take_writer.release_room(room_id);
     rooms_.erase(room_id);
+    context_.peers.set_has_rooms(!rooms_.empty());
   };
 }
 
@@ -66,6 +67,7 @@ Result<std::shared_ptr<RoomController>> RoomTable::add_room(std::optional<size_t
     return Error{ErrorCode::kNoCapacity, fmt::format("the mixer has fewer than {} free seats",
                                                      state.settings().seat_count())};
   }
+  context_.peers.set_has_rooms(true);
   return rooms_[state.room_id()] =
              std::make_shared<RoomController>(context_, threads_[*thread_index], record, room_time);
 }
