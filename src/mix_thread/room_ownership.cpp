@@ -10,6 +10,7 @@ constexpr uint32_t kMaxEpochStep = 8;
 /// Two servers' monotonic clocks differ in rate by less than one part in this many.
 constexpr int64_t kClockRateTolerance = 1000;
 constexpr Duration kHandoverWarmUp = 120ms;
+constexpr Duration kTakeoverCountTimeout = 20s;
 /// Shorter than the notice period of a seek that another mixer announces.
 constexpr Duration kUnclaimedMixTimeout = 250ms;
 
@@ -19,8 +20,13 @@ bool has_mixer(const RoomView& view, uint32_t mixer_id) {
 
 }  // namespace
 
+int RoomOwnership::count_recent_takeovers(Time now) const {
+  return now - epoch_change_time_ < kTakeoverCountTimeout ? recent_takeover_count_ : 0;
+}
+
 void RoomOwnership::raise_epoch(Time now, protocol::Epoch epoch) {
   if (epoch <= epoch_) return;
+  if (epoch_ != 0) recent_takeover_count_ = count_recent_takeovers(now) + 1;
   epoch_ = epoch;
   epoch_change_time_ = now;
   handover_time_.reset();
@@ -87,7 +93,9 @@ std::optional<StandbyStatus> RoomOwnership::get_standby_status(Time now,
                                                                const RoomView& view) const {
   const uint32_t primary_id = protocol::get_primary_id(epoch_);
   StandbyStatus status{.epoch_age = now - epoch_change_time_,
-                       .is_primary_unheard = is_primary_unheard_};
+                       .is_primary_unheard = is_primary_unheard_,
+                       .has_reserve = has_reserve_,
+                       .recent_takeover_count = count_recent_takeovers(now)};
   // Clients do not follow a primary that a newer placement has dropped.
   status.primary_silence =
       has_mixer(view, primary_id) ? context_.peers.get_silence(now, primary_id) : 500ms;

@@ -45,6 +45,7 @@ class RoomOwnership {
   bool follow_beacon(Time arrival_time, const RoomBeacon& beacon, const RoomView& view);
   /// Called by the primary.
   void set_empty_room_health(protocol::Health health) { empty_room_health_ = health; }
+  void set_has_reserve(bool has_reserve) { has_reserve_ = has_reserve; }
   void take_over(Time now);
   /// Called by the primary every tick.
   void review_own_reach(Time now, std::span<const ClientEvidence> clients);
@@ -57,6 +58,7 @@ class RoomOwnership {
   void queue_beacons(Time now, const RoomView& view, Duration deadline, bool is_periodic);
 
  private:
+  [[nodiscard]] int count_recent_takeovers(Time now) const;
   [[nodiscard]] bool is_plausible_successor(protocol::Epoch epoch) const;
   [[nodiscard]] std::optional<StandbyStatus> get_standby_status(Time now,
                                                                 const RoomView& view) const;
@@ -70,6 +72,8 @@ class RoomOwnership {
   bool is_beacon_urgent_ = false;
   bool is_primary_unheard_ = false;
   protocol::Health empty_room_health_ = protocol::kFullHealth;
+  bool has_reserve_ = true;
+  int recent_takeover_count_ = 0;
   Time clock_origin_;
   Time epoch_change_time_;
   std::optional<Time> last_beacon_;

@@ -28,6 +28,17 @@ constexpr Duration kLoneAlarmDuration = 10s;
 constexpr Duration kHandoverTimeout = 300ms;
 constexpr Duration kSecondRankHandoverDelay = 600ms;
 
+/// Alarms that takeovers have not ended come from the members' own links.
+Duration get_alarm_backoff(const StandbyStatus& standby) {
+  constexpr int kUndelayedTakeoverCount = 4;
+  constexpr int kMaxDoublingCount = 4;
+  const int doubling_count = standby.has_reserve
+                                 ? standby.recent_takeover_count - kUndelayedTakeoverCount
+                                 : kMaxDoublingCount;
+  if (doubling_count < 0 || standby.primary_silence > kHeartbeatTimeout) return {};
+  return 500ms * (1 << std::min(doubling_count, kMaxDoublingCount));
+}
+
 /// Whether a streaming client counts as a witness of the primary's silence.
 bool confirms_silence(Time now, const StandbyStatus& standby, const ClientEvidence& client) {
   // An alarm reaches both standbys at once, and the first needs a heartbeat to report its takeover.
@@ -92,7 +103,8 @@ TakeoverDecision decide_takeover(Time now, const StandbyStatus& standby,
           std::min(now, *client.last_heard + kFrameDuration) - *client.alarm_start;
       longest_alarm = std::max(longest_alarm, alarm);
       alarm_count +=
-          alarm >= rank_delay + std::max(Duration(), kAlarmAndRoundTripBudget - client.round_trip);
+          alarm >= rank_delay + get_alarm_backoff(standby) +
+                       std::max(Duration(), kAlarmAndRoundTripBudget - client.round_trip);
     }
     if (client.handover_start && client.knows_primary && client.primary_health < standby.health) {
       ++handover_count;

@@ -38,6 +38,10 @@ struct StandbyStatus {
   bool is_primary_unheard = false;
   /// Then this standby may be the one that is cut off.
   bool is_other_standby_silent = false;
+  /// False if the thread is at its seat limit.
+  bool has_reserve = true;
+  /// Epoch changes since the room last had none for a while.
+  int recent_takeover_count = 0;
 };
 
 enum class TakeoverDecision {

@@ -20,7 +20,8 @@ CapacityPlanner::CapacityPlanner(const PeerSet& peers, Random& random, size_t th
     : peers_(peers),
       random_(random),
       thread_seat_limit_(thread_seat_limit),
-      thread_seats_(thread_count) {}
+      thread_seats_(thread_count),
+      moving_seats_(thread_count) {}
 
 int CapacityPlanner::get_standby_quota(const pb::PeerStatus::Thread& thread) const {
   return static_cast<int>(std::lround(thread.seat_capacity() * peers_.compute_load_share()));
@@ -161,11 +162,23 @@ std::vector<pb::MixerEndpoint> CapacityPlanner::complete_standbys(const StandbyR
   return standbys;
 }
 
+bool CapacityPlanner::try_start_move(size_t thread_index, int seat_count) {
+  // Other mixers may be moving rooms to the same peer.
+  constexpr int kFreeSeatsPerMovingSeat = 8;
+  const int moving_seats = moving_seats_[thread_index];
+  if (get_free_seats(thread_index) + moving_seats >= 0) return false;
+  drain_free_seats_.clear();
+  return std::ranges::any_of(list_candidates(thread_index), [&](const Candidate& candidate) {
+    return candidate.thread->free_seats() >= seat_count + kFreeSeatsPerMovingSeat * moving_seats;
+  });
+}
+
 void CapacityPlanner::replace_reservation(Reservation& reservation,
                                           const Reservation& replacement) {
   const auto add_seats = [this](const Reservation& entry, int seat_count) {
     if (seat_count == 0) return;
     thread_seats_[entry.thread_index] += seat_count;
+    if (entry.is_moving) moving_seats_[entry.thread_index] += seat_count;
     int& standby_seats = first_standby_seats_[entry.first_standby_id];
     standby_seats += seat_count;
     if (standby_seats == 0) first_standby_seats_.erase(entry.first_standby_id);

@@ -16,6 +16,7 @@ class CapacityPlanner {
     size_t thread_index = 0;
     int seat_count = 0;
     uint32_t first_standby_id = 0;
+    bool is_moving = false;
   };
 
   struct StandbyRequest {
@@ -40,6 +41,10 @@ class CapacityPlanner {
   std::vector<pb::MixerEndpoint> choose_standbys(const StandbyRequest& request);
   /// The same, with a first standby that has free seats to take the room over for good.
   std::vector<pb::MixerEndpoint> choose_drain_standbys(const StandbyRequest& request);
+
+  /// True if the thread is above its capacity and a peer has free seats for the room, besides those
+  /// of the rooms that are moving already. choose_drain_standbys() then names that peer.
+  bool try_start_move(size_t thread_index, int seat_count);
 
   void replace_reservation(Reservation& reservation, const Reservation& replacement);
 
@@ -73,6 +78,7 @@ class CapacityPlanner {
   Random& random_;
   const int thread_seat_limit_;
   std::vector<int> thread_seats_;
+  std::vector<int> moving_seats_;
   /// Both by the id of a peer's endpoint.
   std::map<uint32_t, int> first_standby_seats_;
   std::map<uint32_t, int> drain_free_seats_;

@@ -208,6 +208,7 @@ void RoomController::set_epoch(protocol::Epoch epoch) {
   room_.raise_epoch(epoch);
   standby_sync_->forget_standbys();
   drain_target_id_ = 0;
+  is_moving_ = false;
   drain_time_ = placement_age_ = primary_silence_ = healthier_time_ = {};
   update_reservation(get_state().placement());
   if (!is_primary()) return;
@@ -225,7 +226,7 @@ void RoomController::update_reservation(const pb::Placement& placement) {
   if (is_primary() && !get_state().is_closed()) {
     reservation = {room_.get_thread().get_index(),
                    static_cast<int>(get_state().settings().seat_count()),
-                   placement.mixers_size() > 1 ? placement.mixers(1).id() : 0};
+                   placement.mixers_size() > 1 ? placement.mixers(1).id() : 0, is_moving_};
   }
   context_.planner.replace_reservation(reservation_, reservation);
 }

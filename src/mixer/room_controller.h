@@ -73,8 +73,12 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] protocol::Health get_primary_health() const;
   [[nodiscard]] protocol::Health get_standby_health() const;
   [[nodiscard]] bool is_first_standby(const pb::Placement& placement) const;
+  [[nodiscard]] bool has_reserve() const;
   void maintain_as_standby();
   void maintain_as_primary();
+  void review_move();
+  [[nodiscard]] bool is_draining() const { return context_.is_draining || is_moving_; }
+  [[nodiscard]] bool has_member_in_outage() const;
   pb::Placement plan_placement();
   Detached review_placement();
   void propose_events(const std::vector<pb::RoomEvent>& events);
@@ -94,6 +98,8 @@ class RoomController final : public RoomLog::Owner,
   bool is_first_holder_ = false;
   bool is_removed_ = false;
   bool is_recruiting_ = false;
+  /// The room leaves a thread that is above its capacity, in the same way as in a drain.
+  bool is_moving_ = false;
 
   /// With these limits a command's id stays among the recent events for as long as it is retried,
   /// and the segments that are announced at one time fit in a Timeline.

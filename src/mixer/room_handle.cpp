@@ -75,10 +75,12 @@ void RoomHandle::raise_epoch(protocol::Epoch epoch) {
 }
 
 Future<RoomSnapshot> RoomHandle::take_snapshot(protocol::Health health_as_primary,
-                                               protocol::Health health_as_standby) {
+                                               protocol::Health health_as_standby,
+                                               bool has_reserve) {
   const auto snapshot = std::make_shared<RoomSnapshot>();
   Future<> completion = thread_.post_task([=, room = room_](MixThread&, Time now) {
     room->set_health(now, health_as_primary, health_as_standby);
+    room->get_ownership().set_has_reserve(has_reserve);
     *snapshot = room->take_snapshot(now);
   });
   co_await completion;

@@ -15,7 +15,7 @@ class RoomHandle {
   void publish_record(const pb::RoomRecord& record);
   void raise_epoch(protocol::Epoch epoch);
   Future<RoomSnapshot> take_snapshot(protocol::Health health_as_primary,
-                                     protocol::Health health_as_standby);
+                                     protocol::Health health_as_standby, bool has_reserve);
   /// Answers an authentic Hello of a member of `state`, which must be the published one.
   void answer_hello(const pb::RoomState& state, const SocketAddress& source, ByteSpan datagram);
   /// Takes the room off its thread. No other function may follow.

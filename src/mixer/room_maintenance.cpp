@@ -14,6 +14,8 @@ constexpr Duration kDrainPreparationTime = 750ms;
 constexpr Duration kDrainHandoverTimeout = 4s;
 /// A placement stands until rival takeovers have settled and clients have opened their sessions.
 constexpr Duration kRecruitDelay = 750ms;
+/// Rooms do not move for the sake of load while a failover settles.
+constexpr Duration kMoveDelay = 2s;
 /// The silences of a member that count as an outage of its link.
 constexpr Duration kMinOutage = 100ms;
 constexpr Duration kMaxOutage = 10s;
@@ -59,7 +61,7 @@ Detached RoomController::run_maintenance() {
 Future<> RoomController::refresh_snapshot() {
   const auto self = shared_from_this();
   const RoomSnapshot snapshot =
-      co_await room_.take_snapshot(get_primary_health(), get_standby_health());
+      co_await room_.take_snapshot(get_primary_health(), get_standby_health(), has_reserve());
   snapshot_ = snapshot;
   if (!is_removed_) set_epoch(snapshot_.epoch);
   co_return Unit();
@@ -71,8 +73,11 @@ protocol::Health RoomController::get_primary_health() const {
 
 protocol::Health RoomController::get_standby_health() const {
   if (context_.is_draining) return 0;
-  const bool has_reserve = context_.planner.has_reserve(room_.get_thread().get_index(), 1);
-  return has_reserve ? health_.get_standby_health() : RoomHealth::kMinHealth;
+  return has_reserve() ? health_.get_standby_health() : RoomHealth::kMinHealth;
+}
+
+bool RoomController::has_reserve() const {
+  return context_.planner.has_reserve(room_.get_thread().get_index(), 1);
 }
 
 bool RoomController::is_settled() const { return placement_age_ >= kRecruitDelay; }
@@ -99,7 +104,13 @@ bool RoomController::is_first_standby(const pb::Placement& placement) const {
 void RoomController::maintain_as_primary() {
   // A coordinator places the room again when a member asks for it.
   if (awaits_first_standby() && placement_age_ >= kFirstStandbyTimeout) return remove_room();
-  if (context_.is_draining) drain_time_ += kMaintenanceInterval;
+  if (is_draining()) drain_time_ += kMaintenanceInterval;
+  if (is_moving_ && drain_time_ >= kDrainHandoverTimeout) {
+    is_moving_ = false;
+    drain_target_id_ = 0;
+    drain_time_ = placement_age_ = {};
+    update_reservation(get_state().placement());
+  }
   if (!log_->is_idle()) return;
   const pb::RoomRecord& record = log_->get_record();
   sync_standbys();
@@ -115,8 +126,24 @@ void RoomController::maintain_as_primary() {
   propose_events(housekeeper_.list_due_events(record, get_tick_at(get_room_time())));
   // Without etcd the directory is stale, and a new placement could not be committed anyway.
   if (log_->is_idle() && context_.directory.is_connected() && is_settled()) {
+    review_move();
     review_placement();
   }
+}
+
+bool RoomController::has_member_in_outage() const {
+  return std::ranges::any_of(snapshot_.seats, [](const RoomSnapshot::Seat& seat) {
+    return seat.silence > kMinOutage && seat.silence < kMaxOutage;
+  });
+}
+
+void RoomController::review_move() {
+  const bool was_taken_over = protocol::get_epoch_counter(epoch_) > 1;
+  if (is_draining() || !was_taken_over || placement_age_ < kMoveDelay ||
+      reservation_.seat_count == 0 || has_member_in_outage())
+    return;
+  is_moving_ = context_.planner.try_start_move(reservation_.thread_index, reservation_.seat_count);
+  update_reservation(get_state().placement());
 }
 
 void RoomController::propose_events(const std::vector<pb::RoomEvent>& events) {
@@ -145,18 +172,14 @@ pb::Placement RoomController::plan_placement() {
     (is_suspect ? request.suspect : request.healthy).push_back(endpoint);
   }
   // A member who returns from an outage needs four round trips to reach a mixer that is new to it.
-  request.keeps_first_standby =
-      !request.healthy.empty() &&
-      std::ranges::any_of(snapshot_.seats, [](const RoomSnapshot::Seat& seat) {
-        return seat.silence > kMinOutage && seat.silence < kMaxOutage;
-      });
+  request.keeps_first_standby = !request.healthy.empty() && has_member_in_outage();
   pb::Placement placement;
   placement.set_epoch(epoch_);
   *placement.add_mixers() = room_.get_thread().get_endpoint();
   update_reservation(placement);
   CapacityPlanner& planner = context_.planner;
-  for (const auto& standby : context_.is_draining ? planner.choose_drain_standbys(request)
-                                                  : planner.choose_standbys(request)) {
+  for (const auto& standby :
+       is_draining() ? planner.choose_drain_standbys(request) : planner.choose_standbys(request)) {
     *placement.add_mixers() = standby;
     if (is_lost(standby) && has_connected_member()) placement.set_has_unseen_members(true);
   }
@@ -168,12 +191,12 @@ Detached RoomController::review_placement() {
   // A primary that has just stopped hearing its members is probably being replaced.
   if (is_recruiting_ || (has_connected_member() && !hears_members())) co_return;
   const auto& mixers = get_state().placement().mixers();
-  if (context_.is_draining && mixers.size() > 1 && mixers[1].id() == drain_target_id_ &&
+  if (is_draining() && mixers.size() > 1 && mixers[1].id() == drain_target_id_ &&
       drain_time_ < kDrainHandoverTimeout)
     co_return;
   pb::RoomEvent event = make_mixer_event(pb::COMMAND_PLACE);
   const pb::Placement& placement = *event.mutable_placement() = plan_placement();
-  if (context_.is_draining && placement.mixers_size() > 1) {
+  if (is_draining() && placement.mixers_size() > 1) {
     drain_target_id_ = placement.mixers(1).id();
     drain_time_ = {};
   }

@@ -30,6 +30,24 @@ TEST(Admission, ARoomWithoutMembersOutlivesItsPrimary) {
   EXPECT_NE(cluster.add_singer(1, "first").session->get_member().id(), 0);
 }
 
+TEST(Admission, SurvivorsRegainTheirReserveWhenAMixerIsAdded) {
+  MixerCluster cluster(3);
+  RoomId room_count = 0;
+  for (size_t index = 0; index < 3; ++index) {
+    while (cluster.create_room(room_count + 1, 2, index)) ++room_count;
+  }
+  cluster.run_for(1s);
+  cluster.mixers[0].node.process.kill();
+  cluster.run_for(10s);
+  cluster.mixers.emplace_back(cluster, "mixer-3");
+  cluster.run_for(20s);
+  std::map<const MixerHost*, RoomId> room_counts;
+  for (RoomId room_id = 1; room_id <= room_count; ++room_id)
+    ++room_counts[&cluster.get_placed_mixer(room_id, 0)];
+  for (size_t index = 1; index <= 3; ++index)
+    EXPECT_EQ(room_counts[&cluster.mixers[index]], room_count / 3);
+}
+
 TEST(Admission, TheLoserOfACreationRaceDoesNotDisturbTheWinner) {
   MixerCluster cluster(3);
   cluster.simulation.etcd.set_commit_delay(300ms);
