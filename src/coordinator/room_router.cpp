@@ -4,7 +4,7 @@
 
 namespace cuckoo::coordinator {
 namespace {
-constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kRetryInterval = 50ms;
 /// The index reports a new primary within milliseconds. Reading etcd covers a stalled watch.
 constexpr Duration kRecordReadInterval = 400ms;
 }  // namespace

@@ -252,6 +252,17 @@ void RoomController::on_replaced(const pb::Placement& placement) {
   if (!is_primary() && !is_listed(placement)) remove_room();
 }
 
+Future<bool> RoomController::request_consent(const pb::RoomState& state, uint32_t sequence) {
+  if (std::ranges::any_of(state.placement().mixers(),
+                          std::bind_front(&RoomController::is_lost, this)))
+    return make_ready_future(false);
+  return standby_sync_->request_consent(state, sequence);
+}
+
+bool RoomController::is_lost(const pb::MixerEndpoint& endpoint) const {
+  return std::ranges::count(snapshot_.lost_mixer_ids, endpoint.id()) > 0;
+}
+
 Result<pb::Empty> RoomController::give_consent(const pb::ConsentRequest& request) {
   if (request.epoch() < epoch_) return Error{ErrorCode::kConflict, "the room has a newer primary"};
   log_->fix_positions(request.sequence());

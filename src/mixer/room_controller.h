@@ -46,9 +46,7 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] bool hears_members() const override;
   [[nodiscard]] bool is_settled() const override;
   pb::Placement plan_claim(const pb::RoomState& state) override;
-  Future<bool> request_consent(const pb::RoomState& state, uint32_t sequence) override {
-    return standby_sync_->request_consent(state, sequence);
-  }
+  Future<bool> request_consent(const pb::RoomState& state, uint32_t sequence) override;
   [[nodiscard]] bool is_listed(const pb::Placement& placement) const override;
   void on_record_changed(const pb::Placement& previous_placement) override;
   void on_replaced(const pb::Placement& placement) override;
@@ -56,6 +54,7 @@ class RoomController final : public RoomLog::Owner,
 
   [[nodiscard]] uint32_t get_own_id() const { return room_.get_thread().get_endpoint().id(); }
 
+  [[nodiscard]] bool is_lost(const pb::MixerEndpoint& endpoint) const;
   [[nodiscard]] bool has_connected_member() const;
   /// True while a room that has had no member is on this mixer alone, which may be cut off.
   [[nodiscard]] bool awaits_first_standby() const;

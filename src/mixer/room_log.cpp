@@ -264,14 +264,9 @@ Future<Result<metadata::Revision>> RoomLog::commit_draft(pb::RoomRecord& draft) 
   const bool has_new_positions = get_notice_period(draft).has_value();
   if (has_new_positions && commit_latency_ > kSlowCommitThreshold) {
     // Consent to nothing new finds an unreachable standby now, and not after one more commit.
-    if (environment_.scheduler.now() >= standby_unreachable_until_) {
-      const bool are_standbys_reachable = co_await owner_->request_consent(draft.state(), 0);
-      if (owner_ == nullptr) co_return make_not_primary_error();
-      if (!are_standbys_reachable)
-        standby_unreachable_until_ = environment_.scheduler.now() + commit_latency_;
-    }
-    if (environment_.scheduler.now() < standby_unreachable_until_)
-      draft.set_fixed_sequence(draft.state().sequence());
+    const bool are_standbys_reachable = co_await owner_->request_consent(draft.state(), 0);
+    if (owner_ == nullptr) co_return make_not_primary_error();
+    if (!are_standbys_reachable) draft.set_fixed_sequence(draft.state().sequence());
   }
   draft.set_commit_latency_ms(commit_latency_ / 1ms);
   const metadata::Transaction transaction{.conditions = {{key_, *revision_}},

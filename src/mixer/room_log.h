@@ -116,7 +116,6 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   /// Another mixer may have announced the events up to this one.
   uint32_t fixed_sequence_ = 0;
   Duration commit_latency_{};
-  Time standby_unreachable_until_ = Time::min();
   std::deque<Request> requests_;
   /// The requests that the write in progress decides.
   std::vector<Request> batch_;

@@ -159,9 +159,6 @@ void RoomController::propose_events(const std::vector<pb::RoomEvent>& events) {
 
 pb::Placement RoomController::plan_placement() {
   const pb::RoomState& state = get_state();
-  const auto is_lost = [this](const pb::MixerEndpoint& endpoint) {
-    return std::ranges::count(snapshot_.lost_mixer_ids, endpoint.id()) > 0;
-  };
   CapacityPlanner::StandbyRequest request{room_.get_thread().get_index(),
                                           static_cast<int>(state.settings().seat_count())};
   for (const pb::MixerEndpoint& endpoint : state.placement().mixers()) {
