@@ -7,8 +7,9 @@
 namespace cuckoo::api_client {
 namespace {
 
-/// For calls that wait for the stores.
-constexpr RetryPolicy kStorePolicy{.hedge_delay = 2s, .timeout = 30s};
+/// For calls that wait for the stores. Each coordinator is asked once, so the timeout also bounds
+/// how long a call stays pending after all of them have restarted.
+constexpr RetryPolicy kStorePolicy{.hedge_delay = 2s, .timeout = 12s};
 
 std::string get_room_path(RoomId room_id) { return "/v1/rooms/" + format_room_id(room_id); }
 std::string get_take_path(TakeId take_id) { return "/v1/takes/" + format_take_id(take_id); }
