@@ -68,8 +68,17 @@ Status Replica::check_epoch(RoomId room_id, uint64_t group_epoch) const {
 }
 
 GroupSet Replica::get_uncounted_groups() {
-  return get_trust() == pb::TRUST_DAMAGED ? current_groups_
-                                          : joined_groups_ & unsynchronized_groups_;
+  GroupSet groups =
+      get_trust() == pb::TRUST_DAMAGED ? current_groups_ : joined_groups_ & unsynchronized_groups_;
+  for (const uint32_t group_index : to_group_indexes(groups)) {
+    groups[group_index] =
+        fence_epochs_[group_index] != placement_.get_map()->groups(group_index).epoch();
+  }
+  return groups;
+}
+
+void Replica::mark_fences_known(uint32_t group_index) {
+  fence_epochs_[group_index] = placement_.get_map()->groups(group_index).epoch();
 }
 
 void Replica::mark_synchronized(uint32_t group_index) {
@@ -154,6 +163,7 @@ void Replica::observe_reset() {
     trust_ = pb::TRUST_DAMAGED;
     synced_map_version_ = 0;
     synchronized_epochs_.fill(0);
+    fence_epochs_.fill(0);
     start_new_identity();
     apply_map();
   }

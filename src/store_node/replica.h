@@ -62,6 +62,7 @@ class Replica {
   [[nodiscard]] const GroupSet& get_unsynchronized_groups() const { return unsynchronized_groups_; }
   /// Groups in which this store may have missed a fence, so that its acknowledgements do not count.
   GroupSet get_uncounted_groups();
+  void mark_fences_known(uint32_t group_index);
   void mark_synchronized(uint32_t group_index);
 
   /// Addresses of the room's other holders that are not lost. Responsive ones come first.
@@ -118,6 +119,8 @@ class Replica {
   GroupSet joined_groups_;
   GroupSet unsynchronized_groups_;
   std::array<uint64_t, kGroupCount> synchronized_epochs_{};
+  /// The epochs at which the groups' take states were copied from a read quorum.
+  std::array<uint64_t, kGroupCount> fence_epochs_{};
   std::set<std::string> unresponsive_addresses_;
   PlacementCache placement_;
 };

@@ -28,7 +28,7 @@ class StoreNode {
  public:
   virtual ~StoreNode() = default;
 
-  /// True while this store's acknowledgements count toward saving frames.
+  /// True while the disk accepts writes and is not known or suspected to lack any.
   [[nodiscard]] virtual bool is_ready() const = 0;
   virtual void collect_metrics(Metrics& metrics) const = 0;
 };

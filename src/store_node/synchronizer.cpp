@@ -96,14 +96,10 @@ GroupSet Synchronizer::select_groups(const Peer& peer, StoreIndex peer_index) co
   return groups;
 }
 
-Future<Status> Synchronizer::scan_peer(Peer& peer, std::string address, GroupSet groups) {
-  if (groups.none()) co_return Status();
-  const MapPointer map = replica_.get_placement().get_map();
-  const Time start_time = replica_.environment.scheduler.now();
-  pb::ScanStatesRequest request;
-  request.set_map_version(map->version());
-  *request.mutable_groups() = to_group_indexes(groups);
-  // The last page is empty, which shows that the peer kept its disk through the pulls before it.
+/// Advances `request` past the peer's last take, and appends the open ones to `open_takes`.
+Future<Status> Synchronizer::copy_states(const Peer& peer, std::string address,
+                                         pb::ScanStatesRequest& request,
+                                         std::vector<TakeId>& open_takes) {
   while (true) {
     const auto page = co_await replica_.environment.transport.call<pb::ScanStatesResponse>(
         address, request, kStoreCallTimeout);
@@ -111,25 +107,46 @@ Future<Status> Synchronizer::scan_peer(Peer& peer, std::string address, GroupSet
     if (page->incarnation() != peer.last_poll.incarnation()) {
       co_return Error{ErrorCode::kUnavailable, "the peer restarted during the scan"};
     }
-    if (page->states().empty()) break;
-    const auto pull_if_open = [&](size_t index) {
-      const pb::TakeState& state = page->states(index);
-      return is_open(state) ? repairer_.pull_take(to_take_id(state.take()), address)
-                            : make_ready_future(Status());
-    };
-    Status status = co_await merge_page(page->states());
-    if (status) {
-      status = co_await run_concurrently(page->states_size(), kBackgroundConcurrency, pull_if_open);
+    const Status status = co_await merge_page(page->states());
+    if (!status || page->states().empty()) co_return status;
+    for (const pb::TakeState& state : page->states()) {
+      if (is_open(state)) open_takes.push_back(to_take_id(state.take()));
     }
-    if (!status) co_return status;
     *request.mutable_start_after() = page->states().rbegin()->take();
   }
-  for (const uint32_t group_index : request.groups()) {
-    peer.scans[group_index] = {map->groups(group_index).epoch(), peer.last_poll.trust(),
-                               start_time};
-  }
+}
+
+Future<Status> Synchronizer::scan_peer(Peer& peer, std::string address, GroupSet groups) {
+  if (groups.none()) co_return Status();
+  const MapPointer map = replica_.get_placement().get_map();
+  const Time start_time = replica_.environment.scheduler.now();
+  pb::ScanStatesRequest request;
+  request.set_map_version(map->version());
+  *request.mutable_groups() = to_group_indexes(groups);
+  const auto record_scan = [&](GroupScans& scans) {
+    for (const uint32_t group_index : request.groups()) {
+      scans[group_index] = {map->groups(group_index).epoch(), peer.last_poll.trust(), start_time};
+    }
+  };
+  std::vector<TakeId> open_takes;
+  Status status = co_await copy_states(peer, address, request, open_takes);
+  if (!status) co_return status;
+  record_scan(peer.state_scans);
+  update_trust();
+
+  // Copying audio can take minutes, and the states of newly moved groups must not wait for it.
+  const auto pull_take = [&](size_t index) {
+    if (replica_.get_placement().get_map() == map)
+      return repairer_.pull_take(open_takes[index], address);
+    return make_ready_future(Status(Error{ErrorCode::kConflict, "the placement map has changed"}));
+  };
+  status = co_await run_concurrently(open_takes.size(), kBackgroundConcurrency, pull_take);
+  // One more request shows that the peer kept its disk through the pulls.
+  if (status) status = co_await copy_states(peer, address, request, open_takes);
+  if (!status) co_return status;
+  record_scan(peer.scans);
   peer.stale_groups &= ~groups;
-  co_return Status();
+  co_return status;
 }
 
 Future<Status> Synchronizer::merge_page(
@@ -146,7 +163,8 @@ Time Synchronizer::get_settle_time() const {
   return replica_.get_incarnation_start() + kAppendTimeout + kAppendTimeout / 100;
 }
 
-bool Synchronizer::has_scanned_quorum(uint32_t group_index, Time earliest_start) const {
+bool Synchronizer::has_scanned_quorum(uint32_t group_index, Time earliest_start,
+                                      GroupScans Peer::* scans) const {
   const pb::PlacementMap& map = *replica_.get_placement().get_map();
   const pb::PlacementGroup& group = map.groups(group_index);
   std::vector<Vote> votes;
@@ -155,7 +173,7 @@ bool Synchronizer::has_scanned_quorum(uint32_t group_index, Time earliest_start)
     if (node_id == replica_.node_id) votes.push_back({index, replica_.get_trust()});
     const auto peer = peers_.find(node_id);
     if (peer == peers_.end()) continue;
-    const GroupScan& scan = peer->second.scans[group_index];
+    const GroupScan& scan = (peer->second.*scans)[group_index];
     if (scan.epoch == group.epoch() && scan.start_time >= earliest_start) {
       votes.push_back({index, scan.trust});
     }
@@ -169,6 +187,9 @@ void Synchronizer::update_trust() {
       is_verified ? replica_.get_unsynchronized_groups() : replica_.get_held_groups();
   pb::Trust trust = pb::TRUST_VERIFIED;
   for (const uint32_t group_index : to_group_indexes(groups)) {
+    if (has_scanned_quorum(group_index, replica_.get_incarnation_start(), &Peer::state_scans)) {
+      replica_.mark_fences_known(group_index);
+    }
     if (!has_scanned_quorum(group_index, replica_.get_incarnation_start())) {
       trust = pb::TRUST_DAMAGED;
       continue;

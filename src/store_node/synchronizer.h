@@ -22,9 +22,14 @@ class Synchronizer {
     Time start_time = Time::min();
   };
 
+  using GroupScans = std::array<GroupScan, kGroupCount>;
+
   struct Peer {
     pb::PollChangesResponse last_poll;
-    std::array<GroupScan, kGroupCount> scans;
+    /// The take states are copied.
+    GroupScans state_scans;
+    /// The blobs of the open takes are copied too.
+    GroupScans scans;
     /// Groups in which the feed has had a gap since the last scan.
     GroupSet stale_groups;
   };
@@ -33,10 +38,13 @@ class Synchronizer {
   Detached follow_peer(std::string node_id);
   Future<Status> poll_peer(Peer& peer, std::string address);
   [[nodiscard]] GroupSet select_groups(const Peer& peer, StoreIndex peer_index) const;
+  Future<Status> copy_states(const Peer& peer, std::string address, pb::ScanStatesRequest& request,
+                             std::vector<TakeId>& open_takes);
   Future<Status> scan_peer(Peer& peer, std::string address, GroupSet groups);
   Future<Status> merge_page(const google::protobuf::RepeatedPtrField<pb::TakeState>& states);
   [[nodiscard]] Time get_settle_time() const;
-  [[nodiscard]] bool has_scanned_quorum(uint32_t group_index, Time earliest_start) const;
+  [[nodiscard]] bool has_scanned_quorum(uint32_t group_index, Time earliest_start,
+                                        GroupScans Peer::* scans = &Peer::scans) const;
   void update_trust();
 
   Replica& replica_;

@@ -337,6 +337,19 @@ TEST(Fault, StoreThatReachesOnlyEtcdIsAbsentUntilItsLinksReturn) {
   EXPECT_TRUE(cluster.has_three_copies());
 }
 
+TEST(Fault, WipedStoreSavesNewFramesWhileItStillCopiesOldOnes) {
+  StoreCluster cluster(3, 1, {.repair_bytes_per_second = 100});
+  const TakeId take_id = cluster.draw_take_id();
+  cluster.append_range(take_id, 0, 500);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  cluster.stores[0].disk.wipe_contents();
+  cluster.start_store(0);
+  cluster.run_for(2s);
+  cluster.kill_store(1);
+  cluster.append_range(take_id, 500, 510);
+  EXPECT_TRUE(cluster.wait_until_saved(1s));
+}
+
 TEST(Fault, DeadStoresAreReplacedAndThenForgotten) {
   StoreCluster cluster(6, 1, {.lost_timeout = 1min}, 2);
   const std::vector<TakeId> take_ids = cluster.record_takes(50);
