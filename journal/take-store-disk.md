@@ -1,0 +1,77 @@
+# Where a store keeps its chunks
+
+## Problem
+
+A mixer may spend about 12 us on a frame. The design's figure for RocksDB with blob files was 4.1 us
+over three replicas, before the network, and two bytes written for each one saved. The goal is 2 us in
+all: 500,000 frames a second per store core.
+
+All figures are measured on an AMD EPYC VM whose other cores were saturated (load average 22 to 65).
+One binary varied by a factor of 1.7 within an hour, so compare only within a table.
+
+## RocksDB blob files against a segment log
+
+`store_disk_benchmark DIR 40 1200` is one replica without the network, four-minute takes, three
+alternating runs. It includes building the chunks. The RocksDB variant is commit e4725e5: blob files, no
+compression, blob keys repeated in a small column family for scans, group commit every 10 ms.
+
+| Per frame | RocksDB blob files | Segment log with a RocksDB index (kept) |
+|---|---|---|
+| Append, CPU us | 1.20, 1.45, 1.53 | 0.41, 0.48, 0.46 |
+| Bytes written, with the flush at restart | 342 | 171 |
+| Seal, CPU us | 0.23, 0.26, 0.20 | 0.12, 0.15, 0.12 |
+| Read, CPU us | 0.39, 0.42, 0.34 | 0.10, 0.14, 0.10 |
+| Restart, s in all | 1.15, 1.29, 1.04 | 0.12, 0.16, 0.12 |
+| Delete half of the takes, CPU us per stored frame | 0.21, 0.24, 0.23 | 0.68, 0.89, 0.79 |
+| Disk use before and after that deletion, MB | 331, 405 | 324, 185 |
+
+Deletion is the log's weak side. RocksDB's figure is low because it had freed nothing: blob garbage
+collection was off. The log's column also has the index tuning below, which the other lacks. Untuned,
+the log cost 1.14 us against 2.10 (one run). Spacing RocksDB's commits by 10 ms gained little: 2.19 to
+2.10.
+
+## Tuning the log
+
+The wrong guess was that with blobs gone, the index would be negligible. RocksDB and its key comparisons
+were 40% of the profile, nearly all of it skip-list searches. Append CPU us, 1,000 takes, two runs, each
+row on top of the one before:
+
+| Change | us |
+|---|---|
+| Segment log | 0.96, 0.84 |
+| Memtable Bloom filter, an insert hint per take, unrolled integer encoding (not measured apart) | 0.74, 0.87 |
+| Cache of take states in the write thread | 0.63, 0.64 |
+| Commit every 25 ms instead of 10 | 0.60, 0.50 |
+
+With the network, `store_benchmark DIR load 1500`, three alternating runs, before and after:
+
+| Change | Figure | Before | After |
+|---|---|---|---|
+| One `send` per message instead of per TLS record | Writer | 2.06, 2.15, 2.30 | 1.75, 1.73, 1.60 |
+| | Three stores | 3.22, 3.31, 3.42 | 2.88, 2.45, 2.96 |
+| A cursor instead of a search per chunk | Seal | 1.46, 1.48, 1.47 | 1.29, 1.34, 1.34 |
+| Requests of 96 kB instead of 1 MB | Writer | 1.40, 1.61, 1.54 | 1.34, 1.31, 1.51 |
+| | Three stores | 2.36, 2.95, 2.30 | 2.71, 2.68, 3.11 |
+| Instead, higher glibc trim and mmap thresholds (not kept) | Writer | 1.40, 1.61, 1.54 | 1.23, 1.31, 1.32 |
+
+Smaller requests may cost the stores what they save the writer. They are kept because the writer shares
+a core with mixing. The allocator settings did a little better, but apply to the whole mixer process,
+and their effect on its memory cap was not measured.
+
+## What is left
+
+The stores end at 2.4 to 3.1 us for appends, so the goal is missed. A profile before the last three
+changes had 38% of their time in the kernel, 20% in RocksDB, 17% in libc, mostly copies, and 11% in
+OpenSSL. Receiving, decrypting and writing 170 bytes once is an estimated 0.25 us per replica, a factor
+of three to four below the result. The writer was 42% kernel and 14% encryption, both paid three times,
+and misses its aim of 1 us. Not tried: `O_DIRECT`, which would send every seal to the device; one index
+entry per block; sending to one replica that forwards, which would let a slow store delay saves.
+
+## Freeing space
+
+Compaction was rejected by arithmetic. At 100 MB/s a four-minute take is spread over 24 GB of segments,
+all of which erasing one user would rewrite. A punched hole zeroes the bytes at once. It frees only whole
+blocks, so each hole is widened over neighbouring zeros, and a segment without data is deleted. No
+reference counts are needed. Deleting a random half of 1,000 interleaved takes went from 811 to 537 MB.
+Erasure took 35 s for 400 MB, which is slower than a busy store writes. Retention relies on adjacent
+extents merging into one hole as erasure falls behind; that steady state is not measured.
