@@ -3,13 +3,17 @@
 
 #include <fmt/core.h>
 
+#include <cmath>
+
 #include "api/target.h"
 #include "benchmarks/api/room_churn.h"
 
 namespace cuckoo::benchmarks {
 namespace {
 
-constexpr int kRampRoomsPerSecond = 250;
+/// The ramp-up slows as the rooms' own calls grow.
+constexpr double kFirstRoomsPerSecond = 330;
+constexpr double kLastRoomsPerSecond = 100;
 constexpr Duration kReportInterval = 30s;
 
 /// Prints etcd's size and write rate, and each role's CPU use since the last call and memory.
@@ -82,13 +86,15 @@ size_t run_churn(const char* data_directory, uint32_t room_count, double speedup
   ResourceReporter resources(cluster);
   RoomChurn churn(cluster, latencies, speedup);
   poll_console_routes(cluster, latencies);
-  const Duration ramp_step = Duration(1s) / kRampRoomsPerSecond;
+  Duration ramp_duration{};
   for (uint32_t index = 0; index < room_count; ++index) {
-    cluster.loop.schedule_after(ramp_step * index, [&churn] { churn.add_room(); });
+    cluster.loop.schedule_after(ramp_duration, [&churn] { churn.add_room(); });
+    ramp_duration += from_seconds(
+        1 / std::lerp(kFirstRoomsPerSecond, kLastRoomsPerSecond, 1.0 * index / room_count));
   }
   size_t failure_count = 0;
   for (const auto& [phase, phase_duration] :
-       {std::pair("ramp-up", ramp_step * room_count), {"steady", duration}}) {
+       {std::pair("ramp-up", ramp_duration), {"steady", duration}}) {
     for (Duration elapsed{}; elapsed < phase_duration; elapsed += kReportInterval) {
       cluster.loop.run_until_ready(
           cluster.loop.sleep_for(std::min(kReportInterval, phase_duration - elapsed)));

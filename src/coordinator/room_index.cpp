@@ -56,7 +56,9 @@ void RoomIndex::apply_changes(const std::vector<metadata::WatchEvent>& changes) 
 void RoomIndex::apply_change(const metadata::WatchEvent& change, bool is_listing) {
   const Result<RoomId> room_id =
       parse_room_id(std::string_view(change.entry.key).substr(metadata::kRoomPrefix.size()));
-  pb::RoomRecord record;
+  // Most of a record is its recent events, which are hundreds of small messages.
+  google::protobuf::Arena arena;
+  pb::RoomRecord& record = *google::protobuf::Arena::CreateMessage<pb::RoomRecord>(&arena);
   if (!room_id || (!change.is_deleted && !parse_room_record(change.entry.value, record))) {
     log_error("ignoring the malformed room record of etcd revision {}", change.entry.revision);
     return;
@@ -73,11 +75,9 @@ void RoomIndex::apply_change(const metadata::WatchEvent& change, bool is_listing
     rooms_.erase(*room_id);
     return;
   }
-  // Clear() would keep the events' memory.
-  google::protobuf::RepeatedPtrField<pb::RoomEvent>().Swap(record.mutable_recent_events());
+  record.clear_recent_events();
   checksum_ += hash_revision(change.entry.revision);
-  rooms_[*room_id] = {{std::move(record), change.entry.revision},
-                      is_listing ? Time::min() : scheduler_.now()};
+  rooms_[*room_id] = {{record, change.entry.revision}, is_listing ? Time::min() : scheduler_.now()};
 }
 
 }  // namespace cuckoo::coordinator

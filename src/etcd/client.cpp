@@ -46,13 +46,14 @@ Status Client::parse_message(std::string_view bytes, Message& message) {
   return Error{ErrorCode::kUnknownOutcome, "etcd sent a malformed " + message.GetTypeName()};
 }
 
-Future<Status> Client::run_call(std::string endpoint, GrpcCall call) {
-  std::shared_ptr<GrpcConnection> connection = connections_[endpoint].lock();
+Future<Status> Client::run_call(std::string endpoint, GrpcCall call, Traffic traffic) {
+  std::shared_ptr<GrpcConnection> connection = connections_[{endpoint, traffic}].lock();
   std::optional<Future<Result<runtime::StreamPointer>>> new_stream;
   if (!connection || !connection->accepts_calls()) {
     const Result<http::Origin> origin = http::parse_origin(endpoint);
     if (!origin) co_return origin.error();
-    connections_[endpoint] = connection = std::make_shared<GrpcConnection>(scheduler_, *origin);
+    connections_[{endpoint, traffic}] = connection =
+        std::make_shared<GrpcConnection>(scheduler_, *origin);
     new_stream = connector_->connect(origin->address, origin->uses_tls ? tls_ : nullptr,
                                      scheduler_.now() + kCallTimeout);
   }
@@ -81,7 +82,17 @@ Future<Result<wire::StatusResponse>> Client::get_member_status(const std::string
   return call_member<wire::StatusResponse>(endpoint, std::move(call), kCallTimeout);
 }
 
-Future<Error> Client::follow_watch(wire::WatchRequest request,
+Detached Client::monitor_bulk_connection(std::string endpoint, std::weak_ptr<void> watch) {
+  GrpcCall call = make_call("Maintenance/Status", wire::Empty());
+  call.handler = [](std::string_view) { return Status(); };
+  call.timeout = kCallTimeout;
+  while (!watch.expired()) {
+    run_call(endpoint, call, Traffic::kBulk);
+    co_await scheduler_.sleep_for(kCallTimeout);
+  }
+}
+
+Future<Error> Client::follow_watch(wire::WatchRequest request, Traffic traffic,
                                    std::function<Status(wire::WatchResponse&)> handler) {
   // An aborted watch stays open until its next message, which must not reach `handler`.
   const auto shared_handler = std::make_shared<decltype(handler)>(std::move(handler));
@@ -93,8 +104,10 @@ Future<Error> Client::follow_watch(wire::WatchRequest request,
     const Status status = parse_message(bytes, response);
     return status ? (*live_handler)(response) : status;
   };
+  const std::string& endpoint = endpoints_[selector_.get_member_index()];
+  if (traffic == Traffic::kBulk) monitor_bulk_connection(endpoint, shared_handler);
   Future<Status> completion =
-      selector_.make_abortable(run_call(endpoints_[selector_.get_member_index()], std::move(call)));
+      selector_.make_abortable(run_call(endpoint, std::move(call), traffic));
   const Status status = co_await completion;
   if (!status) co_return status.error();
   co_return Error{ErrorCode::kUnavailable, "etcd ended the watch"};

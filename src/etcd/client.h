@@ -6,11 +6,13 @@
 
 namespace cuckoo::etcd {
 
-/// Calls the gRPC API of an etcd cluster, over one connection per member. Must live as long as the
-/// event loop runs. A `method` is a service and a name, as in "KV/Range".
+/// Calls the gRPC API of an etcd cluster, over one or two connections per member. Must live as long
+/// as the event loop runs. A `method` is a service and a name, as in "KV/Range".
 class Client {
  public:
   using Idempotency = metadata::MemberSelector::Idempotency;
+  /// A watch with many events gets a second connection, so that replies do not queue behind them.
+  enum class Traffic { kInteractive, kBulk };
   using Message = google::protobuf::MessageLite;
 
   /// `endpoints` are origins. The first is used first. `tls` serves the https ones.
@@ -31,7 +33,7 @@ class Client {
 
   /// Passes each response to `handler` until it fails, and returns why the watch ended. A silent
   /// member is noticed only through other calls.
-  Future<Error> follow_watch(wire::WatchRequest request,
+  Future<Error> follow_watch(wire::WatchRequest request, Traffic traffic,
                              std::function<Status(wire::WatchResponse&)> handler);
 
   /// Asks one member, which answers even if it has no leader.
@@ -53,7 +55,10 @@ class Client {
     co_return std::move(*response);
   }
 
-  Future<Status> run_call(std::string endpoint, GrpcCall call);
+  Future<Status> run_call(std::string endpoint, GrpcCall call,
+                          Traffic traffic = Traffic::kInteractive);
+  /// Makes calls on the bulk connection while `watch` lives, so that its silent loss is noticed.
+  Detached monitor_bulk_connection(std::string endpoint, std::weak_ptr<void> watch);
   Future<Status> send_probe(size_t member_index, Duration timeout);
 
   Scheduler& scheduler_;
@@ -61,7 +66,7 @@ class Client {
   runtime::TlsContext tls_;
   std::vector<std::string> endpoints_;
   /// Each is owned by its pending read.
-  std::map<std::string, std::weak_ptr<GrpcConnection>> connections_;
+  std::map<std::pair<std::string, Traffic>, std::weak_ptr<GrpcConnection>> connections_;
   metadata::MemberSelector selector_;
 };
 

@@ -1,5 +1,7 @@
 #include "etcd/etcd_store.h"
 
+#include "metadata/keys.h"
+
 namespace cuckoo::etcd {
 namespace {
 
@@ -102,23 +104,26 @@ Future<Error> EtcdStore::watch(std::string prefix, Revision after_revision, Watc
   // accepted and yet misses a deletion made in that revision.
   create.set_start_revision(std::max<Revision>(after_revision, 1));
   create.set_progress_notify(true);
-  Future<Error> end = client_.follow_watch(request, [&](wire::WatchResponse& response) -> Status {
-    if (response.compact_revision() != 0) {
-      return Error{ErrorCode::kNotFound, "the watched revision is compacted"};
-    }
-    if (response.canceled()) {
-      return Error{ErrorCode::kUnavailable,
-                   "etcd cancelled the watch: " + response.cancel_reason()};
-    }
-    std::vector<WatchEvent> events;
-    for (wire::WatchResponse::Event& event : *response.mutable_events()) {
-      if (event.entry().mod_revision() <= after_revision) continue;
-      events.push_back({release_entry(*event.mutable_entry()),
-                        event.type() == wire::WatchResponse::Event::DELETE});
-    }
-    if (!events.empty()) handler(events);
-    return {};
-  });
+  const auto traffic =
+      prefix == kRoomPrefix ? Client::Traffic::kBulk : Client::Traffic::kInteractive;
+  Future<Error> end =
+      client_.follow_watch(request, traffic, [&](wire::WatchResponse& response) -> Status {
+        if (response.compact_revision() != 0) {
+          return Error{ErrorCode::kNotFound, "the watched revision is compacted"};
+        }
+        if (response.canceled()) {
+          return Error{ErrorCode::kUnavailable,
+                       "etcd cancelled the watch: " + response.cancel_reason()};
+        }
+        std::vector<WatchEvent> events;
+        for (wire::WatchResponse::Event& event : *response.mutable_events()) {
+          if (event.entry().mod_revision() <= after_revision) continue;
+          events.push_back({release_entry(*event.mutable_entry()),
+                            event.type() == wire::WatchResponse::Event::DELETE});
+        }
+        if (!events.empty()) handler(events);
+        return {};
+      });
   Error error = co_await end;
   if (error.code != ErrorCode::kNotFound) error.code = ErrorCode::kUnavailable;
   co_return error;

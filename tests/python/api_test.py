@@ -49,6 +49,7 @@ class ApiTest(unittest.TestCase):
         self.call_api("join_room", join_request, bearer=ticket)
         self.call_api("send_member_command", {"kind": "set_gain", "gain_db": -6}, bearer=ticket)
         self.call_api("send_command", {"kind": "remove", "user_id": "cho"}, room_id=self.room_id)
+        join_request = {"instance_id": "2" * 16}  # A removed instance is refused with any ticket.
         self.assertEqual(self.cluster.call_operation("join_room", join_request, ticket).status, 403)
         self.call_api("join_room", join_request, bearer=self.create_ticket())
 
