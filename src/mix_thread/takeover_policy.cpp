@@ -89,6 +89,7 @@ TakeoverDecision decide_takeover(Time now, const StandbyStatus& standby,
   Duration proven_silence{};
   Duration longest_alarm{};
   Duration longest_handover{};
+  bool has_alarm_since_join = false;
   for (const ClientEvidence& client : clients) {
     if (!client.last_heard || now - *client.last_heard > kConnectionTimeout) continue;
     ++connected_count;
@@ -100,8 +101,11 @@ TakeoverDecision decide_takeover(Time now, const StandbyStatus& standby,
     if (client.alarm_start && (client.knows_primary || standby.epoch_age > kNewPrimaryGrace)) {
       // The client withdraws an alarm at once, so it stands until the next packet is due.
       const Duration alarm =
-          std::min(now, *client.last_heard + kFrameDuration) - *client.alarm_start;
+          std::min(standby.epoch_age,
+                   std::min(now, *client.last_heard + kFrameDuration) - *client.alarm_start);
       longest_alarm = std::max(longest_alarm, alarm);
+      // Without a clock estimate, the client has never heard a primary, yet it reaches this mixer.
+      has_alarm_since_join |= client.alarm_time == RoomTime() && standby.is_primary_unheard;
       alarm_count +=
           alarm >= rank_delay + get_alarm_backoff(standby) +
                        std::max(Duration(), kAlarmAndRoundTripBudget - client.round_trip);
@@ -126,8 +130,8 @@ TakeoverDecision decide_takeover(Time now, const StandbyStatus& standby,
                              streaming_count * 2 > connected_count ||
                              standby.epoch_age > kSessionSetupTime;
   if ((has_just_fallen_silent && has_witnesses) ||
-      (has_majority &&
-       (connected_count >= 2 || is_silent || longest_alarm > kLoneAlarmDuration + rank_delay))) {
+      (has_majority && (connected_count >= 2 || is_silent || has_alarm_since_join ||
+                        longest_alarm > kLoneAlarmDuration + rank_delay))) {
     return TakeoverDecision::kTakeOver;
   }
   const bool is_handover_due =

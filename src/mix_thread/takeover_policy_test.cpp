@@ -5,7 +5,8 @@
 namespace cuckoo::mixer {
 namespace {
 
-bool takes_over_after_alarm(const StandbyStatus& standby, Duration alarm_duration) {
+bool takes_over_after_alarm(StandbyStatus standby, Duration alarm_duration) {
+  standby.epoch_age = 10s;
   const Time now(1h);
   const ClientEvidence client{
       .last_heard = now, .is_streaming = true, .alarm_start = now - alarm_duration};

@@ -189,7 +189,6 @@ class MixerNode final : public Mixer {
   std::vector<ThreadCounters> counters_;
   RoomTable rooms_{context_, threads_};
   ControlStatistics statistics_;
-  Duration next_phase_{};
 };
 
 }  // namespace

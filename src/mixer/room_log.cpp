@@ -153,9 +153,14 @@ void RoomLog::fix_inherited_positions(const pb::RoomRecord& stored) {
 }
 
 std::optional<Duration> RoomLog::get_notice_period(const pb::RoomRecord& draft) const {
+  return get_notice_period_after(draft, std::max(record_.state().sequence(), fixed_sequence_));
+}
+
+std::optional<Duration> RoomLog::get_notice_period_after(const pb::RoomRecord& draft,
+                                                         uint32_t sequence) const {
   for (const pb::RoomEvent& event : draft.recent_events()) {
     const Tick tick = is_rejoin(event) ? event.member().first_tick() : event.segment().start_tick();
-    if (event.sequence() > std::max(record_.state().sequence(), fixed_sequence_) && tick != 0)
+    if (event.sequence() > sequence && tick != 0)
       return get_tick_start(tick) - owner_->get_room_time();
   }
   return std::nullopt;
@@ -315,6 +320,13 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
         draft = reschedule_events(draft);
         continue;
       }
+    }
+    // An inherited position cannot move, but can be too far ahead as well.
+    const auto fixed_notice_period = get_notice_period_after(draft, record_.state().sequence());
+    if (!get_notice_period(draft) && fixed_notice_period &&
+        *fixed_notice_period > kMaxNoticePeriod) {
+      co_await environment_.scheduler.sleep_for(*fixed_notice_period - kMaxNoticePeriod);
+      if (is_superseded()) break;
     }
     *record_.mutable_rejected_command_ids() = draft.rejected_command_ids();
     adopt_record(std::move(draft));

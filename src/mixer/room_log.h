@@ -89,6 +89,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   }
   [[nodiscard]] Tick get_earliest_tick() const;
   [[nodiscard]] std::optional<Duration> get_notice_period(const pb::RoomRecord& draft) const;
+  [[nodiscard]] std::optional<Duration> get_notice_period_after(const pb::RoomRecord& draft,
+                                                                uint32_t sequence) const;
   [[nodiscard]] pb::RoomRecord reschedule_events(const pb::RoomRecord& draft) const;
   void append_to_draft(pb::RoomRecord& draft, pb::RoomEvent& event) const;
   void fix_inherited_positions(const pb::RoomRecord& stored);
