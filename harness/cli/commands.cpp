@@ -5,15 +5,15 @@
 #include <fstream>
 #include <iostream>
 #include <regex>
-#include "runtime/files.h"
 
 #include "harness/history/history_file.h"
-#include "harness/history/parallel.h"
 #include "harness/load/fault_injector.h"
 #include "harness/random_faults/random_workload.h"
 #include "harness/random_faults/seed_runner.h"
 #include "harness/report/report.h"
 #include "harness/workload/workload_file.h"
+#include "runtime/files.h"
+#include "runtime/parallel.h"
 
 namespace cuckoo::harness_cli {
 namespace {
@@ -78,7 +78,7 @@ Result<int> run_seeds(const Arguments& arguments) {
   if (!file_text) return file_text.error();
   random_faults::SeedBatch batch;
   std::atomic<size_t> failure_count = 0;
-  history::run_in_parallel(arguments.seed_count, arguments.thread_count, [&](size_t index, size_t) {
+  runtime::run_in_parallel(arguments.seed_count, arguments.thread_count, [&](size_t index, size_t) {
     const uint64_t seed = arguments.seed.value_or(1) + index;
     const std::string text = has_file
                                  ? std::regex_replace(*file_text, std::regex(R"((^|\n)seed\s*=.*)"),

@@ -1,2 +1,2 @@
-cuckoo_add_module(history DEPENDS cuckoo_markers cuckoo_protocol nlohmann_json::nlohmann_json
-                                  Threads::Threads)
+cuckoo_add_module(history DEPENDS cuckoo_markers cuckoo_protocol cuckoo_runtime
+                                  nlohmann_json::nlohmann_json)

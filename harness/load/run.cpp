@@ -4,11 +4,11 @@
 #include <fstream>
 
 #include "common/log.h"
-#include "harness/history/parallel.h"
 #include "harness/load/fault_injector.h"
 #include "harness/load/room_driver.h"
 #include "harness/load/take_reader.h"
 #include "mixer/mixer.h"
+#include "runtime/parallel.h"
 
 namespace cuckoo::load {
 namespace {
@@ -173,7 +173,7 @@ class Run {
       if (!plan.has_audio_path) activities.insert(plan.group->voice_activity);
     }
     for (const double activity : activities) {
-      history::run_in_parallel(voices.get_loop_count(), options_.thread_count,
+      runtime::run_in_parallel(voices.get_loop_count(), options_.thread_count,
                                [&](size_t index, size_t) { voices.get_track(index, activity); });
     }
   }

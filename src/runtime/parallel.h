@@ -1,11 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <functional>
 #include <thread>
 #include <vector>
 
-namespace cuckoo::history {
+namespace cuckoo::runtime {
 
 /// Calls `process(item_index, thread_index)` once per item. The caller is thread 0.
 inline void run_in_parallel(size_t item_count, size_t thread_count,
@@ -23,4 +24,4 @@ inline void run_in_parallel(size_t item_count, size_t thread_count,
   process_items(0);
 }
 
-}  // namespace cuckoo::history
+}  // namespace cuckoo::runtime
