@@ -13,6 +13,12 @@ bool is_valid_utf8(std::string_view text) {
   return true;
 }
 
+std::string_view remove_byte_order_mark(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  return text;
+}
+
 std::string quote_text(std::string_view text) {
   constexpr size_t kMaxBytes = 256;
   return nlohmann::json(text.substr(0, kMaxBytes))

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "common/text.h"
 #include "config/node_config.h"
 #include "runtime/files.h"
 
@@ -22,7 +23,6 @@ Status check_file_is_private(std::string_view key, const std::filesystem::path& 
 Result<std::vector<std::string>> load_secrets(std::string_view key,
                                               const std::filesystem::path& path) {
   constexpr size_t kMinSecretLength = 32;
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
   constexpr std::string_view kWhiteSpace = " \t\r";
   if (path.empty()) {
     return make_setting_error(key, "is required; `cuckoo secrets generate` creates such a file");
@@ -31,7 +31,7 @@ Result<std::vector<std::string>> load_secrets(std::string_view key,
   if (!text) return make_setting_error(key, text.error().message);
   if (const Status status = check_file_is_private(key, path); !status) return status.error();
 
-  std::istringstream lines(text->substr(text->starts_with(kByteOrderMark) ? 3 : 0));
+  std::istringstream lines{std::string(remove_byte_order_mark(*text))};
   std::vector<std::string> secrets;
   for (std::string line; std::getline(lines, line);) {
     line.erase(line.find_last_not_of(kWhiteSpace) + 1)

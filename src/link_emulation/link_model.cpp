@@ -13,13 +13,12 @@
 
 namespace cuckoo::link_emulation {
 namespace {
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::string_view kWhitespace = " \t\r\n";
 constexpr float kMaxTraceDelayMs = 600'000;
 }  // namespace
 
 Result<DelayTrace> parse_delay_trace(std::string_view text) {
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  text = remove_byte_order_mark(text);
   DelayTrace trace;
   size_t start = text.find_first_not_of(kWhitespace);
   while (start != std::string_view::npos) {
