@@ -13,6 +13,19 @@ void initialize_encoder(OpusEncoder* encoder, const EncoderSettings& settings) {
   opus_encoder_ctl(encoder, OPUS_SET_PREDICTION_DISABLED(settings.prediction_disabled));
 }
 
+size_t encode_packet(OpusEncoder* encoder, std::span<const float> samples,
+                     std::span<uint8_t, kMaxPayloadBytes> packet) {
+  CUCKOO_CHECK(samples.size() == kFrameSamples);
+  const int size =
+      opus_encode_float(encoder, samples.data(), kFrameSamples, packet.data(), kMaxPayloadBytes);
+  CUCKOO_CHECK(size > 0);
+  return size;
+}
+
+void initialize_decoder(OpusDecoder* decoder) {
+  CUCKOO_CHECK(opus_decoder_init(decoder, kSampleRate, 1) == OPUS_OK);
+}
+
 bool decode_packet(OpusDecoder* decoder, ByteSpan packet, PcmFrame& samples) {
   const auto size = static_cast<opus_int32>(packet.size());
   return size > 0 &&
@@ -32,11 +45,7 @@ Encoder::Encoder(const EncoderSettings& settings)
 }
 
 ByteSpan Encoder::encode_frame(std::span<const float> samples) {
-  CUCKOO_CHECK(samples.size() == kFrameSamples);
-  const int size = opus_encode_float(state_.get(), samples.data(), kFrameSamples, packet_.data(),
-                                     kMaxPayloadBytes);
-  CUCKOO_CHECK(size > 0);
-  return ByteSpan(packet_).first(size);
+  return ByteSpan(packet_).first(encode_packet(state_.get(), samples, packet_));
 }
 
 Decoder::Decoder() : state_(opus_decoder_create(kSampleRate, 1, nullptr), opus_decoder_destroy) {

@@ -22,7 +22,7 @@ struct EncoderSettings {
   int complexity = 0;
   bool prediction_disabled = false;
   bool variable_bitrate = false;
-  int bitrate = 64'000;
+  int bitrate = kBitrate;
   int application = OPUS_APPLICATION_RESTRICTED_LOWDELAY;
   int bandwidth = OPUS_BANDWIDTH_FULLBAND;
 };
@@ -34,6 +34,13 @@ inline constexpr EncoderSettings kUplinkEncoderSettings{.complexity = 10,
 
 /// Initializes a mono encoder in opus_encoder_get_size(1) bytes at `encoder`.
 void initialize_encoder(OpusEncoder* encoder, const EncoderSettings& settings);
+
+/// Encodes kFrameSamples samples into `packet`, and returns the number of bytes written.
+size_t encode_packet(OpusEncoder* encoder, std::span<const float> samples,
+                     std::span<uint8_t, kMaxPayloadBytes> packet);
+
+/// Initializes a mono decoder in opus_decoder_get_size(1) bytes at `decoder`.
+void initialize_decoder(OpusDecoder* decoder);
 
 /// Decodes `packet`. Returns false unless it is a valid Opus packet of exactly one frame's length.
 bool decode_packet(OpusDecoder* decoder, ByteSpan packet, PcmFrame& samples);

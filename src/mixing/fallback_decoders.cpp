@@ -7,7 +7,7 @@ namespace cuckoo::mixing {
 std::optional<FallbackDecoders::Id> FallbackDecoders::acquire_decoder(size_t held_by_room) {
   if (pool_.get_free_count() <= held_by_room) return std::nullopt;
   const Id id = *pool_.acquire_id();
-  opus_decoder_init(decoders_.get_slot<OpusDecoder>(id), kSampleRate, 1);
+  audio::initialize_decoder(decoders_.get_slot<OpusDecoder>(id));
   analyzers_[id] = {};
   return id;
 }

@@ -35,7 +35,7 @@ class LibopusEngine final : public MixEngine {
     const std::optional<ChannelId> id = pool_.acquire_id();
     if (id) {
       std::construct_at(channels_.get_slot<Channel>(*id));
-      opus_decoder_init(decoders_.get_slot<OpusDecoder>(*id), kSampleRate, 1);
+      audio::initialize_decoder(decoders_.get_slot<OpusDecoder>(*id));
       audio::initialize_encoder(encoders_.get_slot<OpusEncoder>(*id),
                                 {.complexity = complexity_, .prediction_disabled = true});
     }
@@ -94,10 +94,7 @@ class LibopusEngine final : public MixEngine {
       for (size_t i = 0; i < mix.size(); ++i) mix[i] += inputs_[source][i];
     }
     channel.limiter.limit_frame(mix);
-    const int size = opus_encode_float(encoder, mix.data(), kFrameSamples, member.output.data(),
-                                       kMaxPayloadBytes);
-    CUCKOO_CHECK(size > 0);
-    member.output_size = size;
+    member.output_size = audio::encode_packet(encoder, mix, member.output);
     if (channel.intra_frames_left > 0) {
       --channel.intra_frames_left;
       opus_encoder_ctl(encoder, OPUS_SET_PREDICTION_DISABLED(channel.intra_frames_left > 0));
