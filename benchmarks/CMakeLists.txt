@@ -9,6 +9,5 @@ target_link_libraries(store_disk_benchmark PRIVATE cuckoo_store_disk cuckoo_runt
 add_executable(store_benchmark store_benchmark.cpp)
 target_link_libraries(store_benchmark PRIVATE cuckoo_store_process)
 
-
 add_executable(udp_io_benchmark udp_io_benchmark.cpp)
 target_link_libraries(udp_io_benchmark PRIVATE CLI11::CLI11 cuckoo_server_runtime)

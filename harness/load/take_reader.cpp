@@ -1,6 +1,6 @@
 #include "harness/load/take_reader.h"
 
-#include "harness/history/recorder.h"
+#include "harness/history/hash.h"
 
 namespace cuckoo::load {
 

@@ -10,7 +10,6 @@ target_link_libraries(cuckoo PRIVATE
   cuckoo_export
   cuckoo_local_cluster
   cuckoo_node
-  cuckoo_api_client
   cuckoo_audio_file
   cuckoo_emulation
   cuckoo_link_emulation

@@ -23,15 +23,14 @@ class CaptureSchedule {
   [[nodiscard]] double get_input_index(double position) const;
   [[nodiscard]] float get_input_gain(double position) const;
 
-  [[nodiscard]] Tick get_tick() const { return tick_; }
-  /// The position of the encoder's first input sample for get_tick().
+  /// The position of the encoder's first input sample for the current frame.
   [[nodiscard]] double get_frame_position() const;
-  /// The last input sample that the frame of get_tick() depends on.
+  /// The last input sample that the current frame depends on.
   [[nodiscard]] double get_ready_index() const;
-  /// When to send the frame of get_tick(), which `block` completes.
+  /// When to send the current frame, which `block` completes.
   [[nodiscard]] Time get_send_time(const DeviceBlock& block) const;
 
-  /// Describes the frame of get_tick(), which `block` completed, except for its stamp and payload.
+  /// Describes the current frame, which `block` completed, except for its stamp and payload.
   /// Updates the lead and drift in `audio_report`, and moves to the next frame.
   CaptureReport finish_frame(const Timing& timing, const DeviceBlock& block,
                              session::AudioReport& audio_report);
