@@ -10,6 +10,9 @@
 
 namespace cuckoo::load {
 
+/// The number of bits that one flip_bits fault inverts on a disk, real or simulated.
+inline constexpr size_t kFlippedBitCount = 16;
+
 enum class Role { kMixer, kStore, kCoordinator, kEtcd };
 
 inline std::string get_role_name(Role role) {

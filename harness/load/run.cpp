@@ -24,7 +24,7 @@ constexpr size_t kRealAudioRoomCount = 10;
 constexpr size_t kSimulatedAudioRoomCount = 4;
 
 /// Returns why the cluster is not ready, or an empty string.
-std::string find_obstacle(const Result<api::ClusterStatus>& status, size_t mixer_count) {
+std::string find_readiness_failure(const Result<api::ClusterStatus>& status, size_t mixer_count) {
   if (!status) return status.error().message;
   size_t ready_count = 0;
   std::string refusal;
@@ -114,19 +114,19 @@ class Run {
     const Time deadline = scheduler_.now() + kReadyTimeout;
     const std::vector<std::string>& origins = access_.coordinator_addresses;
     uint32_t seat_capacity = 0;
-    std::string last_obstacle = "its advertised capacity keeps changing";
+    std::string last_failure = "its advertised capacity keeps changing";
     for (size_t poll_count = 0, stable_count = 0;; ++poll_count) {
       const std::string& origin = origins[poll_count % origins.size()];
       auto status = wait_for(create_api_client({origin}).get_status());
-      const std::string obstacle = find_obstacle(status, workload_.cluster.mixers);
-      if (!obstacle.empty()) last_obstacle = fmt::format("{}: {}", origin, obstacle);
+      const std::string failure = find_readiness_failure(status, workload_.cluster.mixers);
+      if (!failure.empty()) last_failure = fmt::format("{}: {}", origin, failure);
       const bool is_stable =
-          obstacle.empty() &&
+          failure.empty() &&
           std::exchange(seat_capacity, status->seat_capacity()) == status->seat_capacity();
       stable_count = is_stable ? stable_count + 1 : 0;
       if (stable_count >= std::max<size_t>(kStablePollCount, origins.size())) return status;
       if (scheduler_.now() > deadline) {
-        return Error{ErrorCode::kUnavailable, "the cluster did not become ready: " + last_obstacle};
+        return Error{ErrorCode::kUnavailable, "the cluster did not become ready: " + last_failure};
       }
       wait_for(scheduler_.sleep_for(kReadyPollInterval));
     }

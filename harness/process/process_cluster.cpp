@@ -4,7 +4,7 @@
 
 #include "config/etcd_connection.h"
 #include "etcd/client.h"
-#include "harness/process/fault_injector.h"
+#include "harness/process/process_faults.h"
 #include "server_runtime/scheduling.h"
 
 namespace cuckoo::process {
@@ -140,7 +140,7 @@ class ProcessCluster final : public load::Cluster {
   std::vector<int> allowed_cores_ = server_runtime::get_allowed_cores();
   std::vector<int> shared_cores_ = allowed_cores_;
   local_cluster::LocalCluster cluster_;
-  FaultInjector injector_;
+  ProcessFaults injector_;
   runtime::EventLoop loop_;
   std::vector<std::string> etcd_endpoints_;
   std::unique_ptr<etcd::Client> etcd_client_;
@@ -153,7 +153,7 @@ std::unique_ptr<load::Cluster> create_process_cluster(
     const workload::Workload& workload, const std::filesystem::path& data_directory,
     const std::filesystem::path& program_directory) {
   const bool needs_fault_node =
-      std::ranges::any_of(workload.faults, FaultInjector::needs_fault_node);
+      std::ranges::any_of(workload.faults, ProcessFaults::needs_fault_node);
   return std::make_unique<ProcessCluster>(
       workload,
       local_cluster::ClusterOptions{

@@ -19,7 +19,6 @@ constexpr protocol::Key kClusterSecret{1};
 constexpr const char* kApiKey = "simulated-api-key";
 /// Short enough that a run sees damage found and repaired.
 constexpr Duration kScrubInterval = 2s;
-constexpr size_t kFlippedBitCount = 16;
 constexpr size_t kTruncatedBytes = 256 << 10;
 
 std::string get_origin(NodeRef node) { return "http://" + node.get_id(); }
@@ -171,7 +170,7 @@ Status SimulatedCluster::damage_disk(FaultAction action, Machine& machine) {
     if (!machine.disk_copy) return Error{ErrorCode::kNotFound, "no copy_disk came first"};
     machine.disk.restore_image(*machine.disk_copy);
   } else if (action == FaultAction::kFlipBits) {
-    has_data = machine.disk.flip_bits(simulation_.world.get_random(), kFlippedBitCount);
+    has_data = machine.disk.flip_bits(simulation_.world.get_random(), load::kFlippedBitCount);
   } else if (action == FaultAction::kTruncateFile) {
     has_data = machine.disk.truncate_blobs(kTruncatedBytes);
   }

@@ -10,14 +10,14 @@ namespace cuckoo::process {
 
 /// Applies a workload's faults to the processes of a local cluster, without privileges.
 /// docs/real-faults.md describes each mechanism.
-class FaultInjector {
+class ProcessFaults {
  public:
   using Nodes = std::vector<load::NodeRef>;
 
   /// False if signals alone make `fault`, so that the nodes can run the product's binary.
   static bool needs_fault_node(const workload::Fault& fault);
 
-  FaultInjector(local_cluster::LocalCluster& cluster, uint64_t seed);
+  ProcessFaults(local_cluster::LocalCluster& cluster, uint64_t seed);
 
   /// Call between planning and starting the cluster.
   Status prepare_faults(const std::vector<workload::Fault>& faults);

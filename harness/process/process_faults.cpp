@@ -1,4 +1,4 @@
-#include "harness/process/fault_injector.h"
+#include "harness/process/process_faults.h"
 
 #include <algorithm>
 #include <csignal>
@@ -10,7 +10,6 @@ using workload::Fault;
 using workload::PeerGroup;
 using enum workload::FaultAction;
 
-constexpr size_t kFlippedBitCount = 16;
 constexpr Duration kDrainExitTimeout = 10s;
 
 std::vector<uint16_t> list_ports(const config::NodeConfig& config) {
@@ -28,19 +27,19 @@ bool involves_coordinator_partition(const Fault& fault) {
 
 }  // namespace
 
-bool FaultInjector::needs_fault_node(const Fault& fault) {
+bool ProcessFaults::needs_fault_node(const Fault& fault) {
   if (fault.action == kPause || fault.action == kDrain) return false;
   const bool has_no_store =
       fault.target.starts_with("mixer") || fault.target.starts_with("coordinator");
   return !(has_no_store && (fault.action == kKill || fault.action == kWipe));
 }
 
-FaultInjector::FaultInjector(local_cluster::LocalCluster& cluster, uint64_t seed)
+ProcessFaults::ProcessFaults(local_cluster::LocalCluster& cluster, uint64_t seed)
     : cluster_(cluster), random_(seed) {
   clients_.switches = std::make_shared<FaultSwitches>();
 }
 
-Status FaultInjector::prepare_faults(const std::vector<Fault>& faults) {
+Status ProcessFaults::prepare_faults(const std::vector<Fault>& faults) {
   for (local_cluster::LocalCluster::Node& node : cluster_.get_nodes()) {
     constexpr std::array kGroups{PeerGroup::kMixers, PeerGroup::kStores, PeerGroup::kCoordinators};
     peers_[node.process.id] = {kGroups.at(static_cast<size_t>(node.config.role)),
@@ -59,7 +58,7 @@ Status FaultInjector::prepare_faults(const std::vector<Fault>& faults) {
 }
 
 // Each proxy takes over the address that callers know, and the server moves to a new port.
-Status FaultInjector::insert_proxies() {
+Status ProcessFaults::insert_proxies() {
   std::vector<local_cluster::LocalEtcd::Member>& members = cluster_.get_etcd().get_members();
   etcd_pids_ = std::vector<std::atomic<pid_t>>(members.size());
   const auto find_member = [this, &members](const SocketAddress& source) -> const FaultSwitches* {
@@ -93,14 +92,14 @@ Status FaultInjector::insert_proxies() {
   return {};
 }
 
-void FaultInjector::record_etcd_pids() {
+void ProcessFaults::record_etcd_pids() {
   for (size_t index = 0; index < etcd_pids_.size(); ++index) {
     const auto& child = cluster_.get_etcd().get_members()[index].process.child;
     etcd_pids_[index] = child ? child->get_pid() : 0;
   }
 }
 
-std::vector<FaultInjector::Peer*> FaultInjector::find_peers(const Nodes& nodes) {
+std::vector<ProcessFaults::Peer*> ProcessFaults::find_peers(const Nodes& nodes) {
   std::vector<Peer*> peers;
   for (const load::NodeRef& node : nodes) {
     peers.push_back(&peers_.at(node.get_id()));
@@ -110,18 +109,18 @@ std::vector<FaultInjector::Peer*> FaultInjector::find_peers(const Nodes& nodes) 
   return peers;
 }
 
-void FaultInjector::Peer::record_crash() {
+void ProcessFaults::Peer::record_crash() {
   if (!is_killed && !is_draining && process->child && !process->is_running())
     crash_description = process->describe_exit();
 }
 
-std::string FaultInjector::describe_crash(const load::NodeRef& node) {
+std::string ProcessFaults::describe_crash(const load::NodeRef& node) {
   Peer& peer = peers_.at(node.get_id());
   peer.record_crash();
   return peer.crash_description;
 }
 
-Status FaultInjector::apply_fault(const Fault& fault, const Nodes& nodes) {
+Status ProcessFaults::apply_fault(const Fault& fault, const Nodes& nodes) {
   const std::vector<Peer*> peers = find_peers(nodes);
   for (Peer* peer : peers) {
     peer->record_crash();
@@ -152,7 +151,7 @@ Status FaultInjector::apply_fault(const Fault& fault, const Nodes& nodes) {
   return {};
 }
 
-Status FaultInjector::damage_disk(workload::FaultAction action, const Peer& peer) {
+Status ProcessFaults::damage_disk(workload::FaultAction action, const Peer& peer) {
   const std::filesystem::path data = peer.process->get_data_directory();
   const std::filesystem::path copy = peer.process->directory / "old-data";
   if (action == kCopyDisk) {
@@ -162,7 +161,7 @@ Status FaultInjector::damage_disk(workload::FaultAction action, const Peer& peer
   if (peer.group == PeerGroup::kStores && exists(data)) harness::drop_unsynced_writes(data);
   if (action == kWipe) remove_all(data);
   if ((action == kRestoreOldDisk && !exists(copy)) ||
-      (action == kFlipBits && !harness::flip_file_bits(data, random_, kFlippedBitCount)) ||
+      (action == kFlipBits && !harness::flip_file_bits(data, random_, load::kFlippedBitCount)) ||
       (action == kTruncateFile && !harness::truncate_random_file(data, random_))) {
     return Error{ErrorCode::kNotFound,
                  peer.process->id + " has no data or copy for the disk fault"};
@@ -171,7 +170,7 @@ Status FaultInjector::damage_disk(workload::FaultAction action, const Peer& peer
   return {};
 }
 
-Status FaultInjector::undo_fault(const Fault& fault, const Nodes& nodes) {
+Status ProcessFaults::undo_fault(const Fault& fault, const Nodes& nodes) {
   if (set_switches(fault, nodes, false) || fault.action == kCopyDisk) return {};
   for (Peer* peer : find_peers(nodes)) {
     if (fault.action == kDrain && !peer->is_killed &&
@@ -184,7 +183,7 @@ Status FaultInjector::undo_fault(const Fault& fault, const Nodes& nodes) {
   return fault.action == kPause ? Status() : restart_nodes(nodes);
 }
 
-Status FaultInjector::restart_nodes(const Nodes& nodes) {
+Status ProcessFaults::restart_nodes(const Nodes& nodes) {
   local_cluster::LocalEtcd& etcd = cluster_.get_etcd();
   std::vector<local_cluster::LocalEtcd::Member*> members;
   for (const load::NodeRef& node : nodes) {
@@ -197,7 +196,7 @@ Status FaultInjector::restart_nodes(const Nodes& nodes) {
   return status;
 }
 
-bool FaultInjector::set_switches(const Fault& fault, const Nodes& nodes, bool is_active) {
+bool ProcessFaults::set_switches(const Fault& fault, const Nodes& nodes, bool is_active) {
   const std::vector<Peer*> targets = find_peers(nodes);
   if (fault.action == kPartition) {
     const Partition partition{{targets.begin(), targets.end()}, fault.from, fault.one_way};
@@ -231,7 +230,7 @@ bool FaultInjector::set_switches(const Fault& fault, const Nodes& nodes, bool is
   return true;
 }
 
-bool FaultInjector::is_blocked(const Peer& sender, const Peer& receiver) const {
+bool ProcessFaults::is_blocked(const Peer& sender, const Peer& receiver) const {
   return std::ranges::any_of(partitions_, [&](const Partition& partition) {
     const auto separates = [&](const Peer& target, const Peer& other) {
       return partition.targets.contains(&target) && !partition.targets.contains(&other) &&
@@ -241,7 +240,7 @@ bool FaultInjector::is_blocked(const Peer& sender, const Peer& receiver) const {
   });
 }
 
-void FaultInjector::publish_partitions() {
+void ProcessFaults::publish_partitions() {
   const auto get_directions = [&](const Peer& self, const Peer& remote) -> uint8_t {
     return (is_blocked(self, remote) ? FaultSwitches::kSending : 0) |
            (is_blocked(remote, self) ? FaultSwitches::kReceiving : 0);
