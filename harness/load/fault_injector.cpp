@@ -106,7 +106,7 @@ FaultInjector::FaultInjector(RunContext& run, Scheduler& scheduler, Cluster& clu
 
 std::string FaultInjector::find_busiest_mixer() const {
   std::map<std::string, size_t> seat_counts;
-  for (const PlacementBoard::Entry& room : run_.placements.get_entries()) {
+  for (const PlacementTable::Entry& room : run_.placements.get_entries()) {
     const auto mixer_id = std::ranges::find_if(
         room.mixer_ids, [&](const std::string& id) { return !stopped_node_ids_.contains(id); });
     if (mixer_id != room.mixer_ids.end()) seat_counts[*mixer_id] += room.seat_count;
@@ -119,7 +119,7 @@ std::string FaultInjector::find_busiest_mixer() const {
 std::set<std::string> FaultInjector::find_room_mixers(const std::string& selector) const {
   const size_t first_rank = selector == "standby" ? 1 : 0;
   const size_t min_count = selector == "primary" || selector == "mixers" ? 1 : 2;
-  for (PlacementBoard::Entry& room : run_.placements.get_entries()) {
+  for (PlacementTable::Entry& room : run_.placements.get_entries()) {
     if (room.mixer_ids.size() < min_count) continue;
     if (selector != "mixers") room.mixer_ids.resize(min_count);
     return {room.mixer_ids.begin() + static_cast<ptrdiff_t>(first_rank), room.mixer_ids.end()};

@@ -72,7 +72,7 @@ void RoomDriver::observe_state(const pb::RoomState& state) {
   occupied_seat_count_ = state.members_size();
   if (state.take_number() != 0) take_numbers_.insert(state.take_number());
   if (is_closing_) return;
-  PlacementBoard::Entry entry{plan_.seat_count};
+  PlacementTable::Entry entry{plan_.seat_count};
   for (const pb::MixerEndpoint& mixer : state.placement().mixers()) {
     entry.mixer_ids.push_back(mixer.node_id());
   }

@@ -10,7 +10,7 @@ namespace cuckoo::load {
 
 /// Where each open room is mixed, as its members were told. Faults choose their targets from it,
 /// which works with the coordinators down. Thread-safe.
-class PlacementBoard {
+class PlacementTable {
  public:
   struct Entry {
     size_t seat_count = 0;
@@ -42,7 +42,7 @@ struct RunContext {
   VoiceLibrary& voices;
   ClusterAccess access;
   Time start_time;
-  PlacementBoard placements;
+  PlacementTable placements;
   /// Called, on a room's thread, for each take that is to be played back.
   std::function<void(TakeId)> request_playback;
 

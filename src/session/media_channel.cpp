@@ -168,7 +168,7 @@ void MediaChannel::receive_datagram(Time now, const SocketAddress& source, ByteS
       record_mix_arrival(now, packet.room_time);
       request_repairs(now, link, packet);
     }
-    if (link.owes_path_token() && now - link.get_last_sent() > kFrameDuration / 4)
+    if (link.has_pending_path_token() && now - link.get_last_sent() > kFrameDuration / 4)
       send_packet(now, link, {});
     // The handler can change the placement, which invalidates `link`.
     if (!packet.announcements.empty()) announcement_handler(packet.announcements);

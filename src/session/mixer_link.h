@@ -47,7 +47,7 @@ class MixerLink {
   [[nodiscard]] uint32_t get_mixer_id() const { return hello_.mixer_id; }
   [[nodiscard]] bool is_open() const { return cipher_.has_value(); }
   [[nodiscard]] const MixerStatus& get_status() const { return status_; }
-  [[nodiscard]] bool owes_path_token() const { return path_token_.has_value(); }
+  [[nodiscard]] bool has_pending_path_token() const { return path_token_.has_value(); }
   /// True if the newest uplink packet is not acknowledged yet.
   [[nodiscard]] bool awaits_acknowledgement() const {
     return acknowledged_counter_ < send_counter_;

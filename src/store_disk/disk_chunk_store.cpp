@@ -174,7 +174,7 @@ class DiskChunkStore final : public ChunkStore {
     const std::lock_guard turnstile_lock(turnstile_);
     const std::lock_guard lock(database_mutex_);
     failure_ = status;
-    if (is_damage(status)) set_files_aside();
+    if (is_damage(status)) quarantine_files();
   }
 
   void open_database() {
@@ -188,12 +188,12 @@ class DiskChunkStore final : public ChunkStore {
     };
     open_files();
     if (!is_damage(failure_)) return;
-    set_files_aside();
+    quarantine_files();
     open_files();
   }
 
   /// The files are kept in case they hold the last copy of something.
-  void set_files_aside() {
+  void quarantine_files() {
     database_.reset();
     ++reset_count_;
     const auto target = data_directory_ / fmt::format("damaged-{}", environment_->NowMicros());

@@ -159,7 +159,7 @@ TEST_F(ThreadedDisk, DeletedAndReplacedBytesLeaveTheFiles) {
   EXPECT_EQ(read_blob("c"), "new");
 }
 
-TEST_F(ThreadedDisk, CorruptIndexIsSetAsideAndTheStoreStartsEmpty) {
+TEST_F(ThreadedDisk, CorruptIndexIsQuarantinedAndTheStoreStartsEmpty) {
   ASSERT_TRUE(write_blob("key", "first"));
   ASSERT_TRUE(open_store());
   store.reset();

@@ -22,8 +22,8 @@ class RandomFaultRun {
 
   void run_rounds() {
     for (int round = 0; round < kRoundCount && !testing::Test::HasFailure(); ++round) {
-      victim_index_ = draw_index(cluster_.stores.size());
-      old_image_ = cluster_.stores[victim_index_].disk.copy_image();
+      target_index_ = draw_index(cluster_.stores.size());
+      old_image_ = cluster_.stores[target_index_].disk.copy_image();
       cluster_.run_for(3s);
       for (int step = 0; step < kStepsPerRound; ++step) {
         if (draw_index(5) == 0) takes_.push_back({cluster_.draw_take_id(), draw_index(80)});
@@ -92,14 +92,14 @@ class RandomFaultRun {
     schedule_recovery([this, partition] { cluster_.simulation.network.heal_partition(partition); });
   }
 
-  void damage_victim() {
-    harness::SimulatedDisk& disk = cluster_.stores[victim_index_].disk;
+  void damage_target() {
+    harness::SimulatedDisk& disk = cluster_.stores[target_index_].disk;
     const uint32_t kind = draw_index(4);
     if (kind == 0) disk.wipe_contents();
     if (kind == 1) disk.restore_image(old_image_);
     if (kind == 2) disk.flip_bits(cluster_.get_random(), 50);
     if (kind == 3) disk.truncate_blobs(draw_index(20'000));
-    if (draw_index(4) != 0) restart_store(victim_index_);
+    if (draw_index(4) != 0) restart_store(target_index_);
   }
 
   void start_fault() {
@@ -136,7 +136,7 @@ class RandomFaultRun {
         cluster_.get_client().drain_store(store.id);
         return;
       default:
-        return damage_victim();
+        return damage_target();
     }
   }
 
@@ -173,7 +173,7 @@ class RandomFaultRun {
   }
 
   StoreCluster cluster_;
-  size_t victim_index_ = 0;
+  size_t target_index_ = 0;
   harness::SimulatedDisk::Image old_image_;
   std::vector<Take> takes_;
   std::multimap<Time, std::function<void()>> recoveries_;
