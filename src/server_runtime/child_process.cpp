@@ -36,7 +36,10 @@ Result<pid_t> spawn_process(const ProcessOptions& options) {
   FileDescriptor error_writer(pipe_ends[1]);
 
   const pid_t parent_pid = getpid();
-  const pid_t pid = fork();
+  // fork() would write-protect all of this process's memory, which stalls the load generator for up
+  // to a second. posix_spawn() cannot set the parent-death signal.
+  // NOLINTBEGIN(bugprone-unsafe-functions,clang-analyzer-*): the child makes only system calls.
+  const pid_t pid = vfork();
   if (pid < 0) return runtime::make_errno_error(action);
   if (pid == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -49,6 +52,7 @@ Result<pid_t> spawn_process(const ProcessOptions& options) {
     std::ignore = write(error_writer.get(), &errno, sizeof(errno));
     _exit(EXIT_FAILURE);
   }
+  // NOLINTEND(bugprone-unsafe-functions,clang-analyzer-*)
   error_writer = FileDescriptor();
   int child_errno = 0;
   if (TEMP_FAILURE_RETRY(read(error_reader.get(), &child_errno, sizeof(errno))) == 0) return pid;

@@ -98,6 +98,7 @@ def check_validity(run: Run, cpu_stalls: IntervalSet, results: Results) -> None:
     results.add_figure("host_stalled_percent", stalled_percent, 2)
     results.add_figure("load_sent_late_percent",
                        100 * punctuality["late_frame_count"] / punctuality["frame_count"], 2)
+    results.add_figure("load_max_lateness_ms", punctuality["max_lateness"])
     results.add_case("valid_run", stalled_percent <= MAX_STALLED_PERCENT,
                      f"the host stalled for {stalled_percent:.0f}% of the run")
     for fault in run.faults:
