@@ -23,7 +23,7 @@ class CoordinatorService final : public Coordinator {
         admission_(environment, placer_),
         recovery_(environment, directory, monitor_, index_, placer_),
         room_router_(environment, monitor_, index_, recovery_),
-        take_reader_(environment.key_value_store, *store_),
+        take_reader_(environment.scheduler, environment.key_value_store, *store_),
         cluster_api_(environment, directory, monitor_, index_, *store_),
         room_api_(environment, authenticator_, admission_, room_router_, index_, feed_),
         take_api_(environment.scheduler, directory, authenticator_, index_, *store_, take_reader_),

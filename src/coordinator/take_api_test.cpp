@@ -71,7 +71,7 @@ TEST_F(TakeApiTest, PagesMergeOpenAndFinishedTakesInOrder) {
   for (const api::TakeSummary& take : page.takes()) {
     takes.push_back(take.take_id().substr(17) + " " + api::format_enum(take.state()));
   }
-  EXPECT_THAT(takes, testing::ElementsAre("10 finished", "20 saving", "30 finished", "40 finished",
+  EXPECT_THAT(takes, testing::ElementsAre("10 finished", "20 saving", "30 saving", "40 finished",
                                           "50 saving"));
 }
 
@@ -97,6 +97,15 @@ TEST_F(TakeApiTest, OpenTakeIsShownButNotReadOrDeleted) {
   EXPECT_TRUE(
       call_api<pb::Empty>("GET", get_take_path(1) + "/frames").has_error(ErrorCode::kConflict));
   EXPECT_TRUE(call_api<pb::Empty>("DELETE", get_take_path(1)).has_error(ErrorCode::kConflict));
+}
+
+TEST_F(TakeApiTest, SealedTakeIsFinishedOnlyOnceItsRoomSaysSo) {
+  finish_take(1);
+  set_open_takes({1});
+  EXPECT_EQ(call_api<api::Take>("GET", get_take_path(1))->state(), api::TAKE_STATE_SAVING);
+  set_open_takes({});
+  cluster.simulation.etcd.kill_all_members();
+  EXPECT_EQ(call_api<api::Take>("GET", get_take_path(1))->state(), api::TAKE_STATE_FINISHED);
 }
 
 TEST_F(TakeApiTest, DeletedTakeIsGone) {

@@ -5,9 +5,13 @@
 #include "coordinator/api_router.h"
 #include "coordinator/api_views.h"
 #include "coordinator/room_index.h"
+#include "coordinator/timeout.h"
 
 namespace cuckoo::coordinator {
 namespace {
+
+/// Finished takes stay readable without etcd, after this delay.
+constexpr Duration kRecordReadTimeout = 500ms;
 
 /// A page token: `Count` numbers, each followed by a dot, and then the store's own token.
 template <size_t Count>
@@ -42,20 +46,21 @@ void move_frame(MemberId member_id, pb::StemFrame& frame, api::FramePage& page) 
 }  // namespace
 
 Future<Result<api::Take>> TakeReader::get_take(TakeId take_id) {
-  Result<pb::Manifest> manifest = co_await store_.get_manifest(take_id);
-  if (manifest) co_return make_finished_take_view(*manifest);
-  const auto room = co_await read_room_record(key_value_store_, take_id.room_id);
+  // The record decides: while a seal has reached only one replica, quorum reads disagree about it.
+  auto pending_room =
+      limit_duration(scheduler_, read_room_record(key_value_store_, take_id.room_id),
+                     kRecordReadTimeout, {ErrorCode::kUnavailable, "etcd did not answer in time"});
+  const Result<VersionedRecord> room = co_await pending_room;
   if (room) {
     for (const pb::TakeDescription& description : room->record.open_takes()) {
       if (description.number() == take_id.number) co_return make_open_take_view(description);
     }
-  } else if (!room.has_error(ErrorCode::kNotFound)) {
-    co_return room.error();
   }
-  // The take can have finished between the two reads.
-  if (manifest.has_error(ErrorCode::kNotFound)) manifest = co_await store_.get_manifest(take_id);
-  if (!manifest) co_return manifest.error();
-  co_return make_finished_take_view(*manifest);
+  const Result<pb::Manifest> manifest = co_await store_.get_manifest(take_id);
+  if (manifest) co_return make_finished_take_view(*manifest);
+  const bool may_be_open = !room && !room.has_error(ErrorCode::kNotFound);
+  co_return may_be_open&& manifest.has_error(ErrorCode::kNotFound) ? room.error()
+                                                                   : manifest.error();
 }
 
 Future<Result<api::Take>> TakeReader::get_finished_take(TakeId take_id) {
@@ -91,7 +96,7 @@ Future<Result<api::TakePage>> TakeReader::list_room_takes(RoomId room_id, std::s
   if (room) {
     for (const pb::TakeDescription& take : room->record.open_takes()) {
       if (take.number() <= after_number || take.number() > last_number) continue;
-      summaries.try_emplace(take.number(), make_take_summary(take, get_open_take_state(take)));
+      summaries.insert_or_assign(take.number(), make_take_summary(take, get_open_take_state(take)));
     }
   }
   for (auto& [number, summary] : summaries) *page.add_takes() = std::move(summary);

@@ -9,8 +9,9 @@ namespace cuckoo::coordinator {
 /// Reads takes: finished ones from the stores, and open ones from their room's record.
 class TakeReader {
  public:
-  TakeReader(metadata::KeyValueStore& key_value_store, store::StoreClient& store)
-      : key_value_store_(key_value_store), store_(store) {}
+  TakeReader(Scheduler& scheduler, metadata::KeyValueStore& key_value_store,
+             store::StoreClient& store)
+      : scheduler_(scheduler), key_value_store_(key_value_store), store_(store) {}
 
   Future<Result<api::Take>> get_take(TakeId take_id);
   /// Fails with kConflict if the take is open.
@@ -25,6 +26,7 @@ class TakeReader {
   Future<Result<api::FramePage>> read_frames(TakeId take_id, exporting::FrameRange range);
 
  private:
+  Scheduler& scheduler_;
   metadata::KeyValueStore& key_value_store_;
   store::StoreClient& store_;
 };
