@@ -4,11 +4,11 @@
 #include <fstream>
 
 #include "common/log.h"
-#include "harness/history/parallel.h"
 #include "harness/load/fault_injector.h"
 #include "harness/load/room_driver.h"
 #include "harness/load/take_reader.h"
 #include "mixer/mixer.h"
+#include "runtime/parallel.h"
 
 namespace cuckoo::load {
 namespace {
@@ -24,7 +24,7 @@ constexpr size_t kRealAudioRoomCount = 10;
 constexpr size_t kSimulatedAudioRoomCount = 4;
 
 /// Returns why the cluster is not ready, or an empty string.
-std::string find_obstacle(const Result<api::ClusterStatus>& status, size_t mixer_count) {
+std::string find_readiness_failure(const Result<api::ClusterStatus>& status, size_t mixer_count) {
   if (!status) return status.error().message;
   size_t ready_count = 0;
   std::string refusal;
@@ -114,19 +114,19 @@ class Run {
     const Time deadline = scheduler_.now() + kReadyTimeout;
     const std::vector<std::string>& origins = access_.coordinator_addresses;
     uint32_t seat_capacity = 0;
-    std::string last_obstacle = "its advertised capacity keeps changing";
+    std::string last_failure = "its advertised capacity keeps changing";
     for (size_t poll_count = 0, stable_count = 0;; ++poll_count) {
       const std::string& origin = origins[poll_count % origins.size()];
       auto status = wait_for(create_api_client({origin}).get_status());
-      const std::string obstacle = find_obstacle(status, workload_.cluster.mixers);
-      if (!obstacle.empty()) last_obstacle = fmt::format("{}: {}", origin, obstacle);
+      const std::string failure = find_readiness_failure(status, workload_.cluster.mixers);
+      if (!failure.empty()) last_failure = fmt::format("{}: {}", origin, failure);
       const bool is_stable =
-          obstacle.empty() &&
+          failure.empty() &&
           std::exchange(seat_capacity, status->seat_capacity()) == status->seat_capacity();
       stable_count = is_stable ? stable_count + 1 : 0;
       if (stable_count >= std::max<size_t>(kStablePollCount, origins.size())) return status;
       if (scheduler_.now() > deadline) {
-        return Error{ErrorCode::kUnavailable, "the cluster did not become ready: " + last_obstacle};
+        return Error{ErrorCode::kUnavailable, "the cluster did not become ready: " + last_failure};
       }
       wait_for(scheduler_.sleep_for(kReadyPollInterval));
     }
@@ -173,7 +173,7 @@ class Run {
       if (!plan.has_audio_path) activities.insert(plan.group->voice_activity);
     }
     for (const double activity : activities) {
-      history::run_in_parallel(voices.get_loop_count(), options_.thread_count,
+      runtime::run_in_parallel(voices.get_loop_count(), options_.thread_count,
                                [&](size_t index, size_t) { voices.get_track(index, activity); });
     }
   }
