@@ -84,6 +84,8 @@ Result<history::History> record_history(const Arguments& arguments,
   const Result<config::ClientConfig> config = config::load_client_config(arguments.config_path);
   if (!config) return config.error();
   ExternalCluster cluster(*config);
+  SecureRandom request_random;
+  options.request_random = &request_random;
   return load::run_real_workload(workload, cluster, options, config->ca_file);
 }
 

@@ -35,7 +35,8 @@ RoomDriver::RoomDriver(RunContext& run, ClientHost& host, RoomPlan plan,
 
 api_client::ApiClient RoomDriver::create_api_client() {
   const ClusterAccess& access = room_.run.access;
-  return {scheduler_, random_, room_.host.get_http_client(), access.coordinator_addresses,
+  Random& random = room_.run.request_random != nullptr ? *room_.run.request_random : random_;
+  return {scheduler_, random, room_.host.get_http_client(), access.coordinator_addresses,
           access.api_key};
 }
 

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "common/random.h"
 #include "harness/history/records.h"
 #include "harness/load/testbed.h"
 #include "harness/load/voice_library.h"
@@ -22,6 +23,9 @@ struct RunOptions {
   VoiceLibrary* voices = nullptr;
   /// If not empty, the mix of one finished take is downloaded to this WAV file.
   std::filesystem::path take_path;
+  /// A thread-safe source of idempotency keys and command ids. Null: the workload's seed, which a
+  /// cluster that has served the same seed before would take for retries.
+  Random* request_random = nullptr;
 };
 
 /// Starts the testbed's cluster, drives `workload` on it, reads the takes back, and returns what

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "common/ids.h"
+#include "common/random.h"
 #include "harness/load/cluster.h"
 #include "harness/load/voice_library.h"
 
@@ -41,6 +42,7 @@ struct RunContext {
   const workload::Workload& workload;
   VoiceLibrary& voices;
   ClusterAccess access;
+  Random* request_random = nullptr;  ///< See RunOptions.
   Time start_time;
   PlacementTable placements;
   /// Called, on a room's thread, for each take that is to be played back.
