@@ -27,9 +27,19 @@ About 20 of 200 seeds passed the 2 s limit, for three reasons.
 
 - A request waited its whole 2 s on a dead etcd member, or was dropped in an election. The real client
   already probed the other members, but the simulator had its own simpler one; both now use
-  `MemberSelector`. Probes overlap, and an attempt times out after 500 ms unless requests have been slow.
+  `MemberSelector`. Probes overlap, and an attempt times out after 500 ms (now 700 ms) unless requests have been slow.
 - A rejected command applied up to 7 s later, when a copy held in a frozen or cut-off coordinator arrived
   after the state had changed. Remembering rejections in memory fixed that until a seed added a failover,
   so they are now in the record.
 - The seed slowed etcd's commits by 0.9 to 3 s. No design that commits first can meet 2 s then. This
   remains, and the sweep counts those seeds apart.
+
+Commits of 550 to 650 ms still broke the limit, because a command could take four of them. Queued commands now
+join a rewrite, a lost standby is not asked for consent, and a successor inherits the commit latency and polls
+for its predecessor's last write. Seed 1227 went from 2,466 ms through 2,284 and 2,089 to under 2,000.
+
+## Two positions for one command
+
+A real run on an overloaded host left two rooms silent for 17 s. A deposed primary gave its successor consent
+while its own commit was in flight. That marked its own draft as fixed, so it announced a position that the
+successor had moved. A primary now abandons its draft once it has consented. No random seed had found this.

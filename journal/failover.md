@@ -33,3 +33,62 @@ A primary that is cut off from all servers cannot ask a standby to take over, bu
 So every downlink carries the mixer's health, and clients stream to a healthier standby. Drains use the
 same path. No frame has to be agreed on: the old primary mixes until it sees the higher epoch, and
 clients play each tick once.
+
+## Ten thousand seeds
+
+Successive sweeps failed 56 of 4,000, then 42, 5, 6 and 9 of 10,000 seeds. Each change moves the timing, so each
+sweep found new cases. The fixed ones are in `workloads/regressions/`.
+
+| Finding | Cause | Change |
+|---|---|---|
+| A take was lost | A room was created on a mixer just cut off from mixers and stores, so no standby ever held it | Joins wait for one standby |
+| Takes never finished | Only members hand a room over, and it had none | Beacons carry the health of an empty room. A request to the standby was tried first, but TCP fails in a one-way partition |
+| A superseded segment was mixed; a 360 ms gap | A cut-off standby took over and was dropped, then claimed the record or mixed on | It claims only if members stay, and stops mixing if they leave. The real primary passes its epoch |
+| A stale standby took a live room | It sent heartbeats but received nothing, so nobody replaced it | Heartbeats report unanswered ones |
+| Gaps of 320 to 1,982 ms | A member returned from an outage to mixers that it did not know | The first standby keeps its rank during an outage |
+| Gaps of 320 and 340 ms | An old alarm counted against the new primary | Alarms count from the takeover |
+| A take finished after 32 s | A mixer that learned of the stop late restarted the grace period | It counts from the stop |
+| Commands took 2.4 s | A standby reported etcd's return after 3 s | After 0.5 s, and at once to the members |
+
+Real overloaded hosts showed what the simulator, where CPU is free, could not. A starved control thread took its
+timeouts for an outage and handed all rooms away. Rooms on bad links changed primary once a second without end.
+Rooms never moved back, so the next stall cascaded. The damping, backoff and moves that answer these have
+unit tests only; they were not measured on such hosts again.
+
+The last sweep, `cuckoo-harness seeds --first 1 --count 10000` at 78b0969, failed 9 seeds. The goal of none is
+not met. Its checks include a new limit on command latency under very slow commits.
+
+| Seeds | Failure | Cause |
+|---|---|---|
+| 5742, 7369 | Gaps of 580 and 340 ms | A member's outage begins just as a drain names a new mixer |
+| 7654 | A 320 ms gap | Both standbys are cut off from the other servers, and both take over |
+| 9266 | A 1,090 ms gap and a late seek | A former primary wakes with its room clock 0.9 s behind, most likely set by a held-up beacon |
+| 6429 | A seek announced seconds late | etcd and then the primary fail just after a position is recorded without a dead standby's consent. Consent per standby would narrow the window |
+| 7314 | `timeliness` | Not traced |
+| 4922, 8810, 9839 | Commands take 5.7 to 8.7 s | Commits of 1.2 to 2 s |
+
+Outside that range, seed 701281 has a 305 ms gap, and in seed 700471 takes do not finish under commits
+slower than the 2 s request timeout. Neither is traced.
+
+## Duplicating the uplink
+
+Simulated as in docs/failover.md, with seeds 101 to 103. The traces are 5G recordings from CICV5G; there was
+no LTE trace. "Early" sends to the first standby once a mix is 12 ms late, on round trips above 55 ms.
+
+| | Alarm only | Early (default) | Always |
+|---|---|---|---|
+| Reference: gap p99, ms | 120, 120, 125 | 100, 100, 100 | 60, 80, 70 |
+| Reference: uplink, kbit/s | 162 | 163 | 317 |
+| Reference: false takeovers | 0 | 0 | 0 |
+| Takeovers in 12 mixer stalls of 30 to 50 ms | 9, 12, 10 | 7, 19, 14 | 220, 228, 210 |
+| Urban: gap p99, ms | 230, 230, 300 | 260, 230, 300 | 230, 220, 260 |
+| Road: gap p99, ms | 360, 285, 330 | 360, 280, 371 | 320, 371, 300 |
+| Rural: gap p99, ms | 630, 700, 731 | 660, 660, 700 | 640, 700, 721 |
+| Rural: false takeovers (none on the other traces) | 9, 15, 9 | 9, 12, 12 | 10, 14, 14 |
+| Measured on a busy host: mixer CPU, s | | 29.5, 24.9, 23.9 | 34.2, 23.7, 25.0 |
+| Measured on a busy host: false takeovers | | 0, 0, 26 | 166, 36, 0 |
+
+Always duplicating halves the median gap, but doubles a phone's uplink and turns every 45 ms stall into a
+takeover. On the traces the tail is the same in all three, so it comes from the link. Early duplication
+reaches the 100 ms goal for 1% more uplink. Before the second standby waited 25 ms after an alarm, both
+standbys took over in about one failover in forty.

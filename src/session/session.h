@@ -26,8 +26,9 @@ enum class LossRepair {
 
 struct SessionOptions {
   bool prefers_ipv6 = false;
-  /// Sends every live frame to the first standby too. Shortens a failover's gap by a round trip
-  /// but doubles the uplink; see journal/failover.md.
+  /// Sends every live frame to the first standby too, which halves the median failover gap, to
+  /// 40 ms. Off because it doubles the uplink and turns a 45 ms stall of a mixer into a takeover.
+  /// It suits unmetered links to mixers on dedicated cores. See journal/failover.md.
   bool duplicates_uplink = false;
   LossRepair uplink_repair = LossRepair::kAdaptive;
   LossRepair downlink_repair = LossRepair::kAdaptive;
