@@ -37,7 +37,7 @@ def print_usage(processes: list[Path]) -> None:
         program, argument, *_ = (process / "cmdline").read_text().split("\0")
         role = "etcd" if program.endswith("etcd") else argument
         cores = (read_cpu_seconds(process) - start_cpu_seconds) / (time.monotonic() - start_time)
-        private_kib = re.search(r"RssAnon:\s*(\d+)", (process / "status").read_text())[1]
+        private_kib = re.findall(r"RssAnon:\s*(\d+)", (process / "status").read_text())[0]
         files = [os.path.realpath(file) for file in (process / "fd").iterdir()]
         samples[role, "CPU percent"].append(100 * cores)
         samples[role, "private MiB"].append(int(private_kib) / 1024)
@@ -55,7 +55,7 @@ def main() -> int:
         command += ["--output-dir", directory, f"--set=cluster.mixers={mixer_count}"]
         command += [f"--set=rooms[0].count={mixer_count // 5}"]
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as harness:
-            for line in harness.stderr:
+            for line in harness.stderr or ():
                 sys.stderr.write(line)
                 if re.search(r"starting \d+ rooms", line):
                     time.sleep(RAMP_SECONDS)
