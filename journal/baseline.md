@@ -34,4 +34,4 @@ The one failure of `04b57a7` is a single 10 s window of one mixer, with 0.106% o
 limit of 0.1%.
 
 etcd is a visible share only because the run is small: an idle three-member cluster uses about a
-quarter of a core on this machine.
+quarter of a core of that virtual machine.

@@ -2,7 +2,7 @@
 
 ## Choosing a mixer
 
-The design called for the better of two random mixers. A simulated cluster of unequal mixers (six of 400
+The first design used the better of two random mixers. A simulated cluster of unequal mixers (six of 400
 seats, three of 800, one of 3,200), filled to half, showed the flaw: uniform draws put one of N mixers in
 at most 2/N of the pairs. The large mixer ended at 27% and the others at 65-72%. Drawing in proportion to
 capacity keeps all of them within 8 points of 50% (simulated, `admission_test.cpp`).

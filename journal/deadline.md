@@ -88,7 +88,7 @@ Lead lowers the median by 12 ms and concealment by 0.09 points, and raises the p
 slowest pairs gain nothing. With one 90 ms singer in the room, two wired singers hear each other at
 57 ms with it and 134 ms without (libopus engine).
 
-The design set the lead at every seek too. Raising it there would cut the end off the segment being
+The first design set the lead at every seek too. Raising it there would cut the end off the segment being
 left, and a seek in a bad spell would lock in lag that takes minutes to slew away. So within a song it
 grows only by slewing, and by at most 15 ms.
 

@@ -28,7 +28,7 @@ least 40 ms, and the cost rule never waits that long for 0.5% of frames.
 The default repeats while losses recur. It keeps nearly all of the gain and saves a quarter of the
 added bandwidth in a one-minute run, in which every link starts with 10 s of repeats.
 
-The design kept repairs out of the delay estimate. Recording the first copy of each frame, repair or
+The first design kept repairs out of the delay estimate. Recording the first copy of each frame, repair or
 not, turned out simpler and better, because the cost rule then decides whether waiting pays. At 0.1%
 loss it does not wait. At 10% it waits 20 ms, and conceals 1.1%.
 

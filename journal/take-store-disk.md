@@ -2,7 +2,7 @@
 
 ## Problem
 
-A mixer may spend about 12 us on a frame. The design's figure for RocksDB with blob files was 4.1 us
+A mixer may spend about 12 us on a frame. The initial figure for RocksDB with blob files was 4.1 us
 over three replicas, before the network, and two bytes written for each one saved. The goal is 2 us in
 all: 500,000 frames a second per store core.
 
