@@ -21,7 +21,7 @@ struct MemberSession {
     Payload payload;
   };
 
-  explicit MemberSession(MemberLink member_link) : link(std::move(member_link)) {}
+  explicit MemberSession(const MemberLink& member_link) : link(member_link) {}
 
   /// Loads the fields that every packet uses: those up to the start of `save_window`.
   void prefetch_header() const {
