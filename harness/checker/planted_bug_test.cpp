@@ -312,6 +312,12 @@ TEST_F(PlantedBug, OverloadAfterATakeoverFailsSurvivors) {
   EXPECT_TRUE(has_violation(run_workload(), Check::kSurvivors, "concealed percentage"));
 }
 
+TEST_F(PlantedBug, DelayAfterATakeoverFailsSurvivors) {
+  add_fault(FaultAction::kKill, "mixer:busiest");
+  socket_bug = [](Duration time) { return time > 4s ? 15ms : 0ms; };
+  EXPECT_TRUE(has_violation(run_workload(), Check::kSurvivors, "lag p99"));
+}
+
 TEST_F(PlantedBug, BlockingOnSlowStoresFailsStoreIsolation) {
   add_fault(FaultAction::kSlowDisk, "store:all", 4);
   socket_bug = [](Duration time) { return time > 4s ? 30ms : 0ms; };

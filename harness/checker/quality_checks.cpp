@@ -19,10 +19,14 @@ struct Delivery {
   bool is_scripted = false;
 };
 
-void add_delivery(Quality& quality, const Delivery& delivery) {
-  if (delivery.lag) quality.lag.add_value(*delivery.lag);
+void add_concealment(Quality& quality, const Delivery& delivery) {
   quality.concealed.add_case(!delivery.lag);
   if (!delivery.is_scripted) quality.unscripted_concealed.add_case(!delivery.lag);
+}
+
+void add_delivery(Quality& quality, const Delivery& delivery) {
+  if (delivery.lag) quality.lag.add_value(*delivery.lag);
+  add_concealment(quality, delivery);
 }
 
 std::string_view classify_skew(const ClientView& client) {
@@ -93,10 +97,24 @@ class PairChecker {
     }
   }
 
+  /// Resamples the pair's lag in `before` to its sample count in `after`. With unequal weights, a
+  /// pooled percentile would move although no pair's lag has changed.
   void add_to_comparison(Comparison& comparison, Period before, Period after) const {
+    std::vector<Timestamp> baseline_lags;
+    const uint64_t previous_count = comparison.after.lag.count;
     for (const Delivery& delivery : deliveries_) {
-      if (before.contains(delivery.capture_time)) add_delivery(comparison.before, delivery);
       if (after.contains(delivery.capture_time)) add_delivery(comparison.after, delivery);
+      if (!before.contains(delivery.capture_time)) continue;
+      add_concealment(comparison.before, delivery);
+      if (delivery.lag) baseline_lags.push_back(*delivery.lag);
+    }
+    if (baseline_lags.empty()) return;
+    std::ranges::sort(baseline_lags);
+    // At least one, because a comparison without a baseline is not judged.
+    const auto sample_count = std::max<uint64_t>(1, comparison.after.lag.count - previous_count);
+    for (uint64_t index = 0; index < sample_count; ++index) {
+      comparison.before.lag.add_value(
+          baseline_lags[(2 * index + 1) * baseline_lags.size() / (2 * sample_count)]);
     }
   }
 
