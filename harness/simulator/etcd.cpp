@@ -189,8 +189,11 @@ Future<Result<metadata::LeaseId>> EtcdClient::grant_lease(Duration time_to_live)
 }
 
 Future<Status> EtcdClient::renew_lease(metadata::LeaseId lease_id) {
-  return send_request<Unit>(
-      false, [=](KeySpace& keys, Time now) { return keys.renew_lease(now, lease_id); });
+  return selector_.call_until<Unit>(
+      process_.now() + kTimeout,
+      make_sender<Unit>(false,
+                        [=](KeySpace& keys, Time now) { return keys.renew_lease(now, lease_id); }),
+      metadata::MemberSelector::Idempotency::kIdempotent);
 }
 
 Future<Error> EtcdClient::watch(std::string prefix, metadata::Revision after_revision,

@@ -5,6 +5,11 @@
 namespace cuckoo::coordinator {
 namespace {
 constexpr Duration kRetryInterval = 50ms;
+/// A delivery that outlasts a failover is waiting for etcd, along with those of every other room.
+constexpr Duration kBackoffAge = 1s;
+constexpr Duration kBackoffInterval = 200ms;
+/// The reads that only guard against a stalled watch are skipped while this many are pending.
+constexpr size_t kMaxPendingReads = 8;
 /// The index reports a new primary within milliseconds. Reading etcd covers a stalled watch.
 constexpr Duration kRecordReadInterval = 400ms;
 }  // namespace
@@ -21,6 +26,7 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
         request_(std::move(request)),
         estimate_(estimate),
         deadline_(environment_.scheduler.now() + timeout),
+        backoff_time_(environment_.scheduler.now() + kBackoffAge),
         next_read_time_(environment_.scheduler.now() + kRecordReadInterval) {}
 
   Future<Result<Response>> start_delivery() {
@@ -36,17 +42,23 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
     const RoomIndex::Entry* entry = router_.index_.find_room(room_id_);
     if (entry != nullptr) update_primary(*entry);
     send_attempt();
-    if (!is_reading_ && (entry == nullptr || is_primary_gone_ || now >= next_read_time_)) {
+    const bool is_read_due =
+        now >= next_read_time_ && router_.pending_read_count_ < kMaxPendingReads;
+    if (!is_reading_ && (entry == nullptr || is_primary_gone_ || is_read_due)) {
       read_record(this->shared_from_this());
     }
     environment_.scheduler.schedule_at(
-        std::min(now + kRetryInterval, deadline_),
+        std::min(
+            now + (now < backoff_time_ || is_primary_gone_ ? kRetryInterval : kBackoffInterval),
+            deadline_),
         [delivery = this->shared_from_this()] { delivery->retry_delivery(); });
   }
 
   Detached read_record([[maybe_unused]] std::shared_ptr<Delivery> owner) {
     is_reading_ = true;
+    ++router_.pending_read_count_;
     const auto room = co_await read_room_record(environment_.key_value_store, room_id_);
+    --router_.pending_read_count_;
     if (room) {
       update_primary(*room);
       if (estimate_ && is_primary_gone_) {
@@ -120,6 +132,7 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
   Request request_;
   std::optional<RoomTimeEstimate> estimate_;
   Time deadline_;
+  Time backoff_time_;
   Time next_read_time_;
   metadata::Revision revision_ = 0;
   pb::MixerEndpoint primary_;

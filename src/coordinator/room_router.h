@@ -29,6 +29,7 @@ class RoomRouter {
   MixerMonitor& monitor_;
   RoomIndex& index_;
   RoomRecovery& recovery_;
+  size_t pending_read_count_ = 0;
 };
 
 }  // namespace cuckoo::coordinator

@@ -24,11 +24,14 @@ class Client {
   template <typename Response>
   Future<Result<Response>> call(const std::string& method, const Message& request,
                                 Idempotency idempotency) {
-    return selector_.call<Response>(
-        [this, call = make_call(method, request)](size_t member_index, Duration timeout) {
-          return call_member<Response>(endpoints_[member_index], call, timeout);
-        },
-        idempotency);
+    auto send_request = [this, call = make_call(method, request)](size_t member_index,
+                                                                  Duration timeout) {
+      return call_member<Response>(endpoints_[member_index], call, timeout);
+    };
+    if (method != "Lease/LeaseKeepAlive")
+      return selector_.call<Response>(std::move(send_request), idempotency);
+    return selector_.call_until<Response>(scheduler_.now() + metadata::KeyValueStore::kTimeout,
+                                          std::move(send_request), idempotency);
   }
 
   /// Passes each response to `handler` until it fails, and returns why the watch ended. A silent

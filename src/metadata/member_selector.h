@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/scheduler.h"
+#include "metadata/call_window.h"
 #include "metadata/key_value_store.h"
 
 namespace cuckoo::metadata {
@@ -24,8 +25,24 @@ class MemberSelector {
   /// Resolves within KeyValueStore::kTimeout. Fails with kUnknownOutcome only for kAtMostOnce.
   template <typename T>
   Future<Result<T>> call(Sender<T> send_request, Idempotency idempotency) {
-    constexpr Duration kRetryDelay = 50ms;
     const Time deadline = scheduler_.now() + KeyValueStore::kTimeout;
+    if (!window_.try_acquire_slot()) {
+      const bool has_slot = co_await window_.wait_for_slot();
+      if (!has_slot) {
+        co_return Error{ErrorCode::kUnavailable,
+                        "etcd is unavailable: earlier calls are unanswered"};
+      }
+    }
+    Future<Result<T>> completion = call_until(deadline, std::move(send_request), idempotency);
+    Result<T> reply = co_await completion;
+    window_.release_slot();
+    co_return reply;
+  }
+
+  /// Bypasses the window, for calls whose rate is bounded and that must not queue: lease renewals.
+  template <typename T>
+  Future<Result<T>> call_until(Time deadline, Sender<T> send_request, Idempotency idempotency) {
+    constexpr Duration kRetryDelay = 50ms;
     while (true) {
       monitor_next_operation();
       const Time start = scheduler_.now();
@@ -35,7 +52,9 @@ class MemberSelector {
       attempt_timeout = std::max(kMinAttemptTimeout, 3 * (scheduler_.now() - start));
 
       const bool is_unknown = reply.has_error(ErrorCode::kUnknownOutcome);
-      if (!is_unknown && !reply.has_error(ErrorCode::kUnavailable)) co_return reply;
+      const bool is_answered = !is_unknown && !reply.has_error(ErrorCode::kUnavailable);
+      window_.record_attempt(is_answered);
+      if (is_answered) co_return reply;
       if (is_unknown && idempotency == Idempotency::kAtMostOnce) co_return reply;
       if (scheduler_.now() + 2 * kRetryDelay > deadline) {
         co_return Error{ErrorCode::kUnavailable, "etcd is unavailable: " + reply.error().message};
@@ -88,6 +107,7 @@ class MemberSelector {
   void abort_operations(uint64_t last_lost_operation_id);
 
   Scheduler& scheduler_;
+  CallWindow window_{scheduler_};
   const size_t member_count_;
   size_t member_index_;
   const Sender<Unit> send_probe_;

@@ -20,6 +20,40 @@ struct RegisteredNode {
   std::optional<NodeDirectory> directory;
 };
 
+TEST(MemberSelector, BoundsRetriesDuringAnOutageAndRecoversQuickly) {
+  simulator::Simulation simulation;
+  simulator::Node node(simulation, "host-0");
+  Scheduler& scheduler = node.get_environment().scheduler;
+  Status outcome = Error{ErrorCode::kUnavailable, "no leader"};
+  size_t attempt_count = 0;
+  const MemberSelector::Sender<Unit> send_request = [&](size_t, Duration) {
+    ++attempt_count;
+    const Promise<Status> reply;
+    scheduler.schedule_after(5ms, [&outcome, reply] { reply.resolve(outcome); });
+    return reply.get_future();
+  };
+  MemberSelector selector(scheduler, 1, 0, send_request);
+  size_t success_count = 0;
+  std::function<void()> retry_call = [&] {
+    selector.call(send_request, MemberSelector::Idempotency::kAtMostOnce)
+        .then([&](const Status& status) {
+          EXPECT_FALSE(status.has_error(ErrorCode::kUnknownOutcome));
+          if (!status) return retry_call();
+          ++success_count;
+        });
+  };
+  for (int index = 0; index < 200; ++index) retry_call();
+  simulation.world.run_for(3s);
+  attempt_count = 0;
+  simulation.world.run_for(5s);
+  // Without the window, the 200 callers make 18,000 attempts.
+  EXPECT_LT(attempt_count, 500);
+  outcome = {};
+  simulation.world.run_for(150ms);
+  EXPECT_EQ(success_count, 200);
+  node.process.kill();
+}
+
 class NodeDirectoryTest : public testing::Test {
  public:
   void SetUp() override { simulation.world.run_for(5s); }
