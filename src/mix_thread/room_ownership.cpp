@@ -27,6 +27,8 @@ int RoomOwnership::count_recent_takeovers(Time now) const {
 void RoomOwnership::raise_epoch(Time now, protocol::Epoch epoch) {
   if (epoch <= epoch_) return;
   if (epoch_ != 0) recent_takeover_count_ = count_recent_takeovers(now) + 1;
+  // A former primary's clock is right, so a beacon that was held up must not move it.
+  if (is_primary()) last_beacon_ = now;
   epoch_ = epoch;
   epoch_change_time_ = now;
   handover_time_.reset();

@@ -78,6 +78,7 @@ class RoomController final : public RoomLog::Owner,
   void review_move();
   [[nodiscard]] bool is_draining() const { return context_.is_draining || is_moving_; }
   [[nodiscard]] bool has_member_in_outage() const;
+  [[nodiscard]] bool may_members_follow_lost_standby() const;
   pb::Placement plan_placement();
   Detached review_placement();
   void propose_events(const std::vector<pb::RoomEvent>& events);
@@ -113,6 +114,8 @@ class RoomController final : public RoomLog::Owner,
   /// The standby chosen to take the room in a drain, and for how long it has been first in rank.
   uint32_t drain_target_id_ = 0;
   Duration drain_time_{};
+  /// The drain added its target to the placement, so members must first open sessions with it.
+  bool is_drain_target_new_ = false;
   Duration closed_time_{};
   /// These are counted in maintenance rounds, so that this mixer's own pauses add nothing.
   Duration placement_age_{};

@@ -19,6 +19,9 @@ constexpr Duration kMoveDelay = 2s;
 /// The silences of a member that count as an outage of its link.
 constexpr Duration kMinOutage = 100ms;
 constexpr Duration kMaxOutage = 10s;
+/// The silences of a member that may have just begun to follow another mixer.
+constexpr Duration kMinSwitchSilence = 50ms;
+constexpr Duration kMaxSwitchSilence = 500ms;
 constexpr Duration kFirstStandbyTimeout = 3s;
 /// Time for the members of a closed room to receive its last events.
 constexpr Duration kCloseLinger = 1500ms;
@@ -93,6 +96,8 @@ void RoomController::maintain_as_standby() {
   const bool is_healthier = snapshot_.beacon_silence < kBeaconTimeout &&
                             snapshot_.empty_room_health < get_standby_health();
   healthier_time_ = is_healthier ? healthier_time_ + kMaintenanceInterval : Duration();
+  // An older beacon may describe an outage that has since ended for the primary too.
+  if (snapshot_.beacon_silence >= healthier_time_) return;
   if (healthier_time_ > (is_first_standby(get_state().placement()) ? Duration() : kSecondRankDelay))
     take_over();
 }
@@ -104,7 +109,9 @@ bool RoomController::is_first_standby(const pb::Placement& placement) const {
 void RoomController::maintain_as_primary() {
   // A coordinator places the room again when a member asks for it.
   if (awaits_first_standby() && placement_age_ >= kFirstStandbyTimeout) return remove_room();
-  if (is_draining()) drain_time_ += kMaintenanceInterval;
+  const bool awaits_member = drain_target_id_ != 0 && is_drain_target_new_ &&
+                             drain_time_ < kDrainPreparationTime && has_member_in_outage();
+  if (is_draining() && !awaits_member) drain_time_ += kMaintenanceInterval;
   if (is_moving_ && drain_time_ >= kDrainHandoverTimeout) {
     is_moving_ = false;
     drain_target_id_ = 0;
@@ -135,6 +142,14 @@ bool RoomController::has_member_in_outage() const {
   return std::ranges::any_of(snapshot_.seats, [](const RoomSnapshot::Seat& seat) {
     return seat.silence > kMinOutage && seat.silence < kMaxOutage;
   });
+}
+
+bool RoomController::may_members_follow_lost_standby() const {
+  return std::ranges::any_of(get_state().placement().mixers(),
+                             std::bind_front(&RoomController::is_lost, this)) &&
+         std::ranges::any_of(snapshot_.seats, [](const RoomSnapshot::Seat& seat) {
+           return seat.silence > kMinSwitchSilence && seat.silence < kMaxSwitchSilence;
+         });
 }
 
 void RoomController::review_move() {
@@ -187,6 +202,7 @@ pb::Placement RoomController::plan_placement() {
 Detached RoomController::review_placement() {
   // A primary that has just stopped hearing its members is probably being replaced.
   if (is_recruiting_ || (has_connected_member() && !hears_members())) co_return;
+  if (may_members_follow_lost_standby()) co_return;
   const auto& mixers = get_state().placement().mixers();
   if (is_draining() && mixers.size() > 1 && mixers[1].id() == drain_target_id_ &&
       drain_time_ < kDrainHandoverTimeout)
@@ -195,6 +211,7 @@ Detached RoomController::review_placement() {
   const pb::Placement& placement = *event.mutable_placement() = plan_placement();
   if (is_draining() && placement.mixers_size() > 1) {
     drain_target_id_ = placement.mixers(1).id();
+    is_drain_target_new_ = !has_endpoint(get_state().placement(), drain_target_id_);
     drain_time_ = {};
   }
   if (placement.SerializeAsString() == get_state().placement().SerializeAsString()) {

@@ -14,15 +14,16 @@ Future<bool> StandbySync::request_consent(const pb::RoomState& state, uint32_t s
   request.set_room_id(state.room_id());
   request.set_epoch(state.placement().epoch());
   request.set_sequence(sequence);
-  std::vector<Future<Result<pb::Empty>>> replies;
-  for (const pb::MixerEndpoint& endpoint : state.placement().mixers()) {
+  const auto self = shared_from_this();
+  // A standby that has consented cannot move the positions, so the likely successor is asked last.
+  const std::vector endpoints(state.placement().mixers().rbegin(),
+                              state.placement().mixers().rend());
+  for (const pb::MixerEndpoint& endpoint : endpoints) {
     if (endpoint.id() == own_id_) continue;
     const pb::NodeRecord* node = context_.directory.find_node(endpoint.node_id());
     if (node == nullptr) co_return false;
-    replies.push_back(context_.environment.transport.call<pb::Empty>(node->rpc_address(), request,
-                                                                     kConsentTimeout));
-  }
-  for (auto& reply : replies) {
+    auto reply = context_.environment.transport.call<pb::Empty>(node->rpc_address(), request,
+                                                                kConsentTimeout);
     const Result<pb::Empty> consent = co_await reply;
     if (!consent) co_return false;
   }
