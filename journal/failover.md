@@ -36,7 +36,7 @@ clients play each tick once.
 
 ## Ten thousand seeds
 
-Successive sweeps failed 56 of 4,000, then 42, 5, 6 and 9 of 10,000 seeds. Each change moves the timing, so each
+Successive sweeps failed 56 of 4,000, then 42, 5, 6, 9 and 4 of 10,000 seeds. Each change moves the timing, so each
 sweep found new cases. The fixed ones are in `workloads/regressions/`.
 
 | Finding | Cause | Change |
@@ -49,26 +49,38 @@ sweep found new cases. The fixed ones are in `workloads/regressions/`.
 | Gaps of 320 and 340 ms | An old alarm counted against the new primary | Alarms count from the takeover |
 | A take finished after 32 s | A mixer that learned of the stop late restarted the grace period | It counts from the stop |
 | Commands took 2.4 s | A standby reported etcd's return after 3 s | After 0.5 s, and at once to the members |
+| A 1,090 ms gap | A woken former primary set its room clock from a beacon 0.9 s old | Its own clock bounds the first beacon too |
+| A seek was announced seconds late | The first standby consented in a round that a dead one failed. Recording consent per standby was tried first and did not help | The first standby is asked last, at the cost of one more round trip |
+| Gaps of 340 and 580 ms | A member's outage began just as a drain named a new mixer | The drain waits for the member |
+| Gaps of 305 and 320 ms | The primary dropped a cut-off standby that members had just begun to follow | No replacement while a member has just fallen silent |
+| 200 ms of unsent mixes | A cut-off standby took over on the health in an old beacon. The wrong guess was an expired lease | The beacon must be newer than the standby's recovery |
 
 Real overloaded hosts showed what the simulator, where CPU is free, could not. A starved control thread took its
 timeouts for an outage and handed all rooms away. Rooms on bad links changed primary once a second without end.
 Rooms never moved back, so the next stall cascaded. The damping, backoff and moves that answer these have
 unit tests only; they were not measured on such hosts again.
 
-The last sweep, `cuckoo-harness seeds --first 1 --count 10000` at 78b0969, failed 9 seeds. The goal of none is
-not met. Its checks include a new limit on command latency under very slow commits.
+The last sweep, `cuckoo-harness seeds --first 1 --count 10000` at f7cea37, failed 4 seeds and passed the pooled
+checks. The goal of none is not met.
 
 | Seeds | Failure | Cause |
 |---|---|---|
-| 5742, 7369 | Gaps of 580 and 340 ms | A member's outage begins just as a drain names a new mixer |
-| 7654 | A 320 ms gap | Both standbys are cut off from the other servers, and both take over |
-| 9266 | A 1,090 ms gap and a late seek | A former primary wakes with its room clock 0.9 s behind, most likely set by a held-up beacon |
-| 6429 | A seek announced seconds late | etcd and then the primary fail just after a position is recorded without a dead standby's consent. Consent per standby would narrow the window |
-| 7314 | `timeliness` | Not traced |
-| 4922, 8810, 9839 | Commands take 5.7 to 8.7 s | Commits of 1.2 to 2 s |
+| 5921 | A 324 ms gap | The primary dies while cut off from its standbys, and two of three members lose their links before their alarms count. New in this sweep |
+| 4922, 8810, 9839 | Commands take 5.7 to 8.8 s | Commits of 1.2 to 2 s |
 
-Outside that range, seed 701281 has a 305 ms gap, and in seed 700471 takes do not finish under commits
-slower than the 2 s request timeout. Neither is traced.
+Outside that range, seed 700471 still fails with unfinished takes. Commit timeouts delay its stop by 11.5 s, so the
+20 s grace period for crashed singers outlasts the harness, which waits 30 s from the planned stop.
+
+## A lag rise that no pair had
+
+Seeds 41 to 60 once failed the pooled `survivors` check, with a p99 of 179 ms before and 196 ms after. A pair in
+seed 45 has 195 ms in both periods, but 85 samples before and 249 after. Unrelated timing changes hid that failure,
+while seeds 221 to 240 showed the same: 178 and 193 ms, or 191 and 193 ms with equal weights. Unequal weights can also
+hide a rise: the baseline p50 of seeds 101 to 120 was 93 ms instead of 60 ms. The checker now resamples each
+pair's baseline to its later sample count, with the same limits.
+
+Single pairs can still gain lag. One on a mobile link in seed 277 gains 35 ms after its own outage, and that seed's
+p99 rises 17 ms without the outage. This is not traced.
 
 ## Duplicating the uplink
 
