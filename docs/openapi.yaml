@@ -782,4 +782,6 @@ components:
       required: [erased_take_count, is_complete]
       properties:
         erased_take_count: {type: integer}
-        is_complete: {type: boolean, description: False while the user is in an open take.}
+        is_complete:
+          type: boolean
+          description: False while the user is in an open take, or a store keeps damaged files.

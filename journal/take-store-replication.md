@@ -35,9 +35,38 @@ races shaped the rest:
 - A wiped or new replica has no fence, and acknowledges a late frame together with the replica that the
   seal skipped. So its acknowledgements do not count until it has copied the fences.
 
-One window remains. Within the 5 s of a fence call, one replica answers, is wiped and copies states from
-a second that the fence has not reached yet, while the third is unfenced and a replaced mixer still
-appends. No test has produced it.
+That left two ways to acknowledge a frame that the sealed take lacks. Random faults produced neither;
+each now has a scripted test.
+
+- Within the 5 s of a fence call, one replica answers, is wiped, and copies states from a second that the
+  fence has not reached yet. It then acknowledges together with the unfenced third. The sealer now asks
+  the fenced replicas for their incarnations again, which proves that the fences existed at one instant.
+  That costs one round trip and no sync. The alternative, not counting a wiped store for 5 s, depends on
+  clock rates and stalls saves if another store is down.
+- A rollback too short to detect removes a fence, and a presumed store's acknowledgements counted at
+  once. Now it copies the fences first, like a wiped one. The cost: if a store restarts while another is
+  silent, their groups save nothing until that one is absent (15 s).
+
+## What erasure missed
+
+Erasure reported success although it missed two kinds of data.
+
+**Takes that were open when etcd was lost.** Only the room record had their user ids.
+
+| Option | Outcome |
+|---|---|
+| Report every erasure as incomplete while such a take exists | The operator must delete the friends' audio too |
+| Write the description to the stores at each join | A second replicated write, which a frame can overtake |
+| User hashes in every append (chosen) | Saved with the frame. 22 bytes per member and chunk on the wire (calculated), stored once per take. The CPU cost is not measured |
+
+A stem still has no hash if its mixer knew the member in none of its chunks. The seal logs that.
+
+**`damaged-*` directories.** Their index is corrupt, so one user's bytes cannot be found in them.
+
+| Option | Outcome |
+|---|---|
+| Delete at once, or after any rebuild | A fault that corrupts all replicas would destroy the last copies |
+| Delete after a rebuild during which every peer stayed intact (chosen) | Otherwise the operator decides, and erasures are incomplete until then |
 
 ## What the tests catch
 

@@ -107,7 +107,12 @@ class SimulatedDisk::OpenDisk final : public store::ChunkStore {
   }
 
   [[nodiscard]] store::DiskState get_state() const override {
-    return {disk_.is_full_ ? 0 : kCapacityBytes, kCapacityBytes, disk_.reset_count_};
+    return {disk_.is_full_ ? 0 : kCapacityBytes, kCapacityBytes, disk_.reset_count_,
+            disk_.has_quarantined_files_};
+  }
+
+  void delete_quarantined_files(uint64_t reset_count) override {
+    if (reset_count == disk_.reset_count_) disk_.has_quarantined_files_ = false;
   }
 
  private:

@@ -38,6 +38,12 @@ class SimulatedDisk {
   /// Replaces the contents. A running store sees a reset, as after corruption of its index.
   void restore_image(Image image);
   void wipe_contents() { restore_image({}); }
+  /// Like wipe_contents(), but the disk reports that it keeps the old files.
+  void quarantine_contents() {
+    wipe_contents();
+    has_quarantined_files_ = true;
+  }
+  [[nodiscard]] bool has_quarantined_files() const { return has_quarantined_files_; }
   /// Flips `bit_count` random bits of random blobs. Returns false if there is no blob.
   bool flip_bits(Random& random, size_t bit_count);
   /// Cuts the newest `byte_count` bytes of blob data. Returns false if there is no blob.
@@ -54,6 +60,7 @@ class SimulatedDisk {
   uint64_t reset_count_ = 0;
   Duration sync_delay_{};
   bool is_full_ = false;
+  bool has_quarantined_files_ = false;
   bool acknowledges_early_ = false;
 };
 

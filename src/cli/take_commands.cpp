@@ -60,8 +60,9 @@ Status erase_user_data(const ApiConnection& connection, const std::string& user_
   const auto erasure = connection.loop.run_until_ready(connection.client.erase_user(user_id));
   if (erasure && !erasure->is_complete()) {
     return Error{ErrorCode::kConflict,
-                 fmt::format("erased the user from {} takes, but an open take remains: run this "
-                             "again once it is finished",
+                 fmt::format("erased the user from {} takes, but an open take or a store's "
+                             "damaged-* directory remains: run this again once the take is "
+                             "finished or the directory is deleted",
                              erasure->erased_take_count())};
   }
   return connection.print_reply(make_ready_future(erasure), [](const api::Erasure& result) {

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "common/log.h"
 #include "coordinator/api_views.h"
 #include "protocol/room_state.h"
 
@@ -162,9 +163,13 @@ ApiReply TakeApi::erase_user(ApiRequest request) {
   api::Erasure erasure;
   // Checked first: a take that finishes during the erasure can be missed by it.
   erasure.set_is_complete(!has_open_take(index_, request.user_id));
-  const Result<size_t> take_count = co_await store_.erase_user(request.user_id);
-  if (!take_count) co_return take_count.error();
-  erasure.set_erased_take_count(*take_count);
+  const Result<store::UserErasure> result = co_await store_.erase_user(request.user_id);
+  if (!result) co_return result.error();
+  erasure.set_erased_take_count(result->erased_take_count);
+  if (result->has_open_take || !result->damaged_store_ids.empty()) erasure.set_is_complete(false);
+  for (const std::string& store_id : result->damaged_store_ids) {
+    log_warning("a user erasure is incomplete: store {} has a damaged-* directory", store_id);
+  }
   co_return api::make_json_response(erasure);
 }
 

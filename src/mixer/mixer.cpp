@@ -29,6 +29,10 @@ class MixerNode final : public Mixer {
       copy_counters(index);
       exchange_messages(threads_.back());
     }
+    take_writer_->set_user_id_resolver([this](RoomId room_id, MemberId member_id) {
+      const RoomController* room = rooms_.find_room(room_id);
+      return room != nullptr ? room->get_user_id(member_id) : "";
+    });
     register_handlers();
   }
 

@@ -39,6 +39,8 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] bool is_primary() const { return protocol::get_primary_id(epoch_) == get_own_id(); }
   [[nodiscard]] bool is_established() const { return log_->is_established(); }
   [[nodiscard]] const pb::RoomState& get_state() const { return log_->get_record().state(); }
+  /// Empty unless the member is in the room or in one of its open takes.
+  [[nodiscard]] std::string get_user_id(MemberId member_id) const;
 
  private:
   [[nodiscard]] std::optional<protocol::Epoch> get_primary_epoch() const override;

@@ -21,11 +21,20 @@ struct TakePage {
   std::string next_page_token;
 };
 
+struct UserErasure {
+  size_t erased_take_count = 0;
+  /// The user has frames in a take that is not finished yet.
+  bool has_open_take = false;
+  /// Stores with quarantined files, which may hold the user's data.
+  std::vector<std::string> damaged_store_ids;
+};
+
 /// Reads and administers finished takes. Open takes are listed in their room's record instead.
 ///
 /// While too few replicas answer, calls fail with kUnavailable, or with kUnknownOutcome if one of
 /// them may have applied a change. Every call can be repeated.
-/// Only drain_store() and get_store_statuses() need etcd once the placement map is loaded.
+/// Once the placement map is loaded, only erase_user(), drain_store() and get_store_statuses() need
+/// etcd.
 class StoreClient {
  public:
   virtual ~StoreClient() = default;
@@ -50,8 +59,8 @@ class StoreClient {
   /// Succeeds again for a deleted take. Fails with kNotFound if the take is unknown or open.
   virtual Future<Status> delete_take(TakeId take_id) = 0;
 
-  /// Removes the user's audio, name and id from every finished take, and returns their number.
-  virtual Future<Result<size_t>> erase_user(std::string user_id) = 0;
+  /// Removes the user's audio, name and id from every finished take.
+  virtual Future<Result<UserErasure>> erase_user(std::string user_id) = 0;
 
   /// Starts moving everything off a store; it is done at STORE_STATE_DRAINED. Declares an absent
   /// store lost. Fails with kConflict if fewer than three stores would remain.

@@ -30,6 +30,8 @@ inline std::span<const MemberId> get_erased_members(const pb::TakeState& state) 
 /// Returns the earliest state that is at or past both. Commutative, associative and idempotent.
 pb::TakeState merge_states(const pb::TakeState& left, const pb::TakeState& right);
 
+bool has_user(const pb::TakeState& state, MemberId member_id);
+
 Error make_no_take_error(TakeId take_id);
 
 /// The form in which a user id appears in take states and index keys.

@@ -1,11 +1,13 @@
 #include "store/take_writer.h"
 
+#include <map>
 #include <unordered_map>
 
 #include "common/check.h"
 #include "protocol/mixer_rpc.pb.h"
 #include "store/blob_format.h"
 #include "store/chunk_replicator.h"
+#include "store/take_state.h"
 
 namespace cuckoo::store {
 namespace {
@@ -21,6 +23,7 @@ struct ChunkStream {
   BlobKey key;
   std::string blob;
   std::vector<uint64_t> receipts;
+  std::map<MemberId, std::string> user_hashes;
 };
 
 class ChunkingTakeWriter final : public TakeWriter {
@@ -36,6 +39,10 @@ class ChunkingTakeWriter final : public TakeWriter {
     ChunkStream& stream = get_stream(room_id, stamp);
     append_chunk_frame(stream.blob, {member_id, stamp.frame_index, as_string_view(payload)});
     stream.receipts.push_back(receipt);
+    if (!stream.user_hashes.contains(member_id)) {
+      const std::string user_id = resolve_user_id(room_id, member_id);
+      if (!user_id.empty()) stream.user_hashes[member_id] = hash_user_id(user_id);
+    }
     if (stream.blob.size() + 2 * kMaxPayloadBytes > kMaxChunkBytes) close_chunk(room_id, stream);
   }
 
@@ -82,9 +89,13 @@ class ChunkingTakeWriter final : public TakeWriter {
   void close_chunk(RoomId room_id, ChunkStream& stream) {
     const size_t blob_size = stream.blob.size();
     const TakeId take_id{room_id, stream.take_number};
-    replicator_.add_chunk(
-        finish_chunk(std::exchange(stream.blob, start_blob()), take_id, stream.key),
-        stream.receipts);
+    pb::Chunk chunk = finish_chunk(std::exchange(stream.blob, start_blob()), take_id, stream.key);
+    for (const auto& [member_id, user_hash] : stream.user_hashes) {
+      pb::TakeState::User& user = *chunk.add_users();
+      user.set_member_id(member_id);
+      user.set_user_hash(user_hash);
+    }
+    replicator_.add_chunk(std::move(chunk), stream.receipts);
     ++stream.key.id;
     stream.blob.reserve(blob_size + blob_size / 4);
     stream.receipts.clear();

@@ -17,8 +17,13 @@ class TakeWriter {
  public:
   /// Receives the receipts of frames that are now synced on two replicas.
   using SavedHandler = std::function<void(std::span<const uint64_t> receipts)>;
+  /// Returns the user id of a room's member, or an empty string if it is unknown.
+  using UserIdResolver = std::function<std::string(RoomId, MemberId)>;
 
   virtual ~TakeWriter() = default;
+
+  /// Chunks carry a hash of each member's user id, so that erasure by user does not depend on etcd.
+  void set_user_id_resolver(UserIdResolver resolver) { user_id_resolver_ = std::move(resolver); }
 
   /// Retries until the frame is saved, its take is fenced or its room is released. The caller
   /// bounds memory: it has at most 60 s of frames unsaved per singer. A frame can be appended any
@@ -41,6 +46,14 @@ class TakeWriter {
   [[nodiscard]] virtual std::string get_refusal_reason() const = 0;
 
   virtual void collect_metrics(Metrics& metrics) const = 0;
+
+ protected:
+  [[nodiscard]] std::string resolve_user_id(RoomId room_id, MemberId member_id) const {
+    return user_id_resolver_ ? user_id_resolver_(room_id, member_id) : "";
+  }
+
+ private:
+  UserIdResolver user_id_resolver_;
 };
 
 std::unique_ptr<TakeWriter> create_take_writer(Environment environment,

@@ -2,6 +2,7 @@
 
 #include <rocksdb/file_system.h>
 
+#include <algorithm>
 #include <condition_variable>
 #include <deque>
 #include <list>
@@ -18,6 +19,7 @@ namespace {
 /// The directory's name carries the version of the format of everything in it.
 constexpr std::string_view kDirectoryPrefix = "takes-v";
 constexpr std::string_view kDirectoryName = "takes-v1";
+constexpr std::string_view kQuarantinePrefix = "damaged-";
 constexpr size_t kReadThreadCount = 4;
 /// A sync costs as much CPU as hundreds of frames, so a busy store lets jobs accumulate this long.
 constexpr Duration kCommitInterval = 25ms;
@@ -101,7 +103,11 @@ class DiskChunkStore final : public ChunkStore {
   Future<Status> run_read(ReadJob job) override { return enqueue_job(reads_, std::move(job)); }
 
   [[nodiscard]] DiskState get_state() const override {
-    return {free_bytes_, capacity_bytes_, reset_count_};
+    return {free_bytes_, capacity_bytes_, reset_count_, has_quarantined_files_};
+  }
+
+  void delete_quarantined_files(uint64_t reset_count) override {
+    rebuilt_reset_count_ = reset_count;
   }
 
  private:
@@ -155,6 +161,7 @@ class DiskChunkStore final : public ChunkStore {
 
   void erase_dead_extents(const std::stop_token& stop_token) {
     for (Duration pause = kErasureInterval; sleep_unless_stopped(stop_token, pause);) {
+      delete_quarantine_directory_if_rebuilt();
       const std::shared_lock lock = lock_database_for_reading();
       const Time start_time = std::chrono::steady_clock::now();
       const Result<bool> has_erased = failure_.ok() ? database_->erase_dead_extents() : false;
@@ -166,6 +173,16 @@ class DiskChunkStore final : public ChunkStore {
         pause = *has_erased ? std::chrono::steady_clock::now() - start_time : kErasureInterval;
       }
     }
+  }
+
+  void delete_quarantine_directory_if_rebuilt() {
+    std::shared_lock lock = lock_database_for_reading();
+    if (quarantine_directory_.empty() || rebuilt_reset_count_ != reset_count_) return;
+    const std::filesystem::path directory = std::exchange(quarantine_directory_, {});
+    lock.unlock();
+    std::error_code error;
+    std::filesystem::remove_all(directory, error);
+    log_warning("the store is rebuilt and deletes {}: {}", directory.string(), error.message());
   }
 
   /// A failed sync is never repeated: the database serves only reads until it is opened again.
@@ -196,11 +213,13 @@ class DiskChunkStore final : public ChunkStore {
   void quarantine_files() {
     database_.reset();
     ++reset_count_;
-    const auto target = data_directory_ / fmt::format("damaged-{}", environment_->NowMicros());
+    has_quarantined_files_ = true;
+    quarantine_directory_ =
+        data_directory_ / fmt::format("{}{}", kQuarantinePrefix, environment_->NowMicros());
     const rocksdb::Status status =
-        environment_->RenameFile(data_directory_ / kDirectoryName, target);
+        environment_->RenameFile(data_directory_ / kDirectoryName, quarantine_directory_);
     log_error("{}; the store starts empty and its files are moved to {}: {}", failure_.ToString(),
-              target.string(), status.ToString());
+              quarantine_directory_.string(), status.ToString());
   }
 
   std::shared_lock<std::shared_mutex> lock_database_for_reading() {
@@ -215,6 +234,10 @@ class DiskChunkStore final : public ChunkStore {
     std::error_code error;
     const std::filesystem::space_info space = std::filesystem::space(data_directory_, error);
     if (!error) capacity_bytes_ = space.capacity;
+    std::vector<std::string> names;
+    if (!environment_->GetChildren(data_directory_, &names).ok()) return;
+    has_quarantined_files_ = std::ranges::any_of(
+        names, [](const std::string& name) { return name.starts_with(kQuarantinePrefix); });
   }
 
   const std::filesystem::path data_directory_;
@@ -232,11 +255,15 @@ class DiskChunkStore final : public ChunkStore {
   rocksdb::Status failure_;
   Time next_open_time_;
   Time next_space_check_time_;
+  /// Of the latest reset. Set under database_mutex_, and cleared by the erasure thread.
+  std::filesystem::path quarantine_directory_;
 
   std::atomic<bool> has_read_damage_ = false;
   std::atomic<uint64_t> free_bytes_ = 0;
   std::atomic<uint64_t> capacity_bytes_ = 0;
   std::atomic<uint64_t> reset_count_ = 0;
+  std::atomic<uint64_t> rebuilt_reset_count_ = 0;
+  std::atomic<bool> has_quarantined_files_ = false;
   std::vector<std::jthread> threads_;
 };
 

@@ -77,6 +77,7 @@ Future<Result<pb::TakeStateResponse>> BlobService::list_take_blobs(pb::ListBlobs
   const TakeId take_id = to_take_id(request.take());
   pb::TakeStateResponse response;
   response.set_trust(replica_.get_trust());
+  response.set_incarnation(replica_.get_incarnation());
   const auto list_keys = [&](DiskReader& reader) {
     *response.mutable_blobs() = encode_blob_runs(list_blobs(reader, take_id));
     *response.mutable_state() = read_state(reader, take_id);

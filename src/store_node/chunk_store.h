@@ -41,6 +41,8 @@ struct DiskState {
   uint64_t capacity_bytes = 0;
   /// Increases when synced data may have been lost, before any later job resolves.
   uint64_t reset_count = 0;
+  /// Files from before a reset remain, which deletions and erasures do not reach.
+  bool has_quarantined_files = false;
 };
 
 /// A store node's disk. Jobs may run on other threads, so they touch only their argument and the
@@ -59,6 +61,9 @@ class ChunkStore {
   virtual Future<Status> run_read(ReadJob job) = 0;
 
   [[nodiscard]] virtual DiskState get_state() const = 0;
+  /// Starts deleting the files of the reset that raised DiskState::reset_count to `reset_count`,
+  /// unless another reset has followed.
+  virtual void delete_quarantined_files(uint64_t reset_count) = 0;
 };
 
 }  // namespace cuckoo::store

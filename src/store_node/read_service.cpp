@@ -69,6 +69,7 @@ Future<Result<pb::PlacementMap>> ReadService::get_placement_map(pb::PlacementMap
 Future<Result<pb::TakeStateResponse>> ReadService::get_take_state(pb::TakeStateRequest request) {
   pb::TakeStateResponse response;
   response.set_trust(replica_.get_trust());
+  response.set_incarnation(replica_.get_incarnation());
   const auto read_record = [&](DiskReader& reader) {
     *response.mutable_state() = read_state(reader, to_take_id(request.take()));
   };

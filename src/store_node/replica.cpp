@@ -69,7 +69,7 @@ Status Replica::check_epoch(RoomId room_id, uint64_t group_epoch) const {
 
 GroupSet Replica::get_uncounted_groups() {
   GroupSet groups =
-      get_trust() == pb::TRUST_DAMAGED ? current_groups_ : joined_groups_ & unsynchronized_groups_;
+      get_trust() != pb::TRUST_VERIFIED ? current_groups_ : joined_groups_ & unsynchronized_groups_;
   for (const uint32_t group_index : to_group_indexes(groups)) {
     groups[group_index] =
         fence_epochs_[group_index] != placement_.get_map()->groups(group_index).epoch();
@@ -114,7 +114,13 @@ pb::Trust Replica::get_trust() {
   return trust_;
 }
 
+Duration Replica::get_intact_duration() {
+  if (get_trust() == pb::TRUST_DAMAGED) return {};
+  return environment.scheduler.now() - last_damaged_time_;
+}
+
 void Replica::raise_trust(pb::Trust trust) {
+  if (trust_ == pb::TRUST_DAMAGED) last_damaged_time_ = environment.scheduler.now();
   trust_ = std::max(trust_, trust);
   is_identity_checked_ = true;
 }

@@ -44,6 +44,9 @@ class Replica {
   [[nodiscard]] Status check_writable() const;
   [[nodiscard]] bool is_slow() const;
   [[nodiscard]] DiskState get_disk_state() const { return chunk_store_.get_state(); }
+  void delete_quarantined_files(uint64_t reset_count) {
+    chunk_store_.delete_quarantined_files(reset_count);
+  }
 
   /// True once the disk's metadata is read and a placement map is known.
   [[nodiscard]] bool is_loaded() const { return identity_ && placement_.get_map(); }
@@ -73,6 +76,8 @@ class Replica {
   void set_peer_responsive(const std::string& address, bool is_responsive);
 
   pb::Trust get_trust();
+  /// The time since the trust was last TRUST_DAMAGED, as it is at start-up.
+  Duration get_intact_duration();
   void raise_trust(pb::Trust trust);
   /// Random. Changes when the disk is reset.
   uint64_t get_incarnation();
@@ -104,6 +109,7 @@ class Replica {
   uint64_t incarnation_;
   Time incarnation_start_;
   pb::Trust trust_ = pb::TRUST_DAMAGED;
+  Time last_damaged_time_;
   std::optional<pb::DiskIdentity> identity_;
   pb::DiskIdentity synced_identity_;
   bool is_identity_checked_ = false;

@@ -31,8 +31,9 @@ void count_takes(DiskReader& reader, pb::StoreReport& report) {
 
 }  // namespace
 
-Reporter::Reporter(Replica& replica, const Repairer& repairer, const pb::NodeRecord& self)
-    : replica_(replica), repairer_(repairer) {
+Reporter::Reporter(Replica& replica, const Repairer& repairer, const Synchronizer& synchronizer,
+                   const pb::NodeRecord& self)
+    : replica_(replica), repairer_(repairer), synchronizer_(synchronizer) {
   report_.mutable_store()->set_node_id(self.id());
   report_.mutable_store()->set_address(self.rpc_address());
   report_.mutable_store()->set_rack(self.rack());
@@ -85,6 +86,7 @@ Future<Status> Reporter::update_report() {
   report.mutable_store()->set_weight(static_cast<uint32_t>(disk.capacity_bytes >> 30));
   report.set_free_bytes(disk.free_bytes);
   report.set_capacity_bytes(disk.capacity_bytes);
+  report.set_has_quarantined_files(disk.has_quarantined_files);
   report.set_trust(replica_.get_trust());
   report.set_incarnation(replica_.get_incarnation());
   report.set_disk_id(replica_.get_synced_identity().disk_id());
@@ -97,7 +99,14 @@ Future<Status> Reporter::update_report() {
   *report.mutable_unsynchronized_groups() = to_group_indexes(replica_.get_unsynchronized_groups());
   const auto count = [&](DiskReader& reader) { count_takes(reader, report); };
   const Status status = co_await replica_.run_read(count);
-  if (status) report_ = std::move(report);
+  if (!status) co_return status;
+  const bool is_rebuilt = report.trust() == pb::TRUST_VERIFIED &&
+                          report.unsynchronized_groups().empty() &&
+                          report.incomplete_take_count() == 0;
+  if (disk.has_quarantined_files && is_rebuilt && synchronizer_.have_peers_stayed_intact()) {
+    replica_.delete_quarantined_files(disk.reset_count);
+  }
+  report_ = std::move(report);
   co_return status;
 }
 

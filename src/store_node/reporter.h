@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store_node/repairer.h"
+#include "store_node/synchronizer.h"
 
 namespace cuckoo::store {
 
@@ -8,7 +8,8 @@ namespace cuckoo::store {
 /// lost it.
 class Reporter {
  public:
-  Reporter(Replica& replica, const Repairer& repairer, const pb::NodeRecord& self);
+  Reporter(Replica& replica, const Repairer& repairer, const Synchronizer& synchronizer,
+           const pb::NodeRecord& self);
 
   [[nodiscard]] const pb::StoreReport& get_last_report() const { return report_; }
 
@@ -19,6 +20,7 @@ class Reporter {
 
   Replica& replica_;
   const Repairer& repairer_;
+  const Synchronizer& synchronizer_;
   pb::StoreReport report_;
 };
 

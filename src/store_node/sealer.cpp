@@ -1,5 +1,6 @@
 #include "store_node/sealer.h"
 
+#include "common/log.h"
 #include "protocol/crypto.h"
 #include "store_node/take_assembly.h"
 
@@ -14,6 +15,53 @@ uint64_t compute_manifest_id(const SealedTake& sealed, TakeId take_id) {
       protocol::compute_sha256(as_byte_span(encode_manifest_blob(sealed, take_id, 0)));
   std::string_view bytes = as_string_view(digest);
   return consume_big_endian<uint64_t>(bytes) | 1;
+}
+
+/// Succeeds if every store in `fences` still has the incarnation that answered. All the fences then
+/// existed at one instant, so a store that loses its own afterwards copies another one's.
+Future<Status> confirm_fences(QuorumCaller caller, TakeId take_id,
+                              const Answers<pb::TakeStateResponse>& fences) {
+  std::vector<StoreIndex> indexes;
+  std::map<StoreIndex, uint64_t> incarnations;
+  for (const auto& [index, response] : fences) {
+    indexes.push_back(index);
+    incarnations[index] = response.incarnation();
+  }
+  auto request = make_take_message<pb::TakeStateRequest>(take_id);
+  request.set_group_epoch(get_group(caller.get_map(), take_id.room_id).epoch());
+  const auto is_sufficient = [count = indexes.size()](const pb::PlacementMap&,
+                                                      const auto& answers) {
+    return answers.size() == count;
+  };
+  auto round = caller.call_stores<pb::TakeStateResponse>(indexes, request, is_sufficient);
+  const auto answers = co_await round;
+  if (!answers) co_return answers.error();
+  for (const auto& [index, response] : *answers) {
+    if (response.incarnation() == incarnations[index]) continue;
+    co_return Error{ErrorCode::kUnavailable,
+                    caller.get_map().stores(index).node_id() + " restarted after it was fenced"};
+  }
+  co_return Status();
+}
+
+/// A recovered description has no user ids, so the members keep the hashes of `open_state`.
+void add_users(const pb::Manifest& manifest, const pb::TakeState& open_state,
+               pb::TakeState& state) {
+  for (const pb::Participant& participant : manifest.description().participants()) {
+    const MemberId member_id = participant.member_id();
+    const auto known_user =
+        std::ranges::find(open_state.users(), member_id, &pb::TakeState::User::member_id);
+    if (!participant.user_id().empty()) {
+      pb::TakeState::User& user = *state.add_users();
+      user.set_member_id(member_id);
+      user.set_user_hash(hash_user_id(participant.user_id()));
+    } else if (known_user != open_state.users().end()) {
+      *state.add_users() = *known_user;
+    } else {
+      log_warning("member {} of take {} has no user id, so user erasure cannot find its stem",
+                  member_id, format_take_id(to_take_id(state.take())));
+    }
+  }
 }
 
 }  // namespace
@@ -85,7 +133,7 @@ Future<Result<pb::TakeState>> Sealer::choose_manifest(
   auto assembly = assemble_take(take_id, std::move(fenced->keys), std::move(description));
   Result<SealedTake> sealed = co_await assembly;
   if (!sealed) co_return sealed.error();
-  auto proposal = propose_manifest(take_id, std::move(*sealed));
+  auto proposal = propose_manifest(std::move(fenced->state), std::move(*sealed));
   const Result<pb::TakeState> state = co_await proposal;
   if (!state) co_return state;
   const metadata::Transaction decision{.conditions = {{seal_key.key, seal_key.revision}},
@@ -114,6 +162,8 @@ Future<Result<Sealer::FencedTake>> Sealer::fence_replicas(TakeId take_id) {
       caller.call_stores<pb::TakeStateResponse>(get_holders(group), request, is_sufficient);
   const auto answers = co_await round;
   if (!answers) co_return answers.error();
+  const Status status = co_await confirm_fences(caller, take_id, *answers);
+  if (!status) co_return status.error();
   FencedTake fenced{make_take_message<pb::TakeState>(take_id)};
   for (const auto& [index, response] : *answers) {
     const Result<BlobKeys> keys = decode_blob_runs(response.blobs());
@@ -159,7 +209,9 @@ Future<Result<SealedTake>> Sealer::assemble_take(TakeId take_id, BlobKeys keys,
   co_return sealed;
 }
 
-Future<Result<pb::TakeState>> Sealer::propose_manifest(TakeId take_id, SealedTake sealed) {
+Future<Result<pb::TakeState>> Sealer::propose_manifest(pb::TakeState open_state,
+                                                       SealedTake sealed) {
+  const TakeId take_id = to_take_id(open_state.take());
   auto request = make_take_message<pb::ProposeRequest>(take_id);
   request.set_manifest_id(compute_manifest_id(sealed, take_id));
   request.set_manifest_blob(encode_manifest_blob(sealed, take_id, request.manifest_id()));
@@ -170,12 +222,7 @@ Future<Result<pb::TakeState>> Sealer::propose_manifest(TakeId take_id, SealedTak
   state.set_manifest_id(request.manifest_id());
   state.set_started_unix_ms(sealed.manifest.description().started_unix_ms());
   state.set_is_recovered(sealed.manifest.is_recovered());
-  for (const pb::Participant& participant : sealed.manifest.description().participants()) {
-    if (participant.user_id().empty()) continue;
-    pb::TakeState::User& user = *state.add_users();
-    user.set_member_id(participant.member_id());
-    user.set_user_hash(hash_user_id(participant.user_id()));
-  }
+  add_users(sealed.manifest, open_state, state);
   co_return make_response(status, std::move(state));
 }
 

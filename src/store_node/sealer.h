@@ -29,7 +29,7 @@ class Sealer {
   Future<Result<SealedTake>> assemble_take(TakeId take_id, BlobKeys keys,
                                            std::optional<pb::TakeDescription> description);
   /// Returns the state that the take has if the proposal wins.
-  Future<Result<pb::TakeState>> propose_manifest(TakeId take_id, SealedTake sealed);
+  Future<Result<pb::TakeState>> propose_manifest(pb::TakeState open_state, SealedTake sealed);
   Future<Result<pb::TakeState>> choose_manifest(TakeId take_id, metadata::KeyValue seal_key,
                                                 std::optional<pb::TakeDescription> description);
 

@@ -13,7 +13,7 @@ class ReplicatedStoreNode final : public StoreNode {
   ReplicatedStoreNode(Environment environment, metadata::NodeDirectory& directory,
                       ChunkStore& chunk_store, StoreOptions options)
       : replica_(environment, directory.get_self().id(), chunk_store, options),
-        reporter_(replica_, repairer_, directory.get_self()),
+        reporter_(replica_, repairer_, synchronizer_, directory.get_self()),
         placement_controller_(environment, directory, options) {
     hand_off_takes(replica_, directory.get_self().rpc_address());
     seal_orphaned_takes(replica_, blob_service_, sealer_);

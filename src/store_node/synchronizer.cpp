@@ -25,6 +25,15 @@ int64_t Synchronizer::get_peer_retention_cutoff_unix_ms() const {
   return cutoff_unix_ms;
 }
 
+bool Synchronizer::have_peers_stayed_intact() const {
+  const Time start_time = replica_.get_incarnation_start();
+  const auto is_intact = [&](const auto& entry) {
+    return entry.second.intact_start_time < start_time && start_time < entry.second.intact_end_time;
+  };
+  return last_peer_removal_time_ < start_time && !peers_.empty() &&
+         std::ranges::all_of(peers_, is_intact);
+}
+
 Detached Synchronizer::discover_peers() {
   while (true) {
     co_await replica_.environment.scheduler.sleep_for(kPollInterval / 2);
@@ -53,16 +62,21 @@ Detached Synchronizer::follow_peer(std::string node_id) {
   }
   replica_.set_peer_responsive(address, true);
   peers_.erase(node_id);
+  last_peer_removal_time_ = replica_.environment.scheduler.now();
 }
 
 Future<Status> Synchronizer::poll_peer(Peer& peer, std::string address) {
   pb::PollChangesRequest request;
   request.set_incarnation(peer.last_poll.incarnation());
   request.set_cursor(peer.last_poll.cursor());
+  const Time request_time = replica_.environment.scheduler.now();
   auto response = co_await replica_.environment.transport.call<pb::PollChangesResponse>(
       address, request, kPollTimeout);
   replica_.set_peer_responsive(address, static_cast<bool>(response));
   if (!response) co_return response.error();
+  peer.intact_start_time = replica_.environment.scheduler.now() -
+                           std::chrono::milliseconds(response->intact_duration_ms());
+  peer.intact_end_time = request_time;
   PlacementCache& placement = replica_.get_placement();
   if (response->map_version() > placement.get_version()) co_await placement.fetch_map(address);
   if (response->map_version() > placement.get_version()) {

@@ -13,6 +13,9 @@ class Synchronizer {
 
   /// The latest retention cutoff that a peer reports, or 0.
   [[nodiscard]] int64_t get_peer_retention_cutoff_unix_ms() const;
+  /// True if no peer has been damaged, restarted or removed since this incarnation started. The
+  /// peers then have a second copy of everything that was saved on this store before.
+  [[nodiscard]] bool have_peers_stayed_intact() const;
 
  private:
   /// A completed scan of one group on one peer.
@@ -26,6 +29,9 @@ class Synchronizer {
 
   struct Peer {
     pb::PollChangesResponse last_poll;
+    /// The peer was not damaged between these times.
+    Time intact_start_time = Time::max();
+    Time intact_end_time = Time::min();
     /// The take states are copied.
     GroupScans state_scans;
     /// The blobs of the open takes are copied too.
@@ -50,6 +56,7 @@ class Synchronizer {
   Replica& replica_;
   Repairer& repairer_;
   std::map<std::string, Peer> peers_;
+  Time last_peer_removal_time_ = Time::min();
 };
 
 }  // namespace cuckoo::store

@@ -3,11 +3,11 @@
 namespace cuckoo::store {
 namespace {
 
-constexpr char kUserIndexTag = 'u';
+char get_user_index_tag(bool is_open_take) { return is_open_take ? 'v' : 'u'; }
 
 /// Sorts a user's newest take first.
 std::string make_user_key(const pb::TakeState& state, const pb::TakeState::User& user) {
-  std::string key = kUserIndexTag + user.user_hash();
+  std::string key = get_user_index_tag(is_open(state)) + user.user_hash();
   append_big_endian(key, ~static_cast<uint64_t>(state.started_unix_ms()));
   append_take_id(key, to_take_id(state.take()));
   return key;
@@ -74,8 +74,9 @@ std::vector<pb::TakeState> list_states(DiskReader& reader, const TakeQuery& quer
 std::vector<std::string> list_sort_keys(DiskReader& reader, const pb::ListTakesRequest& request) {
   const bool is_by_user = !request.user_hash().empty();
   // A sort key is the part of a disk key after `prefix`.
-  const std::string prefix =
-      (is_by_user ? kUserIndexTag : static_cast<char>(TakeIndex::kStates)) + request.user_hash();
+  const std::string prefix = (is_by_user ? get_user_index_tag(request.lists_open_takes())
+                                         : static_cast<char>(TakeIndex::kStates)) +
+                             request.user_hash();
   std::string range_prefix = prefix;
   if (!is_by_user) append_big_endian(range_prefix, request.room_id());
   std::vector<std::string> sort_keys;
@@ -137,14 +138,14 @@ pb::TakeState apply_state(DiskTransaction& transaction, const pb::TakeState& sta
   if (stored_bytes == merged_bytes) return merged;
 
   transaction.write_record(state_key, merged_bytes);
+  for (const auto& user : stored.users()) transaction.delete_record(make_user_key(stored, user));
+  for (const auto& user : merged.users()) transaction.write_record(make_user_key(merged, user), "");
   const std::string open_key = make_take_key(TakeIndex::kOpen, take_id);
   if (is_open(merged)) {
     if (!stored_bytes) transaction.write_record(open_key, "");
     return merged;
   }
   if (stored_bytes && is_open(stored)) transaction.delete_record(open_key);
-  for (const auto& user : stored.users()) transaction.delete_record(make_user_key(stored, user));
-  for (const auto& user : merged.users()) transaction.write_record(make_user_key(merged, user), "");
   const bool has_new_erasure = merged.erased_member_ids_size() > stored.erased_member_ids_size();
   if (!prune_blobs(transaction, merged) || has_new_erasure)
     set_incomplete(transaction, take_id, true);
@@ -207,10 +208,13 @@ void write_copied_blob(DiskTransaction& transaction, const pb::TakeState& state,
 bool append_chunk(DiskTransaction& transaction, const pb::Chunk& chunk) {
   const TakeId take_id{chunk.room_id(), chunk.take_number()};
   const auto state_bytes = transaction.read_record(make_take_key(TakeIndex::kStates, take_id));
-  if (!state_bytes) {
-    apply_state(transaction, make_take_message<pb::TakeState>(take_id));
-  } else if (parse_state(*state_bytes).is_fenced()) {
-    return false;
+  const pb::TakeState stored = state_bytes ? parse_state(*state_bytes) : pb::TakeState();
+  if (stored.is_fenced()) return false;
+  const auto is_stored = [&](const auto& user) { return has_user(stored, user.member_id()); };
+  if (!state_bytes || !std::ranges::all_of(chunk.users(), is_stored)) {
+    auto state = make_take_message<pb::TakeState>(take_id);
+    *state.mutable_users() = chunk.users();
+    apply_state(transaction, state);
   }
   const BlobKey key{chunk.segment(), chunk.block_index(), chunk.id()};
   transaction.write_blob(make_disk_key(take_id, key), chunk.blob());

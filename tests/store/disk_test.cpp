@@ -169,6 +169,12 @@ TEST_F(ThreadedDisk, CorruptIndexIsQuarantinedAndTheStoreStartsEmpty) {
   wait_until_writable();
   EXPECT_EQ(store->get_state().reset_count, 1);
   EXPECT_TRUE(is_in_a_segment("first"));
+  EXPECT_TRUE(store->get_state().has_quarantined_files);
+
+  store->delete_quarantined_files(1);
+  ASSERT_TRUE(wait_until(
+      [&] { return write_blob("probe", "bytes") && !store->get_state().has_quarantined_files; }));
+  EXPECT_FALSE(is_in_a_segment("first"));
 }
 
 using SlowDiskDamage = ThreadedDisk;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/mixer_rpc.pb.h"
 #include "store/replica.pb.h"
 #include "tests/store/store_cluster.h"
 
@@ -75,6 +76,54 @@ TEST(Fault, WipedStoreDoesNotAcknowledgePastAForgottenFence) {
   cluster.simulation.network.heal_partition(partition);
   EXPECT_FALSE(cluster.wait_until_saved(20s));
   EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
+TEST(Fault, SealKeepsFramesAcknowledgedByAStoreWipedBetweenTheTwoFences) {
+  StoreCluster cluster(4);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  simulator::Network& network = cluster.simulation.network;
+  const MapPointer map = cluster.get_map();
+  TakeId take_id = cluster.draw_take_id();
+  while (std::ranges::count(get_holders(get_group(*map, take_id.room_id)),
+                            find_store(*map, "store-3")) != 0) {
+    take_id = cluster.draw_take_id();
+  }
+  cluster.append_range(take_id, 0, 20);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  // Store 3 seals. Its fence reaches store 0 at once, store 1 late, and store 2 never.
+  network.add_partition({"mixer-0"}, {"store-1"});
+  const auto partition = network.add_partition({"store-3"}, {"store-2"});
+  const auto delay = network.add_partition({"store-3"}, {"store-1"}, true);
+  pb::SealRequest request;
+  *request.mutable_description() = make_description(take_id, 30);
+  const auto attempt = cluster.stores[1].node->transport.call<pb::Empty>("store-3", request, 8s);
+  cluster.run_for(100ms);
+  cluster.stores[0].disk.wipe_contents();
+  cluster.start_store(0);
+  cluster.run_for(2500ms);
+  cluster.append_range(take_id, 20, 30);
+  ASSERT_TRUE(cluster.wait_until_saved(1s));
+  ASSERT_FALSE(attempt.is_ready());
+  network.heal_partition(delay);
+  cluster.run_for(1s);
+  ASSERT_TRUE(attempt.is_ready());
+  network.heal_partition(partition);
+  cluster.wait_for(cluster.start_seal(request.description(), 1));
+  EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
+TEST(Fault, StoreDoesNotAcknowledgePastAFenceLostInARollbackTooShortToDetect) {
+  StoreCluster cluster;
+  cluster.simulation.network.add_partition({"store-2"}, {"store-0", "store-1", "mixer-0"});
+  cluster.run_for(2s);
+  auto old_image = cluster.stores[0].disk.copy_image();
+  const TakeId take_id = cluster.record_takes(1, 20)[0];
+  old_image["i"] = cluster.stores[0].disk.copy_image().at("i");  // Keeps the disk's generation.
+  cluster.simulation.network.add_partition({"store-0"}, {"store-1"});
+  cluster.stores[0].disk.restore_image(old_image);
+  cluster.start_store(0);
+  cluster.append_range(take_id, 20, 30, 1);
+  EXPECT_FALSE(cluster.wait_until_saved(10s));
 }
 
 TEST(Fault, NewReplicaDoesNotAcknowledgePastAFenceItHasNotSeen) {

@@ -50,8 +50,9 @@ TEST(Removal, ErasedUserLeavesEveryDiskAndFriendsKeepTheirStems) {
   StoreClient& client = cluster.get_client();
   const std::vector<TakeId> take_ids = cluster.record_takes(kMaxTakesPerPage + 5, 3);
   const auto before = cluster.wait_for(client.get_manifest(take_ids[0]));
-  remove_while_store_is_down(
-      cluster, [&] { EXPECT_EQ(*cluster.wait_for(client.erase_user("user-1")), take_ids.size()); });
+  remove_while_store_is_down(cluster, [&] {
+    EXPECT_EQ(cluster.wait_for(client.erase_user("user-1"))->erased_take_count, take_ids.size());
+  });
   const auto is_erased = [](const FrameId& frame) { return frame.member_id == 1; };
   std::erase_if(cluster.appended_frames, is_erased);
   std::erase_if(cluster.saved_frames, [&](const auto& entry) { return is_erased(entry.first); });
@@ -63,7 +64,7 @@ TEST(Removal, ErasedUserLeavesEveryDiskAndFriendsKeepTheirStems) {
   EXPECT_TRUE(
       cluster.wait_for(client.read_stem(take_ids[0], 1, {})).has_error(ErrorCode::kNotFound));
   EXPECT_TRUE(cluster.wait_for(client.list_user_takes("user-1", "", 10))->manifests.empty());
-  EXPECT_EQ(*cluster.wait_for(client.erase_user("user-1")), 0);
+  EXPECT_EQ(cluster.wait_for(client.erase_user("user-1"))->erased_take_count, 0);
 
   ASSERT_TRUE(cluster.wait_until_settled());
   EXPECT_EQ(cluster.count_copies().size(), cluster.saved_frames.size());
@@ -71,6 +72,55 @@ TEST(Removal, ErasedUserLeavesEveryDiskAndFriendsKeepTheirStems) {
   EXPECT_FALSE(is_on_any_disk(cluster, "name-1"));
   EXPECT_FALSE(is_on_any_disk(cluster, "user-1"));
   EXPECT_TRUE(is_on_any_disk(cluster, "name-2"));
+}
+
+TEST(Removal, ErasureReachesATakeThatWasOpenWhenEtcdWasLost) {
+  StoreCluster cluster;
+  StoreClient& client = cluster.get_client();
+  const TakeId take_id = cluster.draw_take_id();
+  cluster.append_range(take_id, 0, 20);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  const FrameId late_member_frame{take_id, 3, 1, 19};
+  cluster.append_frame(late_member_frame, 1);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  cluster.simulation.etcd.lose_all_data();
+  cluster.run_for(10s);
+  EXPECT_TRUE(cluster.wait_for(client.erase_user("user-3"))->has_open_take);
+  EXPECT_FALSE(cluster.wait_for(client.erase_user("user-4"))->has_open_take);
+
+  cluster.run_for(60s);
+  const auto erasure = cluster.wait_for(client.erase_user("user-3"));
+  EXPECT_EQ(erasure->erased_take_count, 1);
+  EXPECT_FALSE(erasure->has_open_take);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  EXPECT_FALSE(is_on_any_disk(cluster, make_payload(late_member_frame)));
+  EXPECT_EQ(cluster.read_take(take_id)->size(), 40);
+}
+
+TEST(Removal, QuarantinedFilesAreReportedUntilTheRebuildDeletesThem) {
+  StoreCluster cluster(3, 1, {.repair_bytes_per_second = 10e3});
+  StoreClient& client = cluster.get_client();
+  cluster.record_takes(60, 200);
+  cluster.stores[0].disk.quarantine_contents();
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.wait_for(client.erase_user("user-3"))->damaged_store_ids,
+            std::vector<std::string>{"store-0"});
+  ASSERT_TRUE(cluster.simulation.world.run_until(
+      [&] { return !cluster.stores[0].disk.has_quarantined_files(); }, 5min));
+  EXPECT_TRUE(cluster.has_three_copies());
+  cluster.run_for(2s);
+  EXPECT_TRUE(cluster.wait_for(client.erase_user("user-3"))->damaged_store_ids.empty());
+}
+
+TEST(Removal, QuarantinedFilesThatMayHoldTheLastCopyAreKeptAndReported) {
+  StoreCluster cluster;
+  cluster.record_takes(1);
+  cluster.stores[0].disk.quarantine_contents();
+  cluster.stores[1].disk.wipe_contents();
+  cluster.run_for(1min);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  EXPECT_EQ(cluster.wait_for(cluster.get_client().erase_user("user-1"))->damaged_store_ids,
+            std::vector<std::string>{"store-0"});
 }
 
 TEST(Removal, ChangeThatReachesOneReplicaHasAnUnknownOutcome) {

@@ -43,6 +43,8 @@ StoreCluster::StoreCluster(size_t store_count, uint64_t seed, StoreOptions optio
   for (const char* host : {"mixer-0", "mixer-1"}) {
     writers_.push_back(create_take_writer(
         caller_nodes_.emplace_back(simulation, host).get_environment(), record_saved));
+    writers_.back()->set_user_id_resolver(
+        [](RoomId, MemberId member_id) { return fmt::format("user-{}", member_id); });
   }
   client_ = create_store_client(caller_nodes_.emplace_back(simulation, "client").get_environment());
   run_for(3s);
