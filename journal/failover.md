@@ -60,7 +60,7 @@ timeouts for an outage and handed all rooms away. Rooms on bad links changed pri
 Rooms never moved back, so the next stall cascaded. The damping, backoff and moves that answer these have
 unit tests only; they were not measured on such hosts again.
 
-The last sweep, `cuckoo-harness seeds --first 1 --count 10000` at f7cea37, failed 4 seeds and passed the pooled
+The last sweep, `cuckoo-harness seeds --first 1 --count 10000` at 6f44628, failed 4 seeds and passed the pooled
 checks. The goal of none is not met.
 
 | Seeds | Failure | Cause |
