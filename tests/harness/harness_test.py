@@ -20,6 +20,7 @@ duration_s = 6
 cluster = { thread_seat_limit = 30 }
 [links.home]
 delay_ms = 10
+jitter_ms = 1
 [[rooms]]
 count = 2
 singers = { 2 = 1 }

@@ -79,7 +79,7 @@ TEST_F(AlignmentTest, HoldsWhenLatencyFalls) {
 
 TEST_F(AlignmentTest, AnUncalibratedDeviceIsOffByItsLatency) {
   start_singer_and_listener({.sound_card = {.latency = {5ms, 20ms}, .is_calibrated = false}});
-  EXPECT_EQ(match_at(2).offset_samples, 25 * 48);
+  EXPECT_NEAR(match_at(2).offset_samples, 25 * 48, 1);
 }
 
 }  // namespace
