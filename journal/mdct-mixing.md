@@ -55,12 +55,42 @@ Some of the advantage is probably not coding noise: libopus's encoder applies a 
 shift counts as error, and the lowest band shows the largest gain.
 
 The per-band gate first required every one of 21 bands to be no worse. Four of the 14 cases miss that,
-by 0.1 dB without loss and up to 0.3 dB with it. The gate is now the mean over bands plus the band level
-error, and the benchmark prints every band.
+by 0.1 dB without loss and up to 0.3 dB with it. The gate was loosened to the mean over bands, and later
+restored.
 
 There is only one real recording, and it was also used for tuning. Played 2.2 times faster, as a
 stand-in for a high voice, it gives SNR -0.2 to +1.5 dB, onsets -0.1 to +2.2 dB (a miss with loss), and
 up to 1.3 dB less in single bands.
+
+## A rejected attempt at the per-band gate
+
+The misses are in the top band, which the encoder usually replaces by noise, and from 0.6 to 3.2 kHz
+with loss, where the concealment's level decides the error. Margins are in dB, mostly on four cases each.
+
+| Change | Result |
+|---|---|
+| Code a band from 2, 3, 3.1 or 3.2-3.75 eighths per bin (now 4) | Worst band without loss -0.14, -0.11, +0.01, -0.09 |
+| Trim 2 in sibilants; a lower sibilant threshold | Top band unchanged; down to -0.25 together with 3 eighths |
+| Boosts within 3 dB of the peak, or on two bands only | Middle bands gain 0.1; top band unchanged |
+| Code the top band from 3 eighths when within 6, 7 or 9 dB of the band below | -0.03, +0.04, -0.01 without loss |
+| Concealment decay of at most 0.7, 0.65, 0.6 or 0.5 per frame (now 0.8) | -0.05 at 0.7; the level error gate fails at all four |
+| Another decay for the first frame, a higher minimum, or decay by pitch correlation or voicing | Each fails a case |
+| Concealment gain of 0.75 to 0.9 from 0.6 to 3.2 kHz | Each fails a case, by up to 0.1 |
+| The 3 dB and 7 dB rules, decay 0.75, and gain 0.8 from 1.2 to 3.2 kHz | All 14 pass: worst band +0.035, level error +0.001 |
+
+The last one is rejected. It conceals a steady tone at 11.5 dB SNR, where `mixing_test` requires 12,
+and it is no better on input that was not used for tuning:
+
+| Input, each with other offsets and loss seeds | Passed of 14, before | After | Worst band, before | After |
+|---|---|---|---|---|
+| The recording, first seed | 12 | 12 | -0.29 | -0.13 |
+| The recording, second seed | 11 | 14 | -0.04 | +0.03 |
+| 1.5 times faster | 10 | 7 | -0.10 | -0.25 |
+| 2.2 times faster | 2 | 3 | -1.13 | -0.85 |
+| The synthetic voice | 5 | 3 | -1.31 | -1.30 |
+
+A decay of 0.77, or of 0.8 in the first frame and then 0.7 with gain 0.75, also passes the four hardest
+cases with loss. Neither was tested further.
 
 ## Bugs that the oracle found
 
