@@ -72,7 +72,9 @@ enum class EngineKind {
   /// Sums CELT frames as MDCT coefficients.
   kMdct,
 };
-inline constexpr EngineKind kDefaultEngineKind = EngineKind::kMdct;
+/// kMdct serves about 2.4 times as many singers and has a higher overall SNR, but single bands are
+/// up to 1.3 dB worse, so it is off. Choose it where cost matters more; see journal/mdct-mixing.md.
+inline constexpr EngineKind kDefaultEngineKind = EngineKind::kLibopus;
 
 /// The inverse of get_engine_name.
 std::optional<EngineKind> parse_engine_kind(std::string_view name);
