@@ -104,3 +104,9 @@ Afterwards, 2 million random frames in random batches matched libopus's final ra
 
 Frames above +9 dBFS were first concealed as corrupt. Mixer tests that send random payloads showed that
 the engines then disagree about what is mixed, so those frames now take the fallback path.
+
+## The default
+
+The engine was the default from 18b575a, on a per-band gate that had been relaxed to the mean over bands.
+With the strict gate restored and not met, libopus is the default again. Most real-process results were
+measured in between, so with `mdct`.

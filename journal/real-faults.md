@@ -32,3 +32,35 @@ port to a process in `/proc`.
 - OpenSSL's server refuses a pre-shared key if `SSL_VERIFY_PEER` is set without a session context,
   and its client fails if one is set. Dropping the flag would let any server with a certificate pass
   as a node, so it is set on client sessions only, and a test presents a certificate.
+
+## The first round of scenarios
+
+Measured on shared 8-core AMD EPYC virtual machines, one run each, as
+`cuckoo-harness run workloads/faults/NAME.toml --set cluster.thread_seat_limit=80`. Six mixers are
+then at their admission limit with 125 rooms, but far from their CPU limit.
+
+| Scenario | Longest gap | Result |
+|---|---|---|
+| `mixer-kill`, `mixer-second-kill`, `mixer-and-standby-kill`, `rack-loss` | 90 to 92 ms | Passed |
+| `mixer-kill-during-seeks`, `-with-clock-jumps`, `-with-rebind` | 90 to 105 ms | Passed |
+| `mixer-cut-from-etcd`, `-from-servers` | 20, 30 ms | Passed |
+| `mixer-cut-from-clients`, `-one-way` | 200, 220 ms | Passed |
+| `overload` | 90 ms | Passed: 329 of 330 seats filled, 131 rooms refused, all answered within 100 ms |
+| `room-loses-all-mixers` | 6.8 s for those rooms | Passed |
+| `stores-full` | 90 ms | Passed |
+| `etcd-member-wipe`, `etcd-slow-commits`, `client-relaunch`, `client-device-changes`, `store-corruption`, `store-old-disk`, `store-unreachable` | | Passed |
+| `clients-vanish`, `store-slow` | | Failed `timeliness` only, at 7% and 10% steal time |
+| `mixer-thread-hang`, `mixer-and-etcd-leader-kill`, `mixer-kill-without-etcd`, `mixer-cut-from-stores` | 20 to 100 ms | Invalid; failed `timeliness` only |
+| `client-floods`, `client-stalls`, `client-suspend`, `etcd-elections`, `power-loss`, `store-wipe-then-kill` | | Invalid; failed at most `timeliness` |
+| `mixer-freeze` | 100 ms | Invalid; failed `timeliness`, `survivors`, and `concealment` once |
+| `rolling-restart` | 40 ms | Invalid; four gaps just above its 40 ms limit |
+| `etcd-commit-timeouts` | | Invalid; failed `timeliness` and, by design, command latency |
+
+With two mixers of 530 seats and rooms of two, `mixer-kill` moves 132 rooms. Of three seeds, one passed
+with a longest gap of 105 ms, and two were invalid, with 100 and 190 ms.
+
+| Workload | Figures | Result |
+|---|---|---|
+| `wired`, two runs | Lag p99 66 and 77 ms; alignment within 0.29 ms. Median lag fell by 2 to 4 ms over the song; with `steering = false` it rose by up to 30 ms | Invalid at 6% steal time; failed `timeliness`, and the 77 ms run `lag` |
+| `lossy`, two runs | Lag p99 175 ms, 3.2% concealed | Failed `timeliness` only; one invalid |
+| `steady`, three runs on 32 cores | 56.1, 56.8 and 57.5 us of server CPU per singer-frame; lag p99 148 ms, 0.8% concealed | Two passed; one failed `timeliness` in one window, at 0.106% |

@@ -65,9 +65,8 @@ class MixEngine {
 };
 
 enum class EngineKind {
-  /// Decodes and encodes with libopus. It accepts any number of SILK, hybrid or stereo senders, so
-  /// choose it if most clients send those. It costs about ten times the CPU and adds 2.5 ms
-  /// (journal/mdct-mixing.md).
+  /// Decodes and encodes with libopus, which adds 2.5 ms. It accepts any number of SILK, hybrid or
+  /// stereo senders.
   kLibopus,
   /// Sums CELT frames as MDCT coefficients.
   kMdct,
