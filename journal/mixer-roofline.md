@@ -5,7 +5,7 @@
 A core has 20,000 us per frame period. At 85% utilization, less the 2/13 failover reserve of 12 mixers,
 400 singers per provisioned core allow 36 us per singer-frame, and 1,000 allow 14.
 [The baseline](baseline.md) took about 110. A real mixer now takes about 44 us at 160 singers, and 34 at
-330. Figures are measured on shared hosts unless labelled otherwise.
+330. Figures are measured with `--engine mdct` on shared hosts unless labelled otherwise.
 
 ## Roofline
 
@@ -25,7 +25,7 @@ dominated by cache misses, but no hardware counters were available to confirm it
 
 | Change | Gain | Kept |
 |---|---|---|
-| [MDCT engine](mdct-mixing.md) | Engine alone: 58-73 us to 6.1-8.2. Server CPU at `04b57a7`: 119 us to 57 | Yes |
+| [MDCT engine](mdct-mixing.md) | Engine alone: 58-73 us to 6.1-8.2. Server CPU at `04b57a7`: 119 us to 57 | As an option: it misses one quality gate |
 | [Wake-up interval](udp-io.md) from 500 us to 1 ms | About 2 us at 500 singers in the I/O benchmark | Yes |
 | Nettle instead of OpenSSL (`44410d9` against `fe9e374`) | Encryption fell from 10% of samples to 3%. Alternating on four overloaded mixers, 46.8, 45.4, 40.6 us became 41.2, 46.1, 36.9: inside the noise | Yes |
 | Prefetching (`77b469e`) | Not timed alone; no clear change in the profile | Yes |
