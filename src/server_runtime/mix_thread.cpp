@@ -1,5 +1,6 @@
 #include "server_runtime/mix_thread.h"
 
+#include "common/log.h"
 #include "runtime/event_loop.h"
 #include "server_runtime/scheduling.h"
 
@@ -29,8 +30,11 @@ void MixThread::start(mixer::MixLoop& mix_loop, size_t thread_index, std::vector
   thread_ = std::jthread([this, &mix_loop, cores = std::move(cores)](const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), ("mix-" + std::to_string(thread_index_)).c_str());
     pin_thread(cores);
-    minimize_wakeup_latency();
-    while (!stop.stop_requested()) run_iteration(mix_loop);
+    RealTimePolicy policy;
+    if (!policy.is_permitted() && thread_index_ == 0) {
+      log_info("other processes can delay the mix threads: set RLIMIT_RTPRIO to 1 (ulimit -r 1)");
+    }
+    while (!stop.stop_requested()) policy.sleep_until(run_iteration(mix_loop));
   });
   pthread_getcpuclockid(thread_.native_handle(), &cpu_clock_);
 }
@@ -49,13 +53,13 @@ Time MixThread::receive_datagrams(mixer::MixLoop& mix_loop) {
   return now;
 }
 
-void MixThread::run_iteration(mixer::MixLoop& mix_loop) {
+Time MixThread::run_iteration(mixer::MixLoop& mix_loop) {
   const Time now = receive_datagrams(mix_loop);
   const Time next_poll_time = std::min(mix_loop.poll(now), now + kMaxSleep);
   for (const std::unique_ptr<MediaSocket>& socket : sockets_) {
     if (socket) socket->flush();
   }
-  std::this_thread::sleep_until(next_poll_time);
+  return next_poll_time;
 }
 
 void MixThread::send_datagram(const SocketAddress& destination, ByteSpan datagram) {

@@ -25,7 +25,8 @@ class MixThread final : public DatagramSender {
  private:
   /// Returns the time at which it finished.
   Time receive_datagrams(mixer::MixLoop& mix_loop);
-  void run_iteration(mixer::MixLoop& mix_loop);
+  /// Returns when the next iteration is due.
+  Time run_iteration(mixer::MixLoop& mix_loop);
 
   /// IPv4, then IPv6. Either can be null.
   std::array<std::unique_ptr<MediaSocket>, 2> sockets_;

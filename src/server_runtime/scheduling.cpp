@@ -5,7 +5,10 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "common/check.h"
+#include "runtime/event_loop.h"
 
 namespace cuckoo::server_runtime {
 namespace {
@@ -24,6 +27,18 @@ void request_time_slice(Duration slice) {
   if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0) return;
   attributes.runtime_ns = slice.count();
   syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+/// Returns whether the calling thread now has the real-time policy.
+bool set_real_time(bool is_real_time) {
+  // The lowest real-time priority, below the kernel's interrupt threads.
+  const sched_param real_time_parameters{.sched_priority = 1};
+  if (is_real_time && sched_setscheduler(0, SCHED_FIFO, &real_time_parameters) == 0) return true;
+  const sched_param normal_parameters{};
+  sched_setscheduler(0, SCHED_OTHER, &normal_parameters);
+  prctl(PR_SET_TIMERSLACK, 1UL);
+  request_time_slice(100us);
+  return false;
 }
 
 }  // namespace
@@ -46,9 +61,21 @@ void pin_thread(std::span<const int> cores, pid_t thread_id) {
   CUCKOO_CHECK(sched_setaffinity(thread_id, sizeof(mask), &mask) == 0 || errno == ESRCH);
 }
 
-void minimize_wakeup_latency() {
-  prctl(PR_SET_TIMERSLACK, 1UL);
-  request_time_slice(100us);
+RealTimePolicy::RealTimePolicy()
+    : is_permitted_(set_real_time(true)), window_start_(runtime::read_monotonic_clock()) {}
+
+void RealTimePolicy::sleep_until(Time wake_time) {
+  constexpr Duration kWindow = 100ms;
+  const Time now = runtime::read_monotonic_clock();
+  if (const Duration elapsed = now - window_start_; elapsed >= kWindow) {
+    const bool is_real_time = is_permitted_ && window_sleep_time_ >= elapsed / 10;
+    if (is_real_time != is_real_time_) is_real_time_ = set_real_time(is_real_time);
+    window_start_ = now;
+    window_sleep_time_ = {};
+  }
+  if (wake_time <= now) return;
+  window_sleep_time_ += wake_time - now;
+  std::this_thread::sleep_until(wake_time);
 }
 
 // Not SCHED_IDLE, under which any busy process would starve lease renewals and saving.

@@ -17,8 +17,23 @@ std::vector<int> get_allowed_cores();
 /// `cores`. Does nothing if `cores` is empty.
 void pin_thread(std::span<const int> cores, pid_t thread_id = 0);
 
-/// Makes the calling thread run as soon after its timers as an unprivileged thread can.
-void minimize_wakeup_latency();
+/// Runs a periodic thread under SCHED_FIFO if the process may (RLIMIT_RTPRIO or CAP_SYS_NICE), and
+/// otherwise with the lowest wake-up latency of the normal policy. A thread that sleeps less than a
+/// tenth of the time falls back to the normal policy meanwhile, so that it starves no other thread.
+/// Only the constructing thread may use it.
+class RealTimePolicy {
+ public:
+  RealTimePolicy();
+
+  void sleep_until(Time wake_time);
+  [[nodiscard]] bool is_permitted() const { return is_permitted_; }
+
+ private:
+  const bool is_permitted_;
+  bool is_real_time_ = is_permitted_;
+  Time window_start_;
+  Duration window_sleep_time_{};
+};
 
 /// Makes the calling thread give way to threads of normal priority on its core. Irreversible
 /// without privileges, and inherited by the threads that it starts later.
