@@ -212,6 +212,7 @@ Future<> RoomDriver::sing_song(const SongPlan& song) {
   }
   co_await sleep_until(song_end);
   co_await retry_command(pb::COMMAND_STOP, get_sealing_deadline());
+  if (get_run_time() < get_sealing_deadline()) last_take_end_ = get_run_time();
   if (!take_numbers_.empty() && random_.draw_fraction() < room_.run.workload.playback_fraction) {
     request_playback(*take_numbers_.rbegin());
   }

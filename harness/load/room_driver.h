@@ -26,7 +26,7 @@ class RoomDriver {
   api_client::ApiClient create_api_client();
   [[nodiscard]] Duration get_run_time() const { return room_.run.to_run_time(scheduler_.now()); }
   [[nodiscard]] Duration get_sealing_deadline() const {
-    return plan_.stop_time + workload::kSealingPeriod;
+    return std::max(plan_.stop_time, last_take_end_) + workload::kSealingPeriod;
   }
   Future<> sleep_until(Duration run_time) {
     return scheduler_.sleep_for(run_time - get_run_time());
@@ -66,6 +66,8 @@ class RoomDriver {
   size_t pending_member_count_ = 0;
   /// From the newest state that any member has seen.
   uint32_t newest_sequence_ = 0;
+  /// When the last stop was answered, which a slow etcd can delay past the plan.
+  Duration last_take_end_{};
   size_t occupied_seat_count_ = 0;
   std::set<uint32_t> take_numbers_;
   bool is_closing_ = false;
