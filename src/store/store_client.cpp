@@ -9,6 +9,7 @@
 #include "store/blob_format.h"
 #include "store/concurrency.h"
 #include "store/quorum.h"
+#include "store/store_transport.h"
 #include "store/take_state.h"
 
 namespace cuckoo::store {
@@ -43,7 +44,9 @@ pb::StoreState get_store_state(const pb::PlacedStore& store, const pb::StoreRepo
 class QuorumStoreClient final : public StoreClient {
  public:
   explicit QuorumStoreClient(Environment environment)
-      : environment_(environment), placement_(environment) {}
+      : transport_(environment),
+        environment_(transport_.get_environment()),
+        placement_(environment_) {}
 
   Future<Result<pb::Manifest>> get_manifest(TakeId take_id) override {
     return read_from_replica<pb::Manifest>(take_id, pb::ReadManifestRequest());
@@ -272,11 +275,16 @@ class QuorumStoreClient final : public StoreClient {
     co_return result;
   }
 
+  /// With a `user_hash`, also fails with kNotFound unless the take has that user.
   template <typename Response, typename Request>
-  Future<Result<Response>> read_from_replica(TakeId take_id, Request request) {
+  Future<Result<Response>> read_from_replica(TakeId take_id, Request request,
+                                             std::string user_hash = "") {
     const Result<QuorumState> current = co_await read_state(take_id);
     if (!current) co_return current.error();
-    if (!is_readable(current->state)) co_return make_no_take_error(take_id);
+    const bool lacks_user =
+        !user_hash.empty() &&
+        std::ranges::count(current->state.users(), user_hash, &pb::TakeState::User::user_hash) == 0;
+    if (!is_readable(current->state) || lacks_user) co_return make_no_take_error(take_id);
     *request.mutable_state() = current->state;
     Error error;
     for (const std::string& address : current->addresses) {
@@ -346,7 +354,9 @@ class QuorumStoreClient final : public StoreClient {
     TakePage page;
     page.manifests.resize(ids->take_ids.size());
     const auto load_manifest = [&](size_t index) -> Future<Status> {
-      Result<pb::Manifest> manifest = co_await get_manifest(ids->take_ids[index]);
+      auto read = read_from_replica<pb::Manifest>(ids->take_ids[index], pb::ReadManifestRequest(),
+                                                  request.user_hash());
+      Result<pb::Manifest> manifest = co_await read;
       if (manifest) page.manifests[index] = std::move(*manifest);
       co_return manifest || manifest.has_error(ErrorCode::kNotFound) ? Status() : manifest.error();
     };
@@ -354,17 +364,12 @@ class QuorumStoreClient final : public StoreClient {
         co_await run_concurrently(ids->take_ids.size(), kTakeConcurrency, load_manifest);
     if (!status) co_return status.error();
     // A replica that is behind still lists deleted takes and erased users.
-    std::erase_if(page.manifests, [&](const pb::Manifest& manifest) {
-      if (request.user_hash().empty()) return !manifest.has_description();
-      const auto& participants = manifest.description().participants();
-      return std::none_of(participants.begin(), participants.end(), [&](const auto& participant) {
-        return hash_user_id(participant.user_id()) == request.user_hash();
-      });
-    });
+    std::erase_if(page.manifests, std::not_fn(&pb::Manifest::has_description));
     google::protobuf::WebSafeBase64Escape(ids->last_sort_key, &page.next_page_token);
     co_return page;
   }
 
+  StoreTransport transport_;
   Environment environment_;
   PlacementCache placement_;
 };

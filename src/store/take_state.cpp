@@ -29,11 +29,7 @@ pb::TakeState merge_states(const pb::TakeState& left, const pb::TakeState& right
   };
   pb::TakeState merged = get_rank(left) >= get_rank(right) ? left : right;
   merged.set_is_fenced(left.is_fenced() || right.is_fenced() || is_readable(merged));
-  if (is_open(merged)) {
-    for (const pb::TakeState::User& user : right.users()) {
-      if (!has_user(merged, user.member_id())) *merged.add_users() = user;
-    }
-  }
+  if (is_open(merged)) add_missing_users(right, merged);
   std::set<MemberId> erased_ids(left.erased_member_ids().begin(), left.erased_member_ids().end());
   erased_ids.insert(right.erased_member_ids().begin(), right.erased_member_ids().end());
   merged.mutable_erased_member_ids()->Assign(erased_ids.begin(), erased_ids.end());
@@ -43,6 +39,12 @@ pb::TakeState merge_states(const pb::TakeState& left, const pb::TakeState& right
 
 bool has_user(const pb::TakeState& state, MemberId member_id) {
   return std::ranges::count(state.users(), member_id, &pb::TakeState::User::member_id) != 0;
+}
+
+void add_missing_users(const pb::TakeState& source, pb::TakeState& target) {
+  for (const pb::TakeState::User& user : source.users()) {
+    if (!has_user(target, user.member_id())) *target.add_users() = user;
+  }
 }
 
 Error make_no_take_error(TakeId take_id) {

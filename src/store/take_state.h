@@ -31,6 +31,7 @@ inline std::span<const MemberId> get_erased_members(const pb::TakeState& state) 
 pb::TakeState merge_states(const pb::TakeState& left, const pb::TakeState& right);
 
 bool has_user(const pb::TakeState& state, MemberId member_id);
+void add_missing_users(const pb::TakeState& source, pb::TakeState& target);
 
 Error make_no_take_error(TakeId take_id);
 

@@ -7,6 +7,7 @@
 #include "protocol/mixer_rpc.pb.h"
 #include "store/blob_format.h"
 #include "store/chunk_replicator.h"
+#include "store/store_transport.h"
 #include "store/take_state.h"
 
 namespace cuckoo::store {
@@ -29,7 +30,9 @@ struct ChunkStream {
 class ChunkingTakeWriter final : public TakeWriter {
  public:
   ChunkingTakeWriter(Environment environment, SavedHandler saved_handler)
-      : environment_(environment), replicator_(environment, std::move(saved_handler)) {
+      : transport_(environment),
+        environment_(transport_.get_environment()),
+        replicator_(environment_, std::move(saved_handler)) {
     send_periodically();
   }
 
@@ -116,6 +119,7 @@ class ChunkingTakeWriter final : public TakeWriter {
     }
   }
 
+  StoreTransport transport_;
   Environment environment_;
   ChunkReplicator replicator_;
   std::unordered_map<RoomId, std::vector<ChunkStream>> streams_;
@@ -124,7 +128,6 @@ class ChunkingTakeWriter final : public TakeWriter {
 }  // namespace
 
 std::unique_ptr<TakeWriter> create_take_writer(Environment environment,
-
                                                TakeWriter::SavedHandler saved_handler) {
   return std::make_unique<ChunkingTakeWriter>(environment, std::move(saved_handler));
 }

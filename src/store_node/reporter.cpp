@@ -1,6 +1,7 @@
 #include "store_node/reporter.h"
 
 #include "common/log.h"
+#include "store/store_transport.h"
 
 namespace cuckoo::store {
 namespace {
@@ -35,7 +36,7 @@ Reporter::Reporter(Replica& replica, const Repairer& repairer, const Synchronize
                    const pb::NodeRecord& self)
     : replica_(replica), repairer_(repairer), synchronizer_(synchronizer) {
   report_.mutable_store()->set_node_id(self.id());
-  report_.mutable_store()->set_address(self.rpc_address());
+  report_.mutable_store()->set_address(make_store_address(self.id(), self.rpc_address()));
   report_.mutable_store()->set_rack(self.rack());
   report_.set_node_incarnation(self.incarnation());
   report_periodically();

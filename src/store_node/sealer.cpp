@@ -44,23 +44,20 @@ Future<Status> confirm_fences(QuorumCaller caller, TakeId take_id,
   co_return Status();
 }
 
-/// A recovered description has no user ids, so the members keep the hashes of `open_state`.
+/// A member whose user id the description lacks keeps the hash that `open_state` has.
 void add_users(const pb::Manifest& manifest, const pb::TakeState& open_state,
                pb::TakeState& state) {
   for (const pb::Participant& participant : manifest.description().participants()) {
-    const MemberId member_id = participant.member_id();
-    const auto known_user =
-        std::ranges::find(open_state.users(), member_id, &pb::TakeState::User::member_id);
-    if (!participant.user_id().empty()) {
-      pb::TakeState::User& user = *state.add_users();
-      user.set_member_id(member_id);
-      user.set_user_hash(hash_user_id(participant.user_id()));
-    } else if (known_user != open_state.users().end()) {
-      *state.add_users() = *known_user;
-    } else {
-      log_warning("member {} of take {} has no user id, so user erasure cannot find its stem",
-                  member_id, format_take_id(to_take_id(state.take())));
-    }
+    if (participant.user_id().empty()) continue;
+    pb::TakeState::User& user = *state.add_users();
+    user.set_member_id(participant.member_id());
+    user.set_user_hash(hash_user_id(participant.user_id()));
+  }
+  add_missing_users(open_state, state);
+  for (const pb::Stem& stem : manifest.stems()) {
+    if (has_user(state, stem.member_id())) continue;
+    log_warning("member {} of take {} has no user id, so user erasure cannot find its stem",
+                stem.member_id(), format_take_id(to_take_id(state.take())));
   }
 }
 

@@ -1,5 +1,6 @@
 #include "store_node/store_node.h"
 
+#include "store/store_transport.h"
 #include "store_node/placement_controller.h"
 #include "store_node/read_service.h"
 #include "store_node/reporter.h"
@@ -12,10 +13,11 @@ class ReplicatedStoreNode final : public StoreNode {
  public:
   ReplicatedStoreNode(Environment environment, metadata::NodeDirectory& directory,
                       ChunkStore& chunk_store, StoreOptions options)
-      : replica_(environment, directory.get_self().id(), chunk_store, options),
+      : transport_(environment, directory.get_self().id()),
+        replica_(transport_.get_environment(), directory.get_self().id(), chunk_store, options),
         reporter_(replica_, repairer_, synchronizer_, directory.get_self()),
         placement_controller_(environment, directory, options) {
-    hand_off_takes(replica_, directory.get_self().rpc_address());
+    hand_off_takes(replica_, reporter_.get_last_report().store().address());
     seal_orphaned_takes(replica_, blob_service_, sealer_);
     delete_expired_takes(replica_, change_feed_, synchronizer_);
   }
@@ -47,6 +49,7 @@ class ReplicatedStoreNode final : public StoreNode {
   }
 
  private:
+  StoreTransport transport_;
   Replica replica_;
   BlobService blob_service_{replica_};
   ChangeFeed change_feed_{replica_};

@@ -95,11 +95,15 @@ void ManifestBuilder::add_block(uint32_t segment, const Block& block) {
   for (auto frame = block.frames.begin(); frame != block.frames.end(); encoded_frames.clear()) {
     const MemberId member_id = frame->member_id;
     auto& [hash, stem] = get_stem_builder(member_id);
+    auto& [first_index, end_index] =
+        segment_bounds_.try_emplace(segment, UINT32_MAX, 0).first->second;
+    first_index = std::min(first_index, frame->frame_index);
     for (; frame != block.frames.end() && frame->member_id == member_id; ++frame) {
       append_big_endian(encoded_frames, uint64_t{segment} << 32 | frame->frame_index);
       append_big_endian(encoded_frames, static_cast<uint16_t>(frame->payload.size()));
       encoded_frames.append(frame->payload);
       stem.set_frame_count(stem.frame_count() + 1);
+      end_index = std::max(end_index, frame->frame_index + 1);
 
       pb::FrameRange* last = stem.ranges().empty() ? nullptr : &*stem.mutable_ranges()->rbegin();
       if (last != nullptr && last->segment() == segment &&
@@ -139,20 +143,14 @@ pb::TakeDescription ManifestBuilder::derive_description(TakeId take_id, WallTime
   description.set_room_id(take_id.room_id);
   description.set_number(take_id.number);
   description.set_started_unix_ms(to_unix_ms(now));
-  std::map<uint32_t, std::pair<uint32_t, uint32_t>> segment_bounds;
   for (const auto& [member_id, builder] : stem_builders_) {
     pb::Participant& participant = *description.add_participants();
     participant.set_member_id(member_id);
     participant.set_name(fmt::format("member-{}", member_id));
-    for (const pb::FrameRange& range : builder->stem.ranges()) {
-      auto& [first, end] = segment_bounds.try_emplace(range.segment(), UINT32_MAX, 0).first->second;
-      first = std::min(first, range.first_frame_index());
-      end = std::max(end, get_range_end(range));
-    }
   }
   pb::Segment stop_segment;
   stop_segment.set_sequence(take_id.number + 1);
-  for (const auto& [sequence, bounds] : segment_bounds) {
+  for (const auto& [sequence, bounds] : segment_bounds_) {
     pb::Segment& segment = *description.add_segments();
     segment.set_sequence(sequence);
     segment.set_start_tick(stop_segment.start_tick());

@@ -42,6 +42,8 @@ class ManifestBuilder {
   StemBuilder& get_stem_builder(MemberId member_id);
 
   std::map<MemberId, std::unique_ptr<StemBuilder>> stem_builders_;
+  /// The first and the end frame index, by segment.
+  std::map<uint32_t, std::pair<uint32_t, uint32_t>> segment_bounds_;
   size_t range_count_ = 0;
 };
 

@@ -146,7 +146,9 @@ pb::TakeState apply_state(DiskTransaction& transaction, const pb::TakeState& sta
     return merged;
   }
   if (stored_bytes && is_open(stored)) transaction.delete_record(open_key);
-  const bool has_new_erasure = merged.erased_member_ids_size() > stored.erased_member_ids_size();
+  // An erasure that arrived before the manifest has not been applied yet.
+  const bool has_new_erasure =
+      merged.erased_member_ids_size() > (is_open(stored) ? 0 : stored.erased_member_ids_size());
   if (!prune_blobs(transaction, merged) || has_new_erasure)
     set_incomplete(transaction, take_id, true);
   return merged;

@@ -16,9 +16,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
 
   const google::protobuf::Descriptor& first_type = *pb::AppendRequest::descriptor();
   const int type_index = (first_type.index() + data[0]) % first_type.file()->message_type_count();
-  std::ignore = cluster.wait_for(cluster.stores[0].node->transport.call_method(
-      "store-1", first_type.file()->message_type(type_index)->full_name(),
-      std::string(as_string_view({data + 1, size - 1})), 10s));
+  store::StoreTransport transport(cluster.stores[0].node->get_environment());
+  std::ignore = cluster.wait_for(
+      transport.call_method(cluster.get_map()->stores(1).address(),
+                            first_type.file()->message_type(type_index)->full_name(),
+                            std::string(as_string_view({data + 1, size - 1})), 10s));
   cluster.run_for(1s);
   return 0;
 }

@@ -237,9 +237,8 @@ TEST(WireFormat, StoresAcceptTheCommittedAppendRequest) {
   StoreCluster cluster;
   request.mutable_group_epochs()->Resize(request.chunks_size(),
                                          cluster.get_map()->groups(0).epoch());
-  for (StoreCluster::Store& replica : cluster.stores) {
-    ASSERT_TRUE(cluster.wait_for(
-        replica.node->transport.call<pb::AppendResponse>(replica.id, request, 1s)));
+  for (size_t index = 0; index < cluster.stores.size(); ++index) {
+    ASSERT_TRUE(cluster.wait_for(cluster.call_store<pb::AppendResponse>(index, request, 1s)));
   }
   cluster.wait_for(cluster.start_seal(make_description(kFixtureTakeId, 515)));
   EXPECT_EQ(cluster.read_take(kFixtureTakeId)->size(), 20);

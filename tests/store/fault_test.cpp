@@ -63,6 +63,26 @@ TEST(Fault, SealWaitsForTheAbsentTimeoutAfterARollbackTooShortToDetect) {
   });
 }
 
+TEST(Fault, NewStoreAtTheAddressOfADeadOneDoesNotVoteForIt) {
+  StoreCluster cluster;
+  const auto partition = cluster.isolate_store(2);
+  cluster.run_for(2s);
+  const TakeId take_id = cluster.draw_take_id();
+  cluster.append_range(take_id, 0, 20);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  cluster.kill_store(1);
+  cluster.add_store("rack-1", "store-1");
+  cluster.run_for(1500ms);
+  cluster.kill_store(0);
+  cluster.simulation.network.heal_partition(partition);
+  const Future<> seal = cluster.start_seal(make_description(take_id, 20));
+  cluster.run_for(10s);
+  EXPECT_FALSE(seal.is_ready());
+  cluster.start_store(0);
+  cluster.wait_for(seal);
+  EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
 TEST(Fault, WipedStoreDoesNotAcknowledgePastAForgottenFence) {
   StoreCluster cluster;
   const TakeId take_id = save_without_third_store(cluster);
@@ -96,7 +116,7 @@ TEST(Fault, SealKeepsFramesAcknowledgedByAStoreWipedBetweenTheTwoFences) {
   const auto delay = network.add_partition({"store-3"}, {"store-1"}, true);
   pb::SealRequest request;
   *request.mutable_description() = make_description(take_id, 30);
-  const auto attempt = cluster.stores[1].node->transport.call<pb::Empty>("store-3", request, 8s);
+  const auto attempt = cluster.call_store<pb::Empty>(3, request, 8s);
   cluster.run_for(100ms);
   cluster.stores[0].disk.wipe_contents();
   cluster.start_store(0);
@@ -164,17 +184,15 @@ TEST(Fault, StoreWipedBetweenTheTwoAcknowledgementsFetchesTheChunkAgain) {
 
 TEST(Fault, AppendsAndFencesOfAnOldEpochAreRefused) {
   StoreCluster cluster;
-  Transport& transport = cluster.stores[1].node->transport;
   const uint64_t old_epoch = cluster.get_map()->groups(0).epoch() - 1;
   pb::AppendRequest append;
   append.add_chunks();
   append.add_group_epochs(old_epoch);
-  EXPECT_EQ(
-      cluster.wait_for(transport.call<pb::AppendResponse>("store-0", append, 1s))->outcomes(0),
-      pb::APPEND_WRONG_EPOCH);
+  EXPECT_EQ(cluster.wait_for(cluster.call_store<pb::AppendResponse>(0, append, 1s))->outcomes(0),
+            pb::APPEND_WRONG_EPOCH);
   pb::FenceRequest fence;
   fence.set_group_epoch(old_epoch);
-  EXPECT_TRUE(cluster.wait_for(transport.call<pb::TakeStateResponse>("store-0", fence, 1s))
+  EXPECT_TRUE(cluster.wait_for(cluster.call_store<pb::TakeStateResponse>(0, fence, 1s))
                   .has_error(ErrorCode::kConflict));
 }
 
@@ -302,6 +320,20 @@ TEST(Fault, LossOfEtcdKeepsFinishedTakesAndRecoversOpenOnes) {
   EXPECT_TRUE(manifest->is_recovered());
   EXPECT_EQ(manifest->description().segments(0).start_frame_index(), 100);
   EXPECT_EQ(manifest->description().segments(1).start_tick(), 50);
+  const auto page = cluster.wait_for(cluster.get_client().list_user_takes("user-2", "", 100));
+  ASSERT_EQ(page->manifests.size(), take_ids.size() + 1);
+  EXPECT_EQ(page->manifests[0].description().room_id(), open_id.room_id);
+}
+
+TEST(Fault, RecoveredTakeSpansAllFramesOfAFragmentedStem) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.draw_take_id();
+  for (uint32_t index = 1; index < 25'000; index += 2) cluster.append_frame({take_id, 1, 1, index});
+  ASSERT_TRUE(cluster.wait_until_saved());
+  cluster.simulation.etcd.lose_all_data();
+  cluster.run_for(70s);
+  const auto manifest = cluster.wait_for(cluster.get_client().get_manifest(take_id));
+  EXPECT_EQ(manifest->description().segments(1).left_frame_index(), 25'000);
 }
 
 TEST(Fault, IdleTakeOfALiveRoomStaysOpen) {

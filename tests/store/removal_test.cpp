@@ -1,5 +1,7 @@
 // Deletion, retention and user erasure.
 
+#include "protocol/mixer_rpc.pb.h"
+#include "store/take_state.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -95,6 +97,34 @@ TEST(Removal, ErasureReachesATakeThatWasOpenWhenEtcdWasLost) {
   ASSERT_TRUE(cluster.wait_until_settled());
   EXPECT_FALSE(is_on_any_disk(cluster, make_payload(late_member_frame)));
   EXPECT_EQ(cluster.read_take(take_id)->size(), 40);
+}
+
+TEST(Removal, ErasureReachesAStemThatTheDescriptionOmits) {
+  StoreCluster cluster;
+  const FrameId frame{cluster.draw_take_id(), 3, 1, 0};
+  cluster.append_frame(frame);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  cluster.wait_for(cluster.start_seal(make_description(frame.take_id, 1)));
+  EXPECT_EQ(cluster.wait_for(cluster.get_client().erase_user("user-3"))->erased_take_count, 1);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  EXPECT_FALSE(is_on_any_disk(cluster, make_payload(frame)));
+}
+
+TEST(Removal, ErasureThatArrivesBeforeTheManifestIsApplied) {
+  StoreCluster cluster;
+  const FrameId frame{cluster.draw_take_id(), 1, 1, 0};
+  cluster.append_frame(frame);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  pb::MergeStateRequest request;
+  *request.mutable_state() = make_take_message<pb::TakeState>(frame.take_id);
+  request.mutable_state()->add_erased_member_ids(frame.member_id);
+  request.set_group_epoch(get_group(*cluster.get_map(), frame.take_id.room_id).epoch());
+  for (size_t index = 0; index < 3; ++index) {
+    ASSERT_TRUE(cluster.wait_for(cluster.call_store<pb::Empty>(index, request, 1s)));
+  }
+  cluster.wait_for(cluster.start_seal(make_description(frame.take_id, 1)));
+  ASSERT_TRUE(cluster.wait_until_settled());
+  EXPECT_FALSE(is_on_any_disk(cluster, make_payload(frame)));
 }
 
 TEST(Removal, QuarantinedFilesAreReportedUntilTheRebuildDeletesThem) {

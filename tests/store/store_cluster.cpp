@@ -53,19 +53,20 @@ StoreCluster::StoreCluster(size_t store_count, uint64_t seed, StoreOptions optio
 
 StoreCluster::~StoreCluster() { simulation.world.kill_all(); }
 
-void StoreCluster::add_store(std::string rack) {
-  stores.push_back({fmt::format("store-{}", stores.size()), std::move(rack)});
+void StoreCluster::add_store(std::string rack, std::string host) {
+  stores.push_back({fmt::format("store-{}", stores.size()), std::move(rack), std::move(host)});
   start_store(stores.size() - 1);
 }
 
 void StoreCluster::start_store(size_t index) {
   kill_store(index);
   Store& store = stores.at(index);
-  store.node = std::make_unique<simulator::Node>(simulation, store.id);
+  const std::string& host = store.host.empty() ? store.id : store.host;
+  store.node = std::make_unique<simulator::Node>(simulation, host);
   pb::NodeRecord record;
   record.set_id(store.id);
   record.set_role(pb::NODE_ROLE_STORE);
-  record.set_rpc_address(store.id);
+  record.set_rpc_address(host);
   record.set_rack(store.rack);
   const Environment environment = store.node->get_environment();
   store.directory = std::make_unique<metadata::NodeDirectory>(environment, record);

@@ -8,6 +8,7 @@
 #include "harness/simulator/simulation.h"
 #include "store/placement_map.h"
 #include "store/store_client.h"
+#include "store/store_transport.h"
 #include "store/take_writer.h"
 #include "store_node/store_node.h"
 
@@ -34,6 +35,8 @@ class StoreCluster {
   struct Store {
     std::string id;
     std::string rack;
+    /// Empty: the same as `id`.
+    std::string host;
     harness::SimulatedDisk disk;
     std::unique_ptr<simulator::Node> node;
     std::unique_ptr<metadata::NodeDirectory> directory;
@@ -62,7 +65,15 @@ class StoreCluster {
     return simulation.world.wait_for(std::move(future), 10min);
   }
 
-  void add_store(std::string rack);
+  /// Calls store `index` from store 1.
+  template <typename Response, typename Request>
+  Future<Result<Response>> call_store(size_t index, const Request& request, Duration timeout) {
+    const pb::NodeRecord& target = stores.at(index).directory->get_self();
+    return StoreTransport(stores[1].node->get_environment())
+        .call<Response>(make_store_address(target.id(), target.rpc_address()), request, timeout);
+  }
+
+  void add_store(std::string rack, std::string host = "");
   void start_store(size_t index);
   /// Silent, and drops unsynced writes.
   void kill_store(size_t index);
