@@ -1,4 +1,5 @@
 #include "coordinator/test_cluster.h"
+#include "store/placement_map.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -57,6 +58,20 @@ TEST_F(AdmissionTest, UnequalMixersFillInProportion) {
   for (const auto& [node_id, mixer] : mixers) {
     EXPECT_NEAR(1.0 * mixer->count_reserved_seats() / mixer->seat_capacity, 0.5, 0.08) << node_id;
   }
+}
+
+TEST_F(AdmissionTest, EachMixerUsesItsShareOfThePlacementGroups) {
+  start_mixers({400, 400, 400, 400, 1600, 800, 800, 1600});
+  for (int round = 0; round < 60; ++round) offer_rooms(100);
+  store::GroupSet all_groups;
+  for (const auto& [node_id, mixer] : mixers) {
+    store::GroupSet groups;
+    for (const auto& [room_id, seat_count] : mixer->room_seats)
+      groups.set(store::get_group_index(room_id));
+    EXPECT_LE(groups.count(), store::kGroupCount * mixer->seat_capacity / 6400 + 2) << node_id;
+    all_groups |= groups;
+  }
+  EXPECT_GE(all_groups.count(), store::kGroupCount * 0.95);
 }
 
 TEST_F(AdmissionTest, SilentMixersAndCoordinatorCostOnlyARetry) {

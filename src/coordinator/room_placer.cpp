@@ -43,14 +43,18 @@ void record_admission(MixerMonitor::Mixer& mixer, uint32_t seat_count) {
     trigger->resolve({});
 }
 
+uint64_t get_weight(const MixerMonitor::Mixer& mixer) {
+  return uint64_t{mixer.load->seat_capacity()} + 1;
+}
+
 /// Draws in proportion to capacity. Uniform draws give one of N mixers at most 2/N of the rooms,
 /// however large it is.
 const MixerPointer& extract_candidate(std::vector<const MixerPointer*>& candidates,
                                       Random& random) {
   std::vector<uint64_t> weight_sums(candidates.size());
-  std::transform_inclusive_scan(
-      candidates.begin(), candidates.end(), weight_sums.begin(), std::plus(),
-      [](const MixerPointer* mixer) { return uint64_t{(*mixer)->load->seat_capacity()} + 1; });
+  std::transform_inclusive_scan(candidates.begin(), candidates.end(), weight_sums.begin(),
+                                std::plus(),
+                                [](const MixerPointer* mixer) { return get_weight(**mixer); });
   const auto drawn = std::ranges::upper_bound(weight_sums, random.draw_index(weight_sums.back()));
   const MixerPointer* mixer =
       std::exchange(candidates[drawn - weight_sums.begin()], candidates.back());
@@ -58,12 +62,27 @@ const MixerPointer& extract_candidate(std::vector<const MixerPointer*>& candidat
   return *mixer;
 }
 
+/// Each mixer owns a range of room ids in proportion to its capacity. Placement groups are ranges
+/// too, so a mixer writes to few stores while the ids stay uniform over the cluster.
+RoomId draw_room_id(const MixerMonitor& monitor, const MixerMonitor::Mixer& owner, Random& random) {
+  uint64_t preceding_weight = 0;
+  uint64_t total_weight = 0;
+  for (const auto& [node_id, mixer] : monitor.get_mixers()) {
+    if (mixer.get() == &owner) preceding_weight = total_weight;
+    if (mixer->load) total_weight += get_weight(*mixer);
+  }
+  const uint64_t ids_per_weight = UINT64_MAX / total_weight;
+  return 1 + preceding_weight * ids_per_weight +
+         random.draw_index(get_weight(owner) * ids_per_weight);
+}
+
 }  // namespace
 
 /// The offers of one room. The record's compare-and-swap lets at most one succeed.
 class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
  public:
-  using SendOffer = std::function<Future<Result<pb::RoomState>>(const std::string& address)>;
+  using SendOffer =
+      std::function<Future<Result<pb::RoomState>>(const std::string& address, RoomId)>;
 
   Search(RoomPlacer& placer, RoomId room_id, uint32_t seat_count, bool is_new, SendOffer send_offer)
       : placer_(placer),
@@ -108,6 +127,10 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
       if (pending_count_ == 0) finish_search(error_);
       return;
     }
+    // The id stays the same once an offer may have created the room.
+    if (is_new_ && refusal_count_ == offered_mixers_.size()) {
+      room_id_ = draw_room_id(placer_.monitor_, *mixer, environment_.random);
+    }
     offered_mixers_.push_back(mixer);
     mixer->offered_seats += seat_count_;
     ++pending_count_;
@@ -118,7 +141,7 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
           const auto search = weak_search.lock();
           if (search && search->offered_mixers_.size() == offer_count) search->offer_room();
         });
-    send_offer_(mixer->node.rpc_address())
+    send_offer_(mixer->node.rpc_address(), room_id_)
         .then([search = shared_from_this(), mixer](Result<pb::RoomState> state) {
           search->handle_reply(*mixer, std::move(state));
         });
@@ -143,6 +166,7 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
     }
     if (is_new_ && state.has_error(ErrorCode::kUnknownOutcome))
       discard_if_refused(shared_from_this());
+    if (state.has_error(ErrorCode::kNoCapacity)) ++refusal_count_;
     mixer.refused_seat_count = std::min(mixer.refused_seat_count, seat_count_);
     if (error_.code != ErrorCode::kNoCapacity) {
       error_ = {state.has_error(ErrorCode::kNoCapacity) ? ErrorCode::kNoCapacity
@@ -178,6 +202,7 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
   int full_mixer_offer_limit_;
   std::vector<MixerPointer> offered_mixers_;
   int pending_count_ = 0;
+  size_t refusal_count_ = 0;
   bool is_finished_ = false;
   bool is_refused_ = false;
   Error error_{ErrorCode::kUnavailable, "no mixer is reachable"};
@@ -187,12 +212,12 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
 Future<Result<pb::RoomState>> RoomPlacer::create_room(const pb::RoomSettings& settings,
                                                       Time deadline) {
   pb::CreateRoomRequest request;
-  request.set_room_id(std::max<RoomId>(environment_.random(), 1));
   *request.mutable_settings() = settings;
-  const auto send_offer = [this, request](const std::string& address) {
+  const auto send_offer = [this, request](const std::string& address, RoomId room_id) mutable {
+    request.set_room_id(room_id);
     return environment_.transport.call<pb::RoomState>(address, request, kOfferTimeout);
   };
-  return std::make_shared<Search>(*this, request.room_id(), settings.seat_count(), true, send_offer)
+  return std::make_shared<Search>(*this, 0, settings.seat_count(), true, send_offer)
       ->start_search(deadline);
 }
 
@@ -201,7 +226,7 @@ Future<Result<pb::RoomState>> RoomPlacer::recover_room(const pb::RoomState& stat
   pb::RecoverRoomRequest request;
   request.set_room_id(state.room_id());
   request.set_lost_epoch(state.placement().epoch());
-  const auto send_offer = [this, request, estimate](const std::string& address) mutable {
+  const auto send_offer = [this, request, estimate](const std::string& address, RoomId) mutable {
     if (estimate.room_time_ns != 0) {
       request.set_room_time_ns(estimate.room_time_ns +
                                (environment_.scheduler.now() - estimate.received_at).count());

@@ -9,8 +9,10 @@ constexpr size_t kWindowBytes = 16 << 20;
 /// Larger requests make malloc fetch fresh pages from the kernel for each.
 constexpr size_t kMaxBatchBytes = 96 << 10;
 constexpr Duration kProbeInterval = 350ms;
-/// A store that has not answered for this long is sent probes only.
-constexpr Duration kSilenceTimeout = 1100ms;
+/// A store that has answered nothing this long after a probe is sent probes only.
+constexpr Duration kProbeTimeout = 750ms;
+/// How long after is_writable() a room's replicas count as needed.
+constexpr Duration kNeededDuration = 5s;
 /// Each send retries this many bytes plus this fraction of the unsaved ones. A backlog of 60 s then
 /// clears in under 30 s, at no more than seven times the live rate.
 constexpr size_t kBacklogBaseBytes = 256 << 10;
@@ -94,13 +96,22 @@ void ChunkReplicator::retry_backlog(Time now) {
   }
 }
 
+/// Healthy stores that no room needs share one probe per send, whatever their number.
+Duration ChunkReplicator::get_probe_interval(const StoreLink& link, Time now) const {
+  const bool is_healthy = now < link.accepting_until && !link.is_slow && !link.is_low_on_space &&
+                          link.uncounted_groups.none();
+  if (!is_healthy || now < link.needed_until) return kProbeInterval;
+  return std::max<Duration>(kProbeInterval, kSendInterval * std::ssize(links_));
+}
+
 void ChunkReplicator::send_batches() {
   const Time now = environment_.scheduler.now();
   retry_backlog(now);
   for (const auto& link : links_) {
-    if (now >= link->next_probe_time) {
+    if (now >= link->contact_time + get_probe_interval(*link, now)) {
       // A probe does not wait for the disk, so it tells a slow store from a silent one.
-      link->next_probe_time = now + kProbeInterval;
+      link->contact_time = now;
+      link->accepting_until = std::min(link->accepting_until, now + kProbeTimeout);
       send_batch(link, {});
     }
     if (!link->next_batch.chunks.empty()) send_batch(link, std::exchange(link->next_batch, {}));
@@ -142,8 +153,8 @@ Detached ChunkReplicator::send_batch(std::shared_ptr<StoreLink> link, Batch batc
 
 void ChunkReplicator::update_health(StoreLink& link, const pb::AppendResponse& response) {
   const Time now = environment_.scheduler.now();
-  link.accepting_until = now + kSilenceTimeout;
-  link.next_probe_time = now + kProbeInterval;
+  link.accepting_until = Time::max();
+  link.contact_time = now;
   link.is_slow = response.is_slow();
   link.is_low_on_space = response.is_low_on_space();
   link.uncounted_groups = to_group_set(response.uncounted_groups());
@@ -212,8 +223,12 @@ bool ChunkReplicator::has_healthy_quorum(uint32_t group_index, Time now,
 }
 
 bool ChunkReplicator::is_writable(RoomId room_id) const {
-  return placement_.get_map() &&
-         has_healthy_quorum(get_group_index(room_id), environment_.scheduler.now(), nullptr);
+  if (!placement_.get_map()) return false;
+  const Time now = environment_.scheduler.now();
+  for (const StoreIndex index : get_replicas(get_group(*placement_.get_map(), room_id))) {
+    links_[index]->needed_until = now + kNeededDuration;
+  }
+  return has_healthy_quorum(get_group_index(room_id), now, nullptr);
 }
 
 std::string ChunkReplicator::get_refusal_reason() const {

@@ -30,6 +30,7 @@ class ChunkReplicator {
   /// `excludes_slow`.
   [[nodiscard]] std::vector<std::string> get_writable_addresses(RoomId room_id,
                                                                 bool excludes_slow) const;
+  /// Also has the room's replicas probed at the full rate for a while.
   [[nodiscard]] bool is_writable(RoomId room_id) const;
   [[nodiscard]] std::string get_refusal_reason() const;
   void collect_metrics(Metrics& metrics) const;
@@ -61,7 +62,10 @@ class ChunkReplicator {
     /// Bytes of next_batch and sent_batches.
     size_t window_bytes = 0;
     Time accepting_until = Time::min();
-    Time next_probe_time = Time::min();
+    /// Of the last probe or answer.
+    Time contact_time = Time::min();
+    /// Until then, the store holds a room of which this mixer is the primary or a standby.
+    Time needed_until = Time::min();
     GroupSet uncounted_groups;
     bool is_slow = false;
     bool is_low_on_space = false;
@@ -74,6 +78,7 @@ class ChunkReplicator {
   void update_links();
   bool try_start_attempt(const ChunkPointer& chunk, Time now);
   void retry_backlog(Time now);
+  [[nodiscard]] Duration get_probe_interval(const StoreLink& link, Time now) const;
   Detached send_batch(std::shared_ptr<StoreLink> link, Batch batch);
   void update_health(StoreLink& link, const pb::AppendResponse& response);
   void apply_outcome(const ChunkPointer& chunk, pb::AppendOutcome outcome,

@@ -13,7 +13,7 @@
 namespace cuckoo::store {
 namespace {
 
-/// A room's chunks close on every fourth send, so a chunk spans 200 ms. Rooms differ in phase.
+/// A room's chunks close once in each cycle of this many sends, so a chunk spans 200 ms.
 constexpr uint64_t kSendsPerChunk = 4;
 constexpr Duration kSealCallTimeout = 8s;
 
@@ -25,6 +25,12 @@ struct ChunkStream {
   std::string blob;
   std::vector<uint64_t> receipts;
   std::map<MemberId, std::string> user_hashes;
+};
+
+struct RoomStreams {
+  std::vector<ChunkStream> streams;
+  /// The cycle in which the chunks close next.
+  uint64_t due_cycle = 0;
 };
 
 class ChunkingTakeWriter final : public TakeWriter {
@@ -50,7 +56,7 @@ class ChunkingTakeWriter final : public TakeWriter {
   }
 
   void release_room(RoomId room_id) override {
-    streams_.erase(room_id);
+    rooms_.erase(room_id);
     replicator_.drop_room(room_id);
   }
 
@@ -80,7 +86,7 @@ class ChunkingTakeWriter final : public TakeWriter {
 
  private:
   ChunkStream& get_stream(RoomId room_id, Stamp stamp) {
-    std::vector<ChunkStream>& streams = streams_[room_id];
+    std::vector<ChunkStream>& streams = rooms_[room_id].streams;
     BlobKey key{stamp.segment, stamp.frame_index / kBlockFrames};
     for (ChunkStream& stream : streams) {
       if (stream.key.has_same_block(key) && stream.take_number == stamp.take_number) return stream;
@@ -104,17 +110,30 @@ class ChunkingTakeWriter final : public TakeWriter {
     stream.receipts.clear();
   }
 
+  /// Closes an equal share of the rooms in each send. Taking them in the order of their ids keeps
+  /// a placement group's rooms together, so that its replicas get few, large requests.
+  void close_due_chunks(uint64_t send_count) {
+    const uint64_t cycle = send_count / kSendsPerChunk;
+    const size_t remaining_send_count = kSendsPerChunk - send_count % kSendsPerChunk;
+    std::vector<RoomId> room_ids;
+    for (const auto& [room_id, room] : rooms_) {
+      if (room.due_cycle <= cycle) room_ids.push_back(room_id);
+    }
+    std::ranges::sort(room_ids);
+    room_ids.resize((room_ids.size() + remaining_send_count - 1) / remaining_send_count);
+    for (const RoomId room_id : room_ids) {
+      auto& [streams, due_cycle] = rooms_.at(room_id);
+      due_cycle = cycle + 1;
+      std::erase_if(streams, [](const ChunkStream& stream) { return stream.receipts.empty(); });
+      for (ChunkStream& stream : streams) close_chunk(room_id, stream);
+      if (streams.empty()) rooms_.erase(room_id);
+    }
+  }
+
   Detached send_periodically() {
     for (uint64_t send_count = 0;; ++send_count) {
       co_await environment_.scheduler.sleep_for(ChunkReplicator::kSendInterval);
-      for (auto entry = streams_.begin(); entry != streams_.end();) {
-        auto& [room_id, streams] = *entry;
-        if ((room_id + send_count) % kSendsPerChunk == 0) {
-          std::erase_if(streams, [](const ChunkStream& stream) { return stream.receipts.empty(); });
-          for (ChunkStream& stream : streams) close_chunk(room_id, stream);
-        }
-        entry = streams.empty() ? streams_.erase(entry) : std::next(entry);
-      }
+      close_due_chunks(send_count);
       replicator_.send_batches();
     }
   }
@@ -122,7 +141,7 @@ class ChunkingTakeWriter final : public TakeWriter {
   StoreTransport transport_;
   Environment environment_;
   ChunkReplicator replicator_;
-  std::unordered_map<RoomId, std::vector<ChunkStream>> streams_;
+  std::unordered_map<RoomId, RoomStreams> rooms_;
 };
 
 }  // namespace

@@ -39,7 +39,8 @@ class TakeWriter {
   virtual Future<Status> seal_take(pb::TakeDescription description) = 0;
 
   /// True if two of the room's replicas accept writes from this node, whether or not it is
-  /// writing to them. Turns false within about a second of losing them.
+  /// writing to them. Turns false within about a second of losing them, provided that it is called
+  /// every few seconds.
   [[nodiscard]] virtual bool is_writable(RoomId room_id) const = 0;
 
   /// Why new rooms must be refused (stores down, full, or behind), or empty if they need not be.

@@ -47,9 +47,11 @@ Future<Result<pb::PollChangesResponse>> ChangeFeed::poll_changes(pb::PollChanges
   response.set_intact_duration_ms(replica_.get_intact_duration() / 1ms);
   response.set_has_gap(request.incarnation() != response.incarnation() ||
                        request.cursor() < first_cursor_ || request.cursor() > response.cursor());
-  if (!response.has_gap()) {
-    response.mutable_states()->Add(changes_.begin() + (request.cursor() - first_cursor_),
-                                   changes_.end());
+  if (response.has_gap()) co_return response;
+  const GroupSet groups = to_group_set(request.groups());
+  for (size_t index = request.cursor() - first_cursor_; index < changes_.size(); ++index) {
+    if (groups[get_group_index(changes_[index].take().room_id())])
+      *response.add_states() = changes_[index];
   }
   co_return response;
 }

@@ -5,7 +5,10 @@
 namespace cuckoo::store {
 namespace {
 
-constexpr Duration kPollInterval = 400ms;
+constexpr Duration kRoundInterval = 200ms;
+constexpr uint64_t kRoundsPerPoll = 2;
+/// Stores without a common group are polled only for their reachability and their map.
+constexpr uint64_t kMaxUnrelatedPollsPerRound = 4;
 constexpr Duration kPollTimeout = 1s;
 /// A feed carries only changes made on its own store, so all others are found by scans.
 constexpr Duration kRescanInterval = 10min;
@@ -14,7 +17,7 @@ constexpr Duration kRescanInterval = 10min;
 
 Synchronizer::Synchronizer(Replica& replica, Repairer& repairer)
     : replica_(replica), repairer_(repairer) {
-  discover_peers();
+  follow_peers();
 }
 
 int64_t Synchronizer::get_peer_retention_cutoff_unix_ms() const {
@@ -34,51 +37,72 @@ bool Synchronizer::have_peers_stayed_intact() const {
          std::ranges::all_of(peers_, is_intact);
 }
 
-Detached Synchronizer::discover_peers() {
-  while (true) {
-    co_await replica_.environment.scheduler.sleep_for(kPollInterval / 2);
+Detached Synchronizer::follow_peers() {
+  for (uint64_t round = 1;; ++round) {
+    co_await replica_.environment.scheduler.sleep_for(kRoundInterval);
     if (!replica_.is_loaded()) continue;
-    for (const pb::PlacedStore& store : replica_.get_placement().get_map()->stores()) {
-      if (store.node_id() == replica_.node_id || peers_.contains(store.node_id())) continue;
-      follow_peer(store.node_id());
+    const MapPointer map = replica_.get_placement().get_map();
+    const std::set<StoreIndex> group_peers = find_group_peers();
+    const uint64_t unrelated_round_count =
+        std::max(kRoundsPerPoll, map->stores_size() / kMaxUnrelatedPollsPerRound);
+    for (int index = 0; index < map->stores_size(); ++index) {
+      if (map->stores(index).node_id() == replica_.node_id) continue;
+      Peer& peer = peers_[map->stores(index).node_id()];
+      const uint64_t round_count =
+          group_peers.contains(index) ? kRoundsPerPoll : unrelated_round_count;
+      if (peer.is_busy || (peer.poll_round != 0 && round < peer.poll_round + round_count)) continue;
+      peer.poll_round = round;
+      synchronize_peer(peer, map->stores(index));
     }
+    remove_departed_peers();
   }
 }
 
-Detached Synchronizer::follow_peer(std::string node_id) {
-  Peer& peer = peers_[node_id];
-  std::string address;
-  const MapPointer& current_map = replica_.get_placement().get_map();
-  for (auto index = find_store(*current_map, node_id); index;
-       index = find_store(*current_map, node_id)) {
-    if (address != current_map->stores(*index).address())
-      replica_.set_peer_responsive(address, true);
-    address = current_map->stores(*index).address();
-    Status status = co_await poll_peer(peer, address);
-    index = find_store(*current_map, node_id);
-    if (status && index) status = co_await scan_peer(peer, address, select_groups(peer, *index));
-    if (status) update_trust();
-    co_await replica_.environment.scheduler.sleep_for(kPollInterval);
+std::set<StoreIndex> Synchronizer::find_group_peers() const {
+  std::set<StoreIndex> indexes;
+  for (const uint32_t group_index : to_group_indexes(replica_.get_held_groups())) {
+    const pb::PlacementGroup& group = replica_.get_placement().get_map()->groups(group_index);
+    indexes.insert(group.store_indexes().begin(), group.store_indexes().end());
   }
-  replica_.set_peer_responsive(address, true);
-  peers_.erase(node_id);
-  last_peer_removal_time_ = replica_.environment.scheduler.now();
+  return indexes;
 }
 
-Future<Status> Synchronizer::poll_peer(Peer& peer, std::string address) {
+void Synchronizer::remove_departed_peers() {
+  std::erase_if(peers_, [&](const auto& entry) {
+    const auto& [node_id, peer] = entry;
+    if (peer.is_busy || find_store(*replica_.get_placement().get_map(), node_id)) return false;
+    replica_.set_peer_responsive(peer.address, true);
+    last_peer_removal_time_ = replica_.environment.scheduler.now();
+    return true;
+  });
+}
+
+Detached Synchronizer::synchronize_peer(Peer& peer, pb::PlacedStore store) {
+  if (peer.address != store.address()) replica_.set_peer_responsive(peer.address, true);
+  peer.address = store.address();
+  peer.is_busy = true;
+  Status status = co_await poll_peer(peer);
+  const auto index = find_store(*replica_.get_placement().get_map(), store.node_id());
+  if (status && index) status = co_await scan_peer(peer, select_groups(peer, *index));
+  if (status) update_trust();
+  peer.is_busy = false;
+}
+
+Future<Status> Synchronizer::poll_peer(Peer& peer) {
   pb::PollChangesRequest request;
   request.set_incarnation(peer.last_poll.incarnation());
   request.set_cursor(peer.last_poll.cursor());
+  *request.mutable_groups() = to_group_indexes(replica_.get_held_groups());
   const Time request_time = replica_.environment.scheduler.now();
   auto response = co_await replica_.environment.transport.call<pb::PollChangesResponse>(
-      address, request, kPollTimeout);
-  replica_.set_peer_responsive(address, static_cast<bool>(response));
+      peer.address, request, kPollTimeout);
+  replica_.set_peer_responsive(peer.address, static_cast<bool>(response));
   if (!response) co_return response.error();
   peer.intact_start_time = replica_.environment.scheduler.now() -
                            std::chrono::milliseconds(response->intact_duration_ms());
   peer.intact_end_time = request_time;
   PlacementCache& placement = replica_.get_placement();
-  if (response->map_version() > placement.get_version()) co_await placement.fetch_map(address);
+  if (response->map_version() > placement.get_version()) co_await placement.fetch_map(peer.address);
   if (response->map_version() > placement.get_version()) {
     co_return Error{ErrorCode::kUnavailable, "the peer's placement map could not be fetched"};
   }
@@ -111,12 +135,11 @@ GroupSet Synchronizer::select_groups(const Peer& peer, StoreIndex peer_index) co
 }
 
 /// Advances `request` past the peer's last take, and appends the open ones to `open_takes`.
-Future<Status> Synchronizer::copy_states(const Peer& peer, std::string address,
-                                         pb::ScanStatesRequest& request,
+Future<Status> Synchronizer::copy_states(const Peer& peer, pb::ScanStatesRequest& request,
                                          std::vector<TakeId>& open_takes) {
   while (true) {
     const auto page = co_await replica_.environment.transport.call<pb::ScanStatesResponse>(
-        address, request, kStoreCallTimeout);
+        peer.address, request, kStoreCallTimeout);
     if (!page) co_return page.error();
     if (page->incarnation() != peer.last_poll.incarnation()) {
       co_return Error{ErrorCode::kUnavailable, "the peer restarted during the scan"};
@@ -130,7 +153,7 @@ Future<Status> Synchronizer::copy_states(const Peer& peer, std::string address,
   }
 }
 
-Future<Status> Synchronizer::scan_peer(Peer& peer, std::string address, GroupSet groups) {
+Future<Status> Synchronizer::scan_peer(Peer& peer, GroupSet groups) {
   if (groups.none()) co_return Status();
   const MapPointer map = replica_.get_placement().get_map();
   const Time start_time = replica_.environment.scheduler.now();
@@ -143,7 +166,7 @@ Future<Status> Synchronizer::scan_peer(Peer& peer, std::string address, GroupSet
     }
   };
   std::vector<TakeId> open_takes;
-  Status status = co_await copy_states(peer, address, request, open_takes);
+  Status status = co_await copy_states(peer, request, open_takes);
   if (!status) co_return status;
   record_scan(peer.state_scans);
   update_trust();
@@ -151,12 +174,12 @@ Future<Status> Synchronizer::scan_peer(Peer& peer, std::string address, GroupSet
   // Copying audio can take minutes, and the states of newly moved groups must not wait for it.
   const auto pull_take = [&](size_t index) {
     if (replica_.get_placement().get_map() == map)
-      return repairer_.pull_take(open_takes[index], address);
+      return repairer_.pull_take(open_takes[index], peer.address);
     return make_ready_future(Status(Error{ErrorCode::kConflict, "the placement map has changed"}));
   };
   status = co_await run_concurrently(open_takes.size(), kBackgroundConcurrency, pull_take);
   // One more request shows that the peer kept its disk through the pulls.
-  if (status) status = co_await copy_states(peer, address, request, open_takes);
+  if (status) status = co_await copy_states(peer, request, open_takes);
   if (!status) co_return status;
   record_scan(peer.scans);
   peer.stale_groups &= ~groups;

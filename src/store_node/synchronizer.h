@@ -28,6 +28,10 @@ class Synchronizer {
   using GroupScans = std::array<GroupScan, kGroupCount>;
 
   struct Peer {
+    std::string address;
+    bool is_busy = false;
+    /// The round of follow_peers() that started the last poll, or 0.
+    uint64_t poll_round = 0;
     pb::PollChangesResponse last_poll;
     /// The peer was not damaged between these times.
     Time intact_start_time = Time::max();
@@ -40,13 +44,16 @@ class Synchronizer {
     GroupSet stale_groups;
   };
 
-  Detached discover_peers();
-  Detached follow_peer(std::string node_id);
-  Future<Status> poll_peer(Peer& peer, std::string address);
+  Detached follow_peers();
+  /// The stores that hold one of this store's groups.
+  [[nodiscard]] std::set<StoreIndex> find_group_peers() const;
+  void remove_departed_peers();
+  Detached synchronize_peer(Peer& peer, pb::PlacedStore store);
+  Future<Status> poll_peer(Peer& peer);
   [[nodiscard]] GroupSet select_groups(const Peer& peer, StoreIndex peer_index) const;
-  Future<Status> copy_states(const Peer& peer, std::string address, pb::ScanStatesRequest& request,
+  Future<Status> copy_states(const Peer& peer, pb::ScanStatesRequest& request,
                              std::vector<TakeId>& open_takes);
-  Future<Status> scan_peer(Peer& peer, std::string address, GroupSet groups);
+  Future<Status> scan_peer(Peer& peer, GroupSet groups);
   Future<Status> merge_page(const google::protobuf::RepeatedPtrField<pb::TakeState>& states);
   [[nodiscard]] Time get_settle_time() const;
   [[nodiscard]] bool has_scanned_quorum(uint32_t group_index, Time earliest_start,

@@ -186,6 +186,42 @@ TEST(Take, ListsByRoomAndByUserInPages) {
       cluster.wait_for(client.list_room_takes(1, "", 0)).has_error(ErrorCode::kInvalidArgument));
 }
 
+TEST(Take, SealsCauseNoTrafficOnStoresOfOtherGroups) {
+  StoreCluster cluster(6);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  const MapPointer map = cluster.get_map();
+  RoomId room_id = 1;
+  while (std::ranges::count(get_holders(get_group(*map, room_id)), find_store(*map, "store-5")) !=
+         0) {
+    room_id = cluster.draw_take_id().room_id;
+  }
+  const auto count_messages = [&](uint32_t seal_count) {
+    const simulator::Network& network = cluster.simulation.network;
+    const uint64_t initial_count = network.count_traffic().at("store-5").sent_message_count;
+    for (uint32_t number = 1; number <= seal_count; ++number)
+      cluster.start_seal(make_description({room_id, number}, 0));
+    cluster.run_for(10s);
+    return network.count_traffic().at("store-5").sent_message_count - initial_count;
+  };
+  const uint64_t idle_count = count_messages(0);
+  EXPECT_LT(count_messages(100), idle_count + 50);
+}
+
+TEST(Take, WriterProbesFewOfManyStoresButNoticesTheLossOfItsOwn) {
+  StoreCluster cluster(60);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  const simulator::Network& network = cluster.simulation.network;
+  const uint64_t initial_count = network.count_traffic().at("mixer-0").sent_message_count;
+  for (int second = 0; second < 12; ++second) {
+    ASSERT_TRUE(cluster.get_writer().is_writable(1));
+    cluster.run_for(1s);
+  }
+  EXPECT_LT(network.count_traffic().at("mixer-0").sent_message_count - initial_count, 12 * 35);
+  for (StoreCluster::Store& store : cluster.stores) store.node->process.pause();
+  cluster.run_for(1200ms);
+  EXPECT_FALSE(cluster.get_writer().is_writable(1));
+}
+
 TEST(Take, TwoStoresAreRefusedWithTheReason) {
   StoreCluster cluster(2);
   EXPECT_THAT(cluster.get_writer().get_refusal_reason(), HasSubstr("three running stores"));
