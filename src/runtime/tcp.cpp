@@ -5,11 +5,12 @@
 #include <boost/asio/connect.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
 
 #include "common/log.h"
 #include "runtime/native_address.h"
+#include "runtime/tls_session.h"
 
 namespace cuckoo::runtime {
 namespace {
@@ -20,7 +21,43 @@ using boost::system::error_code;
 
 constexpr Duration kHandshakeTimeout = 5s;
 constexpr Duration kAcceptRetryDelay = 100ms;
-constexpr size_t kReadBufferBytes = 16 << 10;  // The largest TLS record.
+
+/// Doubles whenever a read fills it, and halves after many small reads.
+class ReadBuffer {
+ public:
+  /// Invalidates the bytes of earlier reads.
+  std::span<char> prepare_input() {
+    if (size_ != next_size_) {
+      size_ = next_size_;
+      bytes_ = std::make_unique_for_overwrite<char[]>(kInputOffset + size_);
+    }
+    return get_bytes().subspan(kInputOffset);
+  }
+
+  std::string_view commit_input(size_t size) {
+    small_read_count_ = size < size_ / 4 ? small_read_count_ + 1 : 0;
+    if (size == size_) next_size_ = std::min(2 * size_, kMaxSize);
+    if (small_read_count_ == kMaxSmallReadCount) {
+      small_read_count_ = 0;
+      next_size_ = std::max(size_ / 2, kMinSize);
+    }
+    return {&bytes_[kInputOffset], size};
+  }
+
+  std::span<char> get_bytes() { return {bytes_.get(), kInputOffset + size_}; }
+
+ private:
+  /// Leaves space to decrypt the input within the buffer.
+  static constexpr size_t kInputOffset = TlsSession::kMaxRecordBytes;
+  static constexpr size_t kMinSize = 8 << 10;
+  static constexpr size_t kMaxSize = 1 << 20;
+  static constexpr size_t kMaxSmallReadCount = 64;
+
+  std::unique_ptr<char[]> bytes_;
+  size_t size_ = 0;
+  size_t next_size_ = kMinSize;
+  size_t small_read_count_ = 0;
+};
 
 class TcpStream final : public Stream {
  public:
@@ -29,20 +66,22 @@ class TcpStream final : public Stream {
   tcp::socket& get_socket() { return socket_; }
 
   /// Prepares the connected socket. `server_name` is empty on the accepting side.
-  Future<Status> perform_handshake(const TlsContext& context, const std::string& server_name) {
+  Future<Status> perform_handshake(TlsContext context, std::string server_name) {
     error_code error;
     std::ignore = socket_.set_option(tcp::no_delay(true), error);
-    if (!context) return make_ready_future(Status());
-    tls_context_ = context;
-    SSL* session = tls_.emplace(socket_, SSL_new(context.get())).native_handle();
-    if (!server_name.empty() &&
-        X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), server_name.c_str()) != 1) {
-      SSL_set1_host(session, server_name.c_str());
-      SSL_set_tlsext_host_name(session, server_name.c_str());
+    if (!context) co_return Status();
+    tls_.emplace(std::move(context), server_name);
+    while (true) {
+      const Result<bool> is_complete = tls_->continue_handshake();
+      // After a failure, the output is the alert that tells the peer why.
+      auto sending = send_bytes(tls_->extract_output());
+      const Status status = co_await sending;
+      if (!is_complete) co_return is_complete.error();
+      if (!status || *is_complete) co_return status;
+      const Result<std::string_view> input = co_await receive_bytes();
+      if (!input) co_return input.error();
+      tls_->set_input(*input);
     }
-    const Completion completion = make_completion();
-    tls_->async_handshake(server_name.empty() ? TlsStream::server : TlsStream::client, completion);
-    return completion.promise.get_future();
   }
 
   Future<Status> connect(const std::vector<tcp::endpoint>& endpoints) {
@@ -52,27 +91,13 @@ class TcpStream final : public Stream {
   }
 
   Future<Result<std::string_view>> read_some() override {
-    const Promise<Result<std::string_view>> promise;
-    auto handler = [this, self = shared_from_this(), promise](error_code error, size_t size) {
-      if (error && error != asio::error::eof) return promise.resolve(convert_error(error));
-      promise.resolve(std::string_view(read_buffer_.data(), size));
-    };
-    if (tls_) {
-      tls_->async_read_some(asio::buffer(read_buffer_), std::move(handler));
-    } else {
-      socket_.async_read_some(asio::buffer(read_buffer_), std::move(handler));
-    }
-    return promise.get_future();
+    return tls_ ? receive_plaintext() : receive_bytes();
   }
 
   Future<Status> write_all(std::string bytes) override {
-    write_buffer_ = std::move(bytes);
-    if (tls_ && !encrypt_write_buffer()) {
-      return make_ready_future(Status(Error{ErrorCode::kUnknownOutcome, "the TLS session failed"}));
-    }
-    const Completion completion = make_completion();
-    asio::async_write(socket_, asio::buffer(write_buffer_), completion);
-    return completion.promise.get_future();
+    if (!tls_) return send_bytes(std::move(bytes));
+    const Status status = tls_->encrypt_bytes(bytes);
+    return status ? send_bytes(tls_->extract_output()) : make_ready_future(status);
   }
 
   void close() override {
@@ -87,12 +112,10 @@ class TcpStream final : public Stream {
 
   bool is_reusable() override {
     pollfd request{.fd = socket_.native_handle(), .events = POLLIN};
-    return socket_.is_open() && poll(&request, 1, 0) == 0;
+    return socket_.is_open() && !has_unread_tls_input() && poll(&request, 1, 0) == 0;
   }
 
  private:
-  using TlsStream = asio::ssl::stream<tcp::socket&>;
-
   /// An Asio completion handler that keeps the stream alive and resolves `promise`.
   struct Completion {
     void operator()(error_code error, const auto&... /*results*/) const {
@@ -102,23 +125,57 @@ class TcpStream final : public Stream {
     Promise<Status> promise;
   };
 
-  /// Asio would send each 16 kB record with a system call of its own.
-  bool encrypt_write_buffer() {
-    SSL* session = tls_->native_handle();
-    if (SSL_get_wbio(session) == SSL_get_rbio(session))
-      SSL_set0_wbio(session, BIO_new(BIO_s_mem()));
-    const std::string plaintext = std::exchange(write_buffer_, {});
-    write_buffer_.reserve(plaintext.size() + plaintext.size() / 64);
-    // Asio enables partial writes, so each call writes one record, whose size the peer can limit.
-    for (size_t offset = 0, size = 0; offset < plaintext.size(); offset += size) {
-      if (SSL_write_ex(session, &plaintext[offset], plaintext.size() - offset, &size) != 1)
-        return false;
-      char* record = nullptr;
-      const auto record_size = BIO_get_mem_data(SSL_get_wbio(session), &record);
-      write_buffer_.append(record, record_size);
-      BIO_reset(SSL_get_wbio(session));
+  [[nodiscard]] bool has_unread_tls_input() const {
+    return tls_ && (tls_->has_input() || tls_->get_end_status().has_value());
+  }
+
+  Future<Status> send_bytes(std::string bytes) {
+    auto owner = std::make_unique<std::string>(std::move(bytes));
+    const asio::const_buffer buffer = asio::buffer(*owner);
+    const Completion completion = make_completion();
+    // The default completion condition would send at most 64 KiB per system call.
+    asio::async_write(
+        socket_, buffer, [](error_code error, size_t) { return error ? 0 : SIZE_MAX; },
+        [completion, owner = std::move(owner)](error_code error, size_t) { completion(error); });
+    return completion.promise.get_future();
+  }
+
+  Future<Result<std::string_view>> receive_bytes() {
+    const Promise<Result<std::string_view>> promise;
+    auto handler = [this, self = shared_from_this(), promise](error_code error, size_t size) {
+      // Only a close_notify record shows that a TLS stream was not truncated.
+      if (error && (tls_ || error != asio::error::eof))
+        return promise.resolve(convert_error(error));
+      promise.resolve(read_buffer_.commit_input(size));
+    };
+    const std::span<char> input = read_buffer_.prepare_input();
+    socket_.async_read_some(asio::buffer(input.data(), input.size()), std::move(handler));
+    return promise.get_future();
+  }
+
+  Future<Result<std::string_view>> receive_plaintext() {
+    while (true) {
+      if (has_unread_tls_input()) {
+        co_await yield_to_loop();
+        if (!socket_.is_open()) co_return convert_error(asio::error::operation_aborted);
+      } else {
+        const Result<std::string_view> input = co_await receive_bytes();
+        if (!input) co_return input;
+        tls_->set_input(*input);
+      }
+      const std::span<char> plaintext = read_buffer_.get_bytes();
+      const size_t size = tls_->decrypt_input(plaintext);
+      const std::optional<Status>& end_status = tls_->get_end_status();
+      if (size == 0 && !end_status) continue;
+      if (size == 0 && !*end_status) co_return end_status->error();
+      co_return std::string_view(plaintext.data(), size);
     }
-    return true;
+  }
+
+  Future<Status> yield_to_loop() {
+    const Completion completion = make_completion();
+    asio::post(socket_.get_executor(), [completion] { completion({}); });
+    return completion.promise.get_future();
   }
 
   Completion make_completion() { return {std::static_pointer_cast<TcpStream>(shared_from_this())}; }
@@ -128,10 +185,8 @@ class TcpStream final : public Stream {
   }
 
   tcp::socket socket_;
-  TlsContext tls_context_;
-  std::optional<TlsStream> tls_;
-  std::string write_buffer_;
-  std::array<char, kReadBufferBytes> read_buffer_;
+  std::optional<TlsSession> tls_;
+  ReadBuffer read_buffer_;
 };
 
 using Endpoints = Result<std::vector<tcp::endpoint>>;
