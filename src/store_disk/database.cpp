@@ -211,7 +211,7 @@ rocksdb::Status Database::run_read(const ChunkStore::ReadJob& job) {
 Result<bool> Database::erase_dead_extents() {
   // Adjacent extents become one hole, so the further erasure falls behind, the cheaper it gets.
   std::vector<Extent> holes;
-  rocksdb::WriteBatch erased_keys;
+  rocksdb::WriteBatch batch;
   const std::string first_key = std::max(std::exchange(erasure_cursor_, ""), kDeadExtentPrefix);
   const auto collect_extent = [&](std::string_view key, std::string_view) {
     const Extent extent = parse_extent(key.substr(kDeadExtentPrefix.size())).value();
@@ -219,18 +219,28 @@ Result<bool> Database::erase_dead_extents() {
     if (holes.empty() || holes.back().get_end() != extent.offset)
       holes.push_back({extent.segment_id, extent.offset});
     holes.back().size += extent.size;
-    erased_keys.Delete(erasure_cursor_ = key);
+    batch.Delete(erasure_cursor_ = key);
     return holes.size() < kMaxHolesPerErasure;
   };
   rocksdb::Status status = run_read(
       [&](DiskReader& reader) { reader.scan_keys(first_key, kDeadExtentEnd, collect_extent); });
   if (status.ok() && !holes.empty()) {
     ++erasure_count_;
-    if (const Status erasure = log_.erase_extents(holes); !erasure) return erasure.error();
-    status = index_->Write({}, &erased_keys);
+    const Result<Erasure> erasure = log_.erase_extents(holes);
+    if (!erasure) return erasure.error();
+    status = run_read([&](DiskReader& reader) { record_fragmentation(reader, *erasure, batch); });
+    if (status.ok()) status = index_->Write({}, &batch);
   }
   if (!status.ok()) return to_error(status);
   return !holes.empty();
+}
+
+ChunkStore::WriteJob Database::plan_compaction_step(uint64_t free_bytes) {
+  ChunkStore::WriteJob job;
+  const rocksdb::Status status = run_read([&](DiskReader& reader) {
+    job = compactor_.plan_step(reader, log_.get_active_segment_id(), free_bytes);
+  });
+  return status.ok() ? std::move(job) : nullptr;
 }
 
 Error to_error(const rocksdb::Status& status) {

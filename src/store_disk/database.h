@@ -2,8 +2,7 @@
 
 #include <rocksdb/db.h>
 
-#include "store_disk/segment_log.h"
-#include "store_node/chunk_store.h"
+#include "store_disk/compactor.h"
 
 namespace cuckoo::store {
 
@@ -22,6 +21,8 @@ class Database {
 
   /// Erases some of the bytes of deleted blobs. Returns false if there are none.
   Result<bool> erase_dead_extents();
+  /// For the thread that erases. See Compactor::plan_step().
+  ChunkStore::WriteJob plan_compaction_step(uint64_t free_bytes);
 
  private:
   class Transaction;
@@ -31,6 +32,7 @@ class Database {
   rocksdb::Env& environment_;
   std::unique_ptr<rocksdb::DB> index_;
   SegmentLog log_;
+  Compactor compactor_;
   /// Records that write jobs have read: every append reads its take's state.
   RecordCache record_cache_;
   /// Increases before each erasure, so that a reader notices one that overtakes it.

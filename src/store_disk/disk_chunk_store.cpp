@@ -83,7 +83,7 @@ class DiskChunkStore final : public ChunkStore {
   DiskChunkStore(std::filesystem::path data_directory, PostFunction post,
                  const std::shared_ptr<rocksdb::FileSystem>& file_system)
       : data_directory_(std::move(data_directory)),
-        post_(std::move(post)),
+        post_(std::make_shared<PostFunction>(std::move(post))),
         environment_(rocksdb::NewCompositeEnv(file_system)) {}
 
   Status start_threads() {
@@ -92,7 +92,7 @@ class DiskChunkStore final : public ChunkStore {
     if (!failure_.ok() && !failure_.IsNoSpace()) return to_error(failure_);
     measure_space();
     threads_.emplace_back([this](const std::stop_token& token) { serve_writes(token); });
-    threads_.emplace_back([this](const std::stop_token& token) { erase_dead_extents(token); });
+    threads_.emplace_back([this](const std::stop_token& token) { reclaim_space(token); });
     for (size_t index = 0; index < kReadThreadCount; ++index) {
       threads_.emplace_back([this](const std::stop_token& token) { serve_reads(token); });
     }
@@ -118,9 +118,16 @@ class DiskChunkStore final : public ChunkStore {
     return promise->get_future();
   }
 
+  /// `callback` does not run if this object is destroyed first.
+  void post_callback(std::function<void()> callback) {
+    (*post_)([owner = std::weak_ptr(post_), callback = std::move(callback)] {
+      if (!owner.expired()) callback();
+    });
+  }
+
   template <typename Entry>
   void resolve_entries(std::vector<Entry> entries, const rocksdb::Status& status) {
-    post_([this, entries = std::move(entries), status] {
+    post_callback([this, entries = std::move(entries), status] {
       for (const Entry& entry : entries) {
         entry.promise->resolve(status.ok() ? Status() : to_error(status));
         promises_.erase(entry.promise);
@@ -159,20 +166,35 @@ class DiskChunkStore final : public ChunkStore {
     }
   }
 
-  void erase_dead_extents(const std::stop_token& stop_token) {
+  void reclaim_space(const std::stop_token& stop_token) {
     for (Duration pause = kErasureInterval; sleep_unless_stopped(stop_token, pause);) {
       delete_quarantine_directory_if_rebuilt();
+      if (is_compaction_step_pending_) continue;
       const std::shared_lock lock = lock_database_for_reading();
       const Time start_time = std::chrono::steady_clock::now();
       const Result<bool> has_erased = failure_.ok() ? database_->erase_dead_extents() : false;
       if (!has_erased) {
         log_error("deleted blobs are not erased yet: {}", has_erased.error().message);
         pause = kErasureRetryDelay;
-      } else {
+      } else if (*has_erased) {
         // Leaves the disk to the other jobs half of the time.
-        pause = *has_erased ? std::chrono::steady_clock::now() - start_time : kErasureInterval;
+        pause = std::chrono::steady_clock::now() - start_time;
+      } else {
+        pause = failure_.ok() && start_compaction_step() ? kCommitInterval : kErasureInterval;
       }
     }
+  }
+
+  bool start_compaction_step() {
+    WriteJob job = database_->plan_compaction_step(free_bytes_);
+    if (!job) return false;
+    is_compaction_step_pending_ = true;
+    post_callback([this, job = std::move(job)]() mutable {
+      run_write(std::move(job)).then([this](const Status&) {
+        is_compaction_step_pending_ = false;
+      });
+    });
+    return true;
   }
 
   void delete_quarantine_directory_if_rebuilt() {
@@ -241,7 +263,7 @@ class DiskChunkStore final : public ChunkStore {
   }
 
   const std::filesystem::path data_directory_;
-  const PostFunction post_;
+  const std::shared_ptr<PostFunction> post_;
   const std::unique_ptr<rocksdb::Env> environment_;
   PromiseList promises_;
   JobQueue<WriteJob> writes_;
@@ -258,6 +280,7 @@ class DiskChunkStore final : public ChunkStore {
   /// Of the latest reset. Set under database_mutex_, and cleared by the erasure thread.
   std::filesystem::path quarantine_directory_;
 
+  std::atomic<bool> is_compaction_step_pending_ = false;
   std::atomic<bool> has_read_damage_ = false;
   std::atomic<uint64_t> free_bytes_ = 0;
   std::atomic<uint64_t> capacity_bytes_ = 0;

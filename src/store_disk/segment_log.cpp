@@ -122,11 +122,13 @@ rocksdb::Status SegmentLog::sync_blobs() {
   return status;
 }
 
-Status SegmentLog::erase_extents(std::span<const Extent> extents) const {
-  const std::filesystem::path path = get_path(extents.front().segment_id);
-  const bool is_closed = extents.front().segment_id != active_segment_id_;
+Result<Erasure> SegmentLog::erase_extents(std::span<const Extent> extents) const {
+  Erasure erasure{extents.front().segment_id};
+  const std::filesystem::path path = get_path(erasure.segment_id);
+  const bool is_closed = erasure.segment_id != active_segment_id_;
   const runtime::FileDescriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC));
-  if (!file) return errno == ENOENT ? Status() : runtime::make_errno_error("open " + path.string());
+  if (!file && errno == ENOENT) return erasure;
+  if (!file) return runtime::make_errno_error("open " + path.string());
   posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
   for (const Extent& extent : extents) {
     uint32_t first = extent.offset;
@@ -140,12 +142,17 @@ Status SegmentLog::erase_extents(std::span<const Extent> extents) const {
         0) {
       return runtime::make_errno_error("punch a hole in " + path.string());
     }
+    const int64_t first_block = (first + kFileBlockBytes - 1) / kFileBlockBytes;
+    erasure.erased_bytes += extent.size;
+    erasure.freed_bytes +=
+        std::max<int64_t>(end / kFileBlockBytes - first_block, 0) * kFileBlockBytes;
   }
   if (fdatasync(file.get()) != 0) return runtime::make_errno_error("sync " + path.string());
   const bool is_empty = is_closed && lseek(file.get(), 0, SEEK_DATA) < 0 && errno == ENXIO;
   if (is_empty && unlink(path.c_str()) != 0)
     return runtime::make_errno_error("delete " + path.string());
-  return {};
+  if (!is_empty) erasure.segment_size = lseek(file.get(), 0, SEEK_END);
+  return erasure;
 }
 
 }  // namespace cuckoo::store

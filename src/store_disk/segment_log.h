@@ -25,6 +25,15 @@ struct Extent {
 std::string encode_extent(Extent extent);
 std::optional<Extent> parse_extent(std::string_view bytes);
 
+struct Erasure {
+  uint64_t segment_id = 0;
+  int64_t erased_bytes = 0;
+  /// In whole blocks, which can include bytes of earlier erasures.
+  int64_t freed_bytes = 0;
+  /// 0 if the segment no longer exists.
+  int64_t segment_size = 0;
+};
+
 /// Blobs back to back in append-only files. Only the index knows where each one starts.
 class SegmentLog {
  public:
@@ -47,6 +56,8 @@ class SegmentLog {
   /// segment.
   rocksdb::Status recover_log(std::optional<Extent> tail);
 
+  [[nodiscard]] uint64_t get_active_segment_id() const { return active_segment_id_; }
+
   // For the write thread.
 
   Extent append_blob(std::string_view bytes);
@@ -57,7 +68,7 @@ class SegmentLog {
 
   /// Durably zeroes extents of one segment, frees the blocks that are then all zero, and deletes a
   /// closed segment that has no others. Callable from another thread.
-  Status erase_extents(std::span<const Extent> extents) const;
+  [[nodiscard]] Result<Erasure> erase_extents(std::span<const Extent> extents) const;
 
  private:
   [[nodiscard]] std::filesystem::path get_path(uint64_t segment_id) const;

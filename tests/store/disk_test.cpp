@@ -1,12 +1,15 @@
 // The real disk adapter, with the harness's faults.
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <fstream>
 
 #include "harness/disk_faults/disk_faults.h"
 #include "runtime/event_loop.h"
 #include "runtime/files.h"
+#include "store_disk/database.h"
 #include "store_node/take_table.h"
 #include "tests/store/store_cluster.h"
 
@@ -157,6 +160,64 @@ TEST_F(ThreadedDisk, DeletedAndReplacedBytesLeaveTheFiles) {
   ASSERT_TRUE(run_write([](DiskTransaction& transaction) { transaction.delete_blob("b"); }));
   EXPECT_TRUE(wait_until([&] { return list_files(".segment").size() == 1; }));
   EXPECT_EQ(read_blob("c"), "new");
+}
+
+constexpr uint32_t kInterleavedBlobCount = 1000;
+constexpr size_t kInterleavedBlobBytes = 6700;
+
+/// Blobs alternate between takes {1, 0} and {1, 1}.
+std::string make_interleaved_key(uint32_t index) {
+  return make_disk_key({1, index % 2}, {1, 0, index});
+}
+
+std::string make_interleaved_blob(uint32_t index) {
+  return fmt::format("<{:{}}>", index, kInterleavedBlobBytes - 2);
+}
+
+void write_interleaved_takes(DiskTransaction& transaction) {
+  for (uint32_t index = 0; index < kInterleavedBlobCount; ++index) {
+    transaction.write_blob(make_interleaved_key(index), make_interleaved_blob(index));
+  }
+}
+
+void remove_first_take(DiskTransaction& transaction) { remove_take(transaction, {1, 0}); }
+
+TEST_F(ThreadedDisk, DeletedTakeFreesTheBlocksThatItSharedWithAnother) {
+  ASSERT_TRUE(run_write(write_interleaved_takes));
+  ASSERT_TRUE(open_store());
+  ASSERT_TRUE(run_write(remove_first_take));
+  EXPECT_TRUE(wait_until([&] {
+    size_t allocated_bytes = 0;
+    for (const fs::path& path : list_files(".segment")) {
+      struct stat status{};
+      if (stat(path.c_str(), &status) == 0) allocated_bytes += status.st_blocks * 512;
+    }
+    return allocated_bytes < kInterleavedBlobCount * kInterleavedBlobBytes * 51 / 100;
+  }));
+  ASSERT_TRUE(open_store());
+  for (uint32_t index = 1; index < kInterleavedBlobCount; index += 2) {
+    ASSERT_EQ(read_blob(make_interleaved_key(index)), make_interleaved_blob(index));
+  }
+}
+
+TEST_F(ThreadedDisk, CompactionDoesNotUndoAConcurrentDeletionOrReplacement) {
+  ASSERT_TRUE(run_write(write_interleaved_takes));
+  store.reset();
+  Database database(*directory / "takes-v1", *rocksdb::Env::Default());
+  ASSERT_TRUE(database.open_files().ok() && database.run_write(remove_first_take).ok());
+  ASSERT_TRUE(*database.erase_dead_extents());
+  EXPECT_FALSE(database.plan_compaction_step(0));
+  const ChunkStore::WriteJob move_blobs = database.plan_compaction_step(UINT64_MAX);
+  const auto interleave_jobs = [&](DiskTransaction& transaction) {
+    const auto initial_extent = transaction.read_record(make_interleaved_key(5));
+    transaction.delete_blob(make_interleaved_key(1));
+    transaction.write_blob(make_interleaved_key(3), "new");
+    move_blobs(transaction);
+    EXPECT_EQ(transaction.read_blob(make_interleaved_key(1)), std::nullopt);
+    EXPECT_EQ(transaction.read_blob(make_interleaved_key(3)), "new");
+    EXPECT_NE(transaction.read_record(make_interleaved_key(5)), initial_extent);
+  };
+  EXPECT_TRUE(database.run_write(interleave_jobs).ok());
 }
 
 TEST_F(ThreadedDisk, CorruptIndexIsQuarantinedAndTheStoreStartsEmpty) {
