@@ -1,8 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(cuckoo ${sources})
 target_compile_definitions(cuckoo PRIVATE CUCKOO_VERSION="${PROJECT_VERSION}")
-# CLI11 is header-only and slow to optimize, and nothing in this directory is on a hot path.
-target_compile_options(cuckoo PRIVATE -O0)
 target_link_libraries(cuckoo PRIVATE
   CLI11::CLI11
   cuckoo_api_client
