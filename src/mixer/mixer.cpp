@@ -118,7 +118,8 @@ class MixerNode final : public Mixer {
     ThreadContext& queues = thread.get_thread().get_context();
     while (true) {
       if (thread.is_idle()) co_await thread.wait_for_task();
-      co_await environment_.scheduler.sleep_for(kExchangeInterval);
+      const Time now = environment_.scheduler.now();
+      co_await environment_.scheduler.sleep_for(align_wakeup(now, kExchangeInterval) - now);
       for (; const FrameToSave* frame = queues.frames_to_save.get_front();
            queues.frames_to_save.pop()) {
         if (frame->releases_earlier_frames) take_writer_->release_room(frame->room_id);

@@ -6,6 +6,12 @@
 
 namespace cuckoo::mixer {
 
+/// Returns the first multiple of `step` after `time`. Timers that are aligned share a wake-up,
+/// which costs more than the work of one room.
+inline Time align_wakeup(Time time, Duration step) {
+  return time - time.time_since_epoch() % step + step;
+}
+
 /// What the rooms of one mixer share on the control thread.
 struct MixerContext {
   Environment environment;

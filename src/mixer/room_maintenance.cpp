@@ -8,6 +8,7 @@ namespace cuckoo::mixer {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 250ms;
+constexpr Duration kMaintenanceStep = kMaintenanceInterval / 5;
 /// Time for clients to open sessions with the target of a drain.
 constexpr Duration kDrainPreparationTime = 750ms;
 /// If the target has not taken over by then, another is chosen.
@@ -35,14 +36,15 @@ constexpr Duration kSecondRankDelay = 750ms;
 Detached RoomController::run_maintenance() {
   const auto self = shared_from_this();
   Scheduler& scheduler = context_.environment.scheduler;
-  for (Time due_time = scheduler.now() + kMaintenanceInterval;;) {
+  for (Time due_time = align_wakeup(scheduler.now() + kMaintenanceInterval, kMaintenanceStep);;) {
     co_await scheduler.sleep_for(due_time - scheduler.now());
     if (is_removed_) co_return;
     const RoomHealth::Observation observation{
         kMaintenanceInterval, scheduler.now() - due_time, context_.directory.is_connected(),
         context_.take_writer.is_writable(get_state().room_id())};
     health_.record_observation(observation);
-    due_time = scheduler.now() + kMaintenanceInterval;
+    due_time =
+        align_wakeup(scheduler.now() + kMaintenanceInterval - kMaintenanceStep, kMaintenanceStep);
     const bool had_connected_member = has_connected_member();
     co_await refresh_snapshot();
     if (is_removed_) co_return;
