@@ -13,12 +13,12 @@ struct MemberSession {
   struct LiveFrame {
     Tick tick = 0;
     Stamp stamp;
-    Payload payload;
+    PayloadRing::Reference payload;
   };
   struct SentMix {
     /// Without its payload.
     protocol::DownlinkMix mix;
-    Payload payload;
+    PayloadRing::Reference payload;
   };
 
   explicit MemberSession(const MemberLink& member_link) : link(member_link) {}

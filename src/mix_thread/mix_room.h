@@ -74,8 +74,8 @@ class MixRoom {
   void count_frame(Seat& seat, bool is_mixed, bool is_concealed);
   void advance_tick();
   void send_mix(Time now, MemberSession& session, const protocol::DownlinkMix& mix);
-  static void append_sent_mix(const MemberSession& session, Tick tick,
-                              protocol::DownlinkPacket& packet);
+  void append_sent_mix(const MemberSession& session, Tick tick,
+                       protocol::DownlinkPacket& packet) const;
   void send_downlink(Time now, MemberSession& session, protocol::DownlinkPacket& packet);
   [[nodiscard]] Time get_mix_time() const {
     return ownership_.to_local_time(get_tick_end(next_tick_) + deadline_);

@@ -86,8 +86,9 @@ bool MixRoom::prepare_member(Time now, size_t seat_index, Stamp stamp, mixing::M
   job.input = {};
   job.input_state = mixing::InputState::kAbsent;
   if (!member.may_sing || member.is_muted) return true;
-  if (frame.tick == next_tick_ && frame.stamp == stamp) {
-    job.input = frame.payload.get_bytes();
+  if (frame.tick == next_tick_ && frame.stamp == stamp)
+    job.input = context_.payloads.get_payload(frame.payload);
+  if (!job.input.empty()) {
     job.input_state = mixing::InputState::kPresent;
   } else if (session.is_capturing) {
     job.input_state = mixing::InputState::kMissing;
@@ -151,18 +152,19 @@ void MixRoom::send_mix(Time now, MemberSession& session, const protocol::Downlin
   if (session.requests_repeats || session.requests_mix_history) {
     MemberSession::SentMix& sent = session.sent_mixes[mix.tick % session.sent_mixes.size()];
     sent.mix = mix;
-    sent.payload.assign(std::exchange(sent.mix.payload, {}));
+    sent.payload = context_.payloads.append_payload(std::exchange(sent.mix.payload, {}));
   }
 }
 
 void MixRoom::append_sent_mix(const MemberSession& session, Tick tick,
-                              protocol::DownlinkPacket& packet) {
+                              protocol::DownlinkPacket& packet) const {
   const MemberSession::SentMix& sent = session.sent_mixes[tick % session.sent_mixes.size()];
-  if (sent.mix.tick != tick || sent.payload.get_bytes().empty()) return;
+  const ByteSpan payload = context_.payloads.get_payload(sent.payload);
+  if (sent.mix.tick != tick || payload.empty()) return;
   protocol::DownlinkMix& mix = packet.mixes[packet.mix_count++];
   mix = sent.mix;
   mix.is_repair = true;
-  mix.payload = sent.payload.get_bytes();
+  mix.payload = payload;
 }
 
 void MixRoom::send_downlink(Time now, MemberSession& session, protocol::DownlinkPacket& packet) {

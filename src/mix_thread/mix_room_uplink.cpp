@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kMaxRepairDelay = 150ms;
 /// A frame further ahead of the room clock than this would overwrite one that is still due.
 constexpr Duration kMaxFrameAdvance = 300ms;
+/// Exceeds every deadline. A backlog of older frames must not displace live payloads.
+constexpr Duration kMaxMixableLateness = 500ms;
 
 /// Bounds the memory that a client can take up by abandoning frames or sessions.
 constexpr size_t kMaxOrphanedFrames = kMaxSeats * protocol::kSaveWindowFrames;
@@ -110,7 +112,8 @@ void MixRoom::buffer_frame(Time arrival_time, MemberSession& session,
   if (lateness < -kMaxFrameAdvance || slot.tick >= frame.tick) return;
   slot.tick = frame.tick;
   slot.stamp = frame.stamp;
-  slot.payload.assign(frame.payload);
+  slot.payload =
+      context_.payloads.append_payload(lateness < kMaxMixableLateness ? frame.payload : ByteSpan());
   if (!is_mixing_ || (frame.is_retransmission && lateness + lead > kMaxRepairDelay)) return;
   deadline_controller_.record_arrival(session.seat_index, lateness, lead);
   if (frame.tick < next_tick_) ++seats_[session.seat_index].statistics.late_frames;

@@ -8,7 +8,12 @@
 namespace cuckoo::mixer {
 namespace {
 
-constexpr size_t kMaxQueuedFrames = 32768;
+/// Covers a stall of the control thread of 320 ms at the seat limit.
+constexpr size_t kQueuedFramesPerSeat = 16;
+/// Holds 640 ms of frames and mixes at the seat limit, twice the largest deadline.
+constexpr size_t kPayloadBytesPerSeat = 2 * kNominalPayloadBytes * 32;
+/// Buffers have space for this many further seats, because a few clients can be bursty.
+constexpr size_t kSpareSeats = 64;
 constexpr size_t kNoticeCapacity = 1024;
 constexpr size_t kTaskCapacity = 4096;
 constexpr size_t kMaxTasksPerPoll = 128;
@@ -27,12 +32,13 @@ constexpr size_t kHeartbeatsPerBeacon = 16;
 
 MixThread::MixThread(uint32_t own_id, std::span<const protocol::Key> secrets, uint64_t random_seed,
                      DatagramSender& socket, std::unique_ptr<mixing::MixEngine> engine,
-                     size_t session_capacity)
+                     size_t seat_limit, size_t session_capacity)
     : context_{own_id,
                socket,
                std::move(engine),
                PeerTable(own_id, secrets, random_seed, socket),
-               SpscQueue<FrameToSave>(std::min(kMaxQueuedFrames, 4 * session_capacity)),
+               PayloadRing(kPayloadBytesPerSeat * (seat_limit + kSpareSeats)),
+               SpscQueue<FrameToSave>(kQueuedFramesPerSeat * (seat_limit + kSpareSeats)),
                SpscQueue<Notice>(std::min(kNoticeCapacity, session_capacity))},
       tasks_(kTaskCapacity),
       saved_receipts_(session_capacity),

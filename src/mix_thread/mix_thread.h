@@ -17,7 +17,7 @@ class MixThread final : public MixLoop {
 
   /// `session_capacity` bounds the seats of all rooms, standby ones included.
   MixThread(uint32_t own_id, std::span<const protocol::Key> secrets, uint64_t random_seed,
-            DatagramSender& socket, std::unique_ptr<mixing::MixEngine> engine,
+            DatagramSender& socket, std::unique_ptr<mixing::MixEngine> engine, size_t seat_limit,
             size_t session_capacity);
 
   void receive_datagram(Time arrival_time, const SocketAddress& source, ByteSpan datagram) override;

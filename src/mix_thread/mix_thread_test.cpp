@@ -4,6 +4,7 @@
 
 #include "common/random.h"
 #include "mix_thread/member_link.h"
+#include "mix_thread/payload_ring.h"
 #include "mix_thread/takeover_policy.h"
 
 namespace cuckoo::mixer {
@@ -38,6 +39,23 @@ TEST(SaveWindow, ReportsExactlyWhatIsAcceptedAndSaved) {
               accepted.contains(progress.accepted_end + bit));
   }
   EXPECT_GT(saved_end, 3 * protocol::kSaveWindowFrames);
+}
+
+TEST(PayloadRing, ReturnsEachPayloadIntactUntilItExpires) {
+  constexpr size_t kCapacity = 2000;
+  SeededRandom random(1);
+  PayloadRing ring(kCapacity);
+  std::vector<std::pair<PayloadRing::Reference, std::string>> appended;
+  for (int step = 0; step < 500; ++step) {
+    const std::string payload(1 + random.draw_index(kMaxPayloadBytes), static_cast<char>(step));
+    appended.emplace(appended.begin(), ring.append_payload(as_byte_span(payload)), payload);
+    size_t total_size = 0;
+    for (const auto& [reference, expected] : appended) {
+      total_size += expected.size();
+      ASSERT_EQ(as_string_view(ring.get_payload(reference)),
+                total_size <= kCapacity ? expected : "");
+    }
+  }
 }
 
 struct RecordingSocket final : DatagramSender {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/spsc_queue.h"
+#include "mix_thread/payload_ring.h"
 #include "mix_thread/peer_table.h"
 #include "mixing/mix_engine.h"
 
@@ -76,6 +77,8 @@ struct ThreadContext {
   DatagramSender& socket;
   const std::unique_ptr<mixing::MixEngine> engine;
   PeerTable peers;
+  /// Live frames until they are mixed, and mixes until they are repeated.
+  PayloadRing payloads;
   /// When full, frames are shed; their clients resend them.
   SpscQueue<FrameToSave> frames_to_save;
   SpscQueue<Notice> notices;

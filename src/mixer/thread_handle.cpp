@@ -26,7 +26,8 @@ ThreadHandle::ThreadHandle(const MixerOptions& options, size_t index, const std:
       session_capacity_(std::bit_ceil(size_t{4} * options.thread_seat_limit + kMaxSeats)),
       endpoint_(make_endpoint(options.threads[index], node_id, random)),
       thread_(endpoint_.id(), options.list_secrets(), random(), *options.threads[index].socket,
-              options.create_engine(session_capacity_), session_capacity_) {
+              options.create_engine(session_capacity_), options.thread_seat_limit,
+              session_capacity_) {
   CUCKOO_CHECK(index < 256 && session_capacity_ < (1U << kThreadIndexShift));
   for (uint32_t id = 1; id <= session_capacity_; ++id) free_session_ids_->push_back(id);
 }

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/frame.h"
+
+namespace cuckoo::mixer {
+
+/// The most recent Opus packets of all sessions of a thread, in the order of their arrival. Writes
+/// are sequential, and a session that sends nothing, as on a standby, takes no space.
+class PayloadRing {
+ public:
+  struct Reference {
+    /// The number of bytes appended before the payload.
+    uint64_t position = 0;
+    uint16_t size = 0;
+  };
+
+  /// A payload stays readable until it and the later ones exceed `capacity_bytes`.
+  explicit PayloadRing(size_t capacity_bytes)
+      : capacity_(capacity_bytes), bytes_(capacity_bytes + kMaxPayloadBytes) {}
+
+  /// `payload` has at most kMaxPayloadBytes.
+  Reference append_payload(ByteSpan payload) {
+    const Reference reference{end_position_, static_cast<uint16_t>(payload.size())};
+    std::ranges::copy(payload, &bytes_[end_position_ % capacity_]);
+    end_position_ += payload.size();
+    return reference;
+  }
+
+  /// Returns an empty span if the payload has been overwritten.
+  [[nodiscard]] ByteSpan get_payload(Reference reference) const {
+    if (end_position_ - reference.position > capacity_) return {};
+    return {&bytes_[reference.position % capacity_], reference.size};
+  }
+
+ private:
+  size_t capacity_;
+  uint64_t end_position_ = 0;
+  /// The spare bytes at the end keep every payload contiguous.
+  std::vector<uint8_t> bytes_;
+};
+
+}  // namespace cuckoo::mixer
