@@ -1,7 +1,7 @@
 #pragma once
 
+#include "common/prefetch.h"
 #include "mix_thread/member_link.h"
-#include "mix_thread/prefetch.h"
 #include "mix_thread/thread_context.h"
 
 namespace cuckoo::mixer {
@@ -25,9 +25,13 @@ struct MemberSession {
 
   /// Loads the fields that every packet uses: those up to the start of `save_window`.
   void prefetch_header() const {
-    const auto size =
-        reinterpret_cast<const char*>(&save_window) - reinterpret_cast<const char*>(this);
-    prefetch_object(*this, size + 64);
+    prefetch_range(this, reinterpret_cast<const char*>(&save_window) + 24);
+  }
+  /// Reads the header, and loads what the next frame in sequence uses.
+  void prefetch_next_frame() const {
+    prefetch_object(live_frames[newest_tick % live_frames.size()]);
+    prefetch_object(live_frames[(newest_tick + 1) % live_frames.size()]);
+    save_window.prefetch_ends();
   }
 
   /// Set while the session has a seat.

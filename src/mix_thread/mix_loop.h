@@ -11,6 +11,8 @@ namespace cuckoo::mixer {
 class MixLoop {
  public:
   virtual ~MixLoop() = default;
+  /// An optional hint that `datagrams` will be received next.
+  virtual void prefetch_receivers(std::span<const ByteSpan> /*datagrams*/) {}
   /// `arrival_time` may be the kernel's timestamp.
   virtual void receive_datagram(Time arrival_time, const SocketAddress& source,
                                 ByteSpan datagram) = 0;

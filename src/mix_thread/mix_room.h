@@ -24,12 +24,21 @@ class MixRoom {
   RoomOwnership& get_ownership() { return ownership_; }
   [[nodiscard]] RoomSnapshot take_snapshot(Time now) const;
 
+  /// These load what an uplink packet uses. Each reads what the previous one loads.
   void prefetch_seat(size_t seat_index) const {
-    prefetch_object(view_);
-    prefetch_object(ownership_);
-    prefetch_object(next_tick_);
+    prefetch_range(this, &seats_);
     prefetch_object(seats_[seat_index]);
     prefetch_object(evidence_[seat_index]);
+    deadline_controller_.prefetch_seat(seat_index);
+  }
+  void prefetch_view(size_t seat_index) const {
+    prefetch_object(view_->sequence);
+    prefetch_object(view_->seats[seat_index]);
+    deadline_controller_.prefetch_window(seat_index);
+  }
+  void prefetch_takes(size_t seat_index) const {
+    const std::vector<uint32_t>& numbers = view_->seats[seat_index].writable_take_numbers;
+    if (!numbers.empty()) prefetch_object(numbers.front());
   }
   /// `is_newest` is false for a reordered packet, of which only the frames count.
   void receive_uplink(Time arrival_time, MemberSession& session,

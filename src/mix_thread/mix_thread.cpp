@@ -17,6 +17,7 @@ constexpr size_t kSpareSeats = 64;
 constexpr size_t kNoticeCapacity = 1024;
 constexpr size_t kTaskCapacity = 4096;
 constexpr size_t kMaxTasksPerPoll = 128;
+constexpr size_t kMaxPrefetchedSessions = 64;
 /// Mixes leave when their batch ends, so a batch must be short.
 constexpr size_t kMaxRoomsPerPoll = 16;
 /// Rooms that fall due within one step share a wake-up.
@@ -90,7 +91,6 @@ void MixThread::unregister_session(const MemberSession* session) {
 
 MemberSession* MixThread::find_session(uint32_t session_id) const {
   MemberSession* session = sessions_[session_id % sessions_.size()];
-  if (session != nullptr) session->prefetch_header();
   return session != nullptr && session->link.get_session_id() == session_id ? session : nullptr;
 }
 
@@ -98,6 +98,28 @@ MixRoom* MixThread::find_room(RoomId room_id) const {
   const auto entry =
       std::ranges::lower_bound(room_index_, room_id, {}, &std::pair<RoomId, MixRoom*>::first);
   return entry != room_index_.end() && entry->first == room_id ? entry->second : nullptr;
+}
+
+// Each pass follows one pointer from what the previous pass loaded, so that the cache misses of
+// different datagrams overlap.
+void MixThread::prefetch_receivers(std::span<const ByteSpan> datagrams) {
+  std::array<const MemberSession*, kMaxPrefetchedSessions> found_sessions{};
+  size_t session_count = 0;
+  for (const ByteSpan datagram : datagrams) {
+    const auto header = protocol::read_media_header(datagram);
+    if (!header || session_count == found_sessions.size()) continue;
+    const MemberSession* session = sessions_[header->session_id % sessions_.size()];
+    if (session == nullptr) continue;
+    session->prefetch_header();
+    found_sessions[session_count++] = session;
+  }
+  const auto sessions = std::span(found_sessions).first(session_count);
+  for (const MemberSession* session : sessions) {
+    session->prefetch_next_frame();
+    session->room->prefetch_seat(session->seat_index);
+  }
+  for (const MemberSession* session : sessions) session->room->prefetch_view(session->seat_index);
+  for (const MemberSession* session : sessions) session->room->prefetch_takes(session->seat_index);
 }
 
 void MixThread::receive_datagram(Time arrival_time, const SocketAddress& source,
@@ -116,13 +138,10 @@ bool MixThread::receive_uplink(Time arrival_time, const SocketAddress& source, B
   const auto header = protocol::read_media_header(datagram);
   MemberSession* session = header ? find_session(header->session_id) : nullptr;
   if (session == nullptr || session->is_revoked) return false;
-  // These loads overlap with the decryption.
-  constexpr size_t kUsedFrameBytes = kNominalPayloadBytes + 96;
-  session->room->prefetch_seat(session->seat_index);
-  prefetch_object(session->live_frames[(session->newest_tick + 1) % session->live_frames.size()],
-                  kUsedFrameBytes);
+  // This load overlaps with the decryption.
+  constexpr size_t kUsedSlotBytes = sizeof(FrameToSave) - kMaxPayloadBytes + kNominalPayloadBytes;
   if (const FrameToSave* slot = context_.frames_to_save.get_free_slot()) {
-    prefetch_object(*slot, kUsedFrameBytes);
+    prefetch_object(*slot, kUsedSlotBytes);
   }
   protocol::DatagramBuffer buffer;
   const auto packet =

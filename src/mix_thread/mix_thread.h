@@ -20,6 +20,7 @@ class MixThread final : public MixLoop {
             DatagramSender& socket, std::unique_ptr<mixing::MixEngine> engine, size_t seat_limit,
             size_t session_capacity);
 
+  void prefetch_receivers(std::span<const ByteSpan> datagrams) override;
   void receive_datagram(Time arrival_time, const SocketAddress& source, ByteSpan datagram) override;
   Time poll(Time now) override;
 

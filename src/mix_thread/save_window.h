@@ -2,6 +2,7 @@
 
 #include <bitset>
 
+#include "common/prefetch.h"
 #include "protocol/media_packets.h"
 
 namespace cuckoo::mixer {
@@ -25,6 +26,11 @@ class SaveWindow {
   [[nodiscard]] protocol::SaveProgress get_progress() const;
   /// Frames in the window that are accepted but not saved.
   [[nodiscard]] uint32_t get_pending_count() const { return pending_count_; }
+
+  void prefetch_ends() const {
+    prefetch_object(*(reinterpret_cast<const char*>(&accepted_) + accepted_end_ % kSize / 8));
+    prefetch_object(*(reinterpret_cast<const char*>(&saved_) + saved_end_ % kSize / 8));
+  }
 
  private:
   static constexpr uint32_t kSize = protocol::kSaveWindowFrames;

@@ -61,6 +61,11 @@ bool MediaSocket::receive_batch(mixer::MixLoop& mix_loop) {
   // Preemption between these two readings makes arrivals look late, never early.
   const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
   const Time now = runtime::read_monotonic_clock();
+  std::array<ByteSpan, kBatchSize> datagrams;
+  for (int index = 0; index < count; ++index) {
+    datagrams[index] = {incoming_.slots[index].bytes.data(), incoming_.headers[index].msg_len};
+  }
+  if (count > 0) mix_loop.prefetch_receivers(std::span(datagrams).first(count));
   for (int index = 0; index < count; ++index) {
     const mmsghdr& header = incoming_.headers[index];
     if ((header.msg_hdr.msg_flags & MSG_TRUNC) != 0) continue;
@@ -70,8 +75,7 @@ bool MediaSocket::receive_batch(mixer::MixLoop& mix_loop) {
     // The timestamp is wall time. Clamping bounds the error when that clock steps.
     const Duration age = wall_time - timestamp.tv_sec * 1s - timestamp.tv_nsec * 1ns;
     mix_loop.receive_datagram(std::clamp(now - age, drained_time_, now),
-                              runtime::to_socket_address(slot.address),
-                              ByteSpan(slot.bytes.data(), header.msg_len));
+                              runtime::to_socket_address(slot.address), datagrams[index]);
   }
   if (count != kBatchSize) drained_time_ = call_time;
   return count == kBatchSize;

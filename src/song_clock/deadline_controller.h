@@ -30,6 +30,13 @@ class DeadlineController {
   /// The lead at which the seat's frames just meet a deadline of zero. Zero while unknown.
   [[nodiscard]] Duration get_suggested_lead(size_t seat_index) const;
 
+  /// These load what record_arrival() uses. The second reads what the first loads.
+  void prefetch_seat(size_t seat_index) const {
+    prefetch_object(tick_count_);
+    prefetch_object(seats_[seat_index], 64);
+  }
+  void prefetch_window(size_t seat_index) const { seats_[seat_index].uplink.prefetch_window(); }
+
  private:
   struct Seat {
     Duration lead{};

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 
+#include "common/prefetch.h"
 #include "song_clock/delay_policy.h"
 
 namespace cuckoo::song_clock {
@@ -39,6 +40,11 @@ class DelayEstimator {
   /// The part of the budget that lies above the recorded delay it was chosen from.
   [[nodiscard]] Duration get_margin() const { return margin_; }
   [[nodiscard]] int get_sample_count() const { return sample_count_; }
+
+  void prefetch_window() const {
+    prefetch_object(window_[next_index_]);
+    if (sample_count_ > 0) prefetch_object(counts_[lowest_bin_], 32);
+  }
 
   /// Calls `visit(delay, cost)` for each occupied histogram bin, ascending, with its upper edge and
   /// the cost of its frames being late.
