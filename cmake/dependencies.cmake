@@ -14,7 +14,7 @@ endif()
 
 find_package(CLI11 REQUIRED)
 find_package(GTest REQUIRED)
-foreach(package ogg samplerate sndfile rocksdb libhwy libnghttp2 tomlplusplus)
+foreach(package ogg samplerate sndfile rocksdb libhwy libnghttp2 libpcap tomlplusplus)
   pkg_check_modules(${package} REQUIRED IMPORTED_TARGET ${package})
 endforeach()
 # rocksdb.pc sets -std=c++17, which would override the project's standard.

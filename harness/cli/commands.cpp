@@ -11,7 +11,9 @@
 #include "harness/random_faults/random_workload.h"
 #include "harness/random_faults/seed_runner.h"
 #include "harness/report/report.h"
+#include "harness/tap/tap_merge.h"
 #include "harness/workload/workload_file.h"
+#include "runtime/event_loop.h"
 #include "runtime/files.h"
 #include "runtime/parallel.h"
 
@@ -56,6 +58,38 @@ Result<int> add_faults(const Arguments& arguments) {
     history->run.leaderless_intervals.push_back(
         {history::to_timestamp(from_seconds(start_s)), history::to_timestamp(from_seconds(end_s))});
   }
+  return print_verdict(report::check_and_write_run(*history, arguments.run_directories.front(),
+                                                   arguments.thread_count));
+}
+
+Result<int> run_tap(const Arguments& arguments) {
+  Result<tap::PacketTap> tap = tap::PacketTap::open_tap(arguments.tap_options);
+  if (!tap) return tap.error();
+  runtime::EventLoop loop;
+  bool is_stopping = false;
+  loop.set_termination_handler([&](int) { is_stopping = true; });
+  while (!is_stopping) {
+    loop.run_until_ready(loop.sleep_for(tap::kReadInterval));
+    if (const Status status = tap->read_packets(); !status) return status.error();
+  }
+  const Status status = tap->write_files(arguments.output_directory);
+  if (!status) return status.error();
+  return 0;
+}
+
+Result<int> add_taps(const Arguments& arguments) {
+  Result<history::History> history = read_run(arguments);
+  if (!history) return history.error();
+  std::vector<tap::PacketTable> taps;
+  for (const std::filesystem::path& path : arguments.tap_paths) {
+    Result<tap::PacketTable> packets = tap::read_tap_file(path);
+    if (!packets) return packets.error();
+    taps.push_back(std::move(*packets));
+  }
+  const Result<size_t> lost_count =
+      tap::merge_taps(std::move(taps), *history, arguments.thread_count);
+  if (!lost_count) return lost_count.error();
+  std::cout << *lost_count << " transmissions of frames reached no mixer's machine\n";
   return print_verdict(report::check_and_write_run(*history, arguments.run_directories.front(),
                                                    arguments.thread_count));
 }

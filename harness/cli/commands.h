@@ -6,6 +6,7 @@
 
 #include "common/result.h"
 #include "harness/checker/checker.h"
+#include "harness/tap/packet_tap.h"
 
 // The subcommands of cuckoo-harness. Each returns the exit status.
 
@@ -29,6 +30,8 @@ struct Arguments {
   std::vector<std::filesystem::path> run_directories;
   std::optional<size_t> room_index;
   std::vector<std::pair<double, double>> leaderless_intervals_s;
+  tap::TapOptions tap_options;
+  std::vector<std::filesystem::path> tap_paths;
   size_t seed_count = 100;
   size_t thread_count = 1;
 };
@@ -40,6 +43,8 @@ Result<int> run_workload(const Arguments& arguments);
 Result<int> find_capacity(const Arguments& arguments);
 Result<int> check_runs(const Arguments& arguments);
 Result<int> add_faults(const Arguments& arguments);
+Result<int> run_tap(const Arguments& arguments);
+Result<int> add_taps(const Arguments& arguments);
 Result<int> dump_history(const Arguments& arguments);
 Result<int> run_seeds(const Arguments& arguments);
 

@@ -49,6 +49,8 @@ class CommandLine {
         ->check(CLI::Range(0.0, 20'000.0))
         ->allow_extra_args(false);
 
+    add_tap_commands();
+
     CLI::App& dump =
         add_command("dump", "Print a history as one JSON object per line", dump_history);
     add_directory_argument(dump);
@@ -96,6 +98,26 @@ class CommandLine {
         ->check(CLI::Range(1, 1024))
         ->capture_default_str();
     return subcommand;
+  }
+
+  void add_tap_commands() {
+    CLI::App& tap = add_command(
+        "tap", "Until SIGINT, record when packets reach and leave this machine's mixer", run_tap);
+    tap.add_option("--interface", arguments_.tap_options.interface_name,
+                   "Network interface that carries the clients' packets")
+        ->required();
+    tap.add_option("--ports", arguments_.tap_options.ports, "First and last UDP port of the mixer")
+        ->required();
+    tap.add_option("--output-dir", arguments_.output_directory,
+                   "Gets ADDRESS.tap for each load machine")
+        ->required();
+
+    CLI::App& taps = add_command(
+        "add-taps", "Take the packets' times from the mixers' taps, and check the run again",
+        add_taps);
+    add_directory_argument(taps);
+    taps.add_option("FILE", arguments_.tap_paths, "Each mixer's tap file for this load machine")
+        ->required();
   }
 
   void add_directory_argument(CLI::App& command) {

@@ -86,6 +86,7 @@ Result<history::History> record_history(const Arguments& arguments,
   ExternalCluster cluster(*config);
   SecureRandom request_random;
   options.request_random = &request_random;
+  options.records_packet_ids = true;
   return load::run_real_workload(workload, cluster, options, config->ca_file);
 }
 

@@ -9,10 +9,10 @@
 
 namespace cuckoo::history {
 
-/// Covers the history and the summary.
-inline constexpr uint32_t kFormatVersion = 2;
+/// Covers the history, the summary and tap files.
+inline constexpr uint32_t kFormatVersion = 3;
 
-/// A versioned file of checksummed blocks. `kind` is "history" or "summary".
+/// A versioned file of checksummed blocks. `kind` is "history", "summary" or "tap".
 Status write_block_file(const std::filesystem::path& path, std::string_view kind,
                         std::span<const std::string> blocks);
 /// Returns at least one block.

@@ -63,7 +63,7 @@ void for_each_column(Row& row, Visitor visit) {
 
 /// Predicts that a column changes by as much as it did in the previous row.
 struct ColumnPredictor {
-  static constexpr size_t kMaxColumns = 16;
+  static constexpr size_t kMaxColumns = 20;
 
   uint64_t value = 0;
   uint64_t step = 0;

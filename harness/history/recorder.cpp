@@ -1,10 +1,12 @@
 #include "harness/history/recorder.h"
 
 #include <algorithm>
+#include <cstring>
 #include <ranges>
 
 #include "harness/history/codec.h"
 #include "harness/history/speaker_probe.h"
+#include "protocol/packet_type.h"
 
 namespace cuckoo::history {
 namespace {
@@ -42,6 +44,17 @@ void record_placement(RoomHistory& room, Duration now, uint32_t sequence,
 }
 
 }  // namespace
+
+PacketId read_packet_id(ByteSpan datagram) {
+  constexpr size_t kMediaHeaderBytes = 9;
+  const protocol::PacketType type = protocol::get_packet_type(datagram);
+  PacketId packet_id = 0;
+  if ((type == protocol::PacketType::kUplink || type == protocol::PacketType::kDownlink) &&
+      datagram.size() >= kMediaHeaderBytes + sizeof packet_id) {
+    std::memcpy(&packet_id, &datagram[kMediaHeaderBytes], sizeof packet_id);
+  }
+  return packet_id;
+}
 
 void record_admission(RoomHistory& room, Duration send_time, Duration now,
                       const Result<RoomId>& outcome) {
@@ -131,7 +144,8 @@ void ClientRecorder::record_mix(const session::MixFrame& frame, Duration departu
                            .mixed_seats = frame.mixed_seats,
                            .concealed_seats = frame.concealed_seats,
                            .is_repair = frame.is_repair,
-                           .fate = fate});
+                           .fate = fate,
+                           .packet_id = downlink_packet_id_});
   if (client_.description.has_audio_path) {
     client_.mix_payloads.emplace_back(frame.payload.begin(), frame.payload.end());
   }
@@ -140,7 +154,8 @@ void ClientRecorder::record_mix(const session::MixFrame& frame, Duration departu
 void ClientRecorder::record_clock_sample(uint32_t mixer_id, RoomTime room_time,
                                          Duration departure_time) {
   const Duration since_origin = room_time.time_since_epoch();
-  const ClockRecord sample{mixer_id, since_origin.count(), to_timestamp(departure_time)};
+  const ClockRecord sample{mixer_id, since_origin.count(), to_timestamp(departure_time),
+                           downlink_packet_id_};
   if (!room_.clock_samples.empty()) {
     ClockRecord& last = room_.clock_samples.back();
     const Duration last_since_origin(last.room_time_ns);

@@ -13,6 +13,9 @@ namespace cuckoo::history {
 
 class SpeakerProbe;
 
+/// Returns the first eight encrypted bytes of a media packet, or 0 for any other datagram.
+PacketId read_packet_id(ByteSpan datagram);
+
 /// Records the outcome of the request that created the room.
 void record_admission(RoomHistory& room, Duration send_time, Duration now,
                       const Result<RoomId>& outcome);
@@ -41,6 +44,8 @@ class ClientRecorder {
                       bool is_voiced);
   /// Call for each frame in each datagram, when the link drops or delivers it.
   void record_uplink(const UplinkRecord& uplink) { client_.uplinks.push_back(uplink); }
+  /// Names the packet of the mix frames and clock samples that are recorded next.
+  void set_downlink_packet(PacketId packet_id) { downlink_packet_id_ = packet_id; }
   /// Call for each mix frame that a mixer sent, including those that the link drops.
   void record_mix(const session::MixFrame& frame, Duration departure_time, LinkFate fate);
   /// Call for each clock sample. The room keeps the least delayed one per mixer per 200 ms.
@@ -68,6 +73,7 @@ class ClientRecorder {
   RoomHistory& room_;
   ClientHistory& client_;
   uint8_t seat_index_ = 0;
+  PacketId downlink_packet_id_ = 0;
   std::unique_ptr<SpeakerProbe> speaker_probe_;
 };
 

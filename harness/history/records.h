@@ -40,6 +40,9 @@ enum class LinkFate : uint8_t {
   kBlocked,    ///< By a server fault. This is not a scripted client link's doing.
 };
 
+/// Names a media packet to a tap on its mixer's machine. 0 unless the run is on a running cluster.
+using PacketId = uint64_t;
+
 /// A frame that the session accepted.
 struct CaptureRecord {
   Tick tick = 0;
@@ -58,7 +61,8 @@ struct UplinkRecord {
   Timestamp send_time{};     ///< When it entered the emulated uplink.
   Timestamp arrival_time{};  ///< When it left it for the mixer. Unused if it was not delivered.
   LinkFate fate = LinkFate::kDelivered;
-  CUCKOO_FIELDS(send_time, arrival_time, fate, tick, mixer_id)
+  PacketId packet_id = 0;
+  CUCKOO_FIELDS(send_time, arrival_time, fate, tick, mixer_id, packet_id)
 };
 
 /// One mix frame that a mixer sent to the client. Most fields are those of session::MixFrame.
@@ -77,8 +81,10 @@ struct MixRecord {
   uint8_t concealed_seats = 0;
   bool is_repair = false;
   LinkFate fate = LinkFate::kDelivered;
+  PacketId packet_id = 0;
   CUCKOO_FIELDS(departure_time, payload_size, deadline, next_deadline, mixed_seats, concealed_seats,
-                fate, is_repair, tick, stamp, epoch_counter, mixer_id, delay_samples, opus_toc)
+                fate, is_repair, tick, stamp, epoch_counter, mixer_id, delay_samples, opus_toc,
+                packet_id)
 };
 
 /// One tick that the client played.
@@ -200,7 +206,8 @@ struct ClockRecord {
   uint32_t mixer_id = 0;
   int64_t room_time_ns = 0;
   Timestamp departure_time{};
-  CUCKOO_FIELDS(mixer_id, room_time_ns, departure_time)
+  PacketId packet_id = 0;
+  CUCKOO_FIELDS(mixer_id, room_time_ns, departure_time, packet_id)
 };
 
 /// A pb::Placement, when a client of the room first learned of it.

@@ -154,6 +154,7 @@ void LoadClient::on_mix_frame(const session::MixFrame& frame) {
 }
 
 void LoadClient::record_dropped_mix(Time departure_time, ByteSpan datagram) {
+  recorder_.set_downlink_packet(get_packet_id(datagram));
   const auto frame = member_ ? member_->get_session().peek_mix_frame(datagram) : std::nullopt;
   if (frame)
     recorder_.record_mix(*frame, room_.run.to_run_time(departure_time), LinkFate::kDropped);
@@ -169,6 +170,7 @@ void LoadClient::on_datagram_entered(const Transit& transit, ByteSpan datagram) 
   for (PendingUplink& uplink : pending_uplinks_) {
     if (uplink.serial != 0) continue;
     uplink.serial = transit.serial;
+    uplink.record.packet_id = get_packet_id(datagram);
     uplink.link_delay = transit.outcome.delay;
   }
   if (transit.outcome.is_lost) on_datagram_sent(transit);
@@ -198,6 +200,7 @@ void LoadClient::on_datagram_received(const SocketAddress& source, ByteSpan data
   }
   session::Session& session = member_->get_session();
   clock_sample_.reset();
+  recorder_.set_downlink_packet(get_packet_id(datagram));
   // The session ignores a datagram that was held past its replay window, but the mixer did send it.
   if (transit.outcome.is_held && !transit.is_duplicate)
     unrecorded_mix_ = session.peek_mix_frame(datagram);

@@ -82,6 +82,9 @@ class LoadClient final : private client::ClientObserver, private ClientNetwork::
   [[nodiscard]] Duration to_run_time(Time app_time) const {
     return room_.run.to_run_time(app_scheduler_.to_true_time(app_time));
   }
+  [[nodiscard]] history::PacketId get_packet_id(ByteSpan datagram) const {
+    return room_.run.records_packet_ids ? history::read_packet_id(datagram) : 0;
+  }
   void record_dropped_mix(Time departure_time, ByteSpan datagram);
   /// Returns how to undo `event`.
   std::function<void()> begin_event(const workload::ClientEvent& event);

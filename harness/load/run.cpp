@@ -66,7 +66,7 @@ class Run {
     VoiceLibrary own_voices(workload_.seed,
                             plans.back().first_member_index + plans.back().member_count);
     RunContext context{workload_, options_.voices != nullptr ? *options_.voices : own_voices,
-                       access_, options_.request_random};
+                       access_, options_.request_random, options_.records_packet_ids};
     context.request_playback = [this](TakeId take_id) {
       ++pending_count_;
       control_host_.post_callback([this, take_id] { play_take(take_id); });

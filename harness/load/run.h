@@ -26,6 +26,8 @@ struct RunOptions {
   /// A thread-safe source of idempotency keys and command ids. Null: the workload's seed, which a
   /// cluster that has served the same seed before would take for retries.
   Random* request_random = nullptr;
+  /// Lets taps on the mixers' machines be added to the history, and about doubles its file.
+  bool records_packet_ids = false;
 };
 
 /// Starts the testbed's cluster, drives `workload` on it, reads the takes back, and returns what

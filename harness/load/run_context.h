@@ -43,6 +43,7 @@ struct RunContext {
   VoiceLibrary& voices;
   ClusterAccess access;
   Random* request_random = nullptr;  ///< See RunOptions.
+  bool records_packet_ids = false;
   Time start_time;
   PlacementTable placements;
   /// Called, on a room's thread, for each take that is to be played back.

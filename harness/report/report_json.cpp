@@ -125,6 +125,18 @@ Json describe_faults(const Summary& summary) {
   return faults;
 }
 
+/// By mixer and 10 s window.
+Json describe_timeliness(const Summary& summary) {
+  Json mixers = Json::object();
+  for (const auto& [node_id, windows] : summary.untimely_mixes) {
+    for (const auto& [index, untimely] : windows) {
+      mixers[node_id].push_back(
+          {{"start_s", index * 10}, {"due", untimely.total}, {"untimely", untimely.part}});
+    }
+  }
+  return mixers;
+}
+
 Json describe_efficiency(const history::RunHistory& run, const checker::GroupFigures& totals) {
   Json cpu_seconds = {{"mixer", 0}, {"store", 0}, {"coordinator", 0}, {"etcd", 0}};
   double server_seconds = 0;
@@ -162,6 +174,7 @@ Json build_json(const checker::Verdict& verdict) {
   report.update(describe_group(totals));
   report["mix_lateness_ms"] = describe_histogram(summary.mix_lateness);
   report["mix_lateness_ms"]["p99.9"] = round_figure(summary.mix_lateness.get_percentile_ms(0.999));
+  report["timeliness"] = describe_timeliness(summary);
   report["command_latency_ms"] = describe_histogram(summary.command_latency);
   report["failover_command_latency_ms"] = describe_histogram(summary.failover_command_latency);
   report["slow_etcd_command_latency_ms"] = describe_histogram(summary.slow_etcd_command_latency);

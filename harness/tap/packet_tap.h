@@ -1,0 +1,57 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "common/datagram.h"
+#include "harness/history/records.h"
+
+struct pcap;
+
+namespace cuckoo::tap {
+
+/// A media packet passed the network interface of a mixer's machine.
+struct PacketRecord {
+  history::PacketId packet_id = 0;
+  history::Timestamp time{};  ///< By that machine's kernel, since the tap was opened.
+  CUCKOO_FIELDS(packet_id, time)
+};
+
+/// The packets between one mixer's machine and one load machine, in both directions.
+using PacketTable = history::Table<PacketRecord>;
+
+struct TapOptions {
+  std::string interface_name;
+  std::pair<uint16_t, uint16_t> ports;  ///< The mixer's first and last.
+};
+
+/// The kernel passes packets on after at most this long, and buffers several seconds of them.
+inline constexpr Duration kReadInterval = 100ms;
+
+/// Observes a mixer's UDP ports from outside its process. It holds 16 bytes per packet.
+class PacketTap {
+ public:
+  /// Needs CAP_NET_RAW.
+  static Result<PacketTap> open_tap(const TapOptions& options);
+
+  /// Never blocks. Fails once the kernel has dropped a packet, which would pass for network loss.
+  Status read_packets();
+  /// Writes ADDRESS.tap for each IP address of clients.
+  [[nodiscard]] Status write_files(const std::filesystem::path& output_directory) const;
+
+ private:
+  PacketTap(pcap* handle, TapOptions options);
+  void add_packet(WallTime time, ByteSpan packet);
+  [[nodiscard]] Error make_error(std::string_view cause) const;
+
+  std::shared_ptr<pcap> handle_;
+  TapOptions options_;
+  size_t link_header_size_ = 0;
+  WallTime start_time_ = std::chrono::system_clock::now();
+  /// By the client's address, with port 0.
+  std::map<SocketAddress, PacketTable> packets_;
+};
+
+Result<PacketTable> read_tap_file(const std::filesystem::path& path);
+
+}  // namespace cuckoo::tap

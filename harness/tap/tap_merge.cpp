@@ -1,0 +1,103 @@
+#include "harness/tap/tap_merge.h"
+
+#include <fmt/core.h>
+
+#include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "runtime/parallel.h"
+
+namespace cuckoo::tap {
+namespace {
+
+using history::Timestamp;
+
+class PacketIndex {
+ public:
+  explicit PacketIndex(std::vector<PacketTable> taps) : offsets_(taps.size(), history::kNever) {
+    for (uint32_t tap_index = 0; tap_index < taps.size(); ++tap_index) {
+      // Of a duplicated packet, the first copy counts.
+      for (const PacketRecord& packet : std::exchange(taps[tap_index], {})) {
+        entries_.emplace(packet.packet_id, Entry{packet.time, tap_index});
+      }
+    }
+  }
+
+  /// Shifts the clock of the tap that saw `mix`, so that its least delayed mix has no delay.
+  /// Returns false if no tap saw it.
+  bool align_clock(const history::MixRecord& mix) {
+    const auto entry = entries_.find(mix.packet_id);
+    if (entry == entries_.end()) return false;
+    Timestamp& offset = offsets_[entry->second.tap_index];
+    offset = std::min(offset, mix.departure_time - entry->second.time);
+    return true;
+  }
+
+  /// Returns kNever if no tap saw the packet, and `recorded_time` if its tap saw no mix: that mixer
+  /// was only a standby.
+  [[nodiscard]] Timestamp get_time(history::PacketId packet_id, Timestamp recorded_time) const {
+    const auto entry = entries_.find(packet_id);
+    if (entry == entries_.end()) return history::kNever;
+    const Timestamp offset = offsets_[entry->second.tap_index];
+    return offset == history::kNever ? recorded_time : entry->second.time + offset;
+  }
+
+ private:
+  struct Entry {
+    Timestamp time;
+    uint32_t tap_index;
+  };
+
+  boost::unordered_flat_map<history::PacketId, Entry> entries_;
+  /// By tap: the history's clock minus the tap's.
+  std::vector<Timestamp> offsets_;
+};
+
+/// Returns the number of lost uplinks.
+size_t replace_times(const PacketIndex& index, history::RoomHistory& room) {
+  size_t lost_count = 0;
+  room.network_round_trips_us.clear();
+  for (history::ClockRecord& sample : room.clock_samples) {
+    sample.departure_time = index.get_time(sample.packet_id, sample.departure_time);
+  }
+  for (history::ClientHistory& client : room.clients) {
+    for (history::MixRecord& mix : client.mixes) {
+      mix.departure_time = index.get_time(mix.packet_id, mix.departure_time);
+    }
+    for (history::UplinkRecord& uplink : client.uplinks) {
+      if (uplink.fate == history::LinkFate::kDropped) continue;
+      uplink.arrival_time = index.get_time(uplink.packet_id, uplink.arrival_time);
+      if (uplink.arrival_time == history::kNever) ++lost_count;
+    }
+  }
+  return lost_count;
+}
+
+}  // namespace
+
+Result<size_t> merge_taps(std::vector<PacketTable> taps, history::History& history,
+                          size_t thread_count) {
+  PacketIndex index(std::move(taps));
+  for (history::RoomHistory& room : history.rooms) {
+    for (const history::ClientHistory& client : room.clients) {
+      for (const history::MixRecord& mix : client.mixes) {
+        if (mix.packet_id == 0) {
+          return Error{ErrorCode::kInvalidArgument,
+                       "the history has no packet ids; only a run with --config records them"};
+        }
+        if (index.align_clock(mix)) continue;
+        return Error{ErrorCode::kInvalidArgument,
+                     fmt::format("no tap file has the mix that {} sent at {:.3f} s; tap each mixer "
+                                 "for the whole run, and give its file for this load machine",
+                                 room.mixer_nodes[mix.mixer_id], to_seconds(mix.departure_time))};
+      }
+    }
+  }
+  std::atomic<size_t> lost_count = 0;
+  runtime::run_in_parallel(history.rooms.size(), thread_count, [&](size_t room_index, size_t) {
+    lost_count += replace_times(index, history.rooms[room_index]);
+  });
+  return lost_count.load();
+}
+
+}  // namespace cuckoo::tap
