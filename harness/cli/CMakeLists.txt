@@ -1,6 +1,4 @@
 add_executable(cuckoo-harness commands.cpp main.cpp run_commands.cpp)
-# CLI11 is header-only and slow to optimize.
-set_source_files_properties(main.cpp PROPERTIES COMPILE_OPTIONS -O0)
 target_link_libraries(cuckoo-harness PRIVATE
   CLI11::CLI11 cuckoo_config cuckoo_process cuckoo_random_faults cuckoo_real_testbed cuckoo_report
   cuckoo_tap)

@@ -43,6 +43,12 @@ void record_placement(RoomHistory& room, Duration now, uint32_t sequence,
   }
 }
 
+/// Adds the last row of `table` and the memory after it, where the next row usually goes.
+template <typename Record>
+void add_table_end(WorkingSet& working_set, const Table<Record>& table) {
+  if (!table.empty()) working_set.add_bytes(&table.back(), 2 * sizeof(Record));
+}
+
 }  // namespace
 
 PacketId read_packet_id(ByteSpan datagram) {
@@ -194,6 +200,22 @@ void ClientRecorder::record_speaker_output(Duration first_sample_time,
 
 void ClientRecorder::record_save(Duration now, Stamp stamp, bool is_abandoned) {
   client_.saves.push_back({stamp, to_timestamp(now), is_abandoned});
+}
+
+void ClientRecorder::list_uplink_working_set(WorkingSet& working_set) const {
+  working_set.add_object(client_.uplinks);
+  add_table_end(working_set, client_.uplinks);
+}
+
+void ClientRecorder::list_working_set(WorkingSet& working_set) const {
+  working_set.add_range(client_, client_.speaker_markers);
+  add_table_end(working_set, client_.captures);
+  add_table_end(working_set, client_.mixes);
+  add_table_end(working_set, client_.playouts);
+  working_set.add_range(room_.network_round_trips_us, room_.clients);
+  add_table_end(working_set, room_.clock_samples);
+  if (!room_.network_round_trips_us.empty())
+    working_set.add_object(*room_.network_round_trips_us.begin());
 }
 
 void ClientRecorder::record_client_event(ClientEventKind kind, Duration start_time,

@@ -69,6 +69,10 @@ class ClientRecorder {
   /// first call counts. Acknowledgements and events may still be recorded afterwards.
   void record_end(Duration now, EndReason reason, std::string error_message = {});
 
+  /// Add what record_uplink() touches, and what the other calls of each frame touch.
+  void list_uplink_working_set(WorkingSet& working_set) const;
+  void list_working_set(WorkingSet& working_set) const;
+
  private:
   RoomHistory& room_;
   ClientHistory& client_;

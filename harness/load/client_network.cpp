@@ -2,19 +2,22 @@
 
 namespace cuckoo::load {
 
-ClientNetwork::ClientNetwork(ClientHost& host, Observer& observer,
+ClientNetwork::ClientNetwork(ClientHost& host, Scheduler& scheduler,
+                             const WorkingSet& departure_set, Observer& observer,
                              const link_emulation::LinkProfile& profile, uint64_t seed,
                              std::unique_ptr<ControlChannel> coordinators)
     : host_(host),
+      departure_scheduler_(host, ClientHost::TimerKind::kDeparture, departure_set),
       observer_(observer),
       profile_(&profile),
       link_(
-          host.get_scheduler(), *this,
+          scheduler, *this,
           [&observer](const SocketAddress& source, ByteSpan datagram) {
             observer.on_datagram_received(source, datagram);
           },
           profile, seed),
       coordinators_(std::move(coordinators)) {
+  link_.set_uplink_scheduler(departure_scheduler_);
   link_.set_observer([&observer](const link_emulation::Transit& transit, ByteSpan datagram) {
     observer.on_datagram_entered(transit, datagram);
   });

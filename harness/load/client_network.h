@@ -1,6 +1,6 @@
 #pragma once
 
-#include "harness/load/testbed.h"
+#include "harness/load/client_scheduler.h"
 #include "link_emulation/emulated_link.h"
 #include "session/control_channel.h"
 
@@ -21,11 +21,15 @@ class ClientNetwork final : public session::ControlChannel, private DatagramSend
     virtual void on_datagram_received(const SocketAddress& source, ByteSpan datagram) = 0;
   };
 
-  ClientNetwork(ClientHost& host, Observer& observer, const link_emulation::LinkProfile& profile,
-                uint64_t seed, std::unique_ptr<ControlChannel> coordinators);
+  /// `scheduler` runs the client's internal timers. Departures touch `departure_set`.
+  ClientNetwork(ClientHost& host, Scheduler& scheduler, const WorkingSet& departure_set,
+                Observer& observer, const link_emulation::LinkProfile& profile, uint64_t seed,
+                std::unique_ptr<ControlChannel> coordinators);
 
   link_emulation::EmulatedLink& get_link() { return link_; }
   [[nodiscard]] bool is_online() const { return outage_count_ == 0; }
+  /// Null after close_sockets().
+  [[nodiscard]] const DatagramSender* get_socket() const { return socket_.get(); }
 
   /// Outages may overlap.
   void begin_outage();
@@ -48,6 +52,7 @@ class ClientNetwork final : public session::ControlChannel, private DatagramSend
                                         Request request);
 
   ClientHost& host_;
+  ClientScheduler departure_scheduler_;
   Observer& observer_;
   const link_emulation::LinkProfile* profile_;
   link_emulation::EmulatedLink link_;

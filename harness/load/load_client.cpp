@@ -35,10 +35,10 @@ LoadClient::LoadClient(RoomContext& room, MemberProfile profile, uint64_t seed)
       host_scheduler_(room.host.get_scheduler()),
       profile_(std::move(profile)),
       random_(seed),
-      app_scheduler_(host_scheduler_, from_seconds(1e3 + 1e5 * random_.draw_fraction()),
+      app_scheduler_(scheduler_, from_seconds(1e3 + 1e5 * random_.draw_fraction()),
                      has_suspension(room.run.workload)),
       recorder_(room.history, profile_.description, get_run_time()),
-      network_(room.host, *this, *profile_.link, random_(),
+      network_(room.host, scheduler_, departure_set_, *this, *profile_.link, random_(),
                api_client::create_control_channel(host_scheduler_, room.host.get_http_client(),
                                                   room.run.access.coordinator_addresses,
                                                   profile_.ticket)) {
@@ -119,7 +119,11 @@ void LoadClient::on_frame_captured(const client::CaptureReport& report) {
                                     : profile_.track.get_frame(frame_index).is_voiced;
   recorder_.record_capture({report.tick, report.stamp, report.payload}, to_run_time(report.sung_at),
                            is_voiced && report.is_complete);
-  const Time ready_time = std::max(app_scheduler_.to_true_time(report.ready_at), resume_time_);
+  update_working_sets(frame_index);
+  Time ready_time = app_scheduler_.to_true_time(report.ready_at);
+  // Overdue frames are planned at the pace at which the client clock releases them.
+  is_catching_up_ = is_catching_up_ && scheduler_.now() - ready_time > 1ms;
+  if (is_catching_up_) ready_time = scheduler_.now();
   if (ready_time > room_.run.get_end_time()) return;
   const auto uplink = std::ranges::find_if(pending_uplinks_, [&](const PendingUplink& pending) {
     return pending.record.tick == report.tick;
@@ -129,6 +133,26 @@ void LoadClient::on_frame_captured(const client::CaptureReport& report) {
   } else {
     uplink->planned_time = ready_time + uplink->link_delay;
   }
+}
+
+void LoadClient::update_working_sets(uint32_t frame_index) {
+  for (WorkingSet* working_set : {&internal_set_, &departure_set_}) {
+    working_set->clear();
+    working_set->add_range(*this, internal_set_);
+    working_set->add_object(room_);
+    working_set->add_bytes(
+        pending_uplinks_.data(),
+        std::min<size_t>(pending_uplinks_.capacity(), 3) * sizeof(PendingUplink));
+    recorder_.list_uplink_working_set(*working_set);
+  }
+  if (const DatagramSender* socket = network_.get_socket()) departure_set_.add_bytes(socket, 64);
+  network_.get_link().list_working_set(internal_set_);
+  recorder_.list_working_set(internal_set_);
+  member_->list_working_set(internal_set_);
+  if (performer_) return;
+  const audio::Packet& next_payload = profile_.track.get_frame(frame_index + 1).payload;
+  internal_set_.add_bytes(next_payload.data(), next_payload.size());
+  internal_set_.add_object(profile_.track.get_frame(frame_index + 2));
 }
 
 void LoadClient::on_frame_played(const client::PlayoutReport& report) {

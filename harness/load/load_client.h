@@ -76,9 +76,7 @@ class LoadClient final : private client::ClientObserver, private ClientNetwork::
   void on_datagram_sent(const link_emulation::Transit& transit) override;
   void on_datagram_received(const SocketAddress& source, ByteSpan datagram) override;
 
-  [[nodiscard]] Duration get_run_time() const {
-    return room_.run.to_run_time(host_scheduler_.now());
-  }
+  [[nodiscard]] Duration get_run_time() const { return room_.run.to_run_time(scheduler_.now()); }
   [[nodiscard]] Duration to_run_time(Time app_time) const {
     return room_.run.to_run_time(app_scheduler_.to_true_time(app_time));
   }
@@ -91,9 +89,13 @@ class LoadClient final : private client::ClientObserver, private ClientNetwork::
   void change_output_latency(Duration extra_latency);
   Detached send_flood(const workload::ClientEvent& event);
   void stop_app();
+  /// Lists what the timers will touch until the frame after `frame_index` is captured.
+  void update_working_sets(uint32_t frame_index);
 
   RoomContext& room_;
+  /// Has the true clock.
   Scheduler& host_scheduler_;
+  ClientScheduler scheduler_{room_.host, ClientHost::TimerKind::kInternal, internal_set_};
   MemberProfile profile_;
   SeededRandom random_;
   AppScheduler app_scheduler_;
@@ -105,10 +107,13 @@ class LoadClient final : private client::ClientObserver, private ClientNetwork::
   std::optional<session::ClockSample> clock_sample_;
   /// The mix frame of a held datagram, until the session has passed it on.
   std::optional<session::MixFrame> unrecorded_mix_;
-  Time resume_time_;
+  /// From the end of a suspension until the app has handed over its overdue frames.
+  bool is_catching_up_ = false;
   bool has_joined_ = false;
   bool is_ending_ = false;
   std::shared_ptr<emulation::VirtualMember> member_;
+  WorkingSet internal_set_;
+  WorkingSet departure_set_;
 };
 
 }  // namespace cuckoo::load

@@ -21,7 +21,7 @@ Duration get_event_duration(const workload::ClientEvent& event) {
 void LoadClient::apply_event(const workload::ClientEvent& event) {
   std::function<void()> undo = begin_event(event);
   if (undo && event.duration_s)
-    host_scheduler_.schedule_after(get_event_duration(event), std::move(undo));
+    scheduler_.schedule_after(get_event_duration(event), std::move(undo));
 }
 
 std::function<void()> LoadClient::begin_event(const workload::ClientEvent& event) {
@@ -37,7 +37,7 @@ std::function<void()> LoadClient::begin_event(const workload::ClientEvent& event
       network_.begin_outage();
       app_scheduler_.suspend_app();
       return [this] {
-        resume_time_ = host_scheduler_.now();
+        is_catching_up_ = true;
         network_.end_outage();
         app_scheduler_.resume_app();
       };

@@ -20,6 +20,7 @@ class RoomDriver {
   /// Reads each take twice. Failures that may pass are retried until `retry_deadline`.
   Future<> read_takes(Time retry_deadline);
 
+  [[nodiscard]] ClientHost& get_host() const { return room_.host; }
   [[nodiscard]] const history::Punctuality& get_punctuality() const { return room_.punctuality; }
 
  private:

@@ -125,4 +125,13 @@ workload::Workload scale_workload(workload::Workload workload, size_t advertised
   return workload;
 }
 
+size_t estimate_frame_count(const RoomPlan& room) {
+  constexpr Duration kClosingDuration = 2s;
+  Duration duration{};
+  for (const SongPlan& song : room.songs) duration += kTalkDuration + song.duration;
+  const Duration max_duration = std::max(room.stop_time - room.start_time, Duration());
+  if (room.songs.empty() || duration > max_duration) duration = max_duration;
+  return room.seat_count * ((duration + kClosingDuration) / kFrameDuration);
+}
+
 }  // namespace cuckoo::load

@@ -43,4 +43,7 @@ std::vector<RoomPlan> plan_rooms(const workload::Workload& workload, size_t adve
 workload::Workload scale_workload(workload::Workload workload, size_t advertised_seats,
                                   double load_fraction);
 
+/// Returns about how many frames all members of `room` capture together.
+size_t estimate_frame_count(const RoomPlan& room);
+
 }  // namespace cuckoo::load

@@ -178,7 +178,7 @@ class Run {
     }
   }
 
-  /// Room N runs on host N modulo the number of hosts.
+  /// Spreads the rooms over the hosts by their cost.
   std::deque<RoomDriver> create_rooms(std::vector<RoomPlan> plans, RunContext& context) {
     // A client with the audio path costs about as much as this many without.
     constexpr size_t kAudioPathWeight = 30;
@@ -186,14 +186,21 @@ class Run {
       return plan.seat_count * (plan.has_audio_path ? kAudioPathWeight : 1);
     };
     size_t total_weight = 0;
-    for (const RoomPlan& plan : plans) total_weight += get_weight(plan);
-    hosts_ = testbed_.start_client_hosts(total_weight);
+    size_t frame_count = 0;
+    for (const RoomPlan& plan : plans) {
+      total_weight += get_weight(plan);
+      frame_count += estimate_frame_count(plan);
+    }
+    hosts_ = testbed_.start_client_hosts(total_weight, frame_count);
+    std::vector<size_t> host_weights(hosts_.size());
     history_.rooms.resize(plans.size());
     std::ranges::stable_sort(plans, std::greater(), get_weight);
     std::deque<RoomDriver> rooms;
     for (RoomPlan& plan : plans) {
       history::RoomHistory& history = history_.rooms[plan.room_index / options_.shard_count];
-      rooms.emplace_back(context, *hosts_[rooms.size() % hosts_.size()], std::move(plan), history);
+      const size_t host_index = std::ranges::min_element(host_weights) - host_weights.begin();
+      host_weights[host_index] += get_weight(plan);
+      rooms.emplace_back(context, *hosts_[host_index], std::move(plan), history);
     }
     return rooms;
   }
@@ -204,10 +211,9 @@ class Run {
              workload_.duration_s, history_.run.advertised_seats);
     const std::vector<NodeUsage> usage_at_start = testbed_.get_cluster().measure_usage();
     pending_count_ += rooms.size();
-    for (size_t index = 0; index < rooms.size(); ++index) {
-      hosts_[index % hosts_.size()]->post_callback([this, &room = rooms[index]] {
-        room.run_room().then([this](Unit) { --pending_count_; });
-      });
+    for (RoomDriver& room : rooms) {
+      room.get_host().post_callback(
+          [this, &room] { room.run_room().then([this](Unit) { --pending_count_; }); });
     }
     const bool is_complete =
         testbed_.run_until([&] { return pending_count_ == 0 && faults.is_finished(); });
@@ -246,10 +252,13 @@ class Run {
     --pending_count_;
   }
 
-  Detached run_reader(std::deque<RoomDriver>& rooms, size_t first_index, Time retry_deadline) {
-    for (size_t index = first_index; index < rooms.size();
-         index += hosts_.size() * kReadersPerHost) {
-      co_await rooms[index].read_takes(retry_deadline);
+  /// Reads the takes of every kReadersPerHost-th room of `host`.
+  Detached run_reader(std::deque<RoomDriver>& rooms, const ClientHost* host, size_t reader_index,
+                      Time retry_deadline) {
+    size_t room_count = 0;
+    for (RoomDriver& room : rooms) {
+      if (&room.get_host() != host || room_count++ % kReadersPerHost != reader_index) continue;
+      co_await room.read_takes(retry_deadline);
     }
     --pending_count_;
   }
@@ -257,10 +266,11 @@ class Run {
   bool read_takes(std::deque<RoomDriver>& rooms) {
     log_info("reading the takes back");
     const Time retry_deadline = scheduler_.now() + kReadRetryTimeout;
-    for (size_t index = 0; index < hosts_.size() * kReadersPerHost; ++index) {
-      ++pending_count_;
-      hosts_[index % hosts_.size()]->post_callback(
-          [=, this, &rooms] { run_reader(rooms, index, retry_deadline); });
+    for (ClientHost* host : hosts_) {
+      for (size_t index = 0; index < kReadersPerHost; ++index) {
+        ++pending_count_;
+        host->post_callback([=, this, &rooms] { run_reader(rooms, host, index, retry_deadline); });
+      }
     }
     return testbed_.run_until([&] { return pending_count_ == 0; });
   }

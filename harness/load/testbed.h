@@ -4,6 +4,7 @@
 
 #include "common/datagram.h"
 #include "common/scheduler.h"
+#include "common/working_set.h"
 #include "harness/load/cluster.h"
 #include "http/http.h"
 
@@ -16,6 +17,11 @@ class ClientHost {
   using DatagramHandler =
       std::function<void(Time arrival_time, const SocketAddress& source, ByteSpan datagram)>;
 
+  enum class TimerKind {
+    kInternal,   ///< No server can tell when it really runs.
+    kDeparture,  ///< Sends a datagram, so it has to run on time.
+  };
+
   virtual ~ClientHost() = default;
   virtual Scheduler& get_scheduler() = 0;
   virtual http::Client& get_http_client() = 0;
@@ -23,6 +29,14 @@ class ClientHost {
   virtual std::unique_ptr<DatagramSender> open_socket(DatagramHandler handler) = 0;
   /// Runs `callback` on this host. The only function that other threads may call.
   virtual void post_callback(std::function<void()> callback) = 0;
+
+  /// The client clock. During a client's internal timer it shows when that timer was due, even if
+  /// the host runs it later. It never goes back, and is never ahead of the true clock.
+  virtual Time get_client_time() { return get_scheduler().now(); }
+  virtual void schedule_client_timer(TimerKind /*kind*/, Time time, std::function<void()> callback,
+                                     const WorkingSet& /*working_set*/) {
+    get_scheduler().schedule_at(time, std::move(callback));
+  }
 };
 
 /// Where a workload runs: on real threads and processes, or in the simulator.
@@ -37,8 +51,8 @@ class Testbed {
   /// Returns false if a client host gave up first.
   virtual bool run_until(const std::function<bool()>& condition) = 0;
 
-  /// Starts enough hosts for `client_count` clients.
-  virtual std::vector<ClientHost*> start_client_hosts(size_t client_count) = 0;
+  /// Starts enough hosts for `client_count` clients, which will record about `frame_count` frames.
+  virtual std::vector<ClientHost*> start_client_hosts(size_t client_count, size_t frame_count) = 0;
   /// Afterwards no callback of a client host runs. Returns the hosts' own failures.
   virtual std::vector<std::string> stop_client_hosts() = 0;
 };

@@ -3,10 +3,17 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include <boost/asio/io_context.hpp>
+
+#include "common/frame.h"
 #include "runtime/http_client.h"
 #include "runtime/native_address.h"
 
 namespace cuckoo::load {
+namespace {
+/// An app that wakes from a suspension runs its chain of overdue timers at this pace.
+constexpr Duration kOverdueTimerDelay = 500us;
+}  // namespace
 
 /// Not connected, so no ICMP error tells the client that a mixer is gone.
 class PollingHost::Socket final : public DatagramSender {
@@ -64,18 +71,14 @@ class PollingHost::Socket final : public DatagramSender {
   runtime::FileDescriptor descriptor_;
 };
 
-PollingHost::PollingHost(Duration quantum, Duration max_backlog, const std::string& ca_file)
-    : quantum_(quantum),
-      max_backlog_(max_backlog),
-      epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      next_slot_(loop_.now().time_since_epoch() / quantum_) {
+PollingHost::PollingHost(Duration interval, Duration max_backlog, const std::string& ca_file)
+    : interval_(interval), max_backlog_(max_backlog), epoll_(epoll_create1(EPOLL_CLOEXEC)) {
   auto http_client = runtime::create_http_client(loop_, ca_file);
   if (http_client) {
     http_client_ = std::move(*http_client);
   } else {
     status_ = http_client.error();
   }
-  loop_.post_callback([this] { run_quantum(); });
 }
 
 std::unique_ptr<DatagramSender> PollingHost::open_socket(DatagramHandler handler) {
@@ -83,32 +86,59 @@ std::unique_ptr<DatagramSender> PollingHost::open_socket(DatagramHandler handler
 }
 
 void PollingHost::schedule_at(Time time, std::function<void()> callback) {
-  const int64_t slot = std::max(time.time_since_epoch() / quantum_ + 1, next_slot_);
-  // The slot before next_slot_ may be running.
-  if (slot - next_slot_ >= kWheelSlotCount - 1) return loop_.schedule_at(time, std::move(callback));
-  wheel_[slot % kWheelSlotCount].push_back(std::move(callback));
+  add_timer(timers_, time, {std::move(callback)});
 }
 
-void PollingHost::run_quantum() {
+void PollingHost::schedule_client_timer(TimerKind kind, Time time, std::function<void()> callback,
+                                        const WorkingSet& working_set) {
+  if (kind == TimerKind::kInternal && time < get_client_time() - kFrameDuration) {
+    time = get_client_time() + kOverdueTimerDelay;
+  }
+  add_timer(kind == TimerKind::kDeparture ? departures_ : timers_, time,
+            {std::move(callback), &working_set});
+}
+
+void PollingHost::add_timer(TimerWheel& wheel, Time time, TimerWheel::Timer timer) {
+  if (time <= wheel.get_horizon()) return wheel.add_timer(time, std::move(timer));
+  loop_.schedule_at(time - TimerWheel::kSlotCount / 2 * TimerWheel::kSlotDuration,
+                    [this, &wheel, time, timer = std::move(timer)]() mutable {
+                      distant_timers_.emplace_back(&wheel, time, std::move(timer));
+                    });
+}
+
+Time PollingHost::run_pass() {
   const Time start_time = now();
   const Duration wall_clock_offset =
       get_wall_time().time_since_epoch() - start_time.time_since_epoch();
   // A thread that was preempted between the two readings keeps the previous offset.
   if (now() - start_time < 10us) wall_clock_offset_ = wall_clock_offset;
-  if (start_time - Time(quantum_ * next_slot_) > max_backlog_) {
+  if (sent_count_ > 0 && start_time - get_client_time() > max_backlog_) {
     status_ = Error{ErrorCode::kNoCapacity,
                     "a thread of the load generator fell behind; give it more CPUs or fewer rooms"};
     is_overloaded_ = true;
-    return loop_.stop();
+    return start_time + interval_;
   }
+  for (auto& [wheel, time, timer] : std::exchange(distant_timers_, {})) {
+    add_timer(*wheel, time, std::move(timer));
+  }
+  // Departures are cheapest in one batch, but do not wait for a late or long pass.
+  const Duration max_departure_age = interval_ * 5 / 4;
+  run_departures(max_departure_age);
   receive_datagrams();
-  while (Time(quantum_ * next_slot_) <= start_time) {
-    Callbacks& callbacks = wheel_[next_slot_++ % kWheelSlotCount];
-    for (const auto& callback : callbacks) callback();
-    callbacks.clear();
+  while (timers_.run_slot(start_time)) run_departures(max_departure_age);
+  run_departures({});
+  // Bounded, so that a burst of HTTP responses does not delay the next departures.
+  const Time poll_end = now() + interval_ / 2;
+  while (loop_.get_io_context().poll_one() != 0 && now() < poll_end) {
   }
-  busy_time_ += now() - start_time;
-  loop_.schedule_at(Time(quantum_ * next_slot_), [this] { run_quantum(); });
+  return start_time + interval_;
+}
+
+void PollingHost::run_departures(Duration min_age) {
+  const Time end_time = now();
+  if (end_time - departures_.get_time() < min_age) return;
+  while (departures_.run_slot(end_time)) {
+  }
 }
 
 void PollingHost::receive_datagrams() {

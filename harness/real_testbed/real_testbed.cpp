@@ -5,9 +5,11 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <latch>
 #include <thread>
 
 #include "common/log.h"
+#include "harness/real_testbed/heap.h"
 #include "harness/real_testbed/polling_host.h"
 #include "server_runtime/scheduling.h"
 
@@ -15,13 +17,15 @@ namespace cuckoo::load {
 namespace {
 
 /// Threads take more only when the CPUs run out.
-constexpr size_t kClientsPerThread = 350;
+constexpr size_t kClientsPerThread = 450;
 /// A shard sends over a network device, where a datagram was measured at up to 49 us.
-constexpr size_t kClientsPerShardThread = 200;
-/// A wake-up can cost a virtual machine 45 us, so a shorter quantum takes a large share of a core.
-constexpr Duration kClientQuantum = 500us;
-constexpr Duration kControlQuantum = 5ms;
+constexpr size_t kClientsPerShardThread = 250;
+/// A wake-up can cost a virtual machine 45 us, so a shorter interval takes a large share of a core.
+constexpr Duration kClientPassInterval = 1ms;
+constexpr Duration kControlPassInterval = 5ms;
 constexpr Duration kMaxClientBacklog = 2s;
+constexpr size_t kHeapBytesPerClient = 64 << 10;
+constexpr size_t kHeapBytesPerFrame = 170;
 
 /// Raises the descriptor limit, and grows the descriptor table now: growing it later would block
 /// each thread that opens a socket for an RCU grace period, tens of milliseconds.
@@ -46,6 +50,42 @@ CpuTicks read_cpu_ticks() {
   return {user + nice + system + irq + softirq + steal, steal};
 }
 
+/// A host on a thread of its own.
+class ClientThread {
+ public:
+  ClientThread(const std::string& ca_file, size_t heap_bytes)
+      : host_(kClientPassInterval, kMaxClientBacklog, ca_file),
+        thread_([this, heap_bytes](const std::stop_token& stop) { run_host(stop, heap_bytes); }) {}
+
+  PollingHost& get_host() { return host_; }
+  [[nodiscard]] bool is_overloaded() const { return host_.is_overloaded(); }
+  void wait_until_ready() const { readiness_.wait(); }
+  void stop_thread() { thread_ = {}; }
+  /// The CPU time of the periods in which the host sent datagrams. Requires stop_thread().
+  [[nodiscard]] Duration get_sending_cpu_time() const { return sending_cpu_time_; }
+
+ private:
+  void run_host(const std::stop_token& stop, size_t heap_bytes) {
+    constexpr int kPassesPerPeriod = 50;
+    pthread_setname_np(pthread_self(), "clients");
+    prefault_heap(heap_bytes);
+    server_runtime::RealTimePolicy policy;
+    readiness_.count_down();
+    while (!stop.stop_requested()) {
+      const Duration cpu_time = server_runtime::read_cpu_time();
+      const int64_t sent_count = host_.get_sent_count();
+      for (int pass = 0; pass < kPassesPerPeriod; ++pass) policy.sleep_until(host_.run_pass());
+      if (host_.get_sent_count() > sent_count)
+        sending_cpu_time_ += server_runtime::read_cpu_time() - cpu_time;
+    }
+  }
+
+  PollingHost host_;
+  std::latch readiness_{1};
+  Duration sending_cpu_time_{};
+  std::jthread thread_;
+};
+
 class RealTestbed final : public Testbed {
  public:
   RealTestbed(Cluster& cluster, std::string ca_file, size_t clients_per_thread)
@@ -56,43 +96,45 @@ class RealTestbed final : public Testbed {
   PollingHost& get_control_host() override { return control_host_; }
 
   bool run_until(const std::function<bool()>& condition) override {
-    runtime::EventLoop& loop = control_host_.get_event_loop();
-    while (!condition() && std::ranges::none_of(client_hosts_, &PollingHost::is_overloaded))
-      loop.run_until_ready(loop.sleep_for(10ms));
+    while (!condition() && std::ranges::none_of(client_threads_, &ClientThread::is_overloaded))
+      std::this_thread::sleep_until(control_host_.run_pass());
     return condition();
   }
 
-  std::vector<ClientHost*> start_client_hosts(size_t client_count) override {
+  std::vector<ClientHost*> start_client_hosts(size_t client_count, size_t frame_count) override {
     reserve_descriptors(4 * client_count + 1024);
     // A fifth of the CPUs is left for the stores, coordinators and etcd that share them.
     const size_t max_thread_count =
         std::max<size_t>(server_runtime::get_allowed_cores().size() * 4 / 5, 1);
     std::vector<ClientHost*> hosts(
         std::min(client_count / clients_per_thread_ + 1, max_thread_count));
-    ticks_at_start_ = read_cpu_ticks();
+    const size_t heap_bytes =
+        std::min<size_t>(client_count * kHeapBytesPerClient + frame_count * kHeapBytesPerFrame,
+                         sysconf(_SC_PHYS_PAGES) / 2 * getpagesize());
+    configure_heaps();
     for (ClientHost*& host : hosts) {
-      host = &client_hosts_.emplace_back(kClientQuantum, kMaxClientBacklog, ca_file_);
-      threads_.emplace_back([&loop = client_hosts_.back().get_event_loop()] {
-        pthread_setname_np(pthread_self(), "clients");
-        loop.run();
-      });
+      host = &client_threads_.emplace_back(ca_file_, heap_bytes / hosts.size()).get_host();
     }
+    for (const ClientThread& thread : client_threads_) thread.wait_until_ready();
+    ticks_at_start_ = read_cpu_ticks();
     return hosts;
   }
 
   std::vector<std::string> stop_client_hosts() override {
-    for (PollingHost& host : client_hosts_) host.get_event_loop().stop();
-    threads_.clear();
     std::vector<std::string> errors;
-    Duration cost{};
-    for (const PollingHost& host : client_hosts_) {
-      cost += host.get_cost_per_datagram() / client_hosts_.size();
+    Duration cpu_time{};
+    int64_t sent_count = 0;
+    for (ClientThread& thread : client_threads_) {
+      thread.stop_thread();
+      const PollingHost& host = thread.get_host();
+      cpu_time += thread.get_sending_cpu_time();
+      sent_count += host.get_sent_count();
       if (!host.get_status()) errors.push_back(host.get_status().error().message);
     }
     const CpuTicks ticks = read_cpu_ticks();
     log_info(
         "load generator: {} threads, {:.1f} us per datagram sent; steal time: {:.2f}% of busy time",
-        client_hosts_.size(), to_milliseconds(cost) * 1e3,
+        client_threads_.size(), to_milliseconds(cpu_time / std::max<int64_t>(sent_count, 1)) * 1e3,
         100 * (ticks.stolen - ticks_at_start_.stolen) /
             std::max(ticks.busy - ticks_at_start_.busy, 1.0));
     return errors;
@@ -104,9 +146,8 @@ class RealTestbed final : public Testbed {
   size_t clients_per_thread_;
   CpuTicks ticks_at_start_;
   /// Starting nodes and undoing faults block it for seconds.
-  PollingHost control_host_{kControlQuantum, Duration::max(), ca_file_};
-  std::deque<PollingHost> client_hosts_;
-  std::vector<std::jthread> threads_;
+  PollingHost control_host_{kControlPassInterval, Duration::max(), ca_file_};
+  std::deque<ClientThread> client_threads_;
 };
 
 }  // namespace

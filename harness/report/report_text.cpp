@@ -48,6 +48,12 @@ std::string format_text(const checker::Verdict& verdict) {
       get_number("rooms_admitted"), get_number("rooms_refused"), get_number("peak_singers"),
       get_number("concealed_percent"), get_number("frames_saved"), get_number("frames_captured"),
       get_number("takeovers"), get_number("false_takeovers"));
+  if (!verdict.summary.run.is_simulated) {
+    const history::Punctuality& punctuality = verdict.summary.run.punctuality;
+    text += fmt::format("load generator: {} of {} frames over 5 ms late, at most {:.1f} ms\n",
+                        punctuality.late_frame_count, punctuality.frame_count,
+                        to_milliseconds(punctuality.max_lateness));
+  }
   for (const Json& reason : report["invalid_reasons"]) {
     text += "invalid: " + sanitize_text(reason) + "\n";
   }

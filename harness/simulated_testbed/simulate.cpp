@@ -57,7 +57,8 @@ class SimulatedTestbed final : public load::Testbed {
     while (!condition()) simulation_.world.run_for(10ms);
     return true;
   }
-  std::vector<load::ClientHost*> start_client_hosts(size_t /*client_count*/) override {
+  std::vector<load::ClientHost*> start_client_hosts(size_t /*client_count*/,
+                                                    size_t /*frame_count*/) override {
     return {&host_};
   }
   std::vector<std::string> stop_client_hosts() override {

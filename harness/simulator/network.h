@@ -4,8 +4,8 @@
 #include <set>
 
 #include "common/datagram.h"
+#include "harness/simulator/datagram_pool.h"
 #include "harness/simulator/world.h"
-#include "link_emulation/datagram_pool.h"
 #include "metadata/transport.h"
 
 namespace cuckoo::simulator {
@@ -95,7 +95,7 @@ class Network {
   PartitionId partition_count_ = 0;
   std::map<std::pair<Process*, Process*>, Connection> connections_;
   std::vector<SocketSlot> sockets_;
-  link_emulation::DatagramPool datagrams_;
+  DatagramPool datagrams_;
   std::map<std::string, std::pair<Process*, SimulatedTransport*>> listeners_;
 };
 

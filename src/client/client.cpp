@@ -29,6 +29,15 @@ void Client::submit_frame(const CaptureReport& frame) {
   }
 }
 
+void Client::list_working_set(WorkingSet& working_set) const {
+  // The rest of `downlink_` is a histogram and a window, of which a frame touches a few entries.
+  constexpr size_t kEstimatorStateBytes = 192;
+  working_set.add_range(*this, downlink_);
+  working_set.add_bytes(&downlink_, kEstimatorStateBytes);
+  working_set.add_object(session_);
+  session_->list_working_set(working_set);
+}
+
 void Client::on_joined(const pb::RoomState& state, const pb::Member& self) {
   policy_ = song_clock::make_delay_policy(
       options_.playout, static_cast<song_clock::Preset>(state.settings().preset()));

@@ -31,6 +31,8 @@ class Client final : private session::SessionObserver {
   session::Session& get_session() { return *session_; }
   [[nodiscard]] const Timing& get_timing() const { return timing_; }
   void submit_frame(const CaptureReport& frame);
+  /// Adds what sending and receiving the next frame will touch.
+  void list_working_set(WorkingSet& working_set) const;
 
  private:
   void on_joined(const pb::RoomState& state, const pb::Member& self) override;

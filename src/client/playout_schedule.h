@@ -34,6 +34,11 @@ class PlayoutSchedule {
   PlayoutPeriod begin_period(const Timing& timing, const DeviceBlock& block, double start_index);
 
   [[nodiscard]] uint32_t get_concealed_count() const { return concealed_count_; }
+  /// Adds the state, and the slots of the next ticks.
+  void list_working_set(WorkingSet& working_set) const {
+    working_set.add_range(*this, slots_);
+    working_set.add_bytes(&slots_[get_slot_index(next_tick_.value_or(0))], 2 * sizeof(Slot));
+  }
 
  private:
   struct Slot {

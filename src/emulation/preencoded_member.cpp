@@ -30,6 +30,15 @@ class PreencodedMember final : public ClockedMember {
 
   session::Session& get_session() override { return client_.get_session(); }
 
+  void list_working_set(WorkingSet& working_set) override {
+    // The rest of `capture_` is a ring buffer, of which a frame touches only one entry.
+    constexpr size_t kCaptureStateBytes = 256;
+    working_set.add_range(*this, capture_);
+    working_set.add_bytes(&capture_, kCaptureStateBytes);
+    playout_.list_working_set(working_set);
+    client_.list_working_set(working_set);
+  }
+
   /// Wakes when the next frame is to be sent, or else about one frame after `previous_index`.
   void schedule_block(int64_t previous_index) {
     const int64_t period = get_sound_card().get_block(previous_index).sample_count;

@@ -31,6 +31,8 @@ class VirtualMember {
   virtual session::Session& get_session() = 0;
   /// Changes the true latency now. The device reports it to the client after `report_delay`.
   virtual void change_latency(client::DeviceLatency latency, Duration report_delay) = 0;
+  /// Adds what the next frame will touch, as far as loading it in advance pays.
+  virtual void list_working_set(WorkingSet& /*working_set*/) {}
 };
 
 /// Runs the whole audio path, with one timer per sound card period. `performer` must outlive it.

@@ -1,5 +1,10 @@
 #include "link_emulation/emulated_link.h"
 
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+
 namespace cuckoo::link_emulation {
 
 EmulatedLink::EmulatedLink(Scheduler& scheduler, DatagramSender& socket, Receiver receiver,
@@ -28,19 +33,39 @@ void EmulatedLink::forward_datagram(Direction direction, Time entry_time, const 
   const PacketOutcome& outcome = transit.outcome;
   if (observer_) observer_(transit, datagram);
   if (outcome.is_lost) return;
+  CUCKOO_CHECK(datagram.size() <= kMaxDatagramBytes);
+  Scheduler& scheduler = direction == Direction::kUplink ? *uplink_scheduler_ : scheduler_;
   for (int copy_index = 0; copy_index < (outcome.is_duplicated ? 2 : 1); ++copy_index) {
-    const DatagramPool::Handle handle = datagrams_.store_datagram(peer, datagram);
-    if (handle == transits_.size()) transits_.emplace_back();
-    transits_[handle] = transit;
-    transits_[handle].is_duplicate = copy_index > 0;
-    scheduler_.schedule_at(entry_time + outcome.delay, [this, handle] {
-      current_transit_ = transits_[handle];
-      datagrams_.consume_datagram(handle, [&](const SocketAddress& address, ByteSpan bytes) {
-        if (current_transit_.direction == Direction::kDownlink) return receiver_(address, bytes);
-        socket_.send_datagram(address, bytes);
-      });
-    });
+    Packet& packet = acquire_packet();
+    packet.transit = transit;
+    packet.transit.is_duplicate = copy_index > 0;
+    packet.peer = peer;
+    packet.size = datagram.size();
+    std::ranges::copy(datagram, packet.bytes.begin());
+    scheduler.schedule_at(entry_time + outcome.delay, [this, &packet] { deliver_packet(packet); });
   }
+}
+
+EmulatedLink::Packet& EmulatedLink::acquire_packet() {
+  if (first_free_packet_ == nullptr) return *packets_.emplace_back(std::make_unique<Packet>());
+  return *std::exchange(first_free_packet_, first_free_packet_->next_free);
+}
+
+void EmulatedLink::deliver_packet(Packet& packet) {
+  current_transit_ = packet.transit;
+  const ByteSpan datagram(packet.bytes.data(), packet.size);
+  if (packet.transit.direction == Direction::kDownlink) {
+    receiver_(packet.peer, datagram);
+  } else {
+    socket_.send_datagram(packet.peer, datagram);
+  }
+  packet.next_free = std::exchange(first_free_packet_, &packet);
+}
+
+void EmulatedLink::list_working_set(WorkingSet& working_set) const {
+  constexpr size_t kTypicalDatagramBytes = 256;
+  if (first_free_packet_ == nullptr) return;
+  working_set.add_range(*first_free_packet_, first_free_packet_->bytes[kTypicalDatagramBytes]);
 }
 
 }  // namespace cuckoo::link_emulation

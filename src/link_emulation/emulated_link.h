@@ -4,7 +4,7 @@
 
 #include "common/datagram.h"
 #include "common/scheduler.h"
-#include "link_emulation/datagram_pool.h"
+#include "common/working_set.h"
 #include "link_emulation/link_model.h"
 
 namespace cuckoo::link_emulation {
@@ -28,6 +28,8 @@ class EmulatedLink final : public DatagramSender {
 
   EmulatedLink(Scheduler& scheduler, DatagramSender& socket, Receiver receiver, LinkProfile profile,
                uint64_t seed);
+  /// Gives the uplink's timers to `scheduler`, whose clock must be that of the link's.
+  void set_uplink_scheduler(Scheduler& scheduler) { uplink_scheduler_ = &scheduler; }
 
   /// Uplink: passes `datagram` to the socket after the link's delay.
   void send_datagram(const SocketAddress& destination, ByteSpan datagram) override;
@@ -39,22 +41,36 @@ class EmulatedLink final : public DatagramSender {
   /// Describes the datagram that is being passed to the socket or the receiver.
   [[nodiscard]] const Transit& get_current_transit() const { return current_transit_; }
   void set_observer(Observer observer) { observer_ = std::move(observer); }
+  /// Adds the buffer that the next datagram is copied to.
+  void list_working_set(WorkingSet& working_set) const;
 
  private:
+  /// A delayed datagram. Packets are reused.
+  struct Packet {
+    Packet* next_free = nullptr;
+    Transit transit;
+    SocketAddress peer;
+    uint16_t size = 0;
+    std::array<uint8_t, kMaxDatagramBytes> bytes{};
+  };
+
+  Packet& acquire_packet();
+  void deliver_packet(Packet& packet);
   void forward_datagram(Direction direction, Time entry_time, const SocketAddress& peer,
                         ByteSpan datagram);
 
   Scheduler& scheduler_;
+  Scheduler* uplink_scheduler_ = &scheduler_;
   DatagramSender& socket_;
+  Packet* first_free_packet_ = nullptr;
+  Transit current_transit_;
   Receiver receiver_;
   Observer observer_;
   LinkProfile profile_;
   LinkModel uplink_;
   LinkModel downlink_;
-  DatagramPool datagrams_;
-  std::vector<Transit> transits_;  ///< By handle.
-  Transit current_transit_;
   uint64_t transit_count_ = 0;
+  std::vector<std::unique_ptr<Packet>> packets_;
 };
 
 }  // namespace cuckoo::link_emulation

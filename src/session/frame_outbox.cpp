@@ -84,4 +84,13 @@ std::optional<Stamp> FrameOutbox::get_first_unsaved_stamp() const {
   return unsaved_.empty() ? std::nullopt : std::optional(unsaved_.front().stamp);
 }
 
+void FrameOutbox::list_working_set(WorkingSet& working_set) const {
+  working_set.add_bytes(recent_.back().payload.data(), recent_.back().payload.size());
+  if (unsaved_.empty()) return;
+  working_set.add_object(unsaved_.front());
+  const size_t recent_count = std::min(unsaved_.size(), kRecentFrameCount);
+  working_set.add_bytes(&*std::prev(unsaved_.end(), static_cast<ptrdiff_t>(recent_count)),
+                        (recent_count + 1) * sizeof(StoredFrame));
+}
+
 }  // namespace cuckoo::session

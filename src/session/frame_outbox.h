@@ -32,6 +32,8 @@ class FrameOutbox {
   [[nodiscard]] size_t get_unsaved_count() const { return unsaved_.size(); }
   [[nodiscard]] uint32_t get_first_unsaved_serial() const { return next_serial_ - unsaved_.size(); }
   [[nodiscard]] std::optional<Stamp> get_first_unsaved_stamp() const;
+  /// Adds what the next frame will touch outside this object.
+  void list_working_set(WorkingSet& working_set) const;
 
  private:
   struct StoredFrame {

@@ -44,6 +44,11 @@ class MediaChannel {
   [[nodiscard]] uint32_t get_newest_sequence() const;
   /// Accurate to the link's jitter. The audio path keeps its own, finer estimate.
   [[nodiscard]] std::optional<RoomTime> estimate_room_time(Time now) const;
+  /// Adds what the next frame will touch outside this object.
+  void list_working_set(WorkingSet& working_set) const {
+    for (const MixerLink& link : links_) link.list_working_set(working_set, is_primary(link));
+    outbox_.list_working_set(working_set);
+  }
 
  private:
   /// What a packet carries besides the channel's state and the frames that the primary lacks.

@@ -57,6 +57,10 @@ class MixerLink {
   [[nodiscard]] bool is_silent(Time now) const;
   /// When the newest acknowledged packet was sent.
   [[nodiscard]] Time get_acknowledged_send_time() const { return acknowledged_send_time_; }
+  void list_working_set(WorkingSet& working_set, bool is_streaming) const {
+    working_set.add_range(*this, send_times_);
+    if (is_streaming) working_set.add_object(send_times_[send_counter_ % send_times_.size()]);
+  }
 
  private:
   void send_hello(Time now);

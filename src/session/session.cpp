@@ -83,6 +83,13 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     return media_.get_outbox().get_unsaved_count();
   }
 
+  void list_working_set(WorkingSet& working_set) const override {
+    working_set.add_object(*this);
+    const auto& take_numbers = state_.writable_take_numbers();
+    working_set.add_bytes(take_numbers.data(), take_numbers.size() * sizeof(uint32_t));
+    media_.list_working_set(working_set);
+  }
+
   /// Asks a coordinator for the room's state, with jittered backoff, until that is not needed.
   Detached join_room() {
     const std::weak_ptr<RoomSession> session = weak_from_this();

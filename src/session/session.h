@@ -6,6 +6,7 @@
 #include "common/frame.h"
 #include "common/random.h"
 #include "common/scheduler.h"
+#include "common/working_set.h"
 #include "session/control_channel.h"
 
 namespace cuckoo::session {
@@ -131,6 +132,9 @@ class Session {
   [[nodiscard]] virtual const pb::RoomState& get_room_state() const = 0;
   [[nodiscard]] virtual const pb::Member& get_member() const = 0;
   [[nodiscard]] virtual size_t get_unsaved_frame_count() const = 0;
+
+  /// Adds what sending and receiving the next frame will touch.
+  virtual void list_working_set(WorkingSet& working_set) const = 0;
 };
 
 /// Starts joining at once. The references must outlive the session.

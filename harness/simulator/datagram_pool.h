@@ -5,7 +5,7 @@
 
 #include "common/datagram.h"
 
-namespace cuckoo::link_emulation {
+namespace cuckoo::simulator {
 
 /// Holds delayed datagrams in reused buffers. A handle is small enough that a timer callback which
 /// captures it does not allocate.
@@ -43,4 +43,4 @@ class DatagramPool {
   std::vector<Handle> free_handles_;
 };
 
-}  // namespace cuckoo::link_emulation
+}  // namespace cuckoo::simulator
