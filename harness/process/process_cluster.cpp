@@ -1,9 +1,11 @@
 #include "harness/process/process_cluster.h"
 
 #include <cmath>
+#include <fstream>
 
 #include "config/etcd_connection.h"
 #include "etcd/client.h"
+#include "harness/process/core_layout.h"
 #include "harness/process/process_faults.h"
 #include "server_runtime/scheduling.h"
 
@@ -26,12 +28,10 @@ class ProcessCluster final : public load::Cluster {
         directory_(options.data_directory),
         cluster_(options),
         injector_(cluster_, workload.seed) {
-    const size_t mixer_core_count = workload.cluster.mixers * workload.cluster.mixer_cores;
-    // The clients and the other roles together need about as much CPU as the mixers.
-    if (allowed_cores_.size() >= 2 * mixer_core_count) {
-      shared_cores_.resize(allowed_cores_.size() - mixer_core_count);
-    }
-    pin_all_threads(shared_cores_);
+    std::ifstream interrupts("/proc/interrupts");
+    layout_ = plan_core_layout(allowed_cores_,
+                               workload.cluster.mixers * workload.cluster.mixer_cores, interrupts);
+    pin_all_threads(layout_.shared_cores);
   }
 
   ~ProcessCluster() override { pin_all_threads(allowed_cores_); }
@@ -117,11 +117,11 @@ class ProcessCluster final : public load::Cluster {
 
   void configure_nodes() {
     const workload::ClusterSpec& spec = workload_.cluster;
-    auto next_core = allowed_cores_.begin() + shared_cores_.size();
+    auto next_core = layout_.mixer_cores.begin();
     for (const NodeRef& node : list_nodes()) {
-      std::vector<int>& cores = get_process(node).cores = shared_cores_;
+      std::vector<int>& cores = get_process(node).cores = layout_.shared_cores;
       if (node.role == Role::kEtcd) continue;
-      if (node.role == Role::kMixer && next_core != allowed_cores_.end()) {
+      if (node.role == Role::kMixer && next_core != layout_.mixer_cores.end()) {
         cores.assign(next_core, next_core + spec.mixer_cores);
         next_core += spec.mixer_cores;
       }
@@ -138,7 +138,7 @@ class ProcessCluster final : public load::Cluster {
   workload::Workload workload_;
   std::filesystem::path directory_;
   std::vector<int> allowed_cores_ = server_runtime::get_allowed_cores();
-  std::vector<int> shared_cores_ = allowed_cores_;
+  CoreLayout layout_;
   local_cluster::LocalCluster cluster_;
   ProcessFaults injector_;
   runtime::EventLoop loop_;

@@ -11,9 +11,8 @@ namespace cuckoo::process {
 /// `data_directory` must be absent or empty. `program_directory` holds `cuckoo` and
 /// `cuckoo-fault-node`.
 ///
-/// If the affinity mask has at least two cores more than the mixers need, each mixer gets its own.
-/// The other nodes then share the rest with this process, whose threads stay restricted from the
-/// cluster's creation to its destruction.
+/// The nodes are pinned by plan_core_layout(). This process's threads are restricted to the shared
+/// cores from the cluster's creation to its destruction.
 std::unique_ptr<load::Cluster> create_process_cluster(
     const workload::Workload& workload, const std::filesystem::path& data_directory,
     const std::filesystem::path& program_directory);
