@@ -1,7 +1,10 @@
 foreach(target mix_quality_benchmark mix_speed_benchmark)
   add_executable(${target} ${target}.cpp)
-  target_link_libraries(${target} PRIVATE cuckoo_audio_file cuckoo_mixing)
+  target_link_libraries(${target} PRIVATE CLI11::CLI11 cuckoo_audio_file cuckoo_mixing)
 endforeach()
+add_test(NAME mixing.Slow.quality
+         COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/mix_quality_test.py
+                 $<TARGET_FILE:mix_quality_benchmark>)
 add_subdirectory(api)
 
 add_executable(store_disk_benchmark store_disk_benchmark.cpp)

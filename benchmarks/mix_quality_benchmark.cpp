@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <CLI/CLI.hpp>
 #include <algorithm>
 #include <cmath>
 #include <fstream>
@@ -32,9 +33,10 @@ struct Ensemble {
   Recording sum;
 };
 
-Ensemble build_ensemble(const Recording& recording, size_t voice_count, double loss_rate) {
+Ensemble build_ensemble(const Recording& recording, size_t voice_count, double loss_rate,
+                        unsigned seed) {
   const size_t length = recording.samples.size();
-  std::mt19937 random(voice_count);
+  std::mt19937 random(voice_count + kMaxSeats * seed);
   Ensemble ensemble{.sum = {Samples(length)}};
   for (size_t voice = 0; voice < voice_count; ++voice) {
     const size_t shift = random() % length;
@@ -133,12 +135,14 @@ Quality measure_quality(const Recording& reference, const Samples& signal) {
     analyzers[0].analyze_frame(std::span(reference.samples).subspan(first).first<kFrameSamples>(),
                                expected);
     analyzers[1].analyze_frame(std::span(signal).subspan(first).first<kFrameSamples>(), actual);
-    const auto expected_energies = celt::measure_band_energies(expected);
-    const auto actual_energies = celt::measure_band_energies(actual);
+    const auto expected_powers = celt::measure_band_powers(expected);
+    const auto actual_powers = celt::measure_band_powers(actual);
     for (int band = 0; band < celt::kBandCount; ++band) {
       const int bin = celt::kBandStart[band];
       bands[band].add_samples(&expected.bins[bin], &actual.bins[bin], celt::get_band_width(band));
-      quality.level_error += 6.02 * std::abs(actual_energies[band] - expected_energies[band]);
+      quality.level_error +=
+          3.01 *
+          std::abs(std::log2((actual_powers[band] + 1e-30) / (expected_powers[band] + 1e-30)));
     }
   }
   quality.level_error /= static_cast<double>(frame_count * celt::kBandCount);
@@ -150,12 +154,13 @@ Quality measure_quality(const Recording& reference, const Samples& signal) {
 }
 
 /// Prints one line for each chain. Returns whether the MDCT engine is within the gates.
-bool compare_engines(const Recording& recording, size_t room_size, double loss_rate) {
-  const Ensemble ensemble = build_ensemble(recording, room_size - 1, loss_rate);
+bool compare_engines(const Recording& recording, size_t room_size, double loss_rate,
+                     unsigned seed) {
+  const Ensemble ensemble = build_ensemble(recording, room_size - 1, loss_rate, seed);
   const auto measure_chain = [&](std::string_view name, const std::vector<Stream>& uplinks,
                                  const std::unique_ptr<MixEngine>& engine) {
     const Quality quality = measure_quality(ensemble.sum, mix_uplinks(uplinks, *engine));
-    fmt::print("{:4} {:3.0f}%  {:34} {:6.2f} {:6.2f} {:6.2f} {:6.2f}\n", room_size, 100 * loss_rate,
+    fmt::print("{:4} {:3.0f}%  {:34} {:6.2f} {:6.2f} {:6.2f} {:6.3f}\n", room_size, 100 * loss_rate,
                name, quality.snr, quality.onset_snr, quality.mean_band_snr, quality.level_error);
     return quality;
   };
@@ -175,7 +180,7 @@ bool compare_engines(const Recording& recording, size_t room_size, double loss_r
   std::ranges::transform(mdct.band_snrs, low.band_snrs, band_margins.begin(), std::minus());
   const bool passed = mdct.snr >= high.snr - 0.5 && mdct.onset_snr >= low.onset_snr &&
                       std::ranges::min(band_margins) >= 0 && mdct.level_error <= low.level_error;
-  fmt::print("{}; band SNR of mdct minus libopus 0: {:.1f}\n", passed ? "pass" : "FAIL",
+  fmt::print("{}; band SNR of mdct minus libopus 0: {:.2f}\n", passed ? "pass" : "FAIL",
              fmt::join(band_margins, " "));
   return passed;
 }
@@ -185,30 +190,38 @@ bool compare_engines(const Recording& recording, size_t room_size, double loss_r
 
 int main(int argc, char** argv) {
   using namespace cuckoo;
-  if (argc != 3) {
-    fmt::print(stderr, "usage: {} VOICE_FILE ONSETS_CSV (first column: seconds)\n", argv[0]);
-    return 2;
-  }
-  const auto samples = audio_file::read_audio_file(argv[1]);
+  CLI::App app("Compares the audio quality of the mix engines");
+  std::string voice_path;
+  std::string onsets_path;
+  std::vector<size_t> room_sizes = {2, 3, 4, 5, 6, 7, 8};
+  unsigned seed = 0;
+  app.add_option("voice", voice_path, "An audio file")->required();
+  app.add_option("onsets", onsets_path, "A CSV file whose first column is in seconds")->required();
+  app.add_option("--room-sizes", room_sizes)
+      ->check(CLI::Range(2, int{kMaxSeats}))
+      ->capture_default_str();
+  app.add_option("--seed", seed, "Selects the voices' offsets and the lost frames");
+  CLI11_PARSE(app, argc, argv);
+  const auto samples = audio_file::read_audio_file(voice_path);
   if (!samples) {
     fmt::print(stderr, "{}\n", samples.error().message);
     return 2;
   }
   mixing::Recording recording{*samples};
-  std::ifstream onsets(argv[2]);
+  std::ifstream onsets(onsets_path);
   for (double seconds = 0; onsets >> seconds; onsets.ignore(1000, '\n')) {
     recording.onset_positions.push_back(std::llround(seconds * kSampleRate));
   }
   if (recording.onset_positions.empty() || samples->size() < kSampleRate) {
-    fmt::print(stderr, "{} must last 1 s and {} must list an onset\n", argv[1], argv[2]);
+    fmt::print(stderr, "{} must last 1 s and {} must list an onset\n", voice_path, onsets_path);
     return 2;
   }
   fmt::print("room loss  {:34} {:>6} {:>6} {:>6} level error (dB)\n", "chain", "SNR", "onset",
              "band");
   bool passed = true;
   for (const double loss_rate : {0.0, 0.05}) {
-    for (size_t room_size = 2; room_size <= kMaxSeats; ++room_size) {
-      passed &= mixing::compare_engines(recording, room_size, loss_rate);
+    for (const size_t room_size : room_sizes) {
+      passed &= mixing::compare_engines(recording, room_size, loss_rate, seed);
     }
   }
   return passed ? 0 : 1;

@@ -155,6 +155,7 @@ TEST_P(Celt, ApproximatesPostFilterPeriodsShorterThanTheOverlap) {
 TEST_P(Celt, LibopusDecodesExtremeSpectraWithTheEncodersFinalRange) {
   constexpr size_t kBatchSize = 20;
   FrameEncoder encoder;
+  std::array<MeanPowers, kBatchSize> mean_powers;
   audio::Decoder reference;
   for (int batch = 0; batch < 100; ++batch) {
     std::vector<Spectrum> spectra(1 + batch % kBatchSize);
@@ -167,7 +168,7 @@ TEST_P(Celt, LibopusDecodesExtremeSpectraWithTheEncodersFinalRange) {
           scale = random() % 4 == 0 ? 0 : std::exp2(draw_uniform(-30, 3));
         bin = scale * draw_uniform(-1, 1);
       }
-      encoder.add_frame(spectra[i], packets[i]);
+      encoder.add_frame(spectra[i], mean_powers[i], packets[i]);
     }
     encoder.finish_batch();
     for (size_t i = 0; i < spectra.size(); ++i) {
@@ -182,15 +183,16 @@ TEST_P(Celt, EncodesAsAccuratelyAsLibopus) {
   constexpr int kFrameCount = FrameEncoder::kMaxBatchSize;
   const std::vector<float> voice = audio::synthesize_voice(1, kFrameCount, 0.5F);
   FrameEncoder encoder;
+  MeanPowers mean_powers;
   PcmAnalyzer analyzer;
   std::vector<Spectrum> spectra(kFrameCount);
   std::vector<audio::Packet> packets(kFrameCount, audio::Packet(kNominalPayloadBytes));
   for (int i = 0; i < kFrameCount; ++i) {
     analyzer.analyze_frame(std::span(voice).subspan(i * kFrameSamples).first<kFrameSamples>(),
                            spectra[i]);
-    encoder.add_frame(spectra[i], PacketBuffer(packets[i]));
+    encoder.add_frame(spectra[i], mean_powers, PacketBuffer(packets[i]));
+    encoder.finish_batch();
   }
-  encoder.finish_batch();
   const auto measure_snr = [&](std::span<const audio::Packet> stream) {
     const std::vector<float> decoded = audio::decode_stream(stream);
     return audio::measure_snr_db(voice, std::span(decoded).subspan(audio::kCodecDelaySamples));
@@ -207,6 +209,7 @@ TEST_P(Celt, FindsThePitchPeriod) {
     const Pitch pitch = find_pitch(std::span(tone).first<kPitchSearchSamples>());
     EXPECT_EQ(pitch.period_samples % period, 0) << period;
     EXPECT_NEAR(pitch.amplitude_ratio, 1, 0.01) << period;
+    EXPECT_NEAR(pitch.periodicity, 1, 0.01) << period;
   }
 }
 

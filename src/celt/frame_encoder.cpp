@@ -13,6 +13,7 @@
 // These must follow foreach_target.h.
 #include <hwy/contrib/math/math-inl.h>
 
+#include "celt/allocation_policy-inl.h"
 #include "celt/shape_encoder-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -57,6 +58,7 @@ HWY_NOINLINE void analyze_spectra(AnalyzedSpectra& spectra) {
     }
     const FloatLanes sum =
         measure_split_angles(&spectra.angles[kBandStart[band]], get_band_width(band), 0);
+    spectra.powers[band] = sum;
     const Floats log_sum = hn::Log2(kFloats, __builtin_bit_cast(Floats, sum));
     spectra.energies[band] = as_floats(as_ints(log_sum)) / 2 - kEnergyOffset[band];
   }
@@ -80,10 +82,8 @@ class LaneEncoder {
       : tables_(tables), jobs_(jobs) {}
 
   void plan_frames(VectorGroups& groups) {
-    // Spare lanes repeat the last frame.
-    for (size_t lane = 0; lane < kLanes; ++lane) {
-      spectra_.bins[lane] = jobs_[std::min(lane, jobs_.size() - 1)].spectrum->bins.data();
-    }
+    for (int lane = 0; lane < kLanes; ++lane)
+      spectra_.bins[lane] = get_job(lane).spectrum->bins.data();
     analyze_spectra(spectra_);
     write_side_information();
     plan_shapes();
@@ -104,6 +104,10 @@ class LaneEncoder {
   }
 
  private:
+  /// Spare lanes repeat the last frame.
+  [[nodiscard]] FrameEncoder::Job& get_job(size_t lane) const {
+    return jobs_[std::min(lane, jobs_.size() - 1)];
+  }
   [[nodiscard]] LaneMask get_used_lanes() const {
     return get_lane_indices() < static_cast<int>(jobs_.size());
   }
@@ -113,17 +117,17 @@ class LaneEncoder {
     encoders_.write_flag(kZeroLanes, broadcast_int(1));   // Post-filter.
     encoders_.write_flag(kZeroLanes, broadcast_int(3));   // Short blocks.
     encoders_.write_flag(kAllLanes, broadcast_int(3));    // Intra.
-    write_coarse_energies();
+    const PerBand<FloatLanes> relative_powers = update_mean_powers();
+    write_coarse_energies(relative_powers);
     // No band changes its time-frequency resolution, and there is no spreading.
     for (int band = 0; band < kBandCount; ++band)
       encoders_.write_flag(kZeroLanes, broadcast_int(band == 0 ? 4 : 5));
     encoders_.write_symbol(kZeroLanes, kSpreadDistribution);
 
     AllocationParameters parameters;
-    // Sibilants need their bits in the high bands.
-    const LaneMask is_sibilant = measure_tilt() > 2;
-    write_boosts(~is_sibilant, parameters.boost_eighths);
-    parameters.trim = kDefaultTrim - (is_sibilant & 2);
+    const AllocationChoice choice = choose_allocation(tables_, spectra_.powers, relative_powers);
+    write_boosts(choice.boost_step_counts, parameters.boost_eighths);
+    parameters.trim = choice.trim;
     encoders_.write_symbol(parameters.trim, kTrimDistribution);
     parameters.total_eighths =
         kEncodedFrameEighths - encoders_.get_positions().get_used_eighths() - 1;
@@ -134,7 +138,7 @@ class LaneEncoder {
     }
   }
 
-  void write_coarse_energies() {
+  void write_coarse_energies(const PerBand<FloatLanes>& relative_powers) {
     constexpr int kOne = 1 << 15;
     constexpr auto kResidualWeight = static_cast<int>(kIntraResidualWeight * kOne);
     // Inaudible bands are raised, because only residuals within +-16 are certain to have a code.
@@ -142,7 +146,9 @@ class LaneEncoder {
     for (const FloatLanes& energy : spectra_.energies) floor = get_max(floor, energy - 14);
     IntLanes prediction{};
     for (int band = 0; band < kBandCount; ++band) {
-      const IntLanes energy = to_ints(get_max(spectra_.energies[band], floor) * float{kOne});
+      const FloatLanes reduced =
+          spectra_.energies[band] - choose_energy_reduction(band, relative_powers[band]);
+      const IntLanes energy = to_ints(get_max(reduced, floor) * float{kOne});
       const IntLanes error =
           get_min(get_max(energy + kOne / 2 - prediction, -16 * kOne), 17 * kOne - 1);
       const IntLanes residual = error >> 15;
@@ -158,35 +164,37 @@ class LaneEncoder {
     }
   }
 
-  /// The mean energy from 8 to 15.6 kHz minus that up to 600 Hz.
-  [[nodiscard]] FloatLanes measure_tilt() const {
-    FloatLanes sum{};
-    for (int band = 0; band < 3; ++band)
-      sum += spectra_.energies[17 + band] - spectra_.energies[band];
-    return sum / 3;
+  /// Returns each band's power relative to its stream's updated mean.
+  PerBand<FloatLanes> update_mean_powers() {
+    constexpr float kWeight = 1.0F / 250;
+    PerBand<FloatLanes> relative_powers;
+    for (int first = 0; first < kBandCount; first += kLanes) {
+      Floats means[kLanes];
+      for (int lane = 0; lane < kLanes; ++lane)
+        means[lane] = hn::LoadU(kFloats, &get_job(lane).mean_powers->values[first]);
+      transpose_square(means);
+      for (int band = first; band < std::min(first + kLanes, kBandCount); ++band) {
+        FloatLanes mean = as_floats(as_ints(means[band - first]));
+        mean += kWeight * (spectra_.powers[band] - mean);
+        relative_powers[band] = spectra_.powers[band] / mean;
+        means[band - first] = __builtin_bit_cast(Floats, mean);
+      }
+      transpose_square(means);
+      for (int lane = 0; lane < kLanes; ++lane)
+        hn::StoreU(means[lane], kFloats, &get_job(lane).mean_powers->values[first]);
+    }
+    return relative_powers;
   }
 
-  /// Gives one boost step to the first few low bands within 6 dB of the loudest one. They hold most
-  /// of the coding noise.
-  void write_boosts(LaneMask is_allowed, PerBand<IntLanes>& boost_eighths) {
-    constexpr int kCandidateCount = 12;
-    constexpr int kMaxBoostedBands = 4;
-    PerBand<FloatLanes> levels;
-    for (int band = 0; band < kBandCount; ++band)
-      levels[band] = spectra_.energies[band] + tables_.log_level_offsets[band];
-    FloatLanes loudest = levels[0];
-    for (int band = 1; band < kCandidateCount; ++band) loudest = get_max(loudest, levels[band]);
-
-    IntLanes boosted_count{};
+  void write_boosts(const PerBand<IntLanes>& step_counts, PerBand<IntLanes>& boost_eighths) {
+    IntLanes first_log_probability = broadcast_int(kInitialBoostLogProbability);
     for (int band = 0; band < kBandCount; ++band) {
-      const LaneMask is_boosted =
-          band < kCandidateCount
-              ? is_allowed & (levels[band] > loudest - 1) & (boosted_count < kMaxBoostedBands)
-              : kZeroLanes;
-      encoders_.write_flag(is_boosted, kInitialBoostLogProbability - boosted_count);
-      encoders_.write_flag(kZeroLanes, broadcast_int(1), is_boosted);  // No second step.
-      boost_eighths[band] = is_boosted & get_boost_step_eighths(band);
-      boosted_count += is_boosted & 1;
+      const IntLanes step_count = step_counts[band];
+      encoders_.write_flag(step_count > 0, first_log_probability);
+      for (int step = 1; step <= kMaxBoostStepCount; ++step)
+        encoders_.write_flag(step_count > step, broadcast_int(1), step_count >= step);
+      boost_eighths[band] = step_count * get_boost_step_eighths(band);
+      first_log_probability = get_max(first_log_probability - ((step_count > 0) & 1), 2);
     }
   }
 
@@ -256,9 +264,10 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace cuckoo::celt {
 
-void FrameEncoder::add_frame(const Spectrum& spectrum, PacketBuffer packet) {
+void FrameEncoder::add_frame(const Spectrum& spectrum, MeanPowers& mean_powers,
+                             PacketBuffer packet) {
   CUCKOO_CHECK(job_count_ < jobs_.size());
-  jobs_[job_count_++] = {&spectrum, packet.data()};
+  jobs_[job_count_++] = {&spectrum, &mean_powers, packet.data()};
 }
 
 HWY_EXPORT(encode_frames);

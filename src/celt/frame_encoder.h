@@ -11,22 +11,29 @@ inline constexpr std::array<uint8_t, 3> kSilencePacket = {kTocByte, 0xFF, 0xFE};
 
 using PacketBuffer = std::span<uint8_t, kNominalPayloadBytes>;
 
+/// The moving average of each band's power in one stream. It guides the bit allocation, and
+/// decoders do not depend on it.
+struct MeanPowers {
+  /// Padded to whole vectors.
+  std::array<float, 2 * kMaxLanes> values{};
+};
+
 /// Encodes batches of spectra as 64 kbit/s Opus packets with one long block. Energies are
-/// intra-coded and the post-filter is off, so a packet can follow any other in a stream and the
-/// encoder has no state per stream.
+/// intra-coded and the post-filter is off, so a packet can follow any other in a stream.
 class FrameEncoder {
  public:
   static constexpr size_t kMaxBatchSize = 64;
 
   struct Job {
     const Spectrum* spectrum;
+    MeanPowers* mean_powers;
     uint8_t* packet;
     uint32_t final_range;
   };
 
-  /// `packet` is written by finish_batch(). Until then `spectrum`, which must be finite, must not
-  /// change.
-  void add_frame(const Spectrum& spectrum, PacketBuffer packet);
+  /// finish_batch() writes `packet` and updates `mean_powers`. Until then `spectrum`, which must be
+  /// finite, must not change.
+  void add_frame(const Spectrum& spectrum, MeanPowers& mean_powers, PacketBuffer packet);
   /// Uses 0.6 MB of stack.
   void finish_batch();
 

@@ -11,7 +11,7 @@ namespace {
 
 constexpr int kDecimation = 4;
 constexpr int kSignalSamples = kPitchSearchSamples / kMaxLanes * kMaxLanes;
-constexpr int kPatternSamples = 384;
+constexpr int kPatternSamples = 256;
 constexpr int kMaxPeriodSamples = 632;
 constexpr int kCoarsePeriodCount = 144;
 
@@ -29,15 +29,11 @@ Pitch find_best_period(const std::array<float, kSize>& signal, int valid_size, i
   int first_compared = std::max(pattern_size + max_period - valid_size, 0);
   float pattern_energy = sum_squares(pattern.subspan(first_compared)) + 1e-15F;
   float past_energy = sum_squares({earliest, pattern.size()}) + 1e-15F;
-  Pitch best{max_period, 1};
-  float best_score = 0;
+  Pitch best{max_period, 1, 0};
   for (int i = 0; i < kPeriodCount; ++i) {
     const float score =
         correlations[i] * std::abs(correlations[i]) / (pattern_energy * past_energy);
-    if (score > best_score) {
-      best_score = score;
-      best = {max_period - i, pattern_energy / past_energy};
-    }
+    if (score > best.periodicity) best = {max_period - i, pattern_energy / past_energy, score};
     past_energy = std::max(past_energy + (earliest[i + pattern_size] * earliest[i + pattern_size] -
                                           earliest[i] * earliest[i]),
                            1e-15F);
@@ -46,7 +42,7 @@ Pitch find_best_period(const std::array<float, kSize>& signal, int valid_size, i
       pattern_energy += pattern[first_compared] * pattern[first_compared];
     }
   }
-  return {best.period_samples, std::sqrt(best.amplitude_ratio)};
+  return {best.period_samples, std::sqrt(best.amplitude_ratio), best.periodicity};
 }
 
 }  // namespace

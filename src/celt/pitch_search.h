@@ -14,6 +14,8 @@ struct Pitch {
   int period_samples;
   /// The amplitude of the latest samples relative to those one period earlier.
   float amplitude_ratio;
+  /// The share of the latest samples' power that the period predicts: 0 to about 1.
+  float periodicity;
 };
 
 /// Finds the period that best predicts the end of `samples`, which are pre-emphasized.

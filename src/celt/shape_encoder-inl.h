@@ -21,6 +21,8 @@ namespace cuckoo::celt::HWY_NAMESPACE {
 /// The spectra of kLanes frames, and what the encoder needs to know about them.
 struct AnalyzedSpectra {
   std::array<const float*, kLanes> bins;
+  /// The sums of squared bins.
+  PerBand<FloatLanes> powers;
   PerBand<FloatLanes> energies;
   /// At the middle bin of each partition, its split angle as a fraction of 90 degrees.
   std::array<FloatLanes, kBinCount> angles;

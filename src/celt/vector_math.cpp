@@ -106,7 +106,7 @@ void apply_deemphasis(std::span<float> samples) {
   }
 }
 
-void apply_band_energies(const PerBand<float>& energies, Spectrum& spectrum) {
+PerBand<float> compute_band_norms(const PerBand<float>& energies) {
   alignas(64) PaddedBands gains{};
   for (int band = 0; band < kBandCount; ++band) gains[band] = energies[band] + kEnergyOffset[band];
   for (int band = 0; band < kBandCount; band += kLanes) {
@@ -116,6 +116,12 @@ void apply_band_energies(const PerBand<float>& energies, Spectrum& spectrum) {
     hn::Store(hn::Exp(kFloats, hn::Mul(exponent, broadcast_float(std::numbers::ln2_v<float>))),
               kFloats, &gains[band]);
   }
+  PerBand<float> norms;
+  std::copy_n(gains.begin(), kBandCount, norms.begin());
+  return norms;
+}
+
+void scale_bands(const PerBand<float>& gains, Spectrum& spectrum) {
 #pragma GCC unroll 21
   for (int band = 0; band < kBandCount; ++band) {
     const auto gain = hn::Set(kBandFloats, gains[band]);
@@ -126,8 +132,8 @@ void apply_band_energies(const PerBand<float>& energies, Spectrum& spectrum) {
   }
 }
 
-PerBand<float> measure_band_energies(const Spectrum& spectrum) {
-  alignas(64) PaddedBands sums{};
+PerBand<float> measure_band_powers(const Spectrum& spectrum) {
+  PerBand<float> sums;
 #pragma GCC unroll 21
   for (int band = 0; band < kBandCount; ++band) {
     auto sum = hn::Zero(kBandFloats);
@@ -137,14 +143,7 @@ PerBand<float> measure_band_energies(const Spectrum& spectrum) {
     }
     sums[band] = hn::GetLane(hn::SumOfLanes(kBandFloats, sum));
   }
-  for (int band = 0; band < kBandCount; band += kLanes) {
-    const Floats sum = hn::Add(hn::Load(kFloats, &sums[band]), broadcast_float(1e-30F));
-    hn::Store(hn::Log2(kFloats, sum), kFloats, &sums[band]);
-  }
-  PerBand<float> energies;
-  for (int band = 0; band < kBandCount; ++band)
-    energies[band] = sums[band] / 2 - kEnergyOffset[band];
-  return energies;
+  return sums;
 }
 
 }  // namespace
@@ -191,14 +190,19 @@ void add_filtered_samples(const std::array<float, 3>& taps, const float* input,
 HWY_EXPORT(apply_deemphasis);
 void apply_deemphasis(std::span<float> samples) { HWY_DYNAMIC_DISPATCH(apply_deemphasis)(samples); }
 
-HWY_EXPORT(apply_band_energies);
-void apply_band_energies(const PerBand<float>& energies, Spectrum& spectrum) {
-  HWY_DYNAMIC_DISPATCH(apply_band_energies)(energies, spectrum);
+HWY_EXPORT(compute_band_norms);
+PerBand<float> compute_band_norms(const PerBand<float>& energies) {
+  return HWY_DYNAMIC_DISPATCH(compute_band_norms)(energies);
 }
 
-HWY_EXPORT(measure_band_energies);
-PerBand<float> measure_band_energies(const Spectrum& spectrum) {
-  return HWY_DYNAMIC_DISPATCH(measure_band_energies)(spectrum);
+HWY_EXPORT(scale_bands);
+void scale_bands(const PerBand<float>& gains, Spectrum& spectrum) {
+  HWY_DYNAMIC_DISPATCH(scale_bands)(gains, spectrum);
+}
+
+HWY_EXPORT(measure_band_powers);
+PerBand<float> measure_band_powers(const Spectrum& spectrum) {
+  return HWY_DYNAMIC_DISPATCH(measure_band_powers)(spectrum);
 }
 
 }  // namespace cuckoo::celt

@@ -40,8 +40,10 @@ inline constexpr int kDeemphasisWarmupSamples = 32;
 /// results are invalid. samples.size() is a multiple of kMaxLanes, at most kFrameSamples.
 void apply_deemphasis(std::span<float> samples);
 
-/// Scales each band of `spectrum` from a norm of 1 to its energy.
-void apply_band_energies(const PerBand<float>& energies, Spectrum& spectrum);
-PerBand<float> measure_band_energies(const Spectrum& spectrum);
+/// The L2 norm that each band's energy stands for.
+PerBand<float> compute_band_norms(const PerBand<float>& energies);
+void scale_bands(const PerBand<float>& gains, Spectrum& spectrum);
+/// Each band's sum of squared bins.
+PerBand<float> measure_band_powers(const Spectrum& spectrum);
 
 }  // namespace cuckoo::celt

@@ -13,7 +13,8 @@ namespace {
 /// A frame with both of its overlaps.
 constexpr int kWindowSamples = kFrameSamples + kOverlapSamples;
 
-// The range of the amplitude ratio across one concealed frame.
+// The range of the amplitude ratio across one concealed frame. A less periodic voice has a lower
+// maximum.
 constexpr float kMaxConcealmentDecay = 0.8F;
 constexpr float kMinConcealmentDecay = 0.4F;
 
@@ -111,19 +112,22 @@ void Waveform::filter_frame(const PostFilter& filter, Spectrum& spectrum) {
   concealment_period_samples_ = 0;
 }
 
-void Waveform::conceal_frame(bool fade_out, Spectrum& spectrum) {
+float Waveform::conceal_frame(bool fade_out, Spectrum& spectrum) {
   Workspace workspace(*this);
   float* window = workspace.get_window();
   Pitch pitch{concealment_period_samples_, 1};
   if (pitch.period_samples == 0) {
     pitch = find_pitch(
         std::span<const float, kPitchSearchSamples>(window - kPitchSearchSamples, window));
+    concealment_periodicity_ = pitch.periodicity;
   }
   const int period = concealment_period_samples_ = pitch.period_samples;
   const float period_frames = static_cast<float>(period) / kFrameSamples;
+  const float max_decay =
+      kMaxConcealmentDecay - std::clamp((1 - concealment_periodicity_) / 2, 0.0F, 0.1F);
   const float gain =
       std::clamp(pitch.amplitude_ratio, std::pow(kMinConcealmentDecay, period_frames),
-                 std::pow(kMaxConcealmentDecay, period_frames));
+                 std::pow(max_decay, period_frames));
   smooth_period_end(window, period, gain);
   repeat_period(std::span(window, kWindowSamples), period, gain);
   if (fade_out) {
@@ -142,6 +146,7 @@ void Waveform::conceal_frame(bool fade_out, Spectrum& spectrum) {
   fold_boundary(&overlap[kHalfOverlapSamples]);
   std::copy_n(overlap.begin(), kHalfOverlapSamples, history_.end() - kHalfOverlapSamples);
   workspace.finish_frame(*this, spectrum);
+  return concealment_periodicity_;
 }
 
 }  // namespace cuckoo::celt

@@ -15,8 +15,8 @@ class Waveform {
   void filter_frame(const PostFilter& filter, Spectrum& spectrum);
 
   /// Appends a frame that repeats the last pitch period with a decay, and writes its spectrum.
-  /// With `fade_out`, the frame ends in silence.
-  void conceal_frame(bool fade_out, Spectrum& spectrum);
+  /// With `fade_out`, the frame ends in silence. Returns the period's Pitch::periodicity.
+  float conceal_frame(bool fade_out, Spectrum& spectrum);
 
   /// Whether the start of the next frame is post-filtered, whatever its own parameters are.
   [[nodiscard]] bool has_post_filter() const { return post_filter_.is_enabled(); }
@@ -29,6 +29,7 @@ class Waveform {
   PostFilter post_filter_;
   /// 0 unless the last frame was concealed.
   int concealment_period_samples_ = 0;
+  float concealment_periodicity_ = 0;
   /// Ends at a frame boundary, so its last kHalfOverlapSamples are still folded and unfiltered.
   alignas(64) std::array<float, kHistorySamples> history_{};
 };

@@ -19,6 +19,7 @@ constexpr float kSingleVoiceCeiling = 2;
 
 struct MdctChannel {
   SpectralLimiter limiter;
+  celt::MeanPowers mean_mix_powers;
   VoiceInput input;
 };
 
@@ -53,7 +54,8 @@ class MdctEngine final : public MixEngine {
   std::optional<ChannelId> open_channel() override {
     const std::optional<ChannelId> id = pool_.acquire_id();
     if (id)
-      new (channels_.get_slot<MdctChannel>(*id)) MdctChannel{{}, VoiceInput(fallback_decoders_)};
+      new (channels_.get_slot<MdctChannel>(*id))
+          MdctChannel{{}, {}, VoiceInput(fallback_decoders_)};
     return id;
   }
 
@@ -202,7 +204,8 @@ class MdctEngine final : public MixEngine {
                                  room[std::countr_zero(member.voice_mask)].job->gain <= 1;
     member.channel->limiter.limit_frame(is_single_voice ? kSingleVoiceCeiling : audio::kPeakCeiling,
                                         mix);
-    encoder_.add_frame(mix, std::span(member.job->output).first<kNominalPayloadBytes>());
+    encoder_.add_frame(mix, member.channel->mean_mix_powers,
+                       std::span(member.job->output).first<kNominalPayloadBytes>());
     member.job->output_size = kNominalPayloadBytes;
   }
 

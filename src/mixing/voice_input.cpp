@@ -44,6 +44,7 @@ VoiceInput::PacketKind VoiceInput::open_packet(ByteSpan packet) {
   }
   frame_index_ = 1 - frame_index_;
   energies_ = frame.coarse_energies;
+  equalizer_.add_frame(energies_);
   uses_prediction_ |= !frame.is_intra;
   return PacketKind::kNative;
 }
@@ -103,7 +104,9 @@ void VoiceInput::finish_frame(Spectra& spectra) {
     if (source_ == Source::kPostFilteredFrame) {
       waveform_.filter_frame(frames_[frame_index_].post_filter, spectra.current);
     } else {
-      waveform_.conceal_frame(is_fading_out_ || fallback_id_, spectra.current);
+      const float periodicity =
+          waveform_.conceal_frame(is_fading_out_ || fallback_id_, spectra.current);
+      equalizer_.equalize_bands(periodicity, consecutive_lost_frames_, spectra.current);
     }
   }
   if (!fallback_id_) return;

@@ -2,6 +2,7 @@
 
 #include "celt/frame_decoder.h"
 #include "celt/waveform.h"
+#include "mixing/concealment_equalizer.h"
 #include "mixing/fallback_decoders.h"
 
 namespace cuckoo::mixing {
@@ -67,6 +68,7 @@ class VoiceInput {
   int excess_bytes_ = 0;
   int frame_index_ = 0;
   celt::PerBand<float> energies_{};
+  ConcealmentEqualizer equalizer_;
   /// The last two native frames. One that only passed through is decoded again if the next frame
   /// needs its waveform, which is cheaper than storing every spectrum.
   std::array<celt::OpenedFrame, 2> frames_;

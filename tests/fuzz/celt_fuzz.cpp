@@ -40,7 +40,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   CUCKOO_CHECK(std::ranges::all_of(spectrum.bins, [](float bin) { return std::isfinite(bin); }));
 
   std::array<uint8_t, kNominalPayloadBytes> encoded;
-  encoder.add_frame(spectrum, encoded);
+  // Equal means make the spectrum decide which bands the encoder boosts.
+  celt::MeanPowers mean_powers;
+  mean_powers.values.fill(1e-6F);
+  encoder.add_frame(spectrum, mean_powers, encoded);
   encoder.finish_batch();
   CUCKOO_CHECK(encoder.get_final_range(0) == decode_final_range(encoded));
   return 0;
