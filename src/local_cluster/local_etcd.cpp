@@ -145,7 +145,7 @@ std::vector<std::string> LocalEtcd::get_command(const Member& member) const {
       "--pre-vote",
       "--auto-compaction-retention=30s",
       "--quota-backend-bytes=8000000000",
-      "--snapshot-count=10000",
+      "--snapshot-count=2000",
       "--logger=zap",
       "--log-level=warn",
   };

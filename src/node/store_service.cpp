@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include "node/service.h"
 #include "store_node/store_node.h"
 
@@ -17,6 +19,18 @@ store::StoreOptions choose_store_options(const config::NodeConfig& config) {
   return options;
 }
 
+/// By default, glibc keeps the memory of a repair or a backlog in each thread's arena, and yet
+/// returns and faults in the pages of ordinary requests again and again.
+Detached trim_heap_periodically(Scheduler& scheduler) {
+  mallopt(M_ARENA_MAX, 1);
+  mallopt(M_MMAP_THRESHOLD, 16 << 20);
+  mallopt(M_TRIM_THRESHOLD, 64 << 20);
+  while (true) {
+    co_await scheduler.sleep_for(5s);
+    malloc_trim(0);
+  }
+}
+
 class StoreService final : public Service {
  public:
   Status start(const ServiceContext& context) {
@@ -25,6 +39,7 @@ class StoreService final : public Service {
     if (config.retention_days > 36500) {
       return config::make_setting_error("retention_days", "exceeds 36500; 0 keeps takes forever");
     }
+    trim_heap_periodically(context.environment.scheduler);
     const auto open_disk = [](const std::filesystem::path& directory, store::PostFunction post) {
       return store::open_disk_chunk_store(directory, std::move(post));
     };

@@ -20,12 +20,13 @@ const std::string kDeadExtentPrefix = "~d";
 constexpr std::string_view kDeadExtentEnd = "~e";
 constexpr size_t kMaxHolesPerErasure = 512;
 constexpr size_t kMaxCachedRecords = 65'536;
+constexpr Duration kFlushInterval = 30s;
 
 rocksdb::Options make_index_options(rocksdb::Env& environment) {
   rocksdb::BlockBasedTableOptions table_options;
-  // With index and filter blocks in the cache, memory does not grow with the number of takes.
-  table_options.block_cache = rocksdb::NewLRUCache(128 << 20, 2);
-  table_options.cache_index_and_filter_blocks = true;
+  // Index and filter partitions share this cache, so memory does not grow with the number of takes.
+  // It is small because the page cache has the same blocks.
+  table_options.block_cache = rocksdb::NewLRUCache(1 << 20, 0);
   table_options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table_options.partition_filters = true;
   table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
@@ -34,10 +35,9 @@ rocksdb::Options make_index_options(rocksdb::Env& environment) {
   options.env = &environment;
   options.create_if_missing = true;
   options.compression = rocksdb::kNoCompression;
-  options.write_buffer_size = 32 << 20;
-  // Each new blob is looked up in vain, and then inserted right after its take's previous one.
-  options.memtable_whole_key_filtering = true;
-  options.memtable_prefix_bloom_size_ratio = 0.03;
+  options.write_buffer_size = 16 << 20;
+  options.max_bytes_for_level_base = 64 << 20;
+  // Each new blob is inserted right after its take's previous one.
   options.allow_concurrent_memtable_write = false;
   options.memtable_insert_with_hint_prefix_extractor.reset(
       rocksdb::NewFixedPrefixTransform(kTakePrefixBytes));
@@ -109,7 +109,7 @@ class Database::Transaction final : public DiskTransaction {
   }
 
   void write_blob(std::string_view key, std::string_view bytes) override {
-    delete_blob(key);
+    if (!advance_last_blob_key(key)) delete_blob(key);
     write_record(key, encode_extent(database_.log_.append_blob(bytes)));
     has_blobs_ = true;
   }
@@ -138,6 +138,25 @@ class Database::Transaction final : public DiskTransaction {
  private:
   [[nodiscard]] bool is_cached(std::string_view key) const {
     return cache_ != nullptr && key.size() == kTakePrefixBytes;
+  }
+
+  /// Returns true if `key` sorts after every blob of its take.
+  bool advance_last_blob_key(std::string_view key) {
+    const auto [entry, is_new] =
+        database_.last_blob_keys_.try_emplace(std::string(key.substr(0, kTakePrefixBytes)));
+    auto& [prefix, last_key] = *entry;
+    if (is_new) {
+      const rocksdb::Slice lower_bound = prefix;
+      rocksdb::ReadOptions options;
+      options.iterate_lower_bound = &lower_bound;
+      const std::unique_ptr<rocksdb::Iterator> cursor(index_.NewIterator(options));
+      cursor->SeekForPrev(get_prefix_end(prefix));
+      if (cursor->Valid()) last_key = cursor->key().ToStringView();
+      record_status(cursor->status());
+    }
+    if (key <= last_key) return false;
+    last_key = key;
+    return true;
   }
 
   /// Read jobs read a take's chunks in key order, so stepping a cursor beats a search for each.
@@ -180,6 +199,7 @@ Database::Database(const std::filesystem::path& directory, rocksdb::Env& environ
     : directory_(directory), environment_(environment), log_(directory / "segments", environment) {}
 
 rocksdb::Status Database::open_files() {
+  next_flush_time_ = std::chrono::steady_clock::now() + kFlushInterval;
   rocksdb::DB* index = nullptr;
   rocksdb::Status status = environment_.CreateDirIfMissing(directory_);
   if (status.ok())
@@ -196,7 +216,20 @@ rocksdb::Status Database::open_files() {
   return status;
 }
 
+rocksdb::Status Database::flush_if_due() {
+  const Time now = std::chrono::steady_clock::now();
+  if (now < next_flush_time_ && last_blob_keys_.size() < kMaxCachedRecords) return {};
+  next_flush_time_ = now + kFlushInterval;
+  record_cache_.clear();
+  last_blob_keys_.clear();
+  rocksdb::FlushOptions options;
+  options.wait = false;
+  options.allow_write_stall = true;
+  return index_->Flush(options);
+}
+
 rocksdb::Status Database::run_write(const ChunkStore::WriteJob& job) {
+  if (rocksdb::Status status = flush_if_due(); !status.ok()) return status;
   Transaction transaction(*this, &record_cache_);
   job(transaction);
   return transaction.commit_writes();

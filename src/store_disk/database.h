@@ -28,6 +28,10 @@ class Database {
   class Transaction;
   using RecordCache = std::unordered_map<std::string, std::string>;
 
+  /// Empties the write buffer and the caches, so that their size depends on the load, not on
+  /// uptime.
+  rocksdb::Status flush_if_due();
+
   const std::filesystem::path directory_;
   rocksdb::Env& environment_;
   std::unique_ptr<rocksdb::DB> index_;
@@ -35,6 +39,9 @@ class Database {
   Compactor compactor_;
   /// Records that write jobs have read: every append reads its take's state.
   RecordCache record_cache_;
+  /// By take prefix, a key after which the take has no blob. New chunks need no lookup.
+  RecordCache last_blob_keys_;
+  Time next_flush_time_;
   /// Increases before each erasure, so that a reader notices one that overtakes it.
   std::atomic<uint64_t> erasure_count_ = 0;
   /// The erasure continues after this key.

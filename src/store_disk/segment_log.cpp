@@ -114,11 +114,9 @@ rocksdb::Status SegmentLog::sync_blobs() {
   if (status.ok()) status = active_file_->Append(unsynced_bytes_);
   if (status.ok()) status = active_file_->Sync();
   synced_size_ += unsynced_bytes_.size();
+  if (unsynced_bytes_.size() < unsynced_bytes_.capacity() / 8) unsynced_bytes_.shrink_to_fit();
   unsynced_bytes_.clear();
-  if (synced_size_ >= kSegmentBytes) {
-    unsynced_bytes_.shrink_to_fit();
-    start_segment();
-  }
+  if (synced_size_ >= kSegmentBytes) start_segment();
   return status;
 }
 
