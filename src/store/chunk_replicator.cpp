@@ -1,5 +1,7 @@
 #include "store/chunk_replicator.h"
 
+#include <google/protobuf/io/coded_stream.h>
+
 #include <algorithm>
 
 namespace cuckoo::store {
@@ -21,6 +23,17 @@ constexpr Duration kBacklogRefusalAge = 2s;
 /// New rooms are refused once more groups than this are affected by one condition.
 constexpr size_t kRefusalGroupCount = kGroupCount / 10;
 
+/// Returns an AppendRequest with `chunk` alone.
+std::string serialize_request(const pb::Chunk& chunk) {
+  constexpr uint8_t kLengthDelimitedWireType = 2;
+  std::array<uint8_t, 6> header{pb::AppendRequest::kChunksFieldNumber << 3 |
+                                kLengthDelimitedWireType};
+  std::string bytes(header.data(), google::protobuf::io::CodedOutputStream::WriteVarint32ToArray(
+                                       chunk.ByteSizeLong(), &header[1]));
+  chunk.AppendToString(&bytes);
+  return bytes;
+}
+
 }  // namespace
 
 ChunkReplicator::ChunkReplicator(Environment environment, TakeWriter::SavedHandler saved_handler)
@@ -37,14 +50,14 @@ void ChunkReplicator::update_links() {
   }
 }
 
-void ChunkReplicator::add_chunk(pb::Chunk chunk, std::vector<uint64_t> receipts) {
+void ChunkReplicator::add_chunk(const pb::Chunk& chunk, std::vector<uint64_t> receipts,
+                                std::shared_ptr<bool> saved_flag) {
   const auto pending = std::make_shared<PendingChunk>();
   pending->room_id = chunk.room_id();
   pending->creation_time = environment_.scheduler.now();
   pending->receipts = std::move(receipts);
-  pb::AppendRequest request;
-  *request.add_chunks() = std::move(chunk);
-  pending->request_bytes = request.SerializeAsString();
+  pending->saved_flag = std::move(saved_flag);
+  pending->request_bytes = serialize_request(chunk);
   unsaved_bytes_ += pending->request_bytes.size();
   if (!try_start_attempt(pending, pending->creation_time)) {
     backlog_[get_group_index(pending->room_id)].push_back(pending);
@@ -172,6 +185,7 @@ void ChunkReplicator::apply_outcome(const ChunkPointer& chunk, pb::AppendOutcome
   if (outcome == pb::APPEND_SYNCED) ++chunk->synced_count;
   if (chunk->synced_count == kWriteQuorum) {
     saved_receipts.insert(saved_receipts.end(), chunk->receipts.begin(), chunk->receipts.end());
+    if (chunk->saved_flag) *chunk->saved_flag = true;
     release_chunk(*chunk);
   } else if (chunk->call_count == 0 && chunk->is_fenced) {
     release_chunk(*chunk);

@@ -20,7 +20,9 @@ class ChunkReplicator {
 
   ChunkReplicator(Environment environment, TakeWriter::SavedHandler saved_handler);
 
-  void add_chunk(pb::Chunk chunk, std::vector<uint64_t> receipts);
+  /// Sets `saved_flag`, unless it is null, once the chunk is saved.
+  void add_chunk(const pb::Chunk& chunk, std::vector<uint64_t> receipts,
+                 std::shared_ptr<bool> saved_flag);
   /// Sends each store the chunks added since the last call and part of the
   /// backlog.
   void send_batches();
@@ -42,6 +44,7 @@ class ChunkReplicator {
     /// A serialized AppendRequest with this chunk alone. Empty once it is saved or dropped.
     std::string request_bytes;
     std::vector<uint64_t> receipts;
+    std::shared_ptr<bool> saved_flag;
     // The current attempt.
     uint8_t call_count = 0;
     uint8_t synced_count = 0;

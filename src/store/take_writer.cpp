@@ -1,7 +1,7 @@
 #include "store/take_writer.h"
 
-#include <map>
-#include <unordered_map>
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "common/check.h"
 #include "protocol/mixer_rpc.pb.h"
@@ -24,11 +24,15 @@ struct ChunkStream {
   BlobKey key;
   std::string blob;
   std::vector<uint64_t> receipts;
-  std::map<MemberId, std::string> user_hashes;
+  /// Those of `users`. Every frame searches them, so they are stored inline.
+  boost::container::small_vector<MemberId, 8> member_ids;
+  std::vector<pb::TakeState::User> users;
+  /// Becomes true, and then null, once a chunk that lists all of `users` is saved.
+  std::shared_ptr<bool> are_users_saved;
 };
 
 struct RoomStreams {
-  std::vector<ChunkStream> streams;
+  boost::container::small_vector<ChunkStream, 1> streams;
   /// The cycle in which the chunks close next.
   uint64_t due_cycle = 0;
 };
@@ -48,10 +52,7 @@ class ChunkingTakeWriter final : public TakeWriter {
     ChunkStream& stream = get_stream(room_id, stamp);
     append_chunk_frame(stream.blob, {member_id, stamp.frame_index, as_string_view(payload)});
     stream.receipts.push_back(receipt);
-    if (!stream.user_hashes.contains(member_id)) {
-      const std::string user_id = resolve_user_id(room_id, member_id);
-      if (!user_id.empty()) stream.user_hashes[member_id] = hash_user_id(user_id);
-    }
+    if (std::ranges::count(stream.member_ids, member_id) == 0) add_user(room_id, member_id, stream);
     if (stream.blob.size() + 2 * kMaxPayloadBytes > kMaxChunkBytes) close_chunk(room_id, stream);
   }
 
@@ -86,7 +87,7 @@ class ChunkingTakeWriter final : public TakeWriter {
 
  private:
   ChunkStream& get_stream(RoomId room_id, Stamp stamp) {
-    std::vector<ChunkStream>& streams = rooms_[room_id].streams;
+    auto& streams = rooms_[room_id].streams;
     BlobKey key{stamp.segment, stamp.frame_index / kBlockFrames};
     for (ChunkStream& stream : streams) {
       if (stream.key.has_same_block(key) && stream.take_number == stamp.take_number) return stream;
@@ -95,18 +96,27 @@ class ChunkingTakeWriter final : public TakeWriter {
     return streams.emplace_back(ChunkStream{stamp.take_number, key, start_blob()});
   }
 
+  void add_user(RoomId room_id, MemberId member_id, ChunkStream& stream) const {
+    const std::string user_id = resolve_user_id(room_id, member_id);
+    if (user_id.empty()) return;
+    stream.member_ids.push_back(member_id);
+    pb::TakeState::User& user = stream.users.emplace_back();
+    user.set_member_id(member_id);
+    user.set_user_hash(hash_user_id(user_id));
+    stream.are_users_saved = std::make_shared<bool>(false);
+  }
+
   void close_chunk(RoomId room_id, ChunkStream& stream) {
-    const size_t blob_size = stream.blob.size();
-    const TakeId take_id{room_id, stream.take_number};
-    pb::Chunk chunk = finish_chunk(std::exchange(stream.blob, start_blob()), take_id, stream.key);
-    for (const auto& [member_id, user_hash] : stream.user_hashes) {
-      pb::TakeState::User& user = *chunk.add_users();
-      user.set_member_id(member_id);
-      user.set_user_hash(user_hash);
-    }
-    replicator_.add_chunk(std::move(chunk), stream.receipts);
+    pb::Chunk chunk =
+        finish_chunk(std::move(stream.blob), {room_id, stream.take_number}, stream.key);
+    if (stream.are_users_saved && *stream.are_users_saved) stream.are_users_saved.reset();
+    if (stream.are_users_saved)
+      chunk.mutable_users()->Add(stream.users.begin(), stream.users.end());
+    replicator_.add_chunk(chunk, stream.receipts, stream.are_users_saved);
     ++stream.key.id;
-    stream.blob.reserve(blob_size + blob_size / 4);
+    // The next chunk reuses the buffer.
+    stream.blob = std::move(*chunk.mutable_blob());
+    stream.blob = std::string_view(start_blob());
     stream.receipts.clear();
   }
 
@@ -124,7 +134,8 @@ class ChunkingTakeWriter final : public TakeWriter {
     for (const RoomId room_id : room_ids) {
       auto& [streams, due_cycle] = rooms_.at(room_id);
       due_cycle = cycle + 1;
-      std::erase_if(streams, [](const ChunkStream& stream) { return stream.receipts.empty(); });
+      const auto is_idle = [](const ChunkStream& stream) { return stream.receipts.empty(); };
+      streams.erase(std::remove_if(streams.begin(), streams.end(), is_idle), streams.end());
       for (ChunkStream& stream : streams) close_chunk(room_id, stream);
       if (streams.empty()) rooms_.erase(room_id);
     }
@@ -141,7 +152,7 @@ class ChunkingTakeWriter final : public TakeWriter {
   StoreTransport transport_;
   Environment environment_;
   ChunkReplicator replicator_;
-  std::unordered_map<RoomId, RoomStreams> rooms_;
+  boost::unordered_flat_map<RoomId, RoomStreams> rooms_;
 };
 
 }  // namespace

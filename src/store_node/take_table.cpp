@@ -3,6 +3,9 @@
 namespace cuckoo::store {
 namespace {
 
+/// The value of a take in TakeIndex::kOpen until it is fenced.
+constexpr std::string_view kAppendableValue = "a";
+
 char get_user_index_tag(bool is_open_take) { return is_open_take ? 'v' : 'u'; }
 
 /// Sorts a user's newest take first.
@@ -142,7 +145,7 @@ pb::TakeState apply_state(DiskTransaction& transaction, const pb::TakeState& sta
   for (const auto& user : merged.users()) transaction.write_record(make_user_key(merged, user), "");
   const std::string open_key = make_take_key(TakeIndex::kOpen, take_id);
   if (is_open(merged)) {
-    if (!stored_bytes) transaction.write_record(open_key, "");
+    transaction.write_record(open_key, merged.is_fenced() ? "" : kAppendableValue);
     return merged;
   }
   if (stored_bytes && is_open(stored)) transaction.delete_record(open_key);
@@ -209,11 +212,9 @@ void write_copied_blob(DiskTransaction& transaction, const pb::TakeState& state,
 
 bool append_chunk(DiskTransaction& transaction, const pb::Chunk& chunk) {
   const TakeId take_id{chunk.room_id(), chunk.take_number()};
-  const auto state_bytes = transaction.read_record(make_take_key(TakeIndex::kStates, take_id));
-  const pb::TakeState stored = state_bytes ? parse_state(*state_bytes) : pb::TakeState();
-  if (stored.is_fenced()) return false;
-  const auto is_stored = [&](const auto& user) { return has_user(stored, user.member_id()); };
-  if (!state_bytes || !std::ranges::all_of(chunk.users(), is_stored)) {
+  if (!chunk.users().empty() ||
+      transaction.read_record(make_take_key(TakeIndex::kOpen, take_id)) != kAppendableValue) {
+    if (read_state(transaction, take_id).is_fenced()) return false;
     auto state = make_take_message<pb::TakeState>(take_id);
     *state.mutable_users() = chunk.users();
     apply_state(transaction, state);
