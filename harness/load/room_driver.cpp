@@ -105,7 +105,8 @@ MemberProfile RoomDriver::draw_member(bool is_singer) {
       .output_latency = history::to_timestamp(group.sound_card.latency.output +
                                               from_milliseconds(extra_latency_ms))};
   if (!plan_.has_audio_path)
-    member.track = room_.run.voices.get_track(member_index, group.voice_activity);
+    member.track =
+        room_.run.voices.get_track(member_index, group.voice_activity, group.opus_profile);
   return member;
 }
 

@@ -168,13 +168,15 @@ class Run {
 
   /// Encodes now what would otherwise stall a client host when a singer first needs it.
   void encode_voices(const std::vector<RoomPlan>& plans, VoiceLibrary& voices) const {
-    std::set<double> activities;
+    std::set<std::pair<double, workload::OpusProfile>> variants;
     for (const RoomPlan& plan : plans) {
-      if (!plan.has_audio_path) activities.insert(plan.group->voice_activity);
+      if (!plan.has_audio_path)
+        variants.emplace(plan.group->voice_activity, plan.group->opus_profile);
     }
-    for (const double activity : activities) {
-      runtime::run_in_parallel(voices.get_loop_count(), options_.thread_count,
-                               [&](size_t index, size_t) { voices.get_track(index, activity); });
+    for (const auto& variant : variants) {
+      runtime::run_in_parallel(
+          voices.get_loop_count(), options_.thread_count,
+          [&](size_t index, size_t) { voices.get_track(index, variant.first, variant.second); });
     }
   }
 

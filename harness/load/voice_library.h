@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "audio/opus_codec.h"
+#include "harness/workload/workload.h"
 
 namespace cuckoo::load {
 
@@ -31,7 +32,7 @@ class VoiceLibrary {
 
   [[nodiscard]] size_t get_loop_count() const { return loop_count_; }
   /// Encodes the loop on first use. Singers 0 to get_loop_count() - 1 have one loop each.
-  Track get_track(size_t singer_index, double activity);
+  Track get_track(size_t singer_index, double activity, workload::OpusProfile profile = {});
 
  private:
   struct Loop {
@@ -42,7 +43,7 @@ class VoiceLibrary {
   uint64_t seed_;
   size_t loop_count_;
   std::mutex mutex_;
-  std::map<std::pair<size_t, double>, Loop> loops_;
+  std::map<std::tuple<size_t, double, workload::OpusProfile>, Loop> loops_;
 };
 
 }  // namespace cuckoo::load

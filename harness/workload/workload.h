@@ -60,6 +60,9 @@ struct CommandRates {
   double leave = 0;
 };
 
+/// How the singers without an audio path encode.
+enum class OpusProfile { kClient, kPredictive, kWideband };
+
 struct RoomGroup {
   std::string name;
   size_t count = 0;
@@ -72,6 +75,7 @@ struct RoomGroup {
   size_t songs = 1;
   Range start_s{0, 1};
   double voice_activity = 0.9;
+  OpusProfile opus_profile = OpusProfile::kClient;
   CommandRates commands_per_minute;
   pb::Preset preset = pb::PRESET_BALANCED;
   /// Share of rooms that run the whole audio path. Empty: a small fixed number of rooms.

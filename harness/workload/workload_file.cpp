@@ -135,6 +135,8 @@ void read_members(TableReader& reader, RoomGroup& group, const Workload& workloa
   reader.read_milliseconds("output_latency_ms", group.sound_card.latency.output,
                            client::kMaxDeviceLatency);
   reader.read_number("voice_activity", group.voice_activity, kFraction);
+  constexpr std::array<std::string_view, 3> kProfileNames{"client", "predictive", "wideband"};
+  reader.read_choice("opus_profile", group.opus_profile, kProfileNames);
   reader.read_flag("steering", group.client.steers_clock);
   reader.read_flag("lead", group.client.uses_lead);
   reader.read_flag("duplicates_uplink", group.client.session.duplicates_uplink);
