@@ -151,6 +151,16 @@ void describe_untimely_mix(RoomView& room, const ClientView& client, Tick tick, 
   });
 }
 
+void record_lateness(RoomView& room, const MixRecord& mix, Duration due_time) {
+  const auto lateness = history::to_timestamp(mix.departure_time - due_time);
+  room.summary.mix_lateness.add_value(lateness);
+  const auto has_just_begun = [&](const history::FaultRecord& fault) {
+    return due_time >= fault.interval.start && due_time < fault.interval.start + 1s;
+  };
+  if (std::ranges::any_of(room.run.faults, has_just_begun))
+    room.summary.mix_lateness_after_fault.add_value(lateness);
+}
+
 void count_due_mixes(RoomView& room, const ClientView& client) {
   if (client.presence.start >= client.presence.end) return;
   Tick tick = UINT32_MAX;
@@ -182,9 +192,7 @@ void count_due_mixes(RoomView& room, const ClientView& client) {
     if (records.is_uplink_scripted && records.capture != nullptr) {
       room.summary.held_up_mixes.add_case(is_untimely);
     }
-    if (mix != nullptr) {
-      room.summary.mix_lateness.add_value(history::to_timestamp(mix->departure_time - due_time));
-    }
+    if (mix != nullptr) record_lateness(room, *mix, due_time);
   }
 }
 

@@ -158,13 +158,16 @@ struct Summary {
   /// Describes the first untimely mix frames, which are shown if there are too many.
   CheckResult untimely_examples;
   Histogram mix_lateness;
+  /// Of the mixes due within a second after a fault began.
+  Histogram mix_lateness_after_fault;
   Histogram command_latency;
   Histogram failover_command_latency;
   Histogram slow_etcd_command_latency;
   Histogram fault_free_save_latency;
   CUCKOO_FIELDS(run, shard_indexes, checks, groups, rooms, faults, drift_cohorts, untimely_mixes,
-                time_series, held_up_mixes, untimely_examples, mix_lateness, command_latency,
-                failover_command_latency, slow_etcd_command_latency, fault_free_save_latency)
+                time_series, held_up_mixes, untimely_examples, mix_lateness,
+                mix_lateness_after_fault, command_latency, failover_command_latency,
+                slow_etcd_command_latency, fault_free_save_latency)
 
   CheckResult& get_check(Check check) { return checks[static_cast<size_t>(check)]; }
   [[nodiscard]] const CheckResult& get_check(Check check) const {

@@ -172,8 +172,12 @@ Json build_json(const checker::Verdict& verdict) {
                  {"advertised_seats", run.advertised_seats},
                  {"checks", describe_checks(summary)}};
   report.update(describe_group(totals));
-  report["mix_lateness_ms"] = describe_histogram(summary.mix_lateness);
-  report["mix_lateness_ms"]["p99.9"] = round_figure(summary.mix_lateness.get_percentile_ms(0.999));
+  for (const auto& [key, lateness] :
+       {std::pair("mix_lateness_ms", &summary.mix_lateness),
+        {"mix_lateness_after_fault_ms", &summary.mix_lateness_after_fault}}) {
+    report[key] = describe_histogram(*lateness);
+    report[key]["p99.9"] = round_figure(lateness->get_percentile_ms(0.999));
+  }
   report["timeliness"] = describe_timeliness(summary);
   report["command_latency_ms"] = describe_histogram(summary.command_latency);
   report["failover_command_latency_ms"] = describe_histogram(summary.failover_command_latency);
