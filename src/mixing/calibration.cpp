@@ -41,9 +41,10 @@ std::vector<Duration> measure_frame_costs(EngineKind kind, const CostScenario& s
 
 Duration measure_member_cost(EngineKind kind,
                              const std::function<Duration()>& read_thread_cpu_time) {
-  // Loud voices keep the limiter busy.
-  std::vector<audio::Packet> packets =
-      audio::encode_stream(audio::synthesize_voice(1, 150, 0.9F), audio::kUplinkEncoderSettings);
+  // Loud voices keep the limiter busy. Prediction and 80 kbit/s are the most that a sender can make
+  // a seat cost.
+  std::vector<audio::Packet> packets = audio::encode_stream(audio::synthesize_voice(1, 150, 0.9F),
+                                                            {.complexity = 5, .bitrate = 80000});
   CostScenario scenario{.packets = packets,
                         .room_sizes = std::vector<size_t>(32, kMaxSeats),
                         .rooms_per_call = 3,

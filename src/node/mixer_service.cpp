@@ -93,8 +93,10 @@ Result<mixer::MixerOptions> choose_mixing_options(const config::NodeConfig& conf
   options.silence_timeouts.member += config.extra_silence_timeout_s * 1s;
   options.silence_timeouts.abandoned_song += config.extra_silence_timeout_s * 1s;
   if (options.thread_seat_limit == 0) {
-    options.thread_seat_limit = mixer::compute_thread_seat_limit(
-        mixing::measure_member_cost(*engine, [] { return server_runtime::read_cpu_time(); }));
+    const Duration engine_cost =
+        mixing::measure_member_cost(*engine, [] { return server_runtime::read_cpu_time(); });
+    log_info("the engine takes {} ns per member-frame", engine_cost.count());
+    options.thread_seat_limit = mixer::compute_thread_seat_limit(engine_cost);
   }
   log_info("engine {}, {} seats per mix thread", mixing::get_engine_name(*engine),
            options.thread_seat_limit);
