@@ -29,6 +29,32 @@ groups:
           summary: Over 3% of singers' frames miss the deadline on this mixer.
           runbook: docs/runbooks/bad-audio.md
 
+      - alert: CuckooFramesMisaligned
+        expr: >
+          sum(rate(cuckoo_mixer_misaligned_frames_total[5m]))
+          > 0.001 * sum(rate(cuckoo_mixer_mixed_frames_total[5m]))
+        for: 10m
+        labels: { severity: page, promise: "alignment, seek_position" }
+        annotations:
+          summary: Over 0.1% of frames are sung at another song position than their room's.
+          runbook: docs/runbooks/song-clock.md
+
+      - alert: CuckooMembersDrifting
+        expr: sum(cuckoo_mixer_drifting_members) > 0.01 * sum(cuckoo_mixer_members)
+        for: 10m
+        labels: { severity: ticket, promise: "drift" }
+        annotations:
+          summary: Over 1% of members have more clock skew than steering corrects.
+          runbook: docs/runbooks/song-clock.md
+
+      - alert: CuckooDeadlinesNearCap
+        expr: sum(cuckoo_mixer_rooms_near_deadline_cap) > 0.01 * sum(cuckoo_mixer_rooms)
+        for: 10m
+        labels: { severity: ticket, promise: "drift, lag" }
+        annotations:
+          summary: Over 1% of rooms have a mix deadline near its cap.
+          runbook: docs/runbooks/song-clock.md
+
       - alert: CuckooMixThreadBusy
         expr: rate(cuckoo_mix_thread_cpu_seconds_total[1m]) > 0.85
         for: 2m

@@ -94,6 +94,7 @@ bool MixRoom::prepare_member(Time now, size_t seat_index, Stamp stamp, mixing::M
     job.input_state = mixing::InputState::kPresent;
   } else if (session.is_capturing) {
     job.input_state = mixing::InputState::kMissing;
+    context_.counters.misaligned_frames += frame.tick == next_tick_;
   }
   return true;
 }

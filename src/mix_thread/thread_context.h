@@ -53,6 +53,8 @@ struct ThreadCounters {
   uint64_t late_mixes = 0;
   uint64_t mixed_frames = 0;
   uint64_t concealed_frames = 0;
+  /// Met the deadline, with a stamp other than the room's for their tick.
+  uint64_t misaligned_frames = 0;
   uint64_t shed_frames = 0;
   uint64_t takeovers = 0;
   uint64_t handovers = 0;

@@ -52,7 +52,7 @@ class MixerNode final : public Mixer {
     ControlStatistics statistics = statistics_;
     for (const auto& [room_id, room] : rooms_.get_rooms()) {
       if (!room->is_primary()) continue;
-      statistics.rooms_missing_standbys += room->get_state().placement().mixers_size() < 3;
+      statistics.count_room(room->get_state(), room->get_snapshot());
       statistics.oldest_unfinished_take =
           std::max(statistics.oldest_unfinished_take, room->get_unfinished_take_age());
     }

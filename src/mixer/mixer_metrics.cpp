@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "song_clock/delay_policy.h"
+#include "song_clock/steering.h"
+
 namespace cuckoo::mixer {
 
 void ControlStatistics::count_command(const Result<pb::RoomEvent>& outcome, Duration duration) {
@@ -13,6 +16,17 @@ void ControlStatistics::count_command(const Result<pb::RoomEvent>& outcome, Dura
     ++rejected_commands;
   }
   slow_commands += duration > 1s;
+}
+
+void ControlStatistics::count_room(const pb::RoomState& state, const RoomSnapshot& snapshot) {
+  rooms_missing_standbys += state.placement().mixers_size() < 3;
+  const auto preset = static_cast<song_clock::Preset>(state.settings().preset());
+  rooms_near_deadline_cap +=
+      snapshot.deadline > 0.8 * song_clock::make_delay_policy({}, preset).cap;
+  for (const RoomSnapshot::Seat& seat : snapshot.seats) {
+    drifting_members += seat.is_connected() &&
+                        std::abs(seat.report.drift_ppm * 1e-6) > song_clock::kMaxRateDeviation;
+  }
 }
 
 void append_mixer_metrics(const pb::MixerLoad& load, const ControlStatistics& control,
@@ -44,6 +58,9 @@ void append_mixer_metrics(const pb::MixerLoad& load, const ControlStatistics& co
              sum_counter(&ThreadCounters::mixed_frames));
   add_metric("concealed_frames_total", "Singers' frames that were concealed",
              sum_counter(&ThreadCounters::concealed_frames));
+  add_metric("misaligned_frames_total",
+             "Frames concealed because they were sung at another song position than the room's",
+             sum_counter(&ThreadCounters::misaligned_frames));
   add_metric("shed_frames_total", "Frames that clients were left to resend",
              sum_counter(&ThreadCounters::shed_frames));
   add_metric("takeovers_total", "Rooms taken over from a failed primary", load.takeover_count());
@@ -57,6 +74,10 @@ void append_mixer_metrics(const pb::MixerLoad& load, const ControlStatistics& co
   add_metric("slow_commands_total", "Commands that took over 1 s", control.slow_commands);
   add_metric("rooms_missing_standbys", "Rooms with fewer than two standbys",
              control.rooms_missing_standbys);
+  add_metric("rooms_near_deadline_cap", "Rooms whose deadline is above 80% of their preset's cap",
+             control.rooms_near_deadline_cap);
+  add_metric("drifting_members", "Members who report more skew than steering corrects (500 ppm)",
+             control.drifting_members);
   add_metric("oldest_unfinished_take_seconds", "Time since the stop of the oldest unfinished take",
              to_seconds(control.oldest_unfinished_take));
 }

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "common/metrics.h"
+#include "mix_thread/room_view.h"
 #include "mix_thread/thread_context.h"
 #include "protocol/mixer_rpc.pb.h"
 
@@ -11,12 +12,16 @@ namespace cuckoo::mixer {
 /// What the control thread counts.
 struct ControlStatistics {
   void count_command(const Result<pb::RoomEvent>& outcome, Duration duration);
+  /// Adds a room of which the mixer is the primary to the gauges.
+  void count_room(const pb::RoomState& state, const RoomSnapshot& snapshot);
 
   uint64_t applied_commands = 0;
   uint64_t rejected_commands = 0;
   uint64_t unknown_commands = 0;
   uint64_t slow_commands = 0;
   uint64_t rooms_missing_standbys = 0;
+  uint64_t rooms_near_deadline_cap = 0;
+  uint64_t drifting_members = 0;
   Duration oldest_unfinished_take{};
 };
 

@@ -29,6 +29,7 @@ class RoomController final : public RoomLog::Owner,
   Future<Result<pb::RoomEvent>> apply_command(pb::RoomCommandRequest request);
   Future<Result<pb::JoinGrant>> join_member(pb::RoomJoinRequest request);
   [[nodiscard]] Result<pb::RoomStatus> get_status() const;
+  [[nodiscard]] const RoomSnapshot& get_snapshot() const { return snapshot_; }
   /// Time since the oldest stopped, unfinished take ended; 0 if there is none.
   [[nodiscard]] Duration get_unfinished_take_age() const;
   void receive_sync(const pb::SyncRoomRequest& request);

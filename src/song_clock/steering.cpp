@@ -10,7 +10,6 @@ namespace {
 
 using audio::to_samples;
 
-constexpr double kMaxRateDeviation = 500e-6;
 /// A proportional loop: 100 ppm of skew leaves a constant 0.1 ms, so no integral term is needed.
 constexpr double kTimeConstantSamples = to_samples(1s);
 constexpr double kSteeringIntervalSamples = to_samples(100ms);

@@ -5,7 +5,10 @@
 
 namespace cuckoo::song_clock {
 
-/// Returns the resampling rate, within 500 ppm (0.9 cents) of 1, for a stream that is
+/// A pitch change of 0.9 cents.
+inline constexpr double kMaxRateDeviation = 500e-6;
+
+/// Returns the resampling rate, within kMaxRateDeviation of 1, for a stream that is
 /// `error_samples` behind its target.
 double get_steering_rate(double error_samples);
 

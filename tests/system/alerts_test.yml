@@ -15,6 +15,10 @@ tests:
       - { series: 'cuckoo_mixer_rooms', values: 100x361 }
       - { series: 'cuckoo_mixer_mixed_frames_total', values: 0+1000x361 }
       - { series: 'cuckoo_mixer_concealed_frames_total', values: 0+29x180 5251+31x180 }
+      - { series: 'cuckoo_mixer_misaligned_frames_total', values: 0+0.9x180 163.1+1.1x180 }
+      - { series: 'cuckoo_mixer_members', values: 400x361 }
+      - { series: 'cuckoo_mixer_drifting_members', values: 4x180 5x180 }
+      - { series: 'cuckoo_mixer_rooms_near_deadline_cap', values: 1x180 2x180 }
       - { series: 'cuckoo_mix_thread_cpu_seconds_total{thread="0"}', values: 0+8x180 1449+9x180 }
       - { series: 'cuckoo_mixer_rooms_missing_standbys', values: 0x176 30x3 1x180 }
       - { series: 'cuckoo_mixer_takeovers_total', values: 0x176 30x3 31+1x180 }
@@ -44,6 +48,9 @@ tests:
           - { labels: '{alertname="CuckooMixesLate"}', value: 1 }
           - { labels: '{alertname="CuckooPacketsDropped"}', value: 1 }
           - { labels: '{alertname="CuckooConcealmentHigh"}', value: 1 }
+          - { labels: '{alertname="CuckooFramesMisaligned"}', value: 1 }
+          - { labels: '{alertname="CuckooMembersDrifting"}', value: 1 }
+          - { labels: '{alertname="CuckooDeadlinesNearCap"}', value: 1 }
           - { labels: '{alertname="CuckooMixThreadBusy"}', value: 1 }
           - { labels: '{alertname="CuckooStandbysMissing"}', value: 1 }
           - { labels: '{alertname="CuckooFailoversRepeating"}', value: 1 }
