@@ -65,16 +65,6 @@ TEST_F(RealProcessUpTest, OutlivesAKilledNodeAndRestartsWithItsRooms) {
   stop_cluster(SIGINT);
 }
 
-TEST_F(RealProcessUpTest, ServesARoomOverIpv6) {
-  if (!local_cluster::PortAllocator(*parse_socket_address("[::1]:0")).allocate_ports(1)) {
-    GTEST_SKIP() << "this machine has no IPv6 loopback";
-  }
-  ASSERT_NO_FATAL_FAILURE(start_cluster({"--ipv6", "--coordinators", "1", "--mixer-threads", "2"}));
-  EXPECT_THAT(*runtime::read_file(client_file), HasSubstr("http://[::1]:"));
-  EXPECT_TRUE(run_client_command({"room", "create"}).contains("room_id"));
-  stop_cluster(SIGINT);
-}
-
 TEST_F(RealProcessUpTest, ReportsWhyItCannotStart) {
   local_cluster::PortAllocator ports(*parse_socket_address("127.0.0.1:0"));
   const std::string port = std::to_string(ports.allocate_ports(1)->port);

@@ -28,6 +28,14 @@ test("promtool accepts the rules, and each has a passing unit test", async () =>
   );
 });
 
+test("each promise has a rule", () => {
+  const labels = [...findMatches(RULES_PATH, /(?<=promise: ")[^"]+/g)];
+  assert.deepEqual(
+    new Set(labels.flatMap((label) => label.split(", "))),
+    findMatches("docs/checks.md", /(?<=^\| `)\w+(?=` \|)/gm),
+  );
+});
+
 test("each rule's runbook exists", () => {
   for (const path of findMatches(RULES_PATH, /docs\/[\w/-]+\.md/g))
     assert.ok(fs.existsSync(path), path);
@@ -41,10 +49,7 @@ test("real nodes expose every series that the rules' unit tests assume", async (
 
   const lines = [];
   for (const { id } of (await cluster.queryJson("status")).nodes) {
-    const [address] = findMatches(
-      `${cluster.directory}/data/${id}/node.toml`,
-      /(?<=metrics_listen = .)[\d.:]+/g,
-    );
+    const address = cluster.readSetting(id, "metrics_listen");
     lines.push(...(await (await fetch(`http://${address}/metrics`)).text()).split("\n"));
   }
   const exposedSeries = new Set(lines.map((line) => line.slice(0, line.lastIndexOf(" "))));

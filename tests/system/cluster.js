@@ -30,8 +30,14 @@ export class Cluster {
   };
   #commands = [];
 
-  async start() {
-    const up = this.runCommand("up", "--data-dir=data", "--base-port=0", "--thread-seat-limit=200");
+  async start(...flags) {
+    const up = this.runCommand(
+      "up",
+      "--data-dir=data",
+      "--base-port=0",
+      "--thread-seat-limit=200",
+      ...flags,
+    );
     const configPath = `${this.directory}/data/client.toml`;
     await Promise.race([up, waitUntil(() => fs.existsSync(configPath))]);
     const config = fs.readFileSync(configPath, "utf8");
@@ -84,5 +90,29 @@ export class Cluster {
     const findTake = async () =>
       (await this.queryJson("take", "list", roomId)).find((take) => take.state === "finished");
     return (await waitUntil(findTake)).take_id;
+  }
+
+  /** Exports the take, and checks that it has exactly these stems, each audible and complete. */
+  async checkExport(takeId, stemNames) {
+    await this.runCommand("take", "export", takeId, "--output-dir", takeId);
+    const directory = `${this.directory}/${takeId}`;
+    const audioNames = [...stemNames, "mix"].map((name) => `${name}.wav`);
+    assert.deepEqual(fs.readdirSync(directory).sort(), [...audioNames, "manifest.json"].sort());
+    for (const name of audioNames) {
+      const samples = new Int16Array(fs.readFileSync(`${directory}/${name}`).buffer, 44);
+      assert.ok(samples.length >= 3 * 48000, `${name} has ${samples.length} samples`);
+      assert.ok(
+        samples.some((sample) => sample > 5000),
+        `${name} is silent`,
+      );
+    }
+    const manifest = JSON.parse(fs.readFileSync(`${directory}/manifest.json`, "utf8"));
+    assert.ok(manifest.description.participants.every((participant) => participant.is_complete));
+  }
+
+  /** Returns a string setting from the node's configuration file. */
+  readSetting(nodeId, key) {
+    const text = fs.readFileSync(`${this.directory}/data/${nodeId}/node.toml`, "utf8");
+    return text.match(new RegExp(`^${key} = .(.*).$`, "m"))[1];
   }
 }

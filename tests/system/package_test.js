@@ -21,19 +21,5 @@ test("the Debian package records and exports a take without root or the checkout
 
   await cluster.start();
   const takeId = await cluster.finishTake(await cluster.startTake({ Zoë: [], "../x": [] }));
-  await cluster.runCommand("take", "export", takeId, "--output-dir", "take");
-
-  const audioNames = ["Zoë.wav", "_._x.wav", "mix.wav"];
-  assert.deepEqual(
-    fs.readdirSync(`${directory}/take`).sort(),
-    [...audioNames, "manifest.json"].sort(),
-  );
-  for (const name of audioNames) {
-    const samples = new Int16Array(fs.readFileSync(`${directory}/take/${name}`).buffer, 44);
-    assert.ok(samples.length >= 3 * 48000, `${name} has ${samples.length} samples`);
-    assert.ok(
-      samples.some((sample) => sample > 5000),
-      `${name} is silent`,
-    );
-  }
+  await cluster.checkExport(takeId, ["Zoë", "_._x"]);
 });
