@@ -23,8 +23,12 @@ idle cluster (measured), and three times a command's latency on a loaded one.
 A silently dead coordinator must not cost an admission its second, so the client also asks the next one
 after 400 ms. That was wrong for a coordinator that is only busy. With commits of 100 ms and a burst of
 4,000 rooms, the caller accepted the first coordinator's refusal while the hedge went on to create the
-room: 3,456 seats were reserved for 1,964 admitted (simulated). The client now hedges a new room only if
-the coordinator has admitted nothing for 200 ms, and the two numbers are equal.
+room: 3,456 seats were reserved for 1,964 admitted (simulated). The first fix hedged only if the coordinator
+had admitted nothing for that client for 200 ms. It did nothing for a burst from separate clients, and the
+test hid that by sharing three. A hedge now carries the time since the first attempt, every attempt ends by
+930 ms, and the client waits for them before it reports a refusal. With one client per request, the two
+numbers are equal. Giving a hedge the first attempt's own deadline was too strict: behind a dead coordinator
+and two silent mixers, only 634 of 700 seats were admitted.
 
 Inside the coordinator, the first plan was to time out each attempt at the primary after a few hundred
 milliseconds. That makes the outcome of every slow command unknown, and multiplies the load when etcd is

@@ -10,6 +10,8 @@ namespace {
 /// For calls that wait for the stores. Each coordinator is asked once, so the timeout also bounds
 /// how long a call stays pending after all of them have restarted.
 constexpr RetryPolicy kStorePolicy{.hedge_delay = 2s, .timeout = 12s};
+/// A coordinator answers every attempt within 930 ms of the first.
+constexpr RetryPolicy kAdmissionPolicy{.rejection_delay = 980ms};
 
 std::string get_room_path(RoomId room_id) { return "/v1/rooms/" + format_room_id(room_id); }
 std::string get_take_path(TakeId take_id) { return "/v1/takes/" + format_take_id(take_id); }
@@ -50,7 +52,7 @@ Future<Result<api::Node>> ApiClient::drain_node(const std::string& node_id) {
 Future<Result<api::Room>> ApiClient::create_room(const api::NewRoom& room) {
   http::Request request = make_post_request("/v1/rooms", room);
   request.headers["idempotency-key"] = fmt::format("{:016x}", random_());
-  return pool_.call_api<api::Room>(std::move(request), {.waits_for_busy_coordinator = true});
+  return pool_.call_api<api::Room>(std::move(request), kAdmissionPolicy);
 }
 
 Future<Result<api::Room>> ApiClient::get_room(RoomId room_id) {

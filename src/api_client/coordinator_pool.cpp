@@ -10,8 +10,6 @@ struct CoordinatorPool::State {
   std::vector<std::string> origins;
   std::string authorization;
   size_t preferred_index = 0;
-  /// By origin, of the calls with waits_for_busy_coordinator.
-  std::vector<Time> last_success_times = std::vector(origins.size(), Time::min());
 };
 
 /// One request, sent to each coordinator at most once.
@@ -21,7 +19,7 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
       : pool_(std::move(pool)),
         request_(std::move(request)),
         policy_(policy),
-        deadline_(pool_->scheduler.now() + policy.timeout),
+        start_time_(pool_->scheduler.now()),
         first_index_(pool_->preferred_index) {}
 
   Future<Result<http::Response>> start_call() {
@@ -32,16 +30,18 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
  private:
   /// Returns false if no coordinator or no time is left.
   bool start_attempt() {
-    const Duration timeout = deadline_ - pool_->scheduler.now();
+    const Duration elapsed = pool_->scheduler.now() - start_time_;
+    const Duration timeout = policy_.timeout - elapsed;
     if (started_count_ == pool_->origins.size() || timeout <= 0s) return false;
     const size_t origin_index = (first_index_ + started_count_) % pool_->origins.size();
-    ++started_count_;
+    if (started_count_++ > 0) request_.headers["elapsed-ms"] = std::to_string(elapsed / 1ms);
     ++pending_count_;
     pool_->scheduler.schedule_after(
-        policy_.hedge_delay,
-        [weak_call = weak_from_this(), origin_index, started_count = started_count_] {
+        policy_.hedge_delay, [weak_call = weak_from_this(), started_count = started_count_] {
           const auto call = weak_call.lock();
-          if (call && call->started_count_ == started_count) call->hedge_attempt(origin_index);
+          if (call && !call->is_answered_ && call->started_count_ == started_count) {
+            call->start_attempt();
+          }
         });
     pool_->http_client.send_request(pool_->origins[origin_index], request_, timeout)
         .then([call = shared_from_this(), origin_index](Result<http::Response> response) {
@@ -50,19 +50,9 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
     return true;
   }
 
-  void hedge_attempt(size_t origin_index) {
-    const bool is_busy =
-        policy_.waits_for_busy_coordinator &&
-        pool_->last_success_times[origin_index] > pool_->scheduler.now() - policy_.hedge_delay / 2;
-    if (!is_answered_ && !is_busy) start_attempt();
-  }
-
   void finish_attempt(size_t origin_index, Result<http::Response> response) {
     --pending_count_;
     if (response && response->status / 100 == 2) {
-      if (policy_.waits_for_busy_coordinator) {
-        pool_->last_success_times[origin_index] = pool_->scheduler.now();
-      }
       mark_answered(origin_index);
       return promise_.resolve(std::move(response));
     }
@@ -78,11 +68,19 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
     } else {
       mark_answered(origin_index);
       error_ = std::move(error);
-      if (!policy_.requires_certain_rejection) return promise_.resolve(*error_);
+      if (!policy_.requires_certain_rejection) return report_rejection(*error_);
     }
     if (pending_count_ != 0 || !error_) return;
     if (may_have_effect_) error_->code = ErrorCode::kUnknownOutcome;
     promise_.resolve(*error_);
+  }
+
+  void report_rejection(const Error& error) {
+    const Time report_time = start_time_ + policy_.rejection_delay;
+    if (pending_count_ == 0 || report_time <= pool_->scheduler.now())
+      return promise_.resolve(error);
+    pool_->scheduler.schedule_at(report_time,
+                                 [promise = promise_, error] { promise.resolve(error); });
   }
 
   void mark_answered(size_t origin_index) {
@@ -92,7 +90,7 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
   std::shared_ptr<State> pool_;
   http::Request request_;
   RetryPolicy policy_;
-  Time deadline_;
+  Time start_time_;
   size_t first_index_;
   size_t started_count_ = 0;
   size_t pending_count_ = 0;

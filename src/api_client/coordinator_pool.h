@@ -17,9 +17,8 @@ struct RetryPolicy {
   Duration timeout = 5s;
   /// Reports an error other than kUnknownOutcome only once no attempt can still take effect.
   bool requires_certain_rejection = false;
-  /// Does not hedge while the coordinator succeeds with other calls that have this flag. It is then
-  /// only busy, and a hedge could take effect after the caller has accepted its refusal.
-  bool waits_for_busy_coordinator = false;
+  /// Until this time into the call, a rejection waits for other attempts, which can still succeed.
+  Duration rejection_delay{};
 };
 
 /// Sends idempotent requests to interchangeable coordinators, first to the one that last answered.

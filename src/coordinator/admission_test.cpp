@@ -6,19 +6,15 @@ namespace {
 
 class AdmissionTest : public ClusterTest {
  protected:
-  /// Sends all requests at once, through all coordinators. Returns the admitted seats.
+  /// Sends all requests at once, each from its own client. Returns the admitted seats.
   uint32_t offer_rooms(uint32_t offered_seat_count) {
-    std::vector<api_client::ApiClient> backends;
-    // The counter starts each backend at a different coordinator.
-    while (backends.size() < origins.size()) {
-      backends.emplace_back(app, counter_, *this, origins, kTestApiKey);
-    }
     std::vector<Future<Result<api::Room>>> replies;
     for (uint32_t seat_count = 0; seat_count < offered_seat_count;) {
       api::NewRoom room;
       room.set_seat_count(2 + world.get_random().draw_index(7));
       seat_count += room.seat_count();
-      replies.push_back(backends[replies.size() % backends.size()].create_room(room));
+      replies.push_back(api_client::ApiClient(app, world.get_random(), *this, origins, kTestApiKey)
+                            .create_room(room));
     }
     world.run_for(1s);
     uint32_t admitted_seat_count = 0;
@@ -31,13 +27,6 @@ class AdmissionTest : public ClusterTest {
   }
 
   static http::Headers make_key_header() { return {{"idempotency-key", "party-1"}}; }
-
- private:
-  struct Counter final : Random {
-    uint64_t operator()() override { return value++; }
-    uint64_t value = 0;
-  };
-  Counter counter_;
 };
 
 TEST_F(AdmissionTest, BurstOfTwiceTheCapacityFillsTheCluster) {

@@ -15,6 +15,9 @@ namespace {
 constexpr Duration kMaxQueueDelay = 500ms;
 constexpr Duration kPlacementTimeout = 750ms;
 constexpr Duration kAdmissionTimeout = 850ms;
+/// These count from the caller's first attempt, so that no hedge succeeds after it has given up.
+constexpr Duration kHedgedPlacementTimeout = 880ms;
+constexpr Duration kHedgedAdmissionTimeout = 930ms;
 /// A later failure is a refusal, because no other coordinator could still answer within 1 s.
 constexpr Duration kMaxRetriableDelay = 100ms;
 /// Short, because etcd deletes all keys of an expired lease in one blocking step.
@@ -29,19 +32,24 @@ std::string get_creation_key(const std::string& idempotency_key) {
 }  // namespace
 
 Future<Result<pb::RoomState>> RoomAdmission::admit_room(const pb::RoomSettings& settings,
-                                                        const std::string& idempotency_key) {
-  return limit_duration(environment_.scheduler, run_admission(settings, idempotency_key),
-                        kAdmissionTimeout,
+                                                        const std::string& idempotency_key,
+                                                        Duration elapsed) {
+  const Time arrival_time = environment_.scheduler.now() - elapsed;
+  return limit_duration(environment_.scheduler,
+                        run_admission(settings, idempotency_key, arrival_time),
+                        std::min(kAdmissionTimeout, kHedgedAdmissionTimeout - elapsed),
                         {ErrorCode::kNoCapacity, "etcd did not answer in time to admit the room"});
 }
 
 Future<Result<pb::RoomState>> RoomAdmission::run_admission(pb::RoomSettings settings,
-                                                           std::string idempotency_key) {
-  const Time arrival_time = environment_.scheduler.now();
+                                                           std::string idempotency_key,
+                                                           Time arrival_time) {
+  const Time deadline = std::min(environment_.scheduler.now() + kPlacementTimeout,
+                                 arrival_time + kHedgedPlacementTimeout);
   co_await permits_.acquire_permit();
-  Result<pb::RoomState> state = Error{ErrorCode::kNoCapacity, "too many new rooms are waiting"};
+  Result<pb::RoomState> state =
+      Error{ErrorCode::kNoCapacity, "the request waited too long to be admitted within a second"};
   if (environment_.scheduler.now() - arrival_time < kMaxQueueDelay) {
-    const Time deadline = arrival_time + kPlacementTimeout;
     auto creation = idempotency_key.empty()
                         ? placer_.create_room(settings, deadline)
                         : create_room_once(settings, get_creation_key(idempotency_key), deadline);

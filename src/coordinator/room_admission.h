@@ -19,16 +19,17 @@ class RoomAdmission {
         placer_(placer),
         permits_(environment.scheduler, kMaxConcurrentAdmissions) {}
 
-  /// Resolves within a second. `idempotency_key` can be empty.
+  /// Resolves within a second of the caller's first attempt, which began `elapsed` ago.
+  /// `idempotency_key` can be empty.
   Future<Result<pb::RoomState>> admit_room(const pb::RoomSettings& settings,
-                                           const std::string& idempotency_key);
+                                           const std::string& idempotency_key, Duration elapsed);
 
  private:
   /// Sheds new rooms, which need several writes each, when etcd slows down.
   static constexpr size_t kMaxConcurrentAdmissions = 64;
 
   Future<Result<pb::RoomState>> run_admission(pb::RoomSettings settings,
-                                              std::string idempotency_key);
+                                              std::string idempotency_key, Time arrival_time);
   Future<Result<pb::RoomState>> create_room_once(pb::RoomSettings settings, std::string etcd_key,
                                                  Time deadline);
   /// Fails with kNotFound if the key is unused.

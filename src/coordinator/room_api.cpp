@@ -95,7 +95,12 @@ ApiReply RoomApi::create_room(ApiRequest request) {
   settings.set_seat_count(*seat_count);
   settings.set_preset(body->preset());
   settings.set_only_hosts_command(body->only_hosts_command());
-  const auto state = co_await admission_.admit_room(settings, request.idempotency_key);
+  const std::string elapsed_text = http::get_header(request.http.headers, "elapsed-ms");
+  const Result<int64_t> elapsed_ms = check_range(
+      "Elapsed-Ms", elapsed_text.empty() ? 0 : api::parse_number<int64_t>(elapsed_text), 0, 60'000);
+  if (!elapsed_ms) co_return elapsed_ms.error();
+  const auto state =
+      co_await admission_.admit_room(settings, request.idempotency_key, *elapsed_ms * 1ms);
   if (!state) co_return state.error();
   co_return api::make_json_response(make_room_view(*state), 201);
 }
