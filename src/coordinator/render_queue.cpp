@@ -1,7 +1,6 @@
 #include "coordinator/render_queue.h"
 
-#include <condition_variable>
-#include <mutex>
+#include <future>
 
 #include "api/frames.h"
 
@@ -12,43 +11,31 @@ constexpr size_t kMaxQueuedTasksPerWorker = 64;
 constexpr unsigned kThreadsPerTask = 4;
 }  // namespace
 
-/// Passes frames from the event loop to blocked workers.
-struct RenderQueue::Channel {
-  std::mutex mutex;
-  std::condition_variable changed;
-  bool is_closed = false;
-};
-
 RenderQueue::RenderQueue(Scheduler& scheduler, TakeReader& reader, RenderWorkers workers)
     : reader_(reader),
       workers_(std::move(workers)),
-      free_workers_(scheduler, workers_.thread_count),
-      channel_(std::make_shared<Channel>()) {}
+      free_workers_(scheduler, workers_.thread_count) {}
 
-RenderQueue::~RenderQueue() {
-  const std::scoped_lock lock(channel_->mutex);
-  channel_->is_closed = true;
-  channel_->changed.notify_all();
-}
+RenderQueue::~RenderQueue() { *is_closed_ = true; }
 
 exporting::Take RenderQueue::make_take(const pb::TakeDescription& description) {
   const auto read_frames =
-      [reader = &reader_, channel = channel_, post_to_loop = workers_.post_to_loop,
+      [reader = &reader_, is_closed = is_closed_, post_to_loop = workers_.post_to_loop,
        take_id = TakeId{description.room_id(), description.number()}](
           const exporting::FrameRange& range) -> Result<std::vector<exporting::StoredPacket>> {
-    const auto reply = std::make_shared<std::optional<Result<api::FramePage>>>();
+    // Unlike a condition variable, a promise never makes the event loop wait for a preempted
+    // worker.
+    const auto promise = std::make_shared<std::promise<Result<api::FramePage>>>();
+    auto reply = promise->get_future();
     post_to_loop([=] {
-      reader->read_frames(take_id, range).then([=](Result<api::FramePage> page) {
-        const std::scoped_lock lock(channel->mutex);
-        *reply = std::move(page);
-        channel->changed.notify_all();
+      reader->read_frames(take_id, range).then([promise](Result<api::FramePage> page) {
+        promise->set_value(std::move(page));
       });
     });
-    std::unique_lock lock(channel->mutex);
-    channel->changed.wait(lock, [&] { return reply->has_value() || channel->is_closed; });
-    if (!reply->has_value()) return Error{ErrorCode::kUnavailable, "the coordinator is stopping"};
-    lock.unlock();
-    return api::extract_packets<exporting::StoredPacket>(std::move(**reply));
+    while (reply.wait_for(100ms) == std::future_status::timeout) {
+      if (*is_closed) return Error{ErrorCode::kUnavailable, "the coordinator is stopping"};
+    }
+    return api::extract_packets<exporting::StoredPacket>(reply.get());
   };
   return {description, read_frames, kThreadsPerTask};
 }

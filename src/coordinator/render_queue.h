@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "coordinator/coordinator.h"
 #include "coordinator/semaphore.h"
 #include "coordinator/take_reader.h"
@@ -30,14 +32,12 @@ class RenderQueue {
   }
 
  private:
-  struct Channel;
-
   Future<> submit_task(std::function<void()> task);
 
   TakeReader& reader_;
   RenderWorkers workers_;
   Semaphore free_workers_;
-  std::shared_ptr<Channel> channel_;
+  std::shared_ptr<std::atomic<bool>> is_closed_ = std::make_shared<std::atomic<bool>>();
   /// Promises are single-threaded, so workers get only their ids.
   std::map<uint64_t, Promise<>> running_tasks_;
   uint64_t next_task_id_ = 0;

@@ -47,7 +47,7 @@ class CoordinatorService final : public Service {
     options.api_keys = *api_keys;
     options.render_workers = {worker_count_,
                               std::bind_front(&CoordinatorService::post_to_worker, this),
-                              std::bind_front(&runtime::EventLoop::post_callback, &loop)};
+                              std::bind_front(&CoordinatorService::post_to_loop, this, &loop)};
     coordinator_ =
         coordinator::create_coordinator(context.environment, context.directory, std::move(options));
     auto server = server_runtime::start_http_server(
@@ -63,16 +63,27 @@ class CoordinatorService final : public Service {
 
  private:
   void post_to_worker(std::function<void()> task) {
-    boost::asio::post(workers_, [task = std::move(task)] {
-      // Unlike a nice value, this policy lets any other thread preempt the worker at once.
-      const sched_param parameters{};
-      pthread_setschedparam(pthread_self(), SCHED_IDLE, &parameters);
-      task();
+    boost::asio::post(task_relay_, [this, task = std::move(task)]() mutable {
+      boost::asio::post(workers_, [task = std::move(task)] {
+        // Unlike a nice value, this policy lets any other thread preempt the worker at once.
+        const sched_param parameters{};
+        pthread_setschedparam(pthread_self(), SCHED_IDLE, &parameters);
+        task();
+      });
     });
   }
 
+  void post_to_loop(runtime::EventLoop* loop, std::function<void()> callback) {
+    boost::asio::post(callback_relay_, std::bind_front(&runtime::EventLoop::post_callback, loop,
+                                                       std::move(callback)));
+  }
+
   size_t worker_count_ = std::clamp<size_t>(server_runtime::get_allowed_cores().size(), 2, 8);
+  // The relays have normal priority, so the event loop shares no queue's lock with a worker, which
+  // can stay preempted for tens of milliseconds (journal/downloads.md).
+  boost::asio::thread_pool callback_relay_{1};
   boost::asio::thread_pool workers_{worker_count_};
+  boost::asio::thread_pool task_relay_{1};
   std::unique_ptr<coordinator::Coordinator> coordinator_;
   std::unique_ptr<runtime::Listener> server_;
 };
