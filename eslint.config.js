@@ -13,5 +13,5 @@ export default [
       "no-restricted-properties": ["error", ...MARKUP_PROPERTIES.map((property) => ({ property }))],
     },
   },
-  { files: ["tests/**"], languageOptions: { globals: globals.node } },
+  { files: ["tests/**", "benchmarks/**"], languageOptions: { globals: globals.node } },
 ];

@@ -4,5 +4,7 @@ target_link_libraries(cuckoo_benchmark_cluster PUBLIC cuckoo_api_client cuckoo_l
 
 add_executable(control_plane_benchmark control_plane_benchmark.cpp room_churn.cpp)
 target_link_libraries(control_plane_benchmark PRIVATE cuckoo_benchmark_cluster)
-add_executable(take_api_benchmark take_api_benchmark.cpp)
-target_link_libraries(take_api_benchmark PRIVATE cuckoo_audio cuckoo_benchmark_cluster cuckoo_store)
+add_executable(api_benchmark api_benchmark.cpp stub_mixers.cpp)
+target_link_libraries(api_benchmark PRIVATE cuckoo_audio cuckoo_benchmark_cluster cuckoo_store)
+target_compile_definitions(
+  api_benchmark PRIVATE CONSOLE_BENCHMARK="${CMAKE_CURRENT_SOURCE_DIR}/console_benchmark.js")
