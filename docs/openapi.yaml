@@ -35,6 +35,7 @@ paths:
       summary: Admit a room, or refuse it with no_capacity
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/ElapsedMs"
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/NewRoom"}}}
       responses:
@@ -198,6 +199,22 @@ paths:
         "200": {$ref: "#/components/responses/Audio"}
         "206": {$ref: "#/components/responses/Audio"}
         default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: mix_over_backing
+      summary: Download the mix of all singers over the backing file in the body
+      parameters:
+        - $ref: "#/components/parameters/TakeId"
+        - $ref: "#/components/parameters/Format"
+        - $ref: "#/components/parameters/GainDb"
+        - $ref: "#/components/parameters/OffsetMs"
+        - $ref: "#/components/parameters/BackingGainDb"
+      requestBody:
+        description: Up to 256 MiB in any format that libsndfile reads. It is not kept.
+        required: true
+        content: {audio/*: {}}
+      responses:
+        "200": {$ref: "#/components/responses/Audio"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/takes/{take_id}/stems/{member_id}:
     get:
       operationId: get_stem
@@ -310,6 +327,11 @@ components:
       in: header
       description: Makes a retry return the first result.
       schema: {type: string, minLength: 1, maxLength: 255}
+    ElapsedMs:
+      name: Elapsed-Ms
+      in: header
+      description: On a hedged attempt, the time since the first. It counts toward the one-second limit.
+      schema: {type: integer, minimum: 0, maximum: 60000, default: 0}
     Range:
       name: Range
       in: header
@@ -348,6 +370,10 @@ components:
       in: query
       description: Gains from -120 to 24, by member id.
       schema: {type: string, examples: ["1:-6,2:3"]}
+    BackingGainDb:
+      name: backing_gain_db
+      in: query
+      schema: {type: number, minimum: -120, maximum: 24, default: 0}
     OffsetMs:
       name: offset_ms
       in: query

@@ -17,7 +17,8 @@ constexpr int64_t kBlockSamples = 4096;
 
 class SndfileReader final : public AudioReader {
  public:
-  explicit SndfileReader(const std::filesystem::path& path) : path_(path), file_(path_) {
+  explicit SndfileReader(const std::filesystem::path& path, const std::string& name = "")
+      : name_(name.empty() ? path.native() : name), file_(path.native()) {
     if (file_.error() != 0) {
       failure_ = file_.strError();
     } else if (src_is_valid_ratio(get_ratio()) == 0) {
@@ -33,7 +34,7 @@ class SndfileReader final : public AudioReader {
   [[nodiscard]] Status get_status() const {
     if (failure_.empty()) return {};
     return Error{ErrorCode::kInvalidArgument,
-                 fmt::format("cannot read audio file {}: {}", path_, failure_)};
+                 fmt::format("cannot read audio file {}: {}", name_, failure_)};
   }
 
   Result<size_t> read_samples(std::span<float> samples) override {
@@ -91,7 +92,7 @@ class SndfileReader final : public AudioReader {
     return count;
   }
 
-  std::string path_;
+  std::string name_;
   SndfileHandle file_;
   std::string failure_;
   std::unique_ptr<SRC_STATE, decltype(&src_delete)> converter_{nullptr, src_delete};
@@ -101,8 +102,9 @@ class SndfileReader final : public AudioReader {
 
 }  // namespace
 
-Result<std::unique_ptr<AudioReader>> open_audio_file(const std::filesystem::path& path) {
-  auto reader = std::make_unique<SndfileReader>(path);
+Result<std::unique_ptr<AudioReader>> open_audio_file(const std::filesystem::path& path,
+                                                     const std::string& name) {
+  auto reader = std::make_unique<SndfileReader>(path, name);
   if (const Status status = reader->get_status(); !status) return status.error();
   return {std::move(reader)};
 }

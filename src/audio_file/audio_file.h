@@ -18,7 +18,9 @@ class AudioReader {
   virtual Result<size_t> read_samples(std::span<float> samples) = 0;
 };
 
-Result<std::unique_ptr<AudioReader>> open_audio_file(const std::filesystem::path& path);
+/// Errors call the file `name`, or by its path if that is empty.
+Result<std::unique_ptr<AudioReader>> open_audio_file(const std::filesystem::path& path,
+                                                     const std::string& name = "");
 
 /// Reads a whole file through an AudioReader. Refuses one that is empty or longer than an hour.
 Result<std::vector<float>> read_audio_file(const std::filesystem::path& path);

@@ -136,6 +136,12 @@ Result<ApiRequest> ApiRouter::prepare_request(const Entry& entry, http::Request 
   const Status authentication = authenticate_request(entry.route.access, prepared);
   if (!authentication) return authentication.error();
   if (status) status = check_query_names(entry.route, prepared);
+  if (status && entry.route.has_audio_body != static_cast<bool>(prepared.http.body_reader)) {
+    status =
+        Error{ErrorCode::kInvalidArgument,
+              entry.route.has_audio_body ? "Content-Type must be an audio type, such as audio/wav"
+                                         : "Content-Type must not be an audio type"};
+  }
   if (status && !prepared.http.body.empty()) {
     status = check_text_size("the body", prepared.http.body, kMaxBodyBytes);
   }

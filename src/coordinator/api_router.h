@@ -66,6 +66,8 @@ struct Route {
   /// Any other query parameter is an error, except a link's `token`.
   std::vector<std::string> query_names;
   Access access = Access::kApiKey;
+  /// The handler reads the body through http::Request::body_reader.
+  bool has_audio_body = false;
 };
 
 /// Matches, authenticates and counts API requests, and turns errors into responses.

@@ -7,6 +7,7 @@ namespace {
 
 /// A download holds one part in memory, and waits for a worker once per part.
 constexpr uint64_t kPartBytes = 256 << 10;
+constexpr uint64_t kMaxBackingBytes = 256 << 20;
 
 /// Reads the query parameter `name`, "MEMBER_ID:VALUE,...", into `field` of the adjustments.
 Status parse_adjustments(const ApiRequest& request, const std::string& name,
@@ -35,7 +36,24 @@ Result<exporting::MixOptions> parse_mix_options(const ApiRequest& request) {
     status = parse_adjustments(request, "offset_ms", &SingerAdjustment::offset_ms, options);
   }
   if (!status) return status.error();
+  if (request.query.contains("backing_gain_db")) {
+    const auto gain_db = api::parse_number<double>(request.get_text("backing_gain_db"));
+    if (!gain_db) return Error{ErrorCode::kInvalidArgument, "backing_gain_db must be a number"};
+    options.backing_gain_db = *gain_db;
+  }
   return options;
+}
+
+Result<exporting::AudioFormat> parse_format(const ApiRequest& request) {
+  return exporting::parse_audio_format(request.query.contains("format") ? request.get_text("format")
+                                                                        : "wav");
+}
+
+http::Headers make_audio_headers(const std::string& name, exporting::AudioFormat format) {
+  return {{"content-type", std::string(exporting::get_content_type(format))},
+          {"content-disposition",
+           fmt::format("inline; filename*=UTF-8''{}.{}", api::percent_encode(name),
+                       exporting::get_extension(format))}};
 }
 
 /// Returns a hash of everything that the bytes of a rendering depend on.
@@ -75,6 +93,11 @@ void DownloadApi::add_routes(ApiRouter& router) {
                     std::bind_front(&DownloadApi::get_audio, this, false),
                     {"format", "gain_db", "offset_ms"},
                     Access::kApiKeyOrLink});
+  router.add_route({.method = "POST",
+                    .path = "/v1/takes/{take_id}/mix",
+                    .handler = std::bind_front(&DownloadApi::mix_over_backing, this),
+                    .query_names = {"format", "gain_db", "offset_ms", "backing_gain_db"},
+                    .has_audio_body = true});
   router.add_route({"GET",
                     "/v1/takes/{take_id}/stems/{member_id}",
                     std::bind_front(&DownloadApi::get_audio, this, true),
@@ -87,17 +110,21 @@ void DownloadApi::add_routes(ApiRouter& router) {
                     Access::kApiKeyOrLink});
 }
 
+Future<Result<api::Take>> DownloadApi::admit_download(TakeId take_id) {
+  // Read for every request, so that the cache never serves a deleted take or an erased stem.
+  Result<api::Take> take = co_await reader_.get_finished_take(take_id);
+  const Status capacity = queue_.check_capacity();
+  if (take && !capacity) co_return capacity.error();
+  co_return std::move(take);
+}
+
 ApiReply DownloadApi::get_audio(bool is_stem, ApiRequest request) {
-  const auto format = exporting::parse_audio_format(
-      request.query.contains("format") ? request.get_text("format") : "wav");
+  const auto format = parse_format(request);
   if (!format) co_return format.error();
   const Result<exporting::MixOptions> options = parse_mix_options(request);
   if (!options) co_return options.error();
-  // Read for every request, so that the cache never serves a deleted take or an erased stem.
-  const Result<api::Take> take = co_await reader_.get_finished_take(request.take_id);
+  const Result<api::Take> take = co_await admit_download(request.take_id);
   if (!take) co_return take.error();
-  const Status capacity = queue_.check_capacity();
-  if (!capacity) co_return capacity.error();
 
   const auto member_id = is_stem ? std::optional(request.member_id) : std::nullopt;
   const std::string key = get_rendering_key(*take, request, is_stem);
@@ -112,13 +139,57 @@ ApiReply DownloadApi::get_audio(bool is_stem, ApiRequest request) {
 
   const std::string name =
       is_stem ? exporting::assign_stem_names(take->description())[request.member_id] : "mix";
-  http::Headers headers;
-  headers["content-type"] = exporting::get_content_type(*format);
-  headers["content-disposition"] =
-      fmt::format("inline; filename*=UTF-8''{}.{}", api::percent_encode(name),
-                  exporting::get_extension(*format));
+  http::Headers headers = make_audio_headers(name, *format);
   headers["etag"] = fmt::format("\"{}\"", key);
   co_return make_file_response(request.http, *file, std::move(headers));
+}
+
+ApiReply DownloadApi::mix_over_backing(ApiRequest request) {
+  const auto format = parse_format(request);
+  if (!format) co_return format.error();
+  Result<exporting::MixOptions> options = parse_mix_options(request);
+  if (!options) co_return options.error();
+  const auto backing = co_await receive_file(request.http.body_reader);
+  if (!backing) co_return backing.error();
+  const Result<api::Take> take = co_await admit_download(request.take_id);
+  if (!take) co_return take.error();
+
+  options->backing_path = (*backing)->get_descriptor_path();
+  options->backing_name = "in the body";
+  auto pending_file = queue_.run_task<Result<File>>(
+      std::bind_front(exporting::open_rendered_file, queue_.make_take(take->description()),
+                      std::nullopt, *format, *options));
+  const Result<File> file = co_await pending_file;
+  if (!file) co_return file.error();
+  co_return make_file_response(request.http, *file, make_audio_headers("mix", *format));
+}
+
+Future<Result<std::shared_ptr<exporting::OutputFile>>> DownloadApi::receive_file(
+    http::BodyReader read_part) {
+  Status status = queue_.check_capacity();
+  if (!status) co_return status.error();
+  auto pending_file = queue_.run_task<Result<std::shared_ptr<exporting::OutputFile>>>(
+      exporting::OutputFile::create_unnamed);
+  const auto file = co_await pending_file;
+  if (!file) co_return file.error();
+  std::string buffer;
+  for (uint64_t size = 0;;) {
+    const Result<std::string> part = co_await read_part();
+    if (!part) co_return part.error();
+    size += part->size();
+    if (size > kMaxBackingBytes) {
+      co_return Error{
+          ErrorCode::kInvalidArgument,
+          fmt::format("the backing file is larger than {} MiB", kMaxBackingBytes >> 20)};
+    }
+    buffer += *part;
+    if (buffer.size() < kPartBytes && !part->empty()) continue;
+    Future<Status> written = queue_.run_task<Status>(
+        std::bind_front(&exporting::OutputFile::append_bytes, *file, std::exchange(buffer, {})));
+    status = co_await written;
+    if (!status) co_return status.error();
+    if (part->empty()) co_return file;
+  }
 }
 
 http::Response DownloadApi::make_file_response(const http::Request& request, const File& file,
@@ -160,10 +231,8 @@ http::BodyReader DownloadApi::make_body_reader(const File& file, ByteRange range
 ApiReply DownloadApi::get_peaks(ApiRequest request) {
   const Result<int64_t> bucket_count = request.get_integer("bucket_count", 1, 10'000, 1000);
   if (!bucket_count) co_return bucket_count.error();
-  const Result<api::Take> take = co_await reader_.get_finished_take(request.take_id);
+  const Result<api::Take> take = co_await admit_download(request.take_id);
   if (!take) co_return take.error();
-  const Status capacity = queue_.check_capacity();
-  if (!capacity) co_return capacity.error();
   Future<Result<std::string>> pending_body =
       peaks_.get_or_render(get_rendering_key(*take, request, false), [&] {
         return queue_.run_task<Result<std::string>>(

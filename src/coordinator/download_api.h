@@ -4,6 +4,7 @@
 #include "coordinator/byte_range.h"
 #include "coordinator/render_cache.h"
 #include "coordinator/render_queue.h"
+#include "export/output_file.h"
 
 namespace cuckoo::coordinator {
 
@@ -20,7 +21,12 @@ class DownloadApi {
 
   /// Serves the stem of request.member_id if `is_stem`, and otherwise the mix.
   ApiReply get_audio(bool is_stem, ApiRequest request);
+  /// Serves the mix over the audio file in the request's body.
+  ApiReply mix_over_backing(ApiRequest request);
+  Future<Result<std::shared_ptr<exporting::OutputFile>>> receive_file(http::BodyReader read_part);
   ApiReply get_peaks(ApiRequest request);
+  /// Fails unless the take is finished and a download can start.
+  Future<Result<api::Take>> admit_download(TakeId take_id);
   http::Response make_file_response(const http::Request& request, const File& file,
                                     http::Headers headers);
   http::BodyReader make_body_reader(const File& file, ByteRange range);

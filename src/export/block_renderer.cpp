@@ -75,7 +75,7 @@ Result<BlockRenderer> BlockRenderer::create(Take take, std::optional<MemberId> m
   if (!options.backing_path.empty()) {
     const auto gain = convert_gain("backing_gain_db", options.backing_gain_db);
     if (!gain) return gain.error();
-    auto reader = audio_file::open_audio_file(options.backing_path);
+    auto reader = audio_file::open_audio_file(options.backing_path, options.backing_name);
     if (!reader) return reader.error();
     renderer.backing_.gain = *gain;
     renderer.backing_reader_ = std::move(*reader);

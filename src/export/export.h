@@ -59,6 +59,8 @@ struct MixOptions {
   /// Any file that libsndfile reads, or empty. It is cut at the end of the take.
   std::filesystem::path backing_path;
   double backing_gain_db = 0;
+  /// Replaces `backing_path` in errors, unless it is empty.
+  std::string backing_name;
 };
 
 /// A rendered file whose bytes depend only on the take and the options, so byte ranges served by
@@ -72,7 +74,8 @@ class RenderedFile {
 };
 
 /// Opens the stem of `member_id`, or the mix if it is empty. WAV opens at once and renders only the
-/// ranges that are read. FLAC and Ogg Opus are rendered here, into an unnamed temporary file.
+/// ranges that are read. FLAC, Ogg Opus and a mix with a backing file are rendered here, into an
+/// unnamed temporary file.
 /// Fails with kNotFound for an unknown member and kInvalidArgument for bad `options`.
 Result<std::shared_ptr<RenderedFile>> open_rendered_file(Take take,
                                                          std::optional<MemberId> member_id,

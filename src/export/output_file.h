@@ -20,6 +20,10 @@ class OutputFile final : public RenderedFile {
 
   Status append_bytes(std::string_view bytes);
   Status publish_as(const std::filesystem::path& path);
+  /// Opens the file within this process, even if it has no name.
+  [[nodiscard]] std::string get_descriptor_path() const {
+    return "/proc/self/fd/" + std::to_string(descriptor_);
+  }
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
 
   [[nodiscard]] uint64_t get_size() const override;

@@ -22,6 +22,9 @@ struct Request {
   std::string target = "/";
   Headers headers;
   std::string body;
+  /// A server sets this instead of `body` if the content type is audio. It reads nothing ahead, and
+  /// is valid until the handler has answered.
+  BodyReader body_reader;
 };
 
 struct Response {

@@ -41,9 +41,15 @@ class HttpConnection {
     const Status status = co_await read_request();
     if (status.has_error(ErrorCode::kUnknownOutcome) || server_.is_stopped) co_return false;
     if (!status) co_return co_await refuse_request(describe_bad_request(status.error()));
-    http::Request request{message_.method, std::move(message_.target), std::move(message_.headers),
-                          std::move(message_.body)};
+    const bool is_streamed = has_audio_body();
+    http::Request request{message_.method, std::move(message_.target), std::move(message_.headers)};
+    if (is_streamed) {
+      request.body_reader = [this] { return read_body_part(); };
+    } else {
+      request.body = std::move(message_.body);
+    }
     http::Response response = co_await server_.handler(std::move(request));
+    if (!message_.is_complete) co_return co_await refuse_request(std::move(response));
     const bool is_written = co_await write_response(std::move(response));
     co_return is_written&& message_.keeps_alive;
   }
@@ -65,18 +71,23 @@ class HttpConnection {
     if (error.code != ErrorCode::kNoCapacity) {
       return make_refusal(400, "invalid_argument", error.message);
     }
-    return make_refusal(
-        413, "invalid_argument",
-        fmt::format("{}: a request has at most 16 KiB of headers and {} bytes of body",
-                    error.message, server_.options.max_body_bytes));
+    return make_refusal(413, "invalid_argument",
+                        fmt::format("{}: a request has at most 16 KiB of headers and {} bytes of "
+                                    "body, unless its Content-Type is audio",
+                                    error.message, server_.options.max_body_bytes));
   }
 
   void start_timeout() {
     stream_.set_deadline(server_.scheduler.now() + server_.options.io_timeout);
   }
 
+  [[nodiscard]] bool has_audio_body() const {
+    return http::get_header(message_.headers, "content-type").starts_with("audio/");
+  }
+
+  /// Leaves an audio body to read_body_part().
   Future<Status> read_request() {
-    parser_.start_message(HttpParser::Kind::kRequest, server_.options.max_body_bytes);
+    parser_.start_message(HttpParser::Kind::kRequest, std::numeric_limits<uint64_t>::max());
     start_timeout();
     Status status = co_await parser_.read_input(stream_);
     if (status && !message_.is_complete &&
@@ -84,9 +95,27 @@ class HttpConnection {
       co_await write_bytes("HTTP/1.1 100 Continue\r\n\r\n");
     }
     start_timeout();
-    while (status && !message_.is_complete) status = co_await parser_.read_input(stream_);
+    while (status && !has_audio_body()) {
+      if (message_.body.size() > server_.options.max_body_bytes) {
+        status = Error{ErrorCode::kNoCapacity, "body limit exceeded"};
+      } else if (message_.is_complete) {
+        break;
+      } else {
+        status = co_await parser_.read_input(stream_);
+      }
+    }
     stream_.set_deadline(Time::max());
     co_return status;
+  }
+
+  Future<Result<std::string>> read_body_part() {
+    Status status;
+    start_timeout();
+    if (message_.body.empty() && !message_.is_complete)
+      status = co_await parser_.read_input(stream_);
+    stream_.set_deadline(Time::max());
+    if (!status) co_return status.error();
+    co_return std::exchange(message_.body, {});
   }
 
   Future<bool> write_bytes(std::string bytes) {

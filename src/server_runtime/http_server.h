@@ -9,7 +9,7 @@ struct HttpServerOptions {
   SocketAddress address;
   /// Null: plain HTTP.
   runtime::TlsContext tls;
-  /// A longer request is answered with 413.
+  /// A longer request is answered with 413. The handler limits an audio body.
   uint64_t max_body_bytes = 1 << 20;
   /// Further connections are answered with 503.
   size_t max_connections = 20000;

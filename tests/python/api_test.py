@@ -1,7 +1,10 @@
 """Holds a real cluster to docs/openapi.yaml."""
 
+import io
 import unittest
 import urllib.parse
+import wave
+from array import array
 from typing import Any
 
 from local_cluster import OPERATIONS, SPECIFICATION, start_cluster, wait_until
@@ -20,6 +23,7 @@ class ApiTest(unittest.TestCase):
         self.record_take()
         self.check_removal()
         self.check_downloads()
+        self.check_backing()
         self.check_credentials()
         self.call_api("send_command", {"kind": "close"}, room_id=self.room_id)
         self.check_events(cursor)
@@ -81,6 +85,31 @@ class ApiTest(unittest.TestCase):
         stem = call_operation("get_stem", member_id=self.member_ids[1], format="opus", **take)
         file_name = urllib.parse.unquote(stem.headers["content-disposition"].split("''")[1])
         self.assertRegex(file_name, r'\A[^/"\r\n]*美空[^/"\r\n]*\.opus\Z')
+
+    def check_backing(self) -> None:
+        ramp = array("h", range(0, 16000, 10)) * 600  # Above the limit of a buffered body.
+        backing = io.BytesIO()
+        with wave.open(backing, "wb") as writer:
+            writer.setparams((1, 2, 48000, 0, "NONE", ""))
+            writer.writeframes(ramp.tobytes())
+        quiet_singers = ",".join(f"{member_id}:-120" for member_id in self.member_ids)
+        mix = self.call_api("mix_over_backing", backing.getvalue(), take_id=self.take_id,
+                            gain_db=quiet_singers, backing_gain_db=-20)
+        samples = array("h", mix[44:])
+        self.assertEqual(len(samples), 200 * 960)
+        voices = self.call_api("get_mix", take_id=self.take_id, gain_db=quiet_singers)
+        for sample, voice, level in zip(samples, array("h", voices[44:]), ramp):
+            self.assertAlmostEqual(sample, voice + level / 10, delta=1)
+
+        for body, bearer, expected_text in (
+            (backing.getvalue(), "wrong", "not this cluster's API key"),
+            (b"not audio" * 9, None, "audio file in the body: Format not recognised"),
+            (bytes(257 << 20), None, "larger than 256 MiB"),
+            (None, None, "Content-Type must be an audio type"),
+        ):
+            response = self.cluster.call_operation("mix_over_backing", body, bearer,
+                                                   take_id=self.take_id)
+            self.assertIn(expected_text, response.body["error"]["message"])
 
     def check_credentials(self) -> None:
         credentials: dict[str, dict[str, Any]] = {

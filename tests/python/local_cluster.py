@@ -69,8 +69,9 @@ class Cluster:
     def send_request(self, method: str, target: str, headers: dict[str, str],
                      body: Any = None) -> Response:
         address = self.url.removeprefix("http://")
+        payload = body if body is None or isinstance(body, bytes) else json.dumps(body)
         with closing(http.client.HTTPConnection(address, timeout=60)) as connection:
-            connection.request(method, target, None if body is None else json.dumps(body), headers)
+            connection.request(method, target, payload, headers)
             reply = connection.getresponse()
             content = reply.read()
         is_json = content and reply.headers["content-type"] == "application/json"
@@ -91,7 +92,10 @@ class Cluster:
         else:
             values["header"]["Authorization"] = f"Bearer {bearer or self.api_key}"
         assert not arguments, f"{operation_id} does not document {list(arguments)}"
-        if body is not None:
+        if isinstance(body, bytes):
+            assert "audio/*" in operation["requestBody"]["content"]
+            values["header"]["Content-Type"] = "audio/wav"
+        elif body is not None:
             validate_value(body, operation["requestBody"]["content"]["application/json"]["schema"])
         segments = {name: urllib.parse.quote(text, "") for name, text in values["path"].items()}
         target = f"{operation['path'].format(**segments)}?{urllib.parse.urlencode(values['query'])}"
