@@ -8,12 +8,14 @@
 
 namespace cuckoo::simulator {
 
-/// Lets tests plant bugs in the servers.
+/// Lets tests plant bugs in the servers, and degrade their network.
 struct ClusterHooks {
   /// Called before each run of a mixer. It may wrap create_engine and the threads' sockets.
   std::function<void(Scheduler&, mixer::MixerOptions&)> adjust_mixer;
   /// Called once for each store.
   std::function<void(harness::SimulatedDisk&)> adjust_disk;
+  /// Called before any node starts.
+  std::function<void(Network&)> adjust_network;
 };
 
 /// The production mixers, stores and coordinators, on simulated processes, disks and etcd.

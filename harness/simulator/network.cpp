@@ -1,12 +1,14 @@
 #include "harness/simulator/network.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace cuckoo::simulator {
 namespace {
 constexpr Duration kRetransmissionInterval = 200ms;
 /// The receive buffer, which fills while a process is paused.
 constexpr size_t kMaxQueuedDatagrams = 4096;
+constexpr Duration kMinStall = 5ms;
 constexpr uint16_t kPort = 7000;
 constexpr uint8_t kFirstOctet = 10;
 }  // namespace
@@ -46,6 +48,30 @@ Duration Network::draw_latency() {
   return 50us + Duration(world_.get_random().draw_index(200'000));
 }
 
+Time Network::find_release_time(Stall& stall) {
+  const Time now = world_.get_true_time();
+  Random& random = world_.get_random();
+  while (stall.end <= now) {
+    const double interval_s =
+        -to_seconds(stall_options_->mean_interval) * std::log(1 - random.draw_fraction());
+    const double length_s = to_seconds(kMinStall) / std::sqrt(1 - random.draw_fraction());
+    stall.start = stall.end + from_seconds(interval_s);
+    stall.end = stall.start + std::min(stall_options_->max_length, from_seconds(length_s));
+  }
+  return stall.start <= now ? stall.end : now;
+}
+
+Time Network::draw_arrival_time(const Process& source, const Process& destination) {
+  Time release_time = world_.get_true_time();
+  if (stall_options_) {
+    const std::string& from = source.get_host();
+    const std::string& to = destination.get_host();
+    for (const auto& hosts : {std::pair(from, from), {from, to}, {to, to}})
+      release_time = std::max(release_time, find_release_time(stalls_[hosts]));
+  }
+  return release_time + draw_latency();
+}
+
 void Network::send_message(Process& source, Process& destination, std::function<void()> deliver) {
   if (!source.is_alive() || !destination.is_alive()) return;
   Connection& connection = connections_[{&source, &destination}];
@@ -59,7 +85,9 @@ void Network::send_message(Process& source, Process& destination, std::function<
 void Network::transmit_messages(Connection& connection) {
   const Time now = world_.get_true_time();
   if (can_reach(*connection.source, *connection.destination)) {
-    connection.last_delivery_time = std::max(connection.last_delivery_time, now + draw_latency());
+    connection.last_delivery_time =
+        std::max(connection.last_delivery_time,
+                 draw_arrival_time(*connection.source, *connection.destination));
     for (auto& [send_time, deliver] : connection.held_messages) {
       connection.destination->schedule_at_true_time(connection.last_delivery_time,
                                                     std::move(deliver));
@@ -85,7 +113,7 @@ void Network::send_datagram(const Socket& source, const SocketAddress& destinati
   }
   ++slot.queued_count;
   const auto handle = datagrams_.store_datagram(source.get_address(), datagram);
-  const Time arrival_time = world_.get_true_time() + draw_latency();
+  const Time arrival_time = draw_arrival_time(source.process_, slot.socket->process_);
   slot.socket->process_.schedule_at_true_time(arrival_time, [this, index, handle] {
     --sockets_[index].queued_count;
     datagrams_.consume_datagram(handle, [&](const SocketAddress& address, ByteSpan bytes) {

@@ -28,6 +28,11 @@ class Network {
     size_t peer_count = 0;
   };
 
+  struct StallOptions {
+    Duration mean_interval{};
+    Duration max_length{};
+  };
+
   explicit Network(World& world) : world_(world) {}
   /// By host, since the start. Datagrams of closed sockets are left out.
   [[nodiscard]] std::map<std::string, Traffic> count_traffic() const;
@@ -37,6 +42,10 @@ class Network {
   PartitionId add_partition(HostSet sources, HostSet destinations, bool is_one_way = false);
   void heal_partition(PartitionId partition_id) { partitions_.erase(partition_id); }
   [[nodiscard]] bool can_reach(const Process& source, const Process& destination) const;
+
+  /// From now on, all traffic of each host, and each direction between two hosts, is held at random
+  /// times, as on overloaded machines. Lengths follow a Pareto law of shape 2 from 5 ms.
+  void enable_stalls(StallOptions options) { stall_options_ = options; }
 
   /// Runs `deliver` in `destination`. Like TCP, it keeps the order between two processes and
   /// delivers late what a short partition held back.
@@ -86,7 +95,16 @@ class Network {
     uint64_t sent_count = 0;
   };
 
+  /// The current or next stall of a host or path.
+  struct Stall {
+    Time start;
+    Time end;
+  };
+
   Duration draw_latency();
+  /// When traffic that is sent now gets past `stall`, which is advanced if it has ended.
+  Time find_release_time(Stall& stall);
+  Time draw_arrival_time(const Process& source, const Process& destination);
   void transmit_messages(Connection& connection);
   void send_datagram(const Socket& source, const SocketAddress& destination, ByteSpan datagram);
 
@@ -94,6 +112,9 @@ class Network {
   std::map<PartitionId, Partition> partitions_;
   PartitionId partition_count_ = 0;
   std::map<std::pair<Process*, Process*>, Connection> connections_;
+  std::optional<StallOptions> stall_options_;
+  /// By source and destination host. The stalls of a whole host have its name twice.
+  std::map<std::pair<std::string, std::string>, Stall> stalls_;
   std::vector<SocketSlot> sockets_;
   DatagramPool datagrams_;
   std::map<std::string, std::pair<Process*, SimulatedTransport*>> listeners_;

@@ -42,6 +42,11 @@ class PeerTable {
 
   /// Time since the peer's last heartbeat, not counting this thread's own stalls.
   [[nodiscard]] Duration get_silence(Time now, uint32_t peer_id) const;
+  /// The longest recent delay of a heartbeat that did arrive: from `peer_id`, or from each of any
+  /// two peers, which points to the network or this machine.
+  [[nodiscard]] Duration get_jitter(uint32_t peer_id) const;
+  /// When the peer's heartbeats last resumed after three or more were overdue.
+  [[nodiscard]] Time get_resumption_time(uint32_t peer_id) const;
   /// True if heartbeats have not arrived for 200 ms, or the peer reports none for a second.
   [[nodiscard]] bool is_lost(Time now, uint32_t peer_id) const;
   void discount_stall(Time now, Duration stall);
@@ -60,6 +65,8 @@ class PeerTable {
     uint32_t room_count = 0;
     uint64_t highest_counter = 0;
     Time last_heard;
+    Duration jitter{};
+    Time resumption_time = Time::min();
     /// Heartbeats sent since the last one was received: by this thread, and by the peer.
     uint8_t unanswered_count = 0;
     uint8_t reported_unanswered_count = 0;

@@ -101,6 +101,8 @@ std::optional<StandbyStatus> RoomOwnership::get_standby_status(Time now,
   // Clients do not follow a primary that a newer placement has dropped.
   status.primary_silence =
       has_mixer(view, primary_id) ? context_.peers.get_silence(now, primary_id) : 500ms;
+  status.heartbeat_jitter = context_.peers.get_jitter(primary_id);
+  status.heartbeat_resumption_time = context_.peers.get_resumption_time(primary_id);
   status.member_count = kMaxSeats - std::ranges::count(view.seats, 0, &RoomView::Seat::member_id);
   bool is_listed = false;
   for (const RoomView::Mixer& mixer : view.mixers) {

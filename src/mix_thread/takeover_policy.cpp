@@ -1,6 +1,7 @@
 #include "mix_thread/takeover_policy.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "mix_thread/room_view.h"
 
@@ -8,16 +9,22 @@ namespace cuckoo::mixer {
 namespace {
 
 /// Three heartbeats.
-constexpr Duration kHeartbeatTimeout = 45ms;
+constexpr Duration kMinHeartbeatTimeout = 45ms;
+/// The second standby still keeps the gap under 300 ms with this.
+constexpr Duration kMaxHeartbeatTimeout = 150ms;
 /// A primary that clients have followed through this much silence is cut off only from us.
 constexpr Duration kMaxFreshSilence = 400ms;
 constexpr Duration kStreamTimeout = 70ms;
 /// An alarm that arrives this late was held up by the client's own link, and counts only if it
-/// outlasts that link's recovery by a round trip and this margin.
+/// outlasts its confirmation by this margin.
 constexpr Duration kMaxAlarmDelay = 80ms;
-constexpr Duration kLinkRecoveryMargin = 60ms;
+constexpr Duration kLinkRecoveryMargin = 40ms;
 /// With live heartbeats, an alarm must last as long as the 300 ms gap allows at its round trip.
 constexpr Duration kAlarmAndRoundTripBudget = 150ms;
+/// With a longer round trip, the 300 ms gap leaves no time to wait for an alarm's confirmation.
+constexpr Duration kMaxConfirmationRoundTrip = 100ms;
+/// After a sign that a stall has ended, the remaining alarms get this long to be withdrawn.
+constexpr Duration kWithdrawalGrace = 100ms;
 /// After this long, an alarm counts against a new primary even if the client has not heard of it.
 constexpr Duration kNewPrimaryGrace = 3s;
 constexpr Duration kSessionSetupTime = 1s;
@@ -28,6 +35,15 @@ constexpr Duration kLoneAlarmDuration = 10s;
 constexpr Duration kHandoverTimeout = 300ms;
 constexpr Duration kSecondRankHandoverDelay = 600ms;
 
+Duration get_rank_delay(const StandbyStatus& standby) {
+  return standby.is_next_in_rank ? Duration() : kSecondRankDelay;
+}
+
+/// Delays have a heavy tail, so the timeout is well above the longest one seen.
+Duration get_heartbeat_timeout(const StandbyStatus& standby) {
+  return std::clamp(4 * standby.heartbeat_jitter, kMinHeartbeatTimeout, kMaxHeartbeatTimeout);
+}
+
 /// Alarms that takeovers have not ended come from the members' own links.
 Duration get_alarm_backoff(const StandbyStatus& standby) {
   constexpr int kUndelayedTakeoverCount = 4;
@@ -35,7 +51,7 @@ Duration get_alarm_backoff(const StandbyStatus& standby) {
   const int doubling_count = standby.has_reserve
                                  ? standby.recent_takeover_count - kUndelayedTakeoverCount
                                  : kMaxDoublingCount;
-  if (doubling_count < 0 || standby.primary_silence > kHeartbeatTimeout) return {};
+  if (doubling_count < 0 || standby.primary_silence > get_heartbeat_timeout(standby)) return {};
   return 500ms * (1 << std::min(doubling_count, kMaxDoublingCount));
 }
 
@@ -48,6 +64,94 @@ bool confirms_silence(Time now, const StandbyStatus& standby, const ClientEviden
   return client.alarm_start || !standby.is_other_standby_silent;
 }
 
+/// Whether an alarm of `duration` counts against the primary without its heartbeats' evidence.
+bool is_alarm_conclusive(const ClientEvidence& client, Duration duration) {
+  if (client.is_alarm_late) return client.is_alarm_confirmed && duration >= kLinkRecoveryMargin;
+  return (client.is_alarm_confirmed || client.round_trip > kMaxConfirmationRoundTrip) &&
+         duration >= std::max(Duration(), kAlarmAndRoundTripBudget - client.round_trip);
+}
+
+/// The members' evidence, added up.
+struct Tally {
+  void add_client(Time now, const StandbyStatus& standby, const ClientEvidence& client);
+  void add_alarm(Time now, const StandbyStatus& standby, const ClientEvidence& client);
+
+  size_t connected_count = 0;
+  size_t streaming_count = 0;
+  size_t witness_count = 0;
+  size_t alarm_count = 0;
+  size_t handover_count = 0;
+  /// How long the primary had been silent when a client last proved that this standby can hear.
+  Duration proven_silence{};
+  Duration longest_alarm{};
+  Duration longest_handover{};
+  Time last_withdrawal_time = Time::min();
+  bool has_alarmed_witness = false;
+  bool has_confirmed_alarm = false;
+  bool has_alarm_since_join = false;
+};
+
+void Tally::add_client(Time now, const StandbyStatus& standby, const ClientEvidence& client) {
+  if (!client.last_heard || now - *client.last_heard > kConnectionTimeout) return;
+  ++connected_count;
+  last_withdrawal_time = std::max(last_withdrawal_time, client.alarm_withdrawal_time);
+  if (!client.is_streaming_at(now)) return;
+  ++streaming_count;
+  if (confirms_silence(now, standby, client)) {
+    ++witness_count;
+    has_alarmed_witness |= client.alarm_start.has_value();
+    proven_silence = std::max(proven_silence, standby.primary_silence - (now - *client.last_heard));
+  }
+  if (client.alarm_start && (client.knows_primary || standby.epoch_age > kNewPrimaryGrace))
+    add_alarm(now, standby, client);
+  if (client.handover_start && client.knows_primary && client.primary_health < standby.health) {
+    ++handover_count;
+    longest_handover = std::max(longest_handover, now - *client.handover_start);
+  }
+}
+
+void Tally::add_alarm(Time now, const StandbyStatus& standby, const ClientEvidence& client) {
+  // The client withdraws an alarm at once, so it stands until the next packet is due.
+  const Duration alarm = std::min(
+      standby.epoch_age, std::min(now, *client.last_heard + kFrameDuration) - *client.alarm_start);
+  longest_alarm = std::max(longest_alarm, alarm);
+  // Without a clock estimate, the client has never heard a primary, yet it reaches this mixer.
+  has_alarm_since_join |= client.alarm_time == RoomTime() && standby.is_primary_unheard;
+  if (!is_alarm_conclusive(client, alarm - get_rank_delay(standby) - get_alarm_backoff(standby)))
+    return;
+  ++alarm_count;
+  has_confirmed_alarm |= client.is_alarm_confirmed;
+}
+
+bool has_primary_just_failed(const StandbyStatus& standby, const Tally& tally) {
+  // A primary that took over during its silence is alive.
+  if (standby.primary_silence >= std::min(kMaxFreshSilence, standby.epoch_age + kFrameDuration))
+    return false;
+  // A takeover would cut off the members who have no session here yet, so it needs more witnesses.
+  if (tally.connected_count < standby.member_count &&
+      tally.streaming_count * 2 <= tally.connected_count && standby.epoch_age <= kSessionSetupTime)
+    return false;
+  const Duration silence = tally.proven_silence - get_rank_delay(standby);
+  const Duration timeout = get_heartbeat_timeout(standby);
+  if (tally.witness_count * 2 > tally.connected_count) return silence > timeout;
+  // Members who still hear the primary would lose a round trip of audio.
+  return tally.has_alarmed_witness && silence > std::min(timeout * 3 / 2, kMaxHeartbeatTimeout);
+}
+
+bool is_primary_unreachable(Time now, const StandbyStatus& standby, const Tally& tally) {
+  if (std::max(standby.heartbeat_resumption_time, tally.last_withdrawal_time) >
+      now - kWithdrawalGrace)
+    return false;
+  const Duration rank_delay = get_rank_delay(standby);
+  const bool is_silent = tally.proven_silence > get_heartbeat_timeout(standby) + rank_delay;
+  // Members that have just vanished still count as connected, and can hide a majority.
+  const bool has_majority = tally.alarm_count * 2 > tally.connected_count ||
+                            (tally.alarm_count > 0 && standby.is_primary_unheard) ||
+                            (tally.has_confirmed_alarm && is_silent);
+  return has_majority && (tally.connected_count >= 2 || is_silent || tally.has_alarm_since_join ||
+                          tally.longest_alarm > kLoneAlarmDuration + rank_delay);
+}
+
 }  // namespace
 
 void ClientEvidence::record_packet(Time arrival_time, RoomTime room_time,
@@ -58,13 +162,15 @@ void ClientEvidence::record_packet(Time arrival_time, RoomTime room_time,
   if (packet.report) round_trip = packet.report->round_trip;
 
   if (!packet.alarm_time) {
-    alarm_start.reset();
+    if (std::exchange(alarm_start, std::nullopt)) alarm_withdrawal_time = arrival_time;
   } else if (!alarm_start || was_interrupted || alarm_time != *packet.alarm_time) {
     alarm_time = *packet.alarm_time;
-    alarm_start =
-        arrival_time +
-        (room_time - alarm_time > kMaxAlarmDelay ? round_trip + kLinkRecoveryMargin : Duration());
+    alarm_start = arrival_time;
+    is_alarm_late = room_time - alarm_time > kMaxAlarmDelay;
+  } else if (is_alarm_late && !is_alarm_confirmed) {
+    alarm_start = arrival_time;
   }
+  is_alarm_confirmed = packet.is_alarm_confirmed;
 
   primary_health = packet.primary_health;
   if (!is_streaming || primary_health == protocol::kFullHealth) {
@@ -80,64 +186,15 @@ bool ClientEvidence::is_streaming_at(Time now) const {
 
 TakeoverDecision decide_takeover(Time now, const StandbyStatus& standby,
                                  std::span<const ClientEvidence> clients) {
-  const Duration rank_delay = standby.is_next_in_rank ? Duration() : kSecondRankDelay;
-  size_t connected_count = 0;
-  size_t streaming_count = 0;
-  size_t alarm_count = 0;
-  size_t handover_count = 0;
-  // How long the primary had been silent when a client last proved that this standby can hear.
-  Duration proven_silence{};
-  Duration longest_alarm{};
-  Duration longest_handover{};
-  bool has_alarm_since_join = false;
-  for (const ClientEvidence& client : clients) {
-    if (!client.last_heard || now - *client.last_heard > kConnectionTimeout) continue;
-    ++connected_count;
-    if (!client.is_streaming_at(now)) continue;
-    ++streaming_count;
-    if (confirms_silence(now, standby, client))
-      proven_silence =
-          std::max(proven_silence, standby.primary_silence - (now - *client.last_heard));
-    if (client.alarm_start && (client.knows_primary || standby.epoch_age > kNewPrimaryGrace)) {
-      // The client withdraws an alarm at once, so it stands until the next packet is due.
-      const Duration alarm =
-          std::min(standby.epoch_age,
-                   std::min(now, *client.last_heard + kFrameDuration) - *client.alarm_start);
-      longest_alarm = std::max(longest_alarm, alarm);
-      // Without a clock estimate, the client has never heard a primary, yet it reaches this mixer.
-      has_alarm_since_join |= client.alarm_time == RoomTime() && standby.is_primary_unheard;
-      alarm_count +=
-          alarm >= rank_delay + get_alarm_backoff(standby) +
-                       std::max(Duration(), kAlarmAndRoundTripBudget - client.round_trip);
-    }
-    if (client.handover_start && client.knows_primary && client.primary_health < standby.health) {
-      ++handover_count;
-      longest_handover = std::max(longest_handover, now - *client.handover_start);
-    }
-  }
-  if (streaming_count == 0) return TakeoverDecision::kIdle;
-
-  const bool is_silent = proven_silence > kHeartbeatTimeout + rank_delay;
-  // A primary that took over during its silence is alive.
-  const bool has_just_fallen_silent =
-      is_silent &&
-      standby.primary_silence < std::min(kMaxFreshSilence, standby.epoch_age + kFrameDuration);
-  // Members that have just vanished still count as connected, and can hide a majority.
-  const bool has_majority =
-      alarm_count * 2 > connected_count || (alarm_count > 0 && standby.is_primary_unheard);
-  // A takeover would cut off the members who have no session here yet, so it needs more witnesses.
-  const bool has_witnesses = connected_count >= standby.member_count ||
-                             streaming_count * 2 > connected_count ||
-                             standby.epoch_age > kSessionSetupTime;
-  if ((has_just_fallen_silent && has_witnesses) ||
-      (has_majority && (connected_count >= 2 || is_silent || has_alarm_since_join ||
-                        longest_alarm > kLoneAlarmDuration + rank_delay))) {
+  Tally tally;
+  for (const ClientEvidence& client : clients) tally.add_client(now, standby, client);
+  if (tally.streaming_count == 0) return TakeoverDecision::kIdle;
+  if (has_primary_just_failed(standby, tally) || is_primary_unreachable(now, standby, tally))
     return TakeoverDecision::kTakeOver;
-  }
-  const bool is_handover_due =
-      standby.is_next_in_rank
-          ? handover_count == standby.member_count || longest_handover > kHandoverTimeout
-          : longest_handover > kSecondRankHandoverDelay;
+  const bool is_handover_due = standby.is_next_in_rank
+                                   ? tally.handover_count == standby.member_count ||
+                                         tally.longest_handover > kHandoverTimeout
+                                   : tally.longest_handover > kSecondRankHandoverDelay;
   return is_handover_due ? TakeoverDecision::kHandOver : TakeoverDecision::kWatch;
 }
 

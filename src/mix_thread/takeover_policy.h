@@ -21,6 +21,11 @@ struct ClientEvidence {
   /// While the client is alarmed: from when that counts against the primary.
   std::optional<Time> alarm_start;
   RoomTime alarm_time;
+  /// The client's own link held up or lost the first packets of the alarm.
+  bool is_alarm_late = false;
+  /// The client hears this standby, but not the primary.
+  bool is_alarm_confirmed = false;
+  Time alarm_withdrawal_time = Time::min();
   protocol::Health primary_health = protocol::kFullHealth;
   /// While the client streams because the primary is unhealthy: since when.
   std::optional<Time> handover_start;
@@ -31,6 +36,9 @@ struct StandbyStatus {
   bool is_next_in_rank = true;
   protocol::Health health = protocol::kFullHealth;
   Duration primary_silence{};
+  /// PeerTable::get_jitter() of the primary.
+  Duration heartbeat_jitter{};
+  Time heartbeat_resumption_time = Time::min();
   size_t member_count = 0;
   /// Since this standby learned of the current primary.
   Duration epoch_age{};

@@ -29,7 +29,7 @@ void transfer_stamp(auto& wire, auto& stamp) {
 
 void transfer_uplink(auto& wire, auto& packet) {
   wire.transfer_flags(packet.is_streaming, packet.is_capturing, packet.requests_repeats,
-                      packet.requests_mix_history);
+                      packet.requests_mix_history, packet.is_alarm_confirmed);
   wire.transfer(packet.epoch, packet.primary_health, packet.applied_sequence,
                 packet.settled_sequence, packet.first_unsaved_serial);
   wire.transfer_duration(packet.lead);

@@ -49,6 +49,9 @@ struct UplinkPacket {
   bool is_capturing = false;
   bool requests_repeats = false;
   bool requests_mix_history = false;
+  /// This standby has lately acknowledged a packet of the current alarm, so the client's link
+  /// works.
+  bool is_alarm_confirmed = false;
   Epoch epoch = 0;
   Health primary_health = kFullHealth;
   uint32_t applied_sequence = 0;

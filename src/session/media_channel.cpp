@@ -17,6 +17,9 @@ constexpr Duration kOpenSessionAlarmTimeout = 400ms;
 /// as a mix is this much later than its mean arrival time.
 constexpr Duration kOverdueMixMargin = 12ms;
 constexpr Duration kMinEarlyDuplicationRoundTrip = 55ms;
+/// Beyond the round trip, the time that a standby has to acknowledge an alarm packet.
+constexpr Duration kAlarmReplyTimeout = 300ms;
+constexpr Duration kProbeInterval = 100ms;
 constexpr Duration kKeepaliveInterval = 1s;
 /// Applies while a standby has not answered, or is behind on room events.
 constexpr Duration kKeepaliveRetryInterval = 250ms;
@@ -117,6 +120,12 @@ bool MediaChannel::is_streaming_to(const MixerLink& link) const {
   if (is_primary(link) || alarm_time_ || link.get_status().health > get_primary_health())
     return true;
   return (options_.duplicates_uplink || is_mix_overdue_) && is_first_standby(link);
+}
+
+bool MediaChannel::is_probing(Time now, const MixerLink& link) const {
+  return alarm_time_ && !is_primary(link) &&
+         now - std::max(alarm_start_, link.get_acknowledged_send_time()) >
+             round_trip_ + kAlarmReplyTimeout;
 }
 
 bool MediaChannel::is_first_standby(const MixerLink& link) const {
@@ -285,13 +294,14 @@ bool MediaChannel::send_frame(Time now, const CapturedFrame& frame) {
   if (estimate_room_time(now - kMaxLiveFrameAge) > get_tick_end(frame.tick)) return true;
   const size_t frame_count = uplink_repeats_.is_repeating(now) ? 2 : 1;
   for (MixerLink& link : links_) {
-    if (is_streaming_to(link))
+    if (is_streaming_to(link) && !is_probing(now, link))
       send_packet(now, link, {.recent_frame_count = frame_count, .has_new_frame = true});
   }
   return true;
 }
 
 void MediaChannel::raise_alarm(Time now) {
+  alarm_start_ = now;
   alarm_time_ = estimate_room_time(alarm_deadline_ + round_trip_ / 2).value_or(RoomTime());
   const size_t frame_count = is_capturing(now) ? FrameOutbox::kRecentFrameCount : 0;
   for (MixerLink& link : links_) {
@@ -300,6 +310,7 @@ void MediaChannel::raise_alarm(Time now) {
 }
 
 Duration MediaChannel::get_send_interval(Time now, const MixerLink& link) const {
+  if (is_probing(now, link)) return kProbeInterval;
   // While frames are being captured they are the stream; an empty packet fills only for a late one.
   if (is_streaming_to(link)) return is_capturing(now) ? kFrameDuration * 3 / 2 : kFrameDuration;
   const bool is_in_step =
@@ -337,6 +348,8 @@ void MediaChannel::send_packet(Time now, MixerLink& link, const PacketContent& c
       .is_capturing = is_capturing(now),
       .requests_repeats = downlink_repeats_.is_repeating(now),
       .requests_mix_history = options_.downlink_repair == LossRepair::kResend,
+      .is_alarm_confirmed = alarm_time_ && link.get_acknowledged_send_time() >= alarm_start_ &&
+                            !is_probing(now, link),
       .epoch = highest_epoch_,
       .primary_health = get_primary_health(),
       .applied_sequence = state_.sequence(),

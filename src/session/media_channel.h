@@ -63,6 +63,9 @@ class MediaChannel {
   [[nodiscard]] bool is_primary(const MixerLink& link) const;
   [[nodiscard]] bool is_first_standby(const MixerLink& link) const;
   [[nodiscard]] bool is_streaming_to(const MixerLink& link) const;
+  /// True for a standby that leaves an alarm unanswered. The client's own link is then down or
+  /// congested, so the standby gets only probes without frames.
+  [[nodiscard]] bool is_probing(Time now, const MixerLink& link) const;
   [[nodiscard]] protocol::Health get_primary_health() const;
 
   [[nodiscard]] Duration get_send_interval(Time now, const MixerLink& link) const;
@@ -102,6 +105,7 @@ class MediaChannel {
   Duration round_trip_{};
   Duration mean_round_trip_{};
   std::optional<RoomTime> alarm_time_;
+  Time alarm_start_;
   /// The mean of arrival time minus room time, over the primary's recent packets.
   Time mean_arrival_origin_;
   Time mix_overdue_time_ = Time::max();

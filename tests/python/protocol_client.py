@@ -242,6 +242,8 @@ class Client:
         unsaved = self.recorded_frames[self.saved_end:]
         settled_sequence = (unsaved[0].stamp if unsaved else self.last_stamp).segment
         flags = is_streaming | (self.capture is not None and not self.member["is_muted"]) << 1
+        if self.alarm_time_ns is not None:
+            flags |= (link.send_times[link.acknowledged_counter] > self.acknowledged_at + 0.05) << 4
         optional_fields = [self.alarm_time_ns, None, link.path_token]
         presence = sum(1 << bit for bit, value in enumerate(optional_fields) if value is not None)
         relayed = self.announcements.get(link.sequence + 1, b"")
