@@ -2,6 +2,7 @@
 
 #include "mixer/capacity_planner.h"
 #include "mixer/mixer.h"
+#include "mixer/record_commit.h"
 #include "store/take_writer.h"
 
 namespace cuckoo::mixer {
@@ -24,6 +25,7 @@ struct MixerContext {
   protocol::Key cookie_key{};
   bool is_draining = false;
   std::function<void(RoomId)> forget_room;
+  CommitEstimate commit_estimate;
 };
 
 }  // namespace cuckoo::mixer

@@ -10,7 +10,7 @@ RoomController::RoomController(MixerContext& context, ThreadHandle& thread,
     : context_(context),
       snapshot_{.clock_origin = context.environment.scheduler.now() - room_time.time_since_epoch()},
       room_(context, thread, record.state(), snapshot_.clock_origin),
-      log_(std::make_shared<RoomLog>(context.environment, *this, record)),
+      log_(std::make_shared<RoomLog>(context.environment, *this, record, context.commit_estimate)),
       standby_sync_(std::make_shared<StandbySync>(context, get_own_id())) {}
 
 void RoomController::start_as_standby(const pb::RoomTimers& timers) {

@@ -13,41 +13,23 @@ constexpr Duration kMaxNoticePeriod = 700ms;
 constexpr size_t kMaxBatchSize = 8;
 constexpr size_t kMaxQueuedRequests = 64;
 constexpr Duration kSlowCommitThreshold = 300ms;
-constexpr Duration kConflictPollInterval = 25ms;
+/// When a claim starts to look for a write of its predecessor, if one is likely or not.
+constexpr Duration kLikelyConflictPollDelay = 25ms;
+constexpr Duration kConflictPollDelay = 150ms;
+constexpr Duration kMaxInferredCommitLatency = 3s;
+constexpr Duration kMaxBatchDelay = 250ms;
+constexpr Duration kCommitEstimateLifetime = 2s;
 constexpr Duration kReloadInterval = 150ms;
-
-Detached poll_for_conflict(Environment environment, metadata::Transaction transaction,
-                           Promise<Result<metadata::Revision>> outcome) {
-  while (true) {
-    co_await environment.scheduler.sleep_for(kConflictPollInterval);
-    if (outcome.get_future().is_ready()) co_return;
-    const auto entry = co_await environment.key_value_store.get(transaction.puts[0].key);
-    if (entry && entry->revision != transaction.conditions[0].expected_revision &&
-        entry->value != transaction.puts[0].value) {
-      outcome.resolve(Error{ErrorCode::kConflict, "another mixer has written the room's record"});
-    }
-  }
-}
-
-/// Commits one conditional put, and reports a conflict as soon as a read shows another write.
-/// That write may have followed this one, so this suits only a claim, which decides no request.
-Future<Result<metadata::Revision>> commit_with_early_conflict(
-    Environment environment, const metadata::Transaction& transaction) {
-  const Promise<Result<metadata::Revision>> outcome;
-  environment.key_value_store.commit(transaction)
-      .then(
-          [outcome](Result<metadata::Revision> revision) { outcome.resolve(std::move(revision)); });
-  poll_for_conflict(environment, transaction, outcome);
-  return outcome.get_future();
-}
 
 }  // namespace
 
-RoomLog::RoomLog(Environment environment, Owner& owner, pb::RoomRecord record)
+RoomLog::RoomLog(Environment environment, Owner& owner, pb::RoomRecord record,
+                 CommitEstimate& commit_estimate)
     : environment_(environment),
       owner_(&owner),
       key_(metadata::get_room_key(record.state().room_id())),
-      record_(std::move(record)) {}
+      record_(std::move(record)),
+      commit_estimate_(commit_estimate) {}
 
 Future<Status> RoomLog::establish(metadata::Revision revision) {
   const auto self = shared_from_this();
@@ -106,7 +88,7 @@ Future<Status> RoomLog::delete_record() {
 }
 
 Tick RoomLog::get_earliest_tick() const {
-  return get_tick_at(owner_->get_room_time() + commit_latency_ + kNoticePeriod);
+  return get_tick_at(owner_->get_room_time() + commit_estimate_.latency + kNoticePeriod);
 }
 
 void RoomLog::append_to_draft(pb::RoomRecord& draft, pb::RoomEvent& event) const {
@@ -152,6 +134,14 @@ void RoomLog::fix_inherited_positions(const pb::RoomRecord& stored) {
   fix_positions(was_always_asked ? stored.fixed_sequence() : stored.state().sequence());
 }
 
+void RoomLog::inherit_commit_latency(const pb::RoomRecord& stored) {
+  // The predecessor's positions are late by as much as it underestimated its last commit.
+  const Duration shortfall = kNoticePeriod - get_notice_period(stored).value_or(kNoticePeriod);
+  const Duration latency = stored.commit_latency_ms() * 1ms +
+                           std::clamp(shortfall, Duration(), kMaxInferredCommitLatency);
+  if (latency > commit_estimate_.latency) commit_estimate_ = {latency};
+}
+
 std::optional<Duration> RoomLog::get_notice_period(const pb::RoomRecord& draft) const {
   return get_notice_period_after(draft, std::max(record_.state().sequence(), fixed_sequence_));
 }
@@ -178,7 +168,13 @@ Detached RoomLog::run_writer() {
     Result<pb::RoomRecord> draft = co_await load_draft();
     if (draft) {
       // Writing, even without a change, fences an earlier write whose outcome is unknown.
+      const bool is_claim = !is_claimed();
       co_await write_batch(std::move(*draft), true);
+      // Coordinators now resend the commands that waited for the claim. They share one commit.
+      if (is_claim && is_primary() && is_claimed() &&
+          commit_estimate_.latency > kSlowCommitThreshold)
+        co_await environment_.scheduler.sleep_for(
+            std::min(commit_estimate_.latency / 4, kMaxBatchDelay));
     } else {
       revision_.reset();
       fail_requests({ErrorCode::kUnavailable, draft.error().message});
@@ -209,7 +205,7 @@ Future<Result<pb::RoomRecord>> RoomLog::load_draft() {
   if (stored.state().placement().epoch() <= owner_->get_primary_epoch()) {
     if (!is_own) {
       fix_inherited_positions(stored);
-      commit_latency_ = stored.commit_latency_ms() * 1ms;
+      inherit_commit_latency(stored);
     }
     co_return reschedule_events(stored);
   }
@@ -267,25 +263,31 @@ Future<bool> RoomLog::prepare_announcement(const pb::RoomRecord& draft, Duration
 
 Future<Result<metadata::Revision>> RoomLog::commit_draft(pb::RoomRecord& draft) {
   const bool has_new_positions = get_notice_period(draft).has_value();
-  if (has_new_positions && commit_latency_ > kSlowCommitThreshold) {
+  if (has_new_positions && commit_estimate_.latency > kSlowCommitThreshold) {
     // Consent to nothing new finds an unreachable standby now, and not after one more commit.
     const bool are_standbys_reachable = co_await owner_->request_consent(draft.state(), 0);
     if (owner_ == nullptr) co_return make_not_primary_error();
     if (!are_standbys_reachable) draft.set_fixed_sequence(draft.state().sequence());
   }
-  draft.set_commit_latency_ms(commit_latency_ / 1ms);
-  const metadata::Transaction transaction{.conditions = {{key_, *revision_}},
-                                          .puts = {{key_, draft.SerializeAsString()}}};
-  const Time start = environment_.scheduler.now();
-  revision_.reset();
+  draft.set_commit_latency_ms(commit_estimate_.latency / 1ms);
+  RecordWrite write{.key = key_,
+                    .expected_revision = *std::exchange(revision_, std::nullopt),
+                    .value = draft.SerializeAsString(),
+                    .may_resend = [log = weak_from_this()] {
+                      const auto self = log.lock();
+                      return self && self->is_primary();
+                    }};
+  if (commit_estimate_.success_time > environment_.scheduler.now() - kCommitEstimateLifetime)
+    write.resend_delay = commit_estimate_.latency * 5 / 4;
   // A predecessor that left positions unannounced was probably writing new ones.
-  auto commit = has_new_positions && !is_claimed()
-                    ? commit_with_early_conflict(environment_, transaction)
-                    : environment_.key_value_store.commit(transaction);
-  const Result<metadata::Revision> revision = co_await commit;
-  if (!revision.has_error(ErrorCode::kConflict))
-    commit_latency_ = environment_.scheduler.now() - start;
-  co_return revision;
+  if (!is_claimed() && batch_.empty())
+    write.conflict_poll_delay = has_new_positions ? kLikelyConflictPollDelay : kConflictPollDelay;
+  auto commit = commit_record(environment_, std::move(write));
+  const CommitOutcome outcome = co_await commit;
+  if (!outcome.revision.has_error(ErrorCode::kConflict))
+    commit_estimate_ = {outcome.latency,
+                        outcome.revision ? environment_.scheduler.now() : Time::min()};
+  co_return outcome.revision;
 }
 
 Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
@@ -306,7 +308,7 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
 
     if (const std::optional<Duration> notice_period = get_notice_period(draft)) {
       // After a slow spell, writing an earlier position is quicker than waiting for this one.
-      const bool is_far_ahead = *notice_period > 1s + commit_latency_;
+      const bool is_far_ahead = *notice_period > 1s + commit_estimate_.latency;
       if (*notice_period < kMinNoticePeriod ||
           (is_far_ahead && !std::exchange(has_moved_earlier, true))) {
         draft = reschedule_events(draft);

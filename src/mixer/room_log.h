@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "metadata/environment.h"
+#include "mixer/record_commit.h"
 #include "mixer/room_record.h"
 #include "protocol/packet_type.h"
 
@@ -54,7 +55,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   /// event that already has a sequence number is returned to the proposer and not appended.
   using Proposal = std::function<Result<pb::RoomEvent>(const pb::RoomRecord&)>;
 
-  RoomLog(Environment environment, Owner& owner, pb::RoomRecord record);
+  RoomLog(Environment environment, Owner& owner, pb::RoomRecord record,
+          CommitEstimate& commit_estimate);
 
   /// Writes the record, and claims it, if its revision in etcd is still `revision` (0: absent).
   Future<Status> establish(metadata::Revision revision);
@@ -94,6 +96,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   [[nodiscard]] pb::RoomRecord reschedule_events(const pb::RoomRecord& draft) const;
   void append_to_draft(pb::RoomRecord& draft, pb::RoomEvent& event) const;
   void fix_inherited_positions(const pb::RoomRecord& stored);
+  void inherit_commit_latency(const pb::RoomRecord& stored);
   void append_claim(pb::RoomRecord& draft);
   Detached run_writer();
   Future<Result<pb::RoomRecord>> load_draft();
@@ -117,7 +120,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   bool is_writing_ = false;
   /// Another mixer may have announced the events up to this one.
   uint32_t fixed_sequence_ = 0;
-  Duration commit_latency_{};
+  CommitEstimate& commit_estimate_;
   std::deque<Request> requests_;
   /// The requests that the write in progress decides.
   std::vector<Request> batch_;

@@ -7,6 +7,7 @@ namespace cuckoo::mixer {
 namespace {
 constexpr Duration kSyncTimeout = 500ms;
 constexpr Duration kConsentTimeout = 60ms;
+constexpr Duration kConsentRetryDelay = 500ms;
 }  // namespace
 
 Future<bool> StandbySync::request_consent(const pb::RoomState& state, uint32_t sequence) {
@@ -15,6 +16,9 @@ Future<bool> StandbySync::request_consent(const pb::RoomState& state, uint32_t s
   request.set_epoch(state.placement().epoch());
   request.set_sequence(sequence);
   const auto self = shared_from_this();
+  Scheduler& scheduler = context_.environment.scheduler;
+  if (has_endpoint(state.placement(), unresponsive_id_) && scheduler.now() < next_consent_time_)
+    co_return false;
   // A standby that has consented cannot move the positions, so the likely successor is asked last.
   const std::vector endpoints(state.placement().mixers().rbegin(),
                               state.placement().mixers().rend());
@@ -25,6 +29,10 @@ Future<bool> StandbySync::request_consent(const pb::RoomState& state, uint32_t s
     auto reply = context_.environment.transport.call<pb::Empty>(node->rpc_address(), request,
                                                                 kConsentTimeout);
     const Result<pb::Empty> consent = co_await reply;
+    if (consent.has_error(ErrorCode::kUnknownOutcome)) {
+      unresponsive_id_ = endpoint.id();
+      next_consent_time_ = scheduler.now() + kConsentRetryDelay;
+    }
     if (!consent) co_return false;
   }
   co_return true;

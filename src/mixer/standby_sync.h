@@ -32,6 +32,9 @@ class StandbySync : public std::enable_shared_from_this<StandbySync> {
   /// By endpoint id.
   std::map<uint32_t, Standby> standbys_;
   bool has_reached_standby_ = false;
+  /// The standby that last let a consent request time out is not asked again before this time.
+  uint32_t unresponsive_id_ = 0;
+  Time next_consent_time_;
 };
 
 }  // namespace cuckoo::mixer
