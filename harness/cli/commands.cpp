@@ -110,7 +110,7 @@ Result<int> run_seeds(const Arguments& arguments) {
   const Result<std::string> file_text =
       has_file ? runtime::read_file(arguments.workload_path) : std::string();
   if (!file_text) return file_text.error();
-  random_faults::SeedBatch batch;
+  random_faults::SeedBatch batch(arguments.seed_count);
   std::atomic<size_t> failure_count = 0;
   runtime::run_in_parallel(arguments.seed_count, arguments.thread_count, [&](size_t index, size_t) {
     const uint64_t seed = arguments.seed.value_or(1) + index;
@@ -122,7 +122,7 @@ Result<int> run_seeds(const Arguments& arguments) {
     const std::filesystem::path path =
         arguments.output_directory / fmt::format("seed-{}.toml", seed);
     std::ofstream(path) << text;
-    const std::string failures = batch.add_run(workload::parse_workload(text, path));
+    const std::string failures = batch.add_run(index, workload::parse_workload(text, path));
     if (failures.empty()) {
       std::filesystem::remove(path);
     } else {

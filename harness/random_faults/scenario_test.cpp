@@ -58,7 +58,7 @@ INSTANTIATE_TEST_SUITE_P(Slow, AudioScenarioTest,
 class RegressionTest : public testing::TestWithParam<std::string> {};
 
 TEST_P(RegressionTest, Passes) {
-  EXPECT_EQ(SeedBatch().add_run(workload::load_workload(GetParam())), "");
+  EXPECT_EQ(SeedBatch(1).add_run(0, workload::load_workload(GetParam())), "");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RegressionTest,
@@ -68,9 +68,10 @@ class RandomFaultsTest : public testing::TestWithParam<int> {};
 constexpr int kSeedsPerTest = 20;
 
 TEST_P(RandomFaultsTest, BatchPasses) {
-  SeedBatch batch;
+  SeedBatch batch(kSeedsPerTest);
   for (int seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
-    EXPECT_EQ(batch.add_run(workload::parse_workload(generate_workload(seed))), "")
+    EXPECT_EQ(batch.add_run(seed - GetParam(), workload::parse_workload(generate_workload(seed))),
+              "")
         << "seed " << seed;
   }
   EXPECT_EQ(batch.find_pooled_failures(), "");

@@ -11,24 +11,32 @@ namespace cuckoo::random_faults {
 std::string find_failures(const Result<workload::Workload>& workload);
 
 /// A batch of small runs. `survivors` and `store_isolation` compare shares to 0.2 points, which is
-/// one frame in a run of three rooms, so they pool the rooms of the whole batch. Every other check
-/// judges each run alone. Thread-safe.
+/// one frame in a run of three rooms. So their limits apply to pools of consecutive runs, and one
+/// run fails them only by concealment beyond chance. Every other check judges each run alone.
+/// Thread-safe.
 ///
-/// A command can take three commits, so the system misses the 2 s limit on its latency if a fault
-/// delays each commit by more than 650 ms. Those latencies are reported apart, and their limit is
-/// 2 s plus three commits, or none if every commit times out.
+/// A command takes two commits if the first returns too late for its position, and a third if a
+/// mixer fails meanwhile. Where a fault delays each commit by more than 650 ms, the limit on
+/// command latency is therefore 1 s plus those commits.
 class SeedBatch {
  public:
-  /// As find_failures(), without the two pooled checks.
-  std::string add_run(const Result<workload::Workload>& workload);
+  explicit SeedBatch(size_t run_count)
+      : run_count_(run_count), pools_(std::max<size_t>(1, run_count / kPoolSize)) {}
+
+  /// As find_failures(), without the pooled checks. `run_index` is below the run count.
+  std::string add_run(size_t run_index, const Result<workload::Workload>& workload);
   std::string find_pooled_failures();
   checker::Histogram get_slow_etcd_command_latency();
 
  private:
+  static constexpr size_t kPoolSize = 50;
+
+  const size_t run_count_;
   load::VoiceLibrary voices_{0, 0};
   std::mutex mutex_;
-  /// Its faults are indexed by history::NodeRole.
-  checker::Summary pool_;
+  /// Their faults are indexed by history::NodeRole.
+  std::vector<checker::Summary> pools_;
+  checker::Histogram slow_etcd_command_latency_;
 };
 
 }  // namespace cuckoo::random_faults
