@@ -26,8 +26,9 @@ class MemberSelector {
   template <typename T>
   Future<Result<T>> call(Sender<T> send_request, Idempotency idempotency) {
     const Time deadline = scheduler_.now() + KeyValueStore::kTimeout;
-    if (!window_.try_acquire_slot()) {
-      const bool has_slot = co_await window_.wait_for_slot();
+    CallWindow& window = windows_[static_cast<size_t>(idempotency)];
+    if (!window.try_acquire_slot()) {
+      const bool has_slot = co_await window.wait_for_slot();
       if (!has_slot) {
         co_return Error{ErrorCode::kUnavailable,
                         "etcd is unavailable: earlier calls are unanswered"};
@@ -35,7 +36,7 @@ class MemberSelector {
     }
     Future<Result<T>> completion = call_until(deadline, std::move(send_request), idempotency);
     Result<T> reply = co_await completion;
-    window_.release_slot();
+    window.release_slot();
     co_return reply;
   }
 
@@ -53,7 +54,7 @@ class MemberSelector {
 
       const bool is_unknown = reply.has_error(ErrorCode::kUnknownOutcome);
       const bool is_answered = !is_unknown && !reply.has_error(ErrorCode::kUnavailable);
-      window_.record_attempt(is_answered);
+      for (CallWindow& window : windows_) window.record_attempt(is_answered);
       if (is_answered) co_return reply;
       if (is_unknown && idempotency == Idempotency::kAtMostOnce) co_return reply;
       if (scheduler_.now() + 2 * kRetryDelay > deadline) {
@@ -107,7 +108,8 @@ class MemberSelector {
   void abort_operations(uint64_t last_lost_operation_id);
 
   Scheduler& scheduler_;
-  CallWindow window_{scheduler_};
+  /// By Idempotency, so that slow writes cannot take the slots of reads.
+  std::array<CallWindow, 2> windows_{CallWindow(scheduler_), CallWindow(scheduler_)};
   const size_t member_count_;
   size_t member_index_;
   const Sender<Unit> send_probe_;

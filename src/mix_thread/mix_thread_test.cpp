@@ -108,7 +108,7 @@ TakeoverDecision decide_after_alarms(size_t alarm_count, Duration duration,
       protocol::UplinkPacket packet{.is_streaming = index < alarm_count,
                                     .report = protocol::ClientReport{40ms}};
       if (packet.is_streaming) packet.alarm_time = RoomTime();
-      packet.is_alarm_confirmed = packet.is_streaming && time >= 40ms;
+      packet.is_alarm_confirmed = packet.is_streaming && time >= 40ms + alarm_delay;
       clients[index].record_packet(Time(time), RoomTime(time + alarm_delay), packet);
     }
   }
