@@ -22,7 +22,7 @@ constexpr std::string_view kDirectoryName = "takes-v1";
 constexpr std::string_view kQuarantinePrefix = "damaged-";
 constexpr size_t kReadThreadCount = 4;
 /// A sync costs as much CPU as hundreds of frames, so a busy store lets jobs accumulate this long.
-constexpr Duration kCommitInterval = 25ms;
+constexpr Duration kCommitInterval = 50ms;
 constexpr Duration kErasureInterval = 500ms;
 constexpr Duration kErasureRetryDelay = 10s;
 constexpr Duration kReopenInterval = 1s;

@@ -5,7 +5,7 @@
 namespace cuckoo::store {
 
 /// How many takes one kind of background work handles at once.
-inline constexpr size_t kBackgroundConcurrency = 16;
+inline constexpr size_t kBackgroundConcurrency = 32;
 
 /// Copies missing and corrupt blobs from other stores: for takes marked incomplete, for takes that
 /// the scrubber finds damaged, and on behalf of seals, reads and catch-up.
