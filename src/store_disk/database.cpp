@@ -26,7 +26,7 @@ rocksdb::Options make_index_options(rocksdb::Env& environment) {
   rocksdb::BlockBasedTableOptions table_options;
   // Index and filter partitions share this cache, so memory does not grow with the number of takes.
   // It is small because the page cache has the same blocks.
-  table_options.block_cache = rocksdb::NewLRUCache(1 << 20, 0);
+  table_options.block_cache = rocksdb::NewLRUCache(256 << 10, 0);
   table_options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table_options.partition_filters = true;
   table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
