@@ -15,6 +15,8 @@ namespace {
 
 /// A room's chunks close once in each cycle of this many sends, so a chunk spans 200 ms.
 constexpr uint64_t kSendsPerChunk = 4;
+/// Each send wakes the stores, so a mixer with few rooms uses only the first sends of a cycle.
+constexpr size_t kMinRoomsPerSend = 64;
 constexpr Duration kSealCallTimeout = 8s;
 
 /// The chunks of one block, of which the newest is being filled. They get consecutive ids, which
@@ -130,7 +132,8 @@ class ChunkingTakeWriter final : public TakeWriter {
       if (room.due_cycle <= cycle) room_ids.push_back(room_id);
     }
     std::ranges::sort(room_ids);
-    room_ids.resize((room_ids.size() + remaining_send_count - 1) / remaining_send_count);
+    const size_t share = std::max(room_ids.size() / remaining_send_count, kMinRoomsPerSend);
+    room_ids.resize(std::min(room_ids.size(), share));
     for (const RoomId room_id : room_ids) {
       auto& [streams, due_cycle] = rooms_.at(room_id);
       due_cycle = cycle + 1;
