@@ -3,7 +3,9 @@
 namespace cuckoo::mixer {
 namespace {
 
-constexpr Duration kLossReportDelay = 250ms;
+constexpr Duration kEtcdLossReportDelay = 250ms;
+/// Standbys learn only from their next probe that the stores refuse everyone's writes.
+constexpr Duration kStoreLossReportDelay = 1s;
 /// Commands wait for the handover from a primary without etcd, so that delay is short.
 constexpr Duration kEtcdRecoveryReportDelay = 500ms;
 constexpr Duration kStoreRecoveryReportDelay = 3s;
@@ -33,9 +35,10 @@ void RoomHealth::record_observation(const Observation& observation) {
 }
 
 protocol::Health RoomHealth::get_primary_health() const {
-  const Duration delay =
-      time_since_stall_ < kStallRecoveryTime ? kLossReportDelayAfterStall : kLossReportDelay;
-  return make_health(etcd_.unreachable_time <= delay, stores_.unreachable_time <= delay);
+  const Duration min_delay =
+      time_since_stall_ < kStallRecoveryTime ? kLossReportDelayAfterStall : Duration();
+  return make_health(etcd_.unreachable_time <= std::max(min_delay, kEtcdLossReportDelay),
+                     stores_.unreachable_time <= std::max(min_delay, kStoreLossReportDelay));
 }
 
 protocol::Health RoomHealth::get_standby_health() const {

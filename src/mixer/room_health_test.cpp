@@ -13,6 +13,8 @@ void observe_for(RoomHealth& health, Duration duration, bool is_reachable, Durat
 TEST(RoomHealth, APrimaryReportsARecoveryBeforeAStandby) {
   RoomHealth health;
   observe_for(health, 500ms, false);
+  EXPECT_EQ(health.get_primary_health(), protocol::kFullHealth - 1) << "only etcd is reported yet";
+  observe_for(health, 750ms, false);
   EXPECT_EQ(health.get_primary_health(), RoomHealth::kMinHealth);
   observe_for(health, 500ms, true);
   EXPECT_EQ(health.get_primary_health(), protocol::kFullHealth);

@@ -7,7 +7,8 @@
 namespace cuckoo::store {
 namespace {
 
-constexpr size_t kWindowBytes = 16 << 20;
+/// A window grows by half per round trip while answers take less than this.
+constexpr Duration kMaxGrowthLatency = kAppendTimeout / 3;
 /// Larger requests make malloc fetch fresh pages from the kernel for each.
 constexpr size_t kMaxBatchBytes = 96 << 10;
 constexpr Duration kProbeInterval = 350ms;
@@ -68,7 +69,8 @@ bool ChunkReplicator::try_start_attempt(const ChunkPointer& chunk, Time now) {
   if (!placement_.get_map()) return false;
   const pb::PlacementGroup& group = get_group(*placement_.get_map(), chunk->room_id);
   const auto is_open = [&](StoreIndex index) {
-    return now < links_[index]->accepting_until && links_[index]->window_bytes < kWindowBytes;
+    const StoreLink& link = *links_[index];
+    return now < link.accepting_until && link.window_bytes < link.window_limit;
   };
   const size_t counted_count = std::ranges::count_if(get_replicas(group), [&](StoreIndex index) {
     return is_open(index) && links_[index]->is_writable(get_group_index(chunk->room_id), now);
@@ -140,15 +142,20 @@ Detached ChunkReplicator::send_batch(std::shared_ptr<StoreLink> link, Batch batc
   const auto sent_batch = link->sent_batches.insert(link->sent_batches.end(), std::move(batch));
   auto call =
       environment_.transport.call_method(link->address, method, std::move(request), kAppendTimeout);
-  const Time deadline = environment_.scheduler.now() + kAppendTimeout;
+  const Time send_time = environment_.scheduler.now();
   const Result<std::string> reply = co_await call;
 
+  const Duration latency = environment_.scheduler.now() - send_time;
+  if (reply.has_error(ErrorCode::kUnknownOutcome)) {
+    link->window_limit = kMaxBatchBytes;
+  } else if (reply && latency < kMaxGrowthLatency) {
+    link->window_limit = std::min(link->window_limit + sent_batch->byte_count / 2, kMaxWindowBytes);
+  }
   const std::vector<ChunkPointer> chunks = std::move(sent_batch->chunks);
   link->window_bytes -= sent_batch->byte_count;
   link->sent_batches.erase(sent_batch);
   pb::AppendResponse response;
-  const bool is_answered = reply && environment_.scheduler.now() <= deadline &&
-                           response.ParseFromString(*reply) &&
+  const bool is_answered = reply && latency <= kAppendTimeout && response.ParseFromString(*reply) &&
                            response.outcomes_size() == std::ssize(chunks);
   if (is_answered) {
     update_health(*link, response);

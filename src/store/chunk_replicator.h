@@ -38,6 +38,8 @@ class ChunkReplicator {
   void collect_metrics(Metrics& metrics) const;
 
  private:
+  static constexpr size_t kMaxWindowBytes = 16 << 20;
+
   struct PendingChunk {
     RoomId room_id = 0;
     Time creation_time;
@@ -64,6 +66,9 @@ class ChunkReplicator {
     std::list<Batch> sent_batches;
     /// Bytes of next_batch and sent_batches.
     size_t window_bytes = 0;
+    /// One batch after a timeout, and then grows with prompt answers. A full window would queue at
+    /// a slow disk until it timed out again.
+    size_t window_limit = kMaxWindowBytes;
     Time accepting_until = Time::min();
     /// Of the last probe or answer.
     Time contact_time = Time::min();

@@ -257,6 +257,24 @@ TEST(Fault, StalledDisksMoveGroupsOnlyIfMostDisksWork) {
   }
 }
 
+TEST(Fault, WindowThatTimedOutIsNotResentAtOnce) {
+  StoreCluster cluster;
+  const auto count_failed_attempts = [&] {
+    Metrics metrics;
+    cluster.get_writer().collect_metrics(metrics);
+    return std::ranges::find(metrics, "cuckoo_writer_failed_attempts_total", &Metric::name)->value;
+  };
+  for (StoreCluster::Store& store : cluster.stores) store.disk.set_sync_delay(6s);
+  for (int index = 0; index < 100; ++index) cluster.append_range(cluster.draw_take_id(), 0, 200);
+  cluster.run_for(6s);
+  const double chunk_count = count_failed_attempts();
+  ASSERT_GE(chunk_count, 100);
+  cluster.run_for(60s);
+  EXPECT_LT(count_failed_attempts(), 2 * chunk_count);
+  for (StoreCluster::Store& store : cluster.stores) store.disk.set_sync_delay(0s);
+  EXPECT_TRUE(cluster.wait_until_saved(10s));
+}
+
 TEST(Fault, AllStoresFull) {
   expect_backlog_to_clear("too few", false, [](StoreCluster& cluster, size_t index, bool is_on) {
     cluster.stores[index].disk.set_full(is_on);
