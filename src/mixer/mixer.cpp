@@ -169,7 +169,19 @@ class MixerNode final : public Mixer {
     return load;
   }
 
+  /// True if several of this mixer's rooms have members, but none of those is connected to it.
+  [[nodiscard]] bool is_cut_off_from_members() const {
+    size_t occupied_room_count = 0;
+    for (const auto& [room_id, room] : rooms_.get_rooms()) {
+      if (room->has_connected_member()) return false;
+      occupied_room_count += room->get_state().members().empty() ? 0 : 1;
+    }
+    return occupied_room_count > 1;
+  }
+
   [[nodiscard]] pb::PeerStatus get_peer_status() const {
+    // Peers move rooms to free seats. A room that cannot be served here would at once move again.
+    const bool offers_seats = rooms_.get_refusal_reason().empty() && !is_cut_off_from_members();
     pb::PeerStatus status;
     status.set_seat_limit(peers_.get_seat_limit());
     status.set_load_share(peers_.compute_load_share());
@@ -179,7 +191,8 @@ class MixerNode final : public Mixer {
       pb::PeerStatus::Thread& entry = *status.add_threads();
       *entry.mutable_endpoint() = thread.get_endpoint();
       entry.set_seat_capacity(planner_.get_thread_capacity());
-      entry.set_free_seats(planner_.get_free_seats(thread.get_index()));
+      const int free_seats = planner_.get_free_seats(thread.get_index());
+      entry.set_free_seats(offers_seats ? free_seats : std::min(free_seats, 0));
     }
     return status;
   }

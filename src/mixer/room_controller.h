@@ -42,6 +42,7 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] const pb::RoomState& get_state() const { return log_->get_record().state(); }
   /// Empty unless the member is in the room or in one of its open takes.
   [[nodiscard]] std::string get_user_id(MemberId member_id) const;
+  [[nodiscard]] bool has_connected_member() const;
 
  private:
   [[nodiscard]] std::optional<protocol::Epoch> get_primary_epoch() const override;
@@ -58,7 +59,6 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] uint32_t get_own_id() const { return room_.get_thread().get_endpoint().id(); }
 
   [[nodiscard]] bool is_lost(const pb::MixerEndpoint& endpoint) const;
-  [[nodiscard]] bool has_connected_member() const;
   /// True while a room that has had no member is on this mixer alone, which may be cut off.
   [[nodiscard]] bool awaits_first_standby() const;
   RoomLog::Proposal limit_rate(RoomLog::Proposal proposal, TokenBucket& limit);

@@ -15,8 +15,9 @@ constexpr Duration kDrainPreparationTime = 750ms;
 constexpr Duration kDrainHandoverTimeout = 4s;
 /// A placement stands until rival takeovers have settled and clients have opened their sessions.
 constexpr Duration kRecruitDelay = 750ms;
-/// Rooms do not move for the sake of load while a failover settles.
-constexpr Duration kMoveDelay = 2s;
+/// Rooms do not move for the sake of load while a failover settles, nor before a mixer that is cut
+/// off from its members can have told its peers.
+constexpr Duration kMoveDelay = kConnectionTimeout + 1s;
 /// The silences of a member that count as an outage of its link.
 constexpr Duration kMinOutage = 100ms;
 constexpr Duration kMaxOutage = 10s;
