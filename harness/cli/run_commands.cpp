@@ -15,8 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// The bisection stops at this share of the advertised capacity.
-constexpr double kCapacityResolution = 0.04;
+/// The search stops at this share of the advertised capacity.
+constexpr double kCapacityResolution = 1.0 / 32;
 
 /// A cluster that somebody else runs.
 class ExternalCluster final : public load::Cluster {
@@ -125,13 +125,16 @@ Result<int> run_workload(const Arguments& arguments) {
 Result<int> find_capacity(const Arguments& arguments) {
   const Result<workload::Workload> workload = load_workload(arguments);
   if (!workload) return workload.error();
-  // Admission bounds the load, so the search starts with a full cluster and bisects only if that
-  // fails.
+  // Admission bounds the load, so the search starts with a full cluster. The answer is seldom far
+  // below that, so it descends in steps that double until a trial passes, and then bisects.
   double passing_fraction = 0;
   double failing_fraction = 1;
+  bool is_bound_valid = true;
   checker::Verdict result;
   for (int trial = 1; failing_fraction - passing_fraction > kCapacityResolution; ++trial) {
-    const double fraction = trial == 1 ? 1 : (passing_fraction + failing_fraction) / 2;
+    const double descent = std::max(1 - failing_fraction, kCapacityResolution);
+    const double midpoint = (passing_fraction + failing_fraction) / 2;
+    const double fraction = trial == 1 ? 1 : std::max(failing_fraction - descent, midpoint);
     const fs::path directory = arguments.output_directory / fmt::format("trial-{}", trial);
     fs::create_directories(directory);
     const auto verdict =
@@ -140,6 +143,7 @@ Result<int> find_capacity(const Arguments& arguments) {
     const Result<int> exit_status = print_verdict(verdict);
     if (!exit_status) return exit_status.error();
     (*exit_status == 0 ? passing_fraction : failing_fraction) = fraction;
+    if (*exit_status != 0) is_bound_valid = *exit_status != kInvalidRunStatus;
     if (*exit_status == 0 || passing_fraction == 0) {
       result = *verdict;
       publish_trial(directory);
@@ -153,6 +157,7 @@ Result<int> find_capacity(const Arguments& arguments) {
   fmt::print("Capacity: {} singers, {:.0f} per mixer core, at {:.0f}% of the advertised capacity\n",
              singer_count, static_cast<double>(singer_count) / result.summary.run.mixer_core_count,
              100 * passing_fraction);
+  if (!is_bound_valid) fmt::print("This is a lower bound: the next larger trial was invalid\n");
   return 0;
 }
 
