@@ -51,6 +51,26 @@ void count_failovers(RoomView& room) {
   }
 }
 
+/// Rooms do not flap and clients do not reconnect, as far as the workload expects that.
+void check_stability(RoomView& room) {
+  const history::Expectations& limits = room.run.expectations;
+  uint32_t takeover_count = 0;
+  for (const Failover& failover : room.failovers) {
+    if (!failover.takeover_time || ++takeover_count <= limits.max_takeovers_per_room) continue;
+    room.add_violation(Check::kFailoverGap, *failover.takeover_time, nullptr,
+                       "takeover {} exceeds max_takeovers_per_room", takeover_count);
+  }
+  for (const ClientView& client : room.clients) {
+    const std::vector<history::ReconnectRecord>& reconnects = client.records.reconnects;
+    for (size_t index = limits.max_reconnects_per_client; index < reconnects.size(); ++index) {
+      // A member that missed the closing of its room learns of it from a coordinator.
+      if (reconnects[index].time >= client.records.end_time) break;
+      room.add_violation(Check::kFailoverGap, reconnects[index].time, &client,
+                         "reconnect {} exceeds max_reconnects_per_client", index + 1);
+    }
+  }
+}
+
 void summarize_room(const history::RoomHistory& records, const history::RunHistory& run,
                     Summary& summary) {
   RoomView room(records, run, summary);
@@ -60,6 +80,7 @@ void summarize_room(const history::RoomHistory& records, const history::RunHisto
     check_membership(room, client);
   }
   count_failovers(room);
+  check_stability(room);
   check_audio(room);
   check_mixes(room);
   check_timeline(room);

@@ -54,6 +54,17 @@ TEST_F(MutatedHistory, FailsMonotonic) {
   EXPECT_TRUE(is_caught(Check::kMonotonic, "which no command started"));
 }
 
+TEST_F(MutatedHistory, FailsTheLimitsOnTakeoversAndReconnects) {
+  edited.run.expectations.max_reconnects_per_client = 0;
+  get_singer().reconnects.push_back({history::to_timestamp(3s)});
+  EXPECT_TRUE(is_caught(Check::kFailoverGap, "reconnect 1 exceeds"));
+
+  edited.run.expectations.max_takeovers_per_room = 0;
+  ++get_singer().mixes.back().epoch_counter;
+  ++get_singer().mixes.back().mixer_id;
+  EXPECT_TRUE(is_caught(Check::kFailoverGap, "takeover 1 exceeds"));
+}
+
 TEST_F(MutatedHistory, FailsCommandOrder) {
   get_singer().events.erase(get_singer().events.begin() + 2);
   EXPECT_TRUE(is_caught(Check::kCommandOrder, "after sequence number"));

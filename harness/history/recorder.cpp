@@ -202,13 +202,15 @@ void ClientRecorder::record_save(Duration now, Stamp stamp, bool is_abandoned) {
   client_.saves.push_back({stamp, to_timestamp(now), is_abandoned});
 }
 
-void ClientRecorder::list_uplink_working_set(WorkingSet& working_set) const {
+void ClientRecorder::list_socket_working_set(WorkingSet& working_set) const {
+  working_set.add_object(client_.downlink_bytes);
   working_set.add_object(client_.uplinks);
   add_table_end(working_set, client_.uplinks);
 }
 
 void ClientRecorder::list_working_set(WorkingSet& working_set) const {
-  working_set.add_range(client_, client_.speaker_markers);
+  working_set.add_object(client_.description.has_audio_path);
+  working_set.add_range(client_.captures, client_.saves);
   add_table_end(working_set, client_.captures);
   add_table_end(working_set, client_.mixes);
   add_table_end(working_set, client_.playouts);

@@ -37,6 +37,7 @@ class ClientRecorder {
   ~ClientRecorder();
 
   void record_join(Duration now, const pb::RoomState& state, const pb::Member& self);
+  void record_reconnect(Duration now) { client_.reconnects.push_back({to_timestamp(now)}); }
   void record_event(Duration now, const pb::RoomEvent& event);
 
   /// Call if Session::submit_frame() returned true.
@@ -69,8 +70,9 @@ class ClientRecorder {
   /// first call counts. Acknowledgements and events may still be recorded afterwards.
   void record_end(Duration now, EndReason reason, std::string error_message = {});
 
-  /// Add what record_uplink() touches, and what the other calls of each frame touch.
-  void list_uplink_working_set(WorkingSet& working_set) const;
+  /// Add what record_uplink() and add_downlink_bytes() touch, and what the other calls of each
+  /// frame touch.
+  void list_socket_working_set(WorkingSet& working_set) const;
   void list_working_set(WorkingSet& working_set) const;
 
  private:

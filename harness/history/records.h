@@ -132,6 +132,12 @@ struct JoinRecord {
   CUCKOO_FIELDS(time, member_id, join_sequence, seat_index)
 };
 
+/// The client had lost its mixers, and asked a coordinator for its room again.
+struct ReconnectRecord {
+  Timestamp time{};
+  CUCKOO_FIELDS(time)
+};
+
 /// A pb::Segment and when the client learned of it.
 struct SegmentRecord {
   Timestamp time{};
@@ -185,6 +191,7 @@ struct ClientHistory {
   uint64_t uplink_bytes = 0;
   uint64_t downlink_bytes = 0;
   std::vector<JoinRecord> joins;
+  std::vector<ReconnectRecord> reconnects;
   std::vector<EventRecord> events;
   std::vector<SegmentRecord> segments;
   std::vector<ClientEventRecord> client_events;
@@ -197,8 +204,8 @@ struct ClientHistory {
   /// One per row of `mixes` if the client has the audio path, otherwise empty.
   std::deque<std::vector<uint8_t>> mix_payloads;
   CUCKOO_FIELDS(description, start_time, end_time, end_reason, error_message, uplink_bytes,
-                downlink_bytes, joins, events, segments, client_events, captures, uplinks, mixes,
-                playouts, saves, speaker_markers, mix_payloads)
+                downlink_bytes, joins, reconnects, events, segments, client_events, captures,
+                uplinks, mixes, playouts, saves, speaker_markers, mix_payloads)
 };
 
 /// A datagram stamped `room_time_ns` left the mixer at `departure_time`.
@@ -328,8 +335,10 @@ struct Expectations {
   double max_mix_lag_p99_ms = 250;
   uint32_t min_refused_rooms = 0;
   uint32_t max_refused_rooms = UINT32_MAX;
+  uint32_t max_takeovers_per_room = UINT32_MAX;
+  uint32_t max_reconnects_per_client = UINT32_MAX;
   CUCKOO_FIELDS(max_gap_ms, max_concealed_percent, max_mix_lag_p99_ms, min_refused_rooms,
-                max_refused_rooms)
+                max_refused_rooms, max_takeovers_per_room, max_reconnects_per_client)
 };
 
 /// Everything that belongs to no one room.

@@ -2,12 +2,11 @@
 
 namespace cuckoo::load {
 
-ClientNetwork::ClientNetwork(ClientHost& host, Scheduler& scheduler,
-                             const WorkingSet& departure_set, Observer& observer,
-                             const link_emulation::LinkProfile& profile, uint64_t seed,
-                             std::unique_ptr<ControlChannel> coordinators)
+ClientNetwork::ClientNetwork(ClientHost& host, Scheduler& scheduler, const WorkingSet& socket_set,
+                             Observer& observer, const link_emulation::LinkProfile& profile,
+                             uint64_t seed, std::unique_ptr<ControlChannel> coordinators)
     : host_(host),
-      departure_scheduler_(host, ClientHost::TimerKind::kDeparture, departure_set),
+      socket_set_(socket_set),
       observer_(observer),
       profile_(&profile),
       link_(
@@ -41,9 +40,9 @@ void ClientNetwork::change_profile(const link_emulation::LinkProfile& profile) {
 
 void ClientNetwork::rebind_socket() {
   previous_socket_ = std::move(socket_);
-  socket_ =
-      host_.open_socket([this, socket_number = ++socket_count_](
-                            Time arrival_time, const SocketAddress& source, ByteSpan datagram) {
+  socket_ = host_.open_socket(
+      socket_set_, [this, socket_number = ++socket_count_](
+                       Time arrival_time, const SocketAddress& source, ByteSpan datagram) {
         if (socket_number == socket_count_)
           return link_.receive_datagram(arrival_time, source, datagram);
         observer_.on_datagram_entered({.direction = link_emulation::Direction::kDownlink,
@@ -84,6 +83,7 @@ Future<Result<Response>> ClientNetwork::send_request(
 }
 
 Future<Result<pb::JoinGrant>> ClientNetwork::join_room(pb::JoinRequest request) {
+  if (request.is_resumption()) observer_.on_reconnecting();
   return send_request(&ControlChannel::join_room, std::move(request));
 }
 

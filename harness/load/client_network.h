@@ -19,10 +19,12 @@ class ClientNetwork final : public session::ControlChannel, private DatagramSend
     virtual void on_datagram_sent(const link_emulation::Transit& transit) = 0;
     /// The datagram left the downlink.
     virtual void on_datagram_received(const SocketAddress& source, ByteSpan datagram) = 0;
+    /// A session that has joined asks a coordinator for its room again.
+    virtual void on_reconnecting() = 0;
   };
 
-  /// `scheduler` runs the client's internal timers. Departures touch `departure_set`.
-  ClientNetwork(ClientHost& host, Scheduler& scheduler, const WorkingSet& departure_set,
+  /// `scheduler` runs the client's internal timers. Departures and arrivals touch `socket_set`.
+  ClientNetwork(ClientHost& host, Scheduler& scheduler, const WorkingSet& socket_set,
                 Observer& observer, const link_emulation::LinkProfile& profile, uint64_t seed,
                 std::unique_ptr<ControlChannel> coordinators);
 
@@ -52,7 +54,8 @@ class ClientNetwork final : public session::ControlChannel, private DatagramSend
                                         Request request);
 
   ClientHost& host_;
-  ClientScheduler departure_scheduler_;
+  const WorkingSet& socket_set_;
+  ClientScheduler departure_scheduler_{host_, ClientHost::TimerKind::kDeparture, socket_set_};
   Observer& observer_;
   const link_emulation::LinkProfile* profile_;
   link_emulation::EmulatedLink link_;

@@ -38,7 +38,7 @@ LoadClient::LoadClient(RoomContext& room, MemberProfile profile, uint64_t seed)
       app_scheduler_(scheduler_, from_seconds(1e3 + 1e5 * random_.draw_fraction()),
                      has_suspension(room.run.workload)),
       recorder_(room.history, profile_.description, get_run_time()),
-      network_(room.host, scheduler_, departure_set_, *this, *profile_.link, random_(),
+      network_(room.host, scheduler_, socket_set_, *this, *profile_.link, random_(),
                api_client::create_control_channel(host_scheduler_, room.host.get_http_client(),
                                                   room.run.access.coordinator_addresses,
                                                   profile_.ticket)) {
@@ -136,17 +136,17 @@ void LoadClient::on_frame_captured(const client::CaptureReport& report) {
 }
 
 void LoadClient::update_working_sets(uint32_t frame_index) {
-  for (WorkingSet* working_set : {&internal_set_, &departure_set_}) {
+  for (WorkingSet* working_set : {&internal_set_, &socket_set_}) {
     working_set->clear();
     working_set->add_range(*this, internal_set_);
     working_set->add_object(room_);
     working_set->add_bytes(
         pending_uplinks_.data(),
         std::min<size_t>(pending_uplinks_.capacity(), 3) * sizeof(PendingUplink));
-    recorder_.list_uplink_working_set(*working_set);
+    network_.get_link().list_working_set(*working_set);
+    recorder_.list_socket_working_set(*working_set);
   }
-  if (const DatagramSender* socket = network_.get_socket()) departure_set_.add_bytes(socket, 64);
-  network_.get_link().list_working_set(internal_set_);
+  if (const DatagramSender* socket = network_.get_socket()) socket_set_.add_bytes(socket, 64);
   recorder_.list_working_set(internal_set_);
   member_->list_working_set(internal_set_);
   if (performer_) return;

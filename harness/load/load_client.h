@@ -75,6 +75,7 @@ class LoadClient final : private client::ClientObserver, private ClientNetwork::
   void on_datagram_entered(const link_emulation::Transit& transit, ByteSpan datagram) override;
   void on_datagram_sent(const link_emulation::Transit& transit) override;
   void on_datagram_received(const SocketAddress& source, ByteSpan datagram) override;
+  void on_reconnecting() override { recorder_.record_reconnect(get_run_time()); }
 
   [[nodiscard]] Duration get_run_time() const { return room_.run.to_run_time(scheduler_.now()); }
   [[nodiscard]] Duration to_run_time(Time app_time) const {
@@ -113,7 +114,7 @@ class LoadClient final : private client::ClientObserver, private ClientNetwork::
   bool is_ending_ = false;
   std::shared_ptr<emulation::VirtualMember> member_;
   WorkingSet internal_set_;
-  WorkingSet departure_set_;
+  WorkingSet socket_set_;
 };
 
 }  // namespace cuckoo::load

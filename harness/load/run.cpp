@@ -19,7 +19,9 @@ constexpr Duration kReadyPollInterval = 250ms;
 constexpr int kStablePollCount = 4;
 constexpr Duration kStartDelay = 200ms;
 constexpr Duration kReadRetryTimeout = 15s;
-constexpr size_t kReadersPerHost = 2;
+/// Concurrent reads of takes: enough to keep three coordinators busy, and some on every host.
+constexpr size_t kMinReaderCount = 32;
+constexpr size_t kMinReadersPerHost = 2;
 constexpr size_t kRealAudioRoomCount = 10;
 constexpr size_t kSimulatedAudioRoomCount = 4;
 
@@ -160,6 +162,8 @@ class Run {
     limits.max_concealed_percent =
         expect.max_concealed_percent.value_or(limits.max_concealed_percent);
     limits.max_mix_lag_p99_ms = expect.max_mix_lag_p99_ms.value_or(limits.max_mix_lag_p99_ms);
+    limits.max_takeovers_per_room = expect.max_takeovers_per_room;
+    limits.max_reconnects_per_client = expect.max_reconnects_per_client;
     if (expect.refused_rooms) {
       limits.min_refused_rooms = static_cast<uint32_t>(expect.refused_rooms->low);
       limits.max_refused_rooms = static_cast<uint32_t>(expect.refused_rooms->high);
@@ -254,12 +258,17 @@ class Run {
     --pending_count_;
   }
 
-  /// Reads the takes of every kReadersPerHost-th room of `host`.
+  [[nodiscard]] size_t get_readers_per_host() const {
+    return std::max(kMinReadersPerHost, kMinReaderCount / hosts_.size() / options_.shard_count);
+  }
+
+  /// Reads the takes of this reader's share of the rooms of `host`.
   Detached run_reader(std::deque<RoomDriver>& rooms, const ClientHost* host, size_t reader_index,
                       Time retry_deadline) {
     size_t room_count = 0;
     for (RoomDriver& room : rooms) {
-      if (&room.get_host() != host || room_count++ % kReadersPerHost != reader_index) continue;
+      if (&room.get_host() != host || room_count++ % get_readers_per_host() != reader_index)
+        continue;
       co_await room.read_takes(retry_deadline);
     }
     --pending_count_;
@@ -269,7 +278,7 @@ class Run {
     log_info("reading the takes back");
     const Time retry_deadline = scheduler_.now() + kReadRetryTimeout;
     for (ClientHost* host : hosts_) {
-      for (size_t index = 0; index < kReadersPerHost; ++index) {
+      for (size_t index = 0; index < get_readers_per_host(); ++index) {
         ++pending_count_;
         host->post_callback([=, this, &rooms] { run_reader(rooms, host, index, retry_deadline); });
       }

@@ -25,8 +25,9 @@ class ClientHost {
   virtual ~ClientHost() = default;
   virtual Scheduler& get_scheduler() = 0;
   virtual http::Client& get_http_client() = 0;
-  /// The socket must not be destroyed from within a handler.
-  virtual std::unique_ptr<DatagramSender> open_socket(DatagramHandler handler) = 0;
+  /// `handler` touches `working_set`. The socket must not be destroyed from within a handler.
+  virtual std::unique_ptr<DatagramSender> open_socket(const WorkingSet& working_set,
+                                                      DatagramHandler handler) = 0;
   /// Runs `callback` on this host. The only function that other threads may call.
   virtual void post_callback(std::function<void()> callback) = 0;
 

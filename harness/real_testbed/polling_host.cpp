@@ -18,7 +18,8 @@ constexpr Duration kOverdueTimerDelay = 500us;
 /// Not connected, so no ICMP error tells the client that a mixer is gone.
 class PollingHost::Socket final : public DatagramSender {
  public:
-  Socket(PollingHost& host, DatagramHandler handler) : host_(host), handler_(std::move(handler)) {}
+  Socket(PollingHost& host, const WorkingSet& working_set, DatagramHandler handler)
+      : host_(host), working_set_(working_set), handler_(std::move(handler)) {}
   ~Socket() override {
     // A child that is being spawned holds a copy, and close() alone would leave it registered.
     epoll_ctl(host_.epoll_.get(), EPOLL_CTL_DEL, descriptor_.get(), nullptr);
@@ -33,7 +34,11 @@ class PollingHost::Socket final : public DatagramSender {
     if (size < 0) report_failure("send a client's datagram");
   }
 
+  [[nodiscard]] const WorkingSet& get_working_set() const { return working_set_; }
+
   void receive_datagram() {
+    // Loaded during the system call.
+    working_set_.prefetch_ranges();
     runtime::NativeAddress source{};
     std::array<uint8_t, kMaxDatagramBytes> buffer;
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control;
@@ -60,6 +65,10 @@ class PollingHost::Socket final : public DatagramSender {
         epoll_ctl(host_.epoll_.get(), EPOLL_CTL_ADD, descriptor_.get(), &event) != 0) {
       report_failure("open a client's socket");
     }
+    // A datagram that may be fragmented takes its IP id from a counter that all cores contend for.
+    const int discovery_mode = IP_PMTUDISC_DO;
+    setsockopt(descriptor_.get(), IPPROTO_IP, IP_MTU_DISCOVER, &discovery_mode,
+               sizeof discovery_mode);
   }
 
   void report_failure(std::string_view action) {
@@ -67,8 +76,9 @@ class PollingHost::Socket final : public DatagramSender {
   }
 
   PollingHost& host_;
-  DatagramHandler handler_;
+  const WorkingSet& working_set_;
   runtime::FileDescriptor descriptor_;
+  DatagramHandler handler_;
 };
 
 PollingHost::PollingHost(Duration interval, Duration max_backlog, const std::string& ca_file)
@@ -81,8 +91,9 @@ PollingHost::PollingHost(Duration interval, Duration max_backlog, const std::str
   }
 }
 
-std::unique_ptr<DatagramSender> PollingHost::open_socket(DatagramHandler handler) {
-  return std::make_unique<Socket>(*this, std::move(handler));
+std::unique_ptr<DatagramSender> PollingHost::open_socket(const WorkingSet& working_set,
+                                                         DatagramHandler handler) {
+  return std::make_unique<Socket>(*this, working_set, std::move(handler));
 }
 
 void PollingHost::schedule_at(Time time, std::function<void()> callback) {
@@ -143,13 +154,16 @@ void PollingHost::run_departures(Duration min_age) {
 
 void PollingHost::receive_datagrams() {
   std::array<epoll_event, 1024> events;
+  const auto get_socket = [&](int index) { return static_cast<Socket*>(events[index].data.ptr); };
   // A socket seldom holds two datagrams, so asking epoll again is cheaper than reading each twice.
   int ready_count = 0;
   do {
     ready_count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
-    for (int index = 0; index < ready_count; ++index) {
-      static_cast<Socket*>(events[index].data.ptr)->receive_datagram();
-    }
+    for (int index = 0; index < ready_count; ++index)
+      prefetch_bytes(get_socket(index), sizeof(Socket));
+    for (int index = 0; index < ready_count; ++index)
+      get_socket(index)->get_working_set().prefetch_list();
+    for (int index = 0; index < ready_count; ++index) get_socket(index)->receive_datagram();
   } while (ready_count > 0);
 }
 

@@ -29,7 +29,8 @@ class PollingHost final : public ClientHost, private Scheduler {
 
   Scheduler& get_scheduler() override { return *this; }
   http::Client& get_http_client() override { return *http_client_; }
-  std::unique_ptr<DatagramSender> open_socket(DatagramHandler handler) override;
+  std::unique_ptr<DatagramSender> open_socket(const WorkingSet& working_set,
+                                              DatagramHandler handler) override;
   void post_callback(std::function<void()> callback) override {
     loop_.post_callback(std::move(callback));
   }

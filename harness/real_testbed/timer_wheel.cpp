@@ -45,7 +45,7 @@ bool TimerWheel::run_slot(Time end_time) {
   for (size_t index = 0; index < slot.size(); ++index) {
     if (const Timer* timer = find_timer(index + 2)) {
       prefetch_captures(timer->callback);
-      if (timer->working_set != nullptr) prefetch_bytes(timer->working_set, sizeof(WorkingSet));
+      if (timer->working_set != nullptr) timer->working_set->prefetch_list();
     }
     const Timer* next = find_timer(index + 1);
     if (next != nullptr && next->working_set != nullptr) next->working_set->prefetch_ranges();

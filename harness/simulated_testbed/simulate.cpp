@@ -16,7 +16,8 @@ class SimulatedHost final : public load::ClientHost, private http::Client {
     process_.schedule_after(0s, std::move(callback));
   }
 
-  std::unique_ptr<DatagramSender> open_socket(DatagramHandler handler) override {
+  std::unique_ptr<DatagramSender> open_socket(const WorkingSet& /*working_set*/,
+                                              DatagramHandler handler) override {
     return std::make_unique<Socket>(
         network_, process_,
         [this, handler = std::move(handler)](const SocketAddress& source, ByteSpan datagram) {

@@ -185,6 +185,7 @@ void SimulatedCluster::set_sync_delay(NodeRef node, Duration delay) {
 
 Status SimulatedCluster::apply_to_node(const Fault& fault, NodeRef node) {
   Machine& machine = machines_.at(node);
+  if (!machine.server && fault.action == FaultAction::kJumpClock) return {};
   if (!machine.server) return Error{ErrorCode::kConflict, node.get_id() + " is not running"};
   switch (fault.action) {
     case FaultAction::kPause:

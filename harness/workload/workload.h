@@ -155,6 +155,8 @@ struct Expectations {
   std::optional<double> max_concealed_percent;
   std::optional<double> max_mix_lag_p99_ms;
   std::optional<Range> refused_rooms;
+  size_t max_takeovers_per_room = UINT32_MAX;
+  size_t max_reconnects_per_client = UINT32_MAX;
 };
 
 struct Workload {

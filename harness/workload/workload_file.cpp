@@ -277,6 +277,8 @@ void read_workload(TableReader& reader, const std::filesystem::path& directory,
     table.read_number("max_concealed_percent", expect.max_concealed_percent, kPercent);
     table.read_number("max_mix_lag_p99_ms", expect.max_mix_lag_p99_ms, kMilliseconds);
     expect.refused_rooms = table.read_range("refused_rooms", {0, UINT32_MAX});
+    table.read_count("max_takeovers_per_room", expect.max_takeovers_per_room, 0, UINT32_MAX);
+    table.read_count("max_reconnects_per_client", expect.max_reconnects_per_client, 0, UINT32_MAX);
   });
   reader.reject_unknown_keys();
   for (const char* key : {"name", "seed", "duration_s"}) reader.require_key(key);

@@ -35,6 +35,8 @@ class WorkingSet {
     add_bytes(&first, reinterpret_cast<const char*>(&end) - reinterpret_cast<const char*>(&first));
   }
 
+  /// Loads what prefetch_ranges() reads.
+  void prefetch_list() const { prefetch_bytes(this, sizeof(*this)); }
   void prefetch_ranges() const {
     for (size_t index = 0; index < range_count_; ++index) {
       prefetch_bytes(ranges_[index].address, ranges_[index].size);
