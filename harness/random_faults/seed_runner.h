@@ -29,7 +29,8 @@ class SeedBatch {
   checker::Histogram get_slow_etcd_command_latency();
 
  private:
-  static constexpr size_t kPoolSize = 50;
+  /// In smaller pools, one singer who joins on a slow link can move the 99th percentile of lag.
+  static constexpr size_t kPoolSize = 250;
 
   const size_t run_count_;
   load::VoiceLibrary voices_{0, 0};
