@@ -252,11 +252,39 @@ void RoomController::on_replaced(const pb::Placement& placement) {
   if (!is_primary() && !is_listed(placement)) remove_room();
 }
 
-Future<bool> RoomController::request_consent(const pb::RoomState& state, uint32_t sequence) {
-  if (std::ranges::any_of(state.placement().mixers(),
-                          std::bind_front(&RoomController::is_lost, this)))
-    return make_ready_future(false);
-  return standby_sync_->request_consent(state, sequence);
+Future<> RoomController::probe_standbys(const pb::RoomState& state) {
+  const auto self = shared_from_this();
+  std::vector<Future<bool>> replies;
+  for (const pb::MixerEndpoint& endpoint : state.placement().mixers()) {
+    if (!is_unreachable(endpoint)) replies.push_back(standby_sync_->probe_standby(state, endpoint));
+  }
+  for (Future<bool>& reply : replies) co_await reply;
+  // The snapshot can be older than a partition that the probes have revealed.
+  if (!is_removed_ && has_lost_all_standbys()) co_await refresh_snapshot();
+  co_return Unit();
+}
+
+bool RoomController::is_unreachable(const pb::MixerEndpoint& endpoint) const {
+  return is_lost(endpoint) || standby_sync_->find_consent_error(endpoint.id());
+}
+
+bool RoomController::has_lost_all_standbys() const {
+  const auto& mixers = get_state().placement().mixers();
+  return mixers.size() > 1 && std::all_of(mixers.begin() + 1, mixers.end(),
+                                          std::bind_front(&RoomController::is_unreachable, this));
+}
+
+bool RoomController::may_be_replaced() const {
+  const auto knows_successor = [this](const pb::MixerEndpoint& endpoint) {
+    return standby_sync_->find_consent_error(endpoint.id()) == ErrorCode::kConflict;
+  };
+  return std::ranges::any_of(get_state().placement().mixers(), knows_successor) ||
+         (has_lost_all_standbys() && has_connected_member() && !hears_members());
+}
+
+Future<bool> RoomController::request_consent(const pb::RoomRecord& record,
+                                             metadata::Revision revision) {
+  return standby_sync_->request_consent(record, revision);
 }
 
 bool RoomController::is_lost(const pb::MixerEndpoint& endpoint) const {
@@ -264,8 +292,12 @@ bool RoomController::is_lost(const pb::MixerEndpoint& endpoint) const {
 }
 
 Result<pb::Empty> RoomController::give_consent(const pb::ConsentRequest& request) {
+  if (request.is_withdrawal()) {
+    log_->withdraw_consent(request.revision());
+    return pb::Empty();
+  }
   if (request.epoch() < epoch_) return Error{ErrorCode::kConflict, "the room has a newer primary"};
-  log_->fix_positions(request.sequence());
+  log_->record_consent(request.revision());
   return pb::Empty();
 }
 

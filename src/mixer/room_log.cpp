@@ -19,6 +19,7 @@ constexpr Duration kConflictPollDelay = 150ms;
 constexpr Duration kMaxInferredCommitLatency = 3s;
 constexpr Duration kMaxBatchDelay = 250ms;
 constexpr Duration kCommitEstimateLifetime = 2s;
+constexpr Duration kSuccessorClaimDelay = 250ms;
 constexpr Duration kReloadInterval = 150ms;
 
 }  // namespace
@@ -100,7 +101,6 @@ void RoomLog::append_claim(pb::RoomRecord& draft) {
   if (draft.state().placement().epoch() == owner_->get_primary_epoch()) return;
   pb::RoomEvent event = make_mixer_event(pb::COMMAND_PLACE);
   *event.mutable_placement() = owner_->plan_claim(draft.state());
-  draft.set_fixed_sequence(std::max(record_.state().sequence(), fixed_sequence_));
   append_to_draft(draft, event);
 }
 
@@ -111,7 +111,7 @@ pb::RoomRecord RoomLog::reschedule_events(const pb::RoomRecord& draft) const {
   *rescheduled.mutable_rejected_command_ids() = draft.rejected_command_ids();
   for (pb::RoomEvent event : draft.recent_events()) {
     if (event.sequence() <= record_.state().sequence()) continue;
-    if (event.sequence() > fixed_sequence_) {
+    if (event.sequence() > draft.fixed_sequence()) {
       schedule_event(rescheduled.state(), get_earliest_tick(), event);
     }
     append_event(rescheduled, event);
@@ -127,11 +127,21 @@ bool RoomLog::was_dropped(const pb::RoomRecord& record) const {
          });
 }
 
-void RoomLog::fix_inherited_positions(const pb::RoomRecord& stored) {
-  const bool was_always_asked =
-      owner_->is_listed(record_.state().placement()) &&
-      find_recent_event(stored, record_.state().sequence() + 1) != nullptr && !was_dropped(stored);
-  fix_positions(was_always_asked ? stored.fixed_sequence() : stored.state().sequence());
+bool RoomLog::was_committed_late(const pb::RoomRecord& stored) const {
+  const std::optional<Duration> notice_period = get_notice_period(stored);
+  // Half the minimum leaves a margin for the difference between the two mixers' room clocks.
+  return notice_period && stale_read_time_ && revision_ > stale_revision_ &&
+         *notice_period + (environment_.scheduler.now() - *stale_read_time_) < kMinNoticePeriod / 2;
+}
+
+void RoomLog::fix_inherited_positions(pb::RoomRecord& stored) const {
+  const uint32_t own_id = protocol::get_primary_id(*owner_->get_primary_epoch());
+  const bool was_asked = owner_->is_listed(record_.state().placement()) && !was_dropped(stored) &&
+                         std::ranges::count(stored.unasked_mixer_ids(), own_id) == 0;
+  const bool is_unannounced =
+      revision_ > consented_revision_ && (was_asked || was_committed_late(stored));
+  const bool can_replay = find_recent_event(stored, record_.state().sequence() + 1) != nullptr;
+  if (!is_unannounced || !can_replay) stored.set_fixed_sequence(stored.state().sequence());
 }
 
 void RoomLog::inherit_commit_latency(const pb::RoomRecord& stored) {
@@ -143,7 +153,8 @@ void RoomLog::inherit_commit_latency(const pb::RoomRecord& stored) {
 }
 
 std::optional<Duration> RoomLog::get_notice_period(const pb::RoomRecord& draft) const {
-  return get_notice_period_after(draft, std::max(record_.state().sequence(), fixed_sequence_));
+  return get_notice_period_after(draft,
+                                 std::max(record_.state().sequence(), draft.fixed_sequence()));
 }
 
 std::optional<Duration> RoomLog::get_notice_period_after(const pb::RoomRecord& draft,
@@ -257,18 +268,33 @@ Future<bool> RoomLog::prepare_announcement(const pb::RoomRecord& draft, Duration
   if (notice_period > kMaxNoticePeriod) {
     co_await environment_.scheduler.sleep_for(notice_period - kMaxNoticePeriod);
   }
-  if (owner_ == nullptr || draft.fixed_sequence() == draft.state().sequence()) co_return true;
-  co_return co_await owner_->request_consent(draft.state(), draft.state().sequence());
+  if (owner_ == nullptr) co_return false;
+  co_return co_await owner_->request_consent(draft, *revision_);
+}
+
+Future<> RoomLog::choose_unasked_standbys(pb::RoomRecord& draft) {
+  // An unreachable standby is found now, and not after one more slow commit.
+  if (commit_estimate_.latency > kSlowCommitThreshold) {
+    co_await owner_->probe_standbys(draft.state());
+    // A successor's claim must come first, or it inherits positions that it cannot move.
+    if (owner_ != nullptr && is_claimed() && owner_->may_be_replaced()) {
+      co_await environment_.scheduler.sleep_for(kSuccessorClaimDelay);
+      if (owner_ != nullptr) draft = reschedule_events(draft);
+    }
+  }
+  if (owner_ == nullptr) co_return Unit();
+  draft.clear_unasked_mixer_ids();
+  for (const pb::MixerEndpoint& endpoint : draft.state().placement().mixers()) {
+    if (owner_->is_unreachable(endpoint)) draft.add_unasked_mixer_ids(endpoint.id());
+  }
+  co_return Unit();
 }
 
 Future<Result<metadata::Revision>> RoomLog::commit_draft(pb::RoomRecord& draft) {
   const bool has_new_positions = get_notice_period(draft).has_value();
-  if (has_new_positions && commit_estimate_.latency > kSlowCommitThreshold) {
-    // Consent to nothing new finds an unreachable standby now, and not after one more commit.
-    const bool are_standbys_reachable = co_await owner_->request_consent(draft.state(), 0);
-    if (owner_ == nullptr) co_return make_not_primary_error();
-    if (!are_standbys_reachable) draft.set_fixed_sequence(draft.state().sequence());
-  }
+  if (has_new_positions) co_await choose_unasked_standbys(draft);
+  if (!is_primary()) co_return make_not_primary_error();
+  draft.set_fixed_sequence(std::max(draft.fixed_sequence(), record_.state().sequence()));
   draft.set_commit_latency_ms(commit_estimate_.latency / 1ms);
   RecordWrite write{.key = key_,
                     .expected_revision = *std::exchange(revision_, std::nullopt),
@@ -282,8 +308,10 @@ Future<Result<metadata::Revision>> RoomLog::commit_draft(pb::RoomRecord& draft) 
   // A predecessor that left positions unannounced was probably writing new ones.
   if (!is_claimed() && batch_.empty())
     write.conflict_poll_delay = has_new_positions ? kLikelyConflictPollDelay : kConflictPollDelay;
+  stale_revision_ = write.expected_revision;
   auto commit = commit_record(environment_, std::move(write));
   const CommitOutcome outcome = co_await commit;
+  stale_read_time_ = outcome.unchanged_time;
   if (!outcome.revision.has_error(ErrorCode::kConflict))
     commit_estimate_ = {outcome.latency,
                         outcome.revision ? environment_.scheduler.now() : Time::min()};
@@ -292,8 +320,8 @@ Future<Result<metadata::Revision>> RoomLog::commit_draft(pb::RoomRecord& draft) 
 
 Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
   // A successor that asks for consent has moved the positions of `draft`.
-  const auto is_superseded = [this, fixed_sequence = fixed_sequence_] {
-    return owner_ == nullptr || fixed_sequence_ != fixed_sequence;
+  const auto is_superseded = [this, consented_revision = consented_revision_] {
+    return owner_ == nullptr || consented_revision_ != consented_revision;
   };
   bool has_moved_earlier = false;
   for (bool has_committed = false;; has_committed = true) {
@@ -318,7 +346,6 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
       if (is_superseded()) break;
       // This mixer may have been paused while it waited.
       if (!may_announce || get_notice_period(draft).value_or(kNoticePeriod) < kMinNoticePeriod) {
-        if (!may_announce) draft.set_fixed_sequence(draft.state().sequence());
         draft = reschedule_events(draft);
         continue;
       }

@@ -22,9 +22,9 @@ inline bool is_rejected_by_state(const Result<pb::RoomEvent>& decision) {
 /// A mixer's copy of a room's record. On the primary it orders proposals through etcd: nothing is
 /// announced before it has committed, and no announced position ever moves.
 ///
-/// A primary announces a position only after all standbys have consented, or after it has recorded
-/// that they did not. So a successor can tell which committed events nobody has heard of, and gives
-/// those a new position with the full notice period.
+/// A primary announces a position only after each standby has consented to that write, or is named
+/// in it as unasked. So a successor that was to be asked can tell which committed events nobody has
+/// heard of, and gives those a new position with the full notice period.
 class RoomLog : public std::enable_shared_from_this<RoomLog> {
  public:
   /// Not called after close().
@@ -40,9 +40,14 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
     [[nodiscard]] virtual bool is_settled() const = 0;
     /// Returns the placement with which this mixer claims a record in `state`.
     virtual pb::Placement plan_claim(const pb::RoomState& state) = 0;
-    /// Resolves quickly, with true if every standby of `state` consents to announcing the events up
-    /// to `sequence`.
-    virtual Future<bool> request_consent(const pb::RoomState& state, uint32_t sequence) = 0;
+    /// Resolves quickly, once is_unreachable() is up to date for the standbys of `state`.
+    virtual Future<> probe_standbys(const pb::RoomState& state) = 0;
+    [[nodiscard]] virtual bool is_unreachable(const pb::MixerEndpoint& endpoint) const = 0;
+    /// True if a standby knows a newer primary, or this mixer seems cut off from the whole room.
+    [[nodiscard]] virtual bool may_be_replaced() const = 0;
+    /// As StandbySync::request_consent().
+    virtual Future<bool> request_consent(const pb::RoomRecord& record,
+                                         metadata::Revision revision) = 0;
     [[nodiscard]] virtual bool is_listed(const pb::Placement& placement) const = 0;
     virtual void on_record_changed(const pb::Placement& previous_placement) = 0;
     /// Another mixer has claimed the record with a higher epoch.
@@ -67,8 +72,13 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   Future<Status> delete_record();
   /// Takes over a record that has been announced elsewhere, if it is newer.
   void adopt_record(pb::RoomRecord record);
-  /// This mixer will not move the positions of events up to `sequence`.
-  void fix_positions(uint32_t sequence) { fixed_sequence_ = std::max(fixed_sequence_, sequence); }
+  /// This mixer will not move the positions in `revision` of the record.
+  void record_consent(metadata::Revision revision) {
+    consented_revision_ = std::max(consented_revision_, revision);
+  }
+  void withdraw_consent(metadata::Revision revision) {
+    if (consented_revision_ == revision) --consented_revision_;
+  }
   void close();
 
   [[nodiscard]] const pb::RoomRecord& get_record() const { return record_; }
@@ -95,7 +105,9 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
                                                                 uint32_t sequence) const;
   [[nodiscard]] pb::RoomRecord reschedule_events(const pb::RoomRecord& draft) const;
   void append_to_draft(pb::RoomRecord& draft, pb::RoomEvent& event) const;
-  void fix_inherited_positions(const pb::RoomRecord& stored);
+  /// True if `stored` is known to have committed too late for its writer to announce it.
+  [[nodiscard]] bool was_committed_late(const pb::RoomRecord& stored) const;
+  void fix_inherited_positions(pb::RoomRecord& stored) const;
   void inherit_commit_latency(const pb::RoomRecord& stored);
   void append_claim(pb::RoomRecord& draft);
   Detached run_writer();
@@ -103,7 +115,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   void fill_batch(pb::RoomRecord& draft);
   Future<> write_batch(pb::RoomRecord draft, bool must_write);
   Future<bool> prepare_announcement(const pb::RoomRecord& draft, Duration notice_period);
-  /// `draft` must outlive the call.
+  /// For both, `draft` must outlive the call.
+  Future<> choose_unasked_standbys(pb::RoomRecord& draft);
   Future<Result<metadata::Revision>> commit_draft(pb::RoomRecord& draft);
   Future<Status> commit_and_announce(pb::RoomRecord draft);
   void fail_requests(const Error& error);
@@ -118,8 +131,11 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   /// False from establish() until a write is known to have committed.
   bool is_established_ = true;
   bool is_writing_ = false;
-  /// Another mixer may have announced the events up to this one.
-  uint32_t fixed_sequence_ = 0;
+  metadata::Revision consented_revision_ = 0;
+  /// A read at `stale_read_time_` still found `stale_revision_`, which a claim then failed to
+  /// replace.
+  metadata::Revision stale_revision_ = 0;
+  std::optional<Time> stale_read_time_;
   CommitEstimate& commit_estimate_;
   std::deque<Request> requests_;
   /// The requests that the write in progress decides.

@@ -8,34 +8,67 @@ namespace {
 constexpr Duration kSyncTimeout = 500ms;
 constexpr Duration kConsentTimeout = 60ms;
 constexpr Duration kConsentRetryDelay = 500ms;
-}  // namespace
 
-Future<bool> StandbySync::request_consent(const pb::RoomState& state, uint32_t sequence) {
+pb::ConsentRequest make_consent_request(const pb::RoomState& state, metadata::Revision revision) {
   pb::ConsentRequest request;
   request.set_room_id(state.room_id());
   request.set_epoch(state.placement().epoch());
-  request.set_sequence(sequence);
+  request.set_revision(revision);
+  return request;
+}
+}  // namespace
+
+Future<bool> StandbySync::request_consent(const pb::RoomRecord& record,
+                                          metadata::Revision revision) {
   const auto self = shared_from_this();
-  Scheduler& scheduler = context_.environment.scheduler;
-  if (has_endpoint(state.placement(), unresponsive_id_) && scheduler.now() < next_consent_time_)
-    co_return false;
+  pb::ConsentRequest request = make_consent_request(record.state(), revision);
   // A standby that has consented cannot move the positions, so the likely successor is asked last.
-  const std::vector endpoints(state.placement().mixers().rbegin(),
-                              state.placement().mixers().rend());
+  const auto& mixers = record.state().placement().mixers();
+  std::vector endpoints(mixers.rbegin(), mixers.rend());
+  std::erase_if(endpoints, [&](const pb::MixerEndpoint& endpoint) {
+    return std::ranges::count(record.unasked_mixer_ids(), endpoint.id()) > 0;
+  });
   for (const pb::MixerEndpoint& endpoint : endpoints) {
-    if (endpoint.id() == own_id_) continue;
-    const pb::NodeRecord* node = context_.directory.find_node(endpoint.node_id());
-    if (node == nullptr) co_return false;
+    const bool has_consented = co_await ask_standby(endpoint, request);
+    if (has_consented) continue;
+    request.set_is_withdrawal(true);
+    for (const pb::MixerEndpoint& standby : endpoints) ask_standby(standby, request);
+    co_return false;
+  }
+  co_return true;
+}
+
+Future<bool> StandbySync::probe_standby(const pb::RoomState& state,
+                                        const pb::MixerEndpoint& endpoint) {
+  return ask_standby(endpoint, make_consent_request(state, 0));
+}
+
+Future<bool> StandbySync::ask_standby(const pb::MixerEndpoint& endpoint,
+                                      pb::ConsentRequest request) {
+  const uint32_t endpoint_id = endpoint.id();
+  if (endpoint_id == own_id_) co_return true;
+  const auto self = shared_from_this();
+  ErrorCode code = ErrorCode::kUnavailable;
+  if (const pb::NodeRecord* node = context_.directory.find_node(endpoint.node_id())) {
     auto reply = context_.environment.transport.call<pb::Empty>(node->rpc_address(), request,
                                                                 kConsentTimeout);
     const Result<pb::Empty> consent = co_await reply;
-    if (consent.has_error(ErrorCode::kUnknownOutcome)) {
-      unresponsive_id_ = endpoint.id();
-      next_consent_time_ = scheduler.now() + kConsentRetryDelay;
-    }
-    if (!consent) co_return false;
+    if (consent) co_return true;
+    code = consent.error().code;
   }
-  co_return true;
+  const Time now = context_.environment.scheduler.now();
+  std::erase_if(consent_failures_,
+                [now](const auto& entry) { return entry.second.expiry_time <= now; });
+  consent_failures_[endpoint_id] = {code, now + kConsentRetryDelay};
+  co_return false;
+}
+
+std::optional<ErrorCode> StandbySync::find_consent_error(uint32_t endpoint_id) const {
+  const auto failure = consent_failures_.find(endpoint_id);
+  if (failure == consent_failures_.end() ||
+      failure->second.expiry_time <= context_.environment.scheduler.now())
+    return std::nullopt;
+  return failure->second.code;
 }
 
 Detached StandbySync::send_sync(pb::MixerEndpoint endpoint, pb::SyncRoomRequest request) {

@@ -9,9 +9,13 @@ class StandbySync : public std::enable_shared_from_this<StandbySync> {
  public:
   StandbySync(const MixerContext& context, uint32_t own_id) : context_(context), own_id_(own_id) {}
 
-  /// Resolves quickly, with true if every standby of `state` consents to announcing the events up
-  /// to `sequence`.
-  Future<bool> request_consent(const pb::RoomState& state, uint32_t sequence);
+  /// Resolves quickly, with true if every standby of `record` but its unasked ones consents to
+  /// announcing its events.
+  Future<bool> request_consent(const pb::RoomRecord& record, metadata::Revision revision);
+  /// Requests consent to nothing, for the sake of find_consent_error().
+  Future<bool> probe_standby(const pb::RoomState& state, const pb::MixerEndpoint& endpoint);
+  /// The error with which the standby has just failed to consent, if it has.
+  [[nodiscard]] std::optional<ErrorCode> find_consent_error(uint32_t endpoint_id) const;
   /// Does nothing for this mixer's own endpoint.
   Detached send_sync(pb::MixerEndpoint endpoint, pb::SyncRoomRequest request);
   /// True unless the standby has the record at `sequence`, or is being sent it.
@@ -26,15 +30,19 @@ class StandbySync : public std::enable_shared_from_this<StandbySync> {
     uint32_t sequence = 0;
     bool has_refused = false;
   };
+  struct ConsentFailure {
+    ErrorCode code = ErrorCode::kUnavailable;
+    Time expiry_time;
+  };
+
+  Future<bool> ask_standby(const pb::MixerEndpoint& endpoint, pb::ConsentRequest request);
 
   const MixerContext& context_;
   const uint32_t own_id_;
   /// By endpoint id.
   std::map<uint32_t, Standby> standbys_;
   bool has_reached_standby_ = false;
-  /// The standby that last let a consent request time out is not asked again before this time.
-  uint32_t unresponsive_id_ = 0;
-  Time next_consent_time_;
+  std::map<uint32_t, ConsentFailure> consent_failures_;
 };
 
 }  // namespace cuckoo::mixer

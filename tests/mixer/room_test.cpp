@@ -123,6 +123,21 @@ TEST_F(SingingRoom, ASuccessorReschedulesACommandThatNobodyHeardOf) {
   EXPECT_GT(first->events[0].second, 400ms);
 }
 
+TEST_F(SingingRoom, ASuccessorReschedulesACommandAlthoughTheOtherStandbyIsDead) {
+  MixerHost& primary = cluster.get_placed_mixer(kRoom, 0);
+  cluster.get_placed_mixer(kRoom, 2).node.process.kill();
+  first->events.clear();
+  cluster.simulation.etcd.set_commit_delay(600ms);
+  cluster.send_command(kRoom, make_command(pb::COMMAND_SEEK, 7));
+  // The second commit, which names the dead standby as unasked, is in flight.
+  cluster.run_for(1100ms);
+  primary.node.process.kill();
+  cluster.run_for(4s);
+  std::erase_if(first->events, [](const auto& entry) { return !entry.first.has_segment(); });
+  ASSERT_EQ(first->events.size(), 1);
+  EXPECT_GT(first->events[0].second, 400ms);
+}
+
 TEST_F(SingingRoom, AReplacedPrimaryDoesNotAnnounceAPositionThatItsSuccessorMoved) {
   simulator::Process& primary = cluster.mixers[0].node.process;
   pb::RoomCommandRequest request;
