@@ -28,15 +28,25 @@ void print_take(const api::Take& take) {
         {"length", fmt::format("{:.2f} s", to_seconds(kFrameDuration * take.frame_count()))});
   }
   print_table(rows);
-  rows = {{}, {"MEMBER", "FRAMES", "HOLES", "NAME"}};
+  rows = {{},
+          {"MEMBER", "FRAMES", "HOLES", "ROUND TRIP", "PLAYOUT", "DRIFT", "CONCEALED",
+           "LONGEST GAP", "NAME"}};
   for (const pb::Participant& participant : description.participants()) {
     const auto stem =
         std::ranges::find(take.stems(), participant.member_id(), &api::Stem::member_id);
     const bool has_stem = stem != take.stems().end();
+    const pb::LinkReport& link = participant.link();
+    const auto format_reported = [&](int64_t value, std::string_view unit) {
+      return participant.has_link() ? fmt::format("{} {}", value, unit) : "-";
+    };
     rows.push_back({std::to_string(participant.member_id()),
                     has_stem ? std::to_string(stem->frame_count()) : "-",
                     has_stem ? std::to_string(stem->holes_size()) : "-",
-                    quote_text(participant.name())});
+                    format_reported(link.round_trip_us() / 1000, "ms"),
+                    format_reported(link.playout_delay_us() / 1000, "ms"),
+                    format_reported(link.drift_ppm(), "ppm"),
+                    format_reported(link.concealed_frames(), "frames"),
+                    format_reported(link.longest_gap_ms(), "ms"), quote_text(participant.name())});
   }
   print_table(rows);
 }
@@ -46,7 +56,9 @@ void register_link_command(CLI::App& take, Context& context) {
   const auto create_link = [body](const ApiConnection& connection, TakeId take_id) {
     return connection.print_reply(
         connection.client.create_link(take_id, *body), [&](const auto& link) {
-          fmt::print("{}{}\n", connection.config.coordinators.front(), link.share_path());
+          std::string_view origin = connection.config.coordinators.front();
+          if (origin.ends_with('/')) origin.remove_suffix(1);
+          fmt::print("{}{}\n", origin, link.share_path());
         });
   };
   add_take_id_command(take, context, "link", "Print a link that plays the take in a browser",
