@@ -43,6 +43,7 @@ async function checkFailover({ page, cluster, take }) {
   const { nodes } = await cluster.queryJson("status");
   process.kill(nodes.find((node) => node.id === primary).pid, "SIGKILL");
   await page.locator(".node", { hasText: primary }).getByText("gone").waitFor();
+  await page.getByText(`1 node down: ${primary}`).waitFor();
   await page.locator(".statistic", { hasText: /^Failovers[1-9]/ }).waitFor();
   await saveScreenshot(page, "cluster");
 }

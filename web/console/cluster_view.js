@@ -5,7 +5,13 @@ import { formatCount } from "./format.js";
 
 const ROLE_HEADINGS = { mixer: "Mixers", store: "Stores", coordinator: "Coordinators" };
 /** @type {Record<string, Severity>} */
-const STATE_SEVERITIES = { up: "good", draining: "warning", drained: "muted" };
+const STATE_SEVERITIES = {
+  up: "good",
+  catching_up: "warning",
+  draining: "warning",
+  drained: "muted",
+};
+const MAX_BANNER_NODES = 10;
 const ID_COLLATOR = new Intl.Collator("en", { numeric: true });
 
 /**
@@ -55,7 +61,10 @@ function renderMixerLoad(load) {
 /** @param {ClusterNode} node */
 function renderNode(node) {
   const name = node.role === "mixer" ? components.renderLink({ rooms: node.id }, node.id) : node.id;
-  const badge = components.renderBadge(node.state, STATE_SEVERITIES[node.state] ?? "bad");
+  const badge = components.renderBadge(
+    node.state.replace("_", " "),
+    STATE_SEVERITIES[node.state] ?? "bad",
+  );
   return createElement(
     "div",
     { class: "card node" },
@@ -70,6 +79,19 @@ function renderRefusalBanner(nodes) {
   const reasons = nodes.flatMap((node) => (node.state === "up" && node.load?.refusal_reason) || []);
   if (reasons.length === 0) return "";
   const text = `New rooms are refused by ${formatCount(reasons.length, "mixer")}: ${reasons[0]}`;
+  return createElement("p", { class: "banner" }, text);
+}
+
+/**
+ * In a large cluster, a failed store's card is many screens below the mixers'.
+ * @param {ClusterNode[]} nodes
+ */
+function renderFailureBanner(nodes) {
+  const failedNodes = nodes.filter((node) => !(node.state in STATE_SEVERITIES));
+  if (failedNodes.length === 0) return "";
+  const ids = failedNodes.slice(0, MAX_BANNER_NODES).map((node) => node.id);
+  if (failedNodes.length > MAX_BANNER_NODES) ids.push("…");
+  const text = `${formatCount(failedNodes.length, "node")} down: ${ids.join(", ")}`;
   return createElement("p", { class: "banner" }, text);
 }
 
@@ -89,6 +111,7 @@ export function createClusterView() {
     ];
     return [
       components.renderTitle("Cluster"),
+      renderFailureBanner(nodes),
       renderRefusalBanner(nodes),
       components.renderGrid(
         statistics.map(([label, value, note]) => components.renderStatistic(label, value, note)),
