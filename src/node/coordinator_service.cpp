@@ -1,3 +1,4 @@
+#include <malloc.h>
 #include <pthread.h>
 
 #include <boost/asio/post.hpp>
@@ -39,6 +40,11 @@ class CoordinatorService final : public Service {
     if (!api_keys) return api_keys.error();
     const auto server_options = choose_api_options(context.config);
     if (!server_options) return server_options.error();
+
+    // Keeps render buffers in the heap. A worker preempted in mmap() or munmap() would block the
+    // event loop's own memory calls (journal/downloads.md).
+    mallopt(M_MMAP_THRESHOLD, 32 << 20);
+    mallopt(M_TRIM_THRESHOLD, 128 << 20);
 
     runtime::EventLoop& loop = context.platform.get_loop();
     coordinator::CoordinatorOptions options;
