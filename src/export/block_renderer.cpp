@@ -111,6 +111,12 @@ Status BlockRenderer::load_blocks(uint32_t first_block, uint32_t end_block) {
   return backing_reader_ ? load_backing_blocks(first_block, end_block) : Status();
 }
 
+Status BlockRenderer::load_block(uint32_t block) {
+  const uint32_t group_size = renders_mix_ ? 1 : take_.thread_count;
+  const uint32_t first_block = block - block % group_size;
+  return load_blocks(first_block, std::min(first_block + group_size, get_block_count()));
+}
+
 Status BlockRenderer::decode_block(MemberId member_id, uint32_t block,
                                    std::vector<float>& samples) const {
   const uint32_t pre_roll_frames = block > 0 ? kPreRollFrames : 0;

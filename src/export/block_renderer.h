@@ -20,6 +20,8 @@ class BlockRenderer {
   /// Decodes what the blocks [first_block, end_block) need and frees the rest. With a backing
   /// file, successive calls must cover the take in order.
   Status load_blocks(uint32_t first_block, uint32_t end_block);
+  /// Loads `block`. For a single stem, also loads its neighbours, so that each thread has a block.
+  Status load_block(uint32_t block);
 
   /// Returns a loaded block of a stem, or of the mix if `member_id` is empty.
   [[nodiscard]] std::vector<float> render_block(std::optional<MemberId> member_id,

@@ -26,7 +26,7 @@ class LazyWavFile final : public RenderedFile {
       const uint64_t data_offset = offset + bytes.size() - header_.size();
       const uint32_t block = data_offset / kBlockBytes;
       if (block != cached_block_) {
-        if (Status status = renderer_.load_blocks(block, block + 1); !status) return status.error();
+        if (Status status = renderer_.load_block(block); !status) return status.error();
         cached_bytes_ = encode_wav_samples(renderer_.render_block(member_id_, block));
         cached_block_ = block;
       }
@@ -60,7 +60,7 @@ Result<std::shared_ptr<RenderedFile>> open_rendered_file(Take take,
   if (!file) return file.error();
   const auto encoder = create_file_encoder(format, {*renderer, member_id, *file});
   for (uint32_t block = 0; block < renderer->get_block_count(); ++block) {
-    Status status = encoder->needs_samples() ? renderer->load_blocks(block, block + 1) : Status();
+    Status status = encoder->needs_samples() ? renderer->load_block(block) : Status();
     if (status) status = encoder->write_block(block);
     if (!status) return status.error();
   }
