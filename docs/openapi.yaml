@@ -52,8 +52,10 @@ paths:
         - $ref: "#/components/parameters/Primary"
       responses:
         "200":
-          description: OK
-          content: {application/json: {schema: {$ref: "#/components/schemas/RoomPage"}}}
+          description: JSON, or with the Accept header application/x-protobuf a cuckoo.api.RoomPage.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/RoomPage"}}
+            application/x-protobuf: {}
         default: {$ref: "#/components/responses/Error"}
   /v1/rooms/{room_id}:
     get:

@@ -156,7 +156,7 @@ class ApiBenchmark {
       time_command({"status"});
       time_command({"room", "show", room});
       time_command({"room", "list"});
-      time_command({"--json", "room", "list"});
+      time_command({"room", "list", "--json"});
     }
     const size_t failure_count = latencies_.print_and_reset(fmt::format("{} rooms", room_count));
     const std::filesystem::path log_file = directory_ / fmt::format("console-{}.log", room_count);
@@ -241,7 +241,8 @@ class ApiBenchmark {
 
   void time_command(std::vector<std::string> command) {
     const std::string name =
-        fmt::format("cuckoo {} {}", command[0], command.size() > 1 ? command[1] : "");
+        fmt::format("cuckoo {} {} {}", command[0], command.size() > 1 ? command[1] : "",
+                    command.back() == "--json" ? "--json" : "");
     command.insert(command.begin(), {CUCKOO_PROGRAM, "--config", directory_ / "client.toml"});
     const Time start_time = cluster_.loop.now();
     if (run_program(command, directory_ / "cli.log") != 0)

@@ -40,6 +40,14 @@ http::Response make_json_response(const google::protobuf::Message& body, int sta
           .body = format_json(body) + "\n"};
 }
 
+http::Response make_negotiated_response(const http::Request& request,
+                                        const google::protobuf::Message& body) {
+  if (http::get_header(request.headers, "accept") != kProtobufContentType) {
+    return make_json_response(body);
+  }
+  return {.headers = {{"content-type", kProtobufContentType}}, .body = body.SerializeAsString()};
+}
+
 http::Response make_error_response(const Error& error) {
   // A code from a newer node is not found, and so maps to the last entry.
   const ErrorMapping& mapping = *std::ranges::find(kErrorMappings.begin(), kErrorMappings.end() - 1,

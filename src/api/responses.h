@@ -10,6 +10,9 @@ inline const std::string kJsonContentType = "application/json";
 inline const std::string kProtobufContentType = "application/x-protobuf";
 
 http::Response make_json_response(const google::protobuf::Message& body, int status = 200);
+/// Returns binary protobuf if that is the request's Accept header, and otherwise JSON.
+http::Response make_negotiated_response(const http::Request& request,
+                                        const google::protobuf::Message& body);
 
 /// Sets the HTTP status for `error.code`, and Retry-After where a retry can succeed.
 http::Response make_error_response(const Error& error);

@@ -22,12 +22,14 @@ std::string get_user_path(const std::string& user_id) {
 template <typename Page, typename Item>
 Future<Result<std::vector<Item>>> list_all_pages(
     CoordinatorPool pool, std::string path,
-    const google::protobuf::RepeatedPtrField<Item>& (Page::*get_items)() const) {
+    google::protobuf::RepeatedPtrField<Item>* (Page::*get_items)()) {
   std::vector<Item> items;
-  for (http::Request request{.target = path + "?limit=1000"};;) {
-    const Result<Page> page = co_await pool.call_api<Page>(request, kStorePolicy);
+  http::Request request{.target = path + "?limit=1000"};
+  request.headers["accept"] = api::kProtobufContentType;
+  for (;;) {
+    Result<Page> page = co_await pool.call_api<Page>(request, kStorePolicy);
     if (!page) co_return page.error();
-    std::ranges::copy(((*page).*get_items)(), std::back_inserter(items));
+    std::ranges::move(*((*page).*get_items)(), std::back_inserter(items));
     if (!page->has_next_page_token()) co_return items;
     request.target =
         path + "?limit=1000&page_token=" + api::percent_encode(page->next_page_token());
@@ -60,7 +62,7 @@ Future<Result<api::Room>> ApiClient::get_room(RoomId room_id) {
 }
 
 Future<Result<std::vector<api::Room>>> ApiClient::list_rooms() {
-  return list_all_pages(pool_, "/v1/rooms", &api::RoomPage::rooms);
+  return list_all_pages(pool_, "/v1/rooms", &api::RoomPage::mutable_rooms);
 }
 
 Future<Result<api::Ticket>> ApiClient::create_ticket(RoomId room_id, const api::NewTicket& ticket) {
@@ -84,12 +86,12 @@ Future<Result<api::EventPage>> ApiClient::list_events(const std::string& cursor,
 }
 
 Future<Result<std::vector<api::TakeSummary>>> ApiClient::list_room_takes(RoomId room_id) {
-  return list_all_pages(pool_, get_room_path(room_id) + "/takes", &api::TakePage::takes);
+  return list_all_pages(pool_, get_room_path(room_id) + "/takes", &api::TakePage::mutable_takes);
 }
 
 Future<Result<std::vector<api::TakeSummary>>> ApiClient::list_user_takes(
     const std::string& user_id) {
-  return list_all_pages(pool_, get_user_path(user_id) + "/takes", &api::TakePage::takes);
+  return list_all_pages(pool_, get_user_path(user_id) + "/takes", &api::TakePage::mutable_takes);
 }
 
 Future<Result<api::Take>> ApiClient::get_take(TakeId take_id) {

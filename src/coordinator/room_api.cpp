@@ -124,7 +124,7 @@ Result<http::Response> RoomApi::list_rooms(const ApiRequest& request) const {
     }
     *page.add_rooms() = make_room_view(state);
   }
-  return api::make_json_response(page);
+  return api::make_negotiated_response(request.http, page);
 }
 
 ApiReply RoomApi::get_room(ApiRequest request) {

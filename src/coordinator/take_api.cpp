@@ -18,11 +18,7 @@ constexpr size_t kMaxConcurrentFrameReads = 8;
 Result<http::Response> make_frames_response(const ApiRequest& request,
                                             const Result<api::FramePage>& page) {
   if (!page) return page.error();
-  if (http::get_header(request.http.headers, "accept") != api::kProtobufContentType) {
-    return api::make_json_response(*page);
-  }
-  return http::Response{.headers = {{"content-type", api::kProtobufContentType}},
-                        .body = page->SerializeAsString()};
+  return api::make_negotiated_response(request.http, *page);
 }
 
 bool has_open_take(const RoomIndex& index, const std::string& user_id) {

@@ -64,6 +64,7 @@ class CliTest(unittest.TestCase):
         self.assertEqual(self.get_json("node", "drain", room["primary"])["state"], "drained")
         self.assertNotEqual(self.get_json("room", "show", room["room_id"])["primary"],
                             room["primary"])
+        self.assertIn(room["room_id"], [item["room_id"] for item in self.get_json("room", "list")])
         self.assertIn(room["primary"], self.get_output("status"))
 
     def test_errors_name_the_cause(self) -> None:
