@@ -10,7 +10,7 @@ MemberLink::MemberLink(uint32_t session_id, const protocol::Key& session_key,
       cipher_(session_key),
       address_(address),
       validated_address_(address),
-      path_token_cipher_(path_token_key) {}
+      path_token_key_(path_token_key) {}
 
 std::optional<protocol::UplinkPacket> MemberLink::receive_uplink(Time arrival_time,
                                                                  const SocketAddress& source,
@@ -35,8 +35,9 @@ void MemberLink::follow_address(const SocketAddress& source, size_t datagram_siz
     unvalidated_byte_budget_ = 0;
     std::array<uint8_t, 32> block{};
     protocol::WireWriter(block).transfer(++address_change_count_);
-    const ByteSpan encrypted = path_token_cipher_.encrypt(
-        block, sizeof address_change_count_, sizeof address_change_count_ + sizeof path_token_);
+    const ByteSpan encrypted = protocol::PacketCipher(path_token_key_)
+                                   .encrypt(block, sizeof address_change_count_,
+                                            sizeof address_change_count_ + sizeof path_token_);
     protocol::WireReader(encrypted.subspan(sizeof address_change_count_)).transfer(path_token_);
   }
   if (address_ == validated_address_) return;

@@ -45,8 +45,8 @@ class MemberLink {
   size_t unvalidated_byte_budget_ = 0;
   uint64_t path_token_ = 0;
   uint32_t address_change_count_ = 0;
-  /// Generates path tokens, under a key that the client does not know.
-  protocol::PacketCipher path_token_cipher_;
+  /// Generates path tokens. The client does not know it.
+  protocol::Key path_token_key_;
 };
 
 }  // namespace cuckoo::mixer

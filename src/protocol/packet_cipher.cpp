@@ -2,6 +2,7 @@
 
 #include <nettle/gcm.h>
 #include <nettle/memops.h>
+#include <nettle/nettle-meta.h>
 
 #include <algorithm>
 
@@ -10,22 +11,23 @@
 namespace cuckoo::protocol {
 namespace {
 
-void start_packet(gcm_aes128_ctx& context, ByteSpan key, ByteSpan header) {
+void start_packet(gcm_aes128_ctx& context, const aes128_ctx& round_keys, ByteSpan header) {
   std::array<uint8_t, PacketCipher::kMaxHeaderBytes> nonce{};
   CUCKOO_CHECK(header.size() <= nonce.size());
   std::ranges::copy(header, nonce.begin());
-  gcm_aes128_set_key(&context, key.data());
+  context.cipher = round_keys;
+  gcm_set_key(&context.key, &context.cipher, nettle_aes128.encrypt);
   gcm_aes128_set_iv(&context, nonce.size(), nonce.data());
 }
 
 }  // namespace
 
-PacketCipher::PacketCipher(const Key& key) { std::copy_n(key.begin(), key_.size(), key_.begin()); }
+PacketCipher::PacketCipher(const Key& key) { aes128_set_encrypt_key(&round_keys_, key.data()); }
 
 ByteSpan PacketCipher::encrypt(MutableByteSpan buffer, size_t header_size, size_t size) {
   CUCKOO_CHECK(size + kTagBytes <= buffer.size());
   gcm_aes128_ctx context;
-  start_packet(context, key_, buffer.first(header_size));
+  start_packet(context, round_keys_, buffer.first(header_size));
   gcm_aes128_encrypt(&context, size - header_size, &buffer[header_size], &buffer[header_size]);
   gcm_aes128_digest(&context, kTagBytes, &buffer[size]);
   return buffer.first(size + kTagBytes);
@@ -38,7 +40,7 @@ std::optional<ByteSpan> PacketCipher::decrypt(ByteSpan datagram, size_t header_s
   }
   const size_t body_size = datagram.size() - header_size - kTagBytes;
   gcm_aes128_ctx context;
-  start_packet(context, key_, datagram.first(header_size));
+  start_packet(context, round_keys_, datagram.first(header_size));
   gcm_aes128_decrypt(&context, body_size, buffer.data(), &datagram[header_size]);
   std::array<uint8_t, kTagBytes> tag;
   gcm_aes128_digest(&context, tag.size(), tag.data());

@@ -1,13 +1,15 @@
 #pragma once
 
+#include <nettle/aes.h>
+
 #include "protocol/crypto.h"
 
 namespace cuckoo::protocol {
 
 /// AES-128-GCM over a datagram that starts with a cleartext header. The header, zero-padded to 12
 /// bytes, is the nonce: it is thereby authenticated, and must never repeat under one key.
-/// Holds only the key: expanding it for each packet costs less than the cache misses of a stored
-/// context.
+/// Holds only the round keys: deriving the hash key for each packet costs less than the cache
+/// misses of a stored 4 kB context.
 class PacketCipher {
  public:
   static constexpr size_t kTagBytes = 16;
@@ -23,7 +25,7 @@ class PacketCipher {
   std::optional<ByteSpan> decrypt(ByteSpan datagram, size_t header_size, MutableByteSpan buffer);
 
  private:
-  std::array<uint8_t, 16> key_{};
+  aes128_ctx round_keys_{};
 };
 
 }  // namespace cuckoo::protocol
