@@ -79,6 +79,7 @@ bool MixRoom::prepare_member(Time now, size_t seat_index, Stamp stamp, mixing::M
   const RoomView::Seat& member = view_->seats[seat_index];
   const MemberSession& session = *seat.session;
   session.prefetch_header();
+  deadline_controller_.prefetch_seat(seat_index);
   prefetch_object(session.sent_mixes[next_tick_ % session.sent_mixes.size()]);
   prefetch_object(session.sent_mixes[(next_tick_ - 1) % session.sent_mixes.size()]);
   const MemberSession::LiveFrame& frame =

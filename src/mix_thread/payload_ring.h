@@ -5,6 +5,7 @@
 
 #include "common/bytes.h"
 #include "common/frame.h"
+#include "common/prefetch.h"
 
 namespace cuckoo::mixer {
 
@@ -25,8 +26,10 @@ class PayloadRing {
   /// `payload` has at most kMaxPayloadBytes.
   Reference append_payload(ByteSpan payload) {
     const Reference reference{end_position_, static_cast<uint16_t>(payload.size())};
-    std::ranges::copy(payload, &bytes_[end_position_ % capacity_]);
+    // The std::ranges::copy of libstdc++ 12 would copy byte by byte.
+    std::copy(payload.begin(), payload.end(), &bytes_[end_position_ % capacity_]);
     end_position_ += payload.size();
+    prefetch_object(bytes_[(end_position_ + kPrefetchDistance) % capacity_], kNominalPayloadBytes);
     return reference;
   }
 
@@ -37,6 +40,8 @@ class PayloadRing {
   }
 
  private:
+  static constexpr size_t kPrefetchDistance = 512;
+
   size_t capacity_;
   uint64_t end_position_ = 0;
   /// The spare bytes at the end keep every payload contiguous.

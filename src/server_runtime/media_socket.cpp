@@ -6,6 +6,7 @@
 
 #include "common/check.h"
 #include "common/log.h"
+#include "common/prefetch.h"
 #include "runtime/event_loop.h"
 
 namespace cuckoo::server_runtime {
@@ -36,7 +37,12 @@ Result<std::unique_ptr<MediaSocket>> MediaSocket::open(const SocketAddress& addr
   set_option(socket.get(), SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
   set_option(socket.get(), SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
   set_option(socket.get(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
-  if (!address.is_ipv4()) set_option(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, 1);
+  if (address.is_ipv4()) {
+    // A datagram that cannot be fragmented needs no IP id, whose counter all cores share.
+    set_option(socket.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
+  } else {
+    set_option(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, 1);
+  }
   if (bind(socket.get(), &native.generic, native.get_size()) != 0) {
     return runtime::make_errno_error(action);
   }
@@ -97,8 +103,9 @@ void MediaSocket::queue_datagram(const SocketAddress& destination, ByteSpan data
   Slot& slot = outgoing_.slots[outgoing_count_];
   slot.address = runtime::to_native_address(destination);
   slot.vector.iov_len = datagram.size();
-  std::ranges::copy(datagram, slot.bytes.begin());
+  std::copy(datagram.begin(), datagram.end(), slot.bytes.begin());
   if (++outgoing_count_ == kBatchSize) flush();
+  prefetch_object(outgoing_.slots[outgoing_count_], offsetof(Slot, bytes) + datagram.size());
 }
 
 void MediaSocket::flush() {
