@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include <deque>
 
@@ -125,6 +126,9 @@ class MixerService final : public Service {
           {&context.platform.wrap_media_socket(threads_.back()), *addresses});
     }
 
+    // By default, glibc returns the pages of each batch of chunks and faults them in again.
+    mallopt(M_MMAP_THRESHOLD, 4 << 20);
+    mallopt(M_TRIM_THRESHOLD, 16 << 20);
     mixer_ = mixer::create_mixer(context.environment, context.directory, std::move(*options));
     for (size_t index = 0; index < thread_count; ++index) {
       // With another thread count, other mixers share these cores and would choose the same ones.
