@@ -222,14 +222,15 @@ std::unique_ptr<Mixer> create_mixer(Environment environment, metadata::NodeDirec
   return std::make_unique<MixerNode>(environment, directory, std::move(options));
 }
 
-uint32_t compute_thread_seat_limit(Duration engine_cost_per_member) {
-  // Both are measured in a loaded mixer; see journal/mixer-roofline.md. The overhead is kernel I/O,
-  // encryption, protocol and saving, which also evict the engine from the caches.
-  constexpr Duration kOverheadPerMember = 27us;
-  const Duration engine_cost_in_service = engine_cost_per_member * 3 / 2;
-  constexpr int kMaxUtilizationPercent = 85;
-  return kFrameDuration * kMaxUtilizationPercent / 100 /
-         (engine_cost_in_service + kOverheadPerMember);
+uint32_t compute_thread_seat_limit(Duration engine_cost_per_member, size_t thread_count) {
+  // Measured with workloads/worst-case.toml; see journal/mixer-roofline.md. The overhead is kernel
+  // I/O, encryption, protocol and the control thread's share.
+  constexpr Duration kOverheadPerMember = 17us;
+  constexpr Duration kControlCostPerMember = 2500ns;
+  constexpr Duration kBudgetPerCore = kFrameDuration * 85 / 100;
+  // All mix threads share one control thread.
+  return std::min<size_t>(kBudgetPerCore / (engine_cost_per_member + kOverheadPerMember),
+                          kBudgetPerCore / kControlCostPerMember / thread_count);
 }
 
 }  // namespace cuckoo::mixer

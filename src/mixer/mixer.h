@@ -63,7 +63,7 @@ std::unique_ptr<Mixer> create_mixer(Environment environment, metadata::NodeDirec
                                     MixerOptions options);
 
 /// Returns MixerOptions::thread_seat_limit for a result of mixing::measure_member_cost().
-uint32_t compute_thread_seat_limit(Duration engine_cost_per_member);
+uint32_t compute_thread_seat_limit(Duration engine_cost_per_member, size_t thread_count);
 
 /// The most memory that a mixer uses while the stores accept nothing: 60 s of frames per seat.
 constexpr uint64_t compute_memory_cap_bytes(uint64_t seat_count) {

@@ -2,6 +2,7 @@
 #include <malloc.h>
 
 #include <deque>
+#include <future>
 
 #include "common/log.h"
 #include "common/text.h"
@@ -70,7 +71,22 @@ Result<std::vector<MediaAddresses>> parse_media_addresses(const config::NodeConf
   return families;
 }
 
-Result<mixer::MixerOptions> choose_mixing_options(const config::NodeConfig& config) {
+/// Measures on all threads at once, because two cores may be the hardware threads of one.
+uint32_t calibrate_seat_limit(mixing::EngineKind engine, size_t thread_count) {
+  std::vector<std::future<Duration>> costs;
+  while (costs.size() < thread_count) {
+    costs.push_back(std::async(std::launch::async, [engine] {
+      return mixing::measure_member_cost(engine, [] { return server_runtime::read_cpu_time(); });
+    }));
+  }
+  Duration mean_cost{};
+  for (std::future<Duration>& cost : costs) mean_cost += cost.get() / std::ssize(costs);
+  log_info("the engine takes {} ns per member-frame", mean_cost.count());
+  return mixer::compute_thread_seat_limit(mean_cost, thread_count);
+}
+
+Result<mixer::MixerOptions> choose_mixing_options(const config::NodeConfig& config,
+                                                  size_t thread_count) {
   const std::optional<mixing::EngineKind> engine =
       config.engine.empty() ? mixing::kDefaultEngineKind : mixing::parse_engine_kind(config.engine);
   if (!engine) return make_setting_error("engine", "unknown engine " + quote_text(config.engine));
@@ -93,12 +109,8 @@ Result<mixer::MixerOptions> choose_mixing_options(const config::NodeConfig& conf
   }
   options.silence_timeouts.member += config.extra_silence_timeout_s * 1s;
   options.silence_timeouts.abandoned_song += config.extra_silence_timeout_s * 1s;
-  if (options.thread_seat_limit == 0) {
-    const Duration engine_cost =
-        mixing::measure_member_cost(*engine, [] { return server_runtime::read_cpu_time(); });
-    log_info("the engine takes {} ns per member-frame", engine_cost.count());
-    options.thread_seat_limit = mixer::compute_thread_seat_limit(engine_cost);
-  }
+  if (options.thread_seat_limit == 0)
+    options.thread_seat_limit = calibrate_seat_limit(*engine, thread_count);
   log_info("engine {}, {} seats per mix thread", mixing::get_engine_name(*engine),
            options.thread_seat_limit);
   return options;
@@ -114,7 +126,7 @@ class MixerService final : public Service {
     const size_t thread_count = context.config.threads == 0 ? cores.size() : context.config.threads;
     const auto families = parse_media_addresses(context.config, thread_count);
     if (!families) return families.error();
-    Result<mixer::MixerOptions> options = choose_mixing_options(context.config);
+    Result<mixer::MixerOptions> options = choose_mixing_options(context.config, thread_count);
     if (!options) return options.error();
     options->cluster_secret = context.cluster_secrets.front();
     options->accepted_secrets = {context.cluster_secrets.begin() + 1,
