@@ -24,6 +24,7 @@ inline constexpr IntLanes kZeroLanes{};
 inline constexpr LaneMask kAllLanes = ~kZeroLanes;
 
 HWY_INLINE Ints to_highway(IntLanes lanes) { return __builtin_bit_cast(Ints, lanes); }
+HWY_INLINE Floats to_highway(FloatLanes lanes) { return __builtin_bit_cast(Floats, lanes); }
 template <typename Vector>
 HWY_INLINE IntLanes as_ints(Vector bits) {
   return __builtin_bit_cast(IntLanes, bits);
@@ -42,17 +43,18 @@ HWY_INLINE bool is_any_set(LaneMask mask) {
   return !hn::AllFalse(kInts, hn::MaskFromVec(to_highway(mask)));
 }
 
+// GCC compiles the equivalent ?: to a comparison and a blend, which have three times the latency.
 template <typename Vector, typename VectorOrScalar>
 HWY_INLINE Vector get_min(Vector left, VectorOrScalar right) {
-  return left < right ? left : right;
+  return __builtin_bit_cast(Vector, hn::Min(to_highway(left), to_highway(right - Vector{})));
 }
 template <typename Vector, typename VectorOrScalar>
 HWY_INLINE Vector get_max(Vector left, VectorOrScalar right) {
-  return left > right ? left : right;
+  return __builtin_bit_cast(Vector, hn::Max(to_highway(left), to_highway(right - Vector{})));
 }
 
 HWY_INLINE FloatLanes compute_square_root(FloatLanes values) {
-  return as_floats(as_ints(hn::Sqrt(__builtin_bit_cast(Floats, values))));
+  return as_floats(as_ints(hn::Sqrt(to_highway(values))));
 }
 
 /// Exact integer division of a `dividend` in [0, 2^22), given the divisor's reciprocal.

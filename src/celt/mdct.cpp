@@ -22,6 +22,17 @@ constexpr int kLongPoints = kFrameSamples / 2;
 constexpr int kShortSamples = kFrameSamples / kShortBlockCount;
 constexpr int kShortPoints = kShortSamples / 2;
 
+template <typename Vector>
+struct Complex {
+  Vector real;
+  Vector imaginary;
+
+  HWY_INLINE Complex operator*(const Complex& other) const {
+    return {hn::NegMulAdd(imaginary, other.imaginary, hn::Mul(real, other.real)),
+            hn::MulAdd(real, other.imaginary, hn::Mul(imaginary, other.real))};
+  }
+};
+
 /// A row-major complex matrix of any shape that fits.
 struct alignas(64) Matrix {
   std::array<float, 512> real;
@@ -33,13 +44,32 @@ struct alignas(64) Matrix {
     imaginary[index] = static_cast<float>(-std::sin(2 * std::numbers::pi * turns));
   }
 
-  /// Multiplies the first kLongPoints elements by those of `factors`.
-  HWY_INLINE void multiply_elements(const Matrix& HWY_RESTRICT factors) {
-    for (int i = 0; i < kLongPoints; ++i) {
-      const float product_real = real[i] * factors.real[i] - imaginary[i] * factors.imaginary[i];
-      imaginary[i] = real[i] * factors.imaginary[i] + imaginary[i] * factors.real[i];
-      real[i] = product_real;
-    }
+  template <typename Tag>
+  [[nodiscard]] HWY_INLINE Complex<hn::Vec<Tag>> load_points(Tag tag, int index) const {
+    return {hn::Load(tag, &real[index]), hn::Load(tag, &imaginary[index])};
+  }
+
+  template <typename Tag>
+  HWY_INLINE void store_points(Tag tag, int index, const Complex<hn::Vec<Tag>>& points) {
+    hn::Store(points.real, tag, &real[index]);
+    hn::Store(points.imaginary, tag, &imaginary[index]);
+  }
+};
+
+/// Multiplies each point by its rotation on the way from or to `points`, which saves a pass.
+template <typename Points>
+struct Rotated {
+  Points& points;
+  const Matrix& rotations;
+
+  template <typename Tag>
+  [[nodiscard]] HWY_INLINE Complex<hn::Vec<Tag>> load_points(Tag tag, int index) const {
+    return points.load_points(tag, index) * rotations.load_points(tag, index);
+  }
+
+  template <typename Tag>
+  HWY_INLINE void store_points(Tag tag, int index, const Complex<hn::Vec<Tag>>& values) {
+    points.store_points(tag, index, values * rotations.load_points(tag, index));
   }
 };
 
@@ -57,10 +87,12 @@ class FftPass {
     }
   }
 
-  void transform_columns(const Matrix& input, Matrix& HWY_RESTRICT output) const {
+  /// `input` and `output` have the interface of a Matrix, and must not overlap.
+  HWY_INLINE void transform_columns(const auto& input, auto&& output) const {
+    const Roots roots = roots_;  // A local copy can stay in registers.
     for (int group = 0; group < kGroups; ++group) {
       for (int offset = 0; offset < kSpan; offset += hn::MaxLanes(Tag())) {
-        compute_butterfly(input, group, offset, output);
+        compute_butterfly(roots, input, group, offset, output);
       }
     }
   }
@@ -71,15 +103,18 @@ class FftPass {
   static constexpr int kSpan = kStride * kColumns;
   using Tag = hn::CappedTag<float, kSpan % kMaxLanes == 0 ? kMaxLanes : kColumns>;
   using Vector = hn::Vec<Tag>;
+  using Roots = std::array<std::complex<float>, kRadix>;
 
-  HWY_INLINE void compute_butterfly(const Matrix& input, int group, int offset,
-                                    Matrix& output) const {
+  HWY_INLINE void compute_butterfly(const Roots& roots, const auto& input, int group, int offset,
+                                    auto& output) const {
     const Tag tag;
     Vector real[kRadix];
     Vector imaginary[kRadix];
+#pragma GCC unroll 6
     for (int i = 0; i < kRadix; ++i) {
-      real[i] = hn::Load(tag, &input.real[(group + i * kGroups) * kSpan + offset]);
-      imaginary[i] = hn::Load(tag, &input.imaginary[(group + i * kGroups) * kSpan + offset]);
+      const Complex<Vector> points = input.load_points(tag, (group + i * kGroups) * kSpan + offset);
+      real[i] = points.real;
+      imaginary[i] = points.imaginary;
     }
     // Rows i and kRadix - i have conjugate weights, so only their sum and difference are needed.
     constexpr int kPairCount = (kRadix - 1) / 2;
@@ -92,7 +127,7 @@ class FftPass {
       Vector even_real = real[0];
       Vector even_imaginary = imaginary[0];
       for (int i = 1; 2 * i <= kRadix; ++i) {
-        const Vector cosine = hn::Set(tag, roots_[i * row % kRadix].real());
+        const Vector cosine = hn::Set(tag, roots[i * row % kRadix].real());
         even_real = hn::MulAdd(real[i], cosine, even_real);
         even_imaginary = hn::MulAdd(imaginary[i], cosine, even_imaginary);
       }
@@ -100,15 +135,15 @@ class FftPass {
         Vector odd_real = hn::Zero(tag);
         Vector odd_imaginary = hn::Zero(tag);
         for (int i = 1; i <= kPairCount; ++i) {
-          const Vector sine = hn::Set(tag, roots_[i * row % kRadix].imag());
+          const Vector sine = hn::Set(tag, roots[i * row % kRadix].imag());
           odd_real = hn::NegMulAdd(imaginary[kRadix - i], sine, odd_real);
           odd_imaginary = hn::MulAdd(real[kRadix - i], sine, odd_imaginary);
         }
         replace_by_sum_and_difference(even_real, odd_real);
         replace_by_sum_and_difference(even_imaginary, odd_imaginary);
-        store_row(odd_real, odd_imaginary, group, kRadix - row, offset, output);
+        store_row({odd_real, odd_imaginary}, group, kRadix - row, offset, output);
       }
-      store_row(even_real, even_imaginary, group, row, offset, output);
+      store_row({even_real, even_imaginary}, group, row, offset, output);
     }
   }
 
@@ -118,21 +153,17 @@ class FftPass {
     second = difference;
   }
 
-  HWY_INLINE void store_row(Vector real, Vector imaginary, int group, int row, int offset,
-                            Matrix& output) const {
+  HWY_INLINE void store_row(Complex<Vector> points, int group, int row, int offset,
+                            auto& output) const {
     const Tag tag;
     if (kGroups > 1 && row > 0) {
-      const Vector cosine = hn::Set(tag, twiddles_[group][row].real());
-      const Vector sine = hn::Set(tag, twiddles_[group][row].imag());
-      const Vector rotated_real = hn::NegMulAdd(imaginary, sine, hn::Mul(real, cosine));
-      imaginary = hn::MulAdd(real, sine, hn::Mul(imaginary, cosine));
-      real = rotated_real;
+      const std::complex<float>& twiddle = twiddles_[group][row];
+      points = points * Complex<Vector>{hn::Set(tag, twiddle.real()), hn::Set(tag, twiddle.imag())};
     }
-    hn::Store(real, tag, &output.real[(group * kRadix + row) * kSpan + offset]);
-    hn::Store(imaginary, tag, &output.imaginary[(group * kRadix + row) * kSpan + offset]);
+    output.store_points(tag, (group * kRadix + row) * kSpan + offset, points);
   }
 
-  std::complex<float> roots_[kRadix];
+  Roots roots_;
   std::complex<float> twiddles_[kGroups][kRadix];
 };
 
@@ -150,6 +181,40 @@ HWY_INLINE void transpose_matrix(const float* input, float* output) {
   }
 }
 
+/// Reads point n as values[2n] + i values[kFrameSamples - 1 - 2n], where the values from
+/// kValueCount up are 0. kIsReversed reverses the values first.
+template <int kValueCount, bool kIsReversed>
+struct RealInput {
+  const float* values;
+
+  [[nodiscard]] HWY_INLINE Complex<Floats> load_points(FloatTag, int index) const {
+    const Floats rising = load_pairs(2 * index).real;
+    const Floats falling =
+        hn::Reverse(kFloats, load_pairs(kFrameSamples - 2 * (index + kLanes)).imaginary);
+    return {kIsReversed ? falling : rising, kIsReversed ? rising : falling};
+  }
+
+  [[nodiscard]] HWY_INLINE Complex<Floats> load_pairs(int first) const {
+    Complex<Floats> pairs{hn::Zero(kFloats), hn::Zero(kFloats)};
+    if (kValueCount < kFrameSamples && first >= kValueCount) return pairs;
+    pairs = {hn::LoadU(kFloats, values + first), hn::LoadU(kFloats, values + first + kLanes)};
+    deinterleave_pair(pairs.real, pairs.imaginary);
+    return pairs;
+  }
+};
+
+/// Writes rows of 32 columns without their last two.
+struct UnpaddedOutput {
+  Matrix& matrix;
+
+  HWY_INLINE void store_points(FloatTag, int index, const Complex<Floats>& points) {
+    const auto mask = hn::FirstN(kFloats, std::max(30 - (index & 31), 0));
+    const int destination = index - (index >> 5) * 2;
+    hn::BlendedStore(points.real, mask, kFloats, &matrix.real[destination]);
+    hn::BlendedStore(points.imaginary, mask, kFloats, &matrix.imaginary[destination]);
+  }
+};
+
 /// The rotations and the FFT of a long block: 16 FFTs of size 30, then 30 FFTs of size 16.
 class LongTransform {
  public:
@@ -157,33 +222,28 @@ class LongTransform {
     for (int i = 0; i < kLongPoints; ++i) {
       const int row = i / 16;
       rotations_.set_rotation(i, (i + 0.125) / (2 * kFrameSamples));
+      padded_rotations_.set_rotation(i + i / 30 * 2, (i + 0.125) / (2 * kFrameSamples));
       twiddles_.set_rotation(i, 1.0 * row * (i % 16) / kLongPoints);
     }
   }
 
-  void transform_points(Matrix& points) const {
+  HWY_INLINE void transform_points(const auto& input, Matrix& output) const {
     Matrix scratch;
-    std::fill(points.real.begin() + kLongPoints, points.real.end(), 0);
-    std::fill(points.imaginary.begin() + kLongPoints, points.imaginary.end(), 0);
-    points.multiply_elements(rotations_);
-    first_pass_.transform_columns(points, scratch);
-    second_pass_.transform_columns(scratch, points);
-    points.multiply_elements(twiddles_);
-    transpose_matrix(points.real.data(), scratch.real.data());
-    transpose_matrix(points.imaginary.data(), scratch.imaginary.data());
-    third_pass_.transform_columns(scratch, points);
-    fourth_pass_.transform_columns(points, scratch);
-    // Each row's two padding columns are overwritten by the next row.
-    for (int i = 0; i < 512; i += kLanes) {
-      const int destination = i - i / 32 * 2;
-      hn::StoreU(hn::Load(kFloats, &scratch.real[i]), kFloats, &points.real[destination]);
-      hn::StoreU(hn::Load(kFloats, &scratch.imaginary[i]), kFloats, &points.imaginary[destination]);
-    }
-    points.multiply_elements(rotations_);
+    std::fill(output.real.begin() + kLongPoints, output.real.end(), 0);
+    std::fill(output.imaginary.begin() + kLongPoints, output.imaginary.end(), 0);
+    first_pass_.transform_columns(Rotated{input, rotations_}, scratch);
+    second_pass_.transform_columns(scratch, Rotated{output, twiddles_});
+    transpose_matrix(output.real.data(), scratch.real.data());
+    transpose_matrix(output.imaginary.data(), scratch.imaginary.data());
+    Matrix second_scratch;
+    third_pass_.transform_columns(scratch, second_scratch);
+    UnpaddedOutput unpadded{output};
+    fourth_pass_.transform_columns(second_scratch, Rotated{unpadded, padded_rotations_});
   }
 
  private:
   Matrix rotations_{};
+  Matrix padded_rotations_{};
   Matrix twiddles_{};
   FftPass<5, 30, 1, 16> first_pass_;
   FftPass<6, 6, 5, 16> second_pass_;
@@ -203,11 +263,9 @@ class ShortTransform {
 
   /// Overwrites `points` too.
   void transform_points(Matrix& points, Matrix& output) const {
-    points.multiply_elements(rotations_);
-    first_pass_.transform_columns(points, output);
+    first_pass_.transform_columns(Rotated{points, rotations_}, output);
     second_pass_.transform_columns(output, points);
-    third_pass_.transform_columns(points, output);
-    output.multiply_elements(rotations_);
+    third_pass_.transform_columns(points, Rotated{output, rotations_});
   }
 
  private:
@@ -246,11 +304,8 @@ void rotate_boundary(float* HWY_RESTRICT boundary, float direction) {
 
 void transform_to_spectrum(const float* folded_samples, Spectrum& spectrum) {
   Matrix points;
-  for (int i = 0; i < kLongPoints; ++i) {
-    points.imaginary[i] = folded_samples[2 * i];
-    points.real[kLongPoints - 1 - i] = folded_samples[2 * i + 1];
-  }
-  get_transforms().long_block.transform_points(points);
+  get_transforms().long_block.transform_points(RealInput<kFrameSamples, true>{folded_samples},
+                                               points);
   constexpr float kScale = 2.0F / kFrameSamples;
   for (int i = 0; i < kBinCount / 2; ++i) {
     spectrum.bins[2 * i] = -kScale * points.real[i];
@@ -260,14 +315,8 @@ void transform_to_spectrum(const float* folded_samples, Spectrum& spectrum) {
 
 void transform_to_samples(const Spectrum& spectrum, float* folded_samples) {
   Matrix points;
-  for (int i = 0; i < kBinCount / 2; ++i) {
-    points.real[i] = spectrum.bins[2 * i];
-    points.imaginary[kLongPoints - 1 - i] = spectrum.bins[2 * i + 1];
-  }
-  for (int i = kBinCount / 2; i < kLongPoints; ++i) {
-    points.real[i] = points.imaginary[kLongPoints - 1 - i] = 0;
-  }
-  get_transforms().long_block.transform_points(points);
+  get_transforms().long_block.transform_points(RealInput<kBinCount, false>{spectrum.bins.data()},
+                                               points);
   for (int i = 0; i < kLongPoints; ++i) {
     folded_samples[2 * i] = points.imaginary[i];
     folded_samples[2 * i + 1] = -points.real[kLongPoints - 1 - i];

@@ -28,21 +28,29 @@ HWY_INLINE Floats broadcast_float(float value) { return hn::Set(kFloats, value);
 HWY_INLINE float sum_lanes(Floats vector) { return hn::GetLane(hn::SumOfLanes(kFloats, vector)); }
 HWY_INLINE int get_max_lane(Ints vector) { return hn::GetLane(hn::MaxOfLanes(kInts, vector)); }
 
-/// Transposes a square matrix of kLanes rows in place.
-HWY_INLINE void transpose_square([[maybe_unused]] Floats* rows) {
+/// Moves the even elements of the concatenation to `first`, and the odd ones to `second`.
+HWY_INLINE void deinterleave_pair([[maybe_unused]] Floats& first, [[maybe_unused]] Floats& second) {
 #if HWY_TARGET != HWY_SCALAR
+  const Floats even = hn::ConcatEven(kFloats, second, first);
+  second = hn::ConcatOdd(kFloats, second, first);
+  first = even;
+#endif
+}
+
+/// Transposes a square matrix of kLanes rows in place.
+HWY_INLINE void transpose_square(Floats* rows) {
 #pragma GCC unroll 4
   for (int round = 1; round < kLanes; round *= 2) {
     Floats shuffled[kLanes];
 #pragma GCC unroll 8
     for (int i = 0; i < kLanes / 2; ++i) {
-      shuffled[i] = hn::ConcatEven(kFloats, rows[2 * i + 1], rows[2 * i]);
-      shuffled[i + kLanes / 2] = hn::ConcatOdd(kFloats, rows[2 * i + 1], rows[2 * i]);
+      shuffled[i] = rows[2 * i];
+      shuffled[i + kLanes / 2] = rows[2 * i + 1];
+      deinterleave_pair(shuffled[i], shuffled[i + kLanes / 2]);
     }
 #pragma GCC unroll 16
     for (int i = 0; i < kLanes; ++i) rows[i] = shuffled[i];
   }
-#endif
 }
 
 /// Returns table[indices], for indices up to max_index. Permutations are faster than a gather.

@@ -11,7 +11,7 @@
 // These must follow foreach_target.h.
 #include <hwy/contrib/math/math-inl.h>
 
-#include "celt/simd-inl.h"
+#include "celt/lanes-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace cuckoo::celt::HWY_NAMESPACE {
@@ -90,19 +90,41 @@ void add_filtered_samples(const std::array<float, 3>& taps, const float* HWY_RES
     output[i] += weights[i] * apply_symmetric_taps(unaliased_taps, input + i);
 }
 
-// 1 / (1 - a) is approximated by (1 + a)(1 + a^2)(1 + a^4)(1 + a^8)(1 + a^16).
+/// 1 / (1 - a) equals (1 + a) / (1 - a^2). Each stage applies one such numerator, until the delay
+/// of the denominator is a whole vector.
+template <int kDelay>
+struct DeemphasisStage {
+  FloatLanes previous_input{};
+  DeemphasisStage<2 * kDelay> next;
+
+  HWY_INLINE FloatLanes filter_samples(FloatLanes input, float weight) {
+    const FloatLanes delayed = delay_samples(input, std::make_integer_sequence<int, kLanes>());
+    previous_input = input;
+    return next.filter_samples(input + weight * delayed, weight * weight);
+  }
+
+  template <int... kIndices>
+  [[nodiscard]] HWY_INLINE FloatLanes delay_samples(FloatLanes input,
+                                                    std::integer_sequence<int, kIndices...>) const {
+    return __builtin_shufflevector(previous_input, input, (kIndices + kLanes - kDelay)...);
+  }
+};
+
+template <>
+struct DeemphasisStage<kLanes> {
+  FloatLanes output{};
+
+  HWY_INLINE FloatLanes filter_samples(FloatLanes input, float weight) {
+    // The offset keeps the decay after the end of a signal out of the slow subnormal range.
+    return output = (input + 1e-20F) + weight * output;
+  }
+};
+
 void apply_deemphasis(std::span<float> samples) {
-  alignas(64) std::array<float, kMaxLanes + kFrameSamples> padded;
-  float* copy = std::fill_n(padded.data(), kMaxLanes, 0.0F);
-  HWY_NAMESPACE::scale_samples(samples, 1, copy);
-  float weight = kPreemphasis;
-  for (int delay = 1; delay <= kMaxLanes; delay *= 2, weight *= weight) {
-    float* output = delay == kMaxLanes ? samples.data() : copy;
-    for (int i = static_cast<int>(samples.size()) - kLanes; i >= 0; i -= kLanes) {
-      const Floats delayed = hn::LoadU(kFloats, copy + i - delay);
-      hn::StoreU(hn::MulAdd(delayed, broadcast_float(weight), hn::Load(kFloats, copy + i)), kFloats,
-                 output + i);
-    }
+  DeemphasisStage<1> filter;
+  for (size_t i = 0; i < samples.size(); i += kLanes) {
+    const FloatLanes input = as_floats(as_ints(hn::LoadU(kFloats, &samples[i])));
+    hn::StoreU(to_highway(filter.filter_samples(input, kPreemphasis)), kFloats, &samples[i]);
   }
 }
 

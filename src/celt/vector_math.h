@@ -36,8 +36,8 @@ void add_filtered_samples(const std::array<float, 3>& taps, const float* input,
 
 inline constexpr int kDeemphasisWarmupSamples = 32;
 
-/// Applies the de-emphasis filter in place, within 0.6%. The first kDeemphasisWarmupSamples
-/// results are invalid. samples.size() is a multiple of kMaxLanes, at most kFrameSamples.
+/// Applies the de-emphasis filter in place. The first kDeemphasisWarmupSamples
+/// results are invalid. samples.size() is a multiple of kMaxLanes.
 void apply_deemphasis(std::span<float> samples);
 
 /// The L2 norm that each band's energy stands for.

@@ -44,6 +44,7 @@ void set_output(MemberJob& job, ByteSpan packet) {
 void prefetch_bytes(const void* start, size_t size) {
   for (size_t offset = 0; offset < size; offset += 64)
     __builtin_prefetch(static_cast<const char*>(start) + offset);
+  asm volatile("");  // Otherwise GCC removes calls to a function that only prefetches.
 }
 
 class MdctEngine final : public MixEngine {
@@ -78,6 +79,7 @@ class MdctEngine final : public MixEngine {
         ++room_count;
       }
       CUCKOO_CHECK(room_count > 0);
+      batch_end_ = unused.data();
       mix_batch(rooms, std::span(batch).first(room_count));
       rooms = rooms.subspan(room_count);
     }
@@ -167,10 +169,17 @@ class MdctEngine final : public MixEngine {
     }
   }
 
+  void prefetch_waveform(const BatchMember* member) const {
+    if (member == batch_end_) return;
+    if (const celt::Waveform* waveform = member->channel->input.get_used_waveform())
+      prefetch_bytes(waveform, sizeof *waveform);
+  }
+
   void queue_mixes(BatchRoom room) {
     const unsigned summed_mask = get_summed_mask(room);
     const celt::Spectrum* partial_sum = &silence_;
     for (size_t i = 0; i < room.size(); ++i) {
+      prefetch_waveform(&room[i] + 1);
       room[i].channel->input.finish_frame(*room[i].spectra);
       if ((summed_mask >> i & 1) == 0) continue;
       celt::add_spectra(*partial_sum, room[i].spectra->current, room[i].job->gain, room_sum_);
@@ -216,6 +225,7 @@ class MdctEngine final : public MixEngine {
   celt::FrameDecoder decoder_{2 * kMaxBatchMembers};
   celt::FrameEncoder encoder_;
   std::array<BatchMember, kMaxBatchMembers> members_;
+  const BatchMember* batch_end_ = nullptr;
   std::array<VoiceInput::Spectra, kMaxBatchMembers> spectra_{};
   celt::Spectrum room_sum_{};
   const celt::Spectrum silence_{};

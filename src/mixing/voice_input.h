@@ -34,6 +34,10 @@ class VoiceInput {
   [[nodiscard]] bool is_forwardable() const {
     return source_ == Source::kFrame && frames_[frame_index_].is_intra;
   }
+  /// What finish_frame() will access, or null. It is for prefetching.
+  [[nodiscard]] const celt::Waveform* get_used_waveform() const {
+    return uses_waveform() ? &waveform_ : nullptr;
+  }
   [[nodiscard]] bool has_fallback_decoder() const { return fallback_id_.has_value(); }
   void release_fallback_decoder();
 
