@@ -161,6 +161,7 @@ class LaneEncoder {
       const IntLanes low = bounds & 0xFFFF;
       encoders_.write_symbol({low, (bounds >> 16 & 0xFFFF) - low},
                              broadcast_int(EnergyDistribution::kTotal), kAllLanes);
+      encoders_.store_output();
     }
   }
 

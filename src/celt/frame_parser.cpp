@@ -98,6 +98,7 @@ struct ShapeReader {
 
   HWY_INLINE IntLanes code_angle(IntLanes, IntLanes step_count, LaneMask is_split_in_time,
                                  LaneMask active) {
+    decoders.load_input();  // An angle shifts by up to 16 bits, and the round's codeword by 8.
     // A split in time has a uniform distribution. Its 257 finest values need one raw bit.
     const LaneMask has_raw_bit = active & is_split_in_time & (step_count == 256);
     const IntLanes uniform_total = has_raw_bit ? 129 : step_count + 1;

@@ -47,6 +47,15 @@ class RangeDecoders {
     return get_max(total - 1 - quotient, 0);
   }
 
+  /// Loads the input for the next symbols, which may shift the range by 24 bits in total.
+  HWY_INLINE void load_input() {
+    // The first 31 bits were loaded at the start, so the next bit is the last one of a byte.
+    const IntLanes word =
+        load_words(get_max(sizes_ - 7 - (positions_.shifted_bits >> 3), -kPaddingBytes));
+    input_ = as_uints(~word & 0x1FFFFFF);
+  }
+
+  /// Requires load_input().
   HWY_INLINE void consume_symbol(const SymbolInterval& symbol, LaneMask active) {
     values_ -= step_ * as_uints((total_ - symbol.low - symbol.width) & active);
     positions_.range = active ? positions_.get_subrange(symbol, total_, step_) : positions_.range;
@@ -59,7 +68,10 @@ class RangeDecoders {
     const LaneMask is_set = values_ < set_width;
     values_ = is_set ? values_ : values_ - set_width;
     positions_.range = is_set ? set_width : positions_.range - set_width;
-    if (positions_.needs_normalization()) normalize_range();
+    if (positions_.needs_normalization()) {
+      load_input();
+      normalize_range();
+    }
     return is_set;
   }
 
@@ -69,6 +81,7 @@ class RangeDecoders {
     const IntLanes value = peek_symbol(broadcast_int(cumulative.back()));
     IntLanes symbol{};
     for (size_t i = 1; i < kSize; ++i) symbol += (value >= int{cumulative[i]}) & 1;
+    load_input();
     consume_symbol(get_symbol_interval(symbol, cumulative), active);
     return active ? symbol : inactive_symbol;
   }
@@ -91,16 +104,16 @@ class RangeDecoders {
   }
 
   HWY_INLINE void normalize_range() {
-    // The first 31 bits were loaded at the start, so the next bit is the last one of a byte.
-    const IntLanes word =
-        load_words(get_max(sizes_ - 7 - (positions_.shifted_bits >> 3), -kPaddingBytes));
-    const IntLanes shift = positions_.normalize_range();
-    values_ = values_ << as_uints(shift) | as_uints((~word & 0x1FFFFFF) >> (25 - shift));
+    const UintLanes shift = as_uints(positions_.normalize_range());
+    values_ = values_ << shift | input_ >> (25 - shift);
+    input_ = input_ << shift & 0x1FFFFFF;
   }
 
   RangePositions positions_;
   /// The distance from the coded value to the top of the range, minus one.
   UintLanes values_{};
+  /// The inverted next bits, from bit 24 down.
+  UintLanes input_{};
   IntLanes sizes_{};
   IntLanes total_{};
   UintLanes step_{};

@@ -136,6 +136,7 @@ struct ShapeWriter {
     const IntLanes raw_bit_count = vector.codebook.get_raw_bit_count() & active;
     encoders.write_symbol({as_ints(indices >> as_uints(raw_bit_count)), broadcast_int(1)},
                           vector.codebook.get_symbol_count(), key != 0);
+    encoders.store_output();  // The round's angle shifts by up to 16 bits, and its codeword by 8.
     encoders.write_raw_bits(as_ints(indices), raw_bit_count);
   }
 

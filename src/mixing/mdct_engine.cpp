@@ -5,6 +5,7 @@
 #include "audio/limiter.h"
 #include "celt/frame_encoder.h"
 #include "celt/vector_math.h"
+#include "common/prefetch.h"
 #include "mixing/spectral_limiter.h"
 #include "mixing/voice_input.h"
 
@@ -39,12 +40,6 @@ using BatchRoom = std::span<BatchMember>;
 void set_output(MemberJob& job, ByteSpan packet) {
   std::ranges::copy(packet, job.output.begin());
   job.output_size = packet.size();
-}
-
-void prefetch_bytes(const void* start, size_t size) {
-  for (size_t offset = 0; offset < size; offset += 64)
-    __builtin_prefetch(static_cast<const char*>(start) + offset);
-  asm volatile("");  // Otherwise GCC removes calls to a function that only prefetches.
 }
 
 class MdctEngine final : public MixEngine {
@@ -94,9 +89,9 @@ class MdctEngine final : public MixEngine {
       room[i] = {.job = &job.members[i],
                  .channel = channels_.get_slot<MdctChannel>(job.members[i].channel),
                  .spectra = &spectra_[&room[i] - members_.data()]};
-      prefetch_bytes(room[i].channel, sizeof(MdctChannel) - sizeof(celt::Waveform));
-      prefetch_bytes(job.members[i].input.data(),
-                     std::min(job.members[i].input.size(), kMaxPayloadBytes));
+      prefetch_object(*room[i].channel, sizeof(MdctChannel) - sizeof(celt::Waveform));
+      const ByteSpan input = job.members[i].input;
+      if (!input.empty()) prefetch_object(input[0], std::min(input.size(), kMaxPayloadBytes));
     }
   }
 
@@ -172,7 +167,7 @@ class MdctEngine final : public MixEngine {
   void prefetch_waveform(const BatchMember* member) const {
     if (member == batch_end_) return;
     if (const celt::Waveform* waveform = member->channel->input.get_used_waveform())
-      prefetch_bytes(waveform, sizeof *waveform);
+      prefetch_object(*waveform);
   }
 
   void queue_mixes(BatchRoom room) {
