@@ -8,6 +8,7 @@
 namespace cuckoo::celt {
 
 FrameDecoder::FrameDecoder(size_t max_batch_size) : jobs_(max_batch_size) {
+  CUCKOO_CHECK(max_batch_size <= kMaxParseJobCount);
   // The first use of the tables takes a lock and computes them.
   get_tables();
   prepare_mdct();

@@ -3,7 +3,6 @@
 #include <new>
 
 #include "celt/frame_header.h"
-#include "celt/pvq_encoder.h"
 #include "common/check.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -45,13 +44,13 @@ FloatLanes measure_split_angles(FloatLanes* squares, int dimension, int depth) {
   return lower + upper;
 }
 
-HWY_NOINLINE void analyze_spectra(AnalyzedSpectra& spectra) {
+HWY_NOINLINE void analyze_spectra(const float* const* lane_bins, AnalyzedSpectra& spectra) {
   int transposed_count = 0;
   for (int band = 0; band < kBandCount; ++band) {
     for (; transposed_count < kBandStart[band + 1]; transposed_count += kLanes) {
       Floats rows[kLanes];
       for (int lane = 0; lane < kLanes; ++lane)
-        rows[lane] = hn::Load(kFloats, spectra.bins[lane] + transposed_count);
+        rows[lane] = hn::Load(kFloats, lane_bins[lane] + transposed_count);
       transpose_square(rows);
       for (int i = 0; i < kLanes; ++i)
         spectra.angles[transposed_count + i] = as_floats(as_ints(hn::Mul(rows[i], rows[i])));
@@ -78,16 +77,23 @@ struct KeepFlagWriter {
 /// Encodes up to kLanes frames, in two steps with the batch's codeword searches between them.
 class LaneEncoder {
  public:
-  LaneEncoder(const Tables& tables, std::span<FrameEncoder::Job> jobs)
-      : tables_(tables), jobs_(jobs) {}
+  /// first_frame_index is the index of `jobs` in the batch.
+  LaneEncoder(const PlanSearcher& searcher, std::span<FrameEncoder::Job> jobs,
+              int first_frame_index)
+      : tables_(searcher.tables),
+        searcher_(searcher),
+        jobs_(jobs),
+        plan_(searcher.plans[first_frame_index / kLanes]) {
+    spectra_.frame_keys =
+        VectorKey<IntLanes>::pack_frame_index(get_lane_indices() + first_frame_index);
+    analyze_spectra(searcher.frame_bins + first_frame_index, spectra_);
+  }
 
-  void plan_frames(VectorGroups& groups) {
-    for (int lane = 0; lane < kLanes; ++lane)
-      spectra_.bins[lane] = get_job(lane).spectrum->bins.data();
-    analyze_spectra(spectra_);
+  void plan_frames(SearchQueues& queues) {
     write_side_information();
     plan_shapes();
-    queue_searches(tables_, spectra_, plan_, groups);
+    for (int i = 0; i < plan_.round_count; ++i)
+      queues.add_vectors({plan_.rounds[i].key, broadcast_int(i)});
   }
 
   void finish_frames() {
@@ -207,7 +213,7 @@ class LaneEncoder {
   }
 
   HWY_NOINLINE void write_shapes() {
-    ShapeWriter writer{tables_, spectra_, plan_, encoders_};
+    ShapeWriter writer{searcher_, spectra_, plan_, encoders_};
     ShapeTraversal(tables_, allocation_, nullptr, broadcast_int(kEncodedFrameEighths), writer)
         .code_bands(get_used_lanes());
   }
@@ -230,31 +236,38 @@ class LaneEncoder {
   }
 
   const Tables& tables_;
+  const PlanSearcher& searcher_;
   std::span<FrameEncoder::Job> jobs_;
+  ShapePlan& plan_;
   RangeEncoders encoders_;
   /// Each energy's position within its coarse step, in kFractionBits bits.
   PerBand<IntLanes> energy_fractions_;
   Allocation allocation_;
   AnalyzedSpectra spectra_;
-  ShapePlan plan_;
 };
 
 void encode_frames(const Tables& tables, std::span<FrameEncoder::Job> jobs) {
+  if (jobs.empty()) return;
   // Uninitialized storage: only the encoders in use are constructed, as each has large buffers.
   union Slot {
     Slot() {}
     LaneEncoder encoder;
   };
   Slot slots[FrameEncoder::kMaxBatchSize / kLanes];
-  VectorGroups groups;
+  ShapePlan plans[std::size(slots)];
+  // Spare lanes repeat the last frame.
+  std::array<const float*, FrameEncoder::kMaxBatchSize> frame_bins;
+  for (size_t i = 0; i < frame_bins.size(); ++i)
+    frame_bins[i] = jobs[std::min(i, jobs.size() - 1)].spectrum->bins.data();
+  const PlanSearcher searcher{tables, frame_bins.data(), plans};
+  SearchQueues queues(tables, searcher);
   size_t slot_count = 0;
   for (size_t first = 0; first < jobs.size(); first += kLanes) {
     const auto part = jobs.subspan(first, std::min<size_t>(kLanes, jobs.size() - first));
-    (new (&slots[slot_count++].encoder) LaneEncoder(tables, part))->plan_frames(groups);
+    (new (&slots[slot_count++].encoder) LaneEncoder(searcher, part, static_cast<int>(first)))
+        ->plan_frames(queues);
   }
-  for (int i = 0; i < kDimensionCount; ++i) {
-    if (groups[i].size > 0) quantize_vectors(tables, tables.dimensions[i], groups[i]);
-  }
+  queues.finish_batch();
   for (size_t i = 0; i < slot_count; ++i) slots[i].encoder.finish_frames();
 }
 

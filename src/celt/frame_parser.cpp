@@ -2,13 +2,13 @@
 
 #include <cmath>
 
-#include "celt/pvq_decoder.h"
 #include "celt/vector_math.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "celt/frame_parser.cpp"
 #include <hwy/foreach_target.h>
 
+#include "celt/pvq_decoder-inl.h"
 #include "celt/range_decoder-inl.h"
 #include "celt/shape_traversal-inl.h"
 
@@ -78,13 +78,11 @@ struct KeepFlagReader {
   }
 };
 
-/// The codewords of one round of a traversal, in the form of a CodewordGroup.
+using CodewordQueues = VectorQueues<4, CodewordDecoder>;
+
+/// The codewords of one round of a traversal.
 struct CodewordRound {
-  /// A VectorKey, or 0 in lanes without a vector.
-  IntLanes keys;
-  IntLanes parameters;
-  UintLanes indices;
-  FloatLanes norms;
+  CodewordQueues::Fields fields;
   LaneMask needs_noise;
 };
 
@@ -93,6 +91,7 @@ struct ShapeReader {
   RangeDecoders& decoders;
   CodewordRound* next_round;
   IntLanes spread_factors;
+  IntLanes frame_keys;
 
   [[nodiscard]] HWY_INLINE IntLanes get_used_eighths() const { return decoders.get_used_eighths(); }
 
@@ -117,19 +116,18 @@ struct ShapeReader {
     const IntLanes raw_bit_count = vector.codebook.get_raw_bit_count() & active;
     const IntLanes symbol = decoders.peek_symbol(vector.codebook.get_symbol_count());
     decoders.consume_symbol({symbol, broadcast_int(1)}, active & (pulse_count > 0));
-    CodewordRound& round = *next_round++;
-    round.keys = vector.key & active;
-    round.parameters = pulse_count | vector.block_count << 8 | spread_factors << 16;
-    round.indices = as_uints(symbol) << as_uints(raw_bit_count) |
-                    as_uints(decoders.read_raw_bits(raw_bit_count));
-    round.norms = vector.gain;
-    round.needs_noise = active & (pulse_count == 0);
+    const IntLanes indices = as_ints(as_uints(symbol) << as_uints(raw_bit_count)) |
+                             decoders.read_raw_bits(raw_bit_count);
+    *next_round++ = {{(vector.key | frame_keys) & active, indices,
+                      vector.block_count | spread_factors << 8, as_ints(vector.gain)},
+                     active & (pulse_count == 0)};
   }
 };
 
 class BatchParser {
  public:
-  explicit BatchParser(uint32_t& noise_seed) : noise_seed_(noise_seed) {}
+  BatchParser(const ParseJob* batch, uint32_t& noise_seed)
+      : batch_(batch), noise_seed_(noise_seed) {}
 
   /// Parses up to kLanes frames. Their spectra are complete after finish_batch().
   void parse_lanes(std::span<ParseJob> jobs) {
@@ -150,11 +148,7 @@ class BatchParser {
     store_results(jobs, decoders);
   }
 
-  void finish_batch() {
-    for (int i = 0; i < kDimensionCount; ++i) {
-      if (groups_[i].size > 0) decode_codewords(tables_, tables_.dimensions[i], groups_[i]);
-    }
-  }
+  void finish_batch() { queues_.finish_batch(); }
 
  private:
   /// Returns which frames have short blocks. Spare lanes repeat the last frame.
@@ -171,36 +165,34 @@ class BatchParser {
   HWY_NOINLINE void read_shapes(std::span<const ParseJob> jobs, IntLanes spread_factors,
                                 IntLanes total_eighths, RangeDecoders& HWY_RESTRICT decoders) {
     CodewordRound rounds[kMaxTraversalRounds];
-    ShapeReader reader{decoders, rounds, spread_factors};
+    const IntLanes frame_indices = get_lane_indices() + static_cast<int>(jobs.data() - batch_);
+    ShapeReader reader{decoders, rounds, spread_factors,
+                       VectorKey<IntLanes>::pack_frame_index(frame_indices)};
     ShapeTraversal(tables_, allocation_, &block_counts_, total_eighths, reader)
         .code_bands(get_lane_indices() < static_cast<int>(jobs.size()));
+    queue_codewords(jobs, {rounds, reader.next_round});
+  }
+
+  HWY_NOINLINE void queue_codewords(std::span<const ParseJob> jobs,
+                                    std::span<const CodewordRound> rounds) {
+    for (const CodewordRound& round : rounds) {
+      queues_.add_vectors(round.fields);
+      if (is_any_set(round.needs_noise)) [[unlikely]]
+        fill_empty_vectors(jobs, round);
+    }
     for (size_t lane = 0; lane < jobs.size(); ++lane) {
-      queue_codewords({rounds, reader.next_round}, lane, jobs[lane].spectrum->bins.data());
+      for (int band = allocation_.coded_band_count[lane]; band < kBandCount; ++band)
+        fill_noise(&jobs[lane].spectrum->bins[kBandStart[band]], get_band_width(band), 1);
     }
   }
 
-  HWY_NOINLINE void queue_codewords(std::span<const CodewordRound> rounds, size_t lane,
-                                    float* bins) {
-    for (const CodewordRound& round : rounds) {
-      const VectorKey key{round.keys[lane]};
-      const int& dimension = tables_.dimensions[key.get_dimension_index()];
-      if (round.needs_noise[lane]) [[unlikely]] {
-        fill_noise(bins + key.get_first_bin(), dimension, round.norms[lane]);
-      }
-      // An entry without pulses is written but not counted, which saves a branch.
-      CodewordGroup& group = groups_[key.get_dimension_index()];
-      const int index = group.size;
-      group.indices[index] = round.indices[lane];
-      group.parameters[index] = round.parameters[lane];
-      group.norms[index] = round.norms[lane];
-      group.outputs[index] = bins + key.get_first_bin();
-      group.size = index + (key.get_pulse_count() > 0);
-      if (group.size == kMaxLanes) [[unlikely]] {
-        decode_codewords(tables_, dimension, group);
-      }
-    }
-    for (int band = allocation_.coded_band_count[lane]; band < kBandCount; ++band) {
-      fill_noise(bins + kBandStart[band], get_band_width(band), 1);
+  void fill_empty_vectors(std::span<const ParseJob> jobs, const CodewordRound& round) {
+    const auto& [keys, indices, layouts, norms] = round.fields;
+    for (size_t lane = 0; lane < jobs.size(); ++lane) {
+      if (!round.needs_noise[lane]) continue;
+      const VectorKey<int> key{keys[lane]};
+      fill_noise(&jobs[lane].spectrum->bins[key.get_first_bin()],
+                 tables_.dimensions[key.get_dimension_index()], as_floats(norms)[lane]);
     }
   }
 
@@ -240,9 +232,9 @@ class BatchParser {
   }
 
   const Tables& tables_ = get_tables();
+  const ParseJob* batch_;
   uint32_t& noise_seed_;
-  /// By index into Tables::dimensions.
-  std::array<CodewordGroup, kDimensionCount> groups_;
+  CodewordQueues queues_{tables_, {tables_, batch_}};
   // Of the frames that are being parsed.
   PerBand<IntLanes> block_counts_;
   PerBand<IntLanes> fine_energies_;
@@ -250,7 +242,7 @@ class BatchParser {
 };
 
 void parse_frames(std::span<ParseJob> jobs, uint32_t& noise_seed) {
-  BatchParser parser(noise_seed);
+  BatchParser parser(jobs.data(), noise_seed);
   for (size_t first = 0; first < jobs.size(); first += kLanes) {
     parser.parse_lanes(jobs.subspan(first, std::min<size_t>(kLanes, jobs.size() - first)));
   }

@@ -18,6 +18,8 @@ struct ParseJob {
   uint32_t final_range;
 };
 
+inline constexpr size_t kMaxParseJobCount = 256;
+
 /// Parses everything after the coarse energies. noise_seed drives the filling of bins without
 /// pulses.
 void parse_frames(std::span<ParseJob> jobs, uint32_t& noise_seed);

@@ -7,7 +7,7 @@
 
 #include <span>
 
-#include "celt/pvq_encoder.h"
+#include "celt/pvq_encoder-inl.h"
 #include "celt/range_encoder-inl.h"
 #include "celt/shape_traversal-inl.h"
 
@@ -18,9 +18,10 @@ namespace cuckoo::celt::HWY_NAMESPACE {
 // That would serialize the searches. The encoder therefore traverses the shapes twice: it plans
 // them with placeholder codewords, searches across the whole batch, and then writes them.
 
-/// The spectra of kLanes frames, and what the encoder needs to know about them.
+/// What the encoder needs to know about the spectra of kLanes frames.
 struct AnalyzedSpectra {
-  std::array<const float*, kLanes> bins;
+  /// VectorKeys with only the frame index.
+  IntLanes frame_keys;
   /// The sums of squared bins.
   PerBand<FloatLanes> powers;
   PerBand<FloatLanes> energies;
@@ -46,13 +47,25 @@ struct ShapePlan {
   std::array<Round, kMaxTraversalRounds> rounds;
 };
 
-HWY_INLINE void add_search(VectorKey key, const float* bins, uint32_t* index_output,
-                           VectorGroup& group) {
-  group.add_vector(bins + key.get_first_bin(), key.get_pulse_count(), index_output);
-}
+/// The Processor of VectorQueues that searches for the planned codewords of a batch.
+struct PlanSearcher {
+  const Tables& tables;
+  const float* const* frame_bins;
+  /// One for every kLanes frames.
+  ShapePlan* plans;
 
-/// By index into Tables::dimensions.
-using VectorGroups = std::array<VectorGroup, kDimensionCount>;
+  HWY_INLINE void process_group(int dimension, int lane_count,
+                                const std::array<IntLanes, 2>& fields) const {
+    const auto& [keys, round_indices] = fields;
+    const IntLanes indices = search_codewords(tables, frame_bins, dimension, keys);
+    for (int lane = 0; lane < lane_count; ++lane) {
+      const unsigned frame_index = VectorKey<int>{keys[lane]}.get_frame_index();
+      plans[frame_index / kLanes].rounds[round_indices[lane]].indices[frame_index % kLanes] =
+          indices[lane];
+    }
+  }
+};
+using SearchQueues = VectorQueues<2, PlanSearcher>;
 
 /// The Coder of a ShapeTraversal that only advances the coder position, and fills the plan's keys.
 struct ShapePlanner {
@@ -75,7 +88,8 @@ struct ShapePlanner {
 
   HWY_INLINE void code_vector(const CodedVector& vector, LaneMask active) {
     ShapePlan::Round& round = plan.rounds[plan.round_count++];
-    round.key = vector.key & active & (vector.codebook.get_pulse_count() > 0);
+    round.key =
+        (vector.key | spectra.frame_keys) & active & (vector.codebook.get_pulse_count() > 0);
     skip_symbol(broadcast_int(1), vector.codebook.get_symbol_count(), round.key != 0);
     positions.raw_bits += vector.codebook.get_raw_bit_count() & active;
   }
@@ -87,24 +101,9 @@ struct ShapePlanner {
   }
 };
 
-/// Queues the searches for the plan's codewords, and runs those of each group that fills up.
-HWY_INLINE void queue_searches(const Tables& tables, const AnalyzedSpectra& spectra,
-                               ShapePlan& plan, VectorGroups& groups) {
-  for (ShapePlan::Round& round : std::span(plan.rounds).first(plan.round_count)) {
-    for (int lane = 0; lane < kLanes; ++lane) {
-      const VectorKey key{round.key[lane]};
-      VectorGroup& group = groups[key.get_dimension_index()];
-      add_search(key, spectra.bins[lane], &round.indices[lane], group);
-      if (group.size == kMaxLanes) [[unlikely]] {
-        quantize_vectors(tables, tables.dimensions[key.get_dimension_index()], group);
-      }
-    }
-  }
-}
-
 /// The Coder of a ShapeTraversal that writes the symbols.
 struct ShapeWriter {
-  const Tables& tables;
+  const PlanSearcher& searcher;
   const AnalyzedSpectra& spectra;
   const ShapePlan& plan;
   RangeEncoders& encoders;
@@ -123,14 +122,14 @@ struct ShapeWriter {
   }
 
   HWY_INLINE void code_vector(const CodedVector& vector, LaneMask active) {
-    const IntLanes key = vector.key & active & (vector.codebook.get_pulse_count() > 0);
+    const IntLanes key =
+        (vector.key | spectra.frame_keys) & active & (vector.codebook.get_pulse_count() > 0);
     const ShapePlan::Round& round = plan.rounds[std::min(round_index++, plan.round_count - 1)];
     UintLanes indices = __builtin_bit_cast(UintLanes, round.indices);
     if (const LaneMask differs = (key != 0) & (key != round.key); is_any_set(differs))
         [[unlikely]] {
       for (int lane = 0; lane < kLanes; ++lane) {
-        if (differs[lane])
-          indices[lane] = find_index(tables, plan, spectra.bins[lane], lane, {key[lane]});
+        if (differs[lane]) indices[lane] = find_index(searcher, plan, lane, {key[lane]});
       }
     }
     const IntLanes raw_bit_count = vector.codebook.get_raw_bit_count() & active;
@@ -141,16 +140,14 @@ struct ShapeWriter {
   }
 
   /// Takes a codeword from another round of the plan, or else searches for it now.
-  static HWY_NOINLINE uint32_t find_index(const Tables& tables, const ShapePlan& plan,
-                                          const float* bins, int lane, VectorKey key) {
+  static HWY_NOINLINE uint32_t find_index(const PlanSearcher& searcher, const ShapePlan& plan,
+                                          int lane, VectorKey<int> key) {
     for (int i = 0; i < plan.round_count; ++i) {
       if (plan.rounds[i].key[lane] == key.bits) return plan.rounds[i].indices[lane];
     }
-    uint32_t index = 0;
-    VectorGroup group;
-    add_search(key, bins, &index, group);
-    quantize_vectors(tables, tables.dimensions[key.get_dimension_index()], group);
-    return index;
+    return search_codewords(searcher.tables, searcher.frame_bins,
+                            searcher.tables.dimensions[key.get_dimension_index()],
+                            broadcast_int(key.bits))[0];
   }
 };
 

@@ -7,7 +7,7 @@
 
 #include "celt/allocation-inl.h"
 #include "celt/split_angle-inl.h"
-#include "celt/tables.h"
+#include "celt/vector_queues-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace cuckoo::celt::HWY_NAMESPACE {
@@ -49,22 +49,9 @@ struct Codebook {
   }
 };
 
-/// The position, size and pulse count of one lane's vector, packed into a word.
-struct VectorKey {
-  int32_t bits;
-
-  static HWY_INLINE IntLanes pack_fields(IntLanes first_bin, IntLanes dimension_index,
-                                         IntLanes pulse_count) {
-    return first_bin << 16 | dimension_index << 8 | pulse_count;
-  }
-  [[nodiscard]] int get_first_bin() const { return bits >> 16; }
-  /// An index into Tables::dimensions.
-  [[nodiscard]] int get_dimension_index() const { return bits >> 8 & 0xFF; }
-  [[nodiscard]] int get_pulse_count() const { return bits & 0xFF; }
-};
-
 /// A partition that is coded as one codeword.
 struct CodedVector {
+  /// A VectorKey without a frame index.
   IntLanes key;
   /// The number of time blocks that the vector spans.
   IntLanes block_count;
@@ -206,8 +193,8 @@ class ShapeTraversal {
                                       : codebook.bits;
     }
     remaining_eighths_ -= codebook.get_cost_eighths() & active;
-    const IntLanes key =
-        VectorKey::pack_fields(current_.first_bin, dimension_index, codebook.get_pulse_count());
+    const IntLanes key = VectorKey<IntLanes>::pack_fields(current_.first_bin, dimension_index,
+                                                          codebook.get_pulse_count());
     coder_.code_vector({key, get_block_count(), current_.gain, codebook}, active);
     used_eighths_ = coder_.get_used_eighths();
   }

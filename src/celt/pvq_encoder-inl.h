@@ -1,16 +1,16 @@
-#include "celt/pvq_encoder.h"
+#if defined(CUCKOO_CELT_PVQ_ENCODER_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef CUCKOO_CELT_PVQ_ENCODER_INL_H
+#undef CUCKOO_CELT_PVQ_ENCODER_INL_H
+#else
+#define CUCKOO_CELT_PVQ_ENCODER_INL_H
+#endif
 
 #include <limits>
 
-#undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "celt/pvq_encoder.cpp"
-#include <hwy/foreach_target.h>
-
-#include "celt/simd-inl.h"
+#include "celt/vector_queues-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace cuckoo::celt::HWY_NAMESPACE {
-namespace {
 
 /// Quantizes kLanes vectors at once. Element i of each array holds element i of all of them.
 class PulseSearch {
@@ -115,36 +115,23 @@ class PulseSearch {
   int dimension_;
 };
 
-void quantize_vectors(const Tables& tables, int dimension, VectorGroup& group) {
-  for (int lane = group.size; lane < kMaxLanes; ++lane) {
-    group.inputs[lane] = group.inputs[0];
-    group.pulse_counts[lane] = 0;
+/// Searches for a codeword in the direction of each vector. Returns their indices (RFC 6716,
+/// section 4.3.4.2). frame_bins has the spectrum of each frame index.
+static HWY_NOINLINE IntLanes search_codewords(const Tables& tables, const float* const* frame_bins,
+                                              int dimension, const IntLanes& keys) {
+  const float* inputs[kLanes];
+  for (int lane = 0; lane < kLanes; ++lane) {
+    const VectorKey<int> key{keys[lane]};
+    inputs[lane] = frame_bins[key.get_frame_index()] + key.get_first_bin();
   }
-  for (int first = 0; first < group.size; first += kLanes) {
-    const Ints pulse_counts = hn::Load(kInts, &group.pulse_counts[first]);
-    PulseSearch search;
-    search.load_vectors(&group.inputs[first], dimension);
-    search.place_pulses(hn::ConvertTo(kFloats, pulse_counts));
-    HWY_ALIGN uint32_t indices[kLanes];
-    hn::Store(search.compute_indices(tables, get_max_lane(pulse_counts)), kUints, indices);
-    for (int lane = 0; lane < std::min(kLanes, group.size - first); ++lane) {
-      *group.index_outputs[first + lane] = indices[lane];
-    }
-  }
-  group.size = 0;
+  const Ints pulse_counts = to_highway(VectorKey<IntLanes>{keys}.get_pulse_count());
+  PulseSearch search;
+  search.load_vectors(inputs, dimension);
+  search.place_pulses(hn::ConvertTo(kFloats, pulse_counts));
+  return as_ints(search.compute_indices(tables, get_max_lane(pulse_counts)));
 }
 
-}  // namespace
 }  // namespace cuckoo::celt::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
-#if HWY_ONCE
-namespace cuckoo::celt {
-
-HWY_EXPORT(quantize_vectors);
-void quantize_vectors(const Tables& tables, int dimension, VectorGroup& group) {
-  HWY_DYNAMIC_DISPATCH(quantize_vectors)(tables, dimension, group);
-}
-
-}  // namespace cuckoo::celt
 #endif

@@ -1,15 +1,17 @@
-#include "celt/pvq_decoder.h"
+#if defined(CUCKOO_CELT_PVQ_DECODER_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef CUCKOO_CELT_PVQ_DECODER_INL_H
+#undef CUCKOO_CELT_PVQ_DECODER_INL_H
+#else
+#define CUCKOO_CELT_PVQ_DECODER_INL_H
+#endif
 
-#undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "celt/pvq_decoder.cpp"
-#include <hwy/foreach_target.h>
+#include "celt/frame_parser.h"
+#include "celt/vector_queues-inl.h"
 
-#include "celt/simd-inl.h"
-
-// Throughout, rows[i] holds element i of kLanes vectors.
 HWY_BEFORE_NAMESPACE();
 namespace cuckoo::celt::HWY_NAMESPACE {
-namespace {
+
+// Throughout, rows[i] holds element i of kLanes vectors.
 
 /// Returns the largest k with counts[k] <= index. max_pulses is an even upper bound.
 HWY_INLINE Ints count_pulses_left(const uint32_t* counts, Uints index, int max_pulses) {
@@ -165,50 +167,45 @@ HWY_INLINE void spread_pulses(int dimension, Ints pulses, Ints factors, Ints blo
   }
 }
 
-void decode_codewords(const Tables& tables, int dimension, CodewordGroup& group) {
-  Floats rows[kMaxBandWidth + kLanes];
-  float discarded[kMaxBandWidth];
-  for (int lane = group.size; lane < kMaxLanes; ++lane) {
-    group.indices[lane] = 0;
-    group.parameters[lane] = 1;
-    group.norms[lane] = 0;
-    group.outputs[lane] = discarded;
-  }
-  for (int i = 0; i < kLanes; ++i) rows[dimension + i] = hn::Zero(kFloats);
+/// The Processor of VectorQueues that writes the scaled and spread vector of each codeword (RFC
+/// 6716, sections 4.3.4.2 and 4.3.4.3) to its frame's spectrum.
+struct CodewordDecoder {
+  const Tables& tables;
+  const ParseJob* jobs;
 
-  for (int first = 0; first < group.size; first += kLanes) {
-    const Ints parameters = hn::Load(kInts, &group.parameters[first]);
-    const Ints pulses = hn::And(parameters, hn::Set(kInts, 0xFF));
+  /// `layouts` has the number of time blocks in its low byte, and above it f_r of section 4.3.4.3,
+  /// which is 0 for no spreading.
+  HWY_NOINLINE void process_group(int dimension, int lane_count,
+                                  const std::array<IntLanes, 4>& fields) const {
+    const auto& [keys, indices, layouts, norms] = fields;
+    Floats rows[kMaxBandWidth + kLanes];
+    for (int i = 0; i < kLanes; ++i) rows[dimension + i] = hn::Zero(kFloats);
+    float discarded[kMaxBandWidth];
+    float* outputs[kLanes];
+    for (int lane = 0; lane < kLanes; ++lane) {
+      const VectorKey<int> key{keys[lane]};
+      outputs[lane] = &jobs[key.get_frame_index()].spectrum->bins[key.get_first_bin()];
+    }
+    std::fill(outputs + lane_count, outputs + kLanes, &discarded[0]);
+
+    const Ints pulses = to_highway(get_max(VectorKey<IntLanes>{keys}.get_pulse_count(), 1));
     const Floats squared_norm =
-        expand_indices(tables, dimension, hn::Load(kUints, &group.indices[first]), pulses, rows);
-    const Floats scale = hn::Div(hn::Load(kFloats, &group.norms[first]), hn::Sqrt(squared_norm));
-    spread_pulses(dimension, pulses, hn::ShiftRight<16>(parameters),
-                  hn::And(hn::ShiftRight<8>(parameters), hn::Set(kInts, 0xFF)), rows);
+        expand_indices(tables, dimension, hn::BitCast(kUints, to_highway(indices)), pulses, rows);
+    const Floats scale = hn::Div(to_highway(as_floats(norms)), hn::Sqrt(squared_norm));
+    spread_pulses(dimension, pulses, to_highway(layouts >> 8), to_highway(layouts & 0xFF), rows);
 
     for (int offset = 0; offset < dimension; offset += kLanes) {
       Floats square[kLanes];
       for (int i = 0; i < kLanes; ++i) square[i] = hn::Mul(rows[offset + i], scale);
       transpose_square(square);
       const auto mask = hn::FirstN(kFloats, std::min(dimension - offset, kLanes));
-      for (int lane = 0; lane < kLanes; ++lane) {
-        hn::BlendedStore(square[lane], mask, kFloats, group.outputs[first + lane] + offset);
-      }
+      for (int lane = 0; lane < kLanes; ++lane)
+        hn::BlendedStore(square[lane], mask, kFloats, outputs[lane] + offset);
     }
   }
-  group.size = 0;
-}
+};
 
-}  // namespace
 }  // namespace cuckoo::celt::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
-#if HWY_ONCE
-namespace cuckoo::celt {
-
-HWY_EXPORT(decode_codewords);
-void decode_codewords(const Tables& tables, int dimension, CodewordGroup& group) {
-  HWY_DYNAMIC_DISPATCH(decode_codewords)(tables, dimension, group);
-}
-
-}  // namespace cuckoo::celt
 #endif
