@@ -21,17 +21,18 @@ namespace {
 
 constexpr int kFractionBits = kMaxFineBits + 1;
 
-/// Returns the sum of `dimension` squared bins, and overwrites the middle bin of each of their
-/// partitions with its split angle.
-FloatLanes measure_split_angles(FloatLanes* squares, int dimension, int depth) {
+/// Returns the sum of `dimension` squared bins, and writes the split angle of each of their
+/// partitions to its middle bin in `angles`.
+FloatLanes measure_split_angles(const FloatLanes* squares, int dimension, int depth,
+                                FloatLanes* angles) {
   if (depth == kMaxSplitDepth || dimension == 2) {
     FloatLanes sum = squares[0] + 1e-30F;
     for (int i = 1; i < dimension; ++i) sum += squares[i];
     return sum;
   }
   const int half = dimension / 2;
-  const FloatLanes lower = measure_split_angles(squares, half, depth + 1);
-  const FloatLanes upper = measure_split_angles(squares + half, half, depth + 1);
+  const FloatLanes lower = measure_split_angles(squares, half, depth + 1, angles);
+  const FloatLanes upper = measure_split_angles(squares + half, half, depth + 1, angles + half);
   // The tangent of the angle's distance from 45 degrees, then a polynomial for the arctangent.
   const FloatLanes lower_norm = compute_square_root(lower);
   const FloatLanes upper_norm = compute_square_root(upper);
@@ -40,23 +41,26 @@ FloatLanes measure_split_angles(FloatLanes* squares, int dimension, int depth) {
   for (const float coefficient : {-0.024819F, 0.093114F, -0.204467F, 0.636120F}) {
     series = series * (tangent * tangent) + coefficient;
   }
-  squares[half] = 0.5F + tangent * series;
+  angles[half] = 0.5F + tangent * series;
   return lower + upper;
 }
 
 HWY_NOINLINE void analyze_spectra(const float* const* lane_bins, AnalyzedSpectra& spectra) {
   int transposed_count = 0;
+  FloatLanes squares[kMaxBandWidth];
   for (int band = 0; band < kBandCount; ++band) {
+    const int first_bin = kBandStart[band] / kLanes * kLanes;
     for (; transposed_count < kBandStart[band + 1]; transposed_count += kLanes) {
       Floats rows[kLanes];
       for (int lane = 0; lane < kLanes; ++lane)
         rows[lane] = hn::Load(kFloats, lane_bins[lane] + transposed_count);
       transpose_square(rows);
       for (int i = 0; i < kLanes; ++i)
-        spectra.angles[transposed_count + i] = as_floats(as_ints(hn::Mul(rows[i], rows[i])));
+        squares[transposed_count - first_bin + i] = as_floats(as_ints(hn::Mul(rows[i], rows[i])));
     }
     const FloatLanes sum =
-        measure_split_angles(&spectra.angles[kBandStart[band]], get_band_width(band), 0);
+        measure_split_angles(&squares[kBandStart[band] - first_bin], get_band_width(band), 0,
+                             &spectra.angles[kBandStart[band]]);
     spectra.powers[band] = sum;
     const Floats log_sum = hn::Log2(kFloats, __builtin_bit_cast(Floats, sum));
     spectra.energies[band] = as_floats(as_ints(log_sum)) / 2 - kEnergyOffset[band];

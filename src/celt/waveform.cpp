@@ -23,9 +23,10 @@ void apply_post_filter(const PostFilter& previous, const PostFilter& current, fl
   const Tables& tables = get_tables();
   // The filter is recursive, so a block must end before the first sample that depends on it.
   const auto get_block_limit = [](const PostFilter& filter) {
-    return filter.is_enabled() ? filter.period_samples - 2 : kWindowSamples;
+    const int limit = filter.is_enabled() ? filter.period_samples - 2 : kWindowSamples;
+    return limit - limit % (limit < kMaxLanes ? 8 : kMaxLanes);  // Whole vectors are faster.
   };
-  const int block_size = std::min(get_block_limit(previous), get_block_limit(current));
+  int block_size = std::min(get_block_limit(previous), get_block_limit(current));
   const auto filter_block = [&](const PostFilter& filter, std::span<const float> weights,
                                 int first) {
     const int size = std::min(block_size, static_cast<int>(weights.size()) - first);
@@ -34,6 +35,8 @@ void apply_post_filter(const PostFilter& previous, const PostFilter& current, fl
                          std::span(window + first, size));
   };
   for (int first = 0; first < kWindowSamples; first += block_size) {
+    if (first >= std::ssize(tables.previous_post_filter_weights))
+      block_size = get_block_limit(current);
     filter_block(previous, tables.previous_post_filter_weights, first);
     filter_block(current, tables.post_filter_weights, first);
   }
