@@ -57,7 +57,7 @@ class MixEngine {
   virtual void close_channel(ChannelId channel) = 0;
 
   /// Mixes one frame for each of up to kMaxRoomsPerCall rooms. A channel appears at most once.
-  /// The cost per member falls until a call has about 48 members. Needs 1 MB of stack.
+  /// The cost per member falls until a call has about 32 members. Needs 1 MB of stack.
   virtual void mix_rooms(std::span<RoomJob> rooms) = 0;
 
   /// How much later than the decoded input the decoded output is.
