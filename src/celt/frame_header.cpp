@@ -71,7 +71,7 @@ float estimate_log_level(const OpenedFrame& frame) {
 [[gnu::flatten]] bool open_frame(ByteSpan payload, const PerBand<float>& previous_energies,
                                  OpenedFrame& frame) {
   frame.payload_size = static_cast<int>(payload.size());
-  std::ranges::copy(payload, frame.payload.begin());
+  std::copy(payload.begin(), payload.end(), frame.payload.begin());
   RangeDecoder decoder(payload);
   frame.is_silence = decoder.read_flag(15);
   if (frame.is_silence) {

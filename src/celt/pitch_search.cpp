@@ -50,7 +50,7 @@ Pitch find_best_period(const std::array<float, kSize>& signal, int valid_size, i
 Pitch find_pitch(std::span<const float, kPitchSearchSamples> samples) {
   alignas(64) std::array<float, kPatternSamples + kMaxPeriodSamples + kMaxLanes / 2> signal;
   const std::span<float> recent = std::span(signal).last(kSignalSamples);
-  std::ranges::copy(samples.last(kSignalSamples), recent.begin());
+  std::copy(samples.end() - kSignalSamples, samples.end(), recent.begin());
   apply_deemphasis(recent);
   constexpr int kValidSamples = kSignalSamples - kDeemphasisWarmupSamples;
   std::fill(signal.begin(), signal.end() - kValidSamples, 0);

@@ -38,7 +38,7 @@ struct BatchMember {
 using BatchRoom = std::span<BatchMember>;
 
 void set_output(MemberJob& job, ByteSpan packet) {
-  std::ranges::copy(packet, job.output.begin());
+  std::copy(packet.begin(), packet.end(), job.output.begin());
   job.output_size = packet.size();
 }
 
