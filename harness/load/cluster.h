@@ -66,6 +66,8 @@ class Cluster {
   /// Returns the index of the coordinator whose etcd member leads.
   virtual Result<size_t> find_etcd_leader() = 0;
   virtual std::vector<NodeUsage> measure_usage() = 0;
+  /// Call once no room is mixed any more. The other nodes and this process may then use all cores.
+  virtual void release_mixer_cores() {}
 };
 
 }  // namespace cuckoo::load

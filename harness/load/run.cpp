@@ -276,6 +276,7 @@ class Run {
 
   bool read_takes(std::deque<RoomDriver>& rooms) {
     log_info("reading the takes back");
+    testbed_.get_cluster().release_mixer_cores();
     const Time retry_deadline = scheduler_.now() + kReadRetryTimeout;
     for (ClientHost* host : hosts_) {
       for (size_t index = 0; index < get_readers_per_host(); ++index) {

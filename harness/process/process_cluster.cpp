@@ -15,9 +15,11 @@ namespace {
 using load::NodeRef;
 using load::Role;
 
-void pin_all_threads(const std::vector<int>& cores) {
-  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
-    server_runtime::pin_thread(cores, std::stoi(task.path().filename()));
+void pin_all_threads(const std::vector<int>& cores, const std::string& process_id = "self") {
+  std::error_code error;  // The process may have exited.
+  for (std::filesystem::directory_iterator task("/proc/" + process_id + "/task", error);
+       task != end(task); task.increment(error)) {
+    server_runtime::pin_thread(cores, std::stoi(task->path().filename()));
   }
 }
 
@@ -89,6 +91,14 @@ class ProcessCluster final : public load::Cluster {
                         injector_.describe_crash(node)});
     }
     return usages;
+  }
+
+  void release_mixer_cores() override {
+    pin_all_threads(allowed_cores_);
+    for (const local_cluster::ManagedProcess* process : cluster_.get_processes()) {
+      if (process->child)
+        pin_all_threads(allowed_cores_, std::to_string(process->child->get_pid()));
+    }
   }
 
  private:

@@ -1,5 +1,6 @@
 #include "harness/real_testbed/polling_host.h"
 
+#include <fmt/core.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
@@ -19,8 +20,11 @@ constexpr Duration kOverdueTimerDelay = 500us;
 class PollingHost::Socket final : public DatagramSender {
  public:
   Socket(PollingHost& host, const WorkingSet& working_set, DatagramHandler handler)
-      : host_(host), working_set_(working_set), handler_(std::move(handler)) {}
+      : host_(host), working_set_(working_set), handler_(std::move(handler)) {
+    ++host_.socket_count_;
+  }
   ~Socket() override {
+    --host_.socket_count_;
     // A child that is being spawned holds a copy, and close() alone would leave it registered.
     epoll_ctl(host_.epoll_.get(), EPOLL_CTL_DEL, descriptor_.get(), nullptr);
   }
@@ -123,9 +127,14 @@ Time PollingHost::run_pass() {
       get_wall_time().time_since_epoch() - start_time.time_since_epoch();
   // A thread that was preempted between the two readings keeps the previous offset.
   if (now() - start_time < 10us) wall_clock_offset_ = wall_clock_offset;
-  if (sent_count_ > 0 && start_time - get_client_time() > max_backlog_) {
+  if (is_overloaded_) return start_time + interval_;
+  // Without clients, as while takes are read back, a backlog does no harm.
+  const Duration backlog = start_time - get_client_time();
+  if (socket_count_ > 0 && backlog > max_backlog_) {
     status_ = Error{ErrorCode::kNoCapacity,
-                    "a thread of the load generator fell behind; give it more CPUs or fewer rooms"};
+                    fmt::format("a thread of the load generator with {} sockets fell {:.1f} s "
+                                "behind; give it more CPUs or fewer rooms",
+                                socket_count_, to_seconds(backlog))};
     is_overloaded_ = true;
     return start_time + interval_;
   }

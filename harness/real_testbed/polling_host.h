@@ -63,6 +63,7 @@ class PollingHost final : public ClientHost, private Scheduler {
   TimerWheel departures_{loop_.now()};
   /// Timers that `loop_` has handed back, to be added to their wheels in the next pass.
   std::vector<std::tuple<TimerWheel*, Time, TimerWheel::Timer>> distant_timers_;
+  size_t socket_count_ = 0;
   int64_t sent_count_ = 0;
 };
 

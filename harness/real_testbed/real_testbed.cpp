@@ -69,12 +69,15 @@ class ClientThread {
     constexpr int kPassesPerPeriod = 50;
     pthread_setname_np(pthread_self(), "clients");
     prefault_heap(heap_bytes);
-    server_runtime::RealTimePolicy policy;
+    // Its sleep_until() is not used: a busy thread that lost its priority would fall further
+    // behind.
+    const server_runtime::RealTimePolicy policy;
     readiness_.count_down();
     while (!stop.stop_requested()) {
       const Duration cpu_time = server_runtime::read_cpu_time();
       const int64_t sent_count = host_.get_sent_count();
-      for (int pass = 0; pass < kPassesPerPeriod; ++pass) policy.sleep_until(host_.run_pass());
+      for (int pass = 0; pass < kPassesPerPeriod; ++pass)
+        std::this_thread::sleep_until(host_.run_pass());
       if (host_.get_sent_count() > sent_count)
         sending_cpu_time_ += server_runtime::read_cpu_time() - cpu_time;
     }

@@ -41,7 +41,7 @@ void EmulatedLink::forward_datagram(Direction direction, Time entry_time, const 
     packet.transit.is_duplicate = copy_index > 0;
     packet.peer = peer;
     packet.size = datagram.size();
-    std::ranges::copy(datagram, packet.bytes.begin());
+    std::copy_n(datagram.data(), datagram.size(), packet.bytes.data());
     scheduler.schedule_at(entry_time + outcome.delay, [this, &packet] { deliver_packet(packet); });
   }
 }
