@@ -2,7 +2,8 @@ add_library(cuckoo_benchmark_cluster STATIC benchmark_cluster.cpp)
 target_compile_definitions(cuckoo_benchmark_cluster PUBLIC CUCKOO_PROGRAM="$<TARGET_FILE:cuckoo>")
 target_link_libraries(cuckoo_benchmark_cluster PUBLIC cuckoo_api_client cuckoo_local_cluster)
 
-add_executable(control_plane_benchmark control_plane_benchmark.cpp room_churn.cpp)
+add_executable(control_plane_benchmark
+  control_plane_benchmark.cpp control_plane_observer.cpp room_churn.cpp)
 target_link_libraries(control_plane_benchmark PRIVATE cuckoo_benchmark_cluster)
 add_executable(api_benchmark api_benchmark.cpp stub_mixers.cpp)
 target_link_libraries(api_benchmark PRIVATE cuckoo_audio cuckoo_benchmark_cluster cuckoo_store)

@@ -146,7 +146,7 @@ class ApiBenchmark {
     for (int repeat = 0; repeat < kRepeatCount; ++repeat) {
       if (time_request<api::ClusterStatus>("get_status", "GET", "/v1/status").room_count() <
           room_count) {
-        latencies_.add_failure("get_status", {.message = "rooms are missing"});
+        throw_error({.message = "the status does not count every room"});
       }
       const auto page =
           time_request<api::RoomPage>("list_rooms, 1000", "GET", "/v1/rooms?limit=1000");
@@ -248,9 +248,9 @@ class ApiBenchmark {
                     command.back() == "--json" ? "--json" : "");
     command.insert(command.begin(), {CUCKOO_PROGRAM, "--config", directory_ / "client.toml"});
     const Time start_time = cluster_.loop.now();
-    if (run_program(command, directory_ / "cli.log") != 0)
-      latencies_.add_failure(name, {.message = "see cli.log"});
-    latencies_.add_sample(name, cluster_.loop.now() - start_time);
+    Status status;
+    if (run_program(command, directory_ / "cli.log") != 0) status = Error{.message = "see cli.log"};
+    latencies_.add_sample(name, cluster_.loop.now() - start_time, status);
   }
 
   /// Returns the response's body, unless it is audio.

@@ -34,33 +34,43 @@ BenchmarkCluster::BenchmarkCluster(const std::filesystem::path& data_directory, 
   get_or_throw(processes.wait_until_ready());
   get_or_throw(
       config::save_client_config(data_directory / "client.toml", processes.get_client_config()));
-  http_client = get_or_throw(runtime::create_http_client(loop));
-  const config::NodeConfig config = processes.get_etcd().create_node_config();
+  connect_clients(processes.get_client_config(), processes.get_etcd().create_node_config());
+}
+
+void ClusterClients::connect_clients(const config::ClientConfig& api,
+                                     const config::NodeConfig& node) {
+  client_config = api;
+  node_config = node;
+  http_client = get_or_throw(runtime::create_http_client(loop, api.ca_file));
   etcd_client = std::make_unique<etcd::Client>(loop, runtime::create_tcp_connector(loop),
-                                               get_or_throw(create_etcd_tls_context(config)),
-                                               config.etcd_endpoints);
+                                               get_or_throw(create_etcd_tls_context(node)),
+                                               node.etcd_endpoints);
 }
 
-api_client::ApiClient BenchmarkCluster::create_client() {
-  const config::ClientConfig& config = processes.get_client_config();
-  return {loop, random, *http_client, config.coordinators, config.api_key};
+api_client::ApiClient ClusterClients::create_client() {
+  return {loop, random, *http_client, client_config.coordinators, client_config.api_key};
 }
 
-void LatencyTable::add_sample(const std::string& operation, Duration latency) {
-  rows_[operation].latencies.push_back(latency);
-}
-
-void LatencyTable::add_failure(const std::string& operation, const Error& error) {
-  ++rows_[operation].failure_count;
-  rows_[operation].last_error = error.message;
+void LatencyTable::add_sample(const std::string& operation, Duration latency,
+                              const Status& status) {
+  const std::lock_guard lock(mutex_);
+  Row& row = rows_[operation];
+  row.latencies.push_back(latency);
+  if (status) return;
+  ++row.failure_count;
+  row.last_error = status.error().message;
 }
 
 size_t LatencyTable::print_and_reset(const std::string& title) {
-  const double elapsed_s = to_seconds(scheduler_.now() - start_time_);
+  std::unique_lock lock(mutex_);
+  std::map<std::string, Row> rows = std::exchange(rows_, {});
+  lock.unlock();
+  const Time now = scheduler_.now();
+  const double elapsed_s = to_seconds(now - std::exchange(start_time_, now));
   fmt::print("\n{} ({:.1f} s)\n{:32}{:>9}{:>9}{:>10}{:>10}{:>10}{:>8}\n", title, elapsed_s,
              "operation", "count", "per s", "p50 ms", "p99 ms", "max ms", "failed");
   size_t failure_count = 0;
-  for (auto& [operation, row] : rows_) {
+  for (auto& [operation, row] : rows) {
     std::vector<Duration>& latencies = row.latencies;
     std::ranges::sort(latencies);
     const size_t count = latencies.size();
@@ -71,8 +81,6 @@ size_t LatencyTable::print_and_reset(const std::string& title) {
     failure_count += row.failure_count;
   }
   std::ignore = std::fflush(stdout);
-  rows_.clear();
-  start_time_ = scheduler_.now();
   return failure_count;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "api_client/api_client.h"
 #include "etcd/client.h"
 #include "local_cluster/local_cluster.h"
@@ -15,24 +17,31 @@ T get_or_throw(Result<T> result) {
   return std::move(*result);
 }
 
-/// Real etcd, coordinator, mixer and store processes, and clients of them on one event loop.
-struct BenchmarkCluster {
-  /// Returns once the cluster is ready. The mixers admit `seat_count` seats, whatever their speed,
-  /// and keep members who send no packets.
-  BenchmarkCluster(const std::filesystem::path& data_directory, size_t mixer_count,
-                   uint32_t seat_count);
-
+/// Clients of a cluster's API and of its etcd, on one event loop.
+struct ClusterClients {
+  void connect_clients(const config::ClientConfig& api, const config::NodeConfig& node);
   /// Each client starts at a random coordinator.
   api_client::ApiClient create_client();
 
-  local_cluster::LocalCluster processes;
+  config::ClientConfig client_config;
+  config::NodeConfig node_config{config::Role::kCoordinator};
   runtime::EventLoop loop;
   SecureRandom random;
   std::unique_ptr<http::Client> http_client;
   std::unique_ptr<etcd::Client> etcd_client;
 };
 
-/// Latencies and failures, by operation.
+/// Real etcd, coordinator, mixer and store processes, and clients of them.
+struct BenchmarkCluster : ClusterClients {
+  /// Returns once the cluster is ready. The mixers admit `seat_count` seats, whatever their speed,
+  /// and keep members who send no packets.
+  BenchmarkCluster(const std::filesystem::path& data_directory, size_t mixer_count,
+                   uint32_t seat_count);
+
+  local_cluster::LocalCluster processes;
+};
+
+/// Latencies and failures, by operation. Thread-safe.
 class LatencyTable {
  public:
   explicit LatencyTable(const Scheduler& scheduler) : scheduler_(scheduler) {}
@@ -41,13 +50,11 @@ class LatencyTable {
   Future<Result<T>> time_call(const char* operation, Future<Result<T>> reply) {
     const Time start_time = scheduler_.now();
     Result<T> result = co_await reply;
-    add_sample(operation, scheduler_.now() - start_time);
-    if (!result) add_failure(operation, result.error());
+    add_sample(operation, scheduler_.now() - start_time, result ? Status() : result.error());
     co_return std::move(result);
   }
 
-  void add_sample(const std::string& operation, Duration latency);
-  void add_failure(const std::string& operation, const Error& error);
+  void add_sample(const std::string& operation, Duration latency, const Status& status = {});
   /// Prints the samples since the last call, and returns the number of failures among them.
   size_t print_and_reset(const std::string& title);
 
@@ -60,6 +67,7 @@ class LatencyTable {
 
   const Scheduler& scheduler_;
   Time start_time_ = scheduler_.now();
+  std::mutex mutex_;
   std::map<std::string, Row> rows_;
 };
 

@@ -4,125 +4,126 @@
 #include <fmt/core.h>
 
 #include <cmath>
+#include <thread>
 
 #include "api/target.h"
+#include "benchmarks/api/control_plane_observer.h"
 #include "benchmarks/api/room_churn.h"
+#include "server_runtime/scheduling.h"
 
 namespace cuckoo::benchmarks {
 namespace {
 
-/// The ramp-up slows as the rooms' own calls grow.
-constexpr double kFirstRoomsPerSecond = 330;
-constexpr double kLastRoomsPerSecond = 100;
 constexpr Duration kReportInterval = 30s;
+constexpr const char* kUsage = R"(usage: {} DIRECTORY ROOM_COUNT SPEEDUP:SECONDS...
+Each SPEEDUP:SECONDS is one phase. The rooms arrive during the first.
+If DIRECTORY does not exist, a local cluster starts in it. Otherwise it describes a running cluster
+by client.toml, and by etcd.toml with a node's etcd_* settings.
+)";
 
-/// Prints etcd's size and write rate, and each role's CPU use since the last call and memory.
-class ResourceReporter {
- public:
-  explicit ResourceReporter(BenchmarkCluster& cluster) : cluster_(cluster) {}
+struct Workload {
+  uint32_t room_count = 0;
+  /// End times count from Time().
+  std::vector<Phase> phases;
 
-  void print_report() {
-    const auto status =
-        get_or_throw(cluster_.loop.run_until_ready(cluster_.etcd_client->get_member_status(
-            cluster_.processes.get_etcd().create_node_config().etcd_endpoints.front())));
-    const Time now = cluster_.loop.now();
-    const double elapsed_s = to_seconds(now - std::exchange(last_time_, now));
-    const int64_t revision = status.header().revision();
-    fmt::print("etcd: {:.0f} writes/s, file {:.0f} MB, in use {:.0f} MB\n",
-               (revision - std::exchange(last_revision_, revision)) / elapsed_s,
-               status.database_bytes() / 1e6, status.used_database_bytes() / 1e6);
-
-    std::map<std::string, server_runtime::ProcessUsage> usages;
-    for (local_cluster::ManagedProcess* process : cluster_.processes.get_processes()) {
-      if (!process->is_running()) throw_error({ErrorCode::kInternal, process->describe_exit()});
-      const server_runtime::ProcessUsage usage = process->measure_usage();
-      server_runtime::ProcessUsage& total = usages[process->id.substr(0, process->id.find('-'))];
-      total.cpu_time += usage.cpu_time;
-      total.memory_bytes += usage.memory_bytes;
-    }
-    for (const auto& [role, usage] : usages) {
-      fmt::print("{}: {:.2f} cores, {} MB; ", role,
-                 to_seconds(usage.cpu_time - last_usages_[role].cpu_time) / elapsed_s,
-                 usage.memory_bytes / 1'000'000);
-    }
-    fmt::print("each summed over its processes\n");
-    last_usages_ = usages;
+  /// Returns the number of rooms that would make the busiest phase's calls without a speedup.
+  [[nodiscard]] double get_equivalent_room_count() const {
+    return room_count * std::ranges::max(phases, {}, &Phase::speedup).speedup;
   }
-
- private:
-  BenchmarkCluster& cluster_;
-  Time last_time_ = cluster_.loop.now();
-  int64_t last_revision_ = 0;
-  std::map<std::string, server_runtime::ProcessUsage> last_usages_;
 };
 
-/// Makes the calls of an open console.
-Detached poll_console_routes(BenchmarkCluster& cluster, LatencyTable& latencies) {
-  const config::ClientConfig& config = cluster.processes.get_client_config();
-  const api_client::CoordinatorPool pool(cluster.loop, *cluster.http_client, config.coordinators,
-                                         config.api_key, 0);
-  api_client::ApiClient client = cluster.create_client();
-  const http::Request list_request{.target = "/v1/rooms?primary=mixer-0"};
-  for (;;) {
-    co_await cluster.loop.sleep_for(1s);
-    std::ignore = co_await latencies.time_call("status", client.get_status());
-    const auto page =
-        co_await latencies.time_call("list 100 rooms", pool.call_api<api::RoomPage>(list_request));
-    if (!page) continue;
-    // A stopped room could close before it is read.
-    const auto room = std::ranges::find(page->rooms(), pb::PLAYBACK_PLAYING, &api::Room::playback);
-    if (room != page->rooms().end())
-      std::ignore = co_await latencies.time_call("show room", client.get_room(room->room_id()));
+std::optional<Workload> parse_workload(std::span<char*> arguments) {
+  Workload workload{api::parse_number<uint32_t>(arguments.front()).value_or(0)};
+  Time end_time;
+  for (const std::string_view text : arguments.subspan(1)) {
+    const size_t size = text.find(':');
+    const double speedup = api::parse_number<double>(text.substr(0, size)).value_or(0);
+    const auto duration_s = api::parse_number<uint32_t>(text.substr(size + 1));
+    if (size == std::string_view::npos || !(speedup > 0) || !duration_s) return std::nullopt;
+    workload.phases.push_back({speedup, end_time += *duration_s * 1s});
   }
+  return workload.room_count == 0 ? std::nullopt : std::optional(workload);
 }
 
-size_t run_churn(const char* data_directory, uint32_t room_count, double speedup,
-                 Duration duration) {
-  // As few mixers as can carry the rooms and their calls: each also costs heartbeats.
-  const auto mixer_count =
-      static_cast<size_t>(std::max({3.0, room_count / 2000.0, room_count * speedup / 10'000}));
-  BenchmarkCluster cluster(data_directory, mixer_count, 4 * room_count + 1000);
-  LatencyTable latencies(cluster.loop);
-  ResourceReporter resources(cluster);
-  RoomChurn churn(cluster, latencies, speedup);
-  poll_console_routes(cluster, latencies);
-  Duration ramp_duration{};
-  for (uint32_t index = 0; index < room_count; ++index) {
-    cluster.loop.schedule_after(ramp_duration, [&churn] { churn.add_room(); });
-    ramp_duration += from_seconds(
-        1 / std::lerp(kFirstRoomsPerSecond, kLastRoomsPerSecond, 1.0 * index / room_count));
+/// Runs one thread's share of the rooms until the last phase ends.
+void generate_load(const ClusterClients& cluster, LatencyTable& latencies, size_t room_count,
+                   const std::vector<Phase>& phases) {
+  ClusterClients clients;
+  clients.connect_clients(cluster.client_config, cluster.node_config);
+  RoomChurn churn(clients, latencies, phases);
+  const double ramp_s = to_seconds(phases.front().end_time - clients.loop.now());
+  for (size_t index = 0; index < room_count; ++index) {
+    clients.loop.schedule_after(from_seconds(ramp_s * clients.random.draw_fraction()),
+                                [&churn] { churn.add_room(); });
+  }
+  clients.loop.run_until_ready(clients.loop.sleep_for(phases.back().end_time - clients.loop.now()));
+}
+
+/// Returns the number of failed calls.
+size_t run_workload(ClusterClients& clients, std::vector<local_cluster::ManagedProcess*> processes,
+                    Workload workload) {
+  LatencyTable latencies(clients.loop);
+  ControlPlaneObserver observer(clients, latencies, std::move(processes));
+  const Time start_time = clients.loop.now();
+  for (Phase& phase : workload.phases) phase.end_time += start_time.time_since_epoch();
+  std::vector<std::jthread> threads(
+      std::min(server_runtime::get_allowed_cores().size(),
+               static_cast<size_t>(std::ceil(workload.get_equivalent_room_count() / 100'000))));
+  for (size_t index = 0; index < threads.size(); ++index) {
+    threads[index] = std::jthread(generate_load, std::cref(clients), std::ref(latencies),
+                                  (workload.room_count + index) / threads.size(), workload.phases);
   }
   size_t failure_count = 0;
-  for (const auto& [phase, phase_duration] :
-       {std::pair("ramp-up", ramp_duration), {"steady", duration}}) {
-    for (Duration elapsed{}; elapsed < phase_duration; elapsed += kReportInterval) {
-      cluster.loop.run_until_ready(
-          cluster.loop.sleep_for(std::min(kReportInterval, phase_duration - elapsed)));
-      failure_count += latencies.print_and_reset(fmt::format("{} from {} s", phase, elapsed / 1s));
-      resources.print_report();
+  Time report_time = start_time;
+  for (const Phase& phase : workload.phases) {
+    while (report_time < phase.end_time) {
+      const std::string title =
+          fmt::format("speedup {} from {} s", phase.speedup, (report_time - start_time) / 1s);
+      report_time = std::min(report_time + kReportInterval, phase.end_time);
+      clients.loop.run_until_ready(clients.loop.sleep_for(report_time - clients.loop.now()));
+      failure_count += latencies.print_and_reset(title);
+      observer.print_report();
     }
   }
-  const auto status =
-      get_or_throw(cluster.loop.run_until_ready(cluster.create_client().get_status()));
-  fmt::print("\n{} rooms, {} members, {} failed calls\n", status.room_count(),
-             status.member_count(), failure_count);
+  fmt::print("\n{} failed calls\n", failure_count);
   return failure_count;
+}
+
+size_t run_on_local_cluster(const std::filesystem::path& directory, const Workload& workload) {
+  // As few mixers as can carry the rooms and their calls: each also costs heartbeats.
+  const auto mixer_count = static_cast<size_t>(
+      std::max({3.0, workload.room_count / 2000.0, workload.get_equivalent_room_count() / 20'000}));
+  BenchmarkCluster cluster(directory, mixer_count, 4 * workload.room_count + 1000);
+  return run_workload(cluster, cluster.processes.get_processes(), workload);
+}
+
+size_t run_on_running_cluster(const std::filesystem::path& directory, const Workload& workload) {
+  runtime::raise_open_file_limit();
+  config::NodeConfig node_config(config::Role::kCoordinator);
+  get_or_throw(config::load_settings(directory / "etcd.toml", bind_etcd_settings(node_config)));
+  ClusterClients clients;
+  clients.connect_clients(get_or_throw(config::load_client_config(directory / "client.toml")),
+                          node_config);
+  return run_workload(clients, {}, workload);
 }
 
 }  // namespace
 }  // namespace cuckoo::benchmarks
 
-int main(int argument_count, char** arguments) {
-  using namespace cuckoo;
-  if (argument_count == 5 && !std::filesystem::exists(arguments[1])) {
-    const auto room_count = api::parse_number<uint32_t>(arguments[2]);
-    const auto speedup = api::parse_number<double>(arguments[3]);
-    const auto duration_s = api::parse_number<uint32_t>(arguments[4]);
-    if (room_count && speedup > 0 && duration_s) {
-      return benchmarks::run_churn(arguments[1], *room_count, *speedup, *duration_s * 1s) == 0 ? 0
-                                                                                               : 1;
-    }
+int main(int argument_count, char** arguments) try {
+  using namespace cuckoo::benchmarks;
+  const auto workload = argument_count < 4
+                            ? std::nullopt
+                            : parse_workload({arguments + 2, arguments + argument_count});
+  if (!workload) {
+    fmt::print(stderr, kUsage, arguments[0]);
+    return 2;
   }
-  fmt::print(stderr, "usage: {} NEW_DATA_DIRECTORY ROOM_COUNT SPEEDUP DURATION_S\n", arguments[0]);
+  const size_t failure_count = std::filesystem::exists(arguments[1])
+                                   ? run_on_running_cluster(arguments[1], *workload)
+                                   : run_on_local_cluster(arguments[1], *workload);
+  return failure_count == 0 ? 0 : 1;
+} catch (const std::runtime_error& error) {
+  fmt::print(stderr, "error: {}\n", error.what());
   return 2;
 }

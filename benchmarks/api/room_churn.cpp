@@ -7,54 +7,74 @@
 #include "api_client/control_channel.h"
 
 namespace cuckoo::benchmarks {
+namespace {
 
-RoomChurn::RoomChurn(BenchmarkCluster& cluster, LatencyTable& latencies, double speedup)
-    : cluster_(cluster), latencies_(latencies), speedup_(speedup) {
-  follow_events();
+/// As a session does after a transient error, and as Retry-After asks after a refusal.
+std::optional<Duration> get_retry_delay(ErrorCode code) {
+  if (code == ErrorCode::kUnavailable || code == ErrorCode::kUnknownOutcome) return 200ms;
+  if (code == ErrorCode::kRateLimited || code == ErrorCode::kNoCapacity) return 1s;
+  return std::nullopt;
+}
+
+}  // namespace
+
+RoomChurn::RoomChurn(ClusterClients& clients, LatencyTable& latencies, std::vector<Phase> phases)
+    : clients_(clients), latencies_(latencies), phases_(std::move(phases)) {
+  phases_.back().end_time = Time::max();
+}
+
+template <typename Function>
+std::invoke_result_t<Function> RoomChurn::retry_call(const char* operation, Function start_call) {
+  while (true) {
+    auto result = co_await latencies_.time_call(operation, start_call());
+    const auto delay = result ? std::nullopt : get_retry_delay(result.error().code);
+    if (!delay) co_return std::move(result);
+    co_await clients_.loop.sleep_for(*delay);
+  }
 }
 
 Detached RoomChurn::add_room() {
-  Random& random = cluster_.random;
+  Random& random = clients_.random;
   for (double remaining_fraction = random.draw_fraction();;) {
-    Room room{cluster_.create_client()};
+    Room room{.backend = clients_.create_client(), .activity_rank = random.draw_fraction()};
     bool is_healthy = co_await open_room(room);
     for (bool has_song = true; is_healthy && has_song; has_song = random.draw_index(4) != 0) {
       is_healthy = co_await sing_song(room, std::exchange(remaining_fraction, 1));
     }
-    if (!is_healthy) co_await cluster_.loop.sleep_for(5s);
+    if (!is_healthy) co_await clients_.loop.sleep_for(5s);
     for (const auto& member : room.members)
       co_await send_member_command(*member, pb::COMMAND_LEAVE);
     if (room.room_id == 0) continue;
     pb::Command command;
+    command.set_id(random() | 1);
     command.set_kind(pb::COMMAND_CLOSE);
-    std::ignore =
-        co_await latencies_.time_call("command", room.backend.send_command(room.room_id, command));
+    const auto close_room = [&] { return room.backend.send_command(room.room_id, command); };
+    std::ignore = co_await retry_call("command", close_room);
   }
 }
 
 Future<bool> RoomChurn::open_room(Room& room) {
-  Random& random = cluster_.random;
-  // A speedup makes busy rooms more common, not busier, which would pass a room's rate limit.
-  room.commands_per_second = (random.draw_fraction() < 0.02 * speedup_ ? 30 : 0.5 * speedup_) / 60;
+  Random& random = clients_.random;
   api::NewRoom new_room;
   new_room.set_seat_count(2 + std::discrete_distribution({30, 24, 18, 11, 8, 4, 5})(random));
-  const auto created =
-      co_await latencies_.time_call("create room", room.backend.create_room(new_room));
+  const auto create_room = [&] { return room.backend.create_room(new_room); };
+  const auto created = co_await retry_call("create room", create_room);
   if (!created) co_return false;
   room.room_id = created->room_id();
   while (room.members.size() < new_room.seat_count()) {
     api::NewTicket new_ticket;
     new_ticket.set_user_id(fmt::format("{:016x}{:016x}", random(), random()));
     new_ticket.set_name(fmt::format("Singer {}", random.draw_index(1000)));
-    const auto ticket = co_await latencies_.time_call(
-        "create ticket", room.backend.create_ticket(room.room_id, new_ticket));
+    const auto create_ticket = [&] { return room.backend.create_ticket(room.room_id, new_ticket); };
+    const auto ticket = co_await retry_call("create ticket", create_ticket);
     if (!ticket) co_return false;
-    auto member = api_client::create_control_channel(
-        cluster_.loop, *cluster_.http_client, cluster_.processes.get_client_config().coordinators,
-        ticket->ticket());
+    auto member =
+        api_client::create_control_channel(clients_.loop, *clients_.http_client,
+                                           clients_.client_config.coordinators, ticket->ticket());
     pb::JoinRequest request;
     request.set_instance_id(random() | 1);
-    const auto grant = co_await latencies_.time_call("join", member->join_room(request));
+    const auto join_room = [&] { return member->join_room(request); };
+    const auto grant = co_await retry_call("join", join_room);
     if (!grant) co_return false;
     room.members.push_back(std::move(member));
   }
@@ -62,9 +82,9 @@ Future<bool> RoomChurn::open_room(Room& room) {
 }
 
 Future<bool> RoomChurn::sing_song(Room& room, double remaining_fraction) {
-  Random& random = cluster_.random;
-  const Time end_time = cluster_.loop.now() + from_seconds((180 + 60 * random.draw_fraction()) *
-                                                           remaining_fraction / speedup_);
+  Random& random = clients_.random;
+  Time last_time = clients_.loop.now();
+  double remaining_song_s = (180 + 60 * random.draw_fraction()) * remaining_fraction;
   const auto send_command = [&](pb::CommandKind kind) {
     return send_member_command(*room.members[random.draw_index(room.members.size())], kind);
   };
@@ -73,11 +93,21 @@ Future<bool> RoomChurn::sing_song(Room& room, double remaining_fraction) {
     if (is_healthy) is_healthy = co_await send_member_command(*member, pb::COMMAND_SET_READY);
   }
   if (is_healthy) is_healthy = co_await send_command(pb::COMMAND_PLAY);
-  std::exponential_distribution command_interval_s(room.commands_per_second);
   for (pb::CommandKind kind = pb::COMMAND_PLAY; is_healthy;) {
-    co_await cluster_.loop.sleep_for(
-        std::min(from_seconds(command_interval_s(random)), end_time - cluster_.loop.now()));
-    if (cluster_.loop.now() >= end_time) co_return co_await send_command(pb::COMMAND_STOP);
+    const Time now = clients_.loop.now();
+    const Phase phase = *std::ranges::upper_bound(phases_, now, {}, &Phase::end_time);
+    remaining_song_s -= to_seconds(now - last_time) * phase.speedup;
+    if (remaining_song_s <= 0) co_return co_await send_command(pb::COMMAND_STOP);
+    // A speedup makes busy rooms more common, not busier, which would pass a room's rate limit.
+    const double commands_per_minute =
+        room.activity_rank < 0.02 * phase.speedup ? 30 : 0.5 * phase.speedup;
+    const Time command_time =
+        now + from_seconds(std::exponential_distribution(commands_per_minute / 60)(random));
+    last_time = std::min(
+        {command_time, phase.end_time, now + from_seconds(remaining_song_s / phase.speedup)});
+    remaining_song_s -= to_seconds(last_time - now) * phase.speedup;
+    co_await clients_.loop.sleep_for(last_time - now);
+    if (last_time != command_time) continue;
     const pb::CommandKind drawn_kind =
         random.draw_index(3) == 0 ? pb::COMMAND_PAUSE : pb::COMMAND_SEEK;
     kind = kind == pb::COMMAND_PAUSE ? pb::COMMAND_PLAY : drawn_kind;
@@ -87,36 +117,20 @@ Future<bool> RoomChurn::sing_song(Room& room, double remaining_fraction) {
 }
 
 Future<bool> RoomChurn::send_member_command(session::ControlChannel& member, pb::CommandKind kind) {
+  Random& random = clients_.random;
   pb::Command command;
-  command.set_id(cluster_.random() | 1);
+  command.set_id(random() | 1);
   command.set_kind(kind);
   command.set_flag(true);
-  command.set_frame_index(cluster_.random.draw_index(9000));
+  command.set_frame_index(random.draw_index(9000));
   if (kind == pb::COMMAND_SET_SONG) {
-    command.mutable_song()->set_id(fmt::format("song-{}", cluster_.random.draw_index(100'000)));
-    command.mutable_song()->set_track_hash(fmt::format("{:064x}", cluster_.random()));
+    command.mutable_song()->set_id(fmt::format("song-{}", random.draw_index(100'000)));
+    command.mutable_song()->set_track_hash(
+        fmt::format("{:016x}{:016x}{:016x}{:016x}", random(), random(), random(), random()));
   }
-  const auto event = co_await latencies_.time_call("command", member.send_command(command));
+  const auto send_command = [&] { return member.send_command(command); };
+  const auto event = co_await retry_call("command", send_command);
   co_return static_cast<bool>(event);
-}
-
-Detached RoomChurn::follow_events() {
-  api_client::ApiClient backend = cluster_.create_client();
-  for (std::string cursor;;) {
-    const auto page = co_await latencies_.time_call("list events", backend.list_events(cursor, 0));
-    if (!page || page->events_size() < 1000) co_await cluster_.loop.sleep_for(50ms);
-    if (!page) continue;
-    cursor = page->cursor();
-    for (const api::Event& event : page->events()) {
-      if (event.type() == api::EVENT_TAKE_STOPPED)
-        stop_times_[event.take_id()] = cluster_.loop.now();
-      if (event.type() != api::EVENT_TAKE_FINISHED) continue;
-      // at() ends the benchmark if the feed drops or repeats an event.
-      latencies_.add_sample("take finished, from its stop",
-                            cluster_.loop.now() - stop_times_.at(event.take_id()));
-      stop_times_.erase(event.take_id());
-    }
-  }
 }
 
 }  // namespace cuckoo::benchmarks
