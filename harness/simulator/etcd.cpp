@@ -125,9 +125,11 @@ void Etcd::notify_watches() {
   for (const auto& weak : watches_) {
     const auto watch = weak.lock();
     if (watch->sent_revision >= key_space_.get_revision() || !is_serving(*watch->member)) continue;
+    const bool is_start = watch->sent_revision == metadata::KeyValueStore::kCurrentRevision;
+    if (is_start) watch->sent_revision = key_space_.get_revision();
     auto events = key_space_.get_changes(watch->prefix, watch->sent_revision);
     watch->sent_revision = key_space_.get_revision();
-    if (events && events->empty()) continue;
+    if (events && events->empty() && !is_start) continue;
     network_.send_message(*watch->member, *watch->client, [weak, events = std::move(events)] {
       const auto receiver = weak.lock();
       if (!receiver || receiver->end.get_future().is_ready()) return;

@@ -19,19 +19,23 @@ class Client {
   Client(Scheduler& scheduler, std::shared_ptr<runtime::Connector> connector,
          runtime::TlsContext tls, std::vector<std::string> endpoints);
 
-  /// Resolves within KeyValueStore::kTimeout. Fails with kNotFound for a missing lease or a
-  /// compacted revision, and with kUnknownOutcome only for kAtMostOnce.
+  /// Resolves within `timeout`. Fails with kNotFound for a missing lease or a compacted revision,
+  /// and with kUnknownOutcome only for kAtMostOnce.
   template <typename Response>
   Future<Result<Response>> call(const std::string& method, const Message& request,
-                                Idempotency idempotency) {
-    auto send_request = [this, call = make_call(method, request)](size_t member_index,
-                                                                  Duration timeout) {
-      return call_member<Response>(endpoints_[member_index], call, timeout);
+                                Idempotency idempotency,
+                                Duration timeout = metadata::KeyValueStore::kTimeout) {
+    const bool is_lease_renewal = method == "Lease/LeaseKeepAlive";
+    GrpcCall call = make_call(method, request);
+    call.reuses_stream = is_lease_renewal;
+    auto send_request = [this, call = std::move(call)](size_t member_index,
+                                                       Duration attempt_timeout) {
+      return call_member<Response>(endpoints_[member_index], call, attempt_timeout);
     };
-    if (method != "Lease/LeaseKeepAlive")
-      return selector_.call<Response>(std::move(send_request), idempotency);
-    return selector_.call_until<Response>(scheduler_.now() + metadata::KeyValueStore::kTimeout,
-                                          std::move(send_request), idempotency);
+    if (!is_lease_renewal)
+      return selector_.call<Response>(std::move(send_request), idempotency, timeout);
+    return selector_.call_until<Response>(scheduler_.now() + timeout, std::move(send_request),
+                                          idempotency);
   }
 
   /// Passes each response to `handler` until it fails, and returns why the watch ended. A silent
@@ -41,6 +45,8 @@ class Client {
 
   /// Asks one member, which answers even if it has no leader.
   Future<Result<wire::StatusResponse>> get_member_status(const std::string& endpoint);
+
+  Scheduler& get_scheduler() { return scheduler_; }
 
  private:
   static GrpcCall make_call(const std::string& method, const Message& request);

@@ -8,6 +8,11 @@ namespace {
 using namespace metadata;
 using enum Client::Idempotency;
 
+/// For a watch that is behind, etcd reads the whole backlog while writes wait, sends 1,000
+/// revisions of it, and repeats that after 100 ms. Under load, a watch with a longer backlog never
+/// catches up.
+constexpr Revision kMaxWatchBacklog = 10'000;
+
 KeyValue release_entry(wire::Entry& entry) {
   return {std::move(*entry.mutable_key()), std::move(*entry.mutable_value()), entry.mod_revision()};
 }
@@ -19,26 +24,6 @@ void select_range(std::string prefix, const std::string& first_key, auto& reques
   prefix.erase(prefix.find_last_not_of('\xff') + 1);
   if (!prefix.empty()) ++prefix.back();
   request.set_range_end(prefix.empty() ? unbounded : prefix);
-}
-
-wire::TxnRequest encode_transaction(const Transaction& transaction) {
-  wire::TxnRequest request;
-  for (const auto& [key, expected_revision] : transaction.conditions) {
-    wire::TxnRequest::Compare& compare = *request.add_compares();
-    compare.set_key(key);
-    compare.set_target(wire::TxnRequest::Compare::MOD_REVISION);
-    compare.set_mod_revision(expected_revision);
-  }
-  for (const auto& [key, value, lease_id] : transaction.puts) {
-    wire::TxnRequest::Put& put = *request.add_operations()->mutable_put();
-    put.set_key(key);
-    put.set_value(value);
-    put.set_lease_id(lease_id);
-  }
-  for (const std::string& key : transaction.deletes) {
-    request.add_operations()->mutable_deletion()->set_key(key);
-  }
-  return request;
 }
 
 }  // namespace
@@ -69,11 +54,7 @@ Future<Result<RangePage>> EtcdStore::get_range(RangeRequest request) {
 }
 
 Future<Result<Revision>> EtcdStore::commit(Transaction transaction) {
-  const wire::TxnRequest request = encode_transaction(transaction);
-  const auto response = co_await client_.call<wire::TxnResponse>("KV/Txn", request, kAtMostOnce);
-  if (!response) co_return response.error();
-  if (response->succeeded()) co_return response->header().revision();
-  co_return Error{ErrorCode::kConflict, "a key is not at its expected revision"};
+  return batcher_.commit(transaction);
 }
 
 Future<Result<LeaseId>> EtcdStore::grant_lease(Duration time_to_live) {
@@ -102,7 +83,8 @@ Future<Error> EtcdStore::watch(std::string prefix, Revision after_revision, Watc
   select_range(prefix, "", create);
   // Starts one revision early, because a watch that starts exactly at the compacted revision is
   // accepted and yet misses a deletion made in that revision.
-  create.set_start_revision(std::max<Revision>(after_revision, 1));
+  if (after_revision != kCurrentRevision)
+    create.set_start_revision(std::max<Revision>(after_revision, 1));
   create.set_progress_notify(true);
   const auto traffic =
       prefix == kRoomPrefix ? Client::Traffic::kBulk : Client::Traffic::kInteractive;
@@ -121,7 +103,12 @@ Future<Error> EtcdStore::watch(std::string prefix, Revision after_revision, Watc
           events.push_back({release_entry(*event.mutable_entry()),
                             event.type() == wire::WatchResponse::Event::DELETE});
         }
-        if (!events.empty()) handler(events);
+        if (!events.empty() &&
+            response.header().revision() - events.back().entry.revision > kMaxWatchBacklog) {
+          return Error{ErrorCode::kNotFound, "the watch is too far behind"};
+        }
+        if (!events.empty() || (response.created() && after_revision == kCurrentRevision))
+          handler(events);
         return {};
       });
   Error error = co_await end;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "etcd/client.h"
+#include "etcd/commit_batcher.h"
 #include "metadata/key_value_store.h"
 
 namespace cuckoo::etcd {
@@ -20,6 +20,7 @@ class EtcdStore final : public metadata::KeyValueStore {
 
  private:
   Client& client_;
+  CommitBatcher batcher_{client_};
 };
 
 }  // namespace cuckoo::etcd

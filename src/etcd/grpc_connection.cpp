@@ -61,8 +61,10 @@ struct GrpcConnection::Callbacks {
                               uint32_t* flags, nghttp2_data_source*, void* context) {
     Exchange* exchange = update_exchange(context, stream_id);
     if (exchange == nullptr) return NGHTTP2_ERR_TEMPORAL_CALLBACK_FAILURE;
+    if (exchange->unsent_bytes.empty()) return NGHTTP2_ERR_DEFERRED;
     const size_t size = exchange->unsent_bytes.copy(reinterpret_cast<char*>(buffer), capacity);
-    if (exchange->unsent_bytes.erase(0, size).empty()) *flags |= NGHTTP2_DATA_FLAG_EOF;
+    if (exchange->unsent_bytes.erase(0, size).empty() && !exchange->call.reuses_stream)
+      *flags |= NGHTTP2_DATA_FLAG_EOF;
     return static_cast<ssize_t>(size);
   }
 
@@ -132,7 +134,12 @@ Detached GrpcConnection::run_connection(Future<Result<runtime::StreamPointer>> p
   while (!exchanges_.empty()) fail_call(exchanges_.begin()->first, reason);
 }
 
-Future<Result<GrpcStatus>> GrpcConnection::start_call(GrpcCall call) {
+int32_t GrpcConnection::open_stream(const GrpcCall& call) {
+  if (call.reuses_stream) {
+    const auto idle = exchanges_.find(std::exchange(idle_stream_id_, 0));
+    if (idle != exchanges_.end() && nghttp2_session_resume_data(session_, idle->first) == 0)
+      return idle->first;
+  }
   std::vector<nghttp2_nv> fields = {
       make_header_field(":method", "POST"),
       make_header_field(":scheme", origin_.uses_tls ? "https" : "http"),
@@ -145,12 +152,20 @@ Future<Result<GrpcStatus>> GrpcConnection::start_call(GrpcCall call) {
   const int32_t stream_id =
       nghttp2_submit_request(session_, nullptr, fields.data(), fields.size(), &body, nullptr);
   CUCKOO_CHECK(stream_id > 0);
-  if (call.timeout) {
-    scheduler_.schedule_after(*call.timeout, [weak_self = weak_from_this(), stream_id] {
-      if (const auto self = weak_self.lock()) self->expire_call(stream_id);
-    });
-  }
+  return stream_id;
+}
+
+Future<Result<GrpcStatus>> GrpcConnection::start_call(GrpcCall call) {
+  const int32_t stream_id = open_stream(call);
   Exchange& exchange = exchanges_[stream_id];
+  exchange.call_number = ++call_count_;
+  if (call.timeout) {
+    scheduler_.schedule_after(*call.timeout,
+                              [weak_self = weak_from_this(), stream_id, call_number = call_count_] {
+                                if (const auto self = weak_self.lock())
+                                  self->expire_call(stream_id, call_number);
+                              });
+  }
   exchange.unsent_bytes = add_length_prefix(call.request);
   exchange.call = std::move(call);
   write_output();
@@ -180,9 +195,21 @@ void GrpcConnection::deliver_input(int32_t stream_id) {
   const auto entry = exchanges_.find(stream_id);
   if (entry == exchanges_.end()) return;
   Exchange& exchange = entry->second;
+  const size_t received_size = exchange.received_bytes.size();
+  if (stream_id == idle_stream_id_ && received_size != 0)
+    return fail_call(stream_id, "a message arrived between calls");
   const Status delivery = extract_grpc_messages(exchange.received_bytes, exchange.call.handler);
   if (!delivery) return finish_call(stream_id, delivery.error());
-  if (!exchange.is_closed) return;
+  // The server's status does not close a stream whose request side is open.
+  if (exchange.call.reuses_stream && !exchange.is_closed &&
+      !exchange.headers.contains("grpc-status")) {
+    if (exchange.received_bytes.size() == received_size) return;
+    if (exchanges_.contains(idle_stream_id_)) return finish_call(stream_id, GrpcStatus());
+    idle_stream_id_ = stream_id;
+    exchange.call_number = 0;
+    return std::exchange(exchange.promise, {}).resolve(GrpcStatus());
+  }
+  if (!exchange.is_closed && !exchange.call.reuses_stream) return;
   const std::string_view code = exchange.headers["grpc-status"];
   GrpcStatus status{.message = exchange.headers["grpc-message"]};
   if (std::from_chars(code.begin(), code.end(), status.code).ec != std::errc()) {
@@ -191,8 +218,9 @@ void GrpcConnection::deliver_input(int32_t stream_id) {
   finish_call(stream_id, std::move(status));
 }
 
-void GrpcConnection::expire_call(int32_t stream_id) {
-  if (!exchanges_.contains(stream_id)) return;
+void GrpcConnection::expire_call(int32_t stream_id, uint64_t call_number) {
+  const auto entry = exchanges_.find(stream_id);
+  if (entry == exchanges_.end() || entry->second.call_number != call_number) return;
   if (stream_ && !std::exchange(is_pinging_, true)) {
     nghttp2_submit_ping(session_, NGHTTP2_FLAG_NONE, nullptr);
     stream_->set_deadline(scheduler_.now() + kPingTimeout);

@@ -20,6 +20,9 @@ struct GrpcCall {
   std::function<Status(std::string_view)> handler;
   /// Empty: the call lasts as long as the connection.
   std::optional<Duration> timeout;
+  /// For a streaming method that answers each request message with one response message. The call
+  /// ends at that response, and the next such call, which must have the same path, uses its stream.
+  bool reuses_stream = false;
 };
 
 struct GrpcStatus {
@@ -60,12 +63,14 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
     /// The response's headers and trailers.
     http::Headers headers;
     bool is_closed = false;
+    uint64_t call_number = 0;
     Promise<Result<GrpcStatus>> promise;
   };
 
+  int32_t open_stream(const GrpcCall& call);
   Detached write_output();
   void deliver_input(int32_t stream_id);
-  void expire_call(int32_t stream_id);
+  void expire_call(int32_t stream_id, uint64_t call_number);
   void finish_call(int32_t stream_id, Result<GrpcStatus> result);
   void fail_call(int32_t stream_id, std::string_view reason);
 
@@ -76,6 +81,9 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
   std::map<int32_t, Exchange> exchanges_;
   /// Streams that have input to deliver once nghttp2, which is not reentrant, has returned.
   std::vector<int32_t> updated_stream_ids_;
+  /// The stream that a call with `reuses_stream` left open, or 0. It still has an exchange.
+  int32_t idle_stream_id_ = 0;
+  uint64_t call_count_ = 0;
   bool is_writing_ = false;
   bool is_pinging_ = false;
   bool has_failed_ = false;

@@ -58,6 +58,7 @@ struct WatchEvent {
 class KeyValueStore {
  public:
   static constexpr Duration kTimeout = 2s;
+  static constexpr Revision kCurrentRevision = -1;
   using WatchHandler = std::function<void(const std::vector<WatchEvent>&)>;
 
   virtual ~KeyValueStore() = default;
@@ -65,7 +66,8 @@ class KeyValueStore {
   virtual Future<Result<KeyValue>> get(std::string key) = 0;
   virtual Future<Result<RangePage>> get_range(RangeRequest request) = 0;
 
-  /// Returns the revision of the commit, or kConflict if a condition does not hold.
+  /// Returns the revision of the commit, or kConflict if a condition does not hold. Commits of
+  /// different keys can share a revision.
   virtual Future<Result<Revision>> commit(Transaction transaction) = 0;
 
   virtual Future<Result<LeaseId>> grant_lease(Duration time_to_live) = 0;
@@ -73,7 +75,8 @@ class KeyValueStore {
   virtual Future<Status> renew_lease(LeaseId lease_id) = 0;
 
   /// Passes every change under `prefix` after `after_revision` to `handler`, in order. Resolves
-  /// when the watch breaks: with kNotFound if that revision is compacted, else with kUnavailable.
+  /// when the watch breaks: with kNotFound if the next change is compacted or too old to catch up
+  /// from, else with kUnavailable. With kCurrentRevision, a call without events marks the start.
   virtual Future<Error> watch(std::string prefix, Revision after_revision,
                               WatchHandler handler) = 0;
 };

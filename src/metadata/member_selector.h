@@ -22,10 +22,11 @@ class MemberSelector {
   MemberSelector(Scheduler& scheduler, size_t member_count, size_t first_member_index,
                  Sender<Unit> send_probe);
 
-  /// Resolves within KeyValueStore::kTimeout. Fails with kUnknownOutcome only for kAtMostOnce.
+  /// Resolves within `timeout`. Fails with kUnknownOutcome only for kAtMostOnce.
   template <typename T>
-  Future<Result<T>> call(Sender<T> send_request, Idempotency idempotency) {
-    const Time deadline = scheduler_.now() + KeyValueStore::kTimeout;
+  Future<Result<T>> call(Sender<T> send_request, Idempotency idempotency,
+                         Duration timeout = KeyValueStore::kTimeout) {
+    const Time deadline = scheduler_.now() + timeout;
     CallWindow& window = windows_[static_cast<size_t>(idempotency)];
     if (!window.try_acquire_slot()) {
       const bool has_slot = co_await window.wait_for_slot();

@@ -140,5 +140,30 @@ TEST(PrefixMirrorTest, ListsInPagesAndCatchesUpAfterCompaction) {
   EXPECT_TRUE(batches[1][1].is_deleted);
 }
 
+TEST(PrefixMirrorTest, ReportsEachChangeDuringTheListingOnce) {
+  simulator::Simulation simulation;
+  simulator::Node writer(simulation, "host-0");
+  simulator::Node reader(simulation, "host-1");
+  for (int index = 0; index < 5000; ++index) {
+    ASSERT_TRUE(simulation.etcd.get_key_space().commit({.puts = {{"a/" + std::to_string(index)}}}));
+  }
+  for (int index = 0; index < 1000; ++index) {
+    writer.process.schedule_after(index * 100us, [&writer, index] {
+      writer.key_value_store.commit({.puts = {{"a/new-" + std::to_string(index)}}});
+    });
+  }
+  simulation.world.run_for(20ms);
+  std::multiset<std::string> keys;
+  const PrefixMirror mirror(reader.get_environment(), "a/", [&](const auto& events) {
+    for (const WatchEvent& event : events) keys.insert(event.entry.key);
+  });
+  simulation.world.run_for(1s);
+  simulation.world.kill_all();
+  EXPECT_GT(mirror.get_listed_revision(), 5002);
+  EXPECT_LT(mirror.get_listed_revision(), mirror.get_revision());
+  EXPECT_EQ(keys.size(), 6000);
+  EXPECT_EQ(std::ranges::adjacent_find(keys), keys.end());
+}
+
 }  // namespace
 }  // namespace cuckoo::metadata

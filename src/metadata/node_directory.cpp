@@ -49,8 +49,20 @@ Detached NodeDirectory::maintain_registration() {
       connected_until_ = environment_.scheduler.now() + kConnectionTimeout;
       if (is_record_stale()) co_await publish_record();
     }
-    co_await environment_.scheduler.sleep_for(status ? kRenewalInterval : kRenewalInterval / 4);
+    co_await environment_.scheduler.sleep_for(status ? get_renewal_delay() : kRenewalInterval / 4);
   }
+}
+
+// Groups of nodes renew at the same wall time, because waking etcd costs more than a renewal does.
+Duration NodeDirectory::get_renewal_delay() const {
+  constexpr int64_t kGroupSize = 32;
+  const int64_t group_count = 1 + std::ssize(nodes_) / kGroupSize;
+  const auto group_index = static_cast<int64_t>(self_.incarnation() % group_count);
+  const Duration phase = environment_.scheduler.get_wall_time().time_since_epoch() +
+                         kRenewalInterval * group_index / group_count;
+  // A timer that fires just before the wall clock's boundary must not cause two renewals.
+  constexpr Duration kMinDelay = 10ms;
+  return kMinDelay + kRenewalInterval - (phase + kMinDelay) % kRenewalInterval;
 }
 
 Future<Status> NodeDirectory::refresh_lease() {

@@ -28,6 +28,7 @@ class NodeDirectory {
 
  private:
   Detached maintain_registration();
+  [[nodiscard]] Duration get_renewal_delay() const;
   Future<Status> refresh_lease();
   Future<> publish_record();
   [[nodiscard]] bool is_record_stale() const;

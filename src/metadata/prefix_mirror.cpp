@@ -1,8 +1,21 @@
 #include "metadata/prefix_mirror.h"
 
+#include <algorithm>
+
 #include "metadata/keys.h"
 
 namespace cuckoo::metadata {
+namespace {
+
+constexpr Duration kListingRetryDelay = 150ms;
+
+Future<Error> resolve_at_end(Future<Error> watch, Promise<bool> has_started) {
+  Error error = co_await watch;
+  has_started.resolve(false);
+  co_return error;
+}
+
+}  // namespace
 
 PrefixMirror::PrefixMirror(Environment environment, std::string prefix,
                            KeyValueStore::WatchHandler handler, Resumption resumption)
@@ -11,24 +24,53 @@ PrefixMirror::PrefixMirror(Environment environment, std::string prefix,
 }
 
 Detached PrefixMirror::follow_prefix(Resumption resumption) {
-  const KeyValueStore::WatchHandler watch_handler = [this](const std::vector<WatchEvent>& events) {
-    if (!events.empty()) apply_events(events, events.back().entry.revision);
-  };
-  for (bool needs_listing = true;;) {
+  const KeyValueStore::WatchHandler watch_handler =
+      std::bind_front(&PrefixMirror::apply_changes, this);
+  for (bool can_replay = false;;) {
     const Result<std::string> history_id = co_await read_history_id();
-    if (history_id && (needs_listing || *history_id != history_id_)) {
-      const Status status = co_await list_prefix(*history_id);
-      needs_listing = !status;
-    }
-    if (history_id && !needs_listing) {
-      const Error error =
-          co_await environment_.key_value_store.watch(prefix_, revision_, watch_handler);
-      needs_listing = resumption == Resumption::kList || error.code == ErrorCode::kNotFound;
+    if (history_id) {
+      Future<Error> end =
+          can_replay && *history_id == history_id_
+              ? environment_.key_value_store.watch(prefix_, revision_, watch_handler)
+              : watch_and_list(*history_id);
+      const Error error = co_await end;
+      can_replay = resumption == Resumption::kReplay && error.code != ErrorCode::kNotFound;
     }
     // Jittered, because the loss of an etcd member breaks many nodes' watches at once.
     co_await environment_.scheduler.sleep_for(
         from_milliseconds(50 + 200 * environment_.random.draw_fraction()));
   }
+}
+
+// The watch starts first. One that started at the listing's revision would be behind from the
+// start.
+Future<Error> PrefixMirror::watch_and_list(std::string history_id) {
+  // Holds the changes that arrive during the listing, and nothing afterwards.
+  const auto early_events = std::make_shared<std::optional<std::vector<WatchEvent>>>(std::in_place);
+  std::optional<Future<Error>> end;
+  Future<bool> start = [&] {
+    // Only the watch owns the promise, so that it and this coroutine form no cycle.
+    const Promise<bool> has_started;
+    const auto handler = [this, early_events, has_started](const std::vector<WatchEvent>& events) {
+      if (!*early_events) return apply_changes(events);
+      std::ranges::copy(events, std::back_inserter(**early_events));
+      has_started.resolve(true);
+    };
+    end = resolve_at_end(
+        environment_.key_value_store.watch(prefix_, KeyValueStore::kCurrentRevision, handler),
+        has_started);
+    return has_started.get_future();
+  }();
+  for (const bool has_started = co_await start; has_started && !end->is_ready();) {
+    (*early_events)->clear();
+    const Status status = co_await list_prefix(history_id);
+    if (status) {
+      apply_changes(*std::exchange(*early_events, std::nullopt));
+      co_return co_await *end;
+    }
+    co_await environment_.scheduler.sleep_for(kListingRetryDelay);
+  }
+  co_return Error{ErrorCode::kNotFound, "the watch ended before the keys were listed"};
 }
 
 // An etcd cluster that restarts empty counts revisions from 1 again, and a watch from an old
@@ -49,7 +91,7 @@ Future<Result<std::string>> PrefixMirror::read_history_id() {
 
 Future<Status> PrefixMirror::list_prefix(std::string history_id) {
   std::vector<WatchEvent> events;
-  std::map<std::string, Revision> unlisted_keys = key_revisions_;
+  auto unlisted_keys = key_revisions_;
   RangeRequest request{.prefix = prefix_};
   for (bool has_more = true; has_more;) {
     Result<RangePage> page = co_await environment_.key_value_store.get_range(request);
@@ -71,6 +113,15 @@ Future<Status> PrefixMirror::list_prefix(std::string history_id) {
   apply_events(events, request.revision);
   is_loaded_ = true;
   co_return Status();
+}
+
+void PrefixMirror::apply_changes(const std::vector<WatchEvent>& events) {
+  // The listing already has the changes up to its revision.
+  const auto first = std::ranges::find_if(
+      events, [&](const WatchEvent& event) { return event.entry.revision > listed_revision_; });
+  if (first == events.end()) return;
+  if (first != events.begin()) return apply_changes({first, events.end()});
+  apply_events(events, events.back().entry.revision);
 }
 
 void PrefixMirror::apply_events(const std::vector<WatchEvent>& events, Revision revision) {

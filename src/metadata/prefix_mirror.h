@@ -1,13 +1,13 @@
 #pragma once
 
-#include <map>
+#include <unordered_map>
 
 #include "metadata/environment.h"
 
 namespace cuckoo::metadata {
 
 /// Follows the keys under one prefix: lists them in pages, watches for changes, and lists again if
-/// the watch falls behind a compaction or etcd restarts empty (revisions then start over). It keeps
+/// the watch falls too far behind or etcd restarts empty (revisions then start over). It keeps
 /// only each key's revision; the handler keeps the values. Must live as long as the event loop
 /// runs.
 class PrefixMirror {
@@ -18,7 +18,7 @@ class PrefixMirror {
 
   /// Starts at once. Each call of `handler` takes the keys from one consistent state to a later
   /// one. The first call, made even if it has no event, carries the initial listing. After a
-  /// compaction, one call carries the net difference, so changes can be skipped.
+  /// later listing, one call carries the net difference, so changes can be skipped.
   PrefixMirror(Environment environment, std::string prefix, KeyValueStore::WatchHandler handler,
                Resumption resumption = Resumption::kList);
   PrefixMirror(const PrefixMirror&) = delete;
@@ -33,13 +33,16 @@ class PrefixMirror {
  private:
   Detached follow_prefix(Resumption resumption);
   Future<Result<std::string>> read_history_id();
+  /// Resolves when the watch ends, with kNotFound if the listing was not complete by then.
+  Future<Error> watch_and_list(std::string history_id);
   Future<Status> list_prefix(std::string history_id);
+  void apply_changes(const std::vector<WatchEvent>& events);
   void apply_events(const std::vector<WatchEvent>& events, Revision revision);
 
   Environment environment_;
   std::string prefix_;
   KeyValueStore::WatchHandler handler_;
-  std::map<std::string, Revision> key_revisions_;
+  std::unordered_map<std::string, Revision> key_revisions_;
   std::string history_id_;
   Revision revision_ = 0;
   Revision listed_revision_ = 0;

@@ -69,6 +69,34 @@ TYPED_TEST(RealProcessContractTest, CommitsOnlyIfEveryConditionHolds) {
   EXPECT_EQ(this->get_entry("b").revision, revision + 1);
 }
 
+TYPED_TEST(RealProcessContractTest, ConcurrentCommitsHaveIndependentOutcomes) {
+  const std::string value(20'000, 'v');
+  std::vector<Future<Result<Revision>>> creations;
+  std::vector<std::pair<Future<Result<Revision>>, ErrorCode>> failures;
+  const auto expect_failure = [&](const Transaction& transaction, ErrorCode code) {
+    failures.emplace_back(this->store.commit(transaction), code);
+  };
+  // The last two compete for one key.
+  const auto get_key = [](size_t index) { return std::to_string(std::min<size_t>(index, 198)); };
+  for (size_t index = 0; index < 200; ++index) {
+    const std::string key = get_key(index);
+    creations.push_back(this->store.commit({{{key, 0}}, {{key, index < 100 ? value : ""}}}));
+    if (index % 3 == 0) expect_failure({{{"x" + key, 1}}, {{"x" + key}}}, ErrorCode::kConflict);
+    if (index == 5) expect_failure({.puts = {{"x"}, {"x"}}}, ErrorCode::kInvalidArgument);
+    if (index == 10) expect_failure({.puts = {{"x", "", 12345}}}, ErrorCode::kNotFound);
+  }
+  size_t success_count = 0;
+  for (size_t index = 0; index < creations.size(); ++index) {
+    const Result<Revision> revision = this->wait_for(creations[index]);
+    if (index >= 198 && revision.has_error(ErrorCode::kConflict)) continue;
+    EXPECT_EQ(this->get_entry(get_key(index)).revision, *revision);
+    ++success_count;
+  }
+  EXPECT_EQ(success_count, 199);
+  for (const auto& [outcome, code] : failures) EXPECT_TRUE(this->wait_for(outcome).has_error(code));
+  EXPECT_TRUE(this->get_range({.prefix = "x"})->entries.empty());
+}
+
 TYPED_TEST(RealProcessContractTest, PagesThroughOneRevision) {
   const Revision revision = *this->commit({.puts = {{"a"}, {"a/"}, {"a/1"}, {"a/\xff"}, {"a0"}}});
   const RangePage first = *this->get_range({.prefix = "a/", .limit = 2});
@@ -109,10 +137,27 @@ TYPED_TEST(RealProcessContractTest, WatchMissesNoChangeOrReportsCompaction) {
   EXPECT_EQ(this->wait_for(this->collect_events(deletion_revision, 1))[0].entry.key, "a/2");
 }
 
+TYPED_TEST(RealProcessContractTest, WatchFromTheCurrentRevisionReportsItsStart) {
+  ASSERT_TRUE(this->commit({.puts = {{"a/0"}}}));
+  const Promise<> start;
+  const Promise<std::string> first_key;
+  this->store.watch("a/", KeyValueStore::kCurrentRevision, [=](const auto& events) {
+    events.empty() ? start.resolve({}) : first_key.resolve(events[0].entry.key);
+  });
+  this->wait_for(start.get_future());
+  ASSERT_TRUE(this->commit({.puts = {{"a/1"}}}));
+  EXPECT_EQ(this->wait_for(first_key.get_future()), "a/1");
+}
+
 TYPED_TEST(RealProcessContractTest, ExpiredLeaseDeletesItsKeys) {
   const LeaseId lease_id = *this->wait_for(this->store.grant_lease(2s));
   const Revision revision = *this->commit({.puts = {{"a/0", "", lease_id}}});
-  EXPECT_TRUE(this->wait_for(this->store.renew_lease(lease_id)));
+  for (int round = 0; round < 3; ++round) {
+    const Future<Status> concurrent_renewal = this->store.renew_lease(lease_id);
+    EXPECT_TRUE(
+        this->wait_for(this->store.renew_lease(lease_id + 1)).has_error(ErrorCode::kNotFound));
+    EXPECT_TRUE(this->wait_for(concurrent_renewal));
+  }
   EXPECT_TRUE(this->wait_for(this->collect_events(revision, 1))[0].is_deleted);
   EXPECT_TRUE(this->wait_for(this->store.renew_lease(lease_id)).has_error(ErrorCode::kNotFound));
   EXPECT_TRUE(this->commit({.puts = {{"a/0", "", lease_id}}}).has_error(ErrorCode::kNotFound));

@@ -42,6 +42,27 @@ TEST(RealProcessEtcdTest, ConcurrentCallsLargerThanTheFlowControlWindowComplete)
   for (const auto& read : reads) EXPECT_TRUE(etcd.wait_for(read)->value == value);
 }
 
+TEST(RealProcessEtcdTest, CommitsThatWaitForARequestShareTheNext) {
+  RealEtcd etcd;
+  const auto first = etcd.store.commit({.puts = {{"a"}}});
+  const auto second = etcd.store.commit({.puts = {{"b"}}});
+  const metadata::Revision revision = *etcd.wait_for(etcd.store.commit({.puts = {{"c"}}}));
+  EXPECT_NE(*etcd.wait_for(first), revision);
+  EXPECT_EQ(*etcd.wait_for(second), revision);
+}
+
+TEST(RealProcessEtcdTest, LeaseRenewalFailsWhileTheMemberIsFrozenAndThenResumes) {
+  RealEtcd etcd;
+  const metadata::LeaseId lease_id = *etcd.wait_for(etcd.store.grant_lease(100s));
+  const auto renew_lease = [&] { return etcd.store.renew_lease(lease_id); };
+  EXPECT_TRUE(etcd.wait_for(renew_lease()));
+  const local_cluster::ManagedProcess& process = etcd.cluster.get_members()[0].process;
+  process.child->pause();
+  EXPECT_TRUE(etcd.wait_for(renew_lease()).has_error(ErrorCode::kUnavailable));
+  process.send_signal(SIGCONT);
+  EXPECT_TRUE(etcd.retry_until_success(renew_lease));
+}
+
 TEST(RealProcessEtcdTest, RefusesAClientWithoutACertificate) {
   RealEtcd etcd;
   const config::NodeConfig config = etcd.cluster.create_node_config();

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "etcd/client.h"
+
+namespace cuckoo::etcd {
+
+/// Group commit of a node's single-key transactions. Those that start while a request is unanswered
+/// share the next one, as nested transactions with one revision and independent outcomes. etcd's
+/// cost is mostly per request, so its capacity grows with its latency
+/// (journal/control-plane-load.md).
+class CommitBatcher {
+ public:
+  explicit CommitBatcher(Client& client) : client_(client) {}
+
+  Future<Result<metadata::Revision>> commit(const metadata::Transaction& transaction);
+
+ private:
+  struct Batch {
+    wire::TxnRequest request;
+    std::vector<std::string> keys;
+    std::vector<Promise<Result<metadata::Revision>>> promises;
+    size_t byte_count = 0;
+  };
+
+  Detached send_batch();
+
+  Client& client_;
+  Batch next_batch_;
+  uint64_t sent_batch_count_ = 0;
+  Duration last_latency_{};
+  bool is_last_batch_pending_ = false;
+};
+
+}  // namespace cuckoo::etcd
