@@ -91,6 +91,9 @@ ApiReply RoomApi::create_room(ApiRequest request) {
   const Result<int64_t> seat_count = check_range(
       "seat_count", body->has_seat_count() ? body->seat_count() : kMaxSeats, kMinSeats, kMaxSeats);
   if (!seat_count) co_return seat_count.error();
+  if (room_router_.is_overloaded()) {
+    co_return Error{ErrorCode::kNoCapacity, "the commands of admitted rooms are waiting for etcd"};
+  }
   pb::RoomSettings settings;
   settings.set_seat_count(*seat_count);
   settings.set_preset(body->preset());
@@ -117,7 +120,7 @@ Result<http::Response> RoomApi::list_rooms(const ApiRequest& request) const {
   api::RoomPage page;
   for (auto entry = rooms.lower_bound(*first_room_id); entry != rooms.end(); ++entry) {
     const pb::RoomState& state = entry->second.record.state();
-    if (!primary.empty() && state.placement().mixers(0).node_id() != primary) continue;
+    if (!primary.empty() && entry->second.primary_node_id != primary) continue;
     if (page.rooms_size() == *limit) {
       page.set_next_page_token(format_room_id(entry->first));
       break;

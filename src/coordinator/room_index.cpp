@@ -7,9 +7,8 @@
 namespace cuckoo::coordinator {
 namespace {
 
-bool parse_room_record(const std::string& bytes, pb::RoomRecord& record) {
-  return record.ParseFromString(bytes) && !record.state().placement().mixers().empty() &&
-         !record.state().segments().empty();
+bool is_valid_state(const pb::RoomState& state) {
+  return !state.placement().mixers().empty() && !state.segments().empty();
 }
 
 uint64_t hash_revision(metadata::Revision revision) { return SeededRandom(revision)(); }
@@ -24,7 +23,8 @@ Future<Result<VersionedRecord>> read_room_record(metadata::KeyValueStore& store,
                     fmt::format("room {} does not exist or has closed", format_room_id(room_id))};
   }
   VersionedRecord room{.revision = entry->revision};
-  if (parse_room_record(entry->value, room.record)) co_return std::move(room);
+  if (room.record.ParseFromString(entry->value) && is_valid_state(room.record.state()))
+    co_return std::move(room);
   co_return Error{ErrorCode::kInternal,
                   fmt::format("the record of room {} is malformed", format_room_id(room_id))};
 }
@@ -53,21 +53,38 @@ void RoomIndex::apply_changes(const std::vector<metadata::WatchEvent>& changes) 
   }
 }
 
+// Most of a record is old events, which are hundreds of small messages.
+bool RoomIndex::parse_change(const std::string& bytes, uint32_t known_sequence) {
+  pb::RoomRecord& record = changed_record_;
+  record.clear_recent_events();
+  record.clear_open_takes();
+  bool is_valid = outline_.ParseFromString(bytes) &&
+                  record.mutable_state()->ParseFromString(outline_.state()) &&
+                  is_valid_state(record.state());
+  for (const std::string& take : outline_.open_takes())
+    is_valid &= record.add_open_takes()->ParseFromString(take);
+  int64_t sequence = int64_t{record.state().sequence()} - outline_.recent_events_size();
+  for (const std::string& event : outline_.recent_events()) {
+    if (++sequence > known_sequence) is_valid &= record.add_recent_events()->ParseFromString(event);
+  }
+  return is_valid;
+}
+
 void RoomIndex::apply_change(const metadata::WatchEvent& change, bool is_listing) {
   const Result<RoomId> room_id =
       parse_room_id(std::string_view(change.entry.key).substr(metadata::kRoomPrefix.size()));
-  // Most of a record is its recent events, which are hundreds of small messages.
-  google::protobuf::Arena arena;
-  pb::RoomRecord& record = *google::protobuf::Arena::CreateMessage<pb::RoomRecord>(&arena);
-  if (!room_id || (!change.is_deleted && !parse_room_record(change.entry.value, record))) {
+  Entry* entry = room_id ? find_room(*room_id) : nullptr;
+  const pb::RoomRecord* previous = entry != nullptr ? &entry->record : nullptr;
+  const uint32_t known_sequence = previous != nullptr ? previous->state().sequence() : 0;
+  if (!room_id || (!change.is_deleted &&
+                   !parse_change(change.entry.value, is_listing ? UINT32_MAX : known_sequence))) {
     log_error("ignoring the malformed room record of etcd revision {}", change.entry.revision);
     return;
   }
-  const Entry* previous = find_room(*room_id);
-  if (previous != nullptr) checksum_ -= hash_revision(previous->revision);
+  if (entry != nullptr) checksum_ -= hash_revision(entry->revision);
   if (!is_listing) {
-    for (const api::Event& event : derive_events(previous != nullptr ? &previous->record : nullptr,
-                                                 change.is_deleted ? nullptr : &record)) {
+    for (const api::Event& event :
+         derive_events(previous, change.is_deleted ? nullptr : &changed_record_)) {
       feed_.append_event(change.entry.revision, event);
     }
   }
@@ -75,9 +92,16 @@ void RoomIndex::apply_change(const metadata::WatchEvent& change, bool is_listing
     rooms_.erase(*room_id);
     return;
   }
-  record.clear_recent_events();
   checksum_ += hash_revision(change.entry.revision);
-  rooms_[*room_id] = {{record, change.entry.revision}, is_listing ? Time::min() : scheduler_.now()};
+  if (entry == nullptr) entry = &rooms_[*room_id];
+  entry->record.mutable_state()->Swap(changed_record_.mutable_state());
+  // A copy, because a reused message would keep the memory of the longest take that it has held.
+  *entry->record.mutable_open_takes() =
+      google::protobuf::RepeatedPtrField(changed_record_.open_takes());
+  entry->revision = change.entry.revision;
+  entry->primary_node_id = entry->record.state().placement().mixers(0).node_id();
+  entry->confirmed_at = is_listing ? Time::min() : scheduler_.now();
+  entry->lost_since.reset();
 }
 
 }  // namespace cuckoo::coordinator

@@ -19,11 +19,13 @@ struct VersionedRecord {
 /// Reads the newest record from etcd. Fails with kNotFound, kUnavailable or kInternal.
 Future<Result<VersionedRecord>> read_room_record(metadata::KeyValueStore& store, RoomId room_id);
 
-/// A copy of every room's record, without recent_events, that trails etcd by the delay of a watch.
+/// A copy of every room's state and open takes that trails etcd by the delay of a watch.
 /// It publishes each change to the event feed.
 class RoomIndex {
  public:
   struct Entry : VersionedRecord {
+    /// As in `record`. A scan of all rooms reads it with one cache miss instead of six.
+    std::string primary_node_id;
     /// When a mixer was last known to hold the room.
     Time confirmed_at = Time::min();
     /// Since when no mixer holds the room, as far as the sweep has seen.
@@ -39,6 +41,8 @@ class RoomIndex {
  private:
   void apply_changes(const std::vector<metadata::WatchEvent>& changes);
   void apply_change(const metadata::WatchEvent& change, bool is_listing);
+  /// Fills `changed_record_`, with only the events after `known_sequence`.
+  bool parse_change(const std::string& bytes, uint32_t known_sequence);
 
   Scheduler& scheduler_;
   EventFeed& feed_;
@@ -46,6 +50,9 @@ class RoomIndex {
   /// The sum of a hash of each entry's revision.
   uint64_t checksum_ = 0;
   std::optional<metadata::Revision> listed_revision_;
+  /// Reused for their memory.
+  pb::RoomRecordOutline outline_;
+  pb::RoomRecord changed_record_;
   metadata::PrefixMirror mirror_;
 };
 

@@ -87,7 +87,7 @@ std::vector<RoomId> RoomRecovery::select_rooms_to_probe() {
   const auto& mixers = monitor_.get_mixers();
   std::vector<RoomId> room_ids;
   for (const auto& [room_id, room] : index_.get_rooms()) {
-    const auto primary = mixers.find(room.record.state().placement().mixers(0).node_id());
+    const auto primary = mixers.find(room.primary_node_id);
     if (primary == mixers.end() ||
         room.confirmed_at < std::max(routine_cutoff, primary->second->first_seen)) {
       room_ids.push_back(room_id);

@@ -145,17 +145,28 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
   Promise<Result<Response>> promise_;
 };
 
+template <typename Response, typename Request>
+Future<Result<Response>> RoomRouter::deliver_with_permit(RoomId room_id, Request request,
+                                                         std::optional<RoomTimeEstimate> estimate) {
+  const Time deadline = environment_.scheduler.now() + kTimeout;
+  const Status status = co_await limiter_.start_request();
+  if (!status) co_return status.error();
+  auto reply =
+      std::make_shared<Delivery<Request, Response>>(
+          *this, room_id, std::move(request), deadline - environment_.scheduler.now(), estimate)
+          ->start_delivery();
+  Result<Response> response = co_await reply;
+  limiter_.finish_request();
+  co_return std::move(response);
+}
+
 Future<Result<pb::RoomEvent>> RoomRouter::send_command(const pb::RoomCommandRequest& request) {
-  return std::make_shared<Delivery<pb::RoomCommandRequest, pb::RoomEvent>>(*this, request.room_id(),
-                                                                           request, kTimeout)
-      ->start_delivery();
+  return deliver_with_permit<pb::RoomEvent>(request.room_id(), request, std::nullopt);
 }
 
 Future<Result<pb::JoinGrant>> RoomRouter::join_room(const pb::RoomJoinRequest& request) {
   const RoomTimeEstimate estimate{request.join().room_time_ns(), environment_.scheduler.now()};
-  return std::make_shared<Delivery<pb::RoomJoinRequest, pb::JoinGrant>>(
-             *this, request.claims().room_id(), request, kTimeout, estimate)
-      ->start_delivery();
+  return deliver_with_permit<pb::JoinGrant>(request.claims().room_id(), request, estimate);
 }
 
 Future<Result<pb::RoomStatus>> RoomRouter::get_room_status(RoomId room_id, Duration timeout) {

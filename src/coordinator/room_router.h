@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/request_limiter.h"
 #include "coordinator/room_recovery.h"
 
 namespace cuckoo::coordinator {
@@ -21,14 +22,22 @@ class RoomRouter {
   Future<Result<pb::JoinGrant>> join_room(const pb::RoomJoinRequest& request);
   Future<Result<pb::RoomStatus>> get_room_status(RoomId room_id, Duration timeout);
 
+  /// True while commands and joins are being shed.
+  [[nodiscard]] bool is_overloaded() const { return limiter_.is_overloaded(); }
+
  private:
   template <typename Request, typename Response>
   class Delivery;
+
+  template <typename Response, typename Request>
+  Future<Result<Response>> deliver_with_permit(RoomId room_id, Request request,
+                                               std::optional<RoomTimeEstimate> estimate);
 
   Environment environment_;
   MixerMonitor& monitor_;
   RoomIndex& index_;
   RoomRecovery& recovery_;
+  RequestLimiter limiter_{environment_.scheduler};
   size_t pending_read_count_ = 0;
 };
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <map>
 
 #include "common/scheduler.h"
 
@@ -12,10 +12,19 @@ class Semaphore {
   Semaphore(Scheduler& scheduler, size_t permit_count)
       : scheduler_(scheduler), free_count_(permit_count) {}
 
-  Future<> acquire_permit() {
-    if (free_count_ == 0) return waiters_.emplace_back().get_future();
-    --free_count_;
-    return make_ready_future(Unit());
+  /// Resolves with true once the caller holds a permit, or with false after `timeout`.
+  Future<bool> acquire_permit(std::optional<Duration> timeout = {}) {
+    if (free_count_ != 0) {
+      --free_count_;
+      return make_ready_future(true);
+    }
+    const uint64_t waiter_id = ++last_waiter_id_;
+    if (timeout) {
+      scheduler_.schedule_after(*timeout, [this, waiter_id] {
+        if (const auto waiter = waiters_.extract(waiter_id)) waiter.mapped().resolve(false);
+      });
+    }
+    return waiters_[waiter_id].get_future();
   }
 
   void release_permit() {
@@ -23,8 +32,8 @@ class Semaphore {
       ++free_count_;
       return;
     }
-    scheduler_.schedule_after(0s, [waiter = waiters_.front()] { waiter.resolve({}); });
-    waiters_.pop_front();
+    scheduler_.schedule_after(0s, [waiter = waiters_.begin()->second] { waiter.resolve(true); });
+    waiters_.erase(waiters_.begin());
   }
 
   [[nodiscard]] size_t get_waiter_count() const { return waiters_.size(); }
@@ -32,7 +41,8 @@ class Semaphore {
  private:
   Scheduler& scheduler_;
   size_t free_count_;
-  std::deque<Promise<>> waiters_;
+  uint64_t last_waiter_id_ = 0;
+  std::map<uint64_t, Promise<bool>> waiters_;
 };
 
 }  // namespace cuckoo::coordinator
