@@ -172,10 +172,11 @@ class TcpStream final : public Stream {
     }
   }
 
-  Future<Status> yield_to_loop() {
-    const Completion completion = make_completion();
-    asio::post(socket_.get_executor(), [completion] { completion({}); });
-    return completion.promise.get_future();
+  Future<> yield_to_loop() {
+    const Promise<> promise;
+    asio::post(socket_.get_executor(),
+               [self = shared_from_this(), promise] { promise.resolve({}); });
+    return promise.get_future();
   }
 
   Completion make_completion() { return {std::static_pointer_cast<TcpStream>(shared_from_this())}; }
