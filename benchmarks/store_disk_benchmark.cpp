@@ -156,7 +156,7 @@ class DiskBenchmark {
     });
   }
 
-  /// Ends when the disk usage has stopped falling.
+  /// Ends when the disk usage has stopped changing.
   Future<Status> delete_half() {
     const auto delete_take = [this](size_t index) {
       auto state = make_take_message<pb::TakeState>(get_take_id(index));
@@ -165,7 +165,7 @@ class DiskBenchmark {
           [state](DiskTransaction& transaction) { apply_state(transaction, state); });
     };
     const Status status = co_await run_concurrently(take_count_, 256, delete_take);
-    for (uint64_t previous_bytes = UINT64_MAX; measure_disk_bytes() < previous_bytes;) {
+    for (uint64_t previous_bytes = UINT64_MAX; measure_disk_bytes() != previous_bytes;) {
       previous_bytes = measure_disk_bytes();
       co_await loop_.sleep_for(2s);
     }
