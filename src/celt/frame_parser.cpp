@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "celt/vector_math.h"
+#include "common/prefetch.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "celt/frame_parser.cpp"
@@ -242,6 +243,10 @@ class BatchParser {
 };
 
 void parse_frames(std::span<ParseJob> jobs, uint32_t& noise_seed) {
+  if (jobs.empty()) return;
+  // Between two calls, a mixer's other work evicts the tables that the serial loops depend on.
+  prefetch_object(get_tables().nearest_codebooks);
+  for (const Tables::CountRow& row : get_tables().positive_counts) prefetch_object(row[0]);
   BatchParser parser(jobs.data(), noise_seed);
   for (size_t first = 0; first < jobs.size(); first += kLanes) {
     parser.parse_lanes(jobs.subspan(first, std::min<size_t>(kLanes, jobs.size() - first)));
