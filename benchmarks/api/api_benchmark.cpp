@@ -3,9 +3,7 @@
 
 #include <fmt/core.h>
 
-#include <fstream>
 #include <future>
-#include <sstream>
 
 #include "audio/opus_codec.h"
 #include "audio/synthetic_voice.h"
@@ -191,9 +189,7 @@ class ApiBenchmark {
       time_request("list_user_takes", "GET", "/v1/users/" + room + "-1/takes");
       time_command({"take", "list", room});
       time_command({"take", "export", take, "--output-dir", directory_ / "export"});
-      std::ostringstream backing;
-      backing << std::ifstream(directory_ / "export/mix.wav").rdbuf();
-      time_request("mix_over_backing", "POST", path + "/mix", backing.str(),
+      time_request("mix_over_backing", "POST", path + "/mix", get_or_throw(runtime::read_file(directory_ / "export/mix.wav", 1 << 30)),
                    {{"content-type", "audio/wav"}});
       time_request("erase_user", "DELETE", "/v1/users/" + room + "-2");
       for (const char* verb : {"takes", "erase"}) time_command({"user", verb, room + "-1"});
