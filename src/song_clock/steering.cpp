@@ -17,6 +17,8 @@ constexpr double kSteeringIntervalSamples = to_samples(100ms);
 constexpr double kLeadSlewPerUpdate = 300e-6 * kSteeringIntervalSamples;
 /// Lead gained in a bad spell takes as long to shed as to gain, so the deadline covers the rest.
 constexpr double kMaxLeadGrowthSamples = to_samples(15ms);
+/// The room clock estimate first slews away its initial error, which is not drift.
+constexpr double kClockSettlingSamples = to_samples(15s);
 
 // The smallest errors that are corrected by a jump.
 constexpr double kClockStepSamples = to_samples(100ms);
@@ -35,6 +37,7 @@ Steering::Steering(const SteeringInput& input, bool resamples)
     : resamples_(resamples),
       lead_samples_(input.target_lead_samples),
       anchor_lead_samples_(lead_samples_),
+      drift_start_index_(input.index + kClockSettlingSamples),
       drift_origin_(input),
       map_(input.index, input.clock_position + lead_samples_) {}
 
@@ -88,6 +91,7 @@ bool Steering::jump_at_segment_start(double position, double distance, const Tim
 }
 
 void Steering::measure_drift(const SteeringInput& input) {
+  if (input.index < drift_start_index_) drift_origin_ = input;
   const double elapsed = input.clock_position - drift_origin_.clock_position;
   if (elapsed < to_samples(10s)) return;
   drift_ppm_ =

@@ -46,6 +46,7 @@ class Steering {
   double lead_samples_;
   /// The lead at the last jump or play command.
   double anchor_lead_samples_;
+  double drift_start_index_;
   SteeringInput drift_origin_;
   PositionMap map_;
 };

@@ -34,6 +34,14 @@ class SteeringTest : public testing::Test {
   Steering steering{input, true};
 };
 
+TEST_F(SteeringTest, DriftExcludesTheInitialErrorOfTheRoomClock) {
+  timeline.append_segment({0, {1, 0, 1}});
+  run_blocks(5, 60);
+  input.clock_position += 150;
+  run_blocks(55, 60);
+  EXPECT_EQ(steering.get_drift_ppm(), 60);
+}
+
 TEST_F(SteeringTest, CancelsSkewWithin500Ppm) {
   timeline.append_segment({0, {1, 0, 1}});
   input.target_lead_samples = 480;
