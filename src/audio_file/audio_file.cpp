@@ -14,6 +14,7 @@ namespace {
 
 constexpr int64_t kMaxFileSeconds = 3600;
 constexpr int64_t kBlockSamples = 4096;
+constexpr const char* kNoSamplesMessage = "it contains no samples";
 
 class SndfileReader final : public AudioReader {
  public:
@@ -21,6 +22,11 @@ class SndfileReader final : public AudioReader {
       : name_(name.empty() ? path.native() : name), file_(path.native()) {
     if (file_.error() != 0) {
       failure_ = file_.strError();
+      if (file_.error() == SF_ERR_UNRECOGNISED_FORMAT) {
+        failure_ += " Use WAV, AIFF, FLAC, Ogg or MP3; convert M4A, AAC and WebM first.";
+      }
+    } else if (file_.frames() == 0) {
+      failure_ = kNoSamplesMessage;
     } else if (src_is_valid_ratio(get_ratio()) == 0) {
       failure_ = fmt::format("its sample rate of {} Hz is not supported", file_.samplerate());
     } else if (file_.samplerate() != kSampleRate) {
@@ -56,7 +62,7 @@ class SndfileReader final : public AudioReader {
       const Result<size_t> count = read_samples(block);
       if (!count) return count.error();
       if (*count == 0)
-        return samples.empty() ? fail_with("it contains no samples") : Result(std::move(samples));
+        return samples.empty() ? fail_with(kNoSamplesMessage) : Result(std::move(samples));
       samples.insert(samples.end(), block.begin(), block.begin() + *count);
     }
     return fail_with(fmt::format("it is longer than the limit of {} s", kMaxFileSeconds));
