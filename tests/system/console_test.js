@@ -23,6 +23,7 @@ async function checkSignIn({ page, cluster }) {
   await signIn(page, cluster.apiKey);
   await page.getByText("mixer-2").waitFor();
   assert.equal(await page.locator(".node").count(), 9);
+  await page.getByText("GB free").nth(2).waitFor();
 }
 
 async function checkLiveRoom({ page, take }) {

@@ -23,7 +23,8 @@ const knownNodes = new Map();
 
 /** @param {ClusterNode[]} currentNodes */
 function mergeNodes(currentNodes) {
-  for (const [id, node] of knownNodes) knownNodes.set(id, { ...node, state: "gone", load: null });
+  for (const [id, node] of knownNodes)
+    knownNodes.set(id, { ...node, state: "gone", load: null, usage: null });
   for (const node of currentNodes) knownNodes.set(node.id, node);
   return [...knownNodes.values()].sort(
     (left, right) =>
@@ -58,6 +59,19 @@ function renderMixerLoad(load) {
   ];
 }
 
+/** @param {StoreUsage} usage */
+function renderStoreUsage(usage) {
+  const utilization = 1 - usage.free_bytes / Math.max(1, usage.capacity_bytes);
+  const [free, capacity] = [usage.free_bytes, usage.capacity_bytes].map((bytes) =>
+    formatCount(Math.round(bytes / 1e9)),
+  );
+  return [
+    components.renderMeter(utilization, components.classifyValue(utilization, 0.8, 0.95)),
+    components.renderNote(`${free} of ${capacity} GB free`),
+    components.renderNote(`${formatCount(usage.incomplete_take_count, "take")} to repair`),
+  ];
+}
+
 /** @param {ClusterNode} node */
 function renderNode(node) {
   const name = node.role === "mixer" ? components.renderLink({ rooms: node.id }, node.id) : node.id;
@@ -71,6 +85,7 @@ function renderNode(node) {
     createElement("div", { class: "node-title" }, name, badge),
     components.renderNote(node.rack ? `${node.address} · ${node.rack}` : node.address),
     ...(node.load ? renderMixerLoad(node.load) : []),
+    ...(node.usage ? renderStoreUsage(node.usage) : []),
   );
 }
 

@@ -16,6 +16,13 @@ interface ClusterNode {
   rack: string;
   address: string;
   load?: MixerLoad | null;
+  usage?: StoreUsage | null;
+}
+
+interface StoreUsage {
+  free_bytes: number;
+  capacity_bytes: number;
+  incomplete_take_count: number;
 }
 
 interface ClusterStatus {
