@@ -130,6 +130,50 @@ TEST_F(AdmissionTest, ConcurrentRequestsWithOneKeyLeaveOneRoom) {
   EXPECT_EQ(count_reserved_seats(), 8);
 }
 
+TEST_F(AdmissionTest, RoomAndKeyTakeOneCommit) {
+  start_mixers({80});
+  create_room();
+  world.run_for(10s);
+  simulation.etcd.set_commit_delay(100ms);
+  const Time start_time = world.get_true_time();
+  create_room();
+  EXPECT_LT(world.get_true_time() - start_time, 120ms);
+}
+
+TEST_F(AdmissionTest, RetryReturnsItsRoomFromAFullCluster) {
+  start_mixers({8});
+  const http::Response first = call_api("POST", "/v1/rooms", "", make_key_header());
+  ASSERT_EQ(first.status, 201);
+  EXPECT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).body, first.body);
+}
+
+TEST_F(AdmissionTest, RoomAdmittedAfterTheRefusalReleasesItsKey) {
+  start_mixers({80});
+  mixers["mixer-0"]->node.process.pause();
+  EXPECT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 503);
+  mixers["mixer-0"]->node.process.resume();
+  world.run_for(1s);
+  EXPECT_EQ(mixers["mixer-0"]->received_commands.size(), 1);
+  EXPECT_EQ(count_reserved_seats(), 0);
+  EXPECT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 201);
+}
+
+TEST_F(AdmissionTest, RoomAdmittedAfterTheRefusalStaysIfARetryReturnedIt) {
+  start_mixers({80});
+  mixers["mixer-0"]->node.process.pause();
+  http::Request request{"POST", "/v1/rooms", make_key_header()};
+  request.headers["authorization"] = "Bearer " + kTestApiKey;
+  EXPECT_EQ(world.wait_for(send_request(origins[1], request, 1s))->status, 503);
+  coordinators[origins[1]]->node.process.pause();
+  mixers["mixer-0"]->node.process.resume();
+  world.run_for(1s);
+  EXPECT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 201);
+  coordinators[origins[1]]->node.process.resume();
+  world.run_for(15s);
+  EXPECT_TRUE(mixers["mixer-0"]->received_commands.empty());
+  EXPECT_EQ(count_reserved_seats(), 8);
+}
+
 TEST_F(AdmissionTest, KeyIsBoundToItsBodyAndItsRoomUntilItExpires) {
   start_mixers({80});
   ASSERT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 201);

@@ -19,8 +19,9 @@ class CoordinatorService final : public Coordinator {
         monitor_(environment, directory),
         feed_(environment, directory),
         index_(environment, feed_),
-        placer_(environment, monitor_),
-        admission_(environment, placer_),
+        creation_keys_(environment),
+        placer_(environment, monitor_, creation_keys_),
+        admission_(environment, creation_keys_, placer_),
         recovery_(environment, directory, monitor_, index_, placer_),
         room_router_(environment, monitor_, index_, recovery_),
         take_reader_(environment.scheduler, environment.key_value_store, *store_),
@@ -85,6 +86,7 @@ class CoordinatorService final : public Coordinator {
   MixerMonitor monitor_;
   EventFeed feed_;
   RoomIndex index_;
+  CreationKeys creation_keys_;
   RoomPlacer placer_;
   RoomAdmission admission_;
   RoomRecovery recovery_;

@@ -1,12 +1,6 @@
 #include "coordinator/room_admission.h"
 
-#include <fmt/format.h>
-
-#include "coordinator/coordinator.pb.h"
-#include "coordinator/room_index.h"
 #include "coordinator/timeout.h"
-#include "metadata/keys.h"
-#include "protocol/crypto.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -20,14 +14,6 @@ constexpr Duration kHedgedPlacementTimeout = 880ms;
 constexpr Duration kHedgedAdmissionTimeout = 930ms;
 /// A later failure is a refusal, because no other coordinator could still answer within 1 s.
 constexpr Duration kMaxRetriableDelay = 100ms;
-/// Short, because etcd deletes all keys of an expired lease in one blocking step.
-constexpr Duration kLeaseRotationInterval = 5s;
-
-std::string get_creation_key(const std::string& idempotency_key) {
-  const protocol::Key digest = protocol::compute_sha256(as_byte_span(idempotency_key));
-  return fmt::format("{}room-creations/{:02x}", metadata::kKeyPrefix,
-                     fmt::join(std::span(digest).first<16>(), ""));
-}
 
 }  // namespace
 
@@ -50,9 +36,8 @@ Future<Result<pb::RoomState>> RoomAdmission::run_admission(pb::RoomSettings sett
   Result<pb::RoomState> state =
       Error{ErrorCode::kNoCapacity, "the request waited too long to be admitted within a second"};
   if (environment_.scheduler.now() - arrival_time < kMaxQueueDelay) {
-    auto creation = idempotency_key.empty()
-                        ? placer_.create_room(settings, deadline)
-                        : create_room_once(settings, get_creation_key(idempotency_key), deadline);
+    auto creation = idempotency_key.empty() ? placer_.create_room(settings, {}, deadline)
+                                            : create_room_once(settings, idempotency_key, deadline);
     state = co_await creation;
   }
   permits_.release_permit();
@@ -65,64 +50,18 @@ Future<Result<pb::RoomState>> RoomAdmission::run_admission(pb::RoomSettings sett
 }
 
 Future<Result<pb::RoomState>> RoomAdmission::create_room_once(pb::RoomSettings settings,
-                                                              std::string etcd_key, Time deadline) {
-  Future<Result<metadata::LeaseId>> pending_lease = get_lease();
-  Result<pb::RoomState> state = co_await find_created_room(settings, etcd_key);
+                                                              std::string idempotency_key,
+                                                              Time deadline) {
+  const Result<pb::KeyClaim> claim = co_await keys_.prepare_claim(idempotency_key);
+  if (!claim) co_return claim.error();
+  Result<pb::RoomState> state = co_await placer_.create_room(settings, *claim, deadline);
+  if (state || environment_.scheduler.now() >= deadline) co_return state;
+  // A full cluster refuses a retry before any mixer has looked at its key.
+  Result<pb::RoomState> earlier_state = co_await keys_.confirm_key(claim->key(), settings);
+  if (!earlier_state.has_error(ErrorCode::kNotFound)) co_return earlier_state;
   if (!state.has_error(ErrorCode::kNotFound)) co_return state;
-  const Result<metadata::LeaseId> lease_id = co_await pending_lease;
-  if (!lease_id) co_return Error{ErrorCode::kUnavailable, lease_id.error().message};
-  state = co_await placer_.create_room(settings, deadline);
-  if (!state) co_return state;
-
-  pb::RoomCreation creation;
-  creation.set_room_id(state->room_id());
-  *creation.mutable_settings() = settings;
-  metadata::Transaction claim;
-  claim.conditions.push_back({etcd_key, 0});
-  claim.puts.push_back({etcd_key, creation.SerializeAsString(), *lease_id});
-  const Result<metadata::Revision> revision = co_await environment_.key_value_store.commit(claim);
-  if (revision) co_return state;
-  if (revision.has_error(ErrorCode::kUnknownOutcome)) co_return revision.error();
-  placer_.discard_room(*state);
-  if (revision.has_error(ErrorCode::kConflict)) {
-    co_return co_await find_created_room(settings, etcd_key);
-  }
-  lease_rotation_time_ = Time::min();  // A replaced etcd does not know the lease.
-  co_return Error{ErrorCode::kUnavailable, revision.error().message};
-}
-
-Future<Result<pb::RoomState>> RoomAdmission::find_created_room(pb::RoomSettings settings,
-                                                               std::string etcd_key) {
-  const Result<metadata::KeyValue> entry = co_await environment_.key_value_store.get(etcd_key);
-  if (!entry) co_return Error{ErrorCode::kUnavailable, entry.error().message};
-  if (entry->revision == 0) co_return Error{ErrorCode::kNotFound, "the Idempotency-Key is unused"};
-  pb::RoomCreation creation;
-  if (!creation.ParseFromString(entry->value) ||
-      creation.settings().SerializeAsString() != settings.SerializeAsString()) {
-    co_return Error{ErrorCode::kConflict, "the Idempotency-Key was used with a different body"};
-  }
-  const auto room = co_await read_room_record(environment_.key_value_store, creation.room_id());
-  if (room) co_return room->record.state();
-  if (!room.has_error(ErrorCode::kNotFound)) co_return room.error();
-  co_return Error{ErrorCode::kConflict,
-                  fmt::format("the Idempotency-Key created room {}, which has closed",
-                              format_room_id(creation.room_id()))};
-}
-
-Future<Result<metadata::LeaseId>> RoomAdmission::get_lease() {
-  const Time now = environment_.scheduler.now();
-  if (now < lease_rotation_time_) return make_ready_future<Result<metadata::LeaseId>>(lease_id_);
-  if (lease_waiters_.empty()) {
-    environment_.key_value_store.grant_lease(kKeyRetention + 2 * kLeaseRotationInterval)
-        .then([this, now](const Result<metadata::LeaseId>& lease_id) {
-          if (lease_id) {
-            lease_id_ = *lease_id;
-            lease_rotation_time_ = now + kLeaseRotationInterval;
-          }
-          for (const auto& waiter : std::exchange(lease_waiters_, {})) waiter.resolve(lease_id);
-        });
-  }
-  return lease_waiters_.emplace_back().get_future();
+  keys_.forget_lease();
+  co_return Error{ErrorCode::kUnavailable, "the Idempotency-Key could not be claimed"};
 }
 
 }  // namespace cuckoo::coordinator

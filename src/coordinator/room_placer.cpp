@@ -94,7 +94,8 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
         full_mixer_offer_limit_(is_new ? kNewRoomOffersToFullMixers : kRecoveryOffersToFullMixers) {
   }
 
-  Future<Result<pb::RoomState>> start_search(Time deadline) {
+  Future<Result<pb::RoomState>> start_search(Time deadline, std::string claimed_key = "") {
+    claimed_key_ = std::move(claimed_key);
     environment_.scheduler.schedule_at(deadline, [weak_search = weak_from_this()] {
       if (const auto search = weak_search.lock()) {
         search->finish_search(Error{ErrorCode::kNoCapacity, "no mixer admitted the room in time"});
@@ -150,7 +151,7 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
   void handle_reply(MixerMonitor::Mixer& mixer, Result<pb::RoomState> state) {
     mixer.offered_seats -= seat_count_;
     if (state.has_error(ErrorCode::kConflict)) {
-      // Another offer succeeded, and its reply may never arrive.
+      // Another offer succeeded, and its reply may never arrive; or the key is taken.
       read_room_record(environment_.key_value_store, room_id_)
           .then([search = shared_from_this()](const Result<VersionedRecord>& room) {
             if (!room) return search->finish_search(room.error());
@@ -183,11 +184,12 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
     if (!search->is_refused_) co_return;
     const auto room =
         co_await read_room_record(search->environment_.key_value_store, search->room_id_);
-    if (room) search->placer_.discard_room(room->record.state());
+    if (room)
+      search->placer_.discard_room(room->record.state(), search->claimed_key_, search->start_time_);
   }
 
   void finish_search(Result<pb::RoomState> state) {
-    if (state && is_new_ && is_refused_) placer_.discard_room(*state);
+    if (state && is_new_ && is_refused_) placer_.discard_room(*state, claimed_key_, start_time_);
     if (std::exchange(is_finished_, true)) return;
     is_refused_ = !state;
     promise_.resolve(std::move(state));
@@ -199,6 +201,8 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
   uint32_t seat_count_;
   bool is_new_;
   SendOffer send_offer_;
+  std::string claimed_key_;
+  Time start_time_ = environment_.scheduler.now();
   int full_mixer_offer_limit_;
   std::vector<MixerPointer> offered_mixers_;
   int pending_count_ = 0;
@@ -210,15 +214,18 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
 };
 
 Future<Result<pb::RoomState>> RoomPlacer::create_room(const pb::RoomSettings& settings,
+                                                      const pb::KeyClaim& key_claim,
                                                       Time deadline) {
   pb::CreateRoomRequest request;
   *request.mutable_settings() = settings;
+  *request.mutable_key_claim() = key_claim;
   const auto send_offer = [this, request](const std::string& address, RoomId room_id) mutable {
     request.set_room_id(room_id);
+    CreationKeys::set_claim_value(room_id, request.settings(), *request.mutable_key_claim());
     return environment_.transport.call<pb::RoomState>(address, request, kOfferTimeout);
   };
   return std::make_shared<Search>(*this, 0, settings.seat_count(), true, send_offer)
-      ->start_search(deadline);
+      ->start_search(deadline, key_claim.key());
 }
 
 Future<Result<pb::RoomState>> RoomPlacer::recover_room(const pb::RoomState& state,
@@ -238,9 +245,13 @@ Future<Result<pb::RoomState>> RoomPlacer::recover_room(const pb::RoomState& stat
       ->start_search(environment_.scheduler.now() + kRecoveryTimeout);
 }
 
-void RoomPlacer::discard_room(const pb::RoomState& state) {
+Detached RoomPlacer::discard_room(pb::RoomState state, std::string claimed_key, Time claim_time) {
+  if (!claimed_key.empty()) {
+    const bool is_released = co_await keys_.release_key(claimed_key, state.room_id(), claim_time);
+    if (!is_released) co_return;
+  }
   const MixerPointer mixer = monitor_.find_mixer(state.placement().mixers(0).node_id());
-  if (!mixer) return;
+  if (!mixer) co_return;
   pb::RoomCommandRequest request;
   request.set_room_id(state.room_id());
   request.mutable_command()->set_id(environment_.random() | 1);

@@ -2,6 +2,7 @@
 
 #include "coordinator/room_index.h"
 #include "harness/simulator/simulation.h"
+#include "metadata/key_claim.h"
 #include "metadata/keys.h"
 #include "protocol/mixer_rpc.pb.h"
 #include "protocol/room_state.h"
@@ -66,7 +67,7 @@ class TestMixer : public TestNode {
       co_return Error{ErrorCode::kConflict, "the epoch has changed"};
     }
     recovered_room_time = Duration(request.room_time_ns());
-    co_return co_await claim_room(*room);
+    co_return co_await claim_room(*room, pb::KeyClaim::default_instance());
   }
 
   uint32_t seat_capacity;
@@ -85,10 +86,10 @@ class TestMixer : public TestNode {
     room.record.mutable_state()->set_room_id(request.room_id());
     room.record.mutable_state()->add_segments();
     *room.record.mutable_state()->mutable_settings() = request.settings();
-    return claim_room(room);
+    return claim_room(room, request.key_claim());
   }
 
-  Future<Result<pb::RoomState>> claim_room(VersionedRecord room) {
+  Future<Result<pb::RoomState>> claim_room(VersionedRecord room, pb::KeyClaim key_claim) {
     pb::RoomState& state = *room.record.mutable_state();
     state.mutable_placement()->set_epoch(state.placement().epoch() + 1);
     state.mutable_placement()->clear_mixers();
@@ -96,17 +97,21 @@ class TestMixer : public TestNode {
     endpoint.set_id(directory.get_self().incarnation());
     endpoint.set_node_id(directory.get_self().id());
     room_seats[state.room_id()] = state.settings().seat_count();
-    const auto revision = co_await write_record(room);
+    const auto revision = co_await write_record(room, key_claim);
     if (revision) co_return state;
     room_seats.erase(state.room_id());
     co_return revision.error();
   }
 
-  Future<Result<metadata::Revision>> write_record(const VersionedRecord& room) {
+  Future<Result<metadata::Revision>> write_record(
+      const VersionedRecord& room,
+      const pb::KeyClaim& key_claim = pb::KeyClaim::default_instance()) {
     const std::string key = metadata::get_room_key(room.record.state().room_id());
     if (room.record.state().is_closed()) return node.key_value_store.commit({.deletes = {key}});
-    return node.key_value_store.commit(
-        {.conditions = {{key, room.revision}}, .puts = {{key, room.record.SerializeAsString()}}});
+    metadata::Transaction transaction = metadata::make_claim_transaction(key_claim);
+    transaction.conditions.push_back({key, room.revision});
+    transaction.puts.push_back({key, room.record.SerializeAsString()});
+    return node.key_value_store.commit(transaction);
   }
 
   Future<Result<VersionedRecord>> read_own_room(RoomId room_id) {

@@ -26,8 +26,9 @@ class RecordCommit : public std::enable_shared_from_this<RecordCommit> {
 
   Detached send_write() {
     const auto self = shared_from_this();
-    const metadata::Transaction transaction{.conditions = {{write_.key, write_.expected_revision}},
-                                            .puts = {{write_.key, write_.value}}};
+    metadata::Transaction transaction = write_.attachment;
+    transaction.conditions.push_back({write_.key, write_.expected_revision});
+    transaction.puts.push_back({write_.key, write_.value});
     const Duration send_age = get_age();
     is_write_pending_ = true;
     Result<metadata::Revision> revision = co_await environment_.key_value_store.commit(transaction);

@@ -25,6 +25,8 @@ struct RecordWrite {
   Duration resend_delay{};
   /// Returns false once the write must not be sent again.
   std::function<bool()> may_resend;
+  /// Further conditions and operations of the same commit.
+  metadata::Transaction attachment;
 };
 
 struct CommitOutcome {

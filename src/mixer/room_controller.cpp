@@ -21,14 +21,16 @@ void RoomController::start_as_standby(const pb::RoomTimers& timers) {
 }
 
 Future<Result<pb::RoomState>> RoomController::start_as_primary(protocol::Epoch epoch,
-                                                               metadata::Revision revision) {
+                                                               metadata::Revision revision,
+                                                               metadata::Transaction attachment) {
   const auto self = shared_from_this();
   // The mix thread learns of the room only after the commit, which another mixer may win.
   epoch_ = epoch;
   is_first_holder_ = get_state().members().empty() && log_->get_record().open_takes().empty();
   update_reservation(get_state().placement());
   run_maintenance();
-  const Status status = co_await log_->establish(revision);
+  auto commit = log_->establish(revision, std::move(attachment));
+  const Status status = co_await commit;
   if (!status) co_return status.error();
   co_return get_state();
 }

@@ -23,8 +23,8 @@ class RoomController final : public RoomLog::Owner,
 
   void start_as_standby(const pb::RoomTimers& timers);
   /// Starts with `epoch`, provided that the record's revision is still `revision` (0: absent).
-  Future<Result<pb::RoomState>> start_as_primary(protocol::Epoch epoch,
-                                                 metadata::Revision revision);
+  Future<Result<pb::RoomState>> start_as_primary(protocol::Epoch epoch, metadata::Revision revision,
+                                                 metadata::Transaction attachment = {});
 
   Future<Result<pb::RoomEvent>> apply_command(pb::RoomCommandRequest request);
   Future<Result<pb::JoinGrant>> join_member(pb::RoomJoinRequest request);

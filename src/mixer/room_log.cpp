@@ -32,8 +32,9 @@ RoomLog::RoomLog(Environment environment, Owner& owner, pb::RoomRecord record,
       record_(std::move(record)),
       commit_estimate_(commit_estimate) {}
 
-Future<Status> RoomLog::establish(metadata::Revision revision) {
+Future<Status> RoomLog::establish(metadata::Revision revision, metadata::Transaction attachment) {
   const auto self = shared_from_this();
+  attachment_ = std::move(attachment);
   is_established_ = false;
   is_writing_ = true;
   revision_ = revision;
@@ -309,6 +310,7 @@ Future<Result<metadata::Revision>> RoomLog::commit_draft(pb::RoomRecord& draft) 
   if (!is_claimed() && batch_.empty())
     write.conflict_poll_delay = has_new_positions ? kLikelyConflictPollDelay : kConflictPollDelay;
   stale_revision_ = write.expected_revision;
+  write.attachment = std::exchange(attachment_, {});
   auto commit = commit_record(environment_, std::move(write));
   const CommitOutcome outcome = co_await commit;
   stale_read_time_ = outcome.unchanged_time;

@@ -64,7 +64,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
           CommitEstimate& commit_estimate);
 
   /// Writes the record, and claims it, if its revision in etcd is still `revision` (0: absent).
-  Future<Status> establish(metadata::Revision revision);
+  /// `attachment` is part of that commit.
+  Future<Status> establish(metadata::Revision revision, metadata::Transaction attachment);
   /// A conflict is recorded under `command_id`, unless that is 0.
   Future<Result<pb::RoomEvent>> propose(Proposal proposal, uint64_t command_id = 0);
   /// On the primary: reads the record again and claims it.
@@ -128,6 +129,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   pb::RoomRecord record_;
   /// Absent if etcd may hold something other than `record_`.
   std::optional<metadata::Revision> revision_;
+  /// Joins the next commit.
+  metadata::Transaction attachment_;
   /// False from establish() until a write is known to have committed.
   bool is_established_ = true;
   bool is_writing_ = false;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "metadata/key_claim.h"
 #include "metadata/keys.h"
 
 namespace cuckoo::mixer {
@@ -105,7 +106,9 @@ Future<Result<pb::RoomState>> RoomTable::create_room(pb::CreateRoomRequest reque
                                 context_.environment.scheduler.get_wall_time() - room_age),
                RoomTime(room_age));
   if (!room) co_return room.error();
-  co_return co_await (*room)->start_as_primary(placement.epoch(), 0);
+  auto start = (*room)->start_as_primary(placement.epoch(), 0,
+                                         metadata::make_claim_transaction(request.key_claim()));
+  co_return co_await start;
 }
 
 Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest request) {
@@ -130,8 +133,9 @@ Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest req
   const auto room = add_room(thread_index, record, room_time);
   if (!room) co_return room.error();
   const uint32_t counter = protocol::get_epoch_counter(request.lost_epoch()) + kRecoveryEpochStep;
-  co_return co_await (*room)->start_as_primary(
+  auto start = (*room)->start_as_primary(
       protocol::make_epoch(counter, threads_[*thread_index].get_endpoint().id()), entry->revision);
+  co_return co_await start;
 }
 
 Result<pb::Empty> RoomTable::sync_room(const pb::SyncRoomRequest& request) {
