@@ -99,21 +99,21 @@ TEST(RoomEventsTest, TranslatesBatchedCommandsAndTheDeletion) {
     protocol::apply_event(*record.mutable_state(), event);
   };
   append_command(pb::COMMAND_PLAY, 1);
-  EXPECT_THAT(describe_events(derive_events(nullptr, &record)),
+  EXPECT_THAT(describe_events(derive_events({}, record)),
               ElementsAre("room_created", "take_started-1"));
 
-  const pb::RoomRecord previous = record;
+  const FeedPosition previous = get_feed_position(record.state());
   append_command(pb::COMMAND_PAUSE, 0);
   append_command(pb::COMMAND_PLAY, 1);
   append_command(pb::COMMAND_STOP, 0);
   append_command(pb::COMMAND_PLAY, 5);
   append_command(pb::COMMAND_FINISH_TAKE, 1);
-  EXPECT_THAT(describe_events(derive_events(&previous, &record)),
+  EXPECT_THAT(describe_events(derive_events(previous, record)),
               ElementsAre("playback_paused-1", "playback_resumed-1", "take_stopped-1",
                           "take_started-5", "take_finished-1"));
 
   record.add_open_takes()->set_number(5);
-  EXPECT_THAT(describe_events(derive_events(&record, nullptr)),
+  EXPECT_THAT(describe_events(derive_deletion_events(record)),
               ElementsAre("take_stopped-5", "room_closed", "take_finished-5"));
 }
 

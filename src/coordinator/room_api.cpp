@@ -119,13 +119,12 @@ Result<http::Response> RoomApi::list_rooms(const ApiRequest& request) const {
   const auto& rooms = index_.get_rooms();
   api::RoomPage page;
   for (auto entry = rooms.lower_bound(*first_room_id); entry != rooms.end(); ++entry) {
-    const pb::RoomState& state = entry->second.record.state();
     if (!primary.empty() && entry->second.primary_node_id != primary) continue;
     if (page.rooms_size() == *limit) {
       page.set_next_page_token(format_room_id(entry->first));
       break;
     }
-    *page.add_rooms() = make_room_view(state);
+    *page.add_rooms() = make_room_view(entry->second.parse_record().state());
   }
   return api::make_negotiated_response(request.http, page);
 }

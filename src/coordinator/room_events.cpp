@@ -8,11 +8,11 @@ namespace {
 /// Follows one room from a known state, and collects the feed's events.
 class EventTranslator {
  public:
-  EventTranslator(RoomId room_id, const pb::RoomState& state)
+  EventTranslator(RoomId room_id, const FeedPosition& position)
       : room_id_(room_id),
-        sequence_(state.sequence()),
-        take_number_(state.take_number()),
-        is_closed_(state.is_closed()) {}
+        sequence_(position.sequence),
+        take_number_(position.take_number),
+        is_closed_(position.is_closed) {}
 
   void add_event(api::EventType type, uint32_t take_number, const pb::Command* command = nullptr) {
     api::Event& event = events_.emplace_back();
@@ -85,21 +85,20 @@ class EventTranslator {
 
 }  // namespace
 
-std::vector<api::Event> derive_events(const pb::RoomRecord* previous,
-                                      const pb::RoomRecord* current) {
-  if (previous == nullptr && current == nullptr) return {};
-  EventTranslator translator(
-      (current != nullptr ? current : previous)->state().room_id(),
-      previous != nullptr ? previous->state() : pb::RoomState::default_instance());
-  if (previous == nullptr) translator.add_event(api::EVENT_ROOM_CREATED, 0);
-  if (current != nullptr) {
-    for (const pb::RoomEvent& event : current->recent_events()) translator.translate_event(event);
-  } else {
-    // The deletion replaces the write that would have held these events.
-    translator.close_room(nullptr);
-    for (const pb::TakeDescription& take : previous->open_takes()) {
-      translator.add_event(api::EVENT_TAKE_FINISHED, take.number());
-    }
+std::vector<api::Event> derive_events(std::optional<FeedPosition> previous,
+                                      const pb::RoomRecord& record) {
+  EventTranslator translator(record.state().room_id(), previous.value_or(FeedPosition()));
+  if (!previous) translator.add_event(api::EVENT_ROOM_CREATED, 0);
+  for (const pb::RoomEvent& event : record.recent_events()) translator.translate_event(event);
+  return translator.release_events();
+}
+
+// The deletion replaces the write that would have held these events.
+std::vector<api::Event> derive_deletion_events(const pb::RoomRecord& last_record) {
+  EventTranslator translator(last_record.state().room_id(), get_feed_position(last_record.state()));
+  translator.close_room(nullptr);
+  for (const pb::TakeDescription& take : last_record.open_takes()) {
+    translator.add_event(api::EVENT_TAKE_FINISHED, take.number());
   }
   return translator.release_events();
 }

@@ -1,7 +1,6 @@
 #include "coordinator/room_index.h"
 
 #include "common/log.h"
-#include "coordinator/room_events.h"
 #include "metadata/keys.h"
 
 namespace cuckoo::coordinator {
@@ -27,6 +26,12 @@ Future<Result<VersionedRecord>> read_room_record(metadata::KeyValueStore& store,
     co_return std::move(room);
   co_return Error{ErrorCode::kInternal,
                   fmt::format("the record of room {} is malformed", format_room_id(room_id))};
+}
+
+pb::RoomRecord RoomIndex::Entry::parse_record() const {
+  pb::RoomRecord record;
+  record.ParseFromString(record_bytes);
+  return record;
 }
 
 RoomIndex::RoomIndex(Environment environment, EventFeed& feed)
@@ -57,12 +62,9 @@ void RoomIndex::apply_changes(const std::vector<metadata::WatchEvent>& changes) 
 bool RoomIndex::parse_change(const std::string& bytes, uint32_t known_sequence) {
   pb::RoomRecord& record = changed_record_;
   record.clear_recent_events();
-  record.clear_open_takes();
   bool is_valid = outline_.ParseFromString(bytes) &&
                   record.mutable_state()->ParseFromString(outline_.state()) &&
                   is_valid_state(record.state());
-  for (const std::string& take : outline_.open_takes())
-    is_valid &= record.add_open_takes()->ParseFromString(take);
   int64_t sequence = int64_t{record.state().sequence()} - outline_.recent_events_size();
   for (const std::string& event : outline_.recent_events()) {
     if (++sequence > known_sequence) is_valid &= record.add_recent_events()->ParseFromString(event);
@@ -74,17 +76,17 @@ void RoomIndex::apply_change(const metadata::WatchEvent& change, bool is_listing
   const Result<RoomId> room_id =
       parse_room_id(std::string_view(change.entry.key).substr(metadata::kRoomPrefix.size()));
   Entry* entry = room_id ? find_room(*room_id) : nullptr;
-  const pb::RoomRecord* previous = entry != nullptr ? &entry->record : nullptr;
-  const uint32_t known_sequence = previous != nullptr ? previous->state().sequence() : 0;
+  const auto position = entry != nullptr ? std::optional(entry->position) : std::nullopt;
+  const uint32_t known_sequence = position ? position->sequence : 0;
   if (!room_id || (!change.is_deleted &&
                    !parse_change(change.entry.value, is_listing ? UINT32_MAX : known_sequence))) {
     log_error("ignoring the malformed room record of etcd revision {}", change.entry.revision);
     return;
   }
   if (entry != nullptr) checksum_ -= hash_revision(entry->revision);
-  if (!is_listing) {
-    for (const api::Event& event :
-         derive_events(previous, change.is_deleted ? nullptr : &changed_record_)) {
+  if (!is_listing && (entry != nullptr || !change.is_deleted)) {
+    for (const api::Event& event : change.is_deleted ? derive_deletion_events(entry->parse_record())
+                                                     : derive_events(position, changed_record_)) {
       feed_.append_event(change.entry.revision, event);
     }
   }
@@ -94,12 +96,14 @@ void RoomIndex::apply_change(const metadata::WatchEvent& change, bool is_listing
   }
   checksum_ += hash_revision(change.entry.revision);
   if (entry == nullptr) entry = &rooms_[*room_id];
-  entry->record.mutable_state()->Swap(changed_record_.mutable_state());
-  // A copy, because a reused message would keep the memory of the longest take that it has held.
-  *entry->record.mutable_open_takes() =
-      google::protobuf::RepeatedPtrField(changed_record_.open_takes());
+  outline_.clear_recent_events();
+  // Serializing in place would double the capacity of a string that grows.
+  outline_.SerializeAsString().swap(entry->record_bytes);
+  const pb::RoomState& state = changed_record_.state();
   entry->revision = change.entry.revision;
-  entry->primary_node_id = entry->record.state().placement().mixers(0).node_id();
+  entry->position = get_feed_position(state);
+  entry->primary_id = state.placement().mixers(0).id();
+  entry->primary_node_id = state.placement().mixers(0).node_id();
   entry->confirmed_at = is_listing ? Time::min() : scheduler_.now();
   entry->lost_since.reset();
 }

@@ -5,6 +5,7 @@
 
 #include "common/ids.h"
 #include "coordinator/event_feed.h"
+#include "coordinator/room_events.h"
 #include "metadata/prefix_mirror.h"
 #include "protocol/records.pb.h"
 
@@ -23,8 +24,15 @@ Future<Result<VersionedRecord>> read_room_record(metadata::KeyValueStore& store,
 /// It publishes each change to the event feed.
 class RoomIndex {
  public:
-  struct Entry : VersionedRecord {
-    /// As in `record`. A scan of all rooms reads it with one cache miss instead of six.
+  /// The record stays serialized: parsed, it is about 60 allocations, each a cache miss to replace.
+  struct Entry {
+    /// Returns the state and the open takes.
+    [[nodiscard]] pb::RoomRecord parse_record() const;
+
+    std::string record_bytes;
+    metadata::Revision revision = 0;
+    FeedPosition position;
+    uint32_t primary_id = 0;
     std::string primary_node_id;
     /// When a mixer was last known to hold the room.
     Time confirmed_at = Time::min();
@@ -41,7 +49,7 @@ class RoomIndex {
  private:
   void apply_changes(const std::vector<metadata::WatchEvent>& changes);
   void apply_change(const metadata::WatchEvent& change, bool is_listing);
-  /// Fills `changed_record_`, with only the events after `known_sequence`.
+  /// Fills `outline_`, and `changed_record_` with the state and the events after `known_sequence`.
   bool parse_change(const std::string& bytes, uint32_t known_sequence);
 
   Scheduler& scheduler_;

@@ -101,7 +101,8 @@ Future<> RoomRecovery::sweep_room(RoomId room_id) {
   if (entry == nullptr) co_return Unit();
   const metadata::Revision revision = entry->revision;
   const Time probe_time = environment_.scheduler.now();
-  const ProbeResult result = co_await probe_room(room_id, entry->record.state().placement());
+  auto probe = probe_room(room_id, entry->parse_record().state().placement());
+  const ProbeResult result = co_await probe;
   entry = index_.find_room(room_id);
   if (entry == nullptr || entry->revision != revision) co_return Unit();
   if (result != ProbeResult::kLost) {

@@ -40,7 +40,8 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
     const Time now = environment_.scheduler.now();
     if (now >= deadline_) return fail_delivery(error_);
     const RoomIndex::Entry* entry = router_.index_.find_room(room_id_);
-    if (entry != nullptr) update_primary(*entry);
+    if (entry != nullptr)
+      update_primary(entry->revision, entry->primary_id, entry->primary_node_id);
     send_attempt();
     const bool is_read_due =
         now >= next_read_time_ && router_.pending_read_count_ < kMaxPendingReads;
@@ -60,7 +61,8 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
     const auto room = co_await read_room_record(environment_.key_value_store, room_id_);
     --router_.pending_read_count_;
     if (room) {
-      update_primary(*room);
+      const pb::MixerEndpoint& primary = room->record.state().placement().mixers(0);
+      update_primary(room->revision, primary.id(), primary.node_id());
       if (estimate_ && is_primary_gone_) {
         co_await router_.recovery_.recover_if_lost(room->record.state(), *estimate_);
       }
@@ -74,12 +76,12 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
     is_reading_ = false;
   }
 
-  void update_primary(const VersionedRecord& room) {
-    if (room.revision <= revision_) return;
-    revision_ = room.revision;
-    const pb::MixerEndpoint& primary = room.record.state().placement().mixers(0);
-    if (primary.id() != primary_.id()) is_primary_gone_ = false;
-    primary_ = primary;
+  void update_primary(metadata::Revision revision, uint32_t id, const std::string& node_id) {
+    if (revision <= revision_) return;
+    revision_ = revision;
+    if (id != primary_.id()) is_primary_gone_ = false;
+    primary_.set_id(id);
+    primary_.set_node_id(node_id);
   }
 
   /// A slow primary gets no second attempt, so a slow etcd causes no retry storm.

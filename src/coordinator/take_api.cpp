@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <cstring>
+
 #include "common/log.h"
 #include "coordinator/api_views.h"
 #include "protocol/room_state.h"
@@ -23,7 +25,11 @@ Result<http::Response> make_frames_response(const ApiRequest& request,
 
 bool has_open_take(const RoomIndex& index, const std::string& user_id) {
   for (const auto& [room_id, room] : index.get_rooms()) {
-    for (const pb::TakeDescription& take : room.record.open_takes()) {
+    if (memmem(room.record_bytes.data(), room.record_bytes.size(), user_id.data(),
+               user_id.size()) == nullptr)
+      continue;
+    const pb::RoomRecord record = room.parse_record();
+    for (const pb::TakeDescription& take : record.open_takes()) {
       if (std::ranges::count(take.participants(), user_id, &pb::Participant::user_id) != 0) {
         return true;
       }
