@@ -189,7 +189,8 @@ class ApiBenchmark {
       time_request("list_user_takes", "GET", "/v1/users/" + room + "-1/takes");
       time_command({"take", "list", room});
       time_command({"take", "export", take, "--output-dir", directory_ / "export"});
-      time_request("mix_over_backing", "POST", path + "/mix", get_or_throw(runtime::read_file(directory_ / "export/mix.wav", 1 << 30)),
+      time_request("mix_over_backing", "POST", path + "/mix",
+                   get_or_throw(runtime::read_file(directory_ / "export/mix.wav", 1 << 30)),
                    {{"content-type", "audio/wav"}});
       time_request("erase_user", "DELETE", "/v1/users/" + room + "-2");
       for (const char* verb : {"takes", "erase"}) time_command({"user", verb, room + "-1"});
@@ -266,6 +267,7 @@ class ApiBenchmark {
     const auto client = get_or_throw(runtime::create_http_client(loop));
     LatencyTable latencies(loop);
     std::vector<Future<>> tasks;
+    tasks.reserve(download_count);
     for (size_t index = 0; index < download_count; ++index) {
       tasks.push_back(
           download_mixes(*client, latencies, index, take_ids[index % take_ids.size()], end_time));
