@@ -66,6 +66,9 @@ class MixRoom {
     /// Open while the member is being mixed.
     std::optional<mixing::ChannelId> channel;
     uint32_t settled_sequence = 0;
+    /// Before this tick a missing frame is concealed, even if the client has since stopped
+    /// capturing.
+    Tick concealment_end = 0;
     SeatStatistics statistics;
     protocol::ClientReport report;
     /// Keeps one member's relayed announcements from filling the notice queue.

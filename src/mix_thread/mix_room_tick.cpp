@@ -11,6 +11,7 @@ constexpr Duration kReviewInterval = 5ms;
 constexpr Duration kMixTimeout = 10s;
 /// Bounds the pause between two mixes, which clients would otherwise take for a failure.
 constexpr Duration kMaxDeadlineStep = 10ms;
+constexpr Tick kMinConcealedTicks = 3;
 constexpr Duration kLateMixThreshold = 5ms;
 /// No client would play a mix that is later than this, so the tick is skipped.
 constexpr Duration kMaxMixLateness = 100ms;
@@ -93,7 +94,8 @@ bool MixRoom::prepare_member(Time now, size_t seat_index, Stamp stamp, mixing::M
     job.input = context_.payloads.get_payload(frame.payload);
   if (!job.input.empty()) {
     job.input_state = mixing::InputState::kPresent;
-  } else if (session.is_capturing) {
+    seat.concealment_end = next_tick_ + 1 + kMinConcealedTicks;
+  } else if (session.is_capturing || next_tick_ < seat.concealment_end) {
     job.input_state = mixing::InputState::kMissing;
     context_.counters.misaligned_frames += frame.tick == next_tick_;
   }

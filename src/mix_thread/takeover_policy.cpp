@@ -18,9 +18,11 @@ constexpr Duration kStreamTimeout = 70ms;
 /// An alarm that arrives this late was held up by the client's own link, and counts only if it
 /// outlasts its confirmation by this margin.
 constexpr Duration kMaxAlarmDelay = 80ms;
-constexpr Duration kLinkRecoveryMargin = 40ms;
+constexpr Duration kLinkRecoveryMargin = 20ms;
 /// With live heartbeats, an alarm must last as long as the 300 ms gap allows at its round trip.
 constexpr Duration kAlarmAndRoundTripBudget = 150ms;
+/// The same for a confirmed alarm, unless heartbeats show that the network stalls for longer.
+constexpr Duration kConfirmedAlarmBudget = 110ms;
 /// With a longer round trip, the 300 ms gap leaves no time to wait for an alarm's confirmation.
 constexpr Duration kMaxConfirmationRoundTrip = 100ms;
 /// After a sign that a stall has ended, the remaining alarms get this long to be withdrawn.
@@ -33,7 +35,7 @@ constexpr Duration kSecondRankDelay = 40ms;
 constexpr Duration kLoneAlarmDuration = 10s;
 /// A handover waits this long for members who do not stream to the standby yet.
 constexpr Duration kHandoverTimeout = 300ms;
-constexpr Duration kSecondRankHandoverDelay = 600ms;
+constexpr Duration kSecondRankHandoverDelay = 400ms;
 
 Duration get_rank_delay(const StandbyStatus& standby) {
   return standby.is_next_in_rank ? Duration() : kSecondRankDelay;
@@ -57,6 +59,13 @@ Duration get_alarm_backoff(const StandbyStatus& standby) {
 
 /// Whether a streaming client counts as a witness of the primary's silence.
 bool confirms_silence(Time now, const StandbyStatus& standby, const ClientEvidence& client) {
+  if (client.alarm_start && client.is_alarm_late && !client.is_alarm_confirmed) return false;
+  // The alarm timeout, a heartbeat interval and a margin. The client of a later alarm still heard
+  // the primary after its heartbeats had stopped.
+  constexpr Duration kMaxAlarmOffset = 100ms;
+  if (client.alarm_start &&
+      client.alarm_due_time > now - standby.primary_silence + client.round_trip + kMaxAlarmOffset)
+    return false;
   // An alarm reaches both standbys at once, and the first needs a heartbeat to report its takeover.
   constexpr Duration kTakeoverReportDelay = 25ms;
   if (!standby.is_next_in_rank)
@@ -65,10 +74,14 @@ bool confirms_silence(Time now, const StandbyStatus& standby, const ClientEviden
 }
 
 /// Whether an alarm of `duration` counts against the primary without its heartbeats' evidence.
-bool is_alarm_conclusive(const ClientEvidence& client, Duration duration) {
+bool is_alarm_conclusive(const StandbyStatus& standby, const ClientEvidence& client,
+                         Duration duration) {
   if (client.is_alarm_late) return client.is_alarm_confirmed && duration >= kLinkRecoveryMargin;
-  return (client.is_alarm_confirmed || client.round_trip > kMaxConfirmationRoundTrip) &&
-         duration >= std::max(Duration(), kAlarmAndRoundTripBudget - client.round_trip);
+  if (!client.is_alarm_confirmed && client.round_trip <= kMaxConfirmationRoundTrip) return false;
+  const Duration budget = client.is_alarm_confirmed
+                              ? std::max(kConfirmedAlarmBudget, get_heartbeat_timeout(standby))
+                              : kAlarmAndRoundTripBudget;
+  return duration >= std::max(Duration(), budget - client.round_trip);
 }
 
 /// The members' evidence, added up.
@@ -100,11 +113,13 @@ void Tally::add_client(Time now, const StandbyStatus& standby, const ClientEvide
   if (confirms_silence(now, standby, client)) {
     ++witness_count;
     has_alarmed_witness |= client.alarm_start.has_value();
-    proven_silence = std::max(proven_silence, standby.primary_silence - (now - *client.last_heard));
   }
+  proven_silence = std::max(proven_silence, standby.primary_silence - (now - *client.last_heard));
   if (client.alarm_start && (client.knows_primary || standby.epoch_age > kNewPrimaryGrace))
     add_alarm(now, standby, client);
-  if (client.handover_start && client.knows_primary && client.primary_health < standby.health) {
+  // A packet from before the epoch changed reports the health of the previous primary.
+  if (client.handover_start && client.knows_primary &&
+      now - *client.last_heard < standby.epoch_age && client.primary_health < standby.health) {
     ++handover_count;
     longest_handover = std::max(longest_handover, now - *client.handover_start);
   }
@@ -117,7 +132,8 @@ void Tally::add_alarm(Time now, const StandbyStatus& standby, const ClientEviden
   longest_alarm = std::max(longest_alarm, alarm);
   // Without a clock estimate, the client has never heard a primary, yet it reaches this mixer.
   has_alarm_since_join |= client.alarm_time == RoomTime() && standby.is_primary_unheard;
-  if (!is_alarm_conclusive(client, alarm - get_rank_delay(standby) - get_alarm_backoff(standby)))
+  if (!is_alarm_conclusive(standby, client,
+                           alarm - get_rank_delay(standby) - get_alarm_backoff(standby)))
     return;
   ++alarm_count;
   has_confirmed_alarm |= client.is_alarm_confirmed;
@@ -166,11 +182,13 @@ void ClientEvidence::record_packet(Time arrival_time, RoomTime room_time,
   } else if (!alarm_start || was_interrupted || alarm_time != *packet.alarm_time) {
     alarm_time = *packet.alarm_time;
     alarm_start = arrival_time;
+    alarm_due_time = arrival_time - (room_time - alarm_time);
     is_alarm_late = room_time - alarm_time > kMaxAlarmDelay;
   } else if (is_alarm_late && !is_alarm_confirmed) {
     alarm_start = arrival_time;
   }
-  is_alarm_confirmed = packet.is_alarm_confirmed;
+  is_alarm_confirmed = std::exchange(was_last_packet_confirmed, packet.is_alarm_confirmed) &&
+                       packet.is_alarm_confirmed;
 
   primary_health = packet.primary_health;
   if (!is_streaming || primary_health == protocol::kFullHealth) {

@@ -21,10 +21,14 @@ struct ClientEvidence {
   /// While the client is alarmed: from when that counts against the primary.
   std::optional<Time> alarm_start;
   RoomTime alarm_time;
+  /// `alarm_time` by the local clock.
+  Time alarm_due_time;
   /// The client's own link held up or lost the first packets of the alarm.
   bool is_alarm_late = false;
-  /// The client hears this standby, but not the primary.
+  /// The client hears this standby, but not the primary. One packet does not show that, because
+  /// a link that recovers delivers the two mixers' packets in either order.
   bool is_alarm_confirmed = false;
+  bool was_last_packet_confirmed = false;
   Time alarm_withdrawal_time = Time::min();
   protocol::Health primary_health = protocol::kFullHealth;
   /// While the client streams because the primary is unhealthy: since when.

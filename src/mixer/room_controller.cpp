@@ -155,10 +155,14 @@ void RoomController::adopt_announcements(ByteSpan bytes) {
     if (announcement.empty()) return;
     if (event.sequence() != get_state().sequence() + 1) continue;
     if (std::ranges::none_of(context_.options.list_secrets(), is_signer)) return;
-    pb::RoomRecord record = log_->get_record();
-    append_event(record, event);
-    log_->adopt_record(std::move(record));
+    adopt_event(event);
   }
+}
+
+void RoomController::adopt_event(const pb::RoomEvent& event) {
+  pb::RoomRecord record = log_->get_record();
+  append_event(record, event);
+  log_->adopt_record(std::move(record));
 }
 
 std::optional<protocol::Epoch> RoomController::get_primary_epoch() const {
@@ -268,6 +272,12 @@ Future<> RoomController::probe_standbys(const pb::RoomState& state) {
 
 bool RoomController::is_unreachable(const pb::MixerEndpoint& endpoint) const {
   return is_lost(endpoint) || standby_sync_->find_consent_error(endpoint.id());
+}
+
+bool RoomController::may_skip_consent(const pb::MixerEndpoint& endpoint) const {
+  // A likely successor is asked once, because the write may wait for an election.
+  return standby_sync_->find_consent_error(endpoint.id()) ||
+         (is_lost(endpoint) && !may_be_replaced());
 }
 
 bool RoomController::has_lost_all_standbys() const {

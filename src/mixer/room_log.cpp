@@ -150,7 +150,9 @@ void RoomLog::inherit_commit_latency(const pb::RoomRecord& stored) {
   const Duration shortfall = kNoticePeriod - get_notice_period(stored).value_or(kNoticePeriod);
   const Duration latency = stored.commit_latency_ms() * 1ms +
                            std::clamp(shortfall, Duration(), kMaxInferredCommitLatency);
-  if (latency > commit_estimate_.latency) commit_estimate_ = {latency};
+  const bool corrects_inference =
+      get_notice_period(stored) && commit_estimate_.success_time == Time::min();
+  if (corrects_inference || latency > commit_estimate_.latency) commit_estimate_ = {latency};
 }
 
 std::optional<Duration> RoomLog::get_notice_period(const pb::RoomRecord& draft) const {
@@ -275,18 +277,17 @@ Future<bool> RoomLog::prepare_announcement(const pb::RoomRecord& draft, Duration
 
 Future<> RoomLog::choose_unasked_standbys(pb::RoomRecord& draft) {
   // An unreachable standby is found now, and not after one more slow commit.
-  if (commit_estimate_.latency > kSlowCommitThreshold) {
+  if (commit_estimate_.latency > kSlowCommitThreshold)
     co_await owner_->probe_standbys(draft.state());
-    // A successor's claim must come first, or it inherits positions that it cannot move.
-    if (owner_ != nullptr && is_claimed() && owner_->may_be_replaced()) {
-      co_await environment_.scheduler.sleep_for(kSuccessorClaimDelay);
-      if (owner_ != nullptr) draft = reschedule_events(draft);
-    }
+  // A successor's claim must come first, or it inherits positions that it cannot move.
+  if (owner_ != nullptr && is_claimed() && owner_->may_be_replaced()) {
+    co_await environment_.scheduler.sleep_for(kSuccessorClaimDelay);
+    if (owner_ != nullptr) draft = reschedule_events(draft);
   }
   if (owner_ == nullptr) co_return Unit();
   draft.clear_unasked_mixer_ids();
   for (const pb::MixerEndpoint& endpoint : draft.state().placement().mixers()) {
-    if (owner_->is_unreachable(endpoint)) draft.add_unasked_mixer_ids(endpoint.id());
+    if (owner_->may_skip_consent(endpoint)) draft.add_unasked_mixer_ids(endpoint.id());
   }
   co_return Unit();
 }

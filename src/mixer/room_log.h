@@ -40,9 +40,9 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
     [[nodiscard]] virtual bool is_settled() const = 0;
     /// Returns the placement with which this mixer claims a record in `state`.
     virtual pb::Placement plan_claim(const pb::RoomState& state) = 0;
-    /// Resolves quickly, once is_unreachable() is up to date for the standbys of `state`.
+    /// Resolves quickly, once may_skip_consent() is up to date for the standbys of `state`.
     virtual Future<> probe_standbys(const pb::RoomState& state) = 0;
-    [[nodiscard]] virtual bool is_unreachable(const pb::MixerEndpoint& endpoint) const = 0;
+    [[nodiscard]] virtual bool may_skip_consent(const pb::MixerEndpoint& endpoint) const = 0;
     /// True if a standby knows a newer primary, or this mixer seems cut off from the whole room.
     [[nodiscard]] virtual bool may_be_replaced() const = 0;
     /// As StandbySync::request_consent().

@@ -283,10 +283,16 @@ Detached RoomController::review_silent_primary() {
   if (is_removed_ || epoch_ != reviewed_epoch || !entry || !stored.ParseFromString(entry->value))
     co_return;
   if (entry->revision != 0 && stored.state().sequence() < get_state().sequence()) co_return;
-  // Only the placement is used: the primary may yet move the positions of unannounced events.
   const pb::Placement& placement = stored.state().placement();
   on_replaced(placement);
   if (is_removed_ || epoch_ != reviewed_epoch) co_return;
+  // Members who joined since the partition cannot open sessions until their events are known here.
+  for (const pb::RoomEvent& event : stored.recent_events()) {
+    if (event.sequence() == get_state().sequence() + 1 &&
+        event.sequence() <= stored.fixed_sequence())
+      adopt_event(event);
+  }
+  if (is_removed_) co_return;
   // The takeover that this mixer yielded to was never claimed.
   if (placement.mixers(0).id() == get_own_id()) co_return take_over();
   const bool has_primary_left = context_.peers.has_left(placement.mixers(0));

@@ -100,6 +100,10 @@ void MediaChannel::update_epoch(Time now) {
     send_packet(now, *primary,
                 {.recent_frame_count = is_capturing(now) ? FrameOutbox::kRecentFrameCount : 0});
   }
+  // A former primary that is cut off from its successor would otherwise keep other members.
+  const auto former_primary =
+      std::ranges::find(links_, protocol::get_primary_id(previous_epoch), &MixerLink::get_mixer_id);
+  if (former_primary != links_.end()) send_packet(now, *former_primary, {});
 }
 
 protocol::Health MediaChannel::get_primary_health() const {
@@ -201,6 +205,7 @@ void MediaChannel::record_acknowledgement(Time now) {
   last_acknowledged_ = now;
   alarm_deadline_ = now + kAlarmTimeout;
   if (std::exchange(alarm_time_, std::nullopt)) {
+    if (now - alarm_start_ > kAlarmTimeout) extend_duplication(now);
     for (MixerLink& link : links_) {
       if (!is_primary(link)) send_packet(now, link, {});
     }
@@ -294,10 +299,15 @@ bool MediaChannel::send_frame(Time now, const CapturedFrame& frame) {
   if (estimate_room_time(now - kMaxLiveFrameAge) > get_tick_end(frame.tick)) return true;
   const size_t frame_count = uplink_repeats_.is_repeating(now) ? 2 : 1;
   for (MixerLink& link : links_) {
-    if (is_streaming_to(link) && !is_probing(now, link))
+    if (link.get_status().health > get_primary_health()) extend_duplication(now);
+    if ((is_streaming_to(link) || now < duplication_end_) && !is_probing(now, link))
       send_packet(now, link, {.recent_frame_count = frame_count, .has_new_frame = true});
   }
   return true;
+}
+
+void MediaChannel::extend_duplication(Time now) {
+  duplication_end_ = now + round_trip_ + 3 * kFrameDuration;
 }
 
 void MediaChannel::raise_alarm(Time now) {

@@ -73,6 +73,7 @@ class MediaChannel {
   [[nodiscard]] MixFrame make_mix_frame(const protocol::DownlinkMix& mix,
                                         protocol::Epoch epoch) const;
   void update_epoch(Time now);
+  void extend_duplication(Time now);
   void raise_alarm(Time now);
   void record_clock_sample(const ClockSample& sample);
   void record_acknowledgement(Time now);
@@ -106,6 +107,9 @@ class MediaChannel {
   Duration mean_round_trip_{};
   std::optional<RoomTime> alarm_time_;
   Time alarm_start_;
+  /// Until then frames still go to the standbys, which may have just acted on an alarm or a health
+  /// report that has since ended.
+  Time duplication_end_ = Time::min();
   /// The mean of arrival time minus room time, over the primary's recent packets.
   Time mean_arrival_origin_;
   Time mix_overdue_time_ = Time::max();

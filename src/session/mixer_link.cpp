@@ -119,7 +119,8 @@ void MixerLink::send_uplink(Time now, protocol::UplinkPacket& packet) {
 }
 
 bool MixerLink::take_report_turn(Time now) {
-  if (now < next_report_) return false;
+  // A standby answers a duplicated stream only at a report, and must do so before the timeout.
+  if (now < next_report_ && now - last_received_ < kSessionTimeout / 2) return false;
   next_report_ = now + kReportInterval;
   return true;
 }
