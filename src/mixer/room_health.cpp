@@ -9,6 +9,8 @@ constexpr Duration kStoreLossReportDelay = 1s;
 /// Commands wait for the handover from a primary without etcd, so that delay is short.
 constexpr Duration kEtcdRecoveryReportDelay = 500ms;
 constexpr Duration kStoreRecoveryReportDelay = 3s;
+/// Less than that by more than the interval of a standby's probes.
+constexpr Duration kStoreRecoveryReportDelayWithoutEtcd = 2250ms;
 /// The calls of a control thread that is short of CPU time out, whatever the state of their
 /// servers.
 constexpr Duration kStallThreshold = 100ms;
@@ -37,8 +39,10 @@ void RoomHealth::record_observation(const Observation& observation) {
 protocol::Health RoomHealth::get_primary_health() const {
   const Duration min_delay =
       time_since_stall_ < kStallRecoveryTime ? kLossReportDelayAfterStall : Duration();
-  return make_health(etcd_.unreachable_time <= std::max(min_delay, kEtcdLossReportDelay),
-                     stores_.unreachable_time <= std::max(min_delay, kStoreLossReportDelay));
+  // Stores that the standbys do not report yet must not outweigh the loss of etcd.
+  if (etcd_.unreachable_time > std::max(min_delay, kEtcdLossReportDelay))
+    return make_health(false, stores_.reachable_time > kStoreRecoveryReportDelayWithoutEtcd);
+  return make_health(true, stores_.unreachable_time <= std::max(min_delay, kStoreLossReportDelay));
 }
 
 protocol::Health RoomHealth::get_standby_health() const {

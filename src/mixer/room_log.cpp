@@ -326,7 +326,7 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
   const auto is_superseded = [this, consented_revision = consented_revision_] {
     return owner_ == nullptr || consented_revision_ != consented_revision;
   };
-  bool has_moved_earlier = false;
+  int remaining_advance_count = 2;
   for (bool has_committed = false;; has_committed = true) {
     if (has_committed) fill_batch(draft);
     const Result<metadata::Revision> revision = co_await commit_draft(draft);
@@ -339,9 +339,10 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
 
     if (const std::optional<Duration> notice_period = get_notice_period(draft)) {
       // After a slow spell, writing an earlier position is quicker than waiting for this one.
-      const bool is_far_ahead = *notice_period > 1s + commit_estimate_.latency;
-      if (*notice_period < kMinNoticePeriod ||
-          (is_far_ahead && !std::exchange(has_moved_earlier, true))) {
+      // The last latency counts only in part, because it may have been an election's.
+      const bool is_far_ahead =
+          *notice_period > 1s + std::min(commit_estimate_.latency, kSlowCommitThreshold);
+      if (*notice_period < kMinNoticePeriod || (is_far_ahead && remaining_advance_count-- > 0)) {
         draft = reschedule_events(draft);
         continue;
       }
