@@ -31,8 +31,11 @@ void DeadlineController::record_arrival(size_t seat_index, Duration lateness, Du
   Seat& seat = seats_[seat_index];
   seat.lead = std::clamp(lead, -kMaxLeadMagnitude, kMaxLeadMagnitude);
   seat.last_arrival_tick_count = tick_count_;
+  // The pooled cost can leave the deadline below a seat's budget for many consecutive frames.
+  const bool has_missed_deadline =
+      policy_.rule == DelayRule::kCost && lateness > target_ && lateness <= policy_.cap;
   // The sum is the link's own delay, so the window stays valid when the lead changes.
-  const bool has_stepped = seat.uplink.record_delay(lateness + seat.lead);
+  const bool has_stepped = seat.uplink.record_delay(lateness + seat.lead, has_missed_deadline);
   const bool is_new = seat.uplink.get_sample_count() <= kNewSeatSampleCount;
   if (has_stepped || (is_new && lateness > target_)) is_update_due_ = true;
 }

@@ -22,10 +22,10 @@ int DelayEstimator::get_bin(Duration delay) {
   return (octave - 1) * kBinsPerOctave + static_cast<int>(scaled >> octave);
 }
 
-bool DelayEstimator::record_delay(Duration delay) {
+bool DelayEstimator::record_delay(Duration delay, bool has_missed_deadline) {
   append_bin(get_bin(delay));
   ++samples_since_update_;
-  const bool is_late = budget_ > 0ns && delay > budget_;
+  const bool is_late = budget_ > 0ns && (delay > budget_ || has_missed_deadline);
   consecutive_late_count_ = is_late ? std::min(consecutive_late_count_ + 1, kLevelShiftFrames) : 0;
   return consecutive_late_count_ == kLevelShiftFrames && restart_on_level_shift();
 }

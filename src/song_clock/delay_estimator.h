@@ -31,7 +31,8 @@ class CostMinimizer {
 class DelayEstimator {
  public:
   /// Returns true if the delay has stepped up, in which case the earlier frames are forgotten.
-  bool record_delay(Duration delay);
+  /// A frame counts as late if it exceeds the budget, or if `has_missed_deadline`.
+  bool record_delay(Duration delay, bool has_missed_deadline = false);
 
   /// Recomputes the budget. Call every few frames.
   void update_budget(const DelayPolicy& policy);
