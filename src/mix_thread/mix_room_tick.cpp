@@ -34,6 +34,11 @@ void MixRoom::update_mixing_state(Time now) {
   if (is_mixing_) {
     deadline_controller_.set_deadline(deadline_);
     next_tick_ = std::max(next_tick_, get_tick_at(ownership_.to_room_time(now) - deadline_));
+    // Events that a member got from a coordinator cannot be relayed. The claim fetches them.
+    const bool is_behind = std::ranges::any_of(seats_, [this](const Seat& seat) {
+      return seat.session && seat.session->applied_sequence > view_->sequence;
+    });
+    if (is_behind) ++next_tick_;
   } else {
     for (Seat& seat : seats_) close_channel(seat);
   }

@@ -25,6 +25,7 @@ protocol::Health make_health(bool has_etcd, bool has_stores) {
 
 void RoomHealth::Dependency::record_observation(bool is_reachable, Duration interval) {
   reachable_time = is_reachable ? reachable_time + interval : Duration();
+  time_since_recovery = is_reachable ? reachable_time : time_since_recovery + interval;
   unreachable_time = is_reachable ? Duration() : unreachable_time + interval;
 }
 
@@ -39,10 +40,12 @@ void RoomHealth::record_observation(const Observation& observation) {
 protocol::Health RoomHealth::get_primary_health() const {
   const Duration min_delay =
       time_since_stall_ < kStallRecoveryTime ? kLossReportDelayAfterStall : Duration();
+  const bool has_etcd = etcd_.unreachable_time <= std::max(min_delay, kEtcdLossReportDelay);
+  const bool has_stores = stores_.unreachable_time <= std::max(min_delay, kStoreLossReportDelay);
   // Stores that the standbys do not report yet must not outweigh the loss of etcd.
-  if (etcd_.unreachable_time > std::max(min_delay, kEtcdLossReportDelay))
-    return make_health(false, stores_.reachable_time > kStoreRecoveryReportDelayWithoutEtcd);
-  return make_health(true, stores_.unreachable_time <= std::max(min_delay, kStoreLossReportDelay));
+  const bool are_stores_proven =
+      stores_.time_since_recovery - stores_.unreachable_time > kStoreRecoveryReportDelayWithoutEtcd;
+  return make_health(has_etcd, has_stores && (has_etcd || are_stores_proven));
 }
 
 protocol::Health RoomHealth::get_standby_health() const {

@@ -32,6 +32,8 @@ class RoomHealth {
     /// At least one of the two is 0.
     Duration reachable_time = 1h;
     Duration unreachable_time{};
+    /// Runs on through a later outage.
+    Duration time_since_recovery = 1h;
   };
 
   Dependency etcd_;
