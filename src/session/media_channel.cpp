@@ -92,6 +92,7 @@ void MediaChannel::update_epoch(Time now) {
   }
   highest_epoch_ = std::max(highest_epoch_, epoch_);
   if (protocol::get_primary_id(epoch_) == protocol::get_primary_id(previous_epoch)) return;
+  duplication_end_ = Time::min();
   // The new primary needs a round trip to acknowledge anything, and the frames that it still lacks.
   first_acknowledgement_due_ = now + round_trip_ + kFrameDuration;
   const auto primary =
