@@ -208,10 +208,10 @@ struct UnpaddedOutput {
   Matrix& matrix;
 
   HWY_INLINE void store_points(FloatTag, int index, const Complex<Floats>& points) {
-    const auto mask = hn::FirstN(kFloats, std::max(30 - (index & 31), 0));
+    const int count = 30 - (index & 31);
     const int destination = index - (index >> 5) * 2;
-    hn::BlendedStore(points.real, mask, kFloats, &matrix.real[destination]);
-    hn::BlendedStore(points.imaginary, mask, kFloats, &matrix.imaginary[destination]);
+    store_first_lanes(points.real, count, &matrix.real[destination]);
+    store_first_lanes(points.imaginary, count, &matrix.imaginary[destination]);
   }
 };
 

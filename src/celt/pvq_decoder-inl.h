@@ -198,9 +198,8 @@ struct CodewordDecoder {
       Floats square[kLanes];
       for (int i = 0; i < kLanes; ++i) square[i] = hn::Mul(rows[offset + i], scale);
       transpose_square(square);
-      const auto mask = hn::FirstN(kFloats, std::min(dimension - offset, kLanes));
       for (int lane = 0; lane < kLanes; ++lane)
-        hn::BlendedStore(square[lane], mask, kFloats, outputs[lane] + offset);
+        store_first_lanes(square[lane], dimension - offset, outputs[lane] + offset);
     }
   }
 };

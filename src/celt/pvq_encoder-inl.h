@@ -15,8 +15,7 @@ namespace cuckoo::celt::HWY_NAMESPACE {
 /// Quantizes kLanes vectors at once. Element i of each array holds element i of all of them.
 class PulseSearch {
  public:
-  HWY_INLINE void load_vectors(const float* const* inputs, int dimension) {
-    dimension_ = dimension;
+  HWY_INLINE PulseSearch(const float* const* inputs, int dimension) : dimension_(dimension) {
     for (int offset = 0; offset < dimension; offset += kLanes) {
       Floats square[kLanes];
       for (int lane = 0; lane < kLanes; ++lane)
@@ -125,8 +124,7 @@ static HWY_NOINLINE IntLanes search_codewords(const Tables& tables, const float*
     inputs[lane] = frame_bins[key.get_frame_index()] + key.get_first_bin();
   }
   const Ints pulse_counts = to_highway(VectorKey<IntLanes>{keys}.get_pulse_count());
-  PulseSearch search;
-  search.load_vectors(inputs, dimension);
+  PulseSearch search(inputs, dimension);
   search.place_pulses(hn::ConvertTo(kFloats, pulse_counts));
   return as_ints(search.compute_indices(tables, get_max_lane(pulse_counts)));
 }

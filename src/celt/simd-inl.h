@@ -28,6 +28,15 @@ HWY_INLINE Floats broadcast_float(float value) { return hn::Set(kFloats, value);
 HWY_INLINE float sum_lanes(Floats vector) { return hn::GetLane(hn::SumOfLanes(kFloats, vector)); }
 HWY_INLINE int get_max_lane(Ints vector) { return hn::GetLane(hn::MaxOfLanes(kInts, vector)); }
 
+/// Stores the lanes below `count`. It avoids masks where possible, as they are slow before AVX-512.
+HWY_INLINE void store_first_lanes(Floats values, int count, float* output) {
+  if (count >= kLanes) {
+    hn::StoreU(values, kFloats, output);
+  } else if (count > 0) {
+    hn::BlendedStore(values, hn::FirstN(kFloats, count), kFloats, output);
+  }
+}
+
 /// Moves the even elements of the concatenation to `first`, and the odd ones to `second`.
 HWY_INLINE void deinterleave_pair([[maybe_unused]] Floats& first, [[maybe_unused]] Floats& second) {
 #if HWY_TARGET != HWY_SCALAR

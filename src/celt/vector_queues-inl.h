@@ -28,6 +28,25 @@ struct VectorKey {
   [[nodiscard]] HWY_INLINE Bits get_pulse_count() const { return bits & 0xFF; }
 };
 
+/// Returns the indices of the set lanes of `mask`, followed by any indices.
+HWY_INLINE Ints find_set_lanes(hn::Mask<hn::RebindToSigned<FloatTag>> mask) {
+#if HWY_MAX_BYTES > 32
+  return hn::Compress(hn::Iota(kInts, 0), mask);
+#else  // Without a native instruction, Highway 1.0 copies its table to the stack in every call.
+  alignas(64) static constexpr auto kIndices = [] {
+    std::array<std::array<int32_t, kLanes>, 1 << kLanes> indices{};
+    for (unsigned bits = 0; bits < indices.size(); ++bits) {
+      for (unsigned rest = bits, i = 0; rest != 0; rest &= rest - 1)
+        indices[bits][i++] = std::countr_zero(rest);
+    }
+    return indices;
+  }();
+  uint8_t bits[8];
+  hn::StoreMaskBits(kInts, mask, bits);
+  return hn::Load(kInts, kIndices[bits[0]].data());
+#endif
+}
+
 /// Groups the PVQ vectors of a batch by dimension, so that a group can fill all lanes. A vector has
 /// kFieldCount words, of which the first is its VectorKey. For each group, the queues call
 ///   processor.process_group(int dimension, int lane_count, const Fields&);
@@ -50,10 +69,12 @@ class VectorQueues {
          pending != 0; pending &= pending - 1) {
       const int index = std::countr_zero(pending);
       const auto mask = hn::Eq(to_highway(dimension_indices), hn::Set(kInts, index));
+      const auto lanes = hn::IndicesFromVec(kInts, find_set_lanes(mask));
       const int size = sizes_[index];
       sizes_[index] = size + static_cast<int>(hn::CountTrue(kInts, mask));
       for (int i = 0; i < kFieldCount; ++i)
-        hn::StoreU(hn::Compress(to_highway(fields[i]), mask), kInts, &words_[index][i][size]);
+        hn::StoreU(hn::TableLookupLanes(to_highway(fields[i]), lanes), kInts,
+                   &words_[index][i][size]);
       full_mask |= uint32_t{sizes_[index] >= kLanes} << index;
     }
     for (; full_mask != 0; full_mask &= full_mask - 1) process_queue(std::countr_zero(full_mask));
