@@ -39,6 +39,8 @@ HWY_INLINE IntLanes to_ints(FloatLanes values) { return __builtin_convertvector(
 
 HWY_INLINE IntLanes broadcast_int(int value) { return kZeroLanes + value; }
 HWY_INLINE IntLanes get_lane_indices() { return as_ints(hn::Iota(kInts, 0)); }
+/// It has less latency than a comparison, whose result passes through a mask register.
+HWY_INLINE LaneMask is_negative(IntLanes values) { return values >> 31; }
 HWY_INLINE bool is_any_set(LaneMask mask) {
   return !hn::AllFalse(kInts, hn::MaskFromVec(to_highway(mask)));
 }
@@ -57,7 +59,7 @@ HWY_INLINE FloatLanes compute_square_root(FloatLanes values) {
   return as_floats(as_ints(hn::Sqrt(to_highway(values))));
 }
 
-/// Exact integer division of a `dividend` in [0, 2^22), given the divisor's reciprocal.
+/// Exact integer division of a `dividend` in [0, 2^22], given the divisor's reciprocal.
 template <typename VectorOrScalar>
 HWY_INLINE IntLanes divide_by_reciprocal(IntLanes dividend, VectorOrScalar reciprocal) {
   return to_ints((to_floats(dividend) + 0.5F) * reciprocal);
@@ -79,6 +81,18 @@ HWY_INLINE IntLanes gather_words(const void* base, IntLanes byte_offsets) {
 /// Returns rows[row_indices[lane]][lane] in each lane.
 HWY_INLINE IntLanes gather_rows(const void* rows, IntLanes row_indices) {
   return gather_words(rows, (row_indices * kLanes + get_lane_indices()) * 4);
+}
+
+/// gather_rows for a few rows. A tree of blends is faster than a gather.
+template <int kRowCount>
+HWY_INLINE IntLanes select_rows(const IntLanes* rows, IntLanes row_indices) {
+  if constexpr (kRowCount == 1) {
+    return rows[0];
+  } else {
+    constexpr int kHalf = std::bit_floor(unsigned{kRowCount - 1});
+    return (row_indices & kHalf) != 0 ? select_rows<kRowCount - kHalf>(rows + kHalf, row_indices)
+                                      : select_rows<kHalf>(rows, row_indices);
+  }
 }
 
 /// Sets rows[row_indices[lane]][lane] in each lane.

@@ -48,7 +48,7 @@ struct RangePositions {
     // The leading bits of a float are its logarithm in eighths, or one less.
     const IntLanes limit = look_up_entries(kLogFractionLimits, bits >> 20 & 7);
     const IntLanes estimate = 8 * get_biased_bits() - (bits >> 20);
-    return ((bits >> 8 & 0x7FFF) | 0x8000) > limit ? estimate - 1 : estimate;
+    return estimate + is_negative(limit - ((bits >> 8 & 0x7FFF) | 0x8000));
   }
 
   /// Returns range / total for a `total` of 2 to 2^15: a float estimate, then its correction.
@@ -73,7 +73,8 @@ struct RangePositions {
 
   /// Shifts the range by whole bytes until it exceeds 2^23. Returns the shift.
   HWY_INLINE IntLanes normalize_range() {
-    const IntLanes shift = range <= 1U << 15 ? 16 : range <= 1U << 23 ? 8 : kZeroLanes;
+    const IntLanes shift = (is_negative(as_ints(range - ((1U << 15) + 1))) & 8) +
+                           (is_negative(as_ints(range - ((1U << 23) + 1))) & 8);
     range <<= as_uints(shift);
     shifted_bits += shift;
     return shift;

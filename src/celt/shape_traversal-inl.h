@@ -114,7 +114,7 @@ class ShapeTraversal {
 
   HWY_INLINE void start_band(LaneMask active) {
     const IntLanes band = get_min(next_band_, kBandCount - 1);
-    const IntLanes allocated = gather_rows(allocation_.shape_eighths.data(), band);
+    const IntLanes allocated = select_rows<kBandCount>(allocation_.shape_eighths.data(), band);
     // The balance of the earlier bands is spread over the next three.
     const IntLanes divisor = get_min(get_max(allocation_.coded_band_count - band, 1), 3);
     const IntLanes share =
@@ -124,7 +124,8 @@ class ShapeTraversal {
 
     band_level_ = active ? look_up_entries(tables_.band_levels, band) : band_level_;
     if (block_counts_)
-      band_block_count_ = active ? gather_rows(block_counts_->data(), band) : band_block_count_;
+      band_block_count_ =
+          active ? select_rows<kBandCount>(block_counts_->data(), band) : band_block_count_;
     current_.assign_lanes(active, {band_level_, look_up_entries(tables_.band_starts, band), budget,
                                    kZeroLanes, FloatLanes{} + 1});
     remaining_eighths_ = active ? available - 1 : remaining_eighths_;

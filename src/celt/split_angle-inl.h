@@ -43,16 +43,27 @@ HWY_INLINE IntLanes find_triangular_step(IntLanes value, IntLanes step_count) {
   return outside == value ? distance : step_count - distance;
 }
 
+/// Returns (left * right + 2^14) >> 15 in the low 16 bits of each lane, and reads only those bits,
+/// as signed numbers. The high bits are 0 if those of `left` are.
 HWY_INLINE IntLanes multiply_q15(IntLanes left, IntLanes right) {
-  return (left * right + (1 << 14)) >> 15;
+#if HWY_TARGET == HWY_SCALAR || HWY_TARGET == HWY_EMU128  // Their MulFixedPoint15 overflows.
+  for (int lane = 0; lane < kLanes; ++lane)
+    left[lane] = static_cast<int16_t>(left[lane]) * static_cast<int16_t>(right[lane]);
+  return (left + (1 << 14)) >> 15 & 0xFFFF;
+#else
+  const hn::Repartition<int16_t, FloatTag> halves;
+  return as_ints(hn::MulFixedPoint15(hn::BitCast(halves, to_highway(left)),
+                                     hn::BitCast(halves, to_highway(right))));
+#endif
 }
 
 /// `angle` is in 1/16384 of 90 degrees.
 HWY_INLINE IntLanes compute_cosine_q15(IntLanes angle) {
-  const IntLanes square = (angle * angle + (1 << 12)) >> 13;
+  const IntLanes square = multiply_q15(2 * angle, 2 * angle);
   IntLanes sum{};
   for (const int coefficient : {-626, 8277, -7651}) sum = multiply_q15(square, sum + coefficient);
-  return (1 << 15) - square + sum;
+  // At 90 degrees, `square` overflows 16 bits.
+  return ((1 << 15) - square + sum) & 0xFFFF & (angle != 16384);
 }
 
 /// log2(value) in 1/2048, plus a constant.
@@ -74,7 +85,7 @@ struct SplitAngle {
 
 HWY_INLINE SplitAngle dequantize_angle(IntLanes step, IntLanes step_count) {
   constexpr int kInfinity = 1 << 24;
-  const IntLanes angle = to_ints(to_floats(step << 14) / to_floats(step_count));
+  const IntLanes angle = divide_by_reciprocal(step << 14, 1 / to_floats(step_count));
   const IntLanes cosine = compute_cosine_q15(angle);
   const IntLanes sine = compute_cosine_q15(16384 - angle);
   const IntLanes offset = step == 0 ? -kInfinity : (step == step_count) & kInfinity;
