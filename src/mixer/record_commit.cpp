@@ -48,10 +48,8 @@ class RecordCommit : public std::enable_shared_from_this<RecordCommit> {
     for (;; delay = std::clamp(get_age() / 10, kMinPollInterval, kMaxPollInterval)) {
       co_await environment_.scheduler.sleep_for(delay);
       if (is_resolved()) co_return;
-      const Time read_time = environment_.scheduler.now();
       const auto entry = co_await environment_.key_value_store.get(write_.key);
       if (is_resolved()) co_return;
-      if (entry && entry->revision == write_.expected_revision) unchanged_time_ = read_time;
       review_entry(entry);
     }
   }
@@ -69,15 +67,12 @@ class RecordCommit : public std::enable_shared_from_this<RecordCommit> {
     if (!is_write_pending_) send_write();
   }
 
-  void fail_commit(Error error) {
-    outcome_.resolve({std::move(error), get_age(), unchanged_time_});
-  }
+  void fail_commit(Error error) { outcome_.resolve({std::move(error), get_age()}); }
 
   Environment environment_;
   const RecordWrite write_;
   const Time start_time_ = environment_.scheduler.now();
   Promise<CommitOutcome> outcome_;
-  std::optional<Time> unchanged_time_;
   bool is_write_pending_ = false;
   bool has_timed_out_ = false;
   bool is_polling_ = false;

@@ -33,8 +33,6 @@ struct CommitOutcome {
   Result<metadata::Revision> revision;
   /// How long etcd took to commit, or a lower bound on that if `revision` is an error.
   Duration latency{};
-  /// The start of the last read that still found the expected revision.
-  std::optional<Time> unchanged_time;
 };
 
 /// Commits `write`. After a timeout it reads the record and repeats the same write, of which at

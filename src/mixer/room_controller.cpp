@@ -274,12 +274,6 @@ bool RoomController::is_unreachable(const pb::MixerEndpoint& endpoint) const {
   return is_lost(endpoint) || standby_sync_->find_consent_error(endpoint.id());
 }
 
-bool RoomController::may_skip_consent(const pb::MixerEndpoint& endpoint) const {
-  // A likely successor is asked once, because the write may wait for an election.
-  return standby_sync_->find_consent_error(endpoint.id()) ||
-         (is_lost(endpoint) && !may_be_replaced());
-}
-
 bool RoomController::has_lost_all_standbys() const {
   const auto& mixers = get_state().placement().mixers();
   return mixers.size() > 1 && std::all_of(mixers.begin() + 1, mixers.end(),
@@ -296,6 +290,11 @@ bool RoomController::may_be_replaced() const {
 
 Future<bool> RoomController::request_consent(const pb::RoomRecord& record,
                                              metadata::Revision revision) {
+  for (const pb::MixerEndpoint& endpoint : record.state().placement().mixers()) {
+    if (is_unreachable(endpoint) &&
+        std::ranges::count(record.unasked_mixer_ids(), endpoint.id()) == 0)
+      return make_ready_future(false);
+  }
   return standby_sync_->request_consent(record, revision);
 }
 

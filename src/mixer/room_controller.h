@@ -51,7 +51,7 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] bool is_settled() const override;
   pb::Placement plan_claim(const pb::RoomState& state) override;
   Future<> probe_standbys(const pb::RoomState& state) override;
-  [[nodiscard]] bool may_skip_consent(const pb::MixerEndpoint& endpoint) const override;
+  [[nodiscard]] bool is_unreachable(const pb::MixerEndpoint& endpoint) const override;
   [[nodiscard]] bool may_be_replaced() const override;
   Future<bool> request_consent(const pb::RoomRecord& record, metadata::Revision revision) override;
   [[nodiscard]] bool is_listed(const pb::Placement& placement) const override;
@@ -61,7 +61,6 @@ class RoomController final : public RoomLog::Owner,
 
   [[nodiscard]] uint32_t get_own_id() const { return room_.get_thread().get_endpoint().id(); }
 
-  [[nodiscard]] bool is_unreachable(const pb::MixerEndpoint& endpoint) const;
   [[nodiscard]] bool has_lost_all_standbys() const;
   [[nodiscard]] bool is_lost(const pb::MixerEndpoint& endpoint) const;
   /// True while a room that has had no member is on this mixer alone, which may be cut off.

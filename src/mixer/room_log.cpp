@@ -128,21 +128,13 @@ bool RoomLog::was_dropped(const pb::RoomRecord& record) const {
          });
 }
 
-bool RoomLog::was_committed_late(const pb::RoomRecord& stored) const {
-  const std::optional<Duration> notice_period = get_notice_period(stored);
-  // Half the minimum leaves a margin for the difference between the two mixers' room clocks.
-  return notice_period && stale_read_time_ && revision_ > stale_revision_ &&
-         *notice_period + (environment_.scheduler.now() - *stale_read_time_) < kMinNoticePeriod / 2;
-}
-
 void RoomLog::fix_inherited_positions(pb::RoomRecord& stored) const {
   const uint32_t own_id = protocol::get_primary_id(*owner_->get_primary_epoch());
   const bool was_asked = owner_->is_listed(record_.state().placement()) && !was_dropped(stored) &&
                          std::ranges::count(stored.unasked_mixer_ids(), own_id) == 0;
-  const bool is_unannounced =
-      revision_ > consented_revision_ && (was_asked || was_committed_late(stored));
   const bool can_replay = find_recent_event(stored, record_.state().sequence() + 1) != nullptr;
-  if (!is_unannounced || !can_replay) stored.set_fixed_sequence(stored.state().sequence());
+  if (!was_asked || revision_ <= consented_revision_ || !can_replay)
+    stored.set_fixed_sequence(stored.state().sequence());
 }
 
 void RoomLog::inherit_commit_latency(const pb::RoomRecord& stored) {
@@ -285,16 +277,19 @@ Future<> RoomLog::choose_unasked_standbys(pb::RoomRecord& draft) {
     if (owner_ != nullptr) draft = reschedule_events(draft);
   }
   if (owner_ == nullptr) co_return Unit();
-  draft.clear_unasked_mixer_ids();
   for (const pb::MixerEndpoint& endpoint : draft.state().placement().mixers()) {
-    if (owner_->may_skip_consent(endpoint)) draft.add_unasked_mixer_ids(endpoint.id());
+    if (owner_->is_unreachable(endpoint)) draft.add_unasked_mixer_ids(endpoint.id());
   }
   co_return Unit();
 }
 
-Future<Result<metadata::Revision>> RoomLog::commit_draft(pb::RoomRecord& draft) {
+Future<Result<metadata::Revision>> RoomLog::commit_draft(pb::RoomRecord& draft, bool is_rewrite) {
   const bool has_new_positions = get_notice_period(draft).has_value();
-  if (has_new_positions) co_await choose_unasked_standbys(draft);
+  draft.clear_unasked_mixer_ids();
+  // An unasked standby cannot move a position that commits late. So a write names one only if a
+  // commit has just shown the latency, or if a second commit would be slow.
+  if (has_new_positions && (is_rewrite || commit_estimate_.latency > kSlowCommitThreshold))
+    co_await choose_unasked_standbys(draft);
   if (!is_primary()) co_return make_not_primary_error();
   draft.set_fixed_sequence(std::max(draft.fixed_sequence(), record_.state().sequence()));
   draft.set_commit_latency_ms(commit_estimate_.latency / 1ms);
@@ -310,11 +305,9 @@ Future<Result<metadata::Revision>> RoomLog::commit_draft(pb::RoomRecord& draft) 
   // A predecessor that left positions unannounced was probably writing new ones.
   if (!is_claimed() && batch_.empty())
     write.conflict_poll_delay = has_new_positions ? kLikelyConflictPollDelay : kConflictPollDelay;
-  stale_revision_ = write.expected_revision;
   write.attachment = std::exchange(attachment_, {});
   auto commit = commit_record(environment_, std::move(write));
   const CommitOutcome outcome = co_await commit;
-  stale_read_time_ = outcome.unchanged_time;
   if (!outcome.revision.has_error(ErrorCode::kConflict))
     commit_estimate_ = {outcome.latency,
                         outcome.revision ? environment_.scheduler.now() : Time::min()};
@@ -329,7 +322,7 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
   int remaining_advance_count = 2;
   for (bool has_committed = false;; has_committed = true) {
     if (has_committed) fill_batch(draft);
-    const Result<metadata::Revision> revision = co_await commit_draft(draft);
+    const Result<metadata::Revision> revision = co_await commit_draft(draft, has_committed);
     if (!revision && !has_committed) co_return revision.error();
     if (!revision || is_superseded()) break;
     revision_ = *revision;

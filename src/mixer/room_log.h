@@ -40,9 +40,9 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
     [[nodiscard]] virtual bool is_settled() const = 0;
     /// Returns the placement with which this mixer claims a record in `state`.
     virtual pb::Placement plan_claim(const pb::RoomState& state) = 0;
-    /// Resolves quickly, once may_skip_consent() is up to date for the standbys of `state`.
+    /// Resolves quickly, once is_unreachable() is up to date for the standbys of `state`.
     virtual Future<> probe_standbys(const pb::RoomState& state) = 0;
-    [[nodiscard]] virtual bool may_skip_consent(const pb::MixerEndpoint& endpoint) const = 0;
+    [[nodiscard]] virtual bool is_unreachable(const pb::MixerEndpoint& endpoint) const = 0;
     /// True if a standby knows a newer primary, or this mixer seems cut off from the whole room.
     [[nodiscard]] virtual bool may_be_replaced() const = 0;
     /// As StandbySync::request_consent().
@@ -106,8 +106,6 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
                                                                 uint32_t sequence) const;
   [[nodiscard]] pb::RoomRecord reschedule_events(const pb::RoomRecord& draft) const;
   void append_to_draft(pb::RoomRecord& draft, pb::RoomEvent& event) const;
-  /// True if `stored` is known to have committed too late for its writer to announce it.
-  [[nodiscard]] bool was_committed_late(const pb::RoomRecord& stored) const;
   void fix_inherited_positions(pb::RoomRecord& stored) const;
   void inherit_commit_latency(const pb::RoomRecord& stored);
   void append_claim(pb::RoomRecord& draft);
@@ -118,7 +116,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   Future<bool> prepare_announcement(const pb::RoomRecord& draft, Duration notice_period);
   /// For both, `draft` must outlive the call.
   Future<> choose_unasked_standbys(pb::RoomRecord& draft);
-  Future<Result<metadata::Revision>> commit_draft(pb::RoomRecord& draft);
+  Future<Result<metadata::Revision>> commit_draft(pb::RoomRecord& draft, bool is_rewrite);
   Future<Status> commit_and_announce(pb::RoomRecord draft);
   void fail_requests(const Error& error);
 
@@ -135,10 +133,6 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   bool is_established_ = true;
   bool is_writing_ = false;
   metadata::Revision consented_revision_ = 0;
-  /// A read at `stale_read_time_` still found `stale_revision_`, which a claim then failed to
-  /// replace.
-  metadata::Revision stale_revision_ = 0;
-  std::optional<Time> stale_read_time_;
   CommitEstimate& commit_estimate_;
   std::deque<Request> requests_;
   /// The requests that the write in progress decides.
