@@ -65,5 +65,42 @@ measured at 0.116 ns per vector addition and 8.9 ns per gather. From the loops' 
 23,000 instructions and 50 gathers or scatters per member-frame, which extrapolates to 3 us. The engine
 is about twice that.
 
-What is left: two vectors in flight to hide the traversals' latency (1.8 us now), coarse energies in
-lanes (0.3 us), and a smaller working set for the encoder (120 kB per vector).
+## Small batches and the priced seat
+
+A real call has about 20 members. "Seat" is loud rooms of eight with prediction, 80 kbit/s and 10% loss,
+24 members per call. "Small" is the reference sizes, 20 per call. Each figure is the mean of two paired
+runs, so differences under 1% are within noise.
+
+| Commit | Change | Seat | Small |
+|---|---|---|---|
+| 1592575 | Fuse the transform's rotations and input into its passes | -3% | 0% |
+| 1592575 | De-emphasis in one pass, in registers | -3% | -2% |
+| 1592575 | Prefetch the next member's waveform | -1% | 0% |
+| 8bdce39 | One gather and one scatter of range coder bytes per round, measured with db8797e's changes | -1% | -1.5% |
+| 071f76e | Queue vectors by lane compression | -1% | -1% |
+| 8004c8b | Post-filter blocks of whole vectors | -1% | 0% |
+| 8004c8b | One buffer of squares for all bands | 0% | -1% |
+| cf88e46 | Prefetch tables, with the cache evicted between calls | -1.5% | -1% |
+| db8797e | 16-bit products, sign masks, and blends for a gather | -2% | -2% |
+| Rejected | Scalar stores for scatters; coarse energies without branches; copying less history | 0% | 0% |
+| Rejected | Fused Hadamard steps; a shrinking pulse bound; five sets of compiler flags | within 2% | within 1% |
+
+In total, with the [quality changes](mix-quality.md), against a32814d in four pairs: the seat fell by
+9.6 to 12.2% and small batches by 4.0 to 8.2%. With AVX2 they fell by 7% and 1%.
+
+Wrong guesses:
+
+- We expected two vectors in flight to halve a traversal. Two interleaved plans took 1.76 times as long as
+  one. A round has about 450 instructions and three gathers of 10 ns, which extrapolates to 84 of its
+  95 ns, so throughput limits it almost as much as latency does.
+- Larger batches do not help. The seat takes 15.1 us with 8 members per call, 11.2 with 16, 12.3 with 24,
+  and 11.2 to 11.9 with 32 to 64.
+- Lane compression made AVX2 up to 26% slower, because Highway 1.0 copies a table in each call. 46b9d96
+  uses our own table.
+- GCC removed a function that only prefetched, and `-MMD` omits headers that `foreach_target.h` includes.
+  Both made real changes measure as 0%.
+
+The seat's profile is flat: 27% in the three traversals, 28% in codewords with queueing, 12% in transforms
+and 10% in side information. The engine remains at about twice the estimate above. What is left, by
+estimate: the limiter's peak from post-filtered samples that exist already (1 to 3%), merging partly filled
+groups of different dimensions (2%), and replaying the plan instead of a second traversal (2%).

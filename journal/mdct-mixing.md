@@ -9,7 +9,7 @@ in docs/mixing.md. Figures below are measured with the two `mix_*` benchmarks.
 
 ## Decisions
 
-**A stateless encoder.** Energy prediction ties a packet to the previous one, which breaks at every
+**Independent packets.** Energy prediction ties a packet to the previous one, which breaks at every
 switch between forwarding, sharing and encoding, and at a failover. Always coding intra removes all of
 those cases. The libopus engine has the same hazard, and starts with three intra frames.
 
@@ -40,6 +40,8 @@ at -102 dBFS).
 four, so a guaranteed decoder per room would double the price. Sixteen per thread fit in the slack.
 
 ## Tuning the encoder
+
+[mix-quality.md](mix-quality.md) replaced the rules in this section and the next.
 
 Rooms of four, in dB against libopus (SNR against complexity 5, bands against 0):
 
@@ -108,5 +110,5 @@ the engines then disagree about what is mixed, so those frames now take the fall
 ## The default
 
 The engine was the default from 18b575a, on a per-band gate that had been relaxed to the mean over bands.
-With the strict gate restored and not met, libopus is the default again. Most real-process results were
-measured in between, so with `mdct`.
+With the strict gate restored and not met, libopus was the default again, until
+[54302dc met it](mix-quality.md).
