@@ -101,6 +101,7 @@ class Client:
         self.epoch = 0
         self.clock_samples: deque[tuple[float, float]] = deque(maxlen=100)  # (round trip, offset)
         self.alarm_time_ns: int | None = None
+        self.alarm_started_at = 0.0
         self.announcements: dict[int, bytes] = {}
         self.last_tick = -1
         self.last_stamp = Stamp(0, 0, -1)
@@ -184,6 +185,7 @@ class Client:
             self.join_room()
         if self.clock_samples and self.alarm_time_ns is None and now - self.acknowledged_at > 0.05:
             self.alarm_time_ns = int((self.get_room_time() + min(self.clock_samples)[0] / 2) * 1e9)
+            self.alarm_started_at = now
         ended_tick = int(self.get_room_time() / TICK_S) - 1
         ticks = range(max(self.last_tick + 1, ended_tick - 2, 0), ended_tick + 1)
         self.last_tick = max(self.last_tick, ended_tick)
@@ -197,8 +199,17 @@ class Client:
                 self.links[mixer_id] = MixerLink(link.address)
             elif link.session_id == 0:
                 self.send_hello(mixer_id, link)
+            elif self.is_alarm_unanswered(link):
+                if now - link.send_times[-1] >= 0.1:
+                    self.send_uplink(link, is_streaming, [])
             elif (is_streaming and ticks) or now >= link.next_send_time:
                 self.send_uplink(link, is_streaming, frames if is_streaming else [])
+
+    def is_alarm_unanswered(self, link: MixerLink) -> bool:
+        if self.alarm_time_ns is None or link is self.get_primary():
+            return False
+        start_time = max(self.alarm_started_at, link.send_times[link.acknowledged_counter])
+        return time.monotonic() - start_time > min(self.clock_samples)[0] + 0.3
 
     def capture_frame(self, tick: int) -> Frame | None:
         stamp = self.get_stamp(tick)
@@ -244,6 +255,8 @@ class Client:
         flags = is_streaming | (self.capture is not None and not self.member["is_muted"]) << 1
         if self.alarm_time_ns is not None:
             flags |= (link.send_times[link.acknowledged_counter] > self.acknowledged_at + 0.05) << 4
+        if self.alarm_time_ns is not None and not self.is_alarm_unanswered(link):
+            flags |= (link.send_times[link.acknowledged_counter] >= self.alarm_started_at) << 4
         optional_fields = [self.alarm_time_ns, None, link.path_token]
         presence = sum(1 << bit for bit, value in enumerate(optional_fields) if value is not None)
         relayed = self.announcements.get(link.sequence + 1, b"")
