@@ -39,14 +39,3 @@ slow. The attempt now stays open, and a second is sent only to a different prima
 "None of its mixers is registered" is not enough. Mixers cut off from etcd lose their leases and keep
 singing, and a recovered copy of the room would seal the take under them. The coordinator keeps polling
 an unregistered mixer, and counts it as gone only when it is silent too.
-
-## Downloads
-
-The worst gap in the timings was the mix of a long take, rendered on one thread. A four-minute WAV mix
-took 4.2 s, and 0.9 s with four threads a task. The two runs had different background loads, so only the
-direction is certain. A single stem still decodes on one thread.
-
-With 48 downloads saturating the cores, admission's median rose from 10 ms to 32-41 ms with the workers
-at nice 19, and from 9 ms to 19-27 ms under `SCHED_IDLE` (measured, three phases each). The p99 was 75-105 ms
-in both. I did not find its cause; the benchmark's client receives the downloads on the event loop that
-times the admissions.
