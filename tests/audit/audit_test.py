@@ -27,6 +27,11 @@ audio_fraction = 1, commands_per_minute = { seek = 15 } }]
 faults = [{ at_s = 8, action = "kill", target = "mixer:busiest" },
           { at_s = 17, action = "wipe", target = "store:1", duration_s = 4 }]
 """
+OUTAGE_WORKLOAD = """
+duration_s = 20
+rooms = [{ count = 1, singers = { 2 = 1 }, links = { home = 1 }, audio_fraction = 0 }]
+client_events = [{ at_s = 6, action = "outage", duration_s = 6 }]
+"""
 DRIFT_WORKLOAD = """
 duration_s = 245
 rooms = [{ count = 1, singers = { 2 = 1 }, links = { home = 1 }, skew_ppm = [-100, 100], \
@@ -145,6 +150,7 @@ MUTATIONS: dict[str, list[Mutation]] = {
     "admission": [lambda run: run.rooms[0].header["admission"].update(error_code=7),
                   lambda run: run.rooms[0].header["admission"]["interval"].update(end=2100)],
     "valid_run": [lambda run: run.faults[0].update(has_fired=False),
+                  lambda run: run.header["punctuality"].update(late_frame_count=20),
                   lambda run: run.header["harness_errors"].append("mixer-0 exited")],
 }
 
@@ -173,6 +179,11 @@ class HistoryTest(unittest.TestCase):
         for stall_ms, is_violation in ((30, True), (150, False)):
             results = check_run(run, IntervalSet([Interval(5100, 5100 + stall_ms)]))
             self.assertEqual("failover_gap" in results.violation_counts, is_violation)
+
+    def test_a_client_outage_passes(self) -> None:
+        run = pickle.loads(simulate_workload(OUTAGE_WORKLOAD))
+        self.assertTrue(run.rooms[0].clients[0].reconnects)
+        self.assertFalse(check_run(run).violation_counts)
 
     def test_drift_catches_creeping_lag(self) -> None:
         run = pickle.loads(simulate_workload(DRIFT_WORKLOAD))

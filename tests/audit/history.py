@@ -140,6 +140,7 @@ def parse_interval(record: Record) -> Interval:
 class Client:
     header: Record
     joins: list[Join] = field(default_factory=list)
+    reconnects: list[Record] = field(default_factory=list)
     events: list[Event] = field(default_factory=list)
     segments: list[Segment] = field(default_factory=list)
     client_events: list[Record] = field(default_factory=list)

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 PROBE_PERIOD_S = 0.002
+PROBE_PRIORITY = 10
 MIN_CPU_STALL_S = 0.002
 MIN_DISK_STALL_S = 0.1
 SAMPLE_PERIOD_S = 2
@@ -27,13 +28,14 @@ def append_record(path: Path, **record: Any) -> None:
 def probe_core(path: Path, core: int) -> None:
     """Records each interval in which an otherwise idle process on `core` could not run."""
     os.sched_setaffinity(0, {core})
-    previous_s = time.monotonic()
+    # Above the mix threads and the load generator, whose own work must not count as a stall.
+    with suppress(PermissionError):
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(PROBE_PRIORITY))
     while True:
+        start_s = time.monotonic()
         time.sleep(PROBE_PERIOD_S)
-        now_s = time.monotonic()
-        if now_s - previous_s > PROBE_PERIOD_S + MIN_CPU_STALL_S:
-            append_record(path, type="cpu_stall", start_s=previous_s, end_s=now_s, core=core)
-        previous_s = now_s
+        if (end_s := time.monotonic()) - start_s > PROBE_PERIOD_S + MIN_CPU_STALL_S:
+            append_record(path, type="cpu_stall", start_s=start_s, end_s=end_s, core=core)
 
 
 def probe_disk(path: Path) -> None:

@@ -11,6 +11,7 @@ from room_index import RoomIndex
 
 MAX_ALIGNMENT_ERROR_MS = 10
 MAX_GAP_MS = 300
+MAX_LAG_MS = 250
 MAX_MIX_LATENESS_MS = 5
 ARRIVAL_MARGIN_MS = 2
 REPLACEMENT_MS = 15_000
@@ -76,9 +77,11 @@ def get_due_time(index: RoomIndex, mixer_id: int, tick: int, deadline: float) ->
 
 def find_arrival_times(singer: Client) -> dict[tuple[int, int], float]:
     """Returns the first arrival of each (mixer id, tick)."""
-    uplinks = sorted(singer.uplinks, key=lambda uplink: -uplink.arrival_time)
-    return {(uplink.mixer_id, uplink.tick): uplink.arrival_time for uplink in uplinks
-            if uplink.fate in (FATE_DELIVERED, FATE_HELD)}
+    # A frame that no tap saw has no arrival time.
+    uplinks = [uplink for uplink in singer.uplinks
+               if uplink.fate in (FATE_DELIVERED, FATE_HELD) and uplink.arrival_time]
+    return {(uplink.mixer_id, uplink.tick): uplink.arrival_time
+            for uplink in sorted(uplinks, key=lambda uplink: -uplink.arrival_time)}
 
 
 def check_mix_contents(index: RoomIndex, results: Results) -> None:
@@ -191,7 +194,7 @@ def measure_quality_per_second(index: RoomIndex) -> dict[int, Quality]:
         outages = IntervalSet(member.list_outages() + singer.list_outages())
         for capture in singer.captures:
             if (not capture.is_voiced or outages.overlaps(capture.time, capture.time)
-                    or total_outages.overlaps(capture.time, capture.time)
+                    or total_outages.overlaps(capture.time, capture.time + MAX_LAG_MS)
                     or not member.playouts[0].tick <= capture.tick <= member.playouts[-1].tick):
                 continue
             quality = seconds[int(capture.time // 1000)]

@@ -24,6 +24,7 @@ MIN_FLAT_USAGE_LIFETIME_S = 600
 MAX_USAGE_GROWTH = 1.2
 # Stalls that cover more of a run would explain any missed time limit.
 MAX_STALLED_PERCENT = 20
+MAX_LATE_FRAME_PERCENT = 0.1
 
 
 def list_stalls(host_records: list[Record], *types: str) -> list[Interval]:
@@ -96,11 +97,13 @@ def check_validity(run: Run, cpu_stalls: IntervalSet, results: Results) -> None:
     duration_ms, punctuality = run.header["duration"], run.header["punctuality"]
     stalled_percent = 100 * cpu_stalls.measure_overlap(0, duration_ms) / duration_ms
     results.add_figure("host_stalled_percent", stalled_percent, 2)
-    results.add_figure("load_sent_late_percent",
-                       100 * punctuality["late_frame_count"] / punctuality["frame_count"], 2)
+    late_percent = 100 * punctuality["late_frame_count"] / punctuality["frame_count"]
+    results.add_figure("load_sent_late_percent", late_percent, 3)
     results.add_figure("load_max_lateness_ms", punctuality["max_lateness"])
     results.add_case("valid_run", stalled_percent <= MAX_STALLED_PERCENT,
                      f"the host stalled for {stalled_percent:.0f}% of the run")
+    results.add_case("valid_run", late_percent <= MAX_LATE_FRAME_PERCENT,
+                     f"the load generator sent {late_percent:.2f}% of its frames late")
     for fault in run.faults:
         results.add_case("valid_run", fault["has_fired"], fault)
     results.add_case("valid_run", not run.header["harness_errors"], run.header["harness_errors"])

@@ -35,6 +35,7 @@ FAULT_KINDS: list[tuple[str, str, Table]] = [
     ("store:all", "slow_disk", {"fsync_delay_ms": 900}),
     ("coordinator", "kill", {}),
     ("coordinator:leader", "pause", {}),
+    ("coordinator:all", "slow_disk", {"fsync_delay_ms": 350}),
 ]
 RESTARTING_ACTIONS = {"kill", "drain", "wipe", "flip_bits"}
 
