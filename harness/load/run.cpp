@@ -249,9 +249,17 @@ class Run {
       const Result<history::TakeContent> content = co_await read_take(api, take_id);
       if (!content) status = content.error();
     } else {
-      const std::string& origin = origins[random_.draw_index(origins.size())];
-      status =
-          co_await download_mix(api, control_host_.get_http_client(), origin, take_id, nullptr);
+      // A link is valid on every coordinator, so a player that loses one uses the next.
+      const size_t first_index = random_.draw_index(origins.size());
+      for (size_t attempt = 0; attempt < origins.size(); ++attempt) {
+        const std::string& origin = origins[(first_index + attempt) % origins.size()];
+        status =
+            co_await download_mix(api, control_host_.get_http_client(), origin, take_id, nullptr);
+        if (!status.has_error(ErrorCode::kUnavailable) &&
+            !status.has_error(ErrorCode::kUnknownOutcome))
+          break;
+        log_info("a playback through {} failed: {}", origin, status.error().message);
+      }
     }
     if (!status)
       log_warning("cannot play take {}: {}", format_take_id(take_id), status.error().message);
