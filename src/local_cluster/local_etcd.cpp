@@ -146,6 +146,7 @@ std::vector<std::string> LocalEtcd::get_command(const Member& member) const {
       "--auto-compaction-retention=30s",
       "--quota-backend-bytes=8000000000",
       "--snapshot-count=2000",
+      "--backend-batch-limit=1000",
       "--logger=zap",
       "--log-level=warn",
   };
