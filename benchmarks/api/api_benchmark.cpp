@@ -200,6 +200,24 @@ class ApiBenchmark {
                                                   kFrameDuration * frame_count / 1s, take_count));
   }
 
+  /// Reads all frames of four-minute takes through one coordinator, eight takes at a time.
+  void time_frame_reads() {
+    const TakeId take_id = record_take({cluster_.random(), 1}, kUsualFrameCount);
+    cluster_.client_config.coordinators.resize(1);
+    local_cluster::ManagedProcess& process = cluster_.processes.get_node("coordinator-0").process;
+    for (int repeat = 0; repeat < kRepeatCount; ++repeat) {
+      const Time start_time = cluster_.loop.now();
+      const Duration start_cpu_time = process.measure_usage().cpu_time;
+      std::vector<Future<Result<size_t>>> readers;
+      while (readers.size() < 8) readers.push_back(read_frames(take_id, start_time + 2s));
+      double megabytes = 0;
+      for (const auto& reader : readers) megabytes += wait_for(reader) / 1e6;
+      fmt::print("{:.0f} MB/s of payload, {:.0f} MB per coordinator CPU second\n",
+                 megabytes / to_seconds(cluster_.loop.now() - start_time),
+                 megabytes / to_seconds(process.measure_usage().cpu_time - start_cpu_time));
+    }
+  }
+
   size_t time_download_interference() {
     std::vector<TakeId> take_ids(8);
     for (TakeId& take_id : take_ids)
@@ -237,6 +255,19 @@ class ApiBenchmark {
       if (const auto exit_status = child->wait_for_exit({})) return *exit_status;
       cluster_.loop.run_until_ready(cluster_.loop.sleep_for(1ms));
     }
+  }
+
+  /// Returns the number of payload bytes read.
+  Future<Result<size_t>> read_frames(TakeId take_id, Time end_time) {
+    api_client::ApiClient client = cluster_.create_client();
+    size_t byte_count = 0;
+    for (std::string page_token; cluster_.loop.now() < end_time;) {
+      const Result<api::FramePage> page = co_await client.list_frames(take_id, page_token);
+      if (!page) co_return page.error();
+      for (const api::Frame& frame : page->frames()) byte_count += frame.payload().size();
+      page_token = page->next_page_token();
+    }
+    co_return byte_count;
   }
 
   void time_command(std::vector<std::string> command) {
@@ -330,9 +361,11 @@ class ApiBenchmark {
 int main(int argument_count, char** arguments) {
   using namespace cuckoo::benchmarks;
   const std::string_view part = argument_count == 3 ? arguments[2] : "";
-  if ((part != "usual" && part != "large" && part != "rooms" && part != "downloads") ||
+  if ((part != "usual" && part != "large" && part != "rooms" && part != "frames" &&
+       part != "downloads") ||
       std::filesystem::exists(arguments[1])) {
-    fmt::print(stderr, "usage: {} NEW_DATA_DIRECTORY usual|large|rooms|downloads\n", arguments[0]);
+    fmt::print(stderr, "usage: {} NEW_DATA_DIRECTORY usual|large|rooms|frames|downloads\n",
+               arguments[0]);
     return 2;
   }
   ApiBenchmark benchmark(arguments[1]);
@@ -346,6 +379,8 @@ int main(int argument_count, char** arguments) {
   } else if (part == "rooms") {
     for (const size_t room_count : {400, 4000, 40'000})
       failure_count += benchmark.time_listings(room_count);
+  } else if (part == "frames") {
+    benchmark.time_frame_reads();
   } else {
     failure_count = benchmark.time_download_interference();
   }

@@ -25,17 +25,17 @@ exporting::Take RenderQueue::make_take(const pb::TakeDescription& description) {
           const exporting::FrameRange& range) -> Result<std::vector<exporting::StoredPacket>> {
     // Unlike a condition variable, a promise never makes the event loop wait for a preempted
     // worker.
-    const auto promise = std::make_shared<std::promise<Result<api::FramePage>>>();
+    const auto promise = std::make_shared<std::promise<Result<std::string>>>();
     auto reply = promise->get_future();
     post_to_loop([=] {
-      reader->read_frames(take_id, range).then([promise](Result<api::FramePage> page) {
+      reader->read_frames(take_id, range).then([promise](Result<std::string> page) {
         promise->set_value(std::move(page));
       });
     });
     while (reply.wait_for(100ms) == std::future_status::timeout) {
       if (*is_closed) return Error{ErrorCode::kUnavailable, "the coordinator is stopping"};
     }
-    return api::extract_packets<exporting::StoredPacket>(reply.get());
+    return api::extract_packets<exporting::StoredPacket>(parse_frame_page(reply.get()));
   };
   return {description, read_frames, kThreadsPerTask};
 }

@@ -17,10 +17,12 @@ constexpr int64_t kMaxFramesPerRead = 3000;
 /// Bounds what raw reads take from the stores and from the event loop.
 constexpr size_t kMaxConcurrentFrameReads = 8;
 
-Result<http::Response> make_frames_response(const ApiRequest& request,
-                                            const Result<api::FramePage>& page) {
+Result<http::Response> make_frames_response(const ApiRequest& request, Result<std::string> page) {
   if (!page) return page.error();
-  return api::make_negotiated_response(request.http, *page);
+  if (http::get_header(request.http.headers, "accept") != api::kProtobufContentType)
+    return api::make_json_response(*parse_frame_page(page));
+  return http::Response{.headers = {{"content-type", api::kProtobufContentType}},
+                        .body = std::move(*page)};
 }
 
 bool has_open_take(const RoomIndex& index, const std::string& user_id) {
@@ -120,9 +122,9 @@ ApiReply TakeApi::delete_take(ApiRequest request) {
 
 ApiReply TakeApi::list_frames(ApiRequest request) {
   co_await frame_reads_.acquire_permit();
-  const auto page = co_await reader_.list_frames(request.take_id, request.get_text("page_token"));
+  auto page = co_await reader_.list_frames(request.take_id, request.get_text("page_token"));
   frame_reads_.release_permit();
-  co_return make_frames_response(request, page);
+  co_return make_frames_response(request, std::move(page));
 }
 
 ApiReply TakeApi::read_frames(ApiRequest request) {
@@ -136,9 +138,9 @@ ApiReply TakeApi::read_frames(ApiRequest request) {
                                     static_cast<uint32_t>(*first_index),
                                     static_cast<uint32_t>(*frame_count)};
   co_await frame_reads_.acquire_permit();
-  const auto page = co_await reader_.read_frames(request.take_id, range);
+  auto page = co_await reader_.read_frames(request.take_id, range);
   frame_reads_.release_permit();
-  co_return make_frames_response(request, page);
+  co_return make_frames_response(request, std::move(page));
 }
 
 ApiReply TakeApi::create_link(ApiRequest request) {

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "common/check.h"
 #include "coordinator/api_router.h"
 #include "coordinator/api_views.h"
 #include "coordinator/room_index.h"
@@ -35,15 +36,30 @@ Result<PagePosition<Count>> parse_page_token(std::string_view token) {
   return position;
 }
 
-void move_frame(MemberId member_id, pb::StemFrame& frame, api::FramePage& page) {
+/// Concatenated messages merge, so one reused frame serializes them all without an allocation.
+void append_frames(MemberId member_id, const pb::StemPage& stem_page,
+                   std::optional<Stamp> end_stamp, std::string& page_bytes) {
+  api::FramePage page;
   api::Frame& view = *page.add_frames();
   view.set_member_id(member_id);
-  view.set_segment(frame.segment());
-  view.set_frame_index(frame.frame_index());
-  view.set_payload(std::move(*frame.mutable_payload()));
+  page_bytes.reserve(page_bytes.size() + stem_page.payloads().size() * 9 / 8);
+  for (const store::StemFrame& frame : store::list_stem_frames(stem_page)) {
+    if (end_stamp && frame.stamp >= *end_stamp) break;
+    view.set_segment(frame.stamp.segment);
+    view.set_frame_index(frame.stamp.frame_index);
+    view.mutable_payload()->assign(frame.payload);
+    page.AppendToString(&page_bytes);
+  }
 }
 
 }  // namespace
+
+Result<api::FramePage> parse_frame_page(const Result<std::string>& bytes) {
+  if (!bytes) return bytes.error();
+  api::FramePage page;
+  CUCKOO_CHECK(page.ParseFromString(*bytes));
+  return page;
+}
 
 Future<Result<api::Take>> TakeReader::get_take(TakeId take_id) {
   // The record decides: while a seal has reached only one replica, quorum reads disagree about it.
@@ -103,7 +119,7 @@ Future<Result<api::TakePage>> TakeReader::list_room_takes(RoomId room_id, std::s
   co_return page;
 }
 
-Future<Result<api::FramePage>> TakeReader::list_frames(TakeId take_id, std::string page_token) {
+Future<Result<std::string>> TakeReader::list_frames(TakeId take_id, std::string page_token) {
   const auto position = parse_page_token<3>(page_token);
   if (!position) co_return position.error();
   const Result<api::Take> take = co_await get_finished_take(take_id);
@@ -111,7 +127,7 @@ Future<Result<api::FramePage>> TakeReader::list_frames(TakeId take_id, std::stri
   const auto& numbers = position->numbers;
   const auto stem = std::ranges::lower_bound(take->stems(), numbers[0], {}, &api::Stem::member_id);
   api::FramePage page;
-  if (stem == take->stems().end()) co_return page;
+  if (stem == take->stems().end()) co_return page.SerializeAsString();
   const MemberId member_id = stem->member_id();
   const Stamp first_stamp = member_id == numbers[0] ? Stamp{numbers[1], numbers[2]} : Stamp{};
   Result<pb::StemPage> stem_page = co_await store_.read_stem(take_id, member_id, first_stamp);
@@ -122,26 +138,23 @@ Future<Result<api::FramePage>> TakeReader::list_frames(TakeId take_id, std::stri
   } else if (stem + 1 != take->stems().end()) {
     page.set_next_page_token(fmt::format("{}.0.0.", member_id + 1));
   }
-  for (pb::StemFrame& frame : *stem_page->mutable_frames()) move_frame(member_id, frame, page);
-  co_return std::move(page);
+  std::string page_bytes = page.SerializeAsString();
+  append_frames(member_id, *stem_page, std::nullopt, page_bytes);
+  co_return std::move(page_bytes);
 }
 
-Future<Result<api::FramePage>> TakeReader::read_frames(TakeId take_id,
-                                                       exporting::FrameRange range) {
+Future<Result<std::string>> TakeReader::read_frames(TakeId take_id, exporting::FrameRange range) {
   const Stamp end_stamp{range.segment, range.first_frame_index + range.frame_count};
-  api::FramePage page;
+  std::string page_bytes;
   for (Stamp stamp{range.segment, range.first_frame_index}; stamp < end_stamp;) {
     Result<pb::StemPage> stem_page = co_await store_.read_stem(
         take_id, range.member_id, stamp, end_stamp.frame_index - stamp.frame_index);
     if (!stem_page) co_return stem_page.error();
-    for (pb::StemFrame& frame : *stem_page->mutable_frames()) {
-      if (Stamp{frame.segment(), frame.frame_index()} >= end_stamp) break;
-      move_frame(range.member_id, frame, page);
-    }
+    append_frames(range.member_id, *stem_page, end_stamp, page_bytes);
     if (!stem_page->has_more()) break;
     stamp = store::get_next_stamp(*stem_page);
   }
-  co_return std::move(page);
+  co_return std::move(page_bytes);
 }
 
 }  // namespace cuckoo::coordinator

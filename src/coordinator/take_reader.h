@@ -6,6 +6,8 @@
 
 namespace cuckoo::coordinator {
 
+Result<api::FramePage> parse_frame_page(const Result<std::string>& bytes);
+
 /// Reads takes: finished ones from the stores, and open ones from their room's record.
 class TakeReader {
  public:
@@ -21,9 +23,9 @@ class TakeReader {
   Future<Result<api::TakePage>> list_room_takes(RoomId room_id, std::string page_token,
                                                 size_t limit);
 
-  /// Returns one page of all frames, by member id and then by stamp.
-  Future<Result<api::FramePage>> list_frames(TakeId take_id, std::string page_token);
-  Future<Result<api::FramePage>> read_frames(TakeId take_id, exporting::FrameRange range);
+  /// These return a serialized api::FramePage. The first lists by member id and then by stamp.
+  Future<Result<std::string>> list_frames(TakeId take_id, std::string page_token);
+  Future<Result<std::string>> read_frames(TakeId take_id, exporting::FrameRange range);
 
  private:
   Scheduler& scheduler_;

@@ -7,7 +7,7 @@
 #include "common/frame.h"
 #include "common/ids.h"
 #include "metadata/environment.h"
-#include "store/manifest.pb.h"
+#include "store/stem_page.h"
 
 namespace cuckoo::store {
 
@@ -71,11 +71,5 @@ class StoreClient {
 };
 
 std::unique_ptr<StoreClient> create_store_client(Environment environment);
-
-/// Returns the `first_stamp` of the page after `page`, which must have has_more set.
-inline Stamp get_next_stamp(const pb::StemPage& page) {
-  const pb::StemFrame& last_frame = *page.frames().rbegin();
-  return {last_frame.segment(), last_frame.frame_index() + 1};
-}
 
 }  // namespace cuckoo::store

@@ -38,11 +38,8 @@ BlobKeys fill_stem_page(DiskReader& reader, const pb::ReadStemRequest& request,
     if (!block.missing_keys.empty()) return block.missing_keys;
     for (const ChunkFrame& frame : block.frames) {
       if (Stamp{end_key.segment, frame.frame_index} < next_stamp) continue;
-      pb::StemFrame& output = *page.add_frames();
-      output.set_segment(end_key.segment);
-      output.set_frame_index(frame.frame_index);
-      output.set_payload(frame.payload.data(), frame.payload.size());
-      if (page.frames_size() < max_frame_count) continue;
+      append_stem_frame(page, {{end_key.segment, frame.frame_index}, frame.payload});
+      if (page.frame_indexes_size() < max_frame_count) continue;
       page.set_has_more(find_next_frame(stem, get_next_stamp(page)).has_value());
       return {};
     }

@@ -168,14 +168,13 @@ Result<std::vector<FrameId>> StoreCluster::read_take(TakeId take_id) {
     for (std::optional<Stamp> stamp = Stamp(); stamp;) {
       const auto page = wait_for(client_->read_stem(take_id, stem.member_id(), *stamp));
       if (!page) return page.error();
-      for (const pb::StemFrame& frame : page->frames()) {
-        frames.push_back({take_id, stem.member_id(), frame.segment(), frame.frame_index()});
-        if (frame.payload() != make_payload(frames.back()))
-          return Error{.message = "wrong payload"};
-        append_big_endian(hashed_bytes, frame.segment());
-        append_big_endian(hashed_bytes, frame.frame_index());
-        append_big_endian(hashed_bytes, static_cast<uint16_t>(frame.payload().size()));
-        hashed_bytes += frame.payload();
+      for (const StemFrame& frame : list_stem_frames(*page)) {
+        frames.push_back({take_id, stem.member_id(), frame.stamp.segment, frame.stamp.frame_index});
+        if (frame.payload != make_payload(frames.back())) return Error{.message = "wrong payload"};
+        append_big_endian(hashed_bytes, frame.stamp.segment);
+        append_big_endian(hashed_bytes, frame.stamp.frame_index);
+        append_big_endian(hashed_bytes, static_cast<uint16_t>(frame.payload.size()));
+        hashed_bytes += frame.payload;
       }
       stamp = page->has_more() ? std::optional(get_next_stamp(*page)) : std::nullopt;
     }

@@ -78,9 +78,9 @@ TEST(Take, DuplicatesCollapseAndBothPassesAndHolesAreListed) {
   EXPECT_THAT(to_ranges(manifest->stems(0).holes()),
               ElementsAre(Range{1, 0, 10}, Range{1, 550, 50}, Range{1, 900, 100}, Range{7, 21, 2}));
   const auto page = cluster.wait_for(cluster.get_client().read_stem(take_id, 1, {1, 549}, 2));
-  ASSERT_EQ(page->frames_size(), 2);
-  EXPECT_EQ(page->frames(0).frame_index(), 549);
-  EXPECT_EQ(page->frames(1).frame_index(), 600);
+  ASSERT_EQ(page->frame_indexes_size(), 2);
+  EXPECT_EQ(page->frame_indexes(0), 549);
+  EXPECT_EQ(page->frame_indexes(1), 600);
   EXPECT_TRUE(page->has_more());
 }
 

@@ -135,8 +135,8 @@ Future<Result<size_t>> ProcessStores::count_stem_frames(TakeId take_id, MemberId
   for (Stamp stamp;;) {
     const Result<pb::StemPage> page = co_await client_->read_stem(take_id, member_id, stamp);
     if (!page) co_return page.error();
-    for (const pb::StemFrame& frame : page->frames()) {
-      if (frame.payload() == as_string_view(make_frame_payload(member_id, frame_count)))
+    for (const StemFrame& frame : list_stem_frames(*page)) {
+      if (frame.payload == as_string_view(make_frame_payload(member_id, frame_count)))
         ++frame_count;
     }
     if (!page->has_more()) co_return frame_count;
