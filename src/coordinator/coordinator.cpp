@@ -9,11 +9,15 @@
 namespace cuckoo::coordinator {
 namespace {
 
+/// Otherwise thousands of ready clients starve the few sockets that lead to etcd and the mixers.
+constexpr size_t kMaxRequestsPerLoopIteration = 32;
+
 class CoordinatorService final : public Coordinator {
  public:
   CoordinatorService(Environment environment, metadata::NodeDirectory& directory,
                      CoordinatorOptions options)
-      : directory_(directory),
+      : scheduler_(environment.scheduler),
+        directory_(directory),
         store_(store::create_store_client(environment)),
         authenticator_(environment.scheduler, options),
         monitor_(environment, directory),
@@ -37,7 +41,11 @@ class CoordinatorService final : public Coordinator {
   }
 
   Future<http::Response> handle_request(http::Request request) override {
-    Future<http::Response> reply = dispatch_request(std::move(request));
+    const Status status = co_await limiter_.start_request();
+    if (status) scheduler_.schedule_after(0s, [this] { limiter_.finish_request(); });
+    Future<http::Response> reply =
+        status ? dispatch_request(std::move(request))
+               : make_ready_future(api::make_error_response(status.error()));
     http::Response response = co_await reply;
     response.headers["cache-control"] = "no-store";
     response.headers["x-content-type-options"] = "nosniff";
@@ -58,6 +66,9 @@ class CoordinatorService final : public Coordinator {
     metrics.push_back({"cuckoo_coordinator_unreachable_mixers",
                        "Registered mixers that did not answer the last poll",
                        static_cast<double>(unreachable_count)});
+    metrics.push_back(
+        {"cuckoo_coordinator_overloaded", "1 while requests are being shed",
+         static_cast<double>(limiter_.is_overloaded() || room_router_.is_overloaded())});
     metrics.push_back({"cuckoo_coordinator_recovered_rooms_total",
                        "Rooms placed again after losing all their mixers",
                        static_cast<double>(recovery_.get_recovered_count())});
@@ -80,6 +91,8 @@ class CoordinatorService final : public Coordinator {
     return api_router_.handle_request(std::move(request), std::move(*target));
   }
 
+  Scheduler& scheduler_;
+  RequestLimiter limiter_{scheduler_, kMaxRequestsPerLoopIteration};
   metadata::NodeDirectory& directory_;
   std::unique_ptr<store::StoreClient> store_;
   Authenticator authenticator_;

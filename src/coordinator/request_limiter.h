@@ -4,18 +4,16 @@
 
 namespace cuckoo::coordinator {
 
-/// Bounds the commands and joins in flight, so that an overload queues here and not in etcd, where
-/// it would delay lease renewals and turn writes into timeouts. The queue absorbs a burst or an
-/// etcd election. Once it has stood for longer, requests time out before clients hedge them.
+/// Bounds the requests in progress, and queues the others. The queue absorbs a burst or an etcd
+/// election. Once it has been non-empty for longer, requests time out before clients hedge them.
 class RequestLimiter {
  public:
-  static constexpr size_t kMaxConcurrentRequests = 256;
   static constexpr size_t kMaxQueuedRequests = 8192;
   static constexpr Duration kBurstQueueTimeout = 2500ms;
   static constexpr Duration kOverloadQueueTimeout = 100ms;
 
-  explicit RequestLimiter(Scheduler& scheduler)
-      : scheduler_(scheduler), permits_(scheduler, kMaxConcurrentRequests) {}
+  RequestLimiter(Scheduler& scheduler, size_t max_request_count)
+      : scheduler_(scheduler), permits_(scheduler, max_request_count) {}
 
   /// After success the caller must call finish_request().
   Future<Status> start_request() {
@@ -26,7 +24,8 @@ class RequestLimiter {
                                                                     : kBurstQueueTimeout);
     }
     if (has_permit) co_return Status();
-    co_return Error{ErrorCode::kRateLimited, "too many commands and joins are waiting for etcd"};
+    co_return Error{ErrorCode::kRateLimited,
+                    "the control plane is overloaded: too many requests are queued"};
   }
 
   void finish_request() { permits_.release_permit(); }

@@ -18,7 +18,7 @@ class RequestLimiterTest : public testing::Test {
     longest_wait = std::max(longest_wait, process.now() - start_time);
     rejected_count += status.has_error(ErrorCode::kRateLimited);
     if (!status) co_return;
-    EXPECT_LE(++running_count, RequestLimiter::kMaxConcurrentRequests);
+    EXPECT_LE(++running_count, 256);
     co_await process.sleep_for(100ms);
     --running_count;
     limiter.finish_request();
@@ -33,7 +33,7 @@ class RequestLimiterTest : public testing::Test {
 
   simulator::Simulation simulation;
   simulator::Process& process = simulation.world.create_process("coordinator");
-  RequestLimiter limiter{process};
+  RequestLimiter limiter{process, 256};
   size_t running_count = 0;
   size_t rejected_count = 0;
   Duration longest_wait{};

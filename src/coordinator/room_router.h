@@ -26,6 +26,10 @@ class RoomRouter {
   [[nodiscard]] bool is_overloaded() const { return limiter_.is_overloaded(); }
 
  private:
+  /// An overload queues here and not in etcd, where it would delay lease renewals and turn writes
+  /// into timeouts.
+  static constexpr size_t kMaxConcurrentDeliveries = 256;
+
   template <typename Request, typename Response>
   class Delivery;
 
@@ -37,7 +41,7 @@ class RoomRouter {
   MixerMonitor& monitor_;
   RoomIndex& index_;
   RoomRecovery& recovery_;
-  RequestLimiter limiter_{environment_.scheduler};
+  RequestLimiter limiter_{environment_.scheduler, kMaxConcurrentDeliveries};
   size_t pending_read_count_ = 0;
 };
 
