@@ -2,9 +2,9 @@
 #include <malloc.h>
 
 #include <deque>
-#include <future>
 
 #include "common/log.h"
+#include "common/random.h"
 #include "common/text.h"
 #include "config/addresses.h"
 #include "mixer/mixer.h"
@@ -71,18 +71,19 @@ Result<std::vector<MediaAddresses>> parse_media_addresses(const config::NodeConf
   return families;
 }
 
-/// Measures on all threads at once, because two cores may be the hardware threads of one.
+/// Uses the fastest of several measurements. The random pauses separate those of mixers that start
+/// together on the hardware threads of one core.
 uint32_t calibrate_seat_limit(mixing::EngineKind engine, size_t thread_count) {
-  std::vector<std::future<Duration>> costs;
-  while (costs.size() < thread_count) {
-    costs.push_back(std::async(std::launch::async, [engine] {
-      return mixing::measure_member_cost(engine, [] { return server_runtime::read_cpu_time(); });
-    }));
+  constexpr int kMeasurementCount = 4;
+  SecureRandom random;
+  Duration cost = Duration::max();
+  for (int index = 0; index < kMeasurementCount; ++index) {
+    if (index > 0) std::this_thread::sleep_for(random.draw_index(100) * 1ms);
+    cost = std::min(
+        cost, mixing::measure_member_cost(engine, [] { return server_runtime::read_cpu_time(); }));
   }
-  Duration mean_cost{};
-  for (std::future<Duration>& cost : costs) mean_cost += cost.get() / std::ssize(costs);
-  log_info("the engine takes {} ns per member-frame", mean_cost.count());
-  return mixer::compute_thread_seat_limit(mean_cost, thread_count);
+  log_info("the engine takes {} ns per member-frame", cost.count());
+  return mixer::compute_thread_seat_limit(cost, thread_count);
 }
 
 Result<mixer::MixerOptions> choose_mixing_options(const config::NodeConfig& config,

@@ -66,9 +66,12 @@ RealTimePolicy::RealTimePolicy()
 
 void RealTimePolicy::sleep_until(Time wake_time) {
   constexpr Duration kWindow = 100ms;
+  constexpr double kMinIdleShare = 0.07;
   const Time now = runtime::read_monotonic_clock();
   if (const Duration elapsed = now - window_start_; elapsed >= kWindow) {
-    const bool is_real_time = is_permitted_ && window_sleep_time_ >= elapsed / 10;
+    previous_idle_share_ =
+        std::exchange(idle_share_, to_seconds(window_sleep_time_) / to_seconds(elapsed));
+    const bool is_real_time = is_permitted_ && idle_share_ >= kMinIdleShare;
     if (is_real_time != is_real_time_) is_real_time_ = set_real_time(is_real_time);
     window_start_ = now;
     window_sleep_time_ = {};

@@ -18,8 +18,8 @@ std::vector<int> get_allowed_cores();
 void pin_thread(std::span<const int> cores, pid_t thread_id = 0);
 
 /// Runs a periodic thread under SCHED_FIFO if the process may (RLIMIT_RTPRIO or CAP_SYS_NICE), and
-/// otherwise with the lowest wake-up latency of the normal policy. A thread that sleeps less than a
-/// tenth of the time falls back to the normal policy meanwhile, so that it starves no other thread.
+/// otherwise with the lowest wake-up latency of the normal policy. A thread that sleeps less than
+/// 7% of the time falls back to the normal policy meanwhile, so that it starves no other thread.
 /// Only the constructing thread may use it.
 class RealTimePolicy {
  public:
@@ -27,10 +27,16 @@ class RealTimePolicy {
 
   void sleep_until(Time wake_time);
   [[nodiscard]] bool is_permitted() const { return is_permitted_; }
+  /// The share of time spent sleeping, in the less busy of the last two periods of 100 ms.
+  [[nodiscard]] double get_idle_share() const {
+    return std::max(idle_share_, previous_idle_share_);
+  }
 
  private:
   const bool is_permitted_;
   bool is_real_time_ = is_permitted_;
+  double idle_share_ = 1;
+  double previous_idle_share_ = 1;
   Time window_start_;
   Duration window_sleep_time_{};
 };
