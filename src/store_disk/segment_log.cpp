@@ -11,6 +11,8 @@ namespace {
 
 constexpr uint32_t kSegmentBytes = 64 << 20;
 constexpr uint32_t kFileBlockBytes = 4096;
+/// Larger writes make the page cache allocate huge pages, which costs more in a virtual machine.
+constexpr size_t kMaxWriteBytes = 256 << 10;
 constexpr size_t kEncodedExtentBytes = 16;
 
 /// Returns how many bytes the file has in the range, or nothing if one of them is not zero.
@@ -111,7 +113,10 @@ rocksdb::Status SegmentLog::sync_blobs() {
     status = environment_.NewWritableFile(get_path(active_segment_id_), &active_file_, {});
     if (status.ok()) status = directory_handle_->Fsync();
   }
-  if (status.ok()) status = active_file_->Append(unsynced_bytes_);
+  for (size_t offset = 0; status.ok() && offset < unsynced_bytes_.size();
+       offset += kMaxWriteBytes) {
+    status = active_file_->Append(std::string_view(unsynced_bytes_).substr(offset, kMaxWriteBytes));
+  }
   if (status.ok()) status = active_file_->Sync();
   synced_size_ += unsynced_bytes_.size();
   if (unsynced_bytes_.size() < unsynced_bytes_.capacity() / 8) unsynced_bytes_.shrink_to_fit();
