@@ -225,7 +225,9 @@ rocksdb::Status Database::flush_if_due() {
   rocksdb::FlushOptions options;
   options.wait = false;
   options.allow_write_stall = true;
-  return index_->Flush(options);
+  const rocksdb::Status status = index_->Flush(options);
+  // TryAgain means that earlier flushes are still waiting for a slow disk.
+  return status.IsTryAgain() ? rocksdb::Status() : status;
 }
 
 rocksdb::Status Database::run_write(const ChunkStore::WriteJob& job) {

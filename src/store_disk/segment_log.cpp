@@ -11,7 +11,7 @@ namespace {
 
 constexpr uint32_t kSegmentBytes = 64 << 20;
 constexpr uint32_t kFileBlockBytes = 4096;
-/// Larger writes make the page cache allocate huge pages, which costs more in a virtual machine.
+/// Writes of several MB cost more CPU per byte (journal/take-store-cost.md).
 constexpr size_t kMaxWriteBytes = 256 << 10;
 constexpr size_t kEncodedExtentBytes = 16;
 
