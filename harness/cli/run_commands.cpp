@@ -126,13 +126,13 @@ Result<int> find_capacity(const Arguments& arguments) {
   const Result<workload::Workload> workload = load_workload(arguments);
   if (!workload) return workload.error();
   // Admission bounds the load, so the search starts with a full cluster. The answer is seldom far
-  // below that, so it descends in steps that double until a trial passes, and then bisects.
+  // below that, so it descends in growing steps until a trial passes, and then bisects.
   double passing_fraction = 0;
   double failing_fraction = 1;
   bool is_bound_valid = true;
   checker::Verdict result;
   for (int trial = 1; failing_fraction - passing_fraction > kCapacityResolution; ++trial) {
-    const double descent = std::max(1 - failing_fraction, kCapacityResolution);
+    const double descent = std::max(3 * (1 - failing_fraction), kCapacityResolution);
     const double midpoint = (passing_fraction + failing_fraction) / 2;
     const double fraction = trial == 1 ? 1 : std::max(failing_fraction - descent, midpoint);
     const fs::path directory = arguments.output_directory / fmt::format("trial-{}", trial);
