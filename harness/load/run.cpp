@@ -50,7 +50,7 @@ class Run {
         options_(options),
         control_host_(testbed.get_control_host()),
         scheduler_(control_host_.get_scheduler()),
-        random_(workload.seed) {}
+        random_(workload.seed + options.shard_index) {}
 
   Result<history::History> execute_phases() {
     const Result<ClusterAccess> access = testbed_.get_cluster().start_nodes();
