@@ -62,16 +62,24 @@ void pin_thread(std::span<const int> cores, pid_t thread_id) {
 }
 
 RealTimePolicy::RealTimePolicy()
-    : is_permitted_(set_real_time(true)), window_start_(runtime::read_monotonic_clock()) {}
+    : is_permitted_(set_real_time(true)),
+      window_start_(runtime::read_monotonic_clock()),
+      window_start_cpu_time_(read_cpu_time()) {}
 
 void RealTimePolicy::sleep_until(Time wake_time) {
   constexpr Duration kWindow = 100ms;
   constexpr double kMinIdleShare = 0.07;
+  // Below this, the thread is behind because a hypervisor or another thread takes its core.
+  constexpr double kMinSaturatedCpuShare = 0.85;
   const Time now = runtime::read_monotonic_clock();
   if (const Duration elapsed = now - window_start_; elapsed >= kWindow) {
     previous_idle_share_ =
         std::exchange(idle_share_, to_seconds(window_sleep_time_) / to_seconds(elapsed));
-    const bool is_real_time = is_permitted_ && idle_share_ >= kMinIdleShare;
+    const Duration start_cpu_time = std::exchange(window_start_cpu_time_, read_cpu_time());
+    const bool is_saturated =
+        idle_share_ < kMinIdleShare &&
+        window_start_cpu_time_ - start_cpu_time > kMinSaturatedCpuShare * elapsed;
+    const bool is_real_time = is_permitted_ && !is_saturated;
     if (is_real_time != is_real_time_) is_real_time_ = set_real_time(is_real_time);
     window_start_ = now;
     window_sleep_time_ = {};

@@ -19,8 +19,8 @@ void pin_thread(std::span<const int> cores, pid_t thread_id = 0);
 
 /// Runs a periodic thread under SCHED_FIFO if the process may (RLIMIT_RTPRIO or CAP_SYS_NICE), and
 /// otherwise with the lowest wake-up latency of the normal policy. A thread that sleeps less than
-/// 7% of the time falls back to the normal policy meanwhile, so that it starves no other thread.
-/// Only the constructing thread may use it.
+/// 7% of the time falls back to the normal policy meanwhile, so that it starves no other thread,
+/// unless it spends that time waiting for its core. Only the constructing thread may use it.
 class RealTimePolicy {
  public:
   RealTimePolicy();
@@ -38,6 +38,7 @@ class RealTimePolicy {
   double idle_share_ = 1;
   double previous_idle_share_ = 1;
   Time window_start_;
+  Duration window_start_cpu_time_;
   Duration window_sleep_time_{};
 };
 

@@ -28,5 +28,17 @@ TEST(ThreadedRealTimePolicyTest, IsRealTimeOnlyWhileTheThreadSleeps) {
   });
 }
 
+TEST(ThreadedRealTimePolicyTest, KeepsItsPolicyWhileKeptOffItsCore) {
+  const std::jthread thread([] {
+    RealTimePolicy policy;
+    for (int window = 0; window < 3; ++window) {
+      std::this_thread::sleep_for(110ms);
+      policy.sleep_until(Time());
+      EXPECT_EQ(sched_getscheduler(0), policy.is_permitted() ? SCHED_FIFO : SCHED_OTHER);
+    }
+    EXPECT_EQ(policy.get_idle_share(), 0);
+  });
+}
+
 }  // namespace
 }  // namespace cuckoo::server_runtime
