@@ -21,7 +21,7 @@ constexpr Duration kStartDelay = 200ms;
 constexpr Duration kReadRetryTimeout = 15s;
 /// Concurrent reads of takes: enough to keep three coordinators busy, and some on every host.
 constexpr size_t kMinReaderCount = 32;
-constexpr size_t kMinReadersPerHost = 2;
+constexpr size_t kMinReadersPerHost = 6;
 constexpr size_t kRealAudioRoomCount = 10;
 constexpr size_t kSimulatedAudioRoomCount = 4;
 
