@@ -50,3 +50,6 @@ A directory of tracks on each coordinator would let signed links include the bac
 have to copy a licensed catalogue to every coordinator. The backend posts the file instead. Raising the limit
 on buffered bodies was rejected, because the server reads those before authentication; an audio body is
 streamed to a temporary file after it.
+
+Keeping the buffers made memory ratchet, since each thread's arena kept its own peak: 3 to 55 MB in five
+minutes of the audit's load. The arenas are now trimmed after 5 to 10 s without a rendering.

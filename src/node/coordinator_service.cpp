@@ -1,12 +1,7 @@
-#include <malloc.h>
-#include <pthread.h>
-
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
-
 #include "config/addresses.h"
 #include "config/secret_file.h"
 #include "coordinator/coordinator.h"
+#include "node/render_threads.h"
 #include "node/service.h"
 #include "server_runtime/http_server.h"
 #include "server_runtime/scheduling.h"
@@ -41,19 +36,14 @@ class CoordinatorService final : public Service {
     const auto server_options = choose_api_options(context.config);
     if (!server_options) return server_options.error();
 
-    // Keeps render buffers in the heap. A worker preempted in mmap() or munmap() would block the
-    // event loop's own memory calls (journal/downloads.md).
-    mallopt(M_MMAP_THRESHOLD, 32 << 20);
-    mallopt(M_TRIM_THRESHOLD, 128 << 20);
-
     runtime::EventLoop& loop = context.platform.get_loop();
     coordinator::CoordinatorOptions options;
     options.cluster_secret = context.cluster_secrets.front();
     options.accepted_secrets = {context.cluster_secrets.begin() + 1, context.cluster_secrets.end()};
     options.api_keys = *api_keys;
-    options.render_workers = {worker_count_,
-                              std::bind_front(&CoordinatorService::post_to_worker, this),
-                              std::bind_front(&CoordinatorService::post_to_loop, this, &loop)};
+    const size_t worker_count =
+        std::clamp<size_t>(server_runtime::get_allowed_cores().size(), 2, 8);
+    options.render_workers = render_threads_.emplace(loop, worker_count).get_workers();
     coordinator_ =
         coordinator::create_coordinator(context.environment, context.directory, std::move(options));
     auto server = server_runtime::start_http_server(
@@ -68,28 +58,7 @@ class CoordinatorService final : public Service {
   void collect_metrics(Metrics& metrics) const override { coordinator_->collect_metrics(metrics); }
 
  private:
-  void post_to_worker(std::function<void()> task) {
-    boost::asio::post(task_relay_, [this, task = std::move(task)]() mutable {
-      boost::asio::post(workers_, [task = std::move(task)] {
-        // Unlike a nice value, this policy lets any other thread preempt the worker at once.
-        const sched_param parameters{};
-        pthread_setschedparam(pthread_self(), SCHED_IDLE, &parameters);
-        task();
-      });
-    });
-  }
-
-  void post_to_loop(runtime::EventLoop* loop, std::function<void()> callback) {
-    boost::asio::post(callback_relay_, std::bind_front(&runtime::EventLoop::post_callback, loop,
-                                                       std::move(callback)));
-  }
-
-  size_t worker_count_ = std::clamp<size_t>(server_runtime::get_allowed_cores().size(), 2, 8);
-  // The relays have normal priority, so the event loop shares no queue's lock with a worker, which
-  // can stay preempted for tens of milliseconds (journal/downloads.md).
-  boost::asio::thread_pool callback_relay_{1};
-  boost::asio::thread_pool workers_{worker_count_};
-  boost::asio::thread_pool task_relay_{1};
+  std::optional<RenderThreads> render_threads_;
   std::unique_ptr<coordinator::Coordinator> coordinator_;
   std::unique_ptr<runtime::Listener> server_;
 };
