@@ -56,7 +56,7 @@ Duration measure_member_cost(EngineKind kind,
     // The faster engine has time for more members.
     scenario.room_sizes.resize(63, kMaxSeats);
   }
-  return measure_frame_costs(kind, scenario, read_thread_cpu_time)[scenario.frame_count / 2];
+  return measure_frame_costs(kind, scenario, read_thread_cpu_time).front();
 }
 
 }  // namespace cuckoo::mixing
