@@ -56,6 +56,17 @@ void revoke_tickets(pb::RoomRecord& record, const pb::RoomEvent& event) {
   revocation.set_sequence(event.sequence());
 }
 
+/// A take whose stop is announced admits no new singer, even if the next take is announced too.
+Tick find_first_tick_of_new_member(const pb::RoomState& state) {
+  if (state.take_number() == 0) return state.segments().rbegin()->start_tick();
+  for (int index = state.segments_size() - 1; index > 0; --index) {
+    const uint32_t take_number = state.segments(index - 1).take_number();
+    if (take_number != 0 && take_number != state.take_number())
+      return state.segments(index).start_tick();
+  }
+  return 0;
+}
+
 }  // namespace
 
 pb::RoomRecord make_room_record(RoomId room_id, const pb::RoomSettings& settings,
@@ -84,9 +95,8 @@ void schedule_event(const pb::RoomState& state, Tick earliest_tick, pb::RoomEven
     // The member's previous run can send frames until this event is announced.
     event.mutable_member()->set_first_tick(
         std::max(earliest_tick, state.segments().rbegin()->start_tick()));
-  } else if (event.has_member() && state.take_number() == 0) {
-    // A take whose stop is announced admits no new singer.
-    event.mutable_member()->set_first_tick(state.segments().rbegin()->start_tick());
+  } else if (event.has_member()) {
+    event.mutable_member()->set_first_tick(find_first_tick_of_new_member(state));
   }
   const pb::Command& command = event.command();
   const bool is_playing = state.playback() == pb::PLAYBACK_PLAYING;

@@ -245,6 +245,18 @@ TEST_F(SingingRoom, ASingerWhoJoinsAfterTheStopRecordsNothing) {
   EXPECT_TRUE(third.recorded_stamps.empty());
 }
 
+TEST_F(SingingRoom, ASingerWhoJoinsAfterAStopAndAPlayRecordsOnlyTheNewTake) {
+  second->session->leave_room();
+  cluster.run_for(1s);
+  ASSERT_TRUE(apply_command(pb::COMMAND_STOP));
+  const Result<pb::RoomEvent> play = apply_command(pb::COMMAND_PLAY);
+  ASSERT_TRUE(play);
+  const TestSinger& third = cluster.add_singer(kRoom, "third");
+  cluster.run_for(2s);
+  ASSERT_FALSE(third.recorded_stamps.empty());
+  EXPECT_EQ(third.recorded_stamps.begin()->take_number, play->segment().take_number());
+}
+
 TEST_F(SingingRoom, ATakeEndsExactlyWithItsSong) {
   ASSERT_TRUE(apply_command(pb::COMMAND_STOP));
   pb::Command set_song = make_command(pb::COMMAND_SET_SONG);
