@@ -25,7 +25,12 @@ Future<bool> CallWindow::wait_for_slot() {
 }
 
 void CallWindow::release_slot() {
-  for (--used_count_; used_count_ < size_ && !waiters_.empty(); ++used_count_) {
+  --used_count_;
+  admit_waiters();
+}
+
+void CallWindow::admit_waiters() {
+  for (; used_count_ < size_ && !waiters_.empty(); ++used_count_) {
     scheduler_.schedule_after(0s, [waiter = waiters_.begin()->second] { waiter.resolve(true); });
     waiters_.erase(waiters_.begin());
   }
@@ -33,6 +38,7 @@ void CallWindow::release_slot() {
 
 void CallWindow::record_attempt(bool is_answered) {
   size_ = std::clamp(is_answered ? size_ + 1 : size_ / 2, kMinSize, kMaxSize);
+  admit_waiters();
 }
 
 }  // namespace cuckoo::metadata

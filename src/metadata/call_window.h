@@ -24,6 +24,8 @@ class CallWindow {
   static constexpr size_t kMinSize = 4;
   static constexpr size_t kMaxSize = 1024;
 
+  void admit_waiters();
+
   Scheduler& scheduler_;
   size_t size_ = kMaxSize;
   size_t used_count_ = 0;
