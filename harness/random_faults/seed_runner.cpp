@@ -18,6 +18,8 @@ constexpr std::array kPooledChecks{Check::kSurvivors, Check::kStoreIsolation};
 constexpr double kMaxToleratedCommitDelayMs = 650;
 /// A loss burst conceals a few frames for each listener, which can exceed 0.2 points in one run.
 constexpr uint64_t kConcealmentNoiseCount = 30;
+/// The checker's 10 ms, and the 10 ms by which a mobile link's playout delay steps by itself.
+constexpr double kMaxSingleRunLagRiseMs = 20;
 
 /// Returns nothing unless the workload has commits slower than kMaxToleratedCommitDelayMs.
 std::optional<double> find_slow_command_limit_ms(const workload::Workload& workload,
@@ -62,12 +64,46 @@ std::string describe_failure(const Summary& summary, Check check) {
                      to_seconds(time), description);
 }
 
-Result<Summary> summarize_run(const Result<workload::Workload>& workload,
-                              load::VoiceLibrary* voices) {
-  if (!workload) return workload.error();
-  const auto history = simulator::simulate_workload(*workload, {.voices = voices});
-  if (!history) return history.error();
-  return checker::summarize_history(*history, 1);
+/// A singer who joins a song starts without lead, and raises the whole room's lag, as does a
+/// scripted change of one member's link.
+bool has_scripted_lag_change(const history::RoomHistory& room) {
+  return std::ranges::any_of(room.clients, [&](const history::ClientHistory& client) {
+    return client.start_time > room.clients.front().start_time + 500ms ||
+           std::ranges::count(client.client_events, history::ClientEventKind::kLinkChange,
+                              &history::ClientEventRecord::kind) > 0;
+  });
+}
+
+/// Adds the comparisons of `summary` to `pool`, whose faults are indexed by history::NodeRole.
+void add_to_pool(Summary& pool, const Summary& summary) {
+  for (const auto& [fault_index, figures] : summary.faults) {
+    const auto role_index = static_cast<uint32_t>(summary.run.faults.at(fault_index).role);
+    checker::Comparison& total = pool.faults[role_index].comparison;
+    checker::merge_quality(total.before, figures.comparison.before);
+    checker::merge_quality(total.after, figures.comparison.after);
+  }
+}
+
+std::string judge_steady_lag(const Summary& summary) {
+  std::string failures;
+  for (const auto& [fault_index, figures] : summary.faults) {
+    const auto& [before, after] = figures.comparison;
+    const double rise_ms = after.lag.get_percentile_ms(0.99) - before.lag.get_percentile_ms(0.99);
+    if (before.lag.count == 0 || rise_ms <= kMaxSingleRunLagRiseMs) continue;
+    const history::FaultRecord& fault = summary.run.faults.at(fault_index);
+    failures += fmt::format("  {} {}: lag p99 rose by {:.1f} ms, above the limit of {}\n",
+                            fault.action, fault.target, rise_ms, kMaxSingleRunLagRiseMs);
+  }
+  return failures;
+}
+
+std::string judge_pool(Summary pool) {
+  pool.run.faults = {{"faults on", "mixers", history::NodeRole::kMixer},
+                     {"faults on", "stores", history::NodeRole::kStore}};
+  const Summary summary = checker::judge_run(std::move(pool)).summary;
+  std::string failures;
+  for (const Check check : kPooledChecks) failures += describe_failure(summary, check);
+  return failures;
 }
 
 std::string describe_failures(const Result<Summary>& summary) {
@@ -87,12 +123,18 @@ std::string describe_failures(const Result<Summary>& summary) {
 }  // namespace
 
 std::string find_failures(const Result<workload::Workload>& workload) {
-  return describe_failures(summarize_run(workload, nullptr));
+  const auto history = workload ? simulator::simulate_workload(*workload) : workload.error();
+  return history ? describe_failures(checker::summarize_history(*history, 1))
+                 : describe_failures(history.error());
 }
 
 std::string SeedBatch::add_run(size_t run_index, const Result<workload::Workload>& workload) {
-  Result<Summary> summary = summarize_run(workload, &voices_);
-  if (!summary) return describe_failures(summary);
+  auto history =
+      workload ? simulator::simulate_workload(*workload, {.voices = &voices_}) : workload.error();
+  if (!history) return describe_failures(history.error());
+  Result<Summary> summary = checker::summarize_history(*history, 1);
+  std::erase_if(history->rooms, has_scripted_lag_change);
+  const Summary steady_summary = checker::summarize_history(*history, 1);
   const std::lock_guard lock(mutex_);
   std::string failures;
   if (const auto limit_ms = find_slow_command_limit_ms(*workload, summary->run)) {
@@ -105,26 +147,19 @@ std::string SeedBatch::add_run(size_t run_index, const Result<workload::Workload
           latency.get_percentile_ms(0.99), *limit_ms);
     }
   }
-  for (auto& [fault_index, figures] : summary->faults) {
-    Summary contribution;
-    const auto role_index = static_cast<uint32_t>(summary->run.faults.at(fault_index).role);
-    contribution.faults[role_index].comparison =
-        std::exchange(figures.comparison, discount_noise(figures.comparison));
-    checker::merge_summary(pools_.at(run_index * pools_.size() / run_count_), contribution);
-  }
+  add_to_pool(pools_.at(run_index * pools_.size() / run_count_), *summary);
+  add_to_pool(steady_pools_.at(run_index * steady_pools_.size() / run_count_), steady_summary);
+  for (auto& [fault_index, figures] : summary->faults)
+    figures.comparison = discount_noise(figures.comparison);
   for (const Check check : kPooledChecks) summary->get_check(check).is_required = false;
-  return failures + describe_failures(summary);
+  return failures + judge_steady_lag(steady_summary) + describe_failures(summary);
 }
 
 std::string SeedBatch::find_pooled_failures() {
   const std::lock_guard lock(mutex_);
   std::string failures;
-  for (Summary& pool : pools_) {
-    pool.run.faults = {{"faults on", "mixers", history::NodeRole::kMixer},
-                       {"faults on", "stores", history::NodeRole::kStore}};
-    const Summary summary = checker::judge_run(pool).summary;
-    for (const Check check : kPooledChecks) failures += describe_failure(summary, check);
-  }
+  for (const Summary& pool : pools_) failures += judge_pool(pool);
+  for (const Summary& pool : steady_pools_) failures += judge_pool(pool);
   return failures;
 }
 

@@ -12,7 +12,7 @@ std::string find_failures(const Result<workload::Workload>& workload);
 
 /// A batch of small runs. `survivors` and `store_isolation` compare shares to 0.2 points, which is
 /// one frame in a run of three rooms. So their limits apply to pools of consecutive runs, and one
-/// run fails them only by concealment beyond chance. Every other check judges each run alone.
+/// run fails them only by a rise beyond chance. Every other check judges each run alone.
 /// Thread-safe.
 ///
 /// A command takes two commits if the first returns too late for its position, and a third if a
@@ -21,7 +21,9 @@ std::string find_failures(const Result<workload::Workload>& workload);
 class SeedBatch {
  public:
   explicit SeedBatch(size_t run_count)
-      : run_count_(run_count), pools_(std::max<size_t>(1, run_count / kPoolSize)) {}
+      : run_count_(run_count),
+        pools_(std::max<size_t>(1, run_count / kPoolSize)),
+        steady_pools_(std::max<size_t>(1, run_count / kSteadyPoolSize)) {}
 
   /// As find_failures(), without the pooled checks. `run_index` is below the run count.
   std::string add_run(size_t run_index, const Result<workload::Workload>& workload);
@@ -31,12 +33,15 @@ class SeedBatch {
  private:
   /// In smaller pools, one singer who joins on a slow link can move the 99th percentile of lag.
   static constexpr size_t kPoolSize = 250;
+  /// For the rooms without a later join or a link change.
+  static constexpr size_t kSteadyPoolSize = 100;
 
   const size_t run_count_;
   load::VoiceLibrary voices_{0, 0};
   std::mutex mutex_;
   /// Their faults are indexed by history::NodeRole.
   std::vector<checker::Summary> pools_;
+  std::vector<checker::Summary> steady_pools_;
   checker::Histogram slow_etcd_command_latency_;
 };
 
