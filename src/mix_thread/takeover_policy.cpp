@@ -149,7 +149,9 @@ bool has_primary_just_failed(const StandbyStatus& standby, const Tally& tally) {
     return false;
   const Duration silence = tally.proven_silence - get_rank_delay(standby);
   const Duration timeout = get_heartbeat_timeout(standby);
-  if (tally.witness_count * 2 > tally.connected_count) return silence > timeout;
+  // The second standby may know fewer members than the first, and must not overtake it.
+  if (standby.is_next_in_rank && tally.witness_count * 2 > tally.connected_count)
+    return silence > timeout;
   // Members who still hear the primary would lose a round trip of audio.
   return tally.has_alarmed_witness && silence > std::min(timeout * 3 / 2, kMaxHeartbeatTimeout);
 }
