@@ -251,11 +251,14 @@ class DiskChunkStore final : public ChunkStore {
 
   void measure_space() {
     next_space_check_time_ = std::chrono::steady_clock::now() + kSpaceCheckInterval;
-    uint64_t free_bytes = 0;
-    if (environment_->GetFreeSpace(data_directory_, &free_bytes).ok()) free_bytes_ = free_bytes;
     std::error_code error;
     const std::filesystem::space_info space = std::filesystem::space(data_directory_, error);
     if (!error) capacity_bytes_ = space.capacity;
+    // For root, RocksDB counts the blocks that the file system reserves (f_bfree). `available`
+    // (f_bavail) does not, and is the largest integer after an error.
+    uint64_t free_bytes = 0;
+    if (environment_->GetFreeSpace(data_directory_, &free_bytes).ok())
+      free_bytes_ = std::min<uint64_t>(free_bytes, space.available);
     std::vector<std::string> names;
     if (!environment_->GetChildren(data_directory_, &names).ok()) return;
     has_quarantined_files_ = std::ranges::any_of(

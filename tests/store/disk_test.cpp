@@ -147,6 +147,14 @@ TEST_F(ThreadedDisk, FullDiskFailsWritesServesReadsAndRecovers) {
   EXPECT_EQ(store->get_state().reset_count, 0);
 }
 
+TEST_F(ThreadedDisk, FreeBytesExcludeTheBlocksReservedForRoot) {
+  ASSERT_TRUE(wait_until([&] { return store->get_state().free_bytes > 0; }));
+  const fs::space_info space = fs::space(*directory);
+  // Other processes write to the same file system between the two measurements.
+  constexpr double kToleranceBytes = 2e9;
+  EXPECT_NEAR(store->get_state().free_bytes, space.available, kToleranceBytes);
+}
+
 TEST_F(ThreadedDisk, DeletedAndReplacedBytesLeaveTheFiles) {
   const std::string neighbour = "kept" + std::string(9000, '\0');
   ASSERT_TRUE(write_blob("a", "deleted" + std::string(9000, 'd')));
