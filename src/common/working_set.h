@@ -2,18 +2,14 @@
 
 #include <array>
 #include <cstddef>
-#include <cstdint>
+
+#include "common/prefetch.h"
 
 namespace cuckoo {
 
-/// Starts loading `size` bytes into the caches. `address` need not be valid.
+/// Starts loading `size` bytes, at least one. `address` need not be valid.
 inline void prefetch_bytes(const void* address, size_t size) {
-  constexpr size_t kCacheLineBytes = 64;
-  const size_t line_offset = reinterpret_cast<uintptr_t>(address) % kCacheLineBytes;
-  for (size_t offset = 0; offset < line_offset + size; offset += kCacheLineBytes) {
-    __builtin_prefetch(static_cast<const char*>(address) + offset);
-    asm volatile("");  // Otherwise GCC deletes a loop that only prefetches.
-  }
+  prefetch_range(address, static_cast<const char*>(address) + size);
 }
 
 /// The memory that a recurring callback is expected to touch. A thread that serves hundreds of
