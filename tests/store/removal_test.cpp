@@ -47,7 +47,7 @@ TEST(Removal, DeletedTakeLeavesEveryDiskAndDoesNotReturnFromAnOldCopy) {
   delete_take();
 }
 
-TEST(Removal, ErasedUserLeavesEveryDiskAndFriendsKeepTheirStems) {
+TEST(Removal, ErasedUserLeavesEveryDiskAndOtherUsersKeepTheirStems) {
   StoreCluster cluster(4);
   StoreClient& client = cluster.get_client();
   const std::vector<TakeId> take_ids = cluster.record_takes(kMaxTakesPerPage + 5, 3);

@@ -1,0 +1,198 @@
+// Seals and fences while replicas lose or roll back their data.
+
+#include <gmock/gmock.h>
+
+#include "protocol/mixer_rpc.pb.h"
+#include "store/replica.pb.h"
+#include "tests/store/store_cluster.h"
+
+namespace cuckoo::store {
+namespace {
+
+/// Saves an open take on stores 0 and 1 only. Store 2 is left down.
+TakeId save_without_third_store(StoreCluster& cluster) {
+  cluster.kill_store(2);
+  const TakeId take_id = cluster.draw_take_id();
+  cluster.append_range(take_id, 0, 20);
+  EXPECT_TRUE(cluster.wait_until_saved());
+  return take_id;
+}
+
+/// Damages store 0, which shares its only copies with store 1, while store 1 is frozen.
+void expect_seal_to_wait(
+    Duration frozen_duration,
+    const std::function<void(StoreCluster&, harness::SimulatedDisk::Image)>& damage) {
+  StoreCluster cluster;
+  const auto old_image = cluster.stores[0].disk.copy_image();
+  const TakeId take_id = save_without_third_store(cluster);
+  cluster.stores[1].node->process.pause();
+  damage(cluster, old_image);
+  cluster.start_store(0);
+  cluster.start_store(2);
+  const Future<> seal = cluster.start_seal(make_description(take_id, 20));
+  cluster.run_for(frozen_duration);
+  EXPECT_FALSE(seal.is_ready());
+  cluster.stores[1].node->process.resume();
+  cluster.wait_for(seal);
+  EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
+TEST(Fault, SealWaitsForTheOnlyIntactCopyAfterAWipe) {
+  expect_seal_to_wait(
+      2min, [](StoreCluster& cluster, const auto&) { cluster.stores[0].disk.wipe_contents(); });
+}
+
+TEST(Fault, SealWaitsForTheOnlyIntactCopyAfterABitFlip) {
+  expect_seal_to_wait(2min, [](StoreCluster& cluster, const auto&) {
+    cluster.stores[0].disk.flip_bits(cluster.get_random(), 1);
+  });
+}
+
+TEST(Fault, SealWaitsForTheOnlyIntactCopyAfterARollback) {
+  expect_seal_to_wait(2min, [](StoreCluster& cluster, const auto& old_image) {
+    cluster.run_for(3s);
+    cluster.stores[0].disk.restore_image(old_image);
+  });
+}
+
+TEST(Fault, SealWaitsForTheAbsentTimeoutAfterARollbackTooShortToDetect) {
+  expect_seal_to_wait(12s, [](StoreCluster& cluster, const auto& old_image) {
+    cluster.stores[0].disk.restore_image(old_image);
+  });
+}
+
+TEST(Fault, NewStoreAtTheAddressOfADeadOneDoesNotVoteForIt) {
+  StoreCluster cluster;
+  const auto partition = cluster.isolate_store(2);
+  cluster.run_for(2s);
+  const TakeId take_id = cluster.draw_take_id();
+  cluster.append_range(take_id, 0, 20);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  cluster.kill_store(1);
+  cluster.add_store("rack-1", "store-1");
+  cluster.run_for(1500ms);
+  cluster.kill_store(0);
+  cluster.simulation.network.heal_partition(partition);
+  const Future<> seal = cluster.start_seal(make_description(take_id, 20));
+  cluster.run_for(10s);
+  EXPECT_FALSE(seal.is_ready());
+  cluster.start_store(0);
+  cluster.wait_for(seal);
+  EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
+TEST(Fault, WipedStoreDoesNotAcknowledgePastALostFence) {
+  StoreCluster cluster;
+  const TakeId take_id = save_without_third_store(cluster);
+  cluster.wait_for(cluster.start_seal(make_description(take_id, 20)));
+  const auto partition = cluster.isolate_store(1);
+  cluster.stores[0].disk.wipe_contents();
+  cluster.start_store(0);
+  cluster.start_store(2);
+  cluster.append_range(take_id, 20, 30, 1);
+  EXPECT_FALSE(cluster.wait_until_saved(60s));
+  cluster.simulation.network.heal_partition(partition);
+  EXPECT_FALSE(cluster.wait_until_saved(20s));
+  EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
+TEST(Fault, SealKeepsFramesAcknowledgedByAStoreWipedBetweenTheTwoFences) {
+  StoreCluster cluster(4);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  simulator::Network& network = cluster.simulation.network;
+  const MapPointer map = cluster.get_map();
+  TakeId take_id = cluster.draw_take_id();
+  while (std::ranges::count(get_holders(get_group(*map, take_id.room_id)),
+                            find_store(*map, "store-3")) != 0) {
+    take_id = cluster.draw_take_id();
+  }
+  cluster.append_range(take_id, 0, 20);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  // Store 3 seals. Its fence reaches store 0 at once, store 1 late, and store 2 never.
+  network.add_partition({"mixer-0"}, {"store-1"});
+  const auto partition = network.add_partition({"store-3"}, {"store-2"});
+  const auto delay = network.add_partition({"store-3"}, {"store-1"}, true);
+  pb::SealRequest request;
+  *request.mutable_description() = make_description(take_id, 30);
+  const auto attempt = cluster.call_store<pb::Empty>(3, request, 8s);
+  cluster.run_for(100ms);
+  cluster.stores[0].disk.wipe_contents();
+  cluster.start_store(0);
+  cluster.run_for(2500ms);
+  cluster.append_range(take_id, 20, 30);
+  ASSERT_TRUE(cluster.wait_until_saved(1s));
+  ASSERT_FALSE(attempt.is_ready());
+  network.heal_partition(delay);
+  cluster.run_for(1s);
+  ASSERT_TRUE(attempt.is_ready());
+  network.heal_partition(partition);
+  cluster.wait_for(cluster.start_seal(request.description(), 1));
+  EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
+TEST(Fault, StoreDoesNotAcknowledgePastAFenceLostInARollbackTooShortToDetect) {
+  StoreCluster cluster;
+  cluster.simulation.network.add_partition({"store-2"}, {"store-0", "store-1", "mixer-0"});
+  cluster.run_for(2s);
+  auto old_image = cluster.stores[0].disk.copy_image();
+  const TakeId take_id = cluster.record_takes(1, 20)[0];
+  old_image["i"] = cluster.stores[0].disk.copy_image().at("i");  // Keeps the disk's generation.
+  cluster.simulation.network.add_partition({"store-0"}, {"store-1"});
+  cluster.stores[0].disk.restore_image(old_image);
+  cluster.start_store(0);
+  cluster.append_range(take_id, 20, 30, 1);
+  EXPECT_FALSE(cluster.wait_until_saved(10s));
+}
+
+TEST(Fault, NewReplicaDoesNotAcknowledgePastAFenceItHasNotSeen) {
+  StoreCluster cluster;
+  simulator::Network& network = cluster.simulation.network;
+  const auto partition = cluster.isolate_store(2);
+  cluster.run_for(2s);
+  const TakeId take_id = cluster.record_takes(1, 20)[0];
+  cluster.kill_store(1);
+  network.add_partition({"store-0", "store-1"}, {"store-2", "store-3", "mixer-0"});
+  network.heal_partition(partition);
+  cluster.run_for(20s);
+  cluster.add_store("");
+  cluster.run_for(5s);
+  ASSERT_EQ(count_groups_per_store(*cluster.get_map())[3], kGroupCount);
+  cluster.append_range(take_id, 20, 30);
+  EXPECT_FALSE(cluster.wait_until_saved());
+}
+
+TEST(Fault, StoreWipedBetweenTheTwoAcknowledgementsFetchesTheChunkAgain) {
+  StoreCluster cluster;
+  simulator::Network& network = cluster.simulation.network;
+  network.add_partition({"mixer-0"}, {"store-2"});
+  const auto delay = network.add_partition({"mixer-0"}, {"store-1"});
+  const TakeId take_id = cluster.draw_take_id();
+  cluster.append_range(take_id, 0, 20);
+  cluster.run_for(300ms);
+  cluster.stores[0].disk.wipe_contents();
+  cluster.start_store(0);
+  cluster.run_for(3s);
+  network.heal_partition(delay);
+  ASSERT_TRUE(cluster.wait_until_saved(1s));
+  ASSERT_TRUE(cluster.wait_until_settled());
+  cluster.kill_store(1);
+  cluster.wait_for(cluster.start_seal(make_description(take_id, 20), 1));
+  EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
+TEST(Fault, AppendsAndFencesOfAnOldEpochAreRefused) {
+  StoreCluster cluster;
+  const uint64_t old_epoch = cluster.get_map()->groups(0).epoch() - 1;
+  pb::AppendRequest append;
+  append.add_chunks();
+  append.add_group_epochs(old_epoch);
+  EXPECT_EQ(cluster.wait_for(cluster.call_store<pb::AppendResponse>(0, append, 1s))->outcomes(0),
+            pb::APPEND_WRONG_EPOCH);
+  pb::FenceRequest fence;
+  fence.set_group_epoch(old_epoch);
+  EXPECT_TRUE(cluster.wait_for(cluster.call_store<pb::TakeStateResponse>(0, fence, 1s))
+                  .has_error(ErrorCode::kConflict));
+}
+
+}  // namespace
+}  // namespace cuckoo::store

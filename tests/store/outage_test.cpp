@@ -1,0 +1,180 @@
+// Saving while stores are slow, full, down or without power, or etcd is lost.
+
+#include <gmock/gmock.h>
+
+#include "tests/store/store_cluster.h"
+
+namespace cuckoo::store {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(Fault, OneSlowFrozenOrDeadStoreDelaysNeitherSavesNorSeals) {
+  for (size_t fault_index = 0; fault_index < 3; ++fault_index) {
+    StoreCluster cluster;
+    if (fault_index == 0) cluster.stores[0].disk.set_sync_delay(2s);
+    if (fault_index == 1) cluster.stores[0].node->process.pause();
+    if (fault_index == 2) cluster.kill_store(0);
+    const TakeId take_id = cluster.draw_take_id();
+    for (uint32_t frame_index = 0; frame_index < 300; ++frame_index) {
+      cluster.append_range(take_id, frame_index, frame_index + 1);
+      cluster.run_for(kFrameDuration);
+      ASSERT_EQ(cluster.get_writer().get_refusal_reason(), "");
+    }
+    ASSERT_TRUE(cluster.wait_until_saved());
+    for (const auto& [frame, latency] : cluster.saved_frames) ASSERT_LT(latency, 220ms);
+    const Future<> seal = cluster.start_seal(make_description(take_id, 300));
+    cluster.run_for(100ms);
+    EXPECT_TRUE(seal.is_ready());
+    EXPECT_TRUE(cluster.verify_take(take_id));
+  }
+}
+
+/// Applies `set_fault(index, true)` to all stores for 120 s while a room sings.
+void expect_backlog_to_clear(std::string_view refusal_reason, bool is_writable,
+                             const std::function<void(StoreCluster&, size_t, bool)>& set_fault) {
+  StoreCluster cluster;
+  for (size_t index = 0; index < 3; ++index) set_fault(cluster, index, true);
+  const TakeId take_id = cluster.draw_take_id();
+  for (uint32_t frame_index = 0; frame_index < 6000; frame_index += 100) {
+    cluster.append_range(take_id, frame_index, frame_index + 100);
+    cluster.run_for(2s);
+    ASSERT_EQ(cluster.get_writer().is_writable(take_id.room_id), is_writable);
+  }
+  EXPECT_THAT(cluster.get_writer(1).get_refusal_reason(), HasSubstr(refusal_reason));
+  EXPECT_EQ(cluster.saved_frames.empty(), !is_writable);
+  for (size_t index = 0; index < 3; ++index) set_fault(cluster, index, false);
+  ASSERT_TRUE(cluster.wait_until_saved(5s));
+  cluster.wait_for(cluster.start_seal(make_description(take_id, 6000)));
+  EXPECT_TRUE(cluster.verify_take(take_id));
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.get_writer().get_refusal_reason(), "");
+}
+
+TEST(Fault, AllStoresSlow) {
+  expect_backlog_to_clear("slow", true, [](StoreCluster& cluster, size_t index, bool is_on) {
+    cluster.stores[index].disk.set_sync_delay(is_on ? 500ms : 0ms);
+  });
+}
+
+TEST(Fault, StalledDisksMoveGroupsOnlyIfMostDisksWork) {
+  for (const size_t stalled_count : {1, 4}) {
+    StoreCluster cluster(5);
+    ASSERT_TRUE(cluster.wait_until_settled());
+    const uint64_t initial_version = cluster.get_map()->version();
+    for (size_t index = 1; index <= stalled_count; ++index) {
+      cluster.stores[index].disk.set_sync_delay(18s + index * 1s);
+    }
+    cluster.run_for(30s);
+    EXPECT_EQ(cluster.get_map()->version() == initial_version, stalled_count == 4);
+  }
+}
+
+TEST(Fault, WindowThatTimedOutIsNotResentAtOnce) {
+  StoreCluster cluster;
+  const auto count_failed_attempts = [&] {
+    Metrics metrics;
+    cluster.get_writer().collect_metrics(metrics);
+    return std::ranges::find(metrics, "cuckoo_writer_failed_attempts_total", &Metric::name)->value;
+  };
+  for (StoreCluster::Store& store : cluster.stores) store.disk.set_sync_delay(6s);
+  for (int index = 0; index < 100; ++index) cluster.append_range(cluster.draw_take_id(), 0, 200);
+  cluster.run_for(6s);
+  const double chunk_count = count_failed_attempts();
+  ASSERT_GE(chunk_count, 100);
+  cluster.run_for(60s);
+  EXPECT_LT(count_failed_attempts(), 2 * chunk_count);
+  for (StoreCluster::Store& store : cluster.stores) store.disk.set_sync_delay(0s);
+  EXPECT_TRUE(cluster.wait_until_saved(10s));
+}
+
+TEST(Fault, AllStoresFull) {
+  expect_backlog_to_clear("too few", false, [](StoreCluster& cluster, size_t index, bool is_on) {
+    cluster.stores[index].disk.set_full(is_on);
+  });
+}
+
+TEST(Fault, AllStoresDown) {
+  expect_backlog_to_clear("too few", false, [](StoreCluster& cluster, size_t index, bool is_on) {
+    is_on ? cluster.kill_store(index) : cluster.start_store(index);
+  });
+}
+
+testing::AssertionResult verify_after_power_loss(StoreCluster& cluster, size_t restarted_count) {
+  const TakeId take_id = cluster.draw_take_id();
+  cluster.run_for(1s);
+  cluster.append_range(take_id, 0, 20);
+  EXPECT_TRUE(cluster.wait_until_saved());
+  cluster.kill_store(2);
+  for (size_t index = 0; index < restarted_count; ++index) cluster.start_store(index);
+  const Future<> seal = cluster.start_seal(make_description(take_id, 20));
+  cluster.run_for(30s);
+  EXPECT_TRUE(seal.is_ready());
+  return cluster.verify_take(take_id);
+}
+
+TEST(Fault, PowerLossOnAllStoresLosesNothingEvenIfOneStaysDown) {
+  StoreCluster cluster;
+  EXPECT_TRUE(verify_after_power_loss(cluster, 2));
+}
+
+TEST(Fault, PowerLossExposesAcknowledgementBeforeSync) {
+  StoreCluster cluster;
+  for (StoreCluster::Store& store : cluster.stores) store.disk.plant_early_acknowledgement();
+  EXPECT_THAT(verify_after_power_loss(cluster, 3).message(), HasSubstr("is missing"));
+}
+
+TEST(Fault, SavingAndReadingContinueWithoutEtcdAcrossRestarts) {
+  StoreCluster cluster;
+  const std::vector<TakeId> take_ids = cluster.record_takes(3);
+  cluster.simulation.etcd.kill_all_members();
+  for (size_t index = 0; index < 3; ++index) cluster.start_store(index);
+  cluster.append_range(cluster.draw_take_id(), 0, 20);
+  EXPECT_TRUE(cluster.wait_until_saved(3s));
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+}
+
+TEST(Fault, LossOfEtcdKeepsFinishedTakesAndRecoversOpenOnes) {
+  StoreCluster cluster(5);
+  const std::vector<TakeId> take_ids = cluster.record_takes(20);
+  const TakeId open_id = cluster.draw_take_id();
+  cluster.append_range(open_id, 100, 150);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  const std::string expected_map = cluster.get_map()->DebugString();
+  cluster.simulation.etcd.lose_all_data();
+  for (size_t index = 0; index < 5; ++index) cluster.start_store(index);
+  cluster.run_for(70s);
+  EXPECT_EQ(cluster.get_map()->DebugString(), expected_map);
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+  ASSERT_TRUE(cluster.verify_take(open_id));
+  const auto manifest = cluster.wait_for(cluster.get_client().get_manifest(open_id));
+  EXPECT_TRUE(manifest->is_recovered());
+  EXPECT_EQ(manifest->description().segments(0).start_frame_index(), 100);
+  EXPECT_EQ(manifest->description().segments(1).start_tick(), 50);
+  const auto page = cluster.wait_for(cluster.get_client().list_user_takes("user-2", "", 100));
+  ASSERT_EQ(page->manifests.size(), take_ids.size() + 1);
+  EXPECT_EQ(page->manifests[0].description().room_id(), open_id.room_id);
+}
+
+TEST(Fault, RecoveredTakeSpansAllFramesOfAFragmentedStem) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.draw_take_id();
+  for (uint32_t index = 1; index < 25'000; index += 2) cluster.append_frame({take_id, 1, 1, index});
+  ASSERT_TRUE(cluster.wait_until_saved());
+  cluster.simulation.etcd.lose_all_data();
+  cluster.run_for(70s);
+  const auto manifest = cluster.wait_for(cluster.get_client().get_manifest(take_id));
+  EXPECT_EQ(manifest->description().segments(1).left_frame_index(), 25'000);
+}
+
+TEST(Fault, IdleTakeOfALiveRoomStaysOpen) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.draw_take_id();
+  cluster.append_range(take_id, 0, 10);
+  cluster.run_for(3min);
+  cluster.append_range(take_id, 10, 20);
+  EXPECT_TRUE(cluster.wait_until_saved());
+}
+
+}  // namespace
+}  // namespace cuckoo::store

@@ -1,0 +1,160 @@
+// Scrubbing, rebuilding, draining and replacing stores.
+
+#include <gmock/gmock.h>
+
+#include "tests/store/store_cluster.h"
+
+namespace cuckoo::store {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(Fault, ScrubberRepairsFlippedBitsAndTruncation) {
+  StoreCluster cluster(3, 1, {.scrub_interval = 10s});
+  cluster.record_takes(20, 600);
+  cluster.append_range(cluster.draw_take_id(), 0, 20);
+  cluster.run_for(1s);
+  cluster.stores[0].disk.flip_bits(cluster.get_random(), 30);
+  cluster.stores[0].disk.truncate_blobs(100'000);
+  ASSERT_FALSE(cluster.has_three_copies());
+  cluster.run_for(15s);
+  EXPECT_TRUE(cluster.has_three_copies());
+}
+
+TEST(Fault, ReadFailsClearlyWithTooFewIntactReplicas) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.record_takes(1, 1500)[0];
+  cluster.run_for(1s);
+  for (StoreCluster::Store& store : cluster.stores) {
+    SeededRandom same_bit(1);
+    store.disk.flip_bits(same_bit, 1);
+  }
+  EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kDataLoss));
+  cluster.kill_store(0);
+  cluster.kill_store(1);
+  EXPECT_THAT(cluster.read_take(take_id).error().message, HasSubstr("too few intact replicas"));
+}
+
+TEST(Fault, EveryDiskCanBeLostInTurn) {
+  StoreCluster cluster;
+  std::vector<TakeId> take_ids = cluster.record_takes(600, 2);
+  cluster.append_range(take_ids.emplace_back(cluster.draw_take_id()), 0, 20);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.stores[index].disk.wipe_contents();
+    if (index != 0) cluster.start_store(index);
+    ASSERT_TRUE(cluster.wait_until_settled(20s));
+    EXPECT_TRUE(cluster.has_three_copies());
+  }
+  cluster.wait_for(cluster.start_seal(make_description(take_ids.back(), 20)));
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+}
+
+TEST(Fault, StatusOfAWipedStoreIsActiveOnlyOnceItIsRebuilt) {
+  StoreCluster cluster;
+  cluster.record_takes(5);
+  cluster.stores[0].disk.wipe_contents();
+  cluster.start_store(0);
+  const auto is_active = [&] {
+    const pb::StoreStatus status =
+        cluster.wait_for(cluster.get_client().get_store_statuses())->at(0);
+    return status.state() == pb::STORE_STATE_ACTIVE &&
+           status.node_incarnation() == cluster.stores[0].directory->get_self().incarnation();
+  };
+  for (int poll_count = 0; !is_active(); ++poll_count) {
+    ASSERT_LT(poll_count, 1000);
+    cluster.run_for(10ms);
+  }
+  EXPECT_TRUE(cluster.has_three_copies());
+}
+
+TEST(Fault, StoreThatReachesOnlyEtcdIsAbsentUntilItsLinksReturn) {
+  StoreCluster cluster;
+  cluster.start_store(2);
+  const auto partition =
+      cluster.simulation.network.add_partition({"store-0"}, {"store-1", "store-2", "mixer-0"});
+  const Time start_time = cluster.simulation.world.get_true_time();
+  EXPECT_TRUE(cluster.verify_takes(cluster.record_takes(1)));
+  EXPECT_LT(cluster.simulation.world.get_true_time() - start_time, 30s);
+  EXPECT_EQ(cluster.get_store_state(0), pb::STORE_STATE_ABSENT);
+  cluster.simulation.network.heal_partition(partition);
+  EXPECT_TRUE(cluster.wait_until_settled());
+  EXPECT_TRUE(cluster.has_three_copies());
+}
+
+TEST(Fault, WipedStoreSavesNewFramesWhileItStillCopiesOldOnes) {
+  StoreCluster cluster(3, 1, {.repair_bytes_per_second = 100});
+  const TakeId take_id = cluster.draw_take_id();
+  cluster.append_range(take_id, 0, 500);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  cluster.stores[0].disk.wipe_contents();
+  cluster.start_store(0);
+  cluster.run_for(2s);
+  cluster.kill_store(1);
+  cluster.append_range(take_id, 500, 510);
+  EXPECT_TRUE(cluster.wait_until_saved(1s));
+}
+
+TEST(Fault, DeadStoresAreReplacedAndThenRemovedFromTheMap) {
+  StoreCluster cluster(6, 1, {.lost_timeout = 1min}, 2);
+  const std::vector<TakeId> take_ids = cluster.record_takes(50);
+  cluster.kill_store(0);
+  cluster.kill_store(1);  // The same rack.
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+  ASSERT_TRUE(cluster.wait_until_settled(40s));
+  EXPECT_TRUE(cluster.has_three_copies());
+  cluster.kill_store(2);
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+  cluster.run_for(80s);
+  EXPECT_TRUE(cluster.has_three_copies());
+  EXPECT_EQ(cluster.get_map()->stores_size(), 3);
+}
+
+TEST(Fault, AllStoresCanBeReplacedByAddingAndDraining) {
+  StoreCluster cluster;
+  const auto drain_store = [&](const std::string& id) {
+    return cluster.wait_for(cluster.get_client().drain_store(id));
+  };
+  const std::vector<TakeId> take_ids = cluster.record_takes(50);
+  EXPECT_TRUE(drain_store("store-0").has_error(ErrorCode::kConflict));
+  EXPECT_TRUE(drain_store("mixer-0").has_error(ErrorCode::kNotFound));
+  for (size_t index = 0; index < 3; ++index) cluster.add_store("");
+  cluster.run_for(3s);
+  for (size_t index = 0; index < 3; ++index) ASSERT_TRUE(drain_store(cluster.stores[index].id));
+  ASSERT_TRUE(cluster.wait_until_settled());
+  for (size_t index = 0; index < 3; ++index) {
+    EXPECT_EQ(cluster.get_store_state(index), pb::STORE_STATE_DRAINED);
+    cluster.kill_store(index);
+  }
+  EXPECT_TRUE(cluster.has_three_copies());
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+}
+
+TEST(Fault, DrainCompletesWhenCopyingATakeOutlastsTheCallTimeout) {
+  StoreCluster cluster(4, 1, {.repair_bytes_per_second = 10e3});
+  cluster.record_takes(4, 1500);
+  ASSERT_TRUE(cluster.wait_for(cluster.get_client().drain_store("store-0")));
+  EXPECT_TRUE(cluster.wait_until_settled(5min));
+  EXPECT_TRUE(cluster.has_three_copies());
+}
+
+TEST(Fault, OperatorCanRebuildFromTheLastReplica) {
+  StoreCluster cluster;
+  const std::vector<TakeId> take_ids = cluster.record_takes(10);
+  cluster.run_for(1s);
+  cluster.kill_store(0);
+  cluster.kill_store(1);
+  cluster.run_for(30s);
+  for (const char* id : {"store-0", "store-1"}) {
+    EXPECT_FALSE(cluster.read_take(take_ids[0]));
+    ASSERT_TRUE(cluster.wait_for(cluster.get_client().drain_store(id)));
+  }
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+  cluster.add_store("");
+  cluster.add_store("");
+  ASSERT_TRUE(cluster.wait_until_settled());
+  EXPECT_TRUE(cluster.has_three_copies());
+}
+
+}  // namespace
+}  // namespace cuckoo::store
