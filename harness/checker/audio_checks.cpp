@@ -48,8 +48,8 @@ bool is_exempt_from_alignment(const ClientView& client, Duration time) {
   });
 }
 
-void judge_alignment(RoomView& room, const ClientView& listener, Duration time, Tick tick,
-                     const OffsetSpread& spread, std::string_view signal_name) {
+void evaluate_alignment(RoomView& room, const ClientView& listener, Duration time, Tick tick,
+                        const OffsetSpread& spread, std::string_view signal_name) {
   room.add_cases(Check::kAlignment);
   room.group.alignment_error.add_value(history::to_timestamp(spread.get_error()));
   if (spread.get_error() > kMaxAlignmentError) {
@@ -126,7 +126,7 @@ class MixStreamChecker {
         spread->add_offset(*offset);
       }
     }
-    if (spread) judge_alignment(room_, listener_, mix.departure_time, mix.tick, *spread, "mix");
+    if (spread) evaluate_alignment(room_, listener_, mix.departure_time, mix.tick, *spread, "mix");
   }
 
   std::optional<Duration> measure_offset(const history::MixRecord& mix, const ClientView& singer) {
@@ -256,8 +256,8 @@ void check_speaker_markers(RoomView& room, const ClientView& client) {
     }
   }
   for (const auto& [tick, spread] : spreads) {
-    judge_alignment(room, client, client.get_records(tick).playout->time, tick, spread,
-                    "speaker output");
+    evaluate_alignment(room, client, client.get_records(tick).playout->time, tick, spread,
+                       "speaker output");
   }
 }
 

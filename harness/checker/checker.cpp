@@ -114,7 +114,7 @@ Status merge_shard(Summary& total, const Summary& shard) {
     return Error{ErrorCode::kInvalidArgument,
                  "the shards differ in workload name, seed, mode, shard count or duration"};
   }
-  // Summaries refer to faults by index, and were judged against their own shard's list.
+  // Summaries refer to faults by index, and were checked against their own shard's list.
   const auto encode_faults = [](const history::RunHistory& run) {
     return history::encode_value(std::pair(run.faults, run.leaderless_intervals));
   };

@@ -4,11 +4,13 @@ namespace cuckoo::checker {
 namespace {
 
 using history::ClientEventKind;
-using history::LinkFate;
+using history::DeliveryStatus;
 
 constexpr Tick kMaxTickCount = history::kNever / kFrameDuration;
 
-bool is_scripted(LinkFate fate) { return fate == LinkFate::kHeld || fate == LinkFate::kDropped; }
+bool is_scripted(DeliveryStatus delivery) {
+  return delivery == DeliveryStatus::kHeld || delivery == DeliveryStatus::kDropped;
+}
 
 }  // namespace
 
@@ -41,7 +43,7 @@ ClientView::ClientView(const history::ClientHistory& client, const history::RunH
     TickRecords* tick = find_records(mix.tick);
     if (tick == nullptr || mix.is_repair || tick->mix != nullptr) continue;
     tick->mix = &mix;
-    tick->is_downlink_scripted = is_scripted(mix.fate);
+    tick->is_downlink_scripted = is_scripted(mix.delivery);
   }
   index_uplinks();
   mark_disconnections(clock);
@@ -57,17 +59,18 @@ void ClientView::index_uplinks() {
     TickRecords* tick = find_records(uplink.tick);
     if (tick == nullptr) continue;
     tick->first_send_time = std::min(tick->first_send_time, uplink.send_time);
-    if (uplink.fate != LinkFate::kDelivered && uplink.fate != LinkFate::kHeld) continue;
+    if (uplink.delivery != DeliveryStatus::kDelivered && uplink.delivery != DeliveryStatus::kHeld)
+      continue;
     for (TickRecords::Arrival& arrival : tick->arrivals) {
       if (arrival.mixer_id != uplink.mixer_id && arrival.mixer_id != 0) continue;
       arrival = {uplink.mixer_id, std::min(arrival.time, uplink.arrival_time)};
       break;
     }
   }
-  // The loss of a resend, or of a copy for a mixer that did not mix the tick, excuses nothing.
+  // The loss of a resend, or of a copy for a mixer that did not mix the tick, exempts nothing.
   for (const history::UplinkRecord& uplink : records.uplinks) {
     TickRecords* tick = find_records(uplink.tick);
-    if (tick != nullptr && is_scripted(uplink.fate) &&
+    if (tick != nullptr && is_scripted(uplink.delivery) &&
         uplink.send_time < tick->first_send_time + 1ms &&
         (tick->mix == nullptr || tick->mix->mixer_id == uplink.mixer_id)) {
       tick->is_uplink_scripted = true;
@@ -90,7 +93,7 @@ void ClientView::mark_disconnections(const RoomClockMap& clock) {
 
 void ClientView::mark_link_changes() {
   if (records.client_events.empty()) return;
-  // A step in a link's delay holds packets until the deadlines adapt. It excuses only ticks that
+  // A step in a link's delay holds packets until the deadlines adapt. It exempts only ticks that
   // were mixed, and so never the silence of a failed mixer.
   constexpr Duration kAdaptationTime = 1s;
   for (TickRecords& tick : ticks_) {

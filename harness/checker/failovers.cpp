@@ -51,7 +51,7 @@ bool are_all_mixers_down(const history::RoomHistory& room, const history::RunHis
     if (candidate.time <= time) placement = &candidate;
   }
   if (placement == nullptr) return false;
-  // A room that failed to replace a standby has lost all its mixers too, which must not excuse it.
+  // A room that failed to replace a standby has lost all its mixers too, which must not exempt it.
   std::set<std::string> node_ids;
   for (const auto& [mixer_id, node_id] : room.mixer_nodes) node_ids.insert(node_id);
   return std::ranges::count_if(node_ids, is_down) >=
@@ -63,7 +63,7 @@ bool are_all_mixers_down(const history::RoomHistory& room, const history::RunHis
 }  // namespace
 
 bool Failover::interrupts_mixing(Duration time, bool is_missing) const {
-  // A partition discards frames that left on time. `failover_gap` judges the interruption.
+  // A partition discards frames that left on time. `failover_gap` checks the interruption.
   if (is_missing && Period(start, end).contains(time)) return true;
   if (is_total_loss) {
     return Period(start - kFrameDuration, end + kReconnectSpread).contains(time);

@@ -105,7 +105,8 @@ class MixContentChecker {
     } else if (arrival_time > mix.departure_time + kArrivalMargin) {
       room_.add_cases(Check::kConcealment);
       // The load generator reads the clock after sending, and can be preempted in between.
-      if (is_mixed && arrival_time - room_.run.punctuality.max_lateness > mix.departure_time) {
+      if (is_mixed &&
+          arrival_time - room_.run.schedule_accuracy.max_lateness > mix.departure_time) {
         room_.add_violation(Check::kConcealment, mix.departure_time, &listener,
                             "the mix of tick {} has seat {}, whose frame had not arrived", mix.tick,
                             seat_index);

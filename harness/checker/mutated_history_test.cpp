@@ -12,15 +12,15 @@ using history::RoomHistory;
 
 class MutatedHistory : public testing::Test {
  protected:
-  void SetUp() override { ASSERT_TRUE(has_passed(judge_and_restore())); }
+  void SetUp() override { ASSERT_TRUE(has_passed(evaluate_and_restore())); }
 
-  /// Judges `edited`, then undoes the edits.
-  Verdict judge_and_restore() {
+  /// Evaluates `edited`, then undoes the edits.
+  Verdict evaluate_and_restore() {
     return judge_run(summarize_history(std::exchange(edited, original), 1));
   }
 
   testing::AssertionResult is_caught(Check check, std::string_view text) {
-    return has_violation(judge_and_restore(), check, text);
+    return has_violation(evaluate_and_restore(), check, text);
   }
 
   RoomHistory& get_room() { return edited.rooms.front(); }
@@ -101,7 +101,7 @@ TEST_F(MutatedHistory, FailsCommandOrder) {
     std::ranges::find(get_singer().events, play.id, &history::EventRecord::command_id)->time += 2s;
     const Timestamp send_time = play.request.interval.start;
     edited.run.leaderless_intervals.assign(2, {send_time, send_time + outage_ms * 1ms});
-    EXPECT_EQ(judge_and_restore().get_exit_status(), outage_ms < 1000 ? 1 : 0);
+    EXPECT_EQ(evaluate_and_restore().get_exit_status(), outage_ms < 1000 ? 1 : 0);
   }
 }
 
@@ -129,7 +129,7 @@ TEST_F(MutatedHistory, FailsSeekPosition) {
   EXPECT_TRUE(is_caught(Check::kSeekPosition, "captured tick"));
 
   for (size_t row = 200; row < 202; ++row) --get_singer().mixes[row].stamp.frame_index;
-  const Verdict verdict = judge_and_restore();
+  const Verdict verdict = evaluate_and_restore();
   EXPECT_TRUE(has_violation(verdict, Check::kSeekPosition, "mixed tick"));
   EXPECT_TRUE(has_violation(verdict, Check::kSeekPosition, "blends seat"));
 }
@@ -196,20 +196,20 @@ TEST_F(MutatedHistory, FailsTheMixAndAdmissionChecks) {
 
 TEST_F(MutatedHistory, MakesTheRunInvalid) {
   edited.run.faults.push_back({.action = "kill", .has_fired = false});
-  EXPECT_EQ(judge_and_restore().get_exit_status(), 3);
+  EXPECT_EQ(evaluate_and_restore().get_exit_status(), 3);
 
-  edited.run.punctuality = {.frame_count = 1000, .late_frame_count = 1};
-  EXPECT_EQ(judge_and_restore().get_exit_status(), 0);
-  edited.run.punctuality = {.frame_count = 1000, .late_frame_count = 2};
-  EXPECT_EQ(judge_and_restore().get_exit_status(), 3);
+  edited.run.schedule_accuracy = {.frame_count = 1000, .late_frame_count = 1};
+  EXPECT_EQ(evaluate_and_restore().get_exit_status(), 0);
+  edited.run.schedule_accuracy = {.frame_count = 1000, .late_frame_count = 2};
+  EXPECT_EQ(evaluate_and_restore().get_exit_status(), 3);
 
   edited.run.shard_count = 2;
-  EXPECT_EQ(judge_and_restore().get_exit_status(), 3);
+  EXPECT_EQ(evaluate_and_restore().get_exit_status(), 3);
 }
 
 TEST_F(MutatedHistory, GivesTheSameSummaryFromThreadsAndShards) {
   for (RoomHistory& room : edited.rooms) room.takes.clear();
-  edited.run.punctuality = {};
+  edited.run.schedule_accuracy = {};
   const std::string expected = history::encode_value(summarize_history(edited, 1));
   EXPECT_TRUE(history::encode_value(summarize_history(edited, 3)) == expected);
 

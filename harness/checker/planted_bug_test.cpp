@@ -282,7 +282,7 @@ TEST_F(PlantedBug, LongClientBufferFailsLag) {
   EXPECT_TRUE(has_violation(run_workload(), Check::kLag, "lag p99"));
 }
 
-TEST_F(SlowPlantedBug, CreepingQueueFailsDrift) {
+TEST_F(SlowPlantedBug, GrowingQueueFailsDrift) {
   workload.duration_s = 240;
   rooms = {
       .name = "duet", .count = 1, .singers = {{2, 1}}, .skew_ppm = {100, 100}, .audio_fraction = 0};
@@ -347,10 +347,10 @@ TEST_F(PlantedBug, AcknowledgingNothingFailsAllSaved) {
 
 TEST_F(PlantedBug, RefusingRoomsOnAnIdleClusterFailsAdmission) {
   workload.cluster.mixers = 1;
-  workload::RoomGroup latecomers = rooms;
-  latecomers.name = "latecomers";
-  latecomers.start_s = {4, 4};
-  workload.rooms.push_back(latecomers);
+  workload::RoomGroup late_rooms = rooms;
+  late_rooms.name = "latecomers";
+  late_rooms.start_s = {4, 4};
+  workload.rooms.push_back(late_rooms);
   writer_bug = WriterBug::kRefusesRooms;
   EXPECT_TRUE(has_violation(run_workload(), Check::kAdmission, "was refused"));
 }

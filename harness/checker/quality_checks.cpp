@@ -110,7 +110,7 @@ class PairChecker {
     }
     if (baseline_lags.empty()) return;
     std::ranges::sort(baseline_lags);
-    // At least one, because a comparison without a baseline is not judged.
+    // At least one, because a comparison without a baseline is not evaluated.
     const auto sample_count = std::max<uint64_t>(1, comparison.after.lag.count - previous_count);
     for (uint64_t index = 0; index < sample_count; ++index) {
       comparison.before.lag.add_value(

@@ -2,7 +2,7 @@
 
 #include "harness/checker/room_view.h"
 
-// Each function judges what one room can show, and adds to the figures that judge_run() pools.
+// Each function checks what one room can show, and adds to the figures that judge_run() pools.
 // See docs/checks.md.
 
 namespace cuckoo::checker {

@@ -9,7 +9,7 @@ namespace {
 template <typename T>
 void merge_value(T& total, const T& other) {
   if constexpr (std::is_same_v<T, history::RunHistory>) {
-    merge_value(total.punctuality, other.punctuality);
+    merge_value(total.schedule_accuracy, other.schedule_accuracy);
     merge_value(total.cpu_seconds, other.cpu_seconds);
     merge_value(total.mixer_memory, other.mixer_memory);
     merge_value(total.harness_errors, other.harness_errors);

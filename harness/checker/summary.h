@@ -39,7 +39,7 @@ struct CheckResult {
 
   uint64_t case_count = 0;
   uint64_t violation_count = 0;
-  /// The workload gave the check something to judge, so zero cases is a failure.
+  /// The workload gave the check something to evaluate, so zero cases is a failure.
   bool is_required = false;
   /// The earliest violations, each with its time.
   std::vector<std::pair<Timestamp, std::string>> examples;

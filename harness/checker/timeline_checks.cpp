@@ -55,7 +55,7 @@ void check_monotonic(RoomView& room, const ClientView& client) {
 }
 
 /// Whether the client's downlink was intact for long enough before `time` to carry an announcement.
-bool could_be_told(const ClientView& client, const SegmentRecord& segment, Duration time) {
+bool could_be_notified(const ClientView& client, const SegmentRecord& segment, Duration time) {
   constexpr Tick kLeadTicks = kMaxAnnouncementLead / kFrameDuration;
   size_t scripted_count = 0;
   for (Tick age = 1; age <= kLeadTicks; ++age) {
@@ -76,7 +76,7 @@ void check_announcement(RoomView& room, const SegmentRecord& segment) {
   const Duration lead = start_time - segment.time;
   const bool is_late =
       lead <= 0s && std::ranges::any_of(room.clients, [&](const ClientView& client) {
-        return could_be_told(client, segment, start_time);
+        return could_be_notified(client, segment, start_time);
       });
   if (is_late || lead > kMaxAnnouncementLead) {
     const history::CommandRecord* command = find_command(room, sequence);
@@ -139,14 +139,15 @@ void check_client_stamp(RoomView& room, const ClientView& client, Tick tick, Sta
                         Duration time, std::string_view action) {
   const SegmentRecord* segment = room.find_segment_at(tick);
   if (segment == nullptr || get_stamp_in(*segment, tick) == stamp) return;
-  const auto told = std::ranges::find_if(client.records.segments, [&](const SegmentRecord& known) {
-    return known.first_stamp.segment >= segment->first_stamp.segment;
-  });
-  const bool was_told_in_time =
-      told != client.records.segments.end() &&
-      told->time + 2 * kFrameDuration + client.records.description.output_latency < time;
+  const auto notification =
+      std::ranges::find_if(client.records.segments, [&](const SegmentRecord& known) {
+        return known.first_stamp.segment >= segment->first_stamp.segment;
+      });
+  const bool was_notified_in_time =
+      notification != client.records.segments.end() &&
+      notification->time + 2 * kFrameDuration + client.records.description.output_latency < time;
   const auto older = room.segments.find(stamp.segment);
-  if (was_told_in_time || older == room.segments.end() || older->second.start_tick > tick ||
+  if (was_notified_in_time || older == room.segments.end() || older->second.start_tick > tick ||
       get_stamp_in(older->second, tick) != stamp) {
     room.add_violation(Check::kSeekPosition, time, &client, "{} tick {} at {}, not at {}", action,
                        tick, format_stamp(stamp), format_stamp(get_stamp_in(*segment, tick)));
@@ -162,7 +163,7 @@ void check_mix_stamps(RoomView& room, const ClientView& client) {
     const SegmentRecord* segment = room.find_segment_at(mix.tick);
     if (segment == nullptr || get_stamp_in(*segment, mix.tick) == mix.stamp) continue;
     if (!room.segments.contains(mix.stamp.segment) &&
-        (mix.fate != history::LinkFate::kDelivered ||
+        (mix.delivery != history::DeliveryStatus::kDelivered ||
          !client.presence.contains(mix.departure_time + 1s))) {
       continue;
     }

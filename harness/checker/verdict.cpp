@@ -13,25 +13,26 @@ constexpr Duration kSeatReleaseTime = 5s;
 constexpr Duration kMaxBacklogTime = 60s;
 
 /// Adds a violation if `value` exceeds `limit`.
-void judge_limit(CheckResult& check, Duration time, std::string_view quantity, double value,
-                 double limit) {
+void evaluate_limit(CheckResult& check, Duration time, std::string_view quantity, double value,
+                    double limit) {
   if (value <= limit) return;
   check.add_violation(history::to_timestamp(time), [&] {
     return fmt::format("{} is {:.6g}, above the limit of {:.6g}", quantity, value, limit);
   });
 }
 
-void judge_timeliness(Summary& summary) {
+void evaluate_timeliness(Summary& summary) {
   CheckResult& check = summary.get_check(Check::kTimeliness);
   Share overall;
   for (const auto& [node_id, windows] : summary.untimely_mixes) {
     for (const auto& [index, untimely] : windows) {
       overall = {overall.total + untimely.total, overall.part + untimely.part};
-      judge_limit(check, index * 10s,
-                  fmt::format("{}: the percentage of {} mix frames due in 10 s that were not sent "
-                              "within 5 ms",
-                              node_id, untimely.total),
-                  untimely.get_percent(), 0.1);
+      evaluate_limit(
+          check, index * 10s,
+          fmt::format("{}: the percentage of {} mix frames due in 10 s that were not sent "
+                      "within 5 ms",
+                      node_id, untimely.total),
+          untimely.get_percent(), 0.1);
     }
   }
   check.case_count += overall.total;
@@ -42,33 +43,33 @@ void judge_timeliness(Summary& summary) {
   // allows for chance.
   const Share held_up = summary.held_up_mixes;
   const Share others{overall.total - held_up.total, overall.part - held_up.part};
-  judge_limit(summary.get_check(Check::kConcealment), 0s,
-              "the number of late mixes among those that lacked a frame",
-              static_cast<double>(held_up.part),
-              3 + (2 * others.get_percent() + 0.1) / 100 * static_cast<double>(held_up.total));
+  evaluate_limit(summary.get_check(Check::kConcealment), 0s,
+                 "the number of late mixes among those that lacked a frame",
+                 static_cast<double>(held_up.part),
+                 3 + (2 * others.get_percent() + 0.1) / 100 * static_cast<double>(held_up.total));
 }
 
-void judge_comparison(CheckResult& check, Duration time, std::string_view name,
-                      const Comparison& comparison, std::initializer_list<int> lag_percentiles) {
+void evaluate_comparison(CheckResult& check, Duration time, std::string_view name,
+                         const Comparison& comparison, std::initializer_list<int> lag_percentiles) {
   const auto& [before, after] = comparison;
   if (before.lag.count == 0) return;
   check.case_count += after.concealed.total;
   for (const int percentile : lag_percentiles) {
     const double baseline_ms = before.lag.get_percentile_ms(percentile / 100.0);
-    judge_limit(check, time, fmt::format("{}: lag p{} in ms", name, percentile),
-                after.lag.get_percentile_ms(percentile / 100.0), baseline_ms + kMaxLagRiseMs);
+    evaluate_limit(check, time, fmt::format("{}: lag p{} in ms", name, percentile),
+                   after.lag.get_percentile_ms(percentile / 100.0), baseline_ms + kMaxLagRiseMs);
   }
-  judge_limit(check, time,
-              fmt::format("{}: the concealed percentage of {} frames", name,
-                          after.unscripted_concealed.total),
-              after.unscripted_concealed.get_percent(),
-              before.unscripted_concealed.get_percent() + kMaxConcealmentRise);
+  evaluate_limit(check, time,
+                 fmt::format("{}: the concealed percentage of {} frames", name,
+                             after.unscripted_concealed.total),
+                 after.unscripted_concealed.get_percent(),
+                 before.unscripted_concealed.get_percent() + kMaxConcealmentRise);
 }
 
-void judge_comparisons(Summary& summary) {
+void evaluate_comparisons(Summary& summary) {
   for (const auto& [name, comparison] : summary.drift_cohorts) {
-    judge_comparison(summary.get_check(Check::kDrift), summary.run.duration, name, comparison,
-                     {50});
+    evaluate_comparison(summary.get_check(Check::kDrift), summary.run.duration, name, comparison,
+                        {50});
   }
   CheckResult& isolation = summary.get_check(Check::kStoreIsolation);
   for (uint32_t index = 0; index < summary.run.faults.size(); ++index) {
@@ -76,35 +77,35 @@ void judge_comparisons(Summary& summary) {
     const Comparison& comparison = summary.faults[index].comparison;
     const std::string name = fault.action + " " + fault.target;
     if (fault.role == history::NodeRole::kMixer) {
-      judge_comparison(summary.get_check(Check::kSurvivors), fault.interval.start, name, comparison,
-                       {50, 99});
+      evaluate_comparison(summary.get_check(Check::kSurvivors), fault.interval.start, name,
+                          comparison, {50, 99});
     } else {
-      judge_comparison(isolation, fault.interval.start, name, comparison, {99});
+      evaluate_comparison(isolation, fault.interval.start, name, comparison, {99});
     }
   }
   for (const history::MemoryRecord& memory : summary.run.mixer_memory) {
-    judge_limit(isolation, memory.time, memory.node_id + ": memory in MB",
-                static_cast<double>(memory.used_bytes) / 1e6,
-                static_cast<double>(memory.cap_bytes) / 1e6);
+    evaluate_limit(isolation, memory.time, memory.node_id + ": memory in MB",
+                   static_cast<double>(memory.used_bytes) / 1e6,
+                   static_cast<double>(memory.cap_bytes) / 1e6);
   }
 }
 
-void judge_latencies(Summary& summary, const GroupFigures& totals) {
+void evaluate_latencies(Summary& summary, const GroupFigures& totals) {
   CheckResult& lag = summary.get_check(Check::kLag);
   lag.case_count += totals.quality.concealed.total;
-  judge_limit(lag, 0s, "lag p99 in ms", totals.quality.lag.get_percentile_ms(0.99),
-              summary.run.expectations.max_mix_lag_p99_ms);
-  judge_limit(lag, 0s, "the concealed percentage", totals.quality.concealed.get_percent(),
-              summary.run.expectations.max_concealed_percent);
+  evaluate_limit(lag, 0s, "lag p99 in ms", totals.quality.lag.get_percentile_ms(0.99),
+                 summary.run.expectations.max_mix_lag_p99_ms);
+  evaluate_limit(lag, 0s, "the concealed percentage", totals.quality.concealed.get_percent(),
+                 summary.run.expectations.max_concealed_percent);
   CheckResult& order = summary.get_check(Check::kCommandOrder);
-  judge_limit(order, 0s, "command latency p99 in ms",
-              summary.command_latency.get_percentile_ms(0.99), 1000);
-  judge_limit(order, 0s, "command latency p99 across failovers in ms",
-              summary.failover_command_latency.get_percentile_ms(0.99), 2000);
-  judge_limit(order, 0s, "command latency p99 with a slow etcd disk in ms",
-              summary.slow_etcd_command_latency.get_percentile_ms(0.99), 2000);
-  judge_limit(summary.get_check(Check::kAllSaved), 0s, "save latency p99 without faults in ms",
-              summary.fault_free_save_latency.get_percentile_ms(0.99), 1000);
+  evaluate_limit(order, 0s, "command latency p99 in ms",
+                 summary.command_latency.get_percentile_ms(0.99), 1000);
+  evaluate_limit(order, 0s, "command latency p99 across failovers in ms",
+                 summary.failover_command_latency.get_percentile_ms(0.99), 2000);
+  evaluate_limit(order, 0s, "command latency p99 with a slow etcd disk in ms",
+                 summary.slow_etcd_command_latency.get_percentile_ms(0.99), 2000);
+  evaluate_limit(summary.get_check(Check::kAllSaved), 0s, "save latency p99 without faults in ms",
+                 summary.fault_free_save_latency.get_percentile_ms(0.99), 1000);
 }
 
 /// Returns the seats that admitted rooms may hold from each time on.
@@ -120,7 +121,7 @@ std::map<Duration, int64_t> compute_occupancy(const std::vector<RoomFigures>& ro
   return occupancy;
 }
 
-void judge_admission(Summary& summary, const GroupFigures& totals) {
+void evaluate_admission(Summary& summary, const GroupFigures& totals) {
   const history::RunHistory& run = summary.run;
   CheckResult& check = summary.get_check(Check::kAdmission);
   const std::map<Duration, int64_t> occupancy = compute_occupancy(summary.rooms);
@@ -131,10 +132,10 @@ void judge_admission(Summary& summary, const GroupFigures& totals) {
     const bool is_leaderless = std::ranges::any_of(
         run.leaderless_intervals, [&](Period leaderless) { return leaderless.overlaps(request); });
     if (!is_leaderless) {
-      judge_limit(check, request.start,
-                  fmt::format("room {}: the time to an answer in ms", room.room_index),
-                  to_milliseconds(request.end - request.start),
-                  to_milliseconds(kMaxAdmissionLatency));
+      evaluate_limit(check, request.start,
+                     fmt::format("room {}: the time to an answer in ms", room.room_index),
+                     to_milliseconds(request.end - request.start),
+                     to_milliseconds(kMaxAdmissionLatency));
     }
     const bool has_backlog = std::ranges::any_of(quorum_losses, [&](Period loss) {
       return loss.widen_by(0s, kMaxBacklogTime).overlaps(request);
@@ -166,7 +167,7 @@ void judge_admission(Summary& summary, const GroupFigures& totals) {
   }
 }
 
-void judge_coverage(Summary& summary) {
+void evaluate_coverage(Summary& summary) {
   for (const Check check : {Check::kMixComplete, Check::kTimeliness, Check::kLag, Check::kMonotonic,
                             Check::kCommandOrder, Check::kSeekPosition, Check::kSavedDurable,
                             Check::kExactlyOnce, Check::kAllSaved, Check::kAdmission}) {
@@ -187,9 +188,10 @@ std::vector<std::string> find_invalid_reasons(const Summary& summary) {
       reasons.push_back(fmt::format("the fault {} {} did not fire", fault.action, fault.target));
     }
   }
-  if (run.punctuality.late_frame_count * 1000 > run.punctuality.frame_count) {
+  if (run.schedule_accuracy.late_frame_count * 1000 > run.schedule_accuracy.frame_count) {
     reasons.push_back(fmt::format("the load generator sent {} of {} frames more than 5 ms late",
-                                  run.punctuality.late_frame_count, run.punctuality.frame_count));
+                                  run.schedule_accuracy.late_frame_count,
+                                  run.schedule_accuracy.frame_count));
   }
   if (summary.shard_indexes.size() != run.shard_count) {
     reasons.push_back(fmt::format("only {} of {} shards were checked", summary.shard_indexes.size(),
@@ -207,11 +209,11 @@ int Verdict::get_exit_status() const {
 
 Verdict judge_run(Summary summary) {
   const GroupFigures totals = summary.compute_totals();
-  judge_timeliness(summary);
-  judge_comparisons(summary);
-  judge_latencies(summary, totals);
-  judge_admission(summary, totals);
-  judge_coverage(summary);
+  evaluate_timeliness(summary);
+  evaluate_comparisons(summary);
+  evaluate_latencies(summary, totals);
+  evaluate_admission(summary, totals);
+  evaluate_coverage(summary);
   std::vector<std::string> invalid_reasons = find_invalid_reasons(summary);
   return {std::move(summary), std::move(invalid_reasons)};
 }

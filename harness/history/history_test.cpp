@@ -33,7 +33,7 @@ History record_history() {
     const Duration time = tick * kFrameDuration;
     recorder.record_capture({tick, get_stamp(tick), as_byte_span(payload)}, time, tick % 7 != 0);
     recorder.record_mix({.tick = tick, .stamp = get_stamp(tick), .deadline = -3ms, .epoch = 77},
-                        time + 30ms + tick % 3 * 100us, LinkFate::kDelivered);
+                        time + 30ms + tick % 3 * 100us, DeliveryStatus::kDelivered);
   }
   record_take_read(room, 4, TakeContent{.frames = {{2, get_stamp(0), 99}}});
   return history;

@@ -136,7 +136,7 @@ void ClientRecorder::record_capture(const session::CapturedFrame& frame, Duratio
 }
 
 void ClientRecorder::record_mix(const session::MixFrame& frame, Duration departure_time,
-                                LinkFate fate) {
+                                DeliveryStatus delivery) {
   client_.mixes.push_back({.tick = frame.tick,
                            .stamp = frame.stamp,
                            .departure_time = to_timestamp(departure_time),
@@ -150,7 +150,7 @@ void ClientRecorder::record_mix(const session::MixFrame& frame, Duration departu
                            .mixed_seats = frame.mixed_seats,
                            .concealed_seats = frame.concealed_seats,
                            .is_repair = frame.is_repair,
-                           .fate = fate,
+                           .delivery = delivery,
                            .packet_id = downlink_packet_id_});
   if (client_.description.has_audio_path) {
     client_.mix_payloads.emplace_back(frame.payload.begin(), frame.payload.end());
@@ -181,7 +181,7 @@ void ClientRecorder::record_round_trip(uint32_t mixer_id, Duration request_time,
   const auto request = std::find_if(client_.uplinks.rbegin(), end, [&](const UplinkRecord& uplink) {
     return uplink.mixer_id == mixer_id && std::chrono::abs(uplink.send_time - request_time) < 100us;
   });
-  if (request == end || request->fate != LinkFate::kDelivered) return;
+  if (request == end || request->delivery != DeliveryStatus::kDelivered) return;
   const auto round_trip_us = static_cast<uint32_t>(
       std::max<Duration>(0s, departure_time - hold_time - request->arrival_time) / 1us);
   uint32_t& least = room_.network_round_trips_us.try_emplace(mixer_id, UINT32_MAX).first->second;

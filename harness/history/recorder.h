@@ -48,7 +48,7 @@ class ClientRecorder {
   /// Names the packet of the mix frames and clock samples that are recorded next.
   void set_downlink_packet(PacketId packet_id) { downlink_packet_id_ = packet_id; }
   /// Call for each mix frame that a mixer sent, including those that the link drops.
-  void record_mix(const session::MixFrame& frame, Duration departure_time, LinkFate fate);
+  void record_mix(const session::MixFrame& frame, Duration departure_time, DeliveryStatus delivery);
   /// Call for each clock sample. The room keeps the least delayed one per mixer per 200 ms.
   void record_clock_sample(uint32_t mixer_id, RoomTime room_time, Duration departure_time);
   /// Call for each clock sample too. `request_time` is when its request entered the emulated

@@ -33,11 +33,10 @@ struct Interval {
 };
 
 /// What the emulated link did to a datagram.
-enum class LinkFate : uint8_t {
+enum class DeliveryStatus : uint8_t {
   kDelivered,  ///< After the link's delay and jitter.
   kHeld,       ///< Delivered late by a scripted stall or reordering.
   kDropped,    ///< By scripted loss or a client outage.
-  kBlocked,    ///< By a server fault. This is not a scripted client link's doing.
 };
 
 /// Names a media packet to a tap on its mixer's machine. 0 unless the run is on a running cluster.
@@ -60,9 +59,9 @@ struct UplinkRecord {
   uint32_t mixer_id = 0;
   Timestamp send_time{};     ///< When it entered the emulated uplink.
   Timestamp arrival_time{};  ///< When it left it for the mixer. Unused if it was not delivered.
-  LinkFate fate = LinkFate::kDelivered;
+  DeliveryStatus delivery = DeliveryStatus::kDelivered;
   PacketId packet_id = 0;
-  CUCKOO_FIELDS(send_time, arrival_time, fate, tick, mixer_id, packet_id)
+  CUCKOO_FIELDS(send_time, arrival_time, delivery, tick, mixer_id, packet_id)
 };
 
 /// One mix frame that a mixer sent to the client. Most fields are those of session::MixFrame.
@@ -80,10 +79,10 @@ struct MixRecord {
   uint8_t mixed_seats = 0;
   uint8_t concealed_seats = 0;
   bool is_repair = false;
-  LinkFate fate = LinkFate::kDelivered;
+  DeliveryStatus delivery = DeliveryStatus::kDelivered;
   PacketId packet_id = 0;
   CUCKOO_FIELDS(departure_time, payload_size, deadline, next_deadline, mixed_seats, concealed_seats,
-                fate, is_repair, tick, stamp, epoch_counter, mixer_id, delay_samples, opus_toc,
+                delivery, is_repair, tick, stamp, epoch_counter, mixer_id, delay_samples, opus_toc,
                 packet_id)
 };
 
@@ -314,14 +313,14 @@ struct MemoryRecord {
 };
 
 /// How closely the load generator kept to its plan. Keep one per thread and merge them.
-struct Punctuality {
+struct ScheduleAccuracy {
   uint64_t frame_count = 0;
   uint64_t late_frame_count = 0;
   Timestamp max_lateness{};
   CUCKOO_FIELDS(frame_count, late_frame_count, max_lateness)
 
   void add_frame(Duration lateness) { merge_from({1, lateness > 5ms, to_timestamp(lateness)}); }
-  void merge_from(const Punctuality& other) {
+  void merge_from(const ScheduleAccuracy& other) {
     frame_count += other.frame_count;
     late_frame_count += other.late_frame_count;
     max_lateness = std::max(max_lateness, other.max_lateness);
@@ -358,13 +357,13 @@ struct RunHistory {
 
   // This shard's part. Merging adds these up, so each node is reported by one shard only.
   uint32_t shard_index = 0;
-  Punctuality punctuality;
+  ScheduleAccuracy schedule_accuracy;
   std::map<std::string, double> cpu_seconds;  ///< By "mixer", "store", "coordinator" and "etcd".
   std::vector<MemoryRecord> mixer_memory;
   std::vector<std::string> harness_errors;  ///< Any entry makes the run invalid.
   CUCKOO_FIELDS(workload_name, seed, is_simulated, shard_count, duration, expectations,
                 advertised_seats, mixer_core_count, faults, leaderless_intervals, shard_index,
-                punctuality, cpu_seconds, mixer_memory, harness_errors)
+                schedule_accuracy, cpu_seconds, mixer_memory, harness_errors)
 };
 
 struct History {

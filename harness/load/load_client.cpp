@@ -5,13 +5,13 @@
 namespace cuckoo::load {
 namespace {
 
-using history::LinkFate;
+using history::DeliveryStatus;
 using history::to_timestamp;
 using link_emulation::Transit;
 
-LinkFate get_link_fate(const Transit& transit) {
-  if (transit.outcome.is_lost) return LinkFate::kDropped;
-  return transit.outcome.is_held ? LinkFate::kHeld : LinkFate::kDelivered;
+DeliveryStatus get_delivery_status(const Transit& transit) {
+  if (transit.outcome.is_lost) return DeliveryStatus::kDropped;
+  return transit.outcome.is_held ? DeliveryStatus::kHeld : DeliveryStatus::kDelivered;
 }
 
 bool has_suspension(const workload::Workload& workload) {
@@ -129,7 +129,7 @@ void LoadClient::on_frame_captured(const client::CaptureReport& report) {
     return pending.record.tick == report.tick;
   });
   if (uplink == pending_uplinks_.end()) {
-    room_.punctuality.add_frame(host_scheduler_.now() - ready_time);
+    room_.schedule_accuracy.add_frame(host_scheduler_.now() - ready_time);
   } else {
     uplink->planned_time = ready_time + uplink->link_delay;
   }
@@ -168,7 +168,7 @@ void LoadClient::on_clock_sample(const session::ClockSample& sample) { clock_sam
 void LoadClient::on_mix_frame(const session::MixFrame& frame) {
   const Transit& transit = network_.get_link().get_current_transit();
   const Duration departure_time = room_.run.to_run_time(transit.entry_time);
-  recorder_.record_mix(frame, departure_time, get_link_fate(transit));
+  recorder_.record_mix(frame, departure_time, get_delivery_status(transit));
   unrecorded_mix_.reset();
   if (!clock_sample_) return;
   const auto mixer_id = static_cast<uint32_t>(frame.epoch);
@@ -181,7 +181,7 @@ void LoadClient::record_dropped_mix(Time departure_time, ByteSpan datagram) {
   recorder_.set_downlink_packet(get_packet_id(datagram));
   const auto frame = member_ ? member_->get_session().peek_mix_frame(datagram) : std::nullopt;
   if (frame)
-    recorder_.record_mix(*frame, room_.run.to_run_time(departure_time), LinkFate::kDropped);
+    recorder_.record_mix(*frame, room_.run.to_run_time(departure_time), DeliveryStatus::kDropped);
 }
 
 void LoadClient::on_datagram_entered(const Transit& transit, ByteSpan datagram) {
@@ -209,9 +209,9 @@ void LoadClient::on_datagram_sent(const Transit& transit) {
     if (!is_in_datagram(uplink)) continue;
     uplink.record.send_time = to_timestamp(room_.run.to_run_time(transit.entry_time));
     uplink.record.arrival_time = to_timestamp(room_.run.to_run_time(now));
-    uplink.record.fate = get_link_fate(transit);
+    uplink.record.delivery = get_delivery_status(transit);
     recorder_.record_uplink(uplink.record);
-    if (uplink.planned_time) room_.punctuality.add_frame(now - *uplink.planned_time);
+    if (uplink.planned_time) room_.schedule_accuracy.add_frame(now - *uplink.planned_time);
   }
   std::erase_if(pending_uplinks_, is_in_datagram);
 }

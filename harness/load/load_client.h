@@ -14,7 +14,7 @@ struct RoomContext {
   ClientHost& host;
   const workload::RoomGroup& group;
   history::RoomHistory& history;
-  history::Punctuality punctuality;
+  history::ScheduleAccuracy schedule_accuracy;
   /// Called with every state of the room that a member learns.
   std::function<void(const pb::RoomState&)> state_handler;
 

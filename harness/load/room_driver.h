@@ -21,7 +21,9 @@ class RoomDriver {
   Future<> read_takes(Time retry_deadline);
 
   [[nodiscard]] ClientHost& get_host() const { return room_.host; }
-  [[nodiscard]] const history::Punctuality& get_punctuality() const { return room_.punctuality; }
+  [[nodiscard]] const history::ScheduleAccuracy& get_schedule_accuracy() const {
+    return room_.schedule_accuracy;
+  }
 
  private:
   api_client::ApiClient create_api_client();

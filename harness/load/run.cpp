@@ -95,7 +95,7 @@ class Run {
                                -to_seconds(start_delay))};
     }
     for (const RoomDriver& room : rooms)
-      history_.run.punctuality.merge_from(room.get_punctuality());
+      history_.run.schedule_accuracy.merge_from(room.get_schedule_accuracy());
     rooms.clear();
     return std::move(history_);
   }

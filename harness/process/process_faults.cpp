@@ -136,7 +136,7 @@ Status ProcessFaults::apply_fault(const Fault& fault, const Nodes& nodes) {
     return Error{ErrorCode::kConflict, fault.target + " is not running"};
   }
   if (set_switches(fault, nodes, true)) return {};
-  // A killed process is stopped for good. Its sockets stay open, so the kernel sends no reset and
+  // A killed process is never resumed. Its sockets stay open, so the kernel sends no reset and
   // no ICMP error. SIGKILL follows only just before the restart.
   for (const Peer* peer : peers)
     peer->process->send_signal(fault.action == kDrain ? SIGTERM : SIGSTOP);

@@ -53,13 +53,13 @@ class Generator {
     add_store_faults();
     add_coordinator_faults();
     for (size_t count = random_.draw_index(4); count > 0; --count) add_client_event();
-    if (draw_chance(0.3)) add_late_rooms();
+    if (draw_bernoulli(0.3)) add_late_rooms();
   }
 
   [[nodiscard]] const std::string& get_text() const { return text_; }
 
  private:
-  bool draw_chance(double probability) { return random_.draw_fraction() < probability; }
+  bool draw_bernoulli(double probability) { return random_.draw_fraction() < probability; }
   double draw_number(double low, double high) {
     return low + (high - low) * random_.draw_fraction();
   }
@@ -91,16 +91,16 @@ class Generator {
     if (action != "partition") return;
     std::vector<std::string_view> groups;
     for (const char* group : {"clients", "mixers", "stores", "coordinators"}) {
-      if (draw_chance(0.5)) groups.emplace_back(group);
+      if (draw_bernoulli(0.5)) groups.emplace_back(group);
     }
     if (!groups.empty()) add_line(fmt::format("from = [\"{}\"]", fmt::join(groups, "\", \"")));
-    if (draw_chance(0.3)) add_line("one_way = true");
+    if (draw_bernoulli(0.3)) add_line("one_way = true");
   }
 
   void add_cluster() {
     add_line("\n[cluster]");
     add_number("mixers", static_cast<double>(4 + random_.draw_index(3)));
-    add_number("mixer_cores", draw_chance(0.2) ? 2 : 1);
+    add_number("mixer_cores", draw_bernoulli(0.2) ? 2 : 1);
     store_count_ = 3 + random_.draw_index(3);
     add_number("stores", static_cast<double>(store_count_));
     add_number("thread_seat_limit", 48);
@@ -114,8 +114,8 @@ class Generator {
     add_line(draw_choice({"songs = 1", "songs = 4\nsong_s = [3, 9]"}));
     add_line(draw_choice({"commands_per_minute = { pause = 1, seek = 4, join = 1, leave = 1 }",
                           "commands_per_minute = { pause = 6, seek = 30, join = 4, leave = 4 }"}));
-    if (draw_chance(0.2)) add_line("listeners = 1");
-    if (draw_chance(0.2)) add_line("duplicates_uplink = true");
+    if (draw_bernoulli(0.2)) add_line("listeners = 1");
+    if (draw_bernoulli(0.2)) add_line("duplicates_uplink = true");
   }
 
   /// Rooms that ask for admission during the faults.
@@ -127,18 +127,18 @@ class Generator {
 
   /// Hits at most two mixers.
   void add_mixer_faults() {
-    const bool hits_pair = draw_chance(0.15);
+    const bool hits_pair = draw_bernoulli(0.15);
     double at_s = draw_number(kFirstFaultS, kDurationS - 3);
     for (size_t count = hits_pair ? 1 : random_.draw_index(3); count > 0 && at_s < kDurationS - 2;
          --count) {
       const std::string_view action =
           draw_choice({"kill", "kill", "pause", "partition", "partition", "hang_thread", "drain"});
       std::optional<double> duration_s;
-      if (draw_chance(0.7)) duration_s = draw_duration(10);
+      if (draw_bernoulli(0.7)) duration_s = draw_duration(10);
       add_fault(at_s, action, hits_pair ? "room:primary_and_standby" : "mixer:busiest", duration_s);
       at_s += 0.5 + draw_duration(8);
     }
-    if (!draw_chance(0.1)) return;
+    if (!draw_bernoulli(0.1)) return;
     const std::string_view target = draw_choice({"mixer:0", "mixer:1", "coordinator:0", "store:0"});
     add_fault(draw_number(1, kFirstFaultS), "jump_clock", target, std::nullopt);
   }
@@ -151,16 +151,16 @@ class Generator {
       std::string target = fmt::format("store:{}", random_.draw_index(store_count_));
       std::string_view action =
           draw_choice({"kill", "pause", "partition", "slow_disk", "full_disk"});
-      if (!has_lost_data && draw_chance(0.4)) {
+      if (!has_lost_data && draw_bernoulli(0.4)) {
         has_lost_data = true;
         action = draw_choice({"wipe", "restore_old_disk", "flip_bits", "truncate_file"});
         if (action == "restore_old_disk")
           add_fault(draw_number(1, kFirstFaultS), "copy_disk", target, std::nullopt);
         // Of more than three stores, one may hold nothing to damage.
         if (store_count_ > 3 && action != "restore_old_disk") action = "wipe";
-      } else if (draw_chance(0.3)) {
+      } else if (draw_bernoulli(0.3)) {
         target = "store:all";
-      } else if (count == 1 && !has_lost_data && draw_chance(0.2)) {
+      } else if (count == 1 && !has_lost_data && draw_bernoulli(0.2)) {
         return add_fault(at_s, action, target, std::nullopt);
       }
       const double duration_s = draw_duration(10);
@@ -190,7 +190,7 @@ class Generator {
     add_name("action", action);
     add_number("fraction", draw_number(0.1, 0.6));
     if (action == "change_link") add_name("link", "mobile");
-    if (action != "crash" || draw_chance(0.7)) add_number("duration_s", draw_duration(8));
+    if (action != "crash" || draw_bernoulli(0.7)) add_number("duration_s", draw_duration(8));
   }
 
   SeededRandom random_;

@@ -13,7 +13,7 @@ Result<checker::Verdict> check_and_write_run(const history::History& history,
                                              const std::filesystem::path& output_directory,
                                              size_t thread_count);
 
-/// Merges and judges all shards of a run. A directory's history.bin is checked again if it is
+/// Merges and evaluates all shards of a run. A directory's history.bin is checked again if it is
 /// there; otherwise its summary.bin is used, which is all that another machine needs to send.
 Result<checker::Verdict> check_directories(std::span<const std::filesystem::path> directories,
                                            size_t thread_count);

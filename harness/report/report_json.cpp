@@ -205,9 +205,10 @@ Json build_json(const checker::Verdict& verdict) {
   for (const auto& [second, quality] : summary.time_series) {
     report["time_series"].emplace_back(describe_period(quality))["start_s"] = second;
   }
-  report["load_generator"] = {{"frames", run.punctuality.frame_count},
-                              {"late_frames", run.punctuality.late_frame_count},
-                              {"max_lateness_ms", to_milliseconds(run.punctuality.max_lateness)}};
+  report["load_generator"] = {
+      {"frames", run.schedule_accuracy.frame_count},
+      {"late_frames", run.schedule_accuracy.late_frame_count},
+      {"max_lateness_ms", to_milliseconds(run.schedule_accuracy.max_lateness)}};
   uint64_t peak_memory_bytes = 0;
   for (const history::MemoryRecord& memory : run.mixer_memory) {
     peak_memory_bytes = std::max(peak_memory_bytes, memory.used_bytes);

@@ -50,7 +50,7 @@ TEST_F(Report, HasTheFieldsOfTheInterface) {
   EXPECT_EQ(report.at("singers_per_server_core"), 2.25);
 }
 
-TEST_F(Report, KeepsUsersTextInert) {
+TEST_F(Report, EscapesUserText) {
   const std::string text = "<script>\x1b[2J\xff";
   history.run.workload_name = history.rooms.front().group_name = text;
   history.run.harness_errors.push_back(text);

@@ -49,10 +49,10 @@ std::string format_text(const checker::Verdict& verdict) {
       get_number("concealed_percent"), get_number("frames_saved"), get_number("frames_captured"),
       get_number("takeovers"), get_number("false_takeovers"));
   if (!verdict.summary.run.is_simulated) {
-    const history::Punctuality& punctuality = verdict.summary.run.punctuality;
+    const history::ScheduleAccuracy& schedule_accuracy = verdict.summary.run.schedule_accuracy;
     text += fmt::format("load generator: {} of {} frames over 5 ms late, at most {:.1f} ms\n",
-                        punctuality.late_frame_count, punctuality.frame_count,
-                        to_milliseconds(punctuality.max_lateness));
+                        schedule_accuracy.late_frame_count, schedule_accuracy.frame_count,
+                        to_milliseconds(schedule_accuracy.max_lateness));
   }
   for (const Json& reason : report["invalid_reasons"]) {
     text += "invalid: " + sanitize_text(reason) + "\n";

@@ -65,7 +65,7 @@ size_t replace_times(const PacketIndex& index, history::RoomHistory& room) {
       mix.departure_time = index.get_time(mix.packet_id, mix.departure_time);
     }
     for (history::UplinkRecord& uplink : client.uplinks) {
-      if (uplink.fate == history::LinkFate::kDropped) continue;
+      if (uplink.delivery == history::DeliveryStatus::kDropped) continue;
       uplink.arrival_time = index.get_time(uplink.packet_id, uplink.arrival_time);
       if (uplink.arrival_time == history::kNever) ++lost_count;
     }

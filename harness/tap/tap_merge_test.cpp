@@ -31,7 +31,7 @@ class TapMergeTest : public testing::Test {
           mix.departure_time += draw_delay();
         }
         for (history::UplinkRecord& uplink : client.uplinks) {
-          if (uplink.fate == history::LinkFate::kDropped) continue;
+          if (uplink.delivery == history::DeliveryStatus::kDropped) continue;
           tap.push_back({uplink.packet_id, uplink.arrival_time + clock_offset});
           uplink.arrival_time -= draw_delay();
         }
@@ -45,14 +45,14 @@ class TapMergeTest : public testing::Test {
     std::vector<history::UplinkRecord> uplinks;
     for (history::ClientHistory& client : history.rooms.front().clients) {
       for (history::UplinkRecord& uplink : client.uplinks) {
-        if (std::exchange(uplink.fate, {}) == history::LinkFate::kDropped)
+        if (std::exchange(uplink.delivery, {}) == history::DeliveryStatus::kDropped)
           uplinks.push_back(uplink);
       }
     }
     return uplinks;
   }
 
-  [[nodiscard]] checker::Verdict judge_history() const {
+  [[nodiscard]] checker::Verdict evaluate_history() const {
     return checker::judge_run(checker::summarize_history(history, 1));
   }
 
@@ -63,11 +63,11 @@ class TapMergeTest : public testing::Test {
 
 TEST_F(TapMergeTest, NetworkJitterFailsTimelinessOnlyWithoutTaps) {
   for (history::RoomHistory& room : history.rooms) room.network_round_trips_us.clear();
-  const checker::Summary expected = judge_history().summary;
+  const checker::Summary expected = evaluate_history().summary;
   add_network_delay();
-  EXPECT_TRUE(has_violation(judge_history(), Check::kTimeliness, "not sent within 5 ms"));
+  EXPECT_TRUE(has_violation(evaluate_history(), Check::kTimeliness, "not sent within 5 ms"));
   EXPECT_EQ(*merge_taps(taps, history, 2), 0);
-  const checker::Verdict verdict = judge_history();
+  const checker::Verdict verdict = evaluate_history();
   EXPECT_TRUE(has_passed(verdict));
   for (const Check check : {Check::kTimeliness, Check::kMixComplete, Check::kConcealment}) {
     EXPECT_EQ(verdict.summary.get_check(check).case_count, expected.get_check(check).case_count)
@@ -80,22 +80,22 @@ TEST_F(TapMergeTest, RareLateMixesStillFailTimeliness) {
   for (const size_t index : {100, 200, 300}) mixes.at(index).departure_time += to_timestamp(5100us);
   add_network_delay();
   ASSERT_TRUE(merge_taps(taps, history, 1));
-  EXPECT_TRUE(has_violation(judge_history(), Check::kTimeliness, "left 5."));
+  EXPECT_TRUE(has_violation(evaluate_history(), Check::kTimeliness, "left 5."));
 }
 
-TEST_F(TapMergeTest, FramesThatTheNetworkLosesAreNotOwedToTheMix) {
+TEST_F(TapMergeTest, FramesThatTheNetworkLosesAreNotRequiredInTheMix) {
   add_network_delay();
   const size_t lost_count = deliver_dropped_uplinks().size();
-  EXPECT_TRUE(has_violation(judge_history(), Check::kMixComplete, "is not in the mix"));
+  EXPECT_TRUE(has_violation(evaluate_history(), Check::kMixComplete, "is not in the mix"));
   EXPECT_EQ(*merge_taps(taps, history, 1), lost_count);
-  EXPECT_TRUE(has_passed(judge_history()));
+  EXPECT_TRUE(has_passed(evaluate_history()));
 }
 
 TEST_F(TapMergeTest, FramesThatTheMixerLosesBehindTheTapFailMixComplete) {
   deliver_dropped_uplinks();
   add_network_delay();
   EXPECT_EQ(*merge_taps(taps, history, 1), 0);
-  EXPECT_TRUE(has_violation(judge_history(), Check::kMixComplete, "is not in the mix"));
+  EXPECT_TRUE(has_violation(evaluate_history(), Check::kMixComplete, "is not in the mix"));
 }
 
 TEST_F(TapMergeTest, RefusesTapsThatLackAMixer) {

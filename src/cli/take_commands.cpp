@@ -120,7 +120,7 @@ void register_take_commands(CLI::App& app, Context& context) {
   add_take_id_command(take, context, "show", "Show a take's state and singers", show_take);
   register_take_export_command(take, context);
   register_link_command(take, context);
-  add_take_id_command(take, context, "delete", "Delete a finished take for good", delete_take);
+  add_take_id_command(take, context, "delete", "Delete a finished take permanently", delete_take);
   register_user_commands(app, context);
 }
 

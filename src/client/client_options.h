@@ -9,7 +9,7 @@ struct ClientOptions {
   session::SessionOptions session;
   /// The rule for the downlink's delay budget. The preset is the room's.
   song_clock::DeadlineOptions playout;
-  /// Off, the sound card runs free and lag creeps with its skew. For measurements only; see
+  /// Off, the sound card runs free and lag drifts with its skew. For measurements only; see
   /// journal/steering.md.
   bool steers_clock = true;
   /// Off, every singer waits for the slowest uplink. Suits singers who share a physical room, whose

@@ -59,7 +59,7 @@ TEST_F(CoordinatorTest, CredentialsOfThePreviousSecretStayValid) {
   EXPECT_TRUE(rotated.verify_link(previous.issue_link({5, 6}, INT64_MAX), {5, 6}));
 }
 
-TEST_F(CoordinatorTest, FloodingMemberLimitsNobodyElse) {
+TEST_F(CoordinatorTest, FloodingMemberDoesNotRateLimitOthers) {
   const RoomId room_id = create_room().room_id();
   const std::string ticket = create_ticket(room_id, "ana");
   int applied_count = 0;

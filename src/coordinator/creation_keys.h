@@ -28,7 +28,7 @@ class CreationKeys {
   Future<bool> release_key(std::string key, RoomId room_id, Time claim_time);
 
   /// Call when etcd does not know the lease of a claim, as after its replacement.
-  void forget_lease() { lease_grant_time_.reset(); }
+  void invalidate_lease() { lease_grant_time_.reset(); }
 
  private:
   Future<Result<metadata::LeaseId>> get_lease();

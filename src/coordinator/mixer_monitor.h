@@ -9,7 +9,7 @@
 
 namespace cuckoo::coordinator {
 
-/// Polls every mixer's load. A mixer is forgotten once it is both unregistered and silent: one that
+/// Polls every mixer's load. A mixer is removed once it is both unregistered and silent: one that
 /// has only lost etcd still serves its rooms.
 class MixerMonitor {
  public:
@@ -35,7 +35,7 @@ class MixerMonitor {
   [[nodiscard]] const std::map<std::string, std::shared_ptr<Mixer>>& get_mixers() const {
     return mixers_;
   }
-  /// Returns nullptr if the mixer is gone.
+  /// Returns nullptr if the mixer is unknown or was removed.
   std::shared_ptr<Mixer> find_mixer(const std::string& node_id);
 
  private:

@@ -60,7 +60,7 @@ Future<Result<pb::RoomState>> RoomAdmission::create_room_once(pb::RoomSettings s
   Result<pb::RoomState> earlier_state = co_await keys_.confirm_key(claim->key(), settings);
   if (!earlier_state.has_error(ErrorCode::kNotFound)) co_return earlier_state;
   if (!state.has_error(ErrorCode::kNotFound)) co_return state;
-  keys_.forget_lease();
+  keys_.invalidate_lease();
   co_return Error{ErrorCode::kUnavailable, "the Idempotency-Key could not be claimed"};
 }
 

@@ -45,12 +45,12 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
     send_attempt();
     const bool is_read_due =
         now >= next_read_time_ && router_.pending_read_count_ < kMaxPendingReads;
-    if (!is_reading_ && (entry == nullptr || is_primary_gone_ || is_read_due)) {
+    if (!is_reading_ && (entry == nullptr || is_primary_lost_ || is_read_due)) {
       read_record(this->shared_from_this());
     }
     environment_.scheduler.schedule_at(
         std::min(
-            now + (now < backoff_time_ || is_primary_gone_ ? kRetryInterval : kBackoffInterval),
+            now + (now < backoff_time_ || is_primary_lost_ ? kRetryInterval : kBackoffInterval),
             deadline_),
         [delivery = this->shared_from_this()] { delivery->retry_delivery(); });
   }
@@ -63,7 +63,7 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
     if (room) {
       const pb::MixerEndpoint& primary = room->record.state().placement().mixers(0);
       update_primary(room->revision, primary.id(), primary.node_id());
-      if (estimate_ && is_primary_gone_) {
+      if (estimate_ && is_primary_lost_) {
         co_await router_.recovery_.recover_if_lost(room->record.state(), *estimate_);
       }
       send_attempt();
@@ -79,7 +79,7 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
   void update_primary(metadata::Revision revision, uint32_t id, const std::string& node_id) {
     if (revision <= revision_) return;
     revision_ = revision;
-    if (id != primary_.id()) is_primary_gone_ = false;
+    if (id != primary_.id()) is_primary_lost_ = false;
     primary_.set_id(id);
     primary_.set_node_id(node_id);
   }
@@ -89,7 +89,7 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
     const Duration timeout = deadline_ - environment_.scheduler.now();
     if (is_finished_ || revision_ == 0 || timeout <= 0s) return;
     const auto mixer = router_.monitor_.find_mixer(primary_.node_id());
-    if (!mixer) is_primary_gone_ = true;
+    if (!mixer) is_primary_lost_ = true;
     if (!mixer || !pending_endpoints_.insert(primary_.id()).second) return;
     environment_.transport.call<Response>(mixer->node.rpc_address(), request_, timeout)
         .then([delivery = this->shared_from_this(),
@@ -106,7 +106,7 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
     }
     switch (response.error().code) {
       case ErrorCode::kNotFound:
-        if (endpoint_id == primary_.id()) is_primary_gone_ = true;
+        if (endpoint_id == primary_.id()) is_primary_lost_ = true;
         return;
       case ErrorCode::kUnknownOutcome:
         may_have_effect_ = true;
@@ -139,7 +139,7 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
   metadata::Revision revision_ = 0;
   pb::MixerEndpoint primary_;
   std::set<uint32_t> pending_endpoints_;
-  bool is_primary_gone_ = false;
+  bool is_primary_lost_ = false;
   bool is_reading_ = false;
   bool may_have_effect_ = false;
   bool is_finished_ = false;

@@ -112,7 +112,7 @@ TEST_F(RoomRouterTest, SweepRecoversAnAbandonedRoomAfterAClusterRestart) {
   EXPECT_TRUE(world.run_until([&] { return is_recovered(); }, 3s));
 }
 
-TEST_F(RoomRouterTest, SweepRecoversARoomThatARunningMixerForgot) {
+TEST_F(RoomRouterTest, SweepRecoversARoomThatARunningMixerNoLongerHolds) {
   get_primary().room_seats.clear();
   EXPECT_TRUE(world.run_until([&] { return is_recovered(); }, 20s));
 }

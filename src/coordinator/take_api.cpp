@@ -100,7 +100,7 @@ ApiReply TakeApi::get_take(ApiRequest request) {
   Result<api::Take> take = co_await reader_.get_take(request.take_id);
   if (!take) co_return take.error();
   if (request.query.contains("token")) {
-    // A link is shared with strangers, who need the names and nothing else about the members.
+    // A link is shared with third parties, who need only the names of the members.
     for (pb::Participant& participant : *take->mutable_description()->mutable_participants()) {
       participant.clear_user_id();
       participant.clear_link();

@@ -99,7 +99,7 @@ TEST_F(TakeApiTest, OpenTakeIsShownButNotReadOrDeleted) {
   EXPECT_TRUE(call_api<pb::Empty>("DELETE", get_take_path(1)).has_error(ErrorCode::kConflict));
 }
 
-TEST_F(TakeApiTest, SealedTakeIsFinishedOnlyOnceItsRoomSaysSo) {
+TEST_F(TakeApiTest, SealedTakeIsFinishedOnlyOnceItsRoomRecordMarksIt) {
   finish_take(1);
   set_open_takes({1});
   EXPECT_EQ(call_api<api::Take>("GET", get_take_path(1))->state(), api::TAKE_STATE_SAVING);
@@ -108,7 +108,7 @@ TEST_F(TakeApiTest, SealedTakeIsFinishedOnlyOnceItsRoomSaysSo) {
   EXPECT_EQ(call_api<api::Take>("GET", get_take_path(1))->state(), api::TAKE_STATE_FINISHED);
 }
 
-TEST_F(TakeApiTest, DeletedTakeIsGone) {
+TEST_F(TakeApiTest, DeletedTakeIsNotFound) {
   finish_take(1);
   EXPECT_TRUE(call_api<pb::Empty>("DELETE", get_take_path(1)));
   EXPECT_TRUE(call_api<pb::Empty>("DELETE", get_take_path(1)));

@@ -106,10 +106,10 @@ TEST_F(NodeDirectoryTest, FollowsAnEtcdThatRestartedEmpty) {
   subject.directory->mark_draining();
   simulation.world.run_for(1s);
   simulation.etcd.lose_all_data();
-  const RegisteredNode newcomer(simulation, "newcomer", "host-2");
+  const RegisteredNode new_node(simulation, "newcomer", "host-2");
   simulation.world.run_for(15s);
   EXPECT_EQ(observer.directory->get_nodes().size(), 3);
-  EXPECT_EQ(newcomer.directory->get_nodes().size(), 3);
+  EXPECT_EQ(new_node.directory->get_nodes().size(), 3);
 }
 
 TEST(PrefixMirrorTest, ListsInPagesAndCatchesUpAfterCompaction) {

@@ -97,12 +97,12 @@ class MixRoom {
   const RoomId room_id_;
   std::shared_ptr<const RoomView> view_ = std::make_shared<RoomView>();
   RoomOwnership ownership_;
-  /// Keeps a member from moving the room back and forth with invented epochs.
+  /// Keeps a member from moving the room back and forth with forged epochs.
   TokenBucket client_epoch_limit_{0.5, 3};
   protocol::Health health_as_primary_ = protocol::kFullHealth;
   protocol::Health health_as_standby_ = 0;
   /// Set while a standby has clients streaming to it.
-  std::optional<Time> next_review_;
+  std::optional<Time> next_evaluation_time_;
 
   bool is_mixing_ = false;
   /// Frames left with the writer, outside any save window, since it last saved any of this room.

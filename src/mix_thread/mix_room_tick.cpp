@@ -6,7 +6,7 @@
 namespace cuckoo::mixer {
 namespace {
 
-constexpr Duration kReviewInterval = 5ms;
+constexpr Duration kTakeoverEvaluationInterval = 5ms;
 /// A member whose uplink has stalled still hears the mix for this long.
 constexpr Duration kMixTimeout = 10s;
 /// Bounds the pause between two mixes, which clients would otherwise take for a failure.
@@ -20,14 +20,16 @@ constexpr Duration kMaxMixLateness = 100ms;
 
 Time MixRoom::get_due_time() const {
   if (is_mixing_ != ownership_.is_mixing()) return Time::min();
-  return std::min(next_review_.value_or(Time::max()), is_mixing_ ? get_mix_time() : Time::max());
+  return std::min(next_evaluation_time_.value_or(Time::max()),
+                  is_mixing_ ? get_mix_time() : Time::max());
 }
 
 void MixRoom::update_mixing_state(Time now) {
-  if (next_review_ && now >= *next_review_) {
+  if (next_evaluation_time_ && now >= *next_evaluation_time_) {
     const bool continues = !ownership_.is_primary() &&
-                           ownership_.review_evidence(now, *view_, health_as_standby_, evidence_);
-    next_review_ = continues ? std::optional(now + kReviewInterval) : std::nullopt;
+                           ownership_.evaluate_takeover(now, *view_, health_as_standby_, evidence_);
+    next_evaluation_time_ =
+        continues ? std::optional(now + kTakeoverEvaluationInterval) : std::nullopt;
   }
   if (is_mixing_ == ownership_.is_mixing()) return;
   is_mixing_ = !is_mixing_;
@@ -55,7 +57,7 @@ size_t MixRoom::prepare_mix(Time now, std::span<mixing::MemberJob, kMaxSeats> jo
       context_.counters.late_mixes += seat.channel ? skipped_tick_count : 0;
     return 0;
   }
-  if (ownership_.is_primary()) ownership_.review_own_reach(now, evidence_);
+  if (ownership_.is_primary()) ownership_.update_member_reachability(now, evidence_);
 
   const Stamp stamp = view_->timeline.get_stamp(next_tick_);
   if (stamp.is_recorded() &&

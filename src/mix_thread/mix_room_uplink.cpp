@@ -36,7 +36,7 @@ void MixRoom::receive_uplink(Time arrival_time, MemberSession& session,
   if (!is_newest) return;
 
   if (!ownership_.is_primary()) {
-    if (packet.is_streaming && !next_review_) next_review_ = arrival_time;
+    if (packet.is_streaming && !next_evaluation_time_) next_evaluation_time_ = arrival_time;
     // A client that merely duplicates its uplink needs a reply only now and then.
     if (!packet.is_streaming || packet.alarm_time || packet.report) {
       protocol::DownlinkPacket reply;
@@ -88,7 +88,7 @@ void MixRoom::save_frame(Time arrival_time, MemberSession& session,
   if (slot->releases_earlier_frames) {
     orphaned_frame_count_ = 0;
     for (const Seat& seat : seats_) {
-      if (seat.session) seat.session->save_window.forget_unsaved();
+      if (seat.session) seat.session->save_window.discard_unsaved();
     }
   }
   slot->room_id = room_id_;

@@ -13,7 +13,7 @@ constexpr size_t kQueuedFramesPerSeat = 16;
 /// Holds 640 ms of frames and mixes at the seat limit, twice the largest deadline.
 constexpr size_t kPayloadBytesPerSeat = 2 * kNominalPayloadBytes * 32;
 /// Buffers have space for this many further seats, because a few clients can be bursty.
-constexpr size_t kSpareSeats = 64;
+constexpr size_t kExtraBufferSeats = 64;
 constexpr size_t kNoticeCapacity = 1024;
 constexpr size_t kTaskCapacity = 4096;
 constexpr size_t kMaxTasksPerPoll = 128;
@@ -41,8 +41,8 @@ MixThread::MixThread(uint32_t own_id, std::span<const protocol::Key> secrets, ui
                socket,
                std::move(engine),
                PeerTable(own_id, secrets, random_seed, socket),
-               PayloadRing(kPayloadBytesPerSeat * (seat_limit + kSpareSeats)),
-               SpscQueue<FrameToSave>(kQueuedFramesPerSeat * (seat_limit + kSpareSeats)),
+               PayloadRing(kPayloadBytesPerSeat * (seat_limit + kExtraBufferSeats)),
+               SpscQueue<FrameToSave>(kQueuedFramesPerSeat * (seat_limit + kExtraBufferSeats)),
                SpscQueue<Notice>(std::min(kNoticeCapacity, session_capacity))},
       tasks_(kTaskCapacity),
       saved_receipts_(session_capacity),
@@ -204,7 +204,7 @@ void MixThread::send_heartbeats(Time now) {
   context_.counters.heartbeat_peers = context_.peers.get_peer_count();
 }
 
-void MixThread::review_load(Time now) {
+void MixThread::update_overload_state(Time now) {
   if (idle_share_ < kOverloadIdleShare) {
     context_.counters.overloads += now >= overload_end_;
     overload_end_ = now + kOverloadHoldTime;
@@ -246,7 +246,7 @@ Time MixThread::poll(Time now) {
     send_heartbeats(now);
     return now;
   }
-  review_load(now);
+  update_overload_state(now);
   mix_due_rooms(now);
 
   Time next_due = std::min(next_heartbeat_, now + kMaxSleep);

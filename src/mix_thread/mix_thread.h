@@ -53,7 +53,7 @@ class MixThread final : public MixLoop {
   void unregister_session(const MemberSession* session);
   void run_tasks(Time now);
   void send_heartbeats(Time now);
-  void review_load(Time now);
+  void update_overload_state(Time now);
   void mix_due_rooms(Time now);
 
   ThreadContext context_;

@@ -78,7 +78,7 @@ void RoomOwnership::take_over(Time now) {
   raise_epoch(now, protocol::make_epoch(protocol::get_epoch_counter(epoch_) + 1, context_.own_id));
 }
 
-void RoomOwnership::review_own_reach(Time now, std::span<const ClientEvidence> clients) {
+void RoomOwnership::update_member_reachability(Time now, std::span<const ClientEvidence> clients) {
   is_abandoned_ = epoch_ != claimed_epoch_ &&
                   std::ranges::none_of(clients, [now](const ClientEvidence& client) {
                     return client.last_heard > now - kUnclaimedMixTimeout;
@@ -115,8 +115,8 @@ std::optional<StandbyStatus> RoomOwnership::get_standby_status(Time now,
   return is_listed ? std::optional(status) : std::nullopt;
 }
 
-bool RoomOwnership::review_evidence(Time now, const RoomView& view, protocol::Health health,
-                                    std::span<const ClientEvidence> clients) {
+bool RoomOwnership::evaluate_takeover(Time now, const RoomView& view, protocol::Health health,
+                                      std::span<const ClientEvidence> clients) {
   auto status = get_standby_status(now, view);
   if (status) status->health = health;
   const TakeoverDecision decision =

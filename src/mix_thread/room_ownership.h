@@ -48,13 +48,13 @@ class RoomOwnership {
   void set_has_reserve(bool has_reserve) { has_reserve_ = has_reserve; }
   void take_over(Time now);
   /// Called by the primary every tick.
-  void review_own_reach(Time now, std::span<const ClientEvidence> clients);
+  void update_member_reachability(Time now, std::span<const ClientEvidence> clients);
 
   /// Runs a standby's takeover rules. Returns true if they must run again soon.
-  bool review_evidence(Time now, const RoomView& view, protocol::Health health,
-                       std::span<const ClientEvidence> clients);
+  bool evaluate_takeover(Time now, const RoomView& view, protocol::Health health,
+                         std::span<const ClientEvidence> clients);
 
-  /// Queues a beacon for each standby if there is news, or if `is_periodic`.
+  /// Queues a beacon for each standby if its state has changed, or if `is_periodic`.
   void queue_beacons(Time now, const RoomView& view, Duration deadline, bool is_periodic);
 
  private:

@@ -37,7 +37,7 @@ void SaveWindow::mark_saved(uint32_t serial) {
   advance_ends();
 }
 
-void SaveWindow::forget_unsaved() {
+void SaveWindow::discard_unsaved() {
   accepted_ = saved_;
   accepted_end_ = saved_end_;
   pending_count_ = 0;

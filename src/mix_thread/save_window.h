@@ -21,7 +21,7 @@ class SaveWindow {
   void mark_accepted(uint32_t serial);
   void mark_saved(uint32_t serial);
   /// Makes the client resend the frames that are accepted but not saved.
-  void forget_unsaved();
+  void discard_unsaved();
 
   [[nodiscard]] protocol::SaveProgress get_progress() const;
   /// Frames in the window that are accepted but not saved.

@@ -86,7 +86,7 @@ struct ThreadContext {
   SpscQueue<FrameToSave> frames_to_save;
   SpscQueue<Notice> notices;
   ThreadCounters counters;
-  /// A room has news for its standbys.
+  /// A room has a state change to send to its standbys.
   bool has_urgent_beacons = false;
 };
 

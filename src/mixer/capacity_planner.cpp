@@ -98,8 +98,9 @@ std::vector<pb::MixerEndpoint> CapacityPlanner::choose_standbys(const StandbyReq
   const std::vector<Candidate> candidates = list_trusted_candidates(request);
   if (candidates.empty() || request.keeps_first_standby)
     return complete_standbys(request, candidates, nullptr);
-  const Candidate& roomiest = *std::ranges::max_element(candidates, {}, &Candidate::unused_quota);
-  if (request.healthy.empty()) return complete_standbys(request, candidates, &roomiest);
+  const Candidate& least_loaded =
+      *std::ranges::max_element(candidates, {}, &Candidate::unused_quota);
+  if (request.healthy.empty()) return complete_standbys(request, candidates, &least_loaded);
   for (const pb::MixerEndpoint& standby : request.healthy) {
     const int required_quota = &standby == &request.healthy.front() ? 1 : request.seat_count;
     for (const Candidate& candidate : candidates) {
@@ -109,15 +110,15 @@ std::vector<pb::MixerEndpoint> CapacityPlanner::choose_standbys(const StandbyReq
       }
     }
   }
-  // A recruit ranks second until clients have had time to open sessions with it.
-  std::vector<Candidate> recruits = candidates;
-  std::erase_if(recruits, [&](const Candidate& candidate) {
+  // A new standby ranks second until clients have had time to open sessions with it.
+  std::vector<Candidate> new_standbys = candidates;
+  std::erase_if(new_standbys, [&](const Candidate& candidate) {
     return candidate.unused_quota < request.seat_count ||
            has_node(request.healthy, candidate.thread->endpoint());
   });
-  if (recruits.empty()) return complete_standbys(request, candidates, nullptr);
+  if (new_standbys.empty()) return complete_standbys(request, candidates, nullptr);
   return {request.healthy.front(),
-          recruits[random_.draw_index(recruits.size())].thread->endpoint()};
+          new_standbys[random_.draw_index(new_standbys.size())].thread->endpoint()};
 }
 
 std::vector<pb::MixerEndpoint> CapacityPlanner::choose_drain_standbys(

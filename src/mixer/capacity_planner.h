@@ -39,7 +39,7 @@ class CapacityPlanner {
 
   /// Returns up to two standbys. The room's own reservation must not be counted at the time.
   std::vector<pb::MixerEndpoint> choose_standbys(const StandbyRequest& request);
-  /// The same, with a first standby that has free seats to take the room over for good.
+  /// The same, with a first standby that has free seats to take the room over permanently.
   std::vector<pb::MixerEndpoint> choose_drain_standbys(const StandbyRequest& request);
 
   /// True if the thread is above its capacity and a peer has free seats for the room, besides those

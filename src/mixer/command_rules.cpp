@@ -161,14 +161,14 @@ Status check_state(const pb::RoomRecord& record, const pb::Command& command) {
 }
 
 /// True if a command, not a timeout, took the user's seat.
-bool was_dismissed(const pb::RoomRecord& record, const std::string& user_id) {
-  bool is_dismissed = false;
+bool was_unseated_by_command(const pb::RoomRecord& record, const std::string& user_id) {
+  bool is_by_command = false;
   for (const pb::RoomEvent& event : record.recent_events()) {
     const pb::Command& command = event.command();
     if (command.kind() == pb::COMMAND_LEAVE && command.user_id() == user_id)
-      is_dismissed = command.id() != 0;
+      is_by_command = command.id() != 0;
   }
-  return is_dismissed;
+  return is_by_command;
 }
 
 bool has_joined_before(const pb::RoomRecord& record, const pb::RoomJoinRequest& request) {
@@ -249,7 +249,8 @@ Result<pb::RoomEvent> decide_join(const pb::RoomRecord& record,
   if (request.join().is_resumption()) {
     if (seated != nullptr)
       return make_denial("the same user has joined the room from another app instance");
-    if (was_dismissed(record, claims.user_id())) return make_denial("the member has left the room");
+    if (was_unseated_by_command(record, claims.user_id()))
+      return make_denial("the member has left the room");
   } else if (has_joined_before(record, request)) {
     return make_denial("this app instance has joined before, and has left or been replaced");
   } else if (record.state().is_closed()) {

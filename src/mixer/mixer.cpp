@@ -87,7 +87,7 @@ class MixerNode final : public Mixer {
     });
     transport.set_handler<pb::ConsentRequest>([this](const pb::ConsentRequest& request) {
       return call_room<pb::Empty>(request.room_id(), [&](RoomController& room) {
-        return make_ready_future(room.give_consent(request));
+        return make_ready_future(room.handle_consent_request(request));
       });
     });
     transport.set_handler<pb::RoomStatusRequest>([this](const pb::RoomStatusRequest& request) {

@@ -24,7 +24,7 @@ struct MixerContext {
   /// Random per run of the process.
   protocol::Key cookie_key{};
   bool is_draining = false;
-  std::function<void(RoomId)> forget_room;
+  std::function<void(RoomId)> erase_room;
   CommitEstimate commit_estimate;
 };
 

@@ -50,11 +50,11 @@ class RecordCommit : public std::enable_shared_from_this<RecordCommit> {
       if (is_resolved()) co_return;
       const auto entry = co_await environment_.key_value_store.get(write_.key);
       if (is_resolved()) co_return;
-      review_entry(entry);
+      check_stored_entry(entry);
     }
   }
 
-  void review_entry(const Result<metadata::KeyValue>& entry) {
+  void check_stored_entry(const Result<metadata::KeyValue>& entry) {
     if (entry && entry->revision != write_.expected_revision) {
       if (entry->value == write_.value) return outcome_.resolve({entry->revision, get_age()});
       return fail_commit(

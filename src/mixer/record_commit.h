@@ -36,8 +36,8 @@ struct CommitOutcome {
 };
 
 /// Commits `write`. After a timeout it reads the record and repeats the same write, of which at
-/// most one copy can commit. A slow commit is thus recognized when it lands, and costs no second
-/// one.
+/// most one copy can commit. A slow commit is thus recognized when it completes, and costs no
+/// second one.
 Future<CommitOutcome> commit_record(Environment environment, RecordWrite write);
 
 }  // namespace cuckoo::mixer

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "mixer/command_rules.h"
+#include "mixer/link_report.h"
 
 namespace cuckoo::mixer {
 
@@ -14,7 +15,7 @@ RoomController::RoomController(MixerContext& context, ThreadHandle& thread,
       standby_sync_(std::make_shared<StandbySync>(context, get_own_id())) {}
 
 void RoomController::start_as_standby(const pb::RoomTimers& timers) {
-  housekeeper_.import_timers(timers);
+  timeouts_.import_timers(timers);
   room_.publish_record(log_->get_record());
   set_epoch(get_state().placement().epoch());
   run_maintenance();
@@ -42,7 +43,7 @@ void RoomController::remove_room() {
   room_.get_thread().remove_seats(get_state().settings().seat_count());
   context_.planner.replace_reservation(reservation_, {});
   // run_maintenance() keeps this object alive until its next turn.
-  context_.forget_room(get_state().room_id());
+  context_.erase_room(get_state().room_id());
 }
 
 RoomLog::Proposal RoomController::limit_rate(RoomLog::Proposal proposal, TokenBucket& limit) {
@@ -124,7 +125,7 @@ Duration RoomController::get_unfinished_take_age() const {
 
 void RoomController::receive_sync(const pb::SyncRoomRequest& request) {
   if (request.is_deleted()) return remove_room();
-  // The takeover of a mixer that was dropped must not take effect when it is recruited again.
+  // The takeover of a mixer that was dropped must not take effect when it is a standby again.
   if (is_primary() && !hears_members() &&
       request.record().state().sequence() > get_state().sequence() &&
       log_->was_dropped(request.record()))
@@ -212,7 +213,7 @@ void RoomController::set_epoch(protocol::Epoch epoch) {
   if (epoch <= epoch_) return;
   epoch_ = epoch;
   room_.raise_epoch(epoch);
-  standby_sync_->forget_standbys();
+  standby_sync_->clear_standbys();
   drain_target_id_ = 0;
   is_moving_ = false;
   drain_time_ = placement_age_ = primary_silence_ = healthier_time_ = {};
@@ -302,7 +303,7 @@ bool RoomController::is_lost(const pb::MixerEndpoint& endpoint) const {
   return std::ranges::count(snapshot_.lost_mixer_ids, endpoint.id()) > 0;
 }
 
-Result<pb::Empty> RoomController::give_consent(const pb::ConsentRequest& request) {
+Result<pb::Empty> RoomController::handle_consent_request(const pb::ConsentRequest& request) {
   if (request.is_withdrawal()) {
     log_->withdraw_consent(request.revision());
     return pb::Empty();
@@ -316,7 +317,7 @@ pb::SyncRoomRequest RoomController::make_sync_request() const {
   pb::SyncRoomRequest request;
   *request.mutable_record() = log_->get_record();
   request.set_room_time_ns(get_room_time().time_since_epoch().count());
-  *request.mutable_timers() = housekeeper_.export_timers();
+  *request.mutable_timers() = timeouts_.export_timers();
   return request;
 }
 

@@ -5,8 +5,8 @@
 #include "common/token_bucket.h"
 #include "mixer/room_handle.h"
 #include "mixer/room_health.h"
-#include "mixer/room_housekeeper.h"
 #include "mixer/room_log.h"
+#include "mixer/room_timeouts.h"
 #include "mixer/standby_sync.h"
 #include "protocol/mixer_rpc.pb.h"
 
@@ -33,7 +33,7 @@ class RoomController final : public RoomLog::Owner,
   /// Time since the oldest stopped, unfinished take ended; 0 if there is none.
   [[nodiscard]] Duration get_unfinished_take_age() const;
   void receive_sync(const pb::SyncRoomRequest& request);
-  Result<pb::Empty> give_consent(const pb::ConsentRequest& request);
+  Result<pb::Empty> handle_consent_request(const pb::ConsentRequest& request);
   void receive_notice(const Notice& notice);
   void remove_room();
 
@@ -83,29 +83,29 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] bool has_reserve() const;
   void maintain_as_standby();
   void maintain_as_primary();
-  void review_move();
+  void start_move_if_overloaded();
   [[nodiscard]] bool is_draining() const { return context_.is_draining || is_moving_; }
   [[nodiscard]] bool has_member_in_outage() const;
   [[nodiscard]] bool may_members_follow_lost_standby() const;
   pb::Placement plan_placement();
-  Detached review_placement();
+  Detached update_placement();
   void propose_events(const std::vector<pb::RoomEvent>& events);
   Detached seal_take(pb::TakeDescription take);
   Detached delete_room();
-  Detached review_silent_primary();
+  Detached check_silent_primary();
 
   MixerContext& context_;
   RoomSnapshot snapshot_;
   RoomHandle room_;
   const std::shared_ptr<RoomLog> log_;
   const std::shared_ptr<StandbySync> standby_sync_;
-  RoomHousekeeper housekeeper_{context_.options.silence_timeouts};
+  RoomTimeouts timeouts_{context_.options.silence_timeouts};
 
   protocol::Epoch epoch_ = 0;
   CapacityPlanner::Reservation reservation_;
   bool is_first_holder_ = false;
   bool is_removed_ = false;
-  bool is_recruiting_ = false;
+  bool is_probing_new_standbys_ = false;
   /// The room leaves a thread that is above its capacity, in the same way as in a drain.
   bool is_moving_ = false;
 
@@ -129,7 +129,7 @@ class RoomController final : public RoomLog::Owner,
   Duration placement_age_{};
   Duration primary_silence_{};
   Duration healthier_time_{};
-  Time next_primary_review_ = Time::min();
+  Time next_primary_check_time_ = Time::min();
 };
 
 }  // namespace cuckoo::mixer

@@ -23,8 +23,8 @@ inline bool is_rejected_by_state(const Result<pb::RoomEvent>& decision) {
 /// announced before it has committed, and no announced position ever moves.
 ///
 /// A primary announces a position only after each standby has consented to that write, or is named
-/// in it as unasked. So a successor that was to be asked can tell which committed events nobody has
-/// heard of, and gives those a new position with the full notice period.
+/// in it as unasked. So a successor that was to be asked can determine which committed events were
+/// never announced, and gives those a new position with the full notice period.
 class RoomLog : public std::enable_shared_from_this<RoomLog> {
  public:
   /// Not called after close().

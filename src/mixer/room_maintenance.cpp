@@ -13,10 +13,10 @@ constexpr Duration kMaintenanceStep = kMaintenanceInterval / 5;
 constexpr Duration kDrainPreparationTime = 750ms;
 /// If the target has not taken over by then, another is chosen.
 constexpr Duration kDrainHandoverTimeout = 4s;
-/// A placement stands until rival takeovers have settled and clients have opened their sessions.
-constexpr Duration kRecruitDelay = 750ms;
-/// Rooms do not move for the sake of load while a failover settles, nor before a mixer that is cut
-/// off from its members can have told its peers.
+/// A placement is kept until concurrent takeovers have settled and clients have opened sessions.
+constexpr Duration kPlacementSettleTime = 750ms;
+/// Rooms do not move to balance load while a failover settles, nor before a mixer that is cut
+/// off from its members can have notified its peers.
 constexpr Duration kMoveDelay = kConnectionTimeout + 1s;
 /// The silences of a member that count as an outage of its link.
 constexpr Duration kMinOutage = 100ms;
@@ -27,7 +27,7 @@ constexpr Duration kMaxSwitchSilence = 500ms;
 constexpr Duration kFirstStandbyTimeout = 3s;
 /// Time for the members of a closed room to receive its last events.
 constexpr Duration kCloseLinger = 1500ms;
-/// Without members, a standby has only the primary's silence to go by.
+/// Without members, the primary's silence is a standby's only evidence.
 constexpr Duration kBeaconTimeout = 1s;
 constexpr Duration kRegisteredPrimaryTimeout = 5s;
 constexpr Duration kSecondRankDelay = 750ms;
@@ -49,7 +49,7 @@ Detached RoomController::run_maintenance() {
     const bool had_connected_member = has_connected_member();
     co_await refresh_snapshot();
     if (is_removed_) co_return;
-    housekeeper_.observe(
+    timeouts_.record_observation(
         log_->get_record(), snapshot_,
         {kMaintenanceInterval, is_primary(), observation.is_store_writable, get_room_time()});
     placement_age_ += kMaintenanceInterval;
@@ -86,7 +86,7 @@ bool RoomController::has_reserve() const {
   return context_.planner.has_reserve(room_.get_thread().get_index(), 1);
 }
 
-bool RoomController::is_settled() const { return placement_age_ >= kRecruitDelay; }
+bool RoomController::is_settled() const { return placement_age_ >= kPlacementSettleTime; }
 
 void RoomController::maintain_as_standby() {
   // Without etcd, the primary could not have recorded that it has members.
@@ -94,7 +94,7 @@ void RoomController::maintain_as_standby() {
                                  snapshot_.beacon_silence > 2 * kMaintenanceInterval &&
                                  !has_connected_member();
   primary_silence_ = is_primary_silent ? primary_silence_ + kMaintenanceInterval : Duration();
-  if (primary_silence_ > kBeaconTimeout) review_silent_primary();
+  if (primary_silence_ > kBeaconTimeout) check_silent_primary();
   // Where there are members, they carry out the handover, to a standby that they can reach.
   const bool is_healthier = snapshot_.beacon_silence < kBeaconTimeout &&
                             snapshot_.empty_room_health < get_standby_health();
@@ -126,18 +126,18 @@ void RoomController::maintain_as_primary() {
   sync_standbys();
   for (const pb::TakeDescription& take : record.open_takes()) {
     if (take.is_sealing() && sealing_take_numbers_.insert(take.number()).second)
-      seal_take(housekeeper_.describe_take(take));
+      seal_take(timeouts_.describe_take(take));
   }
   if (record.state().is_closed() && record.open_takes().empty()) {
     closed_time_ += kMaintenanceInterval;
     if (closed_time_ >= kCloseLinger || !has_connected_member()) delete_room();
     return;
   }
-  propose_events(housekeeper_.list_due_events(record, get_tick_at(get_room_time())));
+  propose_events(timeouts_.list_due_events(record, get_tick_at(get_room_time())));
   // Without etcd the directory is stale, and a new placement could not be committed anyway.
   if (log_->is_idle() && context_.directory.is_connected() && is_settled()) {
-    review_move();
-    review_placement();
+    start_move_if_overloaded();
+    update_placement();
   }
 }
 
@@ -155,7 +155,7 @@ bool RoomController::may_members_follow_lost_standby() const {
          });
 }
 
-void RoomController::review_move() {
+void RoomController::start_move_if_overloaded() {
   const bool was_taken_over = protocol::get_epoch_counter(epoch_) > 1;
   if (is_draining() || !was_taken_over || placement_age_ < kMoveDelay ||
       reservation_.seat_count == 0 || has_member_in_outage())
@@ -202,9 +202,9 @@ pb::Placement RoomController::plan_placement() {
   return placement;
 }
 
-Detached RoomController::review_placement() {
+Detached RoomController::update_placement() {
   // A primary that has just stopped hearing its members is probably being replaced.
-  if (is_recruiting_ || (has_connected_member() && !hears_members())) co_return;
+  if (is_probing_new_standbys_ || (has_connected_member() && !hears_members())) co_return;
   if (may_members_follow_lost_standby()) co_return;
   const auto& mixers = get_state().placement().mixers();
   if (is_draining() && mixers.size() > 1 && mixers[1].id() == drain_target_id_ &&
@@ -221,18 +221,18 @@ Detached RoomController::review_placement() {
     co_return;
   }
 
-  // The peers' status can be older than a partition, so a recruit must answer now.
+  // The peers' status can be older than a partition, so a new standby must answer now.
   const auto self = shared_from_this();
-  const pb::RoomState reviewed_state = get_state();
-  is_recruiting_ = true;
-  bool are_recruits_reachable = true;
+  const pb::RoomState initial_state = get_state();
+  is_probing_new_standbys_ = true;
+  bool are_new_standbys_reachable = true;
   for (const pb::MixerEndpoint& endpoint : placement.mixers()) {
-    if (has_endpoint(reviewed_state.placement(), endpoint.id())) continue;
-    are_recruits_reachable &= co_await context_.peers.check_reachable(endpoint.node_id());
+    if (has_endpoint(initial_state.placement(), endpoint.id())) continue;
+    are_new_standbys_reachable &= co_await context_.peers.check_reachable(endpoint.node_id());
   }
-  is_recruiting_ = false;
-  if (are_recruits_reachable && !is_removed_ && epoch_ == placement.epoch() &&
-      get_state().sequence() == reviewed_state.sequence()) {
+  is_probing_new_standbys_ = false;
+  if (are_new_standbys_reachable && !is_removed_ && epoch_ == placement.epoch() &&
+      get_state().sequence() == initial_state.sequence()) {
     propose_events({event});
   }
 }
@@ -271,21 +271,21 @@ Detached RoomController::delete_room() {
   remove_room();
 }
 
-Detached RoomController::review_silent_primary() {
+Detached RoomController::check_silent_primary() {
   const Time now = context_.environment.scheduler.now();
-  if (now < next_primary_review_) co_return;
-  next_primary_review_ = now + kBeaconTimeout;
+  if (now < next_primary_check_time_) co_return;
+  next_primary_check_time_ = now + kBeaconTimeout;
   const auto self = shared_from_this();
-  const protocol::Epoch reviewed_epoch = epoch_;
+  const protocol::Epoch initial_epoch = epoch_;
   const auto entry = co_await context_.environment.key_value_store.get(
       metadata::get_room_key(get_state().room_id()));
   pb::RoomRecord stored;
-  if (is_removed_ || epoch_ != reviewed_epoch || !entry || !stored.ParseFromString(entry->value))
+  if (is_removed_ || epoch_ != initial_epoch || !entry || !stored.ParseFromString(entry->value))
     co_return;
   if (entry->revision != 0 && stored.state().sequence() < get_state().sequence()) co_return;
   const pb::Placement& placement = stored.state().placement();
   on_replaced(placement);
-  if (is_removed_ || epoch_ != reviewed_epoch) co_return;
+  if (is_removed_ || epoch_ != initial_epoch) co_return;
   // Members who joined since the partition cannot open sessions until their events are known here.
   for (const pb::RoomEvent& event : stored.recent_events()) {
     if (event.sequence() == get_state().sequence() + 1 &&

@@ -33,7 +33,7 @@ RoomTime recover_room_time(const pb::RoomRecord& record, Duration member_estimat
 
 RoomTable::RoomTable(MixerContext& context, std::deque<ThreadHandle>& threads)
     : context_(context), threads_(threads) {
-  context_.forget_room = [this](RoomId room_id) {
+  context_.erase_room = [this](RoomId room_id) {
     context_.take_writer.release_room(room_id);
     rooms_.erase(room_id);
     context_.peers.set_has_rooms(!rooms_.empty());
@@ -148,9 +148,8 @@ Result<pb::Empty> RoomTable::sync_room(const pb::SyncRoomRequest& request) {
     if (rooms_.contains(request.record().state().room_id())) return pb::Empty();
   }
   for (const ThreadHandle& thread : threads_) {
-    const auto& mixers = request.record().state().placement().mixers();
     if (request.is_deleted() ||
-        std::ranges::count(mixers, thread.get_endpoint().id(), &pb::MixerEndpoint::id) == 0)
+        !has_endpoint(request.record().state().placement(), thread.get_endpoint().id()))
       continue;
     const auto standby =
         add_room(thread.get_index(), request.record(), RoomTime(Duration(request.room_time_ns())));

@@ -29,10 +29,10 @@ Future<bool> StandbySync::request_consent(const pb::RoomRecord& record,
     return std::ranges::count(record.unasked_mixer_ids(), endpoint.id()) > 0;
   });
   for (const pb::MixerEndpoint& endpoint : endpoints) {
-    const bool has_consented = co_await ask_standby(endpoint, request);
+    const bool has_consented = co_await send_consent_request(endpoint, request);
     if (has_consented) continue;
     request.set_is_withdrawal(true);
-    for (const pb::MixerEndpoint& standby : endpoints) ask_standby(standby, request);
+    for (const pb::MixerEndpoint& standby : endpoints) send_consent_request(standby, request);
     co_return false;
   }
   co_return true;
@@ -40,11 +40,11 @@ Future<bool> StandbySync::request_consent(const pb::RoomRecord& record,
 
 Future<bool> StandbySync::probe_standby(const pb::RoomState& state,
                                         const pb::MixerEndpoint& endpoint) {
-  return ask_standby(endpoint, make_consent_request(state, 0));
+  return send_consent_request(endpoint, make_consent_request(state, 0));
 }
 
-Future<bool> StandbySync::ask_standby(const pb::MixerEndpoint& endpoint,
-                                      pb::ConsentRequest request) {
+Future<bool> StandbySync::send_consent_request(const pb::MixerEndpoint& endpoint,
+                                               pb::ConsentRequest request) {
   const uint32_t endpoint_id = endpoint.id();
   if (endpoint_id == own_id_) co_return true;
   const auto self = shared_from_this();

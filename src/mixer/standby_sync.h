@@ -12,7 +12,7 @@ class StandbySync : public std::enable_shared_from_this<StandbySync> {
   /// Resolves quickly, with true if every standby of `record` but its unasked ones consents to
   /// announcing its events.
   Future<bool> request_consent(const pb::RoomRecord& record, metadata::Revision revision);
-  /// Requests consent to nothing, for the sake of find_consent_error().
+  /// Sends an empty consent request, which updates find_consent_error().
   Future<bool> probe_standby(const pb::RoomState& state, const pb::MixerEndpoint& endpoint);
   /// The error with which the standby has just failed to consent, if it has.
   [[nodiscard]] std::optional<ErrorCode> find_consent_error(uint32_t endpoint_id) const;
@@ -23,7 +23,7 @@ class StandbySync : public std::enable_shared_from_this<StandbySync> {
   /// True if the standby had no space for the room when it was last sent the record.
   [[nodiscard]] bool has_refused(uint32_t endpoint_id) const;
   [[nodiscard]] bool has_reached_standby() const { return has_reached_standby_; }
-  void forget_standbys() { standbys_.clear(); }
+  void clear_standbys() { standbys_.clear(); }
 
  private:
   struct Standby {
@@ -35,7 +35,7 @@ class StandbySync : public std::enable_shared_from_this<StandbySync> {
     Time expiry_time;
   };
 
-  Future<bool> ask_standby(const pb::MixerEndpoint& endpoint, pb::ConsentRequest request);
+  Future<bool> send_consent_request(const pb::MixerEndpoint& endpoint, pb::ConsentRequest request);
 
   const MixerContext& context_;
   const uint32_t own_id_;

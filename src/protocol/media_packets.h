@@ -60,7 +60,7 @@ struct UplinkPacket {
   uint32_t first_unsaved_serial = 0;
   Duration lead{};
   /// Present while the primary's acknowledgements have stopped: when the first such packet should
-  /// have reached a standby. A standby that first hears of it much later blames the client's link.
+  /// have reached a standby. A standby that receives it much later infers a slow client link.
   std::optional<RoomTime> alarm_time;
   std::optional<ClientReport> report;
   std::optional<uint64_t> path_token;

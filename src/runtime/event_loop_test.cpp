@@ -30,7 +30,7 @@ TEST(ThreadedEventLoopTest, StopsWhileATimerKeepsReschedulingItself) {
     loop.schedule_at(Time(), reschedule);
   };
   reschedule();
-  const std::jthread stopper([&] {
+  const std::jthread stop_thread([&] {
     while (run_count < 10) std::this_thread::yield();
     loop.stop();
   });

@@ -73,7 +73,7 @@ TEST(DeadlineControllerTest, FollowsARouteChangeWithin200Milliseconds) {
   EXPECT_GT(controller.get_deadline(), 60ms);
 }
 
-TEST(DeadlineControllerTest, ShrinksWithinTwentySecondsOfABadSpell) {
+TEST(DeadlineControllerTest, ShrinksWithinTwentySecondsAfterHighJitter) {
   DeadlineController controller;
   EXPECT_GT(run_ticks(controller, 30s, [](size_t, int tick) { return 10ms + tick % 10 * 20ms; }),
             150ms);

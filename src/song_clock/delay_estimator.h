@@ -27,7 +27,7 @@ class CostMinimizer {
 };
 
 /// The delays of the last 15 s of frames on one link, and the time to allow for that link (its
-/// budget). The window slides, so nothing remains of a bad spell 15 s after it. Fixed size.
+/// budget). The window slides, so a sample has no effect after 15 s. Fixed size.
 class DelayEstimator {
  public:
   /// Returns true if the delay has stepped up, in which case the earlier frames are forgotten.

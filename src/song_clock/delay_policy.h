@@ -11,8 +11,9 @@ namespace cuckoo::song_clock {
 enum class Preset { kBalanced, kLowLatency, kSmooth };
 
 /// How a link's delay budget follows from its recent delays. kCost has the least lag at equal
-/// concealment; the others are baselines for journal/deadline.md. kFixed also suits an operator
-/// who controls the network and requires constant lag.
+/// concealment, so the others are off: kQuantile and kShadowBuffers add 50 to 65 ms on the
+/// reference links, and are for comparisons. kFixed gains constant lag; choose it on a network
+/// whose jitter is known. See journal/deadline.md.
 enum class DelayRule {
   kCost,           ///< Minimizes delay + late_frame_cost * percentage of late frames.
   kFixed,          ///< The minimum delay plus `fixed_margin`.

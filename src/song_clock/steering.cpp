@@ -15,7 +15,8 @@ constexpr double kTimeConstantSamples = to_samples(1s);
 constexpr double kSteeringIntervalSamples = to_samples(100ms);
 /// Leaves 200 ppm of the range for skew.
 constexpr double kLeadSlewPerUpdate = 300e-6 * kSteeringIntervalSamples;
-/// Lead gained in a bad spell takes as long to shed as to gain, so the deadline covers the rest.
+/// Lead added during high jitter takes as long to remove as to add, so the deadline covers the
+/// rest.
 constexpr double kMaxLeadGrowthSamples = to_samples(15ms);
 /// The room clock estimate first slews away its initial error, which is not drift.
 constexpr double kClockSettlingSamples = to_samples(15s);

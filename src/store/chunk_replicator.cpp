@@ -255,16 +255,17 @@ bool ChunkReplicator::is_writable(RoomId room_id) const {
 std::string ChunkReplicator::get_refusal_reason() const {
   if (!placement_.get_map()) return make_no_map_error().message;
   const Time now = environment_.scheduler.now();
-  const auto is_widespread = [&](bool StoreLink::* defect) {
+  const auto affects_too_many_groups = [&](bool StoreLink::* defect) {
     size_t affected_count = 0;
     for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
       if (!has_healthy_quorum(group_index, now, defect)) ++affected_count;
     }
     return affected_count > kRefusalGroupCount;
   };
-  if (is_widespread(nullptr)) return "too few stores accept writes";
-  if (is_widespread(&StoreLink::is_low_on_space)) return "the stores are low on disk space";
-  if (is_widespread(&StoreLink::is_slow)) return "the stores' disks are slow";
+  if (affects_too_many_groups(nullptr)) return "too few stores accept writes";
+  if (affects_too_many_groups(&StoreLink::is_low_on_space))
+    return "the stores are low on disk space";
+  if (affects_too_many_groups(&StoreLink::is_slow)) return "the stores' disks are slow";
   const bool is_behind = std::ranges::any_of(backlog_, [&](const auto& entry) {
     return now - entry.second.front()->creation_time > kBacklogRefusalAge &&
            has_healthy_quorum(entry.first, now, nullptr);

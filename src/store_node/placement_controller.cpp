@@ -163,7 +163,7 @@ Future<> PlacementController::update_map(PlacementSnapshot snapshot) {
   } else {
     assign_groups(map);
   }
-  const std::vector<std::string> removed_ids = remove_departed_stores(map);
+  const std::vector<std::string> removed_ids = remove_retired_stores(map);
   metadata::Transaction update = make_map_update(map, snapshot.map_revision);
   if (update.puts.front().value == unchanged_bytes) co_return {};
   for (const std::string& node_id : removed_ids) {

@@ -116,16 +116,16 @@ void move_replicas(pb::PlacementMap& map, const GroupSet& busy_groups) {
   }
 }
 
-std::vector<std::string> remove_departed_stores(pb::PlacementMap& map) {
+std::vector<std::string> remove_retired_stores(pb::PlacementMap& map) {
   std::vector<std::string> node_ids;
   for (StoreIndex index = map.stores_size(); index-- > 0;) {
     const pb::PlacedStore& store = map.stores(index);
     const auto has_store = [&](const pb::PlacementGroup& group) {
       return std::ranges::count(group.store_indexes(), index) != 0;
     };
-    const bool has_departed =
+    const bool is_retired =
         store.presence() >= (store.is_draining() ? pb::PRESENCE_ABSENT : pb::PRESENCE_LOST);
-    if (!has_departed || std::any_of(map.groups().begin(), map.groups().end(), has_store)) continue;
+    if (!is_retired || std::any_of(map.groups().begin(), map.groups().end(), has_store)) continue;
     node_ids.push_back(store.node_id());
     map.mutable_stores()->DeleteSubrange(index, 1);
     for (pb::PlacementGroup& group : *map.mutable_groups()) {

@@ -16,6 +16,6 @@ void move_replicas(pb::PlacementMap& map, const GroupSet& busy_groups);
 
 /// Removes lost stores, and drained ones that have stopped, once no group refers to them. Returns
 /// their node ids.
-std::vector<std::string> remove_departed_stores(pb::PlacementMap& map);
+std::vector<std::string> remove_retired_stores(pb::PlacementMap& map);
 
 }  // namespace cuckoo::store

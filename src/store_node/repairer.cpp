@@ -202,7 +202,7 @@ Future<Status> Repairer::repair_blobs(TakeId take_id, std::vector<std::string> a
   for (const BlobKeys& page : split_into_pages(inventory->needed_keys.value_or(BlobKeys()))) {
     const Status status = co_await repair_page(inventory->state, page, addresses, read_throttle);
     if (!status) outcome = status;
-    // The rest of a take is worth copying even if one chunk is lost for good.
+    // The rest of a take is worth copying even if one chunk is permanently lost.
     if (!status && !status.has_error(ErrorCode::kDataLoss)) break;
   }
   if (is_open(inventory->state)) co_return outcome;

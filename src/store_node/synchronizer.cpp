@@ -54,7 +54,7 @@ Detached Synchronizer::follow_peers() {
       peer.poll_round = round;
       synchronize_peer(peer, map->stores(index));
     }
-    remove_departed_peers();
+    remove_former_peers();
   }
 }
 
@@ -67,7 +67,7 @@ std::set<StoreIndex> Synchronizer::find_group_peers() const {
   return indexes;
 }
 
-void Synchronizer::remove_departed_peers() {
+void Synchronizer::remove_former_peers() {
   std::erase_if(peers_, [&](const auto& entry) {
     const auto& [node_id, peer] = entry;
     if (peer.is_busy || find_store(*replica_.get_placement().get_map(), node_id)) return false;

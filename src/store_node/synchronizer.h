@@ -47,7 +47,7 @@ class Synchronizer {
   Detached follow_peers();
   /// The stores that hold one of this store's groups.
   [[nodiscard]] std::set<StoreIndex> find_group_peers() const;
-  void remove_departed_peers();
+  void remove_former_peers();
   Detached synchronize_peer(Peer& peer, pb::PlacedStore store);
   Future<Status> poll_peer(Peer& peer);
   [[nodiscard]] GroupSet select_groups(const Peer& peer, StoreIndex peer_index) const;

@@ -150,7 +150,7 @@ MUTATIONS: dict[str, list[Mutation]] = {
     "admission": [lambda run: run.rooms[0].header["admission"].update(error_code=7),
                   lambda run: run.rooms[0].header["admission"]["interval"].update(end=2100)],
     "valid_run": [lambda run: run.faults[0].update(has_fired=False),
-                  lambda run: run.header["punctuality"].update(late_frame_count=20),
+                  lambda run: run.header["schedule_accuracy"].update(late_frame_count=20),
                   lambda run: run.header["harness_errors"].append("mixer-0 exited")],
 }
 
@@ -185,7 +185,7 @@ class HistoryTest(unittest.TestCase):
         self.assertTrue(run.rooms[0].clients[0].reconnects)
         self.assertFalse(check_run(run).violation_counts)
 
-    def test_drift_catches_creeping_lag(self) -> None:
+    def test_drift_catches_growing_lag(self) -> None:
         run = pickle.loads(simulate_workload(DRIFT_WORKLOAD))
         self.assertFalse(check_run(run).violation_counts)
         edit_rows("playouts", 0, 250, time=lambda time: time * 1.0001)(run)

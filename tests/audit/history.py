@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 Record = dict[str, Any]
 
 FRAME_MS = 20
-FATE_DELIVERED, FATE_HELD, FATE_DROPPED = range(3)
+DELIVERY_NORMAL, DELIVERY_HELD, DELIVERY_DROPPED = range(3)
 END_CRASHED, END_FAILED = 2, 3
 CLIENT_OUTAGE, CLIENT_REBIND = 0, 1
 COMMAND_SEEK = 3
@@ -49,7 +49,7 @@ class Uplink(NamedTuple):
     tick: int
     mixer_id: int
     arrival_time: float
-    fate: int
+    delivery: int
 
 
 class Mix(NamedTuple):
@@ -62,7 +62,7 @@ class Mix(NamedTuple):
     mixed_seats: int
     concealed_seats: int
     is_repair: bool
-    fate: int
+    delivery: int
 
 
 class Playout(NamedTuple):

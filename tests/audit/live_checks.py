@@ -4,8 +4,8 @@ import itertools
 import math
 from collections import defaultdict
 
-from history import (CLIENT_REBIND, END_FAILED, FATE_DELIVERED, FATE_DROPPED, FATE_HELD, FRAME_MS,
-                     Capture, Client, Interval, Mix, Playout, parse_interval)
+from history import (CLIENT_REBIND, DELIVERY_DROPPED, DELIVERY_HELD, DELIVERY_NORMAL, END_FAILED,
+                     FRAME_MS, Capture, Client, Interval, Mix, Playout, parse_interval)
 from results import IntervalSet, Quality, Results, get_percentile
 from room_index import RoomIndex
 
@@ -79,7 +79,7 @@ def find_arrival_times(singer: Client) -> dict[tuple[int, int], float]:
     """Returns the first arrival of each (mixer id, tick)."""
     # A frame that no tap saw has no arrival time.
     uplinks = [uplink for uplink in singer.uplinks
-               if uplink.fate in (FATE_DELIVERED, FATE_HELD) and uplink.arrival_time]
+               if uplink.delivery in (DELIVERY_NORMAL, DELIVERY_HELD) and uplink.arrival_time]
     return {(uplink.mixer_id, uplink.tick): uplink.arrival_time
             for uplink in sorted(uplinks, key=lambda uplink: -uplink.arrival_time)}
 
@@ -146,10 +146,10 @@ def check_timeliness(index: RoomIndex, results: Results) -> None:
 
 def find_scripted_losses(member: Client, singer: Client) -> set[int]:
     """Returns the ticks whose first transmission an emulated link dropped or held."""
-    uplink_fates = {uplink.tick: uplink.fate for uplink in reversed(singer.uplinks)}
-    mix_fates = {mix.tick: mix.fate for mix in member.mixes if not mix.is_repair}
-    return {tick for tick, fate in itertools.chain(uplink_fates.items(), mix_fates.items())
-            if fate in (FATE_HELD, FATE_DROPPED)}
+    uplink_deliveries = {uplink.tick: uplink.delivery for uplink in reversed(singer.uplinks)}
+    mix_deliveries = {mix.tick: mix.delivery for mix in member.mixes if not mix.is_repair}
+    deliveries = itertools.chain(uplink_deliveries.items(), mix_deliveries.items())
+    return {tick for tick, delivery in deliveries if delivery in (DELIVERY_HELD, DELIVERY_DROPPED)}
 
 
 def check_gaps(index: RoomIndex, results: Results) -> None:

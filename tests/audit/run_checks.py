@@ -94,12 +94,12 @@ def check_pools(run: Run, results: Results) -> None:
 
 
 def check_validity(run: Run, cpu_stalls: IntervalSet, results: Results) -> None:
-    duration_ms, punctuality = run.header["duration"], run.header["punctuality"]
+    duration_ms, schedule_accuracy = run.header["duration"], run.header["schedule_accuracy"]
     stalled_percent = 100 * cpu_stalls.measure_overlap(0, duration_ms) / duration_ms
     results.add_figure("host_stalled_percent", stalled_percent, 2)
-    late_percent = 100 * punctuality["late_frame_count"] / punctuality["frame_count"]
+    late_percent = 100 * schedule_accuracy["late_frame_count"] / schedule_accuracy["frame_count"]
     results.add_figure("load_sent_late_percent", late_percent, 3)
-    results.add_figure("load_max_lateness_ms", punctuality["max_lateness"])
+    results.add_figure("load_max_lateness_ms", schedule_accuracy["max_lateness"])
     results.add_case("valid_run", stalled_percent <= MAX_STALLED_PERCENT,
                      f"the host stalled for {stalled_percent:.0f}% of the run")
     results.add_case("valid_run", late_percent <= MAX_LATE_FRAME_PERCENT,

@@ -90,10 +90,10 @@ TEST(RealProcessEtcdTest, WipedMemberRejoinsUnderANewIdentityWithTheData) {
   };
   const std::set<uint64_t> old_voters = list_voters();
   std::vector<local_cluster::LocalEtcd::Member>& members = etcd.cluster.get_members();
-  const auto mistake = local_cluster::rejoin_etcd_member(
+  const auto invalid_rejoin = local_cluster::rejoin_etcd_member(
       etcd.cluster.create_node_config(),
       {"etcd-0", "https://" + format_socket_address(members[1].peer_address), *etcd.directory});
-  EXPECT_TRUE(mistake.has_error(ErrorCode::kConflict));
+  EXPECT_TRUE(invalid_rejoin.has_error(ErrorCode::kConflict));
 
   members[0].process.kill();
   std::filesystem::remove_all(members[0].process.get_data_directory());

@@ -9,7 +9,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (const MapPointer parsed = parse_placement_map(std::string(as_string_view({data, size})))) {
     pb::PlacementMap map = *parsed;
     move_replicas(map, {});
-    remove_departed_stores(map);
+    remove_retired_stores(map);
     CUCKOO_CHECK(parse_placement_map(map.SerializeAsString()));
   }
   return 0;

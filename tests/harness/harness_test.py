@@ -1,4 +1,4 @@
-"""Runs cuckoo-harness as users do. Real runs are judged only by checks that ignore timing."""
+"""Runs cuckoo-harness as users do. Real runs get only the checks that ignore timing."""
 
 import json
 import os
@@ -92,7 +92,7 @@ class HarnessTest(unittest.TestCase):
         self.assert_takes_are_intact()
         self.assertIn("only 1 of 2 shards", self.run_harness("check", "0").stdout)
 
-    def test_added_faults_are_judged(self) -> None:
+    def test_added_faults_are_checked(self) -> None:
         self.run_workload("--simulate")
         self.assertEqual(self.read_report()["checks"]["store_isolation"]["cases"], 0)
         self.run_harness("add-faults", "output", "workload.toml", "--set",

@@ -39,7 +39,7 @@ TEST_F(LagTest, LossWithoutRepairDoesNotGrowTheDeadline) {
   EXPECT_LT(measure_pair(members[2], members[1], 60s).p99_lag_ms, before.p99_lag_ms + 2);
 }
 
-TEST_F(LagTest, LossGrowsTheDeadlineOnlyForARepairThatPays) {
+TEST_F(LagTest, LossGrowsTheDeadlineOnlyIfRepairLowersTheCost) {
   start_trio({.link = {.delay_ms = 10, .loss_percent = 0.1}});
   const PairQuality rare_loss = measure_pair(members[2], members[1], 60s);
   EXPECT_LT(rare_loss.p99_lag_ms, 65);
@@ -50,13 +50,13 @@ TEST_F(LagTest, LossGrowsTheDeadlineOnlyForARepairThatPays) {
   EXPECT_LT(heavy_loss.concealed_percent, 2);
 }
 
-TEST_F(LagTest, RecoversWithinTwentySecondsOfABadSpell) {
+TEST_F(LagTest, RecoversWithinTwentySecondsAfterHighJitter) {
   start_trio();
   const PairQuality before = measure_pair(members[2], members[1], 20s);
-  for (const Duration spell : {5s, 90s}) {
+  for (const Duration jitter_duration : {5s, 90s}) {
     for (const size_t index : {1, 2})
       members[index].link.set_profile({.delay_ms = 80, .jitter_ms = 30});
-    cluster.run_for(spell);
+    cluster.run_for(jitter_duration);
     EXPECT_GT(measure_pair(members[2], members[1], 1s).median_lag_ms, 250);
     for (const size_t index : {1, 2}) members[index].link.set_profile(MemberSetup().link);
     cluster.run_for(19s);
@@ -76,12 +76,12 @@ TEST_F(LagTest, LinksWithoutJitterLeaveEnoughMargin) {
   }
 }
 
-TEST_F(LagTest, WithLeadAPairPaysOnlyForItsOwnLinks) {
+TEST_F(LagTest, WithLeadAPairsLagDependsOnlyOnItsOwnLinks) {
   start_trio({.link = {.delay_ms = 90}});
   EXPECT_LT(measure_pair(members[0], members[1], 30s).p99_lag_ms, 70);
 }
 
-TEST_F(LagTest, WithoutLeadEveryPairPaysForTheSlowestUplink) {
+TEST_F(LagTest, WithoutLeadEveryPairsLagIncludesTheSlowestUplink) {
   start_trio({.link = {.delay_ms = 90}, .client = {.uses_lead = false}});
   EXPECT_GT(measure_pair(members[0], members[1], 30s).median_lag_ms, 125);
 }
@@ -112,7 +112,7 @@ TEST_P(DriftTest, MedianLagHoldsForAnHourOfMixerPauses) {
   EXPECT_NEAR(measure_lag_change_ms(1h, true), 0, 2);
 }
 
-TEST_P(DriftTest, LagCreepsByTheSkewDifferenceWithoutSteering) {
+TEST_P(DriftTest, LagDriftsByTheSkewDifferenceWithoutSteering) {
   const double expected_ms = (GetParam().first - GetParam().second) * 180e-3;
   EXPECT_NEAR(measure_lag_change_ms(240s, false), expected_ms, 3);
 }

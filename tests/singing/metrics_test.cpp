@@ -36,7 +36,7 @@ TEST_F(MixerMetricsTest, CountsARoomWhoseDeadlineNearsItsCap) {
   EXPECT_EQ(sum_metric("rooms_near_deadline_cap"), 1);
 }
 
-TEST_F(MixerMetricsTest, CountsTheFramesOfASingerWhoHearsOfASeekLate) {
+TEST_F(MixerMetricsTest, CountsTheFramesOfASingerWhoReceivesASeekLate) {
   add_member({});
   add_member({});
   start_song();

@@ -77,10 +77,10 @@ void SingingFixture::apply_command(pb::CommandKind kind, uint32_t frame_index) {
 }
 
 PairQuality SingingFixture::measure_pair(const RecordingMember& singer,
-                                         const RecordingMember& hearer, Duration duration) {
-  const size_t first_index = hearer.playouts.size();
+                                         const RecordingMember& receiver, Duration duration) {
+  const size_t first_index = receiver.playouts.size();
   cluster.run_for(duration);
-  const auto playouts = std::span(hearer.playouts).subspan(first_index);
+  const auto playouts = std::span(receiver.playouts).subspan(first_index);
   const uint32_t seat_index = singer.member->get_session().get_member().seat_index();
   std::vector<double> lags_ms;
   for (const client::PlayoutReport& playout : playouts) {

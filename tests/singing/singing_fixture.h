@@ -70,8 +70,8 @@ class SingingFixture : public testing::Test {
   /// Lets the members talk for two seconds, then plays.
   void start_song();
   void apply_command(pb::CommandKind kind, uint32_t frame_index = 0);
-  /// Runs for `duration`, and returns how `hearer` heard `singer` meanwhile.
-  PairQuality measure_pair(const RecordingMember& singer, const RecordingMember& hearer,
+  /// Runs for `duration`, and returns how `receiver` heard `singer` meanwhile.
+  PairQuality measure_pair(const RecordingMember& singer, const RecordingMember& receiver,
                            Duration duration);
 
   MixerCluster cluster{3};

@@ -1,8 +1,9 @@
-#include "mixer/room_housekeeper.h"
+#include "mixer/room_timeouts.h"
 
 #include <algorithm>
 
 #include "mixer/command_rules.h"
+#include "mixer/link_report.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -17,25 +18,8 @@ constexpr Tick kSongEndNoticeTicks = 46;
 
 }  // namespace
 
-pb::LinkReport make_link_report(const RoomSnapshot::Seat& seat) {
-  const auto to_microseconds = [](Duration duration) {
-    return static_cast<uint32_t>(std::max(Duration(), duration) / 1us);
-  };
-  pb::LinkReport link;
-  link.set_round_trip_us(to_microseconds(seat.report.round_trip));
-  link.set_uplink_delay_us(to_microseconds(seat.uplink_delay));
-  link.set_playout_delay_us(to_microseconds(seat.report.playout_delay));
-  link.set_drift_ppm(seat.report.drift_ppm);
-  link.set_playout_concealed_frames(seat.report.concealed_frame_count);
-  link.set_mixed_frames(seat.statistics.mixed_frames);
-  link.set_concealed_frames(seat.statistics.concealed_frames);
-  link.set_late_frames(seat.statistics.late_frames);
-  link.set_longest_gap_ms(seat.statistics.longest_gap_frames * (kFrameDuration / 1ms));
-  return link;
-}
-
-void RoomHousekeeper::observe(const pb::RoomRecord& record, const RoomSnapshot& snapshot,
-                              const Observation& observation) {
+void RoomTimeouts::record_observation(const pb::RoomRecord& record, const RoomSnapshot& snapshot,
+                                      const Observation& observation) {
   primary_time_ = observation.is_primary ? primary_time_ + observation.elapsed : Duration();
   store_writable_time_ =
       observation.is_store_writable ? store_writable_time_ + observation.elapsed : Duration();
@@ -61,10 +45,9 @@ void RoomHousekeeper::observe(const pb::RoomRecord& record, const RoomSnapshot& 
   }
 }
 
-void RoomHousekeeper::observe_stopped_take(const pb::RoomState& state,
-                                           const pb::TakeDescription& take,
-                                           const RoomSnapshot& snapshot,
-                                           const Observation& observation) {
+void RoomTimeouts::observe_stopped_take(const pb::RoomState& state, const pb::TakeDescription& take,
+                                        const RoomSnapshot& snapshot,
+                                        const Observation& observation) {
   const Duration writable_time = observation.is_store_writable ? observation.elapsed : Duration();
   // A mixer can learn of the stop late, after a partition or as a new standby.
   const Duration missed_time =
@@ -91,7 +74,7 @@ void RoomHousekeeper::observe_stopped_take(const pb::RoomState& state,
   }
 }
 
-pb::RoomTimers RoomHousekeeper::export_timers() const {
+pb::RoomTimers RoomTimeouts::export_timers() const {
   pb::RoomTimers timers;
   for (const SeatTimer& timer : seat_timers_) {
     pb::RoomTimers::Seat& seat = *timers.add_seats();
@@ -104,7 +87,7 @@ pb::RoomTimers RoomHousekeeper::export_timers() const {
   return timers;
 }
 
-void RoomHousekeeper::import_timers(const pb::RoomTimers& timers) {
+void RoomTimeouts::import_timers(const pb::RoomTimers& timers) {
   for (int index = 0; index < timers.seats_size(); ++index) {
     seat_timers_.at(index) = {timers.seats(index).join_sequence(),
                               timers.seats(index).silence_ms() * 1ms};
@@ -114,9 +97,9 @@ void RoomHousekeeper::import_timers(const pb::RoomTimers& timers) {
   observed_sequence_ = timers.observed_sequence();
 }
 
-bool RoomHousekeeper::may_time_out() const { return primary_time_ >= kMinPrimaryTime; }
+bool RoomTimeouts::may_time_out() const { return primary_time_ >= kMinPrimaryTime; }
 
-bool RoomHousekeeper::is_seal_due(const pb::TakeDescription& take, Tick current_tick) const {
+bool RoomTimeouts::is_seal_due(const pb::TakeDescription& take, Tick current_tick) const {
   const auto stopped = stopped_takes_.find(take.number());
   if (take.is_sealing() || stopped == stopped_takes_.end() ||
       current_tick < take.segments().rbegin()->start_tick())
@@ -129,8 +112,8 @@ bool RoomHousekeeper::is_seal_due(const pb::TakeDescription& take, Tick current_
          });
 }
 
-std::optional<pb::RoomEvent> RoomHousekeeper::get_due_stop(const pb::RoomRecord& record,
-                                                           Tick current_tick) const {
+std::optional<pb::RoomEvent> RoomTimeouts::get_due_stop(const pb::RoomRecord& record,
+                                                        Tick current_tick) const {
   const pb::RoomState& state = record.state();
   const pb::TakeDescription* take = find_open_take(record, state.take_number());
   if (take == nullptr) return std::nullopt;
@@ -148,8 +131,8 @@ std::optional<pb::RoomEvent> RoomHousekeeper::get_due_stop(const pb::RoomRecord&
   return event;
 }
 
-std::vector<pb::RoomEvent> RoomHousekeeper::list_due_events(const pb::RoomRecord& record,
-                                                            Tick current_tick) const {
+std::vector<pb::RoomEvent> RoomTimeouts::list_due_events(const pb::RoomRecord& record,
+                                                         Tick current_tick) const {
   std::vector<pb::RoomEvent> events;
   if (auto stop = get_due_stop(record, current_tick)) events.push_back(std::move(*stop));
   for (const pb::TakeDescription& take : record.open_takes()) {
@@ -171,7 +154,7 @@ std::vector<pb::RoomEvent> RoomHousekeeper::list_due_events(const pb::RoomRecord
   return events;
 }
 
-pb::TakeDescription RoomHousekeeper::describe_take(pb::TakeDescription take) const {
+pb::TakeDescription RoomTimeouts::describe_take(pb::TakeDescription take) const {
   const auto stopped = stopped_takes_.find(take.number());
   for (pb::Participant& participant : *take.mutable_participants()) {
     const Tail tail = stopped == stopped_takes_.end()

@@ -9,12 +9,10 @@
 
 namespace cuckoo::mixer {
 
-pb::LinkReport make_link_report(const RoomSnapshot::Seat& seat);
-
-/// Decides what a room's primary does unasked: end the song, free the seats of members who are
-/// gone, seal takes, and close the empty room. Standbys run it too, so its timers survive a
-/// failover. Time counts only as observe() is called, so a frozen mixer times nobody out.
-class RoomHousekeeper {
+/// Decides the events that a room's primary issues without a command: end the song, free the seats
+/// of silent members, seal takes, and close the empty room. Standbys run it too, so its timers
+/// survive a failover. They advance only in record_observation(), so not while the mixer is paused.
+class RoomTimeouts {
  public:
   struct Observation {
     Duration elapsed{};
@@ -23,10 +21,10 @@ class RoomHousekeeper {
     RoomTime room_time;
   };
 
-  explicit RoomHousekeeper(SilenceTimeouts timeouts) : timeouts_(timeouts) {}
+  explicit RoomTimeouts(SilenceTimeouts timeouts) : timeouts_(timeouts) {}
 
-  void observe(const pb::RoomRecord& record, const RoomSnapshot& snapshot,
-               const Observation& observation);
+  void record_observation(const pb::RoomRecord& record, const RoomSnapshot& snapshot,
+                          const Observation& observation);
 
   [[nodiscard]] pb::RoomTimers export_timers() const;
   void import_timers(const pb::RoomTimers& timers);

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "mix_thread/room_view.h"
+#include "protocol/records.pb.h"
+
+namespace cuckoo::mixer {
+
+/// Converts a seat's statistics to the form in which room statuses and takes report them.
+pb::LinkReport make_link_report(const RoomSnapshot::Seat& seat);
+
+}  // namespace cuckoo::mixer
