@@ -22,6 +22,6 @@ struct Verdict {
 };
 
 /// Applies the limits that are pooled over the whole run, and decides whether it is valid.
-Verdict judge_run(Summary summary);
+Verdict compute_verdict(Summary summary);
 
 }  // namespace cuckoo::checker

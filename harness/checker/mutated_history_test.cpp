@@ -16,7 +16,7 @@ class MutatedHistory : public testing::Test {
 
   /// Evaluates `edited`, then undoes the edits.
   Verdict evaluate_and_restore() {
-    return judge_run(summarize_history(std::exchange(edited, original), 1));
+    return compute_verdict(summarize_history(std::exchange(edited, original), 1));
   }
 
   testing::AssertionResult is_caught(Check check, std::string_view text) {

@@ -137,7 +137,8 @@ class PlantedBug : public testing::Test {
         thread.socket = &sockets.emplace_back(*thread.socket, scheduler, socket_bug);
       }
     };
-    return judge_run(summarize_history(*simulator::simulate_workload(workload, {}, hooks), 1));
+    return compute_verdict(
+        summarize_history(*simulator::simulate_workload(workload, {}, hooks), 1));
   }
 
   workload::Workload workload = make_test_workload();

@@ -2,8 +2,8 @@
 
 #include "harness/checker/room_view.h"
 
-// Each function checks what one room can show, and adds to the figures that judge_run() pools.
-// See docs/checks.md.
+// Each function checks what one room can show, and adds to the figures that compute_verdict()
+// pools. See docs/checks.md.
 
 namespace cuckoo::checker {
 

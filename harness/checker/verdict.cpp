@@ -207,7 +207,7 @@ int Verdict::get_exit_status() const {
   return std::ranges::any_of(summary.checks, &CheckResult::violation_count) ? 1 : 0;
 }
 
-Verdict judge_run(Summary summary) {
+Verdict compute_verdict(Summary summary) {
   const GroupFigures totals = summary.compute_totals();
   evaluate_timeliness(summary);
   evaluate_comparisons(summary);

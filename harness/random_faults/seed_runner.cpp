@@ -100,7 +100,7 @@ std::string judge_steady_lag(const Summary& summary) {
 std::string judge_pool(Summary pool) {
   pool.run.faults = {{"faults on", "mixers", history::NodeRole::kMixer},
                      {"faults on", "stores", history::NodeRole::kStore}};
-  const Summary summary = checker::judge_run(std::move(pool)).summary;
+  const Summary summary = checker::compute_verdict(std::move(pool)).summary;
   std::string failures;
   for (const Check check : kPooledChecks) failures += describe_failure(summary, check);
   return failures;
@@ -108,7 +108,7 @@ std::string judge_pool(Summary pool) {
 
 std::string describe_failures(const Result<Summary>& summary) {
   if (!summary) return fmt::format("  error: {}\n", summary.error().message);
-  const checker::Verdict verdict = checker::judge_run(*summary);
+  const checker::Verdict verdict = checker::compute_verdict(*summary);
   std::string failures;
   for (const std::string& reason : verdict.invalid_reasons) {
     failures += fmt::format("  invalid: {}\n", reason);

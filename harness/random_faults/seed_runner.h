@@ -12,7 +12,7 @@ std::string find_failures(const Result<workload::Workload>& workload);
 
 /// A batch of small runs. `survivors` and `store_isolation` compare shares to 0.2 points, which is
 /// one frame in a run of three rooms. So their limits apply to pools of consecutive runs, and one
-/// run fails them only by a rise beyond chance. Every other check judges each run alone.
+/// run fails them only by a rise beyond chance. Every other check applies to each run alone.
 /// Thread-safe.
 ///
 /// A command takes two commits if the first returns too late for its position, and a third if a

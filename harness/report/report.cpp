@@ -56,7 +56,7 @@ Result<checker::Verdict> check_and_write_run(const history::History& history,
   status = history::write_block_file(output_directory / kSummaryFileName, "summary",
                                      std::array{history::encode_value(summary)});
   if (!status) return status.error();
-  checker::Verdict verdict = checker::judge_run(std::move(summary));
+  checker::Verdict verdict = checker::compute_verdict(std::move(summary));
   status = write_reports(verdict, output_directory);
   if (!status) return status.error();
   return verdict;
@@ -75,7 +75,7 @@ Result<checker::Verdict> check_directories(std::span<const std::filesystem::path
     }
   }
   if (!total) return Error{ErrorCode::kInvalidArgument, "no directory to check"};
-  return checker::judge_run(std::move(*total));
+  return checker::compute_verdict(std::move(*total));
 }
 
 }  // namespace cuckoo::report

@@ -53,7 +53,7 @@ class TapMergeTest : public testing::Test {
   }
 
   [[nodiscard]] checker::Verdict evaluate_history() const {
-    return checker::judge_run(checker::summarize_history(history, 1));
+    return checker::compute_verdict(checker::summarize_history(history, 1));
   }
 
   history::History history =

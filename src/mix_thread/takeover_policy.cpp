@@ -32,7 +32,7 @@ constexpr Duration kNewPrimaryGrace = 3s;
 constexpr Duration kSessionSetupTime = 1s;
 constexpr Duration kSecondRankDelay = 40ms;
 /// Longer than the stalls of a usable link.
-constexpr Duration kLoneAlarmDuration = 10s;
+constexpr Duration kSingleMemberAlarmDuration = 10s;
 /// A handover waits this long for members who do not stream to the standby yet.
 constexpr Duration kHandoverTimeout = 300ms;
 constexpr Duration kSecondRankHandoverDelay = 400ms;
@@ -85,7 +85,7 @@ bool is_alarm_conclusive(const StandbyStatus& standby, const ClientEvidence& cli
 }
 
 /// The members' evidence, added up.
-struct Tally {
+struct EvidenceSummary {
   void add_client(Time now, const StandbyStatus& standby, const ClientEvidence& client);
   void add_alarm(Time now, const StandbyStatus& standby, const ClientEvidence& client);
 
@@ -104,7 +104,8 @@ struct Tally {
   bool has_alarm_since_join = false;
 };
 
-void Tally::add_client(Time now, const StandbyStatus& standby, const ClientEvidence& client) {
+void EvidenceSummary::add_client(Time now, const StandbyStatus& standby,
+                                 const ClientEvidence& client) {
   if (!client.last_heard || now - *client.last_heard > kConnectionTimeout) return;
   ++connected_count;
   last_withdrawal_time = std::max(last_withdrawal_time, client.alarm_withdrawal_time);
@@ -125,7 +126,8 @@ void Tally::add_client(Time now, const StandbyStatus& standby, const ClientEvide
   }
 }
 
-void Tally::add_alarm(Time now, const StandbyStatus& standby, const ClientEvidence& client) {
+void EvidenceSummary::add_alarm(Time now, const StandbyStatus& standby,
+                                const ClientEvidence& client) {
   // The client withdraws an alarm at once, so it stands until the next packet is due.
   const Duration alarm = std::min(
       standby.epoch_age, std::min(now, *client.last_heard + kFrameDuration) - *client.alarm_start);
@@ -139,35 +141,38 @@ void Tally::add_alarm(Time now, const StandbyStatus& standby, const ClientEviden
   has_confirmed_alarm |= client.is_alarm_confirmed;
 }
 
-bool has_primary_just_failed(const StandbyStatus& standby, const Tally& tally) {
+bool has_primary_just_failed(const StandbyStatus& standby, const EvidenceSummary& summary) {
   // A primary that took over during its silence is alive.
   if (standby.primary_silence >= std::min(kMaxFreshSilence, standby.epoch_age + kFrameDuration))
     return false;
   // A takeover would cut off the members who have no session here yet, so it needs more witnesses.
-  if (tally.connected_count < standby.member_count &&
-      tally.streaming_count * 2 <= tally.connected_count && standby.epoch_age <= kSessionSetupTime)
+  if (summary.connected_count < standby.member_count &&
+      summary.streaming_count * 2 <= summary.connected_count &&
+      standby.epoch_age <= kSessionSetupTime)
     return false;
-  const Duration silence = tally.proven_silence - get_rank_delay(standby);
+  const Duration silence = summary.proven_silence - get_rank_delay(standby);
   const Duration timeout = get_heartbeat_timeout(standby);
   // The second standby may know fewer members than the first, and must not overtake it.
-  if (standby.is_next_in_rank && tally.witness_count * 2 > tally.connected_count)
+  if (standby.is_next_in_rank && summary.witness_count * 2 > summary.connected_count)
     return silence > timeout;
   // Members who still hear the primary would lose a round trip of audio.
-  return tally.has_alarmed_witness && silence > std::min(timeout * 3 / 2, kMaxHeartbeatTimeout);
+  return summary.has_alarmed_witness && silence > std::min(timeout * 3 / 2, kMaxHeartbeatTimeout);
 }
 
-bool is_primary_unreachable(Time now, const StandbyStatus& standby, const Tally& tally) {
-  if (std::max(standby.heartbeat_resumption_time, tally.last_withdrawal_time) >
+bool is_primary_unreachable(Time now, const StandbyStatus& standby,
+                            const EvidenceSummary& summary) {
+  if (std::max(standby.heartbeat_resumption_time, summary.last_withdrawal_time) >
       now - kWithdrawalGrace)
     return false;
   const Duration rank_delay = get_rank_delay(standby);
-  const bool is_silent = tally.proven_silence > get_heartbeat_timeout(standby) + rank_delay;
-  // Members that have just vanished still count as connected, and can hide a majority.
-  const bool has_majority = tally.alarm_count * 2 > tally.connected_count ||
-                            (tally.alarm_count > 0 && standby.is_primary_unheard) ||
-                            (tally.has_confirmed_alarm && is_silent);
-  return has_majority && (tally.connected_count >= 2 || is_silent || tally.has_alarm_since_join ||
-                          tally.longest_alarm > kLoneAlarmDuration + rank_delay);
+  const bool is_silent = summary.proven_silence > get_heartbeat_timeout(standby) + rank_delay;
+  // Members that have just lost their link still count as connected, and can hide a majority.
+  const bool has_majority = summary.alarm_count * 2 > summary.connected_count ||
+                            (summary.alarm_count > 0 && standby.is_primary_unheard) ||
+                            (summary.has_confirmed_alarm && is_silent);
+  return has_majority &&
+         (summary.connected_count >= 2 || is_silent || summary.has_alarm_since_join ||
+          summary.longest_alarm > kSingleMemberAlarmDuration + rank_delay);
 }
 
 }  // namespace
@@ -206,15 +211,15 @@ bool ClientEvidence::is_streaming_at(Time now) const {
 
 TakeoverDecision decide_takeover(Time now, const StandbyStatus& standby,
                                  std::span<const ClientEvidence> clients) {
-  Tally tally;
-  for (const ClientEvidence& client : clients) tally.add_client(now, standby, client);
-  if (tally.streaming_count == 0) return TakeoverDecision::kIdle;
-  if (has_primary_just_failed(standby, tally) || is_primary_unreachable(now, standby, tally))
+  EvidenceSummary summary;
+  for (const ClientEvidence& client : clients) summary.add_client(now, standby, client);
+  if (summary.streaming_count == 0) return TakeoverDecision::kIdle;
+  if (has_primary_just_failed(standby, summary) || is_primary_unreachable(now, standby, summary))
     return TakeoverDecision::kTakeOver;
   const bool is_handover_due = standby.is_next_in_rank
-                                   ? tally.handover_count == standby.member_count ||
-                                         tally.longest_handover > kHandoverTimeout
-                                   : tally.longest_handover > kSecondRankHandoverDelay;
+                                   ? summary.handover_count == standby.member_count ||
+                                         summary.longest_handover > kHandoverTimeout
+                                   : summary.longest_handover > kSecondRankHandoverDelay;
   return is_handover_due ? TakeoverDecision::kHandOver : TakeoverDecision::kWatch;
 }
 

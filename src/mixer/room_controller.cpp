@@ -30,7 +30,7 @@ Future<Result<pb::RoomState>> RoomController::start_as_primary(protocol::Epoch e
   is_first_holder_ = get_state().members().empty() && log_->get_record().open_takes().empty();
   update_reservation(get_state().placement());
   run_maintenance();
-  auto commit = log_->establish(revision, std::move(attachment));
+  auto commit = log_->establish_record(revision, std::move(attachment));
   const Status status = co_await commit;
   if (!status) co_return status.error();
   co_return get_state();
@@ -69,7 +69,7 @@ Future<Result<pb::RoomEvent>> RoomController::apply_command(pb::RoomCommandReque
   auto proposal = [request = std::move(request)](const pb::RoomRecord& record) {
     return decide_command(record, request);
   };
-  return log_->propose(limit_rate(std::move(proposal), limit), command_id);
+  return log_->propose_event(limit_rate(std::move(proposal), limit), command_id);
 }
 
 Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest request) {
@@ -80,7 +80,7 @@ Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest re
   auto proposal =
       limit_rate([request](const pb::RoomRecord& record) { return decide_join(record, request); },
                  join_limit_);
-  const Result<pb::RoomEvent> event = co_await log_->propose(std::move(proposal));
+  const Result<pb::RoomEvent> event = co_await log_->propose_event(std::move(proposal));
   if (!event) co_return event.error();
   if (room.expired()) co_return make_not_primary_error();
   const pb::Member* member = protocol::find_member(get_state(), request.claims().user_id());
@@ -126,7 +126,7 @@ Duration RoomController::get_unfinished_take_age() const {
 void RoomController::receive_sync(const pb::SyncRoomRequest& request) {
   if (request.is_deleted()) return remove_room();
   // The takeover of a mixer that was dropped must not take effect when it is a standby again.
-  if (is_primary() && !hears_members() &&
+  if (is_primary() && !has_recent_member_packet() &&
       request.record().state().sequence() > get_state().sequence() &&
       log_->was_dropped(request.record()))
     return remove_room();
@@ -174,7 +174,7 @@ RoomTime RoomController::get_room_time() const {
   return RoomTime(context_.environment.scheduler.now() - snapshot_.clock_origin);
 }
 
-bool RoomController::hears_members() const {
+bool RoomController::has_recent_member_packet() const {
   return std::ranges::any_of(snapshot_.seats, [](const RoomSnapshot::Seat& seat) {
     return seat.silence && *seat.silence < 100ms;
   });
@@ -221,7 +221,7 @@ void RoomController::set_epoch(protocol::Epoch epoch) {
   if (!is_primary()) return;
   log_info("{} takes over room {} at epoch {}", context_.directory.get_self().id(),
            format_room_id(get_state().room_id()), protocol::get_epoch_counter(epoch));
-  log_->reclaim();
+  log_->reclaim_record();
 }
 
 void RoomController::take_over() {
@@ -286,7 +286,7 @@ bool RoomController::may_be_replaced() const {
     return standby_sync_->find_consent_error(endpoint.id()) == ErrorCode::kConflict;
   };
   return std::ranges::any_of(get_state().placement().mixers(), knows_successor) ||
-         (has_lost_all_standbys() && has_connected_member() && !hears_members());
+         (has_lost_all_standbys() && has_connected_member() && !has_recent_member_packet());
 }
 
 Future<bool> RoomController::request_consent(const pb::RoomRecord& record,

@@ -47,7 +47,7 @@ class RoomController final : public RoomLog::Owner,
  private:
   [[nodiscard]] std::optional<protocol::Epoch> get_primary_epoch() const override;
   [[nodiscard]] RoomTime get_room_time() const override;
-  [[nodiscard]] bool hears_members() const override;
+  [[nodiscard]] bool has_recent_member_packet() const override;
   [[nodiscard]] bool is_settled() const override;
   pb::Placement plan_claim(const pb::RoomState& state) override;
   Future<> probe_standbys(const pb::RoomState& state) override;

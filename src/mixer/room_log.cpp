@@ -32,7 +32,8 @@ RoomLog::RoomLog(Environment environment, Owner& owner, pb::RoomRecord record,
       record_(std::move(record)),
       commit_estimate_(commit_estimate) {}
 
-Future<Status> RoomLog::establish(metadata::Revision revision, metadata::Transaction attachment) {
+Future<Status> RoomLog::establish_record(metadata::Revision revision,
+                                         metadata::Transaction attachment) {
   const auto self = shared_from_this();
   attachment_ = std::move(attachment);
   is_established_ = false;
@@ -48,7 +49,7 @@ Future<Status> RoomLog::establish(metadata::Revision revision, metadata::Transac
   co_return status;
 }
 
-Future<Result<pb::RoomEvent>> RoomLog::propose(Proposal proposal, uint64_t command_id) {
+Future<Result<pb::RoomEvent>> RoomLog::propose_event(Proposal proposal, uint64_t command_id) {
   const Promise<Result<pb::RoomEvent>> promise;
   if (requests_.size() >= kMaxQueuedRequests) {
     promise.resolve(Error{ErrorCode::kRateLimited, "too many commands are waiting in this room"});
@@ -59,7 +60,7 @@ Future<Result<pb::RoomEvent>> RoomLog::propose(Proposal proposal, uint64_t comma
   return promise.get_future();
 }
 
-void RoomLog::reclaim() {
+void RoomLog::reclaim_record() {
   if (!is_writing_) revision_.reset();
   run_writer();
 }
@@ -85,7 +86,7 @@ Future<Status> RoomLog::delete_record() {
   const metadata::Transaction transaction{.conditions = {{key_, *revision_}}, .deletes = {key_}};
   const auto result = co_await environment_.key_value_store.commit(transaction);
   if (result) co_return Status();
-  reclaim();
+  reclaim_record();
   co_return result.error();
 }
 
@@ -201,7 +202,7 @@ Future<Result<pb::RoomRecord>> RoomLog::load_draft() {
   const bool is_own = stored.state().placement().epoch() == owner_->get_primary_epoch();
   const bool is_dropped = !is_own && was_dropped(stored);
   if (entry->revision == 0 || (!is_established_ && !is_own) ||
-      (is_dropped && !owner_->hears_members())) {
+      (is_dropped && !owner_->has_recent_member_packet())) {
     owner_->on_record_lost();
     co_return make_not_primary_error();
   }
@@ -236,7 +237,7 @@ void RoomLog::fill_batch(pb::RoomRecord& draft) {
 Future<> RoomLog::write_batch(pb::RoomRecord draft, bool must_write) {
   append_claim(draft);
   fill_batch(draft);
-  // The write also keeps a primary that was replaced unawares from rejecting on stale state.
+  // The write also keeps an already replaced primary from rejecting on stale state.
   must_write |= std::ranges::any_of(batch_, is_rejected_by_state, &Request::decision);
   Status status;
   if (must_write || draft.state().sequence() != record_.state().sequence()) {
@@ -331,7 +332,7 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
     if (is_creation) owner_->on_record_changed({});
 
     if (const std::optional<Duration> notice_period = get_notice_period(draft)) {
-      // After a slow spell, writing an earlier position is quicker than waiting for this one.
+      // After slow commits, writing an earlier position is quicker than waiting for this one.
       // The last latency counts only in part, because it may have been an election's.
       const bool is_far_ahead =
           *notice_period > 1s + std::min(commit_estimate_.latency, kSlowCommitThreshold);

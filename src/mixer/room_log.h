@@ -35,7 +35,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
     [[nodiscard]] virtual std::optional<protocol::Epoch> get_primary_epoch() const = 0;
     [[nodiscard]] virtual RoomTime get_room_time() const = 0;
     /// True if a member has sent a packet within the last few ticks.
-    [[nodiscard]] virtual bool hears_members() const = 0;
+    [[nodiscard]] virtual bool has_recent_member_packet() const = 0;
     /// True if, since this mixer took over, members have had time to hear of any other placement.
     [[nodiscard]] virtual bool is_settled() const = 0;
     /// Returns the placement with which this mixer claims a record in `state`.
@@ -65,11 +65,11 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
 
   /// Writes the record, and claims it, if its revision in etcd is still `revision` (0: absent).
   /// `attachment` is part of that commit.
-  Future<Status> establish(metadata::Revision revision, metadata::Transaction attachment);
+  Future<Status> establish_record(metadata::Revision revision, metadata::Transaction attachment);
   /// A conflict is recorded under `command_id`, unless that is 0.
-  Future<Result<pb::RoomEvent>> propose(Proposal proposal, uint64_t command_id = 0);
+  Future<Result<pb::RoomEvent>> propose_event(Proposal proposal, uint64_t command_id = 0);
   /// On the primary: reads the record again and claims it.
-  void reclaim();
+  void reclaim_record();
   Future<Status> delete_record();
   /// Takes over a record that has been announced elsewhere, if it is newer.
   void adopt_record(pb::RoomRecord record);
@@ -129,7 +129,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   std::optional<metadata::Revision> revision_;
   /// Joins the next commit.
   metadata::Transaction attachment_;
-  /// False from establish() until a write is known to have committed.
+  /// False from establish_record() until a write is known to have committed.
   bool is_established_ = true;
   bool is_writing_ = false;
   metadata::Revision consented_revision_ = 0;

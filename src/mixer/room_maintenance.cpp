@@ -57,7 +57,7 @@ Detached RoomController::run_maintenance() {
       maintain_as_standby();
     } else if (had_connected_member && !has_connected_member()) {
       // The members may be following a mixer of which this one has not heard.
-      log_->reclaim();
+      log_->reclaim_record();
     } else {
       maintain_as_primary();
     }
@@ -167,8 +167,8 @@ void RoomController::start_move_if_overloaded() {
 void RoomController::propose_events(const std::vector<pb::RoomEvent>& events) {
   uint32_t sequence = get_state().sequence();
   for (const pb::RoomEvent& event : events) {
-    log_->propose([event, expected_sequence =
-                              sequence++](const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
+    log_->propose_event([event, expected_sequence = sequence++](
+                            const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
       if (record.state().sequence() == expected_sequence) return event;
       return Error{ErrorCode::kConflict, "the room has changed since the event was decided"};
     });
@@ -204,7 +204,8 @@ pb::Placement RoomController::plan_placement() {
 
 Detached RoomController::update_placement() {
   // A primary that has just stopped hearing its members is probably being replaced.
-  if (is_probing_new_standbys_ || (has_connected_member() && !hears_members())) co_return;
+  if (is_probing_new_standbys_ || (has_connected_member() && !has_recent_member_packet()))
+    co_return;
   if (may_members_follow_lost_standby()) co_return;
   const auto& mixers = get_state().placement().mixers();
   if (is_draining() && mixers.size() > 1 && mixers[1].id() == drain_target_id_ &&
@@ -251,7 +252,7 @@ Detached RoomController::seal_take(pb::TakeDescription take) {
       return event;
     };
     // If this fails, the take stays open and is sealed again, which changes nothing.
-    [[maybe_unused]] const auto event = co_await log_->propose(std::move(proposal));
+    [[maybe_unused]] const auto event = co_await log_->propose_event(std::move(proposal));
   } else {
     log_warning("sealing take {} failed and will be retried: {}",
                 format_take_id({take.room_id(), take.number()}), status.error().message);

@@ -110,7 +110,7 @@ TEST_F(SingingRoom, ASlowCommitIsAppliedOnceAndStillAnnouncedAhead) {
   }
 }
 
-TEST_F(SingingRoom, ASuccessorReschedulesACommandThatNobodyHeardOf) {
+TEST_F(SingingRoom, ASuccessorReschedulesAnUnannouncedCommand) {
   MixerHost& primary = cluster.get_placed_mixer(kRoom, 0);
   first->events.clear();
   cluster.simulation.etcd.set_commit_delay(400ms);
