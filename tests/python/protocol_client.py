@@ -253,8 +253,6 @@ class Client:
         unsaved = self.recorded_frames[self.saved_end:]
         settled_sequence = (unsaved[0].stamp if unsaved else self.last_stamp).segment
         flags = is_streaming | (self.capture is not None and not self.member["is_muted"]) << 1
-        if self.alarm_time_ns is not None:
-            flags |= (link.send_times[link.acknowledged_counter] > self.acknowledged_at + 0.05) << 4
         if self.alarm_time_ns is not None and not self.is_alarm_unanswered(link):
             flags |= (link.send_times[link.acknowledged_counter] >= self.alarm_started_at) << 4
         optional_fields = [self.alarm_time_ns, None, link.path_token]
