@@ -117,6 +117,10 @@ Status BlockRenderer::load_block(uint32_t block) {
   return load_blocks(first_block, std::min(first_block + group_size, get_block_count()));
 }
 
+void BlockRenderer::unload_stems() {
+  for (auto& [member_id, stem] : stems_) stem.blocks.clear();
+}
+
 Status BlockRenderer::decode_block(MemberId member_id, uint32_t block,
                                    std::vector<float>& samples) const {
   const uint32_t pre_roll_frames = block > 0 ? kPreRollFrames : 0;

@@ -22,6 +22,7 @@ class BlockRenderer {
   Status load_blocks(uint32_t first_block, uint32_t end_block);
   /// Loads `block`. For a single stem, also loads its neighbours, so that each thread has a block.
   Status load_block(uint32_t block);
+  void unload_stems();
 
   /// Returns a loaded block of a stem, or of the mix if `member_id` is empty.
   [[nodiscard]] std::vector<float> render_block(std::optional<MemberId> member_id,

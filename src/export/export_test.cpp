@@ -180,6 +180,15 @@ TEST_F(ExportTest, OpusStemHoldsOriginalPacketsAndDecodesLikeTheWavStem) {
             75);
 }
 
+TEST_F(ExportTest, AFileThatIsReadToItsEndKeepsNoDecodedStems) {
+  record_duet(300);
+  const auto file = *open_rendered_file(take, std::nullopt, AudioFormat::kWav, {});
+  const std::string bytes = *file->read_range(0, file->get_size());
+  requested_frame_count = 0;
+  EXPECT_TRUE(*file->read_range(0, bytes.size()) == bytes);
+  EXPECT_GE(requested_frame_count, 2 * 300);
+}
+
 TEST_F(ExportTest, RendersEachSingersLastPassAndNothingPastASegmentEnd) {
   const MemberId ann = add_singer("ann");
   const MemberId bo = add_singer("bo");

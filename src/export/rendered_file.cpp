@@ -29,6 +29,8 @@ class LazyWavFile final : public RenderedFile {
         if (Status status = renderer_.load_block(block); !status) return status.error();
         cached_bytes_ = encode_wav_samples(renderer_.render_block(member_id_, block));
         cached_block_ = block;
+        // A finished download stays cached, and would keep 2 MB for each singer.
+        if (block + 1 == renderer_.get_block_count()) renderer_.unload_stems();
       }
       bytes.append(cached_bytes_, data_offset % kBlockBytes, size - bytes.size());
     }
