@@ -16,8 +16,6 @@ class MixLoop {
   /// `arrival_time` may be the kernel's timestamp.
   virtual void receive_datagram(Time arrival_time, const SocketAddress& source,
                                 ByteSpan datagram) = 0;
-  /// Optionally reports the share of its recent time that the thread has slept.
-  virtual void set_idle_share(double /*idle_share*/) {}
   /// Does one bounded batch of work. Returns when to poll next, which may be at once.
   virtual Time poll(Time now) = 0;
 };

@@ -27,9 +27,6 @@ constexpr Duration kMaxSleep = 4ms;
 constexpr Duration kIdleSleep = 50ms;
 /// A longer pause between polls means that this thread, not its peers, was silent.
 constexpr Duration kOwnStallThreshold = 20ms;
-/// A seat's price leaves out post-filters, so they run only while the thread has time to spare.
-constexpr double kOverloadIdleShare = 0.2;
-constexpr Duration kOverloadHoldTime = 60s;
 constexpr size_t kHeartbeatsPerBeacon = 16;
 
 }  // namespace
@@ -204,14 +201,6 @@ void MixThread::send_heartbeats(Time now) {
   context_.counters.heartbeat_peers = context_.peers.get_peer_count();
 }
 
-void MixThread::update_overload_state(Time now) {
-  if (idle_share_ < kOverloadIdleShare) {
-    context_.counters.overloads += now >= overload_end_;
-    overload_end_ = now + kOverloadHoldTime;
-  }
-  context_.engine->set_skips_post_filters(now < overload_end_);
-}
-
 void MixThread::mix_due_rooms(Time now) {
   due_indices_.clear();
   for (uint32_t index = 0; index < due_times_.size(); ++index) {
@@ -246,7 +235,6 @@ Time MixThread::poll(Time now) {
     send_heartbeats(now);
     return now;
   }
-  update_overload_state(now);
   mix_due_rooms(now);
 
   Time next_due = std::min(next_heartbeat_, now + kMaxSleep);

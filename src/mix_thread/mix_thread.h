@@ -22,7 +22,6 @@ class MixThread final : public MixLoop {
 
   void prefetch_receivers(std::span<const ByteSpan> datagrams) override;
   void receive_datagram(Time arrival_time, const SocketAddress& source, ByteSpan datagram) override;
-  void set_idle_share(double idle_share) override { idle_share_ = idle_share; }
   Time poll(Time now) override;
 
   ThreadContext& get_context() { return context_; }
@@ -53,7 +52,6 @@ class MixThread final : public MixLoop {
   void unregister_session(const MemberSession* session);
   void run_tasks(Time now);
   void send_heartbeats(Time now);
-  void update_overload_state(Time now);
   void mix_due_rooms(Time now);
 
   ThreadContext context_;
@@ -71,8 +69,6 @@ class MixThread final : public MixLoop {
   std::vector<Time> due_times_;
   std::vector<uint32_t> due_indices_;
 
-  double idle_share_ = 1;
-  Time overload_end_ = Time::min();
   std::optional<Time> last_poll_;
   Time next_heartbeat_ = Time::min();
   size_t heartbeat_count_ = 0;

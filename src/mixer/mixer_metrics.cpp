@@ -63,9 +63,6 @@ void append_mixer_metrics(const pb::MixerLoad& load, const ControlStatistics& co
              sum_counter(&ThreadCounters::misaligned_frames));
   add_metric("shed_frames_total", "Frames that clients were left to resend",
              sum_counter(&ThreadCounters::shed_frames));
-  add_metric("overloads_total",
-             "Periods in which a mix thread was over 80% busy and skipped post-filters",
-             sum_counter(&ThreadCounters::overloads));
   add_metric("takeovers_total", "Rooms taken over from a failed primary", load.takeover_count());
   add_metric("handovers_total", "Rooms received from a draining primary",
              sum_counter(&ThreadCounters::handovers));

@@ -13,7 +13,6 @@ std::vector<Duration> measure_frame_costs(EngineKind kind, const CostScenario& s
                                           const std::function<Duration()>& read_time) {
   const size_t member_count = std::reduce(scenario.room_sizes.begin(), scenario.room_sizes.end());
   const std::unique_ptr<MixEngine> engine = create_mix_engine(kind, member_count);
-  engine->set_skips_post_filters(scenario.skips_post_filters);
   std::vector<OfflineRoom> rooms;
   std::vector<RoomJob> jobs;
   jobs.reserve(scenario.room_sizes.size());
@@ -49,8 +48,7 @@ Duration measure_member_cost(EngineKind kind,
   CostScenario scenario{.packets = packets,
                         .room_sizes = std::vector<size_t>(32, kMaxSeats),
                         .rooms_per_call = 3,
-                        .frame_count = 9,
-                        .skips_post_filters = true};
+                        .frame_count = 9};
   if (kind == EngineKind::kMdct) {
     for (size_t i = 0; i < packets.size(); i += 10) packets[i].clear();
     // The faster engine has time for more members.

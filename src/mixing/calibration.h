@@ -13,7 +13,6 @@ struct CostScenario {
   std::vector<size_t> room_sizes;
   size_t rooms_per_call = 0;
   int frame_count = 0;
-  bool skips_post_filters = false;
 };
 
 /// Returns the time per member of each frame of `scenario`, in increasing order.

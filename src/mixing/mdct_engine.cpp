@@ -80,10 +80,6 @@ class MdctEngine final : public MixEngine {
     }
   }
 
-  void set_skips_post_filters(bool skips_post_filters) override {
-    skips_post_filters_ = skips_post_filters;
-  }
-
   int get_delay_samples() const override { return 0; }
 
  private:
@@ -114,7 +110,7 @@ class MdctEngine final : public MixEngine {
     }
   }
 
-  void accept_inputs(RoomJob& job, BatchRoom room) const {
+  static void accept_inputs(RoomJob& job, BatchRoom room) {
     job.mixed_mask = job.concealed_mask = 0;
     size_t fallback_count = 0;
     for (const BatchMember& member : room)
@@ -122,7 +118,7 @@ class MdctEngine final : public MixEngine {
     for (size_t i = 0; i < room.size(); ++i) {
       VoiceInput& input = room[i].channel->input;
       fallback_count -= input.has_fallback_decoder();
-      if (input.accept_input(*room[i].job, fallback_count, skips_post_filters_)) {
+      if (input.accept_input(*room[i].job, fallback_count)) {
         job.mixed_mask |= 1U << i;
       } else if (room[i].job->input_state != InputState::kAbsent) {
         job.concealed_mask |= 1U << i;
@@ -217,7 +213,6 @@ class MdctEngine final : public MixEngine {
     member.job->output_size = kNominalPayloadBytes;
   }
 
-  bool skips_post_filters_ = false;
   ChannelPool pool_;
   SlotArray channels_;
   FallbackDecoders fallback_decoders_;

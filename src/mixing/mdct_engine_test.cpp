@@ -53,22 +53,6 @@ TEST(MdctEngine, KeepsDefaultLibopusSendersAligned) {
   }
 }
 
-TEST(MdctEngine, SkippingPostFiltersAffectsOnlyTheirSendersAndOnlyMeanwhile) {
-  const auto measure_snr_db = [](const audio::EncoderSettings& settings) {
-    TestRoom room(EngineKind::kMdct, synthesize_voices(4), settings);
-    room.get_engine().set_skips_post_filters(true);
-    EXPECT_EQ(room.mix_until(40).mixed_mask, 0b1111);
-    room.get_engine().set_skips_post_filters(false);
-    room.mix_until(kTestFrames);
-    return std::pair(room.measure_snr_db(0, 0, 39), room.measure_snr_db(0, 45, 30));
-  };
-  EXPECT_GT(measure_snr_db(audio::kUplinkEncoderSettings).first, 17);
-  const auto [skipped_snr_db, restored_snr_db] = measure_snr_db({.complexity = 10});
-  EXPECT_GT(skipped_snr_db, 3);
-  EXPECT_LT(skipped_snr_db, 17) << "the filter was not skipped";
-  EXPECT_GT(restored_snr_db, 20);
-}
-
 TEST(MdctEngine, MixesSilkSendersOneOverlapLate) {
   TestRoom room(EngineKind::kMdct, synthesize_voices(2), kSilkSettings);
   ASSERT_LT(room.get_uplink(1).back()[0], 0x60) << "the TOC byte is not SILK's";

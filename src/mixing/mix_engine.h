@@ -60,10 +60,6 @@ class MixEngine {
   /// The cost per member falls until a call has about 32 members. Needs 1 MB of stack.
   virtual void mix_rooms(std::span<RoomJob> rooms) = 0;
 
-  /// Saves time at the expense of senders that use the pitch post-filter, which the client does
-  /// not: their harmonics become weaker. Not every engine can.
-  virtual void set_skips_post_filters(bool /*skips_post_filters*/) {}
-
   /// How much later than the decoded input the decoded output is.
   virtual int get_delay_samples() const = 0;
 };
@@ -85,7 +81,7 @@ std::string_view get_engine_name(EngineKind kind);
 /// Reserves address space for `channel_capacity` channels. Only opened ones become resident.
 std::unique_ptr<MixEngine> create_mix_engine(EngineKind kind, size_t channel_capacity);
 
-/// Measures CPU time per member-frame in about 0.1 s, with everyone singing loudly in rooms of
+/// Measures CPU time per member-frame in about 0.2 s, with everyone singing loudly in rooms of
 /// eight, with prediction and, for kMdct, 10% loss. That is the price of any seat: a duet is nearly
 /// free only until a gain changes or a listener joins.
 Duration measure_member_cost(EngineKind kind,

@@ -50,7 +50,6 @@ class TestRoom {
     for (MemberJob& member : room_.get_members()) member.input_state = InputState::kPresent;
   }
 
-  MixEngine& get_engine() { return *engine_; }
   MemberJob& get_member(size_t index) { return room_.get_members()[index]; }
   Stream& get_uplink(size_t index) { return uplinks_[index]; }
   const Stream& get_downlink(size_t index) { return downlinks_[index]; }

@@ -59,8 +59,7 @@ VoiceInput::Source VoiceInput::select_frame_source() const {
   return frame.log_level >= kMinAudibleLogLevel ? Source::kFrame : Source::kNone;
 }
 
-bool VoiceInput::accept_input(const MemberJob& member, size_t room_fallback_count,
-                              bool skips_post_filter) {
+bool VoiceInput::accept_input(const MemberJob& member, size_t room_fallback_count) {
   previous_source_ = is_fading_out_ ? Source::kNone : source_;
   PacketKind kind = member.input_state == InputState::kPresent ? open_packet(member.input)
                                                                : PacketKind::kUnusable;
@@ -80,7 +79,6 @@ bool VoiceInput::accept_input(const MemberJob& member, size_t room_fallback_coun
   is_fading_out_ =
       member.input_state == InputState::kAbsent || consecutive_lost_frames_ == kMaxConcealedFrames;
   if (kind == PacketKind::kNative && !fallback_id_) {
-    if (skips_post_filter) frames_[frame_index_].post_filter = {};
     source_ = select_frame_source();
   } else {
     source_ = previous_source_ == Source::kNone ? Source::kNone : Source::kConcealment;

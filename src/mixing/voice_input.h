@@ -23,7 +23,7 @@ class VoiceInput {
 
   /// Returns whether `member` has a packet that is accepted into the mix. `room_fallback_count` is
   /// the number of fallback decoders that its room holds.
-  bool accept_input(const MemberJob& member, size_t room_fallback_count, bool skips_post_filter);
+  bool accept_input(const MemberJob& member, size_t room_fallback_count);
 
   /// If `is_needed`, which requires is_audible(), finish_frame() completes spectra.current.
   void queue_decoding(bool is_needed, celt::FrameDecoder& decoder, Spectra& spectra);

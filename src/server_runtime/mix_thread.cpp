@@ -34,10 +34,7 @@ void MixThread::start(mixer::MixLoop& mix_loop, size_t thread_index, std::vector
     if (!policy.is_permitted() && thread_index_ == 0) {
       log_info("other processes can delay the mix threads: set RLIMIT_RTPRIO to 1 (ulimit -r 1)");
     }
-    while (!stop.stop_requested()) {
-      mix_loop.set_idle_share(policy.get_idle_share());
-      policy.sleep_until(run_iteration(mix_loop));
-    }
+    while (!stop.stop_requested()) policy.sleep_until(run_iteration(mix_loop));
   });
   pthread_getcpuclockid(thread_.native_handle(), &cpu_clock_);
 }

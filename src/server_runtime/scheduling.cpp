@@ -73,11 +73,9 @@ void RealTimePolicy::sleep_until(Time wake_time) {
   constexpr double kMinSaturatedCpuShare = 0.85;
   const Time now = runtime::read_monotonic_clock();
   if (const Duration elapsed = now - window_start_; elapsed >= kWindow) {
-    previous_idle_share_ =
-        std::exchange(idle_share_, to_seconds(window_sleep_time_) / to_seconds(elapsed));
     const Duration start_cpu_time = std::exchange(window_start_cpu_time_, read_cpu_time());
     const bool is_saturated =
-        idle_share_ < kMinIdleShare &&
+        window_sleep_time_ < kMinIdleShare * elapsed &&
         window_start_cpu_time_ - start_cpu_time > kMinSaturatedCpuShare * elapsed;
     const bool is_real_time = is_permitted_ && !is_saturated;
     if (is_real_time != is_real_time_) is_real_time_ = set_real_time(is_real_time);

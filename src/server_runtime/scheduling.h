@@ -27,16 +27,10 @@ class RealTimePolicy {
 
   void sleep_until(Time wake_time);
   [[nodiscard]] bool is_permitted() const { return is_permitted_; }
-  /// The share of time spent sleeping, in the less busy of the last two periods of 100 ms.
-  [[nodiscard]] double get_idle_share() const {
-    return std::max(idle_share_, previous_idle_share_);
-  }
 
  private:
   const bool is_permitted_;
   bool is_real_time_ = is_permitted_;
-  double idle_share_ = 1;
-  double previous_idle_share_ = 1;
   Time window_start_;
   Duration window_start_cpu_time_;
   Duration window_sleep_time_{};

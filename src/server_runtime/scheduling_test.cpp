@@ -36,7 +36,6 @@ TEST(ThreadedRealTimePolicyTest, KeepsItsPolicyWhileKeptOffItsCore) {
       policy.sleep_until(Time());
       EXPECT_EQ(sched_getscheduler(0), policy.is_permitted() ? SCHED_FIFO : SCHED_OTHER);
     }
-    EXPECT_EQ(policy.get_idle_share(), 0);
   });
 }
 
