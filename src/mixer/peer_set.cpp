@@ -105,7 +105,12 @@ double PeerSet::compute_reserve_share() const {
     return peer.load_share != 0 ? peer.load_share : 1 / static_cast<double>(peers_.size());
   });
   std::ranges::sort(shares, std::greater());
-  return std::accumulate(shares.begin(), shares.begin() + tolerated_loss_count_, 0.0);
+  const double lost_share =
+      std::accumulate(shares.begin(), shares.begin() + tolerated_loss_count_, 0.0);
+  if (peers_.size() < kMinPeersForTwoLosses) return lost_share;
+  // Two lost peers can be each other's standbys, and the rooms that they share go to the rest.
+  const auto peer_count = static_cast<double>(peers_.size());
+  return std::max(lost_share, (shares[0] + shares[1]) * peer_count / (peer_count - 1));
 }
 
 Future<bool> PeerSet::check_reachable(std::string node_id) const {
