@@ -47,6 +47,7 @@ class Client {
   Future<Result<wire::StatusResponse>> get_member_status(const std::string& endpoint);
 
   Scheduler& get_scheduler() { return scheduler_; }
+  metadata::MemberSelector& get_selector() { return selector_; }
 
  private:
   static GrpcCall make_call(const std::string& method, const Message& request);

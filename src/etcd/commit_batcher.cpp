@@ -3,9 +3,12 @@
 namespace cuckoo::etcd {
 namespace {
 
-/// A transaction waits for at most this long, and for at most a third of the last request's
-/// latency.
-constexpr Duration kMaxBatchDelay = 25ms;
+/// A transaction waits for an unanswered request for at most this long, and for at most a third of
+/// the last request's latency.
+constexpr Duration kMaxReplyWait = 25ms;
+/// etcd writes each revision to each watch separately. Watches fall behind near 5,000 a second.
+constexpr Duration kClusterRequestInterval = 333us;
+constexpr Duration kMaxBatchDelay = 100ms;
 /// By default etcd accepts 128 operations and 1.5 MiB in a request.
 constexpr size_t kMaxBatchSize = 64;
 constexpr size_t kMaxBatchBytes = 512 << 10;
@@ -56,13 +59,16 @@ Future<Result<metadata::Revision>> CommitBatcher::commit(const metadata::Transac
   next_batch_.keys.push_back(key.value_or(""));
   next_batch_.byte_count += byte_count;
   auto outcome = next_batch_.promises.emplace_back().get_future();
-  if (!is_batchable || !is_last_batch_pending_) {
+  const Time now = client_.get_scheduler().now();
+  const Duration reply_wait =
+      is_last_batch_pending_ ? std::clamp<Duration>(last_latency_ / 3, 1us, kMaxReplyWait) : 0s;
+  const Time send_time = std::max(earliest_send_time_, now + reply_wait);
+  if (!is_batchable || send_time == now) {
     send_batch();
   } else if (next_batch_.keys.size() == 1) {
-    client_.get_scheduler().schedule_after(std::min(last_latency_ / 3, kMaxBatchDelay),
-                                           [this, count = sent_batch_count_] {
-                                             if (count == sent_batch_count_) send_batch();
-                                           });
+    client_.get_scheduler().schedule_at(send_time, [this, count = sent_batch_count_] {
+      if (count == sent_batch_count_) send_batch();
+    });
   }
   return outcome;
 }
@@ -73,6 +79,11 @@ Detached CommitBatcher::send_batch() {
   const uint64_t batch_number = ++sent_batch_count_;
   is_last_batch_pending_ = true;
   const Time start_time = client_.get_scheduler().now();
+  const Duration interval = std::min<Duration>(
+      kClusterRequestInterval * client_.get_selector().get_node_count(), kMaxBatchDelay);
+  // After a pause, two requests can follow each other at once.
+  earliest_send_time_ =
+      std::clamp(earliest_send_time_ + interval, start_time, start_time + interval);
   Result<wire::TxnResponse> response = co_await client_.call<wire::TxnResponse>(
       "KV/Txn", batch.request, Client::Idempotency::kAtMostOnce,
       metadata::KeyValueStore::kTimeout - kMaxBatchDelay);
@@ -91,7 +102,7 @@ Detached CommitBatcher::send_batch() {
   }
   if (batch_number != sent_batch_count_) co_return;
   is_last_batch_pending_ = false;
-  send_batch();
+  if (client_.get_scheduler().now() >= earliest_send_time_) send_batch();
 }
 
 }  // namespace cuckoo::etcd

@@ -4,10 +4,10 @@
 
 namespace cuckoo::etcd {
 
-/// Group commit of a node's single-key transactions. Those that start while a request is unanswered
-/// share the next one, as nested transactions with one revision and independent outcomes. etcd's
-/// cost is mostly per request, so its capacity grows with its latency
-/// (journal/control-plane-load.md).
+/// Group commit of a node's single-key transactions. Those that start while a request is
+/// unanswered, or beyond the node's share of the cluster's request rate, share the next request, as
+/// nested transactions with one revision and independent outcomes. etcd's cost is mostly per
+/// request and per revision (journal/control-plane-load.md).
 class CommitBatcher {
  public:
   explicit CommitBatcher(Client& client) : client_(client) {}
@@ -25,6 +25,7 @@ class CommitBatcher {
   Detached send_batch();
 
   Client& client_;
+  Time earliest_send_time_;
   Batch next_batch_;
   uint64_t sent_batch_count_ = 0;
   Duration last_latency_{};

@@ -5,7 +5,6 @@
 namespace cuckoo::metadata {
 namespace {
 
-constexpr Duration kSlowCallThreshold = 150ms;
 /// The delay between probes of one member, and before the first probe of the other members. Probes
 /// overlap, because one that an election swallows is never answered.
 constexpr Duration kProbeInterval = 150ms;
@@ -22,7 +21,7 @@ MemberSelector::MemberSelector(Scheduler& scheduler, size_t member_count, size_t
       send_probe_(std::move(send_probe)) {}
 
 void MemberSelector::monitor_next_operation() {
-  scheduler_.schedule_after(kSlowCallThreshold, [this, operation_id = operation_count_ + 1] {
+  scheduler_.schedule_after(get_threshold(), [this, operation_id = operation_count_ + 1] {
     if (abort_functions_.contains(operation_id)) probe_members();
   });
 }
@@ -34,7 +33,7 @@ Detached MemberSelector::probe_members() {
   while (true) {
     co_await scheduler_.sleep_for(kProbeInterval);
     if (probe != probe_) co_return;
-    if (last_answer_time_ <= scheduler_.now() - kProbeInterval) {
+    if (last_answer_time_ <= scheduler_.now() - get_threshold()) {
       probe->last_lost_operation_id = operation_count_;
     }
     for (size_t index = 0; index < member_count_; ++index)
@@ -51,7 +50,7 @@ Detached MemberSelector::probe_member(size_t index) {
   if (probe != probe_) co_return;
   // A member that still answers calls is only slow. Leaving it would abort writes and restart
   // watches, and so add to the load that made it slow.
-  if (last_answer_time_ > start - kProbeInterval && (index != member_index_ || !status)) co_return;
+  if (last_answer_time_ > start - get_threshold() && (index != member_index_ || !status)) co_return;
   if (status) {
     // If a later probe overtakes the first, that one and what preceded it were lost.
     if (is_first) probe->last_lost_operation_id = 0;
@@ -72,7 +71,7 @@ void MemberSelector::finish_probe(size_t healthy_index) {
 // A slow probe and then a quick one mean that an election has ended, not that etcd is slow.
 Detached MemberSelector::abort_lost_operations() {
   const uint64_t last_lost_operation_id = operation_count_;
-  co_await scheduler_.sleep_for(kSlowCallThreshold);
+  co_await scheduler_.sleep_for(get_threshold());
 
   const Status status = co_await send_probe_(member_index_, kQuickProbeTimeout);
   if (!status) co_return;

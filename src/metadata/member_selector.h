@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <map>
 
@@ -8,6 +9,12 @@
 #include "metadata/key_value_store.h"
 
 namespace cuckoo::metadata {
+
+/// Returns for how long an etcd member may be silent before a node suspects it. In a large cluster
+/// a false alarm makes hundreds of nodes list their keys again, which causes the next one.
+inline Duration get_slow_call_threshold(size_t node_count) {
+  return std::clamp<Duration>(2ms * node_count, 150ms, 600ms);
+}
 
 /// Sends requests to one etcd member at a time. When a call fails or is slow, it probes the members
 /// and moves to one that can reach a quorum. Must live as long as the event loop runs.
@@ -91,6 +98,12 @@ class MemberSelector {
 
   [[nodiscard]] size_t get_member_index() const { return member_index_; }
 
+  /// `count_nodes` returns the number of nodes that share etcd. The default is 1.
+  void set_node_counter(std::function<size_t()> count_nodes) {
+    count_nodes_ = std::move(count_nodes);
+  }
+  [[nodiscard]] size_t get_node_count() const { return count_nodes_(); }
+
  private:
   /// Above the 650 ms commits with which commands must still apply in time.
   static constexpr Duration kMinAttemptTimeout = 700ms;
@@ -101,6 +114,7 @@ class MemberSelector {
     bool has_started = false;
   };
 
+  [[nodiscard]] Duration get_threshold() const { return get_slow_call_threshold(count_nodes_()); }
   void monitor_next_operation();
   Detached probe_members();
   Detached probe_member(size_t index);
@@ -114,6 +128,7 @@ class MemberSelector {
   const size_t member_count_;
   size_t member_index_;
   const Sender<Unit> send_probe_;
+  std::function<size_t()> count_nodes_ = [] { return 1; };
   /// Null unless the members are being probed.
   std::shared_ptr<Probe> probe_;
   /// Each function fails one operation that waits for the current member.

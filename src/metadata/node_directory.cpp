@@ -3,12 +3,18 @@
 #include "common/log.h"
 #include "common/text.h"
 #include "metadata/keys.h"
+#include "metadata/member_selector.h"
 
 namespace cuckoo::metadata {
 namespace {
 constexpr Duration kLeaseTimeToLive = 5s;
 constexpr Duration kRenewalInterval = 250ms;
-constexpr Duration kConnectionTimeout = 650ms;
+
+/// Outlasts a renewal interval and a change of etcd member.
+Duration get_connection_timeout(size_t node_count) {
+  return 200ms + 3 * get_slow_call_threshold(node_count);
+}
+
 }  // namespace
 
 NodeDirectory::NodeDirectory(Environment environment, pb::NodeRecord self)
@@ -46,7 +52,7 @@ Detached NodeDirectory::maintain_registration() {
     if (!was_reachable && status) log_info("renewed the lease");
     was_reachable = static_cast<bool>(status);
     if (status) {
-      connected_until_ = environment_.scheduler.now() + kConnectionTimeout;
+      connected_until_ = environment_.scheduler.now() + get_connection_timeout(nodes_.size());
       if (is_record_stale()) co_await publish_record();
     }
     co_await environment_.scheduler.sleep_for(status ? get_renewal_delay() : kRenewalInterval / 4);

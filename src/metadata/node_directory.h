@@ -21,7 +21,8 @@ class NodeDirectory {
   [[nodiscard]] const pb::NodeRecord* find_node(const std::string& node_id) const;
   /// Rises whenever get_nodes() may have changed in etcd.
   [[nodiscard]] uint64_t get_version() const { return version_; }
-  /// True if the nodes are loaded and the lease was renewed within the last 650 ms.
+  /// True if the nodes are loaded and the lease was renewed within the last 650 ms, or up to 2 s in
+  /// a large cluster.
   [[nodiscard]] bool is_connected() const;
   /// Publishes is_draining.
   void mark_draining();

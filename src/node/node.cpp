@@ -147,6 +147,8 @@ Status run_node(const NodeConfig& config, Platform& platform) {
   const Environment environment{platform.get_scheduler(), random, transport,
                                 platform.wrap_key_value_store(etcd_store)};
   metadata::NodeDirectory directory(environment, *record);
+  etcd_client.get_selector().set_node_counter(
+      [&directory] { return directory.get_nodes().size(); });
   return run_service({config, platform, environment, directory, *secrets}, transport);
 }
 

@@ -51,6 +51,21 @@ TEST(RealProcessEtcdTest, CommitsThatWaitForARequestShareTheNext) {
   EXPECT_EQ(*etcd.wait_for(second), revision);
 }
 
+TEST(RealProcessEtcdTest, NodeOfALargeClusterSendsTenRequestsASecond) {
+  RealEtcd etcd;
+  etcd.client.get_selector().set_node_counter([] { return 1000; });
+  const Time start_time = etcd.loop.now();
+  std::vector<Future<Result<metadata::Revision>>> commits;
+  while (commits.size() < 50) {
+    commits.push_back(etcd.store.commit({.puts = {{std::to_string(commits.size())}}}));
+    etcd.wait_for(etcd.loop.sleep_for(20ms));
+  }
+  std::set<metadata::Revision> revisions;
+  for (const auto& commit : commits) revisions.insert(*etcd.wait_for(commit));
+  EXPECT_LE(std::ssize(revisions), 2 + (etcd.loop.now() - start_time) / 100ms);
+  EXPECT_GE(revisions.size(), 8);
+}
+
 TEST(RealProcessEtcdTest, LeaseRenewalFailsWhileTheMemberIsFrozenAndThenResumes) {
   RealEtcd etcd;
   const metadata::LeaseId lease_id = *etcd.wait_for(etcd.store.grant_lease(100s));
