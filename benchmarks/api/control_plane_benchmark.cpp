@@ -14,7 +14,7 @@
 namespace cuckoo::benchmarks {
 namespace {
 
-constexpr Duration kReportInterval = 30s;
+constexpr Duration kReportInterval = 60s;
 constexpr const char* kUsage = R"(usage: {} DIRECTORY ROOM_COUNT SPEEDUP:SECONDS...
 Each SPEEDUP:SECONDS is one phase. The rooms arrive during the first.
 If DIRECTORY does not exist, a local cluster starts in it. Otherwise it describes a running cluster

@@ -143,7 +143,7 @@ std::vector<std::string> LocalEtcd::get_command(const Member& member) const {
       "--initial-advertise-peer-urls=" + format_url(member.peer_address),
       fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
       "--pre-vote",
-      "--auto-compaction-retention=30s",
+      "--auto-compaction-retention=1m",
       "--quota-backend-bytes=8000000000",
       "--snapshot-count=2000",
       "--backend-batch-limit=1000",
