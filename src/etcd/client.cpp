@@ -107,7 +107,7 @@ Future<Error> Client::follow_watch(wire::WatchRequest request, Traffic traffic,
   const std::string& endpoint = endpoints_[selector_.get_member_index()];
   if (traffic == Traffic::kBulk) monitor_bulk_connection(endpoint, shared_handler);
   Future<Status> completion =
-      selector_.make_abortable(run_call(endpoint, std::move(call), traffic));
+      selector_.make_abortable(run_call(endpoint, std::move(call), traffic), true);
   const Status status = co_await completion;
   if (!status) co_return status.error();
   co_return Error{ErrorCode::kUnavailable, "etcd ended the watch"};

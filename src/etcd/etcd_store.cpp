@@ -11,7 +11,7 @@ using enum Client::Idempotency;
 /// For a watch that is behind, etcd reads the whole backlog while writes wait, sends 1,000
 /// revisions of it, and repeats that after 100 ms. Under load, a watch with a longer backlog never
 /// catches up.
-constexpr Revision kMaxWatchBacklog = 10'000;
+constexpr Revision kMaxWatchBacklog = 4000;
 
 KeyValue release_entry(wire::Entry& entry) {
   return {std::move(*entry.mutable_key()), std::move(*entry.mutable_value()), entry.mod_revision()};

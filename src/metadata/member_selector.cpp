@@ -63,6 +63,7 @@ void MemberSelector::finish_probe(size_t healthy_index) {
   uint64_t last_lost_operation_id = std::exchange(probe_, nullptr)->last_lost_operation_id;
   if (std::exchange(member_index_, healthy_index) != healthy_index) {
     log_info("using the etcd member at index {} of the endpoints", healthy_index);
+    lasting_operation_ids_.clear();
     last_lost_operation_id = operation_count_;
   }
   abort_operations(last_lost_operation_id);
@@ -80,8 +81,11 @@ Detached MemberSelector::abort_lost_operations() {
 }
 
 void MemberSelector::abort_operations(uint64_t last_lost_operation_id) {
-  while (!abort_functions_.empty() && abort_functions_.begin()->first <= last_lost_operation_id) {
-    abort_functions_.extract(abort_functions_.begin()).mapped()();
+  for (uint64_t operation_id = 0;;) {
+    const auto entry = abort_functions_.upper_bound(operation_id);
+    if (entry == abort_functions_.end() || entry->first > last_lost_operation_id) return;
+    operation_id = entry->first;
+    if (!lasting_operation_ids_.contains(operation_id)) abort_functions_.extract(entry).mapped()();
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <set>
 
 #include "common/scheduler.h"
 #include "metadata/call_window.h"
@@ -73,17 +74,19 @@ class MemberSelector {
   }
 
   /// Fails `operation`, which waits for the current member, once that member is found to have lost
-  /// it.
+  /// it. An operation that `outlasts_elections`, such as a watch, fails only if the member changes.
   template <typename T>
-  Future<Result<T>> make_abortable(Future<Result<T>> operation) {
+  Future<Result<T>> make_abortable(Future<Result<T>> operation, bool outlasts_elections = false) {
     const Promise<Result<T>> promise;
     const uint64_t operation_id = ++operation_count_;
     abort_functions_[operation_id] = [promise] {
       promise.resolve(Error{ErrorCode::kUnknownOutcome, "the etcd member is unresponsive"});
     };
+    if (outlasts_elections) lasting_operation_ids_.insert(operation_id);
     operation.then([this, promise, operation_id](Result<T> result) {
       const bool has_failed =
           result.has_error(ErrorCode::kUnknownOutcome) || result.has_error(ErrorCode::kUnavailable);
+      lasting_operation_ids_.erase(operation_id);
       if (abort_functions_.erase(operation_id) != 0) {
         if (has_failed) {
           probe_members();
@@ -133,6 +136,7 @@ class MemberSelector {
   std::shared_ptr<Probe> probe_;
   /// Each function fails one operation that waits for the current member.
   std::map<uint64_t, std::function<void()>> abort_functions_;
+  std::set<uint64_t> lasting_operation_ids_;
   uint64_t operation_count_ = 0;
   Time last_answer_time_ = Time::min();
   /// By Idempotency. etcd silently drops a request when its leader changes, so the timeout is short
