@@ -267,7 +267,8 @@ Result<bool> Database::erase_dead_extents() {
     if (status.ok()) status = index_->Write({}, &batch);
   }
   if (!status.ok()) return to_error(status);
-  return !holes.empty();
+  // A scan that continued from the cursor has not seen the extents before it.
+  return !holes.empty() || first_key != kDeadExtentPrefix;
 }
 
 ChunkStore::WriteJob Database::plan_compaction_step(uint64_t free_bytes) {
