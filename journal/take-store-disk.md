@@ -58,7 +58,9 @@ Smaller requests may cost the stores what they save the writer. They are kept be
 a core with mixing. The allocator settings did a little better, but apply to the whole mixer process,
 and their effect on its memory cap was not measured.
 
-## What is left
+## What was left
+
+[A later entry](take-store-cost.md) continues from here.
 
 The stores end at 2.4 to 3.1 us for appends, so the goal is missed. A profile before the last three
 changes had 38% of their time in the kernel, 20% in RocksDB, 17% in libc, mostly copies, and 11% in
@@ -75,3 +77,15 @@ blocks, so each hole is widened over neighbouring zeros, and a segment without d
 reference counts are needed. Deleting a random half of 1,000 interleaved takes went from 811 to 537 MB.
 Erasure took 35 s for 400 MB, which is slower than a busy store writes. Retention relies on adjacent
 extents merging into one hole as erasure falls behind; that steady state is not measured.
+
+Holes alone freed only 68% of the deleted bytes, because a 6.7 kB chunk shares both end blocks with other takes.
+
+| Option | Outcome |
+|---|---|
+| Pad each chunk to 4 KiB | Wastes 2 KiB of every chunk to save that of each deleted one (calculated) |
+| A reverse index from extents to keys | Doubles the index writes of every append |
+| Count the waste per segment, and scan the index for the live blobs of segments above 5% (kept) | Costs appends nothing. The same deletion: 404 MB remained after 265 s on a busy disk |
+
+The scan is in key order, so a moved take becomes contiguous. A blob moves only if its extent is unchanged,
+which keeps a concurrent erasure from being undone. The first version ended at 424 to 437 MB: its pass began
+before the erasure had reached every segment.

@@ -100,3 +100,15 @@ Three virtual machines, each with every role, lost power together at about 18 s 
 back empty on all three. All 325,496 frames read back (measured). The harness was not told of the faults,
 so its live-audio and latency checks failed, and it marked the run invalid because the load generator
 sent 0.18% of its frames late.
+
+## Found by a second reading
+
+Each has a regression test. Random faults produced none of them.
+
+| Fault | Fix |
+|---|---|
+| A new store at a dead one's network address answered for it. Its empty, verified vote let a seal omit saved frames | The method name includes the node id. An id in each response would have needed a check at every call site |
+| A user's listing was filtered by the manifest's user ids, which a recovered take lacks | It is filtered by the hashes in the quorum's state |
+| A stem whose member was not in the sealed description lost its hash, so erasure missed it | The seal keeps every hash |
+| An erasure that reached a replica before the manifest waited for the scrubber | Finishing the take marks it for repair |
+| A recovered take's segments ended where a fragmented stem's range list did | They are computed from the frames |
