@@ -101,7 +101,6 @@ struct EvidenceSummary {
   Time last_withdrawal_time = Time::min();
   bool has_alarmed_witness = false;
   bool has_confirmed_alarm = false;
-  bool has_alarm_since_join = false;
 };
 
 void EvidenceSummary::add_client(Time now, const StandbyStatus& standby,
@@ -132,8 +131,6 @@ void EvidenceSummary::add_alarm(Time now, const StandbyStatus& standby,
   const Duration alarm = std::min(
       standby.epoch_age, std::min(now, *client.last_heard + kFrameDuration) - *client.alarm_start);
   longest_alarm = std::max(longest_alarm, alarm);
-  // Without a clock estimate, the client has never heard a primary, yet it reaches this mixer.
-  has_alarm_since_join |= client.alarm_time == RoomTime() && standby.is_primary_unheard;
   if (!is_alarm_conclusive(standby, client,
                            alarm - get_rank_delay(standby) - get_alarm_backoff(standby)))
     return;
@@ -170,9 +167,9 @@ bool is_primary_unreachable(Time now, const StandbyStatus& standby,
   const bool has_majority = summary.alarm_count * 2 > summary.connected_count ||
                             (summary.alarm_count > 0 && standby.is_primary_unheard) ||
                             (summary.has_confirmed_alarm && is_silent);
-  return has_majority &&
-         (summary.connected_count >= 2 || is_silent || summary.has_alarm_since_join ||
-          summary.longest_alarm > kSingleMemberAlarmDuration + rank_delay);
+  return has_majority && (summary.connected_count >= 2 || is_silent ||
+                          (summary.has_confirmed_alarm && standby.is_primary_unheard) ||
+                          summary.longest_alarm > kSingleMemberAlarmDuration + rank_delay);
 }
 
 }  // namespace
@@ -185,17 +182,27 @@ void ClientEvidence::record_packet(Time arrival_time, RoomTime room_time,
   if (packet.report) round_trip = packet.report->round_trip;
 
   if (!packet.alarm_time) {
-    if (std::exchange(alarm_start, std::nullopt)) alarm_withdrawal_time = arrival_time;
+    if (alarm_start) {
+      alarm_withdrawal_time = arrival_time;
+      withdrawn_alarm_duration = is_alarm_confirmed ? arrival_time - *alarm_start : Duration();
+    }
+    alarm_start.reset();
   } else if (!alarm_start || was_interrupted || alarm_time != *packet.alarm_time) {
     alarm_time = *packet.alarm_time;
     alarm_start = arrival_time;
     alarm_due_time = arrival_time - (room_time - alarm_time);
     is_alarm_late = room_time - alarm_time > kMaxAlarmDelay;
+    // No audio got through so short a recovery, so the gap continues.
+    if (std::exchange(alarm_withdrawal_time, Time::min()) < arrival_time - kWithdrawalGrace ||
+        is_alarm_late)
+      withdrawn_alarm_duration = {};
+    *alarm_start -= withdrawn_alarm_duration;
   } else if (is_alarm_late && !is_alarm_confirmed) {
     alarm_start = arrival_time;
   }
   is_alarm_confirmed = std::exchange(was_last_packet_confirmed, packet.is_alarm_confirmed) &&
                        packet.is_alarm_confirmed;
+  is_alarm_confirmed |= alarm_start && withdrawn_alarm_duration > Duration();
 
   primary_health = packet.primary_health;
   if (!is_streaming || primary_health == protocol::kFullHealth) {

@@ -30,6 +30,8 @@ struct ClientEvidence {
   bool is_alarm_confirmed = false;
   bool was_last_packet_confirmed = false;
   Time alarm_withdrawal_time = Time::min();
+  /// Of the confirmed alarm that was just withdrawn, or that the current one continues.
+  Duration withdrawn_alarm_duration{};
   protocol::Health primary_health = protocol::kFullHealth;
   /// While the client streams because the primary is unhealthy: since when.
   std::optional<Time> handover_start;

@@ -67,6 +67,13 @@ TEST_F(AlarmedDuet, OneConfirmedAlarmSufficesOnlyIfThePrimaryIsSilent) {
   EXPECT_TRUE(takes_over());
 }
 
+TEST_F(AlarmedDuet, TheOnlyConnectedMemberSufficesIfNobodyHearsThePrimary) {
+  clients_[1] = {};
+  EXPECT_FALSE(takes_over());
+  standby_.is_primary_unheard = true;
+  EXPECT_TRUE(takes_over());
+}
+
 TEST_F(AlarmedDuet, TheHeartbeatTimeoutGrowsWithJitterAndWithoutAMajority) {
   clients_.fill({.last_heard = kNow, .is_streaming = true, .alarm_start = kNow});
   standby_.primary_silence = 50ms;
