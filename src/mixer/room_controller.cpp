@@ -289,10 +289,16 @@ bool RoomController::may_be_replaced() const {
          (has_lost_all_standbys() && has_connected_member() && !has_recent_member_packet());
 }
 
+Future<bool> RoomController::request_veto(const pb::RoomRecord& record,
+                                          metadata::Revision revision) {
+  return standby_sync_->request_veto(record, revision, epoch_);
+}
+
 Future<bool> RoomController::request_consent(const pb::RoomRecord& record,
                                              metadata::Revision revision) {
+  const bool is_rewrite_quicker_than_timeout = context_.commit_estimate.latency < 50ms;
   for (const pb::MixerEndpoint& endpoint : record.state().placement().mixers()) {
-    if (is_unreachable(endpoint) &&
+    if (is_rewrite_quicker_than_timeout && is_unreachable(endpoint) &&
         std::ranges::count(record.unasked_mixer_ids(), endpoint.id()) == 0)
       return make_ready_future(false);
   }
@@ -308,8 +314,16 @@ Result<pb::Empty> RoomController::handle_consent_request(const pb::ConsentReques
     log_->withdraw_consent(request.revision());
     return pb::Empty();
   }
-  if (request.epoch() < epoch_) return Error{ErrorCode::kConflict, "the room has a newer primary"};
-  log_->record_consent(request.revision());
+  const bool is_vetoed = request.revision() != 0 && request.revision() <= vetoed_revision_;
+  if (request.epoch() < epoch_ || (is_vetoed && !request.is_veto()))
+    return Error{ErrorCode::kConflict, "the room has a newer primary"};
+  if (!request.is_veto()) {
+    log_->record_consent(request.revision());
+  } else if (log_->has_consented(request.revision())) {
+    return Error{ErrorCode::kPermissionDenied, "this standby has consented to that revision"};
+  } else {
+    vetoed_revision_ = std::max(vetoed_revision_, request.revision());
+  }
   return pb::Empty();
 }
 

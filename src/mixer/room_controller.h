@@ -53,6 +53,7 @@ class RoomController final : public RoomLog::Owner,
   Future<> probe_standbys(const pb::RoomState& state) override;
   [[nodiscard]] bool is_unreachable(const pb::MixerEndpoint& endpoint) const override;
   [[nodiscard]] bool may_be_replaced() const override;
+  Future<bool> request_veto(const pb::RoomRecord& record, metadata::Revision revision) override;
   Future<bool> request_consent(const pb::RoomRecord& record, metadata::Revision revision) override;
   [[nodiscard]] bool is_listed(const pb::Placement& placement) const override;
   void on_record_changed(const pb::Placement& previous_placement) override;
@@ -102,6 +103,8 @@ class RoomController final : public RoomLog::Owner,
   RoomTimeouts timeouts_{context_.options.silence_timeouts};
 
   protocol::Epoch epoch_ = 0;
+  /// A successor may be moving the positions of this revision.
+  metadata::Revision vetoed_revision_ = 0;
   CapacityPlanner::Reservation reservation_;
   bool is_first_holder_ = false;
   bool is_removed_ = false;

@@ -129,16 +129,22 @@ bool RoomLog::was_dropped(const pb::RoomRecord& record) const {
          });
 }
 
-void RoomLog::fix_inherited_positions(pb::RoomRecord& stored) const {
-  const uint32_t own_id = protocol::get_primary_id(*owner_->get_primary_epoch());
-  const bool was_asked = owner_->is_listed(record_.state().placement()) && !was_dropped(stored) &&
-                         std::ranges::count(stored.unasked_mixer_ids(), own_id) == 0;
+Future<bool> RoomLog::check_unannounced(const pb::RoomRecord& stored, metadata::Revision revision) {
   const bool can_replay = find_recent_event(stored, record_.state().sequence() + 1) != nullptr;
-  if (!was_asked || revision_ <= consented_revision_ || !can_replay)
-    stored.set_fixed_sequence(stored.state().sequence());
+  if (!can_replay || !get_notice_period(stored) || has_consented(revision) || was_dropped(stored) ||
+      !owner_->is_listed(record_.state().placement()))
+    return make_ready_future(false);
+  const uint32_t own_id = protocol::get_primary_id(*owner_->get_primary_epoch());
+  if (std::ranges::count(stored.unasked_mixer_ids(), own_id) == 0) return make_ready_future(true);
+  return owner_->request_veto(stored, revision);
+}
+
+bool RoomLog::is_estimate_recent() const {
+  return commit_estimate_.success_time > environment_.scheduler.now() - kCommitEstimateLifetime;
 }
 
 void RoomLog::inherit_commit_latency(const pb::RoomRecord& stored) {
+  if (is_estimate_recent() && commit_estimate_.latency > kSlowCommitThreshold) return;
   // The predecessor's positions are late by as much as it underestimated its last commit.
   const Duration shortfall = kNoticePeriod - get_notice_period(stored).value_or(kNoticePeriod);
   const Duration latency = stored.commit_latency_ms() * 1ms +
@@ -211,7 +217,9 @@ Future<Result<pb::RoomRecord>> RoomLog::load_draft() {
   revision_ = entry->revision;
   if (stored.state().placement().epoch() <= owner_->get_primary_epoch()) {
     if (!is_own) {
-      fix_inherited_positions(stored);
+      const bool is_unannounced = co_await check_unannounced(stored, entry->revision);
+      if (!is_primary()) co_return make_not_primary_error();
+      if (!is_unannounced) stored.set_fixed_sequence(stored.state().sequence());
       inherit_commit_latency(stored);
     }
     co_return reschedule_events(stored);
@@ -268,7 +276,7 @@ Future<bool> RoomLog::prepare_announcement(const pb::RoomRecord& draft, Duration
   co_return co_await owner_->request_consent(draft, *revision_);
 }
 
-Future<> RoomLog::choose_unasked_standbys(pb::RoomRecord& draft) {
+Future<> RoomLog::choose_unasked_standbys(pb::RoomRecord& draft, bool is_rewrite) {
   // An unreachable standby is found now, and not after one more slow commit.
   if (commit_estimate_.latency > kSlowCommitThreshold)
     co_await owner_->probe_standbys(draft.state());
@@ -276,6 +284,8 @@ Future<> RoomLog::choose_unasked_standbys(pb::RoomRecord& draft) {
   if (owner_ != nullptr && is_claimed() && owner_->may_be_replaced()) {
     co_await environment_.scheduler.sleep_for(kSuccessorClaimDelay);
     if (owner_ != nullptr) draft = reschedule_events(draft);
+    // An election may hold this write and that claim alike.
+    if (!is_rewrite) co_return Unit();
   }
   if (owner_ == nullptr) co_return Unit();
   for (const pb::MixerEndpoint& endpoint : draft.state().placement().mixers()) {
@@ -290,7 +300,7 @@ Future<Result<metadata::Revision>> RoomLog::commit_draft(pb::RoomRecord& draft, 
   // An unasked standby cannot move a position that commits late. So a write names one only if a
   // commit has just shown the latency, or if a second commit would be slow.
   if (has_new_positions && (is_rewrite || commit_estimate_.latency > kSlowCommitThreshold))
-    co_await choose_unasked_standbys(draft);
+    co_await choose_unasked_standbys(draft, is_rewrite);
   if (!is_primary()) co_return make_not_primary_error();
   draft.set_fixed_sequence(std::max(draft.fixed_sequence(), record_.state().sequence()));
   draft.set_commit_latency_ms(commit_estimate_.latency / 1ms);
@@ -301,8 +311,7 @@ Future<Result<metadata::Revision>> RoomLog::commit_draft(pb::RoomRecord& draft, 
                       const auto self = log.lock();
                       return self && self->is_primary();
                     }};
-  if (commit_estimate_.success_time > environment_.scheduler.now() - kCommitEstimateLifetime)
-    write.resend_delay = commit_estimate_.latency * 5 / 4;
+  if (is_estimate_recent()) write.resend_delay = commit_estimate_.latency * 5 / 4;
   // A predecessor that left positions unannounced was probably writing new ones.
   if (!is_claimed() && batch_.empty())
     write.conflict_poll_delay = has_new_positions ? kLikelyConflictPollDelay : kConflictPollDelay;

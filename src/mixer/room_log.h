@@ -45,6 +45,9 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
     [[nodiscard]] virtual bool is_unreachable(const pb::MixerEndpoint& endpoint) const = 0;
     /// True if a standby knows a newer primary, or this mixer seems cut off from the whole room.
     [[nodiscard]] virtual bool may_be_replaced() const = 0;
+    /// As StandbySync::request_veto().
+    virtual Future<bool> request_veto(const pb::RoomRecord& record,
+                                      metadata::Revision revision) = 0;
     /// As StandbySync::request_consent().
     virtual Future<bool> request_consent(const pb::RoomRecord& record,
                                          metadata::Revision revision) = 0;
@@ -77,6 +80,9 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   void record_consent(metadata::Revision revision) {
     consented_revision_ = std::max(consented_revision_, revision);
   }
+  [[nodiscard]] bool has_consented(metadata::Revision revision) const {
+    return revision <= consented_revision_;
+  }
   void withdraw_consent(metadata::Revision revision) {
     if (consented_revision_ == revision) --consented_revision_;
   }
@@ -106,7 +112,9 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
                                                                 uint32_t sequence) const;
   [[nodiscard]] pb::RoomRecord reschedule_events(const pb::RoomRecord& draft) const;
   void append_to_draft(pb::RoomRecord& draft, pb::RoomEvent& event) const;
-  void fix_inherited_positions(pb::RoomRecord& stored) const;
+  /// Resolves with true if nobody can have heard of the events that the write of `stored` added.
+  Future<bool> check_unannounced(const pb::RoomRecord& stored, metadata::Revision revision);
+  [[nodiscard]] bool is_estimate_recent() const;
   void inherit_commit_latency(const pb::RoomRecord& stored);
   void append_claim(pb::RoomRecord& draft);
   Detached run_writer();
@@ -115,7 +123,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   Future<> write_batch(pb::RoomRecord draft, bool must_write);
   Future<bool> prepare_announcement(const pb::RoomRecord& draft, Duration notice_period);
   /// For both, `draft` must outlive the call.
-  Future<> choose_unasked_standbys(pb::RoomRecord& draft);
+  Future<> choose_unasked_standbys(pb::RoomRecord& draft, bool is_rewrite);
   Future<Result<metadata::Revision>> commit_draft(pb::RoomRecord& draft, bool is_rewrite);
   Future<Status> commit_and_announce(pb::RoomRecord draft);
   void fail_requests(const Error& error);

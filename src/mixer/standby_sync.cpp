@@ -1,7 +1,6 @@
 #include "mixer/standby_sync.h"
 
 #include "mixer/room_record.h"
-#include "protocol/mixer_rpc.pb.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -16,18 +15,24 @@ pb::ConsentRequest make_consent_request(const pb::RoomState& state, metadata::Re
   request.set_revision(revision);
   return request;
 }
+
+/// A standby that has consented cannot move the positions, so the likely successor comes last.
+std::vector<pb::MixerEndpoint> list_asked_standbys(const pb::RoomRecord& record) {
+  const pb::Placement& placement = record.state().placement();
+  std::vector endpoints(placement.mixers().rbegin(), placement.mixers().rend());
+  std::erase_if(endpoints, [&](const pb::MixerEndpoint& endpoint) {
+    return endpoint.id() == protocol::get_primary_id(placement.epoch()) ||
+           std::ranges::count(record.unasked_mixer_ids(), endpoint.id()) > 0;
+  });
+  return endpoints;
+}
 }  // namespace
 
 Future<bool> StandbySync::request_consent(const pb::RoomRecord& record,
                                           metadata::Revision revision) {
   const auto self = shared_from_this();
   pb::ConsentRequest request = make_consent_request(record.state(), revision);
-  // A standby that has consented cannot move the positions, so the likely successor is asked last.
-  const auto& mixers = record.state().placement().mixers();
-  std::vector endpoints(mixers.rbegin(), mixers.rend());
-  std::erase_if(endpoints, [&](const pb::MixerEndpoint& endpoint) {
-    return std::ranges::count(record.unasked_mixer_ids(), endpoint.id()) > 0;
-  });
+  const std::vector<pb::MixerEndpoint> endpoints = list_asked_standbys(record);
   for (const pb::MixerEndpoint& endpoint : endpoints) {
     const bool has_consented = co_await send_consent_request(endpoint, request);
     if (has_consented) continue;
@@ -36,6 +41,29 @@ Future<bool> StandbySync::request_consent(const pb::RoomRecord& record,
     co_return false;
   }
   co_return true;
+}
+
+Future<bool> StandbySync::request_veto(const pb::RoomRecord& record, metadata::Revision revision,
+                                       protocol::Epoch epoch) {
+  const auto self = shared_from_this();
+  const std::vector<pb::MixerEndpoint> endpoints = list_asked_standbys(record);
+  if (endpoints.empty()) co_return false;
+  pb::ConsentRequest request = make_consent_request(record.state(), revision);
+  request.set_epoch(epoch);
+  request.set_is_veto(true);
+  const Result<pb::Empty> veto = co_await call_standby(endpoints.back(), request);
+  co_return static_cast<bool>(veto);
+}
+
+Future<Result<pb::Empty>> StandbySync::call_standby(const pb::MixerEndpoint& endpoint,
+                                                    const pb::ConsentRequest& request) {
+  const pb::NodeRecord* node = context_.directory.find_node(endpoint.node_id());
+  if (node == nullptr) {
+    return make_ready_future<Result<pb::Empty>>(
+        Error{ErrorCode::kUnavailable, endpoint.node_id() + " is not registered"});
+  }
+  return context_.environment.transport.call<pb::Empty>(node->rpc_address(), request,
+                                                        kConsentTimeout);
 }
 
 Future<bool> StandbySync::probe_standby(const pb::RoomState& state,
@@ -48,18 +76,12 @@ Future<bool> StandbySync::send_consent_request(const pb::MixerEndpoint& endpoint
   const uint32_t endpoint_id = endpoint.id();
   if (endpoint_id == own_id_) co_return true;
   const auto self = shared_from_this();
-  ErrorCode code = ErrorCode::kUnavailable;
-  if (const pb::NodeRecord* node = context_.directory.find_node(endpoint.node_id())) {
-    auto reply = context_.environment.transport.call<pb::Empty>(node->rpc_address(), request,
-                                                                kConsentTimeout);
-    const Result<pb::Empty> consent = co_await reply;
-    if (consent) co_return true;
-    code = consent.error().code;
-  }
+  const Result<pb::Empty> consent = co_await call_standby(endpoint, request);
+  if (consent) co_return true;
   const Time now = context_.environment.scheduler.now();
   std::erase_if(consent_failures_,
                 [now](const auto& entry) { return entry.second.expiry_time <= now; });
-  consent_failures_[endpoint_id] = {code, now + kConsentRetryDelay};
+  consent_failures_[endpoint_id] = {consent.error().code, now + kConsentRetryDelay};
   co_return false;
 }
 

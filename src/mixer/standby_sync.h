@@ -1,6 +1,8 @@
 #pragma once
 
 #include "mixer/mixer_context.h"
+#include "protocol/mixer_rpc.pb.h"
+#include "protocol/packet_type.h"
 
 namespace cuckoo::mixer {
 
@@ -12,6 +14,9 @@ class StandbySync : public std::enable_shared_from_this<StandbySync> {
   /// Resolves quickly, with true if every standby of `record` but its unasked ones consents to
   /// announcing its events.
   Future<bool> request_consent(const pb::RoomRecord& record, metadata::Revision revision);
+  /// Resolves quickly, with true if a standby whose consent `record` needs will never give it.
+  Future<bool> request_veto(const pb::RoomRecord& record, metadata::Revision revision,
+                            protocol::Epoch epoch);
   /// Sends an empty consent request, which updates find_consent_error().
   Future<bool> probe_standby(const pb::RoomState& state, const pb::MixerEndpoint& endpoint);
   /// The error with which the standby has just failed to consent, if it has.
@@ -35,6 +40,8 @@ class StandbySync : public std::enable_shared_from_this<StandbySync> {
     Time expiry_time;
   };
 
+  Future<Result<pb::Empty>> call_standby(const pb::MixerEndpoint& endpoint,
+                                         const pb::ConsentRequest& request);
   Future<bool> send_consent_request(const pb::MixerEndpoint& endpoint, pb::ConsentRequest request);
 
   const MixerContext& context_;
