@@ -12,13 +12,12 @@ clients per core.
   sockets or the simulator. This paid off at once: a room that got stuck on real processes when its
   creation met a stall was reproduced in the simulator, within six runs, by a 250 ms pause.
 - **Polling.** A sleep and wake-up cost 45 us of CPU on our virtual machine (measured), and a client
-  has about four timers a frame. So each thread wakes every 500 us, reads its sockets and runs a timer
-  wheel. Kernel timestamps keep the mixers' departure times exact. Each emulated hop gains up to 0.5 ms,
-  which counts against the system.
+  has about four timers a frame. So each thread wakes at a fixed interval, reads its sockets and runs a timer
+  wheel. Kernel timestamps keep the mixers' departure times exact.
 - **Targets from the clients' view.** `mixer:busiest` comes from the placements that members were told,
   so it works while the coordinators are down.
 
-## What failed
+## What failed in the first version
 
 - **Congestion collapse.** The first version read one datagram per socket and pass. A thread that fell
   behind starved its clients of acknowledgements; they sent to all three mixers and resent, which
@@ -34,6 +33,69 @@ clients per core.
   and all such runs were invalid. Mixers are now pinned only if they take at most half the cores.
 - **Spinning does not cure steal time.** With the machine busy, a lone 1 ms timer on an otherwise idle
   core was 2 to 7 ms late at p99 when sleeping, and mostly 3 to 10 ms when spinning.
+
+## Making it punctual
+
+Many runs were invalid, and we blamed steal time. That was mostly wrong. With 19 other cores compiling, six
+`SCHED_FIFO` threads that woke every 500 us for 40 s were over 5 ms late twice in all, and over 2 ms late 3 to 11
+times each. Six that spun at normal priority were over 2 ms late 23 to 90 times each. The causes were in the guest:
+
+| Cause | Evidence (measured) | Change |
+|---|---|---|
+| Stores and etcd took the threads' cores | etcd alone uses 20 CPU seconds to open and close 460 rooms | `SCHED_FIFO`. The kernel keeps such threads on different cores, so they are not pinned |
+| The history's page faults | A first touch costs 2.7 us for a small page, and 9 ms for a huge page that the host has not backed | Each thread faults in its heap before the start |
+| A frame's lateness was the sum of two timers', and a room of audio clients encodes all at once | | Clients run on a clock that shows each timer's due time, so a late capture is absorbed by the link's delay. Departures have their own wheel, which runs first when a pass is late |
+| Rooms were dealt out in turn, although an audio client costs 30 others | | The least loaded thread gets the next room |
+| A resumed app's 300 overdue frames were all planned for one instant, but released one per 0.5 ms | `client-suspend` was never valid | They are planned at that pace, and still count |
+
+With 1,670 singers and four mixers on 13 cores, 7.3% of frames were late before (at most 152 ms), and none after
+(3.2 ms); one run each. These changes were not measured one by one. The rule is unchanged: the true time after
+`sendto`, against capture plus link delay. Lag and concealment now match the simulator's for the same
+workload: p99 148.8 against 147.0 ms, and 1.03 against 1.01%.
+
+The threads first used the mix threads' policy, which gives up `SCHED_FIFO` when a thread is over 90% busy.
+Two runs of over 5,000 singers then ended with a thread 2 s behind. We could not reproduce that on 13 cores; our
+guess is that a demoted thread never caught up, so they now keep their priority.
+
+Samples of the mixers' cores at 2.9 kHz show what remains: gaps of 4 to 6 ms without any sample, which is the host, and kernel
+threads (page access monitoring, ext4) that this kernel does not preempt, for about 4 ms.
+
+## Making it cheaper
+
+A client is touched five times a frame, and has left the 1 MB L2 cache each time. A dependent load from beyond it takes 170 to
+340 ns on this machine. So the flat profile of our code was cache misses. Each client now lists the memory that its next
+frame needs, and the timer wheel loads that while the previous timer runs.
+
+CPU time of the client threads per frame, wake-ups included, for 875 pre-encoded clients. Three interleaved runs each:
+
+| Version | us per frame |
+|---|---|
+| Before | 31.4, 32.1, 31.3 |
+| After | 18.5, 21.7, 21.6 |
+| After, without prefetching | 24.9, 24.6, 27.7 |
+| After, waking every 500 us as before | 21.4, 22.6, 21.9 |
+| After, without the pre-faulted huge pages | 21.3, 22.9, 23.5 |
+
+That is 1.5 times cheaper; the aim was twice. Only prefetching stands out from the noise. With the audio rooms, and the
+rest of the machine busy, runs of about 2,000 singers went from 43 to 46 us without wake-ups to 23 to 28 us with them.
+
+- **The first prefetching gained nothing**, because GCC deletes a loop that only prefetches. An empty `asm volatile` keeps it.
+- **The kernel's share is about 10 us**, in a test program with 1,000 sockets a thread: 6.5 to 7.5 to send, which on
+  loopback includes delivery, 1.7 to receive and 0.8 for `epoll`. Edge triggering (9.7 us), connected sockets (9.6), and reading
+  each socket right after its send without `epoll` (9.8) were within the noise of 9.3 to 10.8. `io_uring` was not tried: it
+  would save only the system call entries.
+
+## Start-up and read-back
+
+A 24 s run of 2,050 singers took 52 s on 13 cores: 8 to start, 4 to close, 14 to read every take twice and 2 to check.
+Reading is bound by the coordinators' and stores' allocations, 6 us per frame. With 32 reads at once, and the idle
+mixers' cores given to the other nodes, such runs average 43 s.
+
+Two runs of the tag `baseline` once printed nothing until their timeout. Forty starts of the current code on overloaded
+cores all finished within 11 s, and twelve mixers on four cores failed properly in 93 s. The cause remains unknown.
+
+`capacity` used to bisect from half load, so one stall in the first trial cost five more, and a second stall halved the result.
+It now descends from the top.
 
 ## Judging random seeds
 
