@@ -76,8 +76,11 @@ TEST_F(TapMergeTest, NetworkJitterFailsTimelinessOnlyWithoutTaps) {
 }
 
 TEST_F(TapMergeTest, RareLateMixesStillFailTimeliness) {
-  auto& mixes = history.rooms.front().clients.front().mixes;
-  for (const size_t index : {100, 200, 300}) mixes.at(index).departure_time += to_timestamp(5100us);
+  for (history::RoomHistory& room : history.rooms) {
+    for (const size_t index : {100, 200, 300}) {
+      room.clients.front().mixes.at(index).departure_time += to_timestamp(5100us);
+    }
+  }
   add_network_delay();
   ASSERT_TRUE(merge_taps(taps, history, 1));
   EXPECT_TRUE(has_violation(evaluate_history(), Check::kTimeliness, "left 5."));
