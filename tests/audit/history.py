@@ -15,7 +15,7 @@ Record = dict[str, Any]
 FRAME_MS = 20
 DELIVERY_NORMAL, DELIVERY_HELD, DELIVERY_DROPPED = range(3)
 END_CRASHED, END_FAILED = 2, 3
-CLIENT_OUTAGE, CLIENT_REBIND = 0, 1
+CLIENT_OUTAGE = 0
 COMMAND_SEEK = 3
 ERROR_UNKNOWN_OUTCOME = 9
 # docs/protocol.md: a client that was offline rejoins with a backoff of up to about 2 s.

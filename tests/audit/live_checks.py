@@ -4,8 +4,8 @@ import itertools
 import math
 from collections import defaultdict
 
-from history import (CLIENT_REBIND, DELIVERY_DROPPED, DELIVERY_HELD, DELIVERY_NORMAL, END_FAILED,
-                     FRAME_MS, Capture, Client, Interval, Mix, Playout, parse_interval)
+from history import (DELIVERY_DROPPED, DELIVERY_HELD, DELIVERY_NORMAL, END_FAILED,
+                     FRAME_MS, Capture, Client, Interval, Mix, Playout)
 from results import IntervalSet, Quality, Results, get_percentile
 from room_index import RoomIndex
 
@@ -121,11 +121,7 @@ def check_timeliness(index: RoomIndex, results: Results) -> None:
     for client in index.room.clients:
         mixes: dict[int, Mix] = {mix.tick: mix for mix in sorted(
             client.mixes, key=lambda mix: -mix.departure_time)}
-        # A mixer withholds mixes from a new address until the client has confirmed it.
-        rebind_times = [parse_interval(event).start for event in client.client_events
-                        if event["kind"] == CLIENT_REBIND]
-        absences = IntervalSet([*client.list_outages(), Interval(client.get_end_time(), math.inf),
-                                *(Interval(time, time + MAX_GAP_MS) for time in rebind_times)])
+        absences = IntervalSet([*client.list_outages(), Interval(client.get_end_time(), math.inf)])
         for previous, mix in itertools.pairwise(sorted(mixes.values())):
             span = previous.departure_time, mix.departure_time
             if (absences.overlaps(*span) or total_outages.overlaps(*span)
