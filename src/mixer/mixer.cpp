@@ -225,7 +225,7 @@ std::unique_ptr<Mixer> create_mixer(Environment environment, metadata::NodeDirec
 uint32_t compute_thread_seat_limit(Duration engine_cost_per_member, size_t thread_count) {
   // Measured with workloads/worst-case.toml; see journal/mixer-roofline.md. The overhead is kernel
   // I/O, encryption, protocol and the control thread's share.
-  constexpr Duration kOverheadPerMember = 18us;
+  constexpr Duration kOverheadPerMember = 17us;
   constexpr Duration kControlCostPerMember = 2500ns;
   constexpr Duration kBudgetPerCore = kFrameDuration * 85 / 100;
   // The engine is this much slower on a loaded machine, where it shares caches and cores.

@@ -71,17 +71,23 @@ Result<std::vector<MediaAddresses>> parse_media_addresses(const config::NodeConf
   return families;
 }
 
-/// Uses the fastest of several measurements. The random pauses separate those of mixers that start
-/// together on the hardware threads of one core.
+/// Measures until the fastest results agree, because work on the core's other hardware thread slows
+/// a measurement by up to half. The random pauses separate mixers that start together.
 uint32_t calibrate_seat_limit(mixing::EngineKind engine, size_t thread_count) {
-  constexpr int kMeasurementCount = 4;
+  constexpr size_t kAgreeingCount = 4;
+  constexpr double kMaxAgreeingRatio = 1.03;
+  const Time deadline = runtime::read_monotonic_clock() + 2s;
   SecureRandom random;
-  Duration cost = Duration::max();
-  for (int index = 0; index < kMeasurementCount; ++index) {
-    if (index > 0) std::this_thread::sleep_for(random.draw_index(100) * 1ms);
-    cost = std::min(
-        cost, mixing::measure_member_cost(engine, [] { return server_runtime::read_cpu_time(); }));
-  }
+  std::vector<Duration> costs;
+  do {
+    std::this_thread::sleep_for(random.draw_index(60) * 1ms);
+    costs.push_back(
+        mixing::measure_member_cost(engine, [] { return server_runtime::read_cpu_time(); }));
+    std::ranges::sort(costs);
+  } while (runtime::read_monotonic_clock() < deadline &&
+           (costs.size() < kAgreeingCount ||
+            costs[kAgreeingCount - 1] > kMaxAgreeingRatio * costs.front()));
+  const Duration cost = costs.front();
   log_info("the engine takes {} ns per member-frame", cost.count());
   return mixer::compute_thread_seat_limit(cost, thread_count);
 }
