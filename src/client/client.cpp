@@ -11,6 +11,7 @@ constexpr Tick kBudgetIntervalTicks = 8;
 constexpr Duration kMaxClockCorrection = 10ms;
 /// A lead is fixed for a whole song, so it must not follow a delay spike just before the play.
 constexpr Duration kMaxLeadGrowthPerFrame = 400us;
+constexpr Duration kMaxMidSongLeadMargin = 10ms;
 
 }  // namespace
 
@@ -101,6 +102,9 @@ void Client::update_timing(const session::MixFrame& frame) {
   if (options_.uses_lead) {
     // Until the mixer has measured the uplink, it is assumed to be like the downlink.
     Duration lead = frame.suggested_lead > 0ns ? frame.suggested_lead : downlink_.get_budget();
+    // Lead cannot jump during a song, and a shortfall would delay the whole room.
+    if (frame.suggested_lead == 0ns && frame.stamp.is_recorded())
+      lead += std::min(lead / 4, kMaxMidSongLeadMargin);
     if (timing_.is_running) lead = std::min(lead, timing_.lead + kMaxLeadGrowthPerFrame);
     timing_.lead = std::min(lead, session::kMaxLead);
   }
