@@ -87,8 +87,7 @@ Status run_service(const ServiceContext& context, const server_runtime::TlsTrans
   bool is_draining = false;
 
   const auto collect_metrics = [&](Metrics& metrics) {
-    metrics.push_back({"cuckoo_etcd_connected",
-                       "1 if the node renewed its lease recently.",
+    metrics.push_back({"cuckoo_etcd_connected", "1 if the node renewed its lease recently.",
                        static_cast<double>(context.directory.is_connected())});
     transport.collect_metrics(metrics);
     service.collect_metrics(metrics);
