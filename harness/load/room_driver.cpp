@@ -234,9 +234,11 @@ Future<> RoomDriver::close_room() {
   room_.run.placements.set_entry(plan_.room_index, {});
   for (LoadClient& client : clients_) client.record_end(history::EndReason::kLeft);
   co_await retry_command(pb::COMMAND_CLOSE, get_sealing_deadline());
+  // The checker judges when a take finished, by a limit that is later after a loss of quorum.
+  const Duration poll_deadline = get_sealing_deadline() + workload::kSealingPeriod;
   // The list can name a take that no member heard of, such as one whose play timed out.
   for (bool has_listed = false;
-       !(has_listed && are_takes_finished()) && get_run_time() < get_sealing_deadline();) {
+       !(has_listed && are_takes_finished()) && get_run_time() < poll_deadline;) {
     co_await scheduler_.sleep_for(kRetryInterval);
     const auto takes = co_await api_.list_room_takes(room_.history.room_id);
     if (!takes) continue;
