@@ -24,6 +24,8 @@ protocol::Health make_health(bool has_etcd, bool has_stores) {
 }  // namespace
 
 void RoomHealth::Dependency::record_observation(bool is_reachable, Duration interval) {
+  if (reachable_time > kStoreRecoveryReportDelay) outage_duration = {};
+  if (is_reachable) outage_duration = std::max(outage_duration, unreachable_time);
   reachable_time = is_reachable ? reachable_time + interval : Duration();
   time_since_recovery = is_reachable ? reachable_time : time_since_recovery + interval;
   unreachable_time = is_reachable ? Duration() : unreachable_time + interval;
@@ -44,14 +46,19 @@ protocol::Health RoomHealth::get_primary_health() const {
   const bool has_stores = stores_.unreachable_time <= std::max(min_delay, kStoreLossReportDelay);
   // Stores that the standbys do not report yet must not outweigh the loss of etcd.
   const bool are_stores_proven =
+      stores_.outage_duration <= kStoreLossReportDelay ||
       stores_.time_since_recovery - stores_.unreachable_time > kStoreRecoveryReportDelayWithoutEtcd;
   return make_health(has_etcd, has_stores && (has_etcd || are_stores_proven));
 }
 
 protocol::Health RoomHealth::get_standby_health() const {
   if (time_since_stall_ < kStallRecoveryTime) return kMinHealth;
+  // The primary may have missed a short outage, and would then look healthier even without etcd.
+  const Duration store_delay = stores_.outage_duration > kStoreLossReportDelay / 2
+                                   ? kStoreRecoveryReportDelay
+                                   : kStoreLossReportDelay;
   return make_health(etcd_.reachable_time > kEtcdRecoveryReportDelay,
-                     stores_.reachable_time > kStoreRecoveryReportDelay);
+                     stores_.reachable_time > store_delay);
 }
 
 }  // namespace cuckoo::mixer

@@ -34,6 +34,8 @@ class RoomHealth {
     Duration unreachable_time{};
     /// Runs on through a later outage.
     Duration time_since_recovery = 1h;
+    /// The longest outage that has ended since the last stable period.
+    Duration outage_duration{};
   };
 
   Dependency etcd_;
