@@ -143,9 +143,10 @@ bool has_primary_just_failed(const StandbyStatus& standby, const EvidenceSummary
   if (standby.primary_silence >= std::min(kMaxFreshSilence, standby.epoch_age + kFrameDuration))
     return false;
   // A takeover would cut off the members who have no session here yet, so it needs more witnesses.
+  const size_t voter_count =
+      standby.is_next_in_rank ? summary.connected_count : standby.member_count;
   if (summary.connected_count < standby.member_count &&
-      summary.streaming_count * 2 <= summary.connected_count &&
-      standby.epoch_age <= kSessionSetupTime)
+      summary.streaming_count * 2 <= voter_count && standby.epoch_age <= kSessionSetupTime)
     return false;
   const Duration silence = summary.proven_silence - get_rank_delay(standby);
   const Duration timeout = get_heartbeat_timeout(standby);
