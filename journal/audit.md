@@ -22,13 +22,18 @@ late uplinks. In three sampled rooms the mixes left at most 10 ms late, while fr
 leave the load generator, longer as the run went on. `fork` write-protects the whole history: a test with
 128 MB counts 32,769 page faults after it, and under 32 after `vfork`. That this is the whole cause is inferred.
 
-Store memory probably grew with RocksDB's 32 MB write buffer, etcd's with its log between snapshots, and
-a coordinator's with its rendering cache. No heap profile confirms that.
+The second round followed changes to the stores, TLS, admission, commands and takeovers:
 
-Of 2,500 new simulated seeds from 700001, three failed. 700661 (a gap of 338 ms) no longer
-fails at 72a3b19, and 701281 (305 ms) is open. 700471 is the harness's error: a slow etcd delays the stop to
-31 s, the seal starts at 50.7 s, within its 30 s, and the harness stops waiting at 50 s. The harness also
-reports false gaps for a client outage of 75 s, and its comparisons per fault are noisy with few rooms.
+| Fault | Found by | Fix |
+|---|---|---|
+| With slow commits, a standby that had just been partitioned took over and could not move a position. The seek was announced 0.3 to 1.6 s after its tick | 3 of 165 simulated seeds, each with slow commits, five more overlapping faults and a command a second per room | f1f0d9a; then none of 324 new seeds failed |
+| A coordinator's memory rose from 3 to 55 MB in five minutes, since each render thread's arena kept its peak | A rehearsal of the long run | 84becc1 |
+| With that fixed, it still held up to 35 MB for 90 s after each download: the cached rendering kept its decoded stems | The next rehearsal | d8ca40a; back to 5 MB within 10 s |
+| A flush that RocksDB defers with `TryAgain` was treated as a failed disk | RocksDB's source | 53ad85c |
+| A busy mix thread skipped post-filters, and seats were priced without them. `admission` rules out lowering the codec's settings | Reading | 7a53f64 |
+| The audit could not read the history's new `reconnects` table | A rehearsal | d091c61 |
+
+The seeds of the first row also fail the harness's checker. Its own generator had not drawn such a case.
 
 ## Read without a change
 
@@ -38,6 +43,13 @@ reports false gaps for a client outage of 75 s, and its comparisons per fault ar
 - RocksDB: a damaged log rolls the index back silently, which the disk generation in etcd detects. Release
   8.6 fixes a mishandled read error that Debian's 7.8 may have; it would affect one replica.
 - libopus, `sendmmsg` and `recvmmsg`: nothing found. `src/celt` was not read.
+- Group commit: etcd evaluates the conditions of all nested transactions first, which the batcher allows for.
+  The event feed never splits a shared revision between pages.
+- The TLS stream sets neither partial writes nor read-ahead, which it relies on. Stored AES round keys, store
+  compaction and the idempotency keys' claims: nothing found.
+- A mix thread's payload ring holds 640 ms at its seat limit and nominal bit rate. If every sender doubles its
+  bit rate and also streams to a standby, that falls to about 260 ms, below the largest deadline of 300 ms. An
+  overwritten frame is concealed, and still saved. This is calculated, not observed.
 
 ## Test changes made after failures
 
@@ -57,14 +69,32 @@ reports false gaps for a client outage of 75 s, and its comparisons per fault ar
 | a3f6fc6, b9e7253 | Lighter loads, not restored: the admission test's burst comes from one client per coordinator instead of one per request, and the control plane benchmark has twice the mixers and a slower ramp |
 | 048f89b, 03a8f9e, 9c24a01, 8d0707d, f55964e, 10d5882, 5055529, 2dbf344, aa6f81f, a82977c | As strict or stricter |
 
+The second round's reviewer wrote none of these:
+
+| Change | Verdict |
+|---|---|
+| 59f7b8f | As strict. Equal weights remove both false and hidden rises, and a planted 15 ms is caught |
+| 8b289db | As strict. The promise excludes leaderless time, but whoever runs `add-faults` must measure it |
+| 24fcb71 | One sample is 0.02 ms of a 10 ms limit. The added jitter gives `mix_complete` cases where it had none |
+| `SlewsAfterARouteChange`, 3 to 5 ms | Justified: 10 s of slewing at 250 ppm against 200 ppm of skew allow 4.5 ms, and a step would give 50 |
+| abca962 | Stricter: slow commits allow 1 s plus two or three commits, also if they time out. Still looser than the promise |
+| 96f463c | Looser: after 8 of 160 comparisons failed, pools grew from 50 seeds to 250. Replaced by 9a050e1 |
+| 9a050e1 | Accepted. Rooms without a late join or a link change are judged per seed at 20 ms, and per 100 seeds at 10 ms. The other rooms stay in pools of 250. One seed's limits are still looser than the promise |
+| c1a3547, d278708 | As strict: the harness waits longer, and the checker keeps its 30 s |
+| 72c9e9a | Justified: a resumed app's overdue frames could never all leave within 5 ms. They still count, at the pace of their release |
+| 5c1544f | As strict, since both promises are defined at the mixer. A frame that the network loses is owed to no mix, but counts for `lag` |
+| 9123072 | Same limits, but after two failures each host of the deployment test got its own cores. Justified: the guide requires that |
+| f37d284, 8f65f0a, 354ac91 | Stricter. The first restores the burst that a3f6fc6 had lightened |
+| 09f72cb, 5bd72d6, b9f1ffb, 36d84a0, 0bc8d25, and the tests of 54302dc and 8ab57c7 | As strict |
+
 ## Changes to the audit after it failed
 
-Nobody else has reviewed these.
+Each was reviewed by someone other than its author.
 
-- `alignment` first took a time stretch for an error of 12 ms, although all voices and the backing track
-  had moved together. It now allows for the stretch. It skips shortened frames, whose markers are cut: the
-  runs on separate machines gave 17 offsets of up to 30 ms, and both that were examined were in such frames.
-- `timeliness` skips 300 ms after a client changes its address, while the mixer validates the new one.
-- `cuckoo listen` writes the backing track at positions that a seek skipped, so that is no longer a violation.
-- Stalls of one core excuse lateness on all. On separate machines they covered over half of the run and
-  excused every gap, so a run with over 20% is now a violation of `valid_run`.
+| Change | Verdict |
+|---|---|
+| `alignment` allows for a time stretch, which had moved all voices and the backing track together by 12 ms. It skips shortened frames, whose markers are cut | Justified. The spread between voices is still limited, and the harness checks the markers of every mix packet |
+| `timeliness` skipped 300 ms after a client changed its address | Looser than the promise, and unnecessary. Restored in 0b08923 |
+| `cuckoo listen` may write the backing track at positions that a seek skipped | Justified. Voices must still be absent there |
+| A stall of one core excuses lateness on all, unless stalls cover 20% of the run | Looser than the promise, which excuses no stall, so the results list those cases as missed. The probe also counted the real-time threads' own work as stalls; since d091c61 it outranks them |
+| Frames captured in the 250 ms before all mixers die belong to that outage (d091c61). They had failed `store_isolation` in a power cut | Justified: they were due to play during the outage |
