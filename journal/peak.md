@@ -1,8 +1,20 @@
 # Towards the peak on separate machines
 
-Every figure is measured, in one run, on the machines of docs/peak.md. Every run was invalid, because the
-load generator sent over 0.1% of its frames late. No limit, seed or fault schedule was changed between the
-runs of one size, but machines were added along with the fixes, so no fix is measured alone.
+Every figure is measured, in one run, on the kind of machines in docs/peak.md. No limit, seed or fault schedule
+was changed between the runs of one size. Machines changed along with the fixes, and each run had other hosts,
+so no fix is measured alone.
+
+| Run | Build | Late generator frames | Lag p99 | Concealed | Longest gap | Changes of primary without a fault | `mix_complete` violations | `timeliness` windows failed |
+|---|---|---|---|---|---|---|---|---|
+| 1/50, second | | 0.4% | 158 ms | 1.01% | 200 ms | 110 | 0.06%, without taps | Nearly all, without taps |
+| 1/10, second | | 2.1% | 206 ms | 1.16% | 750 ms | 6,320 | 0.16%, without taps | Nearly all, without taps |
+| 1/50, third | c1a3547 with taps | 2.4% | 160 ms | 0.98% | 330 ms | 255 | 0 | 55 of 318 |
+| 1/50, fourth | 1f5adb8 | 0.087% | 168 ms | 0.94% | 140 ms | 156 | 7 | 114 of 318 |
+| 1/10, third | 500b089 | 0.17% | 260 ms | 1.24% | 3,250 ms | 1,193 | 44 | 571 of 1,590 |
+| 1/50, fifth | 8a504ba | 0.007% | 149 ms | 0.89% | 125 ms | 152 | 0 | 106 of 318 |
+| 1/10, fourth | 8a504ba | 0.031% | 158 ms | 1.0006% | 670 ms | 394 | 6 | 682 of 1,590 |
+
+Over 0.1% of late generator frames make a run invalid.
 
 ## 1,200 singers: the control thread starves
 
@@ -54,15 +66,80 @@ In the second run, on etcd machines of the same size, there was one election, 11
 in its 5 s, and etcd stayed under 630 MB. That run also had a tenth of the takeovers or fewer around the
 crash, so its trigger was milder. Both runs had etcd logging at info level, which adds to an overload.
 
+## What the machines do without the system
+
+A probe exchanged 400-byte datagrams among groups of 4-vCPU machines. The figures are for the median machine.
+
+| Peers | Packets a second, each way | Round trips over 5 ms above their path's best | p99 of that excess |
+|---|---|---|---|
+| 4 | 20,000 | 1.4% | 5 ms |
+| 4 | 60,000 | 11% | 14 ms |
+| 14 | 28,000 | 17% | 14 ms |
+| 14 | 54,000 | 51% | 29 ms |
+| 29 | 16,000 | 12% | 13 ms |
+| 29 | 28,000 | 32% | 18 ms |
+| 59 | 1,000 | 0.4% | 4 ms |
+| 59 | 16,000 | 17% | 16 ms |
+
+- The delay grows with both the rate and the peers, so no shape avoids it at 1/10. Fewer, busier machines are worse.
+- The host's CPU quota also pays for networking. One vCPU at 5,000 packets a second, or two at 20,000, stall for
+  up to 26 and 14 ms, as often as every 100 ms. A machine needs about two vCPUs beyond its programs'.
+- Nearly idle, 6 of 60 machines stalled a real-time thread for over 5 ms within 9 s. One stall of 15 ms fails a
+  `timeliness` window, so 60 mixers cannot pass it for four minutes on these hosts.
+
+## Judging at the mixer
+
+`timeliness` and `mix_complete` are defined at the mixer, with margins of 5 and 2 ms, but were observed at the
+clients, behind that network.
+
+| Option | Outcome |
+|---|---|
+| The mixer's counters, or the send time in its packets | Not built: the system would judge itself, and a delay after the stamp would go unseen |
+| Subtract the echo probe's delay | Not built: it is not the delay of the same packet |
+| A packet tap on each mixer's machine | Kept (5c1544f). It took 0.5 to 0.7% of a core |
+
+Session ids repeat between mixers, so the tap names a packet by eight encrypted bytes. On the same history, the
+third 1/50 run had 86,271 `mix_complete` violations and 318 failed windows without taps, and 0 and 55 with them.
+
+## Third and fourth 1/50 runs, third 1/10 run
+
+- **Slow disks saved nothing, and moved rooms.** Once a store's oldest write was 5 s old, it refused all writes.
+  When its queue had drained, the mixers refilled it at seven times the live rate. Primaries learned of each refusal
+  before their standbys did, and about 90 rooms moved. A window now restarts small after a timeout, and a primary
+  waits 1 s before it reports lost stores (6d2765b). A mixer's failed attempts fell from about 7,500 to 1,750, and
+  two rooms moved. The first 5 s of writes still fill the queue, so little is saved during the fault.
+- **A mix thread stayed demoted.** A thread that hardly sleeps gives up its real-time policy. A host stall
+  triggered that at 45% load. The thread then waited for its core 60% of the time, so it still did not sleep, for
+  seconds, and 46% of one window's mixes were late. Demotion now needs 85% CPU time too (1db32ef).
+- **One load machine's host spoiled the 1/10 run.** It stalled 1,381 times for over 5 ms, against a median under 5,
+  lost 951,118 transmissions, and had 78% of all late generator frames. Its rooms were 2.5% of the total, enough to
+  set the lag p99. Stalls in the first 35 s predicted the later ones, so later runs probe every machine first and
+  give the worst to the stores.
+- **Every shard played its takes from the same sequence of coordinators,** because they shared a seed. A few
+  used 1.6 cores and 1 GB while the rest idled.
+
+**Wrong guess,** again: a busy loop on the mix thread's core, this time with enough quota. On idle machines it cut
+stalls over 2 ms from 425 to 54. Under load, 36% of the windows failed with it, and 17% and 36% without.
+
+## Last runs
+
+Choosing machines by a probe avoided a host as bad as that one, but did not reduce the failed `timeliness` windows.
+Mix threads spent 3 periods of 100 ms demoted, against 230 in the third 1/10 run, whose busy loop also competed with them.
+The stores' cost was 6.9 us a frame at 1/50 and 7.8 at 1/10, against 5.7 and 10.8 in the second runs. The 1/10 run was not
+clean, so no larger one was tried, and it was not repeated.
+
 ## Open
 
 - **Alarms can congest a shared link.** An alarmed client streams to three mixers. In the first 1/10 run, four
   load machines' tunnels queued for tens of seconds and lost a fifth or more of the echoes, and 50 million
   frames were never acknowledged. Halving the singers per load machine avoided it; the clients have no remedy.
-- **The second 1/10 run changed primary 6,320 times without a fault,** against 110 at 1/50, with gaps of up to
-  750 ms. Its build also moves rooms off full threads, and its network was worse. The causes are not separated.
-- **Its mixers began 4.2% of mixes late at 41% mean load.** Hosts and tunnels are suspected; dedicated
-  machines would tell.
-- **A store's cost per singer grows with the cluster,** from 5.7 to 10.8 us a frame. Each mixer's batches are
-  split over all stores, so requests probably shrink towards one chunk.
-- **Reading frames back runs at about 40 MB/s per coordinator,** on one thread, and takes half as long as the song or more.
+- **A slow mixer is worse than a dead one.** In the last 1/10 run, one machine stalled nine times in 0.4 s, while
+  the disks were being capped, and its mix thread's CPU time doubled. The thread kept running, so it was never
+  silent, but its mixes fell behind. Its 84 takeovers came 0.2 to 0.5 s after the first stall. In the third 1/50 run, a mixer
+  fell 88 ms behind just after a failover, without a stall on its core, which made a gap of 330 ms. That cause is
+  unknown. A thread that is behind could skip to the current tick; this was not tried.
+- **A few frames reach a tap in time and miss the mix.** In the one case examined, the mix thread's core had stalled
+  10 ms earlier, and the room's next packets came 5 ms later. A vCPU that stalls between the kernel's timestamp and
+  the socket would explain it, but this was not shown.
+- **The concealed share has little margin.** The workload's links alone conceal 0.67% (simulated, 80 s), before the
+  clients' outage and the real network.
