@@ -13,10 +13,11 @@ capacity keeps all of them within 8 points of 50% (simulated, `admission_test.cp
 |---|---|---|
 | Derive the room id from the key | 1 write | A retry after the room closed creates the id again. Take numbers restart, and collide with sealed takes, which accept no frames |
 | Claim the key with a random id, then create | 2 writes | A missing record is either "not yet created" or "closed". Telling them apart needs a clock or a third write |
-| Read the key, create with a random id, claim (chosen) | 1 read, 2 writes | Concurrent duplicates briefly hold two rooms |
+| Read the key, create with a random id, claim | 1 read, 2 writes | Three calls in series: a median of 53 to 66 ms on separate machines, against 26 to 34 for a command |
+| The mixer claims the key in the room's transaction (chosen, 90c56aa) | 1 write | A retry costs a failed write, a confirming write and two reads |
 
-The first two were rejected on paper. The price of the third is three sequential etcd calls: 9 ms on an
-idle cluster (measured), and three times a command's latency on a loaded one.
+The first two were rejected on paper. With the last, the median was 30 to 41 ms in a run of similar size
+(both measured, on different hosts).
 
 ## Hedging
 
