@@ -31,12 +31,31 @@ About 20 of 200 seeds passed the 2 s limit, for three reasons.
 - A rejected command applied up to 7 s later, when a copy held in a frozen or cut-off coordinator arrived
   after the state had changed. Remembering rejections in memory fixed that until a seed added a failover,
   so they are now in the record.
-- The seed slowed etcd's commits by 0.9 to 3 s. No design that commits first can meet 2 s then. This
-  remains, and the sweep counts those seeds apart.
+- The seed slowed etcd's commits by 0.9 to 3 s. No design that commits first can meet 2 s then. The
+  sweep gives those seeds another limit.
 
 Commits of 550 to 650 ms still broke the limit, because a command could take four of them. Queued commands now
 join a rewrite, a lost standby is not asked for consent, and a successor inherits the commit latency and polls
 for its predecessor's last write. Seed 1227 went from 2,466 ms through 2,284 and 2,089 to under 2,000.
+
+## Slow commits
+
+With commits of 1.2 to 2 s, commands took 5.7 to 8.8 s. The first write timed out after 700 ms, a second write fenced it, and a
+third was placed by that 700 ms and came too late. Two commits are the minimum, because the first reveals the latency.
+
+| Change | Effect, simulated |
+|---|---|
+| After a timeout, read until the write lands | Seeds 4922 and 8810: 4.4 and 2.7 s, or two commits and 0.3 s |
+| Resend the write at once as well | Worse with many rooms (9.1 s in seed 3819): the copies held the call window's slots. It now waits if commits are known to be slow |
+| Reads get slots of their own | Seed 9839: from 6.1 to 4.4 s |
+| Rooms share the latency estimate, and a successor infers it from how late the inherited position is | Saves the first commit where known. An estimate inflated by an election delayed a command by 1.3 s, so a far position is rewritten sooner |
+| Merge the claim with waiting commands | Not built: coordinators learn of the new primary only from the claim |
+| Choose positions 950 ms ahead | Not built: one commit would do up to 650 ms, but every pause would take 330 ms longer |
+
+Dense seeds then showed that the window for a late announcement was a whole commit wide. One dead standby made a write's positions
+immovable for every successor. The record now names the unasked standbys, consent covers one revision and can be withdrawn, and an
+unasked successor has the other standby veto. Inferring from reads that a write had landed too late to be announced was built too, and
+removed: not naming anyone in the first slow write covers more.
 
 ## Two positions for one command
 

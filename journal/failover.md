@@ -60,16 +60,58 @@ timeouts for an outage and handed all rooms away. Rooms on bad links changed pri
 Rooms never moved back, so the next stall cascaded. The damping, backoff and moves that answer these have
 unit tests only; they were not measured on such hosts again.
 
-The last sweep, `cuckoo-harness seeds --first 1 --count 10000` at 6f44628, failed 4 seeds and passed the pooled
-checks. The goal of none is not met.
+That left 4 of 10,000 seeds at 6f44628.
 
-| Seeds | Failure | Cause |
+## Dense variants
+
+A sweep finds a fault of one in 10,000 once, and any timing change hides it again. So the generator's faults were also
+drawn within a second of each other, in three families: with client events, with a slow etcd, and with elections. These
+failed up to 1%, 5 to 9% and none of their seeds. [Command order](command-order.md#slow-commits) has the second family.
+
+| Finding | Cause | Change |
 |---|---|---|
-| 5921 | A 324 ms gap | The primary dies while cut off from its standbys, and two of three members lose their links before their alarms count. New in this sweep |
-| 4922, 8810, 9839 | Commands take 5.7 to 8.8 s | Commits of 1.2 to 2 s |
+| A 324 ms gap (5921) | The primary died while cut off from its standbys, and only one member could tell | One confirmed alarm suffices if the primary is silent |
+| A take was never saved (2002276) | Every member relaunched while the primary was cut off from mixers and stores, so no standby would open a session | A standby without members reads joins from etcd |
+| Eight frames missing without a hole (1003339) | A singer joined when a stop and the next play were both announced | The singer starts after the old take |
+| Gaps of 305 and 320 ms | A member with a new address stayed with a former primary that had not heard of its successor | Clients tell the former primary at once |
+| A 450 ms gap (5155) | Frames missed the room's deadline but not their link's budget, so the fast attack never fired | Either counts |
+| Timely frames not mixed (1490) | After an outage a duplicated stream got no answer, and its session was replaced | A silent link asks for an answer |
+| A command took 2.1 s (2221) | A primary without etcd looked healthier than standbys that did not yet report recovered stores | It rates its stores as they do |
+| Unfinished takes (700471) | The harness counted 30 s from the planned stop | It counts from the real one |
 
-Outside that range, seed 700471 still fails with unfinished takes. Commit timeouts delay its stop by 11.5 s, so the
-20 s grace period for crashed singers outlasts the harness, which waits 30 s from the planned stop.
+Seeds 1 to 10,000 pass at 8a504ba. They guided the fixes, so the true rate is better shown by 10,000 new seeds from
+100001, of which two failed.
+
+These are known and not fixed:
+
+| Case | Effect | Seen |
+|---|---|---|
+| A mixer fails while commits take 400 to 700 ms | A command takes over 2 s | Seed 23546 (2,043 ms); 31 of 600 dense seeds, counting slower commits |
+| The primary fails within about 400 ms of naming a new first standby, which a distant member has not reached | Gaps of 355 and 360 ms | Two dense seeds |
+| Both standbys change during a member's outage, and then the primary and etcd's leader fail | A 2.2 s gap for that member | Seed 22091 |
+| One of three stores restarts, and 200 ms later another stops receiving for good | Takes are not sealed until it returns; all frames then read back | Seed 107353 |
+| A mixer receives nothing from clients and mixers while commits take 2.6 s | It takes the room for empty, probably before the primary can record otherwise, and sends two mixes of a superseded segment | Seed 103817 |
+| A pool of 250 seeds gains 11.5 ms of lag p99 under store faults | Not traced; late joins did the same to smaller pools | Among seeds 100001 to 110000 |
+| Jitter makes two consecutive frames late during `rolling-restart` | A gap of 40.04 ms against 40 | 1 of 22 seeds. The scenario's own seed failed so, and passes only because a later change moved the random draws |
+
+## False takeovers on overloaded machines
+
+A run on 60 mixers changed primary 6,320 times without a fault. The simulator now holds the traffic of each host and
+path for Pareto-distributed times (`NetworkStallTest`; three seeds of 20 to 25 rooms).
+
+| Changes of primary besides a crash | Stalls up to 120 ms | Up to 250 ms | Gap at the crash, ms |
+|---|---|---|---|
+| Before | 115, 83, 136 | 142, 133, 104 | 80 to 100 |
+| Confirmed alarms and a majority of witnesses, with the fixed 45 ms timeout | 112, 73, 102 | Not run | 105 to 120 |
+| With a timeout that follows jitter (kept) | 0, 3, 3 | 67, 42, 70 | 140 to 165 |
+
+The wrong guess was that a client's stall coincided with a late heartbeat. Mostly the primary's whole machine stalls, and
+every witness agrees, so only a longer timeout helps. It must be extrapolated from small delays, since the long ones are too
+rare to learn from. On a quiet network it stays at 45 ms, and `reference` keeps its gap p99 of 100 ms. In one traced run, 75 of
+147 changes were moves that rebalanced the mixers afterwards.
+
+An alarm tripled a client's packets, and a queue above 2.5 s made it permanent. Unanswered standbys now get probes, which is
+1.4 times the packets by arithmetic; the simulator has no bandwidth limit to measure it on.
 
 ## A lag rise that no pair had
 
@@ -79,8 +121,10 @@ while seeds 221 to 240 showed the same: 178 and 193 ms, or 191 and 193 ms with e
 hide a rise: the baseline p50 of seeds 101 to 120 was 93 ms instead of 60 ms. The checker now resamples each
 pair's baseline to its later sample count, with the same limits.
 
-Single pairs can still gain lag. One on a mobile link in seed 277 gains 35 ms after its own outage, and that seed's
-p99 rises 17 ms without the outage. This is not traced.
+Single pairs did gain lag, such as 35 ms in seed 277. Its outage was blamed, wrongly: the deadline stays flat through it,
+and rises when a mobile singer joins. Lead cannot jump during a song, and the joiner's first estimate was short, so the whole room
+waited. A margin of up to 10 ms cut that rise from 12 to 1 ms in seed 104. Without later joins and link changes, no seed of 3,500
+gained over 14.5 ms, so those rooms are now judged per seed. Pools of 50 whole seeds failed 8 of 160 comparisons; pools of 250 rarely do.
 
 ## Duplicating the uplink
 
