@@ -64,8 +64,9 @@ Each run is single, on different shared hosts, and has several changes. docs/coo
 | B | 300 | Serialized records in the index; admission in one commit; 32 requests per iteration; no mimalloc | 7,600 | 78,000 handovers. No failures from 60 s after the first overload; the run ended 60 s after the second, still shedding |
 | C | 300 | Request spacing and failure detection scale with the cluster | 8,800 | 492 handovers. Still shedding when the run ended, 60 s after it |
 | D | 42 | Watches outlast stalls; compaction every minute | 14,100 | See below |
+| E | 98 | Nothing | 14,100 | No handovers. No failures from 30 s after it |
 
-A first attempt with 43 mixers on each 8-vCPU machine only measured their wake-ups.
+An overload synchronizes the songs, so the load in the minutes after one is below the peak. A first attempt with 43 mixers on each 8-vCPU machine only measured their wake-ups.
 
 **Group commit needs concurrency within a node.** Each of 300 mixers writes about ten times a second, so in
 run B nearly every write was its own revision. etcd sends each revision to each watch separately. Near 5,000
