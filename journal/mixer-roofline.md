@@ -2,24 +2,29 @@
 
 ## Problem
 
-A core has 20,000 us per frame period. At 85% utilization, less the 2/13 failover reserve of 12 mixers,
-400 singers per provisioned core allow 36 us per singer-frame, and 1,000 allow 14.
-[The baseline](baseline.md) took about 110. A real mixer now takes about 44 us at 160 singers, and 34 at
-330. Figures are measured with `--engine mdct` on shared hosts unless labelled otherwise.
+A core has 20,000 us per frame period. At 85% utilization, less the 2/12 failover reserve of 12 mixers,
+400 singers per provisioned core allow 35 us per singer-frame, and 1,000 allow 14.
+[The baseline](baseline.md) took about 110. Figures are measured on shared AMD EPYC hosts unless labelled
+otherwise. [The seat price](seat-price.md) turns these costs into a limit.
 
 ## Roofline
 
-| Part | Profile at 330 to 380 singers | Share of 34 us | In isolation, us |
+In us per singer-frame, from profiles of three Zen 5 mixers with 480 to 500 singers each, while other
+jobs saturated the machine. The last codec and copy optimizations came after these profiles.
+
+| Part | Reference workload, `47a0e1c` | Worst case, before `1f5adb8` | In isolation |
 |---|---|---|---|
-| Kernel, in the mix thread | 35% | 11.9 | 3.8 in a hot loop; [8 with wake-ups on a loaded host](udp-io.md) |
-| Codec | 26% | 8.8 | About 6; [3 extrapolated from its instruction count](celt-vectorization.md) |
-| Control thread | 17% | 5.8 | Not measured |
-| The mixer's own mix-thread code | 15% | 5.1 | Not measured |
-| Packet encryption | 3% | 1.0 | 0.55 for two packets |
+| Kernel, in the mix thread | 12.4 | 11.5 | 3.8 in a hot loop; [8 with wake-ups](udp-io.md) |
+| Engine and the mixer's own code | 15.1 | 18.0 | [3, extrapolated from the codec's instruction count](celt-vectorization.md) |
+| Packet encryption | 1.3 | 1.1 | 0.55 for two packets |
+| Control thread | 5.6 | 3.0 | Not measured |
 
 The lowest isolated figures sum to 7.4 us, which extrapolates to about 1,900 singers per provisioned core
-if protocol and saving were free. The mixer costs 4.6 times that. Its profile is flat and looks
-dominated by cache misses, but no hardware counters were available to confirm it.
+if protocol and saving were free. In the passing final run on Zen 5 a mixer took 25 us, 3.4 times that.
+
+`sendmmsg` is three quarters of the kernel's part, and half of that is loopback delivery to the singer's
+socket. Sleeping and waking are under 1% of the mixer. By calculation, heartbeats and keepalives add 7%
+to the datagrams, so they were left alone.
 
 ## Each change's own gain
 
@@ -30,15 +35,29 @@ dominated by cache misses, but no hardware counters were available to confirm it
 | Nettle instead of OpenSSL (`44410d9` against `fe9e374`) | Encryption fell from 10% of samples to 3%. Alternating on four overloaded mixers, 46.8, 45.4, 40.6 us became 41.2, 46.1, 36.9: inside the noise | Yes |
 | Prefetching (`77b469e`) | Not timed alone; no clear change in the profile | Yes |
 | Huge pages by glibc tunable | 3,010 and 3,174 samples of own code against 2,933 and 2,936 | No |
+| `SCHED_FIFO` (`47a0e1c`) | Not timed alone. It saves no CPU; it keeps other processes from delaying mixes | Yes |
+| No `-O0` objects in the program (`c972624`) and aligned room timers (`a4bf488`) | Timed together: control thread 5.75 us to 4.92 | Yes |
+| One payload ring per thread (`6e52c75`) and prefetching a receive batch level by level (`2bae153`) | Timed together: mix thread 27.9 us to 25.5. The ring shrinks a session from about 15 kB to 3, and a singer has three | Yes |
+| Stored AES round keys | Nettle fell from 4.1% of a mixer's samples to 3.1% | Yes |
+| Don't-fragment flag | Choosing an IP id was 0.4% of samples. With the previous row, 30.9 us to 30.6: inside the noise | Yes |
+| `std::copy` for payloads | Not timed alone; the byte loops were 2.3% of the mix thread's samples | Yes |
+| No heap trimming | Not timed alone; page faults were about a fifth of the control thread | Yes |
+| Wake-up interval of 2 ms | 30.6 us to 29.4, for 0.3 ms of lag | No |
+| Huge pages, again | 30.6 us against 30.7 | No |
+| `-O3` with link-time optimization | Mixer CPU per singer fell by 3%, rose by 3% and fell by 4% in three pairs | No: inside the noise, and each test program would link slowly |
 
-Only the engine shows end to end. `steady.toml` cost 56 to 58 us at `04b57a7` and costs 58 to 63 now, in
-both cases 0.48 of the alternating baseline runs.
+From `SCHED_FIFO` down, a row is one pair of runs unless it says otherwise. Three runs of one commit gave
+27.9 to 28.9 us in the mix thread and 5.6 to 6.1 in the control thread.
 
 ## Wrong guesses
 
-**The first seat price** assumed 9 us beside the codec, from hot-loop figures. It overloaded mixers:
-490 singers a mixer caused thousands of false takeovers. The price is now 1.5 times the calibrated codec
-cost plus 27 us, at 85% utilization.
+**"Nothing in the command line's directory is on a hot path"**, so it was compiled at `-O0`. The linker
+keeps the first copy of each template instantiation, and unoptimized futures and shared pointers ran in
+every server.
+
+**`std::ranges::copy` is `memmove`.** In libstdc++ 12 it is an element loop if the source is constant.
+
+**The engine's half-empty vector lanes** were expected to make a 2 ms interval save 3 us. It saved 1.3.
 
 **One shared cipher context** was expected to be faster than a context per session. It gained nothing.
 
@@ -49,13 +68,41 @@ cost plus 27 us, at 85% utilization.
 | Nettle, a context per session | 194, 194, 382 |
 | Nettle, rekeyed on the stack (kept) | 275, 278, 337 |
 
-**Twelve mixers on one machine.** The load generator costs 30 to 45 us per frame, and that run was
-invalid at 4,024 singers. The runs below use six mixers.
+**A real-time thread that never sleeps is saturated.** The first rule demoted such a thread to protect
+the control thread. After a hypervisor stall, a competitor on its core then kept it from sleeping for
+seconds. Demotion now also requires 85% CPU time.
 
-## All capacity runs
+## Final runs
 
-[The performance page](../docs/performance.md) has the command and hardware. The first six runs
-alternated on one machine, and the last six on another. Times are in ms.
+All are `8a504ba` or the tag `baseline`, which alternated. [The performance page](../docs/performance.md) has
+the commands and the worst-case runs. Times are in ms. The Zen 3 machine of this table reported CPU family 25;
+its model is inferred from its equal calibration.
+
+| CPU, version | Singers per mixer core | Per server core | Lag p99 | Longest gap | Lateness p99.9 (after the crash) | Takeovers (false) | Steal, % | Result |
+|---|---|---|---|---|---|---|---|---|
+| Zen 5 | 430 | 325 | 147 | 120 | 4.2 (5.7) | 126 (1) | 8.2 | 9 late windows |
+| | 427 | 323 | 147 | 140 | 4.0 (2.6) | 117 (0) | 7.9 | 12 late windows |
+| | 425 | 332 | 146 | 110 | 1.6 (1.6) | 120 (4) | 0.6 | Passed |
+| Zen 5, `baseline` | 172 | 139 | 242 | 125 | 101 | 137 (86) | 5.6 | Invalid, overloaded |
+| | 160 | 132 | 222 | 325 | 99 | 110 (61) | 1.9 | Overloaded |
+| | 189 | 157 | 240 | 160 | 101 | 160 (110) | 1.8 | Overloaded |
+| Zen 3 | 354 | 299 | 147 | 110 | 1.6 (1.6) | 92 (2) | 0.0 | Passed |
+| | 349 | 290 | 147 | 110 | 1.7 (1.7) | 102 (4) | 0.1 | 2 late windows, cause unknown |
+| | 352 | 294 | 147 | 120 | 1.7 (1.7) | 90 (1) | 0.1 | Passed |
+| Zen 3, `baseline` | 167 | 146 | 154 | 150 | 23 | 54 (3) | 0.1 | 18 late windows |
+| | 217 | 186 | 235 | 130 | 100 | 123 (65) | 0.1 | Overloaded |
+| | 178 | 154 | 231 | 160 | 100 | 53 (3) | 0.2 | Overloaded |
+
+A capacity search never exceeds the advertised seats, so the baseline's rows are upper bounds.
+
+`steady.toml` cost 42.0, 43.7 and 47.6 us, against 114.5, a timeout at 75 s, and 119.3: a total gain of 2.6 times.
+Two mixers of eight cores cost 37.5, 35.5 and 36.8 us of server CPU, and two of one core 42.7, 44.6 and 44.2.
+Three earlier 8-core runs failed: two of 30 s concealed 1.00 to 1.01% against a limit of 1%, and one had a late
+window at 6.7% steal time.
+
+## Earlier capacity runs
+
+The load generator could then fill only six mixers, for 40 s. Times are in ms.
 
 | Version, seat limit | Singers per mixer core | Per server core | Lag p99 | Longest gap | Lateness p99.9 | Takeovers (false) | Steal, % | Result |
 |---|---|---|---|---|---|---|---|---|
@@ -85,15 +132,9 @@ In the first series, `steady.toml` ran before each capacity run. The baseline ha
 third was invalid and also failed `lag` and `command_order`. The current version had one violation, at
 0.104%, and one false takeover in its three runs, at 2.2, 0.3 and 11.6% steal time.
 
-One run with `cluster.mixers=2` and `cluster.mixer_cores=8` advertised 3,136 seats. It reached its 75 s
-timeout while reading the takes back, so it has no verdict. The machine used about twice the CPU time
-of a run with 1,900 singers, so an overload is possible.
-
 ## What is left
 
-- Find the limit above 450 seats, and test it in rooms of eight with loss. The seat price gives away at
-  least a fifth of the capacity on the reference workload.
-- Repeat the 8-core run with a longer timeout.
-- AF_XDP, for the kernel's 35%. Not tried.
-- A cheaper maintenance loop, for the control thread's 17%. Not tried.
-- The codec's remaining factor of two.
+- AF_XDP, for the kernel's 11 us. It needs privileges and a real network card, and was not tried. Without
+  it, 1,000 singers a core are out of reach.
+- Pricing seats by a declared codec profile; see [the seat price](seat-price.md).
+- A writer per group of mix threads. The one control thread limits a process to 6,800 seats.

@@ -93,7 +93,7 @@ threads to eight.
 ## The control thread on the same core
 
 A mix thread at about 70% load shared its core with a thread that computes in 8 ms bursts, at 9% load.
-The wake-up interval was 500 us. Real-time priorities need privileges, so they were not tried.
+The wake-up interval was 500 us. These options apply where the process may not use `SCHED_FIFO`.
 
 | Control thread | Mix thread | Lateness p99.9, ms |
 |---|---|---|

@@ -1,0 +1,62 @@
+# The price of a seat
+
+## Problem
+
+A mixer must derive at start-up a seat limit that is safe whatever its admitted rooms do, on a CPU whose
+speed varies. `workloads/worst-case.toml` tests the limit: rooms of eight, everyone singing at 80 kbit/s
+with the pitch post-filter, two crashes among six mixers, and then 10% loss on every link.
+
+The price is 1.5 times the engine's calibrated cost plus 19 us, at 85% utilization. All figures are measured
+on shared 32-core AMD EPYC virtual machines. Those before the [final runs](mixer-roofline.md#final-runs)
+calibrated like Zen 3, and were Zen 3 where the model was recorded.
+
+## Limits tried
+
+| Commit | Seat limit | Seats per survivor | Passed | Steal, % | Core busy, % | Failures |
+|---|---|---|---|---|---|---|
+| `443efdf` | 500 | 532 | 0 of 1 | 0.1 | 86 to 96 | Overload |
+| `1f5adb8` | 531 | 540 | 0 of 2 | 0.1, 0.2 | 88 to 100 | Overload |
+| `2ff9a34`, may skip post-filters | 437 | 467 | 1 of 2 | 0.1, 0.1 | 62 to 74 | One window with 0.23% late |
+| `2ff9a34` | 560 | 600 | 0 of 1 | 0.1 | 90 to 95 | Overload |
+| `642cefe`, may skip post-filters | 507 | 543 | 1 of 3 | 4.1, 0.4, 1.3 | 67 to 90 | Up to 9% late; slow commands |
+| `eaeac91` | 485 | 432 to 485 | 3 of 3 | 0.1 each | 61 to 85 | |
+| `e5d387b` | 499 | 499 | 0 of 3 | 1.2, 0.0, 7.6 | 65 to 100 | Overload, with gaps up to 800 ms |
+
+The same load costs between 26 and 40 us a seat, from one minute to the next, so the price has to cover
+the slow minutes. Overload is not gentle: late mixes alarm the clients, which then stream to their standbys too.
+
+The reference workload, for 30 s unless stated:
+
+| Commit | Singers per mixer core | Steal, % | Result |
+|---|---|---|---|
+| `443efdf` | 275, 436, 521 | 0.9, 13.6, 3.1 | Passed; invalid twice, because the load generator fell behind |
+| `1f5adb8` | 429, 424 | 0.2, 0.4 | Invalid with no failed check; failed `timeliness` |
+| `1f5adb8` with `-O3` and link-time optimization | 435, 391 | 0.1, 0.5 | Passed twice |
+| `2ff9a34` | 352, 535 | 2.5, 0.1 | Passed; invalid, with command latency p99 of 1.03 s |
+| `642cefe`, 60 s | 421 | 2.8 | Failed `timeliness`, at up to 0.22% |
+| `eaeac91`, 60 s | 366 | 3.6 | Failed `timeliness` in six windows |
+| `e5d387b`, 60 s | 391 | 22.7 | Invalid, and failed most checks |
+
+## Wrong guesses
+
+**9 us beside the codec**, from hot-loop figures, overloaded the first mixers: 490 singers caused thousands of false takeovers.
+
+**One calibration is enough.** Of twelve mixers that started together, up to six measured 22 to 24 us
+instead of 15, usually in pairs, which suggests hardware threads of one core. Calibrating all threads at
+once kept that noise and cost an 8-core mixer 14% of its seats. A mixer now looks for the undisturbed cost,
+until its four fastest measurements agree within 3% or 2 s pass, and the factor 1.5 stands for the busy sibling.
+
+**A reserve of two peers' shares covers two crashes.** Two lost peers are also each other's standbys, so
+the survivors of six mixers ended 7% above their limit, as the table shows. `eaeac91` corrects the reserve.
+
+**Skipping post-filters under overload** (`2ff9a34`, removed in `7a53f64`) cut the calibrated cost from
+13.7 us to 11.3. It cut the SNR of such senders to 4 dB on synthetic voices, and admitted rooms must not lose quality.
+
+## What is left
+
+At the final price the worst case [passed one run of five](../docs/performance.md#the-seat-limit), although
+485 seats had passed three of three on Zen 3. Three failures were confined to one mixer, which suggests a slow
+virtual CPU or uneven seats after the second crash. Neither was confirmed.
+
+The client never uses the post-filter, and reference rooms cost about a fifth less than the worst case. A
+ticket that declares its codec profile would let a mixer charge less for them.
