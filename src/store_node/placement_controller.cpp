@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "store/store_transport.h"
 #include "store_node/placement_planner.h"
 
 namespace cuckoo::store {
@@ -12,6 +13,9 @@ constexpr Duration kControlInterval = 1s;
 constexpr Duration kBootstrapInterval = 200ms;
 /// After a longer gap between two reads of etcd, the stores may have been unable to report.
 constexpr Duration kMaxObservationGap = 4s;
+/// A leader that is unresponsive for this long is replaced even while it is registered, because a
+/// store that receives nothing can still renew its lease. A dead store's lease expires sooner.
+constexpr Duration kLeaderTimeout = 7s;
 
 /// Drops the earlier replica sets of groups whose replicas have all synchronized. Returns the
 /// groups that are not yet complete on all three.
@@ -49,22 +53,31 @@ GroupSet finish_moves(pb::PlacementMap& map, const PlacementSnapshot& snapshot) 
 
 PlacementController::PlacementController(Environment environment,
                                          const metadata::NodeDirectory& directory,
-                                         StoreOptions options)
-    : environment_(environment), directory_(directory), options_(options) {
+                                         const Replica& replica, StoreOptions options)
+    : environment_(environment), directory_(directory), replica_(replica), options_(options) {
   control_placement();
 }
 
-bool PlacementController::is_leader() const {
+bool PlacementController::update_leadership() {
+  const Time now = environment_.scheduler.now();
+  bool has_predecessor = false;
   for (const auto& [node_id, node] : directory_.get_nodes()) {
-    if (node.role() == pb::NODE_ROLE_STORE) return node_id == directory_.get_self().id();
+    if (node.role() != pb::NODE_ROLE_STORE) continue;
+    if (node_id == replica_.node_id) {
+      return !has_predecessor || now > last_follower_time_ + kLeaderTimeout;
+    }
+    has_predecessor = true;
+    const std::string address = make_store_address(node_id, node.rpc_address());
+    if (!replica_.get_unresponsive_addresses().contains(address)) break;
   }
+  last_follower_time_ = now;
   return false;
 }
 
 Detached PlacementController::control_placement() {
   for (bool has_map = false;;) {
     co_await environment_.scheduler.sleep_for(has_map ? kControlInterval : kBootstrapInterval);
-    if (!is_leader()) continue;
+    if (!update_leadership()) continue;
     const auto snapshot = co_await read_placement_snapshot(environment_.key_value_store);
     if (!snapshot) continue;
     const bool has_new_store = observe_reports(*snapshot);

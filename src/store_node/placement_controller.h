@@ -1,16 +1,17 @@
 #pragma once
 
 #include "store/placement_map.h"
+#include "store_node/replica.h"
 #include "store_node/store_node.h"
 
 namespace cuckoo::store {
 
-/// Maintains the placement map from the stores' reports. The registered store with the lowest node
+/// Maintains the placement map from the stores' reports. The responsive store with the lowest node
 /// id does the work. Writes are compare-and-swaps, so two controllers at once are safe.
 class PlacementController {
  public:
   PlacementController(Environment environment, const metadata::NodeDirectory& directory,
-                      StoreOptions options);
+                      const Replica& replica, StoreOptions options);
 
  private:
   struct Observation {
@@ -24,7 +25,8 @@ class PlacementController {
   };
 
   Detached control_placement();
-  [[nodiscard]] bool is_leader() const;
+  /// Returns whether this store leads.
+  bool update_leadership();
   /// Returns true if a store was seen for the first time.
   bool observe_reports(const PlacementSnapshot& snapshot);
   /// While most disks are stalled, restarts the absence timeout of each store that is still
@@ -37,8 +39,10 @@ class PlacementController {
 
   Environment environment_;
   const metadata::NodeDirectory& directory_;
+  const Replica& replica_;
   StoreOptions options_;
   std::map<std::string, Observation> observations_;
+  Time last_follower_time_ = environment_.scheduler.now();
   Time last_observation_time_ = Time::min();
 };
 

@@ -16,7 +16,7 @@ class ReplicatedStoreNode final : public StoreNode {
       : transport_(environment, directory.get_self().id()),
         replica_(transport_.get_environment(), directory.get_self().id(), chunk_store, options),
         reporter_(replica_, repairer_, synchronizer_, directory.get_self()),
-        placement_controller_(environment, directory, options) {
+        placement_controller_(environment, directory, replica_, options) {
     hand_off_takes(replica_, reporter_.get_last_report().store().address());
     seal_orphaned_takes(replica_, blob_service_, sealer_);
     delete_expired_takes(replica_, change_feed_, synchronizer_);
