@@ -80,16 +80,15 @@ failed up to 1%, 5 to 9% and none of their seeds. [Command order](command-order.
 | Unfinished takes (700471) | The harness counted 30 s from the planned stop | It counts from the real one |
 
 Seeds 1 to 10,000 pass at 8a504ba. They guided the fixes, so the true rate is better shown by 10,000 new seeds from
-100001, of which two failed.
+100001, of which two failed. One of them, 107353, [is fixed](take-store-replication.md#a-placement-leader-that-receives-nothing).
 
 These are known and not fixed:
 
 | Case | Effect | Seen |
 |---|---|---|
-| A mixer fails while commits take 400 to 700 ms | A command takes over 2 s | Seed 23546 (2,043 ms); 31 of 600 dense seeds, counting slower commits |
+| A mixer fails while commits take 400 to 700 ms | A command takes over 2 s | Seed 23546 (2,043 ms); 31 of 600 dense seeds, counting slower commits; regression seed 22905 under other random draws |
 | The primary fails within about 400 ms of naming a new first standby, which a distant member has not reached | Gaps of 355 and 360 ms | Two dense seeds |
 | Both standbys change during a member's outage, and then the primary and etcd's leader fail | A 2.2 s gap for that member | Seed 22091 |
-| One of three stores restarts, and 200 ms later another stops receiving for good | Takes are not sealed until it returns; all frames then read back | Seed 107353 |
 | A mixer receives nothing from clients and mixers while commits take 2.6 s | It takes the room for empty, probably before the primary can record otherwise, and sends two mixes of a superseded segment | Seed 103817 |
 | A pool of 250 seeds gains 11.5 ms of lag p99 under store faults | Not traced; late joins did the same to smaller pools | Among seeds 100001 to 110000 |
 | Jitter makes two consecutive frames late during `rolling-restart` | A gap of 40.04 ms against 40 | 1 of 22 seeds. The scenario's own seed failed so, and passes only because a later change moved the random draws |

@@ -112,3 +112,23 @@ Each has a regression test. Random faults produced none of them.
 | A stem whose member was not in the sealed description lost its hash, so erasure missed it | The seal keeps every hash |
 | An erasure that reached a replica before the manifest waited for the scrubber | Finishing the take marks it for repair |
 | A recovered take's segments ended where a fragmented stem's range list did | They are computed from the frames |
+
+## A placement leader that receives nothing
+
+In seed 107353 one of three stores restarts, and then the store with the lowest id stops receiving. The other two
+may seal only once it is absent. Its lease renewals still reached etcd, so it stayed the leader, which alone can
+declare that. The takes were never sealed. All figures are simulated.
+
+| Option | That seed's takes finish after | Other tests |
+|---|---|---|
+| Three stores read all reports each second, and the first that still reports leads | 14.0 s | Two failed. Regression seed 22905 had a command of 3,654 ms against 3,378, and a check in the planted drift test had no cases |
+| A store leads as soon as all lower ones miss a poll | Not recorded; the seed passed | `store-fault-during-repair` failed `store_isolation`, 0.269% against 0.245% |
+| The same after 7 s, which outlasts a dead store's lease (kept) | 26.5 s, against a limit of 30 | Passed |
+
+The kept option adds no etcd reads and no second leader in ordinary faults. It also leaves most simulated
+histories unchanged, which is why the other tests pass: the first two options moved the simulator's random draws,
+and the failures that they exposed are not fixed. Under 150 seeds, `store-fault-during-repair` with 40-seat mixers
+fails `store_isolation` in 6, both with the second option and without any. The failing comparisons that were
+examined cover 1 s, where 0.2 points are 5 to 10 frames.
+
+A leader that answers its peers but receives nothing from etcd is not replaced. The first option would cover that.
