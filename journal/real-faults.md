@@ -64,3 +64,35 @@ with a longest gap of 105 ms, and two were invalid, with 100 and 190 ms.
 | `wired`, two runs | Lag p99 66 and 77 ms; alignment within 0.29 ms. Median lag fell by 2 to 4 ms over the song; with `steering = false` it rose by up to 30 ms | Invalid at 6% steal time; failed `timeliness`, and the 77 ms run `lag` |
 | `lossy`, two runs | Lag p99 175 ms, 3.2% concealed | Failed `timeliness` only; one invalid |
 | `steady`, three runs on 32 cores | 56.1, 56.8 and 57.5 us of server CPU per singer-frame; lag p99 148 ms, 0.8% concealed | Two passed; one failed `timeliness` in one window, at 0.106% |
+
+## Scenarios on full mixers
+
+With a [punctual load generator](load-generator.md#making-it-punctual), six mixers run at their calibrated limit on 13 cores:
+about 2,000 singers, and 135 or more rooms on the mixer that is hit.
+
+**Rooms flapped, and no check said so.** The simulated `mixer-cut-from-stores` had 82 takeovers for 12 rooms hit: the mixer
+that was cut off advertised free seats, so its peers kept moving rooms back to it. It now offers none while it refuses rooms or hears
+no member, which leaves 12. The delay before a move rose from 2 to 3.5 s, because a mixer needs 2.5 s to notice that its clients are
+gone. Workloads can now limit takeovers per room and reconnects per client.
+
+**That limit still fails in three scenarios.** A few rooms move between survivors 5 to 7 s after the cut, and again when the mixer
+returns. Our reading: once its lease expires, five mixers reserve for one loss instead of two, and with unequal calibrated
+limits some have a few seats free while others are a few over. The simulator's mixers are equal, and never show it. Not fixed.
+A minimum imbalance for a move should cure it. A longer delay would only move the extra takeover past the end of the run.
+
+Runs before the final one, on changing code:
+
+| Seats per mixer | Runs | Not passed |
+|---|---|---|
+| 480 | 23 | `overload`: answers took up to 1.66 s, before admission got a deadline and became one commit; also 0.109% late. `store-fault-during-move` and `stores-slow`: one stall of one mixer, of 26 and 13 ms. `etcd-commit-timeouts`: command latency, as expected |
+| Calibrated | 6 | `mixer-cut-from-clients`: one mixer up to 35 ms late, before the fault. `mixer-kill-without-etcd`: invalid, no check failed. `mixer-cut-from-servers` and `mixer-and-etcd-leader-kill`: invalid and failing, at 9% and 7% steal time |
+
+Timing failures of the [final run](../docs/harness.md#results-on-real-processes), during which each core's steal time was sampled every 100 ms:
+
+| Scenario | Latest mix | Evidence |
+|---|---|---|
+| `mixer-cut-from-etcd` | 9.9 ms | Two mixers in the last window, at 3.4% steal time. Cause not established |
+| `mixer-cut-from-servers` | 10.2 ms | 4.5% steal time, with 25 samples of about 20 ms. The load generator was up to 129 ms late |
+| `mixer-kill-during-seeks` | 11.4 ms | One stall of one mixer, 3 s before the fault. Too short for the sampling to attribute |
+| `stores-down`, `stores-full` | 14.4, 10.8 ms | They ran at once on separate cores, at 5.3% steal time, and all six mixers were late in the same 20 s. Both cleared their backlog within 2 s |
+| `store-wipe-then-kill` | 13.3 ms | One window, before the first fault, at 9.5% steal time |
