@@ -84,6 +84,7 @@ The second round's reviewer wrote none of these:
 | 72c9e9a | Justified: a resumed app's overdue frames could never all leave within 5 ms. They still count, at the pace of their release |
 | 5c1544f | As strict, since both promises are defined at the mixer. A frame that the network loses is owed to no mix, but counts for `lag` |
 | 9123072 | Same limits, but after two failures each host of the deployment test got its own cores. Justified: the guide requires that |
+| 6d2765b | As strict. The unit test follows a design change, a store loss reported after 1 s instead of 250 ms, and gains an assertion. No promise's limit moved |
 | f37d284, 8f65f0a, 354ac91 | Stricter. The first restores the burst that a3f6fc6 had lightened |
 | 09f72cb, 5bd72d6, b9f1ffb, 36d84a0, 0bc8d25, and the tests of 54302dc and 8ab57c7 | As strict |
 
