@@ -95,7 +95,7 @@ Each was reviewed by someone other than its author.
 | Change | Verdict |
 |---|---|
 | `alignment` allows for a time stretch, which had moved all voices and the backing track together by 12 ms. It skips shortened frames, whose markers are cut | Justified. The spread between voices is still limited, and the harness checks the markers of every mix packet |
-| `timeliness` skipped 300 ms after a client changed its address | Looser than the promise, and unnecessary. Restored in 0b08923 |
+| `timeliness` skipped 300 ms after a client changed its address | Looser than the promise. Restored in 0b08923, after which one window of the long run, with an address change, failed |
 | `cuckoo listen` may write the backing track at positions that a seek skipped | Justified. Voices must still be absent there |
 | A stall of one core excuses lateness on all, unless stalls cover 20% of the run | Looser than the promise, which excuses no stall, so the results list those cases as missed. The probe also counted the real-time threads' own work as stalls; since d091c61 it outranks them |
 | Frames captured in the 250 ms before all mixers die belong to that outage (d091c61). They had failed `store_isolation` in a power cut | Justified: they were due to play during the outage |
