@@ -96,3 +96,6 @@ Timing failures of the [final run](../docs/harness.md#results-on-real-processes)
 | `mixer-kill-during-seeks` | 11.4 ms | One stall of one mixer, 3 s before the fault. Too short for the sampling to attribute |
 | `stores-down`, `stores-full` | 14.4, 10.8 ms | They ran at once on separate cores, at 5.3% steal time, and all six mixers were late in the same 20 s. Both cleared their backlog within 2 s |
 | `store-wipe-then-kill` | 13.3 ms | One window, before the first fault, at 9.5% steal time |
+
+`stores-down` and `stores-full` were late at the same time into their outages, so the outage itself could have been the
+cause. Each was run once more, 50 s apart, at 0.7 and 0.8% steal time. Both passed, which points to the host.
