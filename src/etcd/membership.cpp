@@ -52,7 +52,10 @@ Future<Result<Learner>> advance_replacement(Client& client, std::string name,
     }
     for (const std::string& url : member.client_urls()) {
       const auto status = co_await client.get_member_status(url);
-      if (status) co_return Error{ErrorCode::kConflict, "the etcd member still runs at " + url};
+      // Another member may have been restarted at this URL.
+      if (status && status->header().member_id() == member.id()) {
+        co_return Error{ErrorCode::kConflict, "the etcd member still runs at " + url};
+      }
     }
     old_member_id = member.id();
   }

@@ -35,8 +35,9 @@ TEST(RealProcessEtcdTest, ReportsAnUnknownOutcomeOnlyForAWriteThatWasSent) {
 TEST(RealProcessEtcdTest, ConcurrentCallsLargerThanTheFlowControlWindowComplete) {
   RealEtcd etcd;
   const std::string value(200'000, 'v');
-  ASSERT_TRUE(
-      etcd.retry_until_success([&] { return etcd.store.commit({.puts = {{"a", value}}}); }));
+  ASSERT_TRUE(etcd.retry_until_success([&] {
+    return etcd.store.commit({.puts = {{"a", value}}});
+  }));
   std::vector<Future<Result<metadata::KeyValue>>> reads;
   while (reads.size() < 50) reads.push_back(etcd.store.get("a"));
   for (const auto& read : reads) EXPECT_TRUE(etcd.wait_for(read)->value == value);
@@ -119,6 +120,27 @@ TEST(RealProcessEtcdTest, WipedMemberRejoinsUnderANewIdentityWithTheData) {
   EXPECT_EQ(etcd.wait_for(etcd.store.get("a"))->value, "b");
   EXPECT_EQ(list_voters().size(), 3);
   EXPECT_NE(list_voters(), old_voters);
+}
+
+TEST(RealProcessEtcdTest, RejoinRefusesARunningMemberButNotAnotherAtItsFormerClientUrl) {
+  RealEtcd etcd(3);
+  std::vector<local_cluster::LocalEtcd::Member>& members = etcd.cluster.get_members();
+  const config::NodeConfig config = etcd.cluster.create_node_config();
+  // A member serves clients once it has published its client URL.
+  ASSERT_TRUE(etcd.retry_until_success(
+      [&] { return etcd.client.get_member_status(config.etcd_endpoints[0]); }));
+  ASSERT_TRUE(etcd.retry_until_success([&] { return etcd.store.commit({.puts = {{"a"}}}); }));
+  const auto refused_rejoin = local_cluster::rejoin_etcd_member(
+      config,
+      {"etcd-0", "https://" + format_socket_address(members[0].peer_address), *etcd.directory});
+  ASSERT_FALSE(refused_rejoin);
+  EXPECT_THAT(refused_rejoin.error().message, testing::HasSubstr("still runs"));
+
+  for (auto& member : members) member.process.kill();
+  std::filesystem::remove_all(members[0].process.get_data_directory());
+  std::swap(members[0].client_address, members[1].client_address);
+  const Status status = etcd.cluster.start_members();
+  EXPECT_TRUE(status) << status.error().message;
 }
 
 }  // namespace
