@@ -68,7 +68,9 @@ void Client::on_clock_sample(const session::ClockSample& sample) {
 void Client::on_mix_frame(const session::MixFrame& frame) {
   const Time now = scheduler_.now();
   if (clock_.is_synchronized() && mark_tick_received(frame.tick)) {
-    const Duration delay = timing_.to_room_time(now) - get_tick_end(frame.tick) - frame.deadline;
+    // Any mix can leave as late as its deadline, so the playout delay must not rely on earliness.
+    const Duration delay =
+        timing_.to_room_time(now) - get_tick_end(frame.tick) - frame.deadline + frame.earliness;
     if (downlink_.record_delay(delay)) downlink_.update_budget(policy_);
     if (frame.tick == newest_tick_) update_timing(frame);
   }

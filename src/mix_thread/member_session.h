@@ -23,14 +23,18 @@ struct MemberSession {
 
   explicit MemberSession(const MemberLink& member_link) : link(member_link) {}
 
+  [[nodiscard]] const LiveFrame& get_live_frame(Tick tick) const {
+    return live_frames[tick % live_frames.size()];
+  }
+
   /// Loads the fields that every packet uses: those up to the start of `save_window`.
   void prefetch_header() const {
     prefetch_range(this, reinterpret_cast<const char*>(&save_window) + 24);
   }
   /// Reads the header, and loads what the next frame in sequence uses.
   void prefetch_next_frame() const {
-    prefetch_object(live_frames[newest_tick % live_frames.size()]);
-    prefetch_object(live_frames[(newest_tick + 1) % live_frames.size()]);
+    prefetch_object(get_live_frame(newest_tick));
+    prefetch_object(get_live_frame(newest_tick + 1));
     save_window.prefetch_ends();
   }
 

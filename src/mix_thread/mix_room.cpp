@@ -31,6 +31,7 @@ void MixRoom::swap_view(Time now, std::shared_ptr<const RoomView>& view,
     deadline_controller_.reset_seat(index);
   }
   view_.swap(view);
+  find_awaited_seats();
   ownership_.record_claim(now, view_->epoch);
 }
 

@@ -11,6 +11,10 @@ namespace cuckoo::mixer {
 /// back through their argument, so that the control thread frees it.
 class MixRoom {
  public:
+  /// A tick whose frames have all arrived is mixed up to this long before its deadline, so that a
+  /// stall of the thread or a burst of due rooms does not make it late.
+  static constexpr Duration kMaxMixEarliness = 4ms;
+
   MixRoom(ThreadContext& context, RoomId room_id, Time clock_origin,
           const song_clock::DeadlineController& deadline_controller);
 
@@ -47,6 +51,10 @@ class MixRoom {
   void receive_beacon(Time arrival_time, const RoomBeacon& beacon);
   void queue_beacons(Time now, bool is_periodic);
 
+  /// The deadline of the next tick.
+  [[nodiscard]] Time get_deadline_time() const {
+    return ownership_.to_local_time(get_tick_end(next_tick_) + deadline_);
+  }
   /// When prepare_mix() must be called next.
   [[nodiscard]] Time get_due_time() const;
   /// Fills one of `jobs` per connected member if a tick is due, and returns how many. If any, the
@@ -89,9 +97,8 @@ class MixRoom {
   void append_sent_mix(const MemberSession& session, Tick tick,
                        protocol::DownlinkPacket& packet) const;
   void send_downlink(Time now, MemberSession& session, protocol::DownlinkPacket& packet);
-  [[nodiscard]] Time get_mix_time() const {
-    return ownership_.to_local_time(get_tick_end(next_tick_) + deadline_);
-  }
+  [[nodiscard]] Time get_mix_time() const;
+  void find_awaited_seats();
 
   ThreadContext& context_;
   const RoomId room_id_;
@@ -108,6 +115,8 @@ class MixRoom {
   /// Frames left with the writer, outside any save window, since it last saved any of this room.
   size_t orphaned_frame_count_ = 0;
   Tick next_tick_ = 0;
+  /// Bit i is set if seat i may sing, and its frame for `next_tick_` has not arrived.
+  uint32_t awaited_seats_ = 0;
   Duration deadline_;
   uint32_t statistics_take_number_ = 0;
   std::array<Seat, kMaxSeats> seats_;

@@ -24,6 +24,21 @@ Time MixRoom::get_due_time() const {
                   is_mixing_ ? get_mix_time() : Time::max());
 }
 
+Time MixRoom::get_mix_time() const {
+  return get_deadline_time() - (awaited_seats_ == 0 ? kMaxMixEarliness : Duration());
+}
+
+void MixRoom::find_awaited_seats() {
+  awaited_seats_ = 0;
+  for (size_t index = 0; index < kMaxSeats; ++index) {
+    // A singer who is not capturing counts too, because its first frame can arrive at any time.
+    if (!view_->seats[index].may_sing || view_->seats[index].is_muted) continue;
+    const MemberSession* session = seats_[index].session.get();
+    if (session == nullptr || session->get_live_frame(next_tick_).tick != next_tick_)
+      awaited_seats_ |= 1U << index;
+  }
+}
+
 void MixRoom::update_mixing_state(Time now) {
   if (next_evaluation_time_ && now >= *next_evaluation_time_) {
     const bool continues = !ownership_.is_primary() &&
@@ -41,6 +56,7 @@ void MixRoom::update_mixing_state(Time now) {
       return seat.session && seat.session->applied_sequence > view_->sequence;
     });
     if (is_behind) ++next_tick_;
+    find_awaited_seats();
   } else {
     for (Seat& seat : seats_) close_channel(seat);
   }
@@ -49,10 +65,11 @@ void MixRoom::update_mixing_state(Time now) {
 size_t MixRoom::prepare_mix(Time now, std::span<mixing::MemberJob, kMaxSeats> jobs) {
   update_mixing_state(now);
   if (!is_mixing_ || now < get_mix_time()) return 0;
-  const Duration lateness = now - get_mix_time();
+  const Duration lateness = now - get_deadline_time();
   if (lateness > kMaxMixLateness) {
     const auto skipped_tick_count = static_cast<Tick>(lateness / kFrameDuration + 1);
     next_tick_ += skipped_tick_count;
+    find_awaited_seats();
     for (const Seat& seat : seats_)
       context_.counters.late_mixes += seat.channel ? skipped_tick_count : 0;
     return 0;
@@ -90,8 +107,8 @@ bool MixRoom::prepare_member(Time now, size_t seat_index, Stamp stamp, mixing::M
   deadline_controller_.prefetch_seat(seat_index);
   prefetch_object(session.sent_mixes[next_tick_ % session.sent_mixes.size()]);
   prefetch_object(session.sent_mixes[(next_tick_ - 1) % session.sent_mixes.size()]);
-  const MemberSession::LiveFrame& frame =
-      session.live_frames[next_tick_ % session.live_frames.size()];
+  const MemberSession::LiveFrame& frame = session.get_live_frame(next_tick_);
+  prefetch_object(session.get_live_frame(next_tick_ + 1));
   job.channel = *seat.channel;
   job.gain = member.gain;
   job.input = {};
@@ -111,6 +128,7 @@ bool MixRoom::prepare_member(Time now, size_t seat_index, Stamp stamp, mixing::M
 
 void MixRoom::advance_tick() {
   ++next_tick_;
+  find_awaited_seats();
   deadline_ = std::clamp(deadline_controller_.advance_tick(), deadline_ - kMaxDeadlineStep,
                          deadline_ + kMaxDeadlineStep);
 }

@@ -114,6 +114,7 @@ void MixRoom::buffer_frame(Time arrival_time, MemberSession& session,
   slot.stamp = frame.stamp;
   slot.payload =
       context_.payloads.append_payload(lateness < kMaxMixableLateness ? frame.payload : ByteSpan());
+  if (frame.tick == next_tick_) awaited_seats_ &= ~(1U << session.seat_index);
   if (!is_mixing_ || (frame.is_retransmission && lateness + lead > kMaxRepairDelay)) return;
   deadline_controller_.record_arrival(session.seat_index, lateness, lead);
   if (frame.tick < next_tick_) ++seats_[session.seat_index].statistics.late_frames;

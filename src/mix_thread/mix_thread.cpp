@@ -20,6 +20,7 @@ constexpr size_t kMaxTasksPerPoll = 128;
 constexpr size_t kMaxPrefetchedSessions = 64;
 /// Mixes leave when their batch ends, so a batch must be short.
 constexpr size_t kMaxRoomsPerPoll = 16;
+constexpr size_t kFullBatchMemberCount = 32;
 /// Rooms that fall due within one step share a wake-up.
 constexpr Duration kWakeUpStep = 1ms;
 /// Bounds how long a datagram or task waits.
@@ -208,16 +209,19 @@ void MixThread::mix_due_rooms(Time now) {
   }
   const auto batch = std::span(due_indices_).first(std::min(due_indices_.size(), kMaxRoomsPerPoll));
   std::ranges::partial_sort(due_indices_, due_indices_.begin() + std::ssize(batch), {},
-                            [this](uint32_t index) { return due_times_[index]; });
+                            [this](uint32_t index) { return rooms_[index]->get_deadline_time(); });
 
   std::array<mixing::RoomJob, kMaxRoomsPerPoll> jobs;
   std::array<MixRoom*, kMaxRoomsPerPoll> job_rooms{};
   size_t job_count = 0;
+  size_t batch_member_count = 0;
   for (const uint32_t index : batch) {
     const size_t member_count = rooms_[index]->prepare_mix(now, member_jobs_[job_count]);
     if (member_count == 0) continue;
     jobs[job_count].members = std::span(member_jobs_[job_count]).first(member_count);
     job_rooms[job_count++] = rooms_[index];
+    batch_member_count += member_count;
+    if (batch_member_count >= kFullBatchMemberCount) break;
   }
   if (job_count > 0) context_.engine->mix_rooms(std::span(jobs).first(job_count));
   for (size_t index = 0; index < job_count; ++index) job_rooms[index]->finish_mix(now, jobs[index]);
@@ -237,10 +241,12 @@ Time MixThread::poll(Time now) {
   }
   mix_due_rooms(now);
 
-  Time next_due = std::min(next_heartbeat_, now + kMaxSleep);
+  Time next_due = Time::max();
   for (const Time due_time : due_times_) next_due = std::min(next_due, due_time);
   if (next_due <= now || tasks_.get_front() != nullptr) return now;
-  return std::max(next_due, now + kWakeUpStep);
+  // The arrival of a room's last frame advances its due time, but does not wake the thread.
+  return std::clamp(std::min(next_due - MixRoom::kMaxMixEarliness, next_heartbeat_),
+                    now + kWakeUpStep, now + kMaxSleep);
 }
 
 }  // namespace cuckoo::mixer

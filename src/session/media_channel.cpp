@@ -258,24 +258,26 @@ void MediaChannel::deliver_mixes(const protocol::DownlinkPacket& packet) {
     }
     // A replaced primary fills in only until the first tick of its successor.
     if (packet.epoch < mix_epoch_ && mix.tick >= mix_epoch_first_tick_) continue;
-    observer_.on_mix_frame(make_mix_frame(mix, packet.epoch));
+    observer_.on_mix_frame(make_mix_frame(mix, packet));
   }
 }
 
 MixFrame MediaChannel::make_mix_frame(const protocol::DownlinkMix& mix,
-                                      protocol::Epoch epoch) const {
-  return {.tick = mix.tick,
-          .stamp = mix.stamp,
-          .payload = mix.payload,
-          .delay_samples = mix.delay_samples,
-          .mixed_seats = static_cast<uint8_t>(mix.mixed_seats & ~own_seat_mask_),
-          .concealed_seats = static_cast<uint8_t>(mix.concealed_seats & ~own_seat_mask_),
-          .is_own_frame_mixed = (mix.mixed_seats & own_seat_mask_) != 0,
-          .deadline = mix.deadline,
-          .next_deadline = mix.next_deadline,
-          .suggested_lead = mix.suggested_lead,
-          .epoch = epoch,
-          .is_repair = mix.is_repair};
+                                      const protocol::DownlinkPacket& packet) const {
+  return {
+      .tick = mix.tick,
+      .stamp = mix.stamp,
+      .payload = mix.payload,
+      .delay_samples = mix.delay_samples,
+      .mixed_seats = static_cast<uint8_t>(mix.mixed_seats & ~own_seat_mask_),
+      .concealed_seats = static_cast<uint8_t>(mix.concealed_seats & ~own_seat_mask_),
+      .is_own_frame_mixed = (mix.mixed_seats & own_seat_mask_) != 0,
+      .deadline = mix.deadline,
+      .next_deadline = mix.next_deadline,
+      .earliness = std::max(Duration(), get_tick_end(mix.tick) + mix.deadline - packet.room_time),
+      .suggested_lead = mix.suggested_lead,
+      .epoch = packet.epoch,
+      .is_repair = mix.is_repair};
 }
 
 std::optional<MixFrame> MediaChannel::peek_mix_frame(ByteSpan datagram) {
@@ -284,7 +286,7 @@ std::optional<MixFrame> MediaChannel::peek_mix_frame(ByteSpan datagram) {
     auto packet = link.decrypt_downlink(datagram, buffer);
     if (!packet || packet->mix_count == 0 || packet->mixes.front().is_repair) continue;
 
-    return make_mix_frame(packet->mixes.front(), packet->epoch);
+    return make_mix_frame(packet->mixes.front(), *packet);
   }
   return std::nullopt;
 }

@@ -71,7 +71,7 @@ class MediaChannel {
   [[nodiscard]] Duration get_send_interval(Time now, const MixerLink& link) const;
   [[nodiscard]] bool is_capturing(Time now) const;
   [[nodiscard]] MixFrame make_mix_frame(const protocol::DownlinkMix& mix,
-                                        protocol::Epoch epoch) const;
+                                        const protocol::DownlinkPacket& packet) const;
   void update_epoch(Time now);
   void extend_duplication(Time now);
   void raise_alarm(Time now);

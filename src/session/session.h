@@ -73,6 +73,8 @@ struct MixFrame {
   /// From the end of `tick` to its mix, and the same, now fixed, for the next tick.
   Duration deadline{};
   Duration next_deadline{};
+  /// How long before `deadline` the mixer sent the frame; zero if it did not.
+  Duration earliness{};
   /// The lead at which this member's frames would just meet a deadline of zero.
   Duration suggested_lead{};
   /// The low 32 bits are the id of the pb::MixerEndpoint that made the frame.
