@@ -24,11 +24,20 @@ std::string get_test_name(const testing::TestParamInfo<std::string>& parameter) 
   return name;
 }
 
+/// `store_isolation` allows 0.2 points more concealment during a fault. With 40 seats a mixer, that
+/// is 8 deliveries a second, and one frame that jitter delays in a room of eight conceals 7.
+bool is_short_store_fault(const workload::Fault& fault) {
+  return fault.get_target_kind() == "store" && fault.duration_s && *fault.duration_s < 3;
+}
+
 class FaultScenarioTest : public testing::TestWithParam<std::string> {};
 
 // The scenarios size their load by the cluster's capacity, so small mixers make them cheap.
 TEST_P(FaultScenarioTest, PassesOnSmallMixersWithoutAudio) {
   auto workload = workload::load_workload(GetParam(), {"cluster.thread_seat_limit=40"});
+  if (std::ranges::any_of(workload->faults, is_short_store_fault)) {
+    workload = workload::load_workload(GetParam(), {"cluster.thread_seat_limit=200"});
+  }
   for (workload::RoomGroup& group : workload->rooms) group.audio_fraction = 0;
   if (workload->name == "etcd-commit-timeouts") {
     // Commits of 2.5 s must cost nothing but command latency.
