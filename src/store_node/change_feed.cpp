@@ -8,7 +8,8 @@ constexpr size_t kScanPageTakes = 512;
 
 }  // namespace
 
-ChangeFeed::ChangeFeed(Replica& replica) : replica_(replica) {
+ChangeFeed::ChangeFeed(Replica& replica, const metadata::NodeDirectory& directory)
+    : replica_(replica), directory_(directory) {
   replica.add_handler(*this, &ChangeFeed::merge_state);
   replica.add_handler(*this, &ChangeFeed::poll_changes);
   replica.add_handler(*this, &ChangeFeed::scan_states);
@@ -45,6 +46,7 @@ Future<Result<pb::PollChangesResponse>> ChangeFeed::poll_changes(pb::PollChanges
   response.set_cursor(first_cursor_ + changes_.size());
   response.set_retention_cutoff_unix_ms(get_retention_cutoff_unix_ms());
   response.set_intact_duration_ms(replica_.get_intact_duration() / 1ms);
+  response.set_is_disconnected_from_etcd(!directory_.is_connected());
   response.set_has_gap(request.incarnation() != response.incarnation() ||
                        request.cursor() < first_cursor_ || request.cursor() > response.cursor());
   if (response.has_gap()) co_return response;

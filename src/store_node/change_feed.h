@@ -8,7 +8,7 @@ namespace cuckoo::store {
 /// poll. A peer that misses some scans the store instead.
 class ChangeFeed {
  public:
-  explicit ChangeFeed(Replica& replica);
+  ChangeFeed(Replica& replica, const metadata::NodeDirectory& directory);
 
   /// Merges `state` on the disk and publishes the result.
   Future<Status> publish_state(pb::TakeState state);
@@ -21,6 +21,7 @@ class ChangeFeed {
   Future<Result<pb::ScanStatesResponse>> scan_states(pb::ScanStatesRequest request);
 
   Replica& replica_;
+  const metadata::NodeDirectory& directory_;
   std::deque<pb::TakeState> changes_;
   /// The cursor of changes_.front().
   uint64_t first_cursor_ = 0;

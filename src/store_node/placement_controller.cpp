@@ -13,8 +13,9 @@ constexpr Duration kControlInterval = 1s;
 constexpr Duration kBootstrapInterval = 200ms;
 /// After a longer gap between two reads of etcd, the stores may have been unable to report.
 constexpr Duration kMaxObservationGap = 4s;
-/// A leader that is unresponsive for this long is replaced even while it is registered, because a
-/// store that receives nothing can still renew its lease. A dead store's lease expires sooner.
+/// A leader that is unresponsive or disconnected from etcd for this long is replaced even while it
+/// is registered, because a store that receives nothing can still renew its lease. A dead store's
+/// lease expires sooner.
 constexpr Duration kLeaderTimeout = 7s;
 
 /// Drops the earlier replica sets of groups whose replicas have all synchronized. Returns the
@@ -53,8 +54,13 @@ GroupSet finish_moves(pb::PlacementMap& map, const PlacementSnapshot& snapshot) 
 
 PlacementController::PlacementController(Environment environment,
                                          const metadata::NodeDirectory& directory,
-                                         const Replica& replica, StoreOptions options)
-    : environment_(environment), directory_(directory), replica_(replica), options_(options) {
+                                         const Replica& replica, const Synchronizer& synchronizer,
+                                         StoreOptions options)
+    : environment_(environment),
+      directory_(directory),
+      replica_(replica),
+      synchronizer_(synchronizer),
+      options_(options) {
   control_placement();
 }
 
@@ -68,7 +74,9 @@ bool PlacementController::update_leadership() {
     }
     has_predecessor = true;
     const std::string address = make_store_address(node_id, node.rpc_address());
-    if (!replica_.get_unresponsive_addresses().contains(address)) break;
+    if (replica_.get_unresponsive_addresses().contains(address)) continue;
+    // While etcd is down every store is disconnected, and none is a better leader.
+    if (!directory_.is_connected() || !synchronizer_.is_peer_disconnected_from_etcd(node_id)) break;
   }
   last_follower_time_ = now;
   return false;

@@ -1,17 +1,18 @@
 #pragma once
 
 #include "store/placement_map.h"
-#include "store_node/replica.h"
-#include "store_node/store_node.h"
+#include "store_node/synchronizer.h"
 
 namespace cuckoo::store {
 
-/// Maintains the placement map from the stores' reports. The responsive store with the lowest node
-/// id does the work. Writes are compare-and-swaps, so two controllers at once are safe.
+/// Maintains the placement map from the stores' reports. Of the stores that answer their peers
+/// and get answers from etcd, the one with the lowest node id does the work. Writes are
+/// compare-and-swaps, so two controllers at once are safe.
 class PlacementController {
  public:
   PlacementController(Environment environment, const metadata::NodeDirectory& directory,
-                      const Replica& replica, StoreOptions options);
+                      const Replica& replica, const Synchronizer& synchronizer,
+                      StoreOptions options);
 
  private:
   struct Observation {
@@ -40,6 +41,7 @@ class PlacementController {
   Environment environment_;
   const metadata::NodeDirectory& directory_;
   const Replica& replica_;
+  const Synchronizer& synchronizer_;
   StoreOptions options_;
   std::map<std::string, Observation> observations_;
   Time last_follower_time_ = environment_.scheduler.now();

@@ -15,8 +15,9 @@ class ReplicatedStoreNode final : public StoreNode {
                       ChunkStore& chunk_store, StoreOptions options)
       : transport_(environment, directory.get_self().id()),
         replica_(transport_.get_environment(), directory.get_self().id(), chunk_store, options),
+        change_feed_(replica_, directory),
         reporter_(replica_, repairer_, synchronizer_, directory.get_self()),
-        placement_controller_(environment, directory, replica_, options) {
+        placement_controller_(environment, directory, replica_, synchronizer_, options) {
     hand_off_takes(replica_, reporter_.get_last_report().store().address());
     seal_orphaned_takes(replica_, blob_service_, sealer_);
     delete_expired_takes(replica_, change_feed_, synchronizer_);
@@ -52,7 +53,7 @@ class ReplicatedStoreNode final : public StoreNode {
   StoreTransport transport_;
   Replica replica_;
   BlobService blob_service_{replica_};
-  ChangeFeed change_feed_{replica_};
+  ChangeFeed change_feed_;
   Repairer repairer_{replica_};
   Synchronizer synchronizer_{replica_, repairer_};
   Sealer sealer_{replica_, repairer_};

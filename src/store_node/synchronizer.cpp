@@ -37,6 +37,11 @@ bool Synchronizer::have_peers_stayed_intact() const {
          std::ranges::all_of(peers_, is_intact);
 }
 
+bool Synchronizer::is_peer_disconnected_from_etcd(const std::string& node_id) const {
+  const auto peer = peers_.find(node_id);
+  return peer != peers_.end() && peer->second.last_poll.is_disconnected_from_etcd();
+}
+
 Detached Synchronizer::follow_peers() {
   for (uint64_t round = 1;; ++round) {
     co_await replica_.environment.scheduler.sleep_for(kRoundInterval);

@@ -16,6 +16,8 @@ class Synchronizer {
   /// True if no peer has been damaged, restarted or removed since this incarnation started. The
   /// peers then have a second copy of everything that was saved on this store before.
   [[nodiscard]] bool have_peers_stayed_intact() const;
+  /// According to the peer's last answer to a poll.
+  [[nodiscard]] bool is_peer_disconnected_from_etcd(const std::string& node_id) const;
 
  private:
   /// A completed scan of one group on one peer.

@@ -82,6 +82,21 @@ TEST(Fault, StoreThatReachesOnlyEtcdIsAbsentUntilItsLinksReturn) {
   EXPECT_TRUE(cluster.has_three_copies());
 }
 
+TEST(Fault, PlacementLeaderThatReceivesNothingFromEtcdIsReplaced) {
+  StoreCluster cluster(5);
+  const std::vector<TakeId> take_ids = cluster.record_takes(20);
+  const auto partition =
+      cluster.simulation.network.add_partition({"etcd-0", "etcd-1", "etcd-2"}, {"store-0"}, true);
+  cluster.kill_store(4);
+  cluster.run_for(28s);
+  ASSERT_NE(cluster.stores[1].directory->find_node("store-0"), nullptr);
+  EXPECT_EQ(cluster.get_store_state(4), pb::STORE_STATE_ABSENT);
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+  cluster.simulation.network.heal_partition(partition);
+  EXPECT_TRUE(cluster.wait_until_settled());
+  EXPECT_TRUE(cluster.has_three_copies());
+}
+
 TEST(Fault, WipedStoreSavesNewFramesWhileItStillCopiesOldOnes) {
   StoreCluster cluster(3, 1, {.repair_bytes_per_second = 100});
   const TakeId take_id = cluster.draw_take_id();
