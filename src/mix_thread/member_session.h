@@ -27,6 +27,15 @@ struct MemberSession {
     return live_frames[tick % live_frames.size()];
   }
 
+  /// Keeps the frames from `first_tick` on readable, however fast other sessions fill `payloads`.
+  void renew_live_frames(Tick first_tick, PayloadRing& payloads) {
+    const Tick end_tick = std::min<Tick>(newest_tick + 1, first_tick + live_frames.size());
+    for (Tick tick = first_tick; tick < end_tick; ++tick) {
+      LiveFrame& frame = live_frames[tick % live_frames.size()];
+      if (frame.tick == tick) payloads.renew_payload(frame.payload);
+    }
+  }
+
   /// Loads the fields that every packet uses: those up to the start of `save_window`.
   void prefetch_header() const {
     prefetch_range(this, reinterpret_cast<const char*>(&save_window) + 24);
@@ -50,6 +59,7 @@ struct MemberSession {
   bool requests_repeats = false;
   bool requests_mix_history = false;
   uint32_t applied_sequence = 0;
+  /// The highest in `live_frames`.
   Tick newest_tick = 0;
 
   /// Lets a client clear its backlog at five times real time.

@@ -41,6 +41,7 @@ void MixRoom::swap_session(size_t seat_index, std::shared_ptr<MemberSession>& se
     session->seat_index = seat_index;
     if (const auto& previous = seats_[seat_index].session) {
       session->live_frames = previous->live_frames;
+      session->newest_tick = previous->newest_tick;
       session->is_capturing = previous->is_capturing;
       session->save_limit = previous->save_limit;
     }

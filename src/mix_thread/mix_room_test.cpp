@@ -84,5 +84,19 @@ TEST_F(MixRoomTest, WaitsForASingerOnlyWhileUnmuted) {
   }
 }
 
+TEST_F(MixRoomTest, KeepsAnEarlyFrameWhileOtherSessionsFillThePayloadRing) {
+  constexpr Tick kLastTick = kTick + 12;
+  PayloadRing& payloads = thread.get_context().payloads;
+  receive_frame(0, kLastTick);
+  const PayloadRing::Reference later_reference = payloads.append_payload(payload);
+  for (Tick tick = kTick; tick <= kLastTick; ++tick) {
+    for (int count = 0; count < 1000; ++count) payloads.append_payload(payload);
+    ASSERT_EQ(room.prepare_mix(room.get_due_time(), jobs), 2);
+    room.finish_mix(room.get_due_time(), {std::span(jobs).first(2)});
+  }
+  EXPECT_TRUE(payloads.get_payload(later_reference).empty());
+  EXPECT_EQ(jobs[0].input_state, mixing::InputState::kPresent);
+}
+
 }  // namespace
 }  // namespace cuckoo::mixer

@@ -151,6 +151,7 @@ void MixRoom::finish_mix(Time now, const mixing::RoomJob& job) {
     mix.mixed_seats |= static_cast<int>(is_mixed) << seat_index;
     mix.concealed_seats |= static_cast<int>(is_concealed) << seat_index;
     count_frame(seats_[seat_index], is_mixed, is_concealed);
+    seats_[seat_index].session->renew_live_frames(next_tick_, context_.payloads);
     seat_indices[job_index++] = seat_index;
   }
   if (!ownership_.is_primary()) return;

@@ -110,6 +110,7 @@ void MixRoom::buffer_frame(Time arrival_time, MemberSession& session,
   const Duration lateness = ownership_.to_room_time(arrival_time) - get_tick_end(frame.tick);
   MemberSession::LiveFrame& slot = session.live_frames[frame.tick % session.live_frames.size()];
   if (lateness < -kMaxFrameAdvance || slot.tick >= frame.tick) return;
+  session.newest_tick = std::max(session.newest_tick, frame.tick);
   slot.tick = frame.tick;
   slot.stamp = frame.stamp;
   slot.payload =

@@ -148,7 +148,6 @@ bool MixThread::receive_uplink(Time arrival_time, const SocketAddress& source, B
   const auto packet =
       session->link.receive_uplink(arrival_time, source, header->counter, datagram, buffer);
   if (!packet) return false;
-  if (packet->frame_count > 0) session->newest_tick = packet->frames.front().tick;
   session->room->receive_uplink(arrival_time, *session, *packet,
                                 header->counter == session->link.get_highest_counter());
   reschedule_room(*session->room);

@@ -9,6 +9,20 @@
 
 namespace cuckoo::mixer {
 
+/// An Opus packet held in place.
+class Payload {
+ public:
+  void assign(ByteSpan bytes) {
+    size_ = static_cast<uint16_t>(bytes.size());
+    std::copy(bytes.begin(), bytes.end(), bytes_.begin());
+  }
+  [[nodiscard]] ByteSpan get_bytes() const { return {bytes_.data(), size_}; }
+
+ private:
+  uint16_t size_ = 0;
+  std::array<uint8_t, kMaxPayloadBytes> bytes_{};
+};
+
 /// The most recent Opus packets of all sessions of a thread, in the order of their arrival. Writes
 /// are sequential, and a session that sends nothing, as on a standby, takes no space.
 class PayloadRing {
@@ -31,6 +45,15 @@ class PayloadRing {
     end_position_ += payload.size();
     prefetch_object(bytes_[(end_position_ + kPrefetchDistance) % capacity_], kNominalPayloadBytes);
     return reference;
+  }
+
+  /// Appends the payload again once it has used up half of its lifetime.
+  void renew_payload(Reference& reference) {
+    if (end_position_ - reference.position <= capacity_ / 2) return;
+    // The oldest payload overlaps its destination.
+    Payload copy;
+    copy.assign(get_payload(reference));
+    reference = append_payload(copy.get_bytes());
   }
 
   /// Returns an empty span if the payload has been overwritten.

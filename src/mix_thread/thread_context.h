@@ -7,20 +7,6 @@
 
 namespace cuckoo::mixer {
 
-/// An Opus packet held in place.
-class Payload {
- public:
-  void assign(ByteSpan bytes) {
-    size_ = static_cast<uint16_t>(bytes.size());
-    std::copy(bytes.begin(), bytes.end(), bytes_.begin());
-  }
-  [[nodiscard]] ByteSpan get_bytes() const { return {bytes_.data(), size_}; }
-
- private:
-  uint16_t size_ = 0;
-  std::array<uint8_t, kMaxPayloadBytes> bytes_{};
-};
-
 /// An original frame on its way to the take writer.
 struct FrameToSave {
   RoomId room_id = 0;
