@@ -1,12 +1,14 @@
 #include "harness/process/partition_proxy.h"
 
 #include <fmt/format.h>
+#include <linux/inet_diag.h>
+#include <linux/netlink.h>
+#include <linux/sock_diag.h>
 
-#include <fstream>
-#include <iterator>
-#include <set>
-
+#include "common/check.h"
 #include "harness/process/partitioned_connector.h"
+#include "runtime/files.h"
+#include "runtime/native_address.h"
 
 namespace cuckoo::process {
 namespace {
@@ -21,13 +23,42 @@ Detached copy_stream(runtime::StreamPointer source, runtime::StreamPointer desti
   destination->close();
 }
 
+/// Returns 0 if there is no such IPv4 connection. Reading /proc/net/tcp instead would block the
+/// proxy for over 100 ms on a machine with 30,000 sockets, and etcd's connections would time out.
+uint32_t find_socket_inode(const SocketAddress& source, const SocketAddress& destination) {
+  const sockaddr_in local = runtime::to_native_address(source).ipv4;
+  const sockaddr_in remote = runtime::to_native_address(destination).ipv4;
+  const struct {
+    nlmsghdr header;
+    inet_diag_req_v2 body;
+  } request{{.nlmsg_len = sizeof(request),
+             .nlmsg_type = SOCK_DIAG_BY_FAMILY,
+             .nlmsg_flags = NLM_F_REQUEST},
+            {.sdiag_family = AF_INET,
+             .sdiag_protocol = IPPROTO_TCP,
+             .id = {.idiag_sport = local.sin_port,
+                    .idiag_dport = remote.sin_port,
+                    .idiag_src = {local.sin_addr.s_addr},
+                    .idiag_dst = {remote.sin_addr.s_addr},
+                    .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
+  struct {
+    nlmsghdr header;
+    inet_diag_msg body;
+  } reply{};
+  const runtime::FileDescriptor netlink(
+      socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  CUCKOO_CHECK(send(netlink.get(), &request, sizeof(request), 0) > 0);
+  CUCKOO_CHECK(recv(netlink.get(), &reply, sizeof(reply), 0) > 0);
+  return reply.header.nlmsg_type == SOCK_DIAG_BY_FAMILY ? reply.body.idiag_inode : 0;
+}
+
 }  // namespace
 
 Status PartitionProxy::add_route(const SocketAddress& address, const SocketAddress& destination,
                                  const CallerLookup& find_caller) {
   auto listener =
       listen_tcp(loop_, address, nullptr, [=, this](const runtime::StreamPointer& stream) {
-        forward_stream(stream, destination, find_caller(stream->get_remote_address()));
+        forward_stream(stream, destination, find_caller(stream->get_remote_address(), address));
       });
   if (!listener) return listener.error();
   listeners_.push_back(std::move(*listener));
@@ -51,24 +82,13 @@ Detached PartitionProxy::forward_stream(runtime::StreamPointer incoming, SocketA
   copy_stream(*outgoing, incoming);
 }
 
-bool owns_tcp_port(pid_t pid, uint16_t port) {
-  constexpr size_t kLocalAddressColumn = 1;
-  constexpr size_t kInodeColumn = 9;
-  std::set<std::filesystem::path> open_files;
+bool owns_tcp_connection(pid_t pid, const SocketAddress& source, const SocketAddress& destination) {
+  const std::filesystem::path socket_name =
+      fmt::format("socket:[{}]", find_socket_inode(source, destination));
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", pid), error), end;
        entry != end; entry.increment(error)) {
-    open_files.insert(read_symlink(*entry, error));
-  }
-  std::ifstream sockets("/proc/net/tcp");
-  const std::string port_suffix = fmt::format(":{:04X}", port);
-  for (std::string line; std::getline(sockets, line);) {
-    std::istringstream words(line);
-    const std::vector<std::string> columns(std::istream_iterator<std::string>(words), {});
-    if (columns.at(kLocalAddressColumn).ends_with(port_suffix) &&
-        open_files.contains("socket:[" + columns.at(kInodeColumn) + "]")) {
-      return true;
-    }
+    if (read_symlink(*entry, error) == socket_name) return true;
   }
   return false;
 }

@@ -11,9 +11,10 @@ namespace cuckoo::process {
 /// them themselves: etcd members and API clients.
 class PartitionProxy {
  public:
-  /// Returns the switches of the process that connected from `source`, or null if it is not known
-  /// yet. Called on the proxy's thread.
-  using CallerLookup = std::function<const FaultSwitches*(const SocketAddress& source)>;
+  /// Returns the switches of the process that connected from `source` to `address`, or null if it
+  /// is not known yet. Called on the proxy's thread.
+  using CallerLookup = std::function<const FaultSwitches*(const SocketAddress& source,
+                                                          const SocketAddress& address)>;
 
   ~PartitionProxy() { loop_.stop(); }
 
@@ -31,7 +32,7 @@ class PartitionProxy {
   std::jthread thread_;
 };
 
-/// True if the child process `pid` has an IPv4 TCP socket whose local port is `port`.
-bool owns_tcp_port(pid_t pid, uint16_t port);
+/// True if the child process `pid` has the IPv4 TCP connection from `source` to `destination`.
+bool owns_tcp_connection(pid_t pid, const SocketAddress& source, const SocketAddress& destination);
 
 }  // namespace cuckoo::process

@@ -61,14 +61,17 @@ Status ProcessFaults::prepare_faults(const std::vector<Fault>& faults) {
 Status ProcessFaults::insert_proxies() {
   std::vector<local_cluster::LocalEtcd::Member>& members = cluster_.get_etcd().get_members();
   etcd_pids_ = std::vector<std::atomic<pid_t>>(members.size());
-  const auto find_member = [this, &members](const SocketAddress& source) -> const FaultSwitches* {
+  const auto find_member = [this, &members](const SocketAddress& source,
+                                            const SocketAddress& address) -> const FaultSwitches* {
     for (size_t index = 0; index < members.size(); ++index) {
-      if (!owns_tcp_port(etcd_pids_[index], source.port)) continue;
+      if (!owns_tcp_connection(etcd_pids_[index], source, address)) continue;
       return peers_.at(members[index].process.id).switches.get();
     }
     return nullptr;
   };
-  const auto find_clients = [this](const SocketAddress&) { return clients_.switches.get(); };
+  const auto find_clients = [this](const SocketAddress&, const SocketAddress&) {
+    return clients_.switches.get();
+  };
   const auto move_server = [&](const std::string& id, SocketAddress& address,
                                const PartitionProxy::CallerLookup& find_caller) -> Status {
     const Result<SocketAddress> new_address = cluster_.get_ports().allocate_ports(1);
