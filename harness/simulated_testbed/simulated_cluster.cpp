@@ -171,7 +171,8 @@ Status SimulatedCluster::damage_disk(FaultAction action, Machine& machine) {
     if (!machine.disk_copy) return Error{ErrorCode::kNotFound, "no copy_disk came first"};
     machine.disk.restore_image(*machine.disk_copy);
   } else if (action == FaultAction::kFlipBits) {
-    has_data = machine.disk.flip_bits(simulation_.world.get_random(), load::kFlippedBitCount);
+    SeededRandom random = simulation_.world.create_random_stream("bit flips");
+    has_data = machine.disk.flip_bits(random, load::kFlippedBitCount);
   } else if (action == FaultAction::kTruncateFile) {
     has_data = machine.disk.truncate_blobs(kTruncatedBytes);
   }

@@ -17,11 +17,11 @@ constexpr Duration kWatchTimeout = 3s;
 
 Etcd::Etcd(Network& network, size_t member_count)
     : network_(network),
-      random_(network.get_world().get_random()),
+      election_random_(network.get_world().create_random_stream("etcd elections")),
       timers_(network.get_world().create_process("etcd", {})),
       members_(member_count) {
   restart_all_members();
-  leader_ = members_[random_.draw_index(member_count)];
+  leader_ = members_[election_random_.draw_index(member_count)];
   run_timers();
 }
 
@@ -95,26 +95,28 @@ void Etcd::run_election() {
   if (candidates.empty()) {
     election_time_ = Time::min();
   } else if (!election_time_ || election_time_ == Time::min()) {
-    election_time_ = timers_.now() + kElectionTimeout + from_seconds(random_.draw_fraction());
+    election_time_ =
+        timers_.now() + kElectionTimeout + from_seconds(election_random_.draw_fraction());
   } else if (*election_time_ <= timers_.now()) {
-    leader_ = candidates[random_.draw_index(candidates.size())];
+    leader_ = candidates[election_random_.draw_index(candidates.size())];
   }
 }
 
-void Etcd::execute_request(Process& member, bool is_write, Time deadline,
+void Etcd::execute_request(Process& member, bool is_write, Time deadline, SeededRandom random,
                            std::function<void()> apply) {
   if (!is_serving(member)) {
     if (member.now() >= deadline) return;
     member.schedule_after(kTimerInterval, [=, this, &member, apply = std::move(apply)]() mutable {
-      execute_request(member, is_write, deadline, std::move(apply));
+      execute_request(member, is_write, deadline, random, std::move(apply));
     });
   } else if (is_write) {
     // A proposal outlives the member that made it. If the leader fails, it may have replicated.
-    const Duration delay = commit_delay_ + from_milliseconds(1 + 2 * random_.draw_fraction());
-    timers_.schedule_after(delay, [this, apply = std::move(apply)] {
-      if (has_majority(*leader_) || random_.draw_index(2) == 0) apply();
-      notify_watches();
-    });
+    const Duration delay = commit_delay_ + from_milliseconds(1 + 2 * random.draw_fraction());
+    timers_.schedule_after(
+        delay, [this, is_replicated = random.draw_index(2) == 0, apply = std::move(apply)] {
+          if (has_majority(*leader_) || is_replicated) apply();
+          notify_watches();
+        });
   } else {
     apply();
   }
@@ -145,10 +147,11 @@ metadata::MemberSelector::Sender<T> EtcdClient::make_sender(
   return [this, is_write, apply = std::move(apply)](size_t member_index, Duration timeout) {
     Process& member = etcd_.get_member(member_index);
     return etcd_.network_.call<T>(
-        process_, &member, timeout, [&etcd = etcd_, &member, is_write, apply] {
+        process_, &member, timeout, [&etcd = etcd_, &member, is_write, apply, seed = random_()] {
+          SeededRandom random(seed);
           const Promise<Result<T>> promise;
-          const Time deadline = member.now() + kServerRequestTimeout * etcd.random_.draw_index(2);
-          etcd.execute_request(member, is_write, deadline, [&etcd, promise, apply] {
+          const Time deadline = member.now() + kServerRequestTimeout * random.draw_index(2);
+          etcd.execute_request(member, is_write, deadline, random, [&etcd, promise, apply] {
             promise.resolve(apply(etcd.key_space_, etcd.timers_.now()));
           });
           return promise.get_future();
@@ -159,7 +162,8 @@ metadata::MemberSelector::Sender<T> EtcdClient::make_sender(
 EtcdClient::EtcdClient(Etcd& etcd, Process& process)
     : etcd_(etcd),
       process_(process),
-      selector_(process, etcd.members_.size(), etcd.random_.draw_index(etcd.members_.size()),
+      random_(etcd.network_.get_world().create_random_stream("etcd client " + process.get_host())),
+      selector_(process, etcd.members_.size(), random_.draw_index(etcd.members_.size()),
                 make_sender<Unit>(false, [](KeySpace&, Time) { return Status(); })) {}
 
 template <typename T>

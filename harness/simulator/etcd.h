@@ -50,11 +50,12 @@ class Etcd {
   [[nodiscard]] bool is_serving(const Process& member) const;
   void run_timers();
   void run_election();
-  void execute_request(Process& member, bool is_write, Time deadline, std::function<void()> apply);
+  void execute_request(Process& member, bool is_write, Time deadline, SeededRandom random,
+                       std::function<void()> apply);
   void notify_watches();
 
   Network& network_;
-  Random& random_;
+  SeededRandom election_random_;
   Process& timers_;
   std::vector<Process*> members_;
   Process* leader_ = nullptr;
@@ -89,6 +90,7 @@ class EtcdClient final : public metadata::KeyValueStore {
 
   Etcd& etcd_;
   Process& process_;
+  SeededRandom random_;
   metadata::MemberSelector selector_;
 };
 

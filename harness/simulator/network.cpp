@@ -44,13 +44,13 @@ std::map<std::string, Network::Traffic> Network::count_traffic() const {
   return hosts;
 }
 
-Duration Network::draw_latency() {
-  return 50us + Duration(world_.get_random().draw_index(200'000));
-}
-
-Time Network::find_release_time(Stall& stall) {
+Time Network::find_release_time(const std::string& source_host,
+                                const std::string& destination_host) {
   const Time now = world_.get_true_time();
-  Random& random = world_.get_random();
+  const auto [entry, is_new] = stalls_.try_emplace({source_host, destination_host});
+  Stall& stall = entry->second;
+  SeededRandom& random = stall.random;
+  if (is_new) random = world_.create_random_stream("stall " + source_host + " " + destination_host);
   while (stall.end <= now) {
     const double interval_s =
         -to_seconds(stall_options_->mean_interval) * std::log(1 - random.draw_fraction());
@@ -61,21 +61,24 @@ Time Network::find_release_time(Stall& stall) {
   return stall.start <= now ? stall.end : now;
 }
 
-Time Network::draw_arrival_time(const Process& source, const Process& destination) {
+Time Network::draw_arrival_time(const Process& source, const Process& destination, Random& random) {
   Time release_time = world_.get_true_time();
   if (stall_options_) {
     const std::string& from = source.get_host();
     const std::string& to = destination.get_host();
-    for (const auto& hosts : {std::pair(from, from), {from, to}, {to, to}})
-      release_time = std::max(release_time, find_release_time(stalls_[hosts]));
+    release_time = std::max(
+        {find_release_time(from, from), find_release_time(from, to), find_release_time(to, to)});
   }
-  return release_time + draw_latency();
+  return release_time + 50us + Duration(random.draw_index(200'000));
 }
 
 void Network::send_message(Process& source, Process& destination, std::function<void()> deliver) {
   if (!source.is_alive() || !destination.is_alive()) return;
   Connection& connection = connections_[{&source, &destination}];
-  ++connection.sent_count;
+  if (connection.sent_count++ == 0) {
+    connection.random = world_.create_random_stream("connection " + source.get_host() + " " +
+                                                    destination.get_host());
+  }
   connection.source = &source;
   connection.destination = &destination;
   connection.held_messages.emplace_back(world_.get_true_time(), std::move(deliver));
@@ -87,7 +90,7 @@ void Network::transmit_messages(Connection& connection) {
   if (can_reach(*connection.source, *connection.destination)) {
     connection.last_delivery_time =
         std::max(connection.last_delivery_time,
-                 draw_arrival_time(*connection.source, *connection.destination));
+                 draw_arrival_time(*connection.source, *connection.destination, connection.random));
     for (auto& [send_time, deliver] : connection.held_messages) {
       connection.destination->schedule_at_true_time(connection.last_delivery_time,
                                                     std::move(deliver));
@@ -113,7 +116,8 @@ void Network::send_datagram(const Socket& source, const SocketAddress& destinati
   }
   ++slot.queued_count;
   const auto handle = datagrams_.store_datagram(source.get_address(), datagram);
-  const Time arrival_time = draw_arrival_time(source.process_, slot.socket->process_);
+  const Time arrival_time =
+      draw_arrival_time(source.process_, slot.socket->process_, sockets_[source.index_].random);
   slot.socket->process_.schedule_at_true_time(arrival_time, [this, index, handle] {
     --sockets_[index].queued_count;
     datagrams_.consume_datagram(handle, [&](const SocketAddress& address, ByteSpan bytes) {
@@ -128,7 +132,8 @@ Socket::Socket(Network& network, Process& process, Handler handler)
       process_(process),
       handler_(std::move(handler)),
       index_(network.sockets_.size()) {
-  network.sockets_.push_back({this});
+  network.sockets_.push_back(
+      {this, network.world_.create_random_stream("socket " + process.get_host())});
 }
 
 Socket::~Socket() { network_.sockets_[index_].socket = nullptr; }

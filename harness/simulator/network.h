@@ -60,7 +60,7 @@ class Network {
     const auto promise = std::make_shared<Promise<Result<T>>>();
     const bool is_refused =
         server == nullptr || (server->has_exited() && can_reach(client, *server));
-    client.schedule_after(is_refused ? draw_latency() : timeout, [promise, is_refused] {
+    client.schedule_after(is_refused ? kRefusalDelay : timeout, [promise, is_refused] {
       promise->resolve(is_refused ? Error{ErrorCode::kUnavailable, "connection refused"}
                                   : Error{ErrorCode::kUnknownOutcome, "timed out"});
     });
@@ -77,6 +77,9 @@ class Network {
  private:
   friend class Socket;
   friend class SimulatedTransport;
+  /// A mean round trip.
+  static constexpr Duration kRefusalDelay = 300us;
+
   struct Partition {
     HostSet sources;
     HostSet destinations;
@@ -85,26 +88,29 @@ class Network {
   struct Connection {
     Process* source = nullptr;
     Process* destination = nullptr;
+    SeededRandom random{0};
     Time last_delivery_time;
     uint64_t sent_count = 0;
     std::deque<std::pair<Time, std::function<void()>>> held_messages;
   };
   struct SocketSlot {
     Socket* socket = nullptr;
+    SeededRandom random{0};
     size_t queued_count = 0;
     uint64_t sent_count = 0;
   };
 
   /// The current or next stall of a host or path.
   struct Stall {
+    SeededRandom random{0};
     Time start;
     Time end;
   };
 
-  Duration draw_latency();
-  /// When traffic that is sent now gets past `stall`, which is advanced if it has ended.
-  Time find_release_time(Stall& stall);
-  Time draw_arrival_time(const Process& source, const Process& destination);
+  /// When traffic that is sent now gets past the stall of that path, which is advanced if it has
+  /// ended.
+  Time find_release_time(const std::string& source_host, const std::string& destination_host);
+  Time draw_arrival_time(const Process& source, const Process& destination, Random& random);
   void transmit_messages(Connection& connection);
   void send_datagram(const Socket& source, const SocketAddress& destination, ByteSpan datagram);
 

@@ -21,7 +21,7 @@ struct Simulation {
 struct Node {
   Node(Simulation& simulation, std::string host)
       : process(simulation.world.create_process(std::move(host))),
-        random(simulation.world.get_random()()),
+        random(simulation.world.create_random_stream("node " + process.get_host())),
         transport(simulation.network, process),
         key_value_store(simulation.etcd, process) {}
   ~Node() { process.kill(); }

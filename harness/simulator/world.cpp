@@ -74,9 +74,16 @@ void Process::resume() {
   }
 }
 
+SeededRandom World::create_random_stream(const std::string& name) {
+  uint64_t state = SeededRandom(seed_)() + stream_counts_[name]++;
+  for (const unsigned char character : name) state = SeededRandom(state)() ^ character;
+  return SeededRandom(SeededRandom(state)());
+}
+
 Process& World::create_process(std::string host) {
-  const Duration offset = from_seconds(1e3 + 1e6 * random_.draw_fraction());
-  return create_process(std::move(host), {offset, kMaxSkewPpm * (2 * random_.draw_fraction() - 1)});
+  SeededRandom random = create_random_stream("clock " + host);
+  const Duration offset = from_seconds(1e3 + 1e6 * random.draw_fraction());
+  return create_process(std::move(host), {offset, kMaxSkewPpm * (2 * random.draw_fraction() - 1)});
 }
 
 Process& World::create_process(std::string host, ClockError clock_error) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <queue>
 #include <string>
@@ -66,7 +67,7 @@ class Process final : public Scheduler {
 /// Virtual time for any number of processes on one thread. A seed determines the whole run.
 class World {
  public:
-  explicit World(uint64_t seed = 1) : random_(seed) {}
+  explicit World(uint64_t seed = 1) : seed_(seed), random_(seed) {}
   ~World() { kill_all(); }
   World(const World&) = delete;
   World& operator=(const World&) = delete;
@@ -81,7 +82,11 @@ class World {
 
   /// Starts at 0.
   [[nodiscard]] Time get_true_time() const { return true_time_; }
+  /// For the test that drives the world. No simulated component draws from it.
   Random& get_random() { return random_; }
+  /// Returns a stream that depends only on the seed, `name` and the number of earlier calls with
+  /// that `name`. A change in one component's draws thus leaves the others' as they were.
+  SeededRandom create_random_stream(const std::string& name);
 
   void run_for(Duration duration);
   /// Evaluates `condition` after every callback. Returns false if `timeout` passes first.
@@ -108,7 +113,9 @@ class World {
   void push_event(Time time, Process& process, uint32_t slot);
   bool run_next_event(Time end_time);
 
+  const uint64_t seed_;
   SeededRandom random_;
+  std::map<std::string, uint64_t> stream_counts_;
   Time true_time_{};
   uint64_t event_count_ = 0;
   std::priority_queue<Event, std::vector<Event>, std::greater<>> events_;

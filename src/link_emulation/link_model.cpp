@@ -48,7 +48,8 @@ Duration compute_base_round_trip(const LinkProfile& profile) {
 LinkModel::LinkModel(Direction direction, uint64_t seed)
     : direction_(direction), random_(seed), stall_phase_(random_.draw_fraction()) {
   if (direction == Direction::kDownlink) random_();
-  random_ = SeededRandom(random_());
+  direction_seed_ = random_();
+  random_ = SeededRandom(direction_seed_);
   period_offset_ = from_seconds(1e6 * random_.draw_fraction());
 }
 
@@ -56,13 +57,12 @@ bool LinkModel::draw_event(double percent) {
   return percent > 0 && random_.draw_fraction() * 100 < percent;
 }
 
-bool LinkModel::draw_loss(const LinkProfile& profile, int64_t period_index) {
+bool LinkModel::draw_loss(const LinkProfile& profile, int64_t step_count) {
   if (profile.loss_burst_frames < 1 || profile.loss_percent >= 100) {
     return draw_event(profile.loss_percent);
   }
   // A two-state Markov chain that steps once per period, so that extra packets, such as resends, do
   // not shorten a burst. After n steps it has kept eigenvalue^n of its distance from the mean.
-  const int64_t step_count = period_index - std::exchange(last_period_index_, period_index);
   if (step_count <= 0) return is_in_loss_burst_;
   const double mean = profile.loss_percent / 100;
   const double eigenvalue = 1 - 1 / std::max(profile.loss_burst_frames * (1 - mean), mean);
@@ -84,7 +84,12 @@ double LinkModel::draw_jitter_ms(const LinkProfile& profile) {
 
 PacketOutcome LinkModel::draw_outcome(const LinkProfile& profile, Time send_time) {
   const int64_t period_index = (send_time.time_since_epoch() + period_offset_) / kFrameDuration;
-  PacketOutcome outcome{.is_lost = draw_loss(profile, period_index),
+  const int64_t step_count = period_index - last_period_index_;
+  if (step_count > 0) {
+    last_period_index_ = period_index;
+    random_ = SeededRandom(SeededRandom(direction_seed_ + period_index)());
+  }
+  PacketOutcome outcome{.is_lost = draw_loss(profile, step_count),
                         .is_held = draw_event(profile.reorder_percent),
                         .is_duplicated = draw_event(profile.duplicate_percent)};
   double delay_ms = profile.delay_ms + draw_jitter_ms(profile);

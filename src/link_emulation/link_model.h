@@ -51,7 +51,8 @@ struct PacketOutcome {
   bool is_duplicated = false;
 };
 
-/// One direction of a link.
+/// One direction of a link. Each 20 ms period has its own random stream, so an additional packet
+/// does not change the draws of later periods.
 class LinkModel {
  public:
   /// Pass the same `seed` for both directions of a link.
@@ -61,12 +62,13 @@ class LinkModel {
 
  private:
   bool draw_event(double percent);
-  bool draw_loss(const LinkProfile& profile, int64_t period_index);
+  bool draw_loss(const LinkProfile& profile, int64_t step_count);
   double draw_jitter_ms(const LinkProfile& profile);
 
   Direction direction_;
   SeededRandom random_;
   double stall_phase_;
+  uint64_t direction_seed_ = 0;
   Duration period_offset_{};
   int64_t last_period_index_ = 0;
   bool is_in_loss_burst_ = false;
