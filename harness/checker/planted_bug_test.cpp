@@ -285,8 +285,12 @@ TEST_F(PlantedBug, LongClientBufferFailsLag) {
 
 TEST_F(SlowPlantedBug, GrowingQueueFailsDrift) {
   workload.duration_s = 240;
-  rooms = {
-      .name = "duet", .count = 1, .singers = {{2, 1}}, .skew_ppm = {100, 100}, .audio_fraction = 0};
+  rooms = {.name = "duet",
+           .count = 1,
+           .singers = {{2, 1}},
+           .links = rooms.links,
+           .skew_ppm = {100, 100},
+           .audio_fraction = 0};
   const Verdict healthy = run_workload();
   EXPECT_TRUE(has_passed(healthy));
   EXPECT_GT(healthy.summary.get_check(Check::kDrift).case_count, 0);

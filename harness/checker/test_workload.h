@@ -18,6 +18,8 @@ inline workload::Workload make_test_workload() {
     duration_s = 8
     [links.home]
     delay_ms = 10
+    # Without jitter no frame is 2 ms early, and mix_complete has no cases.
+    jitter_ms = 1
     loss_percent = 3
     [[rooms]]
     name = "friends"

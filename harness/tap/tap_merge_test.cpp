@@ -77,8 +77,11 @@ TEST_F(TapMergeTest, NetworkJitterFailsTimelinessOnlyWithoutTaps) {
 
 TEST_F(TapMergeTest, RareLateMixesStillFailTimeliness) {
   for (history::RoomHistory& room : history.rooms) {
-    for (const size_t index : {100, 200, 300}) {
-      room.clients.front().mixes.at(index).departure_time += to_timestamp(5100us);
+    int remaining_count = 3;
+    for (history::MixRecord& mix : room.clients.front().mixes) {
+      // Only a mix that lacks a frame is certain to have waited for its deadline.
+      if (mix.departure_time > 2s && mix.concealed_seats != 0 && remaining_count-- > 0)
+        mix.departure_time += to_timestamp(5100us);
     }
   }
   add_network_delay();
