@@ -4,6 +4,7 @@
 #include "coordinator/download_api.h"
 #include "coordinator/room_api.h"
 #include "coordinator/take_api.h"
+#include "metadata/relay.h"
 #include "web/assets.h"
 
 namespace cuckoo::coordinator {
@@ -38,6 +39,7 @@ class CoordinatorService final : public Coordinator {
     room_api_.add_routes(api_router_);
     take_api_.add_routes(api_router_);
     download_api_.add_routes(api_router_);
+    metadata::serve_relay_requests(environment, directory);
   }
 
   Future<http::Response> handle_request(http::Request request) override {

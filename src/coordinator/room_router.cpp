@@ -12,6 +12,8 @@ constexpr Duration kBackoffInterval = 200ms;
 constexpr size_t kMaxPendingReads = 8;
 /// The index reports a new primary within milliseconds. Reading etcd covers a stalled watch.
 constexpr Duration kRecordReadInterval = 400ms;
+/// From this age, a delivery also waits for a takeover at each standby.
+constexpr Duration kTakeoverWaitAge = 100ms;
 }  // namespace
 
 template <typename Request, typename Response>
@@ -26,6 +28,7 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
         request_(std::move(request)),
         estimate_(estimate),
         deadline_(environment_.scheduler.now() + timeout),
+        takeover_wait_time_(environment_.scheduler.now() + kTakeoverWaitAge),
         backoff_time_(environment_.scheduler.now() + kBackoffAge),
         next_read_time_(environment_.scheduler.now() + kRecordReadInterval) {}
 
@@ -39,10 +42,15 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
     if (is_finished_) return;
     const Time now = environment_.scheduler.now();
     if (now >= deadline_) return fail_delivery(error_);
+    if (!awaits_takeover_ && now >= takeover_wait_time_ &&
+        router_.takeover_wait_limit_.try_consume(now)) {
+      awaits_takeover_ = true;
+      next_read_time_ = now;
+    }
     const RoomIndex::Entry* entry = router_.index_.find_room(room_id_);
     if (entry != nullptr)
       update_primary(entry->revision, entry->primary_id, entry->primary_node_id);
-    send_attempt();
+    send_attempt(primary_);
     const bool is_read_due =
         now >= next_read_time_ && router_.pending_read_count_ < kMaxPendingReads;
     if (!is_reading_ && (entry == nullptr || is_primary_lost_ || is_read_due)) {
@@ -55,7 +63,21 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
         [delivery = this->shared_from_this()] { delivery->retry_delivery(); });
   }
 
-  Detached read_record([[maybe_unused]] std::shared_ptr<Delivery> owner) {
+  /// Gets the request to a successor in time to be committed together with its claim.
+  Detached await_takeover([[maybe_unused]] std::shared_ptr<Delivery> owner,
+                          pb::MixerEndpoint standby) {
+    const auto mixer = router_.monitor_.find_mixer(standby.node_id());
+    const Duration timeout = deadline_ - environment_.scheduler.now();
+    if (is_finished_ || !mixer || timeout <= 0s) co_return;
+    pb::AwaitTakeoverRequest request;
+    request.set_room_id(room_id_);
+    request.set_timeout_ms(timeout / 1ms);
+    const Result<pb::Empty> takeover = co_await environment_.transport.call<pb::Empty>(
+        mixer->node.rpc_address(), request, timeout);
+    if (takeover) send_attempt(standby);
+  }
+
+  Detached read_record(std::shared_ptr<Delivery> owner) {
     is_reading_ = true;
     ++router_.pending_read_count_;
     const auto room = co_await read_room_record(environment_.key_value_store, room_id_);
@@ -63,10 +85,15 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
     if (room) {
       const pb::MixerEndpoint& primary = room->record.state().placement().mixers(0);
       update_primary(room->revision, primary.id(), primary.node_id());
+      for (const pb::MixerEndpoint& endpoint : room->record.state().placement().mixers()) {
+        if (awaits_takeover_ && endpoint.id() != primary_.id() &&
+            awaited_endpoints_.insert(endpoint.id()).second)
+          await_takeover(owner, endpoint);
+      }
       if (estimate_ && is_primary_lost_) {
         co_await router_.recovery_.recover_if_lost(room->record.state(), *estimate_);
       }
-      send_attempt();
+      send_attempt(primary_);
     } else if (room.has_error(ErrorCode::kNotFound) && pending_endpoints_.empty()) {
       fail_delivery(room.error());
     } else {
@@ -85,15 +112,15 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
   }
 
   /// A slow primary gets no second attempt, so a slow etcd causes no retry storm.
-  void send_attempt() {
+  void send_attempt(const pb::MixerEndpoint& endpoint) {
     const Duration timeout = deadline_ - environment_.scheduler.now();
     if (is_finished_ || revision_ == 0 || timeout <= 0s) return;
-    const auto mixer = router_.monitor_.find_mixer(primary_.node_id());
-    if (!mixer) is_primary_lost_ = true;
-    if (!mixer || !pending_endpoints_.insert(primary_.id()).second) return;
+    const auto mixer = router_.monitor_.find_mixer(endpoint.node_id());
+    if (!mixer && endpoint.id() == primary_.id()) is_primary_lost_ = true;
+    if (!mixer || !pending_endpoints_.insert(endpoint.id()).second) return;
     environment_.transport.call<Response>(mixer->node.rpc_address(), request_, timeout)
         .then([delivery = this->shared_from_this(),
-               endpoint_id = primary_.id()](Result<Response> response) {
+               endpoint_id = endpoint.id()](Result<Response> response) {
           delivery->handle_reply(endpoint_id, std::move(response));
         });
   }
@@ -134,12 +161,15 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
   Request request_;
   std::optional<RoomTimeEstimate> estimate_;
   Time deadline_;
+  Time takeover_wait_time_;
   Time backoff_time_;
   Time next_read_time_;
   metadata::Revision revision_ = 0;
   pb::MixerEndpoint primary_;
   std::set<uint32_t> pending_endpoints_;
+  std::set<uint32_t> awaited_endpoints_;
   bool is_primary_lost_ = false;
+  bool awaits_takeover_ = false;
   bool is_reading_ = false;
   bool may_have_effect_ = false;
   bool is_finished_ = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/token_bucket.h"
 #include "coordinator/request_limiter.h"
 #include "coordinator/room_recovery.h"
 
@@ -43,6 +44,8 @@ class RoomRouter {
   RoomRecovery& recovery_;
   RequestLimiter limiter_{environment_.scheduler, kMaxConcurrentDeliveries};
   size_t pending_read_count_ = 0;
+  /// In an overload every delivery is slow, and waiting at the standbys of all would add to it.
+  TokenBucket takeover_wait_limit_{50, 200};
 };
 
 }  // namespace cuckoo::coordinator

@@ -35,8 +35,8 @@ const pb::NodeRecord* NodeDirectory::find_node(const std::string& node_id) const
   return found == nodes_.end() ? nullptr : &found->second;
 }
 
-bool NodeDirectory::is_connected() const {
-  return mirror_.is_loaded() && environment_.scheduler.now() < connected_until_;
+bool NodeDirectory::is_connected(Duration margin) const {
+  return mirror_.is_loaded() && environment_.scheduler.now() + margin < connected_until_;
 }
 
 void NodeDirectory::mark_draining() {

@@ -22,8 +22,8 @@ class NodeDirectory {
   /// Rises whenever get_nodes() may have changed in etcd.
   [[nodiscard]] uint64_t get_version() const { return version_; }
   /// True if the nodes are loaded and the lease was renewed within the last 650 ms, or up to 2 s in
-  /// a large cluster.
-  [[nodiscard]] bool is_connected() const;
+  /// a large cluster. `margin` shortens that time.
+  [[nodiscard]] bool is_connected(Duration margin = {}) const;
   /// Publishes is_draining.
   void mark_draining();
 

@@ -45,6 +45,11 @@ void RoomOwnership::record_claim(Time now, protocol::Epoch epoch) {
   raise_epoch(now, epoch);
 }
 
+void RoomOwnership::adopt_control_epoch(Time now, protocol::Epoch epoch) {
+  if (epoch > epoch_) is_abandoned_ = protocol::get_primary_id(epoch) == context_.own_id;
+  raise_epoch(now, epoch);
+}
+
 bool RoomOwnership::is_plausible_successor(protocol::Epoch epoch) const {
   return epoch > epoch_ && protocol::get_epoch_counter(epoch - epoch_) <= kMaxEpochStep;
 }
@@ -72,6 +77,10 @@ bool RoomOwnership::follow_beacon(Time arrival_time, const RoomBeacon& beacon,
   clock_origin_ = origin;
   last_beacon_ = arrival_time;
   return true;
+}
+
+void RoomOwnership::correct_clock(Time clock_origin) {
+  if (!is_primary() && !last_beacon_) clock_origin_ = std::min(clock_origin_, clock_origin);
 }
 
 void RoomOwnership::take_over(Time now) {

@@ -36,6 +36,9 @@ class RoomOwnership {
   void raise_epoch(Time now, protocol::Epoch epoch);
   /// The same for an epoch that a mixer has claimed in etcd.
   void record_claim(Time now, protocol::Epoch epoch);
+  /// The same for the control thread, which takes over only rooms without members. Their events
+  /// may be out of date, so mixing waits for the claim or for a member's packet.
+  void adopt_control_epoch(Time now, protocol::Epoch epoch);
   void record_uplink() { is_abandoned_ = false; }
   /// Adopts an uncommitted epoch that a client or peer reports, if it is plausible.
   void follow_epoch(Time now, protocol::Epoch epoch, const RoomView& view);
@@ -43,6 +46,8 @@ class RoomOwnership {
   void supersede_epoch(Time now, protocol::Epoch epoch);
   /// Returns true if the beacon is from the current primary, whose clock is then followed.
   bool follow_beacon(Time arrival_time, const RoomBeacon& beacon, const RoomView& view);
+  /// Until its first beacon, a standby takes the earliest `clock_origin` that it is given.
+  void correct_clock(Time clock_origin);
   /// Called by the primary.
   void set_empty_room_health(protocol::Health health) { empty_room_health_ = health; }
   void set_has_reserve(bool has_reserve) { has_reserve_ = has_reserve; }

@@ -90,6 +90,12 @@ class MixerNode final : public Mixer {
         return make_ready_future(room.handle_consent_request(request));
       });
     });
+    transport.set_handler<pb::AwaitTakeoverRequest>(
+        [this](const pb::AwaitTakeoverRequest& request) {
+          return call_room<pb::Empty>(request.room_id(), [&](RoomController& room) {
+            return room.await_takeover(request.timeout_ms() * 1ms);
+          });
+        });
     transport.set_handler<pb::RoomStatusRequest>([this](const pb::RoomStatusRequest& request) {
       return call_room<pb::RoomStatus>(request.room_id(), [](const RoomController& room) {
         return make_ready_future(room.get_status());

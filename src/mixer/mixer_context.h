@@ -1,5 +1,6 @@
 #pragma once
 
+#include "metadata/relay.h"
 #include "mixer/capacity_planner.h"
 #include "mixer/mixer.h"
 #include "mixer/record_commit.h"
@@ -26,6 +27,7 @@ struct MixerContext {
   bool is_draining = false;
   std::function<void(RoomId)> erase_room;
   CommitEstimate commit_estimate;
+  metadata::RelayTransport relay{environment, directory};
 };
 
 }  // namespace cuckoo::mixer

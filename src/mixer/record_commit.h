@@ -18,8 +18,7 @@ struct RecordWrite {
   metadata::Revision expected_revision = 0;
   std::string value;
   /// If set, reads look for another mixer's write from this long after the start, and report it as
-  /// kConflict. That write may have followed this one, so this suits only a claim, which decides no
-  /// request.
+  /// kConflict. That write may have followed this one, so this one may then have committed too.
   std::optional<Duration> conflict_poll_delay;
   /// Until this long after the start, a write that has timed out is taken to be slow, and not lost.
   Duration resend_delay{};

@@ -99,6 +99,16 @@ Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest re
   co_return grant;
 }
 
+Future<Result<pb::Empty>> RoomController::await_takeover(Duration timeout) {
+  if (is_primary()) return make_ready_future(Result(pb::Empty()));
+  std::erase_if(takeover_waiters_,
+                [](const auto& waiter) { return waiter.get_future().is_ready(); });
+  const auto waiter = takeover_waiters_.emplace_back();
+  context_.environment.scheduler.schedule_after(
+      timeout, [waiter] { waiter.resolve(make_not_primary_error()); });
+  return waiter.get_future();
+}
+
 Result<pb::RoomStatus> RoomController::get_status() const {
   if (!is_primary()) return make_not_primary_error();
   pb::RoomStatus status;
@@ -130,6 +140,9 @@ void RoomController::receive_sync(const pb::SyncRoomRequest& request) {
       request.record().state().sequence() > get_state().sequence() &&
       log_->was_dropped(request.record()))
     return remove_room();
+  // The request that set the room clock may have been held up for longer than this one.
+  const Time clock_origin = context_.environment.scheduler.now() - Duration(request.room_time_ns());
+  if (clock_origin < snapshot_.clock_origin - 1ms) room_.correct_clock(clock_origin);
   log_->adopt_record(request.record());
 }
 
@@ -222,6 +235,7 @@ void RoomController::set_epoch(protocol::Epoch epoch) {
   log_info("{} takes over room {} at epoch {}", context_.directory.get_self().id(),
            format_room_id(get_state().room_id()), protocol::get_epoch_counter(epoch));
   log_->reclaim_record();
+  for (const auto& waiter : std::exchange(takeover_waiters_, {})) waiter.resolve(pb::Empty());
 }
 
 void RoomController::take_over() {
@@ -272,13 +286,17 @@ Future<> RoomController::probe_standbys(const pb::RoomState& state) {
 }
 
 bool RoomController::is_unreachable(const pb::MixerEndpoint& endpoint) const {
-  return is_lost(endpoint) || standby_sync_->find_consent_error(endpoint.id());
+  // If no standby is asked, no successor can move a position. Coordinators may still reach them.
+  const bool needs_relay = get_state().placement().epoch() == epoch_ && has_lost_all_standbys();
+  return (is_lost(endpoint) && !needs_relay) || standby_sync_->find_consent_error(endpoint.id());
 }
 
 bool RoomController::has_lost_all_standbys() const {
   const auto& mixers = get_state().placement().mixers();
-  return mixers.size() > 1 && std::all_of(mixers.begin() + 1, mixers.end(),
-                                          std::bind_front(&RoomController::is_unreachable, this));
+  return mixers.size() > 1 &&
+         std::all_of(mixers.begin() + 1, mixers.end(), [this](const pb::MixerEndpoint& endpoint) {
+           return is_lost(endpoint) || standby_sync_->find_consent_error(endpoint.id());
+         });
 }
 
 bool RoomController::may_be_replaced() const {

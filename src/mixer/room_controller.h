@@ -28,6 +28,8 @@ class RoomController final : public RoomLog::Owner,
 
   Future<Result<pb::RoomEvent>> apply_command(pb::RoomCommandRequest request);
   Future<Result<pb::JoinGrant>> join_member(pb::RoomJoinRequest request);
+  /// Resolves once this mixer is the primary, or with kUnavailable after `timeout`.
+  Future<Result<pb::Empty>> await_takeover(Duration timeout);
   [[nodiscard]] Result<pb::RoomStatus> get_status() const;
   [[nodiscard]] const RoomSnapshot& get_snapshot() const { return snapshot_; }
   /// Time since the oldest stopped, unfinished take ended; 0 if there is none.
@@ -88,12 +90,15 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] bool is_draining() const { return context_.is_draining || is_moving_; }
   [[nodiscard]] bool has_member_in_outage() const;
   [[nodiscard]] bool may_members_follow_lost_standby() const;
+  [[nodiscard]] bool is_suspect(const pb::MixerEndpoint& standby) const;
   pb::Placement plan_placement();
   Detached update_placement();
   void propose_events(const std::vector<pb::RoomEvent>& events);
   Detached seal_take(pb::TakeDescription take);
   Detached delete_room();
   Detached check_silent_primary();
+  /// Resolves with true if `primary` answers, directly or not, that a member is connected to it.
+  Future<bool> check_primary_has_members(pb::MixerEndpoint primary);
 
   MixerContext& context_;
   RoomSnapshot snapshot_;
@@ -106,6 +111,7 @@ class RoomController final : public RoomLog::Owner,
   /// A successor may be moving the positions of this revision.
   metadata::Revision vetoed_revision_ = 0;
   CapacityPlanner::Reservation reservation_;
+  std::vector<Promise<Result<pb::Empty>>> takeover_waiters_;
   bool is_first_holder_ = false;
   bool is_removed_ = false;
   bool is_probing_new_standbys_ = false;

@@ -69,7 +69,14 @@ void RoomHandle::publish_view(std::shared_ptr<const RoomView> view) {
 
 void RoomHandle::raise_epoch(protocol::Epoch epoch) {
   thread_.post_task([room = room_, epoch](MixThread& thread, Time now) {
-    room->get_ownership().raise_epoch(now, epoch);
+    room->get_ownership().adopt_control_epoch(now, epoch);
+    thread.reschedule_room(*room);
+  });
+}
+
+void RoomHandle::correct_clock(Time clock_origin) {
+  thread_.post_task([room = room_, clock_origin](MixThread& thread, Time) {
+    room->get_ownership().correct_clock(clock_origin);
     thread.reschedule_room(*room);
   });
 }

@@ -14,6 +14,7 @@ class RoomHandle {
 
   void publish_record(const pb::RoomRecord& record);
   void raise_epoch(protocol::Epoch epoch);
+  void correct_clock(Time clock_origin);
   Future<RoomSnapshot> take_snapshot(protocol::Health health_as_primary,
                                      protocol::Health health_as_standby, bool has_reserve);
   /// Answers an authentic Hello of a member of `state`, which must be the published one.

@@ -34,15 +34,17 @@ void RoomHealth::Dependency::record_observation(bool is_reachable, Duration inte
 void RoomHealth::record_observation(const Observation& observation) {
   etcd_.record_observation(observation.is_etcd_reachable, observation.interval);
   stores_.record_observation(observation.is_store_writable, observation.interval);
+  is_renewal_overdue_ = observation.is_renewal_overdue;
   time_since_stall_ = observation.lateness > kStallThreshold
                           ? Duration()
                           : time_since_stall_ + observation.interval;
 }
 
-protocol::Health RoomHealth::get_primary_health() const {
+protocol::Health RoomHealth::get_primary_health(bool has_pending_write) const {
   const Duration min_delay =
       time_since_stall_ < kStallRecoveryTime ? kLossReportDelayAfterStall : Duration();
-  const bool has_etcd = etcd_.unreachable_time <= std::max(min_delay, kEtcdLossReportDelay);
+  const bool has_etcd = etcd_.unreachable_time <=
+                        std::max(min_delay, has_pending_write ? Duration() : kEtcdLossReportDelay);
   const bool has_stores = stores_.unreachable_time <= std::max(min_delay, kStoreLossReportDelay);
   // Stores that the standbys do not report yet must not outweigh the loss of etcd.
   const bool are_stores_proven =
@@ -57,7 +59,7 @@ protocol::Health RoomHealth::get_standby_health() const {
   const Duration store_delay = stores_.outage_duration > kStoreLossReportDelay / 2
                                    ? kStoreRecoveryReportDelay
                                    : kStoreLossReportDelay;
-  return make_health(etcd_.reachable_time > kEtcdRecoveryReportDelay,
+  return make_health(etcd_.reachable_time > kEtcdRecoveryReportDelay && !is_renewal_overdue_,
                      stores_.reachable_time > store_delay);
 }
 

@@ -15,6 +15,8 @@ class RoomHealth {
     Duration lateness{};
     bool is_etcd_reachable = false;
     bool is_store_writable = false;
+    /// Without a renewal of the lease, etcd will count as unreachable at the next observation.
+    bool is_renewal_overdue = false;
   };
 
   /// Takes rooms only from a primary that drains.
@@ -22,7 +24,8 @@ class RoomHealth {
 
   void record_observation(const Observation& observation);
 
-  [[nodiscard]] protocol::Health get_primary_health() const;
+  /// With `has_pending_write`, the loss of etcd is reported at once, because a command is waiting.
+  [[nodiscard]] protocol::Health get_primary_health(bool has_pending_write = false) const;
   [[nodiscard]] protocol::Health get_standby_health() const;
 
  private:
@@ -41,6 +44,7 @@ class RoomHealth {
   Dependency etcd_;
   Dependency stores_;
   Duration time_since_stall_ = 1h;
+  bool is_renewal_overdue_ = false;
 };
 
 }  // namespace cuckoo::mixer

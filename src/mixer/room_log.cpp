@@ -17,12 +17,27 @@ constexpr Duration kSlowCommitThreshold = 300ms;
 constexpr Duration kLikelyConflictPollDelay = 25ms;
 constexpr Duration kConflictPollDelay = 150ms;
 constexpr Duration kMaxInferredCommitLatency = 3s;
-constexpr Duration kMaxBatchDelay = 250ms;
+/// Time for coordinators to send a successor the requests that were waiting for its takeover.
+constexpr Duration kClaimBatchDelay = 5ms;
 constexpr Duration kCommitEstimateLifetime = 2s;
 constexpr Duration kSuccessorClaimDelay = 250ms;
 constexpr Duration kReloadInterval = 150ms;
 
+/// Returns the first position that an event after `sequence` names.
+std::optional<Tick> find_tick_after(const pb::RoomRecord& record, uint32_t sequence) {
+  for (const pb::RoomEvent& event : record.recent_events()) {
+    const Tick tick = is_rejoin(event) ? event.member().first_tick() : event.segment().start_tick();
+    if (event.sequence() > sequence && tick != 0) return tick;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
+
+void RoomLog::Request::fail_with(Error error) const {
+  if (may_have_committed) error.code = ErrorCode::kUnknownOutcome;
+  promise.resolve(std::move(error));
+}
 
 RoomLog::RoomLog(Environment environment, Owner& owner, pb::RoomRecord record,
                  CommitEstimate& commit_estimate)
@@ -77,7 +92,7 @@ void RoomLog::close() {
 }
 
 void RoomLog::fail_requests(const Error& error) {
-  for (const Request& request : std::exchange(requests_, {})) request.promise.resolve(error);
+  for (const Request& request : std::exchange(requests_, {})) request.fail_with(error);
 }
 
 Future<Status> RoomLog::delete_record() {
@@ -161,12 +176,9 @@ std::optional<Duration> RoomLog::get_notice_period(const pb::RoomRecord& draft) 
 
 std::optional<Duration> RoomLog::get_notice_period_after(const pb::RoomRecord& draft,
                                                          uint32_t sequence) const {
-  for (const pb::RoomEvent& event : draft.recent_events()) {
-    const Tick tick = is_rejoin(event) ? event.member().first_tick() : event.segment().start_tick();
-    if (event.sequence() > sequence && tick != 0)
-      return get_tick_start(tick) - owner_->get_room_time();
-  }
-  return std::nullopt;
+  const std::optional<Tick> tick = find_tick_after(draft, sequence);
+  if (!tick) return std::nullopt;
+  return get_tick_start(*tick) - owner_->get_room_time();
 }
 
 Detached RoomLog::run_writer() {
@@ -178,16 +190,11 @@ Detached RoomLog::run_writer() {
       co_await write_batch(record_, false);
       continue;
     }
+    if (!is_claimed()) co_await environment_.scheduler.sleep_for(kClaimBatchDelay);
     Result<pb::RoomRecord> draft = co_await load_draft();
     if (draft) {
       // Writing, even without a change, fences an earlier write whose outcome is unknown.
-      const bool is_claim = !is_claimed();
       co_await write_batch(std::move(*draft), true);
-      // Coordinators now resend the commands that waited for the claim. They share one commit.
-      if (is_claim && is_primary() && is_claimed() &&
-          commit_estimate_.latency > kSlowCommitThreshold)
-        co_await environment_.scheduler.sleep_for(
-            std::min(commit_estimate_.latency / 4, kMaxBatchDelay));
     } else {
       revision_.reset();
       fail_requests({ErrorCode::kUnavailable, draft.error().message});
@@ -229,9 +236,14 @@ Future<Result<pb::RoomRecord>> RoomLog::load_draft() {
 }
 
 void RoomLog::fill_batch(pb::RoomRecord& draft) {
-  // A claim is written alone, because the record that it inherits may be too far ahead to replay.
-  for (; is_claimed() && !requests_.empty() &&
-         draft.state().sequence() < record_.state().sequence() + kMaxBatchSize;
+  // A new position could need a rewrite, for which an inherited one that cannot move must not wait.
+  const uint32_t announced_sequence = record_.state().sequence();
+  if (!is_claimed() &&
+      find_tick_after(draft, announced_sequence) !=
+          find_tick_after(draft, std::max(announced_sequence, draft.fixed_sequence())))
+    return;
+  for (;
+       !requests_.empty() && draft.state().sequence() < record_.state().sequence() + kMaxBatchSize;
        requests_.pop_front()) {
     Request& request = batch_.emplace_back(std::move(requests_.front()));
     request.decision = request.proposal(draft);
@@ -243,6 +255,7 @@ void RoomLog::fill_batch(pb::RoomRecord& draft) {
 }
 
 Future<> RoomLog::write_batch(pb::RoomRecord draft, bool must_write) {
+  const bool is_claim = !is_claimed();
   append_claim(draft);
   fill_batch(draft);
   // The write also keeps an already replaced primary from rejecting on stale state.
@@ -253,13 +266,16 @@ Future<> RoomLog::write_batch(pb::RoomRecord draft, bool must_write) {
   }
   std::vector<Request> batch = std::exchange(batch_, {});
   if (status.has_error(ErrorCode::kConflict)) {
+    for (Request& request : batch) request.may_have_committed |= is_claim;
     requests_.insert(requests_.begin(), batch.begin(), batch.end());
     co_return Unit();
   }
   for (Request& request : batch) {
     if (!status) {
-      request.decision = status.error();
-    } else if (request.decision) {
+      request.fail_with(status.error());
+      continue;
+    }
+    if (request.decision) {
       if (const auto* event = find_recent_event(record_, request.decision->sequence()))
         request.decision = *event;
     }
@@ -278,8 +294,7 @@ Future<bool> RoomLog::prepare_announcement(const pb::RoomRecord& draft, Duration
 
 Future<> RoomLog::choose_unasked_standbys(pb::RoomRecord& draft, bool is_rewrite) {
   // An unreachable standby is found now, and not after one more slow commit.
-  if (commit_estimate_.latency > kSlowCommitThreshold)
-    co_await owner_->probe_standbys(draft.state());
+  co_await owner_->probe_standbys(draft.state());
   // A successor's claim must come first, or it inherits positions that it cannot move.
   if (owner_ != nullptr && is_claimed() && owner_->may_be_replaced()) {
     co_await environment_.scheduler.sleep_for(kSuccessorClaimDelay);
@@ -313,7 +328,7 @@ Future<Result<metadata::Revision>> RoomLog::commit_draft(pb::RoomRecord& draft, 
                     }};
   if (is_estimate_recent()) write.resend_delay = commit_estimate_.latency * 5 / 4;
   // A predecessor that left positions unannounced was probably writing new ones.
-  if (!is_claimed() && batch_.empty())
+  if (!is_claimed())
     write.conflict_poll_delay = has_new_positions ? kLikelyConflictPollDelay : kConflictPollDelay;
   write.attachment = std::exchange(attachment_, {});
   auto commit = commit_record(environment_, std::move(write));

@@ -96,10 +96,14 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
 
  private:
   struct Request {
+    void fail_with(Error error) const;
+
     Proposal proposal;
     uint64_t command_id = 0;
     Promise<Result<pb::RoomEvent>> promise;
     Result<pb::RoomEvent> decision;
+    /// It was part of a claim that may have committed just before another mixer's write.
+    bool may_have_committed = false;
   };
 
   [[nodiscard]] bool is_primary() const { return owner_ != nullptr && owner_->get_primary_epoch(); }

@@ -31,6 +31,7 @@ constexpr Duration kCloseLinger = 1500ms;
 constexpr Duration kBeaconTimeout = 1s;
 constexpr Duration kRegisteredPrimaryTimeout = 5s;
 constexpr Duration kSecondRankDelay = 750ms;
+constexpr Duration kPrimaryStatusTimeout = 200ms;
 
 }  // namespace
 
@@ -42,7 +43,8 @@ Detached RoomController::run_maintenance() {
     if (is_removed_) co_return;
     const RoomHealth::Observation observation{
         kMaintenanceInterval, scheduler.now() - due_time, context_.directory.is_connected(),
-        context_.take_writer.is_writable(get_state().room_id())};
+        context_.take_writer.is_writable(get_state().room_id()),
+        !context_.directory.is_connected(kMaintenanceInterval)};
     health_.record_observation(observation);
     due_time =
         align_wakeup(scheduler.now() + kMaintenanceInterval - kMaintenanceStep, kMaintenanceStep);
@@ -74,7 +76,7 @@ Future<> RoomController::refresh_snapshot() {
 }
 
 protocol::Health RoomController::get_primary_health() const {
-  return drain_time_ >= kDrainPreparationTime ? 0 : health_.get_primary_health();
+  return drain_time_ >= kDrainPreparationTime ? 0 : health_.get_primary_health(!log_->is_idle());
 }
 
 protocol::Health RoomController::get_standby_health() const {
@@ -175,6 +177,10 @@ void RoomController::propose_events(const std::vector<pb::RoomEvent>& events) {
   }
 }
 
+bool RoomController::is_suspect(const pb::MixerEndpoint& standby) const {
+  return is_lost(standby) || standby_sync_->has_refused(standby.id());
+}
+
 pb::Placement RoomController::plan_placement() {
   const pb::RoomState& state = get_state();
   CapacityPlanner::StandbyRequest request{room_.get_thread().get_index(),
@@ -183,8 +189,7 @@ pb::Placement RoomController::plan_placement() {
     if (endpoint.node_id() == context_.directory.get_self().id() ||
         context_.peers.has_left(endpoint))
       continue;
-    const bool is_suspect = is_lost(endpoint) || standby_sync_->has_refused(endpoint.id());
-    (is_suspect ? request.suspect : request.healthy).push_back(endpoint);
+    (is_suspect(endpoint) ? request.suspect : request.healthy).push_back(endpoint);
   }
   // A member who returns from an outage needs four round trips to reach a mixer that is new to it.
   request.keeps_first_standby = !request.healthy.empty() && has_member_in_outage();
@@ -227,8 +232,16 @@ Detached RoomController::update_placement() {
   const pb::RoomState initial_state = get_state();
   is_probing_new_standbys_ = true;
   bool are_new_standbys_reachable = true;
+  // So must the remaining one, if members are to lose a standby that works.
+  const bool drops_healthy_standby =
+      std::ranges::any_of(mixers, [&](const pb::MixerEndpoint& endpoint) {
+        return !has_endpoint(placement, endpoint.id()) && !is_suspect(endpoint) &&
+               !context_.peers.has_left(endpoint);
+      });
   for (const pb::MixerEndpoint& endpoint : placement.mixers()) {
-    if (has_endpoint(initial_state.placement(), endpoint.id())) continue;
+    if (endpoint.id() == get_own_id() ||
+        (has_endpoint(initial_state.placement(), endpoint.id()) && !drops_healthy_standby))
+      continue;
     are_new_standbys_reachable &= co_await context_.peers.check_reachable(endpoint.node_id());
   }
   is_probing_new_standbys_ = false;
@@ -299,9 +312,22 @@ Detached RoomController::check_silent_primary() {
   const bool has_primary_left = context_.peers.has_left(placement.mixers(0));
   if (placement.has_unseen_members() && !has_primary_left) co_return;
   const Duration timeout = has_primary_left ? kBeaconTimeout : kRegisteredPrimaryTimeout;
-  if (primary_silence_ >
+  if (primary_silence_ <=
       timeout + (is_first_standby(placement) ? Duration() : kRegisteredPrimaryTimeout))
+    co_return;
+  // While commits are slow, has_unseen_members can take longer than `timeout` to be recorded.
+  const bool has_members = co_await check_primary_has_members(placement.mixers(0));
+  if (!has_members && !is_removed_ && epoch_ == initial_epoch && primary_silence_ > timeout)
     take_over();
+}
+
+Future<bool> RoomController::check_primary_has_members(pb::MixerEndpoint primary) {
+  pb::RoomStatusRequest request;
+  request.set_room_id(get_state().room_id());
+  const auto status = co_await context_.relay.call<pb::RoomStatus>(primary.node_id(), request,
+                                                                   kPrimaryStatusTimeout);
+  co_return status&& std::ranges::any_of(status->members(),
+                                         &pb::RoomStatus::MemberStatus::is_connected);
 }
 
 }  // namespace cuckoo::mixer

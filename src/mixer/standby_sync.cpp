@@ -5,6 +5,8 @@
 namespace cuckoo::mixer {
 namespace {
 constexpr Duration kSyncTimeout = 500ms;
+/// A new standby's room clock is behind by the delay of its first request.
+constexpr Duration kMaxFirstSyncDelay = 30ms;
 constexpr Duration kConsentTimeout = 60ms;
 constexpr Duration kConsentRetryDelay = 500ms;
 
@@ -40,6 +42,7 @@ Future<bool> StandbySync::request_consent(const pb::RoomRecord& record,
     for (const pb::MixerEndpoint& standby : endpoints) send_consent_request(standby, request);
     co_return false;
   }
+  for (const pb::MixerEndpoint& endpoint : endpoints) standbys_[endpoint.id()].has_consented = true;
   co_return true;
 }
 
@@ -57,13 +60,7 @@ Future<bool> StandbySync::request_veto(const pb::RoomRecord& record, metadata::R
 
 Future<Result<pb::Empty>> StandbySync::call_standby(const pb::MixerEndpoint& endpoint,
                                                     const pb::ConsentRequest& request) {
-  const pb::NodeRecord* node = context_.directory.find_node(endpoint.node_id());
-  if (node == nullptr) {
-    return make_ready_future<Result<pb::Empty>>(
-        Error{ErrorCode::kUnavailable, endpoint.node_id() + " is not registered"});
-  }
-  return context_.environment.transport.call<pb::Empty>(node->rpc_address(), request,
-                                                        kConsentTimeout);
+  return context_.relay.call<pb::Empty>(endpoint.node_id(), request, kConsentTimeout);
 }
 
 Future<bool> StandbySync::probe_standby(const pb::RoomState& state,
@@ -100,14 +97,25 @@ Detached StandbySync::send_sync(pb::MixerEndpoint endpoint, pb::SyncRoomRequest 
   if (!is_listed) standbys_.erase(endpoint.id());
   const pb::NodeRecord* node = context_.directory.find_node(endpoint.node_id());
   if (node == nullptr || endpoint.id() == own_id_) co_return;
-  if (is_listed) standbys_[endpoint.id()].sequence = state.sequence();
-  const auto reply = co_await context_.environment.transport.call<pb::Empty>(node->rpc_address(),
-                                                                             request, kSyncTimeout);
+  const bool is_first =
+      is_listed && std::exchange(standbys_[endpoint.id()].sequence, state.sequence()) == 0;
+  const Time start_time = context_.environment.scheduler.now();
+  // A standby that has consented cannot move the positions, so it must learn of them by any path.
+  const bool is_urgent = is_listed && std::exchange(standbys_[endpoint.id()].has_consented, false);
+  auto call = is_urgent ? context_.relay.call<pb::Empty>(node->id(), request, kSyncTimeout)
+                        : context_.environment.transport.call<pb::Empty>(node->rpc_address(),
+                                                                         request, kSyncTimeout);
+  const auto reply = co_await call;
   has_reached_standby_ |= reply && is_listed;
   const auto standby = standbys_.find(endpoint.id());
   if (standby == standbys_.end()) co_return;
   standby->second.has_refused = reply.has_error(ErrorCode::kNoCapacity);
   if (!reply) standby->second.sequence = 0;
+  const Duration delay = context_.environment.scheduler.now() - start_time;
+  if (is_first && delay > kMaxFirstSyncDelay && standby->second.sequence == state.sequence()) {
+    request.set_room_time_ns(request.room_time_ns() + delay.count());
+    send_sync(std::move(endpoint), std::move(request));
+  }
 }
 
 bool StandbySync::is_behind(uint32_t endpoint_id, uint32_t sequence) const {

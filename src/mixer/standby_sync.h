@@ -9,7 +9,7 @@ namespace cuckoo::mixer {
 /// A primary's calls to the standbys of one room, and what it knows of their copies of the record.
 class StandbySync : public std::enable_shared_from_this<StandbySync> {
  public:
-  StandbySync(const MixerContext& context, uint32_t own_id) : context_(context), own_id_(own_id) {}
+  StandbySync(MixerContext& context, uint32_t own_id) : context_(context), own_id_(own_id) {}
 
   /// Resolves quickly, with true if every standby of `record` but its unasked ones consents to
   /// announcing its events.
@@ -34,6 +34,8 @@ class StandbySync : public std::enable_shared_from_this<StandbySync> {
   struct Standby {
     uint32_t sequence = 0;
     bool has_refused = false;
+    /// To events that it has not been sent yet.
+    bool has_consented = false;
   };
   struct ConsentFailure {
     ErrorCode code = ErrorCode::kUnavailable;
@@ -44,7 +46,7 @@ class StandbySync : public std::enable_shared_from_this<StandbySync> {
                                          const pb::ConsentRequest& request);
   Future<bool> send_consent_request(const pb::MixerEndpoint& endpoint, pb::ConsentRequest request);
 
-  const MixerContext& context_;
+  MixerContext& context_;
   const uint32_t own_id_;
   /// By endpoint id.
   std::map<uint32_t, Standby> standbys_;
