@@ -5,6 +5,7 @@
 #include "harness/random_faults/seed_runner.h"
 #include "harness/simulated_testbed/simulate.h"
 #include "harness/workload/workload_file.h"
+#include "runtime/parallel.h"
 
 namespace cuckoo::random_faults {
 namespace {
@@ -73,20 +74,16 @@ TEST_P(RegressionTest, Passes) {
 INSTANTIATE_TEST_SUITE_P(Seeds, RegressionTest,
                          testing::ValuesIn(list_workloads("workloads/regressions")), get_test_name);
 
-class RandomFaultsTest : public testing::TestWithParam<int> {};
-constexpr int kSeedsPerTest = 20;
-
-TEST_P(RandomFaultsTest, BatchPasses) {
-  SeedBatch batch(kSeedsPerTest);
-  for (int seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
-    EXPECT_EQ(batch.add_run(seed - GetParam(), workload::parse_workload(generate_workload(seed))),
-              "")
+TEST(SlowRandomFaultsTest, BatchPasses) {
+  constexpr size_t kThreadCount = 4;
+  SeedBatch batch(SeedBatch::kPoolSize);
+  runtime::run_in_parallel(SeedBatch::kPoolSize, kThreadCount, [&](size_t index, size_t) {
+    const uint64_t seed = index + 1;
+    EXPECT_EQ(batch.add_run(index, workload::parse_workload(generate_workload(seed))), "")
         << "seed " << seed;
-  }
+  });
   EXPECT_EQ(batch.find_pooled_failures(), "");
 }
-
-INSTANTIATE_TEST_SUITE_P(Slow, RandomFaultsTest, testing::Range(1, 201, kSeedsPerTest));
 
 TEST(SimulatedRunTest, SameSeedGivesTheSameHistory) {
   const auto workload = workload::parse_workload(generate_workload(1));

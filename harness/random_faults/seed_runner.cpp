@@ -16,8 +16,8 @@ constexpr std::array kPooledChecks{Check::kSurvivors, Check::kStoreIsolation};
 
 /// Three slower commits do not fit in the checker's 2 s limit on a command's latency.
 constexpr double kMaxToleratedCommitDelayMs = 650;
-/// A loss burst conceals a few frames for each listener, which can exceed 0.2 points in one run.
-constexpr uint64_t kConcealmentNoiseCount = 30;
+/// Jitter that makes two frames late for four listeners can exceed 0.2 points in one run.
+constexpr uint64_t kConcealmentNoiseCount = 8;
 /// The checker's 10 ms, and the 10 ms by which a mobile link's playout delay steps by itself.
 constexpr double kMaxSingleRunLagRiseMs = 20;
 
@@ -46,13 +46,10 @@ std::optional<double> find_slow_command_limit_ms(const workload::Workload& workl
   return limit_ms;
 }
 
-/// Returns what one run can show: concealment beyond chance. Its lag follows who joins its rooms.
-checker::Comparison discount_noise(const checker::Comparison& comparison) {
-  checker::Comparison result = comparison;
-  result.after.lag = {};
-  uint64_t& concealed_count = result.after.unscripted_concealed.part;
+checker::Comparison discount_noise(checker::Comparison comparison) {
+  uint64_t& concealed_count = comparison.after.unscripted_concealed.part;
   concealed_count -= std::min(concealed_count, kConcealmentNoiseCount);
-  return result;
+  return comparison;
 }
 
 std::string describe_failure(const Summary& summary, Check check) {
@@ -106,6 +103,37 @@ std::string judge_pool(Summary pool) {
   return failures;
 }
 
+/// Returns the quality in the period of `record`, in a run of `workload` without that fault.
+checker::Quality measure_without_fault(workload::Workload workload,
+                                       const history::FaultRecord& record,
+                                       load::VoiceLibrary& voices) {
+  workload.faults.erase(
+      std::ranges::min_element(workload.faults, {}, [&](const workload::Fault& fault) {
+        return std::pair(fault.target != record.target,
+                         std::abs(fault.at_s - to_seconds(record.interval.start)));
+      }));
+  auto history = simulator::simulate_workload(workload, {.voices = &voices});
+  CUCKOO_CHECK(history);
+  history->run.faults.push_back(record);
+  return checker::summarize_history(*history, 1)
+      .faults[history->run.faults.size() - 1]
+      .comparison.after;
+}
+
+/// Joins and link changes raise lag too. Where a comparison fails against the period before its
+/// fault, the baseline becomes the same period without the fault.
+void replace_failing_baselines(Summary& summary, const workload::Workload& workload,
+                               load::VoiceLibrary& voices) {
+  for (auto& [fault_index, figures] : summary.faults) {
+    const history::FaultRecord& record = summary.run.faults.at(fault_index);
+    Summary pool;
+    pool.faults[static_cast<uint32_t>(record.role)].comparison = discount_noise(figures.comparison);
+    if (judge_pool(pool).empty()) continue;
+    checker::Quality baseline = measure_without_fault(workload, record, voices);
+    if (baseline.lag.count > 0) figures.comparison.before = std::move(baseline);
+  }
+}
+
 std::string describe_failures(const Result<Summary>& summary) {
   if (!summary) return fmt::format("  error: {}\n", summary.error().message);
   const checker::Verdict verdict = checker::compute_verdict(*summary);
@@ -133,6 +161,7 @@ std::string SeedBatch::add_run(size_t run_index, const Result<workload::Workload
       workload ? simulator::simulate_workload(*workload, {.voices = &voices_}) : workload.error();
   if (!history) return describe_failures(history.error());
   Result<Summary> summary = checker::summarize_history(*history, 1);
+  replace_failing_baselines(*summary, *workload, voices_);
   std::erase_if(history->rooms, has_scripted_lag_change);
   const Summary steady_summary = checker::summarize_history(*history, 1);
   const std::lock_guard lock(mutex_);

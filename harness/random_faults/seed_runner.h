@@ -11,8 +11,8 @@ namespace cuckoo::random_faults {
 std::string find_failures(const Result<workload::Workload>& workload);
 
 /// A batch of small runs. `survivors` and `store_isolation` compare shares to 0.2 points, which is
-/// one frame in a run of three rooms. So their limits apply to pools of consecutive runs, and one
-/// run fails them only by a rise beyond chance. Every other check applies to each run alone.
+/// one frame in a run of three rooms. So that limit applies to pools of consecutive runs, and one
+/// run fails it only by a rise beyond chance. Every other limit applies to each run alone.
 /// Thread-safe.
 ///
 /// A command takes two commits if the first returns too late for its position, and a third if a
@@ -20,6 +20,9 @@ std::string find_failures(const Result<workload::Workload>& workload);
 /// command latency is therefore 1 s plus those commits.
 class SeedBatch {
  public:
+  /// In smaller pools, one singer who joins on a slow link can move the 99th percentile of lag.
+  static constexpr size_t kPoolSize = 250;
+
   explicit SeedBatch(size_t run_count)
       : run_count_(run_count),
         pools_(std::max<size_t>(1, run_count / kPoolSize)),
@@ -31,8 +34,6 @@ class SeedBatch {
   checker::Histogram get_slow_etcd_command_latency();
 
  private:
-  /// In smaller pools, one singer who joins on a slow link can move the 99th percentile of lag.
-  static constexpr size_t kPoolSize = 250;
   /// For the rooms without a later join or a link change.
   static constexpr size_t kSteadyPoolSize = 100;
 
