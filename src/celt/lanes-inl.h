@@ -37,6 +37,14 @@ HWY_INLINE FloatLanes to_floats(IntLanes values) {
 /// Rounds toward zero.
 HWY_INLINE IntLanes to_ints(FloatLanes values) { return __builtin_convertvector(values, IntLanes); }
 
+/// Neither needs alignment.
+HWY_INLINE FloatLanes load_floats(const float* input) {
+  return as_floats(as_ints(hn::LoadU(kFloats, input)));
+}
+HWY_INLINE void store_floats(FloatLanes values, float* output) {
+  hn::StoreU(to_highway(values), kFloats, output);
+}
+
 HWY_INLINE IntLanes broadcast_int(int value) { return kZeroLanes + value; }
 HWY_INLINE IntLanes get_lane_indices() { return as_ints(hn::Iota(kInts, 0)); }
 /// It has less latency than a comparison, whose result passes through a mask register.

@@ -9,7 +9,8 @@
 #define HWY_TARGET_INCLUDE "celt/mdct.cpp"
 #include <hwy/foreach_target.h>
 
-#include "celt/simd-inl.h"
+#include "celt/fft-inl.h"
+#include "celt/shuffle-inl.h"
 
 // A DCT-IV of size N is a complex FFT of size N/2 on the points x[2n] + i x[N-1-2n], with the same
 // rotation before and after it. Output k is then X[2k] - i X[N-1-2k]. The MDCT is the negated
@@ -22,267 +23,93 @@ constexpr int kLongPoints = kFrameSamples / 2;
 constexpr int kShortSamples = kFrameSamples / kShortBlockCount;
 constexpr int kShortPoints = kShortSamples / 2;
 
-template <typename Vector>
-struct Complex {
-  Vector real;
-  Vector imaginary;
+/// The FFT of a long block has kRowCount points in each column, and then kColumnCount in each row.
+constexpr int kColumnCount = 16;
+constexpr int kRowCount = kLongPoints / kColumnCount;
+constexpr double kTurnsPerPoint = 0.5 / kFrameSamples;
 
-  HWY_INLINE Complex operator*(const Complex& other) const {
-    return {hn::NegMulAdd(imaginary, other.imaginary, hn::Mul(real, other.real)),
-            hn::MulAdd(real, other.imaginary, hn::Mul(imaginary, other.real))};
-  }
-};
-
-/// A row-major complex matrix of any shape that fits.
-struct alignas(64) Matrix {
-  std::array<float, 512> real;
-  std::array<float, 512> imaginary;
-
-  /// Sets an element to the unit number at minus `turns` full turns.
-  void set_rotation(int index, double turns) {
-    real[index] = static_cast<float>(std::cos(2 * std::numbers::pi * turns));
-    imaginary[index] = static_cast<float>(-std::sin(2 * std::numbers::pi * turns));
-  }
-
-  template <typename Tag>
-  [[nodiscard]] HWY_INLINE Complex<hn::Vec<Tag>> load_points(Tag tag, int index) const {
-    return {hn::Load(tag, &real[index]), hn::Load(tag, &imaginary[index])};
-  }
-
-  template <typename Tag>
-  HWY_INLINE void store_points(Tag tag, int index, const Complex<hn::Vec<Tag>>& points) {
-    hn::Store(points.real, tag, &real[index]);
-    hn::Store(points.imaginary, tag, &imaginary[index]);
-  }
-};
-
-/// Multiplies each point by its rotation on the way from or to `points`, which saves a pass.
-template <typename Points>
-struct Rotated {
-  Points& points;
-  const Matrix& rotations;
-
-  template <typename Tag>
-  [[nodiscard]] HWY_INLINE Complex<hn::Vec<Tag>> load_points(Tag tag, int index) const {
-    return points.load_points(tag, index) * rotations.load_points(tag, index);
-  }
-
-  template <typename Tag>
-  HWY_INLINE void store_points(Tag tag, int index, const Complex<hn::Vec<Tag>>& values) {
-    points.store_points(tag, index, values * rotations.load_points(tag, index));
-  }
-};
-
-/// One pass of a Stockham FFT down all columns of a matrix. kLength is the size of the remaining
-/// transforms and kStride is their number.
-template <int kRadix, int kLength, int kStride, int kColumns>
-class FftPass {
- public:
-  FftPass() {
-    for (int row = 0; row < kRadix; ++row) {
-      roots_[row] = std::polar(1.0, -2 * std::numbers::pi * row / kRadix);
-      for (int group = 0; group < kGroups; ++group) {
-        twiddles_[group][row] = std::polar(1.0, -2 * std::numbers::pi * row * group / kLength);
-      }
-    }
-  }
-
-  /// `input` and `output` have the interface of a Matrix, and must not overlap.
-  HWY_INLINE void transform_columns(const auto& input, auto&& output) const {
-    const Roots roots = roots_;  // A local copy can stay in registers.
-    for (int group = 0; group < kGroups; ++group) {
-      for (int offset = 0; offset < kSpan; offset += hn::MaxLanes(Tag())) {
-        compute_butterfly(roots, input, group, offset, output);
-      }
-    }
-  }
-
- private:
-  static constexpr int kGroups = kLength / kRadix;
-  /// The number of consecutive elements that share their weights.
-  static constexpr int kSpan = kStride * kColumns;
-  using Tag = hn::CappedTag<float, kSpan % kMaxLanes == 0 ? kMaxLanes : kColumns>;
-  using Vector = hn::Vec<Tag>;
-  using Roots = std::array<std::complex<float>, kRadix>;
-
-  HWY_INLINE void compute_butterfly(const Roots& roots, const auto& input, int group, int offset,
-                                    auto& output) const {
-    const Tag tag;
-    Vector real[kRadix];
-    Vector imaginary[kRadix];
-#pragma GCC unroll 6
-    for (int i = 0; i < kRadix; ++i) {
-      const Complex<Vector> points = input.load_points(tag, (group + i * kGroups) * kSpan + offset);
-      real[i] = points.real;
-      imaginary[i] = points.imaginary;
-    }
-    // Rows i and kRadix - i have conjugate weights, so only their sum and difference are needed.
-    constexpr int kPairCount = (kRadix - 1) / 2;
-    for (int i = 1; i <= kPairCount; ++i) {
-      replace_by_sum_and_difference(real[i], real[kRadix - i]);
-      replace_by_sum_and_difference(imaginary[i], imaginary[kRadix - i]);
-    }
-#pragma GCC unroll 4
-    for (int row = 0; 2 * row <= kRadix; ++row) {
-      Vector even_real = real[0];
-      Vector even_imaginary = imaginary[0];
-      for (int i = 1; 2 * i <= kRadix; ++i) {
-        const Vector cosine = hn::Set(tag, roots[i * row % kRadix].real());
-        even_real = hn::MulAdd(real[i], cosine, even_real);
-        even_imaginary = hn::MulAdd(imaginary[i], cosine, even_imaginary);
-      }
-      if (row >= 1 && row <= kPairCount) {
-        Vector odd_real = hn::Zero(tag);
-        Vector odd_imaginary = hn::Zero(tag);
-        for (int i = 1; i <= kPairCount; ++i) {
-          const Vector sine = hn::Set(tag, roots[i * row % kRadix].imag());
-          odd_real = hn::NegMulAdd(imaginary[kRadix - i], sine, odd_real);
-          odd_imaginary = hn::MulAdd(real[kRadix - i], sine, odd_imaginary);
-        }
-        replace_by_sum_and_difference(even_real, odd_real);
-        replace_by_sum_and_difference(even_imaginary, odd_imaginary);
-        store_row({odd_real, odd_imaginary}, group, kRadix - row, offset, output);
-      }
-      store_row({even_real, even_imaginary}, group, row, offset, output);
-    }
-  }
-
-  static HWY_INLINE void replace_by_sum_and_difference(Vector& first, Vector& second) {
-    const Vector difference = hn::Sub(first, second);
-    first = hn::Add(first, second);
-    second = difference;
-  }
-
-  HWY_INLINE void store_row(Complex<Vector> points, int group, int row, int offset,
-                            auto& output) const {
-    const Tag tag;
-    if (kGroups > 1 && row > 0) {
-      const std::complex<float>& twiddle = twiddles_[group][row];
-      points = points * Complex<Vector>{hn::Set(tag, twiddle.real()), hn::Set(tag, twiddle.imag())};
-    }
-    output.store_points(tag, (group * kRadix + row) * kSpan + offset, points);
-  }
-
-  Roots roots_;
-  std::complex<float> twiddles_[kGroups][kRadix];
-};
-
-/// Transposes 32 rows of 16 columns.
-HWY_INLINE void transpose_matrix(const float* input, float* output) {
-  for (int row = 0; row < 32; row += kLanes) {
-    for (int column = 0; column < 16; column += kLanes) {
-      Floats square[kLanes];
-      for (int i = 0; i < kLanes; ++i)
-        square[i] = hn::Load(kFloats, input + (row + i) * 16 + column);
-      transpose_square(square);
-      for (int i = 0; i < kLanes; ++i)
-        hn::Store(square[i], kFloats, output + (column + i) * 32 + row);
-    }
-  }
+/// The unit number at minus `turns` full turns.
+std::complex<float> compute_rotation(double turns) {
+  return std::complex<float>(std::polar(1.0, -2 * std::numbers::pi * turns));
 }
 
-/// Reads point n as values[2n] + i values[kFrameSamples - 1 - 2n], where the values from
-/// kValueCount up are 0. kIsReversed reverses the values first.
-template <int kValueCount, bool kIsReversed>
-struct RealInput {
-  const float* values;
+/// A real 2-by-2 matrix that acts on the parts of a point.
+struct PointMatrix {
+  /// What the real and the imaginary unit are mapped to.
+  std::complex<float> real_image;
+  std::complex<float> imaginary_image;
 
-  [[nodiscard]] HWY_INLINE Complex<Floats> load_points(FloatTag, int index) const {
-    const Floats rising = load_pairs(2 * index).real;
-    const Floats falling =
-        hn::Reverse(kFloats, load_pairs(kFrameSamples - 2 * (index + kLanes)).imaginary);
-    return {kIsReversed ? falling : rising, kIsReversed ? rising : falling};
-  }
-
-  [[nodiscard]] HWY_INLINE Complex<Floats> load_pairs(int first) const {
-    Complex<Floats> pairs{hn::Zero(kFloats), hn::Zero(kFloats)};
-    if (kValueCount < kFrameSamples && first >= kValueCount) return pairs;
-    pairs = {hn::LoadU(kFloats, values + first), hn::LoadU(kFloats, values + first + kLanes)};
-    deinterleave_pair(pairs.real, pairs.imaginary);
-    return pairs;
+  [[nodiscard]] HWY_INLINE ComplexLanes map_point(const ComplexLanes& point) const {
+    return {point.real * real_image.real() + point.imaginary * imaginary_image.real(),
+            point.real * real_image.imag() + point.imaginary * imaginary_image.imag()};
   }
 };
 
-/// Writes rows of 32 columns without their last two.
-struct UnpaddedOutput {
-  Matrix& matrix;
-
-  HWY_INLINE void store_points(FloatTag, int index, const Complex<Floats>& points) {
-    const int count = 30 - (index & 31);
-    const int destination = index - (index >> 5) * 2;
-    store_first_lanes(points.real, count, &matrix.real[destination]);
-    store_first_lanes(points.imaginary, count, &matrix.imaginary[destination]);
-  }
-};
-
-/// The rotations and the FFT of a long block: 16 FFTs of size 30, then 30 FFTs of size 16.
-class LongTransform {
- public:
-  LongTransform() {
-    for (int i = 0; i < kLongPoints; ++i) {
-      const int row = i / 16;
-      rotations_.set_rotation(i, (i + 0.125) / (2 * kFrameSamples));
-      padded_rotations_.set_rotation(i + i / 30 * 2, (i + 0.125) / (2 * kFrameSamples));
-      twiddles_.set_rotation(i, 1.0 * row * (i % 16) / kLongPoints);
+/// What differs between the two directions of a long block's transform. Each rotation is a product
+/// of one for the whole vector, which is here, and one for the lane, which the twiddle factors
+/// include.
+struct LongDirection {
+  /// Forward is from samples to bins.
+  explicit LongDirection(bool is_forward) : output_count(is_forward ? kBinCount : kFrameSamples) {
+    constexpr std::complex<float> kImaginaryUnit(0, 1);
+    const int input_count = is_forward ? kFrameSamples : kBinCount;
+    for (int row = 0; row < kRowCount; ++row) {
+      const std::complex<float> rotation = compute_rotation(row * kColumnCount * kTurnsPerPoint);
+      const int rising = 2 * kColumnCount * row;
+      const int falling = 2 * kColumnCount * (kRowCount - 1 - row);
+      // Inputs from input_count up are zero, so any others can be read with a weight of zero.
+      input_rows[row] = {
+          rising % input_count,
+          falling % input_count,
+          {rising >= input_count ? 0 : rotation * (is_forward ? kImaginaryUnit : 1),
+           falling >= input_count ? 0 : rotation * (is_forward ? 1 : kImaginaryUnit)}};
+    }
+    const std::complex<float> scale = is_forward ? -2.0F / kFrameSamples : -kImaginaryUnit;
+    for (int column = 0; column < kColumnCount; ++column) {
+      const std::complex<float> image =
+          scale * compute_rotation(column * kRowCount * kTurnsPerPoint);
+      output_matrices[column] =
+          is_forward ? PointMatrix{std::conj(image), std::conj(image * kImaginaryUnit)}
+                     : PointMatrix{image, image * kImaginaryUnit};
     }
   }
 
-  HWY_INLINE void transform_points(const auto& input, Matrix& output) const {
-    Matrix scratch;
-    std::fill(output.real.begin() + kLongPoints, output.real.end(), 0);
-    std::fill(output.imaginary.begin() + kLongPoints, output.imaginary.end(), 0);
-    first_pass_.transform_columns(Rotated{input, rotations_}, scratch);
-    second_pass_.transform_columns(scratch, Rotated{output, twiddles_});
-    transpose_matrix(output.real.data(), scratch.real.data());
-    transpose_matrix(output.imaginary.data(), scratch.imaginary.data());
-    Matrix second_scratch;
-    third_pass_.transform_columns(scratch, second_scratch);
-    UnpaddedOutput unpadded{output};
-    fourth_pass_.transform_columns(second_scratch, Rotated{unpadded, padded_rotations_});
-  }
-
- private:
-  Matrix rotations_{};
-  Matrix padded_rotations_{};
-  Matrix twiddles_{};
-  FftPass<5, 30, 1, 16> first_pass_;
-  FftPass<6, 6, 5, 16> second_pass_;
-  FftPass<4, 16, 1, 32> third_pass_;
-  FftPass<4, 4, 4, 32> fourth_pass_;
-};
-
-/// The rotations and the FFTs of all short blocks, one block per column.
-class ShortTransform {
- public:
-  ShortTransform() {
-    for (int i = 0; i < kLongPoints; ++i) {
-      const int row = i / kShortBlockCount;
-      rotations_.set_rotation(i, (row + 0.125) / (2 * kShortSamples));
-    }
-  }
-
-  /// Overwrites `points` too.
-  void transform_points(Matrix& points, Matrix& output) const {
-    first_pass_.transform_columns(Rotated{points, rotations_}, output);
-    second_pass_.transform_columns(output, points);
-    third_pass_.transform_columns(points, Rotated{output, rotations_});
-  }
-
- private:
-  Matrix rotations_{};
-  FftPass<4, 60, 1, kShortBlockCount> first_pass_;
-  FftPass<3, 15, 4, kShortBlockCount> second_pass_;
-  FftPass<5, 5, 12, kShortBlockCount> third_pass_;
+  struct alignas(32) InputRow {
+    int rising_offset;
+    int falling_offset;
+    PointMatrix matrix;
+  };
+  std::array<InputRow, kRowCount> input_rows{};
+  /// They map point k to outputs 2k and kFrameSamples - 1 - 2k.
+  std::array<PointMatrix, kColumnCount> output_matrices;
+  int output_count;
 };
 
 struct Transforms {
   Transforms() {
-    for (int i = 0; i < kOverlapSamples; ++i) window[i] = compute_window(i);
+    for (int row = 0; row < kRowCount; ++row) {
+      for (int column = 0; column < kColumnCount; ++column) {
+        const std::complex<float> twiddle = compute_rotation(
+            1.0 * row * column / kLongPoints + (row + column + 0.25) * kTurnsPerPoint);
+        twiddles[row][0][column] = twiddle.real();
+        twiddles[row][1][column] = twiddle.imag();
+      }
+    }
+    for (int i = 0; i < kShortPoints; ++i)
+      short_rotations[i] = compute_rotation((i + 0.125) / (2 * kShortSamples));
+    for (int i = 0; i < kHalfOverlapSamples; ++i) {
+      boundary_cosines[i] = compute_window(kHalfOverlapSamples + i);
+      boundary_sines[i] = compute_window(kHalfOverlapSamples - 1 - i);
+    }
   }
 
-  LongTransform long_block;
-  ShortTransform short_blocks;
-  std::array<float, kOverlapSamples> window{};
+  alignas(64) float twiddles[kRowCount][2][kColumnCount]{};
+  LongDirection forward{true};
+  LongDirection inverse{false};
+  std::array<std::complex<float>, kShortPoints> short_rotations;
+  /// By distance from the boundary.
+  std::array<float, kHalfOverlapSamples> boundary_cosines{};
+  std::array<float, kHalfOverlapSamples> boundary_sines{};
 };
 
 const Transforms& get_transforms() {
@@ -290,56 +117,174 @@ const Transforms& get_transforms() {
   return transforms;
 }
 
+constexpr int get_strided_index(int lane, int first, int stride) { return first + lane * stride; }
+
+template <int kFirst, int kStride>
+HWY_INLINE FloatLanes load_strided(const float* input) {
+  return shuffle_pair<get_strided_index, kFirst, kStride>(
+      load_floats(input), load_floats(input + kLanes), LaneSequence());
+}
+
+HWY_INLINE FloatLanes reverse_lanes(FloatLanes values) {
+  return shuffle_pair<get_strided_index, kLanes - 1, -1>(values, values, LaneSequence());
+}
+
 /// `direction` is 1 to unfold and -1 to fold.
-void rotate_boundary(float* HWY_RESTRICT boundary, float direction) {
-  const float* HWY_RESTRICT window_center = &get_transforms().window[kHalfOverlapSamples];
-  for (int i = 0; i < kHalfOverlapSamples; ++i) {
-    const float cosine = window_center[i];
-    const float sine = direction * window_center[-1 - i];
-    const float before = boundary[-1 - i];
-    boundary[-1 - i] = cosine * before - sine * boundary[i];
-    boundary[i] = sine * before + cosine * boundary[i];
+void rotate_boundary(float* boundary, float direction) {
+  const Transforms& transforms = get_transforms();
+  // The last vector may overlap the one before it, so all loads precede the stores.
+  constexpr int kVectorCount = (kHalfOverlapSamples + kLanes - 1) / kLanes;
+  ComplexLanes pairs[kVectorCount];
+  for (int i = 0; i < kVectorCount; ++i) {
+    const int distance = std::min(i * kLanes, kHalfOverlapSamples - kLanes);
+    pairs[i] = ComplexLanes{reverse_lanes(load_floats(boundary - kLanes - distance)),
+                            load_floats(boundary + distance)} *
+               ComplexLanes{load_floats(&transforms.boundary_cosines[distance]),
+                            direction * load_floats(&transforms.boundary_sines[distance])};
+  }
+  for (int i = 0; i < kVectorCount; ++i) {
+    const int distance = std::min(i * kLanes, kHalfOverlapSamples - kLanes);
+    store_floats(reverse_lanes(pairs[i].real), boundary - kLanes - distance);
+    store_floats(pairs[i].imaginary, boundary + distance);
+  }
+}
+
+/// Selects vector output_index of the interleaved operands, or of their reverse if is_reversed.
+constexpr int get_interleaved_index(int lane, int output_index, int is_reversed) {
+  const int index = (lane + output_index * kLanes) ^ is_reversed * (2 * kLanes - 1);
+  return index % 2 * kLanes + index / 2;
+}
+
+template <int kIsReversed>
+HWY_INLINE void store_interleaved(FloatLanes first, FloatLanes second, float* output) {
+  store_floats(shuffle_pair<get_interleaved_index, 0, kIsReversed>(first, second, LaneSequence()),
+               output);
+  store_floats(shuffle_pair<get_interleaved_index, 1, kIsReversed>(first, second, LaneSequence()),
+               output + kLanes);
+}
+
+using ColumnGroup = ComplexLanes[kRowCount];
+
+/// The input and output of the FFTs of kLanes columns of a long block.
+struct LongColumns {
+  const Transforms& transforms;
+  const LongDirection& direction;
+  const float* input;
+  int first_column;
+  ColumnGroup& output;
+
+  [[nodiscard]] HWY_INLINE ComplexLanes load_point(int row) const {
+    const auto& [rising_offset, falling_offset, matrix] = direction.input_rows[row];
+    const float* falling = input + 2 * (kColumnCount - kLanes - first_column) + falling_offset;
+    return matrix.map_point({load_strided<0, 2>(input + 2 * first_column + rising_offset),
+                             load_strided<2 * kLanes - 1, -2>(falling)});
+  }
+
+  HWY_INLINE void store_point(int row, const ComplexLanes& value) const {
+    const auto& [real, imaginary] = transforms.twiddles[row];
+    output[row] = value * ComplexLanes{load_floats(real + first_column),
+                                       load_floats(imaginary + first_column)};
+  }
+};
+
+/// Lane i transforms row first_row + i * row_step.
+HWY_INLINE void transform_rows(const LongDirection& direction, const ColumnGroup* groups,
+                               int first_row, ptrdiff_t row_step, ComplexLanes* results) {
+  FloatLanes parts[2][kColumnCount];
+#pragma GCC unroll 1
+  for (int part = 0; part < 2; ++part) {
+    const auto member = part == 0 ? &ComplexLanes::real : &ComplexLanes::imaginary;
+    for (int column = 0; column < kColumnCount; column += kLanes) {
+      FloatLanes square[kLanes];
+      for (int i = 0; i < kLanes; ++i)
+        square[i] = groups[column / kLanes][first_row + i * row_step].*member;
+      transpose_square(square);
+      for (int i = 0; i < kLanes; ++i) parts[part][column + i] = square[i];
+    }
+  }
+  ComplexLanes points[kColumnCount];
+#pragma GCC unroll 16
+  for (int i = 0; i < kColumnCount; ++i) points[i] = {parts[0][i], parts[1][i]};
+  compute_dft(points);
+#pragma GCC unroll 16
+  for (int i = 0; i < kColumnCount; ++i)
+    results[i] = direction.output_matrices[i].map_point(points[i]);
+}
+
+HWY_NOINLINE void transform_long_block(const LongDirection& direction, const float* input,
+                                       float* output) {
+  ColumnGroup groups[kColumnCount / kLanes];
+#pragma GCC unroll 1
+  for (int column = 0; column < kColumnCount; column += kLanes)
+    compute_large_dft<kRowCount>(
+        LongColumns{get_transforms(), direction, input, column, groups[column / kLanes]});
+
+  // Adjacent outputs come from two points that mirror each other, as the lanes of the halves do.
+  const int output_count = direction.output_count;
+#pragma GCC unroll 1
+  for (int row = 0; row < kRowCount / 2; row += kLanes) {
+    ComplexLanes halves[2][kColumnCount];
+#pragma GCC unroll 1
+    for (int i = 0; i < 2; ++i)
+      transform_rows(direction, groups, i == 0 ? row : kRowCount - 1 - row, 1 - 2 * i, halves[i]);
+    const auto& [rising, falling] = halves;
+#pragma GCC unroll 1
+    for (int column = 0; column < kColumnCount; ++column) {
+      const int mirrored = kColumnCount - 1 - column;
+      // The last store of bins ends within the spectrum's padding.
+      if (const int index = 2 * (column * kRowCount + row); index < output_count)
+        store_interleaved<0>(rising[column].real, falling[mirrored].imaginary, output + index);
+      if (const int index = 2 * ((column + 1) * kRowCount - row - kLanes); index < output_count)
+        store_interleaved<1>(rising[mirrored].imaginary, falling[column].real, output + index);
+    }
   }
 }
 
 void transform_to_spectrum(const float* folded_samples, Spectrum& spectrum) {
-  Matrix points;
-  get_transforms().long_block.transform_points(RealInput<kFrameSamples, true>{folded_samples},
-                                               points);
-  constexpr float kScale = 2.0F / kFrameSamples;
-  for (int i = 0; i < kBinCount / 2; ++i) {
-    spectrum.bins[2 * i] = -kScale * points.real[i];
-    spectrum.bins[2 * i + 1] = kScale * points.imaginary[kLongPoints - 1 - i];
-  }
+  transform_long_block(get_transforms().forward, folded_samples, spectrum.bins.data());
+  std::fill(spectrum.bins.begin() + kBinCount, spectrum.bins.end(), 0);
 }
 
 void transform_to_samples(const Spectrum& spectrum, float* folded_samples) {
-  Matrix points;
-  get_transforms().long_block.transform_points(RealInput<kBinCount, false>{spectrum.bins.data()},
-                                               points);
-  for (int i = 0; i < kLongPoints; ++i) {
-    folded_samples[2 * i] = points.imaginary[i];
-    folded_samples[2 * i + 1] = -points.real[kLongPoints - 1 - i];
-  }
+  transform_long_block(get_transforms().inverse, spectrum.bins.data(), folded_samples);
 }
 
-void convert_short_blocks(Spectrum& spectrum) {
-  constexpr int kColumns = kShortBlockCount;
-  Matrix points{};
-  for (int row = 0; row < kBinCount / kColumns / 2; ++row) {
-    const float* bins = &spectrum.bins[2 * row * kColumns];
-    std::copy_n(bins, kColumns, &points.real[row * kColumns]);
-    std::copy_n(bins + kColumns, kColumns, &points.imaginary[(kShortPoints - 1 - row) * kColumns]);
-  }
-  Matrix blocks;
-  get_transforms().short_blocks.transform_points(points, blocks);
+/// The input and output of the FFTs of short blocks, one per lane. Spare lanes are discarded.
+struct ShortBlocks {
+  const Transforms& transforms;
+  const float* bins;
+  FloatLanes* folded_samples;
 
+  [[nodiscard]] HWY_INLINE ComplexLanes load_point(int index) const {
+    return ComplexLanes{load_bin(2 * index), load_bin(kShortSamples - 1 - 2 * index)} *
+           transforms.short_rotations[index];
+  }
+
+  [[nodiscard]] HWY_INLINE FloatLanes load_bin(int bin) const {
+    const int offset = bin * kShortBlockCount;
+    return offset < kBinCount ? load_floats(bins + offset) : FloatLanes{};
+  }
+
+  HWY_INLINE void store_point(int index, const ComplexLanes& value) const {
+    const auto [real, imaginary] = value * transforms.short_rotations[index];
+    folded_samples[2 * index] = imaginary;
+    folded_samples[kShortSamples - 1 - 2 * index] = -real;
+  }
+};
+
+void convert_short_blocks(Spectrum& spectrum) {
   alignas(64) std::array<float, kFrameSamples> samples;
-  for (int block = 0; block < kShortBlockCount; ++block) {
-    float* folded = &samples[block * kShortSamples];
-    for (int row = 0; row < kShortPoints; ++row) {
-      folded[2 * row] = blocks.imaginary[row * kColumns + block];
-      folded[2 * row + 1] = -blocks.real[(kShortPoints - 1 - row) * kColumns + block];
+  for (int block = 0; block < kShortBlockCount; block += kLanes) {
+    FloatLanes rows[kShortSamples];
+    const ShortBlocks blocks{get_transforms(), &spectrum.bins[block], rows};
+    compute_large_dft<kShortPoints>(blocks);
+    for (int end = kLanes; end < kShortSamples + kLanes; end += kLanes) {
+      const int first = std::min(end, kShortSamples) - kLanes;
+      FloatLanes square[kLanes];
+      for (int i = 0; i < kLanes; ++i) square[i] = rows[first + i];
+      transpose_square(square);
+      for (int i = 0; i < std::min(kLanes, kShortBlockCount); ++i)
+        store_floats(square[i], &samples[(block + i) * kShortSamples + first]);
     }
   }
   for (int block = 1; block < kShortBlockCount; ++block)

@@ -6,6 +6,7 @@
 #endif
 
 #include "celt/frame_parser.h"
+#include "celt/shuffle-inl.h"
 #include "celt/vector_queues-inl.h"
 
 HWY_BEFORE_NAMESPACE();

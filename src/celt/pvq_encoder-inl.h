@@ -7,6 +7,7 @@
 
 #include <limits>
 
+#include "celt/shuffle-inl.h"
 #include "celt/vector_queues-inl.h"
 
 HWY_BEFORE_NAMESPACE();

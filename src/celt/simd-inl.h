@@ -37,31 +37,6 @@ HWY_INLINE void store_first_lanes(Floats values, int count, float* output) {
   }
 }
 
-/// Moves the even elements of the concatenation to `first`, and the odd ones to `second`.
-HWY_INLINE void deinterleave_pair([[maybe_unused]] Floats& first, [[maybe_unused]] Floats& second) {
-#if HWY_TARGET != HWY_SCALAR
-  const Floats even = hn::ConcatEven(kFloats, second, first);
-  second = hn::ConcatOdd(kFloats, second, first);
-  first = even;
-#endif
-}
-
-/// Transposes a square matrix of kLanes rows in place.
-HWY_INLINE void transpose_square(Floats* rows) {
-#pragma GCC unroll 4
-  for (int round = 1; round < kLanes; round *= 2) {
-    Floats shuffled[kLanes];
-#pragma GCC unroll 8
-    for (int i = 0; i < kLanes / 2; ++i) {
-      shuffled[i] = rows[2 * i];
-      shuffled[i + kLanes / 2] = rows[2 * i + 1];
-      deinterleave_pair(shuffled[i], shuffled[i + kLanes / 2]);
-    }
-#pragma GCC unroll 16
-    for (int i = 0; i < kLanes; ++i) rows[i] = shuffled[i];
-  }
-}
-
 /// Returns table[indices], for indices up to max_index. Permutations are faster than a gather.
 HWY_INLINE Uints look_up_lanes(const uint32_t* table, Ints indices, int max_index) {
   const auto lanes = hn::IndicesFromVec(kUints, hn::And(indices, hn::Set(kInts, kLanes - 1)));
