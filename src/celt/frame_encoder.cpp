@@ -96,8 +96,7 @@ class LaneEncoder {
   void plan_frames(SearchQueues& queues) {
     write_side_information();
     plan_shapes();
-    for (int i = 0; i < plan_.round_count; ++i)
-      queues.add_vectors({plan_.rounds[i].key, broadcast_int(i)});
+    for (int i = 0; i < plan_.round_count; ++i) queues.add_vectors(plan_.rounds[i].fields);
   }
 
   void finish_frames() {

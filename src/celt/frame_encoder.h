@@ -34,7 +34,7 @@ class FrameEncoder {
   /// finish_batch() writes `packet` and updates `mean_powers`. Until then `spectrum`, which must be
   /// finite, must not change.
   void add_frame(const Spectrum& spectrum, MeanPowers& mean_powers, PacketBuffer packet);
-  /// Uses 0.6 MB of stack.
+  /// Uses 0.8 MB of stack.
   void finish_batch();
 
   /// What OPUS_GET_FINAL_RANGE returns after decoding frame `index` of the finished batch.

@@ -149,9 +149,15 @@ class BatchParser {
     store_results(jobs, decoders);
   }
 
-  void finish_batch() { queues_.finish_batch(); }
+  void finish_batch() {
+    queues_.finish_batch();
+    next_round_ = rounds_;
+  }
 
  private:
+  /// More rounds than these are decoded before the next traversal.
+  static constexpr int kQueuedRoundCount = 200;
+
   /// Returns which frames have short blocks. Spare lanes repeat the last frame.
   static LaneMask load_frames(std::span<const ParseJob> jobs, RangeDecoders& decoders) {
     LaneMask has_short_blocks{};
@@ -165,13 +171,14 @@ class BatchParser {
 
   HWY_NOINLINE void read_shapes(std::span<const ParseJob> jobs, IntLanes spread_factors,
                                 IntLanes total_eighths, RangeDecoders& HWY_RESTRICT decoders) {
-    CodewordRound rounds[kMaxTraversalRounds];
+    if (next_round_ - rounds_ > kQueuedRoundCount) finish_batch();
     const IntLanes frame_indices = get_lane_indices() + static_cast<int>(jobs.data() - batch_);
-    ShapeReader reader{decoders, rounds, spread_factors,
+    ShapeReader reader{decoders, next_round_, spread_factors,
                        VectorKey<IntLanes>::pack_frame_index(frame_indices)};
     ShapeTraversal(tables_, allocation_, &block_counts_, total_eighths, reader)
         .code_bands(get_lane_indices() < static_cast<int>(jobs.size()));
-    queue_codewords(jobs, {rounds, reader.next_round});
+    queue_codewords(jobs, {next_round_, reader.next_round});
+    next_round_ = reader.next_round;
   }
 
   HWY_NOINLINE void queue_codewords(std::span<const ParseJob> jobs,
@@ -235,11 +242,13 @@ class BatchParser {
   const Tables& tables_ = get_tables();
   const ParseJob* batch_;
   uint32_t& noise_seed_;
+  CodewordRound* next_round_ = rounds_;
   CodewordQueues queues_{tables_, {tables_, batch_}};
   // Of the frames that are being parsed.
   PerBand<IntLanes> block_counts_;
   PerBand<IntLanes> fine_energies_;
   Allocation allocation_;
+  CodewordRound rounds_[kQueuedRoundCount + kMaxTraversalRounds];
 };
 
 void parse_frames(std::span<ParseJob> jobs, uint32_t& noise_seed) {

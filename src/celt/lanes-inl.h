@@ -53,6 +53,16 @@ HWY_INLINE bool is_any_set(LaneMask mask) {
   return !hn::AllFalse(kInts, hn::MaskFromVec(to_highway(mask)));
 }
 
+/// The bitwise OR of all lanes.
+HWY_INLINE int32_t combine_bits(IntLanes lanes) {
+  HWY_ALIGN int32_t words[kLanes];
+  hn::Store(to_highway(lanes), kInts, words);
+  int32_t bits = 0;
+#pragma GCC unroll 1
+  for (const int32_t word : words) bits |= word;
+  return bits;
+}
+
 // GCC compiles the equivalent ?: to a comparison and a blend, which have three times the latency.
 template <typename Vector, typename VectorOrScalar>
 HWY_INLINE Vector get_min(Vector left, VectorOrScalar right) {

@@ -38,8 +38,8 @@ struct AnalyzedSpectra {
 /// The codewords of each round of a traversal.
 struct ShapePlan {
   struct Round {
-    /// A VectorKey, or 0 in lanes without a codeword.
-    IntLanes key;
+    /// A VectorKey, or 0 in lanes without a codeword, and the round's index.
+    std::array<IntLanes, 2> fields;
     std::array<uint32_t, kLanes> indices;
   };
 
@@ -54,14 +54,17 @@ struct PlanSearcher {
   /// One for every kLanes frames.
   ShapePlan* plans;
 
-  HWY_INLINE void process_group(int dimension, int lane_count,
-                                const std::array<IntLanes, 2>& fields) const {
-    const auto& [keys, round_indices] = fields;
-    const IntLanes indices = search_codewords(tables, frame_bins, dimension, keys);
-    for (int lane = 0; lane < lane_count; ++lane) {
-      const unsigned frame_index = VectorKey<int>{keys[lane]}.get_frame_index();
-      plans[frame_index / kLanes].rounds[round_indices[lane]].indices[frame_index % kLanes] =
-          indices[lane];
+  HWY_INLINE void process_groups(int dimension, int vector_count,
+                                 const VectorGroups<2>& groups) const {
+    const auto& [keys, round_indices] = groups;
+    for (int group = 0; group * kLanes < vector_count; ++group) {
+      const IntLanes indices = search_codewords(tables, frame_bins, dimension, keys[group]);
+      for (int lane = 0; lane < std::min(kLanes, vector_count - group * kLanes); ++lane) {
+        const unsigned frame_index = VectorKey<int>{keys[group][lane]}.get_frame_index();
+        plans[frame_index / kLanes]
+            .rounds[round_indices[group][lane]]
+            .indices[frame_index % kLanes] = indices[lane];
+      }
     }
   }
 };
@@ -87,10 +90,11 @@ struct ShapePlanner {
   }
 
   HWY_INLINE void code_vector(const CodedVector& vector, LaneMask active) {
-    ShapePlan::Round& round = plan.rounds[plan.round_count++];
-    round.key =
+    const IntLanes key =
         (vector.key | spectra.frame_keys) & active & (vector.codebook.get_pulse_count() > 0);
-    skip_symbol(broadcast_int(1), vector.codebook.get_symbol_count(), round.key != 0);
+    plan.rounds[plan.round_count].fields = {key, broadcast_int(plan.round_count)};
+    ++plan.round_count;
+    skip_symbol(broadcast_int(1), vector.codebook.get_symbol_count(), key != 0);
     positions.raw_bits += vector.codebook.get_raw_bit_count() & active;
   }
 
@@ -126,7 +130,7 @@ struct ShapeWriter {
         (vector.key | spectra.frame_keys) & active & (vector.codebook.get_pulse_count() > 0);
     const ShapePlan::Round& round = plan.rounds[std::min(round_index++, plan.round_count - 1)];
     UintLanes indices = __builtin_bit_cast(UintLanes, round.indices);
-    if (const LaneMask differs = (key != 0) & (key != round.key); is_any_set(differs))
+    if (const LaneMask differs = (key != 0) & (key != round.fields[0]); is_any_set(differs))
         [[unlikely]] {
       for (int lane = 0; lane < kLanes; ++lane) {
         if (differs[lane]) indices[lane] = find_index(searcher, plan, lane, {key[lane]});
@@ -143,7 +147,7 @@ struct ShapeWriter {
   static HWY_NOINLINE uint32_t find_index(const PlanSearcher& searcher, const ShapePlan& plan,
                                           int lane, VectorKey<int> key) {
     for (int i = 0; i < plan.round_count; ++i) {
-      if (plan.rounds[i].key[lane] == key.bits) return plan.rounds[i].indices[lane];
+      if (plan.rounds[i].fields[0][lane] == key.bits) return plan.rounds[i].indices[lane];
     }
     return search_codewords(searcher.tables, searcher.frame_bins,
                             searcher.tables.dimensions[key.get_dimension_index()],

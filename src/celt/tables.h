@@ -50,7 +50,8 @@ struct PartitionLevels {
 /// Lookup tables, computed once from the definitions in RFC 6716.
 struct Tables {
   using CodebookRow = std::array<uint32_t, kMaxCostEighths + 1>;
-  using CountRow = std::array<uint32_t, kMaxPulseCount + kMaxLanes>;
+  /// Padded to an odd number of cache lines, so that the rows start in different cache sets.
+  using CountRow = std::array<uint32_t, kMaxPulseCount + 3 * kMaxLanes>;
 
   Tables();
   Tables(const Tables&) = delete;

@@ -47,10 +47,16 @@ HWY_INLINE Ints find_set_lanes(hn::Mask<hn::RebindToSigned<FloatTag>> mask) {
 #endif
 }
 
+inline constexpr int kMaxGroupCount = 24;
+
+/// Element [f][g] has field f of the vectors from g * kLanes up. The last group is padded with 0.
+template <int kFieldCount>
+using VectorGroups = IntLanes[kFieldCount][kMaxGroupCount];
+
 /// Groups the PVQ vectors of a batch by dimension, so that a group can fill all lanes. A vector has
-/// kFieldCount words, of which the first is its VectorKey. For each group, the queues call
-///   processor.process_group(int dimension, int lane_count, const Fields&);
-/// Lanes from lane_count up have fields of 0.
+/// kFieldCount words, of which the first is its VectorKey. The queues call
+///   processor.process_groups(int dimension, int vector_count, const VectorGroups<kFieldCount>&);
+/// for one dimension after the other, which makes the processor's loops predictable.
 template <int kFieldCount, typename Processor>
 class VectorQueues {
  public:
@@ -59,59 +65,68 @@ class VectorQueues {
   VectorQueues(const Tables& tables, const Processor& processor)
       : tables_(tables), processor_(processor) {}
 
-  /// Adds the lanes that have pulses.
+  /// Adds the lanes that have pulses. `fields` must stay valid until finish_batch().
   HWY_INLINE void add_vectors(const Fields& fields) {
     const VectorKey<IntLanes> keys{fields[0]};
-    const IntLanes dimension_indices =
-        keys.get_pulse_count() > 0 ? keys.get_dimension_index() : kDimensionCount;
-    uint32_t full_mask = 0;
-    for (uint32_t pending = combine_bits(1 << dimension_indices) & ~(1U << kDimensionCount);
-         pending != 0; pending &= pending - 1) {
-      const int index = std::countr_zero(pending);
-      const auto mask = hn::Eq(to_highway(dimension_indices), hn::Set(kInts, index));
-      const auto lanes = hn::IndicesFromVec(kInts, find_set_lanes(mask));
-      const int size = sizes_[index];
-      sizes_[index] = size + static_cast<int>(hn::CountTrue(kInts, mask));
-      for (int i = 0; i < kFieldCount; ++i)
-        hn::StoreU(hn::TableLookupLanes(to_highway(fields[i]), lanes), kInts,
-                   &words_[index][i][size]);
-      full_mask |= uint32_t{sizes_[index] >= kLanes} << index;
-    }
-    for (; full_mask != 0; full_mask &= full_mask - 1) process_queue(std::countr_zero(full_mask));
+    dimension_masks_[round_count_] =
+        combine_bits(1 << keys.get_dimension_index() & (keys.get_pulse_count() > 0));
+    rounds_[round_count_] = &fields;
+    if (++round_count_ == kMaxRoundCount) finish_batch();
   }
 
-  void finish_batch() {
-    for (int index = 0; index < kDimensionCount; ++index) {
-      if (sizes_[index] > 0) process_queue(index);
-    }
+  HWY_NOINLINE void finish_batch() {
+    std::fill_n(&dimension_masks_[round_count_], kLanes, 0);
+    for (int index = 0; index < kDimensionCount; ++index) process_dimension(index);
+    round_count_ = 0;
   }
 
  private:
-  static HWY_INLINE uint32_t combine_bits(IntLanes lanes) {
-    HWY_ALIGN int32_t words[kLanes];
-    hn::Store(to_highway(lanes), kInts, words);
-    uint32_t bits = 0;
-#pragma GCC unroll 1
-    for (const int32_t word : words) bits |= word;
-    return bits;
-  }
+  static constexpr int kMaxRoundCount = 256;
 
-  HWY_INLINE void process_queue(int index) {
-    const int lane_count = std::min(sizes_[index], kLanes);
-    Fields fields;
-    for (int i = 0; i < kFieldCount; ++i) {
-      int32_t* words = words_[index][i];
-      fields[i] = as_ints(hn::Load(kInts, words)) & (get_lane_indices() < lane_count);
-      hn::Store(hn::Load(kInts, words + kLanes), kInts, words);
+  /// Writes the indices of the rounds with a vector of dimension_index. Returns their number.
+  HWY_INLINE size_t find_rounds(int dimension_index, int32_t* round_indices) const {
+    size_t count = 0;
+    for (int first = 0; first < round_count_; first += kLanes) {
+      const auto mask = hn::TestBit(hn::Load(kInts, &dimension_masks_[first]),
+                                    hn::Set(kInts, 1 << dimension_index));
+      hn::StoreU(hn::Add(find_set_lanes(mask), hn::Set(kInts, first)), kInts,
+                 round_indices + count);
+      count += hn::CountTrue(kInts, mask);
     }
-    sizes_[index] -= lane_count;
-    processor_.process_group(tables_.dimensions[index], lane_count, fields);
+    return count;
   }
 
-  HWY_ALIGN int32_t words_[kDimensionCount][kFieldCount][2 * kLanes];
+  HWY_INLINE void process_dimension(int dimension_index) const {
+    int32_t round_indices[kMaxRoundCount];
+    const size_t round_count = find_rounds(dimension_index, round_indices);
+    for (size_t i = 0; i < round_count;) {
+      VectorGroups<kFieldCount> groups;
+      int size = 0;
+      for (; i < round_count && size <= (kMaxGroupCount - 2) * kLanes; ++i) {
+        const Fields& fields = *rounds_[round_indices[i]];
+        const VectorKey<IntLanes> keys{fields[0]};
+        const auto mask =
+            hn::Eq(to_highway(keys.get_pulse_count() > 0 ? keys.get_dimension_index() : -1),
+                   hn::Set(kInts, dimension_index));
+        const auto lanes = hn::IndicesFromVec(kInts, find_set_lanes(mask));
+        for (int field = 0; field < kFieldCount; ++field) {
+          hn::StoreU(hn::TableLookupLanes(to_highway(fields[field]), lanes), kInts,
+                     reinterpret_cast<int32_t*>(groups[field]) + size);
+        }
+        size += static_cast<int>(hn::CountTrue(kInts, mask));
+      }
+      for (IntLanes* words : groups)
+        hn::StoreU(hn::Zero(kInts), kInts, reinterpret_cast<int32_t*>(words) + size);
+      processor_.process_groups(tables_.dimensions[dimension_index], size, groups);
+    }
+  }
+
+  /// For each call of add_vectors(), a bit for each dimension index that it has.
+  HWY_ALIGN int32_t dimension_masks_[kMaxRoundCount + kLanes];
+  const Fields* rounds_[kMaxRoundCount];
   const Tables& tables_;
   Processor processor_;
-  std::array<int, kDimensionCount> sizes_{};
+  int round_count_ = 0;
 };
 
 }  // namespace cuckoo::celt::HWY_NAMESPACE
