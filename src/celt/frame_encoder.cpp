@@ -45,7 +45,8 @@ FloatLanes measure_split_angles(const FloatLanes* squares, int dimension, int de
   return lower + upper;
 }
 
-HWY_NOINLINE void analyze_spectra(const float* const* lane_bins, AnalyzedSpectra& spectra) {
+HWY_NOINLINE void analyze_spectra(const float* const* lane_bins, const FloatLanes& gains,
+                                  AnalyzedSpectra& spectra) {
   int transposed_count = 0;
   FloatLanes squares[kMaxBandWidth];
   for (int band = 0; band < kBandCount; ++band) {
@@ -58,9 +59,10 @@ HWY_NOINLINE void analyze_spectra(const float* const* lane_bins, AnalyzedSpectra
       for (int i = 0; i < kLanes; ++i)
         squares[transposed_count - first_bin + i] = as_floats(as_ints(hn::Mul(rows[i], rows[i])));
     }
-    const FloatLanes sum =
-        measure_split_angles(&squares[kBandStart[band] - first_bin], get_band_width(band), 0,
-                             &spectra.angles[kBandStart[band]]);
+    const FloatLanes sum = 1e-30F + gains * gains *
+                                        measure_split_angles(&squares[kBandStart[band] - first_bin],
+                                                             get_band_width(band), 0,
+                                                             &spectra.angles[kBandStart[band]]);
     spectra.powers[band] = sum;
     const Floats log_sum = hn::Log2(kFloats, __builtin_bit_cast(Floats, sum));
     spectra.energies[band] = as_floats(as_ints(log_sum)) / 2 - kEnergyOffset[band];
@@ -90,7 +92,9 @@ class LaneEncoder {
         plan_(searcher.plans[first_frame_index / kLanes]) {
     spectra_.frame_keys =
         VectorKey<IntLanes>::pack_frame_index(get_lane_indices() + first_frame_index);
-    analyze_spectra(searcher.frame_bins + first_frame_index, spectra_);
+    FloatLanes gains{};
+    for (int lane = 0; lane < kLanes; ++lane) gains[lane] = get_job(lane).gain;
+    analyze_spectra(searcher.frame_bins + first_frame_index, gains, spectra_);
   }
 
   void plan_frames(SearchQueues& queues) {
@@ -281,10 +285,10 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace cuckoo::celt {
 
-void FrameEncoder::add_frame(const Spectrum& spectrum, MeanPowers& mean_powers,
-                             PacketBuffer packet) {
+void FrameEncoder::add_frame(const Spectrum& spectrum, MeanPowers& mean_powers, PacketBuffer packet,
+                             float gain) {
   CUCKOO_CHECK(job_count_ < jobs_.size());
-  jobs_[job_count_++] = {&spectrum, &mean_powers, packet.data()};
+  jobs_[job_count_++] = {&spectrum, gain, &mean_powers, packet.data()};
 }
 
 HWY_EXPORT(encode_frames);

@@ -26,15 +26,17 @@ class FrameEncoder {
 
   struct Job {
     const Spectrum* spectrum;
+    float gain;
     MeanPowers* mean_powers;
     uint8_t* packet;
     uint32_t final_range;
   };
 
-  /// finish_batch() writes `packet` and updates `mean_powers`. Until then `spectrum`, which must be
-  /// finite, must not change.
-  void add_frame(const Spectrum& spectrum, MeanPowers& mean_powers, PacketBuffer packet);
-  /// Uses 0.8 MB of stack.
+  /// finish_batch() encodes gain * spectrum to `packet` and updates `mean_powers`. Until then
+  /// `spectrum`, which must be finite, must not change.
+  void add_frame(const Spectrum& spectrum, MeanPowers& mean_powers, PacketBuffer packet,
+                 float gain = 1);
+  /// Uses 0.9 MB of stack.
   void finish_batch();
 
   /// What OPUS_GET_FINAL_RANGE returns after decoding frame `index` of the finished batch.

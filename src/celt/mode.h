@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 
 #include "common/frame.h"
 
@@ -59,5 +60,8 @@ struct alignas(64) Spectrum {
   /// The padding lets a vector load start at any bin.
   std::array<float, kBinCount + kMaxLanes> bins;
 };
+
+/// The samples between two frame boundaries, with both overlaps folded (see mdct.h).
+using FoldedSamples = std::span<const float, kFrameSamples>;
 
 }  // namespace cuckoo::celt

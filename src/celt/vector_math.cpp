@@ -54,14 +54,6 @@ void cross_correlate(std::span<const float> pattern, const float* signal, std::s
   }
 }
 
-float find_peak(std::span<const float> samples) {
-  Floats peak = hn::Zero(kFloats);
-  for (size_t i = 0; i < samples.size(); i += kLanes) {
-    peak = hn::Max(peak, hn::Abs(hn::LoadU(kFloats, &samples[i])));
-  }
-  return hn::GetLane(hn::MaxOfLanes(kFloats, peak));
-}
-
 float sum_weighted_magnitudes(const Spectrum& spectrum, const Spectrum& weights) {
   Floats sum = hn::Zero(kFloats);
   for (int i = 0; i < kBinCount; i += kLanes) {
@@ -128,6 +120,17 @@ void apply_deemphasis(std::span<float> samples) {
   }
 }
 
+float find_output_peak(FoldedSamples left, FoldedSamples right, float right_gain) {
+  DeemphasisStage<1> filter;
+  Floats peak = hn::Zero(kFloats);
+  for (int i = 0; i < kFrameSamples - kDeemphasisWarmupSamples; i += kLanes) {
+    const FloatLanes output = filter.filter_samples(
+        load_floats(&left[i]) + right_gain * load_floats(&right[i]), kPreemphasis);
+    if (i >= kDeemphasisWarmupSamples) peak = hn::Max(peak, hn::Abs(to_highway(output)));
+  }
+  return hn::GetLane(hn::MaxOfLanes(kFloats, peak));
+}
+
 PerBand<float> compute_band_norms(const PerBand<float>& energies) {
   alignas(64) PaddedBands gains{};
   for (int band = 0; band < kBandCount; ++band) gains[band] = energies[band] + kEnergyOffset[band];
@@ -190,8 +193,10 @@ void cross_correlate(std::span<const float> pattern, const float* signal, std::s
   HWY_DYNAMIC_DISPATCH(cross_correlate)(pattern, signal, output);
 }
 
-HWY_EXPORT(find_peak);
-float find_peak(std::span<const float> samples) { return HWY_DYNAMIC_DISPATCH(find_peak)(samples); }
+HWY_EXPORT(find_output_peak);
+float find_output_peak(FoldedSamples left, FoldedSamples right, float right_gain) {
+  return HWY_DYNAMIC_DISPATCH(find_output_peak)(left, right, right_gain);
+}
 
 HWY_EXPORT(sum_weighted_magnitudes);
 float sum_weighted_magnitudes(const Spectrum& spectrum, const Spectrum& weights) {

@@ -16,9 +16,6 @@ void add_spectra(const Spectrum& left, const Spectrum& right, float right_gain, 
 /// output[lag] is the sum of pattern[i] * signal[lag + i]. Both sizes are multiples of kMaxLanes.
 void cross_correlate(std::span<const float> pattern, const float* signal, std::span<float> output);
 
-/// The largest magnitude. samples.size() is a multiple of kMaxLanes.
-float find_peak(std::span<const float> samples);
-
 float sum_squares(std::span<const float> samples);
 
 /// The sum of |spectrum| * weights.
@@ -39,6 +36,10 @@ inline constexpr int kDeemphasisWarmupSamples = 32;
 /// Applies the de-emphasis filter in place. The first kDeemphasisWarmupSamples
 /// results are invalid. samples.size() is a multiple of kMaxLanes.
 void apply_deemphasis(std::span<float> samples);
+
+/// The largest magnitude of left + right_gain * right after de-emphasis. It leaves out
+/// kDeemphasisWarmupSamples at each end, where the adjacent frames contribute much.
+float find_output_peak(FoldedSamples left, FoldedSamples right, float right_gain);
 
 /// The L2 norm that each band's energy stands for.
 PerBand<float> compute_band_norms(const PerBand<float>& energies);

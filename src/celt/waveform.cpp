@@ -1,5 +1,6 @@
 #include "celt/waveform.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "celt/mdct.h"
@@ -66,20 +67,27 @@ void smooth_period_end(float* end, int period, float gain) {
 /// The history, followed by room for the next frame and the rest of its last overlap.
 class Waveform::Workspace {
  public:
-  explicit Workspace(const Waveform& waveform) {
-    scale_samples(waveform.history_, 1, samples_.data());
+  /// At least used_sample_count samples before the window are valid.
+  Workspace(const Waveform& waveform, int used_sample_count) {
+    constexpr int kBoundary = kHistorySamples - kFrameSamples;
+    const int first_used = kHistorySamples - kHalfOverlapSamples - used_sample_count;
+    const bool uses_boundary = first_used < kBoundary + kHalfOverlapSamples;
+    const int first =
+        uses_boundary ? 0 : std::min<int>(first_used / kMaxLanes * kMaxLanes, kFrameSamples);
+    scale_samples(std::span(waveform.history_).subspan(first), 1, &samples_[first]);
+    if (uses_boundary) unfold_boundary(&samples_[kBoundary]);
+    std::ranges::copy(waveform.overlap_, get_window());
   }
 
   float* get_frame_start() { return &samples_[kHistorySamples]; }
   float* get_frame_end() { return get_frame_start() + kFrameSamples; }
   float* get_window() { return get_frame_start() - kHalfOverlapSamples; }
 
-  /// Saves the samples before the last overlap, then folds and transforms the window.
+  /// Folds, saves and transforms the window.
   void finish_frame(Waveform& waveform, Spectrum& spectrum) {
-    scale_samples({&samples_[kFrameSamples], kHistorySamples - kHalfOverlapSamples}, 1,
-                  waveform.history_.data());
     fold_boundary(get_frame_start());
     fold_boundary(get_frame_end());
+    scale_samples({&samples_[kFrameSamples], kHistorySamples}, 1, waveform.history_.data());
     transform_to_spectrum(get_frame_start(), spectrum);
   }
 
@@ -89,24 +97,29 @@ class Waveform::Workspace {
 
 void Waveform::append_frame(const Spectrum& spectrum) {
   float* frame_start = std::copy(history_.begin() + kFrameSamples, history_.end(), history_.data());
+  std::ranges::copy(overlap_, frame_start - kHalfOverlapSamples);
   transform_to_samples(spectrum, frame_start);
-  unfold_boundary(frame_start);
+  std::ranges::copy(get_frame().last<kHalfOverlapSamples>(), overlap_.begin());
   post_filter_ = {};
   concealment_period_samples_ = 0;
 }
 
 void Waveform::filter_frame(const PostFilter& filter, Spectrum& spectrum) {
-  Workspace workspace(*this);
+  Workspace workspace(*this, std::max(filter.period_samples, post_filter_.period_samples) + 2);
   transform_to_samples(spectrum, workspace.get_frame_start());
   unfold_boundary(workspace.get_frame_start());
   float* frame_end = workspace.get_frame_end();
-  std::copy_backward(frame_end - kHalfOverlapSamples, frame_end, history_.end());
-  // The next frame's half of the overlap is unknown, so predict it from the pitch period. Folding
-  // cancels the prediction's error, except for what a period shorter than the overlap feeds back.
-  float* overlap = frame_end - kHalfOverlapSamples;
-  repeat_period(std::span(overlap, kOverlapSamples), filter.period_samples, 1);
-  fold_boundary(frame_end);
-  std::copy(history_.end() - kHalfOverlapSamples, history_.end(), overlap);
+  std::copy_backward(frame_end - kHalfOverlapSamples, frame_end, overlap_.end());
+  // The next frame's half of the overlap is unknown. Folding cancels it, except for what a period
+  // shorter than the overlap feeds back, so such a period predicts it.
+  if (filter.is_enabled() && filter.period_samples - 2 < kOverlapSamples) {
+    float* overlap = frame_end - kHalfOverlapSamples;
+    repeat_period(std::span(overlap, kOverlapSamples), filter.period_samples, 1);
+    fold_boundary(frame_end);
+    std::ranges::copy(overlap_, overlap);
+  } else {
+    std::fill_n(frame_end, kHalfOverlapSamples, 0);
+  }
   unfold_boundary(frame_end);
 
   apply_post_filter(post_filter_, filter, workspace.get_window());
@@ -116,7 +129,7 @@ void Waveform::filter_frame(const PostFilter& filter, Spectrum& spectrum) {
 }
 
 float Waveform::conceal_frame(bool fade_out, Spectrum& spectrum) {
-  Workspace workspace(*this);
+  Workspace workspace(*this, kHistorySamples - kHalfOverlapSamples);
   float* window = workspace.get_window();
   Pitch pitch{concealment_period_samples_, 1};
   if (pitch.period_samples == 0) {
@@ -147,7 +160,7 @@ float Waveform::conceal_frame(bool fade_out, Spectrum& spectrum) {
       overlap[i] -= apply_symmetric_taps(post_filter_.taps, delayed + i);
   }
   fold_boundary(&overlap[kHalfOverlapSamples]);
-  std::copy_n(overlap.begin(), kHalfOverlapSamples, history_.end() - kHalfOverlapSamples);
+  std::copy_n(overlap.begin(), kHalfOverlapSamples, overlap_.begin());
   workspace.finish_frame(*this, spectrum);
   return concealment_periodicity_;
 }

@@ -21,6 +21,11 @@ class Waveform {
   /// Whether the start of the next frame is post-filtered, whatever its own parameters are.
   [[nodiscard]] bool has_post_filter() const { return post_filter_.is_enabled(); }
 
+  /// The last frame, after its post-filter.
+  [[nodiscard]] FoldedSamples get_frame() const {
+    return std::span(history_).last<kFrameSamples>();
+  }
+
  private:
   /// Covers the longest post-filter period, 1022, before the start of an overlap.
   static constexpr int kHistorySamples = 1088;
@@ -30,7 +35,9 @@ class Waveform {
   /// 0 unless the last frame was concealed.
   int concealment_period_samples_ = 0;
   float concealment_periodicity_ = 0;
-  /// Ends at a frame boundary, so its last kHalfOverlapSamples are still folded and unfiltered.
+  /// The folded end of the last frame before its post-filter, with which the next frame overlaps.
+  std::array<float, kHalfOverlapSamples> overlap_{};
+  /// Ends at a frame boundary. Both of its boundaries are folded.
   alignas(64) std::array<float, kHistorySamples> history_{};
 };
 

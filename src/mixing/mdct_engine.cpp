@@ -1,9 +1,11 @@
 #include "mixing/mdct_engine.h"
 
 #include <bit>
+#include <utility>
 
 #include "audio/limiter.h"
 #include "celt/frame_encoder.h"
+#include "celt/mdct.h"
 #include "celt/vector_math.h"
 #include "common/prefetch.h"
 #include "mixing/spectral_limiter.h"
@@ -180,6 +182,7 @@ class MdctEngine final : public MixEngine {
       celt::add_spectra(*partial_sum, room[i].spectra->current, room[i].job->gain, room_sum_);
       partial_sum = &room_sum_;
     }
+    has_room_samples_ = false;
 
     // All members whose own voice is not in the sum hear the same mix.
     const BatchMember* first_listener = nullptr;
@@ -197,20 +200,34 @@ class MdctEngine final : public MixEngine {
         first_listener = &member;
         first_listener_limiter = member.channel->limiter;
       }
-      queue_mix(room, member, is_listener ? silence_ : member.spectra->current);
+      queue_mix(room, member, is_listener);
     }
   }
 
-  void queue_mix(BatchRoom room, BatchMember& member, const celt::Spectrum& own_voice) {
+  void queue_mix(BatchRoom room, BatchMember& member, bool is_listener) {
     celt::Spectrum& mix = member.spectra->current;
-    celt::add_spectra(room_sum_, own_voice, -member.job->gain, mix);
+    celt::add_spectra(room_sum_, is_listener ? silence_ : mix, -member.job->gain, mix);
     const bool is_single_voice = std::has_single_bit(member.voice_mask) &&
                                  room[std::countr_zero(member.voice_mask)].job->gain <= 1;
-    member.channel->limiter.limit_frame(is_single_voice ? kSingleVoiceCeiling : audio::kPeakCeiling,
-                                        mix);
+    const float gain = member.channel->limiter.update_gain(
+        is_single_voice ? kSingleVoiceCeiling : audio::kPeakCeiling, mix,
+        [&] { return measure_mix_peak(member, is_listener); });
     encoder_.add_frame(mix, member.channel->mean_mix_powers,
-                       std::span(member.job->output).first<kNominalPayloadBytes>());
+                       std::span(member.job->output).first<kNominalPayloadBytes>(), gain);
     member.job->output_size = kNominalPayloadBytes;
+  }
+
+  /// Singers whose samples exist already share one transform of the room's sum.
+  float measure_mix_peak(const BatchMember& member, bool is_listener) {
+    const auto own_samples = member.channel->input.get_samples();
+    if (is_listener || !own_samples) {
+      alignas(64) std::array<float, kFrameSamples> samples;
+      celt::transform_to_samples(member.spectra->current, samples.data());
+      return celt::find_output_peak(samples, samples, 0);
+    }
+    if (!std::exchange(has_room_samples_, true))
+      celt::transform_to_samples(room_sum_, room_samples_.data());
+    return celt::find_output_peak(room_samples_, *own_samples, -member.job->gain);
   }
 
   ChannelPool pool_;
@@ -221,8 +238,11 @@ class MdctEngine final : public MixEngine {
   celt::FrameEncoder encoder_;
   std::array<BatchMember, kMaxBatchMembers> members_;
   const BatchMember* batch_end_ = nullptr;
+  /// Whether room_samples_ is the transform of room_sum_.
+  bool has_room_samples_ = false;
   std::array<VoiceInput::Spectra, kMaxBatchMembers> spectra_{};
   celt::Spectrum room_sum_{};
+  alignas(64) std::array<float, kFrameSamples> room_samples_{};
   const celt::Spectrum silence_{};
 };
 

@@ -53,6 +53,20 @@ TEST(MdctEngine, KeepsDefaultLibopusSendersAligned) {
   }
 }
 
+TEST(MdctEngine, LimitsPostFilteredVoicesLikeOthers) {
+  TestRoom plain_room(EngineKind::kMdct, synthesize_voices(4, 0.9F));
+  TestRoom filtered_room(EngineKind::kMdct, synthesize_voices(4, 0.9F), {.complexity = 10});
+  for (TestRoom* room : {&plain_room, &filtered_room}) {
+    room->get_member(0).gain = 2;
+    room->mix_until(kTestFrames);
+  }
+  for (size_t i = 0; i < 4; ++i) {
+    const Samples output = filtered_room.decode_output(i);
+    EXPECT_LT(std::ranges::max(output), 1) << i;
+    EXPECT_NEAR(measure_rms(output) / measure_rms(plain_room.decode_output(i)), 1, 0.05) << i;
+  }
+}
+
 TEST(MdctEngine, MixesSilkSendersOneOverlapLate) {
   TestRoom room(EngineKind::kMdct, synthesize_voices(2), kSilkSettings);
   ASSERT_LT(room.get_uplink(1).back()[0], 0x60) << "the TOC byte is not SILK's";

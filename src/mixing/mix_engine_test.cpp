@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "audio/signal.h"
 #include "mixing/test_room.h"
 #include "tests/allocation_counter/allocation_counter.h"
 
@@ -14,11 +13,6 @@ class MixEngineTest : public testing::TestWithParam<EngineKind> {};
 INSTANTIATE_TEST_SUITE_P(Engines, MixEngineTest,
                          testing::Values(EngineKind::kLibopus, EngineKind::kMdct),
                          [](const auto& info) { return std::string(get_engine_name(info.param)); });
-
-float measure_rms(std::span<const float> samples) {
-  return std::sqrt(audio::compute_dot_product(samples, samples) /
-                   static_cast<float>(samples.size()));
-}
 
 float measure_largest_magnitude(std::span<const float> samples) {
   return std::max(std::ranges::max(samples), -std::ranges::min(samples));

@@ -1,6 +1,10 @@
 #pragma once
 
-#include "celt/mode.h"
+#include <algorithm>
+
+#include "audio/limiter.h"
+#include "celt/tables.h"
+#include "celt/vector_math.h"
 
 namespace cuckoo::mixing {
 
@@ -8,8 +12,20 @@ namespace cuckoo::mixing {
 /// crossfades each change.
 class SpectralLimiter {
  public:
-  /// Scales `spectrum` so that its samples stay within `ceiling`.
-  void limit_frame(float ceiling, celt::Spectrum& spectrum);
+  /// Returns the gain that keeps the samples of `spectrum` within `ceiling`. Only a loud frame
+  /// calls measure_peak(), which returns its celt::find_output_peak(). The headroom above `ceiling`
+  /// covers the samples that this leaves out.
+  template <typename MeasurePeak>
+  float update_gain(float ceiling, const celt::Spectrum& spectrum, MeasurePeak measure_peak) {
+    gain_ = std::min(gain_ * audio::kGainReleasePerFrame, 1.0F);
+    // No sample exceeds the sum of all amplitudes.
+    if (is_attenuating() ||
+        celt::sum_weighted_magnitudes(spectrum, celt::get_tables().deemphasis_gains) > ceiling) {
+      const float peak = measure_peak();
+      if (gain_ * peak > ceiling) gain_ = ceiling / peak;
+    }
+    return gain_;
+  }
 
   [[nodiscard]] bool is_attenuating() const { return gain_ < 1; }
   bool operator==(const SpectralLimiter&) const = default;

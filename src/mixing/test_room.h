@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "audio/analysis.h"
+#include "audio/signal.h"
 #include "audio/synthetic_voice.h"
 #include "mixing/offline_room.h"
 
@@ -35,6 +36,11 @@ inline std::vector<Samples> synthesize_tones(size_t count) {
 
 inline std::span<const float> get_frames(const Samples& samples, size_t first, size_t count) {
   return std::span(samples).subspan(first * kFrameSamples, count * kFrameSamples);
+}
+
+inline float measure_rms(std::span<const float> samples) {
+  return std::sqrt(audio::compute_dot_product(samples, samples) /
+                   static_cast<float>(samples.size()));
 }
 
 /// An engine with one room, whose members send the given voices.

@@ -38,6 +38,11 @@ class VoiceInput {
   [[nodiscard]] const celt::Waveform* get_used_waveform() const {
     return uses_waveform() ? &waveform_ : nullptr;
   }
+  /// The samples of spectra.current, if finish_frame() computed them.
+  [[nodiscard]] std::optional<celt::FoldedSamples> get_samples() const {
+    if (source_ != Source::kPostFilteredFrame) return std::nullopt;
+    return waveform_.get_frame();
+  }
   [[nodiscard]] bool has_fallback_decoder() const { return fallback_id_.has_value(); }
   void release_fallback_decoder();
 
