@@ -215,14 +215,12 @@ class LaneEncoder {
   HWY_NOINLINE void plan_shapes() {
     plan_.round_count = 0;
     ShapePlanner planner{spectra_, plan_, encoders_.get_positions()};
-    ShapeTraversal(tables_, allocation_, nullptr, broadcast_int(kEncodedFrameEighths), planner)
-        .code_bands(get_used_lanes());
+    ShapeTraversal<ShapePlanner>::code_bands(ShapeTraversal(tables_, allocation_, nullptr, broadcast_int(kEncodedFrameEighths), planner, get_used_lanes()));
   }
 
   HWY_NOINLINE void write_shapes() {
     ShapeWriter writer{searcher_, spectra_, plan_, encoders_};
-    ShapeTraversal(tables_, allocation_, nullptr, broadcast_int(kEncodedFrameEighths), writer)
-        .code_bands(get_used_lanes());
+    ShapeTraversal<ShapeWriter>::code_bands(ShapeTraversal(tables_, allocation_, nullptr, broadcast_int(kEncodedFrameEighths), writer, get_used_lanes()));
   }
 
   HWY_NOINLINE void store_packets() {

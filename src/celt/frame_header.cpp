@@ -32,7 +32,9 @@ int read_energy_symbol(RangeDecoder& decoder, const EnergyDistribution& distribu
     return remaining_bits < 1 || decoder.read_flag(1);
   }
   const uint32_t value = decoder.peek_symbol(EnergyDistribution::kTotal);
-  int symbol = distribution.first_symbol[value >> EnergyDistribution::kLookupShift];
+  // Unlike a lookup by value, these loads can miss the cache before the value is known.
+  int symbol = 0;
+  for (int i = 1; i <= 6; ++i) symbol += distribution.cumulative[i] <= value;
   while (distribution.cumulative[symbol + 1] <= value) ++symbol;
   decoder.consume_symbol(distribution.cumulative[symbol], distribution.cumulative[symbol + 1]);
   return symbol;

@@ -90,7 +90,7 @@ struct CodewordRound {
 /// The Coder of a ShapeTraversal that reads the symbols.
 struct ShapeReader {
   RangeDecoders& decoders;
-  CodewordRound* next_round;
+  CodewordRound*& next_round;
   IntLanes spread_factors;
   IntLanes frame_keys;
 
@@ -99,6 +99,7 @@ struct ShapeReader {
   HWY_INLINE IntLanes code_angle(IntLanes, IntLanes step_count, LaneMask is_split_in_time,
                                  LaneMask active) {
     decoders.load_input();  // An angle shifts by up to 16 bits, and the round's codeword by 8.
+    decoders.load_raw_bits();
     // A split in time has a uniform distribution. Its 257 finest values need one raw bit.
     const LaneMask has_raw_bit = active & is_split_in_time & (step_count == 256);
     const IntLanes uniform_total = has_raw_bit ? 129 : step_count + 1;
@@ -108,7 +109,6 @@ struct ShapeReader {
     const SymbolInterval interval = get_triangular_interval(step, step_count);
     decoders.consume_symbol(
         {is_split_in_time ? value : interval.low, is_split_in_time ? 1 : interval.width}, active);
-    if (!is_any_set(has_raw_bit)) return step;
     return get_min(step << (has_raw_bit & 1) | decoders.read_raw_bits(has_raw_bit & 1), step_count);
   }
 
@@ -125,95 +125,39 @@ struct ShapeReader {
   }
 };
 
-class BatchParser {
+/// Parses up to kLanes frames.
+class LaneParser {
  public:
-  BatchParser(const ParseJob* batch, uint32_t& noise_seed)
-      : batch_(batch), noise_seed_(noise_seed) {}
-
-  /// Parses up to kLanes frames. Their spectra are complete after finish_batch().
-  void parse_lanes(std::span<ParseJob> jobs) {
-    RangeDecoders decoders;
-    const LaneMask has_short_blocks = load_frames(jobs, decoders);
-    read_block_counts(decoders, has_short_blocks, block_counts_);
-    const IntLanes spread_factors = read_spread_factors(decoders);
+  /// Reads everything before the shapes. first_frame_index is the index of the first job in `batch`.
+  HWY_NOINLINE LaneParser(std::span<ParseJob> batch, size_t first_frame_index)
+      : jobs_(batch.subspan(first_frame_index, std::min<size_t>(kLanes, batch.size() - first_frame_index))),
+        frame_keys_(VectorKey<IntLanes>::pack_frame_index(get_lane_indices() + static_cast<int>(first_frame_index))) {
+    const LaneMask has_short_blocks = load_frames();
+    read_block_counts(decoders_, has_short_blocks, block_counts_);
+    spread_factors_ = read_spread_factors(decoders_);
     AllocationParameters parameters;
-    read_allocation_parameters(decoders, parameters);
-    const IntLanes anti_collapse_bits = has_short_blocks & (parameters.total_eighths >= 40) & 1;
-    parameters.total_eighths -= 8 * anti_collapse_bits;
-    compute_allocation(parameters, KeepFlagReader{decoders}, allocation_);
-    for (int band = 0; band < kBandCount; ++band)
-      fine_energies_[band] = decoders.read_raw_bits(allocation_.fine_bits[band]);
-    read_shapes(jobs, spread_factors, decoders.get_total_eighths() - 8 * anti_collapse_bits,
-                decoders);
-    decoders.read_raw_bits(anti_collapse_bits);
-    store_results(jobs, decoders);
-  }
-
-  void finish_batch() {
-    queues_.finish_batch();
-    next_round_ = rounds_;
-  }
-
- private:
-  /// More rounds than these are decoded before the next traversal.
-  static constexpr int kQueuedRoundCount = 200;
-
-  /// Returns which frames have short blocks. Spare lanes repeat the last frame.
-  static LaneMask load_frames(std::span<const ParseJob> jobs, RangeDecoders& decoders) {
-    LaneMask has_short_blocks{};
-    for (int lane = 0; lane < kLanes; ++lane) {
-      const OpenedFrame& frame = *jobs[std::min<size_t>(lane, jobs.size() - 1)].frame;
-      decoders.load_frame(lane, frame);
-      has_short_blocks[lane] = frame.has_short_blocks ? -1 : 0;
-    }
-    return has_short_blocks;
-  }
-
-  HWY_NOINLINE void read_shapes(std::span<const ParseJob> jobs, IntLanes spread_factors,
-                                IntLanes total_eighths, RangeDecoders& HWY_RESTRICT decoders) {
-    if (next_round_ - rounds_ > kQueuedRoundCount) finish_batch();
-    const IntLanes frame_indices = get_lane_indices() + static_cast<int>(jobs.data() - batch_);
-    ShapeReader reader{decoders, next_round_, spread_factors,
-                       VectorKey<IntLanes>::pack_frame_index(frame_indices)};
-    ShapeTraversal(tables_, allocation_, &block_counts_, total_eighths, reader)
-        .code_bands(get_lane_indices() < static_cast<int>(jobs.size()));
-    queue_codewords(jobs, {next_round_, reader.next_round});
-    next_round_ = reader.next_round;
-  }
-
-  HWY_NOINLINE void queue_codewords(std::span<const ParseJob> jobs,
-                                    std::span<const CodewordRound> rounds) {
-    for (const CodewordRound& round : rounds) {
-      queues_.add_vectors(round.fields);
-      if (is_any_set(round.needs_noise)) [[unlikely]]
-        fill_empty_vectors(jobs, round);
-    }
-    for (size_t lane = 0; lane < jobs.size(); ++lane) {
-      for (int band = allocation_.coded_band_count[lane]; band < kBandCount; ++band)
-        fill_noise(&jobs[lane].spectrum->bins[kBandStart[band]], get_band_width(band), 1);
+    read_allocation_parameters(decoders_, parameters);
+    anti_collapse_bits_ = has_short_blocks & (parameters.total_eighths >= 40) & 1;
+    parameters.total_eighths -= 8 * anti_collapse_bits_;
+    compute_allocation(parameters, KeepFlagReader{decoders_}, allocation_);
+    for (int band = 0; band < kBandCount; ++band) {
+      if (band % kBandsPerRawWord == 0) decoders_.load_raw_bits();
+      fine_energies_[band] = decoders_.read_raw_bits(allocation_.fine_bits[band]);
     }
   }
 
-  void fill_empty_vectors(std::span<const ParseJob> jobs, const CodewordRound& round) {
-    const auto& [keys, indices, layouts, norms] = round.fields;
-    for (size_t lane = 0; lane < jobs.size(); ++lane) {
-      if (!round.needs_noise[lane]) continue;
-      const VectorKey<int> key{keys[lane]};
-      fill_noise(&jobs[lane].spectrum->bins[key.get_first_bin()],
-                 tables_.dimensions[key.get_dimension_index()], as_floats(norms)[lane]);
-    }
-  }
-
-  void fill_noise(float* bins, int bin_count, float norm) {
-    noise_seed_ = noise_seed_ * 747796405U + 2891336453U;
-    scale_samples(std::span(tables_.noise).subspan(noise_seed_ >> 22, bin_count),
-                  norm / std::sqrt(static_cast<float>(bin_count)), bins);
+  /// The traversal appends its rounds at next_round.
+  HWY_INLINE ShapeTraversal<ShapeReader> start_shapes(const Tables& tables, CodewordRound*& next_round) {
+    return {tables, allocation_, &block_counts_, decoders_.get_total_eighths() - 8 * anti_collapse_bits_,
+            {decoders_, next_round, spread_factors_, frame_keys_}, get_lane_indices() < static_cast<int>(jobs_.size())};
   }
 
   /// Reads the leftover bits, and writes each job's energies and results.
-  void store_results(std::span<ParseJob> jobs, RangeDecoders& decoders) const {
-    const LeftoverBits leftover = assign_leftover_bits(allocation_, decoders.get_remaining_bits());
-    const IntLanes leftover_word = decoders.read_raw_bits(leftover.count);
+  HWY_NOINLINE void store_results() {
+    decoders_.load_raw_bits();
+    decoders_.read_raw_bits(anti_collapse_bits_);
+    const LeftoverBits leftover = assign_leftover_bits(allocation_, decoders_.get_remaining_bits());
+    const IntLanes leftover_word = decoders_.read_raw_bits(leftover.count);
     PerBand<FloatLanes> corrections;
     LaneMask has_blocks{};
     for (int band = 0; band < kBandCount; ++band) {
@@ -225,8 +169,8 @@ class BatchParser {
           0.5F;
       has_blocks |= block_counts_[band] > 1;
     }
-    for (size_t lane = 0; lane < jobs.size(); ++lane) {
-      ParseJob& job = jobs[lane];
+    for (size_t lane = 0; lane < jobs_.size(); ++lane) {
+      ParseJob& job = jobs_[lane];
       const OpenedFrame& frame = *job.frame;
       PerBand<float>& energies = *job.energies;
       for (int band = 0; band < kBandCount; ++band) {
@@ -235,20 +179,92 @@ class BatchParser {
       }
       job.layout.has_short_blocks = frame.has_short_blocks;
       job.layout.has_changes = frame.has_short_blocks || has_blocks[lane];
-      job.final_range = decoders.get_ranges()[lane];
+      job.coded_band_count = allocation_.coded_band_count[lane];
+      job.final_range = decoders_.get_ranges()[lane];
     }
   }
 
-  const Tables& tables_ = get_tables();
-  const ParseJob* batch_;
-  uint32_t& noise_seed_;
-  CodewordRound* next_round_ = rounds_;
-  CodewordQueues queues_{tables_, {tables_, batch_}};
-  // Of the frames that are being parsed.
+ private:
+  /// Returns which frames have short blocks. Spare lanes repeat the last frame.
+  LaneMask load_frames() {
+    LaneMask has_short_blocks{};
+    for (int lane = 0; lane < kLanes; ++lane) {
+      const OpenedFrame& frame = *jobs_[std::min<size_t>(lane, jobs_.size() - 1)].frame;
+      decoders_.load_frame(lane, frame);
+      has_short_blocks[lane] = frame.has_short_blocks ? -1 : 0;
+    }
+    return has_short_blocks;
+  }
+
+  std::span<ParseJob> jobs_;
+  IntLanes frame_keys_;
+  IntLanes spread_factors_;
+  IntLanes anti_collapse_bits_;
   PerBand<IntLanes> block_counts_;
   PerBand<IntLanes> fine_energies_;
   Allocation allocation_;
-  CodewordRound rounds_[kQueuedRoundCount + kMaxTraversalRounds];
+  RangeDecoders decoders_;
+};
+
+class BatchParser {
+ public:
+  BatchParser(std::span<ParseJob> jobs, uint32_t& noise_seed) : jobs_(jobs), noise_seed_(noise_seed) {}
+
+  void parse_batch() {
+    size_t first = 0;
+    for (; first + kLanes < jobs_.size(); first += 2 * kLanes) parse_vectors<0, 1>(first);
+    if (first < jobs_.size()) parse_vectors<0>(first);
+    queues_.finish_batch();
+    for (const ParseJob& job : jobs_) {
+      for (int band = job.coded_band_count; band < kBandCount; ++band)
+        fill_noise(&job.spectrum->bins[kBandStart[band]], get_band_width(band), 1);
+    }
+  }
+
+ private:
+  /// More rounds than these are decoded before the next traversal.
+  static constexpr int kQueuedRoundCount = 200;
+
+  /// Parses one vector of frames for each of kIndices.
+  template <int... kIndices>
+  HWY_NOINLINE void parse_vectors(size_t first_frame_index) {
+    if (rounds_end_ - rounds_ > kQueuedRoundCount) {
+      queues_.finish_batch();
+      rounds_end_ = rounds_;
+    }
+    LaneParser parsers[] = {LaneParser(jobs_, first_frame_index + kIndices * kLanes)...};
+    CodewordRound* next_round = rounds_end_;
+    ShapeTraversal<ShapeReader>::code_bands(parsers[kIndices].start_shapes(tables_, next_round)...);
+    for (LaneParser& parser : parsers) parser.store_results();
+    for (const CodewordRound& round : std::span(rounds_end_, next_round)) {
+      queues_.add_vectors(round.fields);
+      if (is_any_set(round.needs_noise)) [[unlikely]] fill_empty_vectors(round);
+    }
+    rounds_end_ = next_round;
+  }
+
+  HWY_NOINLINE void fill_empty_vectors(const CodewordRound& round) {
+    const auto& [keys, indices, layouts, norms] = round.fields;
+    for (unsigned lanes = combine_bits(round.needs_noise & 1 << get_lane_indices()); lanes != 0; lanes &= lanes - 1) {
+      const int lane = std::countr_zero(lanes);
+      const VectorKey<int> key{keys[lane]};
+      fill_noise(&jobs_[key.get_frame_index()].spectrum->bins[key.get_first_bin()],
+                 tables_.dimensions[key.get_dimension_index()], as_floats(norms)[lane]);
+    }
+  }
+
+  void fill_noise(float* bins, int bin_count, float norm) {
+    noise_seed_ = noise_seed_ * 747796405U + 2891336453U;
+    scale_samples(std::span(tables_.noise).subspan(noise_seed_ >> 22, bin_count),
+                  norm / std::sqrt(static_cast<float>(bin_count)), bins);
+  }
+
+  const Tables& tables_ = get_tables();
+  std::span<ParseJob> jobs_;
+  uint32_t& noise_seed_;
+  CodewordRound* rounds_end_ = rounds_;
+  CodewordQueues queues_{tables_, {tables_, jobs_.data()}};
+  CodewordRound rounds_[kQueuedRoundCount + 2 * kMaxTraversalRounds];
 };
 
 void parse_frames(std::span<ParseJob> jobs, uint32_t& noise_seed) {
@@ -256,11 +272,7 @@ void parse_frames(std::span<ParseJob> jobs, uint32_t& noise_seed) {
   // Between two calls, a mixer's other work evicts the tables that the serial loops depend on.
   prefetch_object(get_tables().nearest_codebooks);
   for (const Tables::CountRow& row : get_tables().positive_counts) prefetch_object(row[0]);
-  BatchParser parser(jobs.data(), noise_seed);
-  for (size_t first = 0; first < jobs.size(); first += kLanes) {
-    parser.parse_lanes(jobs.subspan(first, std::min<size_t>(kLanes, jobs.size() - first)));
-  }
-  parser.finish_batch();
+  BatchParser(jobs, noise_seed).parse_batch();
 }
 
 }  // namespace

@@ -15,6 +15,7 @@ struct ParseJob {
   PerBand<float>* energies;
   /// Results.
   BlockLayout layout;
+  int coded_band_count;
   uint32_t final_range;
 };
 

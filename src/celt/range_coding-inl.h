@@ -15,6 +15,9 @@ namespace cuckoo::celt::HWY_NAMESPACE {
 alignas(64) inline constexpr std::array<uint32_t, kMaxLanes> kLogFractionLimits = {
     35733, 38967, 42495, 46340, 50535, 55109, 60097, 65535};
 
+/// The fine energies of this many bands fit in one access of 24 raw bits.
+inline constexpr int kBandsPerRawWord = 24 / kMaxFineBits;
+
 /// A symbol's interval [low, low + width) among a number of equally likely values.
 struct SymbolInterval {
   IntLanes low;

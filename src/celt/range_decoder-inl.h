@@ -86,12 +86,17 @@ class RangeDecoders {
     return active ? symbol : inactive_symbol;
   }
 
-  /// Requires bit_count <= 24.
+  /// Loads the next 25 raw bits.
+  HWY_INLINE void load_raw_bits() {
+    raw_word_ = load_words(get_min(positions_.raw_bits >> 3, sizes_)) >> (positions_.raw_bits & 7);
+  }
+
+  /// Requires load_raw_bits().
   HWY_INLINE IntLanes read_raw_bits(IntLanes bit_count) {
-    const IntLanes word =
-        load_words(get_min(positions_.raw_bits >> 3, sizes_)) >> (positions_.raw_bits & 7);
+    const IntLanes value = raw_word_ & ((1 << bit_count) - 1);
+    raw_word_ >>= bit_count;
     positions_.raw_bits += bit_count;
-    return word & ((1 << bit_count) - 1);
+    return value;
   }
 
  private:
@@ -114,6 +119,7 @@ class RangeDecoders {
   UintLanes values_{};
   /// The inverted next bits, from bit 24 down.
   UintLanes input_{};
+  IntLanes raw_word_{};
   IntLanes sizes_{};
   IntLanes total_{};
   UintLanes step_{};

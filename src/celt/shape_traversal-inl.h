@@ -78,25 +78,29 @@ class ShapeTraversal {
   /// position total_eighths.
   HWY_INLINE ShapeTraversal(const Tables& tables, const Allocation& allocation,
                             const PerBand<IntLanes>* block_counts, IntLanes total_eighths,
-                            Coder& coder)
+                            const Coder& coder, LaneMask active)
       : tables_(tables),
         allocation_(allocation),
         block_counts_(block_counts),
         coder_(coder),
-        total_eighths_(total_eighths) {}
-
-  HWY_INLINE void code_bands(LaneMask active) {
-    used_eighths_ = coder_.get_used_eighths();
-    scheduled_eighths_ = used_eighths_ + allocation_.excess_eighths;
+        total_eighths_(total_eighths),
+        active_(active),
+        used_eighths_(coder.get_used_eighths()),
+        scheduled_eighths_(used_eighths_ + allocation.excess_eighths) {
     start_band(active);
-    while (is_any_set(active)) {
-      split_partition(active & needs_split());
-      const LaneMask is_coded = active & ~needs_split();
-      code_partition(is_coded);
-      const LaneMask is_band_finished = is_coded & (stack_size_ == 0);
-      active &= ~(is_band_finished & (next_band_ == allocation_.coded_band_count));
-      resume_second_half(is_coded & ~is_band_finished);
-      start_band(is_band_finished & active);
+  }
+
+  /// A round is one long dependency chain, so a second traversal runs in the latency of the first.
+  template <typename... Traversals>
+  static HWY_INLINE void code_bands(Traversals&&... traversals) {
+    while (is_any_set((traversals.active_ | ...))) {
+      (traversals.code_angle(), ...);
+      ((traversals.angle_ = dequantize_angle(traversals.step_, traversals.step_count_)), ...);
+      (traversals.split_partition(), ...);
+      (traversals.select_codebook(), ...);
+      (traversals.limit_codebook(), ...);
+      (traversals.code_partition(), ...);
+      (traversals.finish_round(), ...);
     }
   }
 
@@ -145,30 +149,35 @@ class ShapeTraversal {
     return get_block_count() > 1 ? masked : difference;
   }
 
-  /// Codes an angle, continues with the half that has the larger budget, and defers the other.
-  HWY_INLINE void split_partition(LaneMask active) {
-    const IntLanes dimension = get_level_entry(tables_.levels.dimensions);
+  HWY_INLINE void code_angle() {
+    is_split_ = active_ & needs_split();
     const IntLanes share = divide_by_reciprocal(
         current_.budget_eighths, as_floats(get_level_entry(tables_.levels.share_factor_bits)));
-    const IntLanes step_count =
+    step_count_ =
         compute_step_count(share + get_level_entry(tables_.levels.angle_offset_eighths));
+    const IntLanes middle_bin = current_.first_bin + (get_level_entry(tables_.levels.dimensions) >> 1);
+    step_ = coder_.code_angle(middle_bin, step_count_, get_block_count() > 1, is_split_);
+  }
+
+  /// Continues with the half that has the larger budget, and defers the other.
+  HWY_INLINE void split_partition() {
+    const LaneMask active = is_split_;
+    const IntLanes dimension = get_level_entry(tables_.levels.dimensions);
     const IntLanes lower_bin = current_.first_bin;
     const IntLanes upper_bin = lower_bin + (dimension >> 1);
-    const IntLanes step = coder_.code_angle(upper_bin, step_count, get_block_count() > 1, active);
-    const SplitAngle angle = dequantize_angle(step, step_count);
     const IntLanes angle_cost = coder_.get_used_eighths() - used_eighths_;
     remaining_eighths_ -= angle_cost;
 
     const IntLanes budget = current_.budget_eighths - angle_cost;
-    const IntLanes difference = compute_budget_difference(dimension >> 1, angle.log_tangent);
+    const IntLanes difference = compute_budget_difference(dimension >> 1, angle_.log_tangent);
     const IntLanes lower_budget = get_min(get_max(budget - difference, 0) >> 1, budget);
     const IntLanes first_budget = get_max(lower_budget, budget - lower_budget);
     const LaneMask is_lower_first = first_budget == lower_budget;
-    const FloatLanes lower_gain = current_.gain * 0x1p-15F * to_floats(angle.cosine_q15);
-    const FloatLanes upper_gain = current_.gain * 0x1p-15F * to_floats(angle.sine_q15);
+    const FloatLanes lower_gain = current_.gain * 0x1p-15F * to_floats(angle_.cosine_q15);
+    const FloatLanes upper_gain = current_.gain * 0x1p-15F * to_floats(angle_.sine_q15);
     // A half with a gain of 0 inherits nothing.
     const IntLanes threshold =
-        remaining_eighths_ - ((first_budget - 24) & (step != 0) & (step != step_count));
+        remaining_eighths_ - ((first_budget - 24) & (step_ != 0) & (step_ != step_count_));
 
     for (int i = kMaxSplitDepth - 1; i > 0; --i) stack_[i].assign_lanes(active, stack_[i - 1]);
     stack_size_ += active & 1;
@@ -180,24 +189,40 @@ class ShapeTraversal {
                                    kZeroLanes, is_lower_first ? lower_gain : upper_gain});
   }
 
-  /// Codes the current partition with the codebook nearest to its budget that the frame can afford.
-  HWY_INLINE void code_partition(LaneMask active) {
-    const IntLanes dimension_index = get_level_entry(tables_.levels.dimension_indices);
-    const IntLanes row_offset = dimension_index * static_cast<int>(sizeof(Tables::CodebookRow));
-    Codebook codebook{
-        gather_words(tables_.nearest_codebooks.data(),
-                     row_offset + 4 * get_min(current_.budget_eighths, kMaxCostEighths))};
-    const LaneMask is_unaffordable = active & (codebook.get_cost_eighths() > remaining_eighths_);
-    if (is_any_set(is_unaffordable)) {
-      const IntLanes offset = row_offset + 4 * (get_max(remaining_eighths_, 0) & is_unaffordable);
-      codebook.bits = is_unaffordable ? gather_words(tables_.affordable_codebooks.data(), offset)
-                                      : codebook.bits;
+  [[nodiscard]] HWY_INLINE Codebook look_up_codebook(const Tables::CodebookRow* rows, IntLanes eighths) const {
+    const IntLanes row = get_level_entry(tables_.levels.dimension_indices);
+    return {gather_words(rows, row * static_cast<int>(sizeof(Tables::CodebookRow)) + 4 * eighths)};
+  }
+
+  /// Selects the codebook nearest to the current partition's budget.
+  HWY_INLINE void select_codebook() {
+    is_coded_ = active_ & ~needs_split();
+    codebook_ = look_up_codebook(tables_.nearest_codebooks.data(), get_min(current_.budget_eighths, kMaxCostEighths));
+  }
+
+  /// Replaces a codebook that the frame cannot afford.
+  HWY_INLINE void limit_codebook() {
+    const LaneMask is_unaffordable = is_coded_ & (codebook_.get_cost_eighths() > remaining_eighths_);
+    if (is_any_set(is_unaffordable)) [[unlikely]] {
+      const Codebook affordable = look_up_codebook(tables_.affordable_codebooks.data(), get_max(remaining_eighths_, 0) & is_unaffordable);
+      codebook_.bits = is_unaffordable ? affordable.bits : codebook_.bits;
     }
-    remaining_eighths_ -= codebook.get_cost_eighths() & active;
-    const IntLanes key = VectorKey<IntLanes>::pack_fields(current_.first_bin, dimension_index,
-                                                          codebook.get_pulse_count());
-    coder_.code_vector({key, get_block_count(), current_.gain, codebook}, active);
+  }
+
+  /// Codes the current partition unless it needs another split.
+  HWY_INLINE void code_partition() {
+    remaining_eighths_ -= codebook_.get_cost_eighths() & is_coded_;
+    const IntLanes key = VectorKey<IntLanes>::pack_fields(current_.first_bin, get_level_entry(tables_.levels.dimension_indices),
+                                                          codebook_.get_pulse_count());
+    coder_.code_vector({key, get_block_count(), current_.gain, codebook_}, is_coded_);
     used_eighths_ = coder_.get_used_eighths();
+  }
+
+  HWY_INLINE void finish_round() {
+    const LaneMask is_band_finished = is_coded_ & (stack_size_ == 0);
+    active_ &= ~(is_band_finished & (next_band_ == allocation_.coded_band_count));
+    resume_second_half(is_coded_ & ~is_band_finished);
+    start_band(is_band_finished & active_);
   }
 
   HWY_INLINE void resume_second_half(LaneMask active) {
@@ -211,17 +236,27 @@ class ShapeTraversal {
   const Tables& tables_;
   const Allocation& allocation_;
   const PerBand<IntLanes>* block_counts_;
-  Coder& coder_;
+  Coder coder_;
   IntLanes total_eighths_;
+  /// The lanes that have partitions left.
+  LaneMask active_;
   /// The coder position after the last codeword.
-  IntLanes used_eighths_{};
+  IntLanes used_eighths_;
   /// The coder position if every band so far had used exactly its allocation.
-  IntLanes scheduled_eighths_{};
+  IntLanes scheduled_eighths_;
   IntLanes remaining_eighths_{};
   IntLanes next_band_{};
   IntLanes band_level_{};
   IntLanes band_block_count_{};
   Partition current_{};
+  /// The lanes that code an angle in this round, and that angle.
+  LaneMask is_split_{};
+  IntLanes step_count_{};
+  IntLanes step_{};
+  SplitAngle angle_{};
+  /// The lanes that code a vector in this round, and its codebook.
+  LaneMask is_coded_{};
+  Codebook codebook_{};
   /// The band's deferred halves, the latest first.
   Partition stack_[kMaxSplitDepth]{};
   IntLanes stack_size_{};

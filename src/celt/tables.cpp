@@ -39,10 +39,6 @@ EnergyDistribution build_energy_distribution(const LaplaceParameters& parameters
     if (symbol % 2 == 0) decaying = decaying * parameters.decay >> 8;
   }
   cumulative.back() = kTotal;
-  for (size_t i = 0; i < distribution.first_symbol.size(); ++i) {
-    const auto* next = std::ranges::upper_bound(cumulative, i << EnergyDistribution::kLookupShift);
-    distribution.first_symbol[i] = next - cumulative.begin() - 1;
-  }
   return distribution;
 }
 

@@ -13,11 +13,8 @@ struct EnergyDistribution {
   static constexpr uint32_t kTotal = 1U << 15;
   /// The last symbol stands for all residuals beyond 276 dB, which no signal produces.
   static constexpr int kSymbolCount = 94;
-  static constexpr int kLookupShift = 7;
 
   std::array<uint16_t, kSymbolCount + 1> cumulative;
-  /// The symbol whose interval contains (index << kLookupShift).
-  std::array<uint8_t, (kTotal >> kLookupShift)> first_symbol;
 };
 
 inline constexpr int kMaxPulseCount = 128;
