@@ -95,16 +95,23 @@ class LaneEncoder {
     FloatLanes gains{};
     for (int lane = 0; lane < kLanes; ++lane) gains[lane] = get_job(lane).gain;
     analyze_spectra(searcher.frame_bins + first_frame_index, gains, spectra_);
+    update_mean_powers();
   }
 
-  void plan_frames(SearchQueues& queues) {
-    write_side_information();
-    plan_shapes();
-    for (int i = 0; i < plan_.round_count; ++i) queues.add_vectors(plan_.rounds[i].fields);
+  template <typename... Encoders>
+  static HWY_NOINLINE void plan_frames(SearchQueues& queues, Encoders&... encoders) {
+    (encoders.write_side_information(), ...);
+    ShapeTraversal<ShapePlanner<false>>::code_bands(encoders.template start_plan<false>()...);
+    for (const ShapePlan* plan : {&encoders.plan_...}) {
+      for (int i = 0; i < plan->round_count; ++i) queues.add_vectors(plan->rounds[i].fields);
+    }
   }
 
-  void finish_frames() {
-    write_shapes();
+  /// Returns whether the plan needed a correction.
+  bool finish_frames() {
+    const bool needs_correction = !write_planned_shapes(plan_, encoders_);
+    if (needs_correction) [[unlikely]]
+      write_corrected_plan();
     const LeftoverBits leftover = assign_leftover_bits(allocation_, encoders_.get_remaining_bits());
     IntLanes leftover_word{};
     for (int band = 0; band < kBandCount; ++band) {
@@ -114,6 +121,7 @@ class LaneEncoder {
     }
     encoders_.write_raw_bits(leftover_word, leftover.count);
     store_packets();
+    return needs_correction;
   }
 
  private:
@@ -130,28 +138,37 @@ class LaneEncoder {
     encoders_.write_flag(kZeroLanes, broadcast_int(1));   // Post-filter.
     encoders_.write_flag(kZeroLanes, broadcast_int(3));   // Short blocks.
     encoders_.write_flag(kAllLanes, broadcast_int(3));    // Intra.
-    const PerBand<FloatLanes> relative_powers = update_mean_powers();
-    write_coarse_energies(relative_powers);
+    write_coarse_energies();
     // No band changes its time-frequency resolution, and there is no spreading.
     for (int band = 0; band < kBandCount; ++band)
       encoders_.write_flag(kZeroLanes, broadcast_int(band == 0 ? 4 : 5));
     encoders_.write_symbol(kZeroLanes, kSpreadDistribution);
 
     AllocationParameters parameters;
-    const AllocationChoice choice = choose_allocation(tables_, spectra_.powers, relative_powers);
+    const AllocationChoice choice = choose_allocation(tables_, spectra_.powers, relative_powers_);
     write_boosts(choice.boost_step_counts, parameters.boost_eighths);
     parameters.trim = choice.trim;
     encoders_.write_symbol(parameters.trim, kTrimDistribution);
     parameters.total_eighths =
         kEncodedFrameEighths - encoders_.get_positions().get_used_eighths() - 1;
     compute_allocation(parameters, KeepFlagWriter{encoders_}, allocation_);
-    for (int band = 0; band < kBandCount; ++band) {
-      const IntLanes bit_count = allocation_.fine_bits[band];
-      encoders_.write_raw_bits(energy_fractions_[band] >> (kFractionBits - bit_count), bit_count);
+    write_fine_energies();
+  }
+
+  void write_fine_energies() {
+    for (int first = 0; first < kBandCount; first += kBandsPerRawWord) {
+      IntLanes word{};
+      IntLanes word_bits{};
+      for (int band = first; band < first + kBandsPerRawWord; ++band) {
+        word |= energy_fractions_[band] >> (kFractionBits - allocation_.fine_bits[band])
+                                               << word_bits;
+        word_bits += allocation_.fine_bits[band];
+      }
+      encoders_.write_raw_bits(word, word_bits);
     }
   }
 
-  void write_coarse_energies(const PerBand<FloatLanes>& relative_powers) {
+  void write_coarse_energies() {
     constexpr int kOne = 1 << 15;
     constexpr auto kResidualWeight = static_cast<int>(kIntraResidualWeight * kOne);
     // Inaudible bands are raised, because only residuals within +-16 are certain to have a code.
@@ -160,7 +177,7 @@ class LaneEncoder {
     IntLanes prediction{};
     for (int band = 0; band < kBandCount; ++band) {
       const FloatLanes reduced =
-          spectra_.energies[band] - choose_energy_reduction(band, relative_powers[band]);
+          spectra_.energies[band] - choose_energy_reduction(band, relative_powers_[band]);
       const IntLanes energy = to_ints(get_max(reduced, floor) * float{kOne});
       const IntLanes error =
           get_min(get_max(energy + kOne / 2 - prediction, -16 * kOne), 17 * kOne - 1);
@@ -178,10 +195,8 @@ class LaneEncoder {
     }
   }
 
-  /// Returns each band's power relative to its stream's updated mean.
-  PerBand<FloatLanes> update_mean_powers() {
+  void update_mean_powers() {
     constexpr float kWeight = 1.0F / 250;
-    PerBand<FloatLanes> relative_powers;
     for (int first = 0; first < kBandCount; first += kLanes) {
       Floats means[kLanes];
       for (int lane = 0; lane < kLanes; ++lane)
@@ -190,14 +205,13 @@ class LaneEncoder {
       for (int band = first; band < std::min(first + kLanes, kBandCount); ++band) {
         FloatLanes mean = as_floats(as_ints(means[band - first]));
         mean += kWeight * (spectra_.powers[band] - mean);
-        relative_powers[band] = spectra_.powers[band] / mean;
+        relative_powers_[band] = spectra_.powers[band] / mean;
         means[band - first] = __builtin_bit_cast(Floats, mean);
       }
       transpose_square(means);
       for (int lane = 0; lane < kLanes; ++lane)
         hn::StoreU(means[lane], kFloats, &get_job(lane).mean_powers->values[first]);
     }
-    return relative_powers;
   }
 
   void write_boosts(const PerBand<IntLanes>& step_counts, PerBand<IntLanes>& boost_eighths) {
@@ -212,15 +226,24 @@ class LaneEncoder {
     }
   }
 
-  HWY_NOINLINE void plan_shapes() {
+  template <bool kIsCorrection>
+  HWY_INLINE ShapeTraversal<ShapePlanner<kIsCorrection>> start_plan() {
+    const int searched_round_count = kIsCorrection ? plan_.round_count : 0;
     plan_.round_count = 0;
-    ShapePlanner planner{spectra_, plan_, encoders_.get_positions()};
-    ShapeTraversal<ShapePlanner>::code_bands(ShapeTraversal(tables_, allocation_, nullptr, broadcast_int(kEncodedFrameEighths), planner, get_used_lanes()));
+    return {tables_,
+            allocation_,
+            nullptr,
+            broadcast_int(kEncodedFrameEighths),
+            {searcher_, spectra_, plan_, searched_round_count, encoders_.get_positions()},
+            get_used_lanes()};
   }
 
-  HWY_NOINLINE void write_shapes() {
-    ShapeWriter writer{searcher_, spectra_, plan_, encoders_};
-    ShapeTraversal<ShapeWriter>::code_bands(ShapeTraversal(tables_, allocation_, nullptr, broadcast_int(kEncodedFrameEighths), writer, get_used_lanes()));
+  HWY_NOINLINE void write_corrected_plan() {
+    new (&encoders_) RangeEncoders;
+    write_side_information();
+    ShapeTraversal<ShapePlanner<true>>::code_bands(start_plan<true>());
+    const bool is_written = write_planned_shapes(plan_, encoders_);
+    CUCKOO_CHECK(is_written);
   }
 
   HWY_NOINLINE void store_packets() {
@@ -247,12 +270,15 @@ class LaneEncoder {
   RangeEncoders encoders_;
   /// Each energy's position within its coarse step, in kFractionBits bits.
   PerBand<IntLanes> energy_fractions_;
+  /// Each band's power relative to its stream's updated mean.
+  PerBand<FloatLanes> relative_powers_;
   Allocation allocation_;
   AnalyzedSpectra spectra_;
 };
 
-void encode_frames(const Tables& tables, std::span<FrameEncoder::Job> jobs) {
-  if (jobs.empty()) return;
+/// Returns the number of plans that needed a correction.
+size_t encode_frames(const Tables& tables, std::span<FrameEncoder::Job> jobs) {
+  if (jobs.empty()) return 0;
   // Uninitialized storage: only the encoders in use are constructed, as each has large buffers.
   union Slot {
     Slot() {}
@@ -269,11 +295,15 @@ void encode_frames(const Tables& tables, std::span<FrameEncoder::Job> jobs) {
   size_t slot_count = 0;
   for (size_t first = 0; first < jobs.size(); first += kLanes) {
     const auto part = jobs.subspan(first, std::min<size_t>(kLanes, jobs.size() - first));
-    (new (&slots[slot_count++].encoder) LaneEncoder(searcher, part, static_cast<int>(first)))
-        ->plan_frames(queues);
+    new (&slots[slot_count++].encoder) LaneEncoder(searcher, part, static_cast<int>(first));
   }
+  for (size_t i = 0; i + 1 < slot_count; i += 2)
+    LaneEncoder::plan_frames(queues, slots[i].encoder, slots[i + 1].encoder);
+  if (slot_count % 2 != 0) LaneEncoder::plan_frames(queues, slots[slot_count - 1].encoder);
   queues.finish_batch();
-  for (size_t i = 0; i < slot_count; ++i) slots[i].encoder.finish_frames();
+  size_t correction_count = 0;
+  for (size_t i = 0; i < slot_count; ++i) correction_count += slots[i].encoder.finish_frames();
+  return correction_count;
 }
 
 }  // namespace
@@ -291,7 +321,8 @@ void FrameEncoder::add_frame(const Spectrum& spectrum, MeanPowers& mean_powers, 
 
 HWY_EXPORT(encode_frames);
 void FrameEncoder::finish_batch() {
-  HWY_DYNAMIC_DISPATCH(encode_frames)(tables_, std::span(jobs_).first(job_count_));
+  correction_count_ +=
+      HWY_DYNAMIC_DISPATCH(encode_frames)(tables_, std::span(jobs_).first(job_count_));
   job_count_ = 0;
 }
 

@@ -128,10 +128,13 @@ struct ShapeReader {
 /// Parses up to kLanes frames.
 class LaneParser {
  public:
-  /// Reads everything before the shapes. first_frame_index is the index of the first job in `batch`.
+  /// Reads everything before the shapes. first_frame_index is the index of the first job in
+  /// `batch`.
   HWY_NOINLINE LaneParser(std::span<ParseJob> batch, size_t first_frame_index)
-      : jobs_(batch.subspan(first_frame_index, std::min<size_t>(kLanes, batch.size() - first_frame_index))),
-        frame_keys_(VectorKey<IntLanes>::pack_frame_index(get_lane_indices() + static_cast<int>(first_frame_index))) {
+      : jobs_(batch.subspan(first_frame_index,
+                            std::min<size_t>(kLanes, batch.size() - first_frame_index))),
+        frame_keys_(VectorKey<IntLanes>::pack_frame_index(get_lane_indices() +
+                                                          static_cast<int>(first_frame_index))) {
     const LaneMask has_short_blocks = load_frames();
     read_block_counts(decoders_, has_short_blocks, block_counts_);
     spread_factors_ = read_spread_factors(decoders_);
@@ -147,9 +150,14 @@ class LaneParser {
   }
 
   /// The traversal appends its rounds at next_round.
-  HWY_INLINE ShapeTraversal<ShapeReader> start_shapes(const Tables& tables, CodewordRound*& next_round) {
-    return {tables, allocation_, &block_counts_, decoders_.get_total_eighths() - 8 * anti_collapse_bits_,
-            {decoders_, next_round, spread_factors_, frame_keys_}, get_lane_indices() < static_cast<int>(jobs_.size())};
+  HWY_INLINE ShapeTraversal<ShapeReader> start_shapes(const Tables& tables,
+                                                      CodewordRound*& next_round) {
+    return {tables,
+            allocation_,
+            &block_counts_,
+            decoders_.get_total_eighths() - 8 * anti_collapse_bits_,
+            {decoders_, next_round, spread_factors_, frame_keys_},
+            get_lane_indices() < static_cast<int>(jobs_.size())};
   }
 
   /// Reads the leftover bits, and writes each job's energies and results.
@@ -208,7 +216,8 @@ class LaneParser {
 
 class BatchParser {
  public:
-  BatchParser(std::span<ParseJob> jobs, uint32_t& noise_seed) : jobs_(jobs), noise_seed_(noise_seed) {}
+  BatchParser(std::span<ParseJob> jobs, uint32_t& noise_seed)
+      : jobs_(jobs), noise_seed_(noise_seed) {}
 
   void parse_batch() {
     size_t first = 0;
@@ -238,14 +247,16 @@ class BatchParser {
     for (LaneParser& parser : parsers) parser.store_results();
     for (const CodewordRound& round : std::span(rounds_end_, next_round)) {
       queues_.add_vectors(round.fields);
-      if (is_any_set(round.needs_noise)) [[unlikely]] fill_empty_vectors(round);
+      if (is_any_set(round.needs_noise)) [[unlikely]]
+        fill_empty_vectors(round);
     }
     rounds_end_ = next_round;
   }
 
   HWY_NOINLINE void fill_empty_vectors(const CodewordRound& round) {
     const auto& [keys, indices, layouts, norms] = round.fields;
-    for (unsigned lanes = combine_bits(round.needs_noise & 1 << get_lane_indices()); lanes != 0; lanes &= lanes - 1) {
+    for (unsigned lanes = combine_bits(round.needs_noise & 1 << get_lane_indices()); lanes != 0;
+         lanes &= lanes - 1) {
       const int lane = std::countr_zero(lanes);
       const VectorKey<int> key{keys[lane]};
       fill_noise(&jobs_[key.get_frame_index()].spectrum->bins[key.get_first_bin()],

@@ -153,9 +153,9 @@ class ShapeTraversal {
     is_split_ = active_ & needs_split();
     const IntLanes share = divide_by_reciprocal(
         current_.budget_eighths, as_floats(get_level_entry(tables_.levels.share_factor_bits)));
-    step_count_ =
-        compute_step_count(share + get_level_entry(tables_.levels.angle_offset_eighths));
-    const IntLanes middle_bin = current_.first_bin + (get_level_entry(tables_.levels.dimensions) >> 1);
+    step_count_ = compute_step_count(share + get_level_entry(tables_.levels.angle_offset_eighths));
+    const IntLanes middle_bin =
+        current_.first_bin + (get_level_entry(tables_.levels.dimensions) >> 1);
     step_ = coder_.code_angle(middle_bin, step_count_, get_block_count() > 1, is_split_);
   }
 
@@ -189,7 +189,8 @@ class ShapeTraversal {
                                    kZeroLanes, is_lower_first ? lower_gain : upper_gain});
   }
 
-  [[nodiscard]] HWY_INLINE Codebook look_up_codebook(const Tables::CodebookRow* rows, IntLanes eighths) const {
+  [[nodiscard]] HWY_INLINE Codebook look_up_codebook(const Tables::CodebookRow* rows,
+                                                     IntLanes eighths) const {
     const IntLanes row = get_level_entry(tables_.levels.dimension_indices);
     return {gather_words(rows, row * static_cast<int>(sizeof(Tables::CodebookRow)) + 4 * eighths)};
   }
@@ -197,14 +198,17 @@ class ShapeTraversal {
   /// Selects the codebook nearest to the current partition's budget.
   HWY_INLINE void select_codebook() {
     is_coded_ = active_ & ~needs_split();
-    codebook_ = look_up_codebook(tables_.nearest_codebooks.data(), get_min(current_.budget_eighths, kMaxCostEighths));
+    codebook_ = look_up_codebook(tables_.nearest_codebooks.data(),
+                                 get_min(current_.budget_eighths, kMaxCostEighths));
   }
 
   /// Replaces a codebook that the frame cannot afford.
   HWY_INLINE void limit_codebook() {
-    const LaneMask is_unaffordable = is_coded_ & (codebook_.get_cost_eighths() > remaining_eighths_);
+    const LaneMask is_unaffordable =
+        is_coded_ & (codebook_.get_cost_eighths() > remaining_eighths_);
     if (is_any_set(is_unaffordable)) [[unlikely]] {
-      const Codebook affordable = look_up_codebook(tables_.affordable_codebooks.data(), get_max(remaining_eighths_, 0) & is_unaffordable);
+      const Codebook affordable = look_up_codebook(
+          tables_.affordable_codebooks.data(), get_max(remaining_eighths_, 0) & is_unaffordable);
       codebook_.bits = is_unaffordable ? affordable.bits : codebook_.bits;
     }
   }
@@ -212,8 +216,9 @@ class ShapeTraversal {
   /// Codes the current partition unless it needs another split.
   HWY_INLINE void code_partition() {
     remaining_eighths_ -= codebook_.get_cost_eighths() & is_coded_;
-    const IntLanes key = VectorKey<IntLanes>::pack_fields(current_.first_bin, get_level_entry(tables_.levels.dimension_indices),
-                                                          codebook_.get_pulse_count());
+    const IntLanes key = VectorKey<IntLanes>::pack_fields(
+        current_.first_bin, get_level_entry(tables_.levels.dimension_indices),
+        codebook_.get_pulse_count());
     coder_.code_vector({key, get_block_count(), current_.gain, codebook_}, is_coded_);
     used_eighths_ = coder_.get_used_eighths();
   }
