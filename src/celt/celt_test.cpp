@@ -177,7 +177,6 @@ TEST_P(Celt, LibopusDecodesExtremeSpectraWithTheEncodersFinalRange) {
       ASSERT_EQ(reference.get_final_range(), encoder.get_final_range(i)) << "batch " << batch;
     }
   }
-  EXPECT_GT(encoder.get_correction_count(), 0);
 }
 
 TEST_P(Celt, EncodesAsAccuratelyAsLibopus) {

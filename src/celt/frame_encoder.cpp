@@ -96,22 +96,28 @@ class LaneEncoder {
     for (int lane = 0; lane < kLanes; ++lane) gains[lane] = get_job(lane).gain;
     analyze_spectra(searcher.frame_bins + first_frame_index, gains, spectra_);
     update_mean_powers();
+    plan_.round_count = 0;
   }
 
   template <typename... Encoders>
   static HWY_NOINLINE void plan_frames(SearchQueues& queues, Encoders&... encoders) {
     (encoders.write_side_information(), ...);
-    ShapeTraversal<ShapePlanner<false>>::code_bands(encoders.template start_plan<false>()...);
+    ShapeTraversal<ShapePlanner>::code_bands(encoders.start_shapes(
+        ShapePlanner{encoders.spectra_, encoders.plan_, encoders.encoders_.get_positions()})...);
     for (const ShapePlan* plan : {&encoders.plan_...}) {
       for (int i = 0; i < plan->round_count; ++i) queues.add_vectors(plan->rounds[i].fields);
     }
   }
 
-  /// Returns whether the plan needed a correction.
-  bool finish_frames() {
-    const bool needs_correction = !write_planned_shapes(plan_, encoders_);
-    if (needs_correction) [[unlikely]]
-      write_corrected_plan();
+  template <typename... Encoders>
+  static HWY_NOINLINE void write_frames(Encoders&... encoders) {
+    ShapeTraversal<ShapeWriter>::code_bands(encoders.start_shapes(
+        ShapeWriter{encoders.searcher_, encoders.spectra_, encoders.plan_, encoders.encoders_})...);
+    (encoders.finish_frames(), ...);
+  }
+
+ private:
+  HWY_NOINLINE void finish_frames() {
     const LeftoverBits leftover = assign_leftover_bits(allocation_, encoders_.get_remaining_bits());
     IntLanes leftover_word{};
     for (int band = 0; band < kBandCount; ++band) {
@@ -121,10 +127,8 @@ class LaneEncoder {
     }
     encoders_.write_raw_bits(leftover_word, leftover.count);
     store_packets();
-    return needs_correction;
   }
 
- private:
   /// Spare lanes repeat the last frame.
   [[nodiscard]] FrameEncoder::Job& get_job(size_t lane) const {
     return jobs_[std::min(lane, jobs_.size() - 1)];
@@ -226,24 +230,10 @@ class LaneEncoder {
     }
   }
 
-  template <bool kIsCorrection>
-  HWY_INLINE ShapeTraversal<ShapePlanner<kIsCorrection>> start_plan() {
-    const int searched_round_count = kIsCorrection ? plan_.round_count : 0;
-    plan_.round_count = 0;
-    return {tables_,
-            allocation_,
-            nullptr,
-            broadcast_int(kEncodedFrameEighths),
-            {searcher_, spectra_, plan_, searched_round_count, encoders_.get_positions()},
-            get_used_lanes()};
-  }
-
-  HWY_NOINLINE void write_corrected_plan() {
-    new (&encoders_) RangeEncoders;
-    write_side_information();
-    ShapeTraversal<ShapePlanner<true>>::code_bands(start_plan<true>());
-    const bool is_written = write_planned_shapes(plan_, encoders_);
-    CUCKOO_CHECK(is_written);
+  template <typename Coder>
+  [[nodiscard]] HWY_INLINE ShapeTraversal<Coder> start_shapes(const Coder& coder) const {
+    return {tables_, allocation_,     nullptr, broadcast_int(kEncodedFrameEighths),
+            coder,   get_used_lanes()};
   }
 
   HWY_NOINLINE void store_packets() {
@@ -276,9 +266,8 @@ class LaneEncoder {
   AnalyzedSpectra spectra_;
 };
 
-/// Returns the number of plans that needed a correction.
-size_t encode_frames(const Tables& tables, std::span<FrameEncoder::Job> jobs) {
-  if (jobs.empty()) return 0;
+void encode_frames(const Tables& tables, std::span<FrameEncoder::Job> jobs) {
+  if (jobs.empty()) return;
   // Uninitialized storage: only the encoders in use are constructed, as each has large buffers.
   union Slot {
     Slot() {}
@@ -301,9 +290,9 @@ size_t encode_frames(const Tables& tables, std::span<FrameEncoder::Job> jobs) {
     LaneEncoder::plan_frames(queues, slots[i].encoder, slots[i + 1].encoder);
   if (slot_count % 2 != 0) LaneEncoder::plan_frames(queues, slots[slot_count - 1].encoder);
   queues.finish_batch();
-  size_t correction_count = 0;
-  for (size_t i = 0; i < slot_count; ++i) correction_count += slots[i].encoder.finish_frames();
-  return correction_count;
+  for (size_t i = 0; i + 1 < slot_count; i += 2)
+    LaneEncoder::write_frames(slots[i].encoder, slots[i + 1].encoder);
+  if (slot_count % 2 != 0) LaneEncoder::write_frames(slots[slot_count - 1].encoder);
 }
 
 }  // namespace
@@ -321,8 +310,7 @@ void FrameEncoder::add_frame(const Spectrum& spectrum, MeanPowers& mean_powers, 
 
 HWY_EXPORT(encode_frames);
 void FrameEncoder::finish_batch() {
-  correction_count_ +=
-      HWY_DYNAMIC_DISPATCH(encode_frames)(tables_, std::span(jobs_).first(job_count_));
+  HWY_DYNAMIC_DISPATCH(encode_frames)(tables_, std::span(jobs_).first(job_count_));
   job_count_ = 0;
 }
 

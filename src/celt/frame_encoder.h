@@ -41,14 +41,11 @@ class FrameEncoder {
 
   /// What OPUS_GET_FINAL_RANGE returns after decoding frame `index` of the finished batch.
   [[nodiscard]] uint32_t get_final_range(size_t index) const { return jobs_[index].final_range; }
-  /// How often the bit allocation of a vector of frames had to be planned a second time.
-  [[nodiscard]] size_t get_correction_count() const { return correction_count_; }
 
  private:
   const Tables& tables_ = get_tables();
   std::array<Job, kMaxBatchSize> jobs_{};
   size_t job_count_ = 0;
-  size_t correction_count_ = 0;
 };
 
 }  // namespace cuckoo::celt
