@@ -69,7 +69,7 @@ class ClientThread {
     constexpr int kPassesPerPeriod = 50;
     pthread_setname_np(pthread_self(), "clients");
     prefault_heap(heap_bytes);
-    // Its sleep_until() is not used: a busy thread that lost its priority would fall further
+    // Its sleep_until() is not used: a busy thread that is made to sleep would fall further
     // behind.
     const server_runtime::RealTimePolicy policy;
     readiness_.count_down();

@@ -30,10 +30,10 @@ void request_time_slice(Duration slice) {
 }
 
 /// Returns whether the calling thread now has the real-time policy.
-bool set_real_time(bool is_real_time) {
+bool request_real_time() {
   // The lowest real-time priority, below the kernel's interrupt threads.
   const sched_param real_time_parameters{.sched_priority = 1};
-  if (is_real_time && sched_setscheduler(0, SCHED_FIFO, &real_time_parameters) == 0) return true;
+  if (sched_setscheduler(0, SCHED_FIFO, &real_time_parameters) == 0) return true;
   const sched_param normal_parameters{};
   sched_setscheduler(0, SCHED_OTHER, &normal_parameters);
   prctl(PR_SET_TIMERSLACK, 1UL);
@@ -61,26 +61,36 @@ void pin_thread(std::span<const int> cores, pid_t thread_id) {
   CUCKOO_CHECK(sched_setaffinity(thread_id, sizeof(mask), &mask) == 0 || errno == ESRCH);
 }
 
+bool SleepDeficit::record_window(Duration elapsed, Duration sleep_time, Duration cpu_time) {
+  constexpr int kMinSleepPercent = 8;
+  // Reached after 300 ms without sleep, which the queues to the control thread can absorb.
+  constexpr Duration kSaturatedDeficit = 24ms;
+  constexpr Duration kMaxDeficit = 32ms;
+  // Below this, the thread is behind because a hypervisor or another thread takes its core.
+  constexpr int kMinSaturatedCpuPercent = 85;
+  deficit_ = std::clamp(deficit_ + elapsed * kMinSleepPercent / 100 - sleep_time, {}, kMaxDeficit);
+  return deficit_ >= kSaturatedDeficit && cpu_time > elapsed * kMinSaturatedCpuPercent / 100;
+}
+
 RealTimePolicy::RealTimePolicy()
-    : is_permitted_(set_real_time(true)),
+    : is_permitted_(request_real_time()),
       window_start_(runtime::read_monotonic_clock()),
       window_start_cpu_time_(read_cpu_time()) {}
 
 void RealTimePolicy::sleep_until(Time wake_time) {
   constexpr Duration kWindow = 100ms;
-  constexpr double kMinIdleShare = 0.07;
-  // Below this, the thread is behind because a hypervisor or another thread takes its core.
-  constexpr double kMinSaturatedCpuShare = 0.85;
+  constexpr int kForcedSleepPercent = 10;
   const Time now = runtime::read_monotonic_clock();
-  if (const Duration elapsed = now - window_start_; elapsed >= kWindow) {
+  if (const Duration elapsed = now - window_start_; is_permitted_ && elapsed >= kWindow) {
     const Duration start_cpu_time = std::exchange(window_start_cpu_time_, read_cpu_time());
-    const bool is_saturated =
-        window_sleep_time_ < kMinIdleShare * elapsed &&
-        window_start_cpu_time_ - start_cpu_time > kMinSaturatedCpuShare * elapsed;
-    const bool is_real_time = is_permitted_ && !is_saturated;
-    if (is_real_time != is_real_time_) is_real_time_ = set_real_time(is_real_time);
+    is_saturated_ = sleep_deficit_.record_window(elapsed, std::exchange(window_sleep_time_, {}),
+                                                 window_start_cpu_time_ - start_cpu_time);
     window_start_ = now;
-    window_sleep_time_ = {};
+  }
+  if (is_saturated_) {
+    // Under the normal policy, other threads would instead get the core for whole scheduler ticks.
+    const Duration required_sleep_time = (now - window_start_) * kForcedSleepPercent / 100;
+    wake_time = std::max(wake_time, now + required_sleep_time - window_sleep_time_);
   }
   if (wake_time <= now) return;
   window_sleep_time_ += wake_time - now;

@@ -17,10 +17,21 @@ std::vector<int> get_allowed_cores();
 /// `cores`. Does nothing if `cores` is empty.
 void pin_thread(std::span<const int> cores, pid_t thread_id = 0);
 
+/// Accumulates how far a thread falls short of sleeping 8% of the time.
+class SleepDeficit {
+ public:
+  /// Returns true if the thread is saturated: the deficit is at its limit, and the thread used its
+  /// core in this window instead of waiting for it.
+  bool record_window(Duration elapsed, Duration sleep_time, Duration cpu_time);
+
+ private:
+  Duration deficit_{};
+};
+
 /// Runs a periodic thread under SCHED_FIFO if the process may (RLIMIT_RTPRIO or CAP_SYS_NICE), and
-/// otherwise with the lowest wake-up latency of the normal policy. A thread that sleeps less than
-/// 7% of the time falls back to the normal policy meanwhile, so that it starves no other thread,
-/// unless it spends that time waiting for its core. Only the constructing thread may use it.
+/// otherwise with the lowest wake-up latency of the normal policy. A saturated real-time thread is
+/// made to sleep briefly at every call, so that it starves no other thread. Only the constructing
+/// thread may use it.
 class RealTimePolicy {
  public:
   RealTimePolicy();
@@ -30,10 +41,11 @@ class RealTimePolicy {
 
  private:
   const bool is_permitted_;
-  bool is_real_time_ = is_permitted_;
+  bool is_saturated_ = false;
   Time window_start_;
   Duration window_start_cpu_time_;
   Duration window_sleep_time_{};
+  SleepDeficit sleep_deficit_;
 };
 
 /// Makes the calling thread give way to threads of normal priority on its core. Irreversible

@@ -1,41 +1,47 @@
 #include "server_runtime/scheduling.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include <thread>
-
-#include "runtime/event_loop.h"
 
 namespace cuckoo::server_runtime {
 namespace {
 
-/// Sleeps for `sleep_time` repeatedly, until the thread has `expected_policy` or 5 s have passed.
-int wait_for_policy(RealTimePolicy& policy, Duration sleep_time, int expected_policy) {
-  const Time deadline = runtime::read_monotonic_clock() + 5s;
-  while (sched_getscheduler(0) != expected_policy && runtime::read_monotonic_clock() < deadline) {
-    policy.sleep_until(runtime::read_monotonic_clock() + sleep_time);
+TEST(SleepDeficitTest, ToleratesABurstButNotSustainedSaturation) {
+  SleepDeficit deficit;
+  for (int burst = 0; burst < 3; ++burst) {
+    EXPECT_FALSE(deficit.record_window(100ms, 25ms, 75ms));
+    EXPECT_FALSE(deficit.record_window(100ms, 0ms, 100ms));
+    EXPECT_FALSE(deficit.record_window(100ms, 0ms, 100ms));
   }
-  return sched_getscheduler(0);
+  EXPECT_TRUE(deficit.record_window(100ms, 0ms, 100ms));
+  EXPECT_TRUE(deficit.record_window(100ms, 5ms, 90ms));
+  EXPECT_FALSE(deficit.record_window(100ms, 12ms, 88ms));
 }
 
-TEST(ThreadedRealTimePolicyTest, IsRealTimeOnlyWhileTheThreadSleeps) {
-  const std::jthread thread([] {
-    RealTimePolicy policy;
-    const int preferred_policy = policy.is_permitted() ? SCHED_FIFO : SCHED_OTHER;
-    EXPECT_EQ(sched_getscheduler(0), preferred_policy);
-    EXPECT_EQ(wait_for_policy(policy, 0ms, SCHED_OTHER), SCHED_OTHER);
-    EXPECT_EQ(wait_for_policy(policy, 50ms, preferred_policy), preferred_policy);
-  });
+TEST(SleepDeficitTest, IgnoresAThreadThatIsKeptOffItsCore) {
+  SleepDeficit deficit;
+  for (int window = 0; window < 10; ++window) EXPECT_FALSE(deficit.record_window(100ms, 0ms, 50ms));
 }
 
-TEST(ThreadedRealTimePolicyTest, KeepsItsPolicyWhileKeptOffItsCore) {
+long count_voluntary_switches() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nvcsw;
+}
+
+TEST(ThreadedRealTimePolicyTest, MakesASaturatedThreadSleepAndKeepsItsPolicy) {
   const std::jthread thread([] {
     RealTimePolicy policy;
-    for (int window = 0; window < 3; ++window) {
-      std::this_thread::sleep_for(110ms);
+    const long expected_count = count_voluntary_switches() + (policy.is_permitted() ? 20 : 0);
+    while (count_voluntary_switches() < expected_count && read_cpu_time() < 10s) {
+      const Duration batch_end = read_cpu_time() + 2ms;
+      while (read_cpu_time() < batch_end) continue;
       policy.sleep_until(Time());
-      EXPECT_EQ(sched_getscheduler(0), policy.is_permitted() ? SCHED_FIFO : SCHED_OTHER);
     }
+    EXPECT_GE(count_voluntary_switches(), expected_count);
+    EXPECT_EQ(sched_getscheduler(0), policy.is_permitted() ? SCHED_FIFO : SCHED_OTHER);
   });
 }
 
