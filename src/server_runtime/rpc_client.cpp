@@ -9,7 +9,8 @@ namespace {
 constexpr Duration kConnectTimeout = 1500ms;
 constexpr Duration kLivenessInterval = 500ms;
 constexpr size_t kMaxUnsentBytes = 2 * Transport::kMaxMessageBytes;
-constexpr size_t kWriteBatchBytes = 256 << 10;
+/// A batch is held in two more copies while it is sent.
+constexpr size_t kWriteBatchBytes = 64 << 10;
 
 size_t get_queued_size(const RpcFrame& frame) { return sizeof(frame) + frame.body.size(); }
 
