@@ -16,7 +16,9 @@ void throw_error(const Error& error) { throw std::runtime_error(error.message); 
 BenchmarkCluster::BenchmarkCluster(const std::filesystem::path& data_directory, size_t mixer_count,
                                    uint32_t seat_count)
     : processes({data_directory, CUCKOO_PROGRAM, mixer_count}) {
-  setenv("GOGC", "400", 0);  // As in deploy/config/etcd.env.
+  // As in deploy/config/etcd.env.
+  setenv("GOGC", "400", 0);
+  setenv("GOMEMLIMIT", "4GiB", 0);
   runtime::raise_open_file_limit();
   get_or_throw(processes.plan_nodes());
   for (local_cluster::LocalCluster::Node& node : processes.get_nodes()) {

@@ -63,7 +63,9 @@ Status LocalCluster::plan_nodes() {
     api_addresses.push_back(format_socket_address(*address));
     client_config_.coordinators.push_back("http://" + api_addresses.back());
   }
-  if (Status status = etcd_.plan_members(options_.coordinator_count, ports_); !status)
+  if (Status status = etcd_.plan_members(options_.coordinator_count, ports_,
+                                         options_.mixer_count * options_.mixer_thread_count);
+      !status)
     return status;
   for (const auto& [role, count] : {std::pair(Role::kCoordinator, options_.coordinator_count),
                                     {Role::kStore, options_.store_count},

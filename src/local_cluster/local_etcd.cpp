@@ -17,6 +17,16 @@ std::string format_url(const SocketAddress& address) {
   return "https://" + format_socket_address(address);
 }
 
+/// A fixed memory budget. By default the heap is twice the live data, which grows until the Raft
+/// log has its 7,000 entries: for over ten minutes in a small cluster (journal/etcd-memory.md).
+std::vector<std::string> make_go_environment(size_t mix_thread_count) {
+  constexpr size_t kMinMemoryMib = 128;
+  constexpr size_t kMemoryMibPerMixThread = 24;
+  return {"GOGC=off",
+          fmt::format("GOMEMLIMIT={}MiB",
+                      std::max(kMinMemoryMib, kMemoryMibPerMixThread * mix_thread_count))};
+}
+
 bool has_member_data(const LocalEtcd::Member& member) {
   return has_etcd_data(member.process.get_data_directory());
 }
@@ -46,7 +56,7 @@ Status LocalEtcd::load_state(PortAllocator& ports) {
   return {};
 }
 
-Status LocalEtcd::plan_members(size_t member_count, PortAllocator& ports) {
+Status LocalEtcd::plan_members(size_t member_count, PortAllocator& ports, size_t mix_thread_count) {
   if (!std::filesystem::exists(credentials_.cluster_secret)) {
     Status status = generate_credentials(credentials_.cluster_secret.parent_path(), {});
     if (!status) return status;
@@ -56,6 +66,7 @@ Status LocalEtcd::plan_members(size_t member_count, PortAllocator& ports) {
   for (Member& member : members_) {
     member.process.id = fmt::format("etcd-{}", peers.size());
     member.process.directory = directory_ / member.process.id;
+    member.process.default_environment = make_go_environment(mix_thread_count);
     for (SocketAddress* address : {&member.peer_address, &member.client_address}) {
       const Result<SocketAddress> assigned =
           address->port == 0 ? ports.allocate_ports(1) : *address;
@@ -103,11 +114,12 @@ Status LocalEtcd::start_members(const std::vector<Member*>& members) {
 Status LocalEtcd::rejoin_member(Member& member) {
   ManagedProcess& process = member.process;
   if (Status status = runtime::create_directories(process.directory); !status) return status;
-  auto child = rejoin_etcd_member(create_node_config(),
-                                  {process.id,
-                                   format_url(member.peer_address),
-                                   process.get_data_directory(),
-                                   {get_command(member), process.get_log_file(), process.cores}});
+  auto child = rejoin_etcd_member(
+      create_node_config(),
+      {process.id,
+       format_url(member.peer_address),
+       process.get_data_directory(),
+       {get_command(member), process.get_log_file(), process.cores, process.default_environment}});
   if (!child) return child.error();
   process.child = std::move(*child);
   return {};

@@ -25,8 +25,8 @@ class LocalEtcd {
 
   /// Adopts the size and the peer ports of the cluster that `directory` holds, if it holds one.
   Status load_state(PortAllocator& ports);
-  /// Assigns the addresses that load_state() did not.
-  Status plan_members(size_t member_count, PortAllocator& ports);
+  /// Assigns the addresses that load_state() did not, and sizes the members' memory.
+  Status plan_members(size_t member_count, PortAllocator& ports, size_t mix_thread_count = 0);
   /// Starts every member. Those without data rejoin, unless none has any.
   Status start_members();
   /// Likewise restarts some members. A rejoin can take seconds.

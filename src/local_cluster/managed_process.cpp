@@ -11,7 +11,8 @@ namespace cuckoo::local_cluster {
 Status ManagedProcess::start(std::vector<std::string> command) {
   kill();
   if (Status status = runtime::create_directories(directory); !status) return status;
-  auto started = server_runtime::ChildProcess::start({std::move(command), get_log_file(), cores});
+  auto started = server_runtime::ChildProcess::start(
+      {std::move(command), get_log_file(), cores, default_environment});
   if (!started) return started.error();
   child = std::move(*started);
   return {};

@@ -24,6 +24,7 @@ struct ManagedProcess {
   std::filesystem::path directory;
   /// Empty: the affinity mask of the thread that starts it.
   std::vector<int> cores;
+  std::vector<std::string> default_environment;
   std::unique_ptr<server_runtime::ChildProcess> child;
   Duration earlier_cpu_time{};
   uint64_t peak_memory_bytes = 0;

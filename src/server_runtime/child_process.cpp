@@ -29,6 +29,13 @@ Result<pid_t> spawn_process(const ProcessOptions& options) {
   std::vector<char*> arguments(options.command.size() + 1);
   std::ranges::transform(options.command, arguments.begin(),
                          [](const std::string& text) { return const_cast<char*>(text.c_str()); });
+  std::vector<char*> environment;
+  for (char** entry = environ; *entry != nullptr; ++entry) environment.push_back(*entry);
+  for (const std::string& entry : options.default_environment) {
+    if (secure_getenv(entry.substr(0, entry.find('=')).c_str()) == nullptr)
+      environment.push_back(const_cast<char*>(entry.c_str()));
+  }
+  environment.push_back(nullptr);
   // The child writes errno to this pipe if it cannot execute the program.
   std::array<int, 2> pipe_ends{};
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return runtime::make_errno_error(action);
@@ -48,7 +55,7 @@ Result<pid_t> spawn_process(const ProcessOptions& options) {
     dup2(log.get(), STDOUT_FILENO);
     dup2(log.get(), STDERR_FILENO);
     close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);  // Asio's sockets are inheritable.
-    if (getppid() == parent_pid) execvp(arguments[0], arguments.data());
+    if (getppid() == parent_pid) execvpe(arguments[0], arguments.data(), environment.data());
     std::ignore = write(error_writer.get(), &errno, sizeof(errno));
     _exit(EXIT_FAILURE);
   }

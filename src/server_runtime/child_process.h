@@ -32,6 +32,8 @@ struct ProcessOptions {
   std::filesystem::path log_file;
   /// Empty: the affinity mask of the calling thread.
   std::vector<int> cores;
+  /// NAME=VALUE entries. This process's environment takes precedence.
+  std::vector<std::string> default_environment;
 };
 
 /// A process that is killed when this object is destroyed or this process ends. It is reaped only
