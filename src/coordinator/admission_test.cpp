@@ -96,6 +96,27 @@ TEST_F(AdmissionTest, SlowEtcdShedsRequestsBeforeTheyWrite) {
   EXPECT_EQ(count_reserved_seats(), admitted_seat_count);
 }
 
+TEST_F(AdmissionTest, TimeoutsReduceTheConcurrentOffersUntilAdmissionsSucceed) {
+  start_mixers({8000});
+  create_room();
+  const auto send_burst = [&] {
+    const http::Request request{"POST", "/v1/rooms", {{"authorization", "Bearer " + kTestApiKey}}};
+    for (int index = 0; index < 100; ++index) send_request(origins[0], request, 2s);
+    world.run_for(100ms);
+  };
+  simulation.etcd.set_commit_delay(1500ms);
+  send_burst();
+  world.run_for(20s);
+  mixers["mixer-0"]->room_seats.clear();
+  send_burst();
+  EXPECT_EQ(mixers["mixer-0"]->room_seats.size(), 4);
+  simulation.etcd.set_commit_delay(0s);
+  world.run_for(20s);
+  mixers["mixer-0"]->room_seats.clear();
+  send_burst();
+  EXPECT_EQ(mixers["mixer-0"]->room_seats.size(), 100);
+}
+
 TEST_F(AdmissionTest, RoomAdmittedAfterTheRefusalIsClosed) {
   start_mixers({80});
   mixers["mixer-0"]->node.process.pause();

@@ -14,6 +14,8 @@ constexpr Duration kHedgedPlacementTimeout = 880ms;
 constexpr Duration kHedgedAdmissionTimeout = 930ms;
 /// A later failure is a refusal, because no other coordinator could still answer within 1 s.
 constexpr Duration kMaxRetriableDelay = 100ms;
+/// A failure that takes this long is a timeout, and not a full cluster.
+constexpr Duration kCongestionDelay = 350ms;
 
 }  // namespace
 
@@ -38,7 +40,10 @@ Future<Result<pb::RoomState>> RoomAdmission::run_admission(pb::RoomSettings sett
   if (environment_.scheduler.now() - arrival_time < kMaxQueueDelay) {
     auto creation = idempotency_key.empty() ? placer_.create_room(settings, {}, deadline)
                                             : create_room_once(settings, idempotency_key, deadline);
+    const Time start_time = environment_.scheduler.now();
     state = co_await creation;
+    if (state || environment_.scheduler.now() - start_time > kCongestionDelay)
+      adjust_concurrency(static_cast<bool>(state));
   }
   permits_.release_permit();
   const bool is_retriable =
@@ -47,6 +52,14 @@ Future<Result<pb::RoomState>> RoomAdmission::run_admission(pb::RoomSettings sett
     co_return Error{ErrorCode::kNoCapacity, state.error().message};
   }
   co_return state;
+}
+
+// An admission that times out still costs several offers, and then the closing of its room. Without
+// this, callers' retries keep overloaded mixers busy with that work.
+void RoomAdmission::adjust_concurrency(bool is_admitted) {
+  const size_t count = permits_.get_permit_count();
+  permits_.set_permit_count(std::clamp(is_admitted ? count + 1 : count / 2,
+                                       kMinConcurrentAdmissions, kMaxConcurrentAdmissions));
 }
 
 Future<Result<pb::RoomState>> RoomAdmission::create_room_once(pb::RoomSettings settings,

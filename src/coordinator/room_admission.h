@@ -22,7 +22,9 @@ class RoomAdmission {
  private:
   /// Sheds new rooms when etcd slows down.
   static constexpr size_t kMaxConcurrentAdmissions = 64;
+  static constexpr size_t kMinConcurrentAdmissions = 4;
 
+  void adjust_concurrency(bool is_admitted);
   Future<Result<pb::RoomState>> run_admission(pb::RoomSettings settings,
                                               std::string idempotency_key, Time arrival_time);
   Future<Result<pb::RoomState>> create_room_once(pb::RoomSettings settings,

@@ -10,12 +10,12 @@ namespace cuckoo::coordinator {
 class Semaphore {
  public:
   Semaphore(Scheduler& scheduler, size_t permit_count)
-      : scheduler_(scheduler), free_count_(permit_count) {}
+      : scheduler_(scheduler), permit_count_(permit_count) {}
 
   /// Resolves with true once the caller holds a permit, or with false after `timeout`.
   Future<bool> acquire_permit(std::optional<Duration> timeout = {}) {
-    if (free_count_ != 0) {
-      --free_count_;
+    if (used_count_ < permit_count_) {
+      ++used_count_;
       return make_ready_future(true);
     }
     const uint64_t waiter_id = ++last_waiter_id_;
@@ -28,19 +28,30 @@ class Semaphore {
   }
 
   void release_permit() {
-    if (waiters_.empty()) {
-      ++free_count_;
-      return;
-    }
-    scheduler_.schedule_after(0s, [waiter = waiters_.begin()->second] { waiter.resolve(true); });
-    waiters_.erase(waiters_.begin());
+    --used_count_;
+    admit_waiters();
   }
 
+  /// Permits in use beyond `permit_count` stay valid.
+  void set_permit_count(size_t permit_count) {
+    permit_count_ = permit_count;
+    admit_waiters();
+  }
+
+  [[nodiscard]] size_t get_permit_count() const { return permit_count_; }
   [[nodiscard]] size_t get_waiter_count() const { return waiters_.size(); }
 
  private:
+  void admit_waiters() {
+    for (; used_count_ < permit_count_ && !waiters_.empty(); ++used_count_) {
+      scheduler_.schedule_after(0s, [waiter = waiters_.begin()->second] { waiter.resolve(true); });
+      waiters_.erase(waiters_.begin());
+    }
+  }
+
   Scheduler& scheduler_;
-  size_t free_count_;
+  size_t permit_count_;
+  size_t used_count_ = 0;
   uint64_t last_waiter_id_ = 0;
   std::map<uint64_t, Promise<bool>> waiters_;
 };

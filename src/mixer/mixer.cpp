@@ -177,11 +177,13 @@ class MixerNode final : public Mixer {
 
   /// True if several of this mixer's rooms have members, but none of those is connected to it.
   [[nodiscard]] bool is_cut_off_from_members() const {
+    if (environment_.scheduler.now() < cut_off_until_) return true;
     size_t occupied_room_count = 0;
     for (const auto& [room_id, room] : rooms_.get_rooms()) {
       if (room->has_connected_member()) return false;
       occupied_room_count += room->get_state().members().empty() ? 0 : 1;
     }
+    if (occupied_room_count > 1) cut_off_until_ = environment_.scheduler.now() + 1s;
     return occupied_room_count > 1;
   }
 
@@ -213,6 +215,8 @@ class MixerNode final : public Mixer {
   std::vector<ThreadCounters> counters_;
   RoomTable rooms_{context_, threads_};
   ControlStatistics statistics_;
+  /// Caches is_cut_off_from_members(), which visits every room before it returns true.
+  mutable Time cut_off_until_ = Time::min();
 };
 
 }  // namespace

@@ -4,9 +4,10 @@
 
 namespace cuckoo::mixer {
 namespace {
-constexpr Duration kSyncTimeout = 500ms;
 /// A new standby's room clock is behind by the delay of its first request.
 constexpr Duration kMaxFirstSyncDelay = 30ms;
+/// A repeated sync cannot overtake the first, and only adds to the load of a standby that is slow.
+constexpr Duration kSyncTimeout = 3s;
 constexpr Duration kConsentTimeout = 60ms;
 constexpr Duration kConsentRetryDelay = 500ms;
 
