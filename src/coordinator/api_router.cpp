@@ -111,7 +111,9 @@ Future<http::Response> ApiRouter::run_handler(Entry& entry, Result<ApiRequest> r
   const Time start_time = scheduler_.now();
   Result<http::Response> result;
   if (request) {
-    ApiReply reply = entry.route.handler(std::move(*request));
+    const auto forwarded =
+        entry.route.needs_index && forwarder_ ? forwarder_(request->http) : std::nullopt;
+    ApiReply reply = forwarded ? *forwarded : entry.route.handler(std::move(*request));
     result = co_await reply;
   } else {
     result = request.error();

@@ -68,6 +68,8 @@ struct Route {
   Access access = Access::kApiKey;
   /// The handler reads the body through http::Request::body_reader.
   bool has_audio_body = false;
+  /// The handler reads the room index or the event feed, so it runs on an indexer.
+  bool needs_index = false;
 };
 
 /// Matches, authenticates and counts API requests, and turns errors into responses.
@@ -76,8 +78,12 @@ class ApiRouter {
   ApiRouter(const Scheduler& scheduler, const Authenticator& authenticator)
       : scheduler_(scheduler), authenticator_(authenticator) {}
 
-  /// Not callable once requests are handled.
+  /// Returns an indexer's reply, or nothing if this coordinator is to answer the request.
+  using Forwarder = std::function<std::optional<ApiReply>(const http::Request&)>;
+
+  /// These two are not callable once requests are handled.
   void add_route(Route route);
+  void set_forwarder(Forwarder forwarder) { forwarder_ = std::move(forwarder); }
   Future<http::Response> handle_request(http::Request request, api::Target target);
   void collect_metrics(Metrics& metrics) const;
 
@@ -101,6 +107,7 @@ class ApiRouter {
   const Scheduler& scheduler_;
   const Authenticator& authenticator_;
   std::vector<Entry> entries_;
+  Forwarder forwarder_;
 };
 
 }  // namespace cuckoo::coordinator

@@ -71,7 +71,10 @@ api::Node make_store_view(const pb::NodeRecord& record,
 }  // namespace
 
 void ClusterApi::add_routes(ApiRouter& router) {
-  router.add_route({"GET", "/v1/status", [this](const ApiRequest&) { return get_status(); }});
+  router.add_route({.method = "GET",
+                    .path = "/v1/status",
+                    .handler = [this](const ApiRequest&) { return get_status(); },
+                    .needs_index = true});
   router.add_route(
       {"POST", "/v1/nodes/{node_id}/drain", std::bind_front(&ClusterApi::drain_node, this)});
 }

@@ -2,8 +2,10 @@
 
 #include "coordinator/cluster_api.h"
 #include "coordinator/download_api.h"
+#include "coordinator/request_forwarder.h"
 #include "coordinator/room_api.h"
 #include "coordinator/take_api.h"
+#include "metadata/commit_relay.h"
 #include "metadata/relay.h"
 #include "web/assets.h"
 
@@ -21,14 +23,16 @@ class CoordinatorService final : public Coordinator {
         directory_(directory),
         store_(store::create_store_client(environment)),
         authenticator_(environment.scheduler, options),
-        monitor_(environment, directory),
         feed_(environment, directory),
         index_(environment, feed_),
+        indexers_(environment, directory, index_),
+        locator_(environment.scheduler, index_, indexers_),
+        monitor_(environment, directory, indexers_),
         creation_keys_(environment),
         placer_(environment, monitor_, creation_keys_),
         admission_(environment, creation_keys_, placer_),
         recovery_(environment, directory, monitor_, index_, placer_),
-        room_router_(environment, monitor_, index_, recovery_),
+        room_router_(environment, monitor_, locator_, recovery_),
         take_reader_(environment.scheduler, environment.key_value_store, *store_),
         cluster_api_(environment, directory, monitor_, index_, *store_),
         room_api_(environment, authenticator_, admission_, room_router_, index_, feed_),
@@ -40,6 +44,12 @@ class CoordinatorService final : public Coordinator {
     take_api_.add_routes(api_router_);
     download_api_.add_routes(api_router_);
     metadata::serve_relay_requests(environment, directory);
+    api_router_.set_forwarder([this](const http::Request& request) -> std::optional<ApiReply> {
+      if (!indexers_.is_delegating()) return std::nullopt;
+      return forward_request(indexers_, request);
+    });
+    serve_forwarded_requests(indexers_, std::bind_front(&CoordinatorService::handle_request, this));
+    metadata::serve_relayed_commits(environment, directory);
   }
 
   Future<http::Response> handle_request(http::Request request) override {
@@ -55,7 +65,7 @@ class CoordinatorService final : public Coordinator {
   }
 
   [[nodiscard]] bool is_ready() const override {
-    return directory_.is_connected() && index_.is_loaded();
+    return directory_.is_connected() && (index_.is_loaded() || indexers_.is_delegating());
   }
 
   void collect_metrics(Metrics& metrics) const override {
@@ -63,7 +73,9 @@ class CoordinatorService final : public Coordinator {
     download_api_.collect_metrics(metrics);
     const auto unreachable_count = std::ranges::count_if(
         monitor_.get_mixers(), [](const auto& entry) { return !entry.second->load; });
-    metrics.push_back({"cuckoo_coordinator_rooms", "Room records in etcd",
+    metrics.push_back({"cuckoo_coordinator_indexer", "1 if this coordinator keeps the room index",
+                       static_cast<double>(index_.is_loaded())});
+    metrics.push_back({"cuckoo_coordinator_rooms", "Room records in etcd; 0 except on an indexer",
                        static_cast<double>(index_.get_rooms().size())});
     metrics.push_back({"cuckoo_coordinator_unreachable_mixers",
                        "Registered mixers that did not answer the last poll",
@@ -98,9 +110,11 @@ class CoordinatorService final : public Coordinator {
   metadata::NodeDirectory& directory_;
   std::unique_ptr<store::StoreClient> store_;
   Authenticator authenticator_;
-  MixerMonitor monitor_;
   EventFeed feed_;
   RoomIndex index_;
+  IndexerClient indexers_;
+  RoomLocator locator_;
+  MixerMonitor monitor_;
   CreationKeys creation_keys_;
   RoomPlacer placer_;
   RoomAdmission admission_;

@@ -4,13 +4,14 @@
 #include <map>
 #include <optional>
 
-#include "metadata/node_directory.h"
+#include "coordinator/indexer_client.h"
 #include "protocol/mixer_rpc.pb.h"
 
 namespace cuckoo::coordinator {
 
-/// Polls every mixer's load. A mixer is removed once it is both unregistered and silent: one that
-/// has only lost etcd still serves its rooms.
+/// Tracks every mixer's load. An indexer polls the mixers. Another coordinator copies an indexer's
+/// results, and polls only the mixers that those lack. A mixer is removed once it is both
+/// unregistered and silent: one that has only lost etcd still serves its rooms.
 class MixerMonitor {
  public:
   struct Mixer {
@@ -19,6 +20,8 @@ class MixerMonitor {
     Time first_seen;
     /// Empty unless the last poll was answered.
     std::optional<pb::MixerLoad> load;
+    /// When the mixer reported `load`.
+    Time load_time = Time::min();
     /// Seats admitted through this coordinator since the last poll.
     uint32_t admitted_seats = 0;
     /// Resolving it starts the next poll at once.
@@ -29,7 +32,8 @@ class MixerMonitor {
     uint32_t refused_seat_count = std::numeric_limits<uint32_t>::max();
   };
 
-  MixerMonitor(Environment environment, const metadata::NodeDirectory& directory);
+  MixerMonitor(Environment environment, const metadata::NodeDirectory& directory,
+               IndexerClient& indexers);
 
   /// By node id.
   [[nodiscard]] const std::map<std::string, std::shared_ptr<Mixer>>& get_mixers() const {
@@ -41,10 +45,16 @@ class MixerMonitor {
  private:
   Detached follow_directory();
   Detached poll_mixer(std::shared_ptr<Mixer> mixer);
+  Detached copy_loads();
+  [[nodiscard]] pb::MixerLoadList list_loads() const;
+  [[nodiscard]] Duration get_poll_interval() const;
 
   Environment environment_;
   const metadata::NodeDirectory& directory_;
+  IndexerClient& indexers_;
   std::map<std::string, std::shared_ptr<Mixer>> mixers_;
+  /// By node id, the triggers of the polls that copy_loads() makes unnecessary.
+  std::map<std::string, std::shared_ptr<Promise<>>> suspended_polls_;
 };
 
 }  // namespace cuckoo::coordinator

@@ -71,18 +71,23 @@ RoomApi::RoomApi(Environment environment, const Authenticator& authenticator,
 void RoomApi::add_routes(ApiRouter& router) {
   const auto bind = [this](auto method) { return std::bind_front(method, this); };
   router.add_route({"POST", "/v1/rooms", bind(&RoomApi::create_room)});
-  router.add_route({"GET",
-                    "/v1/rooms",
-                    [this](const auto& request) { return make_ready_future(list_rooms(request)); },
-                    {"limit", "page_token", "primary"}});
+  router.add_route(
+      {.method = "GET",
+       .path = "/v1/rooms",
+       .handler = [this](const auto& request) { return make_ready_future(list_rooms(request)); },
+       .query_names = {"limit", "page_token", "primary"},
+       .needs_index = true});
   router.add_route({"GET", "/v1/rooms/{room_id}", bind(&RoomApi::get_room)});
   router.add_route({"POST", "/v1/rooms/{room_id}/tickets", bind(&RoomApi::create_ticket)});
   router.add_route({"POST", "/v1/rooms/{room_id}/commands", bind(&RoomApi::send_command)});
   router.add_route({"POST", "/v1/member/join", bind(&RoomApi::join_room), {}, Access::kTicket});
   router.add_route(
       {"POST", "/v1/member/commands", bind(&RoomApi::send_command), {}, Access::kTicket});
-  router.add_route(
-      {"GET", "/v1/events", bind(&RoomApi::list_events), {"cursor", "limit", "wait_s"}});
+  router.add_route({.method = "GET",
+                    .path = "/v1/events",
+                    .handler = bind(&RoomApi::list_events),
+                    .query_names = {"cursor", "limit", "wait_s"},
+                    .needs_index = true});
 }
 
 ApiReply RoomApi::create_room(ApiRequest request) {

@@ -34,13 +34,11 @@ pb::RoomRecord RoomIndex::Entry::parse_record() const {
   return record;
 }
 
-RoomIndex::RoomIndex(Environment environment, EventFeed& feed)
-    : scheduler_(environment.scheduler),
-      feed_(feed),
-      mirror_(
-          environment, metadata::kRoomPrefix,
-          [this](const auto& changes) { apply_changes(changes); },
-          metadata::PrefixMirror::Resumption::kReplay) {}
+void RoomIndex::start_watch() {
+  mirror_ = std::make_unique<metadata::PrefixMirror>(
+      environment_, metadata::kRoomPrefix, std::bind_front(&RoomIndex::apply_changes, this),
+      metadata::PrefixMirror::Resumption::kReplay);
+}
 
 RoomIndex::Entry* RoomIndex::find_room(RoomId room_id) {
   const auto entry = rooms_.find(room_id);
@@ -48,13 +46,13 @@ RoomIndex::Entry* RoomIndex::find_room(RoomId room_id) {
 }
 
 void RoomIndex::apply_changes(const std::vector<metadata::WatchEvent>& changes) {
-  const bool is_listing = listed_revision_ != mirror_.get_listed_revision();
-  listed_revision_ = mirror_.get_listed_revision();
+  const bool is_listing = listed_revision_ != mirror_->get_listed_revision();
+  listed_revision_ = mirror_->get_listed_revision();
   for (const metadata::WatchEvent& change : changes) apply_change(change, is_listing);
   if (is_listing) {
-    feed_.restart_history(mirror_.get_revision(), checksum_);
+    feed_.restart_history(mirror_->get_revision(), checksum_);
   } else {
-    feed_.publish_events(mirror_.get_revision(), checksum_);
+    feed_.publish_events(mirror_->get_revision(), checksum_);
   }
 }
 
@@ -104,7 +102,7 @@ void RoomIndex::apply_change(const metadata::WatchEvent& change, bool is_listing
   entry->position = get_feed_position(state);
   entry->primary_id = state.placement().mixers(0).id();
   entry->primary_node_id = state.placement().mixers(0).node_id();
-  entry->confirmed_at = is_listing ? Time::min() : scheduler_.now();
+  entry->confirmed_at = is_listing ? Time::min() : environment_.scheduler.now();
   entry->lost_since.reset();
 }
 

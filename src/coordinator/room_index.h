@@ -40,9 +40,12 @@ class RoomIndex {
     std::optional<Time> lost_since;
   };
 
-  RoomIndex(Environment environment, EventFeed& feed);
+  RoomIndex(Environment environment, EventFeed& feed) : environment_(environment), feed_(feed) {}
 
-  [[nodiscard]] bool is_loaded() const { return mirror_.is_loaded(); }
+  /// Call at most once. Until then, the index is empty.
+  void start_watch();
+
+  [[nodiscard]] bool is_loaded() const { return mirror_ && mirror_->is_loaded(); }
   [[nodiscard]] const std::map<RoomId, Entry>& get_rooms() const { return rooms_; }
   Entry* find_room(RoomId room_id);
 
@@ -52,7 +55,7 @@ class RoomIndex {
   /// Fills `outline_`, and `changed_record_` with the state and the events after `known_sequence`.
   bool parse_change(const std::string& bytes, uint32_t known_sequence);
 
-  Scheduler& scheduler_;
+  Environment environment_;
   EventFeed& feed_;
   std::map<RoomId, Entry> rooms_;
   /// The sum of a hash of each entry's revision.
@@ -61,7 +64,7 @@ class RoomIndex {
   /// Reused for their memory.
   pb::RoomRecordOutline outline_;
   pb::RoomRecord changed_record_;
-  metadata::PrefixMirror mirror_;
+  std::unique_ptr<metadata::PrefixMirror> mirror_;
 };
 
 }  // namespace cuckoo::coordinator

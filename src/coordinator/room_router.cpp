@@ -47,15 +47,8 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
       awaits_takeover_ = true;
       next_read_time_ = now;
     }
-    const RoomIndex::Entry* entry = router_.index_.find_room(room_id_);
-    if (entry != nullptr)
-      update_primary(entry->revision, entry->primary_id, entry->primary_node_id);
-    send_attempt(primary_);
-    const bool is_read_due =
-        now >= next_read_time_ && router_.pending_read_count_ < kMaxPendingReads;
-    if (!is_reading_ && (entry == nullptr || is_primary_lost_ || is_read_due)) {
-      read_record(this->shared_from_this());
-    }
+    router_.locator_.find_primary(room_id_).then(
+        std::bind_front(&Delivery::try_indexed_primary, this->shared_from_this()));
     environment_.scheduler.schedule_at(
         std::min(
             now + (now < backoff_time_ || is_primary_lost_ ? kRetryInterval : kBackoffInterval),
@@ -75,6 +68,19 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
     const Result<pb::Empty> takeover = co_await environment_.transport.call<pb::Empty>(
         mixer->node.rpc_address(), request, timeout);
     if (takeover) send_attempt(standby);
+  }
+
+  void try_indexed_primary(const pb::RoomPrimary& primary) {
+    if (is_finished_) return;
+    update_primary(primary.revision(), primary.endpoint_id(), primary.node_id());
+    send_attempt(primary_);
+    const Time now = environment_.scheduler.now();
+    const bool is_read_due =
+        now >= next_read_time_ && router_.pending_read_count_ < kMaxPendingReads;
+    if (!is_reading_ && (primary.revision() == 0 || is_primary_lost_ ||
+                         (is_read_due && router_.read_limit_.try_consume(now)))) {
+      read_record(this->shared_from_this());
+    }
   }
 
   Detached read_record(std::shared_ptr<Delivery> owner) {

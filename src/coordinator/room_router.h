@@ -2,6 +2,7 @@
 
 #include "common/token_bucket.h"
 #include "coordinator/request_limiter.h"
+#include "coordinator/room_locator.h"
 #include "coordinator/room_recovery.h"
 
 namespace cuckoo::coordinator {
@@ -14,9 +15,9 @@ class RoomRouter {
   /// The limit for a command or a join.
   static constexpr Duration kTimeout = 3s;
 
-  RoomRouter(Environment environment, MixerMonitor& monitor, RoomIndex& index,
+  RoomRouter(Environment environment, MixerMonitor& monitor, RoomLocator& locator,
              RoomRecovery& recovery)
-      : environment_(environment), monitor_(monitor), index_(index), recovery_(recovery) {}
+      : environment_(environment), monitor_(monitor), locator_(locator), recovery_(recovery) {}
 
   Future<Result<pb::RoomEvent>> send_command(const pb::RoomCommandRequest& request);
   /// Recovers the room first if it is lost.
@@ -40,12 +41,14 @@ class RoomRouter {
 
   Environment environment_;
   MixerMonitor& monitor_;
-  RoomIndex& index_;
+  RoomLocator& locator_;
   RoomRecovery& recovery_;
   RequestLimiter limiter_{environment_.scheduler, kMaxConcurrentDeliveries};
   size_t pending_read_count_ = 0;
   /// In an overload every delivery is slow, and waiting at the standbys of all would add to it.
   TokenBucket takeover_wait_limit_{50, 200};
+  /// Likewise for the reads that find the standbys or guard against a stalled watch.
+  TokenBucket read_limit_{70, 600};
 };
 
 }  // namespace cuckoo::coordinator

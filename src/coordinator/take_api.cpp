@@ -58,7 +58,10 @@ void TakeApi::add_routes(ApiRouter& router) {
   const std::vector<std::string> paging = {"limit", "page_token"};
   router.add_route({"GET", "/v1/rooms/{room_id}/takes", bind(&TakeApi::list_room_takes), paging});
   router.add_route({"GET", "/v1/users/{user_id}/takes", bind(&TakeApi::list_user_takes), paging});
-  router.add_route({"DELETE", "/v1/users/{user_id}", bind(&TakeApi::erase_user)});
+  router.add_route({.method = "DELETE",
+                    .path = "/v1/users/{user_id}",
+                    .handler = bind(&TakeApi::erase_user),
+                    .needs_index = true});
   router.add_route(
       {"GET", "/v1/takes/{take_id}", bind(&TakeApi::get_take), {}, Access::kApiKeyOrLink});
   router.add_route({"DELETE", "/v1/takes/{take_id}", bind(&TakeApi::delete_take)});

@@ -1,28 +1,15 @@
 #pragma once
 
 #include "coordinator/room_index.h"
-#include "harness/simulator/simulation.h"
 #include "metadata/key_claim.h"
 #include "metadata/keys.h"
+#include "metadata/test_node.h"
 #include "protocol/mixer_rpc.pb.h"
 #include "protocol/room_state.h"
 
 namespace cuckoo::coordinator {
 
-/// A simulated process that is registered in etcd.
-struct TestNode {
-  TestNode(simulator::Simulation& simulation, const std::string& node_id, pb::NodeRole role)
-      : node(simulation, node_id), directory(node.get_environment(), [&] {
-          pb::NodeRecord record;
-          record.set_id(node_id);
-          record.set_role(role);
-          record.set_rpc_address(node_id);
-          return record;
-        }()) {}
-
-  simulator::Node node;
-  metadata::NodeDirectory directory;
-};
+using metadata::TestNode;
 
 /// A mixer without audio or standbys, so that a test decides when a room moves.
 class TestMixer : public TestNode {
@@ -30,6 +17,7 @@ class TestMixer : public TestNode {
   TestMixer(simulator::Simulation& simulation, const std::string& node_id, uint32_t capacity)
       : TestNode(simulation, node_id, pb::NODE_ROLE_MIXER), seat_capacity(capacity) {
     node.transport.set_handler<pb::MixerLoadRequest>([this](const auto&) {
+      ++load_request_count;
       pb::MixerLoad load;
       load.set_seat_capacity(seat_capacity);
       load.set_reserved_seats(count_reserved_seats());
@@ -71,6 +59,7 @@ class TestMixer : public TestNode {
   }
 
   uint32_t seat_capacity;
+  size_t load_request_count = 0;
   std::map<RoomId, uint32_t> room_seats;
   std::optional<Duration> recovered_room_time;
   /// If set, every command fails with it.

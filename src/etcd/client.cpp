@@ -82,6 +82,16 @@ Future<Result<wire::StatusResponse>> Client::get_member_status(const std::string
   return call_member<wire::StatusResponse>(endpoint, std::move(call), kCallTimeout);
 }
 
+Detached Client::maintain_connections() {
+  constexpr Duration kReconnectInterval = 5s;
+  for (;;) {
+    co_await scheduler_.sleep_for(kReconnectInterval);
+    for (const std::string& endpoint : endpoints_) {
+      if (connections_[{endpoint, Traffic::kInteractive}].expired()) get_member_status(endpoint);
+    }
+  }
+}
+
 Detached Client::monitor_bulk_connection(std::string endpoint, std::weak_ptr<void> watch) {
   GrpcCall call = make_call("Maintenance/Status", wire::Empty());
   call.handler = [](std::string_view) { return Status(); };

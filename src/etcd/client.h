@@ -46,6 +46,10 @@ class Client {
   /// Asks one member, which answers even if it has no leader.
   Future<Result<wire::StatusResponse>> get_member_status(const std::string& endpoint);
 
+  /// Keeps a connection open to every member, so that a change of member needs no TLS handshake and
+  /// a member's connection count does not depend on past faults. Call at most once.
+  Detached maintain_connections();
+
   Scheduler& get_scheduler() { return scheduler_; }
   metadata::MemberSelector& get_selector() { return selector_; }
 

@@ -8,7 +8,6 @@ namespace {
 constexpr Duration kMaxReplyWait = 25ms;
 /// etcd writes each revision to each watch separately. Watches fall behind near 5,000 a second.
 constexpr Duration kClusterRequestInterval = 333us;
-constexpr Duration kMaxBatchDelay = 100ms;
 /// By default etcd accepts 128 operations and 1.5 MiB in a request.
 constexpr size_t kMaxBatchSize = 64;
 constexpr size_t kMaxBatchBytes = 512 << 10;
@@ -80,7 +79,7 @@ Detached CommitBatcher::send_batch() {
   is_last_batch_pending_ = true;
   const Time start_time = client_.get_scheduler().now();
   const Duration interval = std::min<Duration>(
-      kClusterRequestInterval * client_.get_selector().get_node_count(), kMaxBatchDelay);
+      kClusterRequestInterval * client_.get_selector().get_node_count(), max_delay_);
   // After a pause, two requests can follow each other at once.
   earliest_send_time_ =
       std::clamp(earliest_send_time_ + interval, start_time, start_time + interval);

@@ -10,7 +10,12 @@ namespace cuckoo::etcd {
 /// request and per revision (journal/control-plane-load.md).
 class CommitBatcher {
  public:
-  explicit CommitBatcher(Client& client) : client_(client) {}
+  static constexpr Duration kMaxBatchDelay = 100ms;
+  /// For a coordinator, which writes little unless it is one of the few commit relays.
+  static constexpr Duration kMaxRelayBatchDelay = 10ms;
+
+  /// `max_delay`, at most kMaxBatchDelay, bounds the spacing of requests.
+  CommitBatcher(Client& client, Duration max_delay) : client_(client), max_delay_(max_delay) {}
 
   Future<Result<metadata::Revision>> commit(const metadata::Transaction& transaction);
 
@@ -25,6 +30,7 @@ class CommitBatcher {
   Detached send_batch();
 
   Client& client_;
+  Duration max_delay_;
   Time earliest_send_time_;
   Batch next_batch_;
   uint64_t sent_batch_count_ = 0;

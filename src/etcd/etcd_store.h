@@ -8,7 +8,8 @@ namespace cuckoo::etcd {
 /// The KeyValueStore of a real etcd cluster, version 3.4 or later.
 class EtcdStore final : public metadata::KeyValueStore {
  public:
-  explicit EtcdStore(Client& client) : client_(client) {}
+  explicit EtcdStore(Client& client, Duration max_batch_delay = CommitBatcher::kMaxBatchDelay)
+      : client_(client), batcher_(client, max_batch_delay) {}
 
   Future<Result<metadata::KeyValue>> get(std::string key) override;
   Future<Result<metadata::RangePage>> get_range(metadata::RangeRequest request) override;
@@ -20,7 +21,7 @@ class EtcdStore final : public metadata::KeyValueStore {
 
  private:
   Client& client_;
-  CommitBatcher batcher_{client_};
+  CommitBatcher batcher_;
 };
 
 }  // namespace cuckoo::etcd

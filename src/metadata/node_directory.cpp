@@ -8,7 +8,11 @@
 namespace cuckoo::metadata {
 namespace {
 constexpr Duration kLeaseTimeToLive = 5s;
-constexpr Duration kRenewalInterval = 250ms;
+constexpr Duration kRenewalRetryDelay = 62500us;
+
+Duration get_renewal_interval(size_t node_count) {
+  return 100ms + get_slow_call_threshold(node_count);
+}
 
 /// Outlasts a renewal interval and a change of etcd member.
 Duration get_connection_timeout(size_t node_count) {
@@ -35,6 +39,12 @@ const pb::NodeRecord* NodeDirectory::find_node(const std::string& node_id) const
   return found == nodes_.end() ? nullptr : &found->second;
 }
 
+std::optional<Revision> NodeDirectory::find_registration_revision(
+    const std::string& node_id) const {
+  const auto found = registration_revisions_.find(node_id);
+  return found == registration_revisions_.end() ? std::nullopt : std::optional(found->second);
+}
+
 bool NodeDirectory::is_connected(Duration margin) const {
   return mirror_.is_loaded() && environment_.scheduler.now() + margin < connected_until_;
 }
@@ -55,20 +65,21 @@ Detached NodeDirectory::maintain_registration() {
       connected_until_ = environment_.scheduler.now() + get_connection_timeout(nodes_.size());
       if (is_record_stale()) co_await publish_record();
     }
-    co_await environment_.scheduler.sleep_for(status ? get_renewal_delay() : kRenewalInterval / 4);
+    co_await environment_.scheduler.sleep_for(status ? get_renewal_delay() : kRenewalRetryDelay);
   }
 }
 
 // Groups of nodes renew at the same wall time, because waking etcd costs more than a renewal does.
 Duration NodeDirectory::get_renewal_delay() const {
   constexpr int64_t kGroupSize = 32;
+  const Duration interval = get_renewal_interval(nodes_.size());
   const int64_t group_count = 1 + std::ssize(nodes_) / kGroupSize;
   const auto group_index = static_cast<int64_t>(self_.incarnation() % group_count);
   const Duration phase = environment_.scheduler.get_wall_time().time_since_epoch() +
-                         kRenewalInterval * group_index / group_count;
+                         interval * group_index / group_count;
   // A timer that fires just before the wall clock's boundary must not cause two renewals.
   constexpr Duration kMinDelay = 10ms;
-  return kMinDelay + kRenewalInterval - (phase + kMinDelay) % kRenewalInterval;
+  return kMinDelay + interval - (phase + kMinDelay) % interval;
 }
 
 Future<Status> NodeDirectory::refresh_lease() {
@@ -108,6 +119,11 @@ void NodeDirectory::apply_events(const std::vector<WatchEvent>& events) {
     if (!event.is_deleted && !record.emplace().ParseFromString(event.entry.value)) {
       log_error("etcd key {} holds a malformed node record", quote_text(event.entry.key));
       record.reset();
+    }
+    if (record && (node_id != self_.id() || record->incarnation() == self_.incarnation())) {
+      registration_revisions_[node_id] = event.entry.revision;
+    } else {
+      registration_revisions_.erase(node_id);
     }
     if (node_id == self_.id()) {
       if (record && record->rpc_address() != self_.rpc_address()) {

@@ -19,6 +19,9 @@ class NodeDirectory {
   /// By node id, this node included.
   [[nodiscard]] const std::map<std::string, pb::NodeRecord>& get_nodes() const;
   [[nodiscard]] const pb::NodeRecord* find_node(const std::string& node_id) const;
+  /// Returns the revision of the node's record. For this node, that of its current incarnation.
+  [[nodiscard]] std::optional<Revision> find_registration_revision(
+      const std::string& node_id) const;
   /// Rises whenever get_nodes() may have changed in etcd.
   [[nodiscard]] uint64_t get_version() const { return version_; }
   /// True if the nodes are loaded and the lease was renewed within the last 650 ms, or up to 2 s in
@@ -38,6 +41,7 @@ class NodeDirectory {
   Environment environment_;
   pb::NodeRecord self_;
   std::map<std::string, pb::NodeRecord> nodes_;
+  std::map<std::string, Revision> registration_revisions_;
   /// What etcd holds under this node's id.
   std::optional<pb::NodeRecord> registered_record_;
   uint64_t version_ = 0;

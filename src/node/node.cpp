@@ -12,6 +12,7 @@
 #include "config/etcd_connection.h"
 #include "config/secret_file.h"
 #include "etcd/etcd_store.h"
+#include "metadata/commit_relay.h"
 #include "node/logging.h"
 #include "node/monitoring.h"
 #include "node/service.h"
@@ -142,13 +143,18 @@ Status run_node(const NodeConfig& config, Platform& platform) {
   std::vector<std::string> endpoints = config.etcd_endpoints;
   std::ranges::shuffle(endpoints, random);
   etcd::Client etcd_client(loop, platform.create_connector(), *etcd_tls, endpoints);
-  etcd::EtcdStore etcd_store(etcd_client);
+  etcd_client.maintain_connections();
+  etcd::EtcdStore etcd_store(etcd_client, config.role == config::Role::kCoordinator
+                                              ? etcd::CommitBatcher::kMaxRelayBatchDelay
+                                              : etcd::CommitBatcher::kMaxBatchDelay);
   const Environment environment{platform.get_scheduler(), random, transport,
                                 platform.wrap_key_value_store(etcd_store)};
   metadata::NodeDirectory directory(environment, *record);
   etcd_client.get_selector().set_node_counter(
       [&directory] { return directory.get_nodes().size(); });
-  return run_service({config, platform, environment, directory, *secrets}, transport);
+  metadata::RelayingStore relaying_store(environment, directory);
+  const Environment service_environment{environment.scheduler, random, transport, relaying_store};
+  return run_service({config, platform, service_environment, directory, *secrets}, transport);
 }
 
 }  // namespace cuckoo::node

@@ -121,7 +121,9 @@ void RpcClient::fail_call(uint64_t call_id, std::string_view reason) {
 Detached RpcClient::monitor_liveness() {
   const auto self = shared_from_this();
   while (!is_closed_) {
-    co_await loop_.sleep_for(kLivenessInterval);
+    // Aligned, so that all connections share one wake-up.
+    co_await loop_.sleep_for(kLivenessInterval -
+                             loop_.now().time_since_epoch() % kLivenessInterval);
     if (silent_check_count_ && ++*silent_check_count_ > kSilenceTimeout / kLivenessInterval) {
       close("the peer stopped responding");
     } else if (silent_check_count_ || !calls_.empty()) {
