@@ -36,8 +36,10 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
     const size_t origin_index = (first_index_ + started_count_) % pool_->origins.size();
     if (started_count_++ > 0) request_.headers["elapsed-ms"] = std::to_string(elapsed / 1ms);
     ++pending_count_;
+    // Three unanswered attempts suggest an overload, which further ones would add to.
     pool_->scheduler.schedule_after(
-        policy_.hedge_delay, [weak_call = weak_from_this(), started_count = started_count_] {
+        policy_.hedge_delay * (pending_count_ < 3 ? 1 : 4),
+        [weak_call = weak_from_this(), started_count = started_count_] {
           const auto call = weak_call.lock();
           if (call && !call->is_answered_ && call->started_count_ == started_count) {
             call->start_attempt();

@@ -11,6 +11,7 @@ class RequestLimiter {
   static constexpr size_t kMaxQueuedRequests = 8192;
   static constexpr Duration kBurstQueueTimeout = 2500ms;
   static constexpr Duration kOverloadQueueTimeout = 100ms;
+  static constexpr Duration kSheddingHoldTime = 1s;
 
   RequestLimiter(Scheduler& scheduler, size_t max_request_count)
       : scheduler_(scheduler), permits_(scheduler, max_request_count) {}
@@ -20,8 +21,11 @@ class RequestLimiter {
     if (permits_.get_waiter_count() == 0) queue_start_time_ = scheduler_.now();
     bool has_permit = false;
     if (permits_.get_waiter_count() < kMaxQueuedRequests) {
-      has_permit = co_await permits_.acquire_permit(is_overloaded() ? kOverloadQueueTimeout
-                                                                    : kBurstQueueTimeout);
+      const bool is_shedding = is_overloaded() || scheduler_.now() < shedding_end_time_;
+      has_permit = co_await permits_.acquire_permit(is_shedding ? kOverloadQueueTimeout
+                                                                : kBurstQueueTimeout);
+      // Shedding empties the queue now and then, which is not the end of the overload.
+      if (!has_permit && is_shedding) shedding_end_time_ = scheduler_.now() + kSheddingHoldTime;
     }
     if (has_permit) co_return Status();
     co_return Error{ErrorCode::kRateLimited,
@@ -39,6 +43,7 @@ class RequestLimiter {
   Scheduler& scheduler_;
   Semaphore permits_;
   Time queue_start_time_;
+  Time shedding_end_time_ = Time::min();
 };
 
 }  // namespace cuckoo::coordinator
