@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <string>
+#include <vector>
 
 #include "common/future.h"
 #include "common/time.h"
@@ -14,6 +16,7 @@ class Transport {
  public:
   static constexpr size_t kMaxMessageBytes = 16 << 20;
   using Reply = Future<Result<std::string>>;
+  using RequestParts = std::vector<std::shared_ptr<const std::string>>;
   using Handler = std::function<Reply(std::string request)>;
 
   virtual ~Transport() = default;
@@ -23,6 +26,14 @@ class Transport {
   /// Bytes queued per address are bounded: past the bound, calls fail with kUnavailable.
   virtual Reply call_method(const std::string& address, const std::string& method,
                             std::string request, Duration timeout) = 0;
+  /// The same for a request that is the concatenation of `parts`. A transport that queues requests
+  /// keeps the parts instead of a copy, so that calls to several addresses can share them.
+  virtual Reply call_with_parts(const std::string& address, const std::string& method,
+                                const RequestParts& parts, Duration timeout) {
+    std::string request;
+    for (const auto& part : parts) request += *part;
+    return call_method(address, method, std::move(request), timeout);
+  }
   virtual void set_method_handler(const std::string& method, Handler handler) = 0;
 
   template <typename Response, typename Request>

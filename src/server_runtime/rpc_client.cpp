@@ -12,8 +12,6 @@ constexpr size_t kMaxUnsentBytes = 2 * Transport::kMaxMessageBytes;
 /// A batch is held in two more copies while it is sent.
 constexpr size_t kWriteBatchBytes = 64 << 10;
 
-size_t get_queued_size(const RpcFrame& frame) { return sizeof(frame) + frame.body.size(); }
-
 }  // namespace
 
 RpcClient::RpcClient(runtime::EventLoop& loop, std::string address, const RpcFrame& hello)
@@ -41,14 +39,14 @@ Future<> RpcClient::run_connection(runtime::Connector& connector, runtime::TlsCo
   co_return Unit();
 }
 
-Transport::Reply RpcClient::call_method(const std::string& method, std::string request,
-                                        Duration timeout) {
+Transport::Reply RpcClient::call_method(const std::string& method,
+                                        const Transport::RequestParts& parts, Duration timeout) {
   const uint64_t call_id = ++last_call_id_;
-  Call call{.unsent_request =
-                RpcFrame{RpcFrame::Kind::kRequest, call_id, method, std::move(request)}};
+  Call call{.unsent_request = Request{method, parts}};
+  for (const auto& part : parts) call.unsent_request->body_size += part->size();
   Transport::Reply reply = call.promise.get_future();
   std::optional<Error> refusal;
-  if (call.unsent_request->body.size() > Transport::kMaxMessageBytes ||
+  if (call.unsent_request->body_size > Transport::kMaxMessageBytes ||
       method.size() > kMaxMethodBytes) {
     refusal = {ErrorCode::kInvalidArgument,
                fmt::format("{} exceeds {} bytes", method, Transport::kMaxMessageBytes)};
@@ -59,7 +57,7 @@ Transport::Reply RpcClient::call_method(const std::string& method, std::string r
     loop_.post_callback([promise = call.promise, refusal] { promise.resolve(*refusal); });
     return reply;
   }
-  unsent_bytes_ += get_queued_size(*call.unsent_request);
+  unsent_bytes_ += call.unsent_request->get_queued_size();
   calls_.emplace_hint(calls_.end(), call_id, std::move(call));
   last_call_time_ = loop_.now();
   loop_.schedule_at(last_call_time_ + timeout, [weak_self = weak_from_this(), call_id] {
@@ -80,9 +78,11 @@ Detached RpcClient::write_requests() {
   while (!is_closed_) {
     for (auto entry = calls_.upper_bound(last_sent_call_id_);
          entry != calls_.end() && output_.size() < kWriteBatchBytes; ++entry) {
-      std::optional<RpcFrame>& request = entry->second.unsent_request;
-      append_frame(*request, output_);
-      unsent_bytes_ -= get_queued_size(*request);
+      std::optional<Request>& request = entry->second.unsent_request;
+      append_frame_start({RpcFrame::Kind::kRequest, entry->first, std::move(request->method)},
+                         request->body_size, output_);
+      for (const auto& part : request->parts) output_ += *part;
+      unsent_bytes_ -= request->get_queued_size();
       request.reset();
       last_sent_call_id_ = entry->first;
     }
@@ -111,7 +111,7 @@ void RpcClient::fail_call(uint64_t call_id, std::string_view reason) {
   const auto entry = calls_.extract(call_id);
   if (!entry) return;
   const Call& call = entry.mapped();
-  if (call.unsent_request) unsent_bytes_ -= get_queued_size(*call.unsent_request);
+  if (call.unsent_request) unsent_bytes_ -= call.unsent_request->get_queued_size();
   call.promise.resolve(
       Error{call.unsent_request ? ErrorCode::kUnavailable : ErrorCode::kUnknownOutcome,
             fmt::format("call to {} failed: {}", address_, reason)});

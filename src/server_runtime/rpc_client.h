@@ -20,16 +20,24 @@ class RpcClient : public std::enable_shared_from_this<RpcClient> {
   /// Connects after `delay` and carries calls. Resolves when the client has closed.
   Future<> run_connection(runtime::Connector& connector, runtime::TlsContext tls, Duration delay);
 
-  /// See Transport::call_method(). Requires !is_closed().
-  Transport::Reply call_method(const std::string& method, std::string request, Duration timeout);
+  /// See Transport::call_with_parts(). Requires !is_closed().
+  Transport::Reply call_method(const std::string& method, const Transport::RequestParts& parts,
+                               Duration timeout);
 
   [[nodiscard]] bool is_closed() const { return is_closed_; }
 
  private:
+  struct Request {
+    std::string method;
+    Transport::RequestParts parts;
+    size_t body_size = 0;
+
+    [[nodiscard]] size_t get_queued_size() const { return sizeof(Request) + body_size; }
+  };
   struct Call {
     Promise<Result<std::string>> promise;
     /// Reset when it is passed to the stream.
-    std::optional<RpcFrame> unsent_request;
+    std::optional<Request> unsent_request;
   };
 
   void schedule_write();

@@ -28,10 +28,16 @@ bool fill_field(std::string& field, size_t size, std::string_view& input) {
 }  // namespace
 
 void append_frame(const RpcFrame& frame, std::string& output) {
+  append_frame_start(frame, frame.body.size(), output);
+  output += frame.body;
+}
+
+void append_frame_start(const RpcFrame& frame, size_t body_size, std::string& output) {
   const FrameHeader header{frame.kind, static_cast<uint8_t>(frame.method.size()),
-                           static_cast<uint32_t>(frame.body.size()), frame.call_id};
+                           static_cast<uint32_t>(body_size), frame.call_id};
+  output.reserve(output.size() + sizeof(header) + frame.method.size() + body_size);
   output.append(reinterpret_cast<const char*>(&header), sizeof(header));
-  output.append(frame.method).append(frame.body);
+  output += frame.method;
 }
 
 Result<std::optional<RpcFrame>> RpcFrameParser::parse_frame(std::string_view& input) {

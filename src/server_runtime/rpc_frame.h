@@ -25,6 +25,8 @@ struct RpcFrame {
 inline constexpr size_t kMaxMethodBytes = 255;
 
 void append_frame(const RpcFrame& frame, std::string& output);
+/// Ignores `frame.body`. The caller then appends a body of `body_size` bytes.
+void append_frame_start(const RpcFrame& frame, size_t body_size, std::string& output);
 
 /// Splits a byte stream into frames.
 class RpcFrameParser {

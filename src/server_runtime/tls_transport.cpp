@@ -29,6 +29,13 @@ Result<SocketAddress> TlsTransport::listen(const SocketAddress& address) {
 
 Transport::Reply TlsTransport::call_method(const std::string& address, const std::string& method,
                                            std::string request, Duration timeout) {
+  return call_with_parts(address, method, {std::make_shared<std::string>(std::move(request))},
+                         timeout);
+}
+
+Transport::Reply TlsTransport::call_with_parts(const std::string& address,
+                                               const std::string& method, const RequestParts& parts,
+                                               Duration timeout) {
   std::shared_ptr<RpcClient>& client = clients_[address];
   if (!client || client->is_closed()) {
     const Duration delay = client ? kReconnectDelay : Duration();
@@ -37,7 +44,7 @@ Transport::Reply TlsTransport::call_method(const std::string& address, const std
     client = std::make_shared<RpcClient>(loop_, address, hello);
     run_client(address, client, delay);
   }
-  return client->call_method(method, std::move(request), timeout);
+  return client->call_method(method, parts, timeout);
 }
 
 Detached TlsTransport::run_client(std::string address, std::shared_ptr<RpcClient> client,

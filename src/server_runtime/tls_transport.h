@@ -21,6 +21,8 @@ class TlsTransport final : public Transport {
 
   Reply call_method(const std::string& address, const std::string& method, std::string request,
                     Duration timeout) override;
+  Reply call_with_parts(const std::string& address, const std::string& method,
+                        const RequestParts& parts, Duration timeout) override;
   void set_method_handler(const std::string& method, Handler handler) override;
 
   void collect_metrics(Metrics& metrics) const;

@@ -58,8 +58,8 @@ void ChunkReplicator::add_chunk(const pb::Chunk& chunk, std::vector<uint64_t> re
   pending->creation_time = environment_.scheduler.now();
   pending->receipts = std::move(receipts);
   pending->saved_flag = std::move(saved_flag);
-  pending->request_bytes = serialize_request(chunk);
-  unsaved_bytes_ += pending->request_bytes.size();
+  pending->request_bytes = std::make_shared<std::string>(serialize_request(chunk));
+  unsaved_bytes_ += pending->request_bytes->size();
   if (!try_start_attempt(pending, pending->creation_time)) {
     backlog_[get_group_index(pending->room_id)].push_back(pending);
   }
@@ -82,9 +82,10 @@ bool ChunkReplicator::try_start_attempt(const ChunkPointer& chunk, Time now) {
     StoreLink& link = *links_[index];
     ++chunk->call_count;
     link.next_batch.chunks.push_back(chunk);
+    link.next_batch.parts.push_back(chunk->request_bytes);
     link.next_batch.header.add_group_epochs(group.epoch());
-    link.next_batch.byte_count += chunk->request_bytes.size();
-    link.window_bytes += chunk->request_bytes.size();
+    link.next_batch.byte_count += chunk->request_bytes->size();
+    link.window_bytes += chunk->request_bytes->size();
     if (link.next_batch.byte_count >= kMaxBatchBytes) {
       send_batch(links_[index], std::exchange(link.next_batch, {}));
     }
@@ -105,7 +106,7 @@ void ChunkReplicator::retry_backlog(Time now) {
       continue;
     }
     blocked_count = 0;
-    budget_bytes -= std::ssize(chunks.front()->request_bytes);
+    budget_bytes -= std::ssize(*chunks.front()->request_bytes);
     chunks.pop_front();
     if (chunks.empty()) backlog_.erase(entry);
   }
@@ -135,13 +136,12 @@ void ChunkReplicator::send_batches() {
 
 Detached ChunkReplicator::send_batch(std::shared_ptr<StoreLink> link, Batch batch) {
   // Concatenated protobuf messages parse as one with the repeated fields appended.
-  std::string request = batch.header.SerializeAsString();
-  request.reserve(request.size() + batch.byte_count);
-  for (const ChunkPointer& chunk : batch.chunks) request.append(chunk->request_bytes);
+  Transport::RequestParts parts = std::exchange(batch.parts, {});
+  parts.insert(parts.begin(), std::make_shared<std::string>(batch.header.SerializeAsString()));
   const std::string method = batch.header.GetTypeName();
   const auto sent_batch = link->sent_batches.insert(link->sent_batches.end(), std::move(batch));
-  auto call =
-      environment_.transport.call_method(link->address, method, std::move(request), kAppendTimeout);
+  auto call = environment_.transport.call_with_parts(link->address, method,
+                                                     std::exchange(parts, {}), kAppendTimeout);
   const Time send_time = environment_.scheduler.now();
   const Result<std::string> reply = co_await call;
 
@@ -186,7 +186,7 @@ void ChunkReplicator::update_health(StoreLink& link, const pb::AppendResponse& r
 
 void ChunkReplicator::apply_outcome(const ChunkPointer& chunk, pb::AppendOutcome outcome,
                                     std::vector<uint64_t>& saved_receipts) {
-  if (chunk->request_bytes.empty()) return;
+  if (!chunk->request_bytes) return;
   --chunk->call_count;
   if (outcome == pb::APPEND_FENCED) chunk->is_fenced = true;
   if (outcome == pb::APPEND_SYNCED) ++chunk->synced_count;
@@ -203,8 +203,8 @@ void ChunkReplicator::apply_outcome(const ChunkPointer& chunk, pb::AppendOutcome
 }
 
 void ChunkReplicator::release_chunk(PendingChunk& chunk) {
-  unsaved_bytes_ -= chunk.request_bytes.size();
-  std::string().swap(chunk.request_bytes);
+  if (const auto bytes = std::exchange(chunk.request_bytes, nullptr))
+    unsaved_bytes_ -= bytes->size();
 }
 
 void ChunkReplicator::drop_room(RoomId room_id) {

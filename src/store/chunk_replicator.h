@@ -43,8 +43,8 @@ class ChunkReplicator {
   struct PendingChunk {
     RoomId room_id = 0;
     Time creation_time;
-    /// A serialized AppendRequest with this chunk alone. Empty once it is saved or dropped.
-    std::string request_bytes;
+    /// A serialized AppendRequest with this chunk alone. Null once it is saved or dropped.
+    std::shared_ptr<const std::string> request_bytes;
     std::vector<uint64_t> receipts;
     std::shared_ptr<bool> saved_flag;
     // The current attempt.
@@ -56,6 +56,8 @@ class ChunkReplicator {
 
   struct Batch {
     std::vector<ChunkPointer> chunks;
+    /// Their request bytes until the batch is sent, even if other replicas save them first.
+    Transport::RequestParts parts;
     pb::AppendRequest header;  ///< Everything but the chunks.
     size_t byte_count = 0;
   };

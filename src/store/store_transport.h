@@ -22,6 +22,8 @@ class StoreTransport final : public Transport {
 
   Reply call_method(const std::string& address, const std::string& method, std::string request,
                     Duration timeout) override;
+  Reply call_with_parts(const std::string& address, const std::string& method,
+                        const RequestParts& parts, Duration timeout) override;
   void set_method_handler(const std::string& method, Handler handler) override;
 
  private:
