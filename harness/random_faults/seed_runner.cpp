@@ -103,21 +103,19 @@ std::string judge_pool(Summary pool) {
   return failures;
 }
 
-/// Returns the quality in the period of `record`, in a run of `workload` without that fault.
-checker::Quality measure_without_fault(workload::Workload workload,
-                                       const history::FaultRecord& record,
-                                       load::VoiceLibrary& voices) {
-  workload.faults.erase(
-      std::ranges::min_element(workload.faults, {}, [&](const workload::Fault& fault) {
-        return std::pair(fault.target != record.target,
-                         std::abs(fault.at_s - to_seconds(record.interval.start)));
-      }));
+/// Returns the quality in the period of a fault of `run`, if neither it nor a later mixer or store
+/// fault occurs.
+checker::Quality measure_without_fault(workload::Workload workload, const history::RunHistory& run,
+                                       uint32_t fault_index, load::VoiceLibrary& voices) {
+  const double start_s = to_seconds(run.faults.at(fault_index).interval.start - 1ms);
+  std::erase_if(workload.faults, [&](const workload::Fault& fault) {
+    return fault.at_s >= start_s && fault.get_target_kind() != "coordinator";
+  });
   auto history = simulator::simulate_workload(workload, {.voices = &voices});
   CUCKOO_CHECK(history);
-  history->run.faults.push_back(record);
-  return checker::summarize_history(*history, 1)
-      .faults[history->run.faults.size() - 1]
-      .comparison.after;
+  // The checker then selects the same rooms and periods.
+  history->run.faults = run.faults;
+  return checker::summarize_history(*history, 1).faults[fault_index].comparison.after;
 }
 
 /// Joins and link changes raise lag too. Where a comparison fails against the period before its
@@ -129,7 +127,7 @@ void replace_failing_baselines(Summary& summary, const workload::Workload& workl
     Summary pool;
     pool.faults[static_cast<uint32_t>(record.role)].comparison = discount_noise(figures.comparison);
     if (judge_pool(pool).empty()) continue;
-    checker::Quality baseline = measure_without_fault(workload, record, voices);
+    checker::Quality baseline = measure_without_fault(workload, summary.run, fault_index, voices);
     if (baseline.lag.count > 0) figures.comparison.before = std::move(baseline);
   }
 }
