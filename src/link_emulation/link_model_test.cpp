@@ -57,6 +57,16 @@ TEST(LinkModelTest, MatchesTheProfile) {
   EXPECT_NEAR(measure_link(profile, Direction::kDownlink).mean_ms, 30, 0.1);
 }
 
+TEST(LinkModelTest, AnAdditionalPacketDoesNotChangeLaterPeriods) {
+  const LinkProfile profile{.delay_ms = 30, .jitter_ms = 5};
+  LinkModel model(Direction::kUplink, 1);
+  const Duration first_delay = model.draw_outcome(profile, Time()).delay;
+  LinkModel busier_model = model;
+  EXPECT_NE(busier_model.draw_outcome(profile, Time()).delay, first_delay);
+  EXPECT_EQ(busier_model.draw_outcome(profile, Time(kFrameDuration)).delay,
+            model.draw_outcome(profile, Time(kFrameDuration)).delay);
+}
+
 TEST(LinkModelTest, ParetoJitterStartsAtZero) {
   const LinkStatistics statistics =
       measure_link({.jitter_ms = 4, .jitter_distribution = JitterDistribution::kPareto});

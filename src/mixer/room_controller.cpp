@@ -337,7 +337,8 @@ Result<pb::Empty> RoomController::handle_consent_request(const pb::ConsentReques
     return Error{ErrorCode::kConflict, "the room has a newer primary"};
   if (!request.is_veto()) {
     log_->record_consent(request.revision());
-  } else if (log_->has_consented(request.revision())) {
+  } else if (log_->has_consented(request.revision()) ||
+             get_state().sequence() >= request.sequence()) {
     return Error{ErrorCode::kPermissionDenied, "this standby has consented to that revision"};
   } else {
     vetoed_revision_ = std::max(vetoed_revision_, request.revision());

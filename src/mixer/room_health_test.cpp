@@ -23,6 +23,21 @@ TEST(RoomHealth, APrimaryReportsARecoveryBeforeAStandby) {
   EXPECT_EQ(health.get_standby_health(), protocol::kFullHealth);
 }
 
+TEST(RoomHealth, AStandbyReportsTheLossOfEtcdBeforeAPrimaryWithAPendingWrite) {
+  RoomHealth health;
+  RoomHealth::Observation observation{.interval = 250ms,
+                                      .is_etcd_reachable = true,
+                                      .is_store_writable = true,
+                                      .is_renewal_overdue = true};
+  health.record_observation(observation);
+  EXPECT_EQ(health.get_primary_health(true), protocol::kFullHealth);
+  EXPECT_EQ(health.get_standby_health(), protocol::kFullHealth - 1);
+  observation.is_etcd_reachable = false;
+  health.record_observation(observation);
+  EXPECT_EQ(health.get_primary_health(true), protocol::kFullHealth - 1);
+  EXPECT_EQ(health.get_primary_health(false), protocol::kFullHealth);
+}
+
 TEST(RoomHealth, AStalledMixerTakesNoRoomAndReportsOnlyALongOutage) {
   RoomHealth health;
   observe_for(health, 1s, true, 200ms);

@@ -146,12 +146,12 @@ bool RoomLog::was_dropped(const pb::RoomRecord& record) const {
 
 Future<bool> RoomLog::check_unannounced(const pb::RoomRecord& stored, metadata::Revision revision) {
   const bool can_replay = find_recent_event(stored, record_.state().sequence() + 1) != nullptr;
-  if (!can_replay || !get_notice_period(stored) || has_consented(revision) || was_dropped(stored) ||
-      !owner_->is_listed(record_.state().placement()))
+  if (!can_replay || !get_notice_period(stored) || has_consented(revision))
     return make_ready_future(false);
   const uint32_t own_id = protocol::get_primary_id(*owner_->get_primary_epoch());
-  if (std::ranges::count(stored.unasked_mixer_ids(), own_id) == 0) return make_ready_future(true);
-  return owner_->request_veto(stored, revision);
+  const bool was_asked = !was_dropped(stored) && owner_->is_listed(record_.state().placement()) &&
+                         std::ranges::count(stored.unasked_mixer_ids(), own_id) == 0;
+  return was_asked ? make_ready_future(true) : owner_->request_veto(stored, revision);
 }
 
 bool RoomLog::is_estimate_recent() const {
@@ -160,10 +160,12 @@ bool RoomLog::is_estimate_recent() const {
 
 void RoomLog::inherit_commit_latency(const pb::RoomRecord& stored) {
   if (is_estimate_recent() && commit_estimate_.latency > kSlowCommitThreshold) return;
-  // The predecessor's positions are late by as much as it underestimated its last commit.
+  Duration latency = stored.commit_latency_ms() * 1ms;
+  // The positions of a predecessor that expected a quick commit are late by that commit's latency,
+  // plus the time since.
   const Duration shortfall = kNoticePeriod - get_notice_period(stored).value_or(kNoticePeriod);
-  const Duration latency = stored.commit_latency_ms() * 1ms +
-                           std::clamp(shortfall, Duration(), kMaxInferredCommitLatency);
+  if (latency <= kSlowCommitThreshold)
+    latency += std::clamp(shortfall, Duration(), kMaxInferredCommitLatency);
   const bool corrects_inference =
       get_notice_period(stored) && commit_estimate_.success_time == Time::min();
   if (corrects_inference || latency > commit_estimate_.latency) commit_estimate_ = {latency};

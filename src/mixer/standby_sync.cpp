@@ -51,12 +51,19 @@ Future<bool> StandbySync::request_veto(const pb::RoomRecord& record, metadata::R
                                        protocol::Epoch epoch) {
   const auto self = shared_from_this();
   const std::vector<pb::MixerEndpoint> endpoints = list_asked_standbys(record);
-  if (endpoints.empty()) co_return false;
   pb::ConsentRequest request = make_consent_request(record.state(), revision);
   request.set_epoch(epoch);
   request.set_is_veto(true);
-  const Result<pb::Empty> veto = co_await call_standby(endpoints.back(), request);
-  co_return static_cast<bool>(veto);
+  request.set_sequence(record.state().sequence());
+  std::vector<Future<Result<pb::Empty>>> replies;
+  for (const pb::MixerEndpoint& endpoint : endpoints) {
+    if (endpoint.id() != own_id_) replies.push_back(call_standby(endpoint, request));
+  }
+  for (auto& reply : replies) {
+    const Result<pb::Empty> veto = co_await reply;
+    if (veto) co_return true;
+  }
+  co_return false;
 }
 
 Future<Result<pb::Empty>> StandbySync::call_standby(const pb::MixerEndpoint& endpoint,

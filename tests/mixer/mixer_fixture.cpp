@@ -1,6 +1,7 @@
 #include "tests/mixer/mixer_fixture.h"
 
 #include "metadata/keys.h"
+#include "metadata/relay.h"
 #include "protocol/room_state.h"
 #include "tests/allocation_counter/allocation_counter.h"
 
@@ -35,11 +36,11 @@ class FakeTakeWriter final : public store::TakeWriter {
   SavedHandler saved_handler_;
 };
 
-pb::NodeRecord make_mixer_record(const std::string& node_id) {
+pb::NodeRecord make_node_record(const std::string& node_id, pb::NodeRole role) {
   pb::NodeRecord record;
   record.set_id(node_id);
   record.set_rpc_address(node_id);
-  record.set_role(pb::NODE_ROLE_MIXER);
+  record.set_role(role);
   return record;
 }
 
@@ -49,7 +50,7 @@ MixerHost::MixerHost(MixerCluster& cluster, const std::string& node_id)
     : cluster(cluster),
       node(cluster.simulation, node_id),
       socket(cluster.simulation.network, node.process),
-      directory(node.get_environment(), make_mixer_record(node_id)) {
+      directory(node.get_environment(), make_node_record(node_id, pb::NODE_ROLE_MIXER)) {
   mixer::MixerOptions options{.cluster_secret = {1},
                               .threads = {{this, {socket.get_address()}}},
                               .thread_seat_limit = MixerCluster::kThreadSeatLimit};
@@ -140,6 +141,9 @@ Detached TestSinger::capture_frames() {
 }
 
 MixerCluster::MixerCluster(size_t mixer_count) {
+  backend_directory_.emplace(backend_.get_environment(),
+                             make_node_record("backend", pb::NODE_ROLE_COORDINATOR));
+  metadata::serve_relay_requests(backend_.get_environment(), *backend_directory_);
   for (size_t index = 0; index < mixer_count; ++index)
     mixers.emplace_back(*this, "mixer-" + std::to_string(index));
   run_for(4s);

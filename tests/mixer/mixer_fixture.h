@@ -76,6 +76,7 @@ class MixerCluster {
   explicit MixerCluster(size_t mixer_count = 4);
   ~MixerCluster() { simulation.world.kill_all(); }
 
+  simulator::Node& get_backend() { return backend_; }
   void run_for(Duration duration) { simulation.world.run_for(duration); }
   Future<Result<pb::RoomState>> offer_room(RoomId room_id, uint32_t seat_count, size_t mixer_index);
   Result<pb::RoomState> create_room(RoomId room_id, uint32_t seat_count, size_t mixer_index = 0);
@@ -112,6 +113,8 @@ class MixerCluster {
 
  private:
   simulator::Node backend_{simulation, "backend"};
+  /// The backend also relays calls between mixers, as a coordinator does.
+  std::optional<metadata::NodeDirectory> backend_directory_;
   std::deque<TestSinger> singers_;
 };
 

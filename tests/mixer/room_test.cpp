@@ -49,6 +49,29 @@ class SingingRoom : public testing::Test {
     EXPECT_TRUE(cluster.read_record(kRoom).open_takes().empty());
   }
 
+  void expect_one_timely_segment() {
+    std::erase_if(first->events, [](const auto& entry) { return !entry.first.has_segment(); });
+    ASSERT_EQ(first->events.size(), 1);
+    EXPECT_GT(first->events[0].second, 400ms);
+  }
+
+  Future<Result<pb::Empty>> await_takeover(const MixerHost& standby) {
+    pb::AwaitTakeoverRequest request;
+    request.set_room_id(kRoom);
+    request.set_timeout_ms(15'000);
+    return cluster.get_backend().transport.call<pb::Empty>(standby.node.process.get_host(), request,
+                                                           20s);
+  }
+
+  /// Sends one attempt of a seek to the mixer at `node_id`.
+  Future<Result<pb::RoomEvent>> send_seek_to(const std::string& node_id) {
+    pb::RoomCommandRequest request;
+    request.set_room_id(kRoom);
+    *request.mutable_command() = make_command(pb::COMMAND_SEEK, 7);
+    request.mutable_command()->set_id(7);
+    return first->node.transport.call<pb::RoomEvent>(node_id, request, 2s);
+  }
+
   MixerCluster cluster;
   TestSinger* first = nullptr;
   TestSinger* second = nullptr;
@@ -118,9 +141,7 @@ TEST_F(SingingRoom, ASuccessorReschedulesAnUnannouncedCommand) {
   cluster.run_for(390ms);
   primary.node.process.kill();
   cluster.run_for(4s);
-  std::erase_if(first->events, [](const auto& entry) { return !entry.first.has_segment(); });
-  ASSERT_EQ(first->events.size(), 1);
-  EXPECT_GT(first->events[0].second, 400ms);
+  expect_one_timely_segment();
 }
 
 TEST_F(SingingRoom, ASuccessorReschedulesACommandAlthoughTheOtherStandbyIsDead) {
@@ -133,19 +154,85 @@ TEST_F(SingingRoom, ASuccessorReschedulesACommandAlthoughTheOtherStandbyIsDead) 
   cluster.run_for(1100ms);
   primary.node.process.kill();
   cluster.run_for(4s);
-  std::erase_if(first->events, [](const auto& entry) { return !entry.first.has_segment(); });
-  ASSERT_EQ(first->events.size(), 1);
-  EXPECT_GT(first->events[0].second, 400ms);
+  expect_one_timely_segment();
+}
+
+TEST_F(SingingRoom, ASuccessorReschedulesACommandOfAPrimaryThatReachedNoStandby) {
+  cluster.simulation.network.add_partition({"mixer-0"}, {"mixer-1", "mixer-2", "mixer-3"});
+  cluster.run_for(2s);
+  first->events.clear();
+  cluster.simulation.etcd.set_commit_delay(1500ms);
+  send_seek_to("mixer-0");
+  // The second commit is in flight.
+  cluster.run_for(2500ms);
+  cluster.mixers[0].node.process.kill();
+  cluster.run_for(6s);
+  expect_one_timely_segment();
+}
+
+TEST_F(SingingRoom, AMixerThatTheLastWriteDroppedReschedulesItsCommand) {
+  // The drain's target takes over, and drops the draining mixer in a claim that holds a seek.
+  cluster.mixers[0].mixer->drain();
+  cluster.run_for(500ms);
+  MixerHost& target = cluster.get_placed_mixer(kRoom, 1);
+  first->events.clear();
+  cluster.simulation.etcd.set_commit_delay(600ms);
+  ASSERT_TRUE(cluster.simulation.world.wait_for(await_takeover(target)));
+  send_seek_to(target.node.process.get_host());
+  cluster.run_for(300ms);
+  target.node.process.kill();
+  cluster.run_for(5s);
+  expect_one_timely_segment();
+}
+
+TEST_F(SingingRoom, ACommandThatAwaitsATakeoverSharesTheCommitOfTheClaim) {
+  const MixerHost& standby = cluster.get_placed_mixer(kRoom, 1);
+  cluster.simulation.etcd.set_commit_delay(600ms);
+  ASSERT_TRUE(apply_command(pb::COMMAND_SEEK, 1));
+  cluster.mixers[0].node.process.kill();
+  ASSERT_TRUE(cluster.simulation.world.wait_for(await_takeover(standby)));
+  auto reply = send_seek_to(standby.node.process.get_host());
+  cluster.run_for(700ms);
+  ASSERT_TRUE(reply.is_ready());
+  EXPECT_TRUE(reply.take_value());
+}
+
+TEST_F(SingingRoom, ACutOffStandbyDoesNotTakeTheRoomForEmptyWhileCommitsAreSlow) {
+  const MixerHost& standby = cluster.get_placed_mixer(kRoom, 1);
+  cluster.simulation.etcd.set_commit_delay(3s);
+  // The seek's two commits delay the placement that records the partition.
+  send_seek_to("mixer-0");
+  cluster.simulation.network.add_partition(
+      {"mixer-0", "mixer-1", "mixer-2", "mixer-3", "first", "second"},
+      {standby.node.process.get_host()});
+  EXPECT_FALSE(cluster.simulation.world.wait_for(await_takeover(standby)));
+}
+
+TEST(NewRoom, AStandbyWhoseFirstSyncWasHeldUpHasTheRoomClock) {
+  MixerCluster cluster(2);
+  simulator::Network& network = cluster.simulation.network;
+  const auto partition = network.add_partition({"mixer-0"}, {"mixer-1"});
+  ASSERT_TRUE(cluster.create_room(1, 2));
+  const auto read_clock_origin = [&] {
+    pb::RoomStatusRequest request;
+    request.set_room_id(1);
+    const auto status = cluster.simulation.world.wait_for(
+        cluster.call_primary<pb::RoomStatus>(cluster.get_backend(), request));
+    return cluster.simulation.world.get_true_time() - status->tick() * kFrameDuration;
+  };
+  const Time expected_origin = read_clock_origin();
+  // The sync is retransmitted after 600 ms. The primary dies before its next beacon.
+  cluster.run_for(595ms);
+  network.heal_partition(partition);
+  cluster.run_for(10ms);
+  cluster.mixers[0].node.process.kill();
+  EXPECT_LE(std::chrono::abs(read_clock_origin() - expected_origin), kFrameDuration);
 }
 
 TEST_F(SingingRoom, AReplacedPrimaryDoesNotAnnounceAPositionThatItsSuccessorMoved) {
   simulator::Process& primary = cluster.mixers[0].node.process;
-  pb::RoomCommandRequest request;
-  request.set_room_id(kRoom);
-  *request.mutable_command() = make_command(pb::COMMAND_SEEK, 7);
-  request.mutable_command()->set_id(7);
   cluster.simulation.etcd.set_commit_delay(100ms);
-  auto reply = first->node.transport.call<pb::RoomEvent>("mixer-0", request, 2s);
+  auto reply = send_seek_to("mixer-0");
   cluster.run_for(50ms);
   // The commit's reply is retransmitted, and arrives after the successor's request for consent.
   primary.pause();
