@@ -32,7 +32,7 @@ void MixRoom::swap_view(Time now, std::shared_ptr<const RoomView>& view,
   }
   view_.swap(view);
   find_awaited_seats();
-  ownership_.record_claim(now, view_->epoch);
+  ownership_.record_claim(now, *view_);
 }
 
 void MixRoom::swap_session(size_t seat_index, std::shared_ptr<MemberSession>& session) {

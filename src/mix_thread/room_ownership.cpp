@@ -13,6 +13,8 @@ constexpr Duration kHandoverWarmUp = 120ms;
 constexpr Duration kTakeoverCountTimeout = 20s;
 /// Shorter than the notice period of a seek that another mixer announces.
 constexpr Duration kUnclaimedMixTimeout = 250ms;
+/// An announcement and a handshake take three round trips.
+constexpr Duration kMaxSessionSetupTime = 600ms;
 
 bool has_mixer(const RoomView& view, uint32_t mixer_id) {
   return std::ranges::find(view.mixers, mixer_id, &RoomView::Mixer::id) != view.mixers.end();
@@ -39,10 +41,14 @@ void RoomOwnership::raise_epoch(Time now, protocol::Epoch epoch) {
   context_.post_notice(Notice::Kind::kEpochChanged, room_id_);
 }
 
-void RoomOwnership::record_claim(Time now, protocol::Epoch epoch) {
-  claimed_epoch_ = epoch;
+void RoomOwnership::record_claim(Time now, const RoomView& view) {
+  if (first_sequence_ == 0) {
+    first_sequence_ = view.sequence;
+    first_view_time_ = now;
+  }
+  claimed_epoch_ = view.epoch;
   is_abandoned_ = false;
-  raise_epoch(now, epoch);
+  raise_epoch(now, view.epoch);
 }
 
 void RoomOwnership::adopt_control_epoch(Time now, protocol::Epoch epoch) {
@@ -124,9 +130,24 @@ std::optional<StandbyStatus> RoomOwnership::get_standby_status(Time now,
   return is_listed ? std::optional(status) : std::nullopt;
 }
 
+bool RoomOwnership::awaits_sessions(Time now, const RoomView& view,
+                                    std::span<const ClientEvidence> clients) const {
+  if (now - first_view_time_ > kMaxSessionSetupTime) return false;
+  for (size_t index = 0; index < clients.size(); ++index) {
+    const RoomView::Seat& seat = view.seats[index];
+    if (seat.member_id != 0 && seat.join_sequence <= first_sequence_ && !clients[index].last_heard)
+      return true;
+  }
+  return false;
+}
+
 bool RoomOwnership::evaluate_takeover(Time now, const RoomView& view, protocol::Health health,
                                       std::span<const ClientEvidence> clients) {
   auto status = get_standby_status(now, view);
+  // The second standby, which all members know, takes over instead.
+  if (status && status->is_next_in_rank && view.mixers.size() > 2 &&
+      !status->is_other_standby_silent && awaits_sessions(now, view, clients))
+    return true;
   if (status) status->health = health;
   const TakeoverDecision decision =
       status ? decide_takeover(now, *status, clients) : TakeoverDecision::kIdle;

@@ -34,8 +34,8 @@ class RoomOwnership {
 
   /// Adopts `epoch` if it is higher.
   void raise_epoch(Time now, protocol::Epoch epoch);
-  /// The same for an epoch that a mixer has claimed in etcd.
-  void record_claim(Time now, protocol::Epoch epoch);
+  /// The same for the epoch of `view`, which a mixer has claimed in etcd.
+  void record_claim(Time now, const RoomView& view);
   /// The same for the control thread, which takes over only rooms without members. Their events
   /// may be out of date, so mixing waits for the claim or for a member's packet.
   void adopt_control_epoch(Time now, protocol::Epoch epoch);
@@ -64,6 +64,9 @@ class RoomOwnership {
 
  private:
   [[nodiscard]] int count_recent_takeovers(Time now) const;
+  /// True while this mixer is new to the room, and an earlier member has not reached it yet.
+  [[nodiscard]] bool awaits_sessions(Time now, const RoomView& view,
+                                     std::span<const ClientEvidence> clients) const;
   [[nodiscard]] bool is_plausible_successor(protocol::Epoch epoch) const;
   [[nodiscard]] std::optional<StandbyStatus> get_standby_status(Time now,
                                                                 const RoomView& view) const;
@@ -81,6 +84,8 @@ class RoomOwnership {
   int recent_takeover_count_ = 0;
   Time clock_origin_;
   Time epoch_change_time_;
+  uint32_t first_sequence_ = 0;
+  Time first_view_time_;
   std::optional<Time> last_beacon_;
   std::optional<Time> handover_time_;
 };

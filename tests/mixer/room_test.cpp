@@ -101,6 +101,31 @@ TEST_F(SingingRoom, DrainsWithoutAGap) {
   EXPECT_EQ(get_longest_gap(), 0ms);
 }
 
+TEST_F(SingingRoom, ADrainTargetThatAMemberHasNotReachedLeavesTheTakeoverToTheOtherStandby) {
+  std::set<std::string> unplaced_node_ids;
+  const pb::Placement placement = cluster.read_record(kRoom).state().placement();
+  for (size_t index = 1; index < cluster.mixers.size(); ++index) {
+    const std::string& node_id = cluster.mixers[index].node.process.get_host();
+    if (std::ranges::count(placement.mixers(), node_id, &pb::MixerEndpoint::node_id) == 0) {
+      unplaced_node_ids.insert(node_id);
+    } else {
+      // The drain chooses the peer with the most free seats.
+      ASSERT_TRUE(cluster.create_room(kRoom + index, 4, index));
+    }
+  }
+  cluster.run_for(2s);
+  cluster.simulation.network.add_partition({"second"}, unplaced_node_ids);
+  cluster.mixers[0].mixer->drain();
+  ASSERT_TRUE(cluster.simulation.world.run_until([&] {
+    return unplaced_node_ids.contains(cluster.get_placed_mixer(kRoom, 1).node.process.get_host());
+  }));
+  cluster.run_for(150ms);
+  cluster.mixers[0].node.process.kill();
+  const size_t heard_count = first->heard_stamps.size();
+  cluster.run_for(400ms);
+  EXPECT_GE((first->heard_stamps.size() - heard_count) * kFrameDuration, 200ms);
+}
+
 TEST_F(SingingRoom, AStandbyLearnsASeekFromClientsWithoutEtcd) {
   MixerHost& primary = cluster.get_placed_mixer(kRoom, 0);
   cluster.simulation.network.add_partition({"mixer-0"}, {"mixer-1", "mixer-2", "mixer-3"});
