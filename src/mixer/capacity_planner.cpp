@@ -21,7 +21,8 @@ CapacityPlanner::CapacityPlanner(const PeerSet& peers, Random& random, size_t th
       random_(random),
       thread_seat_limit_(thread_seat_limit),
       thread_seats_(thread_count),
-      moving_seats_(thread_count) {}
+      moving_seats_(thread_count),
+      is_rebalancing_(thread_count) {}
 
 int CapacityPlanner::get_standby_quota(const pb::PeerStatus::Thread& thread) const {
   return static_cast<int>(std::lround(thread.seat_capacity() * peers_.compute_load_share()));
@@ -166,12 +167,18 @@ std::vector<pb::MixerEndpoint> CapacityPlanner::complete_standbys(const StandbyR
 bool CapacityPlanner::try_start_move(size_t thread_index, int seat_count) {
   // Other mixers may be moving rooms to the same peer.
   constexpr int kFreeSeatsPerMovingSeat = 8;
+  // Unequal seat limits, room sizes and concurrent moves leave smaller differences in free seats.
+  const int min_imbalance = thread_seat_limit_ / 8;
+  const int free_seats = get_free_seats(thread_index);
   const int moving_seats = moving_seats_[thread_index];
-  if (get_free_seats(thread_index) + moving_seats >= 0) return false;
+  if (free_seats + moving_seats >= 0) return false;
   drain_free_seats_.clear();
-  return std::ranges::any_of(list_candidates(thread_index), [&](const Candidate& candidate) {
-    return candidate.thread->free_seats() >= seat_count + kFreeSeatsPerMovingSeat * moving_seats;
-  });
+  int peer_free_seats = 0;
+  for (const Candidate& candidate : list_candidates(thread_index))
+    peer_free_seats = std::max(peer_free_seats, candidate.thread->free_seats());
+  if (peer_free_seats < seat_count + kFreeSeatsPerMovingSeat * moving_seats) return false;
+  if (peer_free_seats - free_seats >= min_imbalance) is_rebalancing_[thread_index] = true;
+  return is_rebalancing_[thread_index];
 }
 
 void CapacityPlanner::replace_reservation(Reservation& reservation,
@@ -186,6 +193,8 @@ void CapacityPlanner::replace_reservation(Reservation& reservation,
   };
   add_seats(replacement, replacement.seat_count);
   add_seats(reservation, -reservation.seat_count);
+  if (is_rebalancing_[reservation.thread_index] && get_free_seats(reservation.thread_index) >= 0)
+    is_rebalancing_[reservation.thread_index] = false;
   reservation = replacement;
 }
 

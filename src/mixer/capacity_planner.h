@@ -43,7 +43,8 @@ class CapacityPlanner {
   std::vector<pb::MixerEndpoint> choose_drain_standbys(const StandbyRequest& request);
 
   /// True if the thread is above its capacity and a peer has free seats for the room, besides those
-  /// of the rooms that are moving already. choose_drain_standbys() then names that peer.
+  /// of the rooms that are moving already. choose_drain_standbys() then names that peer. Moves
+  /// begin only at a large imbalance, and then continue until the thread is within its capacity.
   bool try_start_move(size_t thread_index, int seat_count);
 
   void replace_reservation(Reservation& reservation, const Reservation& replacement);
@@ -79,6 +80,7 @@ class CapacityPlanner {
   const int thread_seat_limit_;
   std::vector<int> thread_seats_;
   std::vector<int> moving_seats_;
+  std::vector<bool> is_rebalancing_;
   /// Both by the id of a peer's endpoint.
   std::map<uint32_t, int> first_standby_seats_;
   std::map<uint32_t, int> drain_free_seats_;

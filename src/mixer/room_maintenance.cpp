@@ -18,6 +18,7 @@ constexpr Duration kPlacementSettleTime = 750ms;
 /// Rooms do not move to balance load while a failover settles, nor before a mixer that is cut
 /// off from its members can have notified its peers.
 constexpr Duration kMoveDelay = kConnectionTimeout + 1s;
+constexpr uint32_t kMaxMoveDelayFactor = 3;
 /// The silences of a member that count as an outage of its link.
 constexpr Duration kMinOutage = 100ms;
 constexpr Duration kMaxOutage = 10s;
@@ -98,7 +99,9 @@ void RoomController::maintain_as_standby() {
   primary_silence_ = is_primary_silent ? primary_silence_ + kMaintenanceInterval : Duration();
   if (primary_silence_ > kBeaconTimeout) check_silent_primary();
   // Where there are members, they carry out the handover, to a standby that they can reach.
-  const bool is_healthier = snapshot_.beacon_silence < kBeaconTimeout &&
+  // A snapshot of an earlier epoch has the health of the previous primary.
+  const bool is_healthier = snapshot_.epoch == epoch_ &&
+                            snapshot_.beacon_silence < kBeaconTimeout &&
                             snapshot_.empty_room_health < get_standby_health();
   healthier_time_ = is_healthier ? healthier_time_ + kMaintenanceInterval : Duration();
   // An older beacon may describe an outage that has since ended for the primary too.
@@ -158,8 +161,10 @@ bool RoomController::may_members_follow_lost_standby() const {
 }
 
 void RoomController::start_move_if_overloaded() {
-  const bool was_taken_over = protocol::get_epoch_counter(epoch_) > 1;
-  if (is_draining() || !was_taken_over || placement_age_ < kMoveDelay ||
+  // Rooms that have changed their primary least often move first. One that never has stays.
+  const uint32_t takeover_count = protocol::get_epoch_counter(epoch_) - 1;
+  const Duration delay = kMoveDelay * std::min(takeover_count, kMaxMoveDelayFactor);
+  if (is_draining() || takeover_count == 0 || placement_age_ < delay ||
       reservation_.seat_count == 0 || has_member_in_outage())
     return;
   is_moving_ = context_.planner.try_start_move(reservation_.thread_index, reservation_.seat_count);
