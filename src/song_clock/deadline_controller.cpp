@@ -44,9 +44,8 @@ void DeadlineController::reset_seat(size_t seat_index) { seats_[seat_index] = {}
 
 Duration DeadlineController::advance_tick() {
   if (++tick_count_ % kUpdateIntervalTicks == 0 || is_update_due_) update_target();
-  const Duration max_shrink = hold_tick_count_ > 0 ? 0ns : kMaxShrinkPerTick;
   if (hold_tick_count_ > 0) --hold_tick_count_;
-  deadline_ += std::clamp(target_ - deadline_, -max_shrink, kMaxGrowthPerTick);
+  deadline_ += std::clamp(target_ - deadline_, -kMaxShrinkPerTick, kMaxGrowthPerTick);
   return deadline_;
 }
 
@@ -70,7 +69,8 @@ void DeadlineController::update_target() {
   for (Seat& seat : seats_) seat.uplink.update_budget(policy_);
   const auto target =
       policy_.rule == DelayRule::kCost ? choose_by_pooled_cost() : choose_by_slowest_seat();
-  if (target) target_ = std::clamp(*target, kMinDeadline, policy_.cap);
+  const Duration min_target = hold_tick_count_ > 0 ? deadline_ : kMinDeadline;
+  if (target) target_ = std::clamp(*target, min_target, policy_.cap);
 }
 
 // A longer deadline delays every singer, so one singer's late frames weigh 1 / active_count.
@@ -83,8 +83,10 @@ std::optional<Duration> DeadlineController::choose_by_pooled_cost() const {
   for (const Seat& seat : seats_) {
     if (!is_active(seat)) continue;
     ++active_count;
+    // An inherited deadline covers the tail that a short window's margin extrapolates.
+    const Duration margin = hold_tick_count_ > 0 ? policy_.safety_margin : seat.uplink.get_margin();
     seat.uplink.visit_bins(policy_, [&](Duration delay, Duration cost) {
-      const Duration lateness = delay + seat.uplink.get_margin() - seat.lead;
+      const Duration lateness = delay + margin - seat.lead;
       if (lateness > policy_.cap) return;
       const auto bin =
           std::clamp<int64_t>((lateness - kMinDeadline + kPooledBinWidth / 2) / kPooledBinWidth, 0,

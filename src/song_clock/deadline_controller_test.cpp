@@ -102,5 +102,12 @@ TEST(DeadlineControllerTest, KeepsAnInheritedDeadlineUntilItHasMeasured) {
   EXPECT_EQ(controller.get_suggested_lead(0), 0ms);
 }
 
+TEST(DeadlineControllerTest, RaisesAnInheritedDeadlineOnlyForLateFrames) {
+  DeadlineController controller;
+  controller.set_deadline(20ms);
+  EXPECT_EQ(run_ticks(controller, 1s, [](size_t, int tick) { return tick % 10 * 2ms; }), 20ms);
+  EXPECT_GT(run_ticks(controller, 200ms, make_constant_source(30ms)), 30ms);
+}
+
 }  // namespace
 }  // namespace cuckoo::song_clock
