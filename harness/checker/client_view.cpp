@@ -1,5 +1,7 @@
 #include "harness/checker/client_view.h"
 
+#include <span>
+
 namespace cuckoo::checker {
 namespace {
 
@@ -10,6 +12,12 @@ constexpr Tick kMaxTickCount = history::kNever / kFrameDuration;
 
 bool is_scripted(DeliveryStatus delivery) {
   return delivery == DeliveryStatus::kHeld || delivery == DeliveryStatus::kDropped;
+}
+
+/// False for a resend, and for a copy to a mixer that did not mix the tick.
+bool is_live(const history::UplinkRecord& uplink, const TickRecords& tick) {
+  return uplink.send_time < tick.first_send_time + 1ms &&
+         (tick.mix == nullptr || tick.mix->mixer_id == uplink.mixer_id);
 }
 
 }  // namespace
@@ -46,6 +54,7 @@ ClientView::ClientView(const history::ClientHistory& client, const history::RunH
     tick->is_downlink_scripted = is_scripted(mix.delivery);
   }
   index_uplinks();
+  mark_jitter();
   mark_disconnections(clock);
   mark_link_changes();
 }
@@ -67,15 +76,26 @@ void ClientView::index_uplinks() {
       break;
     }
   }
-  // The loss of a resend, or of a copy for a mixer that did not mix the tick, exempts nothing.
   for (const history::UplinkRecord& uplink : records.uplinks) {
     TickRecords* tick = find_records(uplink.tick);
-    if (tick != nullptr && is_scripted(uplink.delivery) &&
-        uplink.send_time < tick->first_send_time + 1ms &&
-        (tick->mix == nullptr || tick->mix->mixer_id == uplink.mixer_id)) {
+    if (tick != nullptr && is_scripted(uplink.delivery) && is_live(uplink, *tick)) {
       tick->is_uplink_scripted = true;
     }
   }
+}
+
+void ClientView::mark_jitter() {
+  std::vector<std::pair<Duration, TickRecords*>> delays;
+  for (const history::UplinkRecord& uplink : records.uplinks) {
+    TickRecords* tick = find_records(uplink.tick);
+    if (tick != nullptr && uplink.delivery == DeliveryStatus::kDelivered && is_live(uplink, *tick))
+      delays.emplace_back(uplink.arrival_time - uplink.send_time, tick);
+  }
+  if (delays.empty()) return;
+  const auto p99 = delays.begin() + std::ssize(delays) * 99 / 100;
+  std::ranges::nth_element(delays, p99);
+  for (const auto& [delay, tick] : std::span(p99, delays.end()))
+    tick->has_uplink_jitter = delay > p99->first;
 }
 
 void ClientView::mark_disconnections(const RoomClockMap& clock) {

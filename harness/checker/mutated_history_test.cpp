@@ -65,6 +65,35 @@ TEST_F(MutatedHistory, FailsTheLimitsOnTakeoversAndReconnects) {
   EXPECT_TRUE(is_caught(Check::kFailoverGap, "takeover 1 exceeds"));
 }
 
+TEST_F(MutatedHistory, SubtractsOnlyRareAndSmallUplinkDelaysFromAGap) {
+  const auto has_gap = [this](Tick frame_count, Timestamp lateness) {
+    ClientHistory& singer = get_singer();
+    const history::MixRecord first_mix = singer.mixes.at(200);
+    const Timestamp start = first_mix.departure_time;
+    edited.run.expectations.max_gap_ms = 15;
+    edited.run.faults.push_back({.action = "pause",
+                                 .node_ids = {get_room().mixer_nodes.at(first_mix.mixer_id)},
+                                 .interval = {start, start + 1ms},
+                                 .has_fired = true});
+    for (history::UplinkRecord& uplink : singer.uplinks) {
+      const Tick index = uplink.tick - first_mix.tick;
+      if (index < frame_count)
+        uplink.arrival_time = singer.mixes.at(200 + index).departure_time + lateness;
+    }
+    for (ClientHistory& client : get_room().clients) {
+      for (history::PlayoutRecord& playout : client.playouts) {
+        if (playout.tick - first_mix.tick < frame_count)
+          playout.mixed_seats &= ~(1U << singer.captures.front().seat_index);
+      }
+    }
+    return is_caught(Check::kFailoverGap, "no real audio");
+  };
+  EXPECT_FALSE(has_gap(2, 7ms));
+  EXPECT_TRUE(has_gap(2, 20ms));
+  EXPECT_TRUE(has_gap(2, -1ms));
+  EXPECT_TRUE(has_gap(10, 7ms));
+}
+
 TEST_F(MutatedHistory, FailsCommandOrder) {
   get_singer().events.erase(get_singer().events.begin() + 2);
   EXPECT_TRUE(is_caught(Check::kCommandOrder, "after sequence number"));

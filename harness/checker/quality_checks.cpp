@@ -68,6 +68,22 @@ class PairChecker {
            listener_.get_records(tick).is_downlink_scripted;
   }
 
+  /// True if the listener played the mix, and the emulated uplink's jitter made the frame miss it.
+  [[nodiscard]] bool is_lost_to_jitter(Tick tick) const {
+    // The frames behind a stall are 20 ms apart, so this limit exempts at most one of them.
+    constexpr Duration kMaxLateness = kFrameDuration / 2;
+    // Taps replace the round trips, and add the real network's delay to arrival times.
+    const bool has_taps = room_.records.network_round_trips_us.empty();
+    const TickRecords& sung = singer_.get_records(tick);
+    const history::PlayoutRecord* playout = listener_.get_records(tick).playout;
+    if (has_taps || !sung.has_uplink_jitter || sung.mix == nullptr || playout == nullptr ||
+        playout->is_concealed)
+      return false;
+    const Duration lateness =
+        sung.get_arrival_time(sung.mix->mixer_id) - room_.get_due_time(singer_, *sung.mix);
+    return lateness > Duration() && lateness < kMaxLateness;
+  }
+
   void collect_deliveries() {
     deliveries_.reserve(singer_.records.captures.size());
     for (const history::CaptureRecord& capture : singer_.records.captures) {
@@ -188,7 +204,7 @@ class PairChecker {
     for (Tick tick = singer_.first_tick; tick != singer_.get_end_tick(); ++tick) {
       const history::PlayoutRecord* playout = find_real_playout(tick);
       if (playout == nullptr) {
-        scripted_tick_count += is_scripted(tick) ? 1 : 0;
+        scripted_tick_count += is_scripted(tick) || is_lost_to_jitter(tick) ? 1 : 0;
         continue;
       }
       close_gap(tick, playout->time);
