@@ -1,5 +1,7 @@
 #include "protocol/announcement_log.h"
 
+#include <google/protobuf/io/coded_stream.h>
+
 #include <numeric>
 
 #include "protocol/room_state.h"
@@ -11,37 +13,91 @@ namespace {
 constexpr size_t kLengthBytes = 2;
 constexpr size_t kMacBytes = 16;
 
-std::vector<uint8_t> sign_event(const Key& cluster_secret, RoomId room_id, ByteSpan event) {
-  const Key mac =
-      compute_hmac(cluster_secret, "cuckoo announcement 1", {get_object_bytes(room_id), event});
-  std::vector<uint8_t> bytes(kLengthBytes + kMacBytes + event.size());
-  WireWriter(bytes).transfer(static_cast<uint16_t>(kMacBytes + event.size()));
-  std::ranges::copy(event, std::copy_n(mac.begin(), kMacBytes, bytes.begin() + kLengthBytes));
-  return bytes;
+Key compute_mac(const Key& cluster_secret, RoomId room_id, ByteSpan event) {
+  return compute_hmac(cluster_secret, "cuckoo announcement 1", {get_object_bytes(room_id), event});
+}
+
+/// Removes and returns the first announcement. Returns an empty span if there is none.
+ByteSpan split_announcement(ByteSpan& bytes) {
+  WireReader reader(bytes);
+  ByteSpan content;
+  reader.transfer_bytes(content);
+  if (content.size() <= kMacBytes) return {};
+  return std::exchange(bytes, reader.get_remaining()).first(kLengthBytes + content.size());
+}
+
+ByteSpan get_event_bytes(ByteSpan announcement) {
+  return announcement.subspan(kLengthBytes + kMacBytes);
+}
+
+struct EventOutline {
+  /// 0 if the event is malformed.
+  uint32_t sequence = 0;
+  /// The serialized pb::Segment, if there is one.
+  ByteSpan segment;
+};
+
+/// Parsing the whole pb::RoomEvent would allocate. All its fields but the sequence are messages.
+EventOutline read_outline(ByteSpan event) {
+  google::protobuf::io::CodedInputStream input(event.data(), static_cast<int>(event.size()));
+  EventOutline outline;
+  while (const uint32_t field_number = input.ReadTag() >> 3) {
+    uint32_t value = 0;
+    if (!input.ReadVarint32(&value)) return {};
+    if (field_number == pb::RoomEvent::kSequenceFieldNumber) {
+      outline.sequence = value;
+    } else if (!input.Skip(static_cast<int>(value))) {
+      return {};
+    } else if (field_number == pb::RoomEvent::kSegmentFieldNumber) {
+      outline.segment = event.first(input.CurrentPosition()).last(value);
+    }
+  }
+  return outline;
 }
 
 }  // namespace
 
 std::vector<uint8_t> write_announcement(const Key& cluster_secret, RoomId room_id,
                                         const pb::RoomEvent& event) {
-  return sign_event(cluster_secret, room_id, as_byte_span(event.SerializeAsString()));
+  const std::string event_bytes = event.SerializeAsString();
+  const Key mac = compute_mac(cluster_secret, room_id, as_byte_span(event_bytes));
+  std::vector<uint8_t> bytes(kLengthBytes + kMacBytes + event_bytes.size());
+  WireWriter(bytes).transfer(static_cast<uint16_t>(kMacBytes + event_bytes.size()));
+  std::ranges::copy(event_bytes, std::copy_n(mac.begin(), kMacBytes, bytes.begin() + kLengthBytes));
+  return bytes;
 }
 
 ByteSpan read_announcement(ByteSpan& bytes, pb::RoomEvent& event) {
-  WireReader reader(bytes);
-  ByteSpan content;
-  reader.transfer_bytes(content);
-  if (content.size() <= kMacBytes ||
-      !event.ParseFromArray(&content[kMacBytes], static_cast<int>(content.size() - kMacBytes))) {
-    return {};
-  }
-  return std::exchange(bytes, reader.get_remaining()).first(kLengthBytes + content.size());
+  const ByteSpan announcement = split_announcement(bytes);
+  if (announcement.empty()) return {};
+  const ByteSpan event_bytes = get_event_bytes(announcement);
+  if (!event.ParseFromArray(event_bytes.data(), static_cast<int>(event_bytes.size()))) return {};
+  return announcement;
 }
 
 bool verify_announcement(const Key& cluster_secret, RoomId room_id, ByteSpan announcement) {
-  return is_equal_in_constant_time(
-      announcement,
-      sign_event(cluster_secret, room_id, announcement.subspan(kLengthBytes + kMacBytes)));
+  const Key mac = compute_mac(cluster_secret, room_id, get_event_bytes(announcement));
+  return is_equal_in_constant_time(announcement.subspan(kLengthBytes, kMacBytes),
+                                   std::span(mac).first(kMacBytes));
+}
+
+uint32_t extend_timeline(Timeline& timeline, uint32_t sequence, std::span<const Key> secrets,
+                         RoomId room_id, ByteSpan bytes) {
+  while (true) {
+    const ByteSpan announcement = split_announcement(bytes);
+    if (announcement.empty()) return sequence;
+    const EventOutline event = read_outline(get_event_bytes(announcement));
+    if (event.sequence != sequence + 1) continue;
+    const auto is_signer = [&](const Key& secret) {
+      return verify_announcement(secret, room_id, announcement);
+    };
+    if (std::ranges::none_of(secrets, is_signer)) return sequence;
+    ++sequence;
+    pb::Segment segment;
+    if (!event.segment.empty() &&
+        segment.ParseFromArray(event.segment.data(), static_cast<int>(event.segment.size())))
+      timeline.append_segment(make_timeline_segment(segment));
+  }
 }
 
 void AnnouncementLog::append(uint32_t sequence, ByteSpan announcement) {

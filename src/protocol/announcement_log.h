@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "common/timeline.h"
 #include "protocol/crypto.h"
 
 namespace cuckoo::pb {
@@ -22,6 +23,12 @@ ByteSpan read_announcement(ByteSpan& bytes, pb::RoomEvent& event);
 
 /// `announcement` is a result of read_announcement().
 bool verify_announcement(const Key& cluster_secret, RoomId room_id, ByteSpan announcement);
+
+/// Appends the segments of the announcements in `bytes` that follow event `sequence` consecutively
+/// and are signed with one of `secrets`. Returns the last event's sequence number. Does not
+/// allocate.
+uint32_t extend_timeline(Timeline& timeline, uint32_t sequence, std::span<const Key> secrets,
+                         RoomId room_id, ByteSpan bytes);
 
 /// The newest kRecentEventCount consecutive announcements of a room.
 class AnnouncementLog {

@@ -1,7 +1,7 @@
 #include "protocol/crypto.h"
 
+#include <nettle/hmac.h>
 #include <openssl/crypto.h>
-#include <openssl/hmac.h>
 #include <openssl/sha.h>
 
 #include "common/check.h"
@@ -15,12 +15,16 @@ Key compute_sha256(ByteSpan data) {
 }
 
 Key compute_hmac(const Key& key, std::string_view label, std::initializer_list<ByteSpan> parts) {
-  std::string message(label);
-  message.push_back('\0');
-  for (const ByteSpan part : parts) message.append(as_string_view(part));
+  hmac_sha256_ctx context;
+  hmac_sha256_set_key(&context, key.size(), key.data());
+  const auto append_bytes = [&](ByteSpan bytes) {
+    if (!bytes.empty()) hmac_sha256_update(&context, bytes.size(), bytes.data());
+  };
+  append_bytes(as_byte_span(label));
+  append_bytes(std::array<uint8_t, 1>{});
+  for (const ByteSpan part : parts) append_bytes(part);
   Key digest;
-  CUCKOO_CHECK(HMAC(EVP_sha256(), key.data(), key.size(), as_byte_span(message).data(),
-                    message.size(), digest.data(), nullptr) != nullptr);
+  hmac_sha256_digest(&context, digest.size(), digest.data());
   return digest;
 }
 

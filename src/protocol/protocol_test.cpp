@@ -132,5 +132,26 @@ TEST(AnnouncementLog, ServesWholeSignedEventsFromItsTail) {
   EXPECT_FALSE(verify_announcement(kOtherSecret, 5, announcement));
 }
 
+TEST(Announcements, ExtendATimelineOnlyIfSignedAndConsecutive) {
+  std::vector<uint8_t> bytes;
+  for (uint32_t sequence = 2; sequence <= 5; ++sequence) {
+    pb::RoomEvent event;
+    event.set_sequence(sequence);
+    event.mutable_command()->set_id(sequence);
+    if (sequence != 4) {
+      event.mutable_segment()->set_sequence(sequence);
+      event.mutable_segment()->set_start_tick(sequence * 100);
+    }
+    std::ranges::copy(write_announcement(sequence == 5 ? kOtherSecret : kSecret, 5, event),
+                      std::back_inserter(bytes));
+  }
+  const std::array<Key, 1> secrets{kSecret};
+  Timeline timeline;
+  EXPECT_EQ(extend_timeline(timeline, 0, secrets, 5, bytes), 0);
+  EXPECT_EQ(extend_timeline(timeline, 2, secrets, 5, bytes), 4);
+  EXPECT_EQ(timeline.get_stamp(250), Stamp());
+  EXPECT_EQ(timeline.get_stamp(550), (Stamp{3, 250}));
+}
+
 }  // namespace
 }  // namespace cuckoo::protocol

@@ -113,13 +113,15 @@ bool is_take_writable(const pb::RoomState& state, uint32_t take_number) {
   return std::find(numbers.begin(), numbers.end(), take_number) != numbers.end();
 }
 
+Timeline::Segment make_timeline_segment(const pb::Segment& segment) {
+  return {segment.start_tick(),
+          {segment.sequence(), segment.start_frame_index(), segment.take_number()}};
+}
+
 Timeline make_timeline(const pb::RoomState& state) {
   Timeline timeline;
-  for (const pb::Segment& segment : state.segments()) {
-    timeline.append_segment(
-        {segment.start_tick(),
-         {segment.sequence(), segment.start_frame_index(), segment.take_number()}});
-  }
+  for (const pb::Segment& segment : state.segments())
+    timeline.append_segment(make_timeline_segment(segment));
   return timeline;
 }
 

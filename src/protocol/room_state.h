@@ -38,5 +38,6 @@ const pb::Member* find_member(const pb::RoomState& state, MemberId member_id);
 bool is_take_writable(const pb::RoomState& state, uint32_t take_number);
 
 Timeline make_timeline(const pb::RoomState& state);
+Timeline::Segment make_timeline_segment(const pb::Segment& segment);
 
 }  // namespace cuckoo::protocol
