@@ -21,6 +21,7 @@ struct FaultSwitches {
   /// By the peer's TCP or UDP port, which on loopback identifies it.
   std::array<std::atomic<uint8_t>, kPortCount> blocked_directions;
   std::atomic<bool> hangs_first_mix_thread;
+  std::atomic<double> cpu_load;
   std::atomic<Duration> wall_clock_offset;
   std::atomic<Duration> commit_delay;
   harness::DiskFaultSwitches disk;

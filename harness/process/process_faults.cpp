@@ -131,7 +131,8 @@ Status ProcessFaults::apply_fault(const Fault& fault, const Nodes& nodes) {
   }
   // The other faults concern a node's machine, and stay in force when the node restarts.
   const bool needs_live_process = fault.action == kKill || fault.action == kPause ||
-                                  fault.action == kDrain || fault.action == kHangThread;
+                                  fault.action == kDrain || fault.action == kHangThread ||
+                                  fault.action == kSlowCpu;
   const auto is_live = [](const Peer* peer) {
     return !peer->is_killed && peer->process->is_running();
   };
@@ -223,6 +224,8 @@ bool ProcessFaults::set_switches(const Fault& fault, const Nodes& nodes, bool is
       switches.disk.is_full = is_active;
     } else if (fault.action == kHangThread) {
       switches.hangs_first_mix_thread = is_active;
+    } else if (fault.action == kSlowCpu) {
+      switches.cpu_load = is_active ? fault.cpu_load : 0;
     } else if (fault.action == kJumpClock) {
       switches.wall_clock_offset = switches.wall_clock_offset.load() +
                                    from_seconds(is_active ? fault.jump_s : -fault.jump_s);

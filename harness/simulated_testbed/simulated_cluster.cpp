@@ -2,6 +2,7 @@
 
 #include "coordinator/coordinator.h"
 #include "harness/load/fault_injector.h"
+#include "harness/simulated_testbed/mix_thread.h"
 #include "harness/simulated_testbed/null_engine.h"
 #include "store_node/store_node.h"
 
@@ -31,24 +32,6 @@ Network::HostSet get_hosts(const std::vector<NodeRef>& nodes) {
   }
   return hosts;
 }
-
-/// A process of its own, on the mixer's host and clock, so that it can hang alone.
-struct MixThread {
-  MixThread(Simulation& simulation, const Process& mixer_process)
-      : process(simulation.world.create_process(mixer_process.get_host(),
-                                                mixer_process.get_clock_error())),
-        socket(simulation.network, process, [this](const SocketAddress& source, ByteSpan datagram) {
-          loop->receive_datagram(process.now(), source, datagram);
-        }) {}
-
-  void poll_loop() {
-    process.schedule_at(loop->poll(process.now()), [this] { poll_loop(); });
-  }
-
-  Process& process;
-  Socket socket;
-  mixer::MixLoop* loop = nullptr;
-};
 
 }  // namespace
 
@@ -126,8 +109,8 @@ void SimulatedCluster::start_mixer(Server& server) {
         channel_capacity);
   };
   for (size_t index = 0; index < spec_.mixer_cores; ++index) {
-    Socket& socket = server.mix_threads.emplace_back(simulation_, server.node.process).socket;
-    options.threads.push_back({&socket, {socket.get_address()}});
+    MixThread& thread = server.mix_threads.emplace_back(simulation_, server.node.process);
+    options.threads.push_back({&thread, {thread.socket.get_address()}});
   }
   if (hooks_.adjust_mixer) hooks_.adjust_mixer(server.node.process, options);
   server.mixer = mixer::create_mixer(server.node.get_environment(), server.directory, options);
@@ -195,6 +178,9 @@ Status SimulatedCluster::apply_to_node(const Fault& fault, NodeRef node) {
     case FaultAction::kHangThread:
       machine.server->mix_threads.front().process.pause();
       break;
+    case FaultAction::kSlowCpu:
+      for (MixThread& thread : machine.server->mix_threads) thread.cpu_load = fault.cpu_load;
+      break;
     case FaultAction::kSlowDisk:
       set_sync_delay(node, from_milliseconds(fault.fsync_delay_ms));
       break;
@@ -223,6 +209,10 @@ void SimulatedCluster::undo_on_node(const Fault& fault, NodeRef node) {
     case FaultAction::kPause:
     case FaultAction::kHangThread:
       std::ranges::for_each(get_processes(node), &Process::resume);
+      break;
+    case FaultAction::kSlowCpu:
+      if (!machine.server) break;
+      for (MixThread& thread : machine.server->mix_threads) thread.cpu_load = 0;
       break;
     case FaultAction::kSlowDisk:
       return set_sync_delay(node, 0s);

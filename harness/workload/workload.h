@@ -100,6 +100,7 @@ enum class FaultAction {
   kRestoreOldDisk,  ///< Kill, and replace the disk by its kCopyDisk copy. Undo: restart.
   kFlipBits,        ///< Kill, and flip bits in a store's data. Undo: restart.
   kTruncateFile,    ///< Kill, and cut a store's largest data file in half. Undo: restart.
+  kSlowCpu,         ///< A mixer's mix threads run on, but each needs cpu_load more cores.
 };
 
 /// Returns the name that workload files use.
@@ -119,6 +120,7 @@ struct Fault {
   bool one_way = false;  ///< Drops only the traffic to the target.
   double fsync_delay_ms = 500;
   double jump_s = 0;
+  double cpu_load = 2;
 
   [[nodiscard]] std::string get_target_kind() const { return target.substr(0, target.find(':')); }
   [[nodiscard]] std::string get_target_selector() const {

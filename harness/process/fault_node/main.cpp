@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "common/log.h"
+#include "harness/load/slow_cpu.h"
 #include "harness/process/partitioned_connector.h"
 #include "node/node.h"
 #include "node/platform.h"
@@ -12,6 +13,15 @@ namespace cuckoo::process {
 namespace {
 
 using namespace metadata;
+
+thread_local load::SlowCpu slow_cpu;
+
+void spin_for(Duration duration) {
+  if (duration == Duration()) return;
+  const Time end_time = runtime::read_monotonic_clock() + duration;
+  while (runtime::read_monotonic_clock() < end_time) {
+  }
+}
 
 class JumpingScheduler final : public Scheduler {
  public:
@@ -31,13 +41,14 @@ class JumpingScheduler final : public Scheduler {
   Scheduler& inner_;
 };
 
-class PartitionedSocket final : public DatagramSender {
+class FaultySocket final : public DatagramSender {
  public:
-  PartitionedSocket(const FaultSwitches& switches, DatagramSender& inner)
+  FaultySocket(const FaultSwitches& switches, DatagramSender& inner)
       : switches_(switches), inner_(inner) {}
 
   void send_datagram(const SocketAddress& destination, ByteSpan datagram) override {
     if (switches_.is_blocked(destination.port, FaultSwitches::kSending)) return;
+    spin_for(slow_cpu.charge_send(datagram.size()));
     inner_.send_datagram(destination, datagram);
   }
 
@@ -53,11 +64,13 @@ class FaultyMixLoop final : public mixer::MixLoop {
 
   void receive_datagram(Time time, const SocketAddress& source, ByteSpan datagram) override {
     if (switches_.is_blocked(source.port, FaultSwitches::kReceiving)) return;
+    spin_for(slow_cpu.charge_receive());
     inner_.receive_datagram(time, source, datagram);
   }
 
   Time poll(Time now) override {
     while (is_first_ && switches_.hangs_first_mix_thread) std::this_thread::sleep_for(1ms);
+    slow_cpu.set_load(now, switches_.cpu_load);
     return inner_.poll(now);
   }
 
@@ -113,7 +126,7 @@ class FaultyPlatform final : public node::Platform {
     return add_decorator<SlowKeyValueStore>(store, get_loop());
   }
   DatagramSender& wrap_media_socket(DatagramSender& socket) override {
-    return add_decorator<PartitionedSocket>(socket);
+    return add_decorator<FaultySocket>(socket);
   }
   mixer::MixLoop& wrap_mix_loop(mixer::MixLoop& mix_loop) override {
     return add_decorator<FaultyMixLoop>(mix_loop, mix_loop_count_++ == 0);

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "harness/load/slow_cpu.h"
+#include "harness/simulator/simulation.h"
+#include "mix_thread/mix_loop.h"
+
+namespace cuckoo::simulator {
+
+/// A process of its own, on the mixer's host and clock, so that it can hang alone. Its work takes
+/// no time unless `cpu_load` is set.
+class MixThread final : public DatagramSender {
+ public:
+  MixThread(Simulation& simulation, const Process& mixer_process);
+
+  void send_datagram(const SocketAddress& destination, ByteSpan datagram) override;
+  void poll_loop();
+
+  Process& process;
+  Socket socket;
+  mixer::MixLoop* loop = nullptr;
+  /// Of a slow_cpu fault.
+  double cpu_load = 0;
+
+ private:
+  load::SlowCpu slow_cpu_;
+  /// The CPU time charged since the last poll, and the datagrams that leave once it has passed.
+  Duration busy_time_{};
+  std::vector<std::pair<SocketAddress, std::vector<uint8_t>>> unsent_datagrams_;
+};
+
+}  // namespace cuckoo::simulator
