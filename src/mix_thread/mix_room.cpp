@@ -96,8 +96,10 @@ RoomSnapshot MixRoom::take_snapshot(Time now) const {
 }
 
 void MixRoom::receive_beacon(Time arrival_time, const RoomBeacon& beacon) {
-  if (ownership_.follow_beacon(arrival_time, beacon, *view_) && !is_mixing_)
+  if (ownership_.follow_beacon(arrival_time, beacon, *view_) && !is_mixing_) {
     deadline_ = beacon.deadline;
+    has_inherited_deadline_ = true;
+  }
 }
 
 void MixRoom::queue_beacons(Time now, bool is_periodic) {

@@ -51,6 +51,7 @@ class MixRoom {
   void receive_beacon(Time arrival_time, const RoomBeacon& beacon);
   void queue_beacons(Time now, bool is_periodic);
 
+  [[nodiscard]] bool is_mixing() const { return is_mixing_; }
   /// The deadline of the next tick.
   [[nodiscard]] Time get_deadline_time() const {
     return ownership_.to_local_time(get_tick_end(next_tick_) + deadline_);
@@ -88,10 +89,16 @@ class MixRoom {
   void save_frame(Time arrival_time, MemberSession& session, const protocol::UplinkFrame& frame);
   void buffer_frame(Time arrival_time, MemberSession& session, const protocol::UplinkFrame& frame,
                     Duration lead);
+  void follow_announcements(ByteSpan announcements);
+  [[nodiscard]] const Timeline& get_timeline() const {
+    return relayed_sequence_ > view_->sequence ? relayed_timeline_ : view_->timeline;
+  }
   void close_channel(Seat& seat);
+  [[nodiscard]] protocol::Health get_health() const;
   void update_mixing_state(Time now);
   bool prepare_member(Time now, size_t seat_index, Stamp stamp, mixing::MemberJob& job);
   void count_frame(Seat& seat, bool is_mixed, bool is_concealed);
+  void skip_ticks(Tick tick_count);
   void advance_tick();
   void send_mix(Time now, MemberSession& session, const protocol::DownlinkMix& mix);
   void append_sent_mix(const MemberSession& session, Tick tick,
@@ -112,6 +119,7 @@ class MixRoom {
   std::optional<Time> next_evaluation_time_;
 
   bool is_mixing_ = false;
+  bool has_inherited_deadline_ = false;
   /// Frames left with the writer, outside any save window, since it last saved any of this room.
   size_t orphaned_frame_count_ = 0;
   Tick next_tick_ = 0;
@@ -119,9 +127,14 @@ class MixRoom {
   uint32_t awaited_seats_ = 0;
   Duration deadline_;
   uint32_t statistics_take_number_ = 0;
+  /// The last event that `relayed_timeline_` reflects.
+  uint32_t relayed_sequence_ = 0;
   std::array<Seat, kMaxSeats> seats_;
   std::array<ClientEvidence, kMaxSeats> evidence_;
   song_clock::DeadlineController deadline_controller_;
+  /// The view's timeline with the segments that members have relayed since, so that mixes have the
+  /// right stamps however far the control thread is behind.
+  Timeline relayed_timeline_;
 };
 
 }  // namespace cuckoo::mixer

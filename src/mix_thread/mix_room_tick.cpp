@@ -12,7 +12,6 @@ constexpr Duration kMixTimeout = 10s;
 /// Bounds the pause between two mixes, which clients would otherwise take for a failure.
 constexpr Duration kMaxDeadlineStep = 10ms;
 constexpr Tick kMinConcealedTicks = 3;
-constexpr Duration kLateMixThreshold = 5ms;
 /// No client would play a mix that is later than this, so the tick is skipped.
 constexpr Duration kMaxMixLateness = 100ms;
 
@@ -39,17 +38,23 @@ void MixRoom::find_awaited_seats() {
   }
 }
 
+protocol::Health MixRoom::get_health() const {
+  return ownership_.is_primary()
+             ? context_.overload.limit_primary_health(room_id_, health_as_primary_)
+             : context_.overload.limit_standby_health(health_as_standby_);
+}
+
 void MixRoom::update_mixing_state(Time now) {
   if (next_evaluation_time_ && now >= *next_evaluation_time_) {
     const bool continues = !ownership_.is_primary() &&
-                           ownership_.evaluate_takeover(now, *view_, health_as_standby_, evidence_);
+                           ownership_.evaluate_takeover(now, *view_, get_health(), evidence_);
     next_evaluation_time_ =
         continues ? std::optional(now + kTakeoverEvaluationInterval) : std::nullopt;
   }
   if (is_mixing_ == ownership_.is_mixing()) return;
   is_mixing_ = !is_mixing_;
   if (is_mixing_) {
-    deadline_controller_.set_deadline(deadline_);
+    if (has_inherited_deadline_) deadline_controller_.set_deadline(deadline_);
     next_tick_ = std::max(next_tick_, get_tick_at(ownership_.to_room_time(now) - deadline_));
     // Events that a member got from a coordinator cannot be relayed. The claim fetches them.
     const bool is_behind = std::ranges::any_of(seats_, [this](const Seat& seat) {
@@ -66,17 +71,16 @@ size_t MixRoom::prepare_mix(Time now, std::span<mixing::MemberJob, kMaxSeats> jo
   update_mixing_state(now);
   if (!is_mixing_ || now < get_mix_time()) return 0;
   const Duration lateness = now - get_deadline_time();
-  if (lateness > kMaxMixLateness) {
-    const auto skipped_tick_count = static_cast<Tick>(lateness / kFrameDuration + 1);
-    next_tick_ += skipped_tick_count;
-    find_awaited_seats();
-    for (const Seat& seat : seats_)
-      context_.counters.late_mixes += seat.channel ? skipped_tick_count : 0;
+  const auto backlog_tick_count = static_cast<Tick>(lateness / kFrameDuration);
+  if (context_.overload.skips_backlog()) {
+    skip_ticks(backlog_tick_count);
+  } else if (lateness > kMaxMixLateness) {
+    skip_ticks(backlog_tick_count + 1);
     return 0;
   }
   if (ownership_.is_primary()) ownership_.update_member_reachability(now, evidence_);
 
-  const Stamp stamp = view_->timeline.get_stamp(next_tick_);
+  const Stamp stamp = get_timeline().get_stamp(next_tick_);
   if (stamp.is_recorded() &&
       std::exchange(statistics_take_number_, stamp.take_number) != stamp.take_number) {
     for (Seat& seat : seats_) seat.statistics = {};
@@ -126,6 +130,12 @@ bool MixRoom::prepare_member(Time now, size_t seat_index, Stamp stamp, mixing::M
   return true;
 }
 
+void MixRoom::skip_ticks(Tick tick_count) {
+  next_tick_ += tick_count;
+  find_awaited_seats();
+  for (const Seat& seat : seats_) context_.counters.late_mixes += seat.channel ? tick_count : 0;
+}
+
 void MixRoom::advance_tick() {
   ++next_tick_;
   find_awaited_seats();
@@ -136,7 +146,7 @@ void MixRoom::advance_tick() {
 void MixRoom::finish_mix(Time now, const mixing::RoomJob& job) {
   protocol::DownlinkMix mix{
       .tick = next_tick_,
-      .stamp = view_->timeline.get_stamp(next_tick_),
+      .stamp = get_timeline().get_stamp(next_tick_),
       .delay_samples = static_cast<uint16_t>(context_.engine->get_delay_samples()),
       .deadline = deadline_};
   advance_tick();
@@ -203,7 +213,8 @@ void MixRoom::send_downlink(Time now, MemberSession& session, protocol::Downlink
   // Before its first packet, the client may not have the session's key.
   if (session.is_revoked || session.link.get_highest_counter() == 0) return;
   packet.epoch = ownership_.get_epoch();
-  packet.health = ownership_.is_primary() ? health_as_primary_ : health_as_standby_;
+  packet.health = get_health();
+  packet.is_overloaded = context_.overload.is_overloaded();
   packet.sequence = view_->sequence;
   packet.room_time = ownership_.to_room_time(now);
   packet.save_progress = session.save_window.get_progress();

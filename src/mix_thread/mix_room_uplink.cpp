@@ -38,7 +38,8 @@ void MixRoom::receive_uplink(Time arrival_time, MemberSession& session,
   if (!ownership_.is_primary()) {
     if (packet.is_streaming && !next_evaluation_time_) next_evaluation_time_ = arrival_time;
     // A client that merely duplicates its uplink needs a reply only now and then.
-    if (!packet.is_streaming || packet.alarm_time || packet.report) {
+    if (!packet.is_streaming || packet.alarm_time || packet.report ||
+        context_.overload.is_overloaded()) {
       protocol::DownlinkPacket reply;
       send_downlink(arrival_time, session, reply);
     }
@@ -68,7 +69,15 @@ void MixRoom::record_client_state(Time arrival_time, MemberSession& session,
   if (!packet.announcements.empty() && packet.applied_sequence > view_->sequence &&
       seat.relay_limit.try_consume(arrival_time)) {
     context_.post_notice(Notice::Kind::kRelayedAnnouncements, room_id_, {}, packet.announcements);
+    follow_announcements(packet.announcements);
   }
+}
+
+void MixRoom::follow_announcements(ByteSpan announcements) {
+  relayed_timeline_ = get_timeline();
+  relayed_sequence_ =
+      protocol::extend_timeline(relayed_timeline_, std::max(relayed_sequence_, view_->sequence),
+                                context_.secrets, room_id_, announcements);
 }
 
 void MixRoom::save_frame(Time arrival_time, MemberSession& session,

@@ -36,6 +36,7 @@ MixThread::MixThread(uint32_t own_id, std::span<const protocol::Key> secrets, ui
                      DatagramSender& socket, std::unique_ptr<mixing::MixEngine> engine,
                      size_t seat_limit, size_t session_capacity)
     : context_{own_id,
+               {secrets.begin(), secrets.end()},
                socket,
                std::move(engine),
                PeerTable(own_id, secrets, random_seed, socket),
@@ -189,6 +190,8 @@ void MixThread::run_tasks(Time now) {
 }
 
 void MixThread::send_heartbeats(Time now) {
+  if (now > next_heartbeat_ + kLateMixThreshold)
+    context_.overload.record_work(now, next_heartbeat_);
   next_heartbeat_ = now + PeerTable::kHeartbeatInterval;
   if (std::exchange(context_.has_urgent_beacons, false)) {
     for (MixRoom* room : rooms_) room->queue_beacons(now, false);
@@ -197,7 +200,8 @@ void MixThread::send_heartbeats(Time now) {
        index += kHeartbeatsPerBeacon) {
     rooms_[index]->queue_beacons(now, true);
   }
-  context_.peers.send_heartbeats();
+  context_.peers.send_heartbeats(context_.overload.is_overloaded());
+  context_.counters.overloaded_heartbeats += context_.overload.is_overloaded();
   context_.counters.heartbeat_peers = context_.peers.get_peer_count();
 }
 
@@ -209,6 +213,13 @@ void MixThread::mix_due_rooms(Time now) {
   const auto batch = std::span(due_indices_).first(std::min(due_indices_.size(), kMaxRoomsPerPoll));
   std::ranges::partial_sort(due_indices_, due_indices_.begin() + std::ssize(batch), {},
                             [this](uint32_t index) { return rooms_[index]->get_deadline_time(); });
+  const auto oldest =
+      std::ranges::find_if(batch, [this](uint32_t index) { return rooms_[index]->is_mixing(); });
+  if (oldest != batch.end()) {
+    context_.overload.record_work(now, rooms_[*oldest]->get_deadline_time());
+  } else if (batch.size() == due_indices_.size()) {
+    context_.overload.record_work(now, now);
+  }
 
   std::array<mixing::RoomJob, kMaxRoomsPerPoll> jobs;
   std::array<MixRoom*, kMaxRoomsPerPoll> job_rooms{};
@@ -233,7 +244,9 @@ Time MixThread::poll(Time now) {
   last_poll_ = now;
   run_tasks(now);
   if (rooms_.empty() && tasks_.get_front() == nullptr) return now + kIdleSleep;
-  if (now >= next_heartbeat_) {
+  // If receiving takes longer than their interval, heartbeats must still leave polls for mixing.
+  has_just_sent_heartbeats_ = !has_just_sent_heartbeats_ && now >= next_heartbeat_;
+  if (has_just_sent_heartbeats_) {
     // Returning flushes the heartbeats, which carry clock readings, before any mixing delays them.
     send_heartbeats(now);
     return now;

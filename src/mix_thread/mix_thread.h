@@ -72,6 +72,7 @@ class MixThread final : public MixLoop {
   std::optional<Time> last_poll_;
   Time next_heartbeat_ = Time::min();
   size_t heartbeat_count_ = 0;
+  bool has_just_sent_heartbeats_ = false;
   std::vector<std::array<mixing::MemberJob, kMaxSeats>> member_jobs_;
 };
 

@@ -85,6 +85,11 @@ bool PeerTable::is_lost(Time now, uint32_t peer_id) const {
                                   peer->reported_unanswered_count == kMaxUnansweredCount);
 }
 
+bool PeerTable::is_overloaded(uint32_t peer_id) const {
+  const auto peer = std::ranges::find(peers_, peer_id, &Peer::id);
+  return peer != peers_.end() && peer->is_overloaded;
+}
+
 void PeerTable::discount_stall(Time now, Duration stall) {
   for (Peer& peer : peers_)
     peer.last_heard = std::max(peer.last_heard, std::min(now, peer.last_heard + stall));
@@ -99,12 +104,13 @@ bool PeerTable::queue_beacon(uint32_t peer_id, const RoomBeacon& beacon) {
   return true;
 }
 
-void PeerTable::send_heartbeats() {
+void PeerTable::send_heartbeats(bool is_overloaded) {
   protocol::DatagramBuffer buffer;
   for (Peer& peer : peers_) {
     protocol::WireWriter writer(buffer);
     writer.transfer(protocol::PacketType::kHeartbeat, own_id_, ++counter_, peer.id,
                     peer.unanswered_count);
+    writer.transfer_flags(is_overloaded);
     if (peer.unanswered_count < kMaxUnansweredCount) ++peer.unanswered_count;
     transfer_batch(writer, peer.outgoing);
     peer.outgoing.count = 0;
@@ -129,7 +135,9 @@ bool PeerTable::receive_heartbeat(Time arrival_time, ByteSpan datagram, BeaconBa
   protocol::WireReader reader(*body);
   uint32_t receiver_id = 0;
   uint8_t unanswered_count = 0;
+  bool is_overloaded = false;
   reader.transfer(receiver_id, unanswered_count);
+  reader.transfer_flags(is_overloaded);
   transfer_batch(reader, batch);
   if (!reader.is_valid() || receiver_id != own_id_) return false;
 
@@ -141,10 +149,12 @@ bool PeerTable::receive_heartbeat(Time arrival_time, ByteSpan datagram, BeaconBa
     const Duration delay = arrival_time - peer->last_heard - kHeartbeatInterval;
     peer->jitter -= peer->jitter / kJitterDecayCount;
     if (delay <= kMaxJitterSample) peer->jitter = std::max(peer->jitter, delay);
-    if (delay > 3 * kHeartbeatInterval) peer->resumption_time = arrival_time;
+    if (delay > 3 * kHeartbeatInterval || (peer->is_overloaded && !is_overloaded))
+      peer->resumption_time = arrival_time;
     peer->last_heard = arrival_time;
     peer->unanswered_count = 0;
     peer->reported_unanswered_count = unanswered_count;
+    peer->is_overloaded = is_overloaded;
   }
   return true;
 }

@@ -45,15 +45,17 @@ class PeerTable {
   /// The longest recent delay of a heartbeat that did arrive: from `peer_id`, or from each of any
   /// two peers, which points to the network or this machine.
   [[nodiscard]] Duration get_jitter(uint32_t peer_id) const;
-  /// When the peer's heartbeats last resumed after three or more were overdue.
+  /// When the peer's heartbeats last resumed after three were overdue, or its overload last ended.
   [[nodiscard]] Time get_resumption_time(uint32_t peer_id) const;
   /// True if heartbeats have not arrived for 200 ms, or the peer reports none for a second.
   [[nodiscard]] bool is_lost(Time now, uint32_t peer_id) const;
+  /// As the peer's last heartbeat reports.
+  [[nodiscard]] bool is_overloaded(uint32_t peer_id) const;
   void discount_stall(Time now, Duration stall);
 
   /// Returns false if the peer's next heartbeat is full.
   bool queue_beacon(uint32_t peer_id, const RoomBeacon& beacon);
-  void send_heartbeats();
+  void send_heartbeats(bool is_overloaded);
   /// Returns false unless `datagram` is an authentic heartbeat for this thread.
   bool receive_heartbeat(Time arrival_time, ByteSpan datagram, BeaconBatch& batch);
 
@@ -70,6 +72,7 @@ class PeerTable {
     /// Heartbeats sent since the last one was received: by this thread, and by the peer.
     uint8_t unanswered_count = 0;
     uint8_t reported_unanswered_count = 0;
+    bool is_overloaded = false;
     SocketAddress address;
     BeaconBatch outgoing;
   };

@@ -111,6 +111,8 @@ std::optional<StandbyStatus> RoomOwnership::get_standby_status(Time now,
   const uint32_t primary_id = protocol::get_primary_id(epoch_);
   StandbyStatus status{.epoch_age = now - epoch_change_time_,
                        .is_primary_unheard = is_primary_unheard_,
+                       .is_primary_overloaded = context_.peers.is_overloaded(primary_id),
+                       .was_recently_overloaded = context_.overload.was_recently_overloaded(),
                        .has_reserve = has_reserve_,
                        .recent_takeover_count = count_recent_takeovers(now)};
   // Clients do not follow a primary that a newer placement has dropped.

@@ -41,8 +41,14 @@ Duration get_rank_delay(const StandbyStatus& standby) {
   return standby.is_next_in_rank ? Duration() : kSecondRankDelay;
 }
 
+/// Then a takeover helps only if the primary has failed.
+bool are_both_overloaded(const StandbyStatus& standby) {
+  return standby.is_primary_overloaded && standby.was_recently_overloaded;
+}
+
 /// Delays have a heavy tail, so the timeout is well above the longest one seen.
 Duration get_heartbeat_timeout(const StandbyStatus& standby) {
+  if (are_both_overloaded(standby)) return kMaxHeartbeatTimeout;
   return std::clamp(4 * standby.heartbeat_jitter, kMinHeartbeatTimeout, kMaxHeartbeatTimeout);
 }
 
@@ -50,7 +56,7 @@ Duration get_heartbeat_timeout(const StandbyStatus& standby) {
 Duration get_alarm_backoff(const StandbyStatus& standby) {
   constexpr int kUndelayedTakeoverCount = 4;
   constexpr int kMaxDoublingCount = 4;
-  const int doubling_count = standby.has_reserve
+  const int doubling_count = standby.has_reserve && !are_both_overloaded(standby)
                                  ? standby.recent_takeover_count - kUndelayedTakeoverCount
                                  : kMaxDoublingCount;
   if (doubling_count < 0 || standby.primary_silence > get_heartbeat_timeout(standby)) return {};
@@ -173,6 +179,17 @@ bool is_primary_unreachable(Time now, const StandbyStatus& standby,
                           summary.longest_alarm > kSingleMemberAlarmDuration + rank_delay);
 }
 
+/// The primary's own report shows that the members' links are not why they stream to this standby.
+bool is_primary_too_slow(const StandbyStatus& standby, const EvidenceSummary& summary) {
+  const bool is_draining = standby.health == 0;
+  if (!standby.is_primary_overloaded || is_draining || get_alarm_backoff(standby) > Duration() ||
+      (summary.connected_count < standby.member_count && standby.epoch_age <= kSessionSetupTime))
+    return false;
+  return summary.longest_alarm > get_rank_delay(standby) ||
+         (standby.is_next_in_rank && standby.epoch_age > kSessionSetupTime &&
+          summary.streaming_count * 2 > summary.connected_count);
+}
+
 }  // namespace
 
 void ClientEvidence::record_packet(Time arrival_time, RoomTime room_time,
@@ -222,7 +239,8 @@ TakeoverDecision decide_takeover(Time now, const StandbyStatus& standby,
   EvidenceSummary summary;
   for (const ClientEvidence& client : clients) summary.add_client(now, standby, client);
   if (summary.streaming_count == 0) return TakeoverDecision::kIdle;
-  if (has_primary_just_failed(standby, summary) || is_primary_unreachable(now, standby, summary))
+  if (has_primary_just_failed(standby, summary) || is_primary_unreachable(now, standby, summary) ||
+      is_primary_too_slow(standby, summary))
     return TakeoverDecision::kTakeOver;
   const bool is_handover_due = standby.is_next_in_rank
                                    ? summary.handover_count == standby.member_count ||

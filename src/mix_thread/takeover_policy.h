@@ -52,6 +52,9 @@ struct StandbyStatus {
   bool is_primary_unheard = false;
   /// Then this standby may be the one that is cut off.
   bool is_other_standby_silent = false;
+  /// From the OverloadDetector of the primary's thread, and of this one.
+  bool is_primary_overloaded = false;
+  bool was_recently_overloaded = false;
   /// False if the thread is at its seat limit.
   bool has_reserve = true;
   /// Epoch changes since the room last had none for a while.

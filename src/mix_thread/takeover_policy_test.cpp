@@ -88,5 +88,18 @@ TEST_F(AlarmedDuet, TheHeartbeatTimeoutGrowsWithJitterAndWithoutAMajority) {
   EXPECT_TRUE(takes_over());
 }
 
+TEST_F(AlarmedDuet, OneShortAlarmSufficesIfOnlyThePrimaryIsOverloaded) {
+  clients_ = {{{.last_heard = kNow, .is_streaming = true, .alarm_start = kNow - 1ms},
+               {.last_heard = kNow}}};
+  EXPECT_FALSE(takes_over());
+  standby_.is_primary_overloaded = true;
+  EXPECT_TRUE(takes_over());
+  standby_.was_recently_overloaded = true;
+  clients_.fill(kAlarmedClient);
+  EXPECT_FALSE(takes_over());
+  standby_.primary_silence = 155ms;
+  EXPECT_TRUE(takes_over());
+}
+
 }  // namespace
 }  // namespace cuckoo::mixer

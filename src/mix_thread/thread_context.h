@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/spsc_queue.h"
+#include "mix_thread/overload_detector.h"
 #include "mix_thread/payload_ring.h"
 #include "mix_thread/peer_table.h"
 #include "mixing/mix_engine.h"
@@ -45,6 +46,7 @@ struct ThreadCounters {
   uint64_t takeovers = 0;
   uint64_t handovers = 0;
   uint64_t heartbeat_peers = 0;
+  uint64_t overloaded_heartbeats = 0;
 };
 
 /// What the rooms of one mix thread share.
@@ -62,6 +64,8 @@ struct ThreadContext {
   }
 
   const uint32_t own_id;
+  /// Those with which an announcement may be signed.
+  const std::vector<protocol::Key> secrets;
   DatagramSender& socket;
   const std::unique_ptr<mixing::MixEngine> engine;
   PeerTable peers;
@@ -71,6 +75,7 @@ struct ThreadContext {
   SpscQueue<FrameToSave> frames_to_save;
   SpscQueue<Notice> notices;
   ThreadCounters counters;
+  OverloadDetector overload;
   /// A room has a state change to send to its standbys.
   bool has_urgent_beacons = false;
 };

@@ -10,6 +10,10 @@ namespace {
 
 constexpr Duration kExchangeInterval = 10ms;
 constexpr Duration kCounterInterval = 1s;
+/// A thread that is overloaded for this many heartbeats of one counter interval offers its peers no
+/// seats during kOverloadQuarantine. Otherwise the rooms that it has shed would return at once.
+constexpr uint64_t kMinOverloadedHeartbeats = 5;
+constexpr Duration kOverloadQuarantine = 30s;
 
 class MixerNode final : public Mixer {
  public:
@@ -22,7 +26,8 @@ class MixerNode final : public Mixer {
         planner_(peers_, environment.random, options_.threads.size(),
                  static_cast<int>(options_.thread_seat_limit)),
         context_{environment, directory, options_, *take_writer_, peers_, planner_},
-        counters_(options_.threads.size()) {
+        counters_(options_.threads.size()),
+        quarantine_end_times_(options_.threads.size(), Time::min()) {
     std::ranges::generate(context_.cookie_key, std::ref(environment.random));
     for (size_t index = 0; index < options_.threads.size(); ++index) {
       threads_.emplace_back(options_, index, directory.get_self().id(), environment.random);
@@ -151,6 +156,9 @@ class MixerNode final : public Mixer {
     };
     while (true) {
       co_await threads_[thread_index].post_task(task);
+      if (counters->overloaded_heartbeats >=
+          counters_[thread_index].overloaded_heartbeats + kMinOverloadedHeartbeats)
+        quarantine_end_times_[thread_index] = environment_.scheduler.now() + kOverloadQuarantine;
       counters_[thread_index] = *counters;
       co_await environment_.scheduler.sleep_for(kCounterInterval);
     }
@@ -200,7 +208,9 @@ class MixerNode final : public Mixer {
       *entry.mutable_endpoint() = thread.get_endpoint();
       entry.set_seat_capacity(planner_.get_thread_capacity());
       const int free_seats = planner_.get_free_seats(thread.get_index());
-      entry.set_free_seats(offers_seats ? free_seats : std::min(free_seats, 0));
+      const bool is_quarantined =
+          environment_.scheduler.now() < quarantine_end_times_[thread.get_index()];
+      entry.set_free_seats(offers_seats && !is_quarantined ? free_seats : std::min(free_seats, 0));
     }
     return status;
   }
@@ -213,6 +223,7 @@ class MixerNode final : public Mixer {
   MixerContext context_;
   std::deque<ThreadHandle> threads_;
   std::vector<ThreadCounters> counters_;
+  std::vector<Time> quarantine_end_times_;
   RoomTable rooms_{context_, threads_};
   ControlStatistics statistics_;
   /// Caches is_cut_off_from_members(), which visits every room before it returns true.

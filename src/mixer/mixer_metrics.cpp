@@ -54,6 +54,9 @@ void append_mixer_metrics(const pb::MixerLoad& load, const ControlStatistics& co
   add_metric("sent_mixes_total", "Mix frames sent", sum_counter(&ThreadCounters::sent_mixes));
   add_metric("late_mixes_total", "Mix frames begun over 5 ms late, or skipped",
              sum_counter(&ThreadCounters::late_mixes));
+  add_metric("overloaded_seconds_total", "Time for which mix threads were too slow for their rooms",
+             to_seconds(sum_counter(&ThreadCounters::overloaded_heartbeats) *
+                        PeerTable::kHeartbeatInterval));
   add_metric("mixed_frames_total", "Singers' frames that met the deadline",
              sum_counter(&ThreadCounters::mixed_frames));
   add_metric("concealed_frames_total", "Singers' frames that were concealed",

@@ -59,7 +59,11 @@ void transfer_downlink(auto& wire, auto& packet) {
   auto& progress = packet.save_progress;
   wire.transfer(progress.saved_end, progress.accepted_end, progress.accepted_mask,
                 progress.saved_run_end, progress.saved_run_length);
-  transfer_presence(wire, packet.path_token);
+  bool has_path_token = packet.path_token.has_value();
+  wire.transfer_flags(has_path_token, packet.is_overloaded);
+  if constexpr (requires { packet.path_token.emplace(); }) {
+    if (has_path_token) packet.path_token.emplace();
+  }
   if (packet.path_token) wire.transfer(*packet.path_token);
   wire.transfer_bytes(packet.announcements);
   wire.transfer_count(packet.mix_count, packet.mixes.size());

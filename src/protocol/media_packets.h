@@ -100,6 +100,8 @@ struct SaveProgress {
 struct DownlinkPacket {
   Epoch epoch = 0;
   Health health = 0;
+  /// The mix thread cannot keep up with its rooms. As a standby, it is to be sent only probes.
+  bool is_overloaded = false;
   uint32_t sequence = 0;
   /// The highest uplink counter received, and how long ago it arrived.
   uint32_t acknowledged_counter = 0;

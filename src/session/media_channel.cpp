@@ -128,9 +128,10 @@ bool MediaChannel::is_streaming_to(const MixerLink& link) const {
 }
 
 bool MediaChannel::is_probing(Time now, const MixerLink& link) const {
-  return alarm_time_ && !is_primary(link) &&
-         now - std::max(alarm_start_, link.get_acknowledged_send_time()) >
-             round_trip_ + kAlarmReplyTimeout;
+  if (is_primary(link)) return false;
+  if (link.get_status().is_overloaded) return is_streaming_to(link);
+  return alarm_time_ && now - std::max(alarm_start_, link.get_acknowledged_send_time()) >
+                            round_trip_ + kAlarmReplyTimeout;
 }
 
 bool MediaChannel::is_first_standby(const MixerLink& link) const {
@@ -208,7 +209,7 @@ void MediaChannel::record_acknowledgement(Time now) {
   if (std::exchange(alarm_time_, std::nullopt)) {
     if (now - alarm_start_ > kAlarmTimeout) extend_duplication(now);
     for (MixerLink& link : links_) {
-      if (!is_primary(link)) send_packet(now, link, {});
+      if (!is_primary(link) && !link.get_status().is_overloaded) send_packet(now, link, {});
     }
   }
 }
@@ -229,7 +230,7 @@ void MediaChannel::start_early_duplication(Time now) {
   mix_overdue_time_ = Time::max();
   is_mix_overdue_ = is_capturing(now);
   for (MixerLink& link : links_) {
-    if (is_mix_overdue_ && is_first_standby(link))
+    if (is_mix_overdue_ && is_first_standby(link) && !is_probing(now, link))
       send_packet(now, link, {.recent_frame_count = 2});
   }
 }
@@ -318,7 +319,8 @@ void MediaChannel::raise_alarm(Time now) {
   alarm_time_ = estimate_room_time(alarm_deadline_ + round_trip_ / 2).value_or(RoomTime());
   const size_t frame_count = is_capturing(now) ? FrameOutbox::kRecentFrameCount : 0;
   for (MixerLink& link : links_) {
-    if (!is_primary(link)) send_packet(now, link, {.recent_frame_count = frame_count});
+    if (!is_primary(link) && !is_probing(now, link))
+      send_packet(now, link, {.recent_frame_count = frame_count});
   }
 }
 

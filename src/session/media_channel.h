@@ -64,7 +64,7 @@ class MediaChannel {
   [[nodiscard]] bool is_first_standby(const MixerLink& link) const;
   [[nodiscard]] bool is_streaming_to(const MixerLink& link) const;
   /// True for a standby that leaves an alarm unanswered. The client's own link is then down or
-  /// congested, so the standby gets only probes without frames.
+  /// congested, so the standby gets only probes without frames. So does an overloaded standby.
   [[nodiscard]] bool is_probing(Time now, const MixerLink& link) const;
   [[nodiscard]] protocol::Health get_primary_health() const;
 

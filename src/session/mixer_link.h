@@ -18,6 +18,7 @@ class MixerLink {
     /// Unknown until the first packet.
     std::optional<uint32_t> sequence;
     protocol::SaveProgress save_progress;
+    bool is_overloaded = false;
   };
 
   struct Reception {
