@@ -17,7 +17,8 @@ constexpr Duration kMaxShrinkPerTick = 2ms;
 constexpr Duration kMinDeadline = -100ms;
 /// Bounds a singer's reported lead, which is untrusted.
 constexpr Duration kMaxLeadMagnitude = 10s;
-constexpr int kTakeoverHoldTicks = 100;
+/// Applies to a new room, and after a takeover.
+constexpr int kHoldTicks = 100;
 
 constexpr Duration kPooledBinWidth = 500us;
 constexpr int kPooledBinCount = 801;
@@ -25,7 +26,7 @@ constexpr int kPooledBinCount = 801;
 }  // namespace
 
 DeadlineController::DeadlineController(const DeadlineOptions& options, Preset preset)
-    : policy_(make_delay_policy(options, preset)) {}
+    : policy_(make_delay_policy(options, preset)), hold_tick_count_(kHoldTicks) {}
 
 void DeadlineController::record_arrival(size_t seat_index, Duration lateness, Duration lead) {
   Seat& seat = seats_[seat_index];
@@ -51,7 +52,8 @@ Duration DeadlineController::advance_tick() {
 
 void DeadlineController::set_deadline(Duration deadline) {
   deadline_ = target_ = std::clamp(deadline, kMinDeadline, policy_.cap);
-  hold_tick_count_ = kTakeoverHoldTicks;
+  hold_tick_count_ = kHoldTicks;
+  is_inherited_ = true;
 }
 
 Duration DeadlineController::get_suggested_lead(size_t seat_index) const {
@@ -84,7 +86,8 @@ std::optional<Duration> DeadlineController::choose_by_pooled_cost() const {
     if (!is_active(seat)) continue;
     ++active_count;
     // An inherited deadline covers the tail that a short window's margin extrapolates.
-    const Duration margin = hold_tick_count_ > 0 ? policy_.safety_margin : seat.uplink.get_margin();
+    const Duration margin =
+        is_inherited_ && hold_tick_count_ > 0 ? policy_.safety_margin : seat.uplink.get_margin();
     seat.uplink.visit_bins(policy_, [&](Duration delay, Duration cost) {
       const Duration lateness = delay + margin - seat.lead;
       if (lateness > policy_.cap) return;

@@ -54,6 +54,7 @@ class DeadlineController {
   Duration target_{};
   uint32_t tick_count_ = 0;
   bool is_update_due_ = false;
+  bool is_inherited_ = false;
   /// The deadline does not shrink during this many further ticks.
   int hold_tick_count_ = 0;
   std::array<Seat, kMaxSeats> seats_{};
