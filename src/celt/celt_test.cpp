@@ -152,6 +152,25 @@ TEST_P(Celt, ApproximatesPostFilterPeriodsShorterThanTheOverlap) {
   }
 }
 
+TEST_P(Celt, UndoesThePostFilterOfEveryPeriod) {
+  constexpr int kWindowStart = 1100;
+  std::vector<float> input(kWindowStart + kWindowSamples + kWindowPaddingSamples);
+  for (float& sample : input) sample = draw_uniform(-1, 1);
+  for (int period = 15; period <= 1022; ++period) {
+    const PostFilter filter{period, {0.2F, 0.15F, 0.1F}};
+    std::vector<float> filtered = input;
+    apply_post_filter(filter, filter, &filtered[kWindowStart]);
+    for (const int first :
+         {kWindowStart, kWindowStart + kOverlapSamples, kWindowStart + kFrameSamples}) {
+      std::array<float, kOverlapSamples> restored;
+      undo_post_filter(filter, &filtered[first], restored);
+      ASSERT_GT(audio::measure_snr_db(std::span(input).subspan(first, kOverlapSamples), restored),
+                100)
+          << period;
+    }
+  }
+}
+
 TEST_P(Celt, LibopusDecodesExtremeSpectraWithTheEncodersFinalRange) {
   constexpr size_t kBatchSize = 20;
   FrameEncoder encoder;

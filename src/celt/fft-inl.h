@@ -139,7 +139,8 @@ struct FactoredIndices {
 };
 
 template <int kSize>
-requires(kSize == 6 || kSize == 12) HWY_INLINE void compute_dft(ComplexLanes (&points)[kSize]) {
+  requires(kSize == 6 || kSize == 12)
+HWY_INLINE void compute_dft(ComplexLanes (&points)[kSize]) {
   constexpr FactoredIndices<3, kSize / 3> kIndices;
   ComplexLanes rows[3][kSize / 3];
 #pragma GCC unroll 4

@@ -1,18 +1,9 @@
 #pragma once
 
-#include "celt/mode.h"
+#include "celt/post_filter.h"
 #include "celt/range_decoder.h"
 
 namespace cuckoo::celt {
-
-/// The parameters of the pitch post-filter (RFC 6716, section 4.3.7.1).
-struct PostFilter {
-  int period_samples = 15;
-  /// The weights at distances 0, 1 and 2 from the period, including the gain.
-  std::array<float, 3> taps{};
-
-  [[nodiscard]] bool is_enabled() const { return taps[0] > 0; }
-};
 
 /// A frame that is parsed up to the end of its coarse energies. It owns a copy of its bytes.
 struct OpenedFrame {

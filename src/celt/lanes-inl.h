@@ -64,12 +64,15 @@ HWY_INLINE int32_t combine_bits(IntLanes lanes) {
 }
 
 // GCC compiles the equivalent ?: to a comparison and a blend, which have three times the latency.
+// With one lane, however, GCC 12 has miscompiled Highway's functions for a constant float.
 template <typename Vector, typename VectorOrScalar>
 HWY_INLINE Vector get_min(Vector left, VectorOrScalar right) {
+  if constexpr (kLanes == 1) return left[0] < (right - Vector{})[0] ? left : right - Vector{};
   return __builtin_bit_cast(Vector, hn::Min(to_highway(left), to_highway(right - Vector{})));
 }
 template <typename Vector, typename VectorOrScalar>
 HWY_INLINE Vector get_max(Vector left, VectorOrScalar right) {
+  if constexpr (kLanes == 1) return left[0] > (right - Vector{})[0] ? left : right - Vector{};
   return __builtin_bit_cast(Vector, hn::Max(to_highway(left), to_highway(right - Vector{})));
 }
 

@@ -20,12 +20,16 @@ inline constexpr int kMaxBandWidth = 176;
 inline constexpr int kShortBlockCount = 8;
 inline constexpr int kOverlapSamples = 120;
 inline constexpr int kHalfOverlapSamples = kOverlapSamples / 2;
+/// A frame with both of its overlaps.
+inline constexpr int kWindowSamples = kFrameSamples + kOverlapSamples;
 inline constexpr int kMaxSplitDepth = 4;
 inline constexpr int kMaxFineBits = 8;
 inline constexpr float kPreemphasis = 0.8500061035F;
 
 /// The lane count of the widest supported vector of floats.
 inline constexpr int kMaxLanes = 16;
+/// This many samples before and after a window make it a whole number of aligned vectors.
+inline constexpr int kWindowPaddingSamples = 4;
 
 template <typename T>
 using PerBand = std::array<T, kBandCount>;

@@ -5,8 +5,6 @@
 #define CUCKOO_CELT_PVQ_ENCODER_INL_H
 #endif
 
-#include <limits>
-
 #include "celt/shuffle-inl.h"
 #include "celt/vector_queues-inl.h"
 
@@ -76,41 +74,43 @@ class PulseSearch {
     // A score is a fixed-point residual. Its low byte is the element's index, which breaks ties.
     // The bias puts residuals under 64 into one binade, where a float's low bits are fixed-point.
     constexpr float kBias = 192;
-    const Ints pulse_score = hn::Set(kInts, 1 << 24);
     const int dimension = dimension_;
-    Ints initial_scores[kMaxBandWidth];
-    Ints scores[kMaxBandWidth];
-    const Ints lowest = hn::Set(kInts, std::numeric_limits<int32_t>::min());
-    Ints best = lowest;
+    // At most `dimension` pulses are missing, and each appends its element's next score.
+    Ints scores[2 * kMaxBandWidth + 2];
     for (int i = 0; i < dimension; ++i) {
       const Floats biased =
           hn::MulAdd(hn::Abs(inputs_[i]), scale, hn::Sub(broadcast_float(kBias), pulses_[i]));
       const Ints residual =
           hn::Sub(hn::BitCast(kInts, biased), hn::BitCast(kInts, broadcast_float(kBias)));
-      initial_scores[i] = scores[i] = hn::Or(hn::ShiftLeft<8>(residual), hn::Set(kInts, i));
-      best = hn::Max(best, scores[i]);
+      scores[i] = hn::Or(hn::ShiftLeft<8>(residual), hn::Set(kInts, i));
     }
+    // The lowest score that has got a pulse.
+    Ints threshold = hn::Set(kInts, 1 << 30);
     const int round_count = get_max_lane(missing);
     for (int round = 0; round < round_count; ++round) {
-      const Ints decrement =
-          hn::IfThenElseZero(hn::Gt(missing, hn::Set(kInts, round)), pulse_score);
-      const Ints target = best;
-      best = lowest;
-#pragma GCC unroll 4
-      for (int i = 0; i < dimension; ++i) {
-        scores[i] =
-            hn::IfThenElse(hn::Eq(scores[i], target), hn::Sub(scores[i], decrement), scores[i]);
-        best = hn::Max(best, scores[i]);
-      }
+      const Ints next = find_next_score(scores, dimension + round, threshold);
+      threshold = hn::IfThenElse(hn::Gt(missing, hn::Set(kInts, round)), next, threshold);
+      scores[dimension + round] = hn::Sub(threshold, hn::Set(kInts, 1 << 24));
     }
     for (int i = 0; i < dimension; ++i) {
-      const Ints added = hn::ShiftRight<24>(hn::Sub(initial_scores[i], scores[i]));
-      pulses_[i] = hn::Add(pulses_[i], hn::ConvertTo(kFloats, added));
+      const Ints added =
+          hn::Add(hn::ShiftRight<24>(hn::Sub(scores[i], threshold)), hn::Set(kInts, 1));
+      pulses_[i] = hn::Add(pulses_[i], hn::ConvertTo(kFloats, hn::Max(added, hn::Zero(kInts))));
     }
   }
 
-  Floats inputs_[kMaxBandWidth];
+  /// Returns the highest score below `threshold`. The distance of any other one wraps around.
+  static HWY_INLINE Ints find_next_score(const Ints* scores, int score_count, Ints threshold) {
+    const Ints limit = hn::Sub(threshold, hn::Set(kInts, 1));
+    Uints distance = hn::BitCast(kUints, hn::Sub(limit, scores[0]));
+    for (int i = score_count % 2; i < score_count; i += 2) {
+      distance = hn::Min(distance, hn::Min(hn::BitCast(kUints, hn::Sub(limit, scores[i])),
+                                           hn::BitCast(kUints, hn::Sub(limit, scores[i + 1]))));
+    }
+    return hn::Sub(limit, hn::BitCast(kInts, distance));
+  }
 
+  Floats inputs_[kMaxBandWidth];
   Floats pulses_[kMaxBandWidth];
   int dimension_;
 };

@@ -122,21 +122,17 @@ void fill_partition_levels(Tables& tables) {
   std::ranges::copy(kBandStart, tables.band_starts.begin());
 }
 
-void fill_post_filter_weights(Tables& tables) {
-  tables.post_filter_weights.fill(1);
-  for (int i = 0; i < 2 * kOverlapSamples; ++i) {
-    const float window = i < kOverlapSamples ? 0 : compute_window(i - kOverlapSamples);
-    tables.post_filter_weights[i] = window * window;
-    tables.previous_post_filter_weights[i] = 1 - window * window;
-  }
-}
-
 }  // namespace
 
 Tables::Tables() {
   fill_positive_counts(*this);
   fill_partition_levels(*this);
-  fill_post_filter_weights(*this);
+  post_filter_weights.fill(1);
+  for (int i = -kWindowPaddingSamples; i < 2 * kOverlapSamples; ++i) {
+    const float window = i < kOverlapSamples ? 0 : compute_window(i - kOverlapSamples);
+    post_filter_weights[kWindowPaddingSamples + i] = window * window;
+    previous_post_filter_weights[kWindowPaddingSamples + i] = i < 0 ? 0 : 1 - window * window;
+  }
   for (int bin = 0; bin < kBinCount; ++bin) {
     const float frequency =
         std::numbers::pi_v<float> * (static_cast<float>(bin) + 0.5F) / kFrameSamples;

@@ -68,12 +68,12 @@ struct Tables {
   PerBand<EnergyDistribution> intra_energy{};
   /// The magnitude response of the de-emphasis filter.
   Spectrum deemphasis_gains{};
+  /// The weights of a frame's own post-filter and of the previous frame's, from the start of the
+  /// frame's padded window. After these they are 1 and 0.
+  std::array<float, 256> post_filter_weights{};
+  std::array<float, 256> previous_post_filter_weights{};
   /// Converts the energy of a band to log2 of its RMS amplitude after de-emphasis.
   PerBand<float> log_level_offsets{};
-  /// The weights of a frame's own post-filter and of the previous frame's, from the start of the
-  /// frame's first overlap to the end of its last.
-  std::array<float, kFrameSamples + kOverlapSamples> post_filter_weights{};
-  std::array<float, 2 * kOverlapSamples> previous_post_filter_weights{};
   /// Pseudorandom values of 1 and -1.
   std::array<float, 1024 + kMaxBandWidth> noise{};
 };

@@ -20,7 +20,6 @@ namespace {
 /// Every band's width is a multiple of this vector's.
 constexpr hn::CappedTag<float, 8> kBandFloats;
 constexpr int kBandLanes = hn::MaxLanes(kBandFloats);
-using PaddedBands = std::array<float, 2 * kMaxLanes>;
 
 void scale_samples(std::span<const float> input, float gain, float* output) {
   size_t i = 0;
@@ -75,13 +74,6 @@ float sum_squares(std::span<const float> samples) {
   return sum_lanes(sums) + remainder;
 }
 
-void add_filtered_samples(const std::array<float, 3>& taps, const float* HWY_RESTRICT input,
-                          const float* HWY_RESTRICT weights, std::span<float> output) {
-  const std::array<float, 3> unaliased_taps = taps;
-  for (size_t i = 0; i < output.size(); ++i)
-    output[i] += weights[i] * apply_symmetric_taps(unaliased_taps, input + i);
-}
-
 /// 1 / (1 - a) equals (1 + a) / (1 - a^2). Each stage applies one such numerator, until the delay
 /// of the denominator is a whole vector.
 template <int kDelay>
@@ -132,17 +124,16 @@ float find_output_peak(FoldedSamples left, FoldedSamples right, float right_gain
 }
 
 PerBand<float> compute_band_norms(const PerBand<float>& energies) {
-  alignas(64) PaddedBands gains{};
-  for (int band = 0; band < kBandCount; ++band) gains[band] = energies[band] + kEnergyOffset[band];
-  for (int band = 0; band < kBandCount; band += kLanes) {
-    // The limits keep squares of coefficients finite and normal.
-    const Floats exponent =
-        hn::Clamp(hn::Load(kFloats, &gains[band]), broadcast_float(-40), broadcast_float(17));
-    hn::Store(hn::Exp(kFloats, hn::Mul(exponent, broadcast_float(std::numbers::ln2_v<float>))),
-              kFloats, &gains[band]);
-  }
   PerBand<float> norms;
-  std::copy_n(gains.begin(), kBandCount, norms.begin());
+#pragma GCC unroll 3
+  for (int first = 0; first < kBandCount; first += kLanes) {
+    const int band = std::min(first, kBandCount - kLanes);
+    // The limits keep squares of coefficients finite and normal.
+    const FloatLanes exponent = get_min(
+        get_max(load_floats(&energies[band]) + load_floats(&kEnergyOffset[band]), -40.0F), 17.0F);
+    hn::StoreU(hn::Exp(kFloats, to_highway(exponent * std::numbers::ln2_v<float>)), kFloats,
+               &norms[band]);
+  }
   return norms;
 }
 
@@ -206,12 +197,6 @@ float sum_weighted_magnitudes(const Spectrum& spectrum, const Spectrum& weights)
 HWY_EXPORT(sum_squares);
 float sum_squares(std::span<const float> samples) {
   return HWY_DYNAMIC_DISPATCH(sum_squares)(samples);
-}
-
-HWY_EXPORT(add_filtered_samples);
-void add_filtered_samples(const std::array<float, 3>& taps, const float* input,
-                          const float* weights, std::span<float> output) {
-  HWY_DYNAMIC_DISPATCH(add_filtered_samples)(taps, input, weights, output);
 }
 
 HWY_EXPORT(apply_deemphasis);

@@ -21,16 +21,6 @@ float sum_squares(std::span<const float> samples);
 /// The sum of |spectrum| * weights.
 float sum_weighted_magnitudes(const Spectrum& spectrum, const Spectrum& weights);
 
-/// The five-tap filter with the symmetric weights `taps`, centered on `center`.
-inline float apply_symmetric_taps(const std::array<float, 3>& taps, const float* center) {
-  return taps[0] * center[0] + taps[1] * (center[-1] + center[1]) +
-         taps[2] * (center[-2] + center[2]);
-}
-
-/// output[i] += weights[i] * apply_symmetric_taps(taps, input + i). The ranges must not overlap.
-void add_filtered_samples(const std::array<float, 3>& taps, const float* input,
-                          const float* weights, std::span<float> output);
-
 inline constexpr int kDeemphasisWarmupSamples = 32;
 
 /// Applies the de-emphasis filter in place. The first kDeemphasisWarmupSamples

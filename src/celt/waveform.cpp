@@ -5,43 +5,16 @@
 
 #include "celt/mdct.h"
 #include "celt/pitch_search.h"
-#include "celt/tables.h"
+#include "celt/post_filter.h"
 #include "celt/vector_math.h"
 
 namespace cuckoo::celt {
 namespace {
 
-/// A frame with both of its overlaps.
-constexpr int kWindowSamples = kFrameSamples + kOverlapSamples;
-
 // The range of the amplitude ratio across one concealed frame. A less periodic voice has a lower
 // maximum.
 constexpr float kMaxConcealmentDecay = 0.8F;
 constexpr float kMinConcealmentDecay = 0.4F;
-
-/// Filters the kWindowSamples at `window` in place. Earlier output precedes them.
-void apply_post_filter(const PostFilter& previous, const PostFilter& current, float* window) {
-  const Tables& tables = get_tables();
-  // The filter is recursive, so a block must end before the first sample that depends on it.
-  const auto get_block_limit = [](const PostFilter& filter) {
-    const int limit = filter.is_enabled() ? filter.period_samples - 2 : kWindowSamples;
-    return limit - limit % (limit < kMaxLanes ? 8 : kMaxLanes);  // Whole vectors are faster.
-  };
-  int block_size = std::min(get_block_limit(previous), get_block_limit(current));
-  const auto filter_block = [&](const PostFilter& filter, std::span<const float> weights,
-                                int first) {
-    const int size = std::min(block_size, static_cast<int>(weights.size()) - first);
-    if (!filter.is_enabled() || size <= 0) return;
-    add_filtered_samples(filter.taps, window + first - filter.period_samples, &weights[first],
-                         std::span(window + first, size));
-  };
-  for (int first = 0; first < kWindowSamples; first += block_size) {
-    if (first >= std::ssize(tables.previous_post_filter_weights))
-      block_size = get_block_limit(current);
-    filter_block(previous, tables.previous_post_filter_weights, first);
-    filter_block(current, tables.post_filter_weights, first);
-  }
-}
 
 /// Sets each of `samples` to `gain` times the sample one period before it.
 void repeat_period(std::span<float> samples, size_t period, float gain) {
@@ -92,7 +65,8 @@ class Waveform::Workspace {
   }
 
  private:
-  alignas(64) std::array<float, kHistorySamples + kFrameSamples + kHalfOverlapSamples> samples_;
+  alignas(64) std::array<float, kHistorySamples + kFrameSamples + kHalfOverlapSamples +
+                                    kWindowPaddingSamples> samples_;
 };
 
 void Waveform::append_frame(const Spectrum& spectrum) {
@@ -105,7 +79,8 @@ void Waveform::append_frame(const Spectrum& spectrum) {
 }
 
 void Waveform::filter_frame(const PostFilter& filter, Spectrum& spectrum) {
-  Workspace workspace(*this, std::max(filter.period_samples, post_filter_.period_samples) + 2);
+  Workspace workspace(*this, std::max(filter.period_samples, post_filter_.period_samples) + 2 +
+                                 kWindowPaddingSamples);
   transform_to_samples(spectrum, workspace.get_frame_start());
   unfold_boundary(workspace.get_frame_start());
   float* frame_end = workspace.get_frame_end();
@@ -122,6 +97,7 @@ void Waveform::filter_frame(const PostFilter& filter, Spectrum& spectrum) {
   }
   unfold_boundary(frame_end);
 
+  std::fill_n(frame_end + kHalfOverlapSamples, kWindowPaddingSamples, 0);
   apply_post_filter(post_filter_, filter, workspace.get_window());
   workspace.finish_frame(*this, spectrum);
   post_filter_ = filter;
@@ -153,12 +129,7 @@ float Waveform::conceal_frame(bool fade_out, Spectrum& spectrum) {
 
   // The next frame overlaps with the signal before the post-filter, so undo the filter there.
   std::array<float, kOverlapSamples> overlap;
-  std::copy_n(window + kFrameSamples, kOverlapSamples, overlap.begin());
-  if (post_filter_.is_enabled()) {
-    const float* delayed = window + kFrameSamples - post_filter_.period_samples;
-    for (int i = 0; i < kOverlapSamples; ++i)
-      overlap[i] -= apply_symmetric_taps(post_filter_.taps, delayed + i);
-  }
+  undo_post_filter(post_filter_, window + kFrameSamples, overlap);
   fold_boundary(&overlap[kHalfOverlapSamples]);
   std::copy_n(overlap.begin(), kHalfOverlapSamples, overlap_.begin());
   workspace.finish_frame(*this, spectrum);
