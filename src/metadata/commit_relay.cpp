@@ -46,7 +46,8 @@ void serve_relayed_commits(Environment environment, const NodeDirectory& directo
 }
 
 Future<Result<Revision>> RelayingStore::commit(Transaction transaction) {
-  record_write();
+  // A coordinator may be a relay itself, and relays could pass a commit around for ever.
+  if (directory_.get_self().role() != pb::NODE_ROLE_COORDINATOR) record_write();
   if (!is_cluster_busy_ || environment_.scheduler.now() < direct_until_ ||
       !is_relayable(transaction) || roles_.list_relays().empty())
     return store_.commit(std::move(transaction));

@@ -13,7 +13,9 @@ namespace {
 class CommitRelayTest : public testing::Test {
  public:
   CommitRelayTest() {
-    serve_relayed_commits(relay.node.get_environment(), relay.directory);
+    serve_relayed_commits(
+        {relay.node.process, relay.node.random, relay.node.transport, relay_store},
+        relay.directory);
     while (other_nodes.size() + 2 < RelayingStore::kMinNodeCount)
       other_nodes.emplace_back(simulation, "mixer-" + std::to_string(other_nodes.size()),
                                pb::NODE_ROLE_MIXER);
@@ -45,6 +47,7 @@ class CommitRelayTest : public testing::Test {
   TestNode writer{simulation, "writer", pb::NODE_ROLE_MIXER};
   std::deque<TestNode> other_nodes;
   RelayingStore store{writer.node.get_environment(), writer.directory};
+  RelayingStore relay_store{relay.node.get_environment(), relay.directory};
   Revision revision = 0;
 };
 
