@@ -17,7 +17,7 @@ BenchmarkCluster::BenchmarkCluster(const std::filesystem::path& data_directory, 
                                    uint32_t seat_count)
     : processes({data_directory, CUCKOO_PROGRAM, mixer_count}) {
   // As in deploy/config/etcd.env.
-  setenv("GOGC", "400", 0);
+  setenv("GOGC", "2000", 0);
   setenv("GOMEMLIMIT", "4GiB", 0);
   runtime::raise_open_file_limit();
   get_or_throw(processes.plan_nodes());
