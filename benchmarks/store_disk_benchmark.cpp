@@ -1,5 +1,6 @@
 // Measures one replica's disk work without the network: rooms of four append 200 ms chunks at
-// 400,000 frames a second, then the takes are sealed, reopened, read, and half of them deleted.
+// 400,000 frames a second, then the takes are sealed, reopened, read and scrubbed, a random half of
+// them is deleted, and then the rest. A small write is timed throughout, as a live save would be.
 //
 //   store_disk_benchmark NEW_DIRECTORY TAKE_COUNT CHUNKS_PER_TAKE
 
@@ -34,14 +35,15 @@ class DiskBenchmark {
         chunk_count_(take_count * chunks_per_take) {}
 
   void run_phases() {
-    fmt::print("{:<8} {:>8} {:>14} {:>16} {:>8} {:>12}\n", "phase", "wall s", "CPU us/frame",
-               "written B/frame", "disk MB", "peak RSS MB");
+    fmt::print("{:<8} {:>8} {:>14} {:>16} {:>8} {:>12} {:>13}\n", "phase", "wall s", "CPU us/frame",
+               "written B/frame", "disk MB", "peak RSS MB", "write p99 ms");
     open_store();
     measure_phase("append", [&] { return append_chunks(); });
     measure_phase("seal", [&] { return run_per_take(&DiskBenchmark::seal_take); });
     measure_phase("restart", [&] { return open_store(); });
     measure_phase("read", [&] { return run_per_take(&DiskBenchmark::read_take); });
-    measure_phase("delete", [&] { return delete_half(); });
+    measure_phase("delete", [&] { return time_writes_during(delete_takes(2)); });
+    measure_phase("expire", [&] { return time_writes_during(delete_takes(1)); });
   }
 
  private:
@@ -54,9 +56,10 @@ class DiskBenchmark {
     return make_ready_future(Status());
   }
 
-  [[nodiscard]] uint64_t measure_disk_bytes() const {
+  [[nodiscard]] uint64_t measure_disk_bytes(std::string_view subdirectory = "") const {
     uint64_t byte_count = 0;
-    for (const auto& entry : std::filesystem::recursive_directory_iterator(directory_)) {
+    for (const auto& entry :
+         std::filesystem::recursive_directory_iterator(directory_ / subdirectory)) {
       struct stat status{};
       if (stat(entry.path().c_str(), &status) == 0) byte_count += status.st_blocks * 512;
     }
@@ -74,11 +77,28 @@ class DiskBenchmark {
     const Time start_time = loop_.now();
     CUCKOO_CHECK(loop_.run_until_ready(phase()));
     const rusage after = read_usage();
+    std::vector<Duration> latencies = std::exchange(write_latencies_, {});
+    std::ranges::sort(latencies);
     const auto frame_count = static_cast<double>(chunk_count_ * kFramesPerChunk);
-    fmt::print("{:<8} {:>8.2f} {:>14.3f} {:>16.0f} {:>8} {:>12}\n", name,
-               to_seconds(loop_.now() - start_time), (std::clock() - start_cpu_us) / frame_count,
-               (after.ru_oublock - before.ru_oublock) * 512 / frame_count,
-               measure_disk_bytes() / 1'000'000, after.ru_maxrss / 1024);
+    fmt::print(
+        "{:<8} {:>8.2f} {:>14.3f} {:>16.0f} {:>8} {:>12} {:>13}\n", name,
+        to_seconds(loop_.now() - start_time), (std::clock() - start_cpu_us) / frame_count,
+        (after.ru_oublock - before.ru_oublock) * 512 / frame_count,
+        measure_disk_bytes() / 1'000'000, after.ru_maxrss / 1024,
+        latencies.empty() ? "" : std::to_string(latencies[latencies.size() * 99 / 100] / 1ms));
+  }
+
+  Future<Status> time_writes_during(Future<Status> task) {
+    const auto write_record = [](DiskTransaction& transaction) {
+      transaction.write_record(kIdentityKey, "");
+    };
+    while (!task.is_ready()) {
+      const Time start_time = loop_.now();
+      const Status status = co_await store_->run_write(write_record);
+      CUCKOO_CHECK(status);
+      write_latencies_.push_back(loop_.now() - start_time);
+    }
+    co_return co_await task;
   }
 
   Future<Status> run_per_take(Future<Status> (DiskBenchmark::*task)(size_t)) {
@@ -156,18 +176,20 @@ class DiskBenchmark {
     });
   }
 
-  /// Ends when the disk usage has stopped changing.
-  Future<Status> delete_half() {
-    const auto delete_take = [this](size_t index) {
+  /// Deletes one take in `divisor`. Ends when the disk usage has not changed for 2 s.
+  Future<Status> delete_takes(uint64_t divisor) {
+    const auto delete_take = [this, divisor](size_t index) {
       auto state = make_take_message<pb::TakeState>(get_take_id(index));
-      state.set_is_deleted(state.take().room_id() % 2 == 0);
+      state.set_is_deleted(state.take().room_id() % divisor == 0);
       return store_->run_write(
           [state](DiskTransaction& transaction) { apply_state(transaction, state); });
     };
     const Status status = co_await run_concurrently(take_count_, 256, delete_take);
-    for (uint64_t previous_bytes = UINT64_MAX; measure_disk_bytes() != previous_bytes;) {
-      previous_bytes = measure_disk_bytes();
-      co_await loop_.sleep_for(2s);
+    uint64_t previous_bytes = UINT64_MAX;
+    for (Time change_time = loop_.now(); loop_.now() < change_time + 2s;) {
+      co_await loop_.sleep_for(100ms);
+      const uint64_t byte_count = measure_disk_bytes("takes-v1/segments");
+      if (std::exchange(previous_bytes, byte_count) != byte_count) change_time = loop_.now();
     }
     co_return status;
   }
@@ -176,6 +198,7 @@ class DiskBenchmark {
   const size_t take_count_;
   const size_t chunk_count_;
   const std::string payload_ = std::string(kNominalPayloadBytes, 'a');
+  std::vector<Duration> write_latencies_;
   runtime::EventLoop loop_;
   std::unique_ptr<ChunkStore> store_;
 };
