@@ -42,6 +42,7 @@ class DiskBenchmark {
     measure_phase("seal", [&] { return run_per_take(&DiskBenchmark::seal_take); });
     measure_phase("restart", [&] { return open_store(); });
     measure_phase("read", [&] { return run_per_take(&DiskBenchmark::read_take); });
+    measure_phase("scrub", [&] { return time_writes_during(scrub_blobs()); });
     measure_phase("delete", [&] { return time_writes_during(delete_takes(2)); });
     measure_phase("expire", [&] { return time_writes_during(delete_takes(1)); });
   }
@@ -174,6 +175,19 @@ class DiskBenchmark {
       }
       CUCKOO_CHECK(frame_count * take_count_ == chunk_count_ * kFramesPerChunk);
     });
+  }
+
+  /// One pass, without a rate limit.
+  Future<Status> scrub_blobs() {
+    ScrubStep step;
+    const auto run_step = [&](DiskReader& reader) {
+      step = reader.scrub_blobs(step.next_cursor, is_intact_blob);
+    };
+    do {
+      const Status status = co_await store_->run_read(run_step);
+      CUCKOO_CHECK(status && step.damaged_keys.empty());
+    } while (!step.next_cursor.empty());
+    co_return Status();
   }
 
   /// Deletes one take in `divisor`. Ends when the disk usage has not changed for 2 s.

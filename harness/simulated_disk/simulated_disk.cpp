@@ -11,6 +11,7 @@ constexpr Duration kReadLatency = 100us;
 constexpr Duration kSyncLatency = 2ms;
 constexpr Duration kPlantedSyncInterval = 5s;
 constexpr uint64_t kCapacityBytes = uint64_t{1} << 40;
+constexpr size_t kScrubStepBytes = 64 << 10;
 
 using Image = SimulatedDisk::Image;
 
@@ -44,6 +45,25 @@ class OverlayTransaction final : public store::DiskTransaction {
       if (entry != image_.end() && entry->first == write->first) ++entry;
       ++write;
     }
+  }
+
+  /// A cursor is the sequence number of the newest blob when the pass began, and the next key.
+  store::ScrubStep scrub_blobs(std::string_view cursor, const Visitor& is_intact) override {
+    const uint64_t last_sequence =
+        cursor.empty() ? blob_count_ : store::consume_big_endian<uint64_t>(cursor);
+    store::ScrubStep step;
+    for (auto entry = image_.lower_bound(cursor); entry != image_.end(); ++entry) {
+      const auto& [key, blob] = *entry;
+      if (blob.blob_sequence == 0 || blob.blob_sequence > last_sequence) continue;
+      if (step.byte_count >= kScrubStepBytes) {
+        store::append_big_endian(step.next_cursor, last_sequence);
+        step.next_cursor += key;
+        break;
+      }
+      step.byte_count += blob.bytes.size();
+      if (!is_intact(key, blob.bytes)) step.damaged_keys.push_back(key);
+    }
+    return step;
   }
 
   void write_record(std::string_view key, std::string_view value) override {

@@ -56,7 +56,8 @@ std::vector<Setting> bind_role_settings(NodeConfig& config) {
         {"lost_timeout_s", &config.lost_timeout_s,
          "Silence after which a store is no longer waited for"},
         {"repair_mb_per_s", &config.repair_mb_per_s, "Limit on copying from other stores"},
-        {"scrub_mb_per_s", &config.scrub_mb_per_s, "Limit on reading to verify checksums"},
+        {"scrub_mb_per_s", &config.scrub_mb_per_s,
+         "Rate of verifying checksums while nothing is saved"},
         {"scrub_interval_s", &config.scrub_interval_s, "Time between passes that verify checksums"},
     };
   }

@@ -2,7 +2,8 @@
 
 #include <rocksdb/write_batch.h>
 
-#include "store_node/take_table.h"
+#include "store/blob_format.h"
+#include "store_disk/reverse_index.h"
 
 namespace cuckoo::store {
 namespace {
@@ -12,10 +13,9 @@ constexpr std::string_view kFragmentedPrefix = "~c";
 constexpr std::string_view kWastedBytesPrefix = "~w";
 
 constexpr int64_t kMaxWasteDivisor = 20;
-constexpr size_t kMaxKeysPerStep = 50'000;
+/// A step shares its commit with live appends.
 constexpr size_t kMaxBytesPerStep = 2 << 20;
-/// A pass uses more space until it ends, so it takes one segment for this much free space.
-constexpr uint64_t kFreeBytesPerSegment = 256 << 20;
+constexpr uint64_t kMinFreeBytes = uint64_t{2} * kSegmentBytes;
 
 std::string make_segment_key(std::string_view prefix, uint64_t segment_id) {
   std::string key(prefix);
@@ -42,68 +42,51 @@ void record_fragmentation(DiskReader& reader, const Erasure& erasure, rocksdb::W
              wasted_bytes > erasure.segment_size / kMaxWasteDivisor);
 }
 
-ChunkStore::WriteJob Compactor::plan_step(DiskReader& reader, uint64_t active_segment_id,
-                                          uint64_t free_bytes) {
-  if (segment_ids_.empty()) start_pass(reader, active_segment_id, free_bytes);
-  if (segment_ids_.empty()) return nullptr;
-  return next_key_.empty() ? finish_pass() : plan_moves(reader);
+bool Compactor::try_start(uint64_t segment_id, uint64_t free_bytes) {
+  if (segment_id != next_position_.segment_id) start_if_space_permits(segment_id, free_bytes);
+  return is_running_;
 }
 
-void Compactor::start_pass(DiskReader& reader, uint64_t active_segment_id, uint64_t free_bytes) {
-  const Time now = std::chrono::steady_clock::now();
-  if (now < start_time_) return;
-  start_time_ = now;
-  next_key_ = make_take_key(TakeIndex::kBlobs, {});
-  reader.scan_keys(kFragmentedPrefix, make_segment_key(kFragmentedPrefix, active_segment_id),
-                   [&](std::string_view key, std::string_view) {
-                     if (segment_ids_.size() == free_bytes / kFreeBytesPerSegment) return false;
-                     key.remove_prefix(kFragmentedPrefix.size());
-                     segment_ids_.insert(consume_big_endian<uint64_t>(key));
-                     return true;
-                   });
+void Compactor::start_if_space_permits(uint64_t segment_id, uint64_t free_bytes) {
+  is_running_ = free_bytes >= kMinFreeBytes;
+  if (is_running_) next_position_ = {segment_id};
 }
 
-ChunkStore::WriteJob Compactor::plan_moves(DiskReader& reader) {
-  struct Move {
-    std::string key;
-    std::string encoded_extent;
-    std::string bytes;
+ChunkStore::WriteJob Compactor::plan_step(DiskReader& reader, uint64_t free_bytes) {
+  const auto start_segment = [&](std::string_view key, std::string_view) {
+    key.remove_prefix(kFragmentedPrefix.size());
+    start_if_space_permits(consume_big_endian<uint64_t>(key), free_bytes);
+    return false;
   };
-  std::vector<Move> moves;
-  size_t key_count = 0;
-  size_t byte_count = 0;
-  const auto collect_move = [&](std::string_view key, std::string_view encoded_extent) {
-    if (key_count++ == kMaxKeysPerStep || byte_count >= kMaxBytesPerStep) {
-      next_key_ = key;
-      return false;
+  if (!is_running_) {
+    reader.scan_keys(kFragmentedPrefix,
+                     make_segment_key(kFragmentedPrefix, log_.get_active_segment_id()),
+                     start_segment);
+  }
+  if (!is_running_) return nullptr;
+
+  std::vector<std::pair<LoggedBlob, std::string>> moves;
+  for (size_t byte_count = 0; byte_count < kMaxBytesPerStep;) {
+    const std::optional<LogRange> range = find_segment_range(reader, next_position_);
+    is_running_ = range.has_value();
+    if (!range) break;
+    next_position_ = range->get_next_position();
+    const SegmentLog::UncachedRange bytes(log_, range->extent);
+    for (const LoggedBlob& blob : range->blobs) {
+      const std::optional<std::string_view> blob_bytes = bytes.find_bytes(blob.extent);
+      if (!blob_bytes || !blob.is_live(reader)) continue;
+      moves.emplace_back(blob, *blob_bytes);
+      byte_count += blob.extent.size;
     }
-    const std::optional<Extent> extent = parse_extent(encoded_extent);
-    if (!extent || !segment_ids_.contains(extent->segment_id)) return true;
-    byte_count += extent->size;
-    if (std::optional<std::string> bytes = reader.read_blob(key)) {
-      moves.push_back({std::string(key), std::string(encoded_extent), std::move(*bytes)});
-    }
-    return true;
-  };
-  const std::string first_key = std::exchange(next_key_, "");
-  reader.scan_keys(first_key, get_prefix_end(first_key.substr(0, 1)), collect_move);
-  return [moves = std::move(moves)](DiskTransaction& transaction) {
-    for (const Move& move : moves) {
+  }
+  return [moves = std::move(moves), is_last_step = !is_running_,
+          segment_id = next_position_.segment_id](DiskTransaction& transaction) {
+    for (const auto& [blob, bytes] : moves) {
       // The blob may have been deleted or replaced since it was read.
-      if (transaction.read_record(move.key) == move.encoded_extent)
-        transaction.write_blob(move.key, move.bytes);
+      if (blob.is_live(transaction)) transaction.write_blob(blob.key, bytes);
     }
-  };
-}
-
-ChunkStore::WriteJob Compactor::finish_pass() {
-  // Passes take at most a fifth of the time, however large the index is.
-  start_time_ += 5 * (std::chrono::steady_clock::now() - start_time_);
-  // A segment with an unreadable blob remains, and must not start one pass after another.
-  return [segment_ids = std::exchange(segment_ids_, {})](DiskTransaction& transaction) {
-    for (const uint64_t segment_id : segment_ids) {
-      transaction.delete_record(make_segment_key(kFragmentedPrefix, segment_id));
-    }
+    // A segment with an unreadable blob remains, and must not be compacted again and again.
+    if (is_last_step) transaction.delete_record(make_segment_key(kFragmentedPrefix, segment_id));
   };
 }
 

@@ -1,8 +1,5 @@
 #pragma once
 
-#include <set>
-
-#include "common/time.h"
 #include "store_disk/segment_log.h"
 #include "store_node/chunk_store.h"
 
@@ -16,26 +13,27 @@ namespace cuckoo::store {
 /// segment as fragmented while they exceed a twentieth of its size.
 void record_fragmentation(DiskReader& reader, const Erasure& erasure, rocksdb::WriteBatch& batch);
 
-/// Moves the live blobs of fragmented segments to the end of the log, after which the erasure
-/// deletes those segments. A pass scans the index in key order, so a moved take is contiguous.
+/// Moves the live blobs of a closed segment to the end of the log, after which the erasure deletes
+/// that segment.
 class Compactor {
  public:
-  /// Returns the next write job, or null if there is none. Call it only once the previous job has
-  /// ended and the dead extents are erased.
-  ChunkStore::WriteJob plan_step(DiskReader& reader, uint64_t active_segment_id,
-                                 uint64_t free_bytes);
+  explicit Compactor(const SegmentLog& log) : log_(log) {}
+
+  /// Fails if the disk is too full, or if this segment was the last to be compacted. It then has an
+  /// unreadable blob, which another attempt would not move either.
+  bool try_start(uint64_t segment_id, uint64_t free_bytes);
+  [[nodiscard]] bool is_running() const { return is_running_; }
+
+  /// Returns the next write job, or null if there is none. Starts on a fragmented segment unless it
+  /// is running. Call it only once the previous job has ended.
+  ChunkStore::WriteJob plan_step(DiskReader& reader, uint64_t free_bytes);
 
  private:
-  void start_pass(DiskReader& reader, uint64_t active_segment_id, uint64_t free_bytes);
-  ChunkStore::WriteJob plan_moves(DiskReader& reader);
-  ChunkStore::WriteJob finish_pass();
+  void start_if_space_permits(uint64_t segment_id, uint64_t free_bytes);
 
-  /// Empty between passes.
-  std::set<uint64_t> segment_ids_;
-  /// Where the scan continues. Empty once it is complete.
-  std::string next_key_;
-  /// Of the current pass, or the earliest of the next one.
-  Time start_time_;
+  const SegmentLog& log_;
+  Extent next_position_;
+  bool is_running_ = false;
 };
 
 }  // namespace cuckoo::store

@@ -6,6 +6,9 @@
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/write_batch_with_index.h>
 
+#include "store_disk/erasure_plan.h"
+#include "store_disk/log_scrub.h"
+#include "store_disk/reverse_index.h"
 #include "store_node/take_table.h"
 
 namespace cuckoo::store {
@@ -15,10 +18,6 @@ namespace {
 
 /// The extent of the newest commit in the segment log.
 constexpr std::string_view kLogTailKey = "~t";
-/// Followed by the extent of a deleted blob whose bytes are not erased yet.
-const std::string kDeadExtentPrefix = "~d";
-constexpr std::string_view kDeadExtentEnd = "~e";
-constexpr size_t kMaxHolesPerErasure = 512;
 constexpr size_t kMaxCachedRecords = 65'536;
 constexpr Duration kFlushInterval = 30s;
 
@@ -53,6 +52,10 @@ rocksdb::Status sync_directory(rocksdb::Env& environment, const std::filesystem:
   std::unique_ptr<rocksdb::Directory> directory;
   const rocksdb::Status status = environment.NewDirectory(path, &directory);
   return status.ok() ? directory->Fsync() : status;
+}
+
+std::optional<Extent> read_log_tail(DiskReader& reader) {
+  return parse_extent(reader.read_record(kLogTailKey).value_or(""));
 }
 
 }  // namespace
@@ -99,6 +102,11 @@ class Database::Transaction final : public DiskTransaction {
     record_status(entry->status());
   }
 
+  ScrubStep scrub_blobs(std::string_view cursor, const Visitor& is_intact) override {
+    return scrub_log(*this, database_.log_, read_log_tail(*this).value_or(Extent()), cursor,
+                     is_intact);
+  }
+
   void write_record(std::string_view key, std::string_view value) override {
     if (is_cached(key)) cache_->erase(std::string(key));
     record_status(batch_.Put(key, value));
@@ -110,14 +118,16 @@ class Database::Transaction final : public DiskTransaction {
 
   void write_blob(std::string_view key, std::string_view bytes) override {
     if (!advance_last_blob_key(key)) delete_blob(key);
-    write_record(key, encode_extent(database_.log_.append_blob(bytes)));
+    const Extent extent = database_.log_.append_blob(bytes);
+    write_record(key, encode_extent(extent));
+    reverse_index_.add_blob(key, extent);
     has_blobs_ = true;
   }
 
   void delete_blob(std::string_view key) override {
-    const std::optional<std::string> encoded_extent = read_record(key);
-    if (!encoded_extent) return;
-    write_record(kDeadExtentPrefix + *encoded_extent, "");
+    const std::optional<Extent> extent = find_extent(key);
+    if (!extent) return;
+    write_record(make_dead_extent_key(*extent), "");
     delete_record(key);
   }
 
@@ -126,6 +136,7 @@ class Database::Transaction final : public DiskTransaction {
   /// Blobs are synced first, so the index never refers to bytes that a power loss can take away.
   rocksdb::Status commit_writes() {
     if (status_.ok() && has_blobs_) {
+      reverse_index_.flush_record();
       write_record(kLogTailKey, encode_extent(database_.log_.get_unsynced_extent()));
       record_status(database_.log_.sync_blobs());
     }
@@ -188,6 +199,7 @@ class Database::Transaction final : public DiskTransaction {
   RecordCache* cache_;
   SegmentLog::Reader log_reader_;
   rocksdb::WriteBatchWithIndex batch_{rocksdb::BytewiseComparator(), 0, true};
+  ReverseIndexWriter reverse_index_{*this};
   std::unique_ptr<rocksdb::Iterator> cursor_;
   /// Database::erasure_count_ before the last extent was looked up.
   uint64_t erasure_count_ = 0;
@@ -206,9 +218,7 @@ rocksdb::Status Database::open_files() {
     status = rocksdb::DB::Open(make_index_options(environment_), directory_ / "index", &index);
   index_.reset(index);
   std::optional<Extent> tail;
-  const auto read_tail = [&](DiskReader& reader) {
-    tail = parse_extent(reader.read_record(kLogTailKey).value_or(""));
-  };
+  const auto read_tail = [&](DiskReader& reader) { tail = read_log_tail(reader); };
   if (status.ok()) status = run_read(read_tail);
   if (status.ok()) status = log_.recover_log(tail);
   if (status.ok()) status = sync_directory(environment_, directory_);
@@ -243,39 +253,37 @@ rocksdb::Status Database::run_read(const ChunkStore::ReadJob& job) {
   return transaction.get_status();
 }
 
-Result<bool> Database::erase_dead_extents() {
-  // Adjacent extents become one hole, so the further erasure falls behind, the cheaper it gets.
-  std::vector<Extent> holes;
-  rocksdb::WriteBatch batch;
-  const std::string first_key = std::max(std::exchange(erasure_cursor_, ""), kDeadExtentPrefix);
-  const auto collect_extent = [&](std::string_view key, std::string_view) {
-    const Extent extent = parse_extent(key.substr(kDeadExtentPrefix.size())).value();
-    if (!holes.empty() && holes.back().segment_id != extent.segment_id) return false;
-    if (holes.empty() || holes.back().get_end() != extent.offset)
-      holes.push_back({extent.segment_id, extent.offset});
-    holes.back().size += extent.size;
-    batch.Delete(erasure_cursor_ = key);
-    return holes.size() < kMaxHolesPerErasure;
-  };
-  rocksdb::Status status = run_read(
-      [&](DiskReader& reader) { reader.scan_keys(first_key, kDeadExtentEnd, collect_extent); });
-  if (status.ok() && !holes.empty()) {
-    ++erasure_count_;
-    const Result<Erasure> erasure = log_.erase_extents(holes);
-    if (!erasure) return erasure.error();
-    status = run_read([&](DiskReader& reader) { record_fragmentation(reader, *erasure, batch); });
-    if (status.ok()) status = index_->Write({}, &batch);
-  }
+Result<bool> Database::erase_dead_extents(uint64_t free_bytes) {
+  if (compactor_.is_running()) return false;
+  const Extent first = std::exchange(erasure_cursor_, {});
+  std::optional<ErasurePlan> plan;
+  rocksdb::Status status = run_read([&](DiskReader& reader) {
+    plan = plan_erasure(reader, first, log_.get_active_segment_id());
+  });
   if (!status.ok()) return to_error(status);
   // A scan that continued from the cursor has not seen the extents before it.
-  return !holes.empty() || first_key != kDeadExtentPrefix;
+  if (!plan) return first != Extent();
+  const uint64_t segment_id = plan->dead_extents[0].segment_id;
+  if (plan->prefers_compaction && compactor_.try_start(segment_id, free_bytes)) {
+    erasure_cursor_ = {segment_id};
+    return false;
+  }
+  erasure_cursor_ = plan->dead_extents.back();
+  ++erasure_count_;
+  const Result<Erasure> erasure = log_.erase_extents(plan->holes);
+  if (!erasure) return erasure.error();
+  rocksdb::WriteBatch batch;
+  for (const Extent& extent : plan->dead_extents) batch.Delete(make_dead_extent_key(extent));
+  status = run_read([&](DiskReader& reader) { record_fragmentation(reader, *erasure, batch); });
+  if (status.ok()) status = index_->Write({}, &batch);
+  if (!status.ok()) return to_error(status);
+  return true;
 }
 
 ChunkStore::WriteJob Database::plan_compaction_step(uint64_t free_bytes) {
   ChunkStore::WriteJob job;
-  const rocksdb::Status status = run_read([&](DiskReader& reader) {
-    job = compactor_.plan_step(reader, log_.get_active_segment_id(), free_bytes);
-  });
+  const rocksdb::Status status =
+      run_read([&](DiskReader& reader) { job = compactor_.plan_step(reader, free_bytes); });
   return status.ok() ? std::move(job) : nullptr;
 }
 

@@ -2,6 +2,7 @@
 
 #include <rocksdb/db.h>
 
+#include "common/time.h"
 #include "store_disk/compactor.h"
 
 namespace cuckoo::store {
@@ -19,8 +20,9 @@ class Database {
   rocksdb::Status run_write(const ChunkStore::WriteJob& job);
   rocksdb::Status run_read(const ChunkStore::ReadJob& job);
 
-  /// Erases some of the bytes of deleted blobs. Returns false if there are none.
-  Result<bool> erase_dead_extents();
+  /// Erases some of the bytes of deleted blobs. Returns false if there are none, or if a
+  /// compaction is to run first.
+  Result<bool> erase_dead_extents(uint64_t free_bytes);
   /// For the thread that erases. See Compactor::plan_step().
   ChunkStore::WriteJob plan_compaction_step(uint64_t free_bytes);
 
@@ -36,7 +38,7 @@ class Database {
   rocksdb::Env& environment_;
   std::unique_ptr<rocksdb::DB> index_;
   SegmentLog log_;
-  Compactor compactor_;
+  Compactor compactor_{log_};
   /// Records that write jobs have read: every append reads its take's state.
   RecordCache record_cache_;
   /// By take prefix, a key after which the take has no blob. New chunks need no lookup.
@@ -44,8 +46,8 @@ class Database {
   Time next_flush_time_;
   /// Increases before each erasure, so that a reader notices one that overtakes it.
   std::atomic<uint64_t> erasure_count_ = 0;
-  /// The erasure continues after this key.
-  std::string erasure_cursor_;
+  /// The erasure continues from this extent.
+  Extent erasure_cursor_;
 };
 
 Error to_error(const rocksdb::Status& status);

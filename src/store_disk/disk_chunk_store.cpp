@@ -24,6 +24,7 @@ constexpr size_t kReadThreadCount = 4;
 /// A sync costs as much CPU as hundreds of frames, so a busy store lets jobs accumulate this long.
 constexpr Duration kCommitInterval = 50ms;
 constexpr Duration kErasureInterval = 500ms;
+constexpr Duration kCompactionPollInterval = 10ms;
 constexpr Duration kErasureRetryDelay = 10s;
 constexpr Duration kReopenInterval = 1s;
 constexpr Duration kSpaceCheckInterval = 200ms;
@@ -172,7 +173,8 @@ class DiskChunkStore final : public ChunkStore {
       if (is_compaction_step_pending_) continue;
       const std::shared_lock lock = lock_database_for_reading();
       const Time start_time = std::chrono::steady_clock::now();
-      const Result<bool> has_erased = failure_.ok() ? database_->erase_dead_extents() : false;
+      const Result<bool> has_erased =
+          failure_.ok() ? database_->erase_dead_extents(free_bytes_) : false;
       if (!has_erased) {
         log_error("deleted blobs are not erased yet: {}", has_erased.error().message);
         pause = kErasureRetryDelay;
@@ -180,7 +182,8 @@ class DiskChunkStore final : public ChunkStore {
         // Leaves the disk to the other jobs half of the time.
         pause = std::chrono::steady_clock::now() - start_time;
       } else {
-        pause = failure_.ok() && start_compaction_step() ? kCommitInterval : kErasureInterval;
+        pause =
+            failure_.ok() && start_compaction_step() ? kCompactionPollInterval : kErasureInterval;
       }
     }
   }

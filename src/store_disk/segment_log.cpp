@@ -9,10 +9,11 @@
 namespace cuckoo::store {
 namespace {
 
-constexpr uint32_t kSegmentBytes = 64 << 20;
 constexpr uint32_t kFileBlockBytes = 4096;
 /// Writes of several MB cost more CPU per byte (journal/take-store-cost.md).
 constexpr size_t kMaxWriteBytes = 256 << 10;
+/// A device that discards a hole can hold up syncs meanwhile.
+constexpr uint32_t kMaxPunchBytes = 1 << 20;
 constexpr size_t kEncodedExtentBytes = 16;
 
 /// Returns how many bytes the file has in the range, or nothing if one of them is not zero.
@@ -21,6 +22,15 @@ std::optional<uint32_t> count_zero_bytes(int file, uint32_t offset, uint32_t siz
   const ssize_t read_count = pread(file, bytes.data(), size, offset);
   if (read_count < 0 || bytes != decltype(bytes){}) return std::nullopt;
   return read_count;
+}
+
+bool punch_hole(int file, uint32_t first, uint32_t end) {
+  while (first < end) {
+    const uint32_t size = std::min(end - first, kMaxPunchBytes - first % kMaxPunchBytes);
+    if (fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, first, size) != 0) return false;
+    first += size;
+  }
+  return true;
 }
 
 }  // namespace
@@ -53,6 +63,24 @@ rocksdb::Status SegmentLog::Reader::read_extent(Extent extent, std::optional<std
   bytes.emplace(extent.size, '\0');
   if (pread(file_.get(), bytes->data(), extent.size, extent.offset) != extent.size) bytes.reset();
   return {};
+}
+
+SegmentLog::UncachedRange::UncachedRange(const SegmentLog& log, Extent extent)
+    : offset_(extent.offset / kFileBlockBytes * kFileBlockBytes) {
+  const runtime::FileDescriptor file(
+      open(log.get_path(extent.segment_id).c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return;
+  // A file system that refuses this is read through the page cache.
+  fcntl(file.get(), F_SETFL, O_DIRECT);
+  const size_t capacity =
+      size_t{extent.get_end() / kFileBlockBytes + 1} * kFileBlockBytes - offset_;
+  buffer_.reset(static_cast<char*>(std::aligned_alloc(kFileBlockBytes, capacity)));
+  size_ = std::max<ssize_t>(pread(file.get(), buffer_.get(), capacity, offset_), 0);
+}
+
+std::optional<std::string_view> SegmentLog::UncachedRange::find_bytes(Extent extent) const {
+  if (extent.get_end() - offset_ > size_) return std::nullopt;
+  return std::string_view(buffer_.get() + (extent.offset - offset_), extent.size);
 }
 
 SegmentLog::SegmentLog(std::filesystem::path directory, rocksdb::Env& environment)
@@ -141,8 +169,7 @@ Result<Erasure> SegmentLog::erase_extents(std::span<const Extent> extents) const
     if (count_zero_bytes(file.get(), first - head_size, head_size)) first -= head_size;
     const std::optional<uint32_t> zero_count = count_zero_bytes(file.get(), end, tail_size);
     if (zero_count == tail_size || (zero_count && is_closed)) end += tail_size;
-    if (fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, first, end - first) !=
-        0) {
+    if (!punch_hole(file.get(), first, end)) {
       return runtime::make_errno_error("punch a hole in " + path.string());
     }
     const int64_t first_block = (first + kFileBlockBytes - 1) / kFileBlockBytes;

@@ -3,6 +3,7 @@
 #include <rocksdb/env.h>
 
 #include <atomic>
+#include <cstdlib>
 #include <filesystem>
 #include <optional>
 #include <span>
@@ -10,6 +11,9 @@
 #include "runtime/files.h"
 
 namespace cuckoo::store {
+
+/// A segment is closed once it has this size.
+inline constexpr uint32_t kSegmentBytes = 64 << 20;
 
 /// A byte range of one segment file.
 struct Extent {
@@ -19,6 +23,7 @@ struct Extent {
   uint32_t size = 0;
 
   [[nodiscard]] uint32_t get_end() const { return offset + size; }
+  bool operator==(const Extent&) const = default;
 };
 
 /// Encoded extents sort by segment, then by offset.
@@ -48,6 +53,19 @@ class SegmentLog {
     const SegmentLog& log_;
     uint64_t segment_id_ = 0;
     runtime::FileDescriptor file_;
+  };
+
+  /// One large read from the device itself, which neither uses nor fills the page cache.
+  class UncachedRange {
+   public:
+    UncachedRange(const SegmentLog& log, Extent extent);
+    /// `extent` must lie in the range. Returns nothing if it could not be read.
+    [[nodiscard]] std::optional<std::string_view> find_bytes(Extent extent) const;
+
+   private:
+    uint32_t offset_;
+    size_t size_ = 0;
+    std::unique_ptr<char, decltype(&std::free)> buffer_{nullptr, std::free};
   };
 
   SegmentLog(std::filesystem::path directory, rocksdb::Env& environment);

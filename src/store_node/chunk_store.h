@@ -5,10 +5,21 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/future.h"
 
 namespace cuckoo::store {
+
+struct ScrubStep {
+  /// Empty once the pass has ended. Stays valid across restarts.
+  std::string next_cursor;
+  size_t byte_count = 0;
+  /// Of blobs that are unreadable or not intact.
+  std::vector<std::string> damaged_keys;
+  /// Of records that list only deleted blobs. The caller should delete them.
+  std::vector<std::string> obsolete_keys;
+};
 
 /// One ordered key space of small records and large blobs. A key is always one or the other.
 class DiskReader {
@@ -24,6 +35,9 @@ class DiskReader {
   /// Visits the keys in [first_key, end_key) in order. `visitor` must not write.
   virtual void scan_keys(std::string_view first_key, std::string_view end_key,
                          const Visitor& visitor) = 0;
+  /// Passes the next blobs, up to about 2 MiB, to `is_intact`, in the order that is cheapest to
+  /// read. An empty `cursor` starts a pass, which covers the blobs written before it.
+  virtual ScrubStep scrub_blobs(std::string_view cursor, const Visitor& is_intact) = 0;
 };
 
 /// Reads see the transaction's own writes.

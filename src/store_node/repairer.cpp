@@ -1,6 +1,7 @@
 #include "store_node/repairer.h"
 
-#include "common/log.h"
+#include <fmt/core.h>
+
 #include "store/concurrency.h"
 #include "store_node/blob_service.h"
 
@@ -10,8 +11,6 @@ namespace {
 constexpr Duration kRepairInterval = 500ms;
 constexpr Duration kFailedRepairDelay = 3s;
 constexpr Duration kBusyTakePollInterval = 20ms;
-/// The index work for a take is charged to the scrubber as this many bytes.
-constexpr size_t kScrubBytesPerTake = 64 << 10;
 
 Error make_lost_blob_error(TakeId take_id, BlobKey key) {
   const std::string part = key.is_manifest()
@@ -24,20 +23,16 @@ Error make_lost_blob_error(TakeId take_id, BlobKey key) {
 
 }  // namespace
 
-Repairer::Repairer(Replica& replica)
-    : replica_(replica),
-      repair_throttle_{replica.options.repair_bytes_per_second},
-      scrub_throttle_{replica.options.scrub_bytes_per_second} {
+Repairer::Repairer(Replica& replica) : replica_(replica) {
   replica.add_handler(*this, &Repairer::accept_offer);
   repair_incomplete_takes();
-  scrub_takes();
 }
 
-Future<> Repairer::charge_bytes(Throttle& throttle, size_t byte_count) {
+Future<> Repairer::charge_bytes(size_t byte_count) {
   const Time now = replica_.environment.scheduler.now();
-  throttle.idle_time = std::max(throttle.idle_time, now) +
-                       from_seconds(static_cast<double>(byte_count) / throttle.bytes_per_second);
-  return replica_.environment.scheduler.sleep_for(throttle.idle_time - now);
+  idle_time_ = std::max(idle_time_, now) + from_seconds(static_cast<double>(byte_count) /
+                                                        replica_.options.repair_bytes_per_second);
+  return replica_.environment.scheduler.sleep_for(idle_time_ - now);
 }
 
 /// Removes the copied keys from `keys`, and returns their size in bytes.
@@ -87,7 +82,7 @@ Future<Result<BlobKeys>> Repairer::copy_pages(TakeId take_id, BlobKeys keys,
         std::erase(addresses, address);
         addresses.push_back(address);
       } else if (is_throttled) {
-        co_await charge_bytes(repair_throttle_, *byte_count);
+        co_await charge_bytes(*byte_count);
       }
     }
     if (!page.empty() && !status) co_return status.error();
@@ -154,7 +149,7 @@ Future<Result<Repairer::Inventory>> Repairer::read_inventory(TakeId take_id) {
 }
 
 Future<Status> Repairer::repair_page(pb::TakeState state, BlobKeys keys,
-                                     std::vector<std::string> addresses, Throttle& read_throttle) {
+                                     std::vector<std::string> addresses) {
   const TakeId take_id = to_take_id(state.take());
   BlobKeys missing_keys;
   BlobKeys unerased_keys;
@@ -182,14 +177,13 @@ Future<Status> Repairer::repair_page(pb::TakeState state, BlobKeys keys,
   Status status = co_await replica_.run_read(verify_blobs);
   if (status && !unerased_keys.empty()) status = co_await replica_.run_write(rewrite_blobs);
   corrupt_blob_count_ += corrupt_count;
-  co_await charge_bytes(read_throttle, byte_count);
+  co_await charge_bytes(byte_count);
   if (!status) co_return status;
   auto copy = copy_pages(take_id, std::move(missing_keys), std::move(addresses), true);
   co_return co_await require_all_blobs(take_id, copy);
 }
 
-Future<Status> Repairer::repair_blobs(TakeId take_id, std::vector<std::string> addresses,
-                                      Throttle& read_throttle) {
+Future<Status> Repairer::repair_blobs(TakeId take_id, std::vector<std::string> addresses) {
   Result<Inventory> inventory = co_await read_inventory(take_id);
   Status outcome;
   if (inventory && !inventory->needed_keys) {
@@ -200,7 +194,7 @@ Future<Status> Repairer::repair_blobs(TakeId take_id, std::vector<std::string> a
   }
   if (!inventory) co_return inventory.error();
   for (const BlobKeys& page : split_into_pages(inventory->needed_keys.value_or(BlobKeys()))) {
-    const Status status = co_await repair_page(inventory->state, page, addresses, read_throttle);
+    const Status status = co_await repair_page(inventory->state, page, addresses);
     if (!status) outcome = status;
     // The rest of a take is worth copying even if one chunk is permanently lost.
     if (!status && !status.has_error(ErrorCode::kDataLoss)) break;
@@ -221,13 +215,11 @@ Future<Status> Repairer::repair_blobs(TakeId take_id, std::vector<std::string> a
   co_return status ? outcome : status;
 }
 
-Future<Status> Repairer::repair_take(TakeId take_id, Throttle& read_throttle,
-                                     std::optional<std::string> extra_address) {
+Future<Status> Repairer::repair_take(TakeId take_id, std::optional<std::string> extra_address) {
   std::vector<std::string> addresses = replica_.get_peer_addresses(take_id.room_id);
   if (extra_address) addresses.insert(addresses.begin(), std::move(*extra_address));
-  return run_exclusively(take_id, [this, take_id, addresses, &read_throttle] {
-    return repair_blobs(take_id, addresses, read_throttle);
-  });
+  return run_exclusively(take_id,
+                         [this, take_id, addresses] { return repair_blobs(take_id, addresses); });
 }
 
 Future<Result<pb::Empty>> Repairer::accept_offer(pb::OfferTakeRequest request) {
@@ -243,7 +235,7 @@ Future<Result<pb::Empty>> Repairer::accept_offer(pb::OfferTakeRequest request) {
   const auto read_mark = [&](DiskReader& reader) { needs_repair = is_incomplete(reader, take_id); };
   if (status) status = co_await replica_.run_read(read_mark);
   const std::optional<std::string> source = request.source_address();
-  if (status && needs_repair) status = co_await repair_take(take_id, repair_throttle_, source);
+  if (status && needs_repair) status = co_await repair_take(take_id, source);
   if (status)
     status = replica_.check_unchanged(incarnation, take_id.room_id, request.group_epoch());
   co_return make_response<pb::Empty>(status);
@@ -253,34 +245,13 @@ Detached Repairer::repair_incomplete_takes() {
   for (Duration delay = kRepairInterval;;) {
     co_await replica_.environment.scheduler.sleep_for(std::exchange(delay, kRepairInterval));
     const auto repair_one = [&](TakeId take_id) -> Future<Status> {
-      const Status status = co_await repair_take(take_id, repair_throttle_);
+      const Status status = co_await repair_take(take_id);
       if (!status) delay = kFailedRepairDelay;
       co_return Status();
     };
     const TakeQuery query{replica_.get_current_groups()};
     const Status status = co_await visit_takes(replica_, TakeIndex::kIncomplete, query, repair_one);
     if (!status) delay = kFailedRepairDelay;
-  }
-}
-
-Detached Repairer::scrub_takes() {
-  Scheduler& scheduler = replica_.environment.scheduler;
-  while (!replica_.is_loaded()) co_await scheduler.sleep_for(kRepairInterval);
-  // A pass starts at a random group, so that frequent restarts do not starve the last ones.
-  for (uint32_t first_group = replica_.environment.random.draw_index(kGroupCount);;) {
-    const auto scrub_one = [&](TakeId take_id) -> Future<Status> {
-      co_await charge_bytes(scrub_throttle_, kScrubBytesPerTake);
-      // Not exclusive: at the scrubber's rate a take would block its own repair for seconds.
-      const std::vector<std::string> addresses = replica_.get_peer_addresses(take_id.room_id);
-      const Status status = co_await repair_blobs(take_id, addresses, scrub_throttle_);
-      if (status.has_error(ErrorCode::kDataLoss)) log_error("{}", status.error().message);
-      co_return Status();
-    };
-    TakeQuery query{replica_.get_current_groups() >> first_group << first_group};
-    Status status = co_await visit_takes(replica_, TakeIndex::kStates, query, scrub_one);
-    query.groups = replica_.get_current_groups() & ~query.groups;
-    if (status) status = co_await visit_takes(replica_, TakeIndex::kStates, query, scrub_one);
-    co_await scheduler.sleep_for(status ? replica_.options.scrub_interval : kFailedRepairDelay);
   }
 }
 

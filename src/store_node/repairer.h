@@ -21,44 +21,35 @@ class Repairer {
 
   /// Merges the take's state from `address` and, if the take is open, copies its blobs.
   Future<Status> pull_take(TakeId take_id, std::string address);
+  /// Verifies every blob of the take, replaces bad ones, and applies erasures.
+  Future<Status> repair_take(TakeId take_id, std::optional<std::string> extra_address = {});
 
   [[nodiscard]] uint64_t get_copied_bytes() const { return copied_bytes_; }
   [[nodiscard]] uint64_t get_corrupt_blob_count() const { return corrupt_blob_count_; }
 
  private:
-  /// Spaces work evenly at a rate in bytes.
-  struct Throttle {
-    double bytes_per_second = 0;
-    Time idle_time = Time::min();
-  };
-
   struct Inventory {
     pb::TakeState state;
     /// What the take must have. Nothing if it is readable and its manifest is not intact.
     std::optional<BlobKeys> needed_keys;
   };
 
-  Future<> charge_bytes(Throttle& throttle, size_t byte_count);
+  /// Spaces work evenly at StoreOptions::repair_bytes_per_second.
+  Future<> charge_bytes(size_t byte_count);
   Future<Result<size_t>> copy_page(TakeId take_id, BlobKeys& keys, std::string address);
   Future<Result<BlobKeys>> copy_pages(TakeId take_id, BlobKeys keys,
                                       std::vector<std::string> addresses, bool is_throttled);
   Future<Status> run_exclusively(TakeId take_id, std::function<Future<Status>()> task);
   static Future<Status> require_all_blobs(TakeId take_id, Future<Result<BlobKeys>> copy);
   Future<Result<Inventory>> read_inventory(TakeId take_id);
-  Future<Status> repair_page(pb::TakeState state, BlobKeys keys, std::vector<std::string> addresses,
-                             Throttle& read_throttle);
-  Future<Status> repair_blobs(TakeId take_id, std::vector<std::string> addresses,
-                              Throttle& read_throttle);
-  /// Verifies every blob of the take, replaces bad ones, and applies erasures.
-  Future<Status> repair_take(TakeId take_id, Throttle& read_throttle,
-                             std::optional<std::string> extra_address = {});
+  Future<Status> repair_page(pb::TakeState state, BlobKeys keys,
+                             std::vector<std::string> addresses);
+  Future<Status> repair_blobs(TakeId take_id, std::vector<std::string> addresses);
   Future<Result<pb::Empty>> accept_offer(pb::OfferTakeRequest request);
   Detached repair_incomplete_takes();
-  Detached scrub_takes();
 
   Replica& replica_;
-  Throttle repair_throttle_;
-  Throttle scrub_throttle_;
+  Time idle_time_ = Time::min();
   std::set<TakeId> busy_takes_;
   uint64_t copied_bytes_ = 0;
   uint64_t corrupt_blob_count_ = 0;

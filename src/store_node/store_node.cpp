@@ -4,6 +4,7 @@
 #include "store_node/placement_controller.h"
 #include "store_node/read_service.h"
 #include "store_node/reporter.h"
+#include "store_node/scrubber.h"
 #include "store_node/sweeps.h"
 
 namespace cuckoo::store {
@@ -38,6 +39,8 @@ class ReplicatedStoreNode final : public StoreNode {
                repairer_.get_copied_bytes());
     add_metric("corrupt_blobs_total", "Checksum failures found by scrubbing and repair.",
                repairer_.get_corrupt_blob_count());
+    add_metric("scrub_passes_total", "Completed verifications of the whole disk.",
+               scrubber_.get_pass_count());
     add_metric("incomplete_takes", "Finished takes that wait for repair, at most 100 per group.",
                report.incomplete_take_count());
     add_metric("trust", "0: damaged or unchecked disk, 1: restarted, 2: caught up.",
@@ -55,6 +58,7 @@ class ReplicatedStoreNode final : public StoreNode {
   BlobService blob_service_{replica_};
   ChangeFeed change_feed_;
   Repairer repairer_{replica_};
+  Scrubber scrubber_{replica_, repairer_, blob_service_};
   Synchronizer synchronizer_{replica_, repairer_};
   Sealer sealer_{replica_, repairer_};
   ReadService read_service_{replica_, repairer_};

@@ -16,6 +16,7 @@ struct StoreOptions {
   /// A store silent for this long is no longer waited for, even if a second replica is damaged.
   Duration lost_timeout = 5min;
   double repair_bytes_per_second = 100e6;
+  /// The scrubber reads at this rate plus twice that of appends.
   double scrub_bytes_per_second = 10e6;
   /// From the end of one pass of the scrubber to the start of the next.
   Duration scrub_interval = 10min;

@@ -55,6 +55,17 @@ std::string make_disk_key(TakeId take_id, BlobKey key) {
   return disk_key;
 }
 
+std::optional<std::pair<TakeId, BlobKey>> parse_disk_key(std::string_view disk_key) {
+  if (disk_key.size() != kTakePrefixBytes + sizeof(BlobKey)) return std::nullopt;
+  disk_key.remove_prefix(1);
+  return std::pair{consume_take_id(disk_key), consume_blob_key(disk_key)};
+}
+
+bool is_intact_blob(std::string_view disk_key, std::string_view blob) {
+  const auto name = parse_disk_key(disk_key);
+  return name && open_blob(blob, name->first, name->second);
+}
+
 std::string get_prefix_end(std::string_view prefix) {
   constexpr size_t kMaxKeyBytes = 40;
   return std::string(prefix).append(kMaxKeyBytes, '\xff');

@@ -11,6 +11,7 @@ namespace cuckoo::store {
 
 inline constexpr std::string_view kIdentityKey = "i";
 inline constexpr std::string_view kStoredMapKey = "p";
+inline constexpr std::string_view kScrubCursorKey = "s";
 
 /// The first byte of the keys that continue with a take id.
 enum class TakeIndex : char { kBlobs = 'b', kOpen = 'o', kIncomplete = 'r', kStates = 't' };
@@ -18,6 +19,8 @@ inline constexpr size_t kTakePrefixBytes = 1 + kEncodedTakeIdBytes;
 
 std::string make_take_key(TakeIndex index, TakeId take_id);
 std::string make_disk_key(TakeId take_id, BlobKey key);
+std::optional<std::pair<TakeId, BlobKey>> parse_disk_key(std::string_view disk_key);
+bool is_intact_blob(std::string_view disk_key, std::string_view blob);
 /// Returns an exclusive upper bound for the keys that start with `prefix`.
 std::string get_prefix_end(std::string_view prefix);
 

@@ -182,10 +182,15 @@ std::string make_interleaved_blob(uint32_t index) {
   return fmt::format("<{:{}}>", index, kInterleavedBlobBytes - 2);
 }
 
-void write_interleaved_takes(DiskTransaction& transaction) {
-  for (uint32_t index = 0; index < kInterleavedBlobCount; ++index) {
+void write_interleaved_blobs(uint32_t first_index, uint32_t end_index,
+                             DiskTransaction& transaction) {
+  for (uint32_t index = first_index; index < end_index; ++index) {
     transaction.write_blob(make_interleaved_key(index), make_interleaved_blob(index));
   }
+}
+
+void write_interleaved_takes(DiskTransaction& transaction) {
+  write_interleaved_blobs(0, kInterleavedBlobCount, transaction);
 }
 
 void remove_first_take(DiskTransaction& transaction) { remove_take(transaction, {1, 0}); }
@@ -213,7 +218,7 @@ TEST_F(ThreadedDisk, CompactionDoesNotUndoAConcurrentDeletionOrReplacement) {
   store.reset();
   Database database(*directory / "takes-v1", *rocksdb::Env::Default());
   ASSERT_TRUE(database.open_files().ok() && database.run_write(remove_first_take).ok());
-  ASSERT_TRUE(*database.erase_dead_extents());
+  ASSERT_TRUE(*database.erase_dead_extents(0));
   EXPECT_FALSE(database.plan_compaction_step(0));
   const ChunkStore::WriteJob move_blobs = database.plan_compaction_step(UINT64_MAX);
   const auto interleave_jobs = [&](DiskTransaction& transaction) {
@@ -226,6 +231,120 @@ TEST_F(ThreadedDisk, CompactionDoesNotUndoAConcurrentDeletionOrReplacement) {
     EXPECT_NE(transaction.read_record(make_interleaved_key(5)), initial_extent);
   };
   EXPECT_TRUE(database.run_write(interleave_jobs).ok());
+}
+
+/// A closed segment of 40 MB in which two takes alternate, without the disk threads.
+class ClosedSegment : public testing::Test {
+ protected:
+  static constexpr uint32_t kBlobCount = 6000;
+
+  ClosedSegment() {
+    open_database();
+    for (uint32_t index = 0; index < kBlobCount; index += 1000) write_blobs(index, index + 1000);
+    segment_path = fs::directory_iterator(*directory / "segments")->path();
+    open_database();
+  }
+
+  void open_database() {
+    EXPECT_TRUE(database.emplace(*directory, *rocksdb::Env::Default()).open_files().ok());
+  }
+  void run_write(const ChunkStore::WriteJob& job) { EXPECT_TRUE(database->run_write(job).ok()); }
+  void write_blobs(uint32_t first_index, uint32_t end_index) {
+    run_write(std::bind_front(write_interleaved_blobs, first_index, end_index));
+  }
+
+  /// Returns the number of erasure steps.
+  int reclaim_space(uint64_t free_bytes) {
+    for (int step_count = 0;;) {
+      while (*database->erase_dead_extents(free_bytes)) ++step_count;
+      const ChunkStore::WriteJob job = database->plan_compaction_step(free_bytes);
+      if (!job) return step_count;
+      run_write(job);
+    }
+  }
+
+  /// Returns the sum of a pass's steps.
+  ScrubStep scrub_blobs(const std::function<void()>& step_handler = [] {}) {
+    const auto is_intact = [](std::string_view key, std::string_view bytes) {
+      return bytes == make_interleaved_blob(parse_disk_key(key)->second.id);
+    };
+    ScrubStep total;
+    const auto run_step = [&](DiskReader& reader) {
+      const ScrubStep step = reader.scrub_blobs(total.next_cursor, is_intact);
+      total.next_cursor = step.next_cursor;
+      total.byte_count += step.byte_count;
+      std::ranges::copy(step.damaged_keys, std::back_inserter(total.damaged_keys));
+      std::ranges::copy(step.obsolete_keys, std::back_inserter(total.obsolete_keys));
+    };
+    do {
+      EXPECT_TRUE(database->run_read(run_step).ok());
+      step_handler();
+    } while (!total.next_cursor.empty());
+    return total;
+  }
+
+  void expect_second_take_intact() {
+    run_write([](DiskReader& reader) {
+      for (uint32_t index = 1; index < kBlobCount; index += 2) {
+        ASSERT_EQ(reader.read_blob(make_interleaved_key(index)), make_interleaved_blob(index));
+      }
+    });
+  }
+
+  const runtime::TemporaryDirectory directory = *runtime::create_temporary_directory();
+  std::optional<Database> database;
+  fs::path segment_path;
+};
+
+TEST_F(ClosedSegment, ScrubFindsCorruptAndTruncatedBlobsButNotDeletedOnes) {
+  run_write([](DiskTransaction& transaction) { transaction.delete_blob(make_interleaved_key(7)); });
+  reclaim_space(0);
+  std::fstream(segment_path, std::ios::in | std::ios::out).seekp(200 * kInterleavedBlobBytes)
+      << "x";
+  fs::resize_file(segment_path, fs::file_size(segment_path) - 1);
+  const ScrubStep pass = scrub_blobs();
+  EXPECT_THAT(pass.damaged_keys, testing::ElementsAre(make_interleaved_key(200),
+                                                      make_interleaved_key(kBlobCount - 1)));
+  EXPECT_THAT(pass.obsolete_keys, testing::IsEmpty());
+  fs::remove(segment_path);
+  EXPECT_EQ(scrub_blobs().damaged_keys.size(), kBlobCount - 1);
+}
+
+TEST_F(ClosedSegment, ScrubLeavesOutLaterBlobs) {
+  uint32_t next_index = kBlobCount;
+  const ScrubStep pass = scrub_blobs([&] {
+    write_blobs(next_index, next_index + 1);
+    ++next_index;
+  });
+  EXPECT_EQ(pass.byte_count, kBlobCount * kInterleavedBlobBytes);
+}
+
+TEST_F(ClosedSegment, HalfDeletedSegmentIsRewrittenInsteadOfPunched) {
+  run_write(remove_first_take);
+  EXPECT_LE(reclaim_space(UINT64_MAX), 2);
+  EXPECT_FALSE(fs::exists(segment_path));
+  expect_second_take_intact();
+  run_write([keys = scrub_blobs().obsolete_keys](DiskTransaction& transaction) {
+    for (const std::string& key : keys) transaction.delete_record(key);
+  });
+  EXPECT_EQ(scrub_blobs().byte_count, kBlobCount / 2 * kInterleavedBlobBytes);
+}
+
+TEST_F(ClosedSegment, HalfDeletedSegmentIsPunchedOnAFullDisk) {
+  run_write(remove_first_take);
+  reclaim_space(0);
+  EXPECT_EQ(std::ranges::count(*runtime::read_file(segment_path, kSegmentBytes), '<'),
+            kBlobCount / 2);
+  expect_second_take_intact();
+}
+
+TEST_F(ClosedSegment, ErasingAllItsBlobsSparesACommitThatIsNotIndexedYet) {
+  run_write(remove_first_take);
+  run_write([](DiskTransaction& transaction) { remove_take(transaction, {1, 1}); });
+  std::ofstream(segment_path, std::ios::app) << "pending";
+  reclaim_space(UINT64_MAX);
+  const std::string bytes = *runtime::read_file(segment_path, kSegmentBytes);
+  EXPECT_EQ(bytes.substr(bytes.find_first_not_of('\0')), "pending");
 }
 
 TEST_F(ThreadedDisk, CorruptIndexIsQuarantinedAndTheStoreStartsEmpty) {

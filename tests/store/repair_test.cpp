@@ -21,6 +21,38 @@ TEST(Fault, ScrubberRepairsFlippedBitsAndTruncation) {
   EXPECT_TRUE(cluster.has_three_copies());
 }
 
+double count_scrub_passes(StoreCluster& cluster) {
+  Metrics metrics;
+  cluster.stores[0].service->collect_metrics(metrics);
+  return std::ranges::find(metrics, "cuckoo_store_scrub_passes_total", &Metric::name)->value;
+}
+
+TEST(Fault, ScrubberOutrunsAppendsThatExceedItsConfiguredRate) {
+  StoreCluster cluster(3, 1, {.scrub_bytes_per_second = 100, .scrub_interval = 10s});
+  const TakeId take_id = cluster.draw_take_id();
+  // The second pass covers 10 s of appends.
+  for (uint32_t second = 0; second < 18; ++second) {
+    cluster.append_range(take_id, 50 * second, 50 * second + 50);
+    cluster.run_for(1s);
+  }
+  EXPECT_EQ(count_scrub_passes(cluster), 2);
+}
+
+TEST(Fault, ScrubPassContinuesAfterARestart) {
+  StoreCluster cluster;
+  cluster.record_takes(4, 4000);
+  cluster.run_for(1s);
+  size_t byte_count = 0;
+  cluster.stores[0].disk.visit_synced_frames(
+      [&](RoomId, MemberId, Stamp, ByteSpan payload) { byte_count += payload.size(); });
+  cluster.options.scrub_bytes_per_second = static_cast<double>(byte_count) / 100;
+  for (const int expected_count : {0, 1}) {
+    cluster.start_store(0);
+    cluster.run_for(90s);
+    EXPECT_EQ(count_scrub_passes(cluster), expected_count);
+  }
+}
+
 TEST(Fault, ReadFailsClearlyWithTooFewIntactReplicas) {
   StoreCluster cluster;
   const TakeId take_id = cluster.record_takes(1, 1500)[0];
