@@ -15,7 +15,7 @@
 #include "runtime/event_loop.h"
 #include "store/concurrency.h"
 #include "store_disk/disk_chunk_store.h"
-#include "store_node/take_assembly.h"
+#include "store_node/manifest_builder.h"
 
 namespace cuckoo::store {
 namespace {

@@ -28,6 +28,7 @@ class ChunkReplicator {
   void send_batches();
   void drop_room(RoomId room_id);
 
+  [[nodiscard]] const MapPointer& get_map() const { return placement_.get_map(); }
   /// Addresses of the room's replicas that accept writes. Slow ones are left out if
   /// `excludes_slow`.
   [[nodiscard]] std::vector<std::string> get_writable_addresses(RoomId room_id,

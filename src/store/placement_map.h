@@ -53,6 +53,11 @@ inline std::span<const StoreIndex> get_replicas(const pb::PlacementGroup& group)
   return {group.store_indexes().data(), kReplicaCount};
 }
 
+/// The replica that hashes the room's open takes, and is the first to be asked to seal them.
+inline const pb::PlacedStore& get_preferred_sealer(const pb::PlacementMap& map, RoomId room_id) {
+  return map.stores(get_replicas(get_group(map, room_id))[room_id % kReplicaCount]);
+}
+
 inline bool has_earlier_replicas(const pb::PlacementGroup& group) {
   return std::cmp_greater(group.store_indexes_size(), kReplicaCount);
 }

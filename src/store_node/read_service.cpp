@@ -4,7 +4,7 @@
 
 #include "common/frame.h"
 #include "store/store_client.h"
-#include "store_node/take_assembly.h"
+#include "store_node/block_reader.h"
 
 namespace cuckoo::store {
 namespace {

@@ -2,7 +2,6 @@
 
 #include "common/log.h"
 #include "protocol/crypto.h"
-#include "store_node/take_assembly.h"
 
 namespace cuckoo::store {
 namespace {
@@ -127,7 +126,8 @@ Future<Result<pb::TakeState>> Sealer::choose_manifest(
   Result<FencedTake> fenced = co_await fence_replicas(take_id);
   if (!fenced) co_return fenced.error();
   if (!is_open(fenced->state)) co_return fenced->state;
-  auto assembly = assemble_take(take_id, std::move(fenced->keys), std::move(description));
+  auto assembly =
+      assembler_.assemble_take(take_id, std::move(fenced->keys), std::move(description));
   Result<SealedTake> sealed = co_await assembly;
   if (!sealed) co_return sealed.error();
   auto proposal = propose_manifest(std::move(fenced->state), std::move(*sealed));
@@ -169,41 +169,6 @@ Future<Result<Sealer::FencedTake>> Sealer::fence_replicas(TakeId take_id) {
     std::ranges::set_union(std::exchange(fenced.keys, {}), *keys, std::back_inserter(fenced.keys));
   }
   co_return fenced;
-}
-
-Future<Result<SealedTake>> Sealer::assemble_take(TakeId take_id, BlobKeys keys,
-                                                 std::optional<pb::TakeDescription> description) {
-  SealedTake sealed;
-  ManifestBuilder builder;
-  for (BlobKeys& block_keys : split_into_blocks(keys)) {
-    BlobKeys missing_keys;
-    const uint32_t segment = block_keys.front().segment;
-    const auto add_block = [&](DiskReader& reader) {
-      const Block block = read_block(reader, take_id, block_keys);
-      missing_keys = block.missing_keys;
-      if (missing_keys.empty()) builder.add_block(segment, block);
-    };
-    Status status = co_await replica_.run_read(add_block);
-    if (status && !missing_keys.empty()) {
-      // A chunk that is corrupt wherever it exists leaves a hole.
-      const Result<BlobKeys> lost_keys = co_await repairer_.copy_blobs(take_id, missing_keys);
-      if (!lost_keys) co_return lost_keys.error();
-      block_keys = subtract_keys(block_keys, *lost_keys);
-      status = co_await replica_.run_read(add_block);
-    }
-    if (!status) co_return status.error();
-    if (!missing_keys.empty())
-      co_return Error{ErrorCode::kUnavailable, "a copied chunk is missing"};
-    sealed.chunk_keys.insert(sealed.chunk_keys.end(), block_keys.begin(), block_keys.end());
-  }
-  const bool is_recovered = !description;
-  if (is_recovered) {
-    description =
-        builder.derive_description(take_id, replica_.environment.scheduler.get_wall_time());
-  }
-  sealed.manifest = builder.build_manifest(*description);
-  sealed.manifest.set_is_recovered(is_recovered);
-  co_return sealed;
 }
 
 Future<Result<pb::TakeState>> Sealer::propose_manifest(pb::TakeState open_state,

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store_node/repairer.h"
+#include "store_node/take_assembler.h"
 
 namespace cuckoo::store {
 
@@ -26,8 +26,6 @@ class Sealer {
   Future<Status> attempt_seal(TakeId take_id, std::optional<pb::TakeDescription> description);
   Future<Result<metadata::KeyValue>> open_seal_key(std::string key);
   Future<Result<FencedTake>> fence_replicas(TakeId take_id);
-  Future<Result<SealedTake>> assemble_take(TakeId take_id, BlobKeys keys,
-                                           std::optional<pb::TakeDescription> description);
   /// Returns the state that the take has if the proposal wins.
   Future<Result<pb::TakeState>> propose_manifest(pb::TakeState open_state, SealedTake sealed);
   Future<Result<pb::TakeState>> choose_manifest(TakeId take_id, metadata::KeyValue seal_key,
@@ -35,6 +33,7 @@ class Sealer {
 
   Replica& replica_;
   Repairer& repairer_;
+  TakeAssembler assembler_{replica_, repairer_};
   std::map<TakeId, std::vector<Promise<Status>>> attempts_;
   uint64_t sealed_take_count_ = 0;
 };

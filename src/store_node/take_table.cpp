@@ -104,14 +104,15 @@ std::vector<std::string> list_sort_keys(DiskReader& reader, const pb::ListTakesR
   return sort_keys;
 }
 
-BlobKeys list_blobs(DiskReader& reader, TakeId take_id) {
+BlobKeys list_blobs(DiskReader& reader, TakeId take_id, BlobKey first_key) {
   BlobKeys keys;
   const std::string prefix = make_take_key(TakeIndex::kBlobs, take_id);
-  reader.scan_keys(prefix, get_prefix_end(prefix), [&](std::string_view key, std::string_view) {
-    key.remove_prefix(kTakePrefixBytes);
-    keys.push_back(consume_blob_key(key));
-    return true;
-  });
+  reader.scan_keys(make_disk_key(take_id, first_key), get_prefix_end(prefix),
+                   [&](std::string_view key, std::string_view) {
+                     key.remove_prefix(kTakePrefixBytes);
+                     keys.push_back(consume_blob_key(key));
+                     return true;
+                   });
   return keys;
 }
 

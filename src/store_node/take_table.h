@@ -35,7 +35,7 @@ std::vector<TakeId> list_takes(DiskReader& reader, TakeIndex index, const TakeQu
 std::vector<pb::TakeState> list_states(DiskReader& reader, const TakeQuery& query);
 /// Returns up to request.limit() + 1 sort keys.
 std::vector<std::string> list_sort_keys(DiskReader& reader, const pb::ListTakesRequest& request);
-BlobKeys list_blobs(DiskReader& reader, TakeId take_id);
+BlobKeys list_blobs(DiskReader& reader, TakeId take_id, BlobKey first_key = {});
 
 /// An unknown take is open.
 pb::TakeState read_state(DiskReader& reader, TakeId take_id);

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "store/blob_format.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -51,6 +52,28 @@ TEST(Fault, ScrubPassContinuesAfterARestart) {
     cluster.run_for(90s);
     EXPECT_EQ(count_scrub_passes(cluster), expected_count);
   }
+}
+
+TEST(Fault, OnlyCopyOfAChunkThatIsDamagedAfterItsHashingIsLeftOutOfTheTake) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.draw_take_id();
+  const MapPointer map = cluster.get_map();
+  const size_t sealer_index =
+      *find_store(*map, get_preferred_sealer(*map, take_id.room_id).node_id());
+  for (uint32_t block = 1; block <= 20; ++block) {
+    cluster.append_range(take_id, block * kBlockFrames, block * kBlockFrames + 1);
+  }
+  ASSERT_TRUE(cluster.wait_until_saved());
+  std::string blob = start_blob();
+  append_chunk_frame(blob, {1, 0, "unacknowledged"});
+  pb::AppendRequest request;
+  *request.add_chunks() = finish_chunk(blob, take_id, {1, 0, 1});
+  request.add_group_epochs(get_group(*map, take_id.room_id).epoch());
+  ASSERT_TRUE(cluster.wait_for(cluster.call_store<pb::AppendResponse>(sealer_index, request, 1s)));
+  cluster.run_for(10s);
+  cluster.stores[sealer_index].disk.truncate_blobs(1);
+  cluster.wait_for(cluster.start_seal(make_description(take_id, 21 * kBlockFrames)));
+  EXPECT_TRUE(cluster.verify_take(take_id));
 }
 
 TEST(Fault, ReadFailsClearlyWithTooFewIntactReplicas) {

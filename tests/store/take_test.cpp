@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "store/blob_format.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -41,6 +42,34 @@ TEST(Take, FrameIsOnTwoDisksWhenAcknowledged) {
   cluster.append_range(cluster.draw_take_id(), 0, 10);
   ASSERT_TRUE(cluster.wait_until_saved(500ms));
   EXPECT_EQ(cluster.get_copy_count_range(), std::pair(2UL, 2UL));
+}
+
+/// Returns the serialized first stem and the duration of the seal, which starts after `delay`.
+std::pair<std::string, Duration> seal_long_take(Duration delay, bool has_late_frame) {
+  constexpr uint32_t kEndIndex = 200 * kBlockFrames;
+  StoreCluster cluster;
+  const TakeId take_id = cluster.draw_take_id();
+  for (uint32_t index = has_late_frame ? 256 : 0; index < kEndIndex; index += 256) {
+    cluster.append_range(take_id, index, index + 1);
+  }
+  cluster.run_for(delay);
+  if (has_late_frame) cluster.append_range(take_id, 0, 1);
+  EXPECT_TRUE(cluster.wait_until_saved());
+  const Time start_time = cluster.simulation.world.get_true_time();
+  cluster.wait_for(cluster.start_seal(make_description(take_id, kEndIndex)));
+  const Duration duration = cluster.simulation.world.get_true_time() - start_time;
+  EXPECT_TRUE(cluster.verify_take(take_id));
+  return {
+      cluster.wait_for(cluster.get_client().get_manifest(take_id))->stems(0).SerializeAsString(),
+      duration};
+}
+
+TEST(Take, HashingDuringTheRecordingShortensTheSealAndKeepsItsResult) {
+  const auto [expected_stem, full_duration] = seal_long_take(0s, false);
+  const auto [stem, duration] = seal_long_take(10s, false);
+  EXPECT_EQ(stem, expected_stem);
+  EXPECT_LT(duration, full_duration / 2);
+  EXPECT_EQ(seal_long_take(10s, true).first, expected_stem);
 }
 
 TEST(Take, LongTakeReadsBackInPagesAndLeavesNothingInEtcd) {
