@@ -94,6 +94,7 @@ class RoomController final : public RoomLog::Owner,
   pb::Placement plan_placement();
   Detached update_placement();
   void propose_events(const std::vector<pb::RoomEvent>& events);
+  void start_seals();
   Detached seal_take(pb::TakeDescription take);
   Detached delete_room();
   Detached check_silent_primary();

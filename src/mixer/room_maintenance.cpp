@@ -129,10 +129,7 @@ void RoomController::maintain_as_primary() {
   if (!log_->is_idle()) return;
   const pb::RoomRecord& record = log_->get_record();
   sync_standbys();
-  for (const pb::TakeDescription& take : record.open_takes()) {
-    if (take.is_sealing() && sealing_take_numbers_.insert(take.number()).second)
-      seal_take(timeouts_.describe_take(take));
-  }
+  start_seals();
   if (record.state().is_closed() && record.open_takes().empty()) {
     closed_time_ += kMaintenanceInterval;
     if (closed_time_ >= kCloseLinger || !has_connected_member()) delete_room();
@@ -174,11 +171,23 @@ void RoomController::start_move_if_overloaded() {
 void RoomController::propose_events(const std::vector<pb::RoomEvent>& events) {
   uint32_t sequence = get_state().sequence();
   for (const pb::RoomEvent& event : events) {
-    log_->propose_event([event, expected_sequence = sequence++](
-                            const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
+    auto outcome = log_->propose_event([event, expected_sequence = sequence++](
+                                           const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
       if (record.state().sequence() == expected_sequence) return event;
       return Error{ErrorCode::kConflict, "the room has changed since the event was decided"};
     });
+    if (event.command().kind() != pb::COMMAND_SEAL_TAKE) continue;
+    outcome.then([weak_room = weak_from_this()](const Result<pb::RoomEvent>&) {
+      const auto room = weak_room.lock();
+      if (room && !room->is_removed_ && room->is_primary()) room->start_seals();
+    });
+  }
+}
+
+void RoomController::start_seals() {
+  for (const pb::TakeDescription& take : log_->get_record().open_takes()) {
+    if (take.is_sealing() && sealing_take_numbers_.insert(take.number()).second)
+      seal_take(timeouts_.describe_take(take));
   }
 }
 
