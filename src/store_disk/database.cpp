@@ -92,8 +92,9 @@ class Database::Transaction final : public DiskTransaction {
     const rocksdb::Slice upper_bound = end_key;
     rocksdb::ReadOptions options;
     options.iterate_upper_bound = &upper_bound;
-    const std::unique_ptr<rocksdb::Iterator> entry(
-        batch_.NewIteratorWithBase(index_.NewIterator(options)));
+    std::unique_ptr<rocksdb::Iterator> entry(index_.NewIterator(options));
+    if (has_writes_between(first_key, end_key))
+      entry.reset(batch_.NewIteratorWithBase(entry.release()));
     entry->Seek(first_key);
     while (entry->Valid() && entry->key().ToStringView() < end_key &&
            visitor(entry->key().ToStringView(), entry->value().ToStringView())) {
@@ -151,6 +152,12 @@ class Database::Transaction final : public DiskTransaction {
     return cache_ != nullptr && key.size() == kTakePrefixBytes;
   }
 
+  bool has_writes_between(std::string_view first_key, std::string_view end_key) {
+    const std::unique_ptr<rocksdb::WBWIIterator> write(batch_.NewIterator());
+    write->Seek(first_key);
+    return write->Valid() && write->Entry().key.ToStringView() < end_key;
+  }
+
   /// Returns true if `key` sorts after every blob of its take.
   bool advance_last_blob_key(std::string_view key) {
     const auto [entry, is_new] =
@@ -162,11 +169,12 @@ class Database::Transaction final : public DiskTransaction {
       options.iterate_lower_bound = &lower_bound;
       const std::unique_ptr<rocksdb::Iterator> cursor(index_.NewIterator(options));
       cursor->SeekForPrev(get_prefix_end(prefix));
-      if (cursor->Valid()) last_key = cursor->key().ToStringView();
+      if (cursor->Valid()) last_key.assign(cursor->key().ToStringView().substr(prefix.size()));
       record_status(cursor->status());
     }
-    if (key <= last_key) return false;
-    last_key = key;
+    key.remove_prefix(prefix.size());
+    if (key <= std::string_view(last_key)) return false;
+    last_key.assign(key);
     return true;
   }
 

@@ -2,6 +2,9 @@
 
 #include <rocksdb/db.h>
 
+#include <boost/container/string.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "common/time.h"
 #include "store_disk/compactor.h"
 
@@ -28,7 +31,7 @@ class Database {
 
  private:
   class Transaction;
-  using RecordCache = std::unordered_map<std::string, std::string>;
+  using RecordCache = boost::unordered_flat_map<std::string, std::string>;
 
   /// Empties the write buffer and the caches, so that their size depends on the load, not on
   /// uptime.
@@ -41,8 +44,9 @@ class Database {
   Compactor compactor_{log_};
   /// Records that write jobs have read: every append reads its take's state.
   RecordCache record_cache_;
-  /// By take prefix, a key after which the take has no blob. New chunks need no lookup.
-  RecordCache last_blob_keys_;
+  /// By take prefix, the rest of a key after which the take has no blob. New chunks need no lookup.
+  /// Unlike std::string, the value type holds those 16 bytes inline.
+  boost::unordered_flat_map<std::string, boost::container::string> last_blob_keys_;
   Time next_flush_time_;
   /// Increases before each erasure, so that a reader notices one that overtakes it.
   std::atomic<uint64_t> erasure_count_ = 0;

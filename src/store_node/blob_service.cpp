@@ -15,6 +15,13 @@ BlobService::BlobService(Replica& replica) : replica_(replica) {
   replica.add_handler(*this, &BlobService::fetch_blobs);
 }
 
+std::set<TakeId> BlobService::extract_active_takes() {
+  std::set<TakeId> take_ids;
+  for (const auto& [room_id, number] : std::exchange(active_takes_, {}))
+    take_ids.insert({room_id, number});
+  return take_ids;
+}
+
 Future<Result<pb::AppendResponse>> BlobService::append_chunks(pb::AppendRequest request) {
   if (request.group_epochs_size() != request.chunks_size()) {
     co_return Error{ErrorCode::kInvalidArgument, "group_epochs and chunks differ in length"};
@@ -35,7 +42,7 @@ Future<Result<pb::AppendResponse>> BlobService::append_chunks(pb::AppendRequest 
     }
     const bool is_counted = !uncounted_groups[get_group_index(chunk.room_id())];
     response.add_outcomes(is_counted ? pb::APPEND_SYNCED : pb::APPEND_UNCOUNTED);
-    active_takes_.insert({chunk.room_id(), chunk.take_number()});
+    active_takes_.emplace(chunk.room_id(), chunk.take_number());
     byte_count += chunk.blob().size();
   }
   const auto write_chunks = [&](DiskTransaction& transaction) {

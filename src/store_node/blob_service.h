@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "store_node/replica.h"
 
 namespace cuckoo::store {
@@ -14,7 +16,7 @@ class BlobService {
 
   [[nodiscard]] uint64_t get_appended_bytes() const { return appended_bytes_; }
   /// Returns the takes that were appended to since the last call.
-  std::set<TakeId> extract_active_takes() { return std::exchange(active_takes_, {}); }
+  std::set<TakeId> extract_active_takes();
 
  private:
   Future<Result<pb::AppendResponse>> append_chunks(pb::AppendRequest request);
@@ -25,7 +27,7 @@ class BlobService {
   Replica& replica_;
   size_t queued_bytes_ = 0;
   uint64_t appended_bytes_ = 0;
-  std::set<TakeId> active_takes_;
+  boost::unordered_flat_set<std::pair<RoomId, uint32_t>> active_takes_;
 };
 
 /// Splits `keys` into runs of at most BlobService::kBlobsPerPage.
