@@ -4,14 +4,13 @@
 
 #include <algorithm>
 #include <condition_variable>
-#include <deque>
-#include <list>
 #include <shared_mutex>
 #include <thread>
 
 #include "common/log.h"
 #include "common/time.h"
 #include "store_disk/database.h"
+#include "store_disk/job_queue.h"
 
 namespace cuckoo::store {
 namespace {
@@ -40,43 +39,6 @@ bool sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) 
   std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
   return !stop_token.stop_requested();
 }
-
-using PromiseList = std::list<Promise<Status>>;
-
-template <typename Job>
-class JobQueue {
- public:
-  /// Only the event loop dereferences `promise`.
-  struct Entry {
-    Job job;
-    PromiseList::iterator promise;
-  };
-
-  void push_entry(Entry entry) {
-    {
-      const std::lock_guard lock(mutex_);
-      entries_.push_back(std::move(entry));
-    }
-    condition_.notify_one();
-  }
-
-  /// Waits for entries. Returns none once `stop_token` is stopped.
-  std::vector<Entry> pop_entries(const std::stop_token& stop_token, size_t max_count) {
-    std::unique_lock lock(mutex_);
-    condition_.wait(lock, stop_token, [&] { return !entries_.empty(); });
-    std::vector<Entry> popped;
-    while (!stop_token.stop_requested() && !entries_.empty() && popped.size() < max_count) {
-      popped.push_back(std::move(entries_.front()));
-      entries_.pop_front();
-    }
-    return popped;
-  }
-
- private:
-  std::mutex mutex_;
-  std::condition_variable_any condition_;
-  std::deque<Entry> entries_;
-};
 
 /// Runs write jobs on one thread, all that are queued under one sync, and read jobs on a pool.
 class DiskChunkStore final : public ChunkStore {
