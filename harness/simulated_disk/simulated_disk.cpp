@@ -28,7 +28,11 @@ class OverlayTransaction final : public store::DiskTransaction {
     return entry == image_.end() ? std::nullopt : std::optional(entry->second.bytes);
   }
 
-  std::optional<std::string> read_blob(std::string_view key) override { return read_record(key); }
+  bool read_blob_into(std::string_view key, std::string& output) override {
+    const std::optional<std::string> bytes = read_record(key);
+    if (bytes) output += *bytes;
+    return bytes.has_value();
+  }
 
   void scan_keys(std::string_view first_key, std::string_view end_key,
                  const Visitor& visitor) override {
@@ -211,9 +215,7 @@ void SimulatedDisk::visit_synced_frames(const FrameVisitor& visitor) const {
   std::vector<store::ChunkFrame> frames;
   for (const auto& [disk_key, entry] : image_) {
     if (entry.blob_sequence == 0) continue;
-    std::string_view encoded_key = std::string_view(disk_key).substr(1);
-    const TakeId take_id = store::consume_take_id(encoded_key);
-    const store::BlobKey key = store::consume_blob_key(encoded_key);
+    const auto [take_id, key] = store::parse_disk_key(disk_key).value();
     frames.clear();
     store::parse_chunk(entry.bytes, take_id, key, frames);
     for (const store::ChunkFrame& frame : frames) {

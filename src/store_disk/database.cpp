@@ -76,13 +76,20 @@ class Database::Transaction final : public DiskTransaction {
     return value;
   }
 
-  std::optional<std::string> read_blob(std::string_view key) override {
+  bool read_blob_into(std::string_view key, std::string& output) override {
+    const size_t initial_size = output.size();
     while (true) {
       const std::optional<Extent> extent = find_extent(key);
-      if (!extent) return std::nullopt;
-      auto bytes = has_blobs_ ? database_.log_.find_unsynced_blob(*extent) : std::nullopt;
-      if (!bytes) record_status(log_reader_.read_extent(*extent, bytes));
-      if (erasure_count_ == database_.erasure_count_) return bytes;
+      if (!extent) return false;
+      if (const auto bytes =
+              has_blobs_ ? database_.log_.find_unsynced_blob(*extent) : std::nullopt) {
+        output += *bytes;
+        return true;
+      }
+      record_status(log_reader_.read_extent(*extent, output));
+      if (erasure_count_ == database_.erasure_count_)
+        return output.size() == initial_size + extent->size;
+      output.resize(initial_size);
       cursor_.reset();
     }
   }

@@ -48,20 +48,21 @@ std::optional<Extent> parse_extent(std::string_view bytes) {
                 consume_big_endian<uint32_t>(bytes)};
 }
 
-rocksdb::Status SegmentLog::Reader::read_extent(Extent extent, std::optional<std::string>& bytes) {
+rocksdb::Status SegmentLog::Reader::read_extent(Extent extent, std::string& output) {
   if (!file_ || segment_id_ != extent.segment_id) {
     segment_id_ = extent.segment_id;
     file_ = runtime::FileDescriptor(open(log_.get_path(segment_id_).c_str(), O_RDONLY | O_CLOEXEC));
     // The neighbours of a chunk belong to other takes, so read-ahead is wasted.
     if (file_) posix_fadvise(file_.get(), 0, 0, POSIX_FADV_RANDOM);
   }
-  bytes.reset();
   if (!file_) {
     if (errno == ENOENT) return {};
     return rocksdb::Status::IOError(runtime::make_errno_error("open a segment").message);
   }
-  bytes.emplace(extent.size, '\0');
-  if (pread(file_.get(), bytes->data(), extent.size, extent.offset) != extent.size) bytes.reset();
+  const size_t initial_size = output.size();
+  output.resize(initial_size + extent.size);
+  if (pread(file_.get(), &output[initial_size], extent.size, extent.offset) != extent.size)
+    output.resize(initial_size);
   return {};
 }
 
@@ -130,9 +131,9 @@ Extent SegmentLog::append_blob(std::string_view bytes) {
   return {active_segment_id_, offset, static_cast<uint32_t>(bytes.size())};
 }
 
-std::optional<std::string> SegmentLog::find_unsynced_blob(Extent extent) const {
+std::optional<std::string_view> SegmentLog::find_unsynced_blob(Extent extent) const {
   if (extent.segment_id != active_segment_id_ || extent.offset < synced_size_) return std::nullopt;
-  return unsynced_bytes_.substr(extent.offset - synced_size_, extent.size);
+  return std::string_view(unsynced_bytes_).substr(extent.offset - synced_size_, extent.size);
 }
 
 rocksdb::Status SegmentLog::sync_blobs() {

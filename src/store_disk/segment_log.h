@@ -46,8 +46,8 @@ class SegmentLog {
   class Reader {
    public:
     explicit Reader(const SegmentLog& log) : log_(log) {}
-    /// Leaves `bytes` empty if the file is missing, too short or has a bad sector.
-    rocksdb::Status read_extent(Extent extent, std::optional<std::string>& bytes);
+    /// Appends to `output`, unless the file is missing, too short or has a bad sector.
+    rocksdb::Status read_extent(Extent extent, std::string& output);
 
    private:
     const SegmentLog& log_;
@@ -80,7 +80,7 @@ class SegmentLog {
 
   Extent append_blob(std::string_view bytes);
   /// Returns the bytes if they were appended since the last sync.
-  [[nodiscard]] std::optional<std::string> find_unsynced_blob(Extent extent) const;
+  [[nodiscard]] std::optional<std::string_view> find_unsynced_blob(Extent extent) const;
   [[nodiscard]] Extent get_unsynced_extent() const;
   rocksdb::Status sync_blobs();
 

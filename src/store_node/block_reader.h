@@ -1,16 +1,19 @@
 #pragma once
 
+#include <memory>
+
 #include "store_node/take_table.h"
 
 namespace cuckoo::store {
 
 /// The frames of one block, read from its chunks.
 struct Block {
-  /// By member, then position, each position once. They point into `blobs`.
+  /// By member, then position, each position once. They point into `bytes`.
   std::vector<ChunkFrame> frames;
   /// Chunks that are absent or corrupt.
   BlobKeys missing_keys;
-  std::vector<std::string> blobs;
+  /// All chunks in one allocation, because the read threads share the allocator's lock.
+  std::unique_ptr<std::string> bytes = std::make_unique<std::string>();
 };
 
 /// Groups the chunk keys by block, and leaves out manifests.

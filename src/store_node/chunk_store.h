@@ -30,8 +30,14 @@ class DiskReader {
   virtual ~DiskReader() = default;
 
   virtual std::optional<std::string> read_record(std::string_view key) = 0;
-  /// Returns nothing if the blob is absent or unreadable. The caller verifies the bytes.
-  virtual std::optional<std::string> read_blob(std::string_view key) = 0;
+  /// Appends the blob's bytes, which the caller verifies. Returns false, and appends none, if it is
+  /// absent or unreadable.
+  virtual bool read_blob_into(std::string_view key, std::string& output) = 0;
+  std::optional<std::string> read_blob(std::string_view key) {
+    std::string bytes;
+    if (!read_blob_into(key, bytes)) return std::nullopt;
+    return bytes;
+  }
   /// Visits the keys in [first_key, end_key) in order. `visitor` must not write.
   virtual void scan_keys(std::string_view first_key, std::string_view end_key,
                          const Visitor& visitor) = 0;

@@ -4,7 +4,8 @@ namespace cuckoo::store {
 namespace {
 
 constexpr Duration kFollowInterval = 4s;
-constexpr Duration kBusyPollInterval = 1ms;
+constexpr Duration kBusyPollInterval = 5ms;
+constexpr size_t kTakesPerJob = 16;
 /// Late frames rarely reach a block after this many chunks (2 s) of later ones.
 constexpr size_t kMinLaterChunkCount = 10;
 
@@ -18,6 +19,16 @@ BlobKeys TakeAssembler::Progress::add_block(DiskReader& reader, TakeId take_id,
     chunks.MergeFrom(encode_blob_runs(keys));
   }
   return std::move(block.missing_keys);
+}
+
+void TakeAssembler::Progress::add_complete_blocks(DiskReader& reader, TakeId take_id) {
+  const BlobKeys keys = list_blobs(reader, take_id, get_end_key());
+  size_t later_count = keys.size();
+  for (const BlobKeys& block_keys : split_into_blocks(keys)) {
+    later_count -= block_keys.size();
+    if (later_count < kMinLaterChunkCount || read_state(reader, take_id).is_fenced()) return;
+    if (!add_block(reader, take_id, block_keys).empty()) return;
+  }
 }
 
 BlobKey TakeAssembler::Progress::get_end_key() const {
@@ -35,13 +46,22 @@ Detached TakeAssembler::follow_open_takes() {
   const auto list_open_takes = [&](DiskReader& reader) {
     take_ids = list_takes(reader, TakeIndex::kOpen, {.limit = SIZE_MAX});
   };
+  const auto add_blocks = [&](DiskReader& reader) {
+    for (const auto& [take_id, progress] : busy_takes_)
+      progress->add_complete_blocks(reader, take_id);
+  };
   while (true) {
     co_await replica_.environment.scheduler.sleep_for(kFollowInterval);
     const Status status = co_await replica_.run_read(list_open_takes);
     if (!status || !replica_.is_loaded()) continue;
     select_takes(take_ids);
-    for (const TakeId take_id : take_ids) {
-      if (progress_.contains(take_id)) co_await add_complete_blocks(take_id);
+    for (auto entry = progress_.begin(); entry != progress_.end(); busy_takes_.clear()) {
+      for (; entry != progress_.end() && busy_takes_.size() < kTakesPerJob; ++entry) {
+        busy_takes_.emplace(entry->first, entry->second.get());
+      }
+      // Whatever a failed job has added came from verified chunks.
+      std::ignore = co_await replica_.run_read(add_blocks);
+      entry = progress_.upper_bound(busy_takes_.rbegin()->first);
     }
   }
 }
@@ -56,28 +76,10 @@ void TakeAssembler::select_takes(const std::vector<TakeId>& take_ids) {
   }
 }
 
-Future<> TakeAssembler::add_complete_blocks(TakeId take_id) {
-  Progress& progress = *progress_.at(take_id);
-  const auto add_blocks = [&](DiskReader& reader) {
-    const BlobKeys keys = list_blobs(reader, take_id, progress.get_end_key());
-    size_t later_count = keys.size();
-    for (const BlobKeys& block_keys : split_into_blocks(keys)) {
-      later_count -= block_keys.size();
-      if (later_count < kMinLaterChunkCount || read_state(reader, take_id).is_fenced()) return;
-      if (!progress.add_block(reader, take_id, block_keys).empty()) return;
-    }
-  };
-  busy_take_id_ = take_id;
-  // Whatever a failed job has added came from verified chunks.
-  std::ignore = co_await replica_.run_read(add_blocks);
-  busy_take_id_.reset();
-  co_return {};
-}
-
 Future<Result<SealedTake>> TakeAssembler::assemble_take(
     TakeId take_id, BlobKeys keys, std::optional<pb::TakeDescription> description) {
   Scheduler& scheduler = replica_.environment.scheduler;
-  while (busy_take_id_ == take_id) co_await scheduler.sleep_for(kBusyPollInterval);
+  while (busy_takes_.contains(take_id)) co_await scheduler.sleep_for(kBusyPollInterval);
   auto progress = std::make_unique<Progress>();
   if (const auto entry = progress_.extract(take_id)) {
     // A chunk that arrived late, or only on other replicas, invalidates the hashes.

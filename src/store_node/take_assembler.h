@@ -20,6 +20,8 @@ class TakeAssembler {
   struct Progress {
     /// Reads the block. Adds it unless chunks are absent or corrupt, and returns those.
     BlobKeys add_block(DiskReader& reader, TakeId take_id, const BlobKeys& keys);
+    /// Adds the blocks on the local disk that the recording has left behind.
+    void add_complete_blocks(DiskReader& reader, TakeId take_id);
     /// Sorts after the keys of the added blocks, and before all others.
     [[nodiscard]] BlobKey get_end_key() const;
 
@@ -32,13 +34,12 @@ class TakeAssembler {
   /// Starts and drops progress, so that it exists for those of `take_ids` that this store is to
   /// seal.
   void select_takes(const std::vector<TakeId>& take_ids);
-  Future<> add_complete_blocks(TakeId take_id);
 
   Replica& replica_;
   Repairer& repairer_;
   ProgressMap progress_;
-  /// A disk job is using this take's progress.
-  std::optional<TakeId> busy_take_id_;
+  /// The entries of progress_ that a disk job is using.
+  std::map<TakeId, Progress*> busy_takes_;
 };
 
 }  // namespace cuckoo::store
