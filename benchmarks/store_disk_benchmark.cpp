@@ -26,6 +26,8 @@ constexpr size_t kFramesPerChunk = kSingerCount * kTicksPerChunk;
 /// Twelve mixers each make 20 calls a second.
 constexpr size_t kChunksPerCall = 42;
 constexpr Duration kCallInterval = 4200us;
+/// Retention deletes one take per commit, typically of four minutes.
+constexpr size_t kDeletedChunksPerCommit = 1200;
 
 class DiskBenchmark {
  public:
@@ -198,7 +200,9 @@ class DiskBenchmark {
       return store_->run_write(
           [state](DiskTransaction& transaction) { apply_state(transaction, state); });
     };
-    const Status status = co_await run_concurrently(take_count_, 256, delete_take);
+    const size_t concurrency =
+        std::max<size_t>(kDeletedChunksPerCommit * take_count_ / chunk_count_, 1);
+    const Status status = co_await run_concurrently(take_count_, concurrency, delete_take);
     uint64_t previous_bytes = UINT64_MAX;
     for (Time change_time = loop_.now(); loop_.now() < change_time + 2s;) {
       co_await loop_.sleep_for(100ms);

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kHandOffInterval = 1s;
 constexpr Duration kOrphanSweepInterval = 30s;
 constexpr Duration kMaxRetentionSweepInterval = 10min;
+/// Removing a four-minute take from the index delays its commit, and so live saves, by about 10 ms.
+constexpr size_t kRetentionConcurrency = 1;
 
 Future<Status> hand_off_take(Replica& replica, std::string own_address, TakeId take_id) {
   const QuorumCaller caller = replica.make_caller();
@@ -118,7 +120,7 @@ Detached delete_expired_takes(Replica& replica, ChangeFeed& change_feed,
     for (Status status; status; query.start_after = to_take_id(states.back().take())) {
       status = co_await replica.run_read(read_page);
       if (!status || states.empty()) break;
-      status = co_await run_concurrently(states.size(), kBackgroundConcurrency, delete_if_expired);
+      status = co_await run_concurrently(states.size(), kRetentionConcurrency, delete_if_expired);
     }
   }
 }
