@@ -48,20 +48,23 @@ void MemberLink::follow_address(const SocketAddress& source, size_t datagram_siz
 void MemberLink::send_downlink(Time now, protocol::DownlinkPacket& packet, DatagramSender& socket) {
   packet.acknowledged_counter = get_highest_counter();
   packet.hold_time = now - newest_arrival_;
-  const bool is_validated = address_ == validated_address_;
-  if (!is_validated) packet.path_token = path_token_;
   protocol::DatagramBuffer buffer;
-  ByteSpan datagram =
-      protocol::write_downlink({session_id_, ++send_counter_}, packet, cipher_, buffer);
-  if (!is_validated) {
-    if (datagram.size() > unvalidated_byte_budget_) {
-      packet.mix_count = 0;
-      packet.announcements = {};
-      datagram = protocol::write_downlink({session_id_, ++send_counter_}, packet, cipher_, buffer);
-    }
+  const auto write_packet = [&](std::optional<uint64_t> path_token) {
+    packet.path_token = path_token;
+    return protocol::write_downlink({session_id_, ++send_counter_}, packet, cipher_, buffer);
+  };
+  if (address_ == validated_address_) return socket.send_datagram(address_, write_packet({}));
+
+  ByteSpan datagram = write_packet(path_token_);
+  if (datagram.size() > unvalidated_byte_budget_) {
+    // The previous address may still work. It must not learn the token.
+    if (packet.mix_count > 0) socket.send_datagram(validated_address_, write_packet({}));
+    packet.mix_count = 0;
+    packet.announcements = {};
+    datagram = write_packet(path_token_);
     if (datagram.size() > unvalidated_byte_budget_) return;
-    unvalidated_byte_budget_ -= datagram.size();
   }
+  unvalidated_byte_budget_ -= datagram.size();
   socket.send_datagram(address_, datagram);
 }
 

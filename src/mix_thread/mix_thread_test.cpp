@@ -99,6 +99,25 @@ TEST(MemberLink, SendsANewAddressNoMoreThanItReceivedUntilTheTokenReturns) {
   EXPECT_EQ(socket.byte_counts[0] + socket.byte_counts[1], 0);
 }
 
+TEST(MemberLink, SendsAMixThatExceedsTheBudgetToThePreviousAddressWithoutTheToken) {
+  const protocol::Key key{1};
+  MemberLink link(7, key, {.port = 1}, protocol::Key{2});
+  protocol::PacketCipher cipher(key);
+  protocol::DatagramBuffer sent;
+  protocol::DatagramBuffer buffer;
+  ASSERT_TRUE(link.receive_uplink(Time(), {.port = 2}, 1,
+                                  protocol::write_uplink({7, 1}, {}, cipher, sent), buffer));
+  const std::array<uint8_t, kNominalPayloadBytes> payload{};
+  protocol::DownlinkPacket packet{.mix_count = 1, .mixes = {{{.payload = payload}}}};
+  RecordingSocket socket;
+  link.send_downlink(Time(), packet, socket);
+  ASSERT_EQ(socket.byte_counts[1], socket.last_datagram.size());
+  const auto received = protocol::read_downlink(socket.last_datagram, cipher, buffer);
+  ASSERT_TRUE(received);
+  EXPECT_EQ(received->mix_count, 1);
+  EXPECT_FALSE(received->path_token);
+}
+
 /// Three members with a 40 ms round trip, of whom `alarm_count` stream an alarm for `duration`.
 TakeoverDecision decide_after_alarms(size_t alarm_count, Duration duration,
                                      Duration primary_silence, Duration alarm_delay = {}) {
