@@ -22,8 +22,8 @@ namespace {
 constexpr int kFractionBits = kMaxFineBits + 1;
 
 /// Returns the sum of `dimension` squared bins, and writes the split angle of each of their
-/// partitions to its middle bin in `angles`.
-FloatLanes measure_split_angles(const FloatLanes* squares, int dimension, int depth,
+/// partitions to its middle bin in `angles`. `emphasis` is from get_split_emphasis().
+FloatLanes measure_split_angles(const FloatLanes* squares, int dimension, int depth, float emphasis,
                                 FloatLanes* angles) {
   if (depth == kMaxSplitDepth || dimension == 2) {
     FloatLanes sum = squares[0] + 1e-30F;
@@ -31,12 +31,14 @@ FloatLanes measure_split_angles(const FloatLanes* squares, int dimension, int de
     return sum;
   }
   const int half = dimension / 2;
-  const FloatLanes lower = measure_split_angles(squares, half, depth + 1, angles);
-  const FloatLanes upper = measure_split_angles(squares + half, half, depth + 1, angles + half);
+  const FloatLanes lower = measure_split_angles(squares, half, depth + 1, emphasis, angles);
+  const FloatLanes upper =
+      measure_split_angles(squares + half, half, depth + 1, emphasis, angles + half);
   // The tangent of the angle's distance from 45 degrees, then a polynomial for the arctangent.
   const FloatLanes lower_norm = compute_square_root(lower);
   const FloatLanes upper_norm = compute_square_root(upper);
-  const FloatLanes tangent = (upper_norm - lower_norm) / (upper_norm + lower_norm);
+  FloatLanes tangent = (upper_norm - lower_norm) / (upper_norm + lower_norm);
+  tangent *= 1 + emphasis * (1 - tangent * tangent);
   FloatLanes series{};
   for (const float coefficient : {-0.024819F, 0.093114F, -0.204467F, 0.636120F}) {
     series = series * (tangent * tangent) + coefficient;
@@ -59,10 +61,11 @@ HWY_NOINLINE void analyze_spectra(const float* const* lane_bins, const FloatLane
       for (int i = 0; i < kLanes; ++i)
         squares[transposed_count - first_bin + i] = as_floats(as_ints(hn::Mul(rows[i], rows[i])));
     }
-    const FloatLanes sum = 1e-30F + gains * gains *
-                                        measure_split_angles(&squares[kBandStart[band] - first_bin],
-                                                             get_band_width(band), 0,
-                                                             &spectra.angles[kBandStart[band]]);
+    const FloatLanes sum =
+        1e-30F + gains * gains *
+                     measure_split_angles(&squares[kBandStart[band] - first_bin],
+                                          get_band_width(band), 0, get_split_emphasis(band),
+                                          &spectra.angles[kBandStart[band]]);
     spectra.powers[band] = sum;
     const Floats log_sum = hn::Log2(kFloats, __builtin_bit_cast(Floats, sum));
     spectra.energies[band] = as_floats(as_ints(log_sum)) / 2 - kEnergyOffset[band];
@@ -73,8 +76,7 @@ struct KeepFlagWriter {
   RangeEncoders& encoders;
 
   LaneMask operator()(int band, IntLanes eighths, LaneMask active) const {
-    // Under half a bit per bin, a shape is too sparse to sound better than noise.
-    const LaneMask is_kept = eighths > 4 * get_band_width(band);
+    const LaneMask is_kept = eighths > get_max_skipped_eighths(band);
     encoders.write_flag(is_kept, broadcast_int(1), active);
     return is_kept;
   }
@@ -149,7 +151,8 @@ class LaneEncoder {
     encoders_.write_symbol(kZeroLanes, kSpreadDistribution);
 
     AllocationParameters parameters;
-    const AllocationChoice choice = choose_allocation(tables_, spectra_.powers, relative_powers_);
+    const AllocationChoice choice =
+        choose_allocation(tables_, spectra_.powers, spectra_.energies, relative_powers_);
     write_boosts(choice.boost_step_counts, parameters.boost_eighths);
     parameters.trim = choice.trim;
     encoders_.write_symbol(parameters.trim, kTrimDistribution);
@@ -176,7 +179,7 @@ class LaneEncoder {
     constexpr int kOne = 1 << 15;
     constexpr auto kResidualWeight = static_cast<int>(kIntraResidualWeight * kOne);
     // Inaudible bands are raised, because only residuals within +-16 are certain to have a code.
-    FloatLanes floor = FloatLanes{} - 12;
+    FloatLanes floor = FloatLanes{} - 16;
     for (const FloatLanes& energy : spectra_.energies) floor = get_max(floor, energy - 14);
     IntLanes prediction{};
     for (int band = 0; band < kBandCount; ++band) {
@@ -200,21 +203,23 @@ class LaneEncoder {
   }
 
   void update_mean_powers() {
-    constexpr float kWeight = 1.0F / 250;
-    for (int first = 0; first < kBandCount; first += kLanes) {
-      Floats means[kLanes];
+    constexpr float kWeight = 1.0F / 80;
+    FloatLanes means[std::tuple_size_v<decltype(MeanPowers::values)>];
+    for (int first = 0; first <= kBandCount; first += kLanes) {
       for (int lane = 0; lane < kLanes; ++lane)
-        means[lane] = hn::LoadU(kFloats, &get_job(lane).mean_powers->values[first]);
-      transpose_square(means);
-      for (int band = first; band < std::min(first + kLanes, kBandCount); ++band) {
-        FloatLanes mean = as_floats(as_ints(means[band - first]));
-        mean += kWeight * (spectra_.powers[band] - mean);
-        relative_powers_[band] = spectra_.powers[band] / mean;
-        means[band - first] = __builtin_bit_cast(Floats, mean);
-      }
-      transpose_square(means);
+        means[first + lane] = load_floats(&get_job(lane).mean_powers->values[first]);
+      transpose_square(means + first);
+    }
+    FloatLanes& total_weight = means[kBandCount];
+    total_weight += kWeight * (1 - total_weight);
+    for (int band = 0; band < kBandCount; ++band) {
+      means[band] += kWeight * (spectra_.powers[band] - means[band]);
+      relative_powers_[band] = spectra_.powers[band] / means[band] * total_weight;
+    }
+    for (int first = 0; first <= kBandCount; first += kLanes) {
+      transpose_square(means + first);
       for (int lane = 0; lane < kLanes; ++lane)
-        hn::StoreU(means[lane], kFloats, &get_job(lane).mean_powers->values[first]);
+        store_floats(means[first + lane], &get_job(lane).mean_powers->values[first]);
     }
   }
 
@@ -223,7 +228,7 @@ class LaneEncoder {
     for (int band = 0; band < kBandCount; ++band) {
       const IntLanes step_count = step_counts[band];
       encoders_.write_flag(step_count > 0, first_log_probability);
-      for (int step = 1; step <= kMaxBoostStepCount; ++step)
+      for (int step = 1; step <= get_max_boost_step_count(band); ++step)
         encoders_.write_flag(step_count > step, broadcast_int(1), step_count >= step);
       boost_eighths[band] = step_count * get_boost_step_eighths(band);
       first_log_probability = get_max(first_log_probability - ((step_count > 0) & 1), 2);

@@ -14,7 +14,7 @@ using PacketBuffer = std::span<uint8_t, kNominalPayloadBytes>;
 /// The moving average of each band's power in one stream. It guides the bit allocation, and
 /// decoders do not depend on it.
 struct MeanPowers {
-  /// Padded to whole vectors.
+  /// Each band's weighted sum, then the sum of the weights, padded to whole vectors.
   std::array<float, 2 * kMaxLanes> values{};
 };
 

@@ -10,9 +10,9 @@ namespace {
 
 constexpr float kMinGain = 0.6F;
 
-/// The power at which `band` has a gain of 1, relative to its mean. Below 2.4 kHz a wrong phase
+/// The power at which `band` has a gain of 1, relative to its mean. Below 3.2 kHz a wrong phase
 /// adds far more error than coding noise does, so attenuation starts at a lower power.
-constexpr float get_target_ratio(int band) { return band < 10 ? 0.15F : 2; }
+constexpr float get_target_ratio(int band) { return band < 12 ? 0.25F : 1.25F; }
 
 }  // namespace
 
@@ -38,7 +38,7 @@ void ConcealmentEqualizer::equalize_bands(float periodicity, int lost_frame_coun
     const float target_power = get_target_ratio(band) * mean_powers_[band];
     // This gain halves the distance to target_power in dB.
     const float gain = std::sqrt(std::sqrt(target_power / (powers[band] + 1e-25F)));
-    const float uncertainty = std::min(uncertainty_per_band * static_cast<float>(band + 1), 1.0F);
+    const float uncertainty = std::min(uncertainty_per_band * static_cast<float>(band + 4), 1.0F);
     gains[band] = 1 + uncertainty * (std::clamp(gain, kMinGain, max_gain) - 1);
   }
   celt::scale_bands(gains, spectrum);

@@ -43,6 +43,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   // Equal means make the spectrum decide which bands the encoder boosts.
   celt::MeanPowers mean_powers;
   mean_powers.values.fill(1e-6F);
+  mean_powers.values[celt::kBandCount] = 1;
   encoder.add_frame(spectrum, mean_powers, encoded);
   encoder.finish_batch();
   CUCKOO_CHECK(encoder.get_final_range(0) == decode_final_range(encoded));
