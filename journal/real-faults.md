@@ -75,10 +75,7 @@ that was cut off advertised free seats, so its peers kept moving rooms back to i
 no member, which leaves 12. The delay before a move rose from 2 to 3.5 s, because a mixer needs 2.5 s to notice that its clients are
 gone. Workloads can now limit takeovers per room and reconnects per client.
 
-**That limit still fails in three scenarios.** A few rooms move between survivors 5 to 7 s after the cut, and again when the mixer
-returns. Our reading: once its lease expires, five mixers reserve for one loss instead of two, and with unequal calibrated
-limits some have a few seats free while others are a few over. The simulator's mixers are equal, and never show it. Not fixed.
-A minimum imbalance for a move should cure it. A longer delay would only move the extra takeover past the end of the run.
+That limit then failed in three scenarios, because [rooms moved between unequal mixers](slow-mixers.md#rooms-that-moved-between-unequal-mixers).
 
 Runs before the final one, on changing code:
 
