@@ -1,7 +1,7 @@
 #include "harness/real_testbed/polling_host.h"
 
 #include <fmt/core.h>
-#include <poll.h>
+#include <sys/epoll.h>
 #include <sys/socket.h>
 
 #include <boost/asio/io_context.hpp>
@@ -25,7 +25,8 @@ class PollingHost::Socket final : public DatagramSender {
   }
   ~Socket() override {
     --host_.socket_count_;
-    std::erase_if(host_.open_sockets_, [this](const auto& entry) { return entry.second == this; });
+    // A child that is being spawned holds a copy, and close() alone would leave it registered.
+    epoll_ctl(host_.epoll_.get(), EPOLL_CTL_DEL, descriptor_.get(), nullptr);
   }
 
   void send_datagram(const SocketAddress& destination, ByteSpan datagram) override {
@@ -62,9 +63,10 @@ class PollingHost::Socket final : public DatagramSender {
     descriptor_ =
         runtime::FileDescriptor(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
     const int enabled = 1;
-    host_.open_sockets_.emplace_back(descriptor_.get(), this);
+    epoll_event event{EPOLLIN, {this}};
     if (!descriptor_ ||
-        setsockopt(descriptor_.get(), SOL_SOCKET, SO_TIMESTAMPNS, &enabled, sizeof enabled) != 0) {
+        setsockopt(descriptor_.get(), SOL_SOCKET, SO_TIMESTAMPNS, &enabled, sizeof enabled) != 0 ||
+        epoll_ctl(host_.epoll_.get(), EPOLL_CTL_ADD, descriptor_.get(), &event) != 0) {
       report_failure("open a client's socket");
     }
     // A datagram that may be fragmented takes its IP id from a counter that all cores contend for.
@@ -84,7 +86,7 @@ class PollingHost::Socket final : public DatagramSender {
 };
 
 PollingHost::PollingHost(Duration interval, Duration max_backlog, const std::string& ca_file)
-    : interval_(interval), max_backlog_(max_backlog) {
+    : interval_(interval), max_backlog_(max_backlog), epoll_(epoll_create1(EPOLL_CLOEXEC)) {
   auto http_client = runtime::create_http_client(loop_, ca_file);
   if (http_client) {
     http_client_ = std::move(*http_client);
@@ -159,24 +161,19 @@ void PollingHost::run_departures(Duration min_age) {
   }
 }
 
-// Not epoll: on loopback every mixer would take its lock for each datagram, and would stall
-// whenever a hypervisor deschedules the holder.
 void PollingHost::receive_datagrams() {
-  // A socket seldom holds two datagrams, so polling again is cheaper than reading each twice.
-  for (auto sockets = open_sockets_; !sockets.empty();) {
-    std::vector<pollfd> requests;
-    requests.reserve(sockets.size());
-    for (const auto& [descriptor, socket] : sockets) requests.push_back({descriptor, POLLIN});
-    poll(requests.data(), requests.size(), 0);
-    size_t ready_count = 0;
-    for (size_t index = 0; index < sockets.size(); ++index) {
-      if ((requests[index].revents & POLLIN) != 0) sockets[ready_count++] = sockets[index];
-    }
-    sockets.resize(ready_count);
-    for (const auto& [descriptor, socket] : sockets) prefetch_bytes(socket, sizeof(Socket));
-    for (const auto& [descriptor, socket] : sockets) socket->get_working_set().prefetch_list();
-    for (const auto& [descriptor, socket] : sockets) socket->receive_datagram();
-  }
+  std::array<epoll_event, 1024> events;
+  const auto get_socket = [&](int index) { return static_cast<Socket*>(events[index].data.ptr); };
+  // A socket seldom holds two datagrams, so asking epoll again is cheaper than reading each twice.
+  int ready_count = 0;
+  do {
+    ready_count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+    for (int index = 0; index < ready_count; ++index)
+      prefetch_bytes(get_socket(index), sizeof(Socket));
+    for (int index = 0; index < ready_count; ++index)
+      get_socket(index)->get_working_set().prefetch_list();
+    for (int index = 0; index < ready_count; ++index) get_socket(index)->receive_datagram();
+  } while (ready_count > 0);
 }
 
 }  // namespace cuckoo::load

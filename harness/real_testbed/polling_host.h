@@ -56,8 +56,7 @@ class PollingHost final : public ClientHost, private Scheduler {
   runtime::EventLoop loop_;
   Status status_;
   std::unique_ptr<http::Client> http_client_;
-  /// Each with its descriptor.
-  std::vector<std::pair<int, Socket*>> open_sockets_;
+  runtime::FileDescriptor epoll_;
   /// CLOCK_REALTIME, which the kernel's timestamps use, minus the monotonic clock.
   Duration wall_clock_offset_{};
   TimerWheel timers_{loop_.now()};
