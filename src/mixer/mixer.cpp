@@ -244,11 +244,11 @@ std::unique_ptr<Mixer> create_mixer(Environment environment, metadata::NodeDirec
 }
 
 uint32_t compute_thread_seat_limit(Duration engine_cost_per_member, size_t thread_count) {
-  // Measured with workloads/worst-case.toml; see journal/mixer-roofline.md. The overhead is kernel
+  // Measured with workloads/worst-case.toml; see journal/seat-price.md. The overhead is kernel
   // I/O, encryption, protocol and the control thread's share.
-  constexpr Duration kOverheadPerMember = 19us;
+  constexpr Duration kOverheadPerMember = 20us;
   constexpr Duration kControlCostPerMember = 2500ns;
-  constexpr Duration kBudgetPerCore = kFrameDuration * 85 / 100;
+  constexpr Duration kBudgetPerCore = kFrameDuration * 80 / 100;
   // The engine is this much slower while the core's other hardware thread is busy.
   const Duration engine_cost_in_service = engine_cost_per_member * 3 / 2;
   // All mix threads share one control thread.
