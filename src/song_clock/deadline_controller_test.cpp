@@ -49,6 +49,28 @@ TEST(DeadlineControllerTest, IsNearZeroWhenSingersUseTheSuggestedLead) {
   EXPECT_NEAR(to_milliseconds(controller.get_deadline()), 0, 0.5);
 }
 
+TEST(DeadlineControllerTest, PredictsALongTailOnlyForANewLinkWithAsymmetricJitter) {
+  DeadlineController controller;
+  const auto source = [](size_t seat, int tick) {
+    return seat == 0 ? (tick % 10 == 9 ? 16ms : 10ms) : 10ms + tick % 7 * 1ms;
+  };
+  run_ticks(controller, 1s, source);
+  EXPECT_GT(controller.get_suggested_lead(0), 30ms);
+  EXPECT_LT(controller.get_suggested_lead(1), 19ms);
+  run_ticks(controller, 10s, source);
+  EXPECT_LT(controller.get_suggested_lead(0), 19ms);
+}
+
+TEST(DeadlineControllerTest, PredictsJitterFromTheDelayOfALinksFirstFrames) {
+  DeadlineController controller;
+  const auto source = [](size_t seat, int) { return seat == 0 ? 40ms : 5ms; };
+  run_ticks(controller, 200ms, source);
+  EXPECT_GT(controller.get_suggested_lead(0), 60ms);
+  EXPECT_LT(controller.get_suggested_lead(1), 7ms);
+  run_ticks(controller, 400ms, source);
+  EXPECT_LT(controller.get_suggested_lead(0), 43ms);
+}
+
 TEST(DeadlineControllerTest, IgnoresStalls) {
   DeadlineController controller;
   const auto stall_every_five_seconds = [](size_t seat, int tick) {

@@ -13,6 +13,18 @@ namespace {
 constexpr int kLevelShiftFrames = 4;
 constexpr Duration kLevelShiftSpread = 20ms;
 
+// A link is new for this many frames. journal/deadline.md has the tuning of these constants.
+constexpr int kNewLinkFrames = 500;
+constexpr int kTailPerAsymmetry = 6;
+/// Bin edges and sampling noise alone cause this much asymmetry.
+constexpr Duration kAsymmetryTolerance = 1500us;
+/// Fewer frames do not show the shape of the jitter, so it is predicted from the median delay.
+constexpr int kMinShapeFrames = 20;
+/// Links with a median delay up to this are assumed to be wired, and to have little jitter.
+constexpr Duration kWiredDelay = 10ms;
+/// Just covers a loss repair, which arrives with the next frame.
+constexpr Duration kMaxPredictedJitter = kFrameDuration + 2ms;
+
 }  // namespace
 
 int DelayEstimator::get_bin(Duration delay) {
@@ -55,6 +67,7 @@ bool DelayEstimator::restart_on_level_shift() {
   if (highest == kBinCount - 1) return false;
   if (get_bin_start(highest) - get_bin_start(lowest) > kLevelShiftSpread) return false;
   *this = DelayEstimator();
+  has_restarted_ = true;
   for (const int bin : bins) append_bin(bin);
   budget_ = get_bin_start(highest + 1);
   return true;
@@ -71,6 +84,8 @@ void DelayEstimator::update_budget(const DelayPolicy& policy) {
       budget_ = choose_by_cost(policy, limit);
       // A short window has not seen the tail yet, so it is extrapolated from the spread.
       margin_ = policy.safety_margin + (budget_ - minimum + 1ms) * 10 / (sample_count_ + 10);
+      if (sample_count_ < kNewLinkFrames && !has_restarted_)
+        margin_ = std::max(margin_, predict_budget(minimum) - budget_);
       budget_ += margin_;
       break;
     case DelayRule::kFixed:
@@ -92,6 +107,24 @@ Duration DelayEstimator::choose_by_cost(const DelayPolicy& policy, Duration limi
     if (delay <= limit) minimizer.add_frames(delay, cost);
   });
   return minimizer.get_best_delay();
+}
+
+Duration DelayEstimator::get_percentile(int percent) const {
+  int bin = lowest_bin_;
+  for (int count = 0; count * 100 < sample_count_ * percent; ++bin) count += counts_[bin];
+  return get_bin_start(bin);
+}
+
+// Jitter that reaches further above its median than below has a long tail, which takes hundreds of
+// frames to observe. By then a play command has fixed the lead.
+Duration DelayEstimator::predict_budget(Duration minimum) const {
+  // The cost rule has already excluded the frames above budget_, such as those of a stall.
+  const Duration median = std::min(get_percentile(50), budget_);
+  const Duration upper_spread = std::min(get_percentile(95), budget_) - median;
+  const Duration asymmetry = upper_spread - (median - minimum) - kAsymmetryTolerance;
+  Duration jitter = upper_spread + kTailPerAsymmetry * std::max(asymmetry, 0ns);
+  if (sample_count_ < kMinShapeFrames) jitter = std::max(jitter, median - kWiredDelay);
+  return median + std::min(jitter, kMaxPredictedJitter);
 }
 
 Duration DelayEstimator::choose_by_quantile() const {

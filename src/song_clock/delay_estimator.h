@@ -80,6 +80,9 @@ class DelayEstimator {
   [[nodiscard]] int get_recent_bin(int age) const;
   bool restart_on_level_shift();
   [[nodiscard]] Duration choose_by_cost(const DelayPolicy& policy, Duration limit) const;
+  [[nodiscard]] Duration get_percentile(int percent) const;
+  /// Returns the budget that a new link is expected to have once its window is full.
+  [[nodiscard]] Duration predict_budget(Duration minimum) const;
   [[nodiscard]] Duration choose_by_quantile() const;
   [[nodiscard]] Duration choose_by_shadow_buffers() const;
 
@@ -89,6 +92,7 @@ class DelayEstimator {
   int next_index_ = 0;
   int consecutive_late_count_ = 0;
   int samples_since_update_ = 0;
+  bool has_restarted_ = false;
   /// Bounds on the occupied bins; exact after update_budget().
   int lowest_bin_ = kBinCount;
   int highest_bin_ = -1;
