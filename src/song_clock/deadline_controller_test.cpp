@@ -103,11 +103,21 @@ TEST(DeadlineControllerTest, ShrinksWithinTwentySecondsAfterHighJitter) {
   EXPECT_LT(controller.get_deadline(), 13ms);
 }
 
+TEST(DeadlineControllerTest, LowLatencyWaitsForOneSlowSingerOfEight) {
+  DeadlineController controller({}, Preset::kLowLatency);
+  for (int tick = 0; tick < 1000; ++tick) {
+    for (size_t seat = 0; seat < kMaxSeats; ++seat)
+      controller.record_arrival(seat, seat == 0 ? 90ms : 1ms, 0ms);
+    controller.advance_tick();
+  }
+  EXPECT_GE(controller.get_deadline(), 90ms);
+}
+
 TEST(DeadlineControllerTest, OrdersThePresetsByLag) {
   Duration previous = 0ms;
   for (const Preset preset : {Preset::kLowLatency, Preset::kBalanced, Preset::kSmooth}) {
     DeadlineController controller({}, preset);
-    run_ticks(controller, 30s, [](size_t, int tick) { return tick % 50 == 49 ? 28ms : 10ms; });
+    run_ticks(controller, 30s, [](size_t, int tick) { return tick % 50 == 49 ? 58ms : 40ms; });
     EXPECT_GT(controller.get_deadline(), previous + 5ms);
     previous = controller.get_deadline();
   }

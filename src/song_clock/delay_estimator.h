@@ -53,9 +53,15 @@ class DelayEstimator {
   void visit_bins(const DelayPolicy& policy, Visitor visit) const {
     const int assumed_count = std::max(kMinWeightedFrames - sample_count_, 0);
     const Duration frame_cost = policy.late_frame_cost * 100 / (sample_count_ + assumed_count);
+    // Discounting all of a slow singer's frames would let the room's deadline exclude that singer.
+    int undiscounted_count = sample_count_ * 9 / 10;
     for (int bin = lowest_bin_; bin <= highest_bin_; ++bin) {
       const int count = counts_[bin] + (bin == lowest_bin_ ? assumed_count : 0);
-      if (count != 0) visit(get_bin_start(bin + 1), frame_cost * count);
+      if (count == 0) continue;
+      const Duration delay = get_bin_start(bin + 1);
+      const Duration cost = frame_cost * count;
+      visit(delay, undiscounted_count > 0 ? cost : policy.discount_cost(cost, delay));
+      undiscounted_count -= counts_[bin];
     }
   }
 

@@ -6,7 +6,10 @@ namespace {
 DelayPolicy get_preset_policy(Preset preset) {
   switch (preset) {
     case Preset::kLowLatency:
-      return {.late_frame_cost = 3ms, .safety_margin = 0ms, .cap = 100ms};
+      return {.late_frame_cost = 12ms,
+              .safety_margin = 250us,
+              .cap = 100ms,
+              .discount_threshold = 35ms};
     case Preset::kSmooth:
       return {.late_frame_cost = 50ms, .safety_margin = 10ms, .cap = 300ms};
     default:

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <optional>
 #include <string_view>
 
@@ -40,6 +41,17 @@ struct DelayPolicy {
   Duration safety_margin{};
   /// The largest deadline, and the most by which a budget exceeds its link's minimum delay.
   Duration cap{};
+  /// Waiting for a frame is worth steeply less once its one-way delay exceeds this. That lowers the
+  /// lag of the slowest links, and conceals more of their frames.
+  Duration discount_threshold = Duration::max();
+
+  /// Returns what remains of the `cost` of late frames whose one-way delay is `delay`.
+  [[nodiscard]] Duration discount_cost(Duration cost, Duration delay) const {
+    if (delay <= discount_threshold) return cost;
+    constexpr int kExponent = 6;
+    const double weight = std::pow(to_seconds(discount_threshold) / to_seconds(delay), kExponent);
+    return std::chrono::duration_cast<Duration>(cost * weight);
+  }
 };
 
 DelayPolicy make_delay_policy(const DeadlineOptions& options, Preset preset);
