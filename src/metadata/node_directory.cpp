@@ -45,6 +45,11 @@ std::optional<Revision> NodeDirectory::find_registration_revision(
   return found == registration_revisions_.end() ? std::nullopt : std::optional(found->second);
 }
 
+const std::string* NodeDirectory::find_last_rpc_address(const std::string& node_id) const {
+  const auto found = last_rpc_addresses_.find(node_id);
+  return found == last_rpc_addresses_.end() ? nullptr : &found->second;
+}
+
 bool NodeDirectory::is_connected(Duration margin) const {
   return mirror_.is_loaded() && environment_.scheduler.now() + margin < connected_until_;
 }
@@ -92,6 +97,7 @@ Future<Status> NodeDirectory::refresh_lease() {
       co_await environment_.key_value_store.grant_lease(kLeaseTimeToLive);
   if (!lease_id) co_return lease_id.error();
   lease_id_ = *lease_id;
+  lease_grant_time_ = environment_.scheduler.now();
   co_return Status();
 }
 
@@ -132,6 +138,7 @@ void NodeDirectory::apply_events(const std::vector<WatchEvent>& events) {
       registered_record_ = record;
     } else if (record) {
       nodes_[node_id] = *record;
+      last_rpc_addresses_[node_id] = record->rpc_address();
     } else {
       nodes_.erase(node_id);
     }

@@ -19,6 +19,12 @@ class NodeDirectory {
   /// By node id, this node included.
   [[nodiscard]] const std::map<std::string, pb::NodeRecord>& get_nodes() const;
   [[nodiscard]] const pb::NodeRecord* find_node(const std::string& node_id) const;
+  /// Also knows nodes whose lease has expired, which may be cut off only from etcd.
+  [[nodiscard]] const std::string* find_last_rpc_address(const std::string& node_id) const;
+  /// Time since this node registered, or did so again after its lease had expired.
+  [[nodiscard]] Duration get_lease_age() const {
+    return environment_.scheduler.now() - lease_grant_time_;
+  }
   /// Returns the revision of the node's record. For this node, that of its current incarnation.
   [[nodiscard]] std::optional<Revision> find_registration_revision(
       const std::string& node_id) const;
@@ -42,10 +48,12 @@ class NodeDirectory {
   pb::NodeRecord self_;
   std::map<std::string, pb::NodeRecord> nodes_;
   std::map<std::string, Revision> registration_revisions_;
+  std::map<std::string, std::string> last_rpc_addresses_;
   /// What etcd holds under this node's id.
   std::optional<pb::NodeRecord> registered_record_;
   uint64_t version_ = 0;
   LeaseId lease_id_ = 0;
+  Time lease_grant_time_ = environment_.scheduler.now();
   Time connected_until_ = Time::min();
   bool has_registered_ = false;
   PrefixMirror mirror_;

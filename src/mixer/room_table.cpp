@@ -13,6 +13,8 @@ constexpr Duration kInitialRoomTime = 10s;
 constexpr Duration kMaxRoomAge = 365 * 24h;
 /// A recovered room's epoch passes takeovers that its clients saw but etcd did not.
 constexpr uint32_t kRecoveryEpochStep = 16;
+/// An outage that expired this mixer's lease may have expired those of the room's mixers too.
+constexpr Duration kMinLeaseAgeForRecovery = 1500ms;
 
 /// The wall clock is precise but may have jumped. A member's estimate, 0 if there is none, cannot
 /// have jumped but is as old as its request.
@@ -114,6 +116,8 @@ Future<Result<pb::RoomState>> RoomTable::create_room(pb::CreateRoomRequest reque
 Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest request) {
   if (context_.is_draining || has_hung_thread() || !context_.peers.is_settled())
     co_return Error{ErrorCode::kNoCapacity, get_refusal_reason()};
+  if (context_.directory.get_lease_age() < kMinLeaseAgeForRecovery)
+    co_return Error{ErrorCode::kNoCapacity, "the mixer has only just registered"};
   const auto entry =
       co_await context_.environment.key_value_store.get(metadata::get_room_key(request.room_id()));
   if (!entry) co_return entry.error();

@@ -103,16 +103,17 @@ Detached StandbySync::send_sync(pb::MixerEndpoint endpoint, pb::SyncRoomRequest 
   const pb::RoomState& state = request.record().state();
   const bool is_listed = has_endpoint(state.placement(), endpoint.id());
   if (!is_listed) standbys_.erase(endpoint.id());
-  const pb::NodeRecord* node = context_.directory.find_node(endpoint.node_id());
-  if (node == nullptr || endpoint.id() == own_id_) co_return;
+  // A mixer without etcd has no other way to learn that its room was placed again.
+  const std::string* address = context_.directory.find_last_rpc_address(endpoint.node_id());
+  if (address == nullptr || endpoint.id() == own_id_) co_return;
   const bool is_first =
       is_listed && std::exchange(standbys_[endpoint.id()].sequence, state.sequence()) == 0;
   const Time start_time = context_.environment.scheduler.now();
   // A standby that has consented cannot move the positions, so it must learn of them by any path.
   const bool is_urgent = is_listed && std::exchange(standbys_[endpoint.id()].has_consented, false);
-  auto call = is_urgent ? context_.relay.call<pb::Empty>(node->id(), request, kSyncTimeout)
-                        : context_.environment.transport.call<pb::Empty>(node->rpc_address(),
-                                                                         request, kSyncTimeout);
+  auto call = is_urgent
+                  ? context_.relay.call<pb::Empty>(endpoint.node_id(), request, kSyncTimeout)
+                  : context_.environment.transport.call<pb::Empty>(*address, request, kSyncTimeout);
   const auto reply = co_await call;
   has_reached_standby_ |= reply && is_listed;
   const auto standby = standbys_.find(endpoint.id());

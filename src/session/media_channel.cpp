@@ -28,7 +28,12 @@ constexpr Duration kCaptureTimeout = 100ms;
 /// A frame is submitted within this time of its tick, whatever the device's latency.
 constexpr Duration kMaxCaptureDelay = 1s;
 constexpr Duration kMaxLiveFrameAge = 500ms;
+/// Longer than most outages of etcd, and shorter than the time in which another mixer can be given
+/// the room and seal its take.
+constexpr Duration kPrimaryEtcdTimeout = 15s;
 constexpr Tick kMaxResendTicks = 3;
+
+bool has_lost_etcd(protocol::Health health) { return health % 2 == 1; }
 
 }  // namespace
 
@@ -68,7 +73,7 @@ void MediaChannel::update_placement(Time now, Random& random) {
   }
   links_ = std::move(links);
   if (!keeps_a_link) {
-    last_acknowledged_ = now;
+    last_acknowledged_ = primary_etcd_time_ = now;
     alarm_deadline_ = now + kFirstAlarmTimeout;
     alarm_time_.reset();
   }
@@ -115,10 +120,11 @@ protocol::Health MediaChannel::get_primary_health() const {
 }
 
 bool MediaChannel::is_primary_isolated(Time now) const {
-  return get_primary_health() != protocol::kFullHealth &&
-         std::ranges::all_of(links_, [&](const MixerLink& link) {
-           return is_primary(link) || link.is_silent(now);
-         });
+  const auto silent_count = std::ranges::count_if(
+      links_, [&](const MixerLink& link) { return !is_primary(link) && link.is_silent(now); });
+  return (get_primary_health() != protocol::kFullHealth &&
+          silent_count + 1 == std::ssize(links_)) ||
+         (silent_count > 0 && now - primary_etcd_time_ > kPrimaryEtcdTimeout);
 }
 
 bool MediaChannel::is_streaming_to(const MixerLink& link) const {
@@ -342,6 +348,7 @@ void MediaChannel::settle_idle_segments(Time now) {
 
 Time MediaChannel::poll(Time now, Random& random) {
   settle_idle_segments(now);
+  if (!has_lost_etcd(get_primary_health())) primary_etcd_time_ = now;
   if (!alarm_time_ && now >= alarm_deadline_) raise_alarm(now);
   if (now >= mix_overdue_time_) start_early_duplication(now);
   Time next_poll = std::min(now + kAlarmTimeout, mix_overdue_time_);

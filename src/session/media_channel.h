@@ -99,6 +99,8 @@ class MediaChannel {
   /// Above `epoch_` after a placement has dropped the mixer that the channel followed.
   protocol::Epoch highest_epoch_ = 0;
   Time last_acknowledged_;
+  /// When the primary last reported that it reaches etcd.
+  Time primary_etcd_time_;
   Time alarm_deadline_;
   /// Until then, any packet of a new primary counts as an acknowledgement.
   Time first_acknowledgement_due_;

@@ -90,10 +90,11 @@ class MixerCluster {
   /// Rank 0 is the primary.
   MixerHost& get_placed_mixer(RoomId room_id, int rank);
 
-  /// Offers `request` to each mixer in turn until one answers as the room's primary.
+  /// Offers `request` to each mixer that the backend reaches, until one answers as the primary.
   template <typename Response, typename Request>
   Future<Result<Response>> call_primary(simulator::Node& caller, Request request) {
     for (size_t index = 0;; index = (index + 1) % mixers.size()) {
+      if (!simulation.network.can_reach(backend_.process, mixers[index].node.process)) continue;
       auto response = co_await caller.transport.call<Response>(
           mixers[index].node.process.get_host(), request, 300ms);
       if (!response.has_error(ErrorCode::kUnavailable) &&

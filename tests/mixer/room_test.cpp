@@ -63,6 +63,24 @@ class SingingRoom : public testing::Test {
                                                            20s);
   }
 
+  /// The one mixer that is neither primary nor standby.
+  std::string get_unplaced_node_id() {
+    std::set<std::string> node_ids;
+    for (const MixerHost& host : cluster.mixers) node_ids.insert(host.node.process.get_host());
+    for (const int rank : {0, 1, 2})
+      node_ids.erase(cluster.get_placed_mixer(kRoom, rank).node.process.get_host());
+    return *node_ids.begin();
+  }
+
+  Result<pb::RoomState> recover_room(const std::string& node_id,
+                                     const pb::Placement& lost_placement) {
+    pb::RecoverRoomRequest request;
+    request.set_room_id(kRoom);
+    request.set_lost_epoch(lost_placement.epoch());
+    return cluster.simulation.world.wait_for(
+        cluster.get_backend().transport.call<pb::RoomState>(node_id, request, 1s));
+  }
+
   /// Sends one attempt of a seek to the mixer at `node_id`.
   Future<Result<pb::RoomEvent>> send_seek_to(const std::string& node_id) {
     pb::RoomCommandRequest request;
@@ -102,23 +120,17 @@ TEST_F(SingingRoom, DrainsWithoutAGap) {
 }
 
 TEST_F(SingingRoom, ADrainTargetThatAMemberHasNotReachedLeavesTheTakeoverToTheOtherStandby) {
-  std::set<std::string> unplaced_node_ids;
-  const pb::Placement placement = cluster.read_record(kRoom).state().placement();
+  const std::string target_id = get_unplaced_node_id();
+  // The drain chooses the peer with the most free seats.
   for (size_t index = 1; index < cluster.mixers.size(); ++index) {
-    const std::string& node_id = cluster.mixers[index].node.process.get_host();
-    if (std::ranges::count(placement.mixers(), node_id, &pb::MixerEndpoint::node_id) == 0) {
-      unplaced_node_ids.insert(node_id);
-    } else {
-      // The drain chooses the peer with the most free seats.
-      ASSERT_TRUE(cluster.create_room(kRoom + index, 4, index));
-    }
+    if (cluster.mixers[index].node.process.get_host() == target_id) continue;
+    ASSERT_TRUE(cluster.create_room(kRoom + index, 4, index));
   }
   cluster.run_for(2s);
-  cluster.simulation.network.add_partition({"second"}, unplaced_node_ids);
+  cluster.simulation.network.add_partition({"second"}, {target_id});
   cluster.mixers[0].mixer->drain();
-  ASSERT_TRUE(cluster.simulation.world.run_until([&] {
-    return unplaced_node_ids.contains(cluster.get_placed_mixer(kRoom, 1).node.process.get_host());
-  }));
+  ASSERT_TRUE(cluster.simulation.world.run_until(
+      [&] { return cluster.get_placed_mixer(kRoom, 1).node.process.get_host() == target_id; }));
   cluster.run_for(150ms);
   cluster.mixers[0].node.process.kill();
   const size_t heard_count = first->heard_stamps.size();
@@ -280,6 +292,37 @@ TEST_F(SingingRoom, AStandbyThatReachesOnlyEtcdDoesNotTakeTheRoom) {
   cluster.simulation.network.add_partition({"mixer-0", "first", "second"}, {standby_id});
   cluster.run_for(20s);
   EXPECT_EQ(cluster.read_record(kRoom).state().placement().epoch(), placement.epoch());
+}
+
+TEST_F(SingingRoom, MembersFollowARoomThatIsPlacedAgainWhileItsMixersLackEtcd) {
+  const pb::Placement placement = cluster.read_record(kRoom).state().placement();
+  const std::string spare_node_id = get_unplaced_node_id();
+  simulator::Network& network = cluster.simulation.network;
+  const simulator::Network::HostSet etcd_hosts{"etcd-0", "etcd-1", "etcd-2"};
+  for (const pb::MixerEndpoint& endpoint : placement.mixers())
+    network.add_partition(etcd_hosts, {endpoint.node_id()});
+  const auto partition = network.add_partition(etcd_hosts, {spare_node_id});
+  cluster.run_for(7s);
+  network.heal_partition(partition);
+  cluster.run_for(1400ms);
+  EXPECT_TRUE(recover_room(spare_node_id, placement).has_error(ErrorCode::kNoCapacity))
+      << "the others may yet register";
+  cluster.run_for(1500ms);
+  ASSERT_TRUE(recover_room(spare_node_id, placement));
+  cluster.run_for(2s);
+  EXPECT_EQ(first->session->get_room_state().placement().mixers(0).node_id(), spare_node_id);
+}
+
+TEST_F(SingingRoom, MembersFindARoomThatWasPlacedAgainBeyondTheReachOfItsMixers) {
+  const pb::Placement placement = cluster.read_record(kRoom).state().placement();
+  const std::string spare_node_id = get_unplaced_node_id();
+  cluster.get_placed_mixer(kRoom, 2).node.process.kill();
+  cluster.simulation.network.add_partition({"etcd-0", "etcd-1", "etcd-2", "backend", spare_node_id},
+                                           {"mixer-0", placement.mixers(1).node_id()});
+  cluster.run_for(7s);
+  ASSERT_TRUE(recover_room(spare_node_id, placement));
+  cluster.run_for(20s);
+  EXPECT_EQ(first->session->get_room_state().placement().mixers(0).node_id(), spare_node_id);
 }
 
 TEST_F(SingingRoom, ANewStandbyContinuesTheGracePeriodOfAStoppedTake) {
