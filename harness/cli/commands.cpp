@@ -134,7 +134,7 @@ Result<int> run_seeds(const Arguments& arguments) {
   if (!pooled_failures.empty()) std::cout << "all seeds pooled\n" << pooled_failures;
   const checker::Histogram latency = batch.get_slow_etcd_command_latency();
   std::cout << fmt::format(
-      "{} command latencies under etcd commits slower than 650 ms are counted apart (p99 {:.0f} "
+      "{} command latencies under slow etcd commits are counted apart (p99 {:.0f} "
       "ms)\n",
       latency.count, latency.get_percentile_ms(0.99));
   std::cout << fmt::format("{} of {} seeds failed\n", failure_count.load(), arguments.seed_count);

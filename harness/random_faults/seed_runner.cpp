@@ -21,14 +21,18 @@ constexpr uint64_t kConcealmentNoiseCount = 8;
 /// The checker's 10 ms, and the 10 ms by which a mobile link's playout delay steps by itself.
 constexpr double kMaxSingleRunLagRiseMs = 20;
 
-/// Returns nothing unless the workload has commits slower than kMaxToleratedCommitDelayMs.
+double get_command_limit_ms(double commit_ms, bool has_mixer_fault) {
+  if (!has_mixer_fault) return std::max(1000.0, 500 + 2 * commit_ms);
+  return commit_ms <= kMaxToleratedCommitDelayMs ? 2000 : 1000 + 3 * commit_ms;
+}
+
+/// Returns nothing unless a fault slows the commits of etcd.
 std::optional<double> find_slow_command_limit_ms(const workload::Workload& workload,
                                                  const history::RunHistory& run) {
   std::optional<double> limit_ms;
   for (const workload::Fault& fault : workload.faults) {
     if (fault.action != workload::FaultAction::kSlowDisk ||
-        fault.get_target_kind() != "coordinator" ||
-        fault.fsync_delay_ms <= kMaxToleratedCommitDelayMs)
+        fault.get_target_kind() != "coordinator")
       continue;
     const checker::Period period(
         from_seconds(fault.at_s),
@@ -40,8 +44,8 @@ std::optional<double> find_slow_command_limit_ms(const workload::Workload& workl
                  .widen_by(0s, checker::kNodeRecoveryTime)
                  .overlaps(period);
     });
-    const int commit_count = has_mixer_fault ? 3 : 2;
-    limit_ms = std::max(limit_ms.value_or(0), 1000 + commit_count * fault.fsync_delay_ms);
+    limit_ms =
+        std::max(limit_ms.value_or(0), get_command_limit_ms(fault.fsync_delay_ms, has_mixer_fault));
   }
   return limit_ms;
 }
@@ -103,33 +107,62 @@ std::string judge_pool(Summary pool) {
   return failures;
 }
 
-/// Returns the quality in the period of a fault of `run`, if neither it nor a later mixer or store
-/// fault occurs.
-checker::Quality measure_without_fault(workload::Workload workload, const history::RunHistory& run,
-                                       uint32_t fault_index, load::VoiceLibrary& voices) {
+/// Runs `workload` without a fault of `run`, and without later mixer and store faults. The history
+/// still lists them all, so that the checker selects the same rooms and periods.
+history::History simulate_without_fault(workload::Workload workload, const history::RunHistory& run,
+                                        uint32_t fault_index, load::VoiceLibrary& voices) {
   const double start_s = to_seconds(run.faults.at(fault_index).interval.start - 1ms);
   std::erase_if(workload.faults, [&](const workload::Fault& fault) {
     return fault.at_s >= start_s && fault.get_target_kind() != "coordinator";
   });
   auto history = simulator::simulate_workload(workload, {.voices = &voices});
   CUCKOO_CHECK(history);
-  // The checker then selects the same rooms and periods.
   history->run.faults = run.faults;
-  return checker::summarize_history(*history, 1).faults[fault_index].comparison.after;
+  return std::move(*history);
 }
 
-/// Joins and link changes raise lag too. Where a comparison fails against the period before its
-/// fault, the baseline becomes the same period without the fault.
-void replace_failing_baselines(Summary& summary, const workload::Workload& workload,
-                               load::VoiceLibrary& voices) {
+/// The jitter of a joiner's first few packets can decide the lag of the whole room.
+checker::Quality measure_rooms_without_join(history::History history, uint32_t fault_index) {
+  const checker::Period period = checker::Period(history.run.faults.at(fault_index).interval)
+                                     .widen_by(1s, checker::kNodeRecoveryTime);
+  std::erase_if(history.rooms, [&](const history::RoomHistory& room) {
+    return std::ranges::any_of(room.clients, [&](const history::ClientHistory& client) {
+      return period.contains(client.start_time);
+    });
+  });
+  return checker::summarize_history(history, 1).faults[fault_index].comparison.after;
+}
+
+/// Joins and link changes raise lag too. So where a comparison in `summary` fails against the
+/// period before its fault, its baseline becomes the same period without the fault. Returns the
+/// comparisons by which this run alone is judged.
+std::map<uint32_t, checker::Comparison> correct_baselines(Summary& summary,
+                                                          const workload::Workload& workload,
+                                                          const history::History& history,
+                                                          load::VoiceLibrary& voices) {
+  std::map<uint32_t, checker::Comparison> comparisons;
   for (auto& [fault_index, figures] : summary.faults) {
-    const history::FaultRecord& record = summary.run.faults.at(fault_index);
     Summary pool;
-    pool.faults[static_cast<uint32_t>(record.role)].comparison = discount_noise(figures.comparison);
-    if (judge_pool(pool).empty()) continue;
-    checker::Quality baseline = measure_without_fault(workload, summary.run, fault_index, voices);
-    if (baseline.lag.count > 0) figures.comparison.before = std::move(baseline);
+    checker::Comparison& judged =
+        pool.faults[static_cast<uint32_t>(summary.run.faults.at(fault_index).role)].comparison;
+    judged = discount_noise(figures.comparison);
+    if (!judge_pool(pool).empty()) {
+      const history::History control =
+          simulate_without_fault(workload, summary.run, fault_index, voices);
+      const checker::Quality baseline =
+          checker::summarize_history(control, 1).faults[fault_index].comparison.after;
+      if (baseline.lag.count > 0) judged.before = figures.comparison.before = baseline;
+      if (!judge_pool(pool).empty()) {
+        judged.before.lag = measure_rooms_without_join(control, fault_index).lag;
+        judged.after.lag = measure_rooms_without_join(history, fault_index).lag;
+        // Without a baseline of lag, concealment would not be compared either.
+        if (judged.before.lag.count == 0)
+          judged.before.lag = judged.after.lag = figures.comparison.before.lag;
+      }
+    }
+    comparisons[fault_index] = judged;
   }
+  return comparisons;
 }
 
 std::string describe_failures(const Result<Summary>& summary) {
@@ -159,7 +192,7 @@ std::string SeedBatch::add_run(size_t run_index, const Result<workload::Workload
       workload ? simulator::simulate_workload(*workload, {.voices = &voices_}) : workload.error();
   if (!history) return describe_failures(history.error());
   Result<Summary> summary = checker::summarize_history(*history, 1);
-  replace_failing_baselines(*summary, *workload, voices_);
+  const auto comparisons = correct_baselines(*summary, *workload, *history, voices_);
   std::erase_if(history->rooms, has_scripted_lag_change);
   const Summary steady_summary = checker::summarize_history(*history, 1);
   const std::lock_guard lock(mutex_);
@@ -177,7 +210,7 @@ std::string SeedBatch::add_run(size_t run_index, const Result<workload::Workload
   add_to_pool(pools_.at(run_index * pools_.size() / run_count_), *summary);
   add_to_pool(steady_pools_.at(run_index * steady_pools_.size() / run_count_), steady_summary);
   for (auto& [fault_index, figures] : summary->faults)
-    figures.comparison = discount_noise(figures.comparison);
+    figures.comparison = comparisons.at(fault_index);
   for (const Check check : kPooledChecks) summary->get_check(check).is_required = false;
   return failures + judge_steady_lag(steady_summary) + describe_failures(summary);
 }

@@ -16,8 +16,8 @@ std::string find_failures(const Result<workload::Workload>& workload);
 /// Thread-safe.
 ///
 /// A command takes two commits if the first returns too late for its position, and a third if a
-/// mixer fails meanwhile. Where a fault delays each commit by more than 650 ms, the limit on
-/// command latency is therefore 1 s plus those commits.
+/// mixer fails meanwhile. Where a fault slows them too much for the promised latency, the limit
+/// follows their duration.
 class SeedBatch {
  public:
   /// In smaller pools, one singer who joins on a slow link can move the 99th percentile of lag.
