@@ -120,7 +120,8 @@ Result<pb::RoomStatus> RoomController::get_status() const {
     member_status.set_member_id(member.id());
     const RoomSnapshot::Seat& seat = snapshot_.seats.at(member.seat_index());
     if (seat.join_sequence != member.join_sequence()) continue;
-    member_status.set_is_connected(seat.is_connected());
+    // The snapshot of a hung thread is out of date.
+    member_status.set_is_connected(seat.is_connected() && !room_.get_thread().is_hung());
     *member_status.mutable_link() = make_link_report(seat);
   }
   return status;

@@ -78,6 +78,7 @@ void MixerHost::send_datagram(const SocketAddress& destination, ByteSpan datagra
 }
 
 void MixerHost::poll_loop() {
+  if (is_mix_thread_hung) return socket.set_handler(nullptr);
   const size_t count_before = get_allocation_count();
   const Time next_poll = mixer->get_mix_loop(0).poll(node.process.now());
   cluster.mix_thread_allocation_count += get_allocation_count() - count_before;

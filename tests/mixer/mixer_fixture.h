@@ -24,6 +24,7 @@ struct MixerHost final : DatagramSender {
   simulator::Socket socket;
   metadata::NodeDirectory directory;
   std::unique_ptr<mixer::Mixer> mixer;
+  bool is_mix_thread_hung = false;
 };
 
 /// Calls the room's primary as a coordinator would.

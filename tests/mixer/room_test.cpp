@@ -325,6 +325,14 @@ TEST_F(SingingRoom, MembersFindARoomThatWasPlacedAgainBeyondTheReachOfItsMixers)
   EXPECT_EQ(first->session->get_room_state().placement().mixers(0).node_id(), spare_node_id);
 }
 
+TEST_F(SingingRoom, AStandbyTakesARoomWhoseMembersLeftAsItsMixThreadHung) {
+  cluster.mixers[0].is_mix_thread_hung = true;
+  first->node.process.kill();
+  second->node.process.kill();
+  EXPECT_TRUE(
+      cluster.simulation.world.wait_for(await_takeover(cluster.get_placed_mixer(kRoom, 1))));
+}
+
 TEST_F(SingingRoom, ANewStandbyContinuesTheGracePeriodOfAStoppedTake) {
   first->node.process.kill();
   second->node.process.kill();
