@@ -145,8 +145,11 @@ std::map<uint32_t, checker::Comparison> correct_baselines(Summary& summary,
     Summary pool;
     checker::Comparison& judged =
         pool.faults[static_cast<uint32_t>(summary.run.faults.at(fault_index).role)].comparison;
+    // Correcting only rises would bias the pools.
+    judged = discount_noise({figures.comparison.after, figures.comparison.before});
+    const bool has_fallen = !judge_pool(pool).empty();
     judged = discount_noise(figures.comparison);
-    if (!judge_pool(pool).empty()) {
+    if (has_fallen || !judge_pool(pool).empty()) {
       const history::History control =
           simulate_without_fault(workload, summary.run, fault_index, voices);
       const checker::Quality baseline =
