@@ -12,14 +12,12 @@ namespace cuckoo::checker {
 
 /// Three rooms of three singers and a listener, one on each mixer.
 inline workload::Workload make_test_workload() {
-  return *workload::parse_workload(R"(
+  workload::Workload workload = *workload::parse_workload(R"(
     name = "test"
     seed = 1
     duration_s = 8
     [links.home]
     delay_ms = 10
-    # Without jitter no frame is 2 ms early, and mix_complete has no cases.
-    jitter_ms = 1
     loss_percent = 3
     [[rooms]]
     name = "friends"
@@ -36,6 +34,11 @@ inline workload::Workload make_test_workload() {
     [expect]
     max_concealed_percent = 10
   )");
+  // mix_complete has cases only if some frames are 2 ms early. Random jitter would make others
+  // late.
+  workload.links.at("home").trace =
+      std::make_shared<link_emulation::DelayTrace>(link_emulation::DelayTrace{0, 3, 3});
+  return workload;
 }
 
 inline testing::AssertionResult has_passed(const Verdict& verdict) {
