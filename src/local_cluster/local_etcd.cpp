@@ -22,7 +22,8 @@ std::string format_url(const SocketAddress& address) {
 std::vector<std::string> make_go_environment(size_t mix_thread_count) {
   constexpr size_t kMinMemoryMib = 128;
   constexpr size_t kMemoryMibPerMixThread = 24;
-  return {"GOGC=off",
+  // GOGC bounds an etcd built with Go before 1.19, which ignores GOMEMLIMIT.
+  return {"GOGC=1000",
           fmt::format("GOMEMLIMIT={}MiB",
                       std::max(kMinMemoryMib, kMemoryMibPerMixThread * mix_thread_count))};
 }
