@@ -25,9 +25,8 @@ class IndexerClient {
     auto reply = environment_.transport.call<Response>(addresses[selection % addresses.size()],
                                                        request, timeout);
     Result<Response> response = co_await reply;
-    if (response) co_return std::move(response);
-    if (selection == selection_) select_next_indexer();
-    co_return Error{ErrorCode::kUnavailable, "the indexer failed: " + response.error().message};
+    if (!response && selection == selection_) select_next_indexer();
+    co_return std::move(response);
   }
 
   void select_next_indexer() { ++selection_; }

@@ -83,6 +83,16 @@ TEST_F(IndexerTest, SilentIndexersDelayACommandBriefly) {
   EXPECT_TRUE(world.wait_for(delegating_client.create_room({}), 50ms));
 }
 
+TEST_F(IndexerTest, ErasureAtASilentIndexerHasAnUnknownOutcome) {
+  for (const std::string& origin : origins) coordinators[origin]->node.process.pause();
+  const http::Headers headers = {{"authorization", "Bearer " + kTestApiKey}};
+  const auto erasure = send_request(kDelegatingOrigin, {"DELETE", "/v1/users/ana", headers}, 70s);
+  const auto listing = send_request(kDelegatingOrigin, {"GET", "/v1/rooms", headers}, 70s);
+  EXPECT_EQ(api::parse_error_response(*world.wait_for(erasure, 70s)).code,
+            ErrorCode::kUnknownOutcome);
+  EXPECT_EQ(api::parse_error_response(*world.wait_for(listing)).code, ErrorCode::kUnavailable);
+}
+
 TEST_F(IndexerTest, CursorSurvivesTheReplacementOfEveryIndexer) {
   const std::string cursor = world.wait_for(delegating_client.list_events("", 0))->cursor();
   create_room();

@@ -24,7 +24,12 @@ Future<Result<http::Response>> forward_request(IndexerClient& indexers, http::Re
   for (const char* name : {"authorization", "accept"})
     (*message.mutable_headers())[name] = http::get_header(request.headers, name);
   auto response = co_await indexers.call_indexer<pb::ForwardedResponse>(message, kForwardTimeout);
-  if (!response) co_return response.error();
+  if (!response) {
+    const bool may_have_effect = request.method != "GET" && request.method != "HEAD" &&
+                                 !response.has_error(ErrorCode::kUnavailable);
+    co_return Error{may_have_effect ? ErrorCode::kUnknownOutcome : ErrorCode::kUnavailable,
+                    "the indexer failed: " + response.error().message};
+  }
   if (response->status() == 503) indexers.select_next_indexer();
   co_return http::Response{response->status(),
                            {response->headers().begin(), response->headers().end()},
