@@ -91,12 +91,29 @@ Future<Result<BlobKeys>> Repairer::copy_pages(TakeId take_id, BlobKeys keys,
   co_return lost_keys;
 }
 
-Future<Result<BlobKeys>> Repairer::copy_blobs(TakeId take_id, BlobKeys keys) {
+Future<Result<BlobKeys>> Repairer::copy_from_peers(TakeId take_id, BlobKeys keys) {
   return copy_pages(take_id, std::move(keys), replica_.get_peer_addresses(take_id.room_id), false);
 }
 
+Future<Result<BlobKeys>> Repairer::copy_blobs(TakeId take_id, BlobKeys keys, Time listing_time) {
+  Result<BlobKeys> lost_keys = co_await copy_from_peers(take_id, keys);
+  if (!lost_keys || lost_keys->empty()) co_return lost_keys;
+  // A chunk that is corrupt on one replica can still be saved by a second, slower one.
+  Scheduler& scheduler = replica_.environment.scheduler;
+  co_await scheduler.sleep_for(listing_time + kAppendSettleTime - scheduler.now());
+  lost_keys = co_await copy_from_peers(take_id, *lost_keys);
+  if (!lost_keys) co_return lost_keys;
+  const auto exclude_own_blobs = [&](DiskReader& reader) {
+    std::erase_if(*lost_keys, [&](const BlobKey& key) {
+      return read_intact_blob(reader, take_id, key).has_value();
+    });
+  };
+  const Status status = co_await replica_.run_read(exclude_own_blobs);
+  co_return make_response(status, std::move(*lost_keys));
+}
+
 Future<Status> Repairer::restore_blobs(TakeId take_id, BlobKeys keys) {
-  return require_all_blobs(take_id, copy_blobs(take_id, std::move(keys)));
+  return require_all_blobs(take_id, copy_from_peers(take_id, std::move(keys)));
 }
 
 Future<Status> Repairer::require_all_blobs(TakeId take_id, Future<Result<BlobKeys>> copy) {
@@ -131,7 +148,8 @@ Future<Status> Repairer::pull_take(TakeId take_id, std::string address) {
     const std::vector<std::string> addresses(1, address);
     auto lost_keys = co_await copy_pages(take_id, *keys, addresses, true);
     // A chunk that is corrupt at the source may be saved, so the other holders must be asked.
-    if (lost_keys) lost_keys = co_await copy_blobs(take_id, *lost_keys);
+    if (lost_keys)
+      lost_keys = co_await copy_blobs(take_id, *lost_keys, replica_.environment.scheduler.now());
     co_return lost_keys ? Status() : lost_keys.error();
   };
   co_return co_await run_exclusively(take_id, copy_missing_blobs);

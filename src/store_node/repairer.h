@@ -7,16 +7,20 @@ namespace cuckoo::store {
 /// How many takes one kind of background work handles at once.
 inline constexpr size_t kBackgroundConcurrency = 32;
 
+/// This long after a chunk was sent, every replica whose acknowledgement can count has synced it.
+inline constexpr Duration kAppendSettleTime = kAppendTimeout + kAppendTimeout / 100;
+
 /// Copies missing and corrupt blobs from other stores: for takes marked incomplete, for takes that
 /// the scrubber finds damaged, and on behalf of seals, reads and catch-up.
 class Repairer {
  public:
   explicit Repairer(Replica& replica);
 
-  /// Stores each blob from the first peer that has it intact. Returns the keys that none
-  /// has, and fails if one that did not answer might have them.
-  Future<Result<BlobKeys>> copy_blobs(TakeId take_id, BlobKeys keys);
-  /// Like copy_blobs(), but fails with kDataLoss if no peer has one of the blobs.
+  /// Stores each blob from the first peer that has it intact. Returns the keys that no replica has
+  /// kAppendSettleTime after `listing_time`, when they were known to exist. Fails if a peer that
+  /// did not answer might have them.
+  Future<Result<BlobKeys>> copy_blobs(TakeId take_id, BlobKeys keys, Time listing_time);
+  /// Like copy_blobs(), but fails with kDataLoss at once if no peer has one of the blobs.
   Future<Status> restore_blobs(TakeId take_id, BlobKeys keys);
 
   /// Merges the take's state from `address` and, if the take is open, copies its blobs.
@@ -39,6 +43,7 @@ class Repairer {
   Future<Result<size_t>> copy_page(TakeId take_id, BlobKeys& keys, std::string address);
   Future<Result<BlobKeys>> copy_pages(TakeId take_id, BlobKeys keys,
                                       std::vector<std::string> addresses, bool is_throttled);
+  Future<Result<BlobKeys>> copy_from_peers(TakeId take_id, BlobKeys keys);
   Future<Status> run_exclusively(TakeId take_id, std::function<Future<Status>()> task);
   static Future<Status> require_all_blobs(TakeId take_id, Future<Result<BlobKeys>> copy);
   Future<Result<Inventory>> read_inventory(TakeId take_id);

@@ -202,7 +202,7 @@ Future<Status> Synchronizer::merge_page(
 /// The previous incarnation may have acknowledged a chunk that is still on its way to the second
 /// replica. After this time that chunk has arrived, or the acknowledgement no longer counts.
 Time Synchronizer::get_settle_time() const {
-  return replica_.get_incarnation_start() + kAppendTimeout + kAppendTimeout / 100;
+  return replica_.get_incarnation_start() + kAppendSettleTime;
 }
 
 bool Synchronizer::has_scanned_quorum(uint32_t group_index, Time earliest_start,

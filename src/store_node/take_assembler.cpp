@@ -79,6 +79,7 @@ void TakeAssembler::select_takes(const std::vector<TakeId>& take_ids) {
 Future<Result<SealedTake>> TakeAssembler::assemble_take(
     TakeId take_id, BlobKeys keys, std::optional<pb::TakeDescription> description) {
   Scheduler& scheduler = replica_.environment.scheduler;
+  const Time listing_time = scheduler.now();
   while (busy_takes_.contains(take_id)) co_await scheduler.sleep_for(kBusyPollInterval);
   auto progress = std::make_unique<Progress>();
   if (const auto entry = progress_.extract(take_id)) {
@@ -98,7 +99,8 @@ Future<Result<SealedTake>> TakeAssembler::assemble_take(
     Status status = co_await replica_.run_read(add_block);
     if (status && !missing_keys.empty()) {
       // A chunk that is corrupt wherever it exists leaves a hole.
-      const Result<BlobKeys> lost_keys = co_await repairer_.copy_blobs(take_id, missing_keys);
+      const Result<BlobKeys> lost_keys =
+          co_await repairer_.copy_blobs(take_id, missing_keys, listing_time);
       if (!lost_keys) co_return lost_keys.error();
       block_keys = subtract_keys(block_keys, *lost_keys);
       status = co_await replica_.run_read(add_block);

@@ -76,6 +76,22 @@ TEST(Fault, OnlyCopyOfAChunkThatIsDamagedAfterItsHashingIsLeftOutOfTheTake) {
   EXPECT_TRUE(cluster.verify_take(take_id));
 }
 
+TEST(Fault, SealKeepsACorruptChunkThatASlowReplicaHasYetToAcknowledge) {
+  // Each store seals once.
+  for (const RoomId room_id : {3, 4, 5}) {
+    StoreCluster cluster;
+    const TakeId take_id{room_id, 1};
+    cluster.simulation.network.add_partition({"mixer-0"}, {"store-1"});
+    cluster.stores[0].disk.set_sync_delay(2s);
+    cluster.append_range(take_id, 0, 10);
+    cluster.run_for(300ms);
+    ASSERT_TRUE(cluster.stores[2].disk.truncate_blobs(1));
+    cluster.wait_for(cluster.start_seal(make_description(take_id, 10), 1));
+    ASSERT_TRUE(cluster.wait_until_saved());
+    EXPECT_TRUE(cluster.verify_take(take_id));
+  }
+}
+
 TEST(Fault, ReadFailsClearlyWithTooFewIntactReplicas) {
   StoreCluster cluster;
   const TakeId take_id = cluster.record_takes(1, 1500)[0];
