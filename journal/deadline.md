@@ -11,6 +11,9 @@ clients are pre-encoded and its mixers skip the codec, which gives the timing of
 seed 1 and the road and urban traces; seed 101, used below, and the rural trace were held out. The
 traces are CICV5G (Zhang et al. 2025, doi:10.5281/zenodo.17475688), plus 10 ms each way.
 
+The sections up to [What failed](#what-failed) describe the first design. The later ones changed a link's
+first seconds and the `low_latency` preset.
+
 ## Rules
 
 Each rule sets the budget of every link in both directions. `fixed_N` is N ms above the link's minimum
@@ -108,3 +111,60 @@ grows only by slewing, and by at most 15 ms.
 - On links without jitter, skew moved a frame's end across a sound card block every 20 to 70 s, and
   the step cost up to 0.3% of frames. Holding back the frames before such a step removed it, for about
   0.5 ms of lag.
+
+## A link's first seconds
+
+The runs [towards the peak](peak.md) concealed 3% in their first two seconds. Sorting deliveries by the age of
+their pair showed two causes. A window of 50 frames rarely holds the Wi-Fi tail, or a loss repair, so
+budgets started too small. The play command then fixed those budgets as leads, and the deadline, which weighs each
+singer by a fraction, covered only part of the shortfall for the next 30 s. Repair already starts on, and
+the windows already carry over from talk and between songs.
+
+Tuning used seed 1, about 300 singers, a 40 s wired run with audio, and the road trace.
+
+| Margin of a new link | Concealed in 0-2 s; in all (%) | Wired p99 (ms) | Road p50 (ms) |
+|---|---|---|---|
+| As before | 2.46; 0.72 | 60.2 | 86.8 |
+| 12 ms more lead and playout delay at first, and the asymmetry of the budget about the median | 0.77; 0.55 | 70.2 (80 s) | 100.9 |
+| The asymmetry of the p95 about the median, not after a restart | 1.30; 0.57 | 61.3 | about 88 |
+| That, and 6 ms at first | 0.80; 0.55 | 69.2 | 88.7 |
+| That, and half the median at first | 0.71; 0.55 | 64.0 | |
+| That, and the median less 10 ms at first: kept. This row includes early mixing | 0.67; 0.52 | 59.9 | 88.4 |
+
+A constant margin costs wired rooms for seconds, because shortening a mix of voices is slow. Predicting after
+every restart of the window kept the margin on for most of the road trace. The p95 replaced the budget so that one
+stall of a wired link does not look like a tail.
+
+The change alone, off and on, on held-out seeds:
+
+| Links, seed | Concealed in 0-2 s (%) | Concealed (%) | Lag p50 (ms) | Lag p99 (ms) |
+|---|---|---|---|---|
+| Reference, 102 | 1.84, 0.51 | 0.58, 0.46 | 92.1, 92.0 | 141.2, 140.9 |
+| Reference, 103 | 2.16, 0.72 | 0.61, 0.51 | 102.7, 103.7 | 145.6, 144.9 |
+| Reference, 104 | 1.93, 0.69 | 0.64, 0.53 | 99.6, 99.7 | 143.6, 142.4 |
+| Wired for 240 s, 101 | 0.06, 0.06 | 0.06, 0.06 | 54.7, 54.7 | 57.4, 57.5 |
+| Rural (held out), 102 | 10.0, 8.7 | 9.15, 9.07 | 112.1, 113.9 | 219.7, 224.4 |
+| Road, 102 | 3.6, 3.0 | 4.48, 4.40 | 86.6, 87.9 | 107.7, 110.8 |
+| Urban, 102 | 1.06, 0.66 | 0.68, 0.66 | 82.1, 82.9 | 97.1, 105.5 |
+
+On the traces, which lose no packets, the prediction gains little, and raises a one-minute run's p99 by 3 to 8 ms.
+
+## The two missed goals
+
+On seed 1, from 141.6 ms at 0.52%:
+
+| Option | Reference p99 (ms) | Concealed (%) | Outcome |
+|---|---|---|---|
+| A cost of 3 ms, the first `low_latency` | 134.1 | 1.78 | Replaced |
+| Playout relies on 2 or 4 ms of early mixing | 140.2, 139.3 | 0.53, 0.58 | Not kept: one stalled singer would take that margin from every listener |
+| Cost times (42 ms / delay) to the power of 2, 6 or 12 | 138.4, 134.2, 130.9 | 0.57, 0.63, 0.80 | |
+| The same from 35 ms, to the power of 6 | 129.8 | 0.93 | Dropped a slow singer without lead from the mix for good |
+| That, only for a link's slowest tenth of frames | 129.2 | 0.91 | Now `low_latency` |
+
+On the held-out seeds 101 to 104, `low_latency` gives 129.6, 129.1, 131.5 and 130.4 ms, at 0.82 to 0.99% concealed, so it
+meets 130 ms on two of four. On the rural trace it gives 188 ms at 9.5%, against 229 ms at 9.0% for `balanced`. Its threshold is
+fitted to the reference links, and a mobile singer loses 1.5% of frames instead of 0.4%. It is not the default,
+which needs slack under 1% for outages and real networks. Its median is 4 ms above the old preset's.
+
+The wired goal is still missed, at 57.5 ms. After the first 15 s the p99 is 56.5 ms. A cost of 3 ms lowers that to 55.2 ms,
+and relying on early mixing to 55.7 ms.
