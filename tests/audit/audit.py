@@ -30,7 +30,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--output-dir", type=Path, default=build_directory / "audit",
                         help="gets a new subdirectory for each run")
     parser.add_argument("--seed", type=int, default=1, help="of the workload and the voices")
-    parser.add_argument("--duration-s", type=int, default=125, help="of the load")
+    parser.add_argument("--duration-s", type=int, default=140, help="of the load")
     parser.add_argument("--room-count", type=int, default=16, help="rooms that last the whole run")
     parser.add_argument("--fault-interval-s", type=float, default=7, help="between faults")
     parser.add_argument("--check", type=Path, metavar="DIR",

@@ -15,7 +15,9 @@ import numpy as np
 from audio_checks import FRAME_SAMPLES, Samples, check_absence, check_presence, generate_source
 from audit import HISTORY_CHECKS, LONG_RUN_CHECKS
 from history import COMMAND_SEEK, END_FAILED, Hole, Interval, Record, Run, read_history
+from live_checks import get_due_time
 from results import IntervalSet, Results
+from room_index import RoomIndex
 from run_checks import check_admission, check_pools, check_rooms, check_usage, check_validity
 
 Mutation = Callable[[Run], object]
@@ -79,6 +81,16 @@ def edit_rows(table: str, start_s: float, end_s: float, **edits: Callable[[Any],
     return mutate_run
 
 
+def delay_mixes_past_deadline(run: Run) -> None:
+    """A complete mix leaves up to 4 ms early, so this counts the delay from the deadline."""
+    index = RoomIndex(run, run.rooms[0], IntervalSet(), IntervalSet())
+    mixes = run.rooms[0].clients[0].mixes
+    for mix_index, mix in enumerate(mixes):
+        if 5000 <= mix.departure_time < 5200:
+            due_time = get_due_time(index, mix.mixer_id, mix.tick, mix.deadline)
+            edit_item(mixes, mix_index, departure_time=due_time + 5.1)
+
+
 def edit_item(rows: list[Any], row_index: int, **values: Any) -> None:
     rows[row_index] = rows[row_index]._replace(**values)
 
@@ -100,7 +112,8 @@ MUTATIONS: dict[str, list[Mutation]] = {
                      lambda run: max((client.uplinks for client in run.rooms[0].clients),
                                      key=len).clear()],
     "concealment": [edit_rows("mixes", 0, 24, concealed_seats=lambda _: 0)],
-    "timeliness": [edit_rows("mixes", 5, 5.1, departure_time=lambda time: time + 6),
+    "timeliness": [delay_mixes_past_deadline,
+                   edit_rows("mixes", 5, 5.1, departure_time=lambda time: time + 10),
                    edit_rows("mixes", 5, 5.1)],
     "lag": [edit_rows("playouts", 0, 30, time=lambda time: time + 200),
             edit_rows("playouts", 4, 5, is_concealed=lambda _: True)],
@@ -180,6 +193,14 @@ class HistoryTest(unittest.TestCase):
             results = check_run(run, IntervalSet([Interval(5100, 5100 + stall_ms)]))
             self.assertEqual("failover_gap" in results.violation_counts, is_violation)
 
+    def test_a_slow_mixer_may_be_late_only_in_its_first_second(self) -> None:
+        for start_ms, is_violation in ((4500, False), (3900, True)):
+            edit_rows("mixes", 5, 5.1)(run := pickle.loads(self.pickled_run))
+            run.faults += [run.faults[0] | {"action": "slow_cpu", "node_ids": [f"mixer-{index}"],
+                                            "interval": {"start": start_ms, "end": 6000 + index}}
+                           for index in range(3)]
+            self.assertEqual("timeliness" in check_run(run).violation_counts, is_violation)
+
     def test_a_client_outage_passes(self) -> None:
         run = pickle.loads(simulate_workload(OUTAGE_WORKLOAD))
         self.assertTrue(run.rooms[0].clients[0].reconnects)
@@ -192,9 +213,10 @@ class HistoryTest(unittest.TestCase):
         self.assertIn("drift", check_run(run).violation_counts)
 
     def test_flat_usage_catches_leaks(self) -> None:
-        for growth_per_s, expected_count in ((0, 0), (0.1, 2)):
+        for growth_per_s, expected_count in ((0, 0), (0.1, 3)):
             check_usage([{"type": "usage", "node": "mixer-0", "pid": 1, "time_s": time_s,
                           "memory_kb": 100 + growth_per_s * time_s,
+                          "live_heap_mb": 20 + growth_per_s * time_s,
                           "descriptor_count": 30 + growth_per_s * time_s}
                          for time_s in range(1800)], results := Results())
             self.assertEqual(results.violation_counts["flat_usage"], expected_count)

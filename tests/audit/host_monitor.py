@@ -49,13 +49,20 @@ def probe_disk(path: Path) -> None:
             time.sleep(MIN_DISK_STALL_S)
 
 
+def read_live_heap(process: Path) -> dict[str, int]:
+    """Reads Go's GC trace. etcd fills a fixed memory budget, so its resident size hides a leak."""
+    sizes = re.findall(rb"->(\d+) MB,", (process / "fd/2").read_bytes())
+    return {"live_heap_mb": int(sizes[-1])} if sizes else {}
+
+
 def sample_node(path: Path, pid: str) -> None:
     process = Path("/proc", pid)
     node = re.search(r"(mixer|store|coordinator|etcd)-\d+", (process / "cmdline").read_text())
     memory = re.search(r"RssAnon:\s+(\d+)", (process / "status").read_text())
     if node and memory:
         append_record(path, type="usage", time_s=time.monotonic(), node=node[0], pid=int(pid),
-                      memory_kb=int(memory[1]), descriptor_count=len(os.listdir(process / "fd")))
+                      memory_kb=int(memory[1]), descriptor_count=len(os.listdir(process / "fd")),
+                      **(read_live_heap(process) if node[1] == "etcd" else {}))
 
 
 def sample_children(path: Path, parent_pid: int) -> None:
@@ -86,7 +93,7 @@ def run_monitored_harness(command: list[str], output_directory: Path) -> None:
     path = output_directory / "host.jsonl"
     path.write_text("")
     with (subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
-                           text=True) as harness,
+                           text=True, env=os.environ | {"GODEBUG": "gctrace=1"}) as harness,
           run_in_background([(sample_children, (path, harness.pid)), (probe_disk, (path,)),
                              *((probe_core, (path, core)) for core in os.sched_getaffinity(0))]),
           (output_directory / "harness.log").open("w", buffering=1) as log):

@@ -5,7 +5,7 @@ import math
 from collections import defaultdict
 
 from history import (DELIVERY_DROPPED, DELIVERY_HELD, DELIVERY_NORMAL, END_FAILED,
-                     FRAME_MS, Capture, Client, Interval, Mix, Playout)
+                     FRAME_MS, Capture, Client, Interval, Mix, Playout, parse_interval)
 from results import IntervalSet, Quality, Results, get_percentile
 from room_index import RoomIndex
 
@@ -15,6 +15,8 @@ MAX_LAG_MS = 250
 MAX_MIX_LATENESS_MS = 5
 ARRIVAL_MARGIN_MS = 2
 REPLACEMENT_MS = 15_000
+# A mixer that becomes slow is in a failover for this long. Its other rooms must then be on time.
+SLOW_MIXER_FAILOVER_MS = 1000
 # A second with a longer host stall is left out of the comparisons of lag and concealment.
 MAX_COMPARED_STALL_MS = 100
 
@@ -113,6 +115,12 @@ def check_mix_contents(index: RoomIndex, results: Results) -> None:
                                  member, mix, "does not conceal", singer)
 
 
+def list_slow_mixer_failovers(index: RoomIndex, node: str) -> list[Interval]:
+    start_times = [parse_interval(fault).start for fault in index.run.faults
+                   if fault["action"] == "slow_cpu" and node in fault["node_ids"]]
+    return [Interval(start, start + SLOW_MIXER_FAILOVER_MS) for start in start_times]
+
+
 def check_timeliness(index: RoomIndex, results: Results) -> None:
     """Counts every tick from a client's first mix to its last, whether or not a mix was sent."""
     failovers = IntervalSet(interval for node in set(index.mixer_nodes.values())
@@ -130,10 +138,13 @@ def check_timeliness(index: RoomIndex, results: Results) -> None:
             due_time = get_due_time(index, previous.mixer_id, previous.tick + 1,
                                     previous.next_deadline)
             lateness_ms = mix.departure_time - due_time
-            outcomes = results.mix_outcomes[index.mixer_nodes[previous.mixer_id],
-                                            int(due_time // 10_000)]
+            node = index.mixer_nodes[previous.mixer_id]
+            outcomes = results.mix_outcomes[node, int(due_time // 10_000)]
             if mix.tick == previous.tick + 1 and lateness_ms <= MAX_MIX_LATENESS_MS:
                 outcomes["on_time"] += 1
+                continue
+            if IntervalSet(list_slow_mixer_failovers(index, node)).overlaps(span[1], span[1]):
+                results.add_figure("slow_mixer_lateness_ms", lateness_ms)
                 continue
             stall_ms = index.cpu_stalls.measure_overlap(due_time, mix.departure_time)
             is_stalled = stall_ms > 0 and lateness_ms - stall_ms <= MAX_MIX_LATENESS_MS

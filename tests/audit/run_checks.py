@@ -119,7 +119,7 @@ def check_usage(host_records: list[Record], results: Results) -> None:
         if samples[-1]["time_s"] - samples[0]["time_s"] < MIN_FLAT_USAGE_LIFETIME_S:
             continue
         quarter = len(samples) // 4
-        for key in ("memory_kb", "descriptor_count"):
+        for key in samples[quarter].keys() & {"memory_kb", "live_heap_mb", "descriptor_count"}:
             early, late = (statistics.median(sample[key] for sample in part)
                            for part in (samples[quarter:2 * quarter], samples[-quarter:]))
             results.add_figure(f"{node.split('-')[0]}_{key}_growth", late / early, 2)

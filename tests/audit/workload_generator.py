@@ -26,6 +26,8 @@ FAULT_KINDS: list[tuple[str, str, Table]] = [
     ("mixer:busiest", "partition", {"from": ["clients"], "one_way": True}),
     ("mixer", "partition", {"from": ["stores"]}),
     ("mixer", "hang_thread", {}),
+    ("mixer:busiest", "slow_cpu", {"cpu_load": 1.1}),
+    ("mixer", "slow_cpu", {"cpu_load": 5}),
     ("mixer", "drain", {}),
     ("store", "kill", {}),
     ("store", "wipe", {}),
