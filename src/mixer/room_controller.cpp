@@ -288,15 +288,16 @@ Future<> RoomController::probe_standbys(const pb::RoomState& state) {
 
 bool RoomController::is_unreachable(const pb::MixerEndpoint& endpoint) const {
   // If no standby is asked, no successor can move a position. Coordinators may still reach them.
-  const bool needs_relay = get_state().placement().epoch() == epoch_ && has_lost_all_standbys();
-  return (is_lost(endpoint) && !needs_relay) || standby_sync_->find_consent_error(endpoint.id());
+  return (is_lost(endpoint) && !has_lost_all_standbys()) ||
+         standby_sync_->find_consent_error(endpoint.id());
 }
 
 bool RoomController::has_lost_all_standbys() const {
   const auto& mixers = get_state().placement().mixers();
   return mixers.size() > 1 &&
-         std::all_of(mixers.begin() + 1, mixers.end(), [this](const pb::MixerEndpoint& endpoint) {
-           return is_lost(endpoint) || standby_sync_->find_consent_error(endpoint.id());
+         std::ranges::all_of(mixers, [this](const pb::MixerEndpoint& endpoint) {
+           return endpoint.id() == get_own_id() || is_lost(endpoint) ||
+                  standby_sync_->find_consent_error(endpoint.id());
          });
 }
 

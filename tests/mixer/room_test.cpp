@@ -207,6 +207,23 @@ TEST_F(SingingRoom, ASuccessorReschedulesACommandOfAPrimaryThatReachedNoStandby)
   expect_one_timely_segment();
 }
 
+TEST_F(SingingRoom, ASuccessorReschedulesACommandInTheClaimOfACutOffMixer) {
+  MixerHost& standby = cluster.get_placed_mixer(kRoom, 1);
+  const std::string& standby_id = standby.node.process.get_host();
+  cluster.simulation.etcd.set_commit_delay(1500ms);
+  cluster.mixers[0].node.process.kill();
+  ASSERT_TRUE(cluster.simulation.world.wait_for(await_takeover(standby)));
+  first->events.clear();
+  cluster.simulation.network.add_partition(
+      {standby_id}, {cluster.get_placed_mixer(kRoom, 2).node.process.get_host()});
+  send_seek_to(standby_id);
+  // The second commit is in flight.
+  cluster.run_for(2500ms);
+  standby.node.process.kill();
+  cluster.run_for(6s);
+  expect_one_timely_segment();
+}
+
 TEST_F(SingingRoom, AMixerThatTheLastWriteDroppedReschedulesItsCommand) {
   // The drain's target takes over, and drops the draining mixer in a claim that holds a seek.
   cluster.mixers[0].mixer->drain();
