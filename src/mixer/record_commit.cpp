@@ -6,7 +6,8 @@ namespace cuckoo::mixer {
 namespace {
 
 constexpr Duration kMinPollInterval = 25ms;
-constexpr Duration kMaxPollInterval = 150ms;
+/// With a tick, this must fit in the 170 ms by which a notice period may fall short.
+constexpr Duration kMaxPollInterval = 120ms;
 constexpr Duration kOutcomeTimeout = 5s;
 
 class RecordCommit : public std::enable_shared_from_this<RecordCommit> {

@@ -298,13 +298,14 @@ Future<> RoomLog::choose_unasked_standbys(pb::RoomRecord& draft, bool is_rewrite
   // An unreachable standby is found now, and not after one more slow commit.
   co_await owner_->probe_standbys(draft.state());
   // A successor's claim must come first, or it inherits positions that it cannot move.
-  if (owner_ != nullptr && is_claimed() && owner_->may_be_replaced()) {
-    co_await environment_.scheduler.sleep_for(kSuccessorClaimDelay);
-    if (owner_ != nullptr) draft = reschedule_events(draft);
-    // An election may hold this write and that claim alike.
-    if (!is_rewrite) co_return Unit();
-  }
+  const bool may_be_replaced = owner_ != nullptr && is_claimed() && owner_->may_be_replaced();
+  if (may_be_replaced) co_await environment_.scheduler.sleep_for(kSuccessorClaimDelay);
   if (owner_ == nullptr) co_return Unit();
+  // These waits must not shorten the notice period.
+  draft = reschedule_events(draft);
+  draft.clear_unasked_mixer_ids();
+  // An election may hold this write and that claim alike.
+  if (may_be_replaced && !is_rewrite) co_return Unit();
   for (const pb::MixerEndpoint& endpoint : draft.state().placement().mixers()) {
     if (owner_->is_unreachable(endpoint)) draft.add_unasked_mixer_ids(endpoint.id());
   }
