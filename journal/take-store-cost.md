@@ -59,6 +59,56 @@ Sealing became slower along with the memory changes. Half of a store's time is i
 cache, syncs and wake-ups. RocksDB and encryption have a tenth each. Not tried: recovering the index from the
 segment log, which would save one of each commit's two syncs.
 
+## Takes that stop together
+
+A full cluster's takes had needed 4.3 to 5.8 s to finish. Even with free CPU, the simulator needs 1.2 s from
+the announcement of a stop. A profile of three real stores under 1,500 singers:
+
+| Share of CPU, % | Singing | Sealing |
+|---|---|---|
+| Kernel | 43: syncs 14, writes 10, sockets and epoll 14 | 30: waits for the one malloc arena 12, reads 7 |
+| libc: malloc, copies and comparisons | 19 | 22 |
+| RocksDB | 12 | 22 |
+| This project | 11 | 13 |
+| OpenSSL | 10 | 9 |
+
+`steady.toml` with 1,869 singers for 45 s, on 13 reserved cores, alternating. Store CPU is per frame.
+
+| Version | Finish p99, ms | CPU after the stop, us | CPU in all, us |
+|---|---|---|---|
+| Before | 2,263, 2,202, 2,181 | 1.58, 1.53, 1.56 | 4.73, 4.44, 4.62 |
+| Blocks hashed during the recording, and the reverse index | 2,081, 2,004, 1,923 | 1.21, 1.19, 1.07 | 5.09, 4.63, 4.54 |
+| The seal starts when its event commits, not 250 ms later; and the two changes below | 1,661, 1,679, 1,797 | 1.05, 0.99, 1.09 | 4.42, 4.29, 4.47 |
+
+Early hashing moves work and saves none. A hash per block would let a late chunk cost one block instead of the
+take, but a stem's hash could then no longer be checked with one SHA-256.
+
+With takes of 150 s, finish p99 was 4.7 s before (one run), and 2.8 and 2.3 s after. CPU after the stop fell from
+1.22 us to 0.51 and 0.45; in all it was 4.8 us before, and 5.6 and 4.5 after. The load average was 65 in the worse run and 30 in the
+others, and all three failed `timeliness`. A seal still scans the take's index entries three times on each replica, which is
+probably what grows with its length.
+
+`store_disk_benchmark DIR 1000 120`, alternating, us per frame on one replica:
+
+| Change | Append | Seal | Read |
+|---|---|---|---|
+| Before | 0.50, 0.43, 0.44 | 0.24, 0.20, 0.17 | 0.21, 0.20, 0.16 |
+| Flat lookup tables; scans skip a write batch without keys in range | 0.42, 0.45, 0.38 | 0.19, 0.20, 0.16 | 0.15, 0.20, 0.11 |
+| One buffer per block; frames grouped by member instead of sorted | 0.44, 0.42, 0.38 | 0.16, 0.15, 0.15 | 0.16, 0.14, 0.12 |
+
+In all, with `store_benchmark`, us per frame on three stores:
+
+| Series | Append, before | After | Seal, before | After |
+|---|---|---|---|---|
+| `load 1500`, alternating, while the load average rose from 34 to 63 | 1.85, 1.67, 2.19 | 2.06, 2.13, 2.10 | 1.28, 1.06, 1.42 | 1.34, 1.62, 1.56 |
+| `load 750`, both versions at the same time | 2.55, 3.03, 3.15 | 2.42, 2.27, 2.48 | 1.45, 1.38, 1.45 | 1.26, 1.27, 1.26 |
+
+The new version lost the first series, and its save latency p99 during repair reached 0.9 and 4.6 s there. The second
+series gives both the same interference. The gain on real singers is about 5%, and the goal needs 55%.
+No single cost is that large. Not tried, with the most that each could save: inserting index entries in
+sorted batches, recovered from the reverse index after a crash (15%); one sync per commit (7%); parsing
+appends in place (5%).
+
 ## Memory
 
 The audit's workload of about 110 singers and a fault every 20 s, without coordinator restarts. Private

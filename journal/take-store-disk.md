@@ -30,6 +30,12 @@ collection was off. The log's column also has the index tuning below, which the 
 the log cost 1.14 us against 2.10 (one run). Spacing RocksDB's commits by 10 ms gained little: 2.19 to
 2.10.
 
+The comparison was due because the stores used over a tenth of server CPU: with the log they still had 15% at
+a tenth of the peak, and blob files would add about 2.8 us a frame over three replicas (calculated). Both
+variants implement `ChunkStore`. The index tuning was never applied to the blob files. It saved the log
+0.35 us, which would leave them at twice its cost (extrapolated), and it cannot remove their second write of
+every byte. Fault tests added since that commit have run only on the log.
+
 ## Tuning the log
 
 The wrong guess was that with blobs gone, the index would be negligible. RocksDB and its key comparisons
@@ -83,9 +89,49 @@ Holes alone freed only 68% of the deleted bytes, because a 6.7 kB chunk shares b
 | Option | Outcome |
 |---|---|
 | Pad each chunk to 4 KiB | Wastes 2 KiB of every chunk to save that of each deleted one (calculated) |
-| A reverse index from extents to keys | Doubles the index writes of every append |
-| Count the waste per segment, and scan the index for the live blobs of segments above 5% (kept) | Costs appends nothing. The same deletion: 404 MB remained after 265 s on a busy disk |
+| A reverse index with one entry per blob | Doubles the index writes of every append |
+| Count the waste per segment, and scan the index for the live blobs of segments above 5% (replaced below) | Costs appends nothing. The same deletion: 404 MB remained after 265 s on a busy disk |
 
 The scan is in key order, so a moved take becomes contiguous. A blob moves only if its extent is unchanged,
 which keeps a concurrent erasure from being undone. The first version ended at 424 to 437 MB: its pass began
 before the erasure had reached every segment.
+
+## Keeping up with the appends
+
+A store receives 15 MB/s at a tenth of the peak. The scrubber read 10 MB/s, so a pass never ended, and
+erasure was no faster.
+
+| Option for the scrubber | Outcome |
+|---|---|
+| Raise the rate | 40 MB/s in take order is 6,000 random reads a second, which also evict open takes from the page cache (calculated) |
+| A header before each blob | Zeroed or truncated data looks like a deleted blob |
+| A reverse index with one record per commit (kept) | 34 bytes per chunk. A blob that fails its checksum is looked up, which tells damage from deletion. 0.08 to 0.10 us per frame and replica |
+
+The reverse index had been rejected above on the wrong assumption that it needs an entry per blob.
+
+This file system discards each punched hole synchronously. Erasing a random half of one 64 MB file, in a script, one run each:
+
+| Method | Cached, s | Not cached, s |
+|---|---|---|
+| Punch each of 2,493 holes | 0.34 | 0.69 |
+| Punch whole blocks, overwrite their edges | 0.44 | 1.03 |
+| Overwrite with zeros, after one large read if not cached | 0.05 | 0.14 |
+
+Overwriting frees nothing, and compaction follows anyway, so such a segment now goes straight to compaction. The
+larger cost was elsewhere: the old compactor moved blobs in key order, and each moved blob was then punched out alone.
+It now empties one segment through the reverse index, and a segment without live blobs is one hole.
+
+`store_disk_benchmark DIR 1000 120`. The first two rows alternated; times include 2 s of waiting for the end.
+
+| Version | Delete half: s | CPU us per stored frame | Write p99, ms | Delete the rest: write p99, ms |
+|---|---|---|---|---|
+| Before | 139, 245, 150 | 5.2, 4.8, 4.8 | 79, 75, 81 | 1,605, 1,371, 1,550 |
+| Reverse index | 28, 32, 27 | 2.5, 2.6, 2.5 | 158, 115, 138 | 1,176, 1,836, 970 |
+| Holes punched 1 MiB at a time | 24, 34, 29 | 2.4, 2.2, 2.0 | 96, 135, 152 | 1,314, 2,014, 1,095 |
+| Flat lookup tables | 27, 28, 36 | 1.9, 1.9, 1.6 | 134, 99, 118 | 448, 580, 1,179 |
+| 1,200 chunks deleted per commit instead of 30,000 | 29, 21, 25 | 1.8, 1.8, 1.7 | 101, 78, 110 | 97, 67, 75 |
+
+**Wrong guess:** that the stalls of over a second were discards of whole segments. They were the index work of
+the deletions, on the write thread. Retention now deletes one take per commit instead of 32, and the benchmark
+does likewise. A former replica still removes up to 32 takes at once. In the third run of the third row, the disk
+usage stood still for 2 s, so the benchmark stopped early with 465 and 409 MB left.

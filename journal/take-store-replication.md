@@ -127,8 +127,35 @@ declare that. The takes were never sealed. All figures are simulated.
 
 The kept option adds no etcd reads and no second leader in ordinary faults. It also leaves most simulated
 histories unchanged, which is why the other tests pass: the first two options moved the simulator's random draws,
-and the failures that they exposed are not fixed. Under 150 seeds, `store-fault-during-repair` with 40-seat mixers
-fails `store_isolation` in 6, both with the second option and without any. The failing comparisons that were
-examined cover 1 s, where 0.2 points are 5 to 10 frames.
+and the failures that they exposed are not fixed.
 
-A leader that answers its peers but receives nothing from etcd is not replaced. The first option would cover that.
+That missed a leader that answers its peers but receives nothing from etcd. Poll answers now say whether the store's
+lease renewals are answered, and such a leader is replaced after the same 7 s. Only a store whose own renewals
+are answered takes over, or all of them would lead after an outage of etcd.
+
+## `store_isolation` failed by chance
+
+With 40-seat mixers, `store-fault-during-repair` failed that check in 6 of 150 seeds (simulated). **Wrong guess:** that
+repair disturbed the mix. With each fault replaced by 1 ms of sync delay, 7 of 150 failed. In the three seeds
+examined, every counted frame had drawn 26 to 32 ms on a link of 18 ms with a deviation of 3. A fault of 1 s
+covers 4,000 deliveries, so the limit is 8, and one late frame in a room of eight conceals 7.
+
+| Option | Outcome |
+|---|---|
+| Later deadlines | Costs every room lag, for frames that the deadline rule drops on purpose |
+| An allowance for chance in the check | Weakens it |
+| 200 seats wherever a store fault lasts under 3 s (kept) | The same limits on five times the load: 0 of 150 seeds fail |
+
+The other ten store scenarios passed 20 to 40 seeds each.
+
+## A chunk that was corrupt before it was saved
+
+Random seed 249 of `store_cluster_test` lost saved frames. One store synced a chunk, and its file was then truncated.
+A second was cut off from the mixer, and the third needed 3.6 s to sync. The seal found the chunk intact nowhere and
+left it out. The third store's acknowledgement then arrived within its 5 s, and the mixer reported the frames saved.
+
+| Option | Outcome |
+|---|---|
+| The sealer reads its own disk again | Fixes that seed, in which it was the slow store, but not the other two cases |
+| Fence all three replicas before leaving a hole | Misses catch-up, which gives up on a corrupt chunk in the same way |
+| Ask every replica again after 5 s (kept) | No acknowledgement counts after that. Only a seal that finds such a chunk waits |

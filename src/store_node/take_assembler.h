@@ -6,8 +6,8 @@
 namespace cuckoo::store {
 
 /// Builds the manifests of seals. The earlier blocks of an open take are hashed while it is still
-/// recorded, by the replica that its mixer will ask first, so a seal's duration does not grow with
-/// the take's length. That progress is only in memory.
+/// recorded, by the replica that its mixer will ask first, so a seal usually reads only the last
+/// blocks. That progress is only in memory.
 class TakeAssembler {
  public:
   TakeAssembler(Replica& replica, Repairer& repairer);
