@@ -50,6 +50,15 @@ TEST_F(CoordinatorPoolTest, MovesPastASilentCoordinatorAndStaysThere) {
   EXPECT_THAT(called_origins, ElementsAre("a", "b", "b"));
 }
 
+TEST_F(CoordinatorPoolTest, HedgesLessOftenAfterThreeUnansweredAttempts) {
+  const CoordinatorPool large_pool(process, *this, {"a", "b", "c", "d", "e"}, "key", 0);
+  replies["d"] = {1ms, http::Response()};
+  const auto reply = large_pool.send_request({}, {});
+  world.run_for(2s);
+  EXPECT_THAT(called_origins, ElementsAre("a", "b", "c"));
+  EXPECT_TRUE(world.wait_for(reply, 500ms));
+}
+
 TEST_F(CoordinatorPoolTest, RejectionAfterARefusedConnectionIsCertain) {
   replies = {{"a", {1ms, refused_connection}}, {"b", {1ms, rejection}}};
   EXPECT_EQ(send_command().error().code, ErrorCode::kConflict);

@@ -62,5 +62,19 @@ TEST_F(RequestLimiterTest, ShedsASustainedOverloadQuicklyAndRecoversWhenItEnds) 
   EXPECT_EQ(rejected_count, 0);
 }
 
+TEST_F(RequestLimiterTest, KeepsSheddingAfterTheQueueWasBrieflyEmpty) {
+  send_requests(5, 6s);
+  send_requests(0, 200ms);
+  longest_wait = {};
+  send_requests(5, 2s);
+  EXPECT_LE(longest_wait, 101ms);
+
+  send_requests(0, 2s);
+  rejected_count = 0;
+  send_requests(1000, 5ms);
+  send_requests(0, 3s);
+  EXPECT_EQ(rejected_count, 0);
+}
+
 }  // namespace
 }  // namespace cuckoo::coordinator
