@@ -9,6 +9,7 @@ namespace {
 constexpr uint32_t kMaxEpochStep = 8;
 /// Two servers' monotonic clocks differ in rate by less than one part in this many.
 constexpr int64_t kClockRateTolerance = 1000;
+constexpr Duration kTwoHeartbeats = 2 * PeerTable::kHeartbeatInterval;
 constexpr Duration kHandoverWarmUp = 120ms;
 constexpr Duration kTakeoverCountTimeout = 20s;
 /// Shorter than the notice period of a seek that another mixer announces.
@@ -125,8 +126,12 @@ std::optional<StandbyStatus> RoomOwnership::get_standby_status(Time now,
   for (const RoomView::Mixer& mixer : view.mixers) {
     is_listed |= mixer.id == context_.own_id;
     if (mixer.id == context_.own_id || mixer.id == primary_id) continue;
-    status.is_other_standby_silent =
-        context_.peers.get_silence(now, mixer.id) >= 2 * PeerTable::kHeartbeatInterval;
+    const Duration silence = context_.peers.get_silence(now, mixer.id);
+    status.is_other_standby_silent = silence >= kTwoHeartbeats;
+    status.may_be_cut_off =
+        status.is_other_standby_silent
+            ? std::chrono::abs(silence - status.primary_silence) < kTwoHeartbeats
+            : context_.peers.get_resumption_time(mixer.id) > now - kTwoHeartbeats;
     if (!is_listed && !status.is_other_standby_silent) status.is_next_in_rank = false;
   }
   return is_listed ? std::optional(status) : std::nullopt;

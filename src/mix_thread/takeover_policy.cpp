@@ -160,7 +160,8 @@ bool has_primary_just_failed(const StandbyStatus& standby, const EvidenceSummary
   if (standby.is_next_in_rank && summary.witness_count * 2 > summary.connected_count)
     return silence > timeout;
   // Members who still hear the primary would lose a round trip of audio.
-  return summary.has_alarmed_witness && silence > std::min(timeout * 3 / 2, kMaxHeartbeatTimeout);
+  return summary.has_alarmed_witness && !standby.may_be_cut_off &&
+         silence > std::min(timeout * 3 / 2, kMaxHeartbeatTimeout);
 }
 
 bool is_primary_unreachable(Time now, const StandbyStatus& standby,

@@ -50,8 +50,9 @@ struct StandbyStatus {
   Duration epoch_age{};
   /// The primary's own report that no member hears it.
   bool is_primary_unheard = false;
-  /// Then this standby may be the one that is cut off.
   bool is_other_standby_silent = false;
+  /// The other standby fell silent together with the primary, or has only just been heard again.
+  bool may_be_cut_off = false;
   /// From the OverloadDetector of the primary's thread, and of this one.
   bool is_primary_overloaded = false;
   bool was_recently_overloaded = false;

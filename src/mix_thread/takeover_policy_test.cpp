@@ -53,6 +53,15 @@ TEST_F(AlarmedDuet, AnAlarmNeedsConfirmationUnlessTheRoundTripIsLong) {
   EXPECT_FALSE(takes_over());
 }
 
+TEST_F(AlarmedDuet, OneNewAlarmDoesNotSufficeForAStandbyThatMayBeCutOff) {
+  clients_ = {
+      {{.last_heard = kNow, .is_streaming = true, .alarm_start = kNow}, {.last_heard = kNow}}};
+  standby_.primary_silence = 130ms;
+  EXPECT_TRUE(takes_over());
+  standby_.may_be_cut_off = true;
+  EXPECT_FALSE(takes_over());
+}
+
 TEST_F(AlarmedDuet, AlarmsGetTimeToBeWithdrawnWhenHeartbeatsResume) {
   standby_.heartbeat_resumption_time = kNow - 50ms;
   EXPECT_FALSE(takes_over());
