@@ -214,6 +214,10 @@ bool RoomController::is_listed(const pb::Placement& placement) const {
   return has_endpoint(placement, get_own_id());
 }
 
+bool RoomController::drops_successor(const pb::Placement& placement) const {
+  return !has_endpoint(placement, protocol::get_primary_id(epoch_));
+}
+
 bool RoomController::has_connected_member() const {
   return std::ranges::any_of(snapshot_.seats, &RoomSnapshot::Seat::is_connected);
 }

@@ -58,6 +58,7 @@ class RoomController final : public RoomLog::Owner,
   Future<bool> request_veto(const pb::RoomRecord& record, metadata::Revision revision) override;
   Future<bool> request_consent(const pb::RoomRecord& record, metadata::Revision revision) override;
   [[nodiscard]] bool is_listed(const pb::Placement& placement) const override;
+  [[nodiscard]] bool drops_successor(const pb::Placement& placement) const override;
   void on_record_changed(const pb::Placement& previous_placement) override;
   void on_replaced(const pb::Placement& placement) override;
   void on_record_lost() override { remove_room(); }

@@ -353,6 +353,8 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
     const Result<metadata::Revision> revision = co_await commit_draft(draft, has_committed);
     if (!revision && !has_committed) co_return revision.error();
     if (!revision || is_superseded()) break;
+    // Members who heard of this placement would leave the mixer that now serves them.
+    if (owner_->drops_successor(draft.state().placement())) break;
     revision_ = *revision;
     const bool is_creation = !std::exchange(is_established_, true) &&
                              draft.state().sequence() == record_.state().sequence();

@@ -52,6 +52,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
     virtual Future<bool> request_consent(const pb::RoomRecord& record,
                                          metadata::Revision revision) = 0;
     [[nodiscard]] virtual bool is_listed(const pb::Placement& placement) const = 0;
+    /// True if another mixer has taken over, and `placement` leaves it out.
+    [[nodiscard]] virtual bool drops_successor(const pb::Placement& placement) const = 0;
     virtual void on_record_changed(const pb::Placement& previous_placement) = 0;
     /// Another mixer has claimed the record with a higher epoch.
     virtual void on_replaced(const pb::Placement& placement) = 0;

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "mixer/room_record.h"
 #include "protocol/room_state.h"
 #include "tests/allocation_counter/allocation_counter.h"
 #include "tests/mixer/mixer_fixture.h"
@@ -72,6 +73,17 @@ class SingingRoom : public testing::Test {
     return *node_ids.begin();
   }
 
+  /// A drain chooses the peer with the most free seats. Returns its node id.
+  std::string make_unplaced_mixer_the_drain_target() {
+    std::string target_id = get_unplaced_node_id();
+    for (size_t index = 1; index < cluster.mixers.size(); ++index) {
+      if (cluster.mixers[index].node.process.get_host() == target_id) continue;
+      EXPECT_TRUE(cluster.create_room(kRoom + index, 4, index));
+    }
+    cluster.run_for(2s);
+    return target_id;
+  }
+
   Result<pb::RoomState> recover_room(const std::string& node_id,
                                      const pb::Placement& lost_placement) {
     pb::RecoverRoomRequest request;
@@ -120,13 +132,7 @@ TEST_F(SingingRoom, DrainsWithoutAGap) {
 }
 
 TEST_F(SingingRoom, ADrainTargetThatAMemberHasNotReachedLeavesTheTakeoverToTheOtherStandby) {
-  const std::string target_id = get_unplaced_node_id();
-  // The drain chooses the peer with the most free seats.
-  for (size_t index = 1; index < cluster.mixers.size(); ++index) {
-    if (cluster.mixers[index].node.process.get_host() == target_id) continue;
-    ASSERT_TRUE(cluster.create_room(kRoom + index, 4, index));
-  }
-  cluster.run_for(2s);
+  const std::string target_id = make_unplaced_mixer_the_drain_target();
   cluster.simulation.network.add_partition({"second"}, {target_id});
   cluster.mixers[0].mixer->drain();
   ASSERT_TRUE(cluster.simulation.world.run_until(
@@ -136,6 +142,30 @@ TEST_F(SingingRoom, ADrainTargetThatAMemberHasNotReachedLeavesTheTakeoverToTheOt
   const size_t heard_count = first->heard_stamps.size();
   cluster.run_for(400ms);
   EXPECT_GE((first->heard_stamps.size() - heard_count) * kFrameDuration, 200ms);
+}
+
+TEST_F(SingingRoom, AReplacedPrimaryDoesNotAnnounceAPlacementWithoutItsSuccessor) {
+  make_unplaced_mixer_the_drain_target();
+  cluster.simulation.etcd.set_commit_delay(2s);
+  // Once the primary knows the latency, its writes no longer time out.
+  ASSERT_TRUE(apply_command(pb::COMMAND_SEEK, 7));
+  cluster.mixers[0].mixer->drain();
+  cluster.run_for(400ms);
+  // The second standby takes over while the placement that drops it is being committed.
+  cluster.get_placed_mixer(kRoom, 1).node.process.kill();
+  cluster.run_for(8s);
+  EXPECT_EQ(get_longest_gap(), 0ms);
+}
+
+TEST_F(SingingRoom, AWorkingStandbyIsNotDroppedWhileTheOtherDoesNotAnswer) {
+  make_unplaced_mixer_the_drain_target();
+  const pb::Placement placement = cluster.read_record(kRoom).state().placement();
+  // The first standby's heartbeats still arrive, so it counts as lost only after a second.
+  cluster.simulation.network.add_partition({"mixer-0"}, {placement.mixers(1).node_id()}, true);
+  cluster.mixers[0].mixer->drain();
+  cluster.run_for(900ms);
+  EXPECT_TRUE(mixer::has_endpoint(cluster.read_record(kRoom).state().placement(),
+                                  placement.mixers(2).id()));
 }
 
 TEST_F(SingingRoom, AStandbyLearnsASeekFromClientsWithoutEtcd) {
