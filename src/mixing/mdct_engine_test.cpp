@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <random>
 
 #include "mixing/fallback_decoders.h"
 #include "mixing/test_room.h"
@@ -51,6 +52,22 @@ TEST(MdctEngine, KeepsDefaultLibopusSendersAligned) {
     room.mix_until(kTestFrames);
     EXPECT_GT(room.measure_snr_db(0), 20) << size;
   }
+}
+
+TEST(MdctEngine, MixesHighTonalVoicesAsAccuratelyAsLibopus) {
+  std::mt19937 random(1);
+  std::vector<Samples> voices;
+  for (const double frequency_hz : {440, 523, 880}) {
+    voices.push_back(
+        audio::synthesize_tone(frequency_hz, kTestFrames * kFrameSamples, kToneAmplitude));
+    for (float& sample : voices.back()) sample += random() % 2 == 0 ? 0.0005F : -0.0005F;
+  }
+  const auto measure_snr_db = [&](EngineKind kind) {
+    TestRoom room(kind, voices);
+    room.mix_until(kTestFrames);
+    return room.measure_snr_db(0, 5, 70);
+  };
+  EXPECT_GT(measure_snr_db(EngineKind::kMdct), measure_snr_db(EngineKind::kLibopus));
 }
 
 TEST(MdctEngine, LimitsPostFilteredVoicesLikeOthers) {
