@@ -148,7 +148,7 @@ HWY_INLINE FloatLanes choose_energy_reduction(int band, FloatLanes relative_powe
   static constexpr PerBand<float> kMaxDecibels = {
       0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0.16F, 0.18F, 0.2F, 0.23F, 0.27F, 0.37F, 0.45F, 1, 3};
   // Only frames well above the mean are reduced much, so that most frames keep their level.
-  const float threshold = band < kShapedBandCount ? -0.2F : 0.5F;
+  const float threshold = band < kShapedBandCount ? 0.1F : 0.7F;
   return get_min(get_max((relative_power - threshold) * 0.35F, 0.0F), 1.0F) *
          (kMaxDecibels[band] / 6.02F);
 }

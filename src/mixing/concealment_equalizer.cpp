@@ -12,7 +12,7 @@ constexpr float kMinGain = 0.6F;
 
 /// The power at which `band` has a gain of 1, relative to its mean. Below 3.2 kHz a wrong phase
 /// adds far more error than coding noise does, so attenuation starts at a lower power.
-constexpr float get_target_ratio(int band) { return band < 12 ? 0.25F : 1.25F; }
+constexpr float get_target_ratio(int band) { return band < 12 ? 0.3F : 1.25F; }
 
 }  // namespace
 
