@@ -104,3 +104,46 @@ The seat's profile is flat: 27% in the three traversals, 28% in codewords with q
 and 10% in side information. The engine remains at about twice the estimate above. What is left, by
 estimate: the limiter's peak from post-filtered samples that exist already (1 to 3%), merging partly filled
 groups of different dimensions (2%), and replaying the plan instead of a second traversal (2%).
+
+## Two vectors at a time
+
+For this round, one process loaded each build as a shared library and alternated between them in every frame, with
+576 members each. A figure is the median ratio of 150 frames. Identical builds usually differed by under 0.8%, and once by 1.5%.
+"Calibration" is the seat with the synthetic voice that a mixer times at start-up.
+
+| Commit | Change | Seat | Calibration | Small |
+|---|---|---|---|---|
+| 028b3ef | Prime-factor FFTs in one function; transposes within 128 bits first | -2.7% | -3.3% | -2.2% |
+| 0926dcd | Process codewords one dimension after the other | -1.7% | -1.8% | -2.4% |
+| 0926dcd | Expand two groups of codewords at a time | -2.6% | -1.5% | -2.9% |
+| 0926dcd | Bisect large pulse counts | -0.9% | -0.5% | +1.1% |
+| 0926dcd | Look up 32 entries with one permutation | -1.5% | -1.9% | -1.9% |
+| bebdb4d | The limiter's peak from post-filtered samples; its gain on energies only | -4.2% | -4.5% | -0.3% |
+| ab6ae4f | Coarse energies without a dependent table load | -0.4% | -0.9% | -0.2% |
+| ab6ae4f | Resolution changes as matrix products | -0.9% | +0.4% | -0.4% |
+| ab6ae4f | Parse two vectors of frames, alternating in four phases a round | -3.2% | -1.2% | -0.5% |
+| ab6ae4f | Seven phases a round | -2.0% | -1.4% | -0.8% |
+| 073c388 | Plan and write two vectors | -2.9% | -3.4% | -1.4% |
+| db5ad56 | A pulse search without stores (mean of two runs, but one for Small) | -1.8% | -1.5% | -2.1% |
+| db5ad56 | The post-filter in one aligned pass (likewise) | -0.8% | -1.9% | -1.3% |
+| c9eeb07, 6f222e0 | [Quality for high voices](mix-quality.md#other-voices) | +1.6% | +2.3% | +2.5% |
+| Rejected | A fully unrolled FFT for each direction, against 028b3ef's parent | +2.1% | +4.0% | -1.6% |
+| Rejected | Scalar loads for gathers | +0.1% | +0.4% | +0.3% |
+| Rejected | GCC's `-fschedule-insns` | +0.9% | +1.7% | +0.1% |
+| Rejected | Scalar normalization without branches | -0.5% | +0.6% | 0% |
+| 07e0d64, removed by 073c388 | Replay the plan, against 073c388 | +0.8% | +2.4% | +0.7% |
+
+In total, in three runs, the seat fell from 7.9-8.2 to 6.2-6.6 us, by 18 to 21%. The calibration fell by 19 to 21%, the seat with 30%
+loss by 17 to 19%, and small batches by 13 to 14%. With AVX2, in one run, the seat fell by 16% and small batches by 10%.
+The fallback decoders are unchanged, since most of their time is in libopus.
+
+Wrong guesses:
+
+- The last round concluded that a second vector gains little. It gains more the shorter the alternating phases are,
+  probably because the CPU's scheduler holds far fewer instructions than a round has.
+- Unrolling the FFT gave 2,600 instructions for each direction. One function of 1,400 with loops won.
+- We estimated that 0.5% of the replayed plans would be wrong. The remainder of the range matters relative to one
+  symbol's width, not to the whole range, and corrections took about as much time as replaying saved.
+
+The traversals are now 19% of the calibration with 32 members per call, codewords 26% and transforms 14%. By estimate, coarse
+energies in lanes would gain 3%.

@@ -78,3 +78,61 @@ The level error gate is now the tightest. It causes the misses in the first two 
 a room of 3 with loss, which the old engine missed by as much, and which the CI test does not include.
 The synthetic voice is stationary, so its bands rarely leave their means. We suspect that libopus gains
 there from inter-frame energy prediction, which independent packets exclude.
+
+## Other voices
+
+The policy above was tuned on one singer. With real speakers from `ktuberling-data` it passed 4 of 16 cases,
+and with a real female singer from `csound-doc` 1 of 14. She lost up to 4.4 dB in one band and missed even
+the gate for overall SNR, by 0.6.
+
+| Cause | Change | Its gain |
+|---|---|---|
+| A high voice has most of its power in one or two narrow bands, and a steady note never leaves its mean | Weigh peaks above the spectrum's lower envelope, with up to three boost steps (c9eeb07, with the next three rows) | Her worst band: -4.4 to -1.9 |
+| The top band could not be boosted | Boost it when it is loud | 2.2 times faster, with the peak weights: -0.12 to +0.28 |
+| The trim ignored the spectrum's tilt and ended at 7 | A tilt term, and trims from 1 to 8 | A maximum of 7 has 0.18 more below 3.2 kHz than one of 6; 8 was not measured alone |
+| The quieter half of a split is coded less accurately | Exaggerate split angles | Up to 0.1 above 2.8 kHz |
+| Three boost steps are too few for a pure harmonic | Five steps below 1.6 kHz, and a quadratic weight (6f222e0) | Her worst band below 1.6 kHz: -1.9 to +0.39 |
+| The energy floor made digital silence louder than libopus does | A floor 24 dB lower | Level error in speech: -0.12 to +0.02 |
+| Concealment adds error below a high voice's fundamental | Attenuate the lowest bands sooner | Mean of the bands below 3.2 kHz: +0.035 |
+
+A mix of two high tones went from 8.5 dB below libopus to 2.8 above, and is now a unit test. The changes cost 2% of
+the engine's time.
+
+About 40 constants interact, so we fitted them with an evolution strategy, in four runs on 54 to 78 cases.
+It replayed captured mixes through our encoder and decoder, with one case per lane. Its loss was a soft count of margins
+below 0.06. Constants without any effect drifted as far as the others in the first run, so single values mean little.
+
+The first held-out set passed 102 of 168 cases (89 before) and exposed the limit of three steps, so it joined the
+tuning set. We ran a second set twice. Between the runs, a238f0f repaired the level gate in one of the benchmark's own cases,
+which we had missed because our copies of the recording came from another resampler.
+
+| Second held-out set | Cases | Before | First run | Final | Worst band before | Final |
+|---|---|---|---|---|---|---|
+| The recording | 42 | 42 | 42 | 42 | +0.11 | +0.17 |
+| 1.5 times faster | 14 | 14 | 14 | 13 | +0.20 | +0.19 |
+| 2.2 times faster | 14 | 2 | 14 | 14 | -0.47 | +0.11 |
+| 2.6 and 3 times faster | 28 | 4 | 22 | 22 | -2.26 | -0.75 |
+| The female singer, transposed | 14 | 3 | 12 | 12 | -4.93 | -0.16 |
+| A choir | 14 | 1 | 6 | 8 | -2.91 | -0.82 |
+| Three speakers | 42 | 31 | 31 | 32 | -2.17 | -2.17 |
+| The synthetic voice | 14 | 3 | 7 | 7 | -0.86 | -0.38 |
+
+| Rejected | Result |
+|---|---|
+| Always code the top band above 4, 8 or 22 times its mean | Up to +0.8 there for high voices, up to -0.5 in other bands |
+| A trim of 0 | Level error -0.02 for one speaker, and at most +0.13 in any band |
+| Reduce the energy of valleys; weigh boosts by the trim | The fit left both near 0 |
+| A pulse search that favors large bins | No gain, and -0.1 when stronger |
+| Concealment biased to short or to long periods | Within 0.04 |
+
+Wrong guesses:
+
+- Inter-frame prediction is not why libopus wins on the synthetic voice. Without it, libopus loses only about 0.08.
+- We then blamed the click where a shifted copy wraps around, but fading it out enlarged the deficit. Up to 2 dB
+  in the top band came from the benchmark's first analysis frame, which starts with a step. We left the benchmark as it is.
+  Without that frame, 0.2 to 0.4 remain from 8 to 15.6 kHz, beside a surplus of 0.7 below 1.6 kHz.
+- The level error in speech was not caused by the silence threshold. Lowering that by 30 dB did not reduce it.
+
+What is left is mostly concealment. Its mean margin is above 1 dB, but a clip of 4 to 15 s has few losses, and one of them
+can decide a band or an onset. The female singer's own 4 s passed 3 of 7 cases without loss and none with it, at 6f222e0. A choir has
+no single pitch period to repeat.
