@@ -14,7 +14,8 @@ The first row also charged every sent datagram like a mix.
 | Before | 200 | 505 | 680 | 260 | 225 |
 | Skip the backlog, report the overload in heartbeats, shed rooms over 0.6 s | | 270 | 210 | 185 | 305 |
 | A late heartbeat counts as being behind; report after 50 ms, not 60 | | 270 | 220 | 145 | 220 |
-| Early duplication counts as evidence; shed faster the later the mixes are (kept) | 140 | 200 | 220 | 140 | 200 |
+| Early duplication counts as evidence; shed faster the later the mixes are | 140 | 200 | 220 | 140 | 200 |
+| Shed slowly while no tick is skipped (kept), on a later build | 140 | 210 | 230 | 140 | 265 |
 
 A moderate overload was the worst. Earliest-deadline-first scheduling made every mix about 100 ms late, and so useless, while
 acknowledgements still came often enough to prevent an alarm. A severe one stops the heartbeats.
@@ -26,7 +27,12 @@ warm-up. Counting the frames that clients already duplicate when a mix is overdu
 |---|---|
 | Always skip a tick that is 20 ms late | After a single stall, a thread with spare CPU can still serve listeners with long buffers |
 | Stop the heartbeats when overloaded | When all mixers are slow, every room would move again and again |
-| Shed all rooms at once | A 10% overload would cost the peers a whole mixer's load. The ramp still overshoots: 30 of 46 rooms moved |
+| Shed all rooms at once | A 10% overload would cost the peers a whole mixer's load. With the ramp, 16 of 46 rooms move |
+
+**Shedding overshot on real processes.** In `worst-case`, with four survivors at their seat limit, a thread that was at most 14 ms late shed 32 rooms, and
+a receiver then shed 55. One mixer ended with about 650 singers against a limit of 508, because the control thread reports the reserve only every 250 ms.
+The longest gap was 140 ms, in a run that the load generator made invalid. The mix thread now counts its own seats, and sheds five times more slowly while it skips no tick.
+The next run had 3 changes of primary besides the crashes instead of 111, and a longest gap of 100 ms. It failed `timeliness` and `survivors`.
 
 ### When all mixers are slow
 

@@ -53,7 +53,9 @@ void MixRoom::swap_session(size_t seat_index, std::shared_ptr<MemberSession>& se
 }
 
 void MixRoom::close_channel(Seat& seat) {
-  if (seat.channel) context_.engine->close_channel(*seat.channel);
+  if (!seat.channel) return;
+  context_.engine->close_channel(*seat.channel);
+  context_.overload.record_closed_channel();
   seat.channel.reset();
 }
 

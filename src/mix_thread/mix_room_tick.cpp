@@ -102,8 +102,11 @@ bool MixRoom::prepare_member(Time now, size_t seat_index, Stamp stamp, mixing::M
     close_channel(seat);
     return false;
   }
-  if (!seat.channel) seat.channel = context_.engine->open_channel();
-  if (!seat.channel) return false;
+  if (!seat.channel) {
+    seat.channel = context_.engine->open_channel();
+    if (!seat.channel) return false;
+    context_.overload.record_opened_channel();
+  }
 
   const RoomView::Seat& member = view_->seats[seat_index];
   const MemberSession& session = *seat.session;

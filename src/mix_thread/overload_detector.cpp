@@ -15,6 +15,8 @@ constexpr Duration kMaxOverloadTime = 1s;
 /// A severe overload counts several times, and so sheds rooms sooner.
 constexpr Duration kLatenessPerWeight = 10ms;
 constexpr int kMaxWeight = 4;
+/// One that skips no tick yet needs to shed only a few rooms.
+constexpr int kMildOverloadDivisor = 5;
 constexpr int kDecayDivisor = 4;
 constexpr protocol::Health kOverloadedHealth = protocol::kFullHealth - 1;
 
@@ -28,8 +30,11 @@ void OverloadDetector::record_work(Time now, Time deadline) {
     overload_time_ = std::max(overload_time_ - interval / kDecayDivisor, Duration());
     return;
   }
-  const int64_t weight = std::clamp<int64_t>((now - deadline) / kLatenessPerWeight, 1, kMaxWeight);
-  overload_time_ += weight * std::min(interval, behind_time_ - kOverloadDelay);
+  const Duration lateness = now - deadline;
+  const Duration elapsed = std::min(interval, behind_time_ - kOverloadDelay);
+  overload_time_ += lateness < kFrameDuration
+                        ? elapsed / kMildOverloadDivisor
+                        : elapsed * std::min<int64_t>(lateness / kLatenessPerWeight, kMaxWeight);
   overload_time_ = std::min(overload_time_, kMaxOverloadTime);
 }
 
@@ -47,7 +52,7 @@ protocol::Health OverloadDetector::limit_primary_health(RoomId room_id,
 }
 
 protocol::Health OverloadDetector::limit_standby_health(protocol::Health health) const {
-  return was_recently_overloaded() ? std::min(health, kOverloadedHealth) : health;
+  return is_saturated() ? std::min(health, kOverloadedHealth) : health;
 }
 
 }  // namespace cuckoo::mixer

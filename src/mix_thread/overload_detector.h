@@ -14,6 +14,12 @@ inline constexpr Duration kLateMixThreshold = 5ms;
 /// at once counts for nothing, however long.
 class OverloadDetector {
  public:
+  explicit OverloadDetector(size_t seat_limit)
+      : free_channel_count_(static_cast<int64_t>(seat_limit)) {}
+
+  /// Call when the thread starts or stops mixing for a member.
+  void record_opened_channel() { --free_channel_count_; }
+  void record_closed_channel() { ++free_channel_count_; }
   /// Call at each poll, with the earliest deadline of its work.
   void record_work(Time now, Time deadline);
 
@@ -21,8 +27,10 @@ class OverloadDetector {
   [[nodiscard]] bool skips_backlog() const;
   /// True if that has not ended the backlog.
   [[nodiscard]] bool is_overloaded() const;
-  /// True during an overload and afterwards, for at least four times its duration or for 4 s.
-  [[nodiscard]] bool was_recently_overloaded() const { return overload_time_ > Duration(); }
+  /// True during an overload, for up to 4 s afterwards, and at the seat limit.
+  [[nodiscard]] bool is_saturated() const {
+    return overload_time_ > Duration() || free_channel_count_ <= 0;
+  }
 
   /// Lowers the health of a share of the rooms, which grows while the overload lasts. Their members
   /// hand them to a standby whose health is full.
@@ -31,6 +39,7 @@ class OverloadDetector {
   [[nodiscard]] protocol::Health limit_standby_health(protocol::Health health) const;
 
  private:
+  int64_t free_channel_count_;
   Time last_poll_time_;
   bool is_behind_ = false;
   Duration behind_time_{};

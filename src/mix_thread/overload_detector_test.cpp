@@ -24,7 +24,7 @@ class OverloadDetectorTest : public testing::Test {
   }
 
   Time now_{1h};
-  OverloadDetector detector_;
+  OverloadDetector detector_{1};
 };
 
 TEST_F(OverloadDetectorTest, IgnoresAStallFromWhichTheThreadCatchesUp) {
@@ -32,7 +32,7 @@ TEST_F(OverloadDetectorTest, IgnoresAStallFromWhichTheThreadCatchesUp) {
   now_ += 500ms;
   poll_for(15ms, 500ms);
   EXPECT_FALSE(detector_.skips_backlog());
-  EXPECT_FALSE(detector_.was_recently_overloaded());
+  EXPECT_FALSE(detector_.is_saturated());
 }
 
 TEST_F(OverloadDetectorTest, EscalatesWhileTheThreadIsBehindAndThenRecovers) {
@@ -43,6 +43,8 @@ TEST_F(OverloadDetectorTest, EscalatesWhileTheThreadIsBehindAndThenRecovers) {
   EXPECT_TRUE(detector_.is_overloaded());
   EXPECT_EQ(count_shed_rooms(), 0);
   poll_for(170ms, 10ms);
+  EXPECT_EQ(count_shed_rooms(), 0);
+  poll_for(80ms, 20ms);
   EXPECT_NEAR(count_shed_rooms(), kRoomCount * 0.5, 2);
 
   poll_for(700ms, 0ms);
@@ -50,6 +52,13 @@ TEST_F(OverloadDetectorTest, EscalatesWhileTheThreadIsBehindAndThenRecovers) {
   EXPECT_EQ(count_shed_rooms(), 0);
   EXPECT_LT(detector_.limit_standby_health(kFullHealth), kFullHealth);
   poll_for(200ms, 0ms);
+  EXPECT_EQ(detector_.limit_standby_health(kFullHealth), kFullHealth);
+}
+
+TEST_F(OverloadDetectorTest, AThreadAtItsSeatLimitAcceptsNoShedRoom) {
+  detector_.record_opened_channel();
+  EXPECT_LT(detector_.limit_standby_health(kFullHealth), kFullHealth);
+  detector_.record_closed_channel();
   EXPECT_EQ(detector_.limit_standby_health(kFullHealth), kFullHealth);
 }
 

@@ -113,7 +113,7 @@ std::optional<StandbyStatus> RoomOwnership::get_standby_status(Time now,
   StandbyStatus status{.epoch_age = now - epoch_change_time_,
                        .is_primary_unheard = is_primary_unheard_,
                        .is_primary_overloaded = context_.peers.is_overloaded(primary_id),
-                       .was_recently_overloaded = context_.overload.was_recently_overloaded(),
+                       .is_saturated = context_.overload.is_saturated(),
                        .has_reserve = has_reserve_,
                        .recent_takeover_count = count_recent_takeovers(now)};
   // Clients do not follow a primary that a newer placement has dropped.

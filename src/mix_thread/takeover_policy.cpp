@@ -43,7 +43,7 @@ Duration get_rank_delay(const StandbyStatus& standby) {
 
 /// Then a takeover helps only if the primary has failed.
 bool are_both_overloaded(const StandbyStatus& standby) {
-  return standby.is_primary_overloaded && standby.was_recently_overloaded;
+  return standby.is_primary_overloaded && standby.is_saturated;
 }
 
 /// Delays have a heavy tail, so the timeout is well above the longest one seen.

@@ -55,7 +55,7 @@ struct StandbyStatus {
   bool may_be_cut_off = false;
   /// From the OverloadDetector of the primary's thread, and of this one.
   bool is_primary_overloaded = false;
-  bool was_recently_overloaded = false;
+  bool is_saturated = false;
   /// False if the thread is at its seat limit.
   bool has_reserve = true;
   /// Epoch changes since the room last had none for a while.

@@ -103,7 +103,7 @@ TEST_F(AlarmedDuet, OneShortAlarmSufficesIfOnlyThePrimaryIsOverloaded) {
   EXPECT_FALSE(takes_over());
   standby_.is_primary_overloaded = true;
   EXPECT_TRUE(takes_over());
-  standby_.was_recently_overloaded = true;
+  standby_.is_saturated = true;
   clients_.fill(kAlarmedClient);
   EXPECT_FALSE(takes_over());
   standby_.primary_silence = 155ms;
