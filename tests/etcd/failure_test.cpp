@@ -35,9 +35,8 @@ TEST(RealProcessEtcdTest, ReportsAnUnknownOutcomeOnlyForAWriteThatWasSent) {
 TEST(RealProcessEtcdTest, ConcurrentCallsLargerThanTheFlowControlWindowComplete) {
   RealEtcd etcd;
   const std::string value(200'000, 'v');
-  ASSERT_TRUE(etcd.retry_until_success([&] {
-    return etcd.store.commit({.puts = {{"a", value}}});
-  }));
+  ASSERT_TRUE(
+      etcd.retry_until_success([&] { return etcd.store.commit({.puts = {{"a", value}}}); }));
   std::vector<Future<Result<metadata::KeyValue>>> reads;
   while (reads.size() < 50) reads.push_back(etcd.store.get("a"));
   for (const auto& read : reads) EXPECT_TRUE(etcd.wait_for(read)->value == value);
