@@ -1,7 +1,7 @@
 # Towards the peak on separate machines
 
 Every figure is measured, in one run, on the kind of machines in docs/peak.md. No limit, seed or fault schedule
-was changed between the runs of one size. Machines changed along with the fixes, and each run had other hosts,
+was changed between the runs of one size, but the last run's slow disks began 27 s late. Machines changed along with the fixes, and each run had other hosts,
 so no fix is measured alone.
 
 | Run | Build | Late generator frames | Lag p99 | Concealed | Longest gap | Changes of primary without a fault | `mix_complete` violations | `timeliness` windows failed |
@@ -13,6 +13,8 @@ so no fix is measured alone.
 | 1/10, third | 500b089 | 0.17% | 260 ms | 1.24% | 3,250 ms | 1,193 | 44 | 571 of 1,590 |
 | 1/50, fifth | 8a504ba | 0.007% | 149 ms | 0.89% | 125 ms | 152 | 0 | 106 of 318 |
 | 1/10, fourth | 8a504ba | 0.031% | 158 ms | 1.0006% | 670 ms | 394 | 6 | 682 of 1,590 |
+| 1/50, sixth | 2a10cea, 32881c8, 5ab6f95 | 0.014% | 146 ms | 0.81% | 120 ms | 144 | 0 | 15 of 318 |
+| 1/10, fifth, 56 of 60 shards | 297c4aa | 0.048% | 152 ms | 0.87% | 165 ms | 175 | 0 | 52 of 1,590 |
 
 Over 0.1% of late generator frames make a run invalid.
 
@@ -121,25 +123,62 @@ third 1/50 run had 86,271 `mix_complete` violations and 318 failed windows witho
 **Wrong guess,** again: a busy loop on the mix thread's core, this time with enough quota. On idle machines it cut
 stalls over 2 ms from 425 to 54. Under load, 36% of the windows failed with it, and 17% and 36% without.
 
-## Last runs
+## Fifth 1/50 run, fourth 1/10 run
 
 Choosing machines by a probe avoided a host as bad as that one, but did not reduce the failed `timeliness` windows.
 Mix threads spent 3 periods of 100 ms demoted, against 230 in the third 1/10 run, whose busy loop also competed with them.
 The stores' cost was 6.9 us a frame at 1/50 and 7.8 at 1/10, against 5.7 and 10.8 in the second runs. The 1/10 run was not
 clean, so no larger one was tried, and it was not repeated.
 
+That run left three problems.
+
+- **A slow mixer was worse than a dead one.** One machine stalled nine times in 0.4 s. Its mix thread was never
+  silent, but fell behind, and its 84 takeovers came 0.2 to 0.5 s after the first stall. Such a mixer is now
+  replaced (4383f65). No later run had a takeover outside an injected fault, so none tested this.
+- **A room's first seconds concealed 3%.** See [deadline.md](deadline.md#a-links-first-seconds).
+- **One frame reached a tap 2.4 ms before its deadline and missed the mix.** Its socket had dropped nothing, and the mix
+  thread reads the socket at most 0.5 ms before it mixes. The host was stealing a third of that machine's time.
+
+## Sixth 1/50 run: three experiments
+
+**The missed frame.** This build logged each datagram whose kernel timestamp, which the tap also uses, preceded a
+read that had emptied the socket. Of 42 million, 201 did so by over 0.5 ms, and one by 5.6 ms. The three machines with the
+most stalls had 166 of them. So the kernel can hold a stamped datagram for longer than the check's margin, presumably
+when the tunnel's vCPU stalls. That is the likely cause of the one miss, and nothing that a mixer can prevent.
+
+**The busy loop, paired.** Each mixer ran it in every other 10 s window. The earlier comparisons had been between runs on different hosts.
+
+| About 140 windows each | Stalls over 2 ms | Over 5 ms | Late mixes | Failed windows |
+|---|---|---|---|---|
+| Without | 715 | 36 | 3,112 | 10 |
+| With | 411 | 27 | 2,501 | 4 |
+
+Short stalls fell on all twelve machines. The other differences could be chance.
+
+**Larger machines.** Six mixers with 8 vCPUs had 7 stalls over 5 ms and 2 failed windows. Six with 5 vCPUs had 58 and 13,
+though one machine had 42 of those stalls. The next run used 8 vCPUs and the busy loop.
+
+## Fifth 1/10 run
+
+Each load machine had 275 singers instead of 390. The slowest echo fell from 404 to 127 ms, and lost transmissions
+from 40,514 to 738. Stalls over 5 ms on the mix cores fell from 1,402 to 221. Separately from that, early
+mixing (fedf9c0) shows in the share of windows that fail at a given longest stall: from 27% to 2% at 2 to 5 ms, and
+from 81% to 29% above.
+
+- **The launch gave the shards 20 s to prepare,** which had been enough on five vCPUs. On four, four shards were up to
+  0.6 s late and exited. That makes the run invalid, and there was no budget to repeat it.
+- **Discarding the spare machines delayed the fault schedule's slow disks** from 155 to 182 s. The rack was
+  therefore lost while all disks were slow, and every frame was still saved.
+- **One load machine set the lag p99 again.** It stalled 356 times for over 5 ms, against about 5 for the median machine, and had 1.8%
+  of the clients. The pooled p99 went from 153 ms at 74 s to 198 ms at 78 s, and was back by 92 s. The wipe at 80 s
+  fell inside that period and failed `store_isolation`.
+- **The probe before a run predicts little.** In the fourth run, its rank correlation with the later stalls of the machines that it kept
+  was 0.11 for mixers and 0.27 for load machines. It finds only hosts that are already overloaded.
+
 ## Open
 
 - **Alarms can congest a shared link.** An alarmed client streams to three mixers. In the first 1/10 run, four
   load machines' tunnels queued for tens of seconds and lost a fifth or more of the echoes, and 50 million
   frames were never acknowledged. Halving the singers per load machine avoided it; the clients have no remedy.
-- **A slow mixer is worse than a dead one.** In the last 1/10 run, one machine stalled nine times in 0.4 s, while
-  the disks were being capped, and its mix thread's CPU time doubled. The thread kept running, so it was never
-  silent, but its mixes fell behind. Its 84 takeovers came 0.2 to 0.5 s after the first stall. In the third 1/50 run, a mixer
-  fell 88 ms behind just after a failover, without a stall on its core, which made a gap of 330 ms. That cause is
-  unknown. A thread that is behind could skip to the current tick; this was not tried.
-- **A few frames reach a tap in time and miss the mix.** In the one case examined, the mix thread's core had stalled
-  10 ms earlier, and the room's next packets came 5 ms later. A vCPU that stalls between the kernel's timestamp and
-  the socket would explain it, but this was not shown.
-- **The concealed share has little margin.** The workload's links alone conceal 0.67% (simulated, 80 s), before the
-  clients' outage and the real network.
+- **`timeliness` needs hosts that do not stall.** Early mixing absorbs 4 ms more, and these hosts stall for up to 24 ms.
+- **A pooled p99 depends on the worst load machine** while each has over 1% of the clients. Over 100 would be needed at 1/10.
