@@ -49,13 +49,44 @@ third was placed by that 700 ms and came too late. Two commits are the minimum, 
 | Resend the write at once as well | Worse with many rooms (9.1 s in seed 3819): the copies held the call window's slots. It now waits if commits are known to be slow |
 | Reads get slots of their own | Seed 9839: from 6.1 to 4.4 s |
 | Rooms share the latency estimate, and a successor infers it from how late the inherited position is | Saves the first commit where known. An estimate inflated by an election delayed a command by 1.3 s, so a far position is rewritten sooner |
-| Merge the claim with waiting commands | Not built: coordinators learn of the new primary only from the claim |
+| Merge the claim with waiting commands | Built [later](#commits-across-a-failover) |
 | Choose positions 950 ms ahead | Not built: one commit would do up to 650 ms, but every pause would take 330 ms longer |
 
 Dense seeds then showed that the window for a late announcement was a whole commit wide. One dead standby made a write's positions
 immovable for every successor. The record now names the unasked standbys, consent covers one revision and can be withdrawn, and an
 unasked successor has the other standby veto. Inferring from reads that a write had landed too late to be announced was built too, and
 removed: not naming anyone in the first slow write covers more.
+
+## A primary that reaches no standby
+
+Such a primary named both standbys as unasked. If it died during that commit, the successor had to announce the position late.
+
+| Option | Result |
+|---|---|
+| Ask the members | Not built. Announcements, join grants and syncs would all need a fence, and a mistake gives two positions, which is worse than a late one |
+| Let the successor announce without a claim, if the write landed in time | Not built. The writer could then not move a position after an election |
+| Refuse commands meanwhile | Not built. With both standbys dead, commands would wait for seconds |
+| Ask through coordinators (kept) | The command came from one, so that path works, and the protocol is unchanged. A scripted death during a 1.5 s commit now gives the full notice |
+
+Claims were first exempt, to save 60 ms after a double crash. One of 600 dense seeds then announced a seek 1.8 s late. Without the exemption,
+that 60 ms and a late poll cost regression seed 1000070 a whole commit, so positions are now chosen after the probes.
+Two more dense seeds had a successor that the last write had dropped; it now asks for a veto too.
+
+## Commits across a failover
+
+After a reshuffle, regression seeds 22905 and 1000070 took 3,443 and 8,786 ms against limits of 3,378 and 7,506. With the changes
+below, both passed under 30 other draws. The changes were simulated only together; each gain is read from traces.
+
+| Change | Gain |
+|---|---|
+| A delivery older than 100 ms waits at the standbys, and the claim carries its command | One commit. Sending the command itself to standbys would make every rejection an unknown outcome |
+| A primary with a pending write reports the loss of etcd at once, and standbys 250 ms before it | 250 ms |
+| A successor trusts a slow latency that its predecessor measured, instead of adding the position's age | 400 to 600 ms after a cut from etcd |
+
+The expectation that this would end the misses was wrong. In dense seeds, half of which have commits of 400 to 700 ms, 25 of 600
+still miss their limit, against 31 earlier. Most traced ones take the three commits that a failure during the second forces, or
+four after a second failure. Three commits of 648 ms and a round trip exceed 2 s, as in seed 23546. Only announcing
+before the claim would save one. The limit was left as it is, so such seeds fail.
 
 ## Two positions for one command
 

@@ -82,16 +82,42 @@ failed up to 1%, 5 to 9% and none of their seeds. [Command order](command-order.
 Seeds 1 to 10,000 pass at 8a504ba. They guided the fixes, so the true rate is better shown by 10,000 new seeds from
 100001, of which two failed. One of them, 107353, [is fixed](take-store-replication.md#a-placement-leader-that-receives-nothing).
 
-These are known and not fixed:
+## Independent random streams
 
-| Case | Effect | Seen |
+All components drew from one generator, so one added packet changed every later latency, and fixed-seed tests failed after
+unrelated changes. Each host, socket, connection and etcd client now has its own stream, and a link is reseeded every 20 ms. The one
+reshuffle that this caused failed two regression seeds on [command latency](command-order.md#commits-across-a-failover),
+and showed two wrong tests:
+
+- CI pooled 20 seeds, although pools of 50 were known to fail by chance. It now pools 250.
+- The checker's test link had no jitter, so no frame was 2 ms early and `mix_complete` had cases only by accident. Random jitter then
+  failed a test by three late frames, and the `smooth` preset failed three others. A periodic delay works.
+
+The streams also allow a control run without the fault. Of 400 seeds, 50 comparisons missed the promised limits against the period
+before the fault, and 4 against the control: three by one frame, and one because a later fault hit other rooms there. So single seeds went from no
+lag limit to the promised one, and from 30 spare frames to 8. That exposed three false takeovers in 10,000 seeds. Lag still failed
+10 of 4,000 seeds; five of the six that were traced had a mobile singer join, whose first few packets set the room's deadline.
+
+Making the simulator faster was dropped: no function has over 5% of its time.
+
+## The last known failures
+
+Each has a scripted test in `tests/mixer`, or a unit test of the rule.
+
+| Finding | Cause | Change |
 |---|---|---|
-| A mixer fails while commits take 400 to 700 ms | A command takes over 2 s | Seed 23546 (2,043 ms); 31 of 600 dense seeds, counting slower commits; regression seed 22905 under other random draws |
-| The primary fails within about 400 ms of naming a new first standby, which a distant member has not reached | Gaps of 355 and 360 ms | Two dense seeds |
-| Both standbys change during a member's outage, and then the primary and etcd's leader fail | A 2.2 s gap for that member | Seed 22091 |
-| A mixer receives nothing from clients and mixers while commits take 2.6 s | It takes the room for empty, probably before the primary can record otherwise, and sends two mixes of a superseded segment | Seed 103817 |
-| A pool of 250 seeds gains 11.5 ms of lag p99 under store faults | Not traced; late joins did the same to smaller pools | Among seeds 100001 to 110000 |
-| Jitter makes two consecutive frames late during `rolling-restart` | A gap of 40.04 ms against 40 | 1 of 22 seeds. The scenario's own seed failed so, and passes only because a later change moved the random draws |
+| A live room was taken for empty (103817) | Commits of 2.6 s delayed the record that forbids it | The standby asks the primary through a coordinator, and mixes only after its claim |
+| A take was never finished (203585) | Introduced by that change: a hung mix thread's last snapshot still showed members | A hung thread reports none |
+| An 865 ms gap (44) | A partition held a standby's first sync for 0.8 s, which set its room clock, and no beacon followed | Later syncs correct the clock, and a slow first one is repeated |
+| A 2.2 s gap (22091) | A working standby was replaced while the other was cut off one way, but not yet counted as lost | The remaining standby must answer first |
+| Gaps of 320 to 420 ms | The primary failed just after a drain named a new target, which took over on its nearest members' alarms | The target leaves that to the second standby. Failing runs with the fault 150 or 300 ms into a drain: 20 of 96, then none |
+| Frames were never saved (201259) | An outage expired every lease, and the room was placed again before its standby had registered. Two mixers without etcd kept the members | A recovery waits 1.5 s, syncs reach unregistered mixers, and members ask after 15 s |
+| False takeovers (4244, 7993, 9045) | A standby was cut off for 85 to 175 ms while one member had a loss burst | One alarm does not suffice if both peers fell silent together |
+| 80 ms of unsent mixes (6505) | A replaced primary announced a slow write that dropped its successor | It leaves that to the successor's claim |
+
+Members could ask a coordinator whenever no mixer has etcd. That was not built, because every client of the cluster would then poll during
+an outage of etcd. So a room whose three mixers are all cut off from the cluster, but not from its members, is still placed again without them.
+Each sweep of new seeds has found one or two such cases, so more are likely to exist.
 
 ## False takeovers on overloaded machines
 
