@@ -35,6 +35,31 @@ The second round followed changes to the stores, TLS, admission, commands and ta
 
 The seeds of the first row also fail the harness's checker. Its own generator had not drawn such a case.
 
+The third round followed early mixing, relayed consent, the failover of slow mixers, indexers, commit relays and the
+store's sequential scrubbing:
+
+| Fault | Found by | Fix |
+|---|---|---|
+| A user erasure that was forwarded to an indexer and got no reply answered "had no effect". It is the first round's second fault, in new code | Reading | fbc746a |
+| A local etcd had `GOGC=off` and a memory limit. Go before 1.19 ignores the limit, and would never collect | Reading | 667dddb |
+| Within that limit, etcd's resident size cannot show a leak, so `flat_usage` would hardly ever have failed | Reading | 1873f0a also checks the live heap, from Go's GC trace |
+| `audit_test.py` failed, because early mixing absorbed its planted delay of 6 ms | Running it | 1873f0a |
+| A seek that committed as all servers froze was announced 5.5 s after its position | A rehearsal of the power cuts | None: the recovering mixer cannot know that nobody heard it. Listed as a miss |
+| A mixer with five cores of added load was late again 1.2 s into the fault | A rehearsal | None. Listed as a miss |
+
+At c9eeb07, 388 new simulated seeds passed the checks of order and durability. Each had five coordinators, slow commits
+and five more overlapping faults, slow mixers among them.
+
+Two more rehearsal failures led to no change:
+
+- On cores shared with builds, one command took 2,067 ms without a fault. Only one mixer's rooms waited, and their saves
+  paused too, so its control thread was probably starved. On exclusive cores at fbc746a, the same workload's slowest took 775 ms.
+- In a 50 s run, the backlog after a cut of all servers outlasted the 3 s that `all_saved` exempts, and set its p99 at 2.8 s.
+
+The second round's power cuts had no taps, because a tap holds its packets in memory. Network jitter then failed 87 cases of
+`mix_complete`. Freezing the servers, stopping the tap and only then cutting the power keeps its file, and makes the death silent too.
+The harness counts 467 such cases in the new run without the taps, and none with them.
+
 ## Read without a change
 
 - etcd: paging, compaction, watch resumption, expired leases and unknown outcomes are handled. A gRPC
@@ -50,6 +75,10 @@ The seeds of the first row also fail the harness's checker. Its own generator ha
 - A mix thread's payload ring holds 640 ms at its seat limit and nominal bit rate. If every sender doubles its
   bit rate and also streams to a standby, that falls to about 260 ms, below the largest deadline of 300 ms. An
   overwritten frame is concealed, and still saved. This is calculated, not observed.
+- Since 5d4be8d, a waiting payload is copied forward in that ring.
+- A commit relay forwards only compare-and-swaps of existing keys, so one that it sends late cannot undo a later write.
+- The store frees a whole segment only up to its last indexed commit, and a failed index read aborts the erasure instead of
+  making a blob look dead. Hashes computed before a seal are dropped if the fenced chunks differ. `src/celt` was again not read.
 
 ## Test changes made after failures
 
@@ -88,6 +117,20 @@ The second round's reviewer wrote none of these:
 | f37d284, 8f65f0a, 354ac91 | Stricter. The first restores the burst that a3f6fc6 had lightened |
 | 09f72cb, 5bd72d6, b9f1ffb, 36d84a0, 0bc8d25, and the tests of 54302dc and 8ab57c7 | As strict |
 
+Nor did the third round's:
+
+| Change | Verdict |
+|---|---|
+| 2759fa7 | Accepted: the same faults, seeds and limits at five times the load. By its author's count, the old size failed 7 of 150 seeds with harmless faults and 6 with the real ones |
+| 4b839d4 | Accepted. It exempts more, but the promise subtracts time lost to scripted links, and only a link's slowest 1% qualifies. The audit does not subtract it |
+| e23e191, 5306bbf | Stricter for one seed: 10 ms and 8 frames instead of no lag limit and 30. Looser in CI's pools, which grew from 20 seeds to 250. Replacing only the baselines that failed biased the pools, and was rejected |
+| 9ff5b96 | Accepted: it corrects falls too. Its last resort leaves out rooms with a join, which had no limit on one seed's lag before either |
+| 10e6fba | Stricter, though still looser than the promise |
+| 15ec9b3 | It changed every seed's draws once, and no limit. The two regression seeds that then failed were fixed in the system |
+| 52f3116, 5f285e4 | As strict. The planted late mix is still 5.1 ms late |
+| 7ff486e, 5ab6f95, c7c9394 | Unit tests that follow a change of design. No promise's limit moved |
+| 7a53f64 | It removed an assertion on `get_idle_share()` together with that function. The test's assertion on the scheduling policy stayed |
+
 ## Changes to the audit after it failed
 
 Each was reviewed by someone other than its author.
@@ -99,3 +142,5 @@ Each was reviewed by someone other than its author.
 | `cuckoo listen` may write the backing track at positions that a seek skipped | Justified. Voices must still be absent there |
 | A stall of one core excuses lateness on all, unless stalls cover 20% of the run | Looser than the promise, which excuses no stall, so the results list those cases as missed. The probe also counted the real-time threads' own work as stalls; since d091c61 it outranks them |
 | Frames captured in the 250 ms before all mixers die belong to that outage (d091c61). They had failed `store_isolation` in a power cut | Justified: they were due to play during the outage |
+| `timeliness` leaves out the first second of a `slow_cpu` fault, on that mixer (1873f0a). A rehearsal had counted 282 late mixes in the first 0.7 s | Accepted: the promise excludes failovers, and gaps still count |
+| The planted late mix is 5.1 ms after its deadline, instead of 6 ms after its departure (1873f0a) | Stricter |
