@@ -2,8 +2,8 @@
 
 ## Problem
 
-A core has 20,000 us per frame period. At 85% utilization, less the 2/12 failover reserve of 12 mixers,
-400 singers per provisioned core allow 35 us per singer-frame, and 1,000 allow 14.
+A core has 20,000 us per frame period. At 80% utilization, less the 2/12 failover reserve of 12 mixers,
+400 singers per provisioned core allow 33 us per singer-frame, and 1,000 allow 13.
 [The baseline](baseline.md) took about 110. Figures are measured on shared AMD EPYC hosts unless labelled
 otherwise. [The seat price](seat-price.md) turns these costs into a limit.
 
@@ -19,8 +19,9 @@ jobs saturated the machine. The last codec and copy optimizations came after the
 | Packet encryption | 1.3 | 1.1 | 0.55 for two packets |
 | Control thread | 5.6 | 3.0 | Not measured |
 
-The lowest isolated figures sum to 7.4 us, which extrapolates to about 1,900 singers per provisioned core
-if protocol and saving were free. In the passing final run on Zen 5 a mixer took 25 us, 3.4 times that.
+The lowest isolated figures sum to 7.4 us, which extrapolates to about 1,800 singers per provisioned core
+if protocol and saving were free. In the passing final run on Zen 5 a mixer took 28 us, 3.8 times that,
+at 5% steal time. `8a504ba`, with a slower engine, had taken 25 us at 0.6%.
 
 `sendmmsg` is three quarters of the kernel's part, and half of that is loopback delivery to the singer's
 socket. Sleeping and waking are under 1% of the mixer. By calculation, heartbeats and keepalives add 7%
@@ -45,11 +46,31 @@ to the datagrams, so they were left alone.
 | Wake-up interval of 2 ms | 30.6 us to 29.4, for 0.3 ms of lag | No |
 | Huge pages, again | 30.6 us against 30.7 | No |
 | `-O3` with link-time optimization | Mixer CPU per singer fell by 3%, rose by 3% and fell by 4% in three pairs | No: inside the noise, and each test program would link slowly |
+| [Mixing early](stalls.md) (`fedf9c0`) | Tolerates 2.5 ms more of a stall; CPU not timed alone | Yes |
+| Sharing a chunk between its replicas' requests (`488cad0`) | Removes 12.7 MB of copies from a heap profile with the stores a second behind. The peak with healthy stores did not fall | Yes |
 
 From `SCHED_FIFO` down, a row is one pair of runs unless it says otherwise. Three runs of one commit gave
 27.9 to 28.9 us in the mix thread and 5.6 to 6.1 in the control thread.
 
+### Batching, paired within a run
+
+Runs differ by more than most changes gain, so one build switched between these options every 200 ms. Each row adds to
+the previous one. Figures are a mixer's mean CPU in % of a Zen 5 core, over about 77 and 118 intervals. None was kept.
+
+| Option | Reference | Worst case |
+|---|---|---|
+| A wake-up every 1 ms, batches of 32 members or 16 rooms | 62.4 | 75.4 |
+| Standby rooms do not count toward a batch | 62.3 | 75.5 |
+| Batches of up to 64 members | 63.3 | 75.7 |
+| A wake-up every 1.5 ms, or within 1 ms of an incomplete tick's deadline | 62.3 | 76.0 |
+| The same with 2 ms | 62.0 | 76.0 |
+| Every 2 ms regardless | 61.3 | 75.2 |
+
 ## Wrong guesses
+
+**The payload ring holds 640 ms.** By calculation it holds under 200 ms if senders double their bitrate and stream to
+their standbys, and a frame can wait 300 ms. A ring for that case would be up to four times as large. Instead a room
+appends a waiting frame again once half of the ring has passed (`5d4be8d`).
 
 **"Nothing in the command line's directory is on a hot path"**, so it was compiled at `-O0`. The linker
 keeps the first copy of each template instantiation, and unoptimized futures and shared pointers ran in
@@ -70,7 +91,7 @@ every server.
 
 **A real-time thread that never sleeps is saturated.** The first rule demoted such a thread to protect
 the control thread. After a hypervisor stall, a competitor on its core then kept it from sleeping for
-seconds. Demotion now also requires 85% CPU time.
+seconds. Saturation now also requires 85% CPU time, and [no longer demotes](stalls.md#where-stalls-come-from).
 
 ## Final runs
 
