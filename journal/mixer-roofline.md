@@ -95,9 +95,31 @@ seconds. Saturation now also requires 85% CPU time, and [no longer demotes](stal
 
 ## Final runs
 
-All are `8a504ba` or the tag `baseline`, which alternated. [The performance page](../docs/performance.md) has
-the commands and the worst-case runs. Times are in ms. The Zen 3 machine of this table reported CPU family 25;
-its model is inferred from its equal calibration.
+[The performance page](../docs/performance.md) has the commands and the worst-case runs. The Zen 3 machines reported
+CPU family 25; their model is inferred from their calibration. Times are in ms.
+
+| CPU, version | Singers per mixer core | Per server core | Lag p99 | Longest gap | Lateness p99.9 (after the crash) | Takeovers (false) | Steal, % | Result |
+|---|---|---|---|---|---|---|---|---|
+| Zen 5, `297c4aa` | 422 | 321 | 144 | 120 | 2.7 (1.3) | 124 (0) | 6.5 | 10 late windows, up to 0.37% |
+| | 432 | 326 | 145 | 105 | 1.6 (3.8) | 119 (0) | 10.0 | 1 late window, 0.65% |
+| | 430 | 328 | 144 | 120 | 1.5 (3.8) | 126 (0) | 5.4 | Passed |
+| Zen 3, `297c4aa` | 347 | 290 | 144 | 105 | 1.4 (1.4) | 98 (2) | 0.2 | Passed |
+| | 348 | 291 | 144 | 105 | 1.3 (1.3) | 89 (0) | 0.1 | Passed |
+| | 337 | 281 | 144 | 140 | 1.4 (1.4) | 109 (16) | 0.4 | 1 late window |
+| Zen 3, `baseline`, alternating with those | 180 | 155 | 237 | 370 | 101 | 109 (60) | 0.1 | Overloaded |
+| | 170 | 148 | 222 | 190 | 94 | 56 (3) | 0.4 | Overloaded |
+| | 182 | 156 | 232 | 140 | 99 | 99 (48) | 0.1 | Overloaded |
+| Zen 3, `6fe7f25` | 335 | 274 | 146 | 105 | 1.4 (1.5) | 93 (0) | 0.8 | Passed |
+| | 334 | 280 | 145 | 120 | 1.3 (1.4) | 84 (0) | 0.1 | Passed |
+| | 340 | 276 | 146 | 120 | 2.1 (3.7) | 95 (0) | 0.9 | Invalid, 5 late windows |
+
+The two failed searches on Zen 5 ran out of time during their second trials, before a verdict. `steady.toml` cost
+47.6, 47.3 and 48.7 us, against 114.5, 120.1 and 124.9: a total gain of 2.5 times. Two mixers of eight cores cost
+37.9, 35.5 and 35.2 us of server CPU, and two of one core 44.8, 48.1 and 42.1.
+
+## Runs before early mixing
+
+All are `8a504ba` or the tag `baseline`, which alternated.
 
 | CPU, version | Singers per mixer core | Per server core | Lag p99 | Longest gap | Lateness p99.9 (after the crash) | Takeovers (false) | Steal, % | Result |
 |---|---|---|---|---|---|---|---|---|
@@ -158,4 +180,4 @@ third was invalid and also failed `lag` and `command_order`. The current version
 - AF_XDP, for the kernel's 11 us. It needs privileges and a real network card, and was not tried. Without
   it, 1,000 singers a core are out of reach.
 - Pricing seats by a declared codec profile; see [the seat price](seat-price.md).
-- A writer per group of mix threads. The one control thread limits a process to 6,800 seats.
+- A writer per group of mix threads. The one control thread limits a process to 6,400 seats.

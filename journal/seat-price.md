@@ -6,8 +6,8 @@ A mixer must derive at start-up a seat limit that is safe whatever its admitted 
 speed varies. `workloads/worst-case.toml` tests the limit: rooms of eight, everyone singing at 80 kbit/s
 with the pitch post-filter, two crashes among six mixers, and then 10% loss on every link.
 
-The price is 1.5 times the engine's calibrated cost plus 19 us, at 85% utilization. All figures are measured
-on shared 32-core AMD EPYC virtual machines. Those before the [final runs](mixer-roofline.md#final-runs)
+The price is 1.5 times the engine's calibrated cost plus 20 us, at 80% utilization. All figures are measured
+on shared 32-core AMD EPYC virtual machines. Those before `8a504ba`
 calibrated like Zen 3, and were Zen 3 where the model was recorded.
 
 ## Limits tried
@@ -52,11 +52,29 @@ the survivors of six mixers ended 7% above their limit, as the table shows. `eae
 **Skipping post-filters under overload** (`2ff9a34`, removed in `7a53f64`) cut the calibrated cost from
 13.7 us to 11.3. It cut the SNR of such senders to 4 dB on synthetic voices, and admitted rooms must not lose quality.
 
+## The margin
+
+At 19 us and 85%, `8a504ba` passed one run of five, and once had gaps of 405 ms, at 6.3% steal time. The guess was uneven
+seats after the second crash, but the four survivors of an instrumented Zen 5 run were loaded alike. Loss raised them from
+about 70% of their cores to 72 to 88%, of which the control thread took 8 points. In a second run, a slow fraction of a second
+saturated a mix thread, and [its demotion](stalls.md#where-stalls-come-from) made the backlog worse. Fallback decoders were
+1% of the samples. The long gaps did not recur.
+
+`6fe7f25` therefore spends a faster engine on margin instead of seats. That price passed
+[five runs of six](../docs/performance.md#the-seat-limit), together with early mixing and the end of demotion. On a quiet Zen 3
+host the old price passes too, so these alternating runs show only the margin:
+
+| Commit | Passed | Lateness p99.9, ms | Server CPU, us per singer-frame |
+|---|---|---|---|
+| `3f898ad` | 3 of 3 | 2.6, 2.2, 2.3 | 44.6, 43.6, 41.9 |
+| `6fe7f25` | 3 of 3 | 1.9, 1.8, 1.8 | 41.2, 42.8, 40.7 |
+
+Three instrumented runs at the old price with early mixing, on 13 cores of an otherwise saturated Zen 5 machine, had
+5, 9 and 12 late windows; two were invalid.
+
 ## What is left
 
-At the final price the worst case [passed one run of five](../docs/performance.md#the-seat-limit), although
-485 seats had passed three of three on Zen 3. Three failures were confined to one mixer, which suggests a slow
-virtual CPU or uneven seats after the second crash. Neither was confirmed.
+On Zen 3, about one mixer in ten still calibrates up to 65% too slow when several start together, and offers fewer seats.
 
 The client never uses the post-filter, and reference rooms cost about a fifth less than the worst case. A
 ticket that declares its codec profile would let a mixer charge less for them.
