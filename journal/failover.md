@@ -100,7 +100,7 @@ lag limit to the promised one, and from 30 spare frames to 8. That exposed three
 
 Making the simulator faster was dropped: no function has over 5% of its time.
 
-## The last known failures
+## Later findings
 
 Each has a scripted test in `tests/mixer`, or a unit test of the rule.
 
@@ -117,7 +117,19 @@ Each has a scripted test in `tests/mixer`, or a unit test of the rule.
 
 Members could ask a coordinator whenever no mixer has etcd. That was not built, because every client of the cluster would then poll during
 an outage of etcd. So a room whose three mixers are all cut off from the cluster, but not from its members, is still placed again without them.
-Each sweep of new seeds has found one or two such cases, so more are likely to exist.
+
+## Open failures
+
+Seeds 1 to 10,000 pass at 297c4aa. Of 10,000 new seeds from 300001, these fail:
+
+| Seed | Effect | Cause |
+|---|---|---|
+| 308088 | A take is unfinished after 30 s | Each retry of a seal draws a replica, and six in a row went to one that was cut off from the others |
+| 308901 | A 335 ms gap | At a seek 0.5 s after a takeover, a mobile singer's lead fell by 22 ms, probably on the successor's first estimate. The deadline followed too slowly |
+| 305490 | A command takes 6.6 s against 6.4 | Commits of 1.8 s, with the primary and a standby cut off from etcd; not traced |
+| 306713 | Median lag rises 16 ms | A standby that was cut off for 375 ms took a room, just after a link change had raised its deadline |
+| 309245 | Lag p99 rises 10.02 ms | Not traced |
+| 300457, 305402 | 10 and 8 late mixes | The mixer froze just before a room's first mix. The checker counts a fault as a room's failover only after that mix |
 
 ## False takeovers on overloaded machines
 
