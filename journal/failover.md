@@ -120,11 +120,11 @@ an outage of etcd. So a room whose three mixers are all cut off from the cluster
 
 ## Open failures
 
-Seeds 1 to 10,000 pass at 297c4aa. Of 10,000 new seeds from 300001, these fail:
+Seeds 1 to 10,000 pass at 297c4aa. Of 10,000 new seeds from 300001, seven failed. In 308088 a take was unfinished after 30 s,
+because six random retries of its seal went to a store that was cut off from the others; a retry now avoids the last replica. These remain:
 
 | Seed | Effect | Cause |
 |---|---|---|
-| 308088 | A take is unfinished after 30 s | Each retry of a seal draws a replica, and six in a row went to one that was cut off from the others |
 | 308901 | A 335 ms gap | At a seek 0.5 s after a takeover, a mobile singer's lead fell by 22 ms, probably on the successor's first estimate. The deadline followed too slowly |
 | 305490 | A command takes 6.6 s against 6.4 | Commits of 1.8 s, with the primary and a standby cut off from etcd; not traced |
 | 306713 | Median lag rises 16 ms | A standby that was cut off for 375 ms took a room, just after a link change had raised its deadline |

@@ -2,7 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <set>
+#include <map>
 
 #include "common/check.h"
 #include "protocol/mixer_rpc.pb.h"
@@ -61,7 +61,7 @@ class ChunkingTakeWriter final : public TakeWriter {
 
   void release_room(RoomId room_id) override {
     rooms_.erase(room_id);
-    sealing_rooms_.erase(room_id);
+    last_sealer_addresses_.erase(room_id);
     replicator_.drop_room(room_id);
   }
 
@@ -74,15 +74,17 @@ class ChunkingTakeWriter final : public TakeWriter {
       co_return Error{ErrorCode::kUnavailable, "none of the take's replicas accepts writes"};
     }
     std::string address = get_preferred_sealer(*replicator_.get_map(), room_id).address();
-    const bool is_repeated = !sealing_rooms_.insert(room_id).second;
-    if (is_repeated || std::ranges::count(addresses, address) == 0) {
+    std::string& last_address = last_sealer_addresses_[room_id];
+    if (addresses.size() > 1) std::erase(addresses, last_address);
+    if (!last_address.empty() || std::ranges::count(addresses, address) == 0) {
       address = addresses[environment_.random.draw_index(addresses.size())];
     }
+    last_address = address;
     pb::SealRequest request;
     *request.mutable_description() = std::move(description);
     const auto response =
         co_await environment_.transport.call<pb::Empty>(address, request, kSealCallTimeout);
-    if (response) sealing_rooms_.erase(room_id);
+    if (response) last_sealer_addresses_.erase(room_id);
     co_return response ? Status() : response.error();
   }
 
@@ -163,8 +165,8 @@ class ChunkingTakeWriter final : public TakeWriter {
   Environment environment_;
   ChunkReplicator replicator_;
   boost::unordered_flat_map<RoomId, RoomStreams> rooms_;
-  /// Rooms whose last seal is in progress or has failed.
-  std::set<RoomId> sealing_rooms_;
+  /// For rooms whose last seal is in progress or has failed.
+  std::map<RoomId, std::string> last_sealer_addresses_;
 };
 
 }  // namespace

@@ -30,6 +30,25 @@ TEST(Fault, OneSlowFrozenOrDeadStoreDelaysNeitherSavesNorSeals) {
   }
 }
 
+TEST(Fault, ASealThatFailsOnACutOffStoreIsRetriedOnAnother) {
+  size_t retry_count = 0;
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    StoreCluster cluster(3, seed);
+    const TakeId take_id{seed, 1};
+    cluster.append_range(take_id, 0, 20);
+    ASSERT_TRUE(cluster.wait_until_saved());
+    const auto get_host = [&](size_t index) {
+      return cluster.stores[index].node->process.get_host();
+    };
+    cluster.simulation.network.add_partition({get_host(0)}, {get_host(1), get_host(2)});
+    const pb::TakeDescription description = make_description(take_id, 20);
+    if (cluster.wait_for(cluster.get_writer().seal_take(description))) continue;
+    ++retry_count;
+    EXPECT_TRUE(cluster.wait_for(cluster.get_writer().seal_take(description))) << "seed " << seed;
+  }
+  EXPECT_GT(retry_count, 0);
+}
+
 /// Applies `set_fault(index, true)` to all stores for 120 s while a room sings.
 void expect_backlog_to_clear(std::string_view refusal_reason, bool is_writable,
                              const std::function<void(StoreCluster&, size_t, bool)>& set_fault) {
