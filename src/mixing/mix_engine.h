@@ -66,7 +66,7 @@ class MixEngine {
 
 enum class EngineKind {
   /// Decodes and encodes with libopus, so it accepts any number of SILK, hybrid or stereo senders.
-  /// It is off because it takes nine times the CPU, adds 2.5 ms and has a lower SNR. Choose it if
+  /// It is off because it takes 12 times the CPU, adds 2.5 ms and has a lower SNR. Choose it if
   /// most clients send such frames; see journal/mdct-mixing.md.
   kLibopus,
   /// Sums CELT frames as MDCT coefficients.
