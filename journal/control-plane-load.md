@@ -81,13 +81,50 @@ linearizable read 60 ms. etcd's machines lost a quarter as much time to their ho
 the index took 250 ms, or 0.8% of the time, so its period was doubled. That doubles the database, and its
 gain is not established.
 
+Run E had an admission p99 of 95 to 216 ms at the peak, a command p99 of 143 to 354 ms, and 5.9 busy etcd cores.
+Run D offered four times the peak for 15 minutes. Finished takes fell from 747 to 395 a second, with 136,000 handovers,
+and recovery was not observed. It finished 613,000 takes, and etcd's file stayed at 5,286 MB from the 151,000th on.
+
+## Commit relays
+
+The relay was built after all, only for busy clusters and with a direct fallback. These runs also have
+[indexers](coordinator.md#indexers). Each is single and on other hosts, so no change is measured alone.
+
+| Run | Mixers | Added | At the peak's churn: transactions/s | Admission p99, ms | Command p99, ms |
+|---|---|---|---|---|---|
+| F | 48 | Relays; renewals scale with the cluster | 1,060-1,460 | 284-343 | 2,400-2,500 |
+| G | 56 | Bounded hedging; more mixer cores | 1,370-1,550 | 195-286 | 2,200-2,300 |
+| H | 42 | No relay loop; `GOGC=2000` | 680 | 99.6 | 161 |
+| I | 18 | 8,000 rooms; mimalloc | 700 | 109 | 84 |
+
+**Wrong guess:** that run F only lacked mixer CPU. Coordinators used the relaying store too, so relays passed
+commits to each other until they timed out. The unit test had given the relay a plain store.
+
+**etcd's collector** marked for about 100 ms every 1.5 s in run G. In run H it took 200 to 280 ms every 22 s. That
+costs 3.5 GB a member. H's ramp of 60 s was also far worse than G's of 70 s: 215,000 refusals against 20, and
+an admission p99 of 2 s in the following minute. First use of a virtual machine's memory would explain that, but this
+was not shown.
+
+**The ceiling did not rise.** Run H reached 11,000 writes a second and run I 680 takes, against 14,100 and 747 in run D.
+In H the coordinators, mixers and load generator were all near their CPU limits, and a quarter of the nodes' time was in `malloc` and `free`.
+
+## Retries in an overload
+
+On a machine without enough CPU, mixers used 9 cores for under 10 successful commands a second. Four changes followed
+from its profile and the code. None is measured alone, and that machine still collapses: a mixer's control thread has
+a lower priority than the processes that it shares cores with.
+
+- Admission halves its concurrency after a timeout. Each timeout had cost several offers and a closed room.
+- A sync to a standby times out after 3 s and not 0.5 s. Each timeout resends the whole record.
+- A client's fourth and later attempts wait four times as long.
+- Shedding continues for a second after the last refusal, although the queue empties.
+
+Run I held 550 to 680 takes a second through the last 13 minutes of its overload, and recovered within 30 s.
+
 ## Open
 
-- **A long overload decays.** Run D offered four times the peak's churn, just above its ceiling, for 15
-  minutes. Finished takes fell from 747 to 395 a second, and to 155 under a further load. Watches fell
-  behind, and there were 136,000 handovers: with 55 nodes, failure detection is not yet slowed. It should
-  scale with the write rate, not the node count. Recovery from that state was not observed.
-- **Bytes matter at the ceiling.** In run D each coordinator received 27 MB/s of records. Writing only the
-  events since a periodic snapshot should cut that several times, and is the next step towards ten times the
-  peak. It changes every reader of the record.
-- A coordinator that lists again copies all 500,000 retained events, and not only those that it missed.
+- **An overload still moves rooms:** 92,000 times in run I. The likely cause is that a slow etcd member counts as lost.
+- **Bytes matter at the ceiling.** Writing only the events since a periodic snapshot should cut them several
+  times, and is the next step towards ten times the peak. It changes every reader of the record.
+- Relays have not been run with 300 mixers, where they should gain most.
+- An indexer that lists again copies all 500,000 retained events, and not only those that it missed.

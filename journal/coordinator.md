@@ -40,3 +40,24 @@ slow. The attempt now stays open, and a second is sent only to a different prima
 "None of its mixers is registered" is not enough. Mixers cut off from etcd lose their leases and keep
 singing, and a recovered copy of the room would seal the take under them. The coordinator keeps polling
 an unregistered mixer, and counts it as gone only when it is silent too.
+
+## Indexers
+
+From 1/50 to 1/10 of the peak, the coordinators' CPU per singer rose by 64%. Between playbacks, one of 8 used about
+4.5% of a core and one of 28 about 11%: each decoded every write, polled every mixer and probed every room.
+
+| Option | Outcome |
+|---|---|
+| Shard the rooms over all coordinators | Not built: the event feed has one order, and would need a merge |
+| Watch a second, small key with each room's primary | Not built: etcd would still send each change to every coordinator |
+| Cache primaries without a watch | Not built: a stale entry makes a rejection an unknown outcome |
+| Three indexers, which the others ask (kept) | One more round trip per command. Losing all three at once loses the events |
+
+Measured with 28 coordinators, 12 mixers and `400 2:30 2:20` on six cores, alternately, in busy coordinator cores:
+
+| Before (3f898ad) | After (38f1126) |
+|---|---|
+| 0.84, 0.89, 0.79 | 0.31, 0.34, 0.32 |
+
+Larger loads saturated that machine with both builds, and showed no gain. On separate machines, 1/10 of the peak
+fell from 4.5 to 1.7 busy cores, and 1/50 from 0.5 to 0.35 (measured, one run each, on other hosts).
