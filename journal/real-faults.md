@@ -77,14 +77,14 @@ gone. Workloads can now limit takeovers per room and reconnects per client.
 
 That limit then failed in three scenarios, because [rooms moved between unequal mixers](slow-mixers.md#rooms-that-moved-between-unequal-mixers).
 
-Runs before the final one, on changing code:
+Runs before the first full one, on changing code:
 
 | Seats per mixer | Runs | Not passed |
 |---|---|---|
 | 480 | 23 | `overload`: answers took up to 1.66 s, before admission got a deadline and became one commit; also 0.109% late. `store-fault-during-move` and `stores-slow`: one stall of one mixer, of 26 and 13 ms. `etcd-commit-timeouts`: command latency, as expected |
 | Calibrated | 6 | `mixer-cut-from-clients`: one mixer up to 35 ms late, before the fault. `mixer-kill-without-etcd`: invalid, no check failed. `mixer-cut-from-servers` and `mixer-and-etcd-leader-kill`: invalid and failing, at 9% and 7% steal time |
 
-Timing failures of the [final run](../docs/harness.md#results-on-real-processes), during which each core's steal time was sampled every 100 ms:
+The first full run, at a9a44f0, passed 34 of 43 scenarios. These are its timing failures; each core's steal time was sampled every 100 ms:
 
 | Scenario | Latest mix | Evidence |
 |---|---|---|
@@ -96,3 +96,16 @@ Timing failures of the [final run](../docs/harness.md#results-on-real-processes)
 
 `stores-down` and `stores-full` were late at the same time into their outages, so the outage itself could have been the
 cause. Each was run once more, 50 s apart, at 0.7 and 0.8% steal time. Both passed, which points to the host.
+
+## The second full run
+
+Fourteen rehearsals ran on changing code, after the [fixes for slow and unequal mixers](slow-mixers.md). Eleven passed. Three were invalid and failed
+`timeliness`, at 2.7 to 8.5% steal time: `mixer-slow`, `mixer-second-kill` and `overload`. In that `overload` run, no request was answered for about 0.3 s,
+and the slowest answer took 1.25 s. The cause was not found.
+
+[The full run](../docs/harness.md#results-on-real-processes) passed 40 of 44. Only each run's total steal time was recorded, so no measured stall explains its two misses.
+
+| Scenario | Latest mix | Evidence |
+|---|---|---|
+| `client-stalls` | 15.4 ms | One mixer in one window. Its mixes at 11.27 s were late together, as after a single stall. 1.5% steal time |
+| `mixer-cut-from-clients` | 17.5 ms | At least three mixers in the first 10 s, before the fault, which points to the host. 7.2% steal time |
