@@ -60,6 +60,12 @@ The second round's power cuts had no taps, because a tap holds its packets in me
 `mix_complete`. Freezing the servers, stopping the tap and only then cutting the power keeps its file, and makes the death silent too.
 The harness counts 467 such cases in the new run without the taps, and none with them.
 
+In the 30-minute run, `flat_usage` held for the first time. By quarter, etcd's live heap was 23, 30, 31 and 32 MB, so its
+earlier growth was no leak. A coordinator's memory was 6.2, 6.6, 7.1 and 7.8 MB: within the limit, but a longer run is needed to see
+it level off. A mild overload was the worse one for `timeliness`: two of five faults that added 1.1 cores left 862 and 1,232 mixes late after
+their first second, and those that added five cores at most 39. The rehearsals, before c7c9394 slowed the shedding in a mild overload,
+had none there. That it is the cause is inferred.
+
 ## Read without a change
 
 - etcd: paging, compaction, watch resumption, expired leases and unknown outcomes are handled. A gRPC
