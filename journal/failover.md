@@ -115,8 +115,12 @@ Each has a scripted test in `tests/mixer`, or a unit test of the rule.
 | False takeovers (4244, 7993, 9045) | A standby was cut off for 85 to 175 ms while one member had a loss burst | One alarm does not suffice if both peers fell silent together |
 | 80 ms of unsent mixes (6505) | A replaced primary announced a slow write that dropped its successor | It leaves that to the successor's claim |
 
-Members could ask a coordinator whenever no mixer has etcd. That was not built, because every client of the cluster would then poll during
-an outage of etcd. So a room whose three mixers are all cut off from the cluster, but not from its members, is still placed again without them.
+At first, members whose primary lacked etcd asked a coordinator only if a standby was silent, so that clients would not poll during
+an outage of etcd. That was the wrong trade: three mixers that were cut off together kept their members, and the take was sealed
+without them. `room-mixers-cut-off`, simulated on mixers of 40 seats, lost 6,116 to 24,486 of about 145,000 frames in each of three seeds.
+Members now always ask after 15 s. Those seeds and 30 more runs, with songs of 16 to 50 s, lost none. The backoff of 8 s limits
+the polling to about 25,000 requests a second at the peak (extrapolated). In the 12 runs whose song was stopped within those 15 s,
+the cut-off mixers kept mixing it, which fails `seek_position`.
 
 ## Open failures
 

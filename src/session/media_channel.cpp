@@ -124,7 +124,11 @@ bool MediaChannel::is_primary_isolated(Time now) const {
       links_, [&](const MixerLink& link) { return !is_primary(link) && link.is_silent(now); });
   return (get_primary_health() != protocol::kFullHealth &&
           silent_count + 1 == std::ssize(links_)) ||
-         (silent_count > 0 && now - primary_etcd_time_ > kPrimaryEtcdTimeout);
+         (silent_count > 0 && has_primary_lost_etcd(now));
+}
+
+bool MediaChannel::has_primary_lost_etcd(Time now) const {
+  return now - primary_etcd_time_ > kPrimaryEtcdTimeout;
 }
 
 bool MediaChannel::is_streaming_to(const MixerLink& link) const {

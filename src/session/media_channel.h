@@ -38,6 +38,8 @@ class MediaChannel {
   [[nodiscard]] Time get_last_acknowledged() const { return last_acknowledged_; }
   /// True if the primary is unhealthy and no standby answers, so the room may have moved unheard.
   [[nodiscard]] bool is_primary_isolated(Time now) const;
+  /// True after 15 s without etcd. Either etcd is down, or the room's mixers are all cut off.
+  [[nodiscard]] bool has_primary_lost_etcd(Time now) const;
   /// False while the newest frame may still be waiting for its deadline.
   [[nodiscard]] bool is_last_frame_mixed(Time now) const;
   /// The highest event sequence number that a mixer has reported.

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kRejoinTimeout = 1s;
 constexpr Duration kMinJoinBackoff = 250ms;
 constexpr Duration kMaxJoinBackoff = 2s;
+/// Applies while the mixers lack only etcd, because in its outage every client of the cluster asks.
+constexpr Duration kMaxJoinBackoffWithoutEtcd = 8s;
 /// A first join is given up after this long. A resumption never is.
 constexpr Duration kFirstJoinTimeout = 15s;
 /// Within this time the room still remembers a command's id.
@@ -95,7 +97,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     const std::weak_ptr<RoomSession> session = weak_from_this();
     is_joining_ = true;
     for (Duration backoff = has_joined() ? kRejoinTimeout / 2 : Duration(); !has_ended_;
-         backoff = std::clamp(backoff * 2, kMinJoinBackoff, kMaxJoinBackoff)) {
+         backoff = std::clamp(backoff * 2, kMinJoinBackoff, get_max_join_backoff())) {
       co_await scheduler_.sleep_for(
           from_seconds(to_seconds(backoff) * (0.25 + random_.draw_fraction())));
       if (session.expired()) co_return;
@@ -123,10 +125,18 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
   [[nodiscard]] bool is_active() const { return has_joined() && !has_ended_; }
 
   [[nodiscard]] bool needs_rejoin() const {
-    return !has_sent_leave_ &&
-           (scheduler_.now() - media_.get_last_acknowledged() > kRejoinTimeout ||
-            media_.is_primary_isolated(scheduler_.now()) ||
-            media_.get_newest_sequence() > state_.sequence() + protocol::kRecentEventCount);
+    return !has_sent_leave_ && (has_lost_room() || media_.has_primary_lost_etcd(scheduler_.now()));
+  }
+
+  [[nodiscard]] bool has_lost_room() const {
+    return scheduler_.now() - media_.get_last_acknowledged() > kRejoinTimeout ||
+           media_.is_primary_isolated(scheduler_.now()) ||
+           media_.get_newest_sequence() > state_.sequence() + protocol::kRecentEventCount;
+  }
+
+  [[nodiscard]] Duration get_max_join_backoff() const {
+    const bool lacks_only_etcd = has_joined() && needs_rejoin() && !has_lost_room();
+    return lacks_only_etcd ? kMaxJoinBackoffWithoutEtcd : kMaxJoinBackoff;
   }
 
   [[nodiscard]] bool should_retry_join(const Error& error) const {

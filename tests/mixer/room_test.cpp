@@ -360,6 +360,20 @@ TEST_F(SingingRoom, MembersFollowARoomThatIsPlacedAgainWhileItsMixersLackEtcd) {
   EXPECT_EQ(first->session->get_room_state().placement().mixers(0).node_id(), spare_node_id);
 }
 
+TEST_F(SingingRoom, MembersLeaveThreeMixersThatAreCutOffFromTheCluster) {
+  const pb::Placement placement = cluster.read_record(kRoom).state().placement();
+  const std::string spare_node_id = get_unplaced_node_id();
+  for (const pb::MixerEndpoint& endpoint : placement.mixers()) {
+    cluster.simulation.network.add_partition(
+        {"etcd-0", "etcd-1", "etcd-2", "backend", spare_node_id}, {endpoint.node_id()});
+  }
+  cluster.run_for(7s);
+  ASSERT_TRUE(recover_room(spare_node_id, placement));
+  cluster.run_for(20s);
+  EXPECT_EQ(first->session->get_room_state().placement().mixers(0).node_id(), spare_node_id);
+  EXPECT_EQ(second->session->get_room_state().placement().mixers(0).node_id(), spare_node_id);
+}
+
 TEST_F(SingingRoom, MembersFindARoomThatWasPlacedAgainBeyondTheReachOfItsMixers) {
   const pb::Placement placement = cluster.read_record(kRoom).state().placement();
   const std::string spare_node_id = get_unplaced_node_id();
