@@ -31,10 +31,11 @@ include(cmake/dependencies.cmake)
 include(cmake/module.cmake)
 
 file(GLOB module_lists CONFIGURE_DEPENDS
-     src/*/CMakeLists.txt harness/*/CMakeLists.txt tests/*/CMakeLists.txt */CMakeLists.txt)
+     src/*/CMakeLists.txt src/*/*/CMakeLists.txt harness/*/CMakeLists.txt tests/*/CMakeLists.txt
+     */CMakeLists.txt)
 if(CUCKOO_CLIENT_ONLY)
   list(FILTER module_lists INCLUDE REGEX
-       "/(examples|src/(api|api_client|audio|capi|client|common|http|protocol|runtime|session|song_clock))/CMakeLists.txt$")
+       "/(examples|src/(audio|audio/song_clock|(base|client|protocol)(/[a-z_]+)?|platform))/CMakeLists.txt$")
 endif()
 foreach(module_list IN LISTS module_lists)
   cmake_path(GET module_list PARENT_PATH module_directory)

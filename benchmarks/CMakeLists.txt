@@ -1,6 +1,6 @@
 foreach(target mix_quality_benchmark mix_speed_benchmark)
   add_executable(${target} ${target}.cpp)
-  target_link_libraries(${target} PRIVATE CLI11::CLI11 cuckoo_audio_file cuckoo_mixing)
+  target_link_libraries(${target} PRIVATE CLI11::CLI11 cuckoo_audio_file cuckoo_mixer_engine)
 endforeach()
 add_test(NAME mixing.Slow.quality
          COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/mix_quality_test.py
@@ -8,9 +8,9 @@ add_test(NAME mixing.Slow.quality
 add_subdirectory(api)
 
 add_executable(store_disk_benchmark store_disk_benchmark.cpp)
-target_link_libraries(store_disk_benchmark PRIVATE cuckoo_store_disk cuckoo_runtime)
+target_link_libraries(store_disk_benchmark PRIVATE cuckoo_store_disk cuckoo_platform)
 add_executable(store_benchmark store_benchmark.cpp)
 target_link_libraries(store_benchmark PRIVATE cuckoo_store_process)
 
 add_executable(udp_io_benchmark udp_io_benchmark.cpp)
-target_link_libraries(udp_io_benchmark PRIVATE CLI11::CLI11 cuckoo_server_runtime)
+target_link_libraries(udp_io_benchmark PRIVATE CLI11::CLI11 cuckoo_platform_server)

@@ -9,13 +9,13 @@
 #include <fstream>
 #include <random>
 
-#include "audio_file/audio_file.h"
-#include "celt/pcm_analyzer.h"
-#include "celt/vector_math.h"
-#include "mixing/libopus_engine.h"
-#include "mixing/offline_room.h"
+#include "audio/celt/pcm_analyzer.h"
+#include "audio/celt/vector_math.h"
+#include "audio/file/audio_file.h"
+#include "mixer/engine/libopus_engine.h"
+#include "mixer/engine/offline_room.h"
 
-namespace cuckoo::mixing {
+namespace cuckoo::engine {
 namespace {
 
 using Samples = std::vector<float>;
@@ -186,7 +186,7 @@ bool compare_engines(const Recording& recording, size_t room_size, double loss_r
 }
 
 }  // namespace
-}  // namespace cuckoo::mixing
+}  // namespace cuckoo::engine
 
 int main(int argc, char** argv) {
   using namespace cuckoo;
@@ -202,12 +202,12 @@ int main(int argc, char** argv) {
       ->capture_default_str();
   app.add_option("--seed", seed, "Selects the voices' offsets and the lost frames");
   CLI11_PARSE(app, argc, argv);
-  const auto samples = audio_file::read_audio_file(voice_path);
+  const auto samples = audio::read_audio_file(voice_path);
   if (!samples) {
     fmt::print(stderr, "{}\n", samples.error().message);
     return 2;
   }
-  mixing::Recording recording{*samples};
+  engine::Recording recording{*samples};
   std::ifstream onsets(onsets_path);
   for (double seconds = 0; onsets >> seconds; onsets.ignore(1000, '\n')) {
     recording.onset_positions.push_back(std::llround(seconds * kSampleRate));
@@ -221,7 +221,7 @@ int main(int argc, char** argv) {
   bool passed = true;
   for (const double loss_rate : {0.0, 0.05}) {
     for (const size_t room_size : room_sizes) {
-      passed &= mixing::compare_engines(recording, room_size, loss_rate, seed);
+      passed &= engine::compare_engines(recording, room_size, loss_rate, seed);
     }
   }
   return passed ? 0 : 1;

@@ -6,10 +6,10 @@
 #include <ctime>
 #include <random>
 
-#include "audio_file/audio_file.h"
-#include "mixing/calibration.h"
+#include "audio/file/audio_file.h"
+#include "mixer/engine/calibration.h"
 
-namespace cuckoo::mixing {
+namespace cuckoo::engine {
 namespace {
 
 struct Case {
@@ -82,24 +82,24 @@ void run_case(const Case& test_case, EngineKind kind, std::vector<float> voice) 
 }
 
 }  // namespace
-}  // namespace cuckoo::mixing
+}  // namespace cuckoo::engine
 
 int main(int argc, char** argv) {
   using namespace cuckoo;
-  const auto kind = mixing::parse_engine_kind(argc > 2 ? argv[2] : "");
-  const auto is_selected = [&](const mixing::Case& test_case) {
+  const auto kind = engine::parse_engine_kind(argc > 2 ? argv[2] : "");
+  const auto is_selected = [&](const engine::Case& test_case) {
     return argc == 3 || test_case.name == argv[3];
   };
-  if (!kind || argc > 4 || std::ranges::none_of(mixing::kCases, is_selected)) {
+  if (!kind || argc > 4 || std::ranges::none_of(engine::kCases, is_selected)) {
     fmt::print(stderr, "usage: {} VOICE_FILE mdct|libopus [CASE]\n", argv[0]);
     return 2;
   }
-  const auto voice = audio_file::read_audio_file(argv[1]);
+  const auto voice = audio::read_audio_file(argv[1]);
   if (!voice || voice->size() < kSampleRate) {
     fmt::print(stderr, "{}\n", voice ? "VOICE_FILE must last 1 s" : voice.error().message);
     return 2;
   }
-  for (const mixing::Case& test_case : mixing::kCases) {
-    if (is_selected(test_case)) mixing::run_case(test_case, *kind, *voice);
+  for (const engine::Case& test_case : engine::kCases) {
+    if (is_selected(test_case)) engine::run_case(test_case, *kind, *voice);
   }
 }

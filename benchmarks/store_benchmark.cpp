@@ -5,10 +5,10 @@
 
 #include <fmt/core.h>
 
-#include "common/check.h"
-#include "server_runtime/scheduling.h"
-#include "store/concurrency.h"
-#include "store_node/take_table.h"
+#include "base/check.h"
+#include "platform/server/scheduling.h"
+#include "store/client/concurrency.h"
+#include "store/replica/take_table.h"
 #include "tests/store_process/process_stores.h"
 
 namespace cuckoo::store {
@@ -26,14 +26,14 @@ Duration measure_store_cpu(ProcessStores& stores) {
 void measure_phase(ProcessStores& stores, const char* name, size_t room_count,
                    const std::function<std::vector<Duration>()>& phase) {
   const Duration store_cpu = measure_store_cpu(stores);
-  const Duration writer_cpu = server_runtime::read_cpu_time();
-  const Time start_time = runtime::read_monotonic_clock();
+  const Duration writer_cpu = platform::read_cpu_time();
+  const Time start_time = platform::read_monotonic_clock();
   std::vector<Duration> latencies = phase();
   const double million_frames = 1e-6 * room_count * kTicksPerPhase * ProcessStores::kSingerCount;
   fmt::print("{:<13} {:5.1f} s, us per frame: three stores {:.2f}, writer {:.2f}", name,
-             to_seconds(runtime::read_monotonic_clock() - start_time),
+             to_seconds(platform::read_monotonic_clock() - start_time),
              to_seconds(measure_store_cpu(stores) - store_cpu) / million_frames,
-             to_seconds(server_runtime::read_cpu_time() - writer_cpu) / million_frames);
+             to_seconds(platform::read_cpu_time() - writer_cpu) / million_frames);
   std::ranges::sort(latencies);
   if (!latencies.empty()) {
     fmt::print(", save latency p50 {} ms, p99 {} ms", latencies[latencies.size() / 2] / 1ms,
@@ -51,9 +51,9 @@ void measure_load(ProcessStores& stores, size_t room_count) {
     return std::vector<Duration>();
   });
   std::optional<double> repair_rate;
-  const Time start_time = runtime::read_monotonic_clock();
+  const Time start_time = platform::read_monotonic_clock();
   stores.rebuild_store(stores.get_stores()[0]).then([&](uint64_t byte_count) {
-    repair_rate = byte_count / 1e6 / to_seconds(runtime::read_monotonic_clock() - start_time);
+    repair_rate = byte_count / 1e6 / to_seconds(platform::read_monotonic_clock() - start_time);
   });
   measure_phase(stores, "during repair", room_count, record);
   stores.wait_until([&] { return repair_rate.has_value(); });
@@ -82,9 +82,9 @@ void write_short_take(DiskTransaction& transaction, TakeId take_id) {
 }
 
 void write_short_takes(const std::filesystem::path& data_directory, size_t take_count) {
-  runtime::EventLoop loop;
+  platform::EventLoop loop;
   const auto disk = open_disk_chunk_store(
-      data_directory, std::bind_front(&runtime::EventLoop::post_callback, &loop));
+      data_directory, std::bind_front(&platform::EventLoop::post_callback, &loop));
   const auto write_take = [&](size_t index) {
     return (*disk)->run_write([index](DiskTransaction& transaction) {
       write_short_take(transaction, ProcessStores::get_take_id(~index));
@@ -105,10 +105,10 @@ void measure_restart(ProcessStores& stores, size_t take_count) {
     stores.record_takes(10, 4 * kTicksPerPhase);
     const uint64_t peak_memory_bytes = store.process.measure_usage().peak_memory_bytes;
     ProcessStores::cut_power(store);
-    const Time start_time = runtime::read_monotonic_clock();
+    const Time start_time = platform::read_monotonic_clock();
     stores.start_processes();
     fmt::print("{}: peak memory {} MB, ready {:.2f} s after a power loss\n", store.config.id,
-               peak_memory_bytes >> 20, to_seconds(runtime::read_monotonic_clock() - start_time));
+               peak_memory_bytes >> 20, to_seconds(platform::read_monotonic_clock() - start_time));
   }
 }
 

@@ -10,12 +10,12 @@
 
 #include <deque>
 
-#include "common/check.h"
-#include "common/frame.h"
-#include "runtime/event_loop.h"
-#include "store/concurrency.h"
-#include "store_disk/disk_chunk_store.h"
-#include "store_node/manifest_builder.h"
+#include "base/check.h"
+#include "base/frame.h"
+#include "platform/event_loop.h"
+#include "store/client/concurrency.h"
+#include "store/disk/disk_chunk_store.h"
+#include "store/replica/manifest_builder.h"
 
 namespace cuckoo::store {
 namespace {
@@ -55,7 +55,7 @@ class DiskBenchmark {
   Future<Status> open_store() {
     store_.reset();
     store_ = std::move(*open_disk_chunk_store(
-        directory_, std::bind_front(&runtime::EventLoop::post_callback, &loop_)));
+        directory_, std::bind_front(&platform::EventLoop::post_callback, &loop_)));
     return make_ready_future(Status());
   }
 
@@ -217,7 +217,7 @@ class DiskBenchmark {
   const size_t chunk_count_;
   const std::string payload_ = std::string(kNominalPayloadBytes, 'a');
   std::vector<Duration> write_latencies_;
-  runtime::EventLoop loop_;
+  platform::EventLoop loop_;
   std::unique_ptr<ChunkStore> store_;
 };
 

@@ -7,16 +7,16 @@
 #include <CLI/CLI.hpp>
 #include <deque>
 
-#include "common/check.h"
-#include "runtime/event_loop.h"
-#include "server_runtime/mix_thread.h"
-#include "server_runtime/scheduling.h"
+#include "base/check.h"
+#include "platform/event_loop.h"
+#include "platform/server/mix_thread.h"
+#include "platform/server/scheduling.h"
 
 namespace cuckoo {
 namespace {
 
-using runtime::read_monotonic_clock;
-using namespace server_runtime;
+using platform::read_monotonic_clock;
+using namespace platform;
 
 constexpr Duration kPeriod = 20ms;
 constexpr int64_t kRoomSize = 4;
@@ -45,8 +45,8 @@ class Singers {
  public:
   explicit Singers(const Options& options) : discards_mixes_(options.discards_mixes) {
     while (std::ssize(addresses) < options.singers_per_thread) {
-      runtime::NativeAddress address =
-          runtime::to_native_address(*parse_socket_address(options.address));
+      platform::NativeAddress address =
+          platform::to_native_address(*parse_socket_address(options.address));
       socklen_t size = address.get_size();
       const int descriptor =
           sockets_.emplace_back(socket(address.generic.sa_family, SOCK_DGRAM, 0)).get();
@@ -60,7 +60,7 @@ class Singers {
 
   void exchange_datagrams(const std::stop_token& stop, const SocketAddress& mixer, int core) {
     pin_thread({&core, 1});
-    const runtime::NativeAddress destination = runtime::to_native_address(mixer);
+    const platform::NativeAddress destination = platform::to_native_address(mixer);
     const Time start = read_monotonic_clock();
     std::array<epoll_event, 1024> events;
     auto buffer = kPayload;
@@ -84,8 +84,8 @@ class Singers {
 
  private:
   bool discards_mixes_;
-  runtime::FileDescriptor epoll_{epoll_create1(0)};
-  std::vector<runtime::FileDescriptor> sockets_;
+  platform::FileDescriptor epoll_{epoll_create1(0)};
+  std::vector<platform::FileDescriptor> sockets_;
 };
 
 /// Serves rooms whose deadlines are spread evenly over the period.
@@ -141,7 +141,7 @@ void run_control_bursts(const std::stop_token& stop, Duration burst, int core) {
 }
 
 void run_benchmark(const Options& options) {
-  runtime::raise_open_file_limit();
+  platform::raise_open_file_limit();
   const std::vector<int> cores = get_allowed_cores();
   std::deque<TimedLoop> loops;
   while (loops.size() < options.thread_count) loops.emplace_back(options);

@@ -3,15 +3,19 @@ include(GoogleTest)
 add_custom_target(generated_sources)  # What clang-tidy needs before it can parse.
 add_custom_target(threaded_tests)     # The test programs that run under ThreadSanitizer.
 
-# cuckoo_add_module(<name> [DEPENDS targets...] [TEST_DEPENDS targets...])
+# cuckoo_add_module(<name> [DIRECTORIES subdirectories...]
+#                   [DEPENDS targets...] [TEST_DEPENDS targets...])
 #
-# Builds the current directory's *.cpp and *.proto as the static library cuckoo_<name>, and its
-# *_test.cpp as the GoogleTest program <name>_test.
+# Builds the *.cpp and *.proto of the current directory and of DIRECTORIES as the static library
+# cuckoo_<name>, and their *_test.cpp as the GoogleTest program <name>_test.
 function(cuckoo_add_module name)
-  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "DEPENDS;TEST_DEPENDS")
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
-  file(GLOB schemas CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src *.proto)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "DIRECTORIES;DEPENDS;TEST_DEPENDS")
+  list(TRANSFORM arg_DIRECTORIES APPEND /*.cpp OUTPUT_VARIABLE source_patterns)
+  list(TRANSFORM arg_DIRECTORIES APPEND /*.proto OUTPUT_VARIABLE schema_patterns)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp ${source_patterns})
+  file(GLOB schemas CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src *.proto ${schema_patterns})
+  set(test_sources ${sources})
+  list(FILTER test_sources INCLUDE REGEX "_test\\.cpp$")
   list(FILTER sources EXCLUDE REGEX "_test\\.cpp$")
 
   set(generated_directory ${PROJECT_BINARY_DIR}/generated)

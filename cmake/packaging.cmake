@@ -1,4 +1,4 @@
-# Install rules of the server, and the Debian package. libcuckoo's rules are in src/capi.
+# Install rules of the server, and the Debian package. libcuckoo's rules are in src/client/capi.
 include(GNUInstallDirs)
 
 install(TARGETS cuckoo cuckoo-harness cuckoo-fault-node)

@@ -6,6 +6,6 @@ add_executable(control_plane_benchmark
   control_plane_benchmark.cpp control_plane_observer.cpp room_churn.cpp)
 target_link_libraries(control_plane_benchmark PRIVATE cuckoo_benchmark_cluster)
 add_executable(api_benchmark api_benchmark.cpp stub_mixers.cpp)
-target_link_libraries(api_benchmark PRIVATE cuckoo_audio cuckoo_benchmark_cluster cuckoo_store)
+target_link_libraries(api_benchmark PRIVATE cuckoo_audio cuckoo_benchmark_cluster cuckoo_store_client)
 target_compile_definitions(
   api_benchmark PRIVATE CONSOLE_BENCHMARK="${CMAKE_CURRENT_SOURCE_DIR}/console_benchmark.js")

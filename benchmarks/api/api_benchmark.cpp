@@ -5,15 +5,15 @@
 
 #include <future>
 
+#include "app/config/secret_file.h"
 #include "audio/opus_codec.h"
 #include "audio/synthetic_voice.h"
 #include "benchmarks/api/benchmark_cluster.h"
 #include "benchmarks/api/stub_mixers.h"
-#include "config/secret_file.h"
-#include "etcd/etcd_store.h"
-#include "runtime/http_client.h"
-#include "server_runtime/tls_transport.h"
-#include "store/take_writer.h"
+#include "platform/etcd/etcd_store.h"
+#include "platform/http_client.h"
+#include "platform/server/tls_transport.h"
+#include "store/client/take_writer.h"
 
 namespace cuckoo::benchmarks {
 namespace {
@@ -162,7 +162,7 @@ class ApiBenchmark {
     const std::filesystem::path log_file = directory_ / fmt::format("console-{}.log", room_count);
     const int exit_status =
         run_program({"node", CONSOLE_BENCHMARK, directory_ / "client.toml"}, log_file);
-    fmt::print("{}", get_or_throw(runtime::read_file(log_file)));
+    fmt::print("{}", get_or_throw(platform::read_file(log_file)));
     return failure_count + (exit_status != 0);
   }
 
@@ -190,7 +190,7 @@ class ApiBenchmark {
       time_command({"take", "list", room});
       time_command({"take", "export", take, "--output-dir", directory_ / "export"});
       time_request("mix_over_backing", "POST", path + "/mix",
-                   get_or_throw(runtime::read_file(directory_ / "export/mix.wav", 1 << 30)),
+                   get_or_throw(platform::read_file(directory_ / "export/mix.wav", 1 << 30)),
                    {{"content-type", "audio/wav"}});
       time_request("erase_user", "DELETE", "/v1/users/" + room + "-2");
       for (const char* verb : {"takes", "erase"}) time_command({"user", verb, room + "-1"});
@@ -250,7 +250,7 @@ class ApiBenchmark {
 
   /// Keeps the event loop running, on which the stub mixers answer.
   int run_program(const std::vector<std::string>& command, const std::filesystem::path& log_file) {
-    const auto child = get_or_throw(server_runtime::ChildProcess::start({command, log_file}));
+    const auto child = get_or_throw(platform::ChildProcess::start({command, log_file}));
     for (;;) {
       if (const auto exit_status = child->wait_for_exit({})) return *exit_status;
       cluster_.loop.run_until_ready(cluster_.loop.sleep_for(1ms));
@@ -294,8 +294,8 @@ class ApiBenchmark {
 
   /// Runs on its own thread, so that receiving the files does not delay the calls that are timed.
   size_t run_downloads(const std::vector<TakeId>& take_ids, size_t download_count, Time end_time) {
-    runtime::EventLoop loop;
-    const auto client = get_or_throw(runtime::create_http_client(loop));
+    platform::EventLoop loop;
+    const auto client = get_or_throw(platform::create_http_client(loop));
     LatencyTable latencies(loop);
     std::vector<Future<>> tasks;
     tasks.reserve(download_count);
@@ -310,7 +310,7 @@ class ApiBenchmark {
   Future<> download_mixes(http::Client& client, LatencyTable& latencies, size_t coordinator_index,
                           TakeId take_id, Time end_time) {
     SecureRandom random;
-    while (runtime::read_monotonic_clock() < end_time) {
+    while (platform::read_monotonic_clock() < end_time) {
       // A random gain defeats the coordinator's cache.
       const http::Request request{.target =
                                       fmt::format("/v1/takes/{}/mix?gain_db=1:{}",
@@ -343,8 +343,8 @@ class ApiBenchmark {
   std::filesystem::path directory_;
   BenchmarkCluster cluster_;
   api_client::ApiClient client_ = cluster_.create_client();
-  server_runtime::TlsTransport transport_{
-      cluster_.loop, runtime::create_tcp_connector(cluster_.loop), load_cluster_secret(cluster_)};
+  platform::TlsTransport transport_{cluster_.loop, platform::create_tcp_connector(cluster_.loop),
+                                    load_cluster_secret(cluster_)};
   etcd::EtcdStore etcd_{*cluster_.etcd_client};
   Environment environment_{cluster_.loop, cluster_.random, transport_, etcd_};
   TakeRecorder recorder_{environment_};

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
-#include "config/etcd_connection.h"
-#include "runtime/http_client.h"
-#include "runtime/tcp.h"
-#include "server_runtime/scheduling.h"
+#include "app/config/etcd_connection.h"
+#include "platform/http_client.h"
+#include "platform/server/scheduling.h"
+#include "platform/tcp.h"
 
 namespace cuckoo::benchmarks {
 
@@ -19,14 +19,14 @@ BenchmarkCluster::BenchmarkCluster(const std::filesystem::path& data_directory, 
   // As in deploy/config/etcd.env.
   setenv("GOGC", "2000", 0);
   setenv("GOMEMLIMIT", "4GiB", 0);
-  runtime::raise_open_file_limit();
+  platform::raise_open_file_limit();
   get_or_throw(processes.plan_nodes());
   for (local_cluster::LocalCluster::Node& node : processes.get_nodes()) {
     node.config.thread_seat_limit = 2 * seat_count / mixer_count;  // Covers the failover reserve.
     node.config.extra_silence_timeout_s = 24h / 1s;
   }
   // A mixer's control thread has a low priority, so the other roles get cores of their own.
-  const std::vector<int> cores = server_runtime::get_allowed_cores();
+  const std::vector<int> cores = platform::get_allowed_cores();
   const auto middle = cores.begin() + std::min(cores.size() * 2 / 3, mixer_count);
   for (local_cluster::ManagedProcess* process : processes.get_processes()) {
     process->cores = process->id.starts_with("mixer") ? std::vector(cores.begin(), middle)
@@ -43,8 +43,8 @@ void ClusterClients::connect_clients(const config::ClientConfig& api,
                                      const config::NodeConfig& node) {
   client_config = api;
   node_config = node;
-  http_client = get_or_throw(runtime::create_http_client(loop, api.ca_file));
-  etcd_client = std::make_unique<etcd::Client>(loop, runtime::create_tcp_connector(loop),
+  http_client = get_or_throw(platform::create_http_client(loop, api.ca_file));
+  etcd_client = std::make_unique<etcd::Client>(loop, platform::create_tcp_connector(loop),
                                                get_or_throw(create_etcd_tls_context(node)),
                                                node.etcd_endpoints);
 }

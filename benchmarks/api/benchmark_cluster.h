@@ -2,10 +2,10 @@
 
 #include <mutex>
 
-#include "api_client/api_client.h"
-#include "etcd/client.h"
-#include "local_cluster/local_cluster.h"
-#include "runtime/event_loop.h"
+#include "app/local_cluster/local_cluster.h"
+#include "client/api_client/api_client.h"
+#include "platform/etcd/client.h"
+#include "platform/event_loop.h"
 
 namespace cuckoo::benchmarks {
 
@@ -25,7 +25,7 @@ struct ClusterClients {
 
   config::ClientConfig client_config;
   config::NodeConfig node_config{config::Role::kCoordinator};
-  runtime::EventLoop loop;
+  platform::EventLoop loop;
   SecureRandom random;
   std::unique_ptr<http::Client> http_client;
   std::unique_ptr<etcd::Client> etcd_client;

@@ -6,10 +6,10 @@
 #include <cmath>
 #include <thread>
 
-#include "api/target.h"
 #include "benchmarks/api/control_plane_observer.h"
 #include "benchmarks/api/room_churn.h"
-#include "server_runtime/scheduling.h"
+#include "platform/server/scheduling.h"
+#include "protocol/api/target.h"
 
 namespace cuckoo::benchmarks {
 namespace {
@@ -67,7 +67,7 @@ size_t run_workload(ClusterClients& clients, std::vector<local_cluster::ManagedP
   const Time start_time = clients.loop.now();
   for (Phase& phase : workload.phases) phase.end_time += start_time.time_since_epoch();
   std::vector<std::jthread> threads(
-      std::min(server_runtime::get_allowed_cores().size(),
+      std::min(platform::get_allowed_cores().size(),
                static_cast<size_t>(std::ceil(workload.get_equivalent_room_count() / 100'000))));
   for (size_t index = 0; index < threads.size(); ++index) {
     threads[index] = std::jthread(generate_load, std::cref(clients), std::ref(latencies),
@@ -98,7 +98,7 @@ size_t run_on_local_cluster(const std::filesystem::path& directory, const Worklo
 }
 
 size_t run_on_running_cluster(const std::filesystem::path& directory, const Workload& workload) {
-  runtime::raise_open_file_limit();
+  platform::raise_open_file_limit();
   config::NodeConfig node_config(config::Role::kCoordinator);
   get_or_throw(config::load_settings(directory / "etcd.toml", bind_etcd_settings(node_config)));
   ClusterClients clients;

@@ -39,11 +39,11 @@ void ControlPlaneObserver::print_report() {
 }
 
 void ControlPlaneObserver::print_process_usage(double elapsed_s) {
-  std::map<std::string, server_runtime::ProcessUsage> usages;
+  std::map<std::string, platform::ProcessUsage> usages;
   for (local_cluster::ManagedProcess* process : processes_) {
     if (!process->is_running()) throw_error({ErrorCode::kInternal, process->describe_exit()});
-    const server_runtime::ProcessUsage usage = process->measure_usage();
-    server_runtime::ProcessUsage& total = usages[process->id.substr(0, process->id.find('-'))];
+    const platform::ProcessUsage usage = process->measure_usage();
+    platform::ProcessUsage& total = usages[process->id.substr(0, process->id.find('-'))];
     total.cpu_time += usage.cpu_time;
     total.memory_bytes += usage.memory_bytes;
   }

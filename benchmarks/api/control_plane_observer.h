@@ -26,7 +26,7 @@ class ControlPlaneObserver {
   std::vector<local_cluster::ManagedProcess*> processes_;
   Time last_time_ = clients_.loop.now();
   int64_t last_revision_ = 0;
-  std::map<std::string, server_runtime::ProcessUsage> last_usages_;
+  std::map<std::string, platform::ProcessUsage> last_usages_;
   api::ClusterStatus status_;
   uint64_t finished_take_count_ = 0;
 };

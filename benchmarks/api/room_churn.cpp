@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "api_client/control_channel.h"
+#include "client/api_client/control_channel.h"
 
 namespace cuckoo::benchmarks {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "benchmarks/api/benchmark_cluster.h"
-#include "session/control_channel.h"
+#include "client/session/control_channel.h"
 
 namespace cuckoo::benchmarks {
 

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "metadata/keys.h"
+#include "cluster/keys.h"
 #include "protocol/mixer_rpc.pb.h"
 
 namespace cuckoo::benchmarks {
@@ -69,7 +69,7 @@ StubMixers::StubMixers(Environment environment, std::string rpc_address)
 }
 
 Future<Status> StubMixers::add_rooms(size_t room_count) {
-  metadata::Transaction transaction;
+  cluster::Transaction transaction;
   while (rooms_.size() < room_count) {
     const size_t mixer_index = rooms_.size() / kRoomsPerMixer;
     if (rooms_.size() % kRoomsPerMixer == 0) {
@@ -78,12 +78,12 @@ Future<Status> StubMixers::add_rooms(size_t room_count) {
       node.set_role(pb::NODE_ROLE_MIXER);
       node.set_rpc_address(rpc_address_);
       node.set_rack(fmt::format("rack-{}", mixer_index / 5));
-      transaction.puts.push_back({metadata::kNodePrefix + node.id(), node.SerializeAsString()});
+      transaction.puts.push_back({cluster::kNodePrefix + node.id(), node.SerializeAsString()});
     }
     const pb::RoomRecord record = make_room_record(environment_.random, mixer_index);
     const RoomId room_id = record.state().room_id();
     rooms_[room_id] = record.state();
-    transaction.puts.push_back({metadata::get_room_key(room_id), record.SerializeAsString()});
+    transaction.puts.push_back({cluster::get_room_key(room_id), record.SerializeAsString()});
     if (transaction.puts.size() < kPutsPerTransaction && rooms_.size() < room_count) continue;
     const auto revision = co_await environment_.key_value_store.commit(transaction);
     if (!revision) co_return revision.error();

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "common/ids.h"
-#include "metadata/environment.h"
+#include "base/ids.h"
+#include "cluster/environment.h"
 #include "protocol/records.pb.h"
 
 namespace cuckoo::benchmarks {

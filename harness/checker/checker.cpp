@@ -2,7 +2,7 @@
 
 #include "harness/checker/room_checks.h"
 #include "harness/history/codec.h"
-#include "runtime/parallel.h"
+#include "platform/parallel.h"
 
 namespace cuckoo::checker {
 namespace {
@@ -97,7 +97,7 @@ void summarize_room(const history::RoomHistory& records, const history::RunHisto
 
 Summary summarize_history(const history::History& history, size_t thread_count) {
   std::vector<Summary> parts(std::max<size_t>(thread_count, 1));
-  runtime::run_in_parallel(history.rooms.size(), parts.size(), [&](size_t index, size_t thread) {
+  platform::run_in_parallel(history.rooms.size(), parts.size(), [&](size_t index, size_t thread) {
     summarize_room(history.rooms[index], history.run, parts[thread]);
   });
   Summary summary{history.run, {history.run.shard_index}};

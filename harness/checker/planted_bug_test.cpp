@@ -6,9 +6,9 @@
 namespace cuckoo::checker {
 namespace {
 
-using mixing::InputState;
-using mixing::MemberJob;
-using mixing::RoomJob;
+using engine::InputState;
+using engine::MemberJob;
+using engine::RoomJob;
 using workload::FaultAction;
 
 struct EngineBug {
@@ -17,13 +17,13 @@ struct EngineBug {
   int delay_error_samples = 0;
 };
 
-class FaultyEngine final : public mixing::MixEngine {
+class FaultyEngine final : public engine::MixEngine {
  public:
   FaultyEngine(std::unique_ptr<MixEngine> engine, EngineBug bug)
       : engine_(std::move(engine)), bug_(std::move(bug)) {}
 
-  std::optional<mixing::ChannelId> open_channel() override { return engine_->open_channel(); }
-  void close_channel(mixing::ChannelId channel) override { engine_->close_channel(channel); }
+  std::optional<engine::ChannelId> open_channel() override { return engine_->open_channel(); }
+  void close_channel(engine::ChannelId channel) override { engine_->close_channel(channel); }
   [[nodiscard]] int get_delay_samples() const override {
     return engine_->get_delay_samples() + bug_.delay_error_samples;
   }
@@ -301,7 +301,7 @@ TEST_F(SlowPlantedBug, GrowingQueueFailsDrift) {
 TEST_F(PlantedBug, FillerMixesAfterATakeoverFailFailoverGap) {
   add_fault(FaultAction::kKill, "mixer:busiest");
   engine_bug.before_mixing = [mix_counts =
-                                  std::map<mixing::ChannelId, int>()](RoomJob& room) mutable {
+                                  std::map<engine::ChannelId, int>()](RoomJob& room) mutable {
     for (MemberJob& member : room.members) {
       if (++mix_counts[member.channel] <= 16) member.input_state = InputState::kMissing;
     }

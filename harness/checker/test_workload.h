@@ -37,7 +37,7 @@ inline workload::Workload make_test_workload() {
   // mix_complete has cases only if some frames are 2 ms early. Random jitter would make others
   // late.
   workload.links.at("home").trace =
-      std::make_shared<link_emulation::DelayTrace>(link_emulation::DelayTrace{0, 3, 3});
+      std::make_shared<emulation::DelayTrace>(emulation::DelayTrace{0, 3, 3});
   return workload;
 }
 

@@ -13,9 +13,9 @@
 #include "harness/report/report.h"
 #include "harness/tap/tap_merge.h"
 #include "harness/workload/workload_file.h"
-#include "runtime/event_loop.h"
-#include "runtime/files.h"
-#include "runtime/parallel.h"
+#include "platform/event_loop.h"
+#include "platform/files.h"
+#include "platform/parallel.h"
 
 namespace cuckoo::harness_cli {
 namespace {
@@ -65,7 +65,7 @@ Result<int> add_faults(const Arguments& arguments) {
 Result<int> run_tap(const Arguments& arguments) {
   Result<tap::PacketTap> tap = tap::PacketTap::open_tap(arguments.tap_options);
   if (!tap) return tap.error();
-  runtime::EventLoop loop;
+  platform::EventLoop loop;
   bool is_stopping = false;
   loop.set_termination_handler([&](int) { is_stopping = true; });
   while (!is_stopping) {
@@ -108,28 +108,29 @@ Result<int> dump_history(const Arguments& arguments) {
 Result<int> run_seeds(const Arguments& arguments) {
   const bool has_file = !arguments.workload_path.empty();
   const Result<std::string> file_text =
-      has_file ? runtime::read_file(arguments.workload_path) : std::string();
+      has_file ? platform::read_file(arguments.workload_path) : std::string();
   if (!file_text) return file_text.error();
   random_faults::SeedBatch batch(arguments.seed_count);
   std::atomic<size_t> failure_count = 0;
-  runtime::run_in_parallel(arguments.seed_count, arguments.thread_count, [&](size_t index, size_t) {
-    const uint64_t seed = arguments.seed.value_or(1) + index;
-    const std::string text = has_file
-                                 ? std::regex_replace(*file_text, std::regex(R"((^|\n)seed\s*=.*)"),
-                                                      fmt::format("$1seed = {}", seed))
-                                 : random_faults::generate_workload(seed);
-    // Written first, so that it is there if the seed crashes the process.
-    const std::filesystem::path path =
-        arguments.output_directory / fmt::format("seed-{}.toml", seed);
-    std::ofstream(path) << text;
-    const std::string failures = batch.add_run(index, workload::parse_workload(text, path));
-    if (failures.empty()) {
-      std::filesystem::remove(path);
-    } else {
-      ++failure_count;
-      std::cout << fmt::format("{}\n{}", path.string(), failures) << std::flush;
-    }
-  });
+  platform::run_in_parallel(
+      arguments.seed_count, arguments.thread_count, [&](size_t index, size_t) {
+        const uint64_t seed = arguments.seed.value_or(1) + index;
+        const std::string text =
+            has_file ? std::regex_replace(*file_text, std::regex(R"((^|\n)seed\s*=.*)"),
+                                          fmt::format("$1seed = {}", seed))
+                     : random_faults::generate_workload(seed);
+        // Written first, so that it is there if the seed crashes the process.
+        const std::filesystem::path path =
+            arguments.output_directory / fmt::format("seed-{}.toml", seed);
+        std::ofstream(path) << text;
+        const std::string failures = batch.add_run(index, workload::parse_workload(text, path));
+        if (failures.empty()) {
+          std::filesystem::remove(path);
+        } else {
+          ++failure_count;
+          std::cout << fmt::format("{}\n{}", path.string(), failures) << std::flush;
+        }
+      });
   const std::string pooled_failures = batch.find_pooled_failures();
   if (!pooled_failures.empty()) std::cout << "all seeds pooled\n" << pooled_failures;
   const checker::Histogram latency = batch.get_slow_etcd_command_latency();

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "common/result.h"
+#include "base/result.h"
 #include "harness/checker/checker.h"
 #include "harness/tap/packet_tap.h"
 

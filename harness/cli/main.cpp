@@ -5,7 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "harness/cli/commands.h"
-#include "server_runtime/scheduling.h"
+#include "platform/server/scheduling.h"
 
 namespace cuckoo::harness_cli {
 namespace {
@@ -14,7 +14,7 @@ class CommandLine {
  public:
   CommandLine() {
     app_.require_subcommand(1);
-    arguments_.thread_count = server_runtime::get_allowed_cores().size();
+    arguments_.thread_count = platform::get_allowed_cores().size();
 
     CLI::App& run = add_command("run", "Run a workload and check every promise", run_workload);
     CLI::Option* config = add_run_options(run);

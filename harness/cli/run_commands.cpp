@@ -1,6 +1,6 @@
 #include <fmt/core.h>
 
-#include "config/client_config.h"
+#include "app/config/client_config.h"
 #include "harness/cli/commands.h"
 #include "harness/history/history_file.h"
 #include "harness/process/process_cluster.h"
@@ -8,7 +8,7 @@
 #include "harness/report/report.h"
 #include "harness/simulated_testbed/simulate.h"
 #include "harness/workload/workload_file.h"
-#include "server_runtime/child_process.h"
+#include "platform/server/child_process.h"
 
 namespace cuckoo::harness_cli {
 namespace {
@@ -60,7 +60,7 @@ Result<history::History> run_own_cluster(const Arguments& arguments,
       directory / fmt::format("nodes-{}", to_unix_ms(std::chrono::system_clock::now()));
   fs::create_directory(nodes_directory);
   auto cluster = process::create_process_cluster(workload, nodes_directory,
-                                                 server_runtime::get_program_path().parent_path());
+                                                 platform::get_program_path().parent_path());
   Result<history::History> history = load::run_real_workload(workload, *cluster, options);
   cluster.reset();
   for (const fs::directory_entry& node : fs::directory_iterator(nodes_directory)) {

@@ -2,8 +2,8 @@
 
 #include <atomic>
 
-#include "common/random.h"
-#include "store_disk/disk_chunk_store.h"
+#include "base/random.h"
+#include "store/disk/disk_chunk_store.h"
 
 // Faults for a store on a real disk. The functions that change files throw
 // std::filesystem::filesystem_error if they cannot.

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "common/bytes.h"
+#include "base/bytes.h"
 
 namespace cuckoo::history {
 

@@ -2,9 +2,9 @@
 
 #include <memory>
 
+#include "client/session/session.h"
 #include "harness/history/hash.h"
 #include "harness/history/records.h"
-#include "session/session.h"
 
 // Appends to a RoomHistory. One thread at a time uses a room and the recorders of its clients.
 // Every Duration named `*time` or `now` is true time since the start of the run.

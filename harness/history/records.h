@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "common/frame.h"
-#include "common/ids.h"
+#include "base/frame.h"
+#include "base/ids.h"
 #include "harness/history/fields.h"
 
 // What the harness observed, in the order it observed it. See docs/history-format.md.

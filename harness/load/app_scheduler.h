@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "common/scheduler.h"
+#include "base/scheduler.h"
 
 namespace cuckoo::load {
 

@@ -3,7 +3,7 @@
 namespace cuckoo::load {
 
 ClientNetwork::ClientNetwork(ClientHost& host, Scheduler& scheduler, const WorkingSet& socket_set,
-                             Observer& observer, const link_emulation::LinkProfile& profile,
+                             Observer& observer, const emulation::LinkProfile& profile,
                              uint64_t seed, std::unique_ptr<ControlChannel> coordinators)
     : host_(host),
       socket_set_(socket_set),
@@ -17,7 +17,7 @@ ClientNetwork::ClientNetwork(ClientHost& host, Scheduler& scheduler, const Worki
           profile, seed),
       coordinators_(std::move(coordinators)) {
   link_.set_uplink_scheduler(departure_scheduler_);
-  link_.set_observer([&observer](const link_emulation::Transit& transit, ByteSpan datagram) {
+  link_.set_observer([&observer](const emulation::Transit& transit, ByteSpan datagram) {
     observer.on_datagram_entered(transit, datagram);
   });
   rebind_socket();
@@ -33,9 +33,9 @@ void ClientNetwork::end_outage() {
   change_profile(*profile_);
 }
 
-void ClientNetwork::change_profile(const link_emulation::LinkProfile& profile) {
+void ClientNetwork::change_profile(const emulation::LinkProfile& profile) {
   profile_ = &profile;
-  link_.set_profile(is_online() ? profile : link_emulation::LinkProfile{.loss_percent = 100});
+  link_.set_profile(is_online() ? profile : emulation::LinkProfile{.loss_percent = 100});
 }
 
 void ClientNetwork::rebind_socket() {
@@ -45,7 +45,7 @@ void ClientNetwork::rebind_socket() {
                        Time arrival_time, const SocketAddress& source, ByteSpan datagram) {
         if (socket_number == socket_count_)
           return link_.receive_datagram(arrival_time, source, datagram);
-        observer_.on_datagram_entered({.direction = link_emulation::Direction::kDownlink,
+        observer_.on_datagram_entered({.direction = emulation::Direction::kDownlink,
                                        .entry_time = arrival_time,
                                        .outcome = {.is_lost = true}},
                                       datagram);

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "client/session/control_channel.h"
+#include "emulation/link/emulated_link.h"
 #include "harness/load/client_scheduler.h"
-#include "link_emulation/emulated_link.h"
-#include "session/control_channel.h"
 
 namespace cuckoo::load {
 
@@ -14,9 +14,9 @@ class ClientNetwork final : public session::ControlChannel, private DatagramSend
    public:
     virtual ~Observer() = default;
     /// The datagram entered the link, in either direction.
-    virtual void on_datagram_entered(const link_emulation::Transit& transit, ByteSpan datagram) = 0;
+    virtual void on_datagram_entered(const emulation::Transit& transit, ByteSpan datagram) = 0;
     /// The datagram left the uplink, and is now in the mixer's receive queue.
-    virtual void on_datagram_sent(const link_emulation::Transit& transit) = 0;
+    virtual void on_datagram_sent(const emulation::Transit& transit) = 0;
     /// The datagram left the downlink.
     virtual void on_datagram_received(const SocketAddress& source, ByteSpan datagram) = 0;
     /// A session that has joined asks a coordinator for its room again.
@@ -25,10 +25,10 @@ class ClientNetwork final : public session::ControlChannel, private DatagramSend
 
   /// `scheduler` runs the client's internal timers. Departures and arrivals touch `socket_set`.
   ClientNetwork(ClientHost& host, Scheduler& scheduler, const WorkingSet& socket_set,
-                Observer& observer, const link_emulation::LinkProfile& profile, uint64_t seed,
+                Observer& observer, const emulation::LinkProfile& profile, uint64_t seed,
                 std::unique_ptr<ControlChannel> coordinators);
 
-  link_emulation::EmulatedLink& get_link() { return link_; }
+  emulation::EmulatedLink& get_link() { return link_; }
   [[nodiscard]] bool is_online() const { return outage_count_ == 0; }
   /// Null after close_sockets().
   [[nodiscard]] const DatagramSender* get_socket() const { return socket_.get(); }
@@ -37,7 +37,7 @@ class ClientNetwork final : public session::ControlChannel, private DatagramSend
   void begin_outage();
   void end_outage();
   /// `profile` must outlive this object.
-  void change_profile(const link_emulation::LinkProfile& profile);
+  void change_profile(const emulation::LinkProfile& profile);
   /// Moves to a new address. What is still sent to the previous one is reported as lost.
   void rebind_socket();
   void close_sockets();
@@ -57,8 +57,8 @@ class ClientNetwork final : public session::ControlChannel, private DatagramSend
   const WorkingSet& socket_set_;
   ClientScheduler departure_scheduler_{host_, ClientHost::TimerKind::kDeparture, socket_set_};
   Observer& observer_;
-  const link_emulation::LinkProfile* profile_;
-  link_emulation::EmulatedLink link_;
+  const emulation::LinkProfile* profile_;
+  emulation::EmulatedLink link_;
   std::unique_ptr<ControlChannel> coordinators_;
   std::unique_ptr<DatagramSender> socket_;
   std::unique_ptr<DatagramSender> previous_socket_;

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "common/result.h"
+#include "base/result.h"
 #include "harness/workload/workload.h"
 
 namespace cuckoo::load {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "common/log.h"
+#include "base/log.h"
 
 namespace cuckoo::load {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "common/scheduler.h"
+#include "base/scheduler.h"
 #include "harness/history/records.h"
 #include "harness/load/run_context.h"
 

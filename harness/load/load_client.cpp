@@ -1,13 +1,13 @@
 #include "harness/load/load_client.h"
 
-#include "api_client/control_channel.h"
+#include "client/api_client/control_channel.h"
 
 namespace cuckoo::load {
 namespace {
 
+using emulation::Transit;
 using history::DeliveryStatus;
 using history::to_timestamp;
-using link_emulation::Transit;
 
 DeliveryStatus get_delivery_status(const Transit& transit) {
   if (transit.outcome.is_lost) return DeliveryStatus::kDropped;
@@ -185,7 +185,7 @@ void LoadClient::record_dropped_mix(Time departure_time, ByteSpan datagram) {
 }
 
 void LoadClient::on_datagram_entered(const Transit& transit, ByteSpan datagram) {
-  if (transit.direction == link_emulation::Direction::kDownlink) {
+  if (transit.direction == emulation::Direction::kDownlink) {
     recorder_.add_downlink_bytes(datagram.size());
     if (transit.outcome.is_lost) record_dropped_mix(transit.entry_time, datagram);
     return;

@@ -26,7 +26,7 @@ struct RoomContext {
 /// A member's properties, which outlive a run of their app.
 struct MemberProfile {
   history::ClientDescription description;
-  const link_emulation::LinkProfile* link = nullptr;
+  const emulation::LinkProfile* link = nullptr;
   VoiceLibrary::Track track;  ///< Unless description.has_audio_path.
   std::string ticket;
 };
@@ -72,8 +72,8 @@ class LoadClient final : private client::ClientObserver, private ClientNetwork::
   void on_frame_captured(const client::CaptureReport& report) override;
   void on_frame_played(const client::PlayoutReport& report) override;
 
-  void on_datagram_entered(const link_emulation::Transit& transit, ByteSpan datagram) override;
-  void on_datagram_sent(const link_emulation::Transit& transit) override;
+  void on_datagram_entered(const emulation::Transit& transit, ByteSpan datagram) override;
+  void on_datagram_sent(const emulation::Transit& transit) override;
   void on_datagram_received(const SocketAddress& source, ByteSpan datagram) override;
   void on_reconnecting() override { recorder_.record_reconnect(get_run_time()); }
 

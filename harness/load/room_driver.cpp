@@ -17,7 +17,7 @@ constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kJoinTimeout = 5s;
 /// How long members stay to be told that the last take is finished.
 constexpr Duration kFinishTimeout = 3s;
-const link_emulation::LinkProfile kPerfectLink;
+const emulation::LinkProfile kPerfectLink;
 }  // namespace
 
 RoomDriver::RoomDriver(RunContext& run, ClientHost& host, RoomPlan plan,
@@ -85,7 +85,7 @@ MemberProfile RoomDriver::draw_member(bool is_singer) {
   const workload::RoomGroup& group = room_.group;
   const size_t member_index = plan_.first_member_index + member_count_++;
   SeededRandom random(markers::derive_seed(plan_.seed, member_index));
-  const link_emulation::LinkProfile& link =
+  const emulation::LinkProfile& link =
       group.links.empty() ? kPerfectLink
                           : workload.links.at(workload::draw_weighted(group.links, random));
   const bool has_own_link = member_count_ == 1 && !group.first_singer_link.empty();
@@ -101,7 +101,7 @@ MemberProfile RoomDriver::draw_member(bool is_singer) {
       .has_audio_path = plan_.has_audio_path,
       .voice_seed = random(),
       .skew_ppm = group.skew_ppm.draw_value(random),
-      .round_trip = history::to_timestamp(link_emulation::compute_base_round_trip(*member.link)),
+      .round_trip = history::to_timestamp(emulation::compute_base_round_trip(*member.link)),
       .output_latency = history::to_timestamp(group.sound_card.latency.output +
                                               from_milliseconds(extra_latency_ms))};
   if (!plan_.has_audio_path)

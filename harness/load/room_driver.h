@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "api_client/api_client.h"
+#include "client/api_client/api_client.h"
 #include "harness/load/load_client.h"
 #include "harness/load/room_plan.h"
 

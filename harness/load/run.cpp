@@ -3,12 +3,12 @@
 #include <atomic>
 #include <fstream>
 
-#include "common/log.h"
+#include "base/log.h"
 #include "harness/load/fault_injector.h"
 #include "harness/load/room_driver.h"
 #include "harness/load/take_reader.h"
 #include "mixer/mixer.h"
-#include "runtime/parallel.h"
+#include "platform/parallel.h"
 
 namespace cuckoo::load {
 namespace {
@@ -178,7 +178,7 @@ class Run {
         variants.emplace(plan.group->voice_activity, plan.group->opus_profile);
     }
     for (const auto& variant : variants) {
-      runtime::run_in_parallel(
+      platform::run_in_parallel(
           voices.get_loop_count(), options_.thread_count,
           [&](size_t index, size_t) { voices.get_track(index, variant.first, variant.second); });
     }

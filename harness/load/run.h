@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "common/random.h"
+#include "base/random.h"
 #include "harness/history/records.h"
 #include "harness/load/testbed.h"
 #include "harness/load/voice_library.h"

@@ -2,8 +2,8 @@
 
 #include <mutex>
 
-#include "common/ids.h"
-#include "common/random.h"
+#include "base/ids.h"
+#include "base/random.h"
 #include "harness/load/cluster.h"
 #include "harness/load/voice_library.h"
 

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "common/frame.h"
+#include "base/frame.h"
 
 namespace cuckoo::load {
 

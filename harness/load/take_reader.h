@@ -1,6 +1,6 @@
 #pragma once
 
-#include "api_client/api_client.h"
+#include "client/api_client/api_client.h"
 #include "harness/history/records.h"
 
 namespace cuckoo::load {

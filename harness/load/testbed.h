@@ -2,11 +2,11 @@
 
 #include <memory>
 
-#include "common/datagram.h"
-#include "common/scheduler.h"
-#include "common/working_set.h"
+#include "base/datagram.h"
+#include "base/http/http.h"
+#include "base/scheduler.h"
+#include "base/working_set.h"
 #include "harness/load/cluster.h"
-#include "http/http.h"
 
 namespace cuckoo::load {
 

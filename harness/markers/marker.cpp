@@ -7,7 +7,7 @@
 #include <tuple>
 #include <vector>
 
-#include "common/random.h"
+#include "base/random.h"
 
 namespace cuckoo::markers {
 namespace {

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <span>
 
-#include "common/frame.h"
+#include "base/frame.h"
 
 // A marker is one OFDM symbol per frame, in a band of its own for each seat. The phases of its
 // carriers are a pseudorandom function of the voice's seed and the frame's song position.

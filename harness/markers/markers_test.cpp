@@ -4,10 +4,10 @@
 #include <algorithm>
 
 #include "audio/opus_codec.h"
-#include "common/random.h"
+#include "base/random.h"
 #include "harness/markers/detector.h"
 #include "harness/markers/voice.h"
-#include "mixing/mix_engine.h"
+#include "mixer/engine/mix_engine.h"
 
 namespace cuckoo::markers {
 namespace {
@@ -39,10 +39,10 @@ struct HeardMix {
 };
 
 /// Encodes eight voices, drops `loss_fraction` of the frames, and mixes the rest.
-std::array<HeardMix, kMaxSeats> mix_eight_voices(mixing::MixEngine& engine, size_t frame_count,
+std::array<HeardMix, kMaxSeats> mix_eight_voices(engine::MixEngine& engine, size_t frame_count,
                                                  double loss_fraction) {
   std::array<std::vector<audio::Packet>, kMaxSeats> packets;
-  std::array<mixing::MemberJob, kMaxSeats> members;
+  std::array<engine::MemberJob, kMaxSeats> members;
   for (size_t seat = 0; seat < kMaxSeats; ++seat) {
     packets[seat] = audio::encode_stream(
         render_voice(kSeed + seat, seat, 0.9, audio::kCodecDelaySamples, frame_count),
@@ -56,10 +56,10 @@ std::array<HeardMix, kMaxSeats> mix_eight_voices(mixing::MixEngine& engine, size
     for (size_t seat = 0; seat < kMaxSeats; ++seat) {
       const bool is_lost = random.draw_fraction() < loss_fraction;
       members[seat].input_state =
-          is_lost ? mixing::InputState::kMissing : mixing::InputState::kPresent;
+          is_lost ? engine::InputState::kMissing : engine::InputState::kPresent;
       members[seat].input = packets[seat][frame];
     }
-    mixing::RoomJob room{members};
+    engine::RoomJob room{members};
     engine.mix_rooms({&room, 1});
     for (size_t seat = 0; seat < kMaxSeats; ++seat) {
       audio::PcmFrame samples;
@@ -131,15 +131,15 @@ TEST(Markers, ShowTheDriftOfA500PpmResampler) {
   }
 }
 
-class MixedMarkers : public testing::TestWithParam<mixing::EngineKind> {};
+class MixedMarkers : public testing::TestWithParam<engine::EngineKind> {};
 
 INSTANTIATE_TEST_SUITE_P(Engines, MixedMarkers,
-                         testing::Values(mixing::EngineKind::kLibopus, mixing::EngineKind::kMdct),
+                         testing::Values(engine::EngineKind::kLibopus, engine::EngineKind::kMdct),
                          [](const auto& info) { return std::string(get_engine_name(info.param)); });
 
 TEST_P(MixedMarkers, SurviveTwoOpusPassesInALossyMixOfEight) {
   constexpr uint32_t kFrameCount = 250;
-  const auto engine = mixing::create_mix_engine(GetParam(), kMaxSeats);
+  const auto engine = engine::create_mix_engine(GetParam(), kMaxSeats);
   const auto heard = mix_eight_voices(*engine, kFrameCount + 1, 0.05);
   for (size_t seat = 0; seat < kMaxSeats; ++seat) {
     const Voice voice(kSeed + seat, seat, 0.9);

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <numbers>
 
-#include "common/random.h"
+#include "base/random.h"
 #include "harness/markers/marker.h"
 
 namespace cuckoo::markers {

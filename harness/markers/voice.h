@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <span>
 
-#include "common/frame.h"
+#include "base/frame.h"
 
 namespace cuckoo::markers {
 

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "common/time.h"
+#include "base/time.h"
 #include "harness/disk_faults/disk_faults.h"
 
 namespace cuckoo::process {

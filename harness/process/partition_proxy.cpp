@@ -5,15 +5,15 @@
 #include <linux/netlink.h>
 #include <linux/sock_diag.h>
 
-#include "common/check.h"
+#include "base/check.h"
 #include "harness/process/partitioned_connector.h"
-#include "runtime/files.h"
-#include "runtime/native_address.h"
+#include "platform/files.h"
+#include "platform/native_address.h"
 
 namespace cuckoo::process {
 namespace {
 
-Detached copy_stream(runtime::StreamPointer source, runtime::StreamPointer destination) {
+Detached copy_stream(platform::StreamPointer source, platform::StreamPointer destination) {
   for (Status status; status;) {
     const Result<std::string_view> bytes = co_await source->read_some();
     if (!bytes || bytes->empty()) break;
@@ -26,8 +26,8 @@ Detached copy_stream(runtime::StreamPointer source, runtime::StreamPointer desti
 /// Returns 0 if there is no such IPv4 connection. Reading /proc/net/tcp instead would block the
 /// proxy for over 100 ms on a machine with 30,000 sockets, and etcd's connections would time out.
 uint32_t find_socket_inode(const SocketAddress& source, const SocketAddress& destination) {
-  const sockaddr_in local = runtime::to_native_address(source).ipv4;
-  const sockaddr_in remote = runtime::to_native_address(destination).ipv4;
+  const sockaddr_in local = platform::to_native_address(source).ipv4;
+  const sockaddr_in remote = platform::to_native_address(destination).ipv4;
   const struct {
     nlmsghdr header;
     inet_diag_req_v2 body;
@@ -45,7 +45,7 @@ uint32_t find_socket_inode(const SocketAddress& source, const SocketAddress& des
     nlmsghdr header;
     inet_diag_msg body;
   } reply{};
-  const runtime::FileDescriptor netlink(
+  const platform::FileDescriptor netlink(
       socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
   CUCKOO_CHECK(send(netlink.get(), &request, sizeof(request), 0) > 0);
   CUCKOO_CHECK(recv(netlink.get(), &reply, sizeof(reply), 0) > 0);
@@ -57,7 +57,7 @@ uint32_t find_socket_inode(const SocketAddress& source, const SocketAddress& des
 Status PartitionProxy::add_route(const SocketAddress& address, const SocketAddress& destination,
                                  const CallerLookup& find_caller) {
   auto listener =
-      listen_tcp(loop_, address, nullptr, [=, this](const runtime::StreamPointer& stream) {
+      listen_tcp(loop_, address, nullptr, [=, this](const platform::StreamPointer& stream) {
         forward_stream(stream, destination, find_caller(stream->get_remote_address(), address));
       });
   if (!listener) return listener.error();
@@ -69,13 +69,13 @@ void PartitionProxy::start() {
   thread_ = std::jthread([this] { loop_.run(); });
 }
 
-Detached PartitionProxy::forward_stream(runtime::StreamPointer incoming, SocketAddress destination,
+Detached PartitionProxy::forward_stream(platform::StreamPointer incoming, SocketAddress destination,
                                         const FaultSwitches* switches) {
   // An unknown caller is disconnected soon, and identified when it connects again.
   if (switches == nullptr) incoming->set_deadline(loop_.now() + 2s);
   const auto connector = switches != nullptr ? create_partitioned_connector(loop_, *switches)
                                              : create_tcp_connector(loop_);
-  const Result<runtime::StreamPointer> outgoing =
+  const Result<platform::StreamPointer> outgoing =
       co_await connector->connect(format_socket_address(destination), nullptr, loop_.now() + 60s);
   if (!outgoing) co_return;
   copy_stream(incoming, *outgoing);

@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "harness/process/fault_switches.h"
-#include "runtime/tcp.h"
+#include "platform/tcp.h"
 
 namespace cuckoo::process {
 
@@ -24,11 +24,11 @@ class PartitionProxy {
   void start();
 
  private:
-  Detached forward_stream(runtime::StreamPointer incoming, SocketAddress destination,
+  Detached forward_stream(platform::StreamPointer incoming, SocketAddress destination,
                           const FaultSwitches* switches);
 
-  runtime::EventLoop loop_;
-  std::vector<std::unique_ptr<runtime::Listener>> listeners_;
+  platform::EventLoop loop_;
+  std::vector<std::unique_ptr<platform::Listener>> listeners_;
   std::jthread thread_;
 };
 

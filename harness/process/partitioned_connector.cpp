@@ -5,10 +5,10 @@ namespace {
 
 constexpr Duration kSwitchPollInterval = 10ms;
 
-class PartitionedStream final : public runtime::Stream {
+class PartitionedStream final : public platform::Stream {
  public:
   PartitionedStream(Scheduler& scheduler, const FaultSwitches& switches, uint16_t remote_port,
-                    runtime::StreamPointer stream)
+                    platform::StreamPointer stream)
       : Stream(scheduler),
         scheduler_(scheduler),
         switches_(switches),
@@ -52,17 +52,17 @@ class PartitionedStream final : public runtime::Stream {
   Scheduler& scheduler_;
   const FaultSwitches& switches_;
   uint16_t remote_port_;
-  runtime::StreamPointer stream_;
+  platform::StreamPointer stream_;
   bool is_closed_ = false;
 };
 
-class PartitionedConnector final : public runtime::Connector {
+class PartitionedConnector final : public platform::Connector {
  public:
-  PartitionedConnector(runtime::EventLoop& loop, const FaultSwitches& switches)
-      : loop_(loop), switches_(switches), connector_(runtime::create_tcp_connector(loop)) {}
+  PartitionedConnector(platform::EventLoop& loop, const FaultSwitches& switches)
+      : loop_(loop), switches_(switches), connector_(platform::create_tcp_connector(loop)) {}
 
-  Future<Result<runtime::StreamPointer>> connect(std::string address, runtime::TlsContext tls,
-                                                 Time deadline) override {
+  Future<Result<platform::StreamPointer>> connect(std::string address, platform::TlsContext tls,
+                                                  Time deadline) override {
     const uint16_t port = parse_socket_address(address)->port;
     while (switches_.is_blocked(port, FaultSwitches::kSending | FaultSwitches::kReceiving)) {
       if (loop_.now() >= deadline) {
@@ -76,15 +76,15 @@ class PartitionedConnector final : public runtime::Connector {
   }
 
  private:
-  runtime::EventLoop& loop_;
+  platform::EventLoop& loop_;
   const FaultSwitches& switches_;
-  std::shared_ptr<runtime::Connector> connector_;
+  std::shared_ptr<platform::Connector> connector_;
 };
 
 }  // namespace
 
-std::shared_ptr<runtime::Connector> create_partitioned_connector(runtime::EventLoop& loop,
-                                                                 const FaultSwitches& switches) {
+std::shared_ptr<platform::Connector> create_partitioned_connector(platform::EventLoop& loop,
+                                                                  const FaultSwitches& switches) {
   return std::make_shared<PartitionedConnector>(loop, switches);
 }
 

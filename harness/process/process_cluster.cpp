@@ -3,11 +3,11 @@
 #include <cmath>
 #include <fstream>
 
-#include "config/etcd_connection.h"
-#include "etcd/client.h"
+#include "app/config/etcd_connection.h"
 #include "harness/process/core_layout.h"
 #include "harness/process/process_faults.h"
-#include "server_runtime/scheduling.h"
+#include "platform/etcd/client.h"
+#include "platform/server/scheduling.h"
 
 namespace cuckoo::process {
 namespace {
@@ -19,7 +19,7 @@ void pin_all_threads(const std::vector<int>& cores, const std::string& process_i
   std::error_code error;  // The process may have exited.
   for (std::filesystem::directory_iterator task("/proc/" + process_id + "/task", error);
        task != end(task); task.increment(error)) {
-    server_runtime::pin_thread(cores, std::stoi(task->path().filename()));
+    platform::pin_thread(cores, std::stoi(task->path().filename()));
   }
 }
 
@@ -42,7 +42,7 @@ class ProcessCluster final : public load::Cluster {
     if (exists(directory_) && !std::filesystem::is_empty(directory_)) {
       return Error{ErrorCode::kInvalidArgument, directory_.string() + " is not empty"};
     }
-    runtime::raise_open_file_limit();
+    platform::raise_open_file_limit();
     Status status = cluster_.plan_nodes();
     if (status) configure_nodes();
     if (status) status = injector_.prepare_faults(workload_.faults);
@@ -86,7 +86,7 @@ class ProcessCluster final : public load::Cluster {
   std::vector<load::NodeUsage> measure_usage() override {
     std::vector<load::NodeUsage> usages;
     for (const NodeRef& node : list_nodes()) {
-      const server_runtime::ProcessUsage usage = get_process(node).measure_usage();
+      const platform::ProcessUsage usage = get_process(node).measure_usage();
       usages.push_back({node, to_seconds(usage.cpu_time), usage.peak_memory_bytes,
                         injector_.describe_crash(node)});
     }
@@ -147,11 +147,11 @@ class ProcessCluster final : public load::Cluster {
 
   workload::Workload workload_;
   std::filesystem::path directory_;
-  std::vector<int> allowed_cores_ = server_runtime::get_allowed_cores();
+  std::vector<int> allowed_cores_ = platform::get_allowed_cores();
   CoreLayout layout_;
   local_cluster::LocalCluster cluster_;
   ProcessFaults injector_;
-  runtime::EventLoop loop_;
+  platform::EventLoop loop_;
   std::vector<std::string> etcd_endpoints_;
   std::unique_ptr<etcd::Client> etcd_client_;
   bool has_faulted_coordinator_ = false;

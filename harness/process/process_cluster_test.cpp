@@ -4,10 +4,10 @@
 
 #include <gtest/gtest.h>
 
-#include "config/node_config.h"
-#include "runtime/files.h"
-#include "runtime/http_client.h"
-#include "server_runtime/child_process.h"
+#include "app/config/node_config.h"
+#include "platform/files.h"
+#include "platform/http_client.h"
+#include "platform/server/child_process.h"
 
 namespace cuckoo::process {
 namespace {
@@ -24,8 +24,8 @@ class RealProcessFaultTest : public testing::Test {
     const workload::Workload workload{
         .cluster = {.thread_seat_limit = 100},
         .faults = {{.action = kPartition, .target = "coordinator:0"}}};
-    cluster = create_process_cluster(workload, *directory,
-                                     server_runtime::get_program_path().parent_path());
+    cluster =
+        create_process_cluster(workload, *directory, platform::get_program_path().parent_path());
     const Result<load::ClusterAccess> started = cluster->start_nodes();
     ASSERT_TRUE(started) << started.error().message;
     access = *started;
@@ -66,11 +66,11 @@ class RealProcessFaultTest : public testing::Test {
     EXPECT_TRUE(wait_for_metric(node, name + " 1"));
   }
 
-  runtime::TemporaryDirectory directory = *runtime::create_temporary_directory();
+  platform::TemporaryDirectory directory = *platform::create_temporary_directory();
   std::unique_ptr<load::Cluster> cluster;
   load::ClusterAccess access;
-  runtime::EventLoop loop;
-  std::unique_ptr<http::Client> client = std::move(*runtime::create_http_client(loop));
+  platform::EventLoop loop;
+  std::unique_ptr<http::Client> client = std::move(*platform::create_http_client(loop));
   const NodeRef mixer{kMixer, 0};
 };
 

@@ -2,9 +2,9 @@
 
 #include <set>
 
+#include "app/local_cluster/local_cluster.h"
 #include "harness/load/cluster.h"
 #include "harness/process/partition_proxy.h"
-#include "local_cluster/local_cluster.h"
 
 namespace cuckoo::process {
 

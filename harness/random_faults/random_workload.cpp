@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "common/random.h"
+#include "base/random.h"
 
 namespace cuckoo::random_faults {
 namespace {

@@ -5,7 +5,7 @@
 #include "harness/random_faults/seed_runner.h"
 #include "harness/simulated_testbed/simulate.h"
 #include "harness/workload/workload_file.h"
-#include "runtime/parallel.h"
+#include "platform/parallel.h"
 
 namespace cuckoo::random_faults {
 namespace {
@@ -77,7 +77,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RegressionTest,
 TEST(SlowRandomFaultsTest, BatchPasses) {
   constexpr size_t kThreadCount = 4;
   SeedBatch batch(SeedBatch::kPoolSize);
-  runtime::run_in_parallel(SeedBatch::kPoolSize, kThreadCount, [&](size_t index, size_t) {
+  platform::run_in_parallel(SeedBatch::kPoolSize, kThreadCount, [&](size_t index, size_t) {
     const uint64_t seed = index + 1;
     EXPECT_EQ(batch.add_run(index, workload::parse_workload(generate_workload(seed))), "")
         << "seed " << seed;

@@ -6,9 +6,9 @@
 
 #include <boost/asio/io_context.hpp>
 
-#include "common/frame.h"
-#include "runtime/http_client.h"
-#include "runtime/native_address.h"
+#include "base/frame.h"
+#include "platform/http_client.h"
+#include "platform/native_address.h"
 
 namespace cuckoo::load {
 namespace {
@@ -30,7 +30,7 @@ class PollingHost::Socket final : public DatagramSender {
   }
 
   void send_datagram(const SocketAddress& destination, ByteSpan datagram) override {
-    const runtime::NativeAddress address = runtime::to_native_address(destination);
+    const platform::NativeAddress address = platform::to_native_address(destination);
     if (!descriptor_) open_descriptor(address.generic.sa_family);
     const ssize_t size = sendto(descriptor_.get(), datagram.data(), datagram.size(), 0,
                                 &address.generic, address.get_size());
@@ -43,7 +43,7 @@ class PollingHost::Socket final : public DatagramSender {
   void receive_datagram() {
     // Loaded during the system call.
     working_set_.prefetch_ranges();
-    runtime::NativeAddress source{};
+    platform::NativeAddress source{};
     std::array<uint8_t, kMaxDatagramBytes> buffer;
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control;
     iovec vector{buffer.data(), buffer.size()};
@@ -55,13 +55,13 @@ class PollingHost::Socket final : public DatagramSender {
     std::memcpy(&timestamp, CMSG_DATA(header), sizeof timestamp);
     const Time arrival_time(timestamp.tv_sec * 1s + timestamp.tv_nsec * 1ns -
                             host_.wall_clock_offset_);
-    handler_(arrival_time, runtime::to_socket_address(source), ByteSpan(buffer).first(size));
+    handler_(arrival_time, platform::to_socket_address(source), ByteSpan(buffer).first(size));
   }
 
  private:
   void open_descriptor(int family) {
     descriptor_ =
-        runtime::FileDescriptor(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+        platform::FileDescriptor(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
     const int enabled = 1;
     epoll_event event{EPOLLIN, {this}};
     if (!descriptor_ ||
@@ -76,18 +76,18 @@ class PollingHost::Socket final : public DatagramSender {
   }
 
   void report_failure(std::string_view action) {
-    if (host_.status_) host_.status_ = runtime::make_errno_error(action);
+    if (host_.status_) host_.status_ = platform::make_errno_error(action);
   }
 
   PollingHost& host_;
   const WorkingSet& working_set_;
-  runtime::FileDescriptor descriptor_;
+  platform::FileDescriptor descriptor_;
   DatagramHandler handler_;
 };
 
 PollingHost::PollingHost(Duration interval, Duration max_backlog, const std::string& ca_file)
     : interval_(interval), max_backlog_(max_backlog), epoll_(epoll_create1(EPOLL_CLOEXEC)) {
-  auto http_client = runtime::create_http_client(loop_, ca_file);
+  auto http_client = platform::create_http_client(loop_, ca_file);
   if (http_client) {
     http_client_ = std::move(*http_client);
   } else {

@@ -4,8 +4,8 @@
 
 #include "harness/load/testbed.h"
 #include "harness/real_testbed/timer_wheel.h"
-#include "runtime/event_loop.h"
-#include "runtime/files.h"
+#include "platform/event_loop.h"
+#include "platform/files.h"
 
 namespace cuckoo::load {
 
@@ -53,10 +53,10 @@ class PollingHost final : public ClientHost, private Scheduler {
   Duration max_backlog_;
   std::atomic<bool> is_overloaded_ = false;
   /// Carries the HTTP connections, and the timers beyond the wheels' horizon.
-  runtime::EventLoop loop_;
+  platform::EventLoop loop_;
   Status status_;
   std::unique_ptr<http::Client> http_client_;
-  runtime::FileDescriptor epoll_;
+  platform::FileDescriptor epoll_;
   /// CLOCK_REALTIME, which the kernel's timestamps use, minus the monotonic clock.
   Duration wall_clock_offset_{};
   TimerWheel timers_{loop_.now()};

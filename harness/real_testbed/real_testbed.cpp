@@ -8,10 +8,10 @@
 #include <latch>
 #include <thread>
 
-#include "common/log.h"
+#include "base/log.h"
 #include "harness/real_testbed/heap.h"
 #include "harness/real_testbed/polling_host.h"
-#include "server_runtime/scheduling.h"
+#include "platform/server/scheduling.h"
 
 namespace cuckoo::load {
 namespace {
@@ -30,8 +30,8 @@ constexpr size_t kHeapBytesPerFrame = 170;
 /// Raises the descriptor limit, and grows the descriptor table now: growing it later would block
 /// each thread that opens a socket for an RCU grace period, tens of milliseconds.
 void reserve_descriptors(size_t count) {
-  runtime::raise_open_file_limit();
-  const runtime::FileDescriptor highest(
+  platform::raise_open_file_limit();
+  const platform::FileDescriptor highest(
       fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min<size_t>(count, getdtablesize() - 1)));
 }
 
@@ -71,15 +71,15 @@ class ClientThread {
     prefault_heap(heap_bytes);
     // Its sleep_until() is not used: a busy thread that is made to sleep would fall further
     // behind.
-    const server_runtime::RealTimePolicy policy;
+    const platform::RealTimePolicy policy;
     readiness_.count_down();
     while (!stop.stop_requested()) {
-      const Duration cpu_time = server_runtime::read_cpu_time();
+      const Duration cpu_time = platform::read_cpu_time();
       const int64_t sent_count = host_.get_sent_count();
       for (int pass = 0; pass < kPassesPerPeriod; ++pass)
         std::this_thread::sleep_until(host_.run_pass());
       if (host_.get_sent_count() > sent_count)
-        sending_cpu_time_ += server_runtime::read_cpu_time() - cpu_time;
+        sending_cpu_time_ += platform::read_cpu_time() - cpu_time;
     }
   }
 
@@ -108,7 +108,7 @@ class RealTestbed final : public Testbed {
     reserve_descriptors(4 * client_count + 1024);
     // A fifth of the CPUs is left for the stores, coordinators and etcd that share them.
     const size_t max_thread_count =
-        std::max<size_t>(server_runtime::get_allowed_cores().size() * 4 / 5, 1);
+        std::max<size_t>(platform::get_allowed_cores().size() * 4 / 5, 1);
     std::vector<ClientHost*> hosts(
         std::min(client_count / clients_per_thread_ + 1, max_thread_count));
     const size_t heap_bytes =

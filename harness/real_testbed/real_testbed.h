@@ -5,7 +5,7 @@
 namespace cuckoo::load {
 
 /// Runs `workload` against `cluster` on real threads and sockets. `ca_file` is as for
-/// runtime::create_http_client().
+/// platform::create_http_client().
 Result<history::History> run_real_workload(const workload::Workload& workload, Cluster& cluster,
                                            const RunOptions& options,
                                            const std::string& ca_file = "");

@@ -3,8 +3,8 @@
 #include <functional>
 #include <vector>
 
-#include "common/time.h"
-#include "common/working_set.h"
+#include "base/time.h"
+#include "base/working_set.h"
 
 namespace cuckoo::load {
 

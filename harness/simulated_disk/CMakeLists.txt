@@ -1,1 +1,1 @@
-cuckoo_add_module(simulated_disk DEPENDS cuckoo_store_node)
+cuckoo_add_module(simulated_disk DEPENDS cuckoo_store_replica)

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "store_node/take_table.h"
+#include "store/replica/take_table.h"
 
 namespace cuckoo::harness {
 namespace {

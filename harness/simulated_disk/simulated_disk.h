@@ -3,12 +3,12 @@
 #include <map>
 #include <memory>
 
-#include "common/bytes.h"
-#include "common/frame.h"
-#include "common/ids.h"
-#include "common/random.h"
-#include "common/scheduler.h"
-#include "store_node/chunk_store.h"
+#include "base/bytes.h"
+#include "base/frame.h"
+#include "base/ids.h"
+#include "base/random.h"
+#include "base/scheduler.h"
+#include "store/replica/chunk_store.h"
 
 namespace cuckoo::harness {
 

@@ -2,7 +2,7 @@
 
 #include "harness/load/slow_cpu.h"
 #include "harness/simulator/simulation.h"
-#include "mix_thread/mix_loop.h"
+#include "mixer/realtime/mix_loop.h"
 
 namespace cuckoo::simulator {
 

@@ -4,7 +4,7 @@
 #include "harness/load/fault_injector.h"
 #include "harness/simulated_testbed/mix_thread.h"
 #include "harness/simulated_testbed/null_engine.h"
-#include "store_node/store_node.h"
+#include "store/replica/store_node.h"
 
 namespace cuckoo::simulator {
 namespace {
@@ -40,7 +40,7 @@ struct SimulatedCluster::Server {
       : node(simulation, record.id()), directory(node.get_environment(), record) {}
 
   Node node;
-  metadata::NodeDirectory directory;
+  cluster::NodeDirectory directory;
   std::deque<MixThread> mix_threads;
   std::unique_ptr<mixer::Mixer> mixer;
   std::unique_ptr<store::ChunkStore> chunk_store;
@@ -102,10 +102,10 @@ void SimulatedCluster::start_mixer(Server& server) {
                               .deadline = spec_.get_deadline_options()};
   options.thread_seat_limit =
       spec_.thread_seat_limit > 0 ? spec_.thread_seat_limit : kDefaultThreadSeatLimit;
-  options.create_engine = [this](size_t channel_capacity) -> std::unique_ptr<mixing::MixEngine> {
+  options.create_engine = [this](size_t channel_capacity) -> std::unique_ptr<engine::MixEngine> {
     if (!mixes_audio_) return std::make_unique<NullEngine>(channel_capacity);
-    return mixing::create_mix_engine(
-        mixing::parse_engine_kind(spec_.engine).value_or(mixing::kDefaultEngineKind),
+    return engine::create_mix_engine(
+        engine::parse_engine_kind(spec_.engine).value_or(engine::kDefaultEngineKind),
         channel_capacity);
   };
   for (size_t index = 0; index < spec_.mixer_cores; ++index) {

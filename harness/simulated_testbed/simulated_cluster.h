@@ -1,9 +1,9 @@
 #pragma once
 
+#include "base/http/http.h"
 #include "harness/load/cluster.h"
 #include "harness/simulated_disk/simulated_disk.h"
 #include "harness/simulator/simulation.h"
-#include "http/http.h"
 #include "mixer/mixer.h"
 
 namespace cuckoo::simulator {

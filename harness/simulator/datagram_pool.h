@@ -3,7 +3,7 @@
 #include <deque>
 #include <vector>
 
-#include "common/datagram.h"
+#include "base/datagram.h"
 
 namespace cuckoo::simulator {
 

@@ -127,7 +127,7 @@ void Etcd::notify_watches() {
   for (const auto& weak : watches_) {
     const auto watch = weak.lock();
     if (watch->sent_revision >= key_space_.get_revision() || !is_serving(*watch->member)) continue;
-    const bool is_start = watch->sent_revision == metadata::KeyValueStore::kCurrentRevision;
+    const bool is_start = watch->sent_revision == cluster::KeyValueStore::kCurrentRevision;
     if (is_start) watch->sent_revision = key_space_.get_revision();
     auto events = key_space_.get_changes(watch->prefix, watch->sent_revision);
     watch->sent_revision = key_space_.get_revision();
@@ -142,7 +142,7 @@ void Etcd::notify_watches() {
 }
 
 template <typename T>
-metadata::MemberSelector::Sender<T> EtcdClient::make_sender(
+cluster::MemberSelector::Sender<T> EtcdClient::make_sender(
     bool is_write, std::function<Result<T>(KeySpace&, Time)> apply) {
   return [this, is_write, apply = std::move(apply)](size_t member_index, Duration timeout) {
     Process& member = etcd_.get_member(member_index);
@@ -169,40 +169,40 @@ EtcdClient::EtcdClient(Etcd& etcd, Process& process)
 template <typename T>
 Future<Result<T>> EtcdClient::send_request(bool is_write,
                                            std::function<Result<T>(KeySpace&, Time)> apply) {
-  using enum metadata::MemberSelector::Idempotency;
+  using enum cluster::MemberSelector::Idempotency;
   return selector_.call<T>(make_sender(is_write, std::move(apply)),
                            is_write ? kAtMostOnce : kIdempotent);
 }
 
-Future<Result<metadata::KeyValue>> EtcdClient::get(std::string key) {
-  return send_request<metadata::KeyValue>(
+Future<Result<cluster::KeyValue>> EtcdClient::get(std::string key) {
+  return send_request<cluster::KeyValue>(
       false, [key = std::move(key)](KeySpace& keys, Time) { return keys.get_entry(key); });
 }
 
-Future<Result<metadata::RangePage>> EtcdClient::get_range(metadata::RangeRequest request) {
-  return send_request<metadata::RangePage>(
+Future<Result<cluster::RangePage>> EtcdClient::get_range(cluster::RangeRequest request) {
+  return send_request<cluster::RangePage>(
       false, [range = std::move(request)](KeySpace& keys, Time) { return keys.get_range(range); });
 }
 
-Future<Result<metadata::Revision>> EtcdClient::commit(metadata::Transaction transaction) {
-  return send_request<metadata::Revision>(
+Future<Result<cluster::Revision>> EtcdClient::commit(cluster::Transaction transaction) {
+  return send_request<cluster::Revision>(
       true, [write = std::move(transaction)](KeySpace& keys, Time) { return keys.commit(write); });
 }
 
-Future<Result<metadata::LeaseId>> EtcdClient::grant_lease(Duration time_to_live) {
-  return send_request<metadata::LeaseId>(
+Future<Result<cluster::LeaseId>> EtcdClient::grant_lease(Duration time_to_live) {
+  return send_request<cluster::LeaseId>(
       true, [=](KeySpace& keys, Time now) { return keys.grant_lease(now, time_to_live); });
 }
 
-Future<Status> EtcdClient::renew_lease(metadata::LeaseId lease_id) {
+Future<Status> EtcdClient::renew_lease(cluster::LeaseId lease_id) {
   return selector_.call_until<Unit>(
       process_.now() + kTimeout,
       make_sender<Unit>(false,
                         [=](KeySpace& keys, Time now) { return keys.renew_lease(now, lease_id); }),
-      metadata::MemberSelector::Idempotency::kIdempotent);
+      cluster::MemberSelector::Idempotency::kIdempotent);
 }
 
-Future<Error> EtcdClient::watch(std::string prefix, metadata::Revision after_revision,
+Future<Error> EtcdClient::watch(std::string prefix, cluster::Revision after_revision,
                                 WatchHandler handler) {
   Process& member = etcd_.get_member(selector_.get_member_index());
   auto watch = std::make_shared<Etcd::Watch>(Etcd::Watch{&process_,

@@ -2,9 +2,9 @@
 
 #include <optional>
 
+#include "cluster/member_selector.h"
 #include "harness/simulator/key_space.h"
 #include "harness/simulator/network.h"
-#include "metadata/member_selector.h"
 
 namespace cuckoo::simulator {
 
@@ -39,8 +39,8 @@ class Etcd {
     Process* client = nullptr;
     Process* member = nullptr;
     std::string prefix;
-    metadata::Revision sent_revision = 0;
-    metadata::KeyValueStore::WatchHandler handler;
+    cluster::Revision sent_revision = 0;
+    cluster::KeyValueStore::WatchHandler handler;
     Promise<Status> end;
     Time last_healthy_time;
   };
@@ -62,36 +62,36 @@ class Etcd {
   std::optional<Time> election_time_;
   Duration commit_delay_{};
   uint64_t timer_count_ = 0;
-  metadata::Revision next_compaction_revision_ = 0;
+  cluster::Revision next_compaction_revision_ = 0;
   KeySpace key_space_;
   std::vector<std::weak_ptr<Watch>> watches_;
 };
 
 /// One process's connection to etcd.
-class EtcdClient final : public metadata::KeyValueStore {
+class EtcdClient final : public cluster::KeyValueStore {
  public:
   EtcdClient(Etcd& etcd, Process& process);
 
-  Future<Result<metadata::KeyValue>> get(std::string key) override;
-  Future<Result<metadata::RangePage>> get_range(metadata::RangeRequest request) override;
-  Future<Result<metadata::Revision>> commit(metadata::Transaction transaction) override;
-  Future<Result<metadata::LeaseId>> grant_lease(Duration time_to_live) override;
-  Future<Status> renew_lease(metadata::LeaseId lease_id) override;
-  Future<Error> watch(std::string prefix, metadata::Revision after_revision,
+  Future<Result<cluster::KeyValue>> get(std::string key) override;
+  Future<Result<cluster::RangePage>> get_range(cluster::RangeRequest request) override;
+  Future<Result<cluster::Revision>> commit(cluster::Transaction transaction) override;
+  Future<Result<cluster::LeaseId>> grant_lease(Duration time_to_live) override;
+  Future<Status> renew_lease(cluster::LeaseId lease_id) override;
+  Future<Error> watch(std::string prefix, cluster::Revision after_revision,
                       WatchHandler handler) override;
 
  private:
   template <typename T>
   Future<Result<T>> send_request(bool is_write, std::function<Result<T>(KeySpace&, Time)> apply);
   template <typename T>
-  metadata::MemberSelector::Sender<T> make_sender(bool is_write,
-                                                  std::function<Result<T>(KeySpace&, Time)> apply);
+  cluster::MemberSelector::Sender<T> make_sender(bool is_write,
+                                                 std::function<Result<T>(KeySpace&, Time)> apply);
   void monitor_watch(const std::shared_ptr<Etcd::Watch>& watch);
 
   Etcd& etcd_;
   Process& process_;
   SeededRandom random_;
-  metadata::MemberSelector selector_;
+  cluster::MemberSelector selector_;
 };
 
 }  // namespace cuckoo::simulator

@@ -6,13 +6,13 @@
 namespace cuckoo::simulator {
 namespace {
 
-using metadata::Revision;
+using cluster::Revision;
 
 constexpr size_t kMaxOperations = 128;
 constexpr size_t kMaxRequestBytes = 1536 << 10;
 constexpr std::chrono::seconds kMinTimeToLive = 2s;
 
-bool is_within_limits(const metadata::Transaction& transaction) {
+bool is_within_limits(const cluster::Transaction& transaction) {
   std::set<std::string_view> keys(transaction.deletes.begin(), transaction.deletes.end());
   size_t byte_count = 0;
   for (const auto& put : transaction.puts) {
@@ -28,7 +28,7 @@ Error make_lease_error() { return {ErrorCode::kNotFound, "lease not found"}; }
 
 }  // namespace
 
-metadata::KeyValue KeySpace::get_entry(const std::string& key) const {
+cluster::KeyValue KeySpace::get_entry(const std::string& key) const {
   const auto entry = entries_.find(key);
   if (entry == entries_.end()) return {key};
   return {key, entry->second.value, entry->second.revision};
@@ -44,8 +44,8 @@ KeySpace::Entries KeySpace::get_entries_at(Revision revision) const {
   return entries;
 }
 
-Result<metadata::RangePage> KeySpace::get_range(const metadata::RangeRequest& request) const {
-  metadata::RangePage page{.revision = request.revision == 0 ? revision_ : request.revision};
+Result<cluster::RangePage> KeySpace::get_range(const cluster::RangeRequest& request) const {
+  cluster::RangePage page{.revision = request.revision == 0 ? revision_ : request.revision};
   if (page.revision < compacted_revision_ || page.revision > revision_) {
     return make_compacted_error();
   }
@@ -62,10 +62,10 @@ Result<metadata::RangePage> KeySpace::get_range(const metadata::RangeRequest& re
   return page;
 }
 
-Result<std::vector<metadata::WatchEvent>> KeySpace::get_changes(const std::string& prefix,
-                                                                Revision after_revision) const {
+Result<std::vector<cluster::WatchEvent>> KeySpace::get_changes(const std::string& prefix,
+                                                               Revision after_revision) const {
   if (after_revision < compacted_revision_) return make_compacted_error();
-  std::vector<metadata::WatchEvent> events;
+  std::vector<cluster::WatchEvent> events;
   auto change = std::partition_point(
       changes_.begin(), changes_.end(),
       [&](const Change& candidate) { return candidate.event.entry.revision <= after_revision; });
@@ -75,7 +75,7 @@ Result<std::vector<metadata::WatchEvent>> KeySpace::get_changes(const std::strin
   return events;
 }
 
-Result<Revision> KeySpace::commit(const metadata::Transaction& transaction) {
+Result<Revision> KeySpace::commit(const cluster::Transaction& transaction) {
   if (!is_within_limits(transaction)) {
     return Error{ErrorCode::kInvalidArgument, "transaction is too large or repeats a key"};
   }
@@ -109,13 +109,13 @@ void KeySpace::compact_history(Revision revision) {
   }
 }
 
-metadata::LeaseId KeySpace::grant_lease(Time now, Duration time_to_live) {
+cluster::LeaseId KeySpace::grant_lease(Time now, Duration time_to_live) {
   time_to_live = std::max(std::chrono::ceil<std::chrono::seconds>(time_to_live), kMinTimeToLive);
   leases_[++lease_count_] = {time_to_live, now + time_to_live};
   return lease_count_;
 }
 
-Status KeySpace::renew_lease(Time now, metadata::LeaseId lease_id) {
+Status KeySpace::renew_lease(Time now, cluster::LeaseId lease_id) {
   const auto lease = leases_.find(lease_id);
   if (lease == leases_.end()) return make_lease_error();
   lease->second.expiry_time = now + lease->second.time_to_live;
@@ -137,7 +137,7 @@ void KeySpace::expire_leases(Time now) {
 }
 
 void KeySpace::erase_all() {
-  const metadata::LeaseId lease_count = lease_count_;
+  const cluster::LeaseId lease_count = lease_count_;
   *this = {};
   lease_count_ = lease_count;
 }

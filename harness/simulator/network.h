@@ -3,10 +3,10 @@
 #include <map>
 #include <set>
 
-#include "common/datagram.h"
+#include "base/datagram.h"
+#include "cluster/transport.h"
 #include "harness/simulator/datagram_pool.h"
 #include "harness/simulator/world.h"
-#include "metadata/transport.h"
 
 namespace cuckoo::simulator {
 

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "cluster/environment.h"
 #include "harness/simulator/etcd.h"
-#include "metadata/environment.h"
 
 namespace cuckoo::simulator {
 

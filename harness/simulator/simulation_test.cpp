@@ -18,7 +18,7 @@ class SimulationTest : public testing::Test {
   Transport::Reply call_echo(const std::string& text) {
     return client.transport.call_method("server", "echo", text, 1s);
   }
-  Result<metadata::Revision> put_value(const std::string& key, metadata::LeaseId lease_id = 0) {
+  Result<cluster::Revision> put_value(const std::string& key, cluster::LeaseId lease_id = 0) {
     return world.wait_for(store.commit({.puts = {{key, "value", lease_id}}}));
   }
   bool has_key(const std::string& key) { return etcd.get_key_space().get_entry(key).revision != 0; }
@@ -28,7 +28,7 @@ class SimulationTest : public testing::Test {
   Etcd& etcd = simulation.etcd;
   Node client{simulation, "client"};
   Node server{simulation, "server"};
-  metadata::KeyValueStore& store = client.key_value_store;
+  cluster::KeyValueStore& store = client.key_value_store;
   std::vector<std::string> requests;
 };
 
@@ -90,7 +90,7 @@ TEST_F(SimulationTest, LeaseSurvivesAnOutageAndThenExpires) {
 }
 
 TEST_F(SimulationTest, RangeReadsAnOldRevisionUntilItIsCompacted) {
-  const metadata::RangeRequest request{.prefix = "a/", .revision = *put_value("a/1")};
+  const cluster::RangeRequest request{.prefix = "a/", .revision = *put_value("a/1")};
   ASSERT_TRUE(put_value("a/2"));
   EXPECT_EQ(world.wait_for(store.get_range(request))->entries.size(), 1);
   EXPECT_TRUE(world.wait_for(store.get_range({.prefix = "a/", .limit = 1}))->has_more);

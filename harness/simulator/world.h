@@ -8,9 +8,9 @@
 #include <string>
 #include <vector>
 
-#include "common/check.h"
-#include "common/random.h"
-#include "common/scheduler.h"
+#include "base/check.h"
+#include "base/random.h"
+#include "base/scheduler.h"
 
 namespace cuckoo::simulator {
 

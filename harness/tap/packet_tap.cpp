@@ -11,7 +11,7 @@
 #include "harness/history/block_file.h"
 #include "harness/history/codec.h"
 #include "harness/history/recorder.h"
-#include "runtime/native_address.h"
+#include "platform/native_address.h"
 
 namespace cuckoo::tap {
 namespace {
@@ -32,7 +32,7 @@ Header take_header(ByteSpan& packet) {
 
 /// Removes the IP and UDP headers from `packet`, and returns its source and destination.
 std::pair<SocketAddress, SocketAddress> take_addresses(ByteSpan& packet) {
-  using runtime::to_socket_address;
+  using platform::to_socket_address;
   if (packet.front() >> 4 == IPVERSION) {
     const auto network = take_header<ip>(packet);
     const auto transport = take_header<udphdr>(packet);

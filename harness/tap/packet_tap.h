@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "common/datagram.h"
+#include "base/datagram.h"
 #include "harness/history/records.h"
 
 struct pcap;

@@ -6,9 +6,9 @@
 
 #include <thread>
 
+#include "platform/files.h"
+#include "platform/native_address.h"
 #include "protocol/packet_type.h"
-#include "runtime/files.h"
-#include "runtime/native_address.h"
 
 namespace cuckoo::tap {
 namespace {
@@ -29,15 +29,16 @@ struct LoopbackSocket {
            destination.address.get_size());
   }
 
-  runtime::FileDescriptor descriptor{socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
-  runtime::NativeAddress address{.ipv4 = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}}};
+  platform::FileDescriptor descriptor{socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
+  platform::NativeAddress address{.ipv4 = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}}};
 };
 
 TEST(RealProcessPacketTapTest, RecordsTheKernelTimesOfOnlyTheMixersMediaPackets) {
-  if (!runtime::FileDescriptor(socket(AF_PACKET, SOCK_RAW, 0))) GTEST_SKIP() << "needs CAP_NET_RAW";
+  if (!platform::FileDescriptor(socket(AF_PACKET, SOCK_RAW, 0)))
+    GTEST_SKIP() << "needs CAP_NET_RAW";
   const LoopbackSocket mixer;
   const LoopbackSocket client;
-  const uint16_t port = runtime::to_socket_address(mixer.address).port;
+  const uint16_t port = platform::to_socket_address(mixer.address).port;
   Result<PacketTap> tap = PacketTap::open_tap({"lo", {port, port}});
   ASSERT_TRUE(tap) << tap.error().message;
 

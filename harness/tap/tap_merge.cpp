@@ -5,7 +5,7 @@
 #include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "runtime/parallel.h"
+#include "platform/parallel.h"
 
 namespace cuckoo::tap {
 namespace {
@@ -94,7 +94,7 @@ Result<size_t> merge_taps(std::vector<PacketTable> taps, history::History& histo
     }
   }
   std::atomic<size_t> lost_count = 0;
-  runtime::run_in_parallel(history.rooms.size(), thread_count, [&](size_t room_index, size_t) {
+  platform::run_in_parallel(history.rooms.size(), thread_count, [&](size_t room_index, size_t) {
     lost_count += replace_times(index, history.rooms[room_index]);
   });
   return lost_count.load();

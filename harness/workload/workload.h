@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "client/client_options.h"
+#include "emulation/link/link_model.h"
 #include "emulation/sound_card.h"
-#include "link_emulation/link_model.h"
 
 // The content of a workload file. Members are named after its keys; see docs/workloads.md.
 
@@ -168,7 +168,7 @@ struct Workload {
   /// Share of finished takes that are downloaded while the run goes on.
   double playback_fraction = 0;
   ClusterSpec cluster;
-  std::map<std::string, link_emulation::LinkProfile> links;
+  std::map<std::string, emulation::LinkProfile> links;
   std::vector<RoomGroup> rooms;
   std::vector<Fault> faults;
   std::vector<ClientEvent> client_events;

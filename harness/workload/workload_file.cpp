@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "harness/workload/table_reader.h"
-#include "mixing/mix_engine.h"
-#include "runtime/files.h"
+#include "mixer/engine/mix_engine.h"
+#include "platform/files.h"
 
 namespace cuckoo::workload {
 namespace {
@@ -57,7 +57,7 @@ void read_cluster(TableReader& reader, ClusterSpec& cluster) {
   reader.read_count("coordinators", cluster.coordinators, 1, 9);
   reader.read_count("thread_seat_limit", cluster.thread_seat_limit, 0, 60'000);
   reader.read_text("engine", cluster.engine);
-  reader.require_that(cluster.engine.empty() || mixing::parse_engine_kind(cluster.engine), "engine",
+  reader.require_that(cluster.engine.empty() || engine::parse_engine_kind(cluster.engine), "engine",
                       "is not the name of a mix engine");
   reader.read_text("delay_rule", cluster.delay_rule);
   reader.require_that(
@@ -67,8 +67,8 @@ void read_cluster(TableReader& reader, ClusterSpec& cluster) {
   reader.read_number("late_frame_cost_ms", cluster.late_frame_cost_ms, {0.001, 10'000});
 }
 
-link_emulation::LinkProfile read_link(TableReader& reader, const std::filesystem::path& directory) {
-  link_emulation::LinkProfile link;
+emulation::LinkProfile read_link(TableReader& reader, const std::filesystem::path& directory) {
+  emulation::LinkProfile link;
   reader.read_number("delay_ms", link.delay_ms, kMilliseconds);
   reader.read_number("uplink_extra_delay_ms", link.uplink_extra_delay_ms, kMilliseconds);
   reader.read_number("jitter_ms", link.jitter_ms, kMilliseconds);
@@ -84,10 +84,10 @@ link_emulation::LinkProfile read_link(TableReader& reader, const std::filesystem
   std::string trace_path;
   reader.read_text("trace", trace_path);
   if (trace_path.empty()) return link;
-  const Result<std::string> text = runtime::read_file(directory / trace_path, kMaxTraceBytes);
-  auto trace = text ? link_emulation::parse_delay_trace(*text) : text.error();
+  const Result<std::string> text = platform::read_file(directory / trace_path, kMaxTraceBytes);
+  auto trace = text ? emulation::parse_delay_trace(*text) : text.error();
   if (!trace) reader.require_that(false, "trace", "is unusable: " + trace.error().message);
-  link.trace = std::make_shared<link_emulation::DelayTrace>(std::move(*trace));
+  link.trace = std::make_shared<emulation::DelayTrace>(std::move(*trace));
   return link;
 }
 
@@ -339,7 +339,7 @@ Result<Workload> parse_workload(std::string_view text, const std::filesystem::pa
 
 Result<Workload> load_workload(const std::filesystem::path& path,
                                const std::vector<std::string>& overrides) {
-  const Result<std::string> text = runtime::read_file(path);
+  const Result<std::string> text = platform::read_file(path);
   if (!text) return text.error();
   return parse_workload(*text, path, overrides);
 }

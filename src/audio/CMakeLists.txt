@@ -1,1 +1,1 @@
-cuckoo_add_module(audio DEPENDS cuckoo_common PkgConfig::opus)
+cuckoo_add_module(audio DEPENDS cuckoo_base PkgConfig::opus)

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "common/frame.h"
+#include "base/frame.h"
 
 namespace cuckoo::audio {
 

@@ -1,6 +1,6 @@
 #include "audio/opus_codec.h"
 
-#include "common/check.h"
+#include "base/check.h"
 
 namespace cuckoo::audio {
 

@@ -7,8 +7,8 @@
 #include <span>
 #include <vector>
 
-#include "common/bytes.h"
-#include "common/frame.h"
+#include "base/bytes.h"
+#include "base/frame.h"
 
 namespace cuckoo::audio {
 

@@ -6,7 +6,7 @@
 #include <numbers>
 #include <random>
 
-#include "common/frame.h"
+#include "base/frame.h"
 
 namespace cuckoo::audio {
 namespace {

@@ -3,7 +3,7 @@
 #include <array>
 #include <span>
 
-#include "common/frame.h"
+#include "base/frame.h"
 
 namespace cuckoo::audio {
 

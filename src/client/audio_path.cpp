@@ -1,6 +1,6 @@
 #include "client/audio_path.h"
 
-#include "common/check.h"
+#include "base/check.h"
 
 namespace cuckoo::client {
 

@@ -3,11 +3,11 @@
 #include <atomic>
 
 #include "audio/limiter.h"
+#include "base/spsc_queue.h"
 #include "client/client.h"
 #include "client/latest_value.h"
 #include "client/mix_player.h"
 #include "client/singer_path.h"
-#include "common/spsc_queue.h"
 
 namespace cuckoo::client {
 

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "common/random.h"
+#include "base/random.h"
 
 namespace cuckoo::client {
 namespace {

@@ -1,9 +1,9 @@
 #pragma once
 
+#include "audio/song_clock/steering.h"
 #include "client/audio_device.h"
 #include "client/client_observer.h"
 #include "client/timing.h"
-#include "song_clock/steering.h"
 
 namespace cuckoo::client {
 

@@ -2,11 +2,11 @@
 
 #include <functional>
 
+#include "audio/song_clock/clock_estimator.h"
+#include "audio/song_clock/delay_estimator.h"
 #include "client/client_observer.h"
 #include "client/client_options.h"
 #include "client/timing.h"
-#include "song_clock/clock_estimator.h"
-#include "song_clock/delay_estimator.h"
 
 namespace cuckoo::client {
 

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "session/session.h"
+#include "client/session/session.h"
 
 namespace cuckoo::client {
 

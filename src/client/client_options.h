@@ -1,7 +1,7 @@
 #pragma once
 
-#include "session/session.h"
-#include "song_clock/delay_policy.h"
+#include "audio/song_clock/delay_policy.h"
+#include "client/session/session.h"
 
 namespace cuckoo::client {
 

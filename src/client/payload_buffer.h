@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <array>
 
-#include "common/bytes.h"
-#include "common/frame.h"
+#include "base/bytes.h"
+#include "base/frame.h"
 
 namespace cuckoo::client {
 

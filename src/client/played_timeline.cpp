@@ -1,6 +1,6 @@
 #include "client/played_timeline.h"
 
-#include "song_clock/position_map.h"
+#include "audio/song_clock/position_map.h"
 
 namespace cuckoo::client {
 

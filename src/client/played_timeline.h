@@ -2,8 +2,8 @@
 
 #include <array>
 
+#include "base/timeline.h"
 #include "client/audio_device.h"
-#include "common/timeline.h"
 
 namespace cuckoo::client {
 

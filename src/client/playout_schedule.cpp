@@ -1,7 +1,7 @@
 #include "client/playout_schedule.h"
 
 #include "audio/interpolator.h"
-#include "song_clock/steering.h"
+#include "audio/song_clock/steering.h"
 
 namespace cuckoo::client {
 namespace {

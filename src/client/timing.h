@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/timeline.h"
+#include "base/timeline.h"
 
 namespace cuckoo::client {
 

@@ -1,12 +1,12 @@
 #include "coordinator/coordinator.h"
 
-#include "coordinator/cluster_api.h"
-#include "coordinator/download_api.h"
-#include "coordinator/request_forwarder.h"
-#include "coordinator/room_api.h"
-#include "coordinator/take_api.h"
-#include "metadata/commit_relay.h"
-#include "metadata/relay.h"
+#include "cluster/commit_relay.h"
+#include "cluster/relay.h"
+#include "coordinator/downloads/download_api.h"
+#include "coordinator/downloads/take_api.h"
+#include "coordinator/http/cluster_api.h"
+#include "coordinator/http/request_forwarder.h"
+#include "coordinator/rooms/room_api.h"
 #include "web/assets.h"
 
 namespace cuckoo::coordinator {
@@ -17,7 +17,7 @@ constexpr size_t kMaxRequestsPerLoopIteration = 32;
 
 class CoordinatorService final : public Coordinator {
  public:
-  CoordinatorService(Environment environment, metadata::NodeDirectory& directory,
+  CoordinatorService(Environment environment, cluster::NodeDirectory& directory,
                      CoordinatorOptions options)
       : scheduler_(environment.scheduler),
         directory_(directory),
@@ -43,13 +43,13 @@ class CoordinatorService final : public Coordinator {
     room_api_.add_routes(api_router_);
     take_api_.add_routes(api_router_);
     download_api_.add_routes(api_router_);
-    metadata::serve_relay_requests(environment, directory);
+    cluster::serve_relay_requests(environment, directory);
     api_router_.set_forwarder([this](const http::Request& request) -> std::optional<ApiReply> {
       if (!indexers_.is_delegating()) return std::nullopt;
       return forward_request(indexers_, request);
     });
     serve_forwarded_requests(indexers_, std::bind_front(&CoordinatorService::handle_request, this));
-    metadata::serve_relayed_commits(environment, directory);
+    cluster::serve_relayed_commits(environment, directory);
   }
 
   Future<http::Response> handle_request(http::Request request) override {
@@ -107,7 +107,7 @@ class CoordinatorService final : public Coordinator {
 
   Scheduler& scheduler_;
   RequestLimiter limiter_{scheduler_, kMaxRequestsPerLoopIteration};
-  metadata::NodeDirectory& directory_;
+  cluster::NodeDirectory& directory_;
   std::unique_ptr<store::StoreClient> store_;
   Authenticator authenticator_;
   EventFeed feed_;
@@ -131,7 +131,7 @@ class CoordinatorService final : public Coordinator {
 }  // namespace
 
 std::unique_ptr<Coordinator> create_coordinator(Environment environment,
-                                                metadata::NodeDirectory& directory,
+                                                cluster::NodeDirectory& directory,
                                                 CoordinatorOptions options) {
   return std::make_unique<CoordinatorService>(environment, directory, std::move(options));
 }

@@ -2,9 +2,9 @@
 
 #include <memory>
 
-#include "common/metrics.h"
-#include "http/http.h"
-#include "metadata/node_directory.h"
+#include "base/http/http.h"
+#include "base/metrics.h"
+#include "cluster/node_directory.h"
 #include "protocol/crypto.h"
 
 namespace cuckoo::coordinator {
@@ -44,7 +44,7 @@ class Coordinator {
 };
 
 std::unique_ptr<Coordinator> create_coordinator(Environment environment,
-                                                metadata::NodeDirectory& directory,
+                                                cluster::NodeDirectory& directory,
                                                 CoordinatorOptions options);
 
 }  // namespace cuckoo::coordinator

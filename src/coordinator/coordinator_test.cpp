@@ -1,8 +1,8 @@
 #include <fstream>
 
-#include "coordinator/authenticator.h"
-#include "coordinator/byte_range.h"
-#include "coordinator/render_cache.h"
+#include "coordinator/downloads/render_cache.h"
+#include "coordinator/http/authenticator.h"
+#include "coordinator/http/byte_range.h"
 #include "coordinator/test_cluster.h"
 
 namespace cuckoo::coordinator {

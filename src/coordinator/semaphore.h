@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "common/scheduler.h"
+#include "base/scheduler.h"
 
 namespace cuckoo::coordinator {
 

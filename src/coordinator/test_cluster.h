@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "api_client/api_client.h"
-#include "api_client/control_channel.h"
+#include "client/api_client/api_client.h"
+#include "client/api_client/control_channel.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/test_mixer.h"
 

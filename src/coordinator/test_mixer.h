@@ -1,15 +1,15 @@
 #pragma once
 
-#include "coordinator/room_index.h"
-#include "metadata/key_claim.h"
-#include "metadata/keys.h"
-#include "metadata/test_node.h"
+#include "cluster/key_claim.h"
+#include "cluster/keys.h"
+#include "cluster/test_node.h"
+#include "coordinator/rooms/room_index.h"
 #include "protocol/mixer_rpc.pb.h"
 #include "protocol/room_state.h"
 
 namespace cuckoo::coordinator {
 
-using metadata::TestNode;
+using cluster::TestNode;
 
 /// A mixer without audio or standbys, so that a test decides when a room moves.
 class TestMixer : public TestNode {
@@ -92,12 +92,12 @@ class TestMixer : public TestNode {
     co_return revision.error();
   }
 
-  Future<Result<metadata::Revision>> write_record(
+  Future<Result<cluster::Revision>> write_record(
       const VersionedRecord& room,
       const pb::KeyClaim& key_claim = pb::KeyClaim::default_instance()) {
-    const std::string key = metadata::get_room_key(room.record.state().room_id());
+    const std::string key = cluster::get_room_key(room.record.state().room_id());
     if (room.record.state().is_closed()) return node.key_value_store.commit({.deletes = {key}});
-    metadata::Transaction transaction = metadata::make_claim_transaction(key_claim);
+    cluster::Transaction transaction = cluster::make_claim_transaction(key_claim);
     transaction.conditions.push_back({key, room.revision});
     transaction.puts.push_back({key, room.record.SerializeAsString()});
     return node.key_value_store.commit(transaction);

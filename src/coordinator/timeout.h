@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/scheduler.h"
+#include "base/scheduler.h"
 
 namespace cuckoo::coordinator {
 

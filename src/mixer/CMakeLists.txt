@@ -1,2 +1,2 @@
-cuckoo_add_module(mixer
-  DEPENDS cuckoo_mix_thread cuckoo_metadata cuckoo_store)
+cuckoo_add_module(mixer DIRECTORIES admission commands failover
+  DEPENDS cuckoo_mixer_realtime cuckoo_cluster cuckoo_store_client)

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "mix_thread/room_view.h"
+#include "mixer/realtime/room_view.h"
 #include "protocol/records.pb.h"
 
 namespace cuckoo::mixer {

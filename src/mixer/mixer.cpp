@@ -17,7 +17,7 @@ constexpr Duration kOverloadQuarantine = 30s;
 
 class MixerNode final : public Mixer {
  public:
-  MixerNode(Environment environment, metadata::NodeDirectory& directory, MixerOptions options)
+  MixerNode(Environment environment, cluster::NodeDirectory& directory, MixerOptions options)
       : environment_(environment),
         options_(std::move(options)),
         take_writer_(options_.create_take_writer(
@@ -238,7 +238,7 @@ std::vector<protocol::Key> MixerOptions::list_secrets() const {
   return secrets;
 }
 
-std::unique_ptr<Mixer> create_mixer(Environment environment, metadata::NodeDirectory& directory,
+std::unique_ptr<Mixer> create_mixer(Environment environment, cluster::NodeDirectory& directory,
                                     MixerOptions options) {
   return std::make_unique<MixerNode>(environment, directory, std::move(options));
 }

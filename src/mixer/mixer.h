@@ -3,15 +3,15 @@
 #include <memory>
 #include <vector>
 
-#include "common/datagram.h"
-#include "common/metrics.h"
-#include "metadata/node_directory.h"
-#include "mix_thread/mix_loop.h"
-#include "mixing/mix_engine.h"
+#include "audio/song_clock/deadline_controller.h"
+#include "base/datagram.h"
+#include "base/metrics.h"
+#include "cluster/node_directory.h"
+#include "mixer/engine/mix_engine.h"
+#include "mixer/realtime/mix_loop.h"
 #include "protocol/crypto.h"
 #include "protocol/room_state.h"
-#include "song_clock/deadline_controller.h"
-#include "store/take_writer.h"
+#include "store/client/take_writer.h"
 
 namespace cuckoo::mixer {
 
@@ -36,7 +36,7 @@ struct MixerOptions {
   /// Seats that one mix thread can serve on time, failover reserve included.
   uint32_t thread_seat_limit = 0;
   /// Builds each thread's engine, given its channel capacity.
-  std::function<std::unique_ptr<mixing::MixEngine>(size_t)> create_engine;
+  std::function<std::unique_ptr<engine::MixEngine>(size_t)> create_engine;
   song_clock::DeadlineOptions deadline;
   SilenceTimeouts silence_timeouts;
   std::function<decltype(store::create_take_writer)> create_take_writer = store::create_take_writer;
@@ -59,10 +59,10 @@ class Mixer {
   virtual void collect_metrics(Metrics& metrics) const = 0;
 };
 
-std::unique_ptr<Mixer> create_mixer(Environment environment, metadata::NodeDirectory& directory,
+std::unique_ptr<Mixer> create_mixer(Environment environment, cluster::NodeDirectory& directory,
                                     MixerOptions options);
 
-/// Returns MixerOptions::thread_seat_limit for a result of mixing::measure_member_cost().
+/// Returns MixerOptions::thread_seat_limit for a result of engine::measure_member_cost().
 uint32_t compute_thread_seat_limit(Duration engine_cost_per_member, size_t thread_count);
 
 /// The most memory that a mixer uses while the stores accept nothing: 60 s of frames per seat.

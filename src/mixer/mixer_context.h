@@ -1,10 +1,10 @@
 #pragma once
 
-#include "metadata/relay.h"
-#include "mixer/capacity_planner.h"
+#include "cluster/relay.h"
+#include "mixer/admission/capacity_planner.h"
+#include "mixer/commands/record_commit.h"
 #include "mixer/mixer.h"
-#include "mixer/record_commit.h"
-#include "store/take_writer.h"
+#include "store/client/take_writer.h"
 
 namespace cuckoo::mixer {
 
@@ -17,7 +17,7 @@ inline Time align_wakeup(Time time, Duration step) {
 /// What the rooms of one mixer share on the control thread.
 struct MixerContext {
   Environment environment;
-  metadata::NodeDirectory& directory;
+  cluster::NodeDirectory& directory;
   const MixerOptions& options;
   store::TakeWriter& take_writer;
   PeerSet& peers;
@@ -27,7 +27,7 @@ struct MixerContext {
   bool is_draining = false;
   std::function<void(RoomId)> erase_room;
   CommitEstimate commit_estimate;
-  metadata::RelayTransport relay{environment, directory};
+  cluster::RelayTransport relay{environment, directory};
 };
 
 }  // namespace cuckoo::mixer

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "song_clock/delay_policy.h"
-#include "song_clock/steering.h"
+#include "audio/song_clock/delay_policy.h"
+#include "audio/song_clock/steering.h"
 
 namespace cuckoo::mixer {
 

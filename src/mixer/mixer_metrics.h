@@ -2,9 +2,9 @@
 
 #include <span>
 
-#include "common/metrics.h"
-#include "mix_thread/room_view.h"
-#include "mix_thread/thread_context.h"
+#include "base/metrics.h"
+#include "mixer/realtime/room_view.h"
+#include "mixer/realtime/thread_context.h"
 #include "protocol/mixer_rpc.pb.h"
 
 namespace cuckoo::mixer {

@@ -1,7 +1,7 @@
 #include "mixer/room_controller.h"
 
-#include "common/log.h"
-#include "mixer/command_rules.h"
+#include "base/log.h"
+#include "mixer/commands/command_rules.h"
 #include "mixer/link_report.h"
 
 namespace cuckoo::mixer {
@@ -22,8 +22,8 @@ void RoomController::start_as_standby(const pb::RoomTimers& timers) {
 }
 
 Future<Result<pb::RoomState>> RoomController::start_as_primary(protocol::Epoch epoch,
-                                                               metadata::Revision revision,
-                                                               metadata::Transaction attachment) {
+                                                               cluster::Revision revision,
+                                                               cluster::Transaction attachment) {
   const auto self = shared_from_this();
   // The mix thread learns of the room only after the commit, which another mixer may win.
   epoch_ = epoch;
@@ -314,12 +314,12 @@ bool RoomController::may_be_replaced() const {
 }
 
 Future<bool> RoomController::request_veto(const pb::RoomRecord& record,
-                                          metadata::Revision revision) {
+                                          cluster::Revision revision) {
   return standby_sync_->request_veto(record, revision, epoch_);
 }
 
 Future<bool> RoomController::request_consent(const pb::RoomRecord& record,
-                                             metadata::Revision revision) {
+                                             cluster::Revision revision) {
   const bool is_rewrite_quicker_than_timeout = context_.commit_estimate.latency < 50ms;
   for (const pb::MixerEndpoint& endpoint : record.state().placement().mixers()) {
     if (is_rewrite_quicker_than_timeout && is_unreachable(endpoint) &&

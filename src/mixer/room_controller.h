@@ -2,12 +2,12 @@
 
 #include <set>
 
-#include "common/token_bucket.h"
+#include "base/token_bucket.h"
+#include "mixer/commands/room_log.h"
+#include "mixer/commands/room_timeouts.h"
+#include "mixer/failover/room_health.h"
+#include "mixer/failover/standby_sync.h"
 #include "mixer/room_handle.h"
-#include "mixer/room_health.h"
-#include "mixer/room_log.h"
-#include "mixer/room_timeouts.h"
-#include "mixer/standby_sync.h"
 #include "protocol/mixer_rpc.pb.h"
 
 namespace cuckoo::mixer {
@@ -23,8 +23,8 @@ class RoomController final : public RoomLog::Owner,
 
   void start_as_standby(const pb::RoomTimers& timers);
   /// Starts with `epoch`, provided that the record's revision is still `revision` (0: absent).
-  Future<Result<pb::RoomState>> start_as_primary(protocol::Epoch epoch, metadata::Revision revision,
-                                                 metadata::Transaction attachment = {});
+  Future<Result<pb::RoomState>> start_as_primary(protocol::Epoch epoch, cluster::Revision revision,
+                                                 cluster::Transaction attachment = {});
 
   Future<Result<pb::RoomEvent>> apply_command(pb::RoomCommandRequest request);
   Future<Result<pb::JoinGrant>> join_member(pb::RoomJoinRequest request);
@@ -55,8 +55,8 @@ class RoomController final : public RoomLog::Owner,
   Future<> probe_standbys(const pb::RoomState& state) override;
   [[nodiscard]] bool is_unreachable(const pb::MixerEndpoint& endpoint) const override;
   [[nodiscard]] bool may_be_replaced() const override;
-  Future<bool> request_veto(const pb::RoomRecord& record, metadata::Revision revision) override;
-  Future<bool> request_consent(const pb::RoomRecord& record, metadata::Revision revision) override;
+  Future<bool> request_veto(const pb::RoomRecord& record, cluster::Revision revision) override;
+  Future<bool> request_consent(const pb::RoomRecord& record, cluster::Revision revision) override;
   [[nodiscard]] bool is_listed(const pb::Placement& placement) const override;
   [[nodiscard]] bool drops_successor(const pb::Placement& placement) const override;
   void on_record_changed(const pb::Placement& previous_placement) override;
@@ -111,7 +111,7 @@ class RoomController final : public RoomLog::Owner,
 
   protocol::Epoch epoch_ = 0;
   /// A successor may be moving the positions of this revision.
-  metadata::Revision vetoed_revision_ = 0;
+  cluster::Revision vetoed_revision_ = 0;
   CapacityPlanner::Reservation reservation_;
   std::vector<Promise<Result<pb::Empty>>> takeover_waiters_;
   bool is_first_holder_ = false;

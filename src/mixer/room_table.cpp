@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "metadata/key_claim.h"
-#include "metadata/keys.h"
+#include "cluster/key_claim.h"
+#include "cluster/keys.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -109,7 +109,7 @@ Future<Result<pb::RoomState>> RoomTable::create_room(pb::CreateRoomRequest reque
                RoomTime(room_age));
   if (!room) co_return room.error();
   auto start = (*room)->start_as_primary(placement.epoch(), 0,
-                                         metadata::make_claim_transaction(request.key_claim()));
+                                         cluster::make_claim_transaction(request.key_claim()));
   co_return co_await start;
 }
 
@@ -119,7 +119,7 @@ Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest req
   if (context_.directory.get_lease_age() < kMinLeaseAgeForRecovery)
     co_return Error{ErrorCode::kNoCapacity, "the mixer has only just registered"};
   const auto entry =
-      co_await context_.environment.key_value_store.get(metadata::get_room_key(request.room_id()));
+      co_await context_.environment.key_value_store.get(cluster::get_room_key(request.room_id()));
   if (!entry) co_return entry.error();
   pb::RoomRecord record;
   if (entry->revision == 0 || !record.ParseFromString(entry->value)) {

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "common/check.h"
+#include "base/check.h"
 
 namespace cuckoo::mixer {
 namespace {

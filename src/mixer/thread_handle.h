@@ -2,9 +2,9 @@
 
 #include <deque>
 
-#include "common/future.h"
-#include "mix_thread/mix_thread.h"
+#include "base/future.h"
 #include "mixer/mixer.h"
+#include "mixer/realtime/mix_thread.h"
 
 namespace cuckoo::mixer {
 

@@ -1,1 +1,1 @@
-cuckoo_add_module(protocol DEPENDS cuckoo_common protobuf::libprotobuf PkgConfig::nettle)
+cuckoo_add_module(protocol DEPENDS cuckoo_base protobuf::libprotobuf PkgConfig::nettle)

@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "common/ids.h"
-#include "common/timeline.h"
+#include "base/ids.h"
+#include "base/timeline.h"
 #include "protocol/crypto.h"
 
 namespace cuckoo::pb {

@@ -4,7 +4,7 @@
 #include <openssl/crypto.h>
 #include <openssl/sha.h>
 
-#include "common/check.h"
+#include "base/check.h"
 
 namespace cuckoo::protocol {
 

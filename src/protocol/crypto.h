@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "common/bytes.h"
+#include "base/bytes.h"
 
 namespace cuckoo::protocol {
 

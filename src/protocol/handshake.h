@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/ids.h"
+#include "base/ids.h"
 #include "protocol/crypto.h"
 #include "protocol/packet_type.h"
 

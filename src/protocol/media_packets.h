@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/frame.h"
+#include "base/frame.h"
 #include "protocol/packet_cipher.h"
 #include "protocol/packet_type.h"
 

@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "common/check.h"
+#include "base/check.h"
 
 namespace cuckoo::protocol {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "common/datagram.h"
+#include "base/datagram.h"
 
 namespace cuckoo::protocol {
 

@@ -2,9 +2,9 @@
 
 #include <string_view>
 
-#include "common/frame.h"
-#include "common/ids.h"
-#include "common/timeline.h"
+#include "base/frame.h"
+#include "base/ids.h"
+#include "base/timeline.h"
 #include "protocol/room.pb.h"
 
 namespace cuckoo::protocol {

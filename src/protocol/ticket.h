@@ -1,7 +1,7 @@
 #pragma once
 
-#include "common/result.h"
-#include "common/time.h"
+#include "base/result.h"
+#include "base/time.h"
 #include "protocol/crypto.h"
 #include "protocol/mixer_rpc.pb.h"
 

@@ -7,9 +7,9 @@
 #include <cstring>
 #include <limits>
 
-#include "common/bytes.h"
-#include "common/check.h"
-#include "common/time.h"
+#include "base/bytes.h"
+#include "base/check.h"
+#include "base/time.h"
 
 // WireWriter and WireReader have the same members, so one function template describes a format in
 // both directions. Integers are little-endian.

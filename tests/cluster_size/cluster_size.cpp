@@ -1,8 +1,8 @@
 #include "tests/cluster_size/cluster_size.h"
 
-#include "api/api.pb.h"
-#include "api_client/coordinator_pool.h"
+#include "client/api_client/coordinator_pool.h"
 #include "harness/simulated_testbed/simulated_cluster.h"
+#include "protocol/api/api.pb.h"
 
 namespace cuckoo::test {
 namespace {

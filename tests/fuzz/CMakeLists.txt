@@ -1,5 +1,5 @@
 # Each <name>_fuzz.cpp defines LLVMFuzzerTestOneInput and names its libraries in a comment:
-#   // Links: cuckoo_protocol cuckoo_store
+#   // Links: cuckoo_protocol cuckoo_store_client
 # Builds with AddressSanitizer link it with libFuzzer. Seed inputs go in corpus/<name>/.
 file(GLOB fuzz_sources CONFIGURE_DEPENDS *_fuzz.cpp)
 foreach(source IN LISTS fuzz_sources)

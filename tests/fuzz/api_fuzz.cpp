@@ -1,11 +1,11 @@
 // Links: cuckoo_coordinator
 
-#include "api/api.pb.h"
-#include "api/json.h"
-#include "api/target.h"
-#include "common/bytes.h"
-#include "common/check.h"
-#include "coordinator/byte_range.h"
+#include "base/bytes.h"
+#include "base/check.h"
+#include "coordinator/http/byte_range.h"
+#include "protocol/api/api.pb.h"
+#include "protocol/api/json.h"
+#include "protocol/api/target.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace cuckoo;

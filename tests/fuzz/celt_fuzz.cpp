@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <cmath>
 
+#include "audio/celt/frame_decoder.h"
+#include "audio/celt/frame_encoder.h"
 #include "audio/opus_codec.h"
-#include "celt/frame_decoder.h"
-#include "celt/frame_encoder.h"
-#include "common/check.h"
+#include "base/check.h"
 
 namespace {
 

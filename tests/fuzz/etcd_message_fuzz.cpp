@@ -1,7 +1,7 @@
 // Links: cuckoo_etcd
 
-#include "common/bytes.h"
-#include "etcd/client.h"
+#include "base/bytes.h"
+#include "platform/etcd/client.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   std::string buffer(cuckoo::as_string_view({data, size}));

@@ -1,7 +1,7 @@
-// Links: cuckoo_common
+// Links: cuckoo_base
 
-#include "common/bytes.h"
-#include "common/check.h"
+#include "base/bytes.h"
+#include "base/check.h"
 #include "harness/checker/summary.h"
 #include "harness/history/codec.h"
 

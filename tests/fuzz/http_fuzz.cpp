@@ -1,15 +1,15 @@
-// Links: cuckoo_runtime
+// Links: cuckoo_platform
 
-#include "common/bytes.h"
-#include "runtime/http_codec.h"
+#include "base/bytes.h"
+#include "platform/http_codec.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace cuckoo;
-  using enum runtime::HttpParser::Kind;
+  using enum platform::HttpParser::Kind;
   const std::string_view input = as_string_view({data, size});
   std::ignore = http::parse_origin(input);
   for (const auto kind : {kRequest, kResponse, kResponseToHead}) {
-    runtime::HttpParser parser;
+    platform::HttpParser parser;
     parser.start_message(kind, kind == kRequest ? 1000 : UINT64_MAX);
     if (parser.parse_input(input.substr(0, size / 2))) {
       std::ignore = parser.parse_input(input.substr(size / 2));

@@ -1,7 +1,7 @@
-// Links: cuckoo_common
-#include "common/bytes.h"
-#include "common/check.h"
-#include "common/ids.h"
+// Links: cuckoo_base
+#include "base/bytes.h"
+#include "base/check.h"
+#include "base/ids.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace cuckoo;

@@ -1,7 +1,7 @@
 // Links: cuckoo_config
 
-#include "common/bytes.h"
-#include "config/node_config.h"
+#include "app/config/node_config.h"
+#include "base/bytes.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace cuckoo;

@@ -1,13 +1,13 @@
-// Links: cuckoo_server_runtime
+// Links: cuckoo_platform_server
 
-#include "common/bytes.h"
-#include "common/check.h"
-#include "server_runtime/rpc_frame.h"
+#include "base/bytes.h"
+#include "base/check.h"
+#include "platform/server/rpc_frame.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace cuckoo;
   const std::string_view input = as_string_view({data, size});
-  server_runtime::RpcFrameParser parser;
+  platform::RpcFrameParser parser;
   std::string encoded;
   for (std::string_view part : {input.substr(0, size / 3), input.substr(size / 3)}) {
     while (!part.empty()) {

@@ -1,6 +1,6 @@
-// Links: cuckoo_store
-#include "common/check.h"
-#include "store/blob_format.h"
+// Links: cuckoo_store_client
+#include "base/check.h"
+#include "store/client/blob_format.h"
 
 // The input is the body of a chunk and of a manifest, under a valid checksum.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

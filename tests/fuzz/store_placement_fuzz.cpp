@@ -1,7 +1,7 @@
-// Links: cuckoo_store_node
-#include "common/bytes.h"
-#include "common/check.h"
-#include "store_node/placement_planner.h"
+// Links: cuckoo_store_replica
+#include "base/bytes.h"
+#include "base/check.h"
+#include "store/replica/placement_planner.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace cuckoo;

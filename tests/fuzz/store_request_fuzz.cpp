@@ -1,7 +1,7 @@
 // Links: cuckoo_store_cluster
 #include <google/protobuf/descriptor.h>
 
-#include "store/replica.pb.h"
+#include "store/client/replica.pb.h"
 #include "tests/store/store_cluster.h"
 
 // The first byte selects a message type of replica.proto, and the rest is sent to a store as that

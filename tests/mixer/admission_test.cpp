@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "mixer/peer_set.h"
+#include "mixer/failover/peer_set.h"
 #include "tests/mixer/mixer_fixture.h"
 
 namespace cuckoo::test {

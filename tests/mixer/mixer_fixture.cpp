@@ -1,7 +1,7 @@
 #include "tests/mixer/mixer_fixture.h"
 
-#include "metadata/keys.h"
-#include "metadata/relay.h"
+#include "cluster/keys.h"
+#include "cluster/relay.h"
 #include "protocol/room_state.h"
 #include "tests/allocation_counter/allocation_counter.h"
 
@@ -55,7 +55,7 @@ MixerHost::MixerHost(MixerCluster& cluster, const std::string& node_id)
                               .threads = {{this, {socket.get_address()}}},
                               .thread_seat_limit = MixerCluster::kThreadSeatLimit};
   options.create_engine = [](size_t capacity) {
-    return mixing::create_mix_engine(mixing::kDefaultEngineKind, capacity);
+    return engine::create_mix_engine(engine::kDefaultEngineKind, capacity);
   };
   options.create_take_writer = [&cluster](Environment environment,
                                           store::TakeWriter::SavedHandler handler) {
@@ -144,7 +144,7 @@ Detached TestSinger::capture_frames() {
 MixerCluster::MixerCluster(size_t mixer_count) {
   backend_directory_.emplace(backend_.get_environment(),
                              make_node_record("backend", pb::NODE_ROLE_COORDINATOR));
-  metadata::serve_relay_requests(backend_.get_environment(), *backend_directory_);
+  cluster::serve_relay_requests(backend_.get_environment(), *backend_directory_);
   for (size_t index = 0; index < mixer_count; ++index)
     mixers.emplace_back(*this, "mixer-" + std::to_string(index));
   run_for(4s);
@@ -189,7 +189,7 @@ Result<pb::RoomEvent> MixerCluster::apply_command(RoomId room_id, const pb::Comm
 pb::RoomRecord MixerCluster::read_record(RoomId room_id) {
   pb::RoomRecord record;
   CUCKOO_CHECK(record.ParseFromString(
-      simulation.world.wait_for(backend_.key_value_store.get(metadata::get_room_key(room_id)))
+      simulation.world.wait_for(backend_.key_value_store.get(cluster::get_room_key(room_id)))
           ->value));
   return record;
 }

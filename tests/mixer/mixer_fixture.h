@@ -2,10 +2,10 @@
 
 #include <set>
 
+#include "client/session/session.h"
 #include "harness/simulator/simulation.h"
 #include "mixer/mixer.h"
 #include "protocol/mixer_rpc.pb.h"
-#include "session/session.h"
 
 // Mixers and sessions in the simulator, without coordinators, stores or audio devices, so that a
 // test can place a fault at an exact step of the protocol.
@@ -22,7 +22,7 @@ struct MixerHost final : DatagramSender {
   MixerCluster& cluster;
   simulator::Node node;
   simulator::Socket socket;
-  metadata::NodeDirectory directory;
+  cluster::NodeDirectory directory;
   std::unique_ptr<mixer::Mixer> mixer;
   bool is_mix_thread_hung = false;
 };
@@ -116,7 +116,7 @@ class MixerCluster {
  private:
   simulator::Node backend_{simulation, "backend"};
   /// The backend also relays calls between mixers, as a coordinator does.
-  std::optional<metadata::NodeDirectory> backend_directory_;
+  std::optional<cluster::NodeDirectory> backend_directory_;
   std::deque<TestSinger> singers_;
 };
 

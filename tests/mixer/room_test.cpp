@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "mixer/room_record.h"
+#include "mixer/commands/room_record.h"
 #include "protocol/room_state.h"
 #include "tests/allocation_counter/allocation_counter.h"
 #include "tests/mixer/mixer_fixture.h"
@@ -410,7 +410,7 @@ TEST_F(SingingRoom, ANewStandbyContinuesTheGracePeriodOfAStoppedTake) {
 
 TEST_F(SingingRoom, RejectedCommandsCauseFewWritesToEtcd) {
   const simulator::KeySpace& key_space = cluster.simulation.etcd.get_key_space();
-  const metadata::Revision revision = key_space.get_revision();
+  const cluster::Revision revision = key_space.get_revision();
   for (int count = 0; count < 100; ++count) ASSERT_FALSE(apply_command(pb::COMMAND_PLAY));
   EXPECT_LT(key_space.get_revision() - revision, 20);
   EXPECT_TRUE(apply_command(pb::COMMAND_PAUSE));

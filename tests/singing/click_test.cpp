@@ -1,5 +1,5 @@
 #include "audio/analysis.h"
-#include "audio_file/audio_file.h"
+#include "audio/file/audio_file.h"
 #include "tests/singing/singing_fixture.h"
 
 namespace cuckoo::test {
@@ -23,7 +23,7 @@ class SpeakerRecorder final : public emulation::RecordedPerformer {
 /// A pure tone, which masks nothing, or the recording named by CUCKOO_VOICE_FILE.
 std::vector<float> load_voice() {
   const char* path = std::getenv("CUCKOO_VOICE_FILE");
-  return path != nullptr ? *audio_file::read_audio_file(path)
+  return path != nullptr ? *audio::read_audio_file(path)
                          : audio::synthesize_tone(233, 30 * kSampleRate, kPeakAmplitude);
 }
 

@@ -2,15 +2,15 @@
 
 #include <gtest/gtest.h>
 
+#include "emulation/link/emulated_link.h"
 #include "emulation/recorded_performer.h"
-#include "link_emulation/emulated_link.h"
 #include "tests/mixer/mixer_fixture.h"
 
 namespace cuckoo::test {
 
 struct MemberSetup {
   pb::Role role = pb::ROLE_SINGER;
-  link_emulation::LinkProfile link{.delay_ms = 10, .jitter_ms = 1};
+  emulation::LinkProfile link{.delay_ms = 10, .jitter_ms = 1};
   emulation::SoundCardOptions sound_card;
   client::ClientOptions client;
   /// Null makes a pre-encoded member.
@@ -26,7 +26,7 @@ class RecordingMember final : public client::ClientObserver, private DatagramSen
   simulator::Node node;
   simulator::Process& process;
   simulator::Socket own_socket;
-  link_emulation::EmulatedLink link;
+  emulation::EmulatedLink link;
   DirectControlChannel control_channel;
   std::shared_ptr<emulation::Performer> performer;
   std::shared_ptr<emulation::VirtualMember> member;

@@ -7,10 +7,10 @@
 #include <fstream>
 
 #include "harness/disk_faults/disk_faults.h"
-#include "runtime/event_loop.h"
-#include "runtime/files.h"
-#include "store_disk/database.h"
-#include "store_node/take_table.h"
+#include "platform/event_loop.h"
+#include "platform/files.h"
+#include "store/disk/database.h"
+#include "store/replica/take_table.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -25,7 +25,7 @@ class ThreadedDisk : public testing::Test {
   Status open_store() {
     store.reset();
     auto opened = harness::open_faulty_chunk_store(
-        *directory, std::bind_front(&runtime::EventLoop::post_callback, &loop), switches);
+        *directory, std::bind_front(&platform::EventLoop::post_callback, &loop), switches);
     if (!opened) return opened.error();
     store = std::move(*opened);
     return {};
@@ -69,13 +69,13 @@ class ThreadedDisk : public testing::Test {
 
   [[nodiscard]] bool is_in_a_segment(std::string_view text) const {
     return std::ranges::any_of(list_files(".segment"), [&](const fs::path& path) {
-      const Result<std::string> bytes = runtime::read_file(path);
+      const Result<std::string> bytes = platform::read_file(path);
       return bytes && bytes->find(text) != std::string::npos;
     });
   }
 
-  const runtime::TemporaryDirectory directory = *runtime::create_temporary_directory();
-  runtime::EventLoop loop;
+  const platform::TemporaryDirectory directory = *platform::create_temporary_directory();
+  platform::EventLoop loop;
   harness::DiskFaultSwitches switches;
   std::unique_ptr<ChunkStore> store;
 };
@@ -291,7 +291,7 @@ class ClosedSegment : public testing::Test {
     });
   }
 
-  const runtime::TemporaryDirectory directory = *runtime::create_temporary_directory();
+  const platform::TemporaryDirectory directory = *platform::create_temporary_directory();
   std::optional<Database> database;
   fs::path segment_path;
 };
@@ -333,7 +333,7 @@ TEST_F(ClosedSegment, HalfDeletedSegmentIsRewrittenInsteadOfPunched) {
 TEST_F(ClosedSegment, HalfDeletedSegmentIsPunchedOnAFullDisk) {
   run_write(remove_first_take);
   reclaim_space(0);
-  EXPECT_EQ(std::ranges::count(*runtime::read_file(segment_path, kSegmentBytes), '<'),
+  EXPECT_EQ(std::ranges::count(*platform::read_file(segment_path, kSegmentBytes), '<'),
             kBlobCount / 2);
   expect_second_take_intact();
 }
@@ -343,7 +343,7 @@ TEST_F(ClosedSegment, ErasingAllItsBlobsSparesACommitThatIsNotIndexedYet) {
   run_write([](DiskTransaction& transaction) { remove_take(transaction, {1, 1}); });
   std::ofstream(segment_path, std::ios::app) << "pending";
   reclaim_space(UINT64_MAX);
-  const std::string bytes = *runtime::read_file(segment_path, kSegmentBytes);
+  const std::string bytes = *platform::read_file(segment_path, kSegmentBytes);
   EXPECT_EQ(bytes.substr(bytes.find_first_not_of('\0')), "pending");
 }
 
@@ -421,7 +421,7 @@ TEST_F(ThreadedDisk, ReadsTheCommittedVersionOneDirectory) {
 TEST(WireFormat, StoresAcceptTheCommittedAppendRequest) {
   pb::AppendRequest request;
   ASSERT_TRUE(
-      request.ParseFromString(*runtime::read_file("tests/store/fixtures/append-request.pb")));
+      request.ParseFromString(*platform::read_file("tests/store/fixtures/append-request.pb")));
   StoreCluster cluster;
   request.mutable_group_epochs()->Resize(request.chunks_size(),
                                          cluster.get_map()->groups(0).epoch());

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/mixer_rpc.pb.h"
-#include "store/replica.pb.h"
+#include "store/client/replica.pb.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {

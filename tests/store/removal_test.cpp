@@ -1,7 +1,7 @@
 // Deletion, retention and user erasure.
 
 #include "protocol/mixer_rpc.pb.h"
-#include "store/take_state.h"
+#include "store/client/take_state.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {

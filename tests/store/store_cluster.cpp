@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "protocol/crypto.h"
-#include "store/blob_format.h"
+#include "store/client/blob_format.h"
 
 namespace cuckoo::store {
 
@@ -69,7 +69,7 @@ void StoreCluster::start_store(size_t index) {
   record.set_rpc_address(host);
   record.set_rack(store.rack);
   const Environment environment = store.node->get_environment();
-  store.directory = std::make_unique<metadata::NodeDirectory>(environment, record);
+  store.directory = std::make_unique<cluster::NodeDirectory>(environment, record);
   store.chunk_store = store.disk.open_chunk_store(environment.scheduler);
   store.service = create_store_node(environment, *store.directory, *store.chunk_store, options);
 }
@@ -94,7 +94,7 @@ void StoreCluster::register_take(TakeId take_id) {
   pb::RoomRecord record;
   record.add_open_takes()->set_number(take_id.number);
   CUCKOO_CHECK(simulation.etcd.get_key_space().commit(
-      {.puts = {{metadata::get_room_key(take_id.room_id), record.SerializeAsString()}}}));
+      {.puts = {{cluster::get_room_key(take_id.room_id), record.SerializeAsString()}}}));
 }
 
 void StoreCluster::append_frame(const FrameId& frame, size_t writer_index) {

@@ -6,11 +6,11 @@
 
 #include "harness/simulated_disk/simulated_disk.h"
 #include "harness/simulator/simulation.h"
-#include "store/placement_map.h"
-#include "store/store_client.h"
-#include "store/store_transport.h"
-#include "store/take_writer.h"
-#include "store_node/store_node.h"
+#include "store/client/placement_map.h"
+#include "store/client/store_client.h"
+#include "store/client/store_transport.h"
+#include "store/client/take_writer.h"
+#include "store/replica/store_node.h"
 
 namespace cuckoo::store {
 
@@ -39,7 +39,7 @@ class StoreCluster {
     std::string host;
     harness::SimulatedDisk disk;
     std::unique_ptr<simulator::Node> node;
-    std::unique_ptr<metadata::NodeDirectory> directory;
+    std::unique_ptr<cluster::NodeDirectory> directory;
     std::unique_ptr<ChunkStore> chunk_store;
     std::unique_ptr<StoreNode> service;
   };

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "store/blob_format.h"
+#include "store/client/blob_format.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {

@@ -1,2 +1,2 @@
-cuckoo_add_module(store_process DEPENDS cuckoo_etcd cuckoo_process cuckoo_store)
+cuckoo_add_module(store_process DEPENDS cuckoo_etcd cuckoo_process cuckoo_store_client)
 add_dependencies(cuckoo_store_process cuckoo-fault-node)

@@ -1,9 +1,9 @@
 #include "tests/store_process/process_stores.h"
 
-#include "config/etcd_connection.h"
-#include "config/secret_file.h"
-#include "store/concurrency.h"
-#include "store/placement_map.h"
+#include "app/config/etcd_connection.h"
+#include "app/config/secret_file.h"
+#include "store/client/concurrency.h"
+#include "store/client/placement_map.h"
 
 namespace cuckoo::store {
 namespace {
@@ -24,17 +24,16 @@ std::array<uint8_t, kNominalPayloadBytes> make_frame_payload(MemberId member_id,
 }  // namespace
 
 ProcessStores::ProcessStores(const std::filesystem::path& directory)
-    : cluster_(
-          {.data_directory = directory,
-           .node_program = server_runtime::get_program_path().parent_path() / "cuckoo-fault-node",
-           .mixer_count = 0,
-           .coordinator_count = 1}) {
+    : cluster_({.data_directory = directory,
+                .node_program = platform::get_program_path().parent_path() / "cuckoo-fault-node",
+                .mixer_count = 0,
+                .coordinator_count = 1}) {
   require_success(cluster_.plan_nodes());
   // Only the coordinator's etcd member is needed.
   cluster_.get_nodes().erase(cluster_.get_nodes().begin());
   const config::NodeConfig& config = get_stores()[0].config;
   const auto secrets = require_success(config::load_secrets("secret", config.cluster_secret_file));
-  const auto connector = runtime::create_tcp_connector(loop_);
+  const auto connector = platform::create_tcp_connector(loop_);
   transport_.emplace(loop_, connector,
                      std::vector{protocol::compute_sha256(as_byte_span(secrets[0]))});
   etcd_client_.emplace(loop_, connector, require_success(create_etcd_tls_context(config)),
@@ -87,11 +86,11 @@ std::vector<Duration> ProcessStores::record_takes(size_t take_count, uint32_t ti
   pb::RoomRecord record;
   record.add_open_takes()->set_number(1);
   while (room_ids.size() < take_count) {
-    metadata::Transaction registration;
+    cluster::Transaction registration;
     while (room_ids.size() < take_count && registration.puts.size() < 100) {
       room_ids.push_back(get_take_id(take_count_++).room_id);
       registration.puts.push_back(
-          {metadata::get_room_key(room_ids.back()), record.SerializeAsString()});
+          {cluster::get_room_key(room_ids.back()), record.SerializeAsString()});
     }
     wait_until([&] {
       return static_cast<bool>(loop_.run_until_ready(etcd_store_->commit(registration)));

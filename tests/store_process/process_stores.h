@@ -1,11 +1,11 @@
 #pragma once
 
-#include "etcd/etcd_store.h"
+#include "app/local_cluster/local_cluster.h"
 #include "harness/process/fault_switches.h"
-#include "local_cluster/local_cluster.h"
-#include "server_runtime/tls_transport.h"
-#include "store/store_client.h"
-#include "store/take_writer.h"
+#include "platform/etcd/etcd_store.h"
+#include "platform/server/tls_transport.h"
+#include "store/client/store_client.h"
+#include "store/client/take_writer.h"
 
 namespace cuckoo::store {
 
@@ -44,9 +44,9 @@ class ProcessStores {
   Future<Result<size_t>> count_stem_frames(TakeId take_id, MemberId member_id);
 
   local_cluster::LocalCluster cluster_;
-  runtime::EventLoop loop_;
+  platform::EventLoop loop_;
   SeededRandom random_{1};
-  std::optional<server_runtime::TlsTransport> transport_;
+  std::optional<platform::TlsTransport> transport_;
   std::optional<etcd::Client> etcd_client_;
   std::optional<etcd::EtcdStore> etcd_store_;
   std::unique_ptr<TakeWriter> writer_;

@@ -23,7 +23,7 @@ class RealProcessStores : public testing::Test {
     return stores.read_takes();
   }
 
-  const runtime::TemporaryDirectory directory = *runtime::create_temporary_directory();
+  const platform::TemporaryDirectory directory = *platform::create_temporary_directory();
   ProcessStores stores{*directory};
 };
 

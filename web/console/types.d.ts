@@ -1,4 +1,4 @@
-// The fields that the pages read from the bodies in src/api/api.proto.
+// The fields that the pages read from the bodies in src/protocol/api/api.proto.
 
 interface MixerLoad {
   seat_capacity: number;

@@ -3,23 +3,23 @@
 
 #include <thread>
 
-#include "common/log.h"
+#include "app/node/node.h"
+#include "app/node/platform.h"
+#include "base/log.h"
 #include "harness/load/slow_cpu.h"
 #include "harness/process/partitioned_connector.h"
-#include "node/node.h"
-#include "node/platform.h"
 
 namespace cuckoo::process {
 namespace {
 
-using namespace metadata;
+using namespace cluster;
 
 thread_local load::SlowCpu slow_cpu;
 
 void spin_for(Duration duration) {
   if (duration == Duration()) return;
-  const Time end_time = runtime::read_monotonic_clock() + duration;
-  while (runtime::read_monotonic_clock() < end_time) {
+  const Time end_time = platform::read_monotonic_clock() + duration;
+  while (platform::read_monotonic_clock() < end_time) {
   }
 }
 
@@ -119,7 +119,7 @@ class FaultyPlatform final : public node::Platform {
   explicit FaultyPlatform(const FaultSwitches& switches) : switches_(switches) {}
 
   Scheduler& get_scheduler() override { return add_decorator<JumpingScheduler>(get_loop()); }
-  std::shared_ptr<runtime::Connector> create_connector() override {
+  std::shared_ptr<platform::Connector> create_connector() override {
     return create_partitioned_connector(get_loop(), switches_);
   }
   KeyValueStore& wrap_key_value_store(KeyValueStore& store) override {

@@ -1,0 +1,15 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(cuckoo ${sources})
+target_compile_definitions(cuckoo PRIVATE CUCKOO_VERSION="${PROJECT_VERSION}")
+target_link_libraries(cuckoo PRIVATE
+  CLI11::CLI11
+  cuckoo_api_client
+  cuckoo_config
+  cuckoo_export
+  cuckoo_local_cluster
+  cuckoo_node
+  cuckoo_audio_file
+  cuckoo_emulation
+  cuckoo_emulation_link
+  cuckoo_platform
+  nlohmann_json::nlohmann_json)

@@ -1,0 +1,90 @@
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "app/cli/commands.h"
+#include "app/cli/performance.h"
+
+namespace cuckoo::cli {
+namespace {
+
+void add_link_option(CLI::App& command, const std::string& name, double& value, double minimum,
+                     double maximum, const std::string& description) {
+  // CLI::Range accepts NaN.
+  const auto set_value = [&value, name, minimum, maximum](double given) {
+    const bool is_in_range = given >= minimum && given <= maximum;
+    if (!is_in_range) {
+      throw CLI::ValidationError(name,
+                                 fmt::format("{} is not in [{}, {}]", given, minimum, maximum));
+    }
+    value = given;
+  };
+  command.add_option_function<double>(name, set_value, description)->group("Link emulation");
+}
+
+Status perform_and_print(const Context& context, const PerformanceOptions& options) {
+  if (options.name.empty() && options.ticket.empty()) {
+    return Error{ErrorCode::kInvalidArgument, "--name or --ticket is required"};
+  }
+  const auto config = context.load_client_config();
+  if (!config) return config.error();
+  const Result<PerformanceSummary> summary = run_performance(*config, options);
+  if (!summary) return summary.error();
+  const char* format =
+      context.is_json()
+          ? R"({{"take_id":"{}","frames_saved":{},"frames_played":{},"frames_concealed":{}}})"
+          : "take {}: {} frames saved, {} played, {} of them with concealment";
+  if (!context.is_json() && summary->take_id.empty())
+    format = "the room closed before a take began";
+  fmt::print(fmt::runtime(format), summary->take_id, summary->saved_frame_count,
+             summary->played_frame_count, summary->concealed_frame_count);
+  fmt::print("\n");
+  return {};
+}
+
+void add_performance_options(CLI::App& command, Context& context, bool is_singer) {
+  const auto options = std::make_shared<PerformanceOptions>();
+  options->is_singer = is_singer;
+  command.add_option("ROOM", options->room, "Room id")->required();
+  command.add_option("--name", options->name, "Member name, also used as the user id");
+  command
+      .add_option("--ticket", options->ticket,
+                  "Join with this ticket, which sets the name and role, instead of the API key")
+      ->envname("CUCKOO_TICKET");
+  if (is_singer) {
+    command.add_option("--input", options->input_path, "Voice file; time 0 is song position 0")
+        ->required()
+        ->check(CLI::ExistingFile);
+  }
+  command.add_option("--backing", options->backing_path, "Backing track file")
+      ->check(CLI::ExistingFile);
+  command
+      .add_option("--output", options->output_path,
+                  "WAV file for the mix and backing track that were heard, by song position")
+      ->required(!is_singer);
+
+  emulation::LinkProfile& link = options->link;
+  add_link_option(command, "--delay-ms", link.delay_ms, 0, 800, "Delay each way");
+  add_link_option(command, "--jitter-ms", link.jitter_ms, 0, 500,
+                  "Standard deviation of the delay");
+  add_link_option(command, "--loss-percent", link.loss_percent, 0, 100, "Packets lost each way");
+  add_link_option(command, "--reorder-percent", link.reorder_percent, 0, 100,
+                  "Packets that arrive 20 ms late");
+  add_link_option(command, "--skew-ppm", options->sound_card.skew_ppm, -500, 500,
+                  "Rate error of the virtual sound card");
+  command.add_option("--seed", options->seed, "Seed of the link's random events")
+      ->capture_default_str()
+      ->group("Link emulation");
+  context.set_action(command, [&context, options] { return perform_and_print(context, *options); });
+}
+
+}  // namespace
+
+void register_audio_commands(CLI::App& app, Context& context) {
+  add_performance_options(*app.add_subcommand("sing", "Sing a voice file in a room, for one take"),
+                          context, true);
+  add_performance_options(*app.add_subcommand("listen", "Record a room's live mix, for one take"),
+                          context, false);
+}
+
+}  // namespace cuckoo::cli

@@ -1,0 +1,194 @@
+#include "app/cli/performance.h"
+
+#include <cstring>
+#include <fstream>
+
+#include "audio/file/audio_file.h"
+#include "audio/limiter.h"
+#include "base/log.h"
+#include "client/api_client/api_client.h"
+#include "client/api_client/control_channel.h"
+#include "emulation/link/emulated_link.h"
+#include "emulation/recorded_performer.h"
+#include "platform/http_client.h"
+#include "platform/udp_socket.h"
+
+namespace cuckoo::cli {
+namespace {
+
+/// Exceeds the lead with which a stop is announced.
+constexpr Duration kTakeEndTimeout = 3s;
+
+/// Records the first take that it sees, and leaves the room when that has been played to its end.
+class TakeFollower final : public client::ClientObserver {
+ public:
+  TakeFollower(Scheduler& scheduler, RoomId room_id) : scheduler_(scheduler), take_id_{room_id} {}
+
+  /// Resolves when the session has ended.
+  Future<Status> follow_session(session::Session& session) {
+    session_ = &session;
+    return end_.get_future();
+  }
+
+  void handle_signal() {
+    const size_t unsaved_count = session_->get_unsaved_frame_count();
+    if (!status_ || session_->get_member().id() == 0) {
+      return end_.resolve(Error{ErrorCode::kUnavailable,
+                                fmt::format("interrupted with {} frames unsaved", unsaved_count)});
+    }
+    log_info("leaving once {} frames are saved; interrupt again to abandon them", unsaved_count);
+    status_ = Error{ErrorCode::kUnavailable, "interrupted before the take ended"};
+    session_->leave_room();
+  }
+
+  [[nodiscard]] const PerformanceSummary& get_summary() const { return summary_; }
+  [[nodiscard]] const emulation::MixRecording& get_recording() const { return recording_; }
+
+ private:
+  void on_joined(const pb::RoomState& state, const pb::Member& /*self*/) override {
+    if (state.room_id() != take_id_.room_id) {
+      status_ = Error{ErrorCode::kInvalidArgument,
+                      "--ticket is for room " + format_room_id(state.room_id())};
+      return session_->leave_room();
+    }
+    log_info("joined room {}{}", format_room_id(state.room_id()),
+             state.take_number() == 0 ? "; waiting for `cuckoo room play`" : "");
+    follow_state(state);
+  }
+
+  void on_room_event(const pb::RoomEvent& /*event*/, const pb::RoomState& state) override {
+    follow_state(state);
+  }
+
+  void follow_state(const pb::RoomState& state) {
+    if (state.take_number() == take_id_.number || end_tick_) return;
+    if (take_id_.number == 0) {
+      take_id_.number = state.take_number();
+      summary_.take_id = format_take_id(take_id_);
+      return log_info("take {} is recording", summary_.take_id);
+    }
+    end_tick_ = state.segments().rbegin()->start_tick();
+    scheduler_.schedule_after(kTakeEndTimeout, [this] { session_->leave_room(); });
+  }
+
+  void on_frame_played(const client::PlayoutReport& report) override {
+    if (end_tick_ && report.tick > *end_tick_) return session_->leave_room();
+    recording_.add_frame(report);
+    if (!report.stamp.is_recorded()) return;
+    ++summary_.played_frame_count;
+    if (report.is_concealed || report.concealed_seats != 0) ++summary_.concealed_frame_count;
+  }
+
+  void on_frame_saved(Stamp /*stamp*/) override { ++summary_.saved_frame_count; }
+
+  void on_frame_abandoned(Stamp /*stamp*/) override {
+    status_ = Error{ErrorCode::kDataLoss,
+                    fmt::format("{} frames could not be saved", ++abandoned_frame_count_)};
+  }
+
+  void on_ended(const Status& status) override { end_.resolve(status ? status_ : status); }
+
+  Scheduler& scheduler_;
+  session::Session* session_ = nullptr;
+  TakeId take_id_;
+  std::optional<Tick> end_tick_;
+  int64_t abandoned_frame_count_ = 0;
+  Status status_;
+  Promise<Status> end_;
+  PerformanceSummary summary_;
+  emulation::MixRecording recording_;
+};
+
+/// Fails now, not after the song, and leaves an existing file as it is.
+Status check_output_path(const PerformanceOptions& options) {
+  const std::string& path = options.output_path;
+  if (path.empty()) return {};
+  std::error_code ignored;
+  if (std::filesystem::equivalent(path, options.input_path, ignored) ||
+      std::filesystem::equivalent(path, options.backing_path, ignored)) {
+    return Error{ErrorCode::kInvalidArgument, fmt::format("--output {} is also an input", path)};
+  }
+  const bool existed = std::filesystem::exists(std::filesystem::symlink_status(path, ignored));
+  if (!std::ofstream(path, std::ios::app)) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("cannot write --output {}: {}", path, std::strerror(errno))};
+  }
+  if (!existed) std::filesystem::remove(path, ignored);
+  return {};
+}
+
+Result<std::vector<float>> read_optional_audio(const std::string& path) {
+  return path.empty() ? std::vector<float>() : audio::read_audio_file(path);
+}
+
+Future<Result<std::string>> obtain_ticket(api_client::ApiClient api, RoomId room_id,
+                                          const PerformanceOptions& options) {
+  if (!options.ticket.empty()) co_return options.ticket;
+  api::NewTicket request;
+  request.set_user_id(options.name);
+  request.set_role(options.is_singer ? pb::ROLE_SINGER : pb::ROLE_LISTENER);
+  const Result<api::Ticket> reply = co_await api.create_ticket(room_id, request);
+  if (!reply) co_return reply.error();
+  co_return reply->ticket();
+}
+
+Status write_heard_file(const std::string& path, const emulation::MixRecording& recording,
+                        client::BackingTrack& backing_track) {
+  audio::Limiter limiter(1);
+  return audio::write_wav_file(path, recording.get_sample_count(),
+                               [&](int64_t position, std::span<float> samples) {
+                                 backing_track.read_backing(position, samples);
+                                 recording.add_to_samples(position, samples);
+                                 limiter.limit_frame(samples);
+                               });
+}
+
+}  // namespace
+
+Result<PerformanceSummary> run_performance(const config::ClientConfig& config,
+                                           const PerformanceOptions& options) {
+  const Result<RoomId> room_id = parse_room_id(options.room);
+  if (!room_id) return room_id.error();
+  if (const Status status = check_output_path(options); !status) return status.error();
+  auto voice = read_optional_audio(options.input_path);
+  if (!voice) return voice.error();
+  auto backing = read_optional_audio(options.backing_path);
+  if (!backing) return backing.error();
+  emulation::RecordedPerformer performer(std::move(*voice), std::move(*backing));
+
+  platform::EventLoop loop;
+  SecureRandom random;
+  const auto http_client = platform::create_http_client(loop, config.ca_file);
+  if (!http_client) return http_client.error();
+  const api_client::ApiClient api(loop, random, **http_client, config.coordinators, config.api_key);
+  const Result<std::string> ticket = loop.run_until_ready(obtain_ticket(api, *room_id, options));
+  if (!ticket) return ticket.error();
+  const auto control_channel =
+      api_client::create_control_channel(loop, **http_client, config.coordinators, *ticket);
+
+  TakeFollower follower(loop, *room_id);
+  std::unique_ptr<DatagramSender> socket;
+  std::optional<emulation::EmulatedLink> link;
+  std::shared_ptr<emulation::VirtualMember> member;
+  socket = platform::create_udp_socket(loop, [&](const SocketAddress& source, ByteSpan datagram) {
+    link->receive_datagram(loop.now(), source, datagram);
+  });
+  const auto deliver_datagram = [&](const SocketAddress& source, ByteSpan datagram) {
+    member->get_session().receive_datagram(source, datagram);
+  };
+  link.emplace(loop, *socket, deliver_datagram, options.link, options.seed);
+  member = emulation::create_audio_member({loop, random, *link, *control_channel, follower}, {},
+                                          options.sound_card, performer);
+  loop.set_termination_handler([&](int /*signal_number*/) { follower.handle_signal(); });
+  const Status status = loop.run_until_ready(follower.follow_session(member->get_session()));
+
+  if (!options.output_path.empty() && (status || follower.get_summary().played_frame_count > 0)) {
+    const Status written =
+        write_heard_file(options.output_path, follower.get_recording(), performer);
+    if (!written) return written.error();
+  }
+  if (!status) return status.error();
+  return follower.get_summary();
+}
+
+}  // namespace cuckoo::cli

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "app/config/client_config.h"
+#include "emulation/link/link_model.h"
+#include "emulation/sound_card.h"
+
+namespace cuckoo::cli {
+
+struct PerformanceOptions {
+  bool is_singer = false;
+  std::string room;
+  std::string name;
+  /// Empty: one is requested for `name` with the API key.
+  std::string ticket;
+  std::string input_path;
+  std::string backing_path;
+  std::string output_path;
+  emulation::LinkProfile link;
+  emulation::SoundCardOptions sound_card;
+  uint64_t seed = 1;
+};
+
+struct PerformanceSummary {
+  /// Empty if no take began.
+  std::string take_id;
+  int64_t saved_frame_count = 0;
+  int64_t played_frame_count = 0;
+  /// Played frames in which the whole mix, or any singer, was concealed.
+  int64_t concealed_frame_count = 0;
+};
+
+/// Joins a room with a virtual sound card, follows one take until it is saved, and leaves.
+Result<PerformanceSummary> run_performance(const config::ClientConfig& config,
+                                           const PerformanceOptions& options);
+
+}  // namespace cuckoo::cli

@@ -1,0 +1,1 @@
+cuckoo_add_module(config DEPENDS cuckoo_platform PkgConfig::tomlplusplus)

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "base/datagram.h"
+
+namespace cuckoo::config {
+
+/// Like parse_socket_address(), with an error that names the setting `key`.
+Result<SocketAddress> parse_address_setting(std::string_view key, std::string_view text);
+
+bool is_loopback(const SocketAddress& address);
+/// True for 0.0.0.0 and [::].
+bool is_wildcard(const SocketAddress& address);
+
+}  // namespace cuckoo::config

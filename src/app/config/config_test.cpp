@@ -1,0 +1,79 @@
+#include <gmock/gmock.h>
+
+#include "app/config/client_config.h"
+#include "app/config/node_config.h"
+#include "app/config/secret_file.h"
+#include "platform/files.h"
+
+namespace cuckoo::config {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class ConfigTest : public testing::Test {
+ public:
+  const std::filesystem::path& write_file(const std::string& content) {
+    EXPECT_TRUE(platform::write_private_file(path, content));
+    return path;
+  }
+  Status load_node_config(const std::string& content) {
+    return load_settings(write_file(content), bind_node_settings(config));
+  }
+
+  platform::TemporaryDirectory directory = *platform::create_temporary_directory();
+  std::filesystem::path path = *directory / "file";
+  NodeConfig config{Role::kMixer};
+};
+
+TEST_F(ConfigTest, ReadsAFileSavedOnWindows) {
+  ASSERT_TRUE(
+      load_node_config("\xef\xbb\xbfthreads = 2\r\ncluster_secret_file = 'a/b'\r\n"
+                       "media_listen = \"[::1]:1\""));
+  EXPECT_EQ(config.threads, 2);
+  EXPECT_EQ(config.cluster_secret_file, *directory / "a/b");
+  EXPECT_THAT(config.media_listen, ElementsAre("[::1]:1"));
+}
+
+TEST_F(ConfigTest, NamesTheLineAndKeyOfAnError) {
+  for (const auto& [content, expected] : std::vector<std::pair<std::string, std::string>>{
+           {"\ndata_dir = 'x'", "file:2: unknown key \"data_dir\""},
+           {"threads = -1", "file:1: threads must be an integer"},
+           {"threads = 1.0", "file:1: threads must be an integer"},
+           {"listen = 7", "listen must be a quoted string"},
+           {"etcd_endpoints = [1]", "etcd_endpoints must be an array of quoted strings"},
+           {"\n\nid = unquoted", "file:3: "},
+           {std::string("\xff\xfei\0", 4), "UTF-16"}}) {
+    EXPECT_THAT(load_node_config(content).error().message, HasSubstr(expected));
+  }
+}
+
+TEST_F(ConfigTest, LoadsWhatItSaved) {
+  ASSERT_TRUE(save_client_config(path, {{"https://[::1]/"}, "a\"b\\\n", "/é 'c'"}));
+  const ClientConfig loaded = *load_client_config(path);
+  EXPECT_THAT(loaded.coordinators, ElementsAre("https://[::1]"));
+  EXPECT_EQ(loaded.api_key, "a\"b\\\n");
+  EXPECT_EQ(loaded.ca_file, "/é 'c'");
+}
+
+TEST_F(ConfigTest, RefusesMalformedCoordinatorUrls) {
+  for (const std::string url :
+       {"localhost:1", "http://", "http://a:", "http://a:65536", "http://a/b"}) {
+    EXPECT_THAT(load_client_config(write_file("coordinators = '" + url + "'")).error().message,
+                HasSubstr("coordinators: URL \"" + url));
+  }
+}
+
+TEST_F(ConfigTest, LoadsOnlyLongSecretsFromPrivateFiles) {
+  const std::string first(32, 'a');
+  const std::string second(64, 'b');
+  EXPECT_THAT(*load_secrets("key", write_file("\xef\xbb\xbf" + first + " \r\n\r\n" + second)),
+              ElementsAre(first, second));
+  permissions(path, std::filesystem::perms::others_read, std::filesystem::perm_options::add);
+  EXPECT_THAT(load_secrets("key", path).error().message, HasSubstr("chmod 600"));
+  EXPECT_THAT(load_secrets("key", write_file("short")).error().message, HasSubstr("at least 32"));
+  EXPECT_THAT(load_secrets("key", write_file("\n")).error().message, HasSubstr("is empty"));
+}
+
+}  // namespace
+}  // namespace cuckoo::config

@@ -1,0 +1,111 @@
+#include "app/config/node_config.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+namespace cuckoo::config {
+namespace {
+
+std::vector<Setting> bind_common_settings(NodeConfig& config) {
+  return {
+      {"id", &config.id, "Unique and stable across restarts. Default: ROLE-HOSTNAME-PORT"},
+      {"rack", &config.rack, "Failure domain. Default: the host name"},
+      {"listen", &config.listen, "IP:PORT for connections from other nodes"},
+      {"advertise", &config.advertise, "HOST:PORT that other nodes connect to. Default: listen"},
+      {"cluster_secret_file", &config.cluster_secret_file,
+       "Required. Secrets, one per line: the first is used and all are accepted"},
+      {"metrics_listen", &config.metrics_listen,
+       "IP:PORT for /metrics, /healthz and /readyz. Default: not served"},
+      {"metrics_token_file", &config.metrics_token_file,
+       "Bearer tokens for /metrics, one per line. Required off loopback"},
+      {"log_format", &config.log_format, "json or text"},
+  };
+}
+
+std::vector<Setting> bind_role_settings(NodeConfig& config) {
+  if (config.role == Role::kMixer) {
+    return {
+        {"media_listen", &config.media_listen,
+         "UDP IP:PORT, at most one per address family. Mix thread N uses PORT + N"},
+        {"media_advertise", &config.media_advertise,
+         "IP:PORT that clients send to, per address family. Default: media_listen"},
+        {"threads", &config.threads, "Mix threads. 0: one per core in the affinity mask"},
+        {"engine", &config.engine, "Mix engine. Default: the fastest"},
+        {"thread_seat_limit", &config.thread_seat_limit,
+         "Seats per mix thread, failover reserve included. 0: measured at start-up"},
+        {"delay_rule", &config.delay_rule, "cost (the default), fixed, quantile or shadow_buffers"},
+        {"fixed_margin_ms", &config.fixed_margin_ms, "Margin of the fixed rule. 0: its default"},
+        {"late_frame_cost_ms", &config.late_frame_cost_ms,
+         "Delay that the cost rule equates with 1% late frames. 0: set by the room's preset"},
+        {"drain_timeout_s", &config.drain_timeout_s,
+         "How long SIGTERM waits for rooms to move to other mixers"},
+        {"extra_silence_timeout_s", &config.extra_silence_timeout_s,
+         "Added to the 60 s that a silent member keeps the seat and the 30 s that an abandoned "
+         "song plays on"},
+    };
+  }
+  if (config.role == Role::kStore) {
+    return {
+        {"data_dir", &config.data_dir, "Required. Directory of this store's data"},
+        {"retention_days", &config.retention_days,
+         "Finished takes older than this are deleted. 0: never"},
+        {"absent_timeout_s", &config.absent_timeout_s,
+         "Silence after which a store's data is copied to other stores"},
+        {"lost_timeout_s", &config.lost_timeout_s,
+         "Silence after which a store is no longer waited for"},
+        {"repair_mb_per_s", &config.repair_mb_per_s, "Limit on copying from other stores"},
+        {"scrub_mb_per_s", &config.scrub_mb_per_s,
+         "Rate of verifying checksums while nothing is saved"},
+        {"scrub_interval_s", &config.scrub_interval_s, "Time between passes that verify checksums"},
+    };
+  }
+  return {
+      {"api_listen", &config.api_listen, "IP:PORT of the HTTP API"},
+      {"api_key_file", &config.api_key_file, "Required. API keys, one per line"},
+      {"tls_cert_file", &config.tls_cert_file, "PEM certificate chain. Required off loopback"},
+      {"tls_key_file", &config.tls_key_file, "PEM private key of tls_cert_file"},
+      {"behind_tls_proxy", &config.behind_tls_proxy,
+       "Serve plain HTTP off loopback, because a proxy terminates TLS"},
+  };
+}
+
+}  // namespace
+
+std::string get_role_name(Role role) {
+  return std::array{"mixer", "store", "coordinator"}.at(static_cast<size_t>(role));
+}
+
+NodeConfig::NodeConfig(Role role)
+    : role(role), listen(fmt::format("127.0.0.1:{}", 7410 + 10 * static_cast<int>(role))) {}
+
+std::vector<Setting> bind_etcd_settings(NodeConfig& config) {
+  return {
+      {"etcd_endpoints", &config.etcd_endpoints, "Client URLs of the etcd members"},
+      {"etcd_ca_file", &config.etcd_ca_file, "PEM authority that signed etcd's certificates"},
+      {"etcd_cert_file", &config.etcd_cert_file, "PEM client certificate. Required off loopback"},
+      {"etcd_key_file", &config.etcd_key_file, "PEM private key of etcd_cert_file"},
+  };
+}
+
+std::vector<Setting> bind_node_settings(NodeConfig& config) {
+  std::vector<Setting> settings;
+  for (const auto bind : {bind_common_settings, bind_etcd_settings, bind_role_settings}) {
+    std::ranges::move(bind(config), std::back_inserter(settings));
+  }
+  return settings;
+}
+
+Error make_setting_error(std::string_view key, std::string_view message) {
+  return {ErrorCode::kInvalidArgument,
+          fmt::format("{} ({}): {}", key, get_flag_name(key), message)};
+}
+
+std::string get_flag_name(std::string_view key) {
+  std::string name = "--" + std::string(key);
+  std::ranges::replace(name, '_', '-');
+  return name;
+}
+
+}  // namespace cuckoo::config

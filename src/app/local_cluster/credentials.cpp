@@ -1,0 +1,137 @@
+#include "app/local_cluster/credentials.h"
+
+#include <fmt/format.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/check.h"
+#include "base/datagram.h"
+#include "base/random.h"
+#include "base/text.h"
+#include "platform/files.h"
+
+namespace cuckoo::local_cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kValidityDays = 3650;
+
+struct Identity {
+  std::shared_ptr<EVP_PKEY> key{EVP_EC_gen("P-256"), EVP_PKEY_free};
+  std::shared_ptr<X509> certificate{X509_new(), X509_free};
+};
+
+/// Self-signed if `issuer` is null. `extensions` maps each NID to OpenSSL's configuration syntax.
+Identity create_identity(const std::string& name, const Identity* issuer,
+                         std::map<int, std::string> extensions) {
+  Identity identity;
+  X509* certificate = identity.certificate.get();
+  if (issuer != nullptr) extensions[NID_authority_key_identifier] = "keyid";
+  if (issuer == nullptr) issuer = &identity;
+  X509_set_version(certificate, X509_VERSION_3);
+  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), SecureRandom()());
+  X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr);
+  X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr);
+  X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,
+                             as_byte_span(name).data(), -1, -1, 0);
+  X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get()));
+  X509_set_pubkey(certificate, identity.key.get());
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer->certificate.get(), certificate, nullptr, nullptr, 0);
+  for (const auto& [nid, value] : extensions) {
+    const std::shared_ptr<X509_EXTENSION> extension(
+        X509V3_EXT_conf_nid(nullptr, &context, nid, value.c_str()), X509_EXTENSION_free);
+    CUCKOO_CHECK(extension && X509_add_ext(certificate, extension.get(), -1) == 1);
+  }
+  CUCKOO_CHECK(X509_sign(certificate, issuer->key.get(), EVP_sha256()) > 0);
+  return identity;
+}
+
+using FileContents = std::map<fs::path, std::string>;
+
+void add_identity_files(const Identity& identity, const platform::TlsFiles& paths,
+                        FileContents& files) {
+  const std::shared_ptr<BIO> buffer(BIO_new(BIO_s_mem()), BIO_free);
+  const auto take_text = [&] {
+    std::string text(BIO_pending(buffer.get()), '\0');
+    BIO_read(buffer.get(), text.data(), text.size());
+    return text;
+  };
+  PEM_write_bio_X509(buffer.get(), identity.certificate.get());
+  files[paths.certificate_file] = take_text();
+  PEM_write_bio_PrivateKey(buffer.get(), identity.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  files[paths.key_file] = take_text();
+}
+
+FileContents create_credential_files(const fs::path& directory, const std::string& member_names) {
+  const CredentialFiles paths(directory);
+  FileContents files;
+  SecureRandom random;
+  for (const fs::path& path : {paths.cluster_secret, paths.api_key, paths.metrics_token}) {
+    files[path] =
+        fmt::format("{:016x}{:016x}{:016x}{:016x}\n", random(), random(), random(), random());
+  }
+  const Identity authority = create_identity("Cuckoo Stage etcd authority", nullptr,
+                                             {{NID_basic_constraints, "critical,CA:TRUE"},
+                                              {NID_key_usage, "critical,keyCertSign"},
+                                              {NID_subject_key_identifier, "hash"}});
+  add_identity_files(authority, {"", paths.etcd_member.ca_file, directory / "etcd-ca.key"}, files);
+  add_identity_files(create_identity("etcd member", &authority,
+                                     {{NID_ext_key_usage, "serverAuth,clientAuth"},
+                                      {NID_subject_alt_name, member_names}}),
+                     paths.etcd_member, files);
+  add_identity_files(
+      create_identity("cuckoo node", &authority, {{NID_ext_key_usage, "clientAuth"}}),
+      paths.etcd_client, files);
+  return files;
+}
+
+Result<std::string> format_alternative_names(const std::vector<std::string>& hosts) {
+  // etcd's JSON gateway connects to its own member over loopback.
+  std::string names = "DNS:localhost,IP:127.0.0.1,IP:::1";
+  for (const std::string& host : hosts) {
+    const bool is_ip =
+        parse_socket_address(host + ":1") || parse_socket_address("[" + host + "]:1");
+    const auto is_name_character = [](uint8_t character) {
+      return std::isalnum(character) != 0 || character == '-' || character == '.';
+    };
+    if (host.empty() || host[0] == '[' ||
+        !(is_ip || std::ranges::all_of(host, is_name_character))) {
+      return Error{ErrorCode::kInvalidArgument,
+                   "etcd host " + quote_text(host) + " is not a host name or an IP address"};
+    }
+    names += (is_ip ? ",IP:" : ",DNS:") + host;
+  }
+  return names;
+}
+
+}  // namespace
+
+CredentialFiles::CredentialFiles(const fs::path& directory)
+    : cluster_secret(directory / "cluster-secret"),
+      api_key(directory / "api-key"),
+      metrics_token(directory / "metrics-token"),
+      etcd_member{directory / "etcd-ca.pem", directory / "etcd-member.pem",
+                  directory / "etcd-member.key"},
+      etcd_client{etcd_member.ca_file, directory / "etcd-client.pem",
+                  directory / "etcd-client.key"} {}
+
+Status generate_credentials(const fs::path& directory, const std::vector<std::string>& etcd_hosts) {
+  const Result<std::string> member_names = format_alternative_names(etcd_hosts);
+  if (!member_names) return member_names.error();
+  const fs::path parent = (fs::current_path() / directory / "..").lexically_normal();
+  if (Status status = platform::create_directories(parent); !status) return status;
+  const Result<platform::TemporaryDirectory> staging = platform::create_temporary_directory(parent);
+  if (!staging) return staging.error();
+  for (const auto& [path, content] : create_credential_files(**staging, *member_names)) {
+    if (Status status = platform::write_private_file(path, content); !status) return status;
+  }
+  if (std::rename((*staging)->c_str(), directory.c_str()) == 0) return platform::sync_path(parent);
+  return platform::make_errno_error("create " + quote_text(directory.string()));
+}
+
+}  // namespace cuckoo::local_cluster

@@ -1,0 +1,71 @@
+#include "app/config/addresses.h"
+#include "app/config/secret_file.h"
+#include "app/node/render_threads.h"
+#include "app/node/service.h"
+#include "coordinator/coordinator.h"
+#include "platform/server/http_server.h"
+#include "platform/server/scheduling.h"
+
+namespace cuckoo::node {
+namespace {
+
+Result<platform::HttpServerOptions> choose_api_options(const config::NodeConfig& config) {
+  const Result<SocketAddress> address =
+      config::parse_address_setting("api_listen", config.api_listen);
+  if (!address) return address.error();
+  if (config.tls_cert_file.empty() && config.tls_key_file.empty()) {
+    if (config::is_loopback(*address) || config.behind_tls_proxy) return {{.address = *address}};
+    return config::make_setting_error(
+        "tls_cert_file",
+        "is required because api_listen is not on loopback, and API keys and media keys would "
+        "cross the network in clear text; if a proxy terminates TLS, set behind_tls_proxy");
+  }
+  const Status status = config::check_file_is_private("tls_key_file", config.tls_key_file);
+  if (!status) return status.error();
+  const Result<platform::TlsContext> tls = platform::create_server_tls_context(
+      {.certificate_file = config.tls_cert_file, .key_file = config.tls_key_file});
+  if (!tls) return tls.error();
+  return {{.address = *address, .tls = *tls}};
+}
+
+class CoordinatorService final : public Service {
+ public:
+  Status start(const ServiceContext& context) {
+    const auto api_keys = config::load_secrets("api_key_file", context.config.api_key_file);
+    if (!api_keys) return api_keys.error();
+    const auto server_options = choose_api_options(context.config);
+    if (!server_options) return server_options.error();
+
+    platform::EventLoop& loop = context.platform.get_loop();
+    coordinator::CoordinatorOptions options;
+    options.cluster_secret = context.cluster_secrets.front();
+    options.accepted_secrets = {context.cluster_secrets.begin() + 1, context.cluster_secrets.end()};
+    options.api_keys = *api_keys;
+    const size_t worker_count = std::clamp<size_t>(platform::get_allowed_cores().size(), 2, 8);
+    options.render_workers = render_threads_.emplace(loop, worker_count).get_workers();
+    coordinator_ =
+        coordinator::create_coordinator(context.environment, context.directory, std::move(options));
+    auto server = platform::start_http_server(
+        loop, *server_options,
+        std::bind_front(&coordinator::Coordinator::handle_request, coordinator_.get()));
+    if (!server) return server.error();
+    server_ = std::move(*server);
+    return {};
+  }
+
+  [[nodiscard]] bool is_ready() const override { return coordinator_->is_ready(); }
+  void collect_metrics(Metrics& metrics) const override { coordinator_->collect_metrics(metrics); }
+
+ private:
+  std::optional<RenderThreads> render_threads_;
+  std::unique_ptr<coordinator::Coordinator> coordinator_;
+  std::unique_ptr<platform::Listener> server_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Service>> create_coordinator_service(const ServiceContext& context) {
+  return start_service<CoordinatorService>(context);
+}
+
+}  // namespace cuckoo::node

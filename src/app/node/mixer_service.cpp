@@ -1,0 +1,195 @@
+#include <fmt/format.h>
+#include <malloc.h>
+
+#include <deque>
+
+#include "app/config/addresses.h"
+#include "app/node/service.h"
+#include "base/log.h"
+#include "base/random.h"
+#include "base/text.h"
+#include "mixer/mixer.h"
+#include "platform/server/mix_thread.h"
+#include "platform/server/scheduling.h"
+
+namespace cuckoo::node {
+namespace {
+
+using config::make_setting_error;
+
+constexpr uint32_t kMaxThreadCount = 256;
+constexpr uint32_t kMaxThreadSeatLimit = 20000;
+
+/// The media addresses of one family, for the first mix thread.
+struct MediaAddresses {
+  SocketAddress listen;
+  std::optional<SocketAddress> advertise;
+};
+
+Result<std::vector<MediaAddresses>> parse_media_addresses(const config::NodeConfig& config,
+                                                          size_t thread_count) {
+  std::vector<MediaAddresses> families;
+  const auto find_family = [&](const SocketAddress& address) {
+    return std::ranges::find(families, address.is_ipv4(),
+                             [](const MediaAddresses& family) { return family.listen.is_ipv4(); });
+  };
+  const auto parse_address = [&](std::string_view key, const std::string& text) {
+    Result<SocketAddress> address = config::parse_address_setting(key, text);
+    if (address && address->port + thread_count - 1 > UINT16_MAX) {
+      address =
+          make_setting_error(key, fmt::format("{} ports from {} exceed 65535", thread_count, text));
+    }
+    return address;
+  };
+  const Error count_error =
+      make_setting_error("media_listen", "needs one IPv4 address, one IPv6 address, or both");
+  for (const std::string& text : config.media_listen) {
+    const Result<SocketAddress> address = parse_address("media_listen", text);
+    if (!address) return address.error();
+    if (find_family(*address) != families.end()) return count_error;
+    families.push_back({*address});
+  }
+  if (families.empty()) return count_error;
+  for (const std::string& text : config.media_advertise) {
+    const Result<SocketAddress> address = parse_address("media_advertise", text);
+    if (!address) return address.error();
+    const auto family = find_family(*address);
+    if (family == families.end() || family->advertise || address->port == 0) {
+      return make_setting_error(
+          "media_advertise",
+          text + " needs a port and its own media_listen address of that family");
+    }
+    family->advertise = *address;
+  }
+  for (const MediaAddresses& family : families) {
+    if (config::is_wildcard(family.advertise.value_or(family.listen))) {
+      return make_setting_error("media_advertise",
+                                "must give an address that clients can reach for " +
+                                    format_socket_address(family.listen));
+    }
+  }
+  return families;
+}
+
+/// Measures until the fastest results agree, because work on the core's other hardware thread slows
+/// a measurement by up to half. The random pauses separate mixers that start together.
+uint32_t calibrate_seat_limit(engine::EngineKind engine, size_t thread_count) {
+  constexpr size_t kAgreeingCount = 4;
+  constexpr double kMaxAgreeingRatio = 1.03;
+  const Time deadline = platform::read_monotonic_clock() + 2s;
+  SecureRandom random;
+  std::vector<Duration> costs;
+  do {
+    std::this_thread::sleep_for(random.draw_index(60) * 1ms);
+    costs.push_back(engine::measure_member_cost(engine, [] { return platform::read_cpu_time(); }));
+    std::ranges::sort(costs);
+  } while (platform::read_monotonic_clock() < deadline &&
+           (costs.size() < kAgreeingCount ||
+            costs[kAgreeingCount - 1] > kMaxAgreeingRatio * costs.front()));
+  const Duration cost = costs.front();
+  log_info("the engine takes {} ns per member-frame", cost.count());
+  return mixer::compute_thread_seat_limit(cost, thread_count);
+}
+
+Result<mixer::MixerOptions> choose_mixing_options(const config::NodeConfig& config,
+                                                  size_t thread_count) {
+  const std::optional<engine::EngineKind> engine =
+      config.engine.empty() ? engine::kDefaultEngineKind : engine::parse_engine_kind(config.engine);
+  if (!engine) return make_setting_error("engine", "unknown engine " + quote_text(config.engine));
+  if (config.thread_seat_limit > kMaxThreadSeatLimit) {
+    return make_setting_error("thread_seat_limit", fmt::format("exceeds {}", kMaxThreadSeatLimit));
+  }
+  mixer::MixerOptions options{.thread_seat_limit = config.thread_seat_limit};
+  options.create_engine = [engine](size_t capacity) {
+    return create_mix_engine(*engine, capacity);
+  };
+  if (!config.delay_rule.empty()) {
+    const auto rule = song_clock::parse_delay_rule(config.delay_rule);
+    if (!rule)
+      return make_setting_error("delay_rule", "unknown rule " + quote_text(config.delay_rule));
+    options.deadline.rule = *rule;
+  }
+  if (config.fixed_margin_ms != 0) options.deadline.fixed_margin = config.fixed_margin_ms * 1ms;
+  if (config.late_frame_cost_ms != 0) {
+    options.deadline.late_frame_cost = config.late_frame_cost_ms * 1ms;
+  }
+  options.silence_timeouts.member += config.extra_silence_timeout_s * 1s;
+  options.silence_timeouts.abandoned_song += config.extra_silence_timeout_s * 1s;
+  if (options.thread_seat_limit == 0)
+    options.thread_seat_limit = calibrate_seat_limit(*engine, thread_count);
+  log_info("engine {}, {} seats per mix thread", engine::get_engine_name(*engine),
+           options.thread_seat_limit);
+  return options;
+}
+
+class MixerService final : public Service {
+ public:
+  Status start(const ServiceContext& context) {
+    const std::vector<int> cores = platform::get_allowed_cores();
+    if (context.config.threads > kMaxThreadCount) {
+      return make_setting_error("threads", fmt::format("exceeds {}", kMaxThreadCount));
+    }
+    const size_t thread_count = context.config.threads == 0 ? cores.size() : context.config.threads;
+    const auto families = parse_media_addresses(context.config, thread_count);
+    if (!families) return families.error();
+    Result<mixer::MixerOptions> options = choose_mixing_options(context.config, thread_count);
+    if (!options) return options.error();
+    options->cluster_secret = context.cluster_secrets.front();
+    options->accepted_secrets = {context.cluster_secrets.begin() + 1,
+                                 context.cluster_secrets.end()};
+    while (threads_.size() < thread_count) {
+      const Result<std::vector<SocketAddress>> addresses = add_thread(*families);
+      if (!addresses) return addresses.error();
+      options->threads.push_back(
+          {&context.platform.wrap_media_socket(threads_.back()), *addresses});
+    }
+
+    // By default, glibc returns the pages of each batch of chunks and faults them in again.
+    mallopt(M_MMAP_THRESHOLD, 4 << 20);
+    mallopt(M_TRIM_THRESHOLD, 16 << 20);
+    mixer_ = mixer::create_mixer(context.environment, context.directory, std::move(*options));
+    for (size_t index = 0; index < thread_count; ++index) {
+      // With another thread count, other mixers share these cores and would choose the same ones.
+      const bool is_pinned = thread_count == cores.size();
+      threads_[index].start(context.platform.wrap_mix_loop(mixer_->get_mix_loop(index)), index,
+                            is_pinned ? std::vector{cores[index]} : cores);
+    }
+    platform::lower_thread_priority();
+    return {};
+  }
+
+  [[nodiscard]] bool is_ready() const override { return mixer_->is_ready(); }
+  Future<> drain() override { return mixer_->drain(); }
+
+  void collect_metrics(Metrics& metrics) const override {
+    mixer_->collect_metrics(metrics);
+    for (const platform::MixThread& thread : threads_) thread.collect_metrics(metrics);
+  }
+
+ private:
+  /// Opens the next thread's sockets, and returns their advertised addresses.
+  Result<std::vector<SocketAddress>> add_thread(std::vector<MediaAddresses> families) {
+    const size_t port_offset = threads_.size();
+    platform::MixThread& thread = threads_.emplace_back();
+    std::vector<SocketAddress> advertised_addresses;
+    for (auto& [listen, advertise] : families) {
+      if (listen.port != 0) listen.port += port_offset;
+      if (advertise) advertise->port += port_offset;
+      const Result<SocketAddress> bound_address = thread.listen(listen);
+      if (!bound_address) return bound_address.error();
+      advertised_addresses.push_back(advertise.value_or(*bound_address));
+    }
+    return advertised_addresses;
+  }
+
+  std::unique_ptr<mixer::Mixer> mixer_;
+  std::deque<platform::MixThread> threads_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Service>> create_mixer_service(const ServiceContext& context) {
+  return start_service<MixerService>(context);
+}
+
+}  // namespace cuckoo::node

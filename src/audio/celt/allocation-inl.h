@@ -1,0 +1,236 @@
+#if defined(CUCKOO_CELT_ALLOCATION_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef CUCKOO_CELT_ALLOCATION_INL_H
+#undef CUCKOO_CELT_ALLOCATION_INL_H
+#else
+#define CUCKOO_CELT_ALLOCATION_INL_H
+#endif
+
+#include <algorithm>
+
+#include "audio/celt/lanes-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace cuckoo::celt::HWY_NAMESPACE {
+
+// The bit allocation of RFC 6716, section 4.3.3. The encoder and the decoder both compute it.
+
+inline constexpr int kDefaultTrim = 5;
+inline constexpr int kInitialBoostLogProbability = 6;
+inline constexpr int kQualityCount = 11;
+
+constexpr int get_boost_step_eighths(int band) { return std::max(48, get_band_width(band)); }
+
+/// The smallest allocation with which a band gets a shape.
+constexpr int get_threshold_eighths(int band) { return 3 * get_band_width(band) / 2; }
+
+/// The largest allocation that each band can use.
+inline constexpr PerBand<int> kCapEighths = {514,  514,  514,  514,  514,  514,  514,
+                                             514,  1028, 1028, 1028, 1028, 2064, 2064,
+                                             2064, 2976, 2976, 3792, 4872, 4644, 4532};
+
+/// By band and quality, in 1/32 bit per bin.
+alignas(64) inline constexpr PerBand<std::array<uint32_t, kMaxLanes>> kStaticAllocation = {{
+    {0, 90, 110, 118, 126, 134, 144, 152, 162, 172, 200},
+    {0, 80, 100, 110, 119, 127, 137, 145, 155, 165, 200},
+    {0, 75, 90, 103, 112, 120, 130, 138, 148, 158, 200},
+    {0, 69, 84, 93, 104, 114, 124, 132, 142, 152, 200},
+    {0, 63, 78, 86, 95, 103, 113, 123, 133, 143, 200},
+    {0, 56, 71, 80, 89, 97, 107, 117, 127, 137, 200},
+    {0, 49, 65, 75, 83, 91, 101, 111, 121, 131, 200},
+    {0, 40, 58, 70, 78, 85, 95, 105, 115, 125, 200},
+    {0, 34, 51, 65, 72, 78, 88, 98, 108, 118, 198},
+    {0, 29, 45, 59, 66, 72, 82, 92, 102, 112, 193},
+    {0, 20, 39, 53, 60, 66, 76, 86, 96, 106, 188},
+    {0, 18, 32, 47, 54, 60, 70, 80, 90, 100, 183},
+    {0, 10, 26, 40, 47, 54, 64, 74, 84, 94, 178},
+    {0, 0, 20, 31, 39, 47, 57, 67, 77, 87, 173},
+    {0, 0, 12, 23, 32, 41, 51, 61, 71, 81, 168},
+    {0, 0, 0, 15, 25, 35, 45, 55, 65, 75, 163},
+    {0, 0, 0, 4, 17, 29, 39, 49, 59, 69, 158},
+    {0, 0, 0, 0, 12, 23, 33, 43, 53, 63, 153},
+    {0, 0, 0, 0, 1, 16, 26, 36, 46, 56, 148},
+    {0, 0, 0, 0, 0, 10, 15, 20, 30, 45, 129},
+    {0, 0, 0, 0, 0, 1, 1, 1, 1, 20, 104},
+}};
+
+struct AllocationParameters {
+  PerBand<IntLanes> boost_eighths;
+  /// 0 to 10. Higher values move bits to lower bands.
+  IntLanes trim;
+  IntLanes total_eighths;
+};
+
+struct Allocation {
+  /// The bands from this one up are skipped: they have an energy but no shape.
+  IntLanes coded_band_count;
+  /// What exceeded the caps. It is redistributed while shapes are coded.
+  IntLanes excess_eighths;
+  PerBand<IntLanes> shape_eighths;
+  PerBand<IntLanes> fine_bits;
+  /// Whether the band gets a leftover bit only after the other bands.
+  PerBand<LaneMask> has_low_priority;
+};
+
+/// A column of the static table, tilted and boosted. The caps are the column after the last.
+HWY_INLINE IntLanes get_quality_eighths(const AllocationParameters& parameters, int band,
+                                        IntLanes quality) {
+  const int width = get_band_width(band);
+  const IntLanes base = quality == kQualityCount
+                            ? kCapEighths[band]
+                            : look_up_entries(kStaticAllocation[band], quality) * (width / 4);
+  const IntLanes tilt = width / 8 * (kBandCount - 1 - band) * (parameters.trim - 8);
+  return (get_max(base + tilt, 0) & (base > 0)) + (parameters.boost_eighths[band] & (quality > 0));
+}
+
+/// Applies the thresholds and caps to `get_eighths(band)`. Returns the sum of the results.
+template <typename GetEighths>
+HWY_INLINE IntLanes limit_bands(const GetEighths& get_eighths, PerBand<IntLanes>& results) {
+  IntLanes sum{};
+  LaneMask has_shape{};
+  for (int band = kBandCount - 1; band >= 0; --band) {
+    const IntLanes eighths = get_eighths(band);
+    has_shape |= eighths >= get_threshold_eighths(band);
+    results[band] = has_shape ? get_min(eighths, kCapEighths[band]) : (eighths >= 8) & 8;
+    sum += results[band];
+  }
+  return sum;
+}
+
+struct QualityCandidate {
+  const AllocationParameters& parameters;
+  IntLanes quality;
+
+  HWY_INLINE IntLanes operator()(int band) const {
+    return get_quality_eighths(parameters, band, quality);
+  }
+};
+
+/// A point between two qualities, in steps of 1/64.
+struct InterpolatedCandidate {
+  PerBand<IntLanes> start;
+  PerBand<IntLanes> span;
+  IntLanes step;
+
+  HWY_INLINE IntLanes operator()(int band) const { return start[band] + (step * span[band] >> 6); }
+};
+
+/// Sets band_eighths to the highest interpolation of the static table that fits in total_eighths.
+/// Returns their sum.
+HWY_INLINE IntLanes interpolate_allocation(const AllocationParameters& parameters,
+                                           IntLanes total_eighths,
+                                           PerBand<IntLanes>& band_eighths) {
+  IntLanes quality{};
+  for (int increase = 8; increase > 0; increase /= 2) {
+    const QualityCandidate candidate{parameters, get_min(quality + increase, kQualityCount - 1)};
+    quality = limit_bands(candidate, band_eighths) <= total_eighths ? candidate.quality : quality;
+  }
+  InterpolatedCandidate candidate;
+  candidate.step = kZeroLanes;
+  for (int band = 0; band < kBandCount; ++band) {
+    candidate.start[band] = get_quality_eighths(parameters, band, quality);
+    candidate.span[band] =
+        get_max(get_quality_eighths(parameters, band, quality + 1) - candidate.start[band], 0);
+  }
+  for (int increase = 32; increase > 0; increase /= 2) {
+    candidate.step += increase;
+    candidate.step -= (limit_bands(candidate, band_eighths) > total_eighths) & increase;
+  }
+  return limit_bands(candidate, band_eighths);
+}
+
+/// Spare bits are spread evenly over units of 8 bins, and the remainder goes to the lowest units.
+HWY_INLINE IntLanes get_spare_share(int band, IntLanes spare_eighths, IntLanes unit_count) {
+  const IntLanes per_unit = divide_by_reciprocal(spare_eighths, 1 / to_floats(unit_count));
+  const IntLanes remainder = spare_eighths - per_unit * unit_count;
+  const int band_units = get_band_width(band) / 8;
+  return per_unit * band_units + get_min(get_max(remainder - kBandStart[band] / 8, 0), band_units);
+}
+
+/// Divides a band's `eighths`, and the excess of the bands below, between fine energy and shape.
+HWY_INLINE void divide_band(int band, IntLanes eighths, Allocation& allocation) {
+  const LaneMask is_coded = band < allocation.coded_band_count;
+  const IntLanes carried = allocation.excess_eighths;
+  const IntLanes capped = get_min(eighths + carried, kCapEighths[band]);
+  const IntLanes excess = eighths + carried - capped;
+
+  const int width = get_band_width(band);
+  const int log_term = width * kLogWidthEighths[band];
+  IntLanes biased = capped + log_term / 2 - 21 * width;
+  // The second and third fine bits come earlier than their share.
+  biased += biased < 16 * width ? log_term / 4 : (biased < 24 * width) & log_term / 8;
+  const IntLanes share =
+      divide_by_reciprocal(get_max(biased + 4 * width, 0), 0.125F / static_cast<float>(width));
+  const IntLanes fine_bits = get_min(get_min(share, capped >> 3), kMaxFineBits);
+  const IntLanes extra_bits = get_min(excess >> 3, kMaxFineBits - fine_bits);
+  const LaneMask was_rounded_up =
+      excess > 0 ? 8 * extra_bits >= excess - carried : fine_bits * 8 * width >= biased;
+
+  allocation.fine_bits[band] = is_coded ? fine_bits + extra_bits : eighths >> 3;
+  allocation.has_low_priority[band] = is_coded ? was_rounded_up : eighths < 8;
+  allocation.shape_eighths[band] = capped - 8 * fine_bits;
+  allocation.excess_eighths = is_coded ? excess - 8 * extra_bits : carried;
+}
+
+/// `code_keep_flag(band, eighths, active)` reads or writes the flag that ends skipping at `band`,
+/// which would get `eighths`, and returns it.
+template <typename CodeKeepFlag>
+HWY_INLINE void compute_allocation(const AllocationParameters& parameters,
+                                   CodeKeepFlag code_keep_flag, Allocation& allocation) {
+  const IntLanes flag_reserve = (parameters.total_eighths >= 8) & 8;
+  const IntLanes total = get_max(parameters.total_eighths, 0) - flag_reserve;
+  PerBand<IntLanes> band_eighths;
+  IntLanes spare = total - interpolate_allocation(parameters, total, band_eighths);
+
+  LaneMask is_skipping = kAllLanes;
+  IntLanes unit_count{};
+  allocation.coded_band_count = allocation.excess_eighths = kZeroLanes;
+  for (int band = kBandCount - 1; is_any_set(is_skipping); --band) {
+    allocation.coded_band_count = is_skipping ? band + 1 : allocation.coded_band_count;
+    unit_count = is_skipping ? kBandStart[band + 1] / 8 : unit_count;
+    const LaneMask is_required = band == 0 ? kAllLanes : parameters.boost_eighths[band] > 0;
+    spare += flag_reserve & is_skipping & is_required;
+    is_skipping &= ~is_required;
+
+    const IntLanes eighths = band_eighths[band] + get_spare_share(band, spare, unit_count);
+    const LaneMask has_flag = is_skipping & (eighths >= std::max(get_threshold_eighths(band), 16));
+    is_skipping &= ~(code_keep_flag(band, eighths, has_flag) & has_flag);
+    // A skipped band pays for its flag, and keeps one bit of fine energy if it can.
+    const IntLanes kept_eighths = is_skipping ? (eighths >= 8) & 8 : band_eighths[band];
+    spare += band_eighths[band] - kept_eighths - (is_skipping & has_flag & 8);
+    band_eighths[band] = kept_eighths;
+  }
+  for (int band = 0; band < kBandCount; ++band) {
+    const IntLanes share =
+        get_spare_share(band, spare, unit_count) & (band < allocation.coded_band_count);
+    divide_band(band, band_eighths[band] + share, allocation);
+  }
+}
+
+/// The bits that are left after the shapes each refine one band's energy.
+struct LeftoverBits {
+  /// The index of each band's bit. It exists if it is below `count`.
+  PerBand<IntLanes> indices;
+  IntLanes count;
+};
+
+HWY_INLINE LeftoverBits assign_leftover_bits(const Allocation& allocation,
+                                             IntLanes remaining_bits) {
+  LeftoverBits bits;
+  for (IntLanes& index : bits.indices) index = broadcast_int(kBandCount);
+  IntLanes next_index{};
+  for (const int low_priority : {0, -1}) {
+    for (int band = 0; band < kBandCount; ++band) {
+      const LaneMask is_next = (allocation.has_low_priority[band] == low_priority) &
+                               (allocation.fine_bits[band] < kMaxFineBits);
+      bits.indices[band] = is_next ? next_index : bits.indices[band];
+      next_index += is_next & 1;
+    }
+  }
+  bits.count = get_min(get_max(remaining_bits, 0), next_index);
+  return bits;
+}
+
+}  // namespace cuckoo::celt::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

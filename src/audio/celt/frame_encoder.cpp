@@ -1,0 +1,323 @@
+#include "audio/celt/frame_encoder.h"
+
+#include <new>
+
+#include "audio/celt/frame_header.h"
+#include "base/check.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "audio/celt/frame_encoder.cpp"
+#include <hwy/foreach_target.h>
+
+// These must follow foreach_target.h.
+#include <hwy/contrib/math/math-inl.h>
+
+#include "audio/celt/allocation_policy-inl.h"
+#include "audio/celt/shape_encoder-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace cuckoo::celt::HWY_NAMESPACE {
+namespace {
+
+constexpr int kFractionBits = kMaxFineBits + 1;
+
+/// Returns the sum of `dimension` squared bins, and writes the split angle of each of their
+/// partitions to its middle bin in `angles`. `emphasis` is from get_split_emphasis().
+FloatLanes measure_split_angles(const FloatLanes* squares, int dimension, int depth, float emphasis,
+                                FloatLanes* angles) {
+  if (depth == kMaxSplitDepth || dimension == 2) {
+    FloatLanes sum = squares[0] + 1e-30F;
+    for (int i = 1; i < dimension; ++i) sum += squares[i];
+    return sum;
+  }
+  const int half = dimension / 2;
+  const FloatLanes lower = measure_split_angles(squares, half, depth + 1, emphasis, angles);
+  const FloatLanes upper =
+      measure_split_angles(squares + half, half, depth + 1, emphasis, angles + half);
+  // The tangent of the angle's distance from 45 degrees, then a polynomial for the arctangent.
+  const FloatLanes lower_norm = compute_square_root(lower);
+  const FloatLanes upper_norm = compute_square_root(upper);
+  FloatLanes tangent = (upper_norm - lower_norm) / (upper_norm + lower_norm);
+  tangent *= 1 + emphasis * (1 - tangent * tangent);
+  FloatLanes series{};
+  for (const float coefficient : {-0.024819F, 0.093114F, -0.204467F, 0.636120F}) {
+    series = series * (tangent * tangent) + coefficient;
+  }
+  angles[half] = 0.5F + tangent * series;
+  return lower + upper;
+}
+
+HWY_NOINLINE void analyze_spectra(const float* const* lane_bins, const FloatLanes& gains,
+                                  AnalyzedSpectra& spectra) {
+  int transposed_count = 0;
+  FloatLanes squares[kMaxBandWidth];
+  for (int band = 0; band < kBandCount; ++band) {
+    const int first_bin = kBandStart[band] / kLanes * kLanes;
+    for (; transposed_count < kBandStart[band + 1]; transposed_count += kLanes) {
+      Floats rows[kLanes];
+      for (int lane = 0; lane < kLanes; ++lane)
+        rows[lane] = hn::Load(kFloats, lane_bins[lane] + transposed_count);
+      transpose_square(rows);
+      for (int i = 0; i < kLanes; ++i)
+        squares[transposed_count - first_bin + i] = as_floats(as_ints(hn::Mul(rows[i], rows[i])));
+    }
+    const FloatLanes sum =
+        1e-30F + gains * gains *
+                     measure_split_angles(&squares[kBandStart[band] - first_bin],
+                                          get_band_width(band), 0, get_split_emphasis(band),
+                                          &spectra.angles[kBandStart[band]]);
+    spectra.powers[band] = sum;
+    const Floats log_sum = hn::Log2(kFloats, __builtin_bit_cast(Floats, sum));
+    spectra.energies[band] = as_floats(as_ints(log_sum)) / 2 - kEnergyOffset[band];
+  }
+}
+
+struct KeepFlagWriter {
+  RangeEncoders& encoders;
+
+  LaneMask operator()(int band, IntLanes eighths, LaneMask active) const {
+    const LaneMask is_kept = eighths > get_max_skipped_eighths(band);
+    encoders.write_flag(is_kept, broadcast_int(1), active);
+    return is_kept;
+  }
+};
+
+/// Encodes up to kLanes frames, in two steps with the batch's codeword searches between them.
+class LaneEncoder {
+ public:
+  /// first_frame_index is the index of `jobs` in the batch.
+  LaneEncoder(const PlanSearcher& searcher, std::span<FrameEncoder::Job> jobs,
+              int first_frame_index)
+      : tables_(searcher.tables),
+        searcher_(searcher),
+        jobs_(jobs),
+        plan_(searcher.plans[first_frame_index / kLanes]) {
+    spectra_.frame_keys =
+        VectorKey<IntLanes>::pack_frame_index(get_lane_indices() + first_frame_index);
+    FloatLanes gains{};
+    for (int lane = 0; lane < kLanes; ++lane) gains[lane] = get_job(lane).gain;
+    analyze_spectra(searcher.frame_bins + first_frame_index, gains, spectra_);
+    update_mean_powers();
+    plan_.round_count = 0;
+  }
+
+  template <typename... Encoders>
+  static HWY_NOINLINE void plan_frames(SearchQueues& queues, Encoders&... encoders) {
+    (encoders.write_side_information(), ...);
+    ShapeTraversal<ShapePlanner>::code_bands(encoders.start_shapes(
+        ShapePlanner{encoders.spectra_, encoders.plan_, encoders.encoders_.get_positions()})...);
+    for (const ShapePlan* plan : {&encoders.plan_...}) {
+      for (int i = 0; i < plan->round_count; ++i) queues.add_vectors(plan->rounds[i].fields);
+    }
+  }
+
+  template <typename... Encoders>
+  static HWY_NOINLINE void write_frames(Encoders&... encoders) {
+    ShapeTraversal<ShapeWriter>::code_bands(encoders.start_shapes(
+        ShapeWriter{encoders.searcher_, encoders.spectra_, encoders.plan_, encoders.encoders_})...);
+    (encoders.finish_frames(), ...);
+  }
+
+ private:
+  HWY_NOINLINE void finish_frames() {
+    const LeftoverBits leftover = assign_leftover_bits(allocation_, encoders_.get_remaining_bits());
+    IntLanes leftover_word{};
+    for (int band = 0; band < kBandCount; ++band) {
+      const IntLanes bit =
+          energy_fractions_[band] >> (kMaxFineBits - allocation_.fine_bits[band]) & 1;
+      leftover_word |= bit << leftover.indices[band];
+    }
+    encoders_.write_raw_bits(leftover_word, leftover.count);
+    store_packets();
+  }
+
+  /// Spare lanes repeat the last frame.
+  [[nodiscard]] FrameEncoder::Job& get_job(size_t lane) const {
+    return jobs_[std::min(lane, jobs_.size() - 1)];
+  }
+  [[nodiscard]] LaneMask get_used_lanes() const {
+    return get_lane_indices() < static_cast<int>(jobs_.size());
+  }
+
+  HWY_NOINLINE void write_side_information() {
+    encoders_.write_flag(kZeroLanes, broadcast_int(15));  // Silence.
+    encoders_.write_flag(kZeroLanes, broadcast_int(1));   // Post-filter.
+    encoders_.write_flag(kZeroLanes, broadcast_int(3));   // Short blocks.
+    encoders_.write_flag(kAllLanes, broadcast_int(3));    // Intra.
+    write_coarse_energies();
+    // No band changes its time-frequency resolution, and there is no spreading.
+    for (int band = 0; band < kBandCount; ++band)
+      encoders_.write_flag(kZeroLanes, broadcast_int(band == 0 ? 4 : 5));
+    encoders_.write_symbol(kZeroLanes, kSpreadDistribution);
+
+    AllocationParameters parameters;
+    const AllocationChoice choice =
+        choose_allocation(tables_, spectra_.powers, spectra_.energies, relative_powers_);
+    write_boosts(choice.boost_step_counts, parameters.boost_eighths);
+    parameters.trim = choice.trim;
+    encoders_.write_symbol(parameters.trim, kTrimDistribution);
+    parameters.total_eighths =
+        kEncodedFrameEighths - encoders_.get_positions().get_used_eighths() - 1;
+    compute_allocation(parameters, KeepFlagWriter{encoders_}, allocation_);
+    write_fine_energies();
+  }
+
+  void write_fine_energies() {
+    for (int first = 0; first < kBandCount; first += kBandsPerRawWord) {
+      IntLanes word{};
+      IntLanes word_bits{};
+      for (int band = first; band < first + kBandsPerRawWord; ++band) {
+        word |= energy_fractions_[band] >> (kFractionBits - allocation_.fine_bits[band])
+                                               << word_bits;
+        word_bits += allocation_.fine_bits[band];
+      }
+      encoders_.write_raw_bits(word, word_bits);
+    }
+  }
+
+  void write_coarse_energies() {
+    constexpr int kOne = 1 << 15;
+    constexpr auto kResidualWeight = static_cast<int>(kIntraResidualWeight * kOne);
+    // Inaudible bands are raised, because only residuals within +-16 are certain to have a code.
+    FloatLanes floor = FloatLanes{} - 16;
+    for (const FloatLanes& energy : spectra_.energies) floor = get_max(floor, energy - 14);
+    IntLanes prediction{};
+    for (int band = 0; band < kBandCount; ++band) {
+      const FloatLanes reduced =
+          spectra_.energies[band] - choose_energy_reduction(band, relative_powers_[band]);
+      const IntLanes energy = to_ints(get_max(reduced, floor) * float{kOne});
+      const IntLanes error =
+          get_min(get_max(energy + kOne / 2 - prediction, -16 * kOne), 17 * kOne - 1);
+      const IntLanes residual = error >> 15;
+      energy_fractions_[band] = (error & (kOne - 1)) >> (15 - kFractionBits);
+      prediction += kResidualWeight * residual;
+
+      const IntLanes symbol = (2 * residual) ^ (residual >> 31);
+      const IntLanes bounds =
+          gather_words(tables_.intra_energy[band].cumulative.data(), 2 * symbol);
+      const IntLanes low = bounds & 0xFFFF;
+      encoders_.write_symbol({low, (bounds >> 16 & 0xFFFF) - low},
+                             broadcast_int(EnergyDistribution::kTotal), kAllLanes);
+      encoders_.store_output();
+    }
+  }
+
+  void update_mean_powers() {
+    constexpr float kWeight = 1.0F / 80;
+    FloatLanes means[std::tuple_size_v<decltype(MeanPowers::values)>];
+    for (int first = 0; first <= kBandCount; first += kLanes) {
+      for (int lane = 0; lane < kLanes; ++lane)
+        means[first + lane] = load_floats(&get_job(lane).mean_powers->values[first]);
+      transpose_square(means + first);
+    }
+    FloatLanes& total_weight = means[kBandCount];
+    total_weight += kWeight * (1 - total_weight);
+    for (int band = 0; band < kBandCount; ++band) {
+      means[band] += kWeight * (spectra_.powers[band] - means[band]);
+      relative_powers_[band] = spectra_.powers[band] / means[band] * total_weight;
+    }
+    for (int first = 0; first <= kBandCount; first += kLanes) {
+      transpose_square(means + first);
+      for (int lane = 0; lane < kLanes; ++lane)
+        store_floats(means[first + lane], &get_job(lane).mean_powers->values[first]);
+    }
+  }
+
+  void write_boosts(const PerBand<IntLanes>& step_counts, PerBand<IntLanes>& boost_eighths) {
+    IntLanes first_log_probability = broadcast_int(kInitialBoostLogProbability);
+    for (int band = 0; band < kBandCount; ++band) {
+      const IntLanes step_count = step_counts[band];
+      encoders_.write_flag(step_count > 0, first_log_probability);
+      for (int step = 1; step <= get_max_boost_step_count(band); ++step)
+        encoders_.write_flag(step_count > step, broadcast_int(1), step_count >= step);
+      boost_eighths[band] = step_count * get_boost_step_eighths(band);
+      first_log_probability = get_max(first_log_probability - ((step_count > 0) & 1), 2);
+    }
+  }
+
+  template <typename Coder>
+  [[nodiscard]] HWY_INLINE ShapeTraversal<Coder> start_shapes(const Coder& coder) const {
+    return {tables_, allocation_,     nullptr, broadcast_int(kEncodedFrameEighths),
+            coder,   get_used_lanes()};
+  }
+
+  HWY_NOINLINE void store_packets() {
+    RangeEncoders::Bytes bytes;
+    encoders_.finish_frames(bytes);
+    std::array<UintLanes, kNominalPayloadBytes / 4> words{};
+    words[0] += kTocByte;
+    for (size_t i = 1; i < kNominalPayloadBytes; ++i)
+      words[i / 4] |= as_uints(bytes[i - 1] & 0xFF) << static_cast<uint32_t>(i % 4 * 8);
+    for (size_t lane = 0; lane < jobs_.size(); ++lane) {
+      uint8_t* packet = jobs_[lane].packet;
+      for (size_t i = 0; i < words.size(); ++i) {
+        const uint32_t word = words[i][lane];
+        __builtin_memcpy(packet + 4 * i, &word, sizeof word);
+      }
+      jobs_[lane].final_range = encoders_.get_positions().range[lane];
+    }
+  }
+
+  const Tables& tables_;
+  const PlanSearcher& searcher_;
+  std::span<FrameEncoder::Job> jobs_;
+  ShapePlan& plan_;
+  RangeEncoders encoders_;
+  /// Each energy's position within its coarse step, in kFractionBits bits.
+  PerBand<IntLanes> energy_fractions_;
+  /// Each band's power relative to its stream's updated mean.
+  PerBand<FloatLanes> relative_powers_;
+  Allocation allocation_;
+  AnalyzedSpectra spectra_;
+};
+
+void encode_frames(const Tables& tables, std::span<FrameEncoder::Job> jobs) {
+  if (jobs.empty()) return;
+  // Uninitialized storage: only the encoders in use are constructed, as each has large buffers.
+  union Slot {
+    Slot() {}
+    LaneEncoder encoder;
+  };
+  Slot slots[FrameEncoder::kMaxBatchSize / kLanes];
+  ShapePlan plans[std::size(slots)];
+  // Spare lanes repeat the last frame.
+  std::array<const float*, FrameEncoder::kMaxBatchSize> frame_bins;
+  for (size_t i = 0; i < frame_bins.size(); ++i)
+    frame_bins[i] = jobs[std::min(i, jobs.size() - 1)].spectrum->bins.data();
+  const PlanSearcher searcher{tables, frame_bins.data(), plans};
+  SearchQueues queues(tables, searcher);
+  size_t slot_count = 0;
+  for (size_t first = 0; first < jobs.size(); first += kLanes) {
+    const auto part = jobs.subspan(first, std::min<size_t>(kLanes, jobs.size() - first));
+    new (&slots[slot_count++].encoder) LaneEncoder(searcher, part, static_cast<int>(first));
+  }
+  for (size_t i = 0; i + 1 < slot_count; i += 2)
+    LaneEncoder::plan_frames(queues, slots[i].encoder, slots[i + 1].encoder);
+  if (slot_count % 2 != 0) LaneEncoder::plan_frames(queues, slots[slot_count - 1].encoder);
+  queues.finish_batch();
+  for (size_t i = 0; i + 1 < slot_count; i += 2)
+    LaneEncoder::write_frames(slots[i].encoder, slots[i + 1].encoder);
+  if (slot_count % 2 != 0) LaneEncoder::write_frames(slots[slot_count - 1].encoder);
+}
+
+}  // namespace
+}  // namespace cuckoo::celt::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace cuckoo::celt {
+
+void FrameEncoder::add_frame(const Spectrum& spectrum, MeanPowers& mean_powers, PacketBuffer packet,
+                             float gain) {
+  CUCKOO_CHECK(job_count_ < jobs_.size());
+  jobs_[job_count_++] = {&spectrum, gain, &mean_powers, packet.data()};
+}
+
+HWY_EXPORT(encode_frames);
+void FrameEncoder::finish_batch() {
+  HWY_DYNAMIC_DISPATCH(encode_frames)(tables_, std::span(jobs_).first(job_count_));
+  job_count_ = 0;
+}
+
+}  // namespace cuckoo::celt
+#endif

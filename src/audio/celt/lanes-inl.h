@@ -1,0 +1,134 @@
+#if defined(CUCKOO_CELT_LANES_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef CUCKOO_CELT_LANES_INL_H
+#undef CUCKOO_CELT_LANES_INL_H
+#else
+#define CUCKOO_CELT_LANES_INL_H
+#endif
+
+#include <bit>
+
+#include "audio/celt/simd-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace cuckoo::celt::HWY_NAMESPACE {
+
+// Symbols are coded for kLanes frames at once, one frame per lane. That code uses the compiler's
+// vector types, because their operators, including ?:, keep it as readable as scalar code.
+using IntLanes [[gnu::vector_size(4 * kLanes)]] = int32_t;
+using UintLanes [[gnu::vector_size(4 * kLanes)]] = uint32_t;
+using FloatLanes [[gnu::vector_size(4 * kLanes)]] = float;
+/// The result of a comparison: -1 where it holds, and 0 elsewhere.
+using LaneMask = IntLanes;
+
+inline constexpr IntLanes kZeroLanes{};
+inline constexpr LaneMask kAllLanes = ~kZeroLanes;
+
+HWY_INLINE Ints to_highway(IntLanes lanes) { return __builtin_bit_cast(Ints, lanes); }
+HWY_INLINE Floats to_highway(FloatLanes lanes) { return __builtin_bit_cast(Floats, lanes); }
+template <typename Vector>
+HWY_INLINE IntLanes as_ints(Vector bits) {
+  return __builtin_bit_cast(IntLanes, bits);
+}
+HWY_INLINE UintLanes as_uints(IntLanes bits) { return __builtin_bit_cast(UintLanes, bits); }
+HWY_INLINE FloatLanes as_floats(IntLanes bits) { return __builtin_bit_cast(FloatLanes, bits); }
+HWY_INLINE FloatLanes to_floats(IntLanes values) {
+  return __builtin_convertvector(values, FloatLanes);
+}
+/// Rounds toward zero.
+HWY_INLINE IntLanes to_ints(FloatLanes values) { return __builtin_convertvector(values, IntLanes); }
+
+/// Neither needs alignment.
+HWY_INLINE FloatLanes load_floats(const float* input) {
+  return as_floats(as_ints(hn::LoadU(kFloats, input)));
+}
+HWY_INLINE void store_floats(FloatLanes values, float* output) {
+  hn::StoreU(to_highway(values), kFloats, output);
+}
+
+HWY_INLINE IntLanes broadcast_int(int value) { return kZeroLanes + value; }
+HWY_INLINE IntLanes get_lane_indices() { return as_ints(hn::Iota(kInts, 0)); }
+/// It has less latency than a comparison, whose result passes through a mask register.
+HWY_INLINE LaneMask is_negative(IntLanes values) { return values >> 31; }
+HWY_INLINE bool is_any_set(LaneMask mask) {
+  return !hn::AllFalse(kInts, hn::MaskFromVec(to_highway(mask)));
+}
+
+/// The bitwise OR of all lanes.
+HWY_INLINE int32_t combine_bits(IntLanes lanes) {
+  HWY_ALIGN int32_t words[kLanes];
+  hn::Store(to_highway(lanes), kInts, words);
+  int32_t bits = 0;
+#pragma GCC unroll 1
+  for (const int32_t word : words) bits |= word;
+  return bits;
+}
+
+// GCC compiles the equivalent ?: to a comparison and a blend, which have three times the latency.
+// With one lane, however, GCC 12 has miscompiled Highway's functions for a constant float.
+template <typename Vector, typename VectorOrScalar>
+HWY_INLINE Vector get_min(Vector left, VectorOrScalar right) {
+  if constexpr (kLanes == 1) return left[0] < (right - Vector{})[0] ? left : right - Vector{};
+  return __builtin_bit_cast(Vector, hn::Min(to_highway(left), to_highway(right - Vector{})));
+}
+template <typename Vector, typename VectorOrScalar>
+HWY_INLINE Vector get_max(Vector left, VectorOrScalar right) {
+  if constexpr (kLanes == 1) return left[0] > (right - Vector{})[0] ? left : right - Vector{};
+  return __builtin_bit_cast(Vector, hn::Max(to_highway(left), to_highway(right - Vector{})));
+}
+
+HWY_INLINE FloatLanes compute_square_root(FloatLanes values) {
+  return as_floats(as_ints(hn::Sqrt(to_highway(values))));
+}
+
+/// Exact integer division of a `dividend` in [0, 2^22], given the divisor's reciprocal.
+template <typename VectorOrScalar>
+HWY_INLINE IntLanes divide_by_reciprocal(IntLanes dividend, VectorOrScalar reciprocal) {
+  return to_ints((to_floats(dividend) + 0.5F) * reciprocal);
+}
+
+/// Loads a little-endian word from each of byte_offsets.
+HWY_INLINE IntLanes gather_words(const void* base, IntLanes byte_offsets) {
+  static_assert(std::endian::native == std::endian::little);
+#if HWY_TARGET == HWY_SCALAR  // Its gather requires aligned words.
+  IntLanes word;
+  __builtin_memcpy(&word, static_cast<const char*>(base) + byte_offsets[0], sizeof word);
+  return word;
+#else
+  return as_ints(
+      hn::GatherOffset(kInts, static_cast<const int32_t*>(base), to_highway(byte_offsets)));
+#endif
+}
+
+/// Returns rows[row_indices[lane]][lane] in each lane.
+HWY_INLINE IntLanes gather_rows(const void* rows, IntLanes row_indices) {
+  return gather_words(rows, (row_indices * kLanes + get_lane_indices()) * 4);
+}
+
+/// gather_rows for a few rows. A tree of blends is faster than a gather.
+template <int kRowCount>
+HWY_INLINE IntLanes select_rows(const IntLanes* rows, IntLanes row_indices) {
+  if constexpr (kRowCount == 1) {
+    return rows[0];
+  } else {
+    constexpr int kHalf = std::bit_floor(unsigned{kRowCount - 1});
+    return (row_indices & kHalf) != 0 ? select_rows<kRowCount - kHalf>(rows + kHalf, row_indices)
+                                      : select_rows<kHalf>(rows, row_indices);
+  }
+}
+
+/// Sets rows[row_indices[lane]][lane] in each lane.
+HWY_INLINE void scatter_rows(IntLanes values, IntLanes* rows, IntLanes row_indices) {
+  hn::ScatterIndex(to_highway(values), kInts, reinterpret_cast<int32_t*>(rows),
+                   to_highway(row_indices * kLanes + get_lane_indices()));
+}
+
+/// Returns table[indices], for a small table that is aligned and padded to whole vectors.
+template <size_t kSize>
+HWY_INLINE IntLanes look_up_entries(const std::array<uint32_t, kSize>& table, IntLanes indices) {
+  return as_ints(look_up_lanes(table.data(), to_highway(indices), kSize - 1));
+}
+
+}  // namespace cuckoo::celt::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -1,0 +1,133 @@
+#if defined(CUCKOO_CELT_RANGE_DECODER_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef CUCKOO_CELT_RANGE_DECODER_INL_H
+#undef CUCKOO_CELT_RANGE_DECODER_INL_H
+#else
+#define CUCKOO_CELT_RANGE_DECODER_INL_H
+#endif
+
+#include "audio/celt/frame_header.h"
+#include "audio/celt/range_coding-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace cuckoo::celt::HWY_NAMESPACE {
+
+/// The range decoders of kLanes frames, which resume where open_frame stopped.
+class RangeDecoders {
+ public:
+  HWY_INLINE void load_frame(int lane, const OpenedFrame& frame) {
+    const int size = frame.payload_size;
+    const uint8_t* HWY_RESTRICT payload = frame.payload.data();
+    uint8_t* HWY_RESTRICT reversed = &reversed_bytes_[lane * kLaneStride + kPaddingBytes];
+    __builtin_memset(reversed - kPaddingBytes, 0, kPaddingBytes);
+    for (int i = 0; i < size; ++i) reversed[i] = payload[size - 1 - i];
+    __builtin_memset(reversed + size, 0, kPaddingBytes);
+    sizes_[lane] = size;
+    values_[lane] = frame.decoder_state.value;
+    positions_.range[lane] = frame.decoder_state.range;
+    positions_.shifted_bits[lane] = frame.decoder_state.shifted_bits;
+    positions_.raw_bits[lane] = frame.decoder_state.raw_bits;
+  }
+
+  [[nodiscard]] HWY_INLINE UintLanes get_ranges() const { return positions_.range; }
+  [[nodiscard]] HWY_INLINE IntLanes get_total_eighths() const { return 64 * sizes_; }
+  [[nodiscard]] HWY_INLINE IntLanes get_used_eighths() const {
+    return positions_.get_used_eighths();
+  }
+  [[nodiscard]] HWY_INLINE IntLanes get_remaining_bits() const {
+    return 8 * sizes_ - positions_.get_used_bits();
+  }
+
+  /// Returns a value in the next symbol's interval. consume_symbol must follow.
+  HWY_INLINE IntLanes peek_symbol(IntLanes total) {
+    total_ = total;
+    step_ = positions_.divide_range(total);
+    const IntLanes nearest =
+        to_ints(to_floats(as_ints(values_)) / to_floats(as_ints(step_)) + 0.5F);
+    const IntLanes quotient = nearest + (as_ints(values_ - as_uints(nearest) * step_) >> 31);
+    return get_max(total - 1 - quotient, 0);
+  }
+
+  /// Loads the input for the next symbols, which may shift the range by 24 bits in total.
+  HWY_INLINE void load_input() {
+    // The first 31 bits were loaded at the start, so the next bit is the last one of a byte.
+    const IntLanes word =
+        load_words(get_max(sizes_ - 7 - (positions_.shifted_bits >> 3), -kPaddingBytes));
+    input_ = as_uints(~word & 0x1FFFFFF);
+  }
+
+  /// Requires load_input().
+  HWY_INLINE void consume_symbol(const SymbolInterval& symbol, LaneMask active) {
+    values_ -= step_ * as_uints((total_ - symbol.low - symbol.width) & active);
+    positions_.range = active ? positions_.get_subrange(symbol, total_, step_) : positions_.range;
+    normalize_range();
+  }
+
+  /// Reads a flag that is set with probability 2^-log_probability. Inactive lanes return unset.
+  HWY_INLINE LaneMask read_flag(IntLanes log_probability, LaneMask active) {
+    const UintLanes set_width = positions_.range >> as_uints(log_probability) & as_uints(active);
+    const LaneMask is_set = values_ < set_width;
+    values_ = is_set ? values_ : values_ - set_width;
+    positions_.range = is_set ? set_width : positions_.range - set_width;
+    if (positions_.needs_normalization()) {
+      load_input();
+      normalize_range();
+    }
+    return is_set;
+  }
+
+  template <size_t kSize>
+  HWY_INLINE IntLanes read_symbol(const std::array<uint8_t, kSize>& cumulative, LaneMask active,
+                                  int inactive_symbol) {
+    const IntLanes value = peek_symbol(broadcast_int(cumulative.back()));
+    IntLanes symbol{};
+    for (size_t i = 1; i < kSize; ++i) symbol += (value >= int{cumulative[i]}) & 1;
+    load_input();
+    consume_symbol(get_symbol_interval(symbol, cumulative), active);
+    return active ? symbol : inactive_symbol;
+  }
+
+  /// Loads the next 25 raw bits.
+  HWY_INLINE void load_raw_bits() {
+    raw_word_ = load_words(get_min(positions_.raw_bits >> 3, sizes_)) >> (positions_.raw_bits & 7);
+  }
+
+  /// Requires load_raw_bits().
+  HWY_INLINE IntLanes read_raw_bits(IntLanes bit_count) {
+    const IntLanes value = raw_word_ & ((1 << bit_count) - 1);
+    raw_word_ >>= bit_count;
+    positions_.raw_bits += bit_count;
+    return value;
+  }
+
+ private:
+  static constexpr int kPaddingBytes = 4;
+  static constexpr int kLaneStride = kMaxPayloadBytes + 2 * kPaddingBytes;
+
+  [[nodiscard]] HWY_INLINE IntLanes load_words(IntLanes offsets_from_end) const {
+    return gather_words(&reversed_bytes_[kPaddingBytes],
+                        get_lane_indices() * kLaneStride + offsets_from_end);
+  }
+
+  HWY_INLINE void normalize_range() {
+    const UintLanes shift = as_uints(positions_.normalize_range());
+    values_ = values_ << shift | input_ >> (25 - shift);
+    input_ = input_ << shift & 0x1FFFFFF;
+  }
+
+  RangePositions positions_;
+  /// The distance from the coded value to the top of the range, minus one.
+  UintLanes values_{};
+  /// The inverted next bits, from bit 24 down.
+  UintLanes input_{};
+  IntLanes raw_word_{};
+  IntLanes sizes_{};
+  IntLanes total_{};
+  UintLanes step_{};
+  /// Each payload in reverse between zeros. Little-endian words then serve both of its ends.
+  std::array<uint8_t, kLanes * kLaneStride> reversed_bytes_;
+};
+
+}  // namespace cuckoo::celt::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -1,0 +1,158 @@
+#include "audio/celt/tables.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <complex>
+#include <limits>
+#include <numbers>
+#include <random>
+
+#include "audio/celt/mdct.h"
+
+namespace cuckoo::celt {
+namespace {
+
+struct LaplaceParameters {
+  uint32_t zero_probability;  // In 1/256.
+  uint32_t decay;             // In 1/256.
+};
+
+constexpr PerBand<LaplaceParameters> kInterParameters = {
+    {{42, 121}, {96, 66},  {108, 43}, {111, 40}, {117, 44}, {123, 32}, {120, 36},
+     {119, 33}, {127, 33}, {134, 34}, {139, 21}, {147, 23}, {152, 20}, {158, 25},
+     {154, 26}, {166, 21}, {173, 16}, {184, 13}, {184, 10}, {150, 13}, {139, 15}}};
+constexpr PerBand<LaplaceParameters> kIntraParameters = {
+    {{22, 178}, {63, 114}, {74, 82},  {84, 83},  {92, 82},  {103, 62}, {96, 72},
+     {96, 67},  {101, 73}, {107, 72}, {113, 55}, {118, 52}, {125, 52}, {118, 52},
+     {117, 55}, {135, 49}, {137, 39}, {157, 32}, {145, 29}, {97, 33},  {77, 40}}};
+
+EnergyDistribution build_energy_distribution(const LaplaceParameters& parameters) {
+  constexpr uint32_t kTotal = EnergyDistribution::kTotal;
+  EnergyDistribution distribution{};
+  auto& cumulative = distribution.cumulative;
+  cumulative[1] = parameters.zero_probability << 7;
+  // Every other residual has a frequency of 1 plus a geometrically decaying part.
+  uint32_t decaying = (kTotal - 32 - cumulative[1]) * (256 - parameters.decay) >> 9;
+  for (int symbol = 1; symbol < EnergyDistribution::kSymbolCount; ++symbol) {
+    cumulative[symbol + 1] = std::min(cumulative[symbol] + decaying + 1, kTotal);
+    if (symbol % 2 == 0) decaying = decaying * parameters.decay >> 8;
+  }
+  cumulative.back() = kTotal;
+  return distribution;
+}
+
+void fill_positive_counts(Tables& tables) {
+  auto& counts = tables.positive_counts;
+  counts[0][0] = 1;
+  for (size_t n = 1; n < counts.size(); ++n) {
+    for (size_t k = 1; k < counts[n].size(); ++k) {
+      const uint64_t count = uint64_t{counts[n - 1][k]} + counts[n][k - 1] + counts[n - 1][k - 1];
+      counts[n][k] = std::min<uint64_t>(count, std::numeric_limits<uint32_t>::max());
+    }
+  }
+}
+
+/// The standard rounds codebook_size up to 16 significant bits before it takes the logarithm.
+int compute_cost_eighths(uint64_t codebook_size) {
+  const auto shift = static_cast<int>(std::bit_width(codebook_size >> 16));
+  const uint64_t mantissa = ((codebook_size - 1) >> shift) + 1;
+  return static_cast<int>(8 * shift + std::ceil(8 * std::log2(mantissa)));
+}
+
+void fill_codebooks(Tables& tables, size_t dimension_index) {
+  const Tables::CountRow& counts = tables.positive_counts[tables.dimensions[dimension_index]];
+  Tables::CodebookRow& nearest = tables.nearest_codebooks[dimension_index];
+  Tables::CodebookRow& affordable = tables.affordable_codebooks[dimension_index];
+  // Without pulses there is no symbol. A count of 2 keeps the unused division valid.
+  nearest.fill(2 << kCodebookSymbolsShift);
+  affordable = nearest;
+  int previous_cost = 0;
+
+  // The permitted pulse counts are those with at most four significant bits.
+  for (uint32_t pulses = 1; pulses <= kMaxPulseCount;
+       pulses += std::max(1U, std::bit_floor(pulses) / 8)) {
+    const uint64_t size = uint64_t{counts[pulses]} + counts[pulses + 1];
+    if (size > std::numeric_limits<uint32_t>::max()) break;
+    const int cost = compute_cost_eighths(size);
+    const uint32_t raw_bit_count = std::bit_width((size - 1) >> 8);
+    const uint32_t symbol_count = ((size - 1) >> raw_bit_count) + 1;
+    const uint32_t codebook = pulses | cost << kCodebookCostShift |
+                              raw_bit_count << kCodebookRawBitsShift |
+                              symbol_count << kCodebookSymbolsShift;
+    std::fill(nearest.begin() + (previous_cost + cost) / 2 + 1, nearest.end(), codebook);
+    std::fill(affordable.begin() + cost, affordable.end(), codebook);
+    previous_cost = cost;
+  }
+}
+
+size_t find_or_add_dimension(Tables& tables, int dimension) {
+  size_t index = 0;
+  while (tables.dimensions.at(index) != dimension && tables.dimensions[index] != 0) ++index;
+  tables.dimensions[index] = dimension;
+  return index;
+}
+
+void fill_partition_levels(Tables& tables) {
+  // Bands of 16 and 8 bins share the levels of the halves of this band.
+  constexpr int kFirstBandOf32Bins = 12;
+  PartitionLevels& levels = tables.levels;
+  int level = 0;
+  for (int band = kFirstBandOf32Bins; band < kBandCount; ++band) {
+    for (int depth = 0; depth <= kMaxSplitDepth && get_band_width(band) != get_band_width(band - 1);
+         ++depth, ++level) {
+      const int dimension = get_band_width(band) >> depth;
+      const size_t index = find_or_add_dimension(tables, dimension);
+      fill_codebooks(tables, index);
+      const uint32_t max_cost =
+          tables.affordable_codebooks[index].back() >> kCodebookCostShift & 0x1FF;
+      levels.dimensions[level] = dimension;
+      levels.dimension_indices[level] = index;
+      levels.max_unsplit_eighths[level] =
+          depth < kMaxSplitDepth ? max_cost + 11 : std::numeric_limits<int32_t>::max();
+      levels.share_factor_bits[level] =
+          std::bit_cast<uint32_t>(1 / static_cast<float>(dimension - 1));
+      levels.angle_offset_eighths[level] =
+          std::max((kLogWidthEighths[band] - 8 * depth) / 2 - 8, 0);
+    }
+    tables.band_levels[band] = level - kMaxSplitDepth - 1;
+  }
+  for (int band = 0; band < kFirstBandOf32Bins; ++band)
+    tables.band_levels[band] = get_band_width(band) == 16 ? 1 : 2;
+  std::ranges::copy(kBandStart, tables.band_starts.begin());
+}
+
+}  // namespace
+
+Tables::Tables() {
+  fill_positive_counts(*this);
+  fill_partition_levels(*this);
+  post_filter_weights.fill(1);
+  for (int i = -kWindowPaddingSamples; i < 2 * kOverlapSamples; ++i) {
+    const float window = i < kOverlapSamples ? 0 : compute_window(i - kOverlapSamples);
+    post_filter_weights[kWindowPaddingSamples + i] = window * window;
+    previous_post_filter_weights[kWindowPaddingSamples + i] = i < 0 ? 0 : 1 - window * window;
+  }
+  for (int bin = 0; bin < kBinCount; ++bin) {
+    const float frequency =
+        std::numbers::pi_v<float> * (static_cast<float>(bin) + 0.5F) / kFrameSamples;
+    deemphasis_gains.bins[bin] = 1 / std::abs(1.0F - std::polar(kPreemphasis, frequency));
+  }
+  for (int band = 0; band < kBandCount; ++band) {
+    const float center_gain = deemphasis_gains.bins[kBandStart[band] + get_band_width(band) / 2];
+    // A coefficient is the amplitude of a cosine, whose RMS is 2^-0.5 of that.
+    log_level_offsets[band] = kEnergyOffset[band] + std::log2(center_gain) - 0.5F;
+
+    inter_energy[band] = build_energy_distribution(kInterParameters[band]);
+    intra_energy[band] = build_energy_distribution(kIntraParameters[band]);
+  }
+  std::mt19937 random(1);
+  for (float& value : noise) value = random() % 2 == 0 ? 1 : -1;
+}
+
+const Tables& get_tables() {
+  static const Tables tables;
+  return tables;
+}
+
+}  // namespace cuckoo::celt

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "audio/celt/mode.h"
+
+namespace cuckoo::celt {
+
+/// The Laplace distribution of one band's coarse energy residual (section 4.3.2.1). Symbols 0, 1,
+/// 2, 3, ... stand for residuals 0, -1, 1, -2, ...
+struct EnergyDistribution {
+  static constexpr uint32_t kTotal = 1U << 15;
+  /// The last symbol stands for all residuals beyond 276 dB, which no signal produces.
+  static constexpr int kSymbolCount = 94;
+
+  std::array<uint16_t, kSymbolCount + 1> cumulative;
+};
+
+inline constexpr int kMaxPulseCount = 128;
+/// The number of distinct dimensions among bands and their repeated halves.
+inline constexpr int kDimensionCount = 22;
+inline constexpr int kMaxCostEighths = 256;
+
+// A codebook holds all integer vectors of one dimension whose magnitudes sum to a pulse count
+// (section 4.3.4.2). It is described by one word with these fields, from the lowest bit: the pulse
+// count; what the allocation charges for a codeword; and how a codeword's index is coded, which is
+// as a number of raw bits below one of a number of equally likely symbols.
+inline constexpr int kCodebookCostShift = 8;
+inline constexpr int kCodebookRawBitsShift = 17;
+inline constexpr int kCodebookSymbolsShift = 22;
+
+/// A table that is small enough to be indexed by vector permutations.
+struct alignas(64) LaneTable : std::array<uint32_t, 2 * kMaxLanes> {};
+
+/// What is fixed about a band or a part of one. The halves of level i have level i + 1.
+struct PartitionLevels {
+  LaneTable dimensions;
+  LaneTable dimension_indices;
+  /// A vector with a larger budget is split (section 4.3.4.4).
+  LaneTable max_unsplit_eighths;
+  /// A split angle's resolution is the budget times this float, plus the offset.
+  LaneTable share_factor_bits;
+  LaneTable angle_offset_eighths;
+};
+
+/// Lookup tables, computed once from the definitions in RFC 6716.
+struct Tables {
+  using CodebookRow = std::array<uint32_t, kMaxCostEighths + 1>;
+  /// Padded to an odd number of cache lines, so that the rows start in different cache sets.
+  using CountRow = std::array<uint32_t, kMaxPulseCount + 3 * kMaxLanes>;
+
+  Tables();
+  Tables(const Tables&) = delete;
+
+  /// [n][k] is the number of vectors of dimension n with k pulses whose first element is positive.
+  /// It saturates at 2^32 - 1. A codebook has [n][k] + [n][k + 1] codewords.
+  alignas(64) std::array<CountRow, kMaxBandWidth + 1> positive_counts{};
+  std::array<int, kDimensionCount> dimensions{};
+  /// By dimension index and budget, the codebook with the nearest cost (section 4.3.4.1).
+  std::array<CodebookRow, kDimensionCount> nearest_codebooks{};
+  /// The same for the largest codebook that costs at most the budget.
+  std::array<CodebookRow, kDimensionCount> affordable_codebooks{};
+  PartitionLevels levels{};
+  LaneTable band_levels{};
+  LaneTable band_starts{};
+  PerBand<EnergyDistribution> inter_energy{};
+  PerBand<EnergyDistribution> intra_energy{};
+  /// The magnitude response of the de-emphasis filter.
+  Spectrum deemphasis_gains{};
+  /// The weights of a frame's own post-filter and of the previous frame's, from the start of the
+  /// frame's padded window. After these they are 1 and 0.
+  std::array<float, 256> post_filter_weights{};
+  std::array<float, 256> previous_post_filter_weights{};
+  /// Converts the energy of a band to log2 of its RMS amplitude after de-emphasis.
+  PerBand<float> log_level_offsets{};
+  /// Pseudorandom values of 1 and -1.
+  std::array<float, 1024 + kMaxBandWidth> noise{};
+};
+
+const Tables& get_tables();
+
+}  // namespace cuckoo::celt

@@ -1,0 +1,221 @@
+#include "audio/celt/vector_math.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "audio/celt/vector_math.cpp"
+#include <hwy/foreach_target.h>
+
+// These must follow foreach_target.h.
+#include <hwy/contrib/math/math-inl.h>
+
+#include "audio/celt/lanes-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace cuckoo::celt::HWY_NAMESPACE {
+namespace {
+
+/// Every band's width is a multiple of this vector's.
+constexpr hn::CappedTag<float, 8> kBandFloats;
+constexpr int kBandLanes = hn::MaxLanes(kBandFloats);
+
+void scale_samples(std::span<const float> input, float gain, float* output) {
+  size_t i = 0;
+  for (; i + kLanes <= input.size(); i += kLanes) {
+    hn::StoreU(hn::Mul(hn::LoadU(kFloats, &input[i]), broadcast_float(gain)), kFloats, output + i);
+  }
+  for (; i < input.size(); ++i) output[i] = gain * input[i];
+}
+
+void add_spectra(const Spectrum& left, const Spectrum& right, float right_gain, Spectrum& output) {
+  for (int i = 0; i < kBinCount; i += kLanes) {
+    const Floats sum = hn::MulAdd(hn::Load(kFloats, &right.bins[i]), broadcast_float(right_gain),
+                                  hn::Load(kFloats, &left.bins[i]));
+    hn::Store(sum, kFloats, &output.bins[i]);
+  }
+}
+
+void cross_correlate(std::span<const float> pattern, const float* signal, std::span<float> output) {
+  constexpr size_t kSumCount = 4;  // Independent sums hide the latency of the additions.
+  for (size_t lag = 0; lag < output.size(); lag += kLanes) {
+    Floats sums[kSumCount];
+    for (Floats& sum : sums) sum = hn::Zero(kFloats);
+    for (size_t first = 0; first < pattern.size(); first += kSumCount) {
+      for (size_t i = 0; i < kSumCount; ++i) {
+        sums[i] = hn::MulAdd(broadcast_float(pattern[first + i]),
+                             hn::LoadU(kFloats, signal + lag + first + i), sums[i]);
+      }
+    }
+    hn::StoreU(hn::Add(hn::Add(sums[0], sums[1]), hn::Add(sums[2], sums[3])), kFloats,
+               &output[lag]);
+  }
+}
+
+float sum_weighted_magnitudes(const Spectrum& spectrum, const Spectrum& weights) {
+  Floats sum = hn::Zero(kFloats);
+  for (int i = 0; i < kBinCount; i += kLanes) {
+    sum = hn::MulAdd(hn::Abs(hn::Load(kFloats, &spectrum.bins[i])),
+                     hn::Load(kFloats, &weights.bins[i]), sum);
+  }
+  return sum_lanes(sum);
+}
+
+float sum_squares(std::span<const float> samples) {
+  Floats sums = hn::Zero(kFloats);
+  size_t i = 0;
+  for (; i + kLanes <= samples.size(); i += kLanes) {
+    const Floats values = hn::LoadU(kFloats, &samples[i]);
+    sums = hn::MulAdd(values, values, sums);
+  }
+  float remainder = 0;
+  for (; i < samples.size(); ++i) remainder += samples[i] * samples[i];
+  return sum_lanes(sums) + remainder;
+}
+
+/// 1 / (1 - a) equals (1 + a) / (1 - a^2). Each stage applies one such numerator, until the delay
+/// of the denominator is a whole vector.
+template <int kDelay>
+struct DeemphasisStage {
+  FloatLanes previous_input{};
+  DeemphasisStage<2 * kDelay> next;
+
+  HWY_INLINE FloatLanes filter_samples(FloatLanes input, float weight) {
+    const FloatLanes delayed = delay_samples(input, std::make_integer_sequence<int, kLanes>());
+    previous_input = input;
+    return next.filter_samples(input + weight * delayed, weight * weight);
+  }
+
+  template <int... kIndices>
+  [[nodiscard]] HWY_INLINE FloatLanes delay_samples(FloatLanes input,
+                                                    std::integer_sequence<int, kIndices...>) const {
+    return __builtin_shufflevector(previous_input, input, (kIndices + kLanes - kDelay)...);
+  }
+};
+
+template <>
+struct DeemphasisStage<kLanes> {
+  FloatLanes output{};
+
+  HWY_INLINE FloatLanes filter_samples(FloatLanes input, float weight) {
+    // The offset keeps the decay after the end of a signal out of the slow subnormal range.
+    return output = (input + 1e-20F) + weight * output;
+  }
+};
+
+void apply_deemphasis(std::span<float> samples) {
+  DeemphasisStage<1> filter;
+  for (size_t i = 0; i < samples.size(); i += kLanes) {
+    const FloatLanes input = as_floats(as_ints(hn::LoadU(kFloats, &samples[i])));
+    hn::StoreU(to_highway(filter.filter_samples(input, kPreemphasis)), kFloats, &samples[i]);
+  }
+}
+
+float find_output_peak(FoldedSamples left, FoldedSamples right, float right_gain) {
+  DeemphasisStage<1> filter;
+  Floats peak = hn::Zero(kFloats);
+  for (int i = 0; i < kFrameSamples - kDeemphasisWarmupSamples; i += kLanes) {
+    const FloatLanes output = filter.filter_samples(
+        load_floats(&left[i]) + right_gain * load_floats(&right[i]), kPreemphasis);
+    if (i >= kDeemphasisWarmupSamples) peak = hn::Max(peak, hn::Abs(to_highway(output)));
+  }
+  return hn::GetLane(hn::MaxOfLanes(kFloats, peak));
+}
+
+PerBand<float> compute_band_norms(const PerBand<float>& energies) {
+  PerBand<float> norms;
+#pragma GCC unroll 3
+  for (int first = 0; first < kBandCount; first += kLanes) {
+    const int band = std::min(first, kBandCount - kLanes);
+    // The limits keep squares of coefficients finite and normal.
+    const FloatLanes exponent = get_min(
+        get_max(load_floats(&energies[band]) + load_floats(&kEnergyOffset[band]), -40.0F), 17.0F);
+    hn::StoreU(hn::Exp(kFloats, to_highway(exponent * std::numbers::ln2_v<float>)), kFloats,
+               &norms[band]);
+  }
+  return norms;
+}
+
+void scale_bands(const PerBand<float>& gains, Spectrum& spectrum) {
+#pragma GCC unroll 21
+  for (int band = 0; band < kBandCount; ++band) {
+    const auto gain = hn::Set(kBandFloats, gains[band]);
+    for (int i = kBandStart[band]; i < kBandStart[band + 1]; i += kBandLanes) {
+      hn::Store(hn::Mul(hn::Load(kBandFloats, &spectrum.bins[i]), gain), kBandFloats,
+                &spectrum.bins[i]);
+    }
+  }
+}
+
+PerBand<float> measure_band_powers(const Spectrum& spectrum) {
+  PerBand<float> sums;
+#pragma GCC unroll 21
+  for (int band = 0; band < kBandCount; ++band) {
+    auto sum = hn::Zero(kBandFloats);
+    for (int i = kBandStart[band]; i < kBandStart[band + 1]; i += kBandLanes) {
+      const auto bins = hn::Load(kBandFloats, &spectrum.bins[i]);
+      sum = hn::MulAdd(bins, bins, sum);
+    }
+    sums[band] = hn::GetLane(hn::SumOfLanes(kBandFloats, sum));
+  }
+  return sums;
+}
+
+}  // namespace
+}  // namespace cuckoo::celt::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace cuckoo::celt {
+
+HWY_EXPORT(scale_samples);
+void scale_samples(std::span<const float> input, float gain, float* output) {
+  HWY_DYNAMIC_DISPATCH(scale_samples)(input, gain, output);
+}
+
+HWY_EXPORT(add_spectra);
+void add_spectra(const Spectrum& left, const Spectrum& right, float right_gain, Spectrum& output) {
+  HWY_DYNAMIC_DISPATCH(add_spectra)(left, right, right_gain, output);
+}
+
+HWY_EXPORT(cross_correlate);
+void cross_correlate(std::span<const float> pattern, const float* signal, std::span<float> output) {
+  HWY_DYNAMIC_DISPATCH(cross_correlate)(pattern, signal, output);
+}
+
+HWY_EXPORT(find_output_peak);
+float find_output_peak(FoldedSamples left, FoldedSamples right, float right_gain) {
+  return HWY_DYNAMIC_DISPATCH(find_output_peak)(left, right, right_gain);
+}
+
+HWY_EXPORT(sum_weighted_magnitudes);
+float sum_weighted_magnitudes(const Spectrum& spectrum, const Spectrum& weights) {
+  return HWY_DYNAMIC_DISPATCH(sum_weighted_magnitudes)(spectrum, weights);
+}
+
+HWY_EXPORT(sum_squares);
+float sum_squares(std::span<const float> samples) {
+  return HWY_DYNAMIC_DISPATCH(sum_squares)(samples);
+}
+
+HWY_EXPORT(apply_deemphasis);
+void apply_deemphasis(std::span<float> samples) { HWY_DYNAMIC_DISPATCH(apply_deemphasis)(samples); }
+
+HWY_EXPORT(compute_band_norms);
+PerBand<float> compute_band_norms(const PerBand<float>& energies) {
+  return HWY_DYNAMIC_DISPATCH(compute_band_norms)(energies);
+}
+
+HWY_EXPORT(scale_bands);
+void scale_bands(const PerBand<float>& gains, Spectrum& spectrum) {
+  HWY_DYNAMIC_DISPATCH(scale_bands)(gains, spectrum);
+}
+
+HWY_EXPORT(measure_band_powers);
+PerBand<float> measure_band_powers(const Spectrum& spectrum) {
+  return HWY_DYNAMIC_DISPATCH(measure_band_powers)(spectrum);
+}
+
+}  // namespace cuckoo::celt
+#endif

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/result.h"
+
+namespace cuckoo::audio {
+
+/// Streams any file that libsndfile reads as 48 kHz mono, without shifting it in time.
+class AudioReader {
+ public:
+  virtual ~AudioReader() = default;
+  /// Returns how many samples it wrote, which is fewer than requested only at the end of the file.
+  virtual Result<size_t> read_samples(std::span<float> samples) = 0;
+};
+
+/// Errors call the file `name`, or by its path if that is empty.
+Result<std::unique_ptr<AudioReader>> open_audio_file(const std::filesystem::path& path,
+                                                     const std::string& name = "");
+
+/// Reads a whole file through an AudioReader. Refuses one that is empty or longer than an hour.
+Result<std::vector<float>> read_audio_file(const std::filesystem::path& path);
+
+/// Fills `samples`, which is zeroed, from `index` on.
+using SampleSource = std::function<void(int64_t index, std::span<float> samples)>;
+
+/// Writes 48 kHz mono 16-bit WAV, clipping at full scale.
+Status write_wav_file(const std::filesystem::path& path, int64_t sample_count,
+                      const SampleSource& source);
+Status write_wav_file(const std::filesystem::path& path, std::span<const float> samples);
+
+}  // namespace cuckoo::audio

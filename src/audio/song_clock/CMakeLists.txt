@@ -1,0 +1,1 @@
+cuckoo_add_module(song_clock DEPENDS cuckoo_base)

@@ -1,0 +1,1 @@
+cuckoo_add_module(http DEPENDS cuckoo_base)

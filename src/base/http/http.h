@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "base/future.h"
+#include "base/time.h"
+
+namespace cuckoo::http {
+
+/// Names are lower case. Repeated fields are joined with ", ".
+using Headers = std::map<std::string, std::string>;
+
+/// Returns the next part of a streamed body, or an empty string at its end. The next call is made
+/// only after the last one has resolved. Destroying the reader abandons the stream.
+using BodyReader = std::function<Future<Result<std::string>>()>;
+
+struct Request {
+  std::string method = "GET";
+  /// Path and query, percent-encoded.
+  std::string target = "/";
+  Headers headers;
+  std::string body;
+  /// A server sets this instead of `body` if the content type is audio. It reads nothing ahead, and
+  /// is valid until the handler has answered.
+  BodyReader body_reader;
+};
+
+struct Response {
+  int status = 200;
+  Headers headers;
+  std::string body;
+  /// If set, replaces `body`. A server reads the next part when the last is written, uses chunked
+  /// encoding unless `headers` has content-length, and closes the connection on an error.
+  BodyReader body_reader;
+};
+
+/// Returns an empty string if the header is absent.
+std::string get_header(const Headers& headers, const std::string& name);
+
+/// Answers one request. The server omits the body of a response to HEAD.
+using Handler = std::function<Future<Response>(Request)>;
+
+/// `origin` is "http://HOST[:PORT]" or "https://HOST[:PORT]". Any HTTP status is a success. A call
+/// fails with kUnavailable if the request certainly was not sent, with kInvalidArgument if it is
+/// malformed, and otherwise with kUnknownOutcome.
+class Client {
+ public:
+  virtual ~Client() = default;
+
+  /// Resolves within `timeout`, with the whole body.
+  virtual Future<Result<Response>> send_request(std::string origin, Request request,
+                                                Duration timeout) = 0;
+
+  /// Resolves within `timeout`, with a body_reader whose calls each time out after `read_timeout`.
+  virtual Future<Result<Response>> open_stream(std::string origin, Request request,
+                                               Duration timeout, Duration read_timeout) = 0;
+};
+
+struct Origin {
+  bool uses_tls = false;
+  /// "HOST:PORT", with an IPv6 host in brackets.
+  std::string address;
+};
+
+/// Accepts one trailing slash.
+Result<Origin> parse_origin(std::string_view text);
+
+}  // namespace cuckoo::http

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "base/ids.h"
+#include "base/random.h"
+#include "client/api_client/coordinator_pool.h"
+#include "protocol/api/api.pb.h"
+
+namespace cuckoo::api_client {
+
+/// The HTTP API as the app's backend calls it, with the API key. Every call moves to the next
+/// coordinator if one does not answer. Copyable; it may be destroyed while calls are pending.
+class ApiClient {
+ public:
+  /// The references must live as long as the event loop runs. `origins` are "http://HOST:PORT".
+  ApiClient(Scheduler& scheduler, Random& random, http::Client& http_client,
+            std::vector<std::string> origins, const std::string& api_key);
+
+  Future<Result<api::ClusterStatus>> get_status();
+  /// Starts the drain, or reports on it: it is complete once the state is NODE_STATE_DRAINED.
+  Future<Result<api::Node>> drain_node(const std::string& node_id);
+
+  /// Fails with kNoCapacity if the room is refused.
+  Future<Result<api::Room>> create_room(const api::NewRoom& room);
+  Future<Result<api::Room>> get_room(RoomId room_id);
+  Future<Result<std::vector<api::Room>>> list_rooms();
+  Future<Result<api::Ticket>> create_ticket(RoomId room_id, const api::NewTicket& ticket);
+  /// Assigns command.id if it is 0. Any error but kUnknownOutcome is a rejection.
+  Future<Result<pb::RoomEvent>> send_command(RoomId room_id, pb::Command command);
+  /// Waits up to `wait_s` seconds for events after `cursor`. An empty cursor means from now.
+  Future<Result<api::EventPage>> list_events(const std::string& cursor, int wait_s);
+
+  /// Open and finished takes, oldest first. Works after the room is deleted.
+  Future<Result<std::vector<api::TakeSummary>>> list_room_takes(RoomId room_id);
+  Future<Result<std::vector<api::TakeSummary>>> list_user_takes(const std::string& user_id);
+  Future<Result<api::Take>> get_take(TakeId take_id);
+  /// One page of all frames of a finished take, as stored. The first page's token is empty.
+  Future<Result<api::FramePage>> list_frames(TakeId take_id, const std::string& page_token);
+  /// The frames of one singer within `run`, which spans at most 3,000 positions.
+  Future<Result<api::FramePage>> read_frames(TakeId take_id, MemberId member_id,
+                                             const api::FrameRun& run);
+  Future<Result<api::Link>> create_link(TakeId take_id, const api::NewLink& link);
+  Future<Result<pb::Empty>> delete_take(TakeId take_id);
+  Future<Result<api::Erasure>> erase_user(const std::string& user_id);
+
+ private:
+  Random& random_;
+  CoordinatorPool pool_;
+};
+
+}  // namespace cuckoo::api_client

@@ -1,0 +1,140 @@
+#include "client/api_client/coordinator_pool.h"
+
+#include <fmt/core.h>
+
+namespace cuckoo::api_client {
+
+struct CoordinatorPool::State {
+  Scheduler& scheduler;
+  http::Client& http_client;
+  std::vector<std::string> origins;
+  std::string authorization;
+  size_t preferred_index = 0;
+};
+
+/// One request, sent to each coordinator at most once.
+class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
+ public:
+  Call(std::shared_ptr<State> pool, http::Request request, RetryPolicy policy)
+      : pool_(std::move(pool)),
+        request_(std::move(request)),
+        policy_(policy),
+        start_time_(pool_->scheduler.now()),
+        first_index_(pool_->preferred_index) {}
+
+  Future<Result<http::Response>> start_call() {
+    start_attempt();
+    return promise_.get_future();
+  }
+
+ private:
+  /// Returns false if no coordinator or no time is left.
+  bool start_attempt() {
+    const Duration elapsed = pool_->scheduler.now() - start_time_;
+    const Duration timeout = policy_.timeout - elapsed;
+    if (started_count_ == pool_->origins.size() || timeout <= 0s) return false;
+    const size_t origin_index = (first_index_ + started_count_) % pool_->origins.size();
+    if (started_count_++ > 0) request_.headers["elapsed-ms"] = std::to_string(elapsed / 1ms);
+    ++pending_count_;
+    // Three unanswered attempts suggest an overload, which further ones would add to.
+    pool_->scheduler.schedule_after(
+        policy_.hedge_delay * (pending_count_ < 3 ? 1 : 4),
+        [weak_call = weak_from_this(), started_count = started_count_] {
+          const auto call = weak_call.lock();
+          if (call && !call->is_answered_ && call->started_count_ == started_count) {
+            call->start_attempt();
+          }
+        });
+    pool_->http_client.send_request(pool_->origins[origin_index], request_, timeout)
+        .then([call = shared_from_this(), origin_index](Result<http::Response> response) {
+          call->finish_attempt(origin_index, std::move(response));
+        });
+    return true;
+  }
+
+  void finish_attempt(size_t origin_index, Result<http::Response> response) {
+    --pending_count_;
+    if (response && response->status / 100 == 2) {
+      mark_answered(origin_index);
+      return promise_.resolve(std::move(response));
+    }
+    Error error = response ? api::parse_error_response(*response) : response.error();
+    if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kUnknownOutcome) {
+      may_have_effect_ |= error.code == ErrorCode::kUnknownOutcome;
+      error.message = fmt::format("{}: {}", pool_->origins[origin_index], error.message);
+      if (!is_answered_) {
+        // A coordinator's own error says more than a failure to reach another one.
+        if (response || !error_) error_ = std::move(error);
+        if (start_attempt()) return;
+      }
+    } else {
+      mark_answered(origin_index);
+      error_ = std::move(error);
+      if (!policy_.requires_certain_rejection) return report_rejection(*error_);
+    }
+    if (pending_count_ != 0 || !error_) return;
+    if (may_have_effect_) error_->code = ErrorCode::kUnknownOutcome;
+    promise_.resolve(*error_);
+  }
+
+  void report_rejection(const Error& error) {
+    const Time report_time = start_time_ + policy_.rejection_delay;
+    if (pending_count_ == 0 || report_time <= pool_->scheduler.now())
+      return promise_.resolve(error);
+    pool_->scheduler.schedule_at(report_time,
+                                 [promise = promise_, error] { promise.resolve(error); });
+  }
+
+  void mark_answered(size_t origin_index) {
+    if (!std::exchange(is_answered_, true)) pool_->preferred_index = origin_index;
+  }
+
+  std::shared_ptr<State> pool_;
+  http::Request request_;
+  RetryPolicy policy_;
+  Time start_time_;
+  size_t first_index_;
+  size_t started_count_ = 0;
+  size_t pending_count_ = 0;
+  bool is_answered_ = false;
+  bool may_have_effect_ = false;
+  std::optional<Error> error_;
+  Promise<Result<http::Response>> promise_;
+};
+
+CoordinatorPool::CoordinatorPool(Scheduler& scheduler, http::Client& http_client,
+                                 std::vector<std::string> origins, const std::string& bearer_token,
+                                 uint64_t first_index)
+    : state_(std::make_shared<State>(
+          State{scheduler, http_client, std::move(origins), "Bearer " + bearer_token})) {
+  if (!state_->origins.empty()) state_->preferred_index = first_index % state_->origins.size();
+}
+
+Future<Result<http::Response>> CoordinatorPool::send_request(http::Request request,
+                                                             RetryPolicy policy) const {
+  if (state_->origins.empty()) {
+    return make_ready_future<Result<http::Response>>(
+        Error{ErrorCode::kInvalidArgument, "the list of coordinators is empty"});
+  }
+  request.headers["authorization"] = state_->authorization;
+  return std::make_shared<Call>(state_, std::move(request), policy)->start_call();
+}
+
+Status CoordinatorPool::parse_response(const http::Response& response,
+                                       google::protobuf::Message& body) {
+  const bool is_parsed =
+      http::get_header(response.headers, "content-type") == api::kProtobufContentType
+          ? body.ParseFromString(response.body)
+          : static_cast<bool>(api::parse_json(response.body, api::UnknownFields::kIgnore, body));
+  if (is_parsed) return {};
+  return Error{ErrorCode::kUnknownOutcome, "the response is not a valid " + body.GetTypeName()};
+}
+
+http::Request make_post_request(std::string target, const google::protobuf::Message& body) {
+  return {.method = "POST",
+          .target = std::move(target),
+          .headers = {{"content-type", api::kJsonContentType}},
+          .body = api::format_json(body)};
+}
+
+}  // namespace cuckoo::api_client

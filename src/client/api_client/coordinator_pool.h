@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/http/http.h"
+#include "base/scheduler.h"
+#include "protocol/api/json.h"
+#include "protocol/api/responses.h"
+
+namespace cuckoo::api_client {
+
+struct RetryPolicy {
+  /// A request that is unanswered for this long also goes to the next coordinator.
+  Duration hedge_delay = 400ms;
+  /// For the whole call.
+  Duration timeout = 5s;
+  /// Reports an error other than kUnknownOutcome only once no attempt can still take effect.
+  bool requires_certain_rejection = false;
+  /// Until this time into the call, a rejection waits for other attempts, which can still succeed.
+  Duration rejection_delay{};
+};
+
+/// Sends idempotent requests to interchangeable coordinators, first to the one that last answered.
+/// Copies share that choice. It may be destroyed while calls are pending.
+class CoordinatorPool {
+ public:
+  /// `scheduler` and `http_client` must live as long as the event loop runs. The first request goes
+  /// to origins[first_index % origins.size()].
+  CoordinatorPool(Scheduler& scheduler, http::Client& http_client, std::vector<std::string> origins,
+                  const std::string& bearer_token, uint64_t first_index);
+
+  /// Returns a response with a 2xx status, or the error that the API reported.
+  [[nodiscard]] Future<Result<http::Response>> send_request(http::Request request,
+                                                            RetryPolicy policy) const;
+
+  template <typename Body>
+  Future<Result<Body>> call_api(http::Request request, RetryPolicy policy = {}) const {
+    return parse_body<Body>(send_request(std::move(request), policy));
+  }
+
+ private:
+  struct State;
+  class Call;
+
+  template <typename Body>
+  static Future<Result<Body>> parse_body(Future<Result<http::Response>> reply) {
+    const Result<http::Response> response = co_await reply;
+    if (!response) co_return response.error();
+    Body body;
+    const Status status = parse_response(*response, body);
+    if (!status) co_return status.error();
+    co_return body;
+  }
+  static Status parse_response(const http::Response& response, google::protobuf::Message& body);
+
+  std::shared_ptr<State> state_;
+};
+
+http::Request make_post_request(std::string target, const google::protobuf::Message& body);
+
+}  // namespace cuckoo::api_client

@@ -1,0 +1,98 @@
+#include "client/api_client/coordinator_pool.h"
+
+#include <gmock/gmock.h>
+
+#include "harness/simulator/world.h"
+
+namespace cuckoo::api_client {
+namespace {
+
+using testing::ElementsAre;
+
+class CoordinatorPoolTest : public testing::Test, public http::Client {
+ protected:
+  struct ScriptedReply {
+    Duration delay;
+    Result<http::Response> response;
+  };
+
+  /// An origin without a scripted reply is silent.
+  Future<Result<http::Response>> send_request(std::string origin, http::Request /*request*/,
+                                              Duration timeout) override {
+    called_origins.push_back(origin);
+    ScriptedReply reply{timeout, Error{ErrorCode::kUnknownOutcome, "timed out"}};
+    if (replies.contains(origin)) reply = replies[origin];
+    co_await process.sleep_for(reply.delay);
+    co_return reply.response;
+  }
+  Future<Result<http::Response>> open_stream(std::string origin, http::Request request,
+                                             Duration timeout, Duration /*read_timeout*/) override {
+    return send_request(origin, request, timeout);
+  }
+
+  Result<http::Response> send_command(Duration time_limit = 6s) {
+    return world.wait_for(pool.send_request({}, {.requires_certain_rejection = true}), time_limit);
+  }
+
+  const http::Response rejection = api::make_error_response({ErrorCode::kConflict, "not playing"});
+  const Error refused_connection{ErrorCode::kUnavailable, "connection refused"};
+  simulator::World world;
+  simulator::Process& process = world.create_process("app");
+  std::map<std::string, ScriptedReply> replies;
+  std::vector<std::string> called_origins;
+  CoordinatorPool pool{process, *this, {"a", "b", "c"}, "key", 0};
+};
+
+TEST_F(CoordinatorPoolTest, MovesPastASilentCoordinatorAndStaysThere) {
+  replies["b"] = {1ms, http::Response()};
+  EXPECT_TRUE(send_command(500ms));
+  EXPECT_TRUE(send_command(5ms));
+  EXPECT_THAT(called_origins, ElementsAre("a", "b", "b"));
+}
+
+TEST_F(CoordinatorPoolTest, HedgesLessOftenAfterThreeUnansweredAttempts) {
+  const CoordinatorPool large_pool(process, *this, {"a", "b", "c", "d", "e"}, "key", 0);
+  replies["d"] = {1ms, http::Response()};
+  const auto reply = large_pool.send_request({}, {});
+  world.run_for(2s);
+  EXPECT_THAT(called_origins, ElementsAre("a", "b", "c"));
+  EXPECT_TRUE(world.wait_for(reply, 500ms));
+}
+
+TEST_F(CoordinatorPoolTest, RejectionAfterARefusedConnectionIsCertain) {
+  replies = {{"a", {1ms, refused_connection}}, {"b", {1ms, rejection}}};
+  EXPECT_EQ(send_command().error().code, ErrorCode::kConflict);
+  EXPECT_THAT(called_origins, ElementsAre("a", "b"));
+}
+
+TEST_F(CoordinatorPoolTest, RejectionAfterASilentCoordinatorIsUnknown) {
+  replies["b"] = {1ms, rejection};
+  EXPECT_EQ(send_command().error().code, ErrorCode::kUnknownOutcome);
+}
+
+TEST_F(CoordinatorPoolTest, SlowSuccessOverridesAnEarlierRejection) {
+  replies = {{"a", {1s, http::Response()}}, {"b", {1ms, rejection}}};
+  EXPECT_TRUE(send_command());
+}
+
+TEST_F(CoordinatorPoolTest, TimeoutAfterASuccessIsIgnored) {
+  replies["b"] = {1ms, http::Response()};
+  auto reply = pool.send_request({}, {});
+  world.run_for(10s);
+  EXPECT_TRUE(reply.take_value());
+}
+
+TEST_F(CoordinatorPoolTest, ReadDoesNotWaitForASilentCoordinator) {
+  replies["b"] = {1ms, rejection};
+  EXPECT_EQ(world.wait_for(pool.send_request({}, {}), 500ms).error().code, ErrorCode::kConflict);
+}
+
+TEST_F(CoordinatorPoolTest, ErrorNamesTheUnreachableOrigin) {
+  for (const char* origin : {"a", "b", "c"}) replies[origin] = {1ms, refused_connection};
+  const Error error = send_command(10ms).error();
+  EXPECT_EQ(error.code, ErrorCode::kUnavailable);
+  EXPECT_EQ(error.message, "a: connection refused");
+}
+
+}  // namespace
+}  // namespace cuckoo::api_client

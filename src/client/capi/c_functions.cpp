@@ -1,0 +1,123 @@
+#include <fmt/core.h>
+
+#include "client/capi/threaded_client.h"
+#include "protocol/room_state.h"
+
+struct CuckooClient final : cuckoo::capi::ThreadedClient {
+  using ThreadedClient::ThreadedClient;
+};
+
+namespace {
+
+using namespace cuckoo;
+
+static_assert(CUCKOO_SAMPLE_RATE == kSampleRate);
+static_assert(CUCKOO_MAX_BLOCK_SAMPLES == client::kMaxBlockSamples);
+
+thread_local std::string error_message;
+
+CuckooResult report_status(const Status& status) {
+  if (!status) error_message = status.error().message;
+  return capi::get_result_code(status);
+}
+
+Error make_argument_error(std::string message) {
+  return {ErrorCode::kInvalidArgument, std::move(message)};
+}
+
+Status validate_config(const CuckooConfig& config) {
+  const std::string_view ticket = config.ticket != nullptr ? config.ticket : "";
+  if (ticket.empty() ||
+      !std::ranges::all_of(ticket, [](unsigned char c) { return std::isgraph(c); })) {
+    return make_argument_error(
+        "config.ticket is empty or contains whitespace or control characters");
+  }
+  if (config.coordinators == nullptr || config.coordinator_count == 0) {
+    return make_argument_error("config.coordinators is empty");
+  }
+  for (size_t index = 0; index < config.coordinator_count; ++index) {
+    const std::string_view origin =
+        config.coordinators[index] != nullptr ? config.coordinators[index] : "";
+    if ((!origin.starts_with("http://") && !origin.starts_with("https://")) ||
+        origin.ends_with('/')) {
+      return make_argument_error(
+          fmt::format("config.coordinators[{}] is not of the form http(s)://HOST:PORT", index));
+    }
+  }
+  return {};
+}
+
+bool is_valid_latency(double milliseconds) {
+  return milliseconds >= 0 && milliseconds <= to_milliseconds(client::kMaxDeviceLatency);
+}
+
+}  // namespace
+
+const char* cuckoo_get_error_message() { return error_message.c_str(); }
+
+CuckooResult cuckoo_create_client(const CuckooConfig* config, CuckooClient** client) try {
+  *client = nullptr;
+  if (const Status status = validate_config(*config); !status) return report_status(status);
+  auto created = std::make_unique<CuckooClient>(*config);
+  const Status status = created->start_joining(*config);
+  if (status) *client = created.release();
+  return report_status(status);
+} catch (const std::exception& error) {
+  return report_status(Error{ErrorCode::kInternal, error.what()});
+}
+
+void cuckoo_leave_room(CuckooClient* client) { client->leave_room(); }
+
+void cuckoo_destroy_client(CuckooClient* client) { delete client; }
+
+CuckooResult cuckoo_process_audio(CuckooClient* client, const float* input, float* output,
+                                  size_t sample_count) {
+  static constexpr std::array<float, CUCKOO_MAX_BLOCK_SAMPLES> kSilence{};
+  if (sample_count > kSilence.size() || output == nullptr) return CUCKOO_INVALID_ARGUMENT;
+  if (sample_count == 0) return CUCKOO_OK;
+  client->process_audio({input != nullptr ? input : kSilence.data(), sample_count},
+                        {output, sample_count});
+  return CUCKOO_OK;
+}
+
+CuckooResult cuckoo_set_device_latency(CuckooClient* client, double input_ms, double output_ms) {
+  if (!is_valid_latency(input_ms) || !is_valid_latency(output_ms)) return CUCKOO_INVALID_ARGUMENT;
+  client->set_device_latency(static_cast<float>(input_ms), static_cast<float>(output_ms));
+  return CUCKOO_OK;
+}
+
+void cuckoo_set_muted(CuckooClient* client, bool is_muted) { client->set_muted(is_muted); }
+
+int64_t cuckoo_get_backing_position(const CuckooClient* client) {
+  return client->get_backing_position();
+}
+
+CuckooResult cuckoo_send_command(CuckooClient* client, CuckooCommand command, int64_t argument) {
+  pb::Command request;
+  if (command == CUCKOO_COMMAND_SEEK) {
+    if (argument < 0 || argument / kFrameSamples > protocol::kMaxFrameIndex) {
+      return report_status(
+          make_argument_error(fmt::format("position {} is not within 0 to 4 hours", argument)));
+    }
+    request.set_frame_index(argument / kFrameSamples);
+  } else if (command == CUCKOO_COMMAND_SET_READY) {
+    request.set_flag(argument != 0);
+  } else if (command < CUCKOO_COMMAND_PLAY || command > CUCKOO_COMMAND_STOP) {
+    return report_status(make_argument_error(
+        fmt::format("command {} cannot be sent by a client", static_cast<int>(command))));
+  }
+  request.set_kind(static_cast<pb::CommandKind>(command));
+  return report_status(client->send_command(request));
+}
+
+bool cuckoo_wait_for_event(CuckooClient* client, CuckooEvent* event, int timeout_ms) {
+  const auto received = client->get_events().wait_for_event(timeout_ms * 1ms);
+  if (!received) return false;
+  *event = *received;
+  if (event->type == CUCKOO_EVENT_ENDED) report_status(*client->get_events().wait_for_end(0s));
+  return true;
+}
+
+void cuckoo_get_status(CuckooClient* client, CuckooStatus* status) {
+  *status = client->get_status();
+}

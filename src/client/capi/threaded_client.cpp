@@ -1,0 +1,109 @@
+#include "client/capi/threaded_client.h"
+
+#include <future>
+
+#include "client/api_client/control_channel.h"
+#include "platform/http_client.h"
+#include "platform/udp_socket.h"
+
+namespace cuckoo::capi {
+namespace {
+constexpr Duration kDestructionTimeout = 3s;
+}
+
+ThreadedClient::ThreadedClient(const CuckooConfig& config)
+    : audio_path_({}, *this, events_),
+      backing_reader_(config.read_backing),
+      user_data_(config.user_data),
+      wakeup_pipe_(loop_, [this] { submit_captured_frames(); }) {}
+
+ThreadedClient::~ThreadedClient() {
+  if (!thread_.joinable()) return;
+  if (get_status().member_count > 0) {
+    leave_room();
+    events_.wait_for_end(kDestructionTimeout);
+  }
+  loop_.stop();
+  thread_.join();
+}
+
+Status ThreadedClient::start_joining(const CuckooConfig& config) {
+  auto http_client =
+      platform::create_http_client(loop_, config.ca_file != nullptr ? config.ca_file : "");
+  if (!http_client) return http_client.error();
+  http_client_ = std::move(*http_client);
+  control_channel_ = api_client::create_control_channel(
+      loop_, *http_client_, {config.coordinators, config.coordinators + config.coordinator_count},
+      config.ticket);
+  socket_ =
+      platform::create_udp_socket(loop_, [this](const SocketAddress& source, ByteSpan datagram) {
+        client_->get_session().receive_datagram(source, datagram);
+        audio_path_.exchange_with(*client_, loop_.now());
+      });
+  client::ClientOptions options;
+  options.session.prefers_ipv6 = config.prefers_ipv6;
+  client_.emplace(client::ClientEnvironment{loop_, random_, *socket_, *control_channel_, events_},
+                  options, audio_path_.get_mix_frame_sink());
+  exchange_periodically();
+  thread_ = std::thread([this] { loop_.run(); });
+  return {};
+}
+
+void ThreadedClient::submit_captured_frames() {
+  if (const auto next_time = audio_path_.exchange_with(*client_, loop_.now())) {
+    loop_.schedule_at(*next_time, [this] { submit_captured_frames(); });
+  }
+}
+
+void ThreadedClient::exchange_periodically() {
+  audio_path_.exchange_with(*client_, loop_.now());
+  loop_.schedule_after(100ms, [this] { exchange_periodically(); });
+}
+
+void ThreadedClient::leave_room() {
+  loop_.post_callback([this] {
+    audio_path_.exchange_with(*client_, Time::max());
+    client_->get_session().leave_room();
+  });
+}
+
+Status ThreadedClient::send_command(const pb::Command& command) {
+  const auto outcome = std::make_shared<std::promise<Status>>();
+  std::future<Status> future = outcome->get_future();
+  loop_.post_callback([this, command, outcome] {
+    client_->get_session().send_command(command).then(
+        [outcome](const Result<pb::RoomEvent>& event) {
+          outcome->set_value(event ? Status() : event.error());
+        });
+  });
+  return future.get();
+}
+
+CuckooStatus ThreadedClient::get_status() {
+  const auto status = std::make_shared<std::promise<CuckooStatus>>();
+  std::future<CuckooStatus> future = status->get_future();
+  loop_.post_callback([this, status] {
+    audio_path_.exchange_with(*client_, loop_.now());
+    status->set_value(
+        events_.make_status(client_->get_session(), audio_path_.get_audio_report(), loop_.now()));
+  });
+  return future.get();
+}
+
+void ThreadedClient::process_audio(std::span<const float> input, std::span<float> output) {
+  const Latency latency = latency_;
+  std::array<client::SongPosition, 1> positions;
+  const bool has_captured = audio_path_.process_block(
+      callback_clock_.filter_time(loop_.now(), output.size()),
+      {from_milliseconds(latency.input_ms), from_milliseconds(latency.output_ms)}, input, output,
+      positions);
+  backing_position_ = positions[0].is_in_song() ? static_cast<int64_t>(positions[0].samples) : -1;
+  if (has_captured) wakeup_pipe_.wake_loop();
+}
+
+void ThreadedClient::read_backing(int64_t position, std::span<float> samples) {
+  if (backing_reader_ != nullptr)
+    backing_reader_(user_data_, position, samples.data(), samples.size());
+}
+
+}  // namespace cuckoo::capi

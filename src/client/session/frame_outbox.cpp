@@ -1,0 +1,96 @@
+#include "client/session/frame_outbox.h"
+
+#include <algorithm>
+
+#include "protocol/room_state.h"
+
+namespace cuckoo::session {
+namespace {
+constexpr Duration kMaxCaptureInterval = 150ms;
+}  // namespace
+
+void FrameOutbox::add_frame(Time now, const CapturedFrame& frame) {
+  std::ranges::rotate(recent_, recent_.end() - 1);
+  StoredFrame& stored = recent_.front();
+  stored.serial = frame.stamp.is_recorded() ? next_serial_++ : 0;
+  stored.tick = frame.tick;
+  stored.stamp = frame.stamp;
+  stored.last_sent = now;
+  stored.payload.assign(frame.payload.begin(), frame.payload.end());
+  if (frame.stamp.is_recorded()) unsaved_.push_back(stored);
+}
+
+bool FrameOutbox::append_frame(const StoredFrame& frame, protocol::UplinkPacket& packet,
+                               size_t& byte_budget) {
+  const size_t size = frame.payload.size() + protocol::kMaxFrameOverheadBytes;
+  if (frame.payload.empty() || size > byte_budget || packet.frame_count == packet.frames.size())
+    return false;
+  byte_budget -= size;
+  packet.frames[packet.frame_count++] = {true, frame.serial, frame.tick, frame.stamp,
+                                         frame.payload};
+  return true;
+}
+
+void FrameOutbox::append_recent_frames(size_t count, protocol::UplinkPacket& packet,
+                                       size_t& byte_budget) const {
+  for (const StoredFrame& frame : std::span(recent_).first(count)) {
+    // What preceded a break in capturing is too late for the mix.
+    if (frame.tick + kRecentFrameCount <= recent_.front().tick ||
+        frame.last_sent + kMaxCaptureInterval < recent_.front().last_sent)
+      return;
+    append_frame(frame, packet, byte_budget);
+  }
+}
+
+void FrameOutbox::append_missing_frames(Time now, Time sent_before,
+                                        const protocol::SaveProgress& progress,
+                                        protocol::UplinkPacket& packet, size_t& byte_budget) {
+  const uint32_t first_serial = get_first_unsaved_serial();
+  const uint32_t end = std::min(
+      {progress.accepted_end + 64, progress.saved_end + protocol::kSaveWindowFrames, next_serial_});
+  for (uint32_t serial = std::max(progress.accepted_end, first_serial); serial < end; ++serial) {
+    StoredFrame& frame = unsaved_[serial - first_serial];
+    const bool is_accepted = (progress.accepted_mask >> (serial - progress.accepted_end) & 1) != 0;
+    if (is_accepted || frame.is_saved || frame.last_sent >= sent_before) continue;
+    if (!append_frame(frame, packet, byte_budget)) return;
+    frame.last_sent = now;
+  }
+}
+
+void FrameOutbox::mark_saved(uint32_t begin_serial, uint32_t end_serial) {
+  for (uint32_t serial = std::max(begin_serial, get_first_unsaved_serial());
+       serial < std::min(end_serial, next_serial_); ++serial) {
+    StoredFrame& frame = unsaved_[serial - get_first_unsaved_serial()];
+    if (!std::exchange(frame.is_saved, true)) observer_.on_frame_saved(frame.stamp);
+  }
+}
+
+void FrameOutbox::confirm_saved(const protocol::SaveProgress& progress) {
+  mark_saved(0, progress.saved_end);
+  mark_saved(progress.saved_run_end - progress.saved_run_length, progress.saved_run_end);
+  while (!unsaved_.empty() && unsaved_.front().is_saved) unsaved_.pop_front();
+}
+
+void FrameOutbox::abandon_unwritable(const pb::RoomState& state) {
+  while (!unsaved_.empty() &&
+         !protocol::is_take_writable(state, unsaved_.front().stamp.take_number)) {
+    const StoredFrame frame = std::move(unsaved_.front());
+    unsaved_.pop_front();
+    if (!frame.is_saved) observer_.on_frame_abandoned(frame.stamp);
+  }
+}
+
+std::optional<Stamp> FrameOutbox::get_first_unsaved_stamp() const {
+  return unsaved_.empty() ? std::nullopt : std::optional(unsaved_.front().stamp);
+}
+
+void FrameOutbox::list_working_set(WorkingSet& working_set) const {
+  working_set.add_bytes(recent_.back().payload.data(), recent_.back().payload.size());
+  if (unsaved_.empty()) return;
+  working_set.add_object(unsaved_.front());
+  const size_t recent_count = std::min(unsaved_.size(), kRecentFrameCount);
+  working_set.add_bytes(&*std::prev(unsaved_.end(), static_cast<ptrdiff_t>(recent_count)),
+                        (recent_count + 1) * sizeof(StoredFrame));
+}
+
+}  // namespace cuckoo::session

@@ -1,0 +1,416 @@
+#include "client/session/media_channel.h"
+
+#include <algorithm>
+
+#include "protocol/room_state.h"
+
+namespace cuckoo::session {
+namespace {
+
+/// Two and a half ticks without a new acknowledgement alarm the standbys.
+constexpr Duration kAlarmTimeout = 50ms;
+/// The same before the first acknowledgement, which takes three round trips.
+constexpr Duration kFirstAlarmTimeout = 1500ms;
+/// Once any mixer has opened a session, one round trip and one repeated Hello remain.
+constexpr Duration kOpenSessionAlarmTimeout = 400ms;
+/// On a link where an alarm would leave a gap above 100 ms, frames go to the first standby as soon
+/// as a mix is this much later than its mean arrival time.
+constexpr Duration kOverdueMixMargin = 12ms;
+constexpr Duration kMinEarlyDuplicationRoundTrip = 55ms;
+/// Beyond the round trip, the time that a standby has to acknowledge an alarm packet.
+constexpr Duration kAlarmReplyTimeout = 300ms;
+constexpr Duration kProbeInterval = 100ms;
+constexpr Duration kKeepaliveInterval = 1s;
+/// Applies while a standby has not answered, or is behind on room events.
+constexpr Duration kKeepaliveRetryInterval = 250ms;
+/// Without a frame for this long, the client is no longer capturing.
+constexpr Duration kCaptureTimeout = 100ms;
+/// A frame is submitted within this time of its tick, whatever the device's latency.
+constexpr Duration kMaxCaptureDelay = 1s;
+constexpr Duration kMaxLiveFrameAge = 500ms;
+/// Longer than most outages of etcd, and shorter than the time in which another mixer can be given
+/// the room and seal its take.
+constexpr Duration kPrimaryEtcdTimeout = 15s;
+constexpr Tick kMaxResendTicks = 3;
+
+bool has_lost_etcd(protocol::Health health) { return health % 2 == 1; }
+
+}  // namespace
+
+MediaChannel::MediaChannel(DatagramSender& socket, SessionObserver& observer,
+                           const SessionOptions& options, const pb::RoomState& state,
+                           const protocol::AnnouncementLog& announcements)
+    : socket_(socket),
+      observer_(observer),
+      options_(options),
+      state_(state),
+      announcements_(announcements),
+      outbox_(observer) {}
+
+void MediaChannel::set_identity(const pb::Member& member, const protocol::Key& member_key) {
+  identity_ = {.room_id = state_.room_id(),
+               .member_id = member.id(),
+               .join_sequence = member.join_sequence()};
+  member_key_ = member_key;
+  own_seat_mask_ = 1U << member.seat_index() % kMaxSeats;
+  next_capture_tick_ = std::max(next_capture_tick_, member.first_tick());
+  links_.clear();
+}
+
+void MediaChannel::update_placement(Time now, Random& random) {
+  std::vector<MixerLink> links;
+  bool keeps_a_link = false;
+  for (const pb::MixerEndpoint& endpoint : state_.placement().mixers()) {
+    const auto link = std::ranges::find(links_, endpoint.id(), &MixerLink::get_mixer_id);
+    if (link == links_.end()) {
+      links.emplace_back(socket_, endpoint, options_.prefers_ipv6, identity_, member_key_, now)
+          .advance_handshake(now, random);
+    } else {
+      links.push_back(std::move(*link));
+      links_.erase(link);
+      keeps_a_link = true;
+    }
+  }
+  links_ = std::move(links);
+  if (!keeps_a_link) {
+    last_acknowledged_ = primary_etcd_time_ = now;
+    alarm_deadline_ = now + kFirstAlarmTimeout;
+    alarm_time_.reset();
+  }
+  update_epoch(now);
+}
+
+const MixerLink* MediaChannel::find_link(uint32_t mixer_id) const {
+  const auto link = std::ranges::find(links_, mixer_id, &MixerLink::get_mixer_id);
+  return link == links_.end() ? nullptr : &*link;
+}
+
+bool MediaChannel::is_primary(const MixerLink& link) const {
+  return link.get_mixer_id() == protocol::get_primary_id(epoch_);
+}
+
+void MediaChannel::update_epoch(Time now) {
+  const protocol::Epoch previous_epoch = std::exchange(epoch_, state_.placement().epoch());
+  for (const MixerLink& link : links_) {
+    const protocol::Epoch epoch = link.get_status().epoch;
+    if (epoch > epoch_ && find_link(protocol::get_primary_id(epoch)) != nullptr) epoch_ = epoch;
+  }
+  highest_epoch_ = std::max(highest_epoch_, epoch_);
+  if (protocol::get_primary_id(epoch_) == protocol::get_primary_id(previous_epoch)) return;
+  duplication_end_ = Time::min();
+  // The new primary needs a round trip to acknowledge anything, and the frames that it still lacks.
+  first_acknowledgement_due_ = now + round_trip_ + kFrameDuration;
+  const auto primary =
+      std::ranges::find(links_, protocol::get_primary_id(epoch_), &MixerLink::get_mixer_id);
+  if (primary != links_.end() && now - primary->get_last_sent() > kFrameDuration) {
+    send_packet(now, *primary,
+                {.recent_frame_count = is_capturing(now) ? FrameOutbox::kRecentFrameCount : 0});
+  }
+  // A former primary that is cut off from its successor would otherwise keep other members.
+  const auto former_primary =
+      std::ranges::find(links_, protocol::get_primary_id(previous_epoch), &MixerLink::get_mixer_id);
+  if (former_primary != links_.end()) send_packet(now, *former_primary, {});
+}
+
+protocol::Health MediaChannel::get_primary_health() const {
+  const MixerLink* primary = find_link(protocol::get_primary_id(epoch_));
+  // A standby rates its health more strictly, so only a report made as this primary counts.
+  return primary != nullptr && primary->get_status().epoch == epoch_ ? primary->get_status().health
+                                                                     : protocol::kFullHealth;
+}
+
+bool MediaChannel::is_primary_isolated(Time now) const {
+  const auto silent_count = std::ranges::count_if(
+      links_, [&](const MixerLink& link) { return !is_primary(link) && link.is_silent(now); });
+  return (get_primary_health() != protocol::kFullHealth &&
+          silent_count + 1 == std::ssize(links_)) ||
+         (silent_count > 0 && has_primary_lost_etcd(now));
+}
+
+bool MediaChannel::has_primary_lost_etcd(Time now) const {
+  return now - primary_etcd_time_ > kPrimaryEtcdTimeout;
+}
+
+bool MediaChannel::is_streaming_to(const MixerLink& link) const {
+  if (is_primary(link) || alarm_time_ || link.get_status().health > get_primary_health())
+    return true;
+  return (options_.duplicates_uplink || is_mix_overdue_) && is_first_standby(link);
+}
+
+bool MediaChannel::is_probing(Time now, const MixerLink& link) const {
+  if (is_primary(link)) return false;
+  if (link.get_status().is_overloaded) return is_streaming_to(link);
+  return alarm_time_ && now - std::max(alarm_start_, link.get_acknowledged_send_time()) >
+                            round_trip_ + kAlarmReplyTimeout;
+}
+
+bool MediaChannel::is_first_standby(const MixerLink& link) const {
+  return &link - links_.data() == (is_primary(links_.front()) ? 1 : 0);
+}
+
+bool MediaChannel::is_capturing(Time now) const {
+  return last_capture_ && now - *last_capture_ < kCaptureTimeout;
+}
+
+bool MediaChannel::is_last_frame_mixed(Time now) const {
+  return !last_capture_ || last_mix_tick_ + 1 >= next_capture_tick_ ||
+         now - *last_capture_ > kMaxCaptureDelay;
+}
+
+uint32_t MediaChannel::get_newest_sequence() const {
+  uint32_t sequence = 0;
+  for (const MixerLink& link : links_)
+    sequence = std::max(sequence, link.get_status().sequence.value_or(0));
+  return sequence;
+}
+
+std::optional<RoomTime> MediaChannel::estimate_room_time(Time now) const {
+  if (!last_clock_sample_) return std::nullopt;
+  return last_clock_sample_->room_time + round_trip_ / 2 +
+         (now - last_clock_sample_->reply_received);
+}
+
+void MediaChannel::receive_datagram(Time now, const SocketAddress& source, ByteSpan datagram,
+                                    const AnnouncementHandler& announcement_handler) {
+  if (const auto welcome = protocol::read_welcome(datagram, member_key_)) {
+    for (MixerLink& link : links_) {
+      if (!link.receive_welcome(now, source, *welcome)) continue;
+      alarm_deadline_ = std::min(alarm_deadline_, now + kOpenSessionAlarmTimeout);
+      send_packet(now, link, {});
+    }
+    return;
+  }
+  protocol::DatagramBuffer buffer;
+  for (MixerLink& link : links_) {
+    const auto reception = link.receive_downlink(now, datagram, buffer);
+    if (!reception) continue;
+    const protocol::DownlinkPacket& packet = reception->packet;
+    if (packet.epoch > epoch_) update_epoch(now);
+    outbox_.confirm_saved(packet.save_progress);
+    if (is_primary(link) && packet.epoch == epoch_) {
+      if (reception->clock_sample) record_clock_sample(*reception->clock_sample);
+      if (reception->clock_sample || now < first_acknowledgement_due_) record_acknowledgement(now);
+      record_mix_arrival(now, packet.room_time);
+      request_repairs(now, link, packet);
+    }
+    if (link.has_pending_path_token() && now - link.get_last_sent() > kFrameDuration / 4)
+      send_packet(now, link, {});
+    // The handler can change the placement, which invalidates `link`.
+    if (!packet.announcements.empty()) announcement_handler(packet.announcements);
+    deliver_mixes(packet);
+    return;
+  }
+}
+
+void MediaChannel::record_clock_sample(const ClockSample& sample) {
+  const Duration round_trip =
+      std::max(Duration(), sample.reply_received - sample.request_sent - sample.hold_time);
+  // Follows a shorter path at once and a longer one slowly, so that a stall barely moves it.
+  round_trip_ =
+      last_clock_sample_ ? std::min<Duration>(round_trip, round_trip_ + 200us) : round_trip;
+  mean_round_trip_ += (round_trip - mean_round_trip_) / (last_clock_sample_ ? 50 : 1);
+  last_clock_sample_ = sample;
+  observer_.on_clock_sample(sample);
+}
+
+void MediaChannel::record_acknowledgement(Time now) {
+  last_acknowledged_ = now;
+  alarm_deadline_ = now + kAlarmTimeout;
+  if (std::exchange(alarm_time_, std::nullopt)) {
+    if (now - alarm_start_ > kAlarmTimeout) extend_duplication(now);
+    for (MixerLink& link : links_) {
+      if (!is_primary(link) && !link.get_status().is_overloaded) send_packet(now, link, {});
+    }
+  }
+}
+
+void MediaChannel::record_mix_arrival(Time now, RoomTime send_time) {
+  const Time origin = now - send_time.time_since_epoch();
+  const Duration deviation = origin - mean_arrival_origin_;
+  mean_arrival_origin_ += deviation / (std::chrono::abs(deviation) < kAlarmTimeout ? 16 : 1);
+  is_mix_overdue_ = false;
+  mix_overdue_time_ = Time::max();
+  if (options_.duplicates_uplink || mean_round_trip_ < kMinEarlyDuplicationRoundTrip) return;
+  mix_overdue_time_ =
+      std::max(now, mean_arrival_origin_ + send_time.time_since_epoch() + kFrameDuration) +
+      kOverdueMixMargin;
+}
+
+void MediaChannel::start_early_duplication(Time now) {
+  mix_overdue_time_ = Time::max();
+  is_mix_overdue_ = is_capturing(now);
+  for (MixerLink& link : links_) {
+    if (is_mix_overdue_ && is_first_standby(link) && !is_probing(now, link))
+      send_packet(now, link, {.recent_frame_count = 2});
+  }
+}
+
+void MediaChannel::request_repairs(Time now, MixerLink& link,
+                                   const protocol::DownlinkPacket& packet) {
+  if (options_.uplink_repair == LossRepair::kResend)
+    send_packet(now, link, {.requires_frames = true});
+  if (packet.mix_count == 0) return;
+  const Tick tick = packet.mixes.front().tick;
+  if (tick > last_mix_tick_ + 1 && tick - last_mix_tick_ <= kMaxResendTicks + 1) {
+    downlink_repeats_.record_loss(now);
+    for (Tick missing = last_mix_tick_ + 1;
+         options_.downlink_repair == LossRepair::kResend && missing < tick; ++missing) {
+      send_packet(now, link, {.resend_tick = missing});
+    }
+  }
+  last_mix_tick_ = std::max(last_mix_tick_, tick);
+}
+
+void MediaChannel::deliver_mixes(const protocol::DownlinkPacket& packet) {
+  for (const protocol::DownlinkMix& mix : std::span(packet.mixes).first(packet.mix_count)) {
+    if (packet.epoch == epoch_ && mix_epoch_ != epoch_) {
+      mix_epoch_ = epoch_;
+      mix_epoch_first_tick_ = mix.tick;
+    }
+    // A replaced primary fills in only until the first tick of its successor.
+    if (packet.epoch < mix_epoch_ && mix.tick >= mix_epoch_first_tick_) continue;
+    observer_.on_mix_frame(make_mix_frame(mix, packet));
+  }
+}
+
+MixFrame MediaChannel::make_mix_frame(const protocol::DownlinkMix& mix,
+                                      const protocol::DownlinkPacket& packet) const {
+  return {
+      .tick = mix.tick,
+      .stamp = mix.stamp,
+      .payload = mix.payload,
+      .delay_samples = mix.delay_samples,
+      .mixed_seats = static_cast<uint8_t>(mix.mixed_seats & ~own_seat_mask_),
+      .concealed_seats = static_cast<uint8_t>(mix.concealed_seats & ~own_seat_mask_),
+      .is_own_frame_mixed = (mix.mixed_seats & own_seat_mask_) != 0,
+      .deadline = mix.deadline,
+      .next_deadline = mix.next_deadline,
+      .earliness = std::max(Duration(), get_tick_end(mix.tick) + mix.deadline - packet.room_time),
+      .suggested_lead = mix.suggested_lead,
+      .epoch = packet.epoch,
+      .is_repair = mix.is_repair};
+}
+
+std::optional<MixFrame> MediaChannel::peek_mix_frame(ByteSpan datagram) {
+  thread_local protocol::DatagramBuffer buffer;
+  for (MixerLink& link : links_) {
+    auto packet = link.decrypt_downlink(datagram, buffer);
+    if (!packet || packet->mix_count == 0 || packet->mixes.front().is_repair) continue;
+
+    return make_mix_frame(packet->mixes.front(), *packet);
+  }
+  return std::nullopt;
+}
+
+bool MediaChannel::send_frame(Time now, const CapturedFrame& frame) {
+  if (frame.tick < next_capture_tick_ || frame.stamp < min_capture_stamp_) return false;
+  next_capture_tick_ = frame.tick + 1;
+  min_capture_stamp_ = {frame.stamp.segment, frame.stamp.frame_index + 1};
+  last_capture_ = now;
+  outbox_.add_frame(now, frame);
+  // An app that wakes from a suspension hands over seconds of frames at once. They are too late
+  // for the mix, and are saved at the resend pace.
+  if (estimate_room_time(now - kMaxLiveFrameAge) > get_tick_end(frame.tick)) return true;
+  const size_t frame_count = uplink_repeats_.is_repeating(now) ? 2 : 1;
+  for (MixerLink& link : links_) {
+    if (link.get_status().health > get_primary_health()) extend_duplication(now);
+    if ((is_streaming_to(link) || now < duplication_end_) && !is_probing(now, link))
+      send_packet(now, link, {.recent_frame_count = frame_count, .has_new_frame = true});
+  }
+  return true;
+}
+
+void MediaChannel::extend_duplication(Time now) {
+  duplication_end_ = now + round_trip_ + 3 * kFrameDuration;
+}
+
+void MediaChannel::raise_alarm(Time now) {
+  alarm_start_ = now;
+  alarm_time_ = estimate_room_time(alarm_deadline_ + round_trip_ / 2).value_or(RoomTime());
+  const size_t frame_count = is_capturing(now) ? FrameOutbox::kRecentFrameCount : 0;
+  for (MixerLink& link : links_) {
+    if (!is_primary(link) && !is_probing(now, link))
+      send_packet(now, link, {.recent_frame_count = frame_count});
+  }
+}
+
+Duration MediaChannel::get_send_interval(Time now, const MixerLink& link) const {
+  if (is_probing(now, link)) return kProbeInterval;
+  // While frames are being captured they are the stream; an empty packet fills only for a late one.
+  if (is_streaming_to(link)) return is_capturing(now) ? kFrameDuration * 3 / 2 : kFrameDuration;
+  const bool is_in_step =
+      !link.awaits_acknowledgement() && link.get_status().sequence >= state_.sequence();
+  return is_in_step ? kKeepaliveInterval : kKeepaliveRetryInterval;
+}
+
+void MediaChannel::settle_idle_segments(Time now) {
+  const auto room_time = estimate_room_time(now - kMaxCaptureDelay);
+  if (is_capturing(now) || !room_time) return;
+  const Stamp stamp = protocol::make_timeline(state_).get_stamp(get_tick_at(*room_time));
+  min_capture_stamp_ = std::max(min_capture_stamp_, Stamp{stamp.segment});
+}
+
+Time MediaChannel::poll(Time now, Random& random) {
+  settle_idle_segments(now);
+  if (!has_lost_etcd(get_primary_health())) primary_etcd_time_ = now;
+  if (!alarm_time_ && now >= alarm_deadline_) raise_alarm(now);
+  if (now >= mix_overdue_time_) start_early_duplication(now);
+  Time next_poll = std::min(now + kAlarmTimeout, mix_overdue_time_);
+  if (!alarm_time_) next_poll = std::min(next_poll, alarm_deadline_);
+  for (MixerLink& link : links_) {
+    link.advance_handshake(now, random);
+    if (!link.is_open()) continue;
+    const Duration interval = get_send_interval(now, link);
+    if (now >= link.get_last_sent() + interval) send_packet(now, link, {});
+    next_poll = std::min(next_poll, link.get_last_sent() + interval);
+  }
+  return next_poll;
+}
+
+void MediaChannel::send_packet(Time now, MixerLink& link, const PacketContent& content) {
+  if (!link.is_open()) return;
+  protocol::UplinkPacket packet{
+      .is_streaming = is_streaming_to(link),
+      .is_capturing = is_capturing(now),
+      .requests_repeats = downlink_repeats_.is_repeating(now),
+      .requests_mix_history = options_.downlink_repair == LossRepair::kResend,
+      .is_alarm_confirmed = alarm_time_ && link.get_acknowledged_send_time() >= alarm_start_ &&
+                            !is_probing(now, link),
+      .epoch = highest_epoch_,
+      .primary_health = get_primary_health(),
+      .applied_sequence = state_.sequence(),
+      .settled_sequence = outbox_.get_first_unsaved_stamp().value_or(min_capture_stamp_).segment,
+      .first_unsaved_serial = outbox_.get_first_unsaved_serial(),
+      .lead = audio_report_.lead,
+      .alarm_time = alarm_time_,
+      .resend_tick = content.resend_tick};
+
+  size_t byte_budget = kMaxDatagramBytes - protocol::kMaxPacketOverheadBytes;
+  outbox_.append_recent_frames(content.recent_frame_count, packet, byte_budget);
+  if (content.has_new_frame) packet.frames.front().is_retransmission = false;
+  const MixerLink::MixerStatus& status = link.get_status();
+  if (status.sequence)
+    packet.announcements = announcements_.get_after(*status.sequence, byte_budget);
+  byte_budget -= packet.announcements.size();
+  if (is_primary(link) && status.epoch == epoch_) {
+    // Unless a resend is meant to make the live mix, it leaves time for a reordered packet.
+    const Duration reorder_margin =
+        options_.uplink_repair == LossRepair::kResend ? Duration() : kFrameDuration / 2;
+    const size_t live_frame_count = packet.frame_count;
+    outbox_.append_missing_frames(now, link.get_acknowledged_send_time() - reorder_margin,
+                                  status.save_progress, packet, byte_budget);
+    if (packet.frame_count > live_frame_count) uplink_repeats_.record_loss(now);
+  }
+  if (content.requires_frames && packet.frame_count == 0) return;
+
+  if (last_clock_sample_ && link.take_report_turn(now)) {
+    packet.report = {mean_round_trip_, audio_report_.playout_delay, audio_report_.drift_ppm,
+                     audio_report_.concealed_frame_count};
+  }
+  for (const auto& frame : std::span(packet.frames).first(packet.frame_count)) {
+    observer_.on_frame_sending(frame.tick, link.get_mixer_id());
+  }
+  link.send_uplink(now, packet);
+}
+
+}  // namespace cuckoo::session

@@ -1,0 +1,137 @@
+#pragma once
+
+#include "client/session/frame_outbox.h"
+#include "client/session/mixer_link.h"
+#include "client/session/repeat_policy.h"
+#include "protocol/announcement_log.h"
+
+namespace cuckoo::session {
+
+/// A client's UDP traffic with its room's mixers: which of them is primary, when to alarm the
+/// standbys, and what goes into each packet.
+class MediaChannel {
+ public:
+  /// Receives the announcements of a packet, before its mix is delivered.
+  using AnnouncementHandler = std::function<void(ByteSpan)>;
+
+  /// `state` and `announcements` are the session's, and are read whenever a packet is built.
+  MediaChannel(DatagramSender& socket, SessionObserver& observer, const SessionOptions& options,
+               const pb::RoomState& state, const protocol::AnnouncementLog& announcements);
+
+  /// Closes all links; update_placement() opens new ones as `member`.
+  void set_identity(const pb::Member& member, const protocol::Key& member_key);
+  /// Makes the links match the state's placement.
+  void update_placement(Time now, Random& random);
+
+  void receive_datagram(Time now, const SocketAddress& source, ByteSpan datagram,
+                        const AnnouncementHandler& announcement_handler);
+  std::optional<MixFrame> peek_mix_frame(ByteSpan datagram);
+  /// Returns false if `frame` does not follow the earlier ones.
+  bool send_frame(Time now, const CapturedFrame& frame);
+  /// Sends whatever is due. Returns when to call again.
+  Time poll(Time now, Random& random);
+
+  void set_audio_report(const AudioReport& report) { audio_report_ = report; }
+  FrameOutbox& get_outbox() { return outbox_; }
+  [[nodiscard]] const FrameOutbox& get_outbox() const { return outbox_; }
+  /// When a primary last acknowledged a new packet, or the links were opened.
+  [[nodiscard]] Time get_last_acknowledged() const { return last_acknowledged_; }
+  /// True if the primary is unhealthy and no standby answers, so the room may have moved unheard.
+  [[nodiscard]] bool is_primary_isolated(Time now) const;
+  /// True after 15 s without etcd. Either etcd is down, or the room's mixers are all cut off.
+  [[nodiscard]] bool has_primary_lost_etcd(Time now) const;
+  /// False while the newest frame may still be waiting for its deadline.
+  [[nodiscard]] bool is_last_frame_mixed(Time now) const;
+  /// The highest event sequence number that a mixer has reported.
+  [[nodiscard]] uint32_t get_newest_sequence() const;
+  /// Accurate to the link's jitter. The audio path keeps its own, finer estimate.
+  [[nodiscard]] std::optional<RoomTime> estimate_room_time(Time now) const;
+  /// Adds what the next frame will touch outside this object.
+  void list_working_set(WorkingSet& working_set) const {
+    for (const MixerLink& link : links_) link.list_working_set(working_set, is_primary(link));
+    outbox_.list_working_set(working_set);
+  }
+
+ private:
+  /// What a packet carries besides the channel's state and the frames that the primary lacks.
+  struct PacketContent {
+    size_t recent_frame_count = 0;
+    bool has_new_frame = false;
+    std::optional<Tick> resend_tick;
+    bool requires_frames = false;
+  };
+
+  [[nodiscard]] const MixerLink* find_link(uint32_t mixer_id) const;
+  [[nodiscard]] bool is_primary(const MixerLink& link) const;
+  [[nodiscard]] bool is_first_standby(const MixerLink& link) const;
+  [[nodiscard]] bool is_streaming_to(const MixerLink& link) const;
+  /// True for a standby that leaves an alarm unanswered. The client's own link is then down or
+  /// congested, so the standby gets only probes without frames. So does an overloaded standby.
+  [[nodiscard]] bool is_probing(Time now, const MixerLink& link) const;
+  [[nodiscard]] protocol::Health get_primary_health() const;
+
+  [[nodiscard]] Duration get_send_interval(Time now, const MixerLink& link) const;
+  [[nodiscard]] bool is_capturing(Time now) const;
+  [[nodiscard]] MixFrame make_mix_frame(const protocol::DownlinkMix& mix,
+                                        const protocol::DownlinkPacket& packet) const;
+  void update_epoch(Time now);
+  void extend_duplication(Time now);
+  void raise_alarm(Time now);
+  void record_clock_sample(const ClockSample& sample);
+  void record_acknowledgement(Time now);
+  void record_mix_arrival(Time now, RoomTime send_time);
+  void start_early_duplication(Time now);
+  void request_repairs(Time now, MixerLink& link, const protocol::DownlinkPacket& packet);
+  void deliver_mixes(const protocol::DownlinkPacket& packet);
+  void settle_idle_segments(Time now);
+  void send_packet(Time now, MixerLink& link, const PacketContent& content);
+
+  DatagramSender& socket_;
+  SessionObserver& observer_;
+  const SessionOptions options_;
+  const pb::RoomState& state_;
+  const protocol::AnnouncementLog& announcements_;
+
+  protocol::Hello identity_;
+  protocol::Key member_key_{};
+  uint8_t own_seat_mask_ = 0;
+  /// In the placement's order.
+  std::vector<MixerLink> links_;
+  protocol::Epoch epoch_ = 0;
+  /// Above `epoch_` after a placement has dropped the mixer that the channel followed.
+  protocol::Epoch highest_epoch_ = 0;
+  Time last_acknowledged_;
+  /// When the primary last reported that it reaches etcd.
+  Time primary_etcd_time_;
+  Time alarm_deadline_;
+  /// Until then, any packet of a new primary counts as an acknowledgement.
+  Time first_acknowledgement_due_;
+  std::optional<ClockSample> last_clock_sample_;
+  Duration round_trip_{};
+  Duration mean_round_trip_{};
+  std::optional<RoomTime> alarm_time_;
+  Time alarm_start_;
+  /// Until then frames still go to the standbys, which may have just acted on an alarm or a health
+  /// report that has since ended.
+  Time duplication_end_ = Time::min();
+  /// The mean of arrival time minus room time, over the primary's recent packets.
+  Time mean_arrival_origin_;
+  Time mix_overdue_time_ = Time::max();
+  bool is_mix_overdue_ = false;
+
+  FrameOutbox outbox_;
+  AudioReport audio_report_;
+  Tick next_capture_tick_ = 0;
+  /// Every later frame has a higher stamp.
+  Stamp min_capture_stamp_;
+  std::optional<Time> last_capture_;
+
+  /// The newest mix received, and the first tick of its epoch.
+  protocol::Epoch mix_epoch_ = 0;
+  Tick mix_epoch_first_tick_ = 0;
+  Tick last_mix_tick_ = 0;
+  RepeatPolicy uplink_repeats_{options_.uplink_repair};
+  RepeatPolicy downlink_repeats_{options_.downlink_repair};
+};
+
+}  // namespace cuckoo::session

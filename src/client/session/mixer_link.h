@@ -1,0 +1,94 @@
+#pragma once
+
+#include "base/random.h"
+#include "client/session/session.h"
+#include "protocol/handshake.h"
+#include "protocol/media_packets.h"
+#include "protocol/room.pb.h"
+
+namespace cuckoo::session {
+
+/// A client's encrypted session with one mixer: the handshake, counters and acknowledgements.
+class MixerLink {
+ public:
+  /// What the mixer's newest packet said.
+  struct MixerStatus {
+    protocol::Epoch epoch = 0;
+    protocol::Health health = protocol::kFullHealth;
+    /// Unknown until the first packet.
+    std::optional<uint32_t> sequence;
+    protocol::SaveProgress save_progress;
+    bool is_overloaded = false;
+  };
+
+  struct Reception {
+    protocol::DownlinkPacket packet;
+    /// Present if the packet acknowledges a newer uplink packet than any before it.
+    std::optional<ClockSample> clock_sample;
+  };
+
+  MixerLink(DatagramSender& socket, const pb::MixerEndpoint& endpoint, bool prefers_ipv6,
+            const protocol::Hello& identity, const protocol::Key& member_key, Time now);
+
+  /// Opens the session, and opens another if the mixer has long stopped answering.
+  void advance_handshake(Time now, Random& random);
+  /// Returns true if `welcome` opened a session on this link.
+  bool receive_welcome(Time now, const SocketAddress& source, const protocol::Welcome& welcome);
+
+  std::optional<protocol::DownlinkPacket> decrypt_downlink(ByteSpan datagram,
+                                                           protocol::DatagramBuffer& buffer);
+  /// Returns nothing unless `datagram` is a new, authentic packet of this link.
+  std::optional<Reception> receive_downlink(Time now, ByteSpan datagram,
+                                            protocol::DatagramBuffer& buffer);
+  /// Requires is_open().
+  void send_uplink(Time now, protocol::UplinkPacket& packet);
+  /// Returns true about once a second.
+  bool take_report_turn(Time now);
+
+  [[nodiscard]] uint32_t get_mixer_id() const { return hello_.mixer_id; }
+  [[nodiscard]] bool is_open() const { return cipher_.has_value(); }
+  [[nodiscard]] const MixerStatus& get_status() const { return status_; }
+  [[nodiscard]] bool has_pending_path_token() const { return path_token_.has_value(); }
+  /// True if the newest uplink packet is not acknowledged yet.
+  [[nodiscard]] bool awaits_acknowledgement() const {
+    return acknowledged_counter_ < send_counter_;
+  }
+  [[nodiscard]] Time get_last_sent() const { return last_sent_; }
+  /// True if the mixer has sent nothing for so long that it may have dropped the session.
+  [[nodiscard]] bool is_silent(Time now) const;
+  /// When the newest acknowledged packet was sent.
+  [[nodiscard]] Time get_acknowledged_send_time() const { return acknowledged_send_time_; }
+  void list_working_set(WorkingSet& working_set, bool is_streaming) const {
+    working_set.add_range(*this, send_times_);
+    if (is_streaming) working_set.add_object(send_times_[send_counter_ % send_times_.size()]);
+  }
+
+ private:
+  void send_hello(Time now);
+
+  DatagramSender* socket_;
+  /// The address in use is first.
+  std::vector<SocketAddress> addresses_;
+  protocol::Key member_key_;
+  protocol::Hello hello_;
+  bool is_handshaking_ = false;
+  bool has_returned_cookie_ = false;
+  int hello_count_ = 0;
+  Time last_hello_sent_;
+
+  std::optional<protocol::PacketCipher> cipher_;
+  uint32_t session_id_ = 0;
+  uint32_t send_counter_ = 0;
+  uint32_t acknowledged_counter_ = 0;
+  protocol::ReplayWindow replay_window_;
+  std::optional<uint64_t> path_token_;
+  MixerStatus status_;
+  Time last_sent_;
+  Time last_received_;
+  Time next_report_;
+  Time acknowledged_send_time_;
+  /// Indexed by counter modulo the size.
+  std::array<Time, 128> send_times_{};
+};
+
+}  // namespace cuckoo::session

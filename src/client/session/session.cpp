@@ -1,0 +1,256 @@
+#include "client/session/session.h"
+
+#include <algorithm>
+
+#include "client/session/media_channel.h"
+#include "protocol/room_state.h"
+
+namespace cuckoo::session {
+namespace {
+
+/// Without a primary, or behind on events, for this long, the session asks a coordinator.
+constexpr Duration kRejoinTimeout = 1s;
+constexpr Duration kMinJoinBackoff = 250ms;
+constexpr Duration kMaxJoinBackoff = 2s;
+/// Applies while the mixers lack only etcd, because in its outage every client of the cluster asks.
+constexpr Duration kMaxJoinBackoffWithoutEtcd = 8s;
+/// A first join is given up after this long. A resumption never is.
+constexpr Duration kFirstJoinTimeout = 15s;
+/// Within this time the room still remembers a command's id.
+constexpr Duration kCommandRetryTimeout = 3s;
+constexpr Duration kCommandRetryInterval = 200ms;
+
+bool is_transient(const Error& error) {
+  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kUnknownOutcome;
+}
+
+/// Membership and the room's state. MediaChannel does the rest.
+class RoomSession final : public Session, public std::enable_shared_from_this<RoomSession> {
+ public:
+  RoomSession(Scheduler& scheduler, Random& random, DatagramSender& socket,
+              ControlChannel& control_channel, SessionObserver& observer,
+              const SessionOptions& options)
+      : scheduler_(scheduler),
+        random_(random),
+        control_channel_(control_channel),
+        observer_(observer),
+        instance_id_(random()),
+        created_at_(scheduler.now()),
+        media_(socket, observer, options, state_, announcements_) {}
+
+  void receive_datagram(const SocketAddress& source, ByteSpan datagram) override {
+    if (!is_active()) return;
+    media_.receive_datagram(scheduler_.now(), source, datagram,
+                            [this](ByteSpan bytes) { apply_announcements(bytes); });
+  }
+
+  std::optional<MixFrame> peek_mix_frame(ByteSpan datagram) override {
+    return media_.peek_mix_frame(datagram);
+  }
+
+  bool submit_frame(const CapturedFrame& frame) override {
+    const bool may_sing =
+        is_active() && !is_leaving_ && member_.role() != pb::ROLE_LISTENER && !member_.is_muted();
+    const bool is_valid = !frame.payload.empty() && frame.payload.size() <= kMaxPayloadBytes &&
+                          frame.stamp.segment != 0;
+    return may_sing && is_valid && media_.send_frame(scheduler_.now(), frame);
+  }
+
+  void set_audio_report(const AudioReport& report) override { media_.set_audio_report(report); }
+
+  Future<Result<pb::RoomEvent>> send_command(pb::Command command) override {
+    const std::weak_ptr<RoomSession> session = weak_from_this();
+    if (command.id() == 0) command.set_id(random_() | 1);
+    const Time retry_end = scheduler_.now() + kCommandRetryTimeout;
+    bool may_have_applied = false;
+    while (true) {
+      Result<pb::RoomEvent> result = co_await control_channel_.send_command(command);
+      if (result) co_return result;
+      Error error = result.error();
+      may_have_applied |= error.code == ErrorCode::kUnknownOutcome;
+      if (is_transient(error) && !session.expired() && scheduler_.now() < retry_end) {
+        co_await scheduler_.sleep_for(kCommandRetryInterval);
+        if (!session.expired() && scheduler_.now() < retry_end) continue;
+      }
+      if (may_have_applied) error.code = ErrorCode::kUnknownOutcome;
+      co_return error;
+    }
+  }
+
+  void leave_room() override { is_leaving_ = true; }
+
+  [[nodiscard]] const pb::RoomState& get_room_state() const override { return state_; }
+  [[nodiscard]] const pb::Member& get_member() const override { return member_; }
+  [[nodiscard]] size_t get_unsaved_frame_count() const override {
+    return media_.get_outbox().get_unsaved_count();
+  }
+
+  void list_working_set(WorkingSet& working_set) const override {
+    working_set.add_object(*this);
+    const auto& take_numbers = state_.writable_take_numbers();
+    working_set.add_bytes(take_numbers.data(), take_numbers.size() * sizeof(uint32_t));
+    media_.list_working_set(working_set);
+  }
+
+  /// Asks a coordinator for the room's state, with jittered backoff, until that is not needed.
+  Detached join_room() {
+    const std::weak_ptr<RoomSession> session = weak_from_this();
+    is_joining_ = true;
+    for (Duration backoff = has_joined() ? kRejoinTimeout / 2 : Duration(); !has_ended_;
+         backoff = std::clamp(backoff * 2, kMinJoinBackoff, get_max_join_backoff())) {
+      co_await scheduler_.sleep_for(
+          from_seconds(to_seconds(backoff) * (0.25 + random_.draw_fraction())));
+      if (session.expired()) co_return;
+      if (has_ended_ || (has_joined() && !needs_rejoin())) break;
+      pb::JoinRequest request;
+      request.set_instance_id(instance_id_);
+      request.set_is_resumption(has_joined());
+      request.set_room_time_ns(media_.estimate_room_time(scheduler_.now())
+                                   .value_or(RoomTime())
+                                   .time_since_epoch()
+                                   .count());
+      const Result<pb::JoinGrant> grant = co_await control_channel_.join_room(request);
+      if (session.expired() || has_ended_) co_return;
+      if (grant) {
+        apply_grant(*grant);
+      } else if (!should_retry_join(grant.error())) {
+        end_session(state_.is_closed() || has_sent_leave_ ? Status() : grant.error());
+      }
+    }
+    is_joining_ = false;
+  }
+
+ private:
+  [[nodiscard]] bool has_joined() const { return member_.id() != 0; }
+  [[nodiscard]] bool is_active() const { return has_joined() && !has_ended_; }
+
+  [[nodiscard]] bool needs_rejoin() const {
+    return !has_sent_leave_ && (has_lost_room() || media_.has_primary_lost_etcd(scheduler_.now()));
+  }
+
+  [[nodiscard]] bool has_lost_room() const {
+    return scheduler_.now() - media_.get_last_acknowledged() > kRejoinTimeout ||
+           media_.is_primary_isolated(scheduler_.now()) ||
+           media_.get_newest_sequence() > state_.sequence() + protocol::kRecentEventCount;
+  }
+
+  [[nodiscard]] Duration get_max_join_backoff() const {
+    const bool lacks_only_etcd = has_joined() && needs_rejoin() && !has_lost_room();
+    return lacks_only_etcd ? kMaxJoinBackoffWithoutEtcd : kMaxJoinBackoff;
+  }
+
+  [[nodiscard]] bool should_retry_join(const Error& error) const {
+    const bool is_retriable = is_transient(error) || error.code == ErrorCode::kRateLimited ||
+                              error.code == ErrorCode::kNoCapacity;
+    // A ticket that has expired since the join does not end a session whose link may recover.
+    if (has_joined() && error.code == ErrorCode::kUnauthenticated) {
+      return scheduler_.now() - media_.get_last_acknowledged() < protocol::kMemberTimeout;
+    }
+    return is_retriable && (has_joined() || scheduler_.now() - created_at_ < kFirstJoinTimeout);
+  }
+
+  void apply_grant(const pb::JoinGrant& grant) {
+    if (grant.member_key().size() != sizeof(protocol::Key) || grant.member().id() == 0) {
+      return end_session(Error{ErrorCode::kInternal, "the join grant lacks member or member_key"});
+    }
+    const bool was_joined = has_joined();
+    protocol::Key member_key;
+    std::ranges::copy(as_byte_span(grant.member_key()), member_key.begin());
+    // The key changes with the seat, and when the cluster's secret is rotated.
+    const bool has_same_key = std::exchange(member_key_, member_key) == member_key;
+    if (has_same_key) {
+      for (const pb::RoomEvent& event : grant.recent_events()) apply_event(event);
+      if (state_.sequence() >= grant.state().sequence())
+        return media_.update_placement(scheduler_.now(), random_);
+    }
+    state_ = grant.state();
+    member_ = grant.member();
+    if (!has_same_key) media_.set_identity(member_, member_key);
+    media_.update_placement(scheduler_.now(), random_);
+    observer_.on_joined(state_, member_);
+    if (!was_joined) poll();
+  }
+
+  void apply_announcements(ByteSpan bytes) {
+    const uint32_t previous_sequence = state_.sequence();
+    pb::RoomEvent event;
+    while (true) {
+      const ByteSpan announcement = protocol::read_announcement(bytes, event);
+      if (announcement.empty()) break;
+      if (event.sequence() == state_.sequence() + 1)
+        announcements_.append(event.sequence(), announcement);
+      apply_event(event);
+    }
+    // Only now, because one event can drop a mixer that the next lists again.
+    if (state_.sequence() != previous_sequence) media_.update_placement(scheduler_.now(), random_);
+  }
+
+  void apply_event(const pb::RoomEvent& event) {
+    if (has_ended_ || event.sequence() != state_.sequence() + 1) return;
+    protocol::apply_event(state_, event);
+    const pb::Member* member = protocol::find_member(state_, member_.id());
+    if (member != nullptr && member->join_sequence() == member_.join_sequence()) member_ = *member;
+    observer_.on_room_event(event, state_);
+  }
+
+  void poll() {
+    if (has_ended_) return;
+    media_.get_outbox().abandon_unwritable(state_);
+    if (state_.is_closed() && state_.writable_take_numbers().empty()) return end_session({});
+    if (is_leaving_ && !has_sent_leave_ && get_unsaved_frame_count() == 0 &&
+        media_.is_last_frame_mixed(scheduler_.now())) {
+      send_leave();
+    }
+    if (!is_joining_ && needs_rejoin()) join_room();
+    scheduler_.schedule_at(media_.poll(scheduler_.now(), random_), [session = weak_from_this()] {
+      if (const auto self = session.lock()) self->poll();
+    });
+  }
+
+  Detached send_leave() {
+    const std::weak_ptr<RoomSession> session = weak_from_this();
+    has_sent_leave_ = true;
+    pb::Command command;
+    command.set_kind(pb::COMMAND_LEAVE);
+    command.set_flag(true);
+    // Everything is saved, and the seat times out if the command fails.
+    [[maybe_unused]] const auto result = co_await send_command(command);
+    if (!session.expired()) end_session({});
+  }
+
+  void end_session(const Status& status) {
+    if (std::exchange(has_ended_, true)) return;
+    media_.get_outbox().abandon_unwritable({});
+    observer_.on_ended(status);
+  }
+
+  Scheduler& scheduler_;
+  Random& random_;
+  ControlChannel& control_channel_;
+  SessionObserver& observer_;
+  const uint64_t instance_id_;
+  const Time created_at_;
+
+  pb::RoomState state_;
+  pb::Member member_;
+  protocol::Key member_key_{};
+  protocol::AnnouncementLog announcements_;
+  MediaChannel media_;
+  bool is_joining_ = false;
+  bool is_leaving_ = false;
+  bool has_sent_leave_ = false;
+  bool has_ended_ = false;
+};
+
+}  // namespace
+
+std::shared_ptr<Session> create_session(Scheduler& scheduler, Random& random,
+                                        DatagramSender& socket, ControlChannel& control_channel,
+                                        SessionObserver& observer, const SessionOptions& options) {
+  auto session =
+      std::make_shared<RoomSession>(scheduler, random, socket, control_channel, observer, options);
+  session->join_room();
+  return session;
+}
+
+}  // namespace cuckoo::session

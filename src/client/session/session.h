@@ -1,0 +1,147 @@
+#pragma once
+
+#include <memory>
+
+#include "base/datagram.h"
+#include "base/frame.h"
+#include "base/random.h"
+#include "base/scheduler.h"
+#include "base/working_set.h"
+#include "client/session/control_channel.h"
+
+namespace cuckoo::session {
+
+/// The most that a singer's capture may run ahead of the room clock.
+inline constexpr Duration kMaxLead = 200ms;
+
+/// How a lost frame can still make the live mix. The default, kAdaptive, conceals about as little
+/// as kRepeat and spares clean links the doubled payload. kNone suits metered links. kResend adds
+/// no bandwidth, but gains only where a lossy link has a short round trip; it gains nothing on the
+/// reference links. See journal/loss-repair.md.
+enum class LossRepair {
+  kNone,
+  kRepeat,    ///< Every packet also carries the previous frame.
+  kAdaptive,  ///< kRepeat while the link loses packets.
+  kResend,    ///< The receiver asks for a missing frame.
+};
+
+struct SessionOptions {
+  bool prefers_ipv6 = false;
+  /// Sends every live frame to the first standby too, which halves the median failover gap, to
+  /// 40 ms. Off because it doubles the uplink and turns a 45 ms stall of a mixer into a takeover.
+  /// It suits unmetered links to mixers on dedicated cores. See journal/failover.md.
+  bool duplicates_uplink = false;
+  LossRepair uplink_repair = LossRepair::kAdaptive;
+  LossRepair downlink_repair = LossRepair::kAdaptive;
+};
+
+/// Decoded alone, `payload` gives exactly the samples sung against [stamp, stamp + 960).
+struct CapturedFrame {
+  Tick tick = 0;
+  Stamp stamp;
+  ByteSpan payload;
+};
+
+/// What the audio path tells the mixer about itself.
+struct AudioReport {
+  /// How long before a tick's end, by the room clock, its frame is submitted. Negative if later.
+  Duration lead{};
+  Duration playout_delay{};
+  int drift_ppm = 0;
+  uint32_t concealed_frame_count = 0;
+};
+
+/// One round trip to the primary. Times are local except for `room_time`.
+struct ClockSample {
+  Time request_sent;
+  Duration hold_time{};  ///< From the request's arrival at the mixer to the reply.
+  RoomTime room_time;    ///< When the reply was sent.
+  Time reply_received;
+};
+
+struct MixFrame {
+  Tick tick = 0;
+  Stamp stamp;
+  ByteSpan payload;
+  /// Decoded, `payload` starts this many samples before the stamp's position.
+  int delay_samples = 0;
+  /// Bit i is seat i: its real frame is in this mix, or was concealed. Never the receiver's own.
+  uint8_t mixed_seats = 0;
+  uint8_t concealed_seats = 0;
+  /// Whether the receiver's own frame is in the others' mixes.
+  bool is_own_frame_mixed = false;
+  /// From the end of `tick` to its mix, and the same, now fixed, for the next tick.
+  Duration deadline{};
+  Duration next_deadline{};
+  /// How long before `deadline` the mixer sent the frame; zero if it did not.
+  Duration earliness{};
+  /// The lead at which this member's frames would just meet a deadline of zero.
+  Duration suggested_lead{};
+  /// The low 32 bits are the id of the pb::MixerEndpoint that made the frame.
+  uint64_t epoch = 0;
+  /// A repeated or resent frame, whose arrival says nothing about the link's delay.
+  bool is_repair = false;
+};
+
+/// Called synchronously from Session's functions and timers. Must not destroy the session.
+class SessionObserver {
+ public:
+  virtual ~SessionObserver() = default;
+  /// The state or the member was replaced, not advanced by an event: at the first join, and after
+  /// an absence so long that the seat or the missed events are gone.
+  virtual void on_joined(const pb::RoomState& /*state*/, const pb::Member& /*self*/) {}
+  /// Events arrive once each, with consecutive sequence numbers. `state` includes `event`.
+  virtual void on_room_event(const pb::RoomEvent& /*event*/, const pb::RoomState& /*state*/) {}
+  /// The room clock is continuous across failovers. It can step when a room loses all its mixers.
+  virtual void on_clock_sample(const ClockSample& /*sample*/) {}
+  /// In arrival order. A tick can arrive twice, from two mixers or as a repair.
+  virtual void on_mix_frame(const MixFrame& /*frame*/) {}
+  /// Called just before each datagram that carries the frame of `tick` is sent.
+  virtual void on_frame_sending(Tick /*tick*/, uint32_t /*mixer_id*/) {}
+  /// Exactly one of these two follows for each recorded frame that submit_frame() accepted. A frame
+  /// is abandoned if its take is sealed, or the session ends, before it is acknowledged.
+  virtual void on_frame_saved(Stamp /*stamp*/) {}
+  virtual void on_frame_abandoned(Stamp /*stamp*/) {}
+  /// Success if the member left or the room closed; an error if refused, removed or replaced.
+  virtual void on_ended(const Status& /*status*/) {}
+};
+
+/// One member's protocol state: joining, encrypted links to three mixers, failover, room events,
+/// and resending frames until they are saved. It knows nothing of audio. Single-threaded; it may be
+/// destroyed while the scheduler runs on.
+class Session {
+ public:
+  virtual ~Session() = default;
+
+  virtual void receive_datagram(const SocketAddress& source, ByteSpan datagram) = 0;
+
+  /// Returns the live mix frame of a datagram without receiving it, so that a link emulator can
+  /// record what it drops. The payload is valid until this thread's next call.
+  virtual std::optional<MixFrame> peek_mix_frame(ByteSpan datagram) = 0;
+
+  /// Sends the frame before returning, and keeps it until it is saved. Returns false, and ignores
+  /// the frame, unless its tick and stamp are above all earlier ones (of earlier runs of the app
+  /// too) and the member is an unmuted singer who is not leaving.
+  virtual bool submit_frame(const CapturedFrame& frame) = 0;
+  virtual void set_audio_report(const AudioReport& report) = 0;
+
+  /// Assigns command.id if it is 0, and retries. Any error but kUnknownOutcome is a rejection.
+  virtual Future<Result<pb::RoomEvent>> send_command(pb::Command command) = 0;
+  /// Waits until every frame is saved, gives up the seat, then calls on_ended().
+  virtual void leave_room() = 0;
+
+  /// Both are empty until on_joined().
+  [[nodiscard]] virtual const pb::RoomState& get_room_state() const = 0;
+  [[nodiscard]] virtual const pb::Member& get_member() const = 0;
+  [[nodiscard]] virtual size_t get_unsaved_frame_count() const = 0;
+
+  /// Adds what sending and receiving the next frame will touch.
+  virtual void list_working_set(WorkingSet& working_set) const = 0;
+};
+
+/// Starts joining at once. The references must outlive the session.
+std::shared_ptr<Session> create_session(Scheduler& scheduler, Random& random,
+                                        DatagramSender& socket, ControlChannel& control_channel,
+                                        SessionObserver& observer, const SessionOptions& options);
+
+}  // namespace cuckoo::session

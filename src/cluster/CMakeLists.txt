@@ -1,0 +1,1 @@
+cuckoo_add_module(cluster DEPENDS cuckoo_protocol TEST_DEPENDS cuckoo_simulator)

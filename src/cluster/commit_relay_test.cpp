@@ -1,0 +1,92 @@
+#include "cluster/commit_relay.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "cluster/test_node.h"
+
+namespace cuckoo::cluster {
+namespace {
+
+/// One relay and the fewest other nodes with which it is used.
+class CommitRelayTest : public testing::Test {
+ public:
+  CommitRelayTest() {
+    serve_relayed_commits(
+        {relay.node.process, relay.node.random, relay.node.transport, relay_store},
+        relay.directory);
+    while (other_nodes.size() + 2 < RelayingStore::kMinNodeCount)
+      other_nodes.emplace_back(simulation, "mixer-" + std::to_string(other_nodes.size()),
+                               pb::NODE_ROLE_MIXER);
+    world.run_for(2s);
+  }
+  ~CommitRelayTest() override { world.kill_all(); }
+
+  Result<Revision> swap_value(const std::string& value, Revision expected_revision,
+                              Duration timeout = 3s) {
+    return world.wait_for(
+        store.commit({.conditions = {{"key", expected_revision}}, .puts = {{"key", value}}}),
+        timeout);
+  }
+
+  void write_for_five_seconds(Duration interval) {
+    for (int64_t count = 5s / interval; count > 0; --count) {
+      revision = *swap_value("value", revision);
+      world.run_for(interval);
+    }
+  }
+
+  void partition_writer_from_etcd() {
+    simulation.network.add_partition({"writer"}, {"etcd-0", "etcd-1", "etcd-2"});
+  }
+
+  simulator::Simulation simulation;
+  simulator::World& world = simulation.world;
+  TestNode relay{simulation, "relay", pb::NODE_ROLE_COORDINATOR};
+  TestNode writer{simulation, "writer", pb::NODE_ROLE_MIXER};
+  std::deque<TestNode> other_nodes;
+  RelayingStore store{writer.node.get_environment(), writer.directory};
+  RelayingStore relay_store{relay.node.get_environment(), relay.directory};
+  Revision revision = 0;
+};
+
+TEST_F(CommitRelayTest, BusyClusterSwapsAndDeletesThroughTheRelay) {
+  write_for_five_seconds(20ms);
+  partition_writer_from_etcd();
+  const Revision new_revision = *swap_value("new", revision);
+  EXPECT_EQ(swap_value("stale", revision).error().code, ErrorCode::kConflict);
+  const KeyValue entry = *world.wait_for(relay.node.key_value_store.get("key"));
+  EXPECT_EQ(entry.value, "new");
+  EXPECT_EQ(entry.revision, new_revision);
+  EXPECT_TRUE(
+      world.wait_for(store.commit({.conditions = {{"key", new_revision}}, .deletes = {"key"}})));
+  EXPECT_EQ(world.wait_for(relay.node.key_value_store.get("key"))->revision, 0);
+  EXPECT_FALSE(swap_value("a creation is not relayed", 0));
+}
+
+TEST_F(CommitRelayTest, QuietClusterDoesNotDependOnTheRelay) {
+  write_for_five_seconds(20ms);
+  write_for_five_seconds(100ms);
+  relay.node.process.pause();
+  EXPECT_TRUE(swap_value("new", revision, 20ms));
+}
+
+TEST_F(CommitRelayTest, PausedRelayIsBypassedAndItsLateWriteHasNoEffect) {
+  write_for_five_seconds(20ms);
+  relay.node.process.pause();
+  EXPECT_EQ(swap_value("late", revision, 310ms).error().code, ErrorCode::kUnknownOutcome);
+  EXPECT_TRUE(swap_value("new", revision, 20ms));
+  relay.node.process.resume();
+  world.run_for(3s);
+  EXPECT_EQ(world.wait_for(store.get("key"))->value, "new");
+}
+
+TEST_F(CommitRelayTest, SlowCommitIsNoFailureOfTheRelay) {
+  write_for_five_seconds(20ms);
+  simulation.etcd.set_commit_delay(600ms);
+  EXPECT_TRUE(swap_value("new", revision));
+}
+
+}  // namespace
+}  // namespace cuckoo::cluster

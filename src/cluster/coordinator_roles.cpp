@@ -1,0 +1,42 @@
+#include "cluster/coordinator_roles.h"
+
+#include <algorithm>
+
+namespace cuckoo::cluster {
+
+const std::vector<std::string>& CoordinatorRoles::list_indexers() {
+  update_roles();
+  return indexer_addresses_;
+}
+
+const std::vector<std::string>& CoordinatorRoles::list_relays() {
+  update_roles();
+  return relay_addresses_;
+}
+
+void CoordinatorRoles::update_roles() {
+  if (std::exchange(directory_version_, directory_.get_version()) == directory_.get_version())
+    return;
+  std::multimap<Revision, const pb::NodeRecord*> by_registration;
+  for (const auto& [node_id, node] : directory_.get_nodes()) {
+    if (node.role() != pb::NODE_ROLE_COORDINATOR || node.is_draining()) continue;
+    if (const auto revision = directory_.find_registration_revision(node_id))
+      by_registration.emplace(*revision, &node);
+  }
+  std::map<std::string_view, size_t> rack_sizes;
+  std::multimap<size_t, const pb::NodeRecord*> by_rank_in_rack;
+  for (const auto& [revision, node] : by_registration)
+    by_rank_in_rack.emplace(rack_sizes[node->rack()]++, node);
+  std::vector<std::string> addresses;
+  for (const auto& [rank, node] : by_rank_in_rack) {
+    if (addresses.size() < kIndexerCount + kRelayCount) addresses.push_back(node->rpc_address());
+  }
+  // The two sets overlap only if there are too few coordinators.
+  const auto limit_count = [&](size_t count) {
+    return static_cast<std::ptrdiff_t>(std::min(count, addresses.size()));
+  };
+  indexer_addresses_.assign(addresses.begin(), addresses.begin() + limit_count(kIndexerCount));
+  relay_addresses_.assign(addresses.end() - limit_count(kRelayCount), addresses.end());
+}
+
+}  // namespace cuckoo::cluster

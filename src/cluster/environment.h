@@ -1,0 +1,19 @@
+#pragma once
+
+#include "base/random.h"
+#include "base/scheduler.h"
+#include "cluster/key_value_store.h"
+#include "cluster/transport.h"
+
+namespace cuckoo {
+
+/// Everything that a server node's control logic can reach, real or simulated. All of it is used on
+/// the scheduler's thread. A node stops its event loop before it destroys its services.
+struct Environment {
+  Scheduler& scheduler;
+  Random& random;
+  Transport& transport;
+  cluster::KeyValueStore& key_value_store;
+};
+
+}  // namespace cuckoo

@@ -1,0 +1,92 @@
+#include "cluster/member_selector.h"
+
+#include "base/log.h"
+
+namespace cuckoo::cluster {
+namespace {
+
+/// The delay between probes of one member, and before the first probe of the other members. Probes
+/// overlap, because one that an election swallows is never answered.
+constexpr Duration kProbeInterval = 150ms;
+constexpr Duration kProbeTimeout = 750ms;
+constexpr Duration kQuickProbeTimeout = 50ms;
+
+}  // namespace
+
+MemberSelector::MemberSelector(Scheduler& scheduler, size_t member_count, size_t first_member_index,
+                               Sender<Unit> send_probe)
+    : scheduler_(scheduler),
+      member_count_(member_count),
+      member_index_(first_member_index),
+      send_probe_(std::move(send_probe)) {}
+
+void MemberSelector::monitor_next_operation() {
+  scheduler_.schedule_after(get_threshold(), [this, operation_id = operation_count_ + 1] {
+    if (abort_functions_.contains(operation_id)) probe_members();
+  });
+}
+
+Detached MemberSelector::probe_members() {
+  if (probe_) co_return;
+  const std::shared_ptr<Probe> probe = probe_ = std::make_shared<Probe>(Probe{operation_count_});
+  probe_member(member_index_);
+  while (true) {
+    co_await scheduler_.sleep_for(kProbeInterval);
+    if (probe != probe_) co_return;
+    if (last_answer_time_ <= scheduler_.now() - get_threshold()) {
+      probe->last_lost_operation_id = operation_count_;
+    }
+    for (size_t index = 0; index < member_count_; ++index)
+      probe_member((member_index_ + index) % member_count_);
+  }
+}
+
+Detached MemberSelector::probe_member(size_t index) {
+  const std::shared_ptr<Probe> probe = probe_;
+
+  const bool is_first = !std::exchange(probe->has_started, true);
+  const Time start = scheduler_.now();
+  const Status status = co_await send_probe_(index, kProbeTimeout);
+  if (probe != probe_) co_return;
+  // A member that still answers calls is only slow. Leaving it would abort writes and restart
+  // watches, and so add to the load that made it slow.
+  if (last_answer_time_ > start - get_threshold() && (index != member_index_ || !status)) co_return;
+  if (status) {
+    // If a later probe overtakes the first, that one and what preceded it were lost.
+    if (is_first) probe->last_lost_operation_id = 0;
+    finish_probe(index);
+    if (!is_first || scheduler_.now() - start > kProbeInterval) abort_lost_operations();
+  }
+}
+
+void MemberSelector::finish_probe(size_t healthy_index) {
+  uint64_t last_lost_operation_id = std::exchange(probe_, nullptr)->last_lost_operation_id;
+  if (std::exchange(member_index_, healthy_index) != healthy_index) {
+    log_info("using the etcd member at index {} of the endpoints", healthy_index);
+    lasting_operation_ids_.clear();
+    last_lost_operation_id = operation_count_;
+  }
+  abort_operations(last_lost_operation_id);
+}
+
+// A slow probe and then a quick one mean that an election has ended, not that etcd is slow.
+Detached MemberSelector::abort_lost_operations() {
+  const uint64_t last_lost_operation_id = operation_count_;
+  co_await scheduler_.sleep_for(get_threshold());
+
+  const Status status = co_await send_probe_(member_index_, kQuickProbeTimeout);
+  if (!status) co_return;
+  attempt_timeouts_.fill(kMinAttemptTimeout);
+  abort_operations(last_lost_operation_id);
+}
+
+void MemberSelector::abort_operations(uint64_t last_lost_operation_id) {
+  for (uint64_t operation_id = 0;;) {
+    const auto entry = abort_functions_.upper_bound(operation_id);
+    if (entry == abort_functions_.end() || entry->first > last_lost_operation_id) return;
+    operation_id = entry->first;
+    if (!lasting_operation_ids_.contains(operation_id)) abort_functions_.extract(entry).mapped()();
+  }
+}
+
+}  // namespace cuckoo::cluster

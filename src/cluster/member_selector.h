@@ -1,0 +1,147 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <set>
+
+#include "base/scheduler.h"
+#include "cluster/call_window.h"
+#include "cluster/key_value_store.h"
+
+namespace cuckoo::cluster {
+
+/// Returns for how long an etcd member may be silent before a node suspects it. In a large cluster
+/// a false alarm makes hundreds of nodes list their keys again, which causes the next one.
+inline Duration get_slow_call_threshold(size_t node_count) {
+  return std::clamp<Duration>(2ms * node_count, 150ms, 600ms);
+}
+
+/// Sends requests to one etcd member at a time. When a call fails or is slow, it probes the members
+/// and moves to one that can reach a quorum. Must live as long as the event loop runs.
+class MemberSelector {
+ public:
+  /// Whether a request may be sent again when its outcome is unknown.
+  enum class Idempotency { kIdempotent, kAtMostOnce };
+  template <typename T>
+  using Sender = std::function<Future<Result<T>>(size_t member_index, Duration timeout)>;
+
+  /// `send_probe` makes a linearizable read, which succeeds only in contact with a quorum.
+  MemberSelector(Scheduler& scheduler, size_t member_count, size_t first_member_index,
+                 Sender<Unit> send_probe);
+
+  /// Resolves within `timeout`. Fails with kUnknownOutcome only for kAtMostOnce.
+  template <typename T>
+  Future<Result<T>> call(Sender<T> send_request, Idempotency idempotency,
+                         Duration timeout = KeyValueStore::kTimeout) {
+    const Time deadline = scheduler_.now() + timeout;
+    CallWindow& window = windows_[static_cast<size_t>(idempotency)];
+    if (!window.try_acquire_slot()) {
+      const bool has_slot = co_await window.wait_for_slot();
+      if (!has_slot) {
+        co_return Error{ErrorCode::kUnavailable,
+                        "etcd is unavailable: earlier calls are unanswered"};
+      }
+    }
+    Future<Result<T>> completion = call_until(deadline, std::move(send_request), idempotency);
+    Result<T> reply = co_await completion;
+    window.release_slot();
+    co_return reply;
+  }
+
+  /// Bypasses the window, for calls whose rate is bounded and that must not queue: lease renewals.
+  template <typename T>
+  Future<Result<T>> call_until(Time deadline, Sender<T> send_request, Idempotency idempotency) {
+    constexpr Duration kRetryDelay = 50ms;
+    while (true) {
+      monitor_next_operation();
+      const Time start = scheduler_.now();
+      Duration& attempt_timeout = attempt_timeouts_[static_cast<size_t>(idempotency)];
+      Result<T> reply = co_await make_abortable(
+          send_request(member_index_, std::min(attempt_timeout, deadline - start)));
+      attempt_timeout = std::max(kMinAttemptTimeout, 3 * (scheduler_.now() - start));
+
+      const bool is_unknown = reply.has_error(ErrorCode::kUnknownOutcome);
+      const bool is_answered = !is_unknown && !reply.has_error(ErrorCode::kUnavailable);
+      for (CallWindow& window : windows_) window.record_attempt(is_answered);
+      if (is_answered) co_return reply;
+      if (is_unknown && idempotency == Idempotency::kAtMostOnce) co_return reply;
+      if (scheduler_.now() + 2 * kRetryDelay > deadline) {
+        co_return Error{ErrorCode::kUnavailable, "etcd is unavailable: " + reply.error().message};
+      }
+      co_await scheduler_.sleep_for(kRetryDelay);
+    }
+  }
+
+  /// Fails `operation`, which waits for the current member, once that member is found to have lost
+  /// it. An operation that `outlasts_elections`, such as a watch, fails only if the member changes.
+  template <typename T>
+  Future<Result<T>> make_abortable(Future<Result<T>> operation, bool outlasts_elections = false) {
+    const Promise<Result<T>> promise;
+    const uint64_t operation_id = ++operation_count_;
+    abort_functions_[operation_id] = [promise] {
+      promise.resolve(Error{ErrorCode::kUnknownOutcome, "the etcd member is unresponsive"});
+    };
+    if (outlasts_elections) lasting_operation_ids_.insert(operation_id);
+    operation.then([this, promise, operation_id](Result<T> result) {
+      const bool has_failed =
+          result.has_error(ErrorCode::kUnknownOutcome) || result.has_error(ErrorCode::kUnavailable);
+      lasting_operation_ids_.erase(operation_id);
+      if (abort_functions_.erase(operation_id) != 0) {
+        if (has_failed) {
+          probe_members();
+        } else {
+          last_answer_time_ = scheduler_.now();
+        }
+      }
+      promise.resolve(std::move(result));
+    });
+    return promise.get_future();
+  }
+
+  [[nodiscard]] size_t get_member_index() const { return member_index_; }
+
+  /// `count_nodes` returns the number of nodes that share etcd. The default is 1.
+  void set_node_counter(std::function<size_t()> count_nodes) {
+    count_nodes_ = std::move(count_nodes);
+  }
+  [[nodiscard]] size_t get_node_count() const { return count_nodes_(); }
+
+ private:
+  /// Above the 650 ms commits with which commands must still apply in time.
+  static constexpr Duration kMinAttemptTimeout = 700ms;
+
+  struct Probe {
+    /// Operations that began before a failed probe of their member are lost or in TCP backoff.
+    uint64_t last_lost_operation_id = 0;
+    bool has_started = false;
+  };
+
+  [[nodiscard]] Duration get_threshold() const { return get_slow_call_threshold(count_nodes_()); }
+  void monitor_next_operation();
+  Detached probe_members();
+  Detached probe_member(size_t index);
+  void finish_probe(size_t healthy_index);
+  Detached abort_lost_operations();
+  void abort_operations(uint64_t last_lost_operation_id);
+
+  Scheduler& scheduler_;
+  /// By Idempotency, so that slow writes cannot take the slots of reads.
+  std::array<CallWindow, 2> windows_{CallWindow(scheduler_), CallWindow(scheduler_)};
+  const size_t member_count_;
+  size_t member_index_;
+  const Sender<Unit> send_probe_;
+  std::function<size_t()> count_nodes_ = [] { return 1; };
+  /// Null unless the members are being probed.
+  std::shared_ptr<Probe> probe_;
+  /// Each function fails one operation that waits for the current member.
+  std::map<uint64_t, std::function<void()>> abort_functions_;
+  std::set<uint64_t> lasting_operation_ids_;
+  uint64_t operation_count_ = 0;
+  Time last_answer_time_ = Time::min();
+  /// By Idempotency. etcd silently drops a request when its leader changes, so the timeout is short
+  /// unless requests have lately been slow.
+  std::array<Duration, 2> attempt_timeouts_{kMinAttemptTimeout, kMinAttemptTimeout};
+};
+
+}  // namespace cuckoo::cluster

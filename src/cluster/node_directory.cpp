@@ -1,0 +1,148 @@
+#include "cluster/node_directory.h"
+
+#include "base/log.h"
+#include "base/text.h"
+#include "cluster/keys.h"
+#include "cluster/member_selector.h"
+
+namespace cuckoo::cluster {
+namespace {
+constexpr Duration kLeaseTimeToLive = 5s;
+constexpr Duration kRenewalRetryDelay = 62500us;
+
+Duration get_renewal_interval(size_t node_count) {
+  return 100ms + get_slow_call_threshold(node_count);
+}
+
+/// Outlasts a renewal interval and a change of etcd member.
+Duration get_connection_timeout(size_t node_count) {
+  return 200ms + 3 * get_slow_call_threshold(node_count);
+}
+
+}  // namespace
+
+NodeDirectory::NodeDirectory(Environment environment, pb::NodeRecord self)
+    : environment_(environment),
+      self_(std::move(self)),
+      mirror_(environment, kNodePrefix, std::bind_front(&NodeDirectory::apply_events, this)) {
+  self_.set_incarnation(environment_.random());
+  nodes_[self_.id()] = self_;
+  maintain_registration();
+}
+
+const pb::NodeRecord& NodeDirectory::get_self() const { return self_; }
+
+const std::map<std::string, pb::NodeRecord>& NodeDirectory::get_nodes() const { return nodes_; }
+
+const pb::NodeRecord* NodeDirectory::find_node(const std::string& node_id) const {
+  const auto found = nodes_.find(node_id);
+  return found == nodes_.end() ? nullptr : &found->second;
+}
+
+std::optional<Revision> NodeDirectory::find_registration_revision(
+    const std::string& node_id) const {
+  const auto found = registration_revisions_.find(node_id);
+  return found == registration_revisions_.end() ? std::nullopt : std::optional(found->second);
+}
+
+const std::string* NodeDirectory::find_last_rpc_address(const std::string& node_id) const {
+  const auto found = last_rpc_addresses_.find(node_id);
+  return found == last_rpc_addresses_.end() ? nullptr : &found->second;
+}
+
+bool NodeDirectory::is_connected(Duration margin) const {
+  return mirror_.is_loaded() && environment_.scheduler.now() + margin < connected_until_;
+}
+
+void NodeDirectory::mark_draining() {
+  self_.set_is_draining(true);
+  nodes_[self_.id()] = self_;
+  if (lease_id_ != 0 && is_record_stale()) publish_record();
+}
+
+Detached NodeDirectory::maintain_registration() {
+  for (bool was_reachable = true;;) {
+    const Status status = co_await refresh_lease();
+    if (was_reachable && !status) log_warning("cannot renew the lease: {}", status.error().message);
+    if (!was_reachable && status) log_info("renewed the lease");
+    was_reachable = static_cast<bool>(status);
+    if (status) {
+      connected_until_ = environment_.scheduler.now() + get_connection_timeout(nodes_.size());
+      if (is_record_stale()) co_await publish_record();
+    }
+    co_await environment_.scheduler.sleep_for(status ? get_renewal_delay() : kRenewalRetryDelay);
+  }
+}
+
+// Groups of nodes renew at the same wall time, because waking etcd costs more than a renewal does.
+Duration NodeDirectory::get_renewal_delay() const {
+  constexpr int64_t kGroupSize = 32;
+  const Duration interval = get_renewal_interval(nodes_.size());
+  const int64_t group_count = 1 + std::ssize(nodes_) / kGroupSize;
+  const auto group_index = static_cast<int64_t>(self_.incarnation() % group_count);
+  const Duration phase = environment_.scheduler.get_wall_time().time_since_epoch() +
+                         interval * group_index / group_count;
+  // A timer that fires just before the wall clock's boundary must not cause two renewals.
+  constexpr Duration kMinDelay = 10ms;
+  return kMinDelay + interval - (phase + kMinDelay) % interval;
+}
+
+Future<Status> NodeDirectory::refresh_lease() {
+  if (lease_id_ != 0) {
+    const Status status = co_await environment_.key_value_store.renew_lease(lease_id_);
+    if (!status.has_error(ErrorCode::kNotFound)) co_return status;
+    lease_id_ = 0;
+  }
+  const Result<LeaseId> lease_id =
+      co_await environment_.key_value_store.grant_lease(kLeaseTimeToLive);
+  if (!lease_id) co_return lease_id.error();
+  lease_id_ = *lease_id;
+  lease_grant_time_ = environment_.scheduler.now();
+  co_return Status();
+}
+
+// A new process replaces its predecessor's record. Afterwards it leaves another incarnation's
+// record alone, so a paused process that resumes does not displace its replacement.
+bool NodeDirectory::is_record_stale() const {
+  if (!has_registered_ || !registered_record_) return true;
+  return registered_record_->incarnation() == self_.incarnation() &&
+         registered_record_->is_draining() != self_.is_draining();
+}
+
+Future<> NodeDirectory::publish_record() {
+  Transaction transaction;
+  transaction.puts.push_back({kNodePrefix + self_.id(), self_.SerializeAsString(), lease_id_});
+  const Result<Revision> revision = co_await environment_.key_value_store.commit(transaction);
+  if (revision) has_registered_ = true;
+  co_return Unit();
+}
+
+void NodeDirectory::apply_events(const std::vector<WatchEvent>& events) {
+  ++version_;
+  for (const WatchEvent& event : events) {
+    const std::string node_id = event.entry.key.substr(kNodePrefix.size());
+    std::optional<pb::NodeRecord> record;
+    if (!event.is_deleted && !record.emplace().ParseFromString(event.entry.value)) {
+      log_error("etcd key {} holds a malformed node record", quote_text(event.entry.key));
+      record.reset();
+    }
+    if (record && (node_id != self_.id() || record->incarnation() == self_.incarnation())) {
+      registration_revisions_[node_id] = event.entry.revision;
+    } else {
+      registration_revisions_.erase(node_id);
+    }
+    if (node_id == self_.id()) {
+      if (record && record->rpc_address() != self_.rpc_address()) {
+        log_warning("node id {} is also registered at {}", node_id, record->rpc_address());
+      }
+      registered_record_ = record;
+    } else if (record) {
+      nodes_[node_id] = *record;
+      last_rpc_addresses_[node_id] = record->rpc_address();
+    } else {
+      nodes_.erase(node_id);
+    }
+  }
+}
+
+}  // namespace cuckoo::cluster

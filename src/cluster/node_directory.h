@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/environment.h"
+#include "cluster/prefix_mirror.h"
+#include "protocol/records.pb.h"
+
+namespace cuckoo::cluster {
+
+/// Keeps this node registered under a lease, and mirrors the registered nodes. While etcd is
+/// unreachable the last known nodes stay listed.
+class NodeDirectory {
+ public:
+  /// Fills in self.incarnation and starts at once.
+  NodeDirectory(Environment environment, pb::NodeRecord self);
+
+  [[nodiscard]] const pb::NodeRecord& get_self() const;
+  /// By node id, this node included.
+  [[nodiscard]] const std::map<std::string, pb::NodeRecord>& get_nodes() const;
+  [[nodiscard]] const pb::NodeRecord* find_node(const std::string& node_id) const;
+  /// Also knows nodes whose lease has expired, which may be cut off only from etcd.
+  [[nodiscard]] const std::string* find_last_rpc_address(const std::string& node_id) const;
+  /// Time since this node registered, or did so again after its lease had expired.
+  [[nodiscard]] Duration get_lease_age() const {
+    return environment_.scheduler.now() - lease_grant_time_;
+  }
+  /// Returns the revision of the node's record. For this node, that of its current incarnation.
+  [[nodiscard]] std::optional<Revision> find_registration_revision(
+      const std::string& node_id) const;
+  /// Rises whenever get_nodes() may have changed in etcd.
+  [[nodiscard]] uint64_t get_version() const { return version_; }
+  /// True if the nodes are loaded and the lease was renewed within the last 650 ms, or up to 2 s in
+  /// a large cluster. `margin` shortens that time.
+  [[nodiscard]] bool is_connected(Duration margin = {}) const;
+  /// Publishes is_draining.
+  void mark_draining();
+
+ private:
+  Detached maintain_registration();
+  [[nodiscard]] Duration get_renewal_delay() const;
+  Future<Status> refresh_lease();
+  Future<> publish_record();
+  [[nodiscard]] bool is_record_stale() const;
+  void apply_events(const std::vector<WatchEvent>& events);
+
+  Environment environment_;
+  pb::NodeRecord self_;
+  std::map<std::string, pb::NodeRecord> nodes_;
+  std::map<std::string, Revision> registration_revisions_;
+  std::map<std::string, std::string> last_rpc_addresses_;
+  /// What etcd holds under this node's id.
+  std::optional<pb::NodeRecord> registered_record_;
+  uint64_t version_ = 0;
+  LeaseId lease_id_ = 0;
+  Time lease_grant_time_ = environment_.scheduler.now();
+  Time connected_until_ = Time::min();
+  bool has_registered_ = false;
+  PrefixMirror mirror_;
+};
+
+}  // namespace cuckoo::cluster

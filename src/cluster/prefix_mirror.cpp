@@ -1,0 +1,139 @@
+#include "cluster/prefix_mirror.h"
+
+#include <algorithm>
+
+#include "cluster/keys.h"
+
+namespace cuckoo::cluster {
+namespace {
+
+constexpr Duration kListingRetryDelay = 150ms;
+
+Future<Error> resolve_at_end(Future<Error> watch, Promise<bool> has_started) {
+  Error error = co_await watch;
+  has_started.resolve(false);
+  co_return error;
+}
+
+}  // namespace
+
+PrefixMirror::PrefixMirror(Environment environment, std::string prefix,
+                           KeyValueStore::WatchHandler handler, Resumption resumption)
+    : environment_(environment), prefix_(std::move(prefix)), handler_(std::move(handler)) {
+  follow_prefix(resumption);
+}
+
+Detached PrefixMirror::follow_prefix(Resumption resumption) {
+  const KeyValueStore::WatchHandler watch_handler =
+      std::bind_front(&PrefixMirror::apply_changes, this);
+  for (bool can_replay = false;;) {
+    const Result<std::string> history_id = co_await read_history_id();
+    if (history_id) {
+      Future<Error> end =
+          can_replay && *history_id == history_id_
+              ? environment_.key_value_store.watch(prefix_, revision_, watch_handler)
+              : watch_and_list(*history_id);
+      const Error error = co_await end;
+      can_replay = resumption == Resumption::kReplay && error.code != ErrorCode::kNotFound;
+    }
+    // Jittered, because the loss of an etcd member breaks many nodes' watches at once.
+    co_await environment_.scheduler.sleep_for(
+        from_milliseconds(50 + 200 * environment_.random.draw_fraction()));
+  }
+}
+
+// The watch starts first. One that started at the listing's revision would be behind from the
+// start.
+Future<Error> PrefixMirror::watch_and_list(std::string history_id) {
+  // Holds the changes that arrive during the listing, and nothing afterwards.
+  const auto early_events = std::make_shared<std::optional<std::vector<WatchEvent>>>(std::in_place);
+  std::optional<Future<Error>> end;
+  Future<bool> start = [&] {
+    // Only the watch owns the promise, so that it and this coroutine form no cycle.
+    const Promise<bool> has_started;
+    const auto handler = [this, early_events, has_started](const std::vector<WatchEvent>& events) {
+      if (!*early_events) return apply_changes(events);
+      std::ranges::copy(events, std::back_inserter(**early_events));
+      has_started.resolve(true);
+    };
+    end = resolve_at_end(
+        environment_.key_value_store.watch(prefix_, KeyValueStore::kCurrentRevision, handler),
+        has_started);
+    return has_started.get_future();
+  }();
+  for (const bool has_started = co_await start; has_started && !end->is_ready();) {
+    (*early_events)->clear();
+    const Status status = co_await list_prefix(history_id);
+    if (status) {
+      apply_changes(*std::exchange(*early_events, std::nullopt));
+      co_return co_await *end;
+    }
+    co_await environment_.scheduler.sleep_for(kListingRetryDelay);
+  }
+  co_return Error{ErrorCode::kNotFound, "the watch ended before the keys were listed"};
+}
+
+// An etcd cluster that restarts empty counts revisions from 1 again, and a watch from an old
+// revision would miss its changes. The first mirror to find the key absent marks the new history.
+Future<Result<std::string>> PrefixMirror::read_history_id() {
+  const Result<KeyValue> entry = co_await environment_.key_value_store.get(kHistoryIdKey);
+  if (!entry) co_return entry.error();
+  if (entry->revision != 0) co_return entry->value;
+  const std::string history_id = std::to_string(environment_.random());
+  Transaction transaction;
+  transaction.conditions.push_back({kHistoryIdKey, 0});
+  transaction.puts.push_back({kHistoryIdKey, history_id});
+  const Result<Revision> revision = co_await environment_.key_value_store.commit(transaction);
+  if (revision.has_error(ErrorCode::kConflict)) co_return co_await read_history_id();
+  if (!revision) co_return revision.error();
+  co_return history_id;
+}
+
+Future<Status> PrefixMirror::list_prefix(std::string history_id) {
+  std::vector<WatchEvent> events;
+  auto unlisted_keys = key_revisions_;
+  RangeRequest request{.prefix = prefix_};
+  for (bool has_more = true; has_more;) {
+    Result<RangePage> page = co_await environment_.key_value_store.get_range(request);
+    if (!page) co_return page.error();
+    request.revision = page->revision;
+    has_more = page->has_more;
+    for (KeyValue& entry : page->entries) {
+      request.start_after = entry.key;
+      const auto known = unlisted_keys.extract(entry.key);
+      if (!known || known.mapped() != entry.revision || history_id != history_id_)
+        events.push_back({std::move(entry), false});
+    }
+  }
+  for (const auto& [key, revision] : unlisted_keys) {
+    events.push_back({{key, "", request.revision}, true});
+  }
+  history_id_ = history_id;
+  listed_revision_ = request.revision;
+  apply_events(events, request.revision);
+  is_loaded_ = true;
+  co_return Status();
+}
+
+void PrefixMirror::apply_changes(const std::vector<WatchEvent>& events) {
+  // The listing already has the changes up to its revision.
+  const auto first = std::ranges::find_if(
+      events, [&](const WatchEvent& event) { return event.entry.revision > listed_revision_; });
+  if (first == events.end()) return;
+  if (first != events.begin()) return apply_changes({first, events.end()});
+  apply_events(events, events.back().entry.revision);
+}
+
+void PrefixMirror::apply_events(const std::vector<WatchEvent>& events, Revision revision) {
+  for (const WatchEvent& event : events) {
+    if (event.is_deleted) {
+      key_revisions_.erase(event.entry.key);
+    } else {
+      key_revisions_[event.entry.key] = event.entry.revision;
+    }
+  }
+  revision_ = revision;
+  handler_(events);
+}
+
+}  // namespace cuckoo::cluster

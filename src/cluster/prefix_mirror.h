@@ -1,0 +1,52 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "cluster/environment.h"
+
+namespace cuckoo::cluster {
+
+/// Follows the keys under one prefix: lists them in pages, watches for changes, and lists again if
+/// the watch falls too far behind or etcd restarts empty (revisions then start over). It keeps
+/// only each key's revision; the handler keeps the values. Must live as long as the event loop
+/// runs.
+class PrefixMirror {
+ public:
+  /// What follows a broken watch. To replay changes, etcd scans the history of all keys while
+  /// writes wait, so replaying suits only a prefix that changes often.
+  enum class Resumption { kList, kReplay };
+
+  /// Starts at once. Each call of `handler` takes the keys from one consistent state to a later
+  /// one. The first call, made even if it has no event, carries the initial listing. After a
+  /// later listing, one call carries the net difference, so changes can be skipped.
+  PrefixMirror(Environment environment, std::string prefix, KeyValueStore::WatchHandler handler,
+               Resumption resumption = Resumption::kList);
+  PrefixMirror(const PrefixMirror&) = delete;
+
+  /// True once the handler's first call has returned.
+  [[nodiscard]] bool is_loaded() const { return is_loaded_; }
+  /// The revision of the state that the current or last call of the handler leads to.
+  [[nodiscard]] Revision get_revision() const { return revision_; }
+  /// The revision of the last listing. No change after it was skipped.
+  [[nodiscard]] Revision get_listed_revision() const { return listed_revision_; }
+
+ private:
+  Detached follow_prefix(Resumption resumption);
+  Future<Result<std::string>> read_history_id();
+  /// Resolves when the watch ends, with kNotFound if the listing was not complete by then.
+  Future<Error> watch_and_list(std::string history_id);
+  Future<Status> list_prefix(std::string history_id);
+  void apply_changes(const std::vector<WatchEvent>& events);
+  void apply_events(const std::vector<WatchEvent>& events, Revision revision);
+
+  Environment environment_;
+  std::string prefix_;
+  KeyValueStore::WatchHandler handler_;
+  std::unordered_map<std::string, Revision> key_revisions_;
+  std::string history_id_;
+  Revision revision_ = 0;
+  Revision listed_revision_ = 0;
+  bool is_loaded_ = false;
+};
+
+}  // namespace cuckoo::cluster

@@ -1,0 +1,91 @@
+#include "cluster/relay.h"
+
+#include <algorithm>
+
+#include "cluster/relay.pb.h"
+
+namespace cuckoo::cluster {
+namespace {
+
+/// One of them may be down.
+constexpr size_t kRelayCount = 2;
+
+Transport::Reply call_node(Environment environment, const NodeDirectory& directory,
+                           const pb::RelayRequest& request) {
+  const pb::NodeRecord* node = directory.find_node(request.node_id());
+  if (node == nullptr) {
+    return make_ready_future<Result<std::string>>(
+        Error{ErrorCode::kUnavailable, request.node_id() + " is not registered"});
+  }
+  return environment.transport.call_method(node->rpc_address(), request.method(), request.request(),
+                                           request.timeout_ms() * 1ms);
+}
+
+std::vector<std::string> draw_relay_addresses(const NodeDirectory& directory, Random& random) {
+  std::vector<std::string> addresses;
+  for (const auto& [node_id, node] : directory.get_nodes()) {
+    if (node.role() == pb::NODE_ROLE_COORDINATOR) addresses.push_back(node.rpc_address());
+  }
+  std::ranges::shuffle(addresses, random);
+  addresses.resize(std::min(addresses.size(), kRelayCount));
+  return addresses;
+}
+
+/// Resolves with the node's first reply, or with the last error if no copy of the call reached it.
+struct RelayedCall {
+  void add_reply(Result<std::string> reply) {
+    const bool is_unanswered =
+        reply.has_error(ErrorCode::kUnavailable) || reply.has_error(ErrorCode::kUnknownOutcome);
+    if (--pending_count == 0 || !is_unanswered) promise.resolve(std::move(reply));
+  }
+
+  Promise<Result<std::string>> promise;
+  /// The direct call, and the timer that starts the others.
+  size_t pending_count = 2;
+};
+
+Detached call_relays(Environment environment, const NodeDirectory& directory, TokenBucket& limit,
+                     pb::RelayRequest request, std::shared_ptr<RelayedCall> call) {
+  co_await environment.scheduler.sleep_for(RelayTransport::kRelayDelay);
+  if (call->promise.get_future().is_ready()) co_return;
+  const Duration timeout = request.timeout_ms() * 1ms - RelayTransport::kRelayDelay;
+  std::vector<std::string> addresses;
+  if (limit.try_consume(environment.scheduler.now()))
+    addresses = draw_relay_addresses(directory, environment.random);
+  for (const std::string& address : addresses) {
+    ++call->pending_count;
+    environment.transport
+        .call_method(address, request.GetTypeName(), request.SerializeAsString(), timeout)
+        .then(std::bind_front(&RelayedCall::add_reply, call));
+  }
+  call->add_reply(Error{ErrorCode::kUnknownOutcome, request.node_id() + " does not answer"});
+}
+
+}  // namespace
+
+void serve_relay_requests(Environment environment, const NodeDirectory& directory) {
+  environment.transport.set_method_handler(
+      pb::RelayRequest().GetTypeName(), [environment, &directory](const std::string& bytes) {
+        pb::RelayRequest request;
+        if (request.ParseFromString(bytes)) return call_node(environment, directory, request);
+        return make_ready_future<Result<std::string>>(
+            Error{ErrorCode::kInvalidArgument, "malformed " + request.GetTypeName()});
+      });
+}
+
+Transport::Reply RelayTransport::call_method(const std::string& address, const std::string& method,
+                                             std::string request, Duration timeout) {
+  pb::RelayRequest relay_request;
+  relay_request.set_node_id(address);
+  relay_request.set_method(method);
+  relay_request.set_request(std::move(request));
+  relay_request.set_timeout_ms(timeout / 1ms);
+  Reply direct_reply = call_node(environment_, directory_, relay_request);
+  if (directory_.find_node(address) == nullptr) return direct_reply;
+  const auto call = std::make_shared<RelayedCall>();
+  direct_reply.then(std::bind_front(&RelayedCall::add_reply, call));
+  call_relays(environment_, directory_, relay_limit_, std::move(relay_request), call);
+  return call->promise.get_future();
+}
+
+}  // namespace cuckoo::cluster

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "base/token_bucket.h"
+#include "cluster/node_directory.h"
+
+// Calls through coordinators, for two nodes that may be cut off only from each other.
+
+namespace cuckoo::cluster {
+
+/// Makes this node, a coordinator, forward the calls of RelayTransport.
+void serve_relay_requests(Environment environment, const NodeDirectory& directory);
+
+/// Calls a node directly and, if it has not answered after kRelayDelay, through two coordinators as
+/// well. Requests can thus be repeated and reordered. Must live as long as the event loop runs.
+class RelayTransport final : public Transport {
+ public:
+  static constexpr Duration kRelayDelay = 20ms;
+
+  RelayTransport(Environment environment, const NodeDirectory& directory)
+      : environment_(environment), directory_(directory) {}
+
+  /// `address` is a node id. `timeout` must exceed kRelayDelay.
+  Reply call_method(const std::string& address, const std::string& method, std::string request,
+                    Duration timeout) override;
+  void set_method_handler(const std::string& method, Handler handler) override {
+    environment_.transport.set_method_handler(method, std::move(handler));
+  }
+
+ private:
+  Environment environment_;
+  const NodeDirectory& directory_;
+  /// In an overload every call is slow, and relaying them all would add to it.
+  TokenBucket relay_limit_{100, 200};
+};
+
+}  // namespace cuckoo::cluster

@@ -1,1 +1,0 @@
-cuckoo_add_module(config DEPENDS cuckoo_runtime PkgConfig::tomlplusplus)

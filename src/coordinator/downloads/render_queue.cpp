@@ -1,0 +1,67 @@
+#include "coordinator/downloads/render_queue.h"
+
+#include <future>
+
+#include "protocol/api/frames.h"
+
+namespace cuckoo::coordinator {
+namespace {
+constexpr size_t kMaxQueuedTasksPerWorker = 64;
+/// They inherit the worker's low priority.
+constexpr unsigned kThreadsPerTask = 4;
+}  // namespace
+
+RenderQueue::RenderQueue(Scheduler& scheduler, TakeReader& reader, RenderWorkers workers)
+    : reader_(reader),
+      workers_(std::move(workers)),
+      free_workers_(scheduler, workers_.thread_count) {}
+
+RenderQueue::~RenderQueue() { *is_closed_ = true; }
+
+exporting::Take RenderQueue::make_take(const pb::TakeDescription& description) {
+  const auto read_frames =
+      [reader = &reader_, is_closed = is_closed_, post_to_loop = workers_.post_to_loop,
+       take_id = TakeId{description.room_id(), description.number()}](
+          const exporting::FrameRange& range) -> Result<std::vector<exporting::StoredPacket>> {
+    // Unlike a condition variable, a promise never makes the event loop wait for a preempted
+    // worker.
+    const auto promise = std::make_shared<std::promise<Result<std::string>>>();
+    auto reply = promise->get_future();
+    post_to_loop([=] {
+      reader->read_frames(take_id, range).then([promise](Result<std::string> page) {
+        promise->set_value(std::move(page));
+      });
+    });
+    while (reply.wait_for(100ms) == std::future_status::timeout) {
+      if (*is_closed) return Error{ErrorCode::kUnavailable, "the coordinator is stopping"};
+    }
+    return api::extract_packets<exporting::StoredPacket>(parse_frame_page(reply.get()));
+  };
+  return {description, read_frames, kThreadsPerTask};
+}
+
+Status RenderQueue::check_capacity() const {
+  if (workers_.thread_count == 0) {
+    return Error{ErrorCode::kUnavailable, "this coordinator has no render threads"};
+  }
+  if (free_workers_.get_waiter_count() >= kMaxQueuedTasksPerWorker * workers_.thread_count) {
+    return Error{ErrorCode::kUnavailable, "this coordinator's render queue is full"};
+  }
+  return {};
+}
+
+Future<> RenderQueue::submit_task(std::function<void()> task) {
+  co_await free_workers_.acquire_permit();
+  const uint64_t task_id = next_task_id_++;
+  Future<> completion = running_tasks_[task_id].get_future();
+  workers_.post_to_worker(
+      [this, task_id, task = std::move(task), post_to_loop = workers_.post_to_loop] {
+        task();
+        post_to_loop([this, task_id] { running_tasks_.extract(task_id).mapped().resolve({}); });
+      });
+  co_await completion;
+  free_workers_.release_permit();
+  co_return Unit();
+}
+
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,183 @@
+#include "coordinator/downloads/take_api.h"
+
+#include <fmt/core.h>
+
+#include <cstring>
+
+#include "base/log.h"
+#include "coordinator/http/api_views.h"
+#include "protocol/room_state.h"
+
+namespace cuckoo::coordinator {
+namespace {
+
+constexpr int64_t kDefaultLinkSeconds = 24h / 1s;
+constexpr int64_t kMaxLinkSeconds = 30 * 24h / 1s;
+constexpr int64_t kMaxFramesPerRead = 3000;
+/// Bounds what raw reads take from the stores and from the event loop.
+constexpr size_t kMaxConcurrentFrameReads = 8;
+
+Result<http::Response> make_frames_response(const ApiRequest& request, Result<std::string> page) {
+  if (!page) return page.error();
+  if (http::get_header(request.http.headers, "accept") != api::kProtobufContentType)
+    return api::make_json_response(*parse_frame_page(page));
+  return http::Response{.headers = {{"content-type", api::kProtobufContentType}},
+                        .body = std::move(*page)};
+}
+
+bool has_open_take(const RoomIndex& index, const std::string& user_id) {
+  for (const auto& [room_id, room] : index.get_rooms()) {
+    if (memmem(room.record_bytes.data(), room.record_bytes.size(), user_id.data(),
+               user_id.size()) == nullptr)
+      continue;
+    const pb::RoomRecord record = room.parse_record();
+    for (const pb::TakeDescription& take : record.open_takes()) {
+      if (std::ranges::count(take.participants(), user_id, &pb::Participant::user_id) != 0) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+TakeApi::TakeApi(Scheduler& scheduler, const cluster::NodeDirectory& directory,
+                 const Authenticator& authenticator, const RoomIndex& index,
+                 store::StoreClient& store, TakeReader& reader)
+    : scheduler_(scheduler),
+      directory_(directory),
+      authenticator_(authenticator),
+      index_(index),
+      store_(store),
+      reader_(reader),
+      frame_reads_(scheduler, kMaxConcurrentFrameReads) {}
+
+void TakeApi::add_routes(ApiRouter& router) {
+  const auto bind = [this](auto method) { return std::bind_front(method, this); };
+  const std::vector<std::string> paging = {"limit", "page_token"};
+  router.add_route({"GET", "/v1/rooms/{room_id}/takes", bind(&TakeApi::list_room_takes), paging});
+  router.add_route({"GET", "/v1/users/{user_id}/takes", bind(&TakeApi::list_user_takes), paging});
+  router.add_route({.method = "DELETE",
+                    .path = "/v1/users/{user_id}",
+                    .handler = bind(&TakeApi::erase_user),
+                    .needs_index = true});
+  router.add_route(
+      {"GET", "/v1/takes/{take_id}", bind(&TakeApi::get_take), {}, Access::kApiKeyOrLink});
+  router.add_route({"DELETE", "/v1/takes/{take_id}", bind(&TakeApi::delete_take)});
+  router.add_route({"POST", "/v1/takes/{take_id}/links", bind(&TakeApi::create_link)});
+  router.add_route(
+      {"GET", "/v1/takes/{take_id}/frames", bind(&TakeApi::list_frames), {"page_token"}});
+  router.add_route({"GET",
+                    "/v1/takes/{take_id}/stems/{member_id}/frames",
+                    bind(&TakeApi::read_frames),
+                    {"segment", "first_frame_index", "frame_count"}});
+}
+
+ApiReply TakeApi::list_room_takes(ApiRequest request) {
+  const Result<int64_t> limit = request.get_page_limit();
+  if (!limit) co_return limit.error();
+  const auto page =
+      co_await reader_.list_room_takes(request.room_id, request.get_text("page_token"),
+                                       std::min<size_t>(*limit, store::kMaxTakesPerPage));
+  if (!page) co_return page.error();
+  co_return api::make_json_response(*page);
+}
+
+ApiReply TakeApi::list_user_takes(ApiRequest request) {
+  const Result<int64_t> limit = request.get_page_limit();
+  if (!limit) co_return limit.error();
+  const auto takes =
+      co_await store_.list_user_takes(request.user_id, request.get_text("page_token"),
+                                      std::min<size_t>(*limit, store::kMaxTakesPerPage));
+  if (!takes) co_return takes.error();
+  api::TakePage page;
+  for (const pb::Manifest& manifest : takes->manifests) {
+    *page.add_takes() = make_take_summary(manifest.description(), api::TAKE_STATE_FINISHED);
+  }
+  if (!takes->next_page_token.empty()) page.set_next_page_token(takes->next_page_token);
+  co_return api::make_json_response(page);
+}
+
+ApiReply TakeApi::get_take(ApiRequest request) {
+  Result<api::Take> take = co_await reader_.get_take(request.take_id);
+  if (!take) co_return take.error();
+  if (request.query.contains("token")) {
+    // A link is shared with third parties, who need only the names of the members.
+    for (pb::Participant& participant : *take->mutable_description()->mutable_participants()) {
+      participant.clear_user_id();
+      participant.clear_link();
+    }
+  }
+  co_return api::make_json_response(*take);
+}
+
+ApiReply TakeApi::delete_take(ApiRequest request) {
+  Status status = co_await store_.delete_take(request.take_id);
+  if (status.has_error(ErrorCode::kNotFound)) {
+    const Result<api::Take> take = co_await reader_.get_finished_take(request.take_id);
+    if (!take) co_return take.error();
+    status = co_await store_.delete_take(request.take_id);
+  }
+  if (!status) co_return status.error();
+  co_return api::make_json_response(pb::Empty());
+}
+
+ApiReply TakeApi::list_frames(ApiRequest request) {
+  co_await frame_reads_.acquire_permit();
+  auto page = co_await reader_.list_frames(request.take_id, request.get_text("page_token"));
+  frame_reads_.release_permit();
+  co_return make_frames_response(request, std::move(page));
+}
+
+ApiReply TakeApi::read_frames(ApiRequest request) {
+  const auto segment = request.get_integer("segment", 0, std::numeric_limits<uint32_t>::max());
+  if (!segment) co_return segment.error();
+  const auto first_index = request.get_integer("first_frame_index", 0, protocol::kMaxFrameIndex);
+  if (!first_index) co_return first_index.error();
+  const auto frame_count = request.get_integer("frame_count", 1, kMaxFramesPerRead);
+  if (!frame_count) co_return frame_count.error();
+  const exporting::FrameRange range{request.member_id, static_cast<uint32_t>(*segment),
+                                    static_cast<uint32_t>(*first_index),
+                                    static_cast<uint32_t>(*frame_count)};
+  co_await frame_reads_.acquire_permit();
+  auto page = co_await reader_.read_frames(request.take_id, range);
+  frame_reads_.release_permit();
+  co_return make_frames_response(request, std::move(page));
+}
+
+ApiReply TakeApi::create_link(ApiRequest request) {
+  const auto body = request.parse_body<api::NewLink>();
+  if (!body) co_return body.error();
+  const Result<int64_t> seconds = check_range(
+      "expires_in_s", body->has_expires_in_s() ? body->expires_in_s() : kDefaultLinkSeconds, 1,
+      kMaxLinkSeconds);
+  if (!seconds) co_return seconds.error();
+  const Result<api::Take> take = co_await reader_.get_take(request.take_id);
+  if (!take) co_return take.error();
+  api::Link link;
+  link.set_expires_unix_ms(to_unix_ms(scheduler_.get_wall_time() + *seconds * 1s));
+  link.set_token(authenticator_.issue_link(request.take_id, link.expires_unix_ms()));
+  link.set_share_path(fmt::format("/share?take={}&token={}", take->take_id(), link.token()));
+  link.set_mix_path(fmt::format("/v1/takes/{}/mix?token={}", take->take_id(), link.token()));
+  co_return api::make_json_response(link, 201);
+}
+
+ApiReply TakeApi::erase_user(ApiRequest request) {
+  if (!index_.is_loaded() || !directory_.is_connected()) {
+    co_return Error{ErrorCode::kUnavailable, "open takes are unknown while etcd is unreachable"};
+  }
+  api::Erasure erasure;
+  // Checked first: a take that finishes during the erasure can be missed by it.
+  erasure.set_is_complete(!has_open_take(index_, request.user_id));
+  const Result<store::UserErasure> result = co_await store_.erase_user(request.user_id);
+  if (!result) co_return result.error();
+  erasure.set_erased_take_count(result->erased_take_count);
+  if (result->has_open_take || !result->damaged_store_ids.empty()) erasure.set_is_complete(false);
+  for (const std::string& store_id : result->damaged_store_ids) {
+    log_warning("a user erasure is incomplete: store {} has a damaged-* directory", store_id);
+  }
+  co_return api::make_json_response(erasure);
+}
+
+}  // namespace cuckoo::coordinator

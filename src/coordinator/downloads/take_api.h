@@ -1,0 +1,38 @@
+#pragma once
+
+#include "coordinator/downloads/take_reader.h"
+#include "coordinator/http/api_router.h"
+#include "coordinator/rooms/room_index.h"
+#include "coordinator/semaphore.h"
+
+namespace cuckoo::coordinator {
+
+/// The routes for takes, their frames and their links, and for users' data.
+class TakeApi {
+ public:
+  TakeApi(Scheduler& scheduler, const cluster::NodeDirectory& directory,
+          const Authenticator& authenticator, const RoomIndex& index, store::StoreClient& store,
+          TakeReader& reader);
+
+  void add_routes(ApiRouter& router);
+
+ private:
+  ApiReply list_room_takes(ApiRequest request);
+  ApiReply list_user_takes(ApiRequest request);
+  ApiReply get_take(ApiRequest request);
+  ApiReply delete_take(ApiRequest request);
+  ApiReply list_frames(ApiRequest request);
+  ApiReply read_frames(ApiRequest request);
+  ApiReply create_link(ApiRequest request);
+  ApiReply erase_user(ApiRequest request);
+
+  const Scheduler& scheduler_;
+  const cluster::NodeDirectory& directory_;
+  const Authenticator& authenticator_;
+  const RoomIndex& index_;
+  store::StoreClient& store_;
+  TakeReader& reader_;
+  Semaphore frame_reads_;
+};
+
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,153 @@
+#include "coordinator/test_cluster.h"
+#include "tests/store/store_cluster.h"
+
+namespace cuckoo::coordinator {
+namespace {
+
+/// One coordinator in front of three simulated stores.
+class TakeApiTest : public testing::Test {
+ protected:
+  static constexpr RoomId kRoomId = 0xa1;
+  const std::string room_path = "/v1/rooms/" + format_room_id(kRoomId);
+
+  TakeApiTest() { cluster.run_for(1s); }
+
+  static std::string get_take_path(uint32_t number) {
+    return "/v1/takes/" + format_take_id({kRoomId, number});
+  }
+
+  void finish_take(uint32_t number, uint32_t frame_count = 10) {
+    cluster.append_range({kRoomId, number}, 0, frame_count);
+    ASSERT_TRUE(cluster.wait_until_saved());
+    cluster.wait_for(cluster.start_seal(store::make_description({kRoomId, number}, frame_count)));
+    set_open_takes({});
+  }
+
+  void set_open_takes(const std::vector<uint32_t>& numbers) {
+    pb::RoomRecord record;
+    record.mutable_state()->mutable_placement()->add_mixers();
+    record.mutable_state()->add_segments();
+    for (const uint32_t number : numbers) {
+      *record.add_open_takes() = store::make_description({kRoomId, number}, 10);
+      record.mutable_open_takes()->rbegin()->set_stop_sequence(number + 1);
+    }
+    ASSERT_TRUE(cluster.wait_for(coordinator.node.key_value_store.commit(
+        {.puts = {{cluster::get_room_key(kRoomId), record.SerializeAsString()}}})));
+    cluster.run_for(200ms);
+  }
+
+  template <typename Body>
+  Result<Body> call_api(const std::string& method, const std::string& target,
+                        const std::string& api_key = kTestApiKey) {
+    const http::Response response = cluster.wait_for(coordinator.service->handle_request(
+        {method, target, {{"authorization", "Bearer " + api_key}}}));
+    if (response.status >= 400) return api::parse_error_response(response);
+    Body body;
+    EXPECT_TRUE(api::parse_json(response.body, api::UnknownFields::kReject, body));
+    return body;
+  }
+
+  template <typename Page>
+  Page merge_pages(const std::string& target_prefix) {
+    Page merged;
+    do {
+      const auto page =
+          call_api<Page>("GET", target_prefix + "page_token=" + merged.next_page_token());
+      merged.clear_next_page_token();
+      merged.MergeFrom(*page);
+    } while (merged.has_next_page_token());
+    return merged;
+  }
+
+  store::StoreCluster cluster;
+  TestCoordinator coordinator{cluster.simulation, "coordinator-0"};
+};
+
+TEST_F(TakeApiTest, PagesMergeOpenAndFinishedTakesInOrder) {
+  for (const uint32_t number : {10, 30, 40}) finish_take(number);
+  set_open_takes({20, 30, 50});
+  const auto page = merge_pages<api::TakePage>(room_path + "/takes?limit=1&");
+  std::vector<std::string> takes;
+  for (const api::TakeSummary& take : page.takes()) {
+    takes.push_back(take.take_id().substr(17) + " " + api::format_enum(take.state()));
+  }
+  EXPECT_THAT(takes, testing::ElementsAre("10 finished", "20 saving", "30 saving", "40 finished",
+                                          "50 saving"));
+}
+
+TEST_F(TakeApiTest, FramePagesHoldEveryFrameOnce) {
+  finish_take(1, 2500);
+  const auto page = merge_pages<api::FramePage>(get_take_path(1) + "/frames?");
+  std::vector<store::FrameId> frames;
+  for (const api::Frame& frame : page.frames()) {
+    frames.push_back({{kRoomId, 1}, frame.member_id(), frame.segment(), frame.frame_index()});
+    ASSERT_EQ(frame.payload(), store::make_payload(frames.back()));
+  }
+  EXPECT_TRUE(std::ranges::equal(frames, cluster.appended_frames));
+
+  const auto range = call_api<api::FramePage>(
+      "GET", get_take_path(1) + "/stems/2/frames?segment=1&first_frame_index=7&frame_count=2400");
+  ASSERT_EQ(range->frames_size(), 2400);
+  EXPECT_EQ(range->frames(2399).frame_index(), 2406);
+}
+
+TEST_F(TakeApiTest, OpenTakeIsShownButNotReadOrDeleted) {
+  set_open_takes({1});
+  EXPECT_EQ(call_api<api::Take>("GET", get_take_path(1))->state(), api::TAKE_STATE_SAVING);
+  EXPECT_TRUE(
+      call_api<pb::Empty>("GET", get_take_path(1) + "/frames").has_error(ErrorCode::kConflict));
+  EXPECT_TRUE(call_api<pb::Empty>("DELETE", get_take_path(1)).has_error(ErrorCode::kConflict));
+}
+
+TEST_F(TakeApiTest, SealedTakeIsFinishedOnlyOnceItsRoomRecordMarksIt) {
+  finish_take(1);
+  set_open_takes({1});
+  EXPECT_EQ(call_api<api::Take>("GET", get_take_path(1))->state(), api::TAKE_STATE_SAVING);
+  set_open_takes({});
+  cluster.simulation.etcd.kill_all_members();
+  EXPECT_EQ(call_api<api::Take>("GET", get_take_path(1))->state(), api::TAKE_STATE_FINISHED);
+}
+
+TEST_F(TakeApiTest, DeletedTakeIsNotFound) {
+  finish_take(1);
+  EXPECT_TRUE(call_api<pb::Empty>("DELETE", get_take_path(1)));
+  EXPECT_TRUE(call_api<pb::Empty>("DELETE", get_take_path(1)));
+  EXPECT_TRUE(call_api<api::Take>("GET", get_take_path(1)).has_error(ErrorCode::kNotFound));
+  EXPECT_EQ(call_api<api::TakePage>("GET", room_path + "/takes")->takes_size(), 0);
+}
+
+TEST_F(TakeApiTest, UnreachableStoresAreNotReportedAsAMissingTake) {
+  finish_take(1);
+  for (size_t index = 0; index < 3; ++index) cluster.kill_store(index);
+  EXPECT_EQ(call_api<api::Take>("GET", get_take_path(1)).error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(call_api<api::TakePage>("GET", room_path + "/takes").error().code,
+            ErrorCode::kUnavailable);
+}
+
+TEST_F(TakeApiTest, ErasureIsIncompleteWhileTheUserIsInAnOpenTake) {
+  finish_take(1);
+  set_open_takes({5});
+  const auto erasure = call_api<api::Erasure>("DELETE", "/v1/users/user-1");
+  EXPECT_EQ(erasure->erased_take_count(), 1);
+  EXPECT_FALSE(erasure->is_complete());
+  set_open_takes({});
+  EXPECT_TRUE(call_api<api::Erasure>("DELETE", "/v1/users/user-1")->is_complete());
+  EXPECT_EQ(merge_pages<api::TakePage>("/v1/users/user-1/takes?").takes_size(), 0);
+  EXPECT_EQ(merge_pages<api::TakePage>("/v1/users/user-2/takes?").takes_size(), 1);
+}
+
+TEST_F(TakeApiTest, LinkReadsItsTakeWithoutUserIdsAndChangesNothing) {
+  finish_take(1);
+  finish_take(5);
+  const std::string query =
+      "?token=" + call_api<api::Link>("POST", get_take_path(1) + "/links")->token();
+  const auto take = call_api<api::Take>("GET", get_take_path(1) + query, "");
+  EXPECT_EQ(take->description().participants(0).user_id(), "");
+  EXPECT_EQ(call_api<api::Take>("GET", get_take_path(5) + query, "").error().code,
+            ErrorCode::kPermissionDenied);
+  EXPECT_EQ(call_api<pb::Empty>("DELETE", get_take_path(1) + query, "").error().code,
+            ErrorCode::kUnauthenticated);
+}
+
+}  // namespace
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,160 @@
+#include "coordinator/downloads/take_reader.h"
+
+#include <fmt/core.h>
+
+#include "base/check.h"
+#include "coordinator/http/api_router.h"
+#include "coordinator/http/api_views.h"
+#include "coordinator/rooms/room_index.h"
+#include "coordinator/timeout.h"
+
+namespace cuckoo::coordinator {
+namespace {
+
+/// Finished takes stay readable without etcd, after this delay.
+constexpr Duration kRecordReadTimeout = 500ms;
+
+/// A page token: `Count` numbers, each followed by a dot, and then the store's own token.
+template <size_t Count>
+struct PagePosition {
+  std::array<uint32_t, Count> numbers{};
+  std::string store_token;
+};
+
+template <size_t Count>
+Result<PagePosition<Count>> parse_page_token(std::string_view token) {
+  PagePosition<Count> position;
+  if (token.empty()) return position;
+  for (uint32_t& number : position.numbers) {
+    const size_t size = token.find('.');
+    const auto value = api::parse_number<uint32_t>(token.substr(0, size));
+    if (!value || size == std::string_view::npos) return make_page_token_error();
+    number = *value;
+    token.remove_prefix(size + 1);
+  }
+  position.store_token = token;
+  return position;
+}
+
+/// Concatenated messages merge, so one reused frame serializes them all without an allocation.
+void append_frames(MemberId member_id, const pb::StemPage& stem_page,
+                   std::optional<Stamp> end_stamp, std::string& page_bytes) {
+  api::FramePage page;
+  api::Frame& view = *page.add_frames();
+  view.set_member_id(member_id);
+  page_bytes.reserve(page_bytes.size() + stem_page.payloads().size() * 9 / 8);
+  for (const store::StemFrame& frame : store::list_stem_frames(stem_page)) {
+    if (end_stamp && frame.stamp >= *end_stamp) break;
+    view.set_segment(frame.stamp.segment);
+    view.set_frame_index(frame.stamp.frame_index);
+    view.mutable_payload()->assign(frame.payload);
+    page.AppendToString(&page_bytes);
+  }
+}
+
+}  // namespace
+
+Result<api::FramePage> parse_frame_page(const Result<std::string>& bytes) {
+  if (!bytes) return bytes.error();
+  api::FramePage page;
+  CUCKOO_CHECK(page.ParseFromString(*bytes));
+  return page;
+}
+
+Future<Result<api::Take>> TakeReader::get_take(TakeId take_id) {
+  // The record decides: while a seal has reached only one replica, quorum reads disagree about it.
+  auto pending_room =
+      limit_duration(scheduler_, read_room_record(key_value_store_, take_id.room_id),
+                     kRecordReadTimeout, {ErrorCode::kUnavailable, "etcd did not answer in time"});
+  const Result<VersionedRecord> room = co_await pending_room;
+  if (room) {
+    for (const pb::TakeDescription& description : room->record.open_takes()) {
+      if (description.number() == take_id.number) co_return make_open_take_view(description);
+    }
+  }
+  const Result<pb::Manifest> manifest = co_await store_.get_manifest(take_id);
+  if (manifest) co_return make_finished_take_view(*manifest);
+  const bool may_be_open = !room && !room.has_error(ErrorCode::kNotFound);
+  co_return may_be_open&& manifest.has_error(ErrorCode::kNotFound) ? room.error()
+                                                                   : manifest.error();
+}
+
+Future<Result<api::Take>> TakeReader::get_finished_take(TakeId take_id) {
+  Result<api::Take> take = co_await get_take(take_id);
+  if (!take || take->state() == api::TAKE_STATE_FINISHED) co_return std::move(take);
+  co_return Error{ErrorCode::kConflict,
+                  fmt::format("take {} is not finished: its state is {}", take->take_id(),
+                              api::format_enum(take->state()))};
+}
+
+Future<Result<api::TakePage>> TakeReader::list_room_takes(RoomId room_id, std::string page_token,
+                                                          size_t limit) {
+  const auto position = parse_page_token<1>(page_token);
+  if (!position) co_return position.error();
+  // The record is read first, so a take that finishes meanwhile is in one of the two answers.
+  const auto room = co_await read_room_record(key_value_store_, room_id);
+  if (!room && !room.has_error(ErrorCode::kNotFound)) co_return room.error();
+  const auto finished = co_await store_.list_room_takes(room_id, position->store_token, limit);
+  if (!finished) co_return finished.error();
+
+  const uint32_t after_number = position->numbers[0];
+  std::map<uint32_t, api::TakeSummary> summaries;
+  for (const pb::Manifest& manifest : finished->manifests) {
+    summaries[manifest.description().number()] =
+        make_take_summary(manifest.description(), api::TAKE_STATE_FINISHED);
+  }
+  api::TakePage page;
+  uint32_t last_number = std::numeric_limits<uint32_t>::max();
+  if (!finished->next_page_token.empty()) {
+    last_number = summaries.empty() ? after_number : summaries.rbegin()->first;
+    page.set_next_page_token(fmt::format("{}.{}", last_number, finished->next_page_token));
+  }
+  if (room) {
+    for (const pb::TakeDescription& take : room->record.open_takes()) {
+      if (take.number() <= after_number || take.number() > last_number) continue;
+      summaries.insert_or_assign(take.number(), make_take_summary(take, get_open_take_state(take)));
+    }
+  }
+  for (auto& [number, summary] : summaries) *page.add_takes() = std::move(summary);
+  co_return page;
+}
+
+Future<Result<std::string>> TakeReader::list_frames(TakeId take_id, std::string page_token) {
+  const auto position = parse_page_token<3>(page_token);
+  if (!position) co_return position.error();
+  const Result<api::Take> take = co_await get_finished_take(take_id);
+  if (!take) co_return take.error();
+  const auto& numbers = position->numbers;
+  const auto stem = std::ranges::lower_bound(take->stems(), numbers[0], {}, &api::Stem::member_id);
+  api::FramePage page;
+  if (stem == take->stems().end()) co_return page.SerializeAsString();
+  const MemberId member_id = stem->member_id();
+  const Stamp first_stamp = member_id == numbers[0] ? Stamp{numbers[1], numbers[2]} : Stamp{};
+  Result<pb::StemPage> stem_page = co_await store_.read_stem(take_id, member_id, first_stamp);
+  if (!stem_page) co_return stem_page.error();
+  if (stem_page->has_more()) {
+    const Stamp next = store::get_next_stamp(*stem_page);
+    page.set_next_page_token(fmt::format("{}.{}.{}.", member_id, next.segment, next.frame_index));
+  } else if (stem + 1 != take->stems().end()) {
+    page.set_next_page_token(fmt::format("{}.0.0.", member_id + 1));
+  }
+  std::string page_bytes = page.SerializeAsString();
+  append_frames(member_id, *stem_page, std::nullopt, page_bytes);
+  co_return std::move(page_bytes);
+}
+
+Future<Result<std::string>> TakeReader::read_frames(TakeId take_id, exporting::FrameRange range) {
+  const Stamp end_stamp{range.segment, range.first_frame_index + range.frame_count};
+  std::string page_bytes;
+  for (Stamp stamp{range.segment, range.first_frame_index}; stamp < end_stamp;) {
+    Result<pb::StemPage> stem_page = co_await store_.read_stem(
+        take_id, range.member_id, stamp, end_stamp.frame_index - stamp.frame_index);
+    if (!stem_page) co_return stem_page.error();
+    append_frames(range.member_id, *stem_page, end_stamp, page_bytes);
+    if (!stem_page->has_more()) break;
+    stamp = store::get_next_stamp(*stem_page);
+  }
+  co_return std::move(page_bytes);
+}
+
+}  // namespace cuckoo::coordinator

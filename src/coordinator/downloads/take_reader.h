@@ -1,0 +1,36 @@
+#pragma once
+
+#include "coordinator/export/export.h"
+#include "protocol/api/api.pb.h"
+#include "store/client/store_client.h"
+
+namespace cuckoo::coordinator {
+
+Result<api::FramePage> parse_frame_page(const Result<std::string>& bytes);
+
+/// Reads takes: finished ones from the stores, and open ones from their room's record.
+class TakeReader {
+ public:
+  TakeReader(Scheduler& scheduler, cluster::KeyValueStore& key_value_store,
+             store::StoreClient& store)
+      : scheduler_(scheduler), key_value_store_(key_value_store), store_(store) {}
+
+  Future<Result<api::Take>> get_take(TakeId take_id);
+  /// Fails with kConflict if the take is open.
+  Future<Result<api::Take>> get_finished_take(TakeId take_id);
+
+  /// Oldest first. Open takes do not count toward `limit`.
+  Future<Result<api::TakePage>> list_room_takes(RoomId room_id, std::string page_token,
+                                                size_t limit);
+
+  /// These return a serialized api::FramePage. The first lists by member id and then by stamp.
+  Future<Result<std::string>> list_frames(TakeId take_id, std::string page_token);
+  Future<Result<std::string>> read_frames(TakeId take_id, exporting::FrameRange range);
+
+ private:
+  Scheduler& scheduler_;
+  cluster::KeyValueStore& key_value_store_;
+  store::StoreClient& store_;
+};
+
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/frame.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "protocol/records.pb.h"
+
+// Renders a finished take as audio files, 48 kHz mono, in which time 0 is song position 0. Memory
+// does not grow with the take's length. Everything here blocks: call it off the event loop.
+
+namespace cuckoo::exporting {
+
+/// Positions [first_frame_index, first_frame_index + frame_count) of one singer in one segment.
+struct FrameRange {
+  MemberId member_id = 0;
+  uint32_t segment = 0;
+  uint32_t first_frame_index = 0;
+  uint32_t frame_count = 0;  ///< At most 600.
+};
+
+struct StoredPacket {
+  uint32_t frame_index = 0;
+  std::string payload;
+};
+
+struct Take {
+  pb::TakeDescription description;
+  /// Returns all of the take's frames in the range, in any order. Blocks, and is called from up to
+  /// `thread_count` threads at once. An error fails the rendering.
+  std::function<Result<std::vector<StoredPacket>>(const FrameRange&)> read_frames;
+  /// With 1, rendering starts no thread.
+  unsigned thread_count = 1;
+};
+
+enum class AudioFormat { kWav, kFlac, kOggOpus };
+
+/// Accepts "wav", "flac" and "opus", which are also the file extensions.
+Result<AudioFormat> parse_audio_format(std::string_view extension);
+std::string_view get_extension(AudioFormat format);
+std::string_view get_content_type(AudioFormat format);
+
+struct SingerAdjustment {
+  double gain_db = 0;    ///< -120 to 24.
+  double offset_ms = 0;  ///< -1000 to 1000. Positive delays the singer.
+};
+
+/// Applies to the mix only. Stems are never adjusted.
+struct MixOptions {
+  std::map<MemberId, SingerAdjustment> adjustments;
+  /// Any file that libsndfile reads, or empty. It is cut at the end of the take.
+  std::filesystem::path backing_path;
+  double backing_gain_db = 0;
+  /// Replaces `backing_path` in errors, unless it is empty.
+  std::string backing_name;
+};
+
+/// A rendered file whose bytes depend only on the take and the options, so byte ranges served by
+/// different processes fit together. Thread-safe.
+class RenderedFile {
+ public:
+  virtual ~RenderedFile() = default;
+  [[nodiscard]] virtual uint64_t get_size() const = 0;
+  /// Returns `size` bytes, or fewer at the end of the file.
+  virtual Result<std::string> read_range(uint64_t offset, size_t size) = 0;
+};
+
+/// Opens the stem of `member_id`, or the mix if it is empty. WAV opens at once and renders only the
+/// ranges that are read. FLAC, Ogg Opus and a mix with a backing file are rendered here, into an
+/// unnamed temporary file.
+/// Fails with kNotFound for an unknown member and kInvalidArgument for bad `options`.
+Result<std::shared_ptr<RenderedFile>> open_rendered_file(Take take,
+                                                         std::optional<MemberId> member_id,
+                                                         AudioFormat format,
+                                                         const MixOptions& options = {});
+
+/// The length of every rendered file: the furthest song position that the take reached.
+uint32_t get_frame_count(const pb::TakeDescription& description);
+
+/// For each singer, the largest sample magnitude (0 to 1, four decimals) in each of `bucket_count`
+/// (1 to 10,000) equal parts of the take.
+Result<std::map<MemberId, std::vector<float>>> compute_peaks(const Take& take, size_t bucket_count);
+
+/// Each singer's file name without its extension: the member's name where that is safe on Linux,
+/// macOS and Windows, and otherwise a sanitized name. They differ from each other and from "mix",
+/// ignoring case. They are valid UTF-8, without quotes or control characters.
+std::map<MemberId, std::string> assign_stem_names(const pb::TakeDescription& description);
+
+struct ExportOptions {
+  AudioFormat stem_format = AudioFormat::kWav;
+  AudioFormat mix_format = AudioFormat::kWav;
+  MixOptions mix;
+  /// Optional. Receives the finished fraction, 0 to 1, on the calling thread.
+  std::function<void(double)> report_progress;
+};
+
+/// Writes every stem and the mix into `output_directory`, which is created if needed, and returns
+/// their paths. Files get their names only once all are complete.
+Result<std::vector<std::filesystem::path>> export_take(
+    const Take& take, const std::filesystem::path& output_directory, const ExportOptions& options);
+
+}  // namespace cuckoo::exporting

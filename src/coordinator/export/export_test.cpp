@@ -1,0 +1,377 @@
+#include "coordinator/export/export.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <malloc.h>
+#include <sndfile.hh>
+
+#include <atomic>
+#include <cmath>
+#include <fstream>
+#include <numbers>
+#include <sstream>
+
+#include "audio/opus_codec.h"
+#include "coordinator/export/lookahead_limiter.h"
+
+namespace cuckoo::exporting {
+namespace {
+
+namespace fs = std::filesystem;
+using Samples = std::vector<float>;
+using testing::HasSubstr;
+
+struct Tone {
+  double frequency = 440;
+  double amplitude = 0.2;
+
+  [[nodiscard]] float get_sample(int64_t position) const {
+    return amplitude * std::sin(2 * std::numbers::pi * frequency * position / kSampleRate);
+  }
+};
+
+/// Compares the frames [first_frame, end_frame) of `actual` with `get_expected(position)`.
+double compute_snr_db(const Samples& actual, int first_frame, int end_frame,
+                      const std::function<float(int64_t)>& get_expected) {
+  double signal = 0;
+  double noise = 1e-20;
+  for (int index = first_frame * kFrameSamples; index < end_frame * kFrameSamples; ++index) {
+    const double expected = get_expected(index);
+    signal += expected * expected;
+    noise += std::pow(actual.at(index) - expected, 2);
+  }
+  return 10 * std::log10(signal / noise);
+}
+
+double compute_snr_db(const Samples& actual, int first_frame, int end_frame, Tone tone) {
+  return compute_snr_db(actual, first_frame, end_frame,
+                        [&](int64_t position) { return tone.get_sample(position); });
+}
+
+float find_frames_peak(const Samples& samples, int first_frame, int end_frame) {
+  return find_peak(
+      std::span(samples).first(end_frame * kFrameSamples).subspan(first_frame * kFrameSamples));
+}
+
+std::string read_bytes(const fs::path& path) {
+  return (std::ostringstream() << std::ifstream(path).rdbuf()).str();
+}
+
+class ExportTest : public testing::Test {
+ protected:
+  ExportTest() {
+    take.read_frames = [this](const FrameRange& range) {
+      requested_frame_count += range.frame_count;
+      std::vector<StoredPacket> packets;
+      for (uint32_t offset = 0; offset < range.frame_count; ++offset) {
+        const uint32_t index = range.first_frame_index + offset;
+        const auto frame = frames.find({range.member_id, range.segment, index});
+        if (frame != frames.end()) packets.push_back({index, frame->second});
+      }
+      return packets;
+    };
+    take.description.add_segments()->set_start_tick(1000);
+    fs::create_directories(directory);
+  }
+  ~ExportTest() override { fs::remove_all(directory); }
+
+  MemberId add_singer(const std::string& name) {
+    pb::Participant& participant = *take.description.add_participants();
+    participant.set_member_id(take.description.participants_size());
+    participant.set_name(name);
+    return participant.member_id();
+  }
+
+  /// Turns the final stop segment into a played one, and returns its sequence number.
+  uint32_t add_segment(uint32_t first_frame, uint32_t end_frame) {
+    pb::Segment& segment = *take.description.mutable_segments()->rbegin();
+    segment.set_sequence(take.description.segments_size());
+    segment.set_take_number(1);
+    segment.set_start_frame_index(first_frame);
+    take.description.add_segments()->set_start_tick(segment.start_tick() + end_frame - first_frame);
+    return segment.sequence();
+  }
+
+  /// Like a client, feeds the encoder early by its look-ahead.
+  void record_tone(MemberId member_id, uint32_t segment, int first_frame, int end_frame,
+                   Tone tone) {
+    Samples samples((end_frame - first_frame) * kFrameSamples);
+    int64_t position = first_frame * kFrameSamples + audio::kCodecDelaySamples;
+    for (float& sample : samples) sample = tone.get_sample(position++);
+    for (const auto& packet : audio::encode_stream(samples, {})) {
+      frames[{member_id, segment, first_frame++}] = as_string_view(packet);
+    }
+  }
+
+  void record_duet(int frame_count) {
+    const uint32_t segment = add_segment(0, frame_count);
+    record_tone(add_singer("ann"), segment, 0, frame_count, kLowTone);
+    record_tone(add_singer("bo"), segment, 0, frame_count, kHighTone);
+  }
+
+  void run_export(const ExportOptions& options = {}) {
+    const auto paths = export_take(take, directory, options);
+    ASSERT_TRUE(paths) << paths.error().message;
+  }
+
+  Samples read_samples(const std::string& name) {
+    SndfileHandle file(directory / name);
+    EXPECT_EQ(file.samplerate(), kSampleRate) << name;
+    Samples samples(file.frames());
+    EXPECT_EQ(file.read(samples.data(), file.frames()), file.frames());
+    return samples;
+  }
+
+  std::string run_tool(const std::string& command, const std::string& name) {
+    const auto line = fmt::format("cd '{}' && {} {} >log 2>&1", directory.native(), command, name);
+    EXPECT_EQ(std::system(line.c_str()), 0) << line;
+    return read_bytes(directory / "log");
+  }
+
+  // An error of one sample in either tone would give less than kAlignedSnrDb.
+  static constexpr Tone kLowTone = {733};
+  static constexpr Tone kHighTone = {1171};
+  static constexpr double kAlignedSnrDb = 25;
+
+  const fs::path directory = testing::TempDir() + fmt::format("export_test_{}", getpid());
+  std::map<std::tuple<MemberId, uint32_t, uint32_t>, std::string> frames;
+  std::atomic<uint64_t> requested_frame_count = 0;
+  Take take;
+};
+
+using ThreadedExportTest = ExportTest;
+
+TEST_F(ExportTest, EveryFormatIsSampleAligned) {
+  record_duet(300);
+  for (const AudioFormat format : {AudioFormat::kWav, AudioFormat::kFlac, AudioFormat::kOggOpus}) {
+    const std::string extension(get_extension(format));
+    SCOPED_TRACE(extension);
+    run_export({.stem_format = format, .mix_format = format});
+    EXPECT_GT(compute_snr_db(read_samples("ann." + extension), 1, 300, kLowTone), kAlignedSnrDb);
+    EXPECT_GT(compute_snr_db(read_samples("bo." + extension), 1, 300, kHighTone), kAlignedSnrDb);
+    const Samples mix = read_samples("mix." + extension);
+    EXPECT_EQ(mix.size(), 300 * kFrameSamples);
+    const auto get_sum = [](int64_t position) {
+      return kLowTone.get_sample(position) + kHighTone.get_sample(position);
+    };
+    EXPECT_GT(compute_snr_db(mix, 1, 300, get_sum), kAlignedSnrDb);
+    for (const std::string& name : {"ann." + extension, "mix." + extension}) {
+      EXPECT_EQ(run_tool("ffprobe -v warning -count_frames", name), "");
+      if (format != AudioFormat::kOggOpus) continue;
+      EXPECT_THAT(run_tool("opusinfo", name),
+                  AllOf(HasSubstr("Playback length: 0m:06.000s"), Not(HasSubstr("WARNING"))));
+    }
+  }
+}
+
+TEST_F(ExportTest, OpusStemHoldsOriginalPacketsAndDecodesLikeTheWavStem) {
+  record_duet(300);
+  run_export();
+  run_export({.stem_format = AudioFormat::kOggOpus});
+  const std::string file = read_bytes(directory / "ann.opus");
+  for (int index = 0; index < 300; ++index) {
+    ASSERT_NE(file.find(frames.at({1, 1, index})), std::string::npos) << index;
+  }
+  // libsndfile decodes in one run, whereas the WAV stem starts a new decoder at frame 250.
+  const Samples expected = read_samples("ann.opus");
+  EXPECT_GT(compute_snr_db(read_samples("ann.wav"), 250, 251,
+                           [&](int64_t position) { return expected[position]; }),
+            75);
+}
+
+TEST_F(ExportTest, AFileThatIsReadToItsEndKeepsNoDecodedStems) {
+  record_duet(300);
+  const auto file = *open_rendered_file(take, std::nullopt, AudioFormat::kWav, {});
+  const std::string bytes = *file->read_range(0, file->get_size());
+  requested_frame_count = 0;
+  EXPECT_TRUE(*file->read_range(0, bytes.size()) == bytes);
+  EXPECT_GE(requested_frame_count, 2 * 300);
+}
+
+TEST_F(ExportTest, RendersEachSingersLastPassAndNothingPastASegmentEnd) {
+  const MemberId ann = add_singer("ann");
+  const MemberId bo = add_singer("bo");
+  const uint32_t first_pass = add_segment(0, 100);
+  const uint32_t second_pass = add_segment(30, 60);
+  const uint32_t after_forward_seek = add_segment(900, 950);
+  record_tone(ann, first_pass, 0, 120, kLowTone);
+  record_tone(ann, second_pass, 30, 90, kHighTone);
+  record_tone(ann, after_forward_seek, 900, 960, kLowTone);
+  record_tone(bo, first_pass, 0, 100, kLowTone);
+  run_export();
+
+  const Samples stem = read_samples("ann.wav");
+  ASSERT_EQ(stem.size(), 950 * kFrameSamples);
+  EXPECT_GT(compute_snr_db(stem, 1, 30, kLowTone), kAlignedSnrDb);
+  EXPECT_GT(compute_snr_db(stem, 40, 60, kHighTone), kAlignedSnrDb);
+  EXPECT_GT(compute_snr_db(stem, 70, 100, kLowTone), kAlignedSnrDb);
+  EXPECT_EQ(find_frames_peak(stem, 102, 900), 0);
+  EXPECT_GT(compute_snr_db(stem, 910, 950, kLowTone), kAlignedSnrDb);
+  EXPECT_GT(compute_snr_db(read_samples("bo.wav"), 1, 100, kLowTone), kAlignedSnrDb);
+}
+
+TEST_F(ExportTest, InvalidPayloadsAreSilentAndShiftNothing) {
+  record_duet(100);
+  const std::array<std::string, 3> payloads = {"", "\xF0 10 ms frame", "\xFB\x41\xFF\xFF"};
+  for (int index = 40; index < 52; ++index) frames[{1, 1, index}] = payloads[index % 3];
+  run_export();
+  run_export({.stem_format = AudioFormat::kOggOpus});
+  for (const char* name : {"ann.wav", "ann.opus"}) {
+    const Samples stem = read_samples(name);
+    EXPECT_LT(find_frames_peak(stem, 42, 52), 1e-4) << name;
+    EXPECT_GT(compute_snr_db(stem, 70, 100, kLowTone), kAlignedSnrDb) << name;
+  }
+}
+
+TEST_F(ExportTest, EightLoudSingersInUnisonAreLimitedWithoutDistortion) {
+  const uint32_t segment = add_segment(0, 400);
+  for (int index = 0; index < 8; ++index) {
+    record_tone(add_singer("singer"), segment, 230, index == 0 ? 400 : 270, {733, 0.7});
+  }
+  run_export();
+  const Samples mix = read_samples("mix.wav");
+  EXPECT_LE(find_peak(mix), kMixCeiling + 1e-4);
+  EXPECT_GT(compute_snr_db(mix, 245, 265, {733, kMixCeiling}), 20);
+  EXPECT_GT(compute_snr_db(mix, 330, 400, {733, 0.7}), kAlignedSnrDb);
+}
+
+TEST_F(ExportTest, MixAppliesGainOffsetAndResampledBacking) {
+  record_duet(300);
+  constexpr int kBackingRate = 44100;
+  constexpr Tone kBackingTone = {997, 0.4};
+  Samples backing;
+  for (int index = 0; index < 7 * kBackingRate; ++index) {
+    const Tone tone = {kBackingTone.frequency * kSampleRate / kBackingRate, kBackingTone.amplitude};
+    backing.insert(backing.end(), 2, tone.get_sample(index));
+  }
+  SndfileHandle(directory / "backing.flac", SFM_WRITE, SF_FORMAT_FLAC | SF_FORMAT_PCM_24, 2,
+                kBackingRate)
+      .write(backing.data(), std::ssize(backing));
+  run_export({.mix = {.adjustments = {{1, {.gain_db = -6.02, .offset_ms = 250.5}},
+                                      {2, {.offset_ms = -500.25}}},
+                      .backing_path = directory / "backing.flac",
+                      .backing_gain_db = -6.02}});
+  const auto get_expected = [&](int64_t position) {
+    return kLowTone.get_sample(position - 12024) / 2 + kHighTone.get_sample(position + 24012) +
+           kBackingTone.get_sample(position) / 2;
+  };
+  EXPECT_GT(compute_snr_db(read_samples("mix.wav"), 15, 274, get_expected), kAlignedSnrDb);
+  EXPECT_GT(compute_snr_db(read_samples("ann.wav"), 1, 300, kLowTone), kAlignedSnrDb);
+}
+
+TEST_F(ThreadedExportTest, ByteRangesEqualTheExportedFile) {
+  record_duet(520);
+  const MixOptions options = {.adjustments = {{1, {.gain_db = 20, .offset_ms = 1000}}}};
+  for (const AudioFormat format : {AudioFormat::kWav, AudioFormat::kFlac, AudioFormat::kOggOpus}) {
+    take.thread_count = 4;
+    run_export({.stem_format = format, .mix_format = format, .mix = options});
+    take.thread_count = 1;
+    for (const auto& [name, member_id] :
+         std::map<std::string, std::optional<MemberId>>{{"mix", std::nullopt}, {"bo", 2}}) {
+      const auto expected =
+          read_bytes(directory / fmt::format("{}.{}", name, get_extension(format)));
+      const auto file = *open_rendered_file(take, member_id, format, options);
+      ASSERT_EQ(file->get_size(), expected.size());
+      for (const size_t offset : {expected.size() - 1, expected.size() / 3, 43UL, 0UL}) {
+        EXPECT_TRUE(*file->read_range(offset, 500'001) == expected.substr(offset, 500'001))
+            << name << " " << get_extension(format) << " at " << offset;
+      }
+      EXPECT_EQ(*file->read_range(UINT64_MAX, SIZE_MAX), "");
+    }
+  }
+}
+
+TEST_F(ExportTest, WavRangeOfALongTakeReadsOnlyNearbyFrames) {
+  add_singer("ann");
+  add_segment(0, 10h / kFrameDuration);
+  const auto file = *open_rendered_file(take, std::nullopt, AudioFormat::kWav);
+  EXPECT_EQ(file->read_range(file->get_size() / 2, 1000)->size(), 1000);
+  EXPECT_LT(requested_frame_count, 1200);
+}
+
+// Sanitizers replace the allocator that mallinfo2 reports on.
+using SlowExportTest = ExportTest;
+TEST_F(SlowExportTest, MemoryDoesNotGrowWithTheTake) {
+  record_duet(5min / kFrameDuration);
+  const auto get_heap_bytes = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  const size_t initial_bytes = get_heap_bytes();
+  size_t peak_bytes = 0;
+  run_export(
+      {.report_progress = [&](double) { peak_bytes = std::max(peak_bytes, get_heap_bytes()); }});
+  EXPECT_GT(peak_bytes, initial_bytes);
+  EXPECT_LT(peak_bytes, initial_bytes + 13'000'000);  // The decoded take is 115 MB.
+}
+
+TEST_F(ThreadedExportTest, PeaksFollowEachStem) {
+  const uint32_t segment = add_segment(0, 600);
+  record_tone(add_singer("ann"), segment, 220, 380, {733, 0.5});
+  record_tone(add_singer("bo"), segment, 420, 500, {733, 0.2});
+  take.thread_count = 2;
+  const auto peaks = *compute_peaks(take, 3);
+  EXPECT_THAT(peaks.at(1), testing::ElementsAre(0, testing::FloatNear(0.5, 0.1), 0));
+  EXPECT_THAT(peaks.at(2), testing::ElementsAre(0, 0, testing::FloatNear(0.2, 0.05)));
+}
+
+TEST_F(ThreadedExportTest, ReadFailureLeavesNoFile) {
+  add_singer("ann");
+  add_segment(0, 3000);
+  take.thread_count = 4;
+  take.read_frames = [](const FrameRange& range) -> Result<std::vector<StoredPacket>> {
+    if (range.first_frame_index > 2000) return Error{ErrorCode::kDataLoss, "no intact replica"};
+    return {};
+  };
+  EXPECT_TRUE(export_take(take, directory, {}).has_error(ErrorCode::kDataLoss));
+  EXPECT_TRUE(fs::is_empty(directory));
+  EXPECT_TRUE(open_rendered_file(take, 1, AudioFormat::kOggOpus).has_error(ErrorCode::kDataLoss));
+  EXPECT_TRUE(compute_peaks(take, 10).has_error(ErrorCode::kDataLoss));
+  const auto file = *open_rendered_file(take, 1, AudioFormat::kWav);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_TRUE(file->read_range(file->get_size() - 2, 2).has_error(ErrorCode::kDataLoss));
+  }
+}
+
+TEST_F(ExportTest, BadRequestsNameTheCause) {
+  record_duet(10);
+  const auto get_message = [&](const MixOptions& options) {
+    return export_take(take, directory, {.mix = options}).error().message;
+  };
+  EXPECT_THAT(get_message({.adjustments = {{1, {.gain_db = NAN}}}}), HasSubstr("gain_db is nan"));
+  EXPECT_THAT(get_message({.adjustments = {{1, {.offset_ms = 1001}}}}), HasSubstr("offset_ms"));
+  EXPECT_THAT(get_message({.adjustments = {{9, {}}}}), HasSubstr("member id 9"));
+  EXPECT_THAT(get_message({.backing_path = "missing.wav"}), HasSubstr("missing.wav"));
+  EXPECT_TRUE(open_rendered_file(take, 9, AudioFormat::kWav).has_error(ErrorCode::kNotFound));
+  add_segment(12h / kFrameDuration, 12h / kFrameDuration + 1);
+  EXPECT_THAT(get_message({}), HasSubstr("12 hours"));
+}
+
+TEST_F(ExportTest, AnyMemberNameGivesADistinctFileInTheOutputDirectory) {
+  std::string long_name;
+  for (int index = 0; index < 100; ++index) long_name += "歌";
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"mix", "mix-1-1"},
+      {"mix-1", "mix-1"},
+      {"../x", "_._x"},
+      {"Ann", "Ann"},
+      {"ann", "ann-5"},
+      {"", "singer"},
+      {"NUL", "NUL-7"},
+      {"<b>\"a\"\n\\", "_b__a___"},
+      {"-rf", "_rf"},
+      {"Zoë 山田 مريم", "Zoë 山田 مريم"},
+      {{'a', '\xE2', '\x80', '\xAE', 'b', '\0'}, "a_b_"},
+      {long_name, long_name.substr(0, 201)}};
+  std::vector<std::string> expected_names = {"mix.wav"};
+  for (const auto& [member_name, stem_name] : cases) {
+    add_singer(member_name);
+    expected_names.push_back(stem_name + ".wav");
+  }
+  run_export();
+  std::vector<std::string> names;
+  for (const auto& entry : fs::directory_iterator(directory))
+    names.push_back(entry.path().filename());
+  EXPECT_THAT(names, testing::UnorderedElementsAreArray(expected_names));
+}
+
+}  // namespace
+}  // namespace cuckoo::exporting

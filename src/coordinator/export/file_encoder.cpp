@@ -1,0 +1,114 @@
+#include "coordinator/export/file_encoder.h"
+
+#include <sndfile.hh>
+
+#include "audio/opus_codec.h"
+#include "coordinator/export/ogg_opus_stream.h"
+#include "coordinator/export/stem_packets.h"
+#include "coordinator/export/wav.h"
+
+namespace cuckoo::exporting {
+namespace {
+
+class WavEncoder final : public FileEncoder {
+ public:
+  explicit WavEncoder(EncoderTarget target) : target_(std::move(target)) {}
+
+  Status write_block(uint32_t block) override {
+    std::string bytes = encode_wav_samples(target_.renderer.render_block(target_.member_id, block));
+    if (block == 0) bytes.insert(0, encode_wav_header(target_.renderer.get_sample_count()));
+    return target_.file->append_bytes(bytes);
+  }
+
+ private:
+  EncoderTarget target_;
+};
+
+class FlacEncoder final : public FileEncoder {
+ public:
+  explicit FlacEncoder(EncoderTarget target)
+      : target_(std::move(target)),
+        handle_(target_.file->get_descriptor(), /*close_desc=*/false, SFM_WRITE,
+                SF_FORMAT_FLAC | SF_FORMAT_PCM_16, /*channels=*/1, kSampleRate) {
+    handle_.command(SFC_SET_CLIPPING, nullptr, SF_TRUE);
+  }
+
+  Status write_block(uint32_t block) override {
+    const std::vector<float> samples = target_.renderer.render_block(target_.member_id, block);
+    if (handle_.write(samples.data(), std::ssize(samples)) != std::ssize(samples)) {
+      return make_error(handle_.strError());
+    }
+    if (block + 1 < target_.renderer.get_block_count()) return {};
+    const int error = sf_close(handle_.takeOwnership());
+    return error == 0 ? Status() : make_error(sf_error_number(error));
+  }
+
+ private:
+  static Error make_error(const std::string& cause) {
+    return {ErrorCode::kInternal, "cannot write a FLAC file: " + cause};
+  }
+
+  EncoderTarget target_;
+  SndfileHandle handle_;
+};
+
+class OpusStemEncoder final : public FileEncoder {
+ public:
+  // Stored frames need no pre-skip, but opusinfo warns about one under 120 samples. So the stream
+  // begins with a silent frame that players skip.
+  explicit OpusStemEncoder(EncoderTarget target)
+      : target_(std::move(target)), stream_(kFrameSamples, target_.renderer.get_sample_count()) {
+    stream_.append_packet(kSilencePacket);
+  }
+
+  Status write_block(uint32_t block) override {
+    const auto packets =
+        read_stem_packets(target_.renderer.get_take(), *target_.member_id, block * kBlockFrames,
+                          target_.renderer.get_end_frame_index(block));
+    if (!packets) return packets.error();
+    for (const std::string& packet : *packets) stream_.append_packet(packet);
+    return target_.file->append_bytes(stream_.take_pages());
+  }
+
+  [[nodiscard]] bool needs_samples() const override { return false; }
+
+ private:
+  EncoderTarget target_;
+  OggOpusStream stream_;
+};
+
+class OpusMixEncoder final : public FileEncoder {
+ public:
+  explicit OpusMixEncoder(EncoderTarget target)
+      : target_(std::move(target)),
+        stream_(audio::kCodecDelaySamples, target_.renderer.get_sample_count()) {}
+
+  Status write_block(uint32_t block) override {
+    std::vector<float> samples = target_.renderer.render_block(std::nullopt, block);
+    // One more frame flushes the encoder's look-ahead.
+    if (block + 1 == target_.renderer.get_block_count()) {
+      samples.resize(samples.size() + kFrameSamples);
+    }
+    for (size_t offset = 0; offset < samples.size(); offset += kFrameSamples) {
+      const auto frame = std::span(samples).subspan(offset, kFrameSamples);
+      stream_.append_packet(as_string_view(encoder_.encode_frame(frame)));
+    }
+    return target_.file->append_bytes(stream_.take_pages());
+  }
+
+ private:
+  EncoderTarget target_;
+  audio::Encoder encoder_{{.complexity = 4, .bitrate = 96'000}};
+  OggOpusStream stream_;
+};
+
+}  // namespace
+
+std::unique_ptr<FileEncoder> create_file_encoder(AudioFormat format, const EncoderTarget& target) {
+  if (format == AudioFormat::kWav) return std::make_unique<WavEncoder>(target);
+  if (format == AudioFormat::kFlac) return std::make_unique<FlacEncoder>(target);
+  if (target.member_id) return std::make_unique<OpusStemEncoder>(target);
+  return std::make_unique<OpusMixEncoder>(target);
+}
+
+}  // namespace cuckoo::exporting

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <filesystem>
+
+#include "coordinator/export/export.h"
+
+namespace cuckoo::exporting {
+
+/// A file being written under a temporary name. It is deleted on destruction unless published.
+class OutputFile final : public RenderedFile {
+ public:
+  static Result<std::shared_ptr<OutputFile>> create_in(const std::filesystem::path& directory);
+  /// Creates it in the system's temporary directory without a name, so a crash leaves nothing.
+  static Result<std::shared_ptr<OutputFile>> create_unnamed();
+
+  OutputFile(int descriptor, std::filesystem::path path);
+  OutputFile(const OutputFile&) = delete;
+  OutputFile& operator=(const OutputFile&) = delete;
+  ~OutputFile() override;
+
+  Status append_bytes(std::string_view bytes);
+  Status publish_as(const std::filesystem::path& path);
+  /// Opens the file within this process, even if it has no name.
+  [[nodiscard]] std::string get_descriptor_path() const {
+    return "/proc/self/fd/" + std::to_string(descriptor_);
+  }
+  [[nodiscard]] int get_descriptor() const { return descriptor_; }
+
+  [[nodiscard]] uint64_t get_size() const override;
+  Result<std::string> read_range(uint64_t offset, size_t size) override;
+
+ private:
+  int descriptor_;
+  std::filesystem::path path_;
+  bool is_unnamed_ = false;
+};
+
+}  // namespace cuckoo::exporting

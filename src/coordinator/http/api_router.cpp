@@ -1,0 +1,196 @@
+#include "coordinator/http/api_router.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "protocol/room_state.h"
+
+namespace cuckoo::coordinator {
+namespace {
+
+bool is_path_match(const std::vector<std::string>& pattern, const std::vector<std::string>& path) {
+  return std::ranges::equal(pattern, path,
+                            [](const std::string& expected, const std::string& text) {
+                              return expected.starts_with('{') ? !text.empty() : expected == text;
+                            });
+}
+
+template <typename T>
+Status assign_result(Result<T> result, T& destination) {
+  if (!result) return result.error();
+  destination = std::move(*result);
+  return {};
+}
+
+Status bind_placeholder(const std::string& name, const std::string& text, ApiRequest& request) {
+  if (name == "{room_id}") return assign_result(parse_room_id(text), request.room_id);
+  if (name == "{take_id}") return assign_result(parse_take_id(text), request.take_id);
+  if (name == "{node_id}") request.node_id = text;
+  if (name == "{user_id}") {
+    request.user_id = text;
+    return check_text_size("user_id", text, protocol::kMaxUserIdBytes);
+  }
+  if (name == "{member_id}") {
+    const auto member_id = api::parse_number<MemberId>(text);
+    if (!member_id) return Error{ErrorCode::kInvalidArgument, "member_id must be an integer"};
+    request.member_id = *member_id;
+  }
+  return {};
+}
+
+Status check_query_names(const Route& route, const ApiRequest& request) {
+  for (const auto& [name, value] : request.query) {
+    if (std::ranges::count(route.query_names, name) != 0 ||
+        (name == "token" && route.access == Access::kApiKeyOrLink)) {
+      continue;
+    }
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("unknown query parameter {}; accepted: [{}]",
+                             api::percent_encode(name), fmt::join(route.query_names, ", "))};
+  }
+  return {};
+}
+
+}  // namespace
+
+Status check_text_size(std::string_view name, std::string_view text, size_t max_bytes) {
+  if (!text.empty() && text.size() <= max_bytes) return {};
+  return Error{ErrorCode::kInvalidArgument,
+               fmt::format("{} must have 1 to {} bytes, not {}", name, max_bytes, text.size())};
+}
+
+std::string ApiRequest::get_text(const std::string& name) const {
+  const auto entry = query.find(name);
+  return entry == query.end() ? "" : entry->second;
+}
+
+Result<int64_t> ApiRequest::get_integer(const std::string& name, int64_t minimum, int64_t maximum,
+                                        std::optional<int64_t> default_value) const {
+  const auto value =
+      query.contains(name) ? api::parse_number<int64_t>(get_text(name)) : default_value;
+  return check_range(name, value, minimum, maximum);
+}
+
+Result<int64_t> check_range(std::string_view name, std::optional<int64_t> value, int64_t minimum,
+                            int64_t maximum) {
+  if (value && *value >= minimum && *value <= maximum) return *value;
+  return Error{ErrorCode::kInvalidArgument,
+               fmt::format("{} must be an integer from {} to {}{}", name, minimum, maximum,
+                           value ? fmt::format(", not {}", *value) : "")};
+}
+
+void ApiRouter::add_route(Route route) {
+  std::vector<std::string> segments = api::parse_target(route.path)->segments;
+  entries_.push_back({std::move(route), std::move(segments)});
+}
+
+Future<http::Response> ApiRouter::handle_request(http::Request request, api::Target target) {
+  const std::string method = request.method == "HEAD" ? "GET" : request.method;
+  std::vector<std::string_view> allowed_methods;
+  for (Entry& entry : entries_) {
+    if (!is_path_match(entry.segments, target.segments)) continue;
+    if (entry.route.method == method) {
+      return run_handler(entry, prepare_request(entry, std::move(request), std::move(target)));
+    }
+    allowed_methods.push_back(entry.route.method);
+  }
+  if (allowed_methods.empty()) {
+    return make_ready_future(
+        api::make_error_response({ErrorCode::kNotFound, "the API has no such path"}));
+  }
+  const std::string allowed = fmt::to_string(fmt::join(allowed_methods, ", "));
+  http::Response response = api::make_error_response(
+      {ErrorCode::kInvalidArgument, "this path accepts only the methods " + allowed});
+  response.status = 405;
+  response.headers["allow"] = allowed;
+  return make_ready_future(std::move(response));
+}
+
+Future<http::Response> ApiRouter::run_handler(Entry& entry, Result<ApiRequest> request) {
+  const Time start_time = scheduler_.now();
+  Result<http::Response> result;
+  if (request) {
+    const auto forwarded =
+        entry.route.needs_index && forwarder_ ? forwarder_(request->http) : std::nullopt;
+    ApiReply reply = forwarded ? *forwarded : entry.route.handler(std::move(*request));
+    result = co_await reply;
+  } else {
+    result = request.error();
+  }
+  http::Response response = result ? std::move(*result) : api::make_error_response(result.error());
+  const Duration latency = scheduler_.now() - start_time;
+  ++entry.status_counts[response.status];
+  entry.latency_sum += latency;
+  for (size_t index = 0; index < kLatencyBounds.size(); ++index) {
+    if (latency <= kLatencyBounds[index]) ++entry.latency_counts[index];
+  }
+  co_return std::move(response);
+}
+
+Result<ApiRequest> ApiRouter::prepare_request(const Entry& entry, http::Request request,
+                                              api::Target target) const {
+  ApiRequest prepared{.http = std::move(request), .query = std::move(target.query)};
+  Status status;
+  for (size_t index = 0; index < entry.segments.size() && status; ++index) {
+    status = bind_placeholder(entry.segments[index], target.segments[index], prepared);
+  }
+  const Status authentication = authenticate_request(entry.route.access, prepared);
+  if (!authentication) return authentication.error();
+  if (status) status = check_query_names(entry.route, prepared);
+  if (status && entry.route.has_audio_body != static_cast<bool>(prepared.http.body_reader)) {
+    status =
+        Error{ErrorCode::kInvalidArgument,
+              entry.route.has_audio_body ? "Content-Type must be an audio type, such as audio/wav"
+                                         : "Content-Type must not be an audio type"};
+  }
+  if (status && !prepared.http.body.empty()) {
+    status = check_text_size("the body", prepared.http.body, kMaxBodyBytes);
+  }
+  if (status && prepared.http.headers.contains("idempotency-key")) {
+    prepared.idempotency_key = prepared.http.headers["idempotency-key"];
+    status = check_text_size("Idempotency-Key", prepared.idempotency_key, kMaxIdempotencyKeyBytes);
+  }
+  if (!status) return status.error();
+  return prepared;
+}
+
+Status ApiRouter::authenticate_request(Access access, ApiRequest& request) const {
+  if (access == Access::kApiKeyOrLink && request.query.contains("token")) {
+    return authenticator_.verify_link(request.get_text("token"), request.take_id);
+  }
+  if (access != Access::kTicket) return authenticator_.verify_api_key(request.http.headers);
+  Result<pb::TicketClaims> claims = authenticator_.verify_ticket(request.http.headers);
+  if (!claims) return claims.error();
+  request.room_id = claims->room_id();
+  request.ticket = std::move(*claims);
+  return {};
+}
+
+void ApiRouter::collect_metrics(Metrics& metrics) const {
+  const std::string name = "cuckoo_coordinator_request_seconds";
+  const std::string help = "Time from an API request to the start of its response";
+  for (const Entry& entry : entries_) {
+    const std::string route = entry.route.method + " " + entry.route.path;
+    double total_count = 0;
+    for (const auto& [status, count] : entry.status_counts) {
+      total_count += static_cast<double>(count);
+      metrics.push_back({"cuckoo_coordinator_requests_total",
+                         "Answered API requests",
+                         static_cast<double>(count),
+                         {{"route", route}, {"status", std::to_string(status)}}});
+    }
+    for (size_t index = 0; index < kLatencyBounds.size(); ++index) {
+      metrics.push_back(
+          {name + "_bucket",
+           help,
+           static_cast<double>(entry.latency_counts[index]),
+           {{"route", route}, {"le", fmt::to_string(to_seconds(kLatencyBounds[index]))}}});
+    }
+    metrics.push_back({name + "_bucket", help, total_count, {{"route", route}, {"le", "+Inf"}}});
+    metrics.push_back({name + "_sum", help, to_seconds(entry.latency_sum), {{"route", route}}});
+    metrics.push_back({name + "_count", help, total_count, {{"route", route}}});
+  }
+}
+
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,113 @@
+#pragma once
+
+#include "base/ids.h"
+#include "base/metrics.h"
+#include "coordinator/http/authenticator.h"
+#include "protocol/api/json.h"
+#include "protocol/api/responses.h"
+#include "protocol/api/target.h"
+
+namespace cuckoo::coordinator {
+
+inline constexpr size_t kMaxBodyBytes = 16 << 10;
+inline constexpr size_t kMaxIdempotencyKeyBytes = 255;
+
+/// These fail with kInvalidArgument and a message that contains `name`.
+Status check_text_size(std::string_view name, std::string_view text, size_t max_bytes);
+Result<int64_t> check_range(std::string_view name, std::optional<int64_t> value, int64_t minimum,
+                            int64_t maximum);
+
+inline Error make_page_token_error() {
+  return {ErrorCode::kInvalidArgument, "page_token is not from a page of this list"};
+}
+
+/// An authenticated request. The fields for the placeholders of the route's path are valid.
+struct ApiRequest {
+  http::Request http;
+  std::map<std::string, std::string> query;
+  std::string idempotency_key;
+  std::optional<pb::TicketClaims> ticket;
+  RoomId room_id = 0;  ///< Also set from a ticket.
+  TakeId take_id;
+  MemberId member_id = 0;
+  std::string user_id;
+  std::string node_id;
+
+  /// Returns an empty string if the query parameter is absent.
+  [[nodiscard]] std::string get_text(const std::string& name) const;
+  /// The query parameter is required if `default_value` is empty.
+  [[nodiscard]] Result<int64_t> get_integer(const std::string& name, int64_t minimum,
+                                            int64_t maximum,
+                                            std::optional<int64_t> default_value = {}) const;
+  [[nodiscard]] Result<int64_t> get_page_limit() const {
+    return get_integer("limit", 1, 1000, 100);
+  }
+
+  /// An empty body counts as an empty object.
+  template <typename Body>
+  Result<Body> parse_body() const {
+    Body body;
+    if (http.body.empty()) return body;
+    const Status status = api::parse_json(http.body, api::UnknownFields::kReject, body);
+    if (!status) return status.error();
+    return body;
+  }
+};
+
+using ApiReply = Future<Result<http::Response>>;
+
+enum class Access { kApiKey, kTicket, kApiKeyOrLink };
+
+struct Route {
+  std::string method;
+  /// Placeholders are {room_id}, {take_id}, {member_id}, {user_id} and {node_id}.
+  std::string path;
+  std::function<ApiReply(ApiRequest)> handler;
+  /// Any other query parameter is an error, except a link's `token`.
+  std::vector<std::string> query_names;
+  Access access = Access::kApiKey;
+  /// The handler reads the body through http::Request::body_reader.
+  bool has_audio_body = false;
+  /// The handler reads the room index or the event feed, so it runs on an indexer.
+  bool needs_index = false;
+};
+
+/// Matches, authenticates and counts API requests, and turns errors into responses.
+class ApiRouter {
+ public:
+  ApiRouter(const Scheduler& scheduler, const Authenticator& authenticator)
+      : scheduler_(scheduler), authenticator_(authenticator) {}
+
+  /// Returns an indexer's reply, or nothing if this coordinator is to answer the request.
+  using Forwarder = std::function<std::optional<ApiReply>(const http::Request&)>;
+
+  /// These two are not callable once requests are handled.
+  void add_route(Route route);
+  void set_forwarder(Forwarder forwarder) { forwarder_ = std::move(forwarder); }
+  Future<http::Response> handle_request(http::Request request, api::Target target);
+  void collect_metrics(Metrics& metrics) const;
+
+ private:
+  static constexpr std::array<Duration, 7> kLatencyBounds = {5ms,   25ms, 100ms, 250ms,
+                                                             500ms, 1s,   2s};
+
+  struct Entry {
+    Route route;
+    std::vector<std::string> segments;
+    std::map<int, uint64_t> status_counts;
+    std::array<uint64_t, kLatencyBounds.size()> latency_counts{};
+    Duration latency_sum{};
+  };
+
+  Future<http::Response> run_handler(Entry& entry, Result<ApiRequest> request);
+  Result<ApiRequest> prepare_request(const Entry& entry, http::Request request,
+                                     api::Target target) const;
+  Status authenticate_request(Access access, ApiRequest& request) const;
+
+  const Scheduler& scheduler_;
+  const Authenticator& authenticator_;
+  std::vector<Entry> entries_;
+  Forwarder forwarder_;
+};
+
+}  // namespace cuckoo::coordinator

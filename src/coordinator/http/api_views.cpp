@@ -1,0 +1,104 @@
+#include "coordinator/http/api_views.h"
+
+#include <fmt/format.h>
+
+#include "coordinator/export/export.h"
+#include "protocol/room_state.h"
+
+namespace cuckoo::coordinator {
+namespace {
+
+void copy_frame_ranges(const google::protobuf::RepeatedPtrField<pb::FrameRange>& ranges,
+                       google::protobuf::RepeatedPtrField<api::FrameRun>& runs) {
+  for (const pb::FrameRange& range : ranges) {
+    api::FrameRun& run = *runs.Add();
+    run.set_segment(range.segment());
+    run.set_first_frame_index(range.first_frame_index());
+    run.set_frame_count(range.frame_count());
+  }
+}
+
+}  // namespace
+
+api::Room make_room_view(const pb::RoomState& state) {
+  api::Room room;
+  room.set_room_id(state.room_id());
+  room.set_sequence(state.sequence());
+  *room.mutable_settings() = state.settings();
+  for (const pb::MixerEndpoint& mixer : state.placement().mixers()) {
+    *(room.primary().empty() ? room.mutable_primary() : room.add_standbys()) = mixer.node_id();
+  }
+  room.set_playback(state.playback());
+  if (state.take_number() != 0) {
+    room.set_take_id(format_take_id({state.room_id(), state.take_number()}));
+  }
+  if (state.has_song()) *room.mutable_song() = state.song();
+  room.set_is_closed(state.is_closed());
+  for (const pb::Member& member : state.members()) {
+    api::RoomMember& view = *room.add_members();
+    view.set_id(member.id());
+    view.set_user_id(member.user_id());
+    view.set_name(member.name());
+    view.set_role(member.role());
+    view.set_is_ready(member.is_ready());
+    view.set_is_muted(member.is_muted());
+    view.set_gain_db(member.gain_db());
+  }
+  return room;
+}
+
+api::Room make_room_view(const pb::RoomStatus& status) {
+  api::Room room = make_room_view(status.state());
+  // Like the other fields, the position describes the room once its last segment has started.
+  const Tick tick = std::max(status.tick(), status.state().segments().rbegin()->start_tick());
+  const Stamp stamp = protocol::make_timeline(status.state()).get_stamp(tick);
+  room.set_frame_index(stamp.is_recorded() ? stamp.frame_index
+                                           : status.state().resume_frame_index());
+  room.set_deadline_us(status.deadline_us());
+  for (api::RoomMember& member : *room.mutable_members()) {
+    for (const auto& member_status : status.members()) {
+      if (member_status.member_id() != member.id()) continue;
+      member.set_is_connected(member_status.is_connected());
+      *member.mutable_link() = member_status.link();
+    }
+  }
+  return room;
+}
+
+api::TakeState get_open_take_state(const pb::TakeDescription& description) {
+  return description.stop_sequence() == 0 ? api::TAKE_STATE_RECORDING : api::TAKE_STATE_SAVING;
+}
+
+api::TakeSummary make_take_summary(const pb::TakeDescription& description, api::TakeState state) {
+  api::TakeSummary summary;
+  summary.set_take_id(format_take_id({description.room_id(), description.number()}));
+  summary.set_state(state);
+  summary.set_started_unix_ms(description.started_unix_ms());
+  return summary;
+}
+
+api::Take make_open_take_view(const pb::TakeDescription& description) {
+  api::Take take;
+  take.set_take_id(format_take_id({description.room_id(), description.number()}));
+  take.set_state(get_open_take_state(description));
+  *take.mutable_description() = description;
+  return take;
+}
+
+api::Take make_finished_take_view(const pb::Manifest& manifest) {
+  api::Take take = make_open_take_view(manifest.description());
+  take.set_state(api::TAKE_STATE_FINISHED);
+  take.set_frame_count(exporting::get_frame_count(manifest.description()));
+  take.set_manifest_revision(manifest.revision());
+  for (const pb::Stem& stem : manifest.stems()) {
+    api::Stem& view = *take.add_stems();
+    view.set_member_id(stem.member_id());
+    view.set_frame_count(stem.frame_count());
+    view.set_sha256(fmt::format("{:02x}", fmt::join(as_byte_span(stem.sha256()), "")));
+    copy_frame_ranges(stem.ranges(), *view.mutable_ranges());
+    copy_frame_ranges(stem.holes(), *view.mutable_holes());
+  }
+  return take;
+}
+
+}  // namespace cuckoo::coordinator

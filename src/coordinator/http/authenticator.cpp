@@ -1,0 +1,85 @@
+#include "coordinator/http/authenticator.h"
+
+#include <strings.h>
+
+#include <algorithm>
+
+#include "coordinator/coordinator.pb.h"
+
+namespace cuckoo::coordinator {
+namespace {
+
+constexpr std::string_view kLinkLabel = "cuckoo link 1";
+
+Result<std::string> get_bearer_token(const http::Headers& headers, const std::string& credential) {
+  constexpr std::string_view kScheme = "Bearer ";
+  const std::string value = http::get_header(headers, "authorization");
+  if (value.size() > kScheme.size() &&
+      strncasecmp(value.c_str(), kScheme.data(), kScheme.size()) == 0) {
+    return value.substr(kScheme.size());
+  }
+  return Error{ErrorCode::kUnauthenticated,
+               "the header \"Authorization: Bearer " + credential + "\" is required"};
+}
+
+}  // namespace
+
+Authenticator::Authenticator(const Scheduler& scheduler, const CoordinatorOptions& options)
+    : scheduler_(scheduler), secrets_(options.accepted_secrets) {
+  secrets_.insert(secrets_.begin(), options.cluster_secret);
+  for (const std::string& api_key : options.api_keys) {
+    api_key_hashes_.push_back(protocol::compute_sha256(as_byte_span(api_key)));
+  }
+}
+
+std::string Authenticator::issue_ticket(const pb::TicketClaims& claims) const {
+  return protocol::issue_ticket(secrets_.front(), claims);
+}
+
+std::string Authenticator::issue_link(TakeId take_id, int64_t expires_unix_ms) const {
+  pb::LinkClaims claims;
+  claims.set_room_id(take_id.room_id);
+  claims.set_take_number(take_id.number);
+  claims.set_expires_unix_ms(expires_unix_ms);
+  return protocol::sign_token(secrets_.front(), kLinkLabel, claims.SerializeAsString());
+}
+
+Status Authenticator::verify_api_key(const http::Headers& headers) const {
+  const Result<std::string> token = get_bearer_token(headers, "API_KEY");
+  if (!token) return token.error();
+  const protocol::Key hash = protocol::compute_sha256(as_byte_span(*token));
+  for (const protocol::Key& expected_hash : api_key_hashes_) {
+    if (protocol::is_equal_in_constant_time(hash, expected_hash)) return {};
+  }
+  return Error{ErrorCode::kUnauthenticated, "the bearer token is not this cluster's API key"};
+}
+
+Result<pb::TicketClaims> Authenticator::verify_ticket(const http::Headers& headers) const {
+  const Result<std::string> token = get_bearer_token(headers, "TICKET");
+  if (!token) return token.error();
+  const auto signer =
+      std::ranges::find_if(secrets_.begin(), secrets_.end() - 1, [&](const auto& secret) {
+        return static_cast<bool>(protocol::verify_ticket(secret, *token, WallTime()));
+      });
+  return protocol::verify_ticket(*signer, *token, scheduler_.get_wall_time());
+}
+
+Status Authenticator::verify_link(std::string_view token, TakeId take_id) const {
+  std::optional<std::string> payload;
+  for (const protocol::Key& secret : secrets_) {
+    if (!payload) payload = protocol::open_token(secret, kLinkLabel, token);
+  }
+  pb::LinkClaims claims;
+  if (!payload || !claims.ParseFromString(*payload)) {
+    return Error{ErrorCode::kUnauthenticated, "the link's token was not issued by this cluster"};
+  }
+  if (to_unix_ms(scheduler_.get_wall_time()) >= claims.expires_unix_ms()) {
+    return Error{ErrorCode::kUnauthenticated, "the link has expired"};
+  }
+  if (TakeId{claims.room_id(), claims.take_number()} != take_id) {
+    return Error{ErrorCode::kPermissionDenied, "the link is for another take"};
+  }
+  return {};
+}
+
+}  // namespace cuckoo::coordinator

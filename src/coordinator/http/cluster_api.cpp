@@ -1,0 +1,158 @@
+#include "coordinator/http/cluster_api.h"
+
+#include <algorithm>
+
+namespace cuckoo::coordinator {
+namespace {
+
+constexpr Duration kStoreStatusTimeout = 200ms;
+constexpr Duration kDrainCallTimeout = 1s;
+
+api::Node make_node_view(const pb::NodeRecord& record) {
+  api::Node node;
+  node.set_id(record.id());
+  node.set_role(record.role());
+  node.set_pid(record.pid());
+  node.set_state(record.is_draining() ? api::NODE_STATE_DRAINING : api::NODE_STATE_UP);
+  node.set_rack(record.rack());
+  node.set_address(record.rpc_address());
+  return node;
+}
+
+api::Node make_mixer_view(const pb::NodeRecord& record, const std::optional<pb::MixerLoad>& load) {
+  api::Node node = make_node_view(record);
+  if (!load) {
+    node.set_state(api::NODE_STATE_UNREACHABLE);
+    return node;
+  }
+  *node.mutable_load() = *load;
+  if (record.is_draining() && load->room_count() == 0 && load->standby_room_count() == 0) {
+    node.set_state(api::NODE_STATE_DRAINED);
+  }
+  return node;
+}
+
+api::NodeState convert_store_state(pb::StoreState state) {
+  switch (state) {
+    case pb::STORE_STATE_ACTIVE:
+      return api::NODE_STATE_UP;
+    case pb::STORE_STATE_CATCHING_UP:
+      return api::NODE_STATE_CATCHING_UP;
+    case pb::STORE_STATE_DRAINING:
+      return api::NODE_STATE_DRAINING;
+    case pb::STORE_STATE_DRAINED:
+    case pb::STORE_STATE_LOST:
+      return api::NODE_STATE_DRAINED;
+    default:
+      return api::NODE_STATE_UNREACHABLE;
+  }
+}
+
+api::Node make_store_view(const pb::NodeRecord& record,
+                          const std::vector<pb::StoreStatus>& statuses) {
+  api::Node node = make_node_view(record);
+  const auto status = std::ranges::find(statuses, record.id(), &pb::StoreStatus::node_id);
+  // The report of an earlier run says nothing about the disk of this one.
+  if (status == statuses.end() ||
+      (record.incarnation() != 0 && record.incarnation() != status->node_incarnation())) {
+    node.set_state(api::NODE_STATE_CATCHING_UP);
+    return node;
+  }
+  node.set_state(convert_store_state(status->state()));
+  if (node.state() == api::NODE_STATE_UNREACHABLE) return node;
+  api::StoreUsage& usage = *node.mutable_usage();
+  usage.set_group_count(status->group_count());
+  usage.set_free_bytes(status->free_bytes());
+  usage.set_capacity_bytes(status->capacity_bytes());
+  usage.set_incomplete_take_count(status->incomplete_take_count());
+  return node;
+}
+
+}  // namespace
+
+void ClusterApi::add_routes(ApiRouter& router) {
+  router.add_route({.method = "GET",
+                    .path = "/v1/status",
+                    .handler = [this](const ApiRequest&) { return get_status(); },
+                    .needs_index = true});
+  router.add_route(
+      {"POST", "/v1/nodes/{node_id}/drain", std::bind_front(&ClusterApi::drain_node, this)});
+}
+
+ApiReply ClusterApi::get_status() {
+  const Promise<> refreshed;
+  environment_.scheduler.schedule_after(kStoreStatusTimeout,
+                                        [refreshed] { refreshed.resolve({}); });
+  store_.get_store_statuses().then([this, refreshed](Result<std::vector<pb::StoreStatus>> result) {
+    if (result) store_statuses_ = std::move(*result);
+    refreshed.resolve({});
+  });
+  return report_status(refreshed.get_future());
+}
+
+ApiReply ClusterApi::report_status(Future<> refreshed) {
+  co_await refreshed;
+  api::ClusterStatus status;
+  status.set_room_count(index_.get_rooms().size());
+  for (const auto& [node_id, record] : directory_.get_nodes()) {
+    api::Node& node = *status.add_nodes();
+    switch (record.role()) {
+      case pb::NODE_ROLE_MIXER:
+        node = make_mixer_view(record, monitor_.find_mixer(node_id)->load);
+        break;
+      case pb::NODE_ROLE_STORE:
+        node = make_store_view(record, store_statuses_);
+        break;
+      default:
+        node = make_node_view(record);
+    }
+    status.set_seat_capacity(status.seat_capacity() + node.load().seat_capacity());
+    status.set_reserved_seats(status.reserved_seats() + node.load().reserved_seats());
+    status.set_member_count(status.member_count() + node.load().member_count());
+    status.set_takeover_count(status.takeover_count() + node.load().takeover_count());
+  }
+  co_return api::make_json_response(status);
+}
+
+ApiReply ClusterApi::drain_node(const ApiRequest& request) {
+  const pb::NodeRecord* record = directory_.find_node(request.node_id);
+  if (record == nullptr) {
+    // A store that has died is unregistered, but still in the placement map.
+    pb::NodeRecord absent_store;
+    absent_store.set_id(request.node_id);
+    absent_store.set_role(pb::NODE_ROLE_STORE);
+    return drain_store(absent_store);
+  }
+  if (record->role() == pb::NODE_ROLE_MIXER) return drain_mixer(*record);
+  if (record->role() == pb::NODE_ROLE_STORE) return drain_store(*record);
+  return make_ready_future<Result<http::Response>>(
+      Error{ErrorCode::kInvalidArgument,
+            record->id() + " is a coordinator, which holds nothing to drain and can be stopped"});
+}
+
+ApiReply ClusterApi::drain_mixer(pb::NodeRecord record) {
+  const pb::DrainMixerRequest drain_request;
+  const auto started = co_await environment_.transport.call<pb::Empty>(
+      record.rpc_address(), drain_request, kDrainCallTimeout);
+  if (!started) co_return started.error();
+  const pb::MixerLoadRequest load_request;
+  const auto load = co_await environment_.transport.call<pb::MixerLoad>(
+      record.rpc_address(), load_request, kDrainCallTimeout);
+  if (!load) co_return Error{ErrorCode::kUnknownOutcome, load.error().message};
+  record.set_is_draining(true);
+  co_return api::make_json_response(make_mixer_view(record, *load));
+}
+
+ApiReply ClusterApi::drain_store(pb::NodeRecord record) {
+  const Status started = co_await store_.drain_store(record.id());
+  if (started.has_error(ErrorCode::kNotFound)) {
+    co_return Error{ErrorCode::kNotFound,
+                    "no mixer or store has the id " + api::percent_encode(record.id())};
+  }
+  if (!started) co_return started.error();
+  const auto statuses = co_await store_.get_store_statuses();
+  if (!statuses) co_return Error{ErrorCode::kUnknownOutcome, statuses.error().message};
+  co_return api::make_json_response(make_store_view(record, *statuses));
+}
+
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "coordinator/http/api_router.h"
+#include "coordinator/rooms/mixer_monitor.h"
+#include "coordinator/rooms/room_index.h"
+#include "protocol/api/api.pb.h"
+#include "store/client/store_client.h"
+
+namespace cuckoo::coordinator {
+
+/// The routes for the cluster's status and its nodes.
+class ClusterApi {
+ public:
+  ClusterApi(Environment environment, const cluster::NodeDirectory& directory,
+             MixerMonitor& monitor, const RoomIndex& index, store::StoreClient& store)
+      : environment_(environment),
+        directory_(directory),
+        monitor_(monitor),
+        index_(index),
+        store_(store) {}
+
+  void add_routes(ApiRouter& router);
+
+ private:
+  ApiReply get_status();
+  ApiReply report_status(Future<> refreshed);
+  ApiReply drain_node(const ApiRequest& request);
+  ApiReply drain_mixer(pb::NodeRecord record);
+  ApiReply drain_store(pb::NodeRecord record);
+
+  Environment environment_;
+  const cluster::NodeDirectory& directory_;
+  MixerMonitor& monitor_;
+  const RoomIndex& index_;
+  store::StoreClient& store_;
+  /// The last answer, which is shown while a silent store delays the next.
+  std::vector<pb::StoreStatus> store_statuses_;
+};
+
+}  // namespace cuckoo::coordinator

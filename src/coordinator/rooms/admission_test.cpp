@@ -1,0 +1,212 @@
+#include "coordinator/test_cluster.h"
+#include "store/client/placement_map.h"
+
+namespace cuckoo::coordinator {
+namespace {
+
+class AdmissionTest : public ClusterTest {
+ protected:
+  /// Sends all requests at once, each from its own client. Returns the admitted seats.
+  uint32_t offer_rooms(uint32_t offered_seat_count) {
+    std::vector<Future<Result<api::Room>>> replies;
+    for (uint32_t seat_count = 0; seat_count < offered_seat_count;) {
+      api::NewRoom room;
+      room.set_seat_count(2 + world.get_random().draw_index(7));
+      seat_count += room.seat_count();
+      replies.push_back(api_client::ApiClient(app, world.get_random(), *this, origins, kTestApiKey)
+                            .create_room(room));
+    }
+    world.run_for(1s);
+    uint32_t admitted_seat_count = 0;
+    for (auto& reply : replies) {
+      const Result<api::Room> room = reply.take_value();  // Throws if it took over a second.
+      EXPECT_TRUE(room || room.has_error(ErrorCode::kNoCapacity)) << room.error().message;
+      if (room) admitted_seat_count += room->settings().seat_count();
+    }
+    return admitted_seat_count;
+  }
+
+  static http::Headers make_key_header() { return {{"idempotency-key", "party-1"}}; }
+};
+
+TEST_F(AdmissionTest, BurstOfTwiceTheCapacityFillsTheCluster) {
+  start_mixers(std::vector<uint32_t>(30, 200));
+  const uint32_t admitted_seat_count = offer_rooms(12'000);
+  EXPECT_GE(admitted_seat_count, 5900);
+  EXPECT_EQ(count_reserved_seats(), admitted_seat_count);
+}
+
+TEST_F(AdmissionTest, BurstBelowNinetyPercentIsAdmittedWhole) {
+  start_mixers(std::vector<uint32_t>(30, 200));
+  EXPECT_GE(offer_rooms(5400), 5400);
+}
+
+TEST_F(AdmissionTest, UnequalMixersFillInProportion) {
+  start_mixers({400, 400, 400, 400, 400, 400, 800, 800, 800, 3200});
+  for (int round = 0; round < 40; ++round) offer_rooms(100);
+  for (const auto& [node_id, mixer] : mixers) {
+    EXPECT_NEAR(1.0 * mixer->count_reserved_seats() / mixer->seat_capacity, 0.5, 0.08) << node_id;
+  }
+}
+
+TEST_F(AdmissionTest, EachMixerUsesItsShareOfThePlacementGroups) {
+  start_mixers({400, 400, 400, 400, 1600, 800, 800, 1600});
+  for (int round = 0; round < 60; ++round) offer_rooms(100);
+  store::GroupSet all_groups;
+  for (const auto& [node_id, mixer] : mixers) {
+    store::GroupSet groups;
+    for (const auto& [room_id, seat_count] : mixer->room_seats)
+      groups.set(store::get_group_index(room_id));
+    EXPECT_LE(groups.count(), store::kGroupCount * mixer->seat_capacity / 6400 + 2) << node_id;
+    all_groups |= groups;
+  }
+  EXPECT_GE(all_groups.count(), store::kGroupCount * 0.95);
+}
+
+TEST_F(AdmissionTest, SilentMixersAndCoordinatorCostOnlyARetry) {
+  start_mixers(std::vector<uint32_t>(6, 200));
+  mixers["mixer-0"]->node.process.kill();
+  mixers["mixer-1"]->node.process.pause();
+  coordinators["coordinator-1"]->node.process.kill();
+  EXPECT_GE(offer_rooms(700), 700);
+}
+
+TEST_F(AdmissionTest, FullClusterRefusesAndResumes) {
+  start_mixers({8});
+  const RoomId room_id = create_room().room_id();
+  world.run_for(1s);
+  const http::Response refusal = call_api("POST", "/v1/rooms");
+  EXPECT_EQ(refusal.status, 503);
+  EXPECT_EQ(refusal.headers.at("retry-after"), "5");
+  ASSERT_TRUE(world.wait_for(client.send_command(room_id, make_command(pb::COMMAND_CLOSE))));
+  EXPECT_EQ(call_api("POST", "/v1/rooms").status, 201);
+}
+
+TEST_F(AdmissionTest, RefusesWithinASecondWithoutEtcd) {
+  start_mixers({80, 80});
+  simulation.etcd.kill_all_members();
+  EXPECT_EQ(offer_rooms(40), 0);
+}
+
+TEST_F(AdmissionTest, SlowEtcdShedsRequestsBeforeTheyWrite) {
+  start_mixers(std::vector<uint32_t>(30, 2000));
+  simulation.etcd.set_commit_delay(100ms);
+  const uint32_t admitted_seat_count = offer_rooms(20'000);
+  EXPECT_THAT(admitted_seat_count, testing::AllOf(testing::Gt(1500), testing::Lt(4000)));
+  EXPECT_EQ(count_reserved_seats(), admitted_seat_count);
+}
+
+TEST_F(AdmissionTest, TimeoutsReduceTheConcurrentOffersUntilAdmissionsSucceed) {
+  start_mixers({8000});
+  create_room();
+  const auto send_burst = [&] {
+    const http::Request request{"POST", "/v1/rooms", {{"authorization", "Bearer " + kTestApiKey}}};
+    for (int index = 0; index < 100; ++index) send_request(origins[0], request, 2s);
+    world.run_for(100ms);
+  };
+  simulation.etcd.set_commit_delay(1500ms);
+  send_burst();
+  world.run_for(20s);
+  mixers["mixer-0"]->room_seats.clear();
+  send_burst();
+  EXPECT_EQ(mixers["mixer-0"]->room_seats.size(), 4);
+  simulation.etcd.set_commit_delay(0s);
+  world.run_for(20s);
+  mixers["mixer-0"]->room_seats.clear();
+  send_burst();
+  EXPECT_EQ(mixers["mixer-0"]->room_seats.size(), 100);
+}
+
+TEST_F(AdmissionTest, RoomAdmittedAfterTheRefusalIsClosed) {
+  start_mixers({80});
+  mixers["mixer-0"]->node.process.pause();
+  EXPECT_EQ(call_api("POST", "/v1/rooms").status, 503);
+  mixers["mixer-0"]->node.process.resume();
+  world.run_for(1s);
+  EXPECT_EQ(mixers["mixer-0"]->received_commands.size(), 1);
+  EXPECT_EQ(count_reserved_seats(), 0);
+}
+
+TEST_F(AdmissionTest, RoomAdmittedAfterItsOfferTimedOutIsClosed) {
+  start_mixers({80});
+  mixers["mixer-0"]->node.process.pause();
+  EXPECT_EQ(call_api("POST", "/v1/rooms").status, 503);
+  world.run_for(6s);
+  mixers["mixer-0"]->node.process.resume();
+  world.run_for(1s);
+  EXPECT_EQ(count_reserved_seats(), 8);
+  world.run_for(4s);
+  EXPECT_EQ(count_reserved_seats(), 0);
+}
+
+TEST_F(AdmissionTest, ConcurrentRequestsWithOneKeyLeaveOneRoom) {
+  start_mixers({80, 80});
+  http::Request request{"POST", "/v1/rooms", make_key_header()};
+  request.headers["authorization"] = "Bearer " + kTestApiKey;
+  auto first = send_request(origins[1], request, 1s);
+  const std::string expected_body = world.wait_for(send_request(origins[2], request, 1s))->body;
+  EXPECT_EQ(world.wait_for(first)->body, expected_body);
+  EXPECT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).body, expected_body);
+  world.run_for(1s);
+  EXPECT_EQ(count_reserved_seats(), 8);
+}
+
+TEST_F(AdmissionTest, RoomAndKeyTakeOneCommit) {
+  start_mixers({80});
+  create_room();
+  world.run_for(10s);
+  simulation.etcd.set_commit_delay(100ms);
+  const Time start_time = world.get_true_time();
+  create_room();
+  EXPECT_LT(world.get_true_time() - start_time, 120ms);
+}
+
+TEST_F(AdmissionTest, RetryReturnsItsRoomFromAFullCluster) {
+  start_mixers({8});
+  const http::Response first = call_api("POST", "/v1/rooms", "", make_key_header());
+  ASSERT_EQ(first.status, 201);
+  EXPECT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).body, first.body);
+}
+
+TEST_F(AdmissionTest, RoomAdmittedAfterTheRefusalReleasesItsKey) {
+  start_mixers({80});
+  mixers["mixer-0"]->node.process.pause();
+  EXPECT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 503);
+  mixers["mixer-0"]->node.process.resume();
+  world.run_for(1s);
+  EXPECT_EQ(mixers["mixer-0"]->received_commands.size(), 1);
+  EXPECT_EQ(count_reserved_seats(), 0);
+  EXPECT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 201);
+}
+
+TEST_F(AdmissionTest, RoomAdmittedAfterTheRefusalStaysIfARetryReturnedIt) {
+  start_mixers({80});
+  mixers["mixer-0"]->node.process.pause();
+  http::Request request{"POST", "/v1/rooms", make_key_header()};
+  request.headers["authorization"] = "Bearer " + kTestApiKey;
+  EXPECT_EQ(world.wait_for(send_request(origins[1], request, 1s))->status, 503);
+  coordinators[origins[1]]->node.process.pause();
+  mixers["mixer-0"]->node.process.resume();
+  world.run_for(1s);
+  EXPECT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 201);
+  coordinators[origins[1]]->node.process.resume();
+  world.run_for(15s);
+  EXPECT_TRUE(mixers["mixer-0"]->received_commands.empty());
+  EXPECT_EQ(count_reserved_seats(), 8);
+}
+
+TEST_F(AdmissionTest, KeyIsBoundToItsBodyAndItsRoomUntilItExpires) {
+  start_mixers({80});
+  ASSERT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 201);
+  EXPECT_EQ(call_api("POST", "/v1/rooms", R"({"seat_count": 2})", make_key_header()).status, 409);
+  const RoomId room_id = mixers["mixer-0"]->room_seats.begin()->first;
+  ASSERT_TRUE(world.wait_for(client.send_command(room_id, make_command(pb::COMMAND_CLOSE))));
+  world.run_for(10min);
+  EXPECT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 409);
+  world.run_for(1min);
+  EXPECT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 201);
+  EXPECT_FALSE(mixers["mixer-0"]->room_seats.contains(room_id));
+}
+
+}  // namespace
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,121 @@
+#include "coordinator/rooms/room_events.h"
+#include "coordinator/test_cluster.h"
+
+namespace cuckoo::coordinator {
+namespace {
+
+using testing::ElementsAre;
+
+template <typename Events>
+std::vector<std::string> describe_events(const Events& events) {
+  std::vector<std::string> descriptions;
+  descriptions.reserve(events.size());
+  for (const api::Event& event : events) {
+    descriptions.push_back(api::format_enum(event.type()) +
+                           (event.has_take_id() ? event.take_id().substr(16) : ""));
+  }
+  return descriptions;
+}
+
+class EventFeedTest : public ClusterTest {
+ protected:
+  EventFeedTest() { start_mixers({800}); }
+
+  Result<api::EventPage> read_events(const std::string& origin, const std::string& cursor) {
+    return world.wait_for(
+        api_client::ApiClient(app, world.get_random(), *this, {origin}, kTestApiKey)
+            .list_events(cursor, 0));
+  }
+  std::string get_cursor() { return read_events(origins[0], "")->cursor(); }
+};
+
+TEST_F(EventFeedTest, ReaderWaitsForTheNextEvent) {
+  const auto reply = client.list_events(get_cursor(), 20);
+  world.run_for(10s);
+  EXPECT_FALSE(reply.is_ready());
+  create_room();
+  const Result<api::EventPage> page = world.wait_for(reply, 200ms);
+  EXPECT_THAT(describe_events(page->events()), ElementsAre("room_created"));
+  EXPECT_EQ(world.wait_for(client.list_events(page->cursor(), 2))->events_size(), 0);
+}
+
+TEST_F(EventFeedTest, CursorSurvivesARollingRestart) {
+  const std::string cursor = get_cursor();
+  create_room();
+  for (const std::string& origin : origins) {
+    restart_coordinator(origin);
+    world.run_for(2s);
+  }
+  for (const std::string& origin : origins) {
+    EXPECT_THAT(describe_events(read_events(origin, cursor)->events()),
+                ElementsAre("room_created"));
+  }
+}
+
+TEST_F(EventFeedTest, EventsSkippedDuringAPartitionAreCopied) {
+  const std::string cursor = get_cursor();
+  const auto partition =
+      simulation.network.add_partition({origins[0]}, {"etcd-0", "etcd-1", "etcd-2"});
+  create_room();
+  world.run_for(100s);
+  EXPECT_EQ(read_events(origins[0], cursor).error().code, ErrorCode::kUnavailable);
+  create_room();
+  simulation.network.heal_partition(partition);
+  world.run_for(10s);
+  EXPECT_EQ(read_events(origins[0], cursor)->events_size(), 2);
+}
+
+TEST_F(EventFeedTest, LostEventsAndForeignCursorsAreErrors) {
+  const std::string cursor = get_cursor();
+  create_room();
+  for (const std::string& origin : origins) restart_coordinator(origin);
+  world.run_for(3s);
+  EXPECT_EQ(read_events(origins[0], cursor).error().code, ErrorCode::kConflict);
+  EXPECT_EQ(read_events(origins[0], "99999").error().code, ErrorCode::kConflict);
+}
+
+TEST_F(EventFeedTest, PagesAndEvictionKeepRevisionsWhole) {
+  TestMixer& host = *mixers["mixer-0"];
+  EventFeed feed(host.node.get_environment(), host.directory, 5);
+  feed.restart_history(0, 0);
+  for (const cluster::Revision revision : {1, 1, 2, 2, 2, 3}) feed.append_event(revision, {});
+  feed.publish_events(4, 0);
+  EXPECT_FALSE(feed.read_events(0, 10, 0s).take_value());
+  const Result<api::EventPage> page = feed.read_events(1, 2, 0s).take_value();
+  EXPECT_EQ(page->events_size(), 3);
+  EXPECT_EQ(page->cursor(), "2");
+  EXPECT_EQ(feed.read_events(2, 2, 0s).take_value()->cursor(), "4");
+}
+
+TEST(RoomEventsTest, TranslatesBatchedCommandsAndTheDeletion) {
+  pb::RoomRecord record;
+  record.mutable_state()->set_room_id(7);
+  const auto append_command = [&record](pb::CommandKind kind, uint32_t take_number) {
+    pb::RoomEvent& event = *record.add_recent_events();
+    event.set_sequence(record.state().sequence() + 1);
+    event.mutable_command()->set_kind(kind);
+    event.mutable_command()->set_take_number(take_number);
+    event.mutable_segment()->set_take_number(take_number);
+    protocol::apply_event(*record.mutable_state(), event);
+  };
+  append_command(pb::COMMAND_PLAY, 1);
+  EXPECT_THAT(describe_events(derive_events({}, record)),
+              ElementsAre("room_created", "take_started-1"));
+
+  const FeedPosition previous = get_feed_position(record.state());
+  append_command(pb::COMMAND_PAUSE, 0);
+  append_command(pb::COMMAND_PLAY, 1);
+  append_command(pb::COMMAND_STOP, 0);
+  append_command(pb::COMMAND_PLAY, 5);
+  append_command(pb::COMMAND_FINISH_TAKE, 1);
+  EXPECT_THAT(describe_events(derive_events(previous, record)),
+              ElementsAre("playback_paused-1", "playback_resumed-1", "take_stopped-1",
+                          "take_started-5", "take_finished-1"));
+
+  record.add_open_takes()->set_number(5);
+  EXPECT_THAT(describe_events(derive_deletion_events(record)),
+              ElementsAre("take_stopped-5", "room_closed", "take_finished-5"));
+}
+
+}  // namespace
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,120 @@
+#include "coordinator/rooms/mixer_monitor.h"
+
+namespace cuckoo::coordinator {
+namespace {
+constexpr Duration kDirectoryInterval = 100ms;
+constexpr Duration kPollTimeout = 1s;
+constexpr Duration kMinPollInterval = 250ms;
+/// Bounds one coordinator to 500 polls a second in a large cluster.
+constexpr Duration kPollIntervalPerMixer = 2ms;
+
+void replace_load(MixerMonitor::Mixer& mixer, std::optional<pb::MixerLoad> load, Time load_time) {
+  mixer.load = std::move(load);
+  mixer.load_time = load_time;
+  mixer.admitted_seats = 0;
+  mixer.refused_seat_count = std::numeric_limits<uint32_t>::max();
+}
+
+}  // namespace
+
+MixerMonitor::MixerMonitor(Environment environment, const cluster::NodeDirectory& directory,
+                           IndexerClient& indexers)
+    : environment_(environment), directory_(directory), indexers_(indexers) {
+  indexers.set_indexer_handler<pb::MixerLoadListRequest, pb::MixerLoadList>(
+      [this](const auto&) { return make_ready_future(Result(list_loads())); });
+  follow_directory();
+  copy_loads();
+}
+
+std::shared_ptr<MixerMonitor::Mixer> MixerMonitor::find_mixer(const std::string& node_id) {
+  const pb::NodeRecord* node = directory_.find_node(node_id);
+  if (node == nullptr || node->role() != pb::NODE_ROLE_MIXER) {
+    const auto entry = mixers_.find(node_id);
+    return entry == mixers_.end() ? nullptr : entry->second;
+  }
+  std::shared_ptr<Mixer>& mixer = mixers_[node_id];
+  if (!mixer || mixer->node.incarnation() != node->incarnation()) {
+    mixer = std::make_shared<Mixer>(Mixer{*node, environment_.scheduler.now()});
+    poll_mixer(mixer);
+  }
+  return mixer;
+}
+
+Detached MixerMonitor::follow_directory() {
+  for (std::optional<uint64_t> version;;) {
+    if (std::exchange(version, directory_.get_version()) != directory_.get_version()) {
+      for (const auto& [node_id, node] : directory_.get_nodes()) find_mixer(node_id);
+    }
+    co_await environment_.scheduler.sleep_for(kDirectoryInterval);
+  }
+}
+
+Detached MixerMonitor::poll_mixer(std::shared_ptr<Mixer> mixer) {
+  const pb::MixerLoadRequest request;
+  for (;;) {
+    const Result<pb::MixerLoad> load = co_await environment_.transport.call<pb::MixerLoad>(
+        mixer->node.rpc_address(), request, kPollTimeout);
+    const auto entry = mixers_.find(mixer->node.id());
+    if (entry == mixers_.end() || entry->second != mixer) co_return;
+    if (!load && directory_.find_node(mixer->node.id()) == nullptr) {
+      mixers_.erase(entry);
+      co_return;
+    }
+    replace_load(*mixer, load ? std::optional(*load) : std::nullopt, environment_.scheduler.now());
+    auto trigger = std::make_shared<Promise<>>();
+    mixer->poll_trigger = trigger;
+    Future<> next_poll = trigger->get_future();
+    if (load && indexers_.is_delegating()) {
+      suspended_polls_[mixer->node.id()] = std::move(trigger);
+    } else {
+      environment_.scheduler.schedule_after(
+          from_seconds(to_seconds(get_poll_interval()) *
+                       (0.75 + environment_.random.draw_fraction() / 2)),
+          [trigger = std::move(trigger)] { trigger->resolve({}); });
+    }
+    co_await next_poll;
+  }
+}
+
+Duration MixerMonitor::get_poll_interval() const {
+  return std::max(kMinPollInterval, kPollIntervalPerMixer * std::ssize(mixers_));
+}
+
+pb::MixerLoadList MixerMonitor::list_loads() const {
+  pb::MixerLoadList list;
+  for (const auto& [node_id, mixer] : mixers_) {
+    if (!mixer->load) continue;
+    pb::MixerLoadList::Entry& entry = *list.add_entries();
+    entry.set_node_id(node_id);
+    entry.set_incarnation(mixer->node.incarnation());
+    *entry.mutable_load() = *mixer->load;
+    entry.set_age_ms((environment_.scheduler.now() - mixer->load_time) / 1ms);
+  }
+  return list;
+}
+
+Detached MixerMonitor::copy_loads() {
+  const pb::MixerLoadListRequest request;
+  for (;;) {
+    co_await environment_.scheduler.sleep_for(get_poll_interval());
+    if (suspended_polls_.empty()) continue;
+    const Time request_time = environment_.scheduler.now();
+    auto list = co_await indexers_.call_indexer<pb::MixerLoadList>(request, kMinPollInterval);
+    if (!list || !indexers_.is_delegating()) list = pb::MixerLoadList();
+    auto due_polls = std::exchange(suspended_polls_, {});
+    for (const pb::MixerLoadList::Entry& entry : list->entries()) {
+      const std::shared_ptr<Mixer> mixer = find_mixer(entry.node_id());
+      // A mixer that may be unreachable from this coordinator is polled directly.
+      if (!mixer || !mixer->load || mixer->offered_seats != 0 ||
+          mixer->node.incarnation() != entry.incarnation() ||
+          directory_.find_node(entry.node_id()) == nullptr)
+        continue;
+      suspended_polls_.insert(due_polls.extract(entry.node_id()));
+      const Time load_time = request_time - entry.age_ms() * 1ms;
+      if (load_time > mixer->load_time) replace_load(*mixer, entry.load(), load_time);
+    }
+    for (const auto& [node_id, trigger] : due_polls) trigger->resolve({});
+  }
+}
+
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <limits>
+#include <map>
+#include <optional>
+
+#include "coordinator/rooms/indexer_client.h"
+#include "protocol/mixer_rpc.pb.h"
+
+namespace cuckoo::coordinator {
+
+/// Tracks every mixer's load. An indexer polls the mixers. Another coordinator copies an indexer's
+/// results, and polls only the mixers that those lack. A mixer is removed once it is both
+/// unregistered and silent: one that has only lost etcd still serves its rooms.
+class MixerMonitor {
+ public:
+  struct Mixer {
+    pb::NodeRecord node;
+    /// When this run of the process was first seen.
+    Time first_seen;
+    /// Empty unless the last poll was answered.
+    std::optional<pb::MixerLoad> load;
+    /// When the mixer reported `load`.
+    Time load_time = Time::min();
+    /// Seats admitted through this coordinator since the last poll.
+    uint32_t admitted_seats = 0;
+    /// Resolving it starts the next poll at once.
+    std::weak_ptr<Promise<>> poll_trigger;
+    /// Seats of this coordinator's unanswered offers.
+    uint32_t offered_seats = 0;
+    /// The smallest room that the mixer has not taken since the last poll.
+    uint32_t refused_seat_count = std::numeric_limits<uint32_t>::max();
+  };
+
+  MixerMonitor(Environment environment, const cluster::NodeDirectory& directory,
+               IndexerClient& indexers);
+
+  /// By node id.
+  [[nodiscard]] const std::map<std::string, std::shared_ptr<Mixer>>& get_mixers() const {
+    return mixers_;
+  }
+  /// Returns nullptr if the mixer is unknown or was removed.
+  std::shared_ptr<Mixer> find_mixer(const std::string& node_id);
+
+ private:
+  Detached follow_directory();
+  Detached poll_mixer(std::shared_ptr<Mixer> mixer);
+  Detached copy_loads();
+  [[nodiscard]] pb::MixerLoadList list_loads() const;
+  [[nodiscard]] Duration get_poll_interval() const;
+
+  Environment environment_;
+  const cluster::NodeDirectory& directory_;
+  IndexerClient& indexers_;
+  std::map<std::string, std::shared_ptr<Mixer>> mixers_;
+  /// By node id, the triggers of the polls that copy_loads() makes unnecessary.
+  std::map<std::string, std::shared_ptr<Promise<>>> suspended_polls_;
+};
+
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "coordinator/http/api_router.h"
+#include "coordinator/http/rate_limiter.h"
+#include "coordinator/rooms/room_admission.h"
+#include "coordinator/rooms/room_router.h"
+
+namespace cuckoo::coordinator {
+
+/// The routes for rooms, tickets, joins, commands and events.
+class RoomApi {
+ public:
+  RoomApi(Environment environment, const Authenticator& authenticator, RoomAdmission& admission,
+          RoomRouter& room_router, const RoomIndex& index, EventFeed& feed);
+
+  void add_routes(ApiRouter& router);
+
+ private:
+  ApiReply create_room(ApiRequest request);
+  Result<http::Response> list_rooms(const ApiRequest& request) const;
+  ApiReply get_room(ApiRequest request);
+  ApiReply create_ticket(ApiRequest request);
+  ApiReply join_room(ApiRequest request);
+  ApiReply send_command(ApiRequest request);
+  ApiReply list_events(ApiRequest request);
+
+  Status limit_command_rate(const ApiRequest& request);
+
+  Environment environment_;
+  const Authenticator& authenticator_;
+  RoomAdmission& admission_;
+  RoomRouter& room_router_;
+  const RoomIndex& index_;
+  EventFeed& feed_;
+  RateLimiter member_join_limiter_;
+  RateLimiter member_command_limiter_;
+  RateLimiter room_command_limiter_;
+};
+
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,109 @@
+#include "coordinator/rooms/room_index.h"
+
+#include "base/log.h"
+#include "cluster/keys.h"
+
+namespace cuckoo::coordinator {
+namespace {
+
+bool is_valid_state(const pb::RoomState& state) {
+  return !state.placement().mixers().empty() && !state.segments().empty();
+}
+
+uint64_t hash_revision(cluster::Revision revision) { return SeededRandom(revision)(); }
+
+}  // namespace
+
+Future<Result<VersionedRecord>> read_room_record(cluster::KeyValueStore& store, RoomId room_id) {
+  const Result<cluster::KeyValue> entry = co_await store.get(cluster::get_room_key(room_id));
+  if (!entry) co_return Error{ErrorCode::kUnavailable, entry.error().message};
+  if (entry->revision == 0) {
+    co_return Error{ErrorCode::kNotFound,
+                    fmt::format("room {} does not exist or has closed", format_room_id(room_id))};
+  }
+  VersionedRecord room{.revision = entry->revision};
+  if (room.record.ParseFromString(entry->value) && is_valid_state(room.record.state()))
+    co_return std::move(room);
+  co_return Error{ErrorCode::kInternal,
+                  fmt::format("the record of room {} is malformed", format_room_id(room_id))};
+}
+
+pb::RoomRecord RoomIndex::Entry::parse_record() const {
+  pb::RoomRecord record;
+  record.ParseFromString(record_bytes);
+  return record;
+}
+
+void RoomIndex::start_watch() {
+  mirror_ = std::make_unique<cluster::PrefixMirror>(
+      environment_, cluster::kRoomPrefix, std::bind_front(&RoomIndex::apply_changes, this),
+      cluster::PrefixMirror::Resumption::kReplay);
+}
+
+RoomIndex::Entry* RoomIndex::find_room(RoomId room_id) {
+  const auto entry = rooms_.find(room_id);
+  return entry == rooms_.end() ? nullptr : &entry->second;
+}
+
+void RoomIndex::apply_changes(const std::vector<cluster::WatchEvent>& changes) {
+  const bool is_listing = listed_revision_ != mirror_->get_listed_revision();
+  listed_revision_ = mirror_->get_listed_revision();
+  for (const cluster::WatchEvent& change : changes) apply_change(change, is_listing);
+  if (is_listing) {
+    feed_.restart_history(mirror_->get_revision(), checksum_);
+  } else {
+    feed_.publish_events(mirror_->get_revision(), checksum_);
+  }
+}
+
+// Most of a record is old events, which are hundreds of small messages.
+bool RoomIndex::parse_change(const std::string& bytes, uint32_t known_sequence) {
+  pb::RoomRecord& record = changed_record_;
+  record.clear_recent_events();
+  bool is_valid = outline_.ParseFromString(bytes) &&
+                  record.mutable_state()->ParseFromString(outline_.state()) &&
+                  is_valid_state(record.state());
+  int64_t sequence = int64_t{record.state().sequence()} - outline_.recent_events_size();
+  for (const std::string& event : outline_.recent_events()) {
+    if (++sequence > known_sequence) is_valid &= record.add_recent_events()->ParseFromString(event);
+  }
+  return is_valid;
+}
+
+void RoomIndex::apply_change(const cluster::WatchEvent& change, bool is_listing) {
+  const Result<RoomId> room_id =
+      parse_room_id(std::string_view(change.entry.key).substr(cluster::kRoomPrefix.size()));
+  Entry* entry = room_id ? find_room(*room_id) : nullptr;
+  const auto position = entry != nullptr ? std::optional(entry->position) : std::nullopt;
+  const uint32_t known_sequence = position ? position->sequence : 0;
+  if (!room_id || (!change.is_deleted &&
+                   !parse_change(change.entry.value, is_listing ? UINT32_MAX : known_sequence))) {
+    log_error("ignoring the malformed room record of etcd revision {}", change.entry.revision);
+    return;
+  }
+  if (entry != nullptr) checksum_ -= hash_revision(entry->revision);
+  if (!is_listing && (entry != nullptr || !change.is_deleted)) {
+    for (const api::Event& event : change.is_deleted ? derive_deletion_events(entry->parse_record())
+                                                     : derive_events(position, changed_record_)) {
+      feed_.append_event(change.entry.revision, event);
+    }
+  }
+  if (change.is_deleted) {
+    rooms_.erase(*room_id);
+    return;
+  }
+  checksum_ += hash_revision(change.entry.revision);
+  if (entry == nullptr) entry = &rooms_[*room_id];
+  outline_.clear_recent_events();
+  // Serializing in place would double the capacity of a string that grows.
+  outline_.SerializeAsString().swap(entry->record_bytes);
+  const pb::RoomState& state = changed_record_.state();
+  entry->revision = change.entry.revision;
+  entry->position = get_feed_position(state);
+  entry->primary_id = state.placement().mixers(0).id();
+  entry->primary_node_id = state.placement().mixers(0).node_id();
+  entry->confirmed_at = is_listing ? Time::min() : environment_.scheduler.now();
+  entry->lost_since.reset();
+}
+
+}  // namespace cuckoo::coordinator

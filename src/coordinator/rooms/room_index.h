@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/ids.h"
+#include "cluster/prefix_mirror.h"
+#include "coordinator/rooms/event_feed.h"
+#include "coordinator/rooms/room_events.h"
+#include "protocol/records.pb.h"
+
+namespace cuckoo::coordinator {
+
+struct VersionedRecord {
+  /// Has at least one mixer and one segment.
+  pb::RoomRecord record;
+  cluster::Revision revision = 0;
+};
+
+/// Reads the newest record from etcd. Fails with kNotFound, kUnavailable or kInternal.
+Future<Result<VersionedRecord>> read_room_record(cluster::KeyValueStore& store, RoomId room_id);
+
+/// A copy of every room's state and open takes that trails etcd by the delay of a watch.
+/// It publishes each change to the event feed.
+class RoomIndex {
+ public:
+  /// The record stays serialized: parsed, it is about 60 allocations, each a cache miss to replace.
+  struct Entry {
+    /// Returns the state and the open takes.
+    [[nodiscard]] pb::RoomRecord parse_record() const;
+
+    std::string record_bytes;
+    cluster::Revision revision = 0;
+    FeedPosition position;
+    uint32_t primary_id = 0;
+    std::string primary_node_id;
+    /// When a mixer was last known to hold the room.
+    Time confirmed_at = Time::min();
+    /// Since when no mixer holds the room, as far as the sweep has seen.
+    std::optional<Time> lost_since;
+  };
+
+  RoomIndex(Environment environment, EventFeed& feed) : environment_(environment), feed_(feed) {}
+
+  /// Call at most once. Until then, the index is empty.
+  void start_watch();
+
+  [[nodiscard]] bool is_loaded() const { return mirror_ && mirror_->is_loaded(); }
+  [[nodiscard]] const std::map<RoomId, Entry>& get_rooms() const { return rooms_; }
+  Entry* find_room(RoomId room_id);
+
+ private:
+  void apply_changes(const std::vector<cluster::WatchEvent>& changes);
+  void apply_change(const cluster::WatchEvent& change, bool is_listing);
+  /// Fills `outline_`, and `changed_record_` with the state and the events after `known_sequence`.
+  bool parse_change(const std::string& bytes, uint32_t known_sequence);
+
+  Environment environment_;
+  EventFeed& feed_;
+  std::map<RoomId, Entry> rooms_;
+  /// The sum of a hash of each entry's revision.
+  uint64_t checksum_ = 0;
+  std::optional<cluster::Revision> listed_revision_;
+  /// Reused for their memory.
+  pb::RoomRecordOutline outline_;
+  pb::RoomRecord changed_record_;
+  std::unique_ptr<cluster::PrefixMirror> mirror_;
+};
+
+}  // namespace cuckoo::coordinator

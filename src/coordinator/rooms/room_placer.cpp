@@ -1,0 +1,262 @@
+#include "coordinator/rooms/room_placer.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "coordinator/rooms/room_index.h"
+
+namespace cuckoo::coordinator {
+namespace {
+
+using MixerPointer = std::shared_ptr<MixerMonitor::Mixer>;
+
+/// An offer that is unanswered for this long stays open, but the next mixer gets one too.
+constexpr Duration kOfferHedgeDelay = 150ms;
+constexpr Duration kOfferTimeout = 5s;
+constexpr Duration kRecoveryTimeout = 2s;
+/// Offers to mixers that look full, in case seats were freed since the last poll.
+constexpr int kNewRoomOffersToFullMixers = 2;
+/// A recovered room may use the failover reserve, which loads do not show.
+constexpr int kRecoveryOffersToFullMixers = 16;
+
+double get_utilization(const MixerMonitor::Mixer& mixer) {
+  // The added seat orders empty mixers by capacity, and makes the result infinite for capacity 0.
+  return (mixer.load->reserved_seats() + mixer.admitted_seats + mixer.offered_seats + 1.0) /
+         mixer.load->seat_capacity();
+}
+
+/// Errs toward true: offered seats can be refused, and admitted ones can already be in the load.
+bool has_free_seats(const MixerMonitor::Mixer& mixer, uint32_t seat_count) {
+  return mixer.load->refusal_reason().empty() && seat_count < mixer.refused_seat_count &&
+         mixer.load->reserved_seats() + seat_count <= mixer.load->seat_capacity();
+}
+
+/// Other coordinators are probably filling the mixer as fast, so its load is read again early.
+void record_admission(MixerMonitor::Mixer& mixer, uint32_t seat_count) {
+  constexpr double kMaxUnreportedFraction = 0.03;
+  mixer.admitted_seats += seat_count;
+  const auto trigger = mixer.poll_trigger.lock();
+  if (trigger && mixer.load &&
+      mixer.admitted_seats > kMaxUnreportedFraction * mixer.load->seat_capacity())
+    trigger->resolve({});
+}
+
+uint64_t get_weight(const MixerMonitor::Mixer& mixer) {
+  return uint64_t{mixer.load->seat_capacity()} + 1;
+}
+
+/// Draws in proportion to capacity. Uniform draws give one of N mixers at most 2/N of the rooms,
+/// however large it is.
+const MixerPointer& extract_candidate(std::vector<const MixerPointer*>& candidates,
+                                      Random& random) {
+  std::vector<uint64_t> weight_sums(candidates.size());
+  std::transform_inclusive_scan(candidates.begin(), candidates.end(), weight_sums.begin(),
+                                std::plus(),
+                                [](const MixerPointer* mixer) { return get_weight(**mixer); });
+  const auto drawn = std::ranges::upper_bound(weight_sums, random.draw_index(weight_sums.back()));
+  const MixerPointer* mixer =
+      std::exchange(candidates[drawn - weight_sums.begin()], candidates.back());
+  candidates.pop_back();
+  return *mixer;
+}
+
+/// Each mixer owns a range of room ids in proportion to its capacity. Placement groups are ranges
+/// too, so a mixer writes to few stores while the ids stay uniform over the cluster.
+RoomId draw_room_id(const MixerMonitor& monitor, const MixerMonitor::Mixer& owner, Random& random) {
+  uint64_t preceding_weight = 0;
+  uint64_t total_weight = 0;
+  for (const auto& [node_id, mixer] : monitor.get_mixers()) {
+    if (mixer.get() == &owner) preceding_weight = total_weight;
+    if (mixer->load) total_weight += get_weight(*mixer);
+  }
+  const uint64_t ids_per_weight = UINT64_MAX / total_weight;
+  return 1 + preceding_weight * ids_per_weight +
+         random.draw_index(get_weight(owner) * ids_per_weight);
+}
+
+}  // namespace
+
+/// The offers of one room. The record's compare-and-swap lets at most one succeed.
+class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
+ public:
+  using SendOffer =
+      std::function<Future<Result<pb::RoomState>>(const std::string& address, RoomId)>;
+
+  Search(RoomPlacer& placer, RoomId room_id, uint32_t seat_count, bool is_new, SendOffer send_offer)
+      : placer_(placer),
+        environment_(placer.environment_),
+        room_id_(room_id),
+        seat_count_(seat_count),
+        is_new_(is_new),
+        send_offer_(std::move(send_offer)),
+        full_mixer_offer_limit_(is_new ? kNewRoomOffersToFullMixers : kRecoveryOffersToFullMixers) {
+  }
+
+  Future<Result<pb::RoomState>> start_search(Time deadline, std::string claimed_key = "") {
+    claimed_key_ = std::move(claimed_key);
+    environment_.scheduler.schedule_at(deadline, [weak_search = weak_from_this()] {
+      if (const auto search = weak_search.lock()) {
+        search->finish_search(Error{ErrorCode::kNoCapacity, "no mixer admitted the room in time"});
+      }
+    });
+    offer_room();
+    return promise_.get_future();
+  }
+
+ private:
+  MixerPointer choose_mixer(bool requires_free_seats) {
+    std::vector<const MixerPointer*> candidates;
+    for (const auto& [node_id, mixer] : placer_.monitor_.get_mixers()) {
+      if (mixer->load && (!requires_free_seats || has_free_seats(*mixer, seat_count_)) &&
+          std::ranges::find(offered_mixers_, mixer) == offered_mixers_.end()) {
+        candidates.push_back(&mixer);
+      }
+    }
+    if (candidates.size() < 2) return candidates.empty() ? nullptr : *candidates[0];
+    const MixerPointer& first = extract_candidate(candidates, environment_.random);
+    const MixerPointer& second = extract_candidate(candidates, environment_.random);
+    return get_utilization(*first) <= get_utilization(*second) ? first : second;
+  }
+
+  void offer_room() {
+    if (is_finished_) return;
+    MixerPointer mixer = choose_mixer(true);
+    if (!mixer && full_mixer_offer_limit_-- > 0) mixer = choose_mixer(false);
+    if (!mixer) {
+      if (pending_count_ == 0) finish_search(error_);
+      return;
+    }
+    // The id stays the same once an offer may have created the room.
+    if (is_new_ && refusal_count_ == offered_mixers_.size()) {
+      room_id_ = draw_room_id(placer_.monitor_, *mixer, environment_.random);
+    }
+    offered_mixers_.push_back(mixer);
+    mixer->offered_seats += seat_count_;
+    ++pending_count_;
+    // The delay grows, so that a slow etcd is not answered with many more writes.
+    environment_.scheduler.schedule_after(
+        kOfferHedgeDelay * pending_count_,
+        [weak_search = weak_from_this(), offer_count = offered_mixers_.size()] {
+          const auto search = weak_search.lock();
+          if (search && search->offered_mixers_.size() == offer_count) search->offer_room();
+        });
+    send_offer_(mixer->node.rpc_address(), room_id_)
+        .then([search = shared_from_this(), mixer](Result<pb::RoomState> state) {
+          search->handle_reply(*mixer, std::move(state));
+        });
+  }
+
+  void handle_reply(MixerMonitor::Mixer& mixer, Result<pb::RoomState> state) {
+    mixer.offered_seats -= seat_count_;
+    if (state.has_error(ErrorCode::kConflict)) {
+      // Another offer succeeded, and its reply may never arrive; or the key is taken.
+      read_room_record(environment_.key_value_store, room_id_)
+          .then([search = shared_from_this()](const Result<VersionedRecord>& room) {
+            if (!room) return search->finish_search(room.error());
+            search->finish_search(room->record.state());
+          });
+      return;
+    }
+    --pending_count_;
+    if (state) record_admission(mixer, seat_count_);
+    if (state || state.has_error(ErrorCode::kNotFound) ||
+        state.has_error(ErrorCode::kInvalidArgument)) {
+      return finish_search(std::move(state));
+    }
+    if (is_new_ && state.has_error(ErrorCode::kUnknownOutcome))
+      discard_if_refused(shared_from_this());
+    if (state.has_error(ErrorCode::kNoCapacity)) ++refusal_count_;
+    mixer.refused_seat_count = std::min(mixer.refused_seat_count, seat_count_);
+    if (error_.code != ErrorCode::kNoCapacity) {
+      error_ = {state.has_error(ErrorCode::kNoCapacity) ? ErrorCode::kNoCapacity
+                                                        : ErrorCode::kUnavailable,
+                fmt::format("no mixer admitted a room of {} seats ({}: {})", seat_count_,
+                            mixer.node.id(), state.error().message)};
+    }
+    offer_room();
+  }
+
+  /// Follows an offer whose outcome is unknown: it can still create the room.
+  static Detached discard_if_refused(std::shared_ptr<Search> search) {
+    co_await search->environment_.scheduler.sleep_for(kOfferTimeout);
+    if (!search->is_refused_) co_return;
+    const auto room =
+        co_await read_room_record(search->environment_.key_value_store, search->room_id_);
+    if (room)
+      search->placer_.discard_room(room->record.state(), search->claimed_key_, search->start_time_);
+  }
+
+  void finish_search(Result<pb::RoomState> state) {
+    if (state && is_new_ && is_refused_) placer_.discard_room(*state, claimed_key_, start_time_);
+    if (std::exchange(is_finished_, true)) return;
+    is_refused_ = !state;
+    promise_.resolve(std::move(state));
+  }
+
+  RoomPlacer& placer_;
+  Environment environment_;
+  RoomId room_id_;
+  uint32_t seat_count_;
+  bool is_new_;
+  SendOffer send_offer_;
+  std::string claimed_key_;
+  Time start_time_ = environment_.scheduler.now();
+  int full_mixer_offer_limit_;
+  std::vector<MixerPointer> offered_mixers_;
+  int pending_count_ = 0;
+  size_t refusal_count_ = 0;
+  bool is_finished_ = false;
+  bool is_refused_ = false;
+  Error error_{ErrorCode::kUnavailable, "no mixer is reachable"};
+  Promise<Result<pb::RoomState>> promise_;
+};
+
+Future<Result<pb::RoomState>> RoomPlacer::create_room(const pb::RoomSettings& settings,
+                                                      const pb::KeyClaim& key_claim,
+                                                      Time deadline) {
+  pb::CreateRoomRequest request;
+  *request.mutable_settings() = settings;
+  *request.mutable_key_claim() = key_claim;
+  const auto send_offer = [this, request](const std::string& address, RoomId room_id) mutable {
+    request.set_room_id(room_id);
+    CreationKeys::set_claim_value(room_id, request.settings(), *request.mutable_key_claim());
+    return environment_.transport.call<pb::RoomState>(address, request, kOfferTimeout);
+  };
+  return std::make_shared<Search>(*this, 0, settings.seat_count(), true, send_offer)
+      ->start_search(deadline, key_claim.key());
+}
+
+Future<Result<pb::RoomState>> RoomPlacer::recover_room(const pb::RoomState& state,
+                                                       RoomTimeEstimate estimate) {
+  pb::RecoverRoomRequest request;
+  request.set_room_id(state.room_id());
+  request.set_lost_epoch(state.placement().epoch());
+  const auto send_offer = [this, request, estimate](const std::string& address, RoomId) mutable {
+    if (estimate.room_time_ns != 0) {
+      request.set_room_time_ns(estimate.room_time_ns +
+                               (environment_.scheduler.now() - estimate.received_at).count());
+    }
+    return environment_.transport.call<pb::RoomState>(address, request, kOfferTimeout);
+  };
+  return std::make_shared<Search>(*this, state.room_id(), state.settings().seat_count(), false,
+                                  send_offer)
+      ->start_search(environment_.scheduler.now() + kRecoveryTimeout);
+}
+
+Detached RoomPlacer::discard_room(pb::RoomState state, std::string claimed_key, Time claim_time) {
+  if (!claimed_key.empty()) {
+    const bool is_released = co_await keys_.release_key(claimed_key, state.room_id(), claim_time);
+    if (!is_released) co_return;
+  }
+  const MixerPointer mixer = monitor_.find_mixer(state.placement().mixers(0).node_id());
+  if (!mixer) co_return;
+  pb::RoomCommandRequest request;
+  request.set_room_id(state.room_id());
+  request.mutable_command()->set_id(environment_.random() | 1);
+  request.mutable_command()->set_kind(pb::COMMAND_CLOSE);
+  environment_.transport.call<pb::RoomEvent>(mixer->node.rpc_address(), request, kOfferTimeout);
+}
+
+}  // namespace cuckoo::coordinator

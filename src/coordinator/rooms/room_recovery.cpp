@@ -1,0 +1,123 @@
+#include "coordinator/rooms/room_recovery.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace cuckoo::coordinator {
+namespace {
+constexpr Duration kProbeTimeout = 500ms;
+constexpr Duration kSweepInterval = 1s;
+/// Leaves time for a member to return first, because only members know the room clock.
+constexpr Duration kSweepDelay = 5s;
+/// At most this many rooms are started per kSweepPacingInterval, and are in progress at a time.
+constexpr size_t kMaxConcurrentSweeps = 32;
+constexpr Duration kSweepPacingInterval = 20ms;
+/// Rooms whose primary still runs are probed too, at most 100 a second: a write that timed out can
+/// leave a record that no mixer knows.
+constexpr Duration kMinRoutineProbeInterval = 10s;
+constexpr Duration kRoutineProbeIntervalPerRoom = 10ms;
+}  // namespace
+
+RoomRecovery::RoomRecovery(Environment environment, const cluster::NodeDirectory& directory,
+                           MixerMonitor& monitor, RoomIndex& index, RoomPlacer& placer)
+    : environment_(environment),
+      directory_(directory),
+      monitor_(monitor),
+      index_(index),
+      placer_(placer) {
+  sweep_rooms();
+}
+
+Future<RoomRecovery::ProbeResult> RoomRecovery::probe_room(RoomId room_id,
+                                                           pb::Placement placement) {
+  if (!directory_.is_connected()) co_return ProbeResult::kUnknown;
+  pb::RoomStatusRequest request;
+  request.set_room_id(room_id);
+  for (const pb::MixerEndpoint& endpoint : placement.mixers()) {
+    const auto mixer = monitor_.find_mixer(endpoint.node_id());
+    if (!mixer) continue;
+    const Result<pb::RoomStatus> status = co_await environment_.transport.call<pb::RoomStatus>(
+        mixer->node.rpc_address(), request, kProbeTimeout);
+    if (status) co_return ProbeResult::kServed;
+    if (!status.has_error(ErrorCode::kNotFound)) co_return ProbeResult::kUnknown;
+  }
+  co_return ProbeResult::kLost;
+}
+
+Future<bool> RoomRecovery::recover_if_lost(pb::RoomState state, RoomTimeEstimate estimate) {
+  if (!recovering_rooms_.insert(state.room_id()).second) co_return false;
+  bool is_recovered = false;
+  const ProbeResult result = co_await probe_room(state.room_id(), state.placement());
+  if (result == ProbeResult::kLost) {
+    const Result<pb::RoomState> recovered = co_await placer_.recover_room(state, estimate);
+    is_recovered = recovered && recovered->placement().epoch() != state.placement().epoch();
+    if (is_recovered) {
+      ++recovered_count_;
+      log_info("room {} lost all its mixers and is now on {}", format_room_id(state.room_id()),
+               recovered->placement().mixers(0).node_id());
+    }
+  }
+  recovering_rooms_.erase(state.room_id());
+  co_return is_recovered;
+}
+
+Detached RoomRecovery::sweep_rooms() {
+  for (;;) {
+    co_await environment_.scheduler.sleep_for(kSweepInterval);
+    std::vector<RoomId> room_ids = select_rooms_to_probe();
+    // Each coordinator has its own order, so they share the work.
+    std::ranges::shuffle(room_ids, environment_.random);
+    while (!room_ids.empty() && directory_.is_connected()) {
+      const size_t count = std::min(room_ids.size(), kMaxConcurrentSweeps - running_sweep_count_);
+      running_sweep_count_ += count;
+      for (size_t index = 0; index < count; ++index, room_ids.pop_back()) {
+        sweep_room(room_ids.back()).then([this](Unit) { --running_sweep_count_; });
+      }
+      co_await environment_.scheduler.sleep_for(kSweepPacingInterval);
+    }
+  }
+}
+
+std::vector<RoomId> RoomRecovery::select_rooms_to_probe() {
+  const Time routine_cutoff =
+      environment_.scheduler.now() -
+      std::max(kMinRoutineProbeInterval,
+               kRoutineProbeIntervalPerRoom * std::ssize(index_.get_rooms()));
+  const auto& mixers = monitor_.get_mixers();
+  std::vector<RoomId> room_ids;
+  for (const auto& [room_id, room] : index_.get_rooms()) {
+    const auto primary = mixers.find(room.primary_node_id);
+    if (primary == mixers.end() ||
+        room.confirmed_at < std::max(routine_cutoff, primary->second->first_seen)) {
+      room_ids.push_back(room_id);
+    }
+  }
+  return room_ids;
+}
+
+Future<> RoomRecovery::sweep_room(RoomId room_id) {
+  RoomIndex::Entry* entry = index_.find_room(room_id);
+  if (entry == nullptr) co_return Unit();
+  const cluster::Revision revision = entry->revision;
+  const Time probe_time = environment_.scheduler.now();
+  auto probe = probe_room(room_id, entry->parse_record().state().placement());
+  const ProbeResult result = co_await probe;
+  entry = index_.find_room(room_id);
+  if (entry == nullptr || entry->revision != revision) co_return Unit();
+  if (result != ProbeResult::kLost) {
+    if (result == ProbeResult::kServed) entry->confirmed_at = probe_time;
+    entry->lost_since.reset();
+  } else if (!entry->lost_since) {
+    entry->lost_since = probe_time;
+  } else if (probe_time - *entry->lost_since >= kSweepDelay) {
+    const auto room = co_await read_room_record(environment_.key_value_store, room_id);
+    const RoomTimeEstimate unknown_time;
+    if (room && room->revision == revision) {
+      co_await recover_if_lost(room->record.state(), unknown_time);
+    }
+  }
+  co_return Unit();
+}
+
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <set>
+
+#include "coordinator/rooms/room_index.h"
+#include "coordinator/rooms/room_placer.h"
+
+namespace cuckoo::coordinator {
+
+/// Places a room again when it is lost: each of its mixers is gone or does not know it. A member's
+/// join does this at once. A sweep does it a few seconds later for rooms that nobody returns to,
+/// so that their takes finish.
+class RoomRecovery {
+ public:
+  RoomRecovery(Environment environment, const cluster::NodeDirectory& directory,
+               MixerMonitor& monitor, RoomIndex& index, RoomPlacer& placer);
+
+  /// Returns true if the room was lost and has a new primary. `state` must be fresh from etcd.
+  Future<bool> recover_if_lost(pb::RoomState state, RoomTimeEstimate estimate);
+
+  [[nodiscard]] uint64_t get_recovered_count() const { return recovered_count_; }
+
+ private:
+  enum class ProbeResult { kServed, kLost, kUnknown };
+
+  Future<ProbeResult> probe_room(RoomId room_id, pb::Placement placement);
+  Detached sweep_rooms();
+  std::vector<RoomId> select_rooms_to_probe();
+  Future<> sweep_room(RoomId room_id);
+
+  Environment environment_;
+  const cluster::NodeDirectory& directory_;
+  MixerMonitor& monitor_;
+  RoomIndex& index_;
+  RoomPlacer& placer_;
+  std::set<RoomId> recovering_rooms_;
+  size_t running_sweep_count_ = 0;
+  uint64_t recovered_count_ = 0;
+};
+
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,218 @@
+#include "coordinator/rooms/room_router.h"
+
+#include <fmt/core.h>
+
+namespace cuckoo::coordinator {
+namespace {
+constexpr Duration kRetryInterval = 50ms;
+/// A delivery that outlasts a failover is waiting for etcd, along with those of every other room.
+constexpr Duration kBackoffAge = 1s;
+constexpr Duration kBackoffInterval = 200ms;
+/// The reads that only guard against a stalled watch are skipped while this many are pending.
+constexpr size_t kMaxPendingReads = 8;
+/// The index reports a new primary within milliseconds. Reading etcd covers a stalled watch.
+constexpr Duration kRecordReadInterval = 400ms;
+/// From this age, a delivery also waits for a takeover at each standby.
+constexpr Duration kTakeoverWaitAge = 100ms;
+}  // namespace
+
+template <typename Request, typename Response>
+class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Request, Response>> {
+ public:
+  /// The room is recovered, if it is lost, only if `estimate` is set.
+  Delivery(RoomRouter& router, RoomId room_id, Request request, Duration timeout,
+           std::optional<RoomTimeEstimate> estimate = {})
+      : router_(router),
+        environment_(router.environment_),
+        room_id_(room_id),
+        request_(std::move(request)),
+        estimate_(estimate),
+        deadline_(environment_.scheduler.now() + timeout),
+        takeover_wait_time_(environment_.scheduler.now() + kTakeoverWaitAge),
+        backoff_time_(environment_.scheduler.now() + kBackoffAge),
+        next_read_time_(environment_.scheduler.now() + kRecordReadInterval) {}
+
+  Future<Result<Response>> start_delivery() {
+    retry_delivery();
+    return promise_.get_future();
+  }
+
+ private:
+  void retry_delivery() {
+    if (is_finished_) return;
+    const Time now = environment_.scheduler.now();
+    if (now >= deadline_) return fail_delivery(error_);
+    if (!awaits_takeover_ && now >= takeover_wait_time_ &&
+        router_.takeover_wait_limit_.try_consume(now)) {
+      awaits_takeover_ = true;
+      next_read_time_ = now;
+    }
+    router_.locator_.find_primary(room_id_).then(
+        std::bind_front(&Delivery::try_indexed_primary, this->shared_from_this()));
+    environment_.scheduler.schedule_at(
+        std::min(
+            now + (now < backoff_time_ || is_primary_lost_ ? kRetryInterval : kBackoffInterval),
+            deadline_),
+        [delivery = this->shared_from_this()] { delivery->retry_delivery(); });
+  }
+
+  /// Gets the request to a successor in time to be committed together with its claim.
+  Detached await_takeover([[maybe_unused]] std::shared_ptr<Delivery> owner,
+                          pb::MixerEndpoint standby) {
+    const auto mixer = router_.monitor_.find_mixer(standby.node_id());
+    const Duration timeout = deadline_ - environment_.scheduler.now();
+    if (is_finished_ || !mixer || timeout <= 0s) co_return;
+    pb::AwaitTakeoverRequest request;
+    request.set_room_id(room_id_);
+    request.set_timeout_ms(timeout / 1ms);
+    const Result<pb::Empty> takeover = co_await environment_.transport.call<pb::Empty>(
+        mixer->node.rpc_address(), request, timeout);
+    if (takeover) send_attempt(standby);
+  }
+
+  void try_indexed_primary(const pb::RoomPrimary& primary) {
+    if (is_finished_) return;
+    update_primary(primary.revision(), primary.endpoint_id(), primary.node_id());
+    send_attempt(primary_);
+    const Time now = environment_.scheduler.now();
+    const bool is_read_due =
+        now >= next_read_time_ && router_.pending_read_count_ < kMaxPendingReads;
+    if (!is_reading_ && (primary.revision() == 0 || is_primary_lost_ ||
+                         (is_read_due && router_.read_limit_.try_consume(now)))) {
+      read_record(this->shared_from_this());
+    }
+  }
+
+  Detached read_record(std::shared_ptr<Delivery> owner) {
+    is_reading_ = true;
+    ++router_.pending_read_count_;
+    const auto room = co_await read_room_record(environment_.key_value_store, room_id_);
+    --router_.pending_read_count_;
+    if (room) {
+      const pb::MixerEndpoint& primary = room->record.state().placement().mixers(0);
+      update_primary(room->revision, primary.id(), primary.node_id());
+      for (const pb::MixerEndpoint& endpoint : room->record.state().placement().mixers()) {
+        if (awaits_takeover_ && endpoint.id() != primary_.id() &&
+            awaited_endpoints_.insert(endpoint.id()).second)
+          await_takeover(owner, endpoint);
+      }
+      if (estimate_ && is_primary_lost_) {
+        co_await router_.recovery_.recover_if_lost(room->record.state(), *estimate_);
+      }
+      send_attempt(primary_);
+    } else if (room.has_error(ErrorCode::kNotFound) && pending_endpoints_.empty()) {
+      fail_delivery(room.error());
+    } else {
+      error_ = room.error();
+    }
+    next_read_time_ = environment_.scheduler.now() + kRecordReadInterval;
+    is_reading_ = false;
+  }
+
+  void update_primary(cluster::Revision revision, uint32_t id, const std::string& node_id) {
+    if (revision <= revision_) return;
+    revision_ = revision;
+    if (id != primary_.id()) is_primary_lost_ = false;
+    primary_.set_id(id);
+    primary_.set_node_id(node_id);
+  }
+
+  /// A slow primary gets no second attempt, so a slow etcd causes no retry storm.
+  void send_attempt(const pb::MixerEndpoint& endpoint) {
+    const Duration timeout = deadline_ - environment_.scheduler.now();
+    if (is_finished_ || revision_ == 0 || timeout <= 0s) return;
+    const auto mixer = router_.monitor_.find_mixer(endpoint.node_id());
+    if (!mixer && endpoint.id() == primary_.id()) is_primary_lost_ = true;
+    if (!mixer || !pending_endpoints_.insert(endpoint.id()).second) return;
+    environment_.transport.call<Response>(mixer->node.rpc_address(), request_, timeout)
+        .then([delivery = this->shared_from_this(),
+               endpoint_id = endpoint.id()](Result<Response> response) {
+          delivery->handle_reply(endpoint_id, std::move(response));
+        });
+  }
+
+  void handle_reply(uint32_t endpoint_id, Result<Response> response) {
+    pending_endpoints_.erase(endpoint_id);
+    if (response) {
+      is_finished_ = true;
+      return promise_.resolve(std::move(response));
+    }
+    switch (response.error().code) {
+      case ErrorCode::kNotFound:
+        if (endpoint_id == primary_.id()) is_primary_lost_ = true;
+        return;
+      case ErrorCode::kUnknownOutcome:
+        may_have_effect_ = true;
+        [[fallthrough]];
+      case ErrorCode::kUnavailable:
+        error_ = {ErrorCode::kUnavailable, response.error().message};
+        return;
+      default:
+        return fail_delivery(response.error());
+    }
+  }
+
+  void fail_delivery(Error error) {
+    if (may_have_effect_ || !pending_endpoints_.empty()) {
+      error = {ErrorCode::kUnknownOutcome,
+               fmt::format("the request may still take effect (last error: {})", error.message)};
+    }
+    is_finished_ = true;
+    promise_.resolve(std::move(error));
+  }
+
+  RoomRouter& router_;
+  Environment environment_;
+  RoomId room_id_;
+  Request request_;
+  std::optional<RoomTimeEstimate> estimate_;
+  Time deadline_;
+  Time takeover_wait_time_;
+  Time backoff_time_;
+  Time next_read_time_;
+  cluster::Revision revision_ = 0;
+  pb::MixerEndpoint primary_;
+  std::set<uint32_t> pending_endpoints_;
+  std::set<uint32_t> awaited_endpoints_;
+  bool is_primary_lost_ = false;
+  bool awaits_takeover_ = false;
+  bool is_reading_ = false;
+  bool may_have_effect_ = false;
+  bool is_finished_ = false;
+  Error error_{ErrorCode::kUnavailable, "the room's primary mixer does not answer"};
+  Promise<Result<Response>> promise_;
+};
+
+template <typename Response, typename Request>
+Future<Result<Response>> RoomRouter::deliver_with_permit(RoomId room_id, Request request,
+                                                         std::optional<RoomTimeEstimate> estimate) {
+  const Time deadline = environment_.scheduler.now() + kTimeout;
+  const Status status = co_await limiter_.start_request();
+  if (!status) co_return status.error();
+  auto reply =
+      std::make_shared<Delivery<Request, Response>>(
+          *this, room_id, std::move(request), deadline - environment_.scheduler.now(), estimate)
+          ->start_delivery();
+  Result<Response> response = co_await reply;
+  limiter_.finish_request();
+  co_return std::move(response);
+}
+
+Future<Result<pb::RoomEvent>> RoomRouter::send_command(const pb::RoomCommandRequest& request) {
+  return deliver_with_permit<pb::RoomEvent>(request.room_id(), request, std::nullopt);
+}
+
+Future<Result<pb::JoinGrant>> RoomRouter::join_room(const pb::RoomJoinRequest& request) {
+  const RoomTimeEstimate estimate{request.join().room_time_ns(), environment_.scheduler.now()};
+  return deliver_with_permit<pb::JoinGrant>(request.claims().room_id(), request, estimate);
+}
+
+Future<Result<pb::RoomStatus>> RoomRouter::get_room_status(RoomId room_id, Duration timeout) {
+  pb::RoomStatusRequest request;
+  request.set_room_id(room_id);
+  return std::make_shared<Delivery<pb::RoomStatusRequest, pb::RoomStatus>>(*this, room_id, request,
+                                                                           timeout)
+      ->start_delivery();
+}
+
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,1 @@
+cuckoo_add_module(emulation_link DEPENDS cuckoo_base)

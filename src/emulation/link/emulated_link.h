@@ -1,0 +1,76 @@
+#pragma once
+
+#include <functional>
+
+#include "base/datagram.h"
+#include "base/scheduler.h"
+#include "base/working_set.h"
+#include "emulation/link/link_model.h"
+
+namespace cuckoo::emulation {
+
+/// One datagram's passage through a link.
+struct Transit {
+  Direction direction = Direction::kUplink;
+  uint64_t serial = 0;  ///< Unique within the link. A duplicate has that of its original.
+  Time entry_time;
+  PacketOutcome outcome;
+  bool is_duplicate = false;
+};
+
+/// Sits between a client and its socket, and delays, drops and duplicates datagrams in both
+/// directions. It must live for as long as `scheduler` runs.
+class EmulatedLink final : public DatagramSender {
+ public:
+  using Receiver = std::function<void(const SocketAddress& source, ByteSpan datagram)>;
+  /// Told of each datagram as it enters the link, before any delay.
+  using Observer = std::function<void(const Transit& transit, ByteSpan datagram)>;
+
+  EmulatedLink(Scheduler& scheduler, DatagramSender& socket, Receiver receiver, LinkProfile profile,
+               uint64_t seed);
+  /// Gives the uplink's timers to `scheduler`, whose clock must be that of the link's.
+  void set_uplink_scheduler(Scheduler& scheduler) { uplink_scheduler_ = &scheduler; }
+
+  /// Uplink: passes `datagram` to the socket after the link's delay.
+  void send_datagram(const SocketAddress& destination, ByteSpan datagram) override;
+  /// Downlink: passes `datagram` to the receiver at `arrival_time` plus the link's delay.
+  void receive_datagram(Time arrival_time, const SocketAddress& source, ByteSpan datagram);
+
+  [[nodiscard]] const LinkProfile& get_profile() const { return profile_; }
+  void set_profile(LinkProfile profile) { profile_ = std::move(profile); }
+  /// Describes the datagram that is being passed to the socket or the receiver.
+  [[nodiscard]] const Transit& get_current_transit() const { return current_transit_; }
+  void set_observer(Observer observer) { observer_ = std::move(observer); }
+  /// Adds the buffer that the next datagram is copied to.
+  void list_working_set(WorkingSet& working_set) const;
+
+ private:
+  /// A delayed datagram. Packets are reused.
+  struct Packet {
+    Packet* next_free = nullptr;
+    Transit transit;
+    SocketAddress peer;
+    uint16_t size = 0;
+    std::array<uint8_t, kMaxDatagramBytes> bytes{};
+  };
+
+  Packet& acquire_packet();
+  void deliver_packet(Packet& packet);
+  void forward_datagram(Direction direction, Time entry_time, const SocketAddress& peer,
+                        ByteSpan datagram);
+
+  Scheduler& scheduler_;
+  Scheduler* uplink_scheduler_ = &scheduler_;
+  DatagramSender& socket_;
+  Packet* first_free_packet_ = nullptr;
+  Transit current_transit_;
+  Receiver receiver_;
+  Observer observer_;
+  LinkProfile profile_;
+  LinkModel uplink_;
+  LinkModel downlink_;
+  uint64_t transit_count_ = 0;
+  std::vector<std::unique_ptr<Packet>> packets_;
+};
+
+}  // namespace cuckoo::emulation

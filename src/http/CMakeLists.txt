@@ -1,1 +1,0 @@
-cuckoo_add_module(http DEPENDS cuckoo_common)

@@ -1,1 +1,0 @@
-cuckoo_add_module(link_emulation DEPENDS cuckoo_common)

@@ -1,1 +1,0 @@
-cuckoo_add_module(local_cluster DEPENDS cuckoo_config cuckoo_etcd cuckoo_server_runtime)

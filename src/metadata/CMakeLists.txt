@@ -1,1 +1,0 @@
-cuckoo_add_module(metadata DEPENDS cuckoo_protocol TEST_DEPENDS cuckoo_simulator)

@@ -1,1 +1,0 @@
-cuckoo_add_module(mix_thread DEPENDS cuckoo_protocol cuckoo_mixing cuckoo_song_clock)

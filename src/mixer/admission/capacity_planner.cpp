@@ -1,0 +1,201 @@
+#include "mixer/admission/capacity_planner.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "base/frame.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+bool has_node(const std::vector<pb::MixerEndpoint>& endpoints, const pb::MixerEndpoint& endpoint) {
+  return std::ranges::count(endpoints, endpoint.node_id(), &pb::MixerEndpoint::node_id) > 0;
+}
+
+}  // namespace
+
+CapacityPlanner::CapacityPlanner(const PeerSet& peers, Random& random, size_t thread_count,
+                                 int thread_seat_limit)
+    : peers_(peers),
+      random_(random),
+      thread_seat_limit_(thread_seat_limit),
+      thread_seats_(thread_count),
+      moving_seats_(thread_count),
+      is_rebalancing_(thread_count) {}
+
+int CapacityPlanner::get_standby_quota(const pb::PeerStatus::Thread& thread) const {
+  return static_cast<int>(std::lround(thread.seat_capacity() * peers_.compute_load_share()));
+}
+
+int CapacityPlanner::get_thread_capacity() const {
+  return static_cast<int>(std::lround(thread_seat_limit_ / (1 + peers_.compute_reserve_share())));
+}
+
+int CapacityPlanner::get_reserved_seats() const {
+  return std::reduce(thread_seats_.begin(), thread_seats_.end());
+}
+
+int CapacityPlanner::get_seat_capacity() const {
+  const int own_capacity = get_thread_capacity() * static_cast<int>(thread_seats_.size());
+  int granted_quota = 0;
+  for (const auto& [node_id, peer] : peers_.get_peers()) {
+    if (!peer.status || peer.status->is_draining()) continue;
+    for (const auto& thread : peer.status->threads()) granted_quota += get_standby_quota(thread);
+  }
+  return peers_.get_peers().empty() ? own_capacity : std::min(own_capacity, granted_quota);
+}
+
+std::vector<CapacityPlanner::Candidate> CapacityPlanner::list_candidates(
+    size_t thread_index) const {
+  std::vector<Candidate> candidates;
+  for (const auto& [node_id, peer] : peers_.get_peers()) {
+    if (!peer.status || peer.status->is_draining() || peer.status->threads().empty()) continue;
+    // Threads pair up by index, so that heartbeats per thread do not grow with the thread count.
+    const size_t peer_thread_count = peer.status->threads_size();
+    const size_t stride = std::min(thread_seats_.size(), peer_thread_count);
+    for (size_t index = thread_index % stride; index < peer_thread_count; index += stride) {
+      const auto& thread = peer.status->threads(static_cast<int>(index));
+      const auto used = first_standby_seats_.find(thread.endpoint().id());
+      candidates.push_back(
+          {&thread, peer.rack,
+           get_standby_quota(thread) - (used == first_standby_seats_.end() ? 0 : used->second)});
+    }
+  }
+  return candidates;
+}
+
+std::vector<CapacityPlanner::Candidate> CapacityPlanner::list_trusted_candidates(
+    const StandbyRequest& request) const {
+  std::vector<Candidate> candidates = list_candidates(request.thread_index);
+  std::erase_if(candidates, [&](const Candidate& candidate) {
+    return std::ranges::count(request.suspect, candidate.thread->endpoint().id(),
+                              &pb::MixerEndpoint::id) > 0;
+  });
+  return candidates;
+}
+
+std::optional<size_t> CapacityPlanner::choose_thread(int seat_count) const {
+  if (get_reserved_seats() + seat_count > get_seat_capacity()) return std::nullopt;
+  std::optional<size_t> best_index;
+  for (size_t index = 0; index < thread_seats_.size(); ++index) {
+    if (get_free_seats(index) < seat_count ||
+        (best_index && thread_seats_[index] >= thread_seats_[*best_index]))
+      continue;
+    // The last room can pass a quota by less than its size; the seat limit's slack covers that.
+    const auto has_quota = [](const Candidate& candidate) { return candidate.unused_quota > 0; };
+    if (peers_.get_peers().empty() || std::ranges::any_of(list_candidates(index), has_quota))
+      best_index = index;
+  }
+  return best_index;
+}
+
+std::optional<size_t> CapacityPlanner::choose_recovery_thread(int seat_count) const {
+  const size_t index = std::ranges::min_element(thread_seats_) - thread_seats_.begin();
+  return has_reserve(index, seat_count) ? std::optional(index) : std::nullopt;
+}
+
+std::vector<pb::MixerEndpoint> CapacityPlanner::choose_standbys(const StandbyRequest& request) {
+  const std::vector<Candidate> candidates = list_trusted_candidates(request);
+  if (candidates.empty() || request.keeps_first_standby)
+    return complete_standbys(request, candidates, nullptr);
+  const Candidate& least_loaded =
+      *std::ranges::max_element(candidates, {}, &Candidate::unused_quota);
+  if (request.healthy.empty()) return complete_standbys(request, candidates, &least_loaded);
+  for (const pb::MixerEndpoint& standby : request.healthy) {
+    const int required_quota = &standby == &request.healthy.front() ? 1 : request.seat_count;
+    for (const Candidate& candidate : candidates) {
+      if (candidate.thread->endpoint().id() == standby.id() &&
+          candidate.unused_quota >= required_quota) {
+        return complete_standbys(request, candidates, &candidate);
+      }
+    }
+  }
+  // A new standby ranks second until clients have had time to open sessions with it.
+  std::vector<Candidate> new_standbys = candidates;
+  std::erase_if(new_standbys, [&](const Candidate& candidate) {
+    return candidate.unused_quota < request.seat_count ||
+           has_node(request.healthy, candidate.thread->endpoint());
+  });
+  if (new_standbys.empty()) return complete_standbys(request, candidates, nullptr);
+  return {request.healthy.front(),
+          new_standbys[random_.draw_index(new_standbys.size())].thread->endpoint()};
+}
+
+std::vector<pb::MixerEndpoint> CapacityPlanner::choose_drain_standbys(
+    const StandbyRequest& request) {
+  const std::vector<Candidate> candidates = list_trusted_candidates(request);
+  if (candidates.empty() || request.keeps_first_standby)
+    return complete_standbys(request, candidates, nullptr);
+  // Peers report a handover only after it, so their free seats are counted down here.
+  const auto get_free_seats = [this](const Candidate& candidate) -> int& {
+    return drain_free_seats_
+        .try_emplace(candidate.thread->endpoint().id(), candidate.thread->free_seats())
+        .first->second;
+  };
+  const Candidate& target = *std::ranges::max_element(candidates, {}, get_free_seats);
+  get_free_seats(target) -= request.seat_count;
+  return complete_standbys(request, candidates, &target);
+}
+
+std::vector<pb::MixerEndpoint> CapacityPlanner::complete_standbys(const StandbyRequest& request,
+                                                                  std::vector<Candidate> candidates,
+                                                                  const Candidate* first) {
+  constexpr size_t kStandbyCount = 2;
+  std::vector<pb::MixerEndpoint> standbys;
+  const auto add_standby = [&](const pb::MixerEndpoint& endpoint) {
+    if (standbys.size() < kStandbyCount && !has_node(standbys, endpoint))
+      standbys.push_back(endpoint);
+  };
+  if (first != nullptr) add_standby(first->thread->endpoint());
+  std::ranges::for_each(request.healthy, add_standby);
+  // If all standbys look lost, this mixer may be the one that is cut off. Clients keep one they
+  // know.
+  if (request.healthy.empty()) std::ranges::for_each(request.suspect, add_standby);
+  if (standbys.size() == 1) {
+    const auto first_peer = peers_.get_peers().find(standbys.front().node_id());
+    std::shuffle(candidates.begin(), candidates.end(), random_);
+    std::ranges::partition(candidates, [&](const Candidate& candidate) {
+      return first_peer == peers_.get_peers().end() || candidate.rack != first_peer->second.rack;
+    });
+    for (const Candidate& candidate : candidates) add_standby(candidate.thread->endpoint());
+  }
+  std::ranges::for_each(request.suspect, add_standby);
+  return standbys;
+}
+
+bool CapacityPlanner::try_start_move(size_t thread_index, int seat_count) {
+  // Other mixers may be moving rooms to the same peer.
+  constexpr int kFreeSeatsPerMovingSeat = 8;
+  // Unequal seat limits, room sizes and concurrent moves leave smaller differences in free seats.
+  const int min_imbalance = thread_seat_limit_ / 8;
+  const int free_seats = get_free_seats(thread_index);
+  const int moving_seats = moving_seats_[thread_index];
+  if (free_seats + moving_seats >= 0) return false;
+  drain_free_seats_.clear();
+  int peer_free_seats = 0;
+  for (const Candidate& candidate : list_candidates(thread_index))
+    peer_free_seats = std::max(peer_free_seats, candidate.thread->free_seats());
+  if (peer_free_seats < seat_count + kFreeSeatsPerMovingSeat * moving_seats) return false;
+  if (peer_free_seats - free_seats >= min_imbalance) is_rebalancing_[thread_index] = true;
+  return is_rebalancing_[thread_index];
+}
+
+void CapacityPlanner::replace_reservation(Reservation& reservation,
+                                          const Reservation& replacement) {
+  const auto add_seats = [this](const Reservation& entry, int seat_count) {
+    if (seat_count == 0) return;
+    thread_seats_[entry.thread_index] += seat_count;
+    if (entry.is_moving) moving_seats_[entry.thread_index] += seat_count;
+    int& standby_seats = first_standby_seats_[entry.first_standby_id];
+    standby_seats += seat_count;
+    if (standby_seats == 0) first_standby_seats_.erase(entry.first_standby_id);
+  };
+  add_seats(replacement, replacement.seat_count);
+  add_seats(reservation, -reservation.seat_count);
+  if (is_rebalancing_[reservation.thread_index] && get_free_seats(reservation.thread_index) >= 0)
+    is_rebalancing_[reservation.thread_index] = false;
+  reservation = replacement;
+}
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,89 @@
+#pragma once
+
+#include "mixer/failover/peer_set.h"
+
+namespace cuckoo::mixer {
+
+/// Accounts for the seats that this mixer serves, and chooses threads and standbys for them.
+///
+/// Each peer may name a thread as first standby for that peer's load share of the thread's
+/// capacity, and the thread keeps a reserve for the largest shares. So standbys need no
+/// negotiation.
+class CapacityPlanner {
+ public:
+  /// What one room takes. Empty unless this mixer is its primary.
+  struct Reservation {
+    size_t thread_index = 0;
+    int seat_count = 0;
+    uint32_t first_standby_id = 0;
+    bool is_moving = false;
+  };
+
+  struct StandbyRequest {
+    size_t thread_index = 0;
+    int seat_count = 0;
+    /// Present standbys that work, by rank.
+    std::vector<pb::MixerEndpoint> healthy;
+    /// Mixers to use only if no other is available.
+    std::vector<pb::MixerEndpoint> suspect;
+    /// The first of `healthy` stays first, whatever its quota.
+    bool keeps_first_standby = false;
+  };
+
+  CapacityPlanner(const PeerSet& peers, Random& random, size_t thread_count, int thread_seat_limit);
+
+  /// Returns the least loaded thread that can admit a new room.
+  [[nodiscard]] std::optional<size_t> choose_thread(int seat_count) const;
+  /// The same for an existing room, which may use the failover reserve.
+  [[nodiscard]] std::optional<size_t> choose_recovery_thread(int seat_count) const;
+
+  /// Returns up to two standbys. The room's own reservation must not be counted at the time.
+  std::vector<pb::MixerEndpoint> choose_standbys(const StandbyRequest& request);
+  /// The same, with a first standby that has free seats to take the room over permanently.
+  std::vector<pb::MixerEndpoint> choose_drain_standbys(const StandbyRequest& request);
+
+  /// True if the thread is above its capacity and a peer has free seats for the room, besides those
+  /// of the rooms that are moving already. choose_drain_standbys() then names that peer. Moves
+  /// begin only at a large imbalance, and then continue until the thread is within its capacity.
+  bool try_start_move(size_t thread_index, int seat_count);
+
+  void replace_reservation(Reservation& reservation, const Reservation& replacement);
+
+  [[nodiscard]] int get_thread_capacity() const;
+  [[nodiscard]] int get_free_seats(size_t thread_index) const {
+    return get_thread_capacity() - thread_seats_[thread_index];
+  }
+  /// True if the thread can serve `seat_count` more seats on time, using its failover reserve.
+  [[nodiscard]] bool has_reserve(size_t thread_index, int seat_count) const {
+    return thread_seats_[thread_index] + seat_count <= thread_seat_limit_;
+  }
+  [[nodiscard]] int get_seat_capacity() const;
+  [[nodiscard]] int get_reserved_seats() const;
+
+ private:
+  struct Candidate {
+    const pb::PeerStatus::Thread* thread = nullptr;
+    std::string_view rack;
+    /// The quota that the peer thread grants this mixer, minus what is used.
+    int unused_quota = 0;
+  };
+
+  [[nodiscard]] int get_standby_quota(const pb::PeerStatus::Thread& thread) const;
+  [[nodiscard]] std::vector<Candidate> list_candidates(size_t thread_index) const;
+  [[nodiscard]] std::vector<Candidate> list_trusted_candidates(const StandbyRequest& request) const;
+  std::vector<pb::MixerEndpoint> complete_standbys(const StandbyRequest& request,
+                                                   std::vector<Candidate> candidates,
+                                                   const Candidate* first);
+
+  const PeerSet& peers_;
+  Random& random_;
+  const int thread_seat_limit_;
+  std::vector<int> thread_seats_;
+  std::vector<int> moving_seats_;
+  std::vector<bool> is_rebalancing_;
+  /// Both by the id of a peer's endpoint.
+  std::map<uint32_t, int> first_standby_seats_;
+  std::map<uint32_t, int> drain_free_seats_;
+};
+
+}  // namespace cuckoo::mixer

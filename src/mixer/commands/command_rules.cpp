@@ -1,0 +1,273 @@
+#include "mixer/commands/command_rules.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "base/text.h"
+#include "mixer/commands/room_record.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+constexpr int kMaxOpenTakes = 8;
+constexpr int kMaxTakeSegments = 2000;
+constexpr int kMaxTakeParticipants = 64;
+constexpr int kMaxRevocations = 256;
+
+Error make_conflict(std::string message) { return {ErrorCode::kConflict, std::move(message)}; }
+Error make_denial(std::string message) {
+  return {ErrorCode::kPermissionDenied, std::move(message)};
+}
+Error make_invalid(std::string message) {
+  return {ErrorCode::kInvalidArgument, std::move(message)};
+}
+
+Status check_ticket(const pb::RoomRecord& record, const pb::TicketClaims& claims) {
+  for (const auto& revocation : record.revocations()) {
+    if (revocation.user_id() == claims.user_id() &&
+        claims.issued_sequence() < revocation.sequence()) {
+      return make_denial("the ticket was revoked when its member was removed from the room");
+    }
+  }
+  return {};
+}
+
+Status check_permission(const pb::RoomRecord& record, const pb::TicketClaims& issuer,
+                        const pb::Command& command) {
+  if (Status status = check_ticket(record, issuer); !status || issuer.role() == pb::ROLE_HOST)
+    return status;
+  switch (command.kind()) {
+    case pb::COMMAND_LEAVE:
+    case pb::COMMAND_SET_READY:
+    case pb::COMMAND_SET_MUTED:
+    case pb::COMMAND_SET_GAIN:
+      if (command.user_id() == issuer.user_id()) return {};
+      return make_denial("only a host may send this command for another member");
+    case pb::COMMAND_REMOVE:
+    case pb::COMMAND_CLOSE:
+      return make_denial("only a host may remove a member or close the room");
+    default:
+      if (issuer.role() == pb::ROLE_LISTENER)
+        return make_denial("a listener may not control the song");
+      if (record.state().settings().only_hosts_command())
+        return make_denial("only a host may control the song in this room");
+      return {};
+  }
+}
+
+/// Returns `request`'s command with only the fields that its kind uses, or why they are invalid.
+Result<pb::Command> read_command(const pb::RoomCommandRequest& request) {
+  const pb::Command& input = request.command();
+  if (input.id() == 0) return make_invalid("the command's id must not be 0");
+  pb::Command command;
+  command.set_id(input.id());
+  command.set_kind(input.kind());
+  switch (input.kind()) {
+    case pb::COMMAND_PLAY:
+    case pb::COMMAND_PAUSE:
+    case pb::COMMAND_STOP:
+    case pb::COMMAND_CLOSE:
+      return command;
+    case pb::COMMAND_SEEK:
+      if (input.frame_index() >= protocol::kMaxFrameIndex)
+        return make_invalid("the seek position must be under 4 hours");
+      command.set_frame_index(input.frame_index());
+      return command;
+    case pb::COMMAND_SET_SONG:
+      if (std::max(input.song().id().size(), input.song().track_hash().size()) >
+          protocol::kMaxSongFieldBytes) {
+        return make_invalid(
+            fmt::format("the song's id and track_hash must each be at most {} bytes",
+                        protocol::kMaxSongFieldBytes));
+      }
+      if (input.song().frame_count() > protocol::kMaxFrameIndex)
+        return make_invalid("the song's length must be at most 4 hours");
+      *command.mutable_song() = input.song();
+      command.DiscardUnknownFields();
+      return command;
+    case pb::COMMAND_SET_GAIN:
+      if (!(input.gain_db() >= protocol::kMinGainDb && input.gain_db() <= protocol::kMaxGainDb)) {
+        return make_invalid(fmt::format("gain_db is {} but must be from {} to {}", input.gain_db(),
+                                        protocol::kMinGainDb, protocol::kMaxGainDb));
+      }
+      command.set_gain_db(input.gain_db());
+      break;
+    case pb::COMMAND_LEAVE:
+    case pb::COMMAND_SET_READY:
+    case pb::COMMAND_SET_MUTED:
+      command.set_flag(input.flag());
+      break;
+    case pb::COMMAND_REMOVE:
+      break;
+    default:
+      return make_invalid(
+          fmt::format("command kind {} cannot be sent to a room", static_cast<int>(input.kind())));
+  }
+  command.set_user_id(input.user_id().empty() ? request.issuer().user_id() : input.user_id());
+  if (command.user_id().empty() || command.user_id().size() > protocol::kMaxUserIdBytes) {
+    return make_invalid(fmt::format("user_id must be 1 to {} bytes", protocol::kMaxUserIdBytes));
+  }
+  return command;
+}
+
+Status check_segment_limit(const pb::RoomRecord& record) {
+  const pb::TakeDescription* take = find_open_take(record, record.state().take_number());
+  if (take != nullptr && take->segments_size() >= kMaxTakeSegments) {
+    return make_conflict(fmt::format("a take has at most {} plays, pauses and seeks; stop it first",
+                                     kMaxTakeSegments));
+  }
+  return {};
+}
+
+Status check_state(const pb::RoomRecord& record, const pb::Command& command) {
+  const pb::RoomState& state = record.state();
+  if (state.is_closed()) return make_conflict("the room is closed");
+  switch (command.kind()) {
+    case pb::COMMAND_PLAY:
+      if (state.playback() == pb::PLAYBACK_PLAYING)
+        return make_conflict("the song is already playing");
+      if (state.take_number() == 0 && record.open_takes_size() >= kMaxOpenTakes) {
+        return make_conflict(fmt::format("{} earlier takes are still being saved", kMaxOpenTakes));
+      }
+      return check_segment_limit(record);
+    case pb::COMMAND_PAUSE:
+      if (state.playback() != pb::PLAYBACK_PLAYING) return make_conflict("no song is playing");
+      return check_segment_limit(record);
+    case pb::COMMAND_SEEK:
+      if (state.song().frame_count() != 0 && command.frame_index() >= state.song().frame_count()) {
+        return make_invalid("the seek position is past the end of the song");
+      }
+      return check_segment_limit(record);
+    case pb::COMMAND_STOP:
+      return state.playback() == pb::PLAYBACK_STOPPED ? make_conflict("the room is already stopped")
+                                                      : Status();
+    case pb::COMMAND_SET_SONG:
+      return state.playback() != pb::PLAYBACK_STOPPED
+                 ? make_conflict("the song can change only while the room is stopped")
+                 : Status();
+    case pb::COMMAND_CLOSE:
+      return {};
+    case pb::COMMAND_REMOVE:
+      if (record.revocations_size() < kMaxRevocations) return {};
+      return make_conflict(
+          fmt::format("at most {} users can be removed from one room", kMaxRevocations));
+    default:
+      if (protocol::find_member(state, command.user_id()) != nullptr) return {};
+      return make_conflict(
+          fmt::format("user {} is not in the room", quote_text(command.user_id())));
+  }
+}
+
+/// True if a command, not a timeout, took the user's seat.
+bool was_unseated_by_command(const pb::RoomRecord& record, const std::string& user_id) {
+  bool is_by_command = false;
+  for (const pb::RoomEvent& event : record.recent_events()) {
+    const pb::Command& command = event.command();
+    if (command.kind() == pb::COMMAND_LEAVE && command.user_id() == user_id)
+      is_by_command = command.id() != 0;
+  }
+  return is_by_command;
+}
+
+bool has_joined_before(const pb::RoomRecord& record, const pb::RoomJoinRequest& request) {
+  return std::ranges::any_of(record.recent_events(), [&](const pb::RoomEvent& event) {
+    return event.has_member() && event.member().user_id() == request.claims().user_id() &&
+           event.member().instance_id() == request.join().instance_id();
+  });
+}
+
+Result<pb::Member> assign_seat(const pb::RoomRecord& record, const std::string& user_id) {
+  const pb::RoomState& state = record.state();
+  if (std::cmp_greater_equal(state.members_size(), state.settings().seat_count())) {
+    return make_conflict(
+        fmt::format("all {} seats of the room are taken", state.settings().seat_count()));
+  }
+  unsigned taken_seats = 0;
+  for (const pb::Member& other : state.members()) taken_seats |= 1U << other.seat_index();
+  pb::Member member;
+  member.set_seat_index(std::countr_one(taken_seats));
+  for (const pb::TakeDescription& take : record.open_takes()) {
+    const auto participant =
+        std::ranges::find(take.participants(), user_id, &pb::Participant::user_id);
+    if (participant != take.participants().end()) {
+      member.set_id(participant->member_id());
+    } else if (take.stop_sequence() == 0 && take.participants_size() >= kMaxTakeParticipants) {
+      return make_conflict(
+          fmt::format("a take has at most {} singers; join after it", kMaxTakeParticipants));
+    }
+  }
+  if (member.id() == 0) member.set_id(state.sequence() + 1);
+  return member;
+}
+
+}  // namespace
+
+pb::RoomEvent make_mixer_event(pb::CommandKind kind) {
+  pb::RoomEvent event;
+  event.mutable_command()->set_kind(kind);
+  return event;
+}
+
+Result<pb::RoomEvent> decide_command(const pb::RoomRecord& record,
+                                     const pb::RoomCommandRequest& request) {
+  const Result<pb::Command> command = read_command(request);
+  if (!command) return command.error();
+  for (const pb::RoomEvent& event : record.recent_events()) {
+    if (event.command().id() != command->id()) continue;
+    if (event.command().SerializeAsString() == command->SerializeAsString()) return event;
+    return make_conflict("the command's id was used for a different command");
+  }
+  if (request.has_issuer()) {
+    if (const Status status = check_permission(record, request.issuer(), *command); !status)
+      return status.error();
+  }
+  if (const Status status = check_state(record, *command); !status) return status.error();
+  if (was_rejected(record, command->id())) {
+    return make_conflict("an earlier attempt of this command was rejected");
+  }
+  pb::RoomEvent event;
+  *event.mutable_command() = *command;
+  return event;
+}
+
+Result<pb::RoomEvent> decide_join(const pb::RoomRecord& record,
+                                  const pb::RoomJoinRequest& request) {
+  const pb::TicketClaims& claims = request.claims();
+  if (claims.user_id().size() > protocol::kMaxUserIdBytes ||
+      claims.name().size() > protocol::kMaxNameBytes) {
+    return make_invalid("the ticket's user_id or name is too long");
+  }
+  if (const Status status = check_ticket(record, claims); !status) return status.error();
+  pb::RoomEvent event = make_mixer_event(pb::COMMAND_JOIN);
+  const pb::Member* seated = protocol::find_member(record.state(), claims.user_id());
+  if (seated != nullptr && seated->instance_id() == request.join().instance_id()) {
+    event.set_sequence(seated->join_sequence());
+    return event;
+  }
+  if (request.join().is_resumption()) {
+    if (seated != nullptr)
+      return make_denial("the same user has joined the room from another app instance");
+    if (was_unseated_by_command(record, claims.user_id()))
+      return make_denial("the member has left the room");
+  } else if (has_joined_before(record, request)) {
+    return make_denial("this app instance has joined before, and has left or been replaced");
+  } else if (record.state().is_closed()) {
+    return make_conflict("the room is closed");
+  }
+
+  Result<pb::Member> member =
+      seated != nullptr ? Result<pb::Member>(*seated) : assign_seat(record, claims.user_id());
+  if (!member) return member.error();
+  member->set_user_id(claims.user_id());
+  member->set_name(claims.name());
+  member->set_role(claims.role());
+  member->set_join_sequence(record.state().sequence() + 1);
+  member->set_instance_id(request.join().instance_id());
+  event.mutable_command()->set_user_id(claims.user_id());
+  *event.mutable_member() = *member;
+  return event;
+}
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,395 @@
+#include "mixer/commands/room_log.h"
+
+#include "cluster/keys.h"
+#include "mixer/commands/command_rules.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+/// From an announcement to its effect. The minimum covers a slow member or one failover.
+constexpr Duration kNoticePeriod = 620ms;
+constexpr Duration kMinNoticePeriod = 450ms;
+constexpr Duration kMaxNoticePeriod = 700ms;
+constexpr size_t kMaxBatchSize = 8;
+constexpr size_t kMaxQueuedRequests = 64;
+constexpr Duration kSlowCommitThreshold = 300ms;
+/// When a claim starts to look for a write of its predecessor, if one is likely or not.
+constexpr Duration kLikelyConflictPollDelay = 25ms;
+constexpr Duration kConflictPollDelay = 150ms;
+constexpr Duration kMaxInferredCommitLatency = 3s;
+/// Time for coordinators to send a successor the requests that were waiting for its takeover.
+constexpr Duration kClaimBatchDelay = 5ms;
+constexpr Duration kCommitEstimateLifetime = 2s;
+constexpr Duration kSuccessorClaimDelay = 250ms;
+constexpr Duration kReloadInterval = 150ms;
+
+/// Returns the first position that an event after `sequence` names.
+std::optional<Tick> find_tick_after(const pb::RoomRecord& record, uint32_t sequence) {
+  for (const pb::RoomEvent& event : record.recent_events()) {
+    const Tick tick = is_rejoin(event) ? event.member().first_tick() : event.segment().start_tick();
+    if (event.sequence() > sequence && tick != 0) return tick;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void RoomLog::Request::fail_with(Error error) const {
+  if (may_have_committed) error.code = ErrorCode::kUnknownOutcome;
+  promise.resolve(std::move(error));
+}
+
+RoomLog::RoomLog(Environment environment, Owner& owner, pb::RoomRecord record,
+                 CommitEstimate& commit_estimate)
+    : environment_(environment),
+      owner_(&owner),
+      key_(cluster::get_room_key(record.state().room_id())),
+      record_(std::move(record)),
+      commit_estimate_(commit_estimate) {}
+
+Future<Status> RoomLog::establish_record(cluster::Revision revision,
+                                         cluster::Transaction attachment) {
+  const auto self = shared_from_this();
+  attachment_ = std::move(attachment);
+  is_established_ = false;
+  is_writing_ = true;
+  revision_ = revision;
+  pb::RoomRecord draft = record_;
+  append_claim(draft);
+  const Status status = co_await commit_and_announce(std::move(draft));
+  is_writing_ = false;
+  if (owner_ != nullptr && !status && !status.has_error(ErrorCode::kUnknownOutcome))
+    owner_->on_record_lost();
+  run_writer();
+  co_return status;
+}
+
+Future<Result<pb::RoomEvent>> RoomLog::propose_event(Proposal proposal, uint64_t command_id) {
+  const Promise<Result<pb::RoomEvent>> promise;
+  if (requests_.size() >= kMaxQueuedRequests) {
+    promise.resolve(Error{ErrorCode::kRateLimited, "too many commands are waiting in this room"});
+  } else {
+    requests_.push_back({std::move(proposal), command_id, promise});
+    run_writer();
+  }
+  return promise.get_future();
+}
+
+void RoomLog::reclaim_record() {
+  if (!is_writing_) revision_.reset();
+  run_writer();
+}
+
+void RoomLog::adopt_record(pb::RoomRecord record) {
+  if (owner_ == nullptr || record.state().sequence() <= record_.state().sequence()) return;
+  const pb::RoomRecord previous = std::exchange(record_, std::move(record));
+  owner_->on_record_changed(previous.state().placement());
+}
+
+void RoomLog::close() {
+  owner_ = nullptr;
+  fail_requests(make_not_primary_error());
+}
+
+void RoomLog::fail_requests(const Error& error) {
+  for (const Request& request : std::exchange(requests_, {})) request.fail_with(error);
+}
+
+Future<Status> RoomLog::delete_record() {
+  const auto self = shared_from_this();
+  if (!revision_ || is_writing_) co_return make_not_primary_error();
+  const cluster::Transaction transaction{.conditions = {{key_, *revision_}}, .deletes = {key_}};
+  const auto result = co_await environment_.key_value_store.commit(transaction);
+  if (result) co_return Status();
+  reclaim_record();
+  co_return result.error();
+}
+
+Tick RoomLog::get_earliest_tick() const {
+  return get_tick_at(owner_->get_room_time() + commit_estimate_.latency + kNoticePeriod);
+}
+
+void RoomLog::append_to_draft(pb::RoomRecord& draft, pb::RoomEvent& event) const {
+  schedule_event(draft.state(), get_earliest_tick(), event);
+  append_event(draft, event);
+}
+
+void RoomLog::append_claim(pb::RoomRecord& draft) {
+  if (draft.state().placement().epoch() == owner_->get_primary_epoch()) return;
+  pb::RoomEvent event = make_mixer_event(pb::COMMAND_PLACE);
+  *event.mutable_placement() = owner_->plan_claim(draft.state());
+  append_to_draft(draft, event);
+}
+
+pb::RoomRecord RoomLog::reschedule_events(const pb::RoomRecord& draft) const {
+  if (!get_notice_period(draft)) return draft;
+  pb::RoomRecord rescheduled = record_;
+  rescheduled.set_fixed_sequence(draft.fixed_sequence());
+  *rescheduled.mutable_rejected_command_ids() = draft.rejected_command_ids();
+  for (pb::RoomEvent event : draft.recent_events()) {
+    if (event.sequence() <= record_.state().sequence()) continue;
+    if (event.sequence() > draft.fixed_sequence()) {
+      schedule_event(rescheduled.state(), get_earliest_tick(), event);
+    }
+    append_event(rescheduled, event);
+  }
+  return rescheduled;
+}
+
+bool RoomLog::was_dropped(const pb::RoomRecord& record) const {
+  return !owner_->is_listed(record.state().placement()) ||
+         std::ranges::any_of(record.recent_events(), [&](const pb::RoomEvent& event) {
+           return event.sequence() > record_.state().sequence() && event.has_placement() &&
+                  !owner_->is_listed(event.placement());
+         });
+}
+
+Future<bool> RoomLog::check_unannounced(const pb::RoomRecord& stored, cluster::Revision revision) {
+  const bool can_replay = find_recent_event(stored, record_.state().sequence() + 1) != nullptr;
+  if (!can_replay || !get_notice_period(stored) || has_consented(revision))
+    return make_ready_future(false);
+  const uint32_t own_id = protocol::get_primary_id(*owner_->get_primary_epoch());
+  const bool was_asked = !was_dropped(stored) && owner_->is_listed(record_.state().placement()) &&
+                         std::ranges::count(stored.unasked_mixer_ids(), own_id) == 0;
+  return was_asked ? make_ready_future(true) : owner_->request_veto(stored, revision);
+}
+
+bool RoomLog::is_estimate_recent() const {
+  return commit_estimate_.success_time > environment_.scheduler.now() - kCommitEstimateLifetime;
+}
+
+void RoomLog::inherit_commit_latency(const pb::RoomRecord& stored) {
+  if (is_estimate_recent() && commit_estimate_.latency > kSlowCommitThreshold) return;
+  Duration latency = stored.commit_latency_ms() * 1ms;
+  // The positions of a predecessor that expected a quick commit are late by that commit's latency,
+  // plus the time since.
+  const Duration shortfall = kNoticePeriod - get_notice_period(stored).value_or(kNoticePeriod);
+  if (latency <= kSlowCommitThreshold)
+    latency += std::clamp(shortfall, Duration(), kMaxInferredCommitLatency);
+  const bool corrects_inference =
+      get_notice_period(stored) && commit_estimate_.success_time == Time::min();
+  if (corrects_inference || latency > commit_estimate_.latency) commit_estimate_ = {latency};
+}
+
+std::optional<Duration> RoomLog::get_notice_period(const pb::RoomRecord& draft) const {
+  return get_notice_period_after(draft,
+                                 std::max(record_.state().sequence(), draft.fixed_sequence()));
+}
+
+std::optional<Duration> RoomLog::get_notice_period_after(const pb::RoomRecord& draft,
+                                                         uint32_t sequence) const {
+  const std::optional<Tick> tick = find_tick_after(draft, sequence);
+  if (!tick) return std::nullopt;
+  return get_tick_start(*tick) - owner_->get_room_time();
+}
+
+Detached RoomLog::run_writer() {
+  if (std::exchange(is_writing_, true)) co_return;
+  const auto self = shared_from_this();
+  while (is_primary()) {
+    if (revision_ && is_claimed()) {
+      if (requests_.empty()) break;
+      co_await write_batch(record_, false);
+      continue;
+    }
+    if (!is_claimed()) co_await environment_.scheduler.sleep_for(kClaimBatchDelay);
+    Result<pb::RoomRecord> draft = co_await load_draft();
+    if (draft) {
+      // Writing, even without a change, fences an earlier write whose outcome is unknown.
+      co_await write_batch(std::move(*draft), true);
+    } else {
+      revision_.reset();
+      fail_requests({ErrorCode::kUnavailable, draft.error().message});
+      co_await environment_.scheduler.sleep_for(kReloadInterval);
+    }
+  }
+  is_writing_ = false;
+  fail_requests(make_not_primary_error());
+}
+
+Future<Result<pb::RoomRecord>> RoomLog::load_draft() {
+  const auto entry = co_await environment_.key_value_store.get(key_);
+  if (!entry) co_return entry.error();
+  if (!is_primary()) co_return make_not_primary_error();
+  pb::RoomRecord stored;
+  if (!stored.ParseFromString(entry->value))
+    co_return Error{ErrorCode::kDataLoss, "the room's record in etcd is malformed"};
+  const bool is_own = stored.state().placement().epoch() == owner_->get_primary_epoch();
+  const bool is_dropped = !is_own && was_dropped(stored);
+  if (entry->revision == 0 || (!is_established_ && !is_own) ||
+      (is_dropped && !owner_->has_recent_member_packet())) {
+    owner_->on_record_lost();
+    co_return make_not_primary_error();
+  }
+  // Members leave a dropped mixer when they hear of that. If they stay, it was never announced.
+  if (is_dropped && !owner_->is_settled()) co_return make_not_primary_error();
+  revision_ = entry->revision;
+  if (stored.state().placement().epoch() <= owner_->get_primary_epoch()) {
+    if (!is_own) {
+      const bool is_unannounced = co_await check_unannounced(stored, entry->revision);
+      if (!is_primary()) co_return make_not_primary_error();
+      if (!is_unannounced) stored.set_fixed_sequence(stored.state().sequence());
+      inherit_commit_latency(stored);
+    }
+    co_return reschedule_events(stored);
+  }
+  owner_->on_replaced(stored.state().placement());
+  co_return make_not_primary_error();
+}
+
+void RoomLog::fill_batch(pb::RoomRecord& draft) {
+  // A new position could need a rewrite, for which an inherited one that cannot move must not wait.
+  const uint32_t announced_sequence = record_.state().sequence();
+  if (!is_claimed() &&
+      find_tick_after(draft, announced_sequence) !=
+          find_tick_after(draft, std::max(announced_sequence, draft.fixed_sequence())))
+    return;
+  for (;
+       !requests_.empty() && draft.state().sequence() < record_.state().sequence() + kMaxBatchSize;
+       requests_.pop_front()) {
+    Request& request = batch_.emplace_back(std::move(requests_.front()));
+    request.decision = request.proposal(draft);
+    if (request.decision.has_error(ErrorCode::kConflict))
+      record_rejection(draft, request.command_id);
+    if (request.decision && request.decision->sequence() == 0)
+      append_to_draft(draft, *request.decision);
+  }
+}
+
+Future<> RoomLog::write_batch(pb::RoomRecord draft, bool must_write) {
+  const bool is_claim = !is_claimed();
+  append_claim(draft);
+  fill_batch(draft);
+  // The write also keeps an already replaced primary from rejecting on stale state.
+  must_write |= std::ranges::any_of(batch_, is_rejected_by_state, &Request::decision);
+  Status status;
+  if (must_write || draft.state().sequence() != record_.state().sequence()) {
+    status = co_await commit_and_announce(std::move(draft));
+  }
+  std::vector<Request> batch = std::exchange(batch_, {});
+  if (status.has_error(ErrorCode::kConflict)) {
+    for (Request& request : batch) request.may_have_committed |= is_claim;
+    requests_.insert(requests_.begin(), batch.begin(), batch.end());
+    co_return Unit();
+  }
+  for (Request& request : batch) {
+    if (!status) {
+      request.fail_with(status.error());
+      continue;
+    }
+    if (request.decision) {
+      if (const auto* event = find_recent_event(record_, request.decision->sequence()))
+        request.decision = *event;
+    }
+    request.promise.resolve(std::move(request.decision));
+  }
+  co_return Unit();
+}
+
+Future<bool> RoomLog::prepare_announcement(const pb::RoomRecord& draft, Duration notice_period) {
+  if (notice_period > kMaxNoticePeriod) {
+    co_await environment_.scheduler.sleep_for(notice_period - kMaxNoticePeriod);
+  }
+  if (owner_ == nullptr) co_return false;
+  co_return co_await owner_->request_consent(draft, *revision_);
+}
+
+Future<> RoomLog::choose_unasked_standbys(pb::RoomRecord& draft, bool is_rewrite) {
+  // An unreachable standby is found now, and not after one more slow commit.
+  co_await owner_->probe_standbys(draft.state());
+  // A successor's claim must come first, or it inherits positions that it cannot move.
+  const bool may_be_replaced = owner_ != nullptr && is_claimed() && owner_->may_be_replaced();
+  if (may_be_replaced) co_await environment_.scheduler.sleep_for(kSuccessorClaimDelay);
+  if (owner_ == nullptr) co_return Unit();
+  // These waits must not shorten the notice period.
+  draft = reschedule_events(draft);
+  draft.clear_unasked_mixer_ids();
+  // An election may hold this write and that claim alike.
+  if (may_be_replaced && !is_rewrite) co_return Unit();
+  for (const pb::MixerEndpoint& endpoint : draft.state().placement().mixers()) {
+    if (owner_->is_unreachable(endpoint)) draft.add_unasked_mixer_ids(endpoint.id());
+  }
+  co_return Unit();
+}
+
+Future<Result<cluster::Revision>> RoomLog::commit_draft(pb::RoomRecord& draft, bool is_rewrite) {
+  const bool has_new_positions = get_notice_period(draft).has_value();
+  draft.clear_unasked_mixer_ids();
+  // An unasked standby cannot move a position that commits late. So a write names one only if a
+  // commit has just shown the latency, or if a second commit would be slow.
+  if (has_new_positions && (is_rewrite || commit_estimate_.latency > kSlowCommitThreshold))
+    co_await choose_unasked_standbys(draft, is_rewrite);
+  if (!is_primary()) co_return make_not_primary_error();
+  draft.set_fixed_sequence(std::max(draft.fixed_sequence(), record_.state().sequence()));
+  draft.set_commit_latency_ms(commit_estimate_.latency / 1ms);
+  RecordWrite write{.key = key_,
+                    .expected_revision = *std::exchange(revision_, std::nullopt),
+                    .value = draft.SerializeAsString(),
+                    .may_resend = [log = weak_from_this()] {
+                      const auto self = log.lock();
+                      return self && self->is_primary();
+                    }};
+  if (is_estimate_recent()) write.resend_delay = commit_estimate_.latency * 5 / 4;
+  // A predecessor that left positions unannounced was probably writing new ones.
+  if (!is_claimed())
+    write.conflict_poll_delay = has_new_positions ? kLikelyConflictPollDelay : kConflictPollDelay;
+  write.attachment = std::exchange(attachment_, {});
+  auto commit = commit_record(environment_, std::move(write));
+  const CommitOutcome outcome = co_await commit;
+  if (!outcome.revision.has_error(ErrorCode::kConflict))
+    commit_estimate_ = {outcome.latency,
+                        outcome.revision ? environment_.scheduler.now() : Time::min()};
+  co_return outcome.revision;
+}
+
+Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
+  // A successor that asks for consent has moved the positions of `draft`.
+  const auto is_superseded = [this, consented_revision = consented_revision_] {
+    return owner_ == nullptr || consented_revision_ != consented_revision;
+  };
+  int remaining_advance_count = 2;
+  for (bool has_committed = false;; has_committed = true) {
+    if (has_committed) fill_batch(draft);
+    const Result<cluster::Revision> revision = co_await commit_draft(draft, has_committed);
+    if (!revision && !has_committed) co_return revision.error();
+    if (!revision || is_superseded()) break;
+    // Members who heard of this placement would leave the mixer that now serves them.
+    if (owner_->drops_successor(draft.state().placement())) break;
+    revision_ = *revision;
+    const bool is_creation = !std::exchange(is_established_, true) &&
+                             draft.state().sequence() == record_.state().sequence();
+    if (is_creation) owner_->on_record_changed({});
+
+    if (const std::optional<Duration> notice_period = get_notice_period(draft)) {
+      // After slow commits, writing an earlier position is quicker than waiting for this one.
+      // The last latency counts only in part, because it may have been an election's.
+      const bool is_far_ahead =
+          *notice_period > 1s + std::min(commit_estimate_.latency, kSlowCommitThreshold);
+      if (*notice_period < kMinNoticePeriod || (is_far_ahead && remaining_advance_count-- > 0)) {
+        draft = reschedule_events(draft);
+        continue;
+      }
+      const bool may_announce = co_await prepare_announcement(draft, *notice_period);
+      if (is_superseded()) break;
+      // This mixer may have been paused while it waited.
+      if (!may_announce || get_notice_period(draft).value_or(kNoticePeriod) < kMinNoticePeriod) {
+        draft = reschedule_events(draft);
+        continue;
+      }
+    }
+    // An inherited position cannot move, but can be too far ahead as well.
+    const auto fixed_notice_period = get_notice_period_after(draft, record_.state().sequence());
+    if (!get_notice_period(draft) && fixed_notice_period &&
+        *fixed_notice_period > kMaxNoticePeriod) {
+      co_await environment_.scheduler.sleep_for(*fixed_notice_period - kMaxNoticePeriod);
+      if (is_superseded()) break;
+    }
+    *record_.mutable_rejected_command_ids() = draft.rejected_command_ids();
+    adopt_record(std::move(draft));
+    co_return Status();
+  }
+  co_return Error{ErrorCode::kUnknownOutcome,
+                  "the room's record was written but could not be announced"};
+}
+
+}  // namespace cuckoo::mixer

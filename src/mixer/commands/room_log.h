@@ -1,0 +1,155 @@
+#pragma once
+
+#include <deque>
+
+#include "cluster/environment.h"
+#include "mixer/commands/record_commit.h"
+#include "mixer/commands/room_record.h"
+#include "protocol/packet_type.h"
+
+namespace cuckoo::mixer {
+
+inline Error make_not_primary_error() {
+  return {ErrorCode::kUnavailable, "this mixer is not the room's primary"};
+}
+
+/// True for a rejection that depends on the record, which a write must therefore confirm.
+inline bool is_rejected_by_state(const Result<pb::RoomEvent>& decision) {
+  return decision.has_error(ErrorCode::kConflict) ||
+         decision.has_error(ErrorCode::kPermissionDenied);
+}
+
+/// A mixer's copy of a room's record. On the primary it orders proposals through etcd: nothing is
+/// announced before it has committed, and no announced position ever moves.
+///
+/// A primary announces a position only after each standby has consented to that write, or is named
+/// in it as unasked. So a successor that was to be asked can determine which committed events were
+/// never announced, and gives those a new position with the full notice period.
+class RoomLog : public std::enable_shared_from_this<RoomLog> {
+ public:
+  /// Not called after close().
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    /// The media epoch, if this mixer is the primary.
+    [[nodiscard]] virtual std::optional<protocol::Epoch> get_primary_epoch() const = 0;
+    [[nodiscard]] virtual RoomTime get_room_time() const = 0;
+    /// True if a member has sent a packet within the last few ticks.
+    [[nodiscard]] virtual bool has_recent_member_packet() const = 0;
+    /// True if, since this mixer took over, members have had time to hear of any other placement.
+    [[nodiscard]] virtual bool is_settled() const = 0;
+    /// Returns the placement with which this mixer claims a record in `state`.
+    virtual pb::Placement plan_claim(const pb::RoomState& state) = 0;
+    /// Resolves quickly, once is_unreachable() is up to date for the standbys of `state`.
+    virtual Future<> probe_standbys(const pb::RoomState& state) = 0;
+    [[nodiscard]] virtual bool is_unreachable(const pb::MixerEndpoint& endpoint) const = 0;
+    /// True if a standby knows a newer primary, or this mixer seems cut off from the whole room.
+    [[nodiscard]] virtual bool may_be_replaced() const = 0;
+    /// As StandbySync::request_veto().
+    virtual Future<bool> request_veto(const pb::RoomRecord& record, cluster::Revision revision) = 0;
+    /// As StandbySync::request_consent().
+    virtual Future<bool> request_consent(const pb::RoomRecord& record,
+                                         cluster::Revision revision) = 0;
+    [[nodiscard]] virtual bool is_listed(const pb::Placement& placement) const = 0;
+    /// True if another mixer has taken over, and `placement` leaves it out.
+    [[nodiscard]] virtual bool drops_successor(const pb::Placement& placement) const = 0;
+    virtual void on_record_changed(const pb::Placement& previous_placement) = 0;
+    /// Another mixer has claimed the record with a higher epoch.
+    virtual void on_replaced(const pb::Placement& placement) = 0;
+    /// The record is deleted, or this mixer has no part in the room.
+    virtual void on_record_lost() = 0;
+  };
+
+  /// Decides on an event, given the record that it would follow. May be called more than once. An
+  /// event that already has a sequence number is returned to the proposer and not appended.
+  using Proposal = std::function<Result<pb::RoomEvent>(const pb::RoomRecord&)>;
+
+  RoomLog(Environment environment, Owner& owner, pb::RoomRecord record,
+          CommitEstimate& commit_estimate);
+
+  /// Writes the record, and claims it, if its revision in etcd is still `revision` (0: absent).
+  /// `attachment` is part of that commit.
+  Future<Status> establish_record(cluster::Revision revision, cluster::Transaction attachment);
+  /// A conflict is recorded under `command_id`, unless that is 0.
+  Future<Result<pb::RoomEvent>> propose_event(Proposal proposal, uint64_t command_id = 0);
+  /// On the primary: reads the record again and claims it.
+  void reclaim_record();
+  Future<Status> delete_record();
+  /// Takes over a record that has been announced elsewhere, if it is newer.
+  void adopt_record(pb::RoomRecord record);
+  /// This mixer will not move the positions in `revision` of the record.
+  void record_consent(cluster::Revision revision) {
+    consented_revision_ = std::max(consented_revision_, revision);
+  }
+  [[nodiscard]] bool has_consented(cluster::Revision revision) const {
+    return revision <= consented_revision_;
+  }
+  void withdraw_consent(cluster::Revision revision) {
+    if (consented_revision_ == revision) --consented_revision_;
+  }
+  void close();
+
+  [[nodiscard]] const pb::RoomRecord& get_record() const { return record_; }
+  /// True if a placement of `record` that this mixer has not heard of leaves it out.
+  [[nodiscard]] bool was_dropped(const pb::RoomRecord& record) const;
+  [[nodiscard]] bool is_established() const { return is_established_; }
+  [[nodiscard]] bool is_idle() const { return !is_writing_; }
+
+ private:
+  struct Request {
+    void fail_with(Error error) const;
+
+    Proposal proposal;
+    uint64_t command_id = 0;
+    Promise<Result<pb::RoomEvent>> promise;
+    Result<pb::RoomEvent> decision;
+    /// It was part of a claim that may have committed just before another mixer's write.
+    bool may_have_committed = false;
+  };
+
+  [[nodiscard]] bool is_primary() const { return owner_ != nullptr && owner_->get_primary_epoch(); }
+  [[nodiscard]] bool is_claimed() const {
+    return record_.state().placement().epoch() == owner_->get_primary_epoch();
+  }
+  [[nodiscard]] Tick get_earliest_tick() const;
+  [[nodiscard]] std::optional<Duration> get_notice_period(const pb::RoomRecord& draft) const;
+  [[nodiscard]] std::optional<Duration> get_notice_period_after(const pb::RoomRecord& draft,
+                                                                uint32_t sequence) const;
+  [[nodiscard]] pb::RoomRecord reschedule_events(const pb::RoomRecord& draft) const;
+  void append_to_draft(pb::RoomRecord& draft, pb::RoomEvent& event) const;
+  /// Resolves with true if nobody can have heard of the events that the write of `stored` added.
+  Future<bool> check_unannounced(const pb::RoomRecord& stored, cluster::Revision revision);
+  [[nodiscard]] bool is_estimate_recent() const;
+  void inherit_commit_latency(const pb::RoomRecord& stored);
+  void append_claim(pb::RoomRecord& draft);
+  Detached run_writer();
+  Future<Result<pb::RoomRecord>> load_draft();
+  void fill_batch(pb::RoomRecord& draft);
+  Future<> write_batch(pb::RoomRecord draft, bool must_write);
+  Future<bool> prepare_announcement(const pb::RoomRecord& draft, Duration notice_period);
+  /// For both, `draft` must outlive the call.
+  Future<> choose_unasked_standbys(pb::RoomRecord& draft, bool is_rewrite);
+  Future<Result<cluster::Revision>> commit_draft(pb::RoomRecord& draft, bool is_rewrite);
+  Future<Status> commit_and_announce(pb::RoomRecord draft);
+  void fail_requests(const Error& error);
+
+  Environment environment_;
+  Owner* owner_;
+  const std::string key_;
+  /// Holds only announced events.
+  pb::RoomRecord record_;
+  /// Absent if etcd may hold something other than `record_`.
+  std::optional<cluster::Revision> revision_;
+  /// Joins the next commit.
+  cluster::Transaction attachment_;
+  /// False from establish_record() until a write is known to have committed.
+  bool is_established_ = true;
+  bool is_writing_ = false;
+  cluster::Revision consented_revision_ = 0;
+  CommitEstimate& commit_estimate_;
+  std::deque<Request> requests_;
+  /// The requests that the write in progress decides.
+  std::vector<Request> batch_;
+};
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,169 @@
+#include "mixer/commands/room_timeouts.h"
+
+#include <algorithm>
+
+#include "mixer/commands/command_rules.h"
+#include "mixer/link_report.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+/// A new primary may have been cut off from members who are alive; it lets them reach it first.
+constexpr Duration kMinPrimaryTime = 3s;
+/// How long a take waits, while the stores are writable, for a member who stays connected.
+constexpr Duration kMaxTailTime = 15min;
+constexpr Tick kMaxTakeTicks = 8h / kFrameDuration;
+/// The stop at a song's end is proposed early enough to be announced in time.
+constexpr Tick kSongEndNoticeTicks = 46;
+
+}  // namespace
+
+void RoomTimeouts::record_observation(const pb::RoomRecord& record, const RoomSnapshot& snapshot,
+                                      const Observation& observation) {
+  primary_time_ = observation.is_primary ? primary_time_ + observation.elapsed : Duration();
+  store_writable_time_ =
+      observation.is_store_writable ? store_writable_time_ + observation.elapsed : Duration();
+  idle_time_ += observation.elapsed;
+  for (auto event = record.recent_events().rbegin();
+       event != record.recent_events().rend() && event->sequence() > observed_sequence_; ++event) {
+    if (event->command().id() != 0 || event->has_member()) idle_time_ = {};
+  }
+  observed_sequence_ = record.state().sequence();
+  for (size_t index = 0; index < kMaxSeats; ++index) {
+    const RoomSnapshot::Seat& seat = snapshot.seats[index];
+    SeatTimer& timer = seat_timers_[index];
+    timer.silence += observation.elapsed;
+    if (seat.is_connected() || timer.join_sequence != seat.join_sequence)
+      timer = {seat.join_sequence};
+    if (seat.is_connected()) idle_time_ = {};
+  }
+  std::erase_if(stopped_takes_,
+                [&](const auto& entry) { return find_open_take(record, entry.first) == nullptr; });
+  for (const pb::TakeDescription& take : record.open_takes()) {
+    if (take.stop_sequence() == 0 || take.is_sealing()) continue;
+    observe_stopped_take(record.state(), take, snapshot, observation);
+  }
+}
+
+void RoomTimeouts::observe_stopped_take(const pb::RoomState& state, const pb::TakeDescription& take,
+                                        const RoomSnapshot& snapshot,
+                                        const Observation& observation) {
+  const Duration writable_time = observation.is_store_writable ? observation.elapsed : Duration();
+  // A mixer can learn of the stop late, after a partition or as a new standby.
+  const Duration missed_time =
+      std::clamp<Duration>(observation.room_time - observation.elapsed -
+                               get_tick_start(take.segments().rbegin()->start_tick()),
+                           {}, store_writable_time_);
+  StoppedTake& stopped = stopped_takes_[take.number()];
+  stopped.writable_time += writable_time;
+  for (const pb::Participant& participant : take.participants()) {
+    const pb::Member* member = protocol::find_member(state, participant.member_id());
+    const Duration silence =
+        member == nullptr ? missed_time : seat_timers_.at(member->seat_index()).silence;
+    const Tail new_tail{.unreachable_time = std::min(missed_time, silence)};
+    Tail& tail = stopped.tails.try_emplace(participant.member_id(), new_tail).first->second;
+    tail.unreachable_time += writable_time;
+    // A member who lost the seat to a timeout can still return with frames.
+    tail.is_awaited = member != nullptr || !participant.is_complete();
+    if (member == nullptr) continue;
+    const RoomSnapshot::Seat& seat = snapshot.seats.at(member->seat_index());
+    if (seat.join_sequence != member->join_sequence()) continue;
+    if (!tail.link) tail.link = make_link_report(seat);
+    tail.is_saved |= seat.settled_sequence >= take.segments().rbegin()->sequence();
+    if (seat.is_connected() || seat.pending_frame_count > 0) tail.unreachable_time = {};
+  }
+}
+
+pb::RoomTimers RoomTimeouts::export_timers() const {
+  pb::RoomTimers timers;
+  for (const SeatTimer& timer : seat_timers_) {
+    pb::RoomTimers::Seat& seat = *timers.add_seats();
+    seat.set_join_sequence(timer.join_sequence);
+    seat.set_silence_ms(timer.silence / 1ms);
+  }
+  timers.set_idle_ms(idle_time_ / 1ms);
+  timers.set_store_writable_ms(store_writable_time_ / 1ms);
+  timers.set_observed_sequence(observed_sequence_);
+  return timers;
+}
+
+void RoomTimeouts::import_timers(const pb::RoomTimers& timers) {
+  for (int index = 0; index < timers.seats_size(); ++index) {
+    seat_timers_.at(index) = {timers.seats(index).join_sequence(),
+                              timers.seats(index).silence_ms() * 1ms};
+  }
+  idle_time_ = timers.idle_ms() * 1ms;
+  store_writable_time_ = timers.store_writable_ms() * 1ms;
+  observed_sequence_ = timers.observed_sequence();
+}
+
+bool RoomTimeouts::may_time_out() const { return primary_time_ >= kMinPrimaryTime; }
+
+bool RoomTimeouts::is_seal_due(const pb::TakeDescription& take, Tick current_tick) const {
+  const auto stopped = stopped_takes_.find(take.number());
+  if (take.is_sealing() || stopped == stopped_takes_.end() ||
+      current_tick < take.segments().rbegin()->start_tick())
+    return false;
+  return stopped->second.writable_time > kMaxTailTime ||
+         std::ranges::all_of(stopped->second.tails, [&](const auto& entry) {
+           const Tail& tail = entry.second;
+           return tail.is_saved || !tail.is_awaited ||
+                  (may_time_out() && tail.unreachable_time >= protocol::kSealGracePeriod);
+         });
+}
+
+std::optional<pb::RoomEvent> RoomTimeouts::get_due_stop(const pb::RoomRecord& record,
+                                                        Tick current_tick) const {
+  const pb::RoomState& state = record.state();
+  const pb::TakeDescription* take = find_open_take(record, state.take_number());
+  if (take == nullptr) return std::nullopt;
+  pb::RoomEvent event = make_mixer_event(pb::COMMAND_STOP);
+  if ((may_time_out() && idle_time_ >= timeouts_.abandoned_song) ||
+      current_tick > take->segments(0).start_tick() + kMaxTakeTicks) {
+    return event;
+  }
+  const uint32_t frame_count =
+      state.song().frame_count() != 0 ? state.song().frame_count() : protocol::kMaxFrameIndex;
+  if (state.playback() != pb::PLAYBACK_PLAYING ||
+      current_tick + kSongEndNoticeTicks < get_tick_of_frame(state, frame_count))
+    return std::nullopt;
+  event.mutable_command()->set_frame_index(frame_count);
+  return event;
+}
+
+std::vector<pb::RoomEvent> RoomTimeouts::list_due_events(const pb::RoomRecord& record,
+                                                         Tick current_tick) const {
+  std::vector<pb::RoomEvent> events;
+  if (auto stop = get_due_stop(record, current_tick)) events.push_back(std::move(*stop));
+  for (const pb::TakeDescription& take : record.open_takes()) {
+    if (!is_seal_due(take, current_tick)) continue;
+    events.emplace_back(make_mixer_event(pb::COMMAND_SEAL_TAKE))
+        .mutable_command()
+        ->set_take_number(take.number());
+  }
+  if (!may_time_out() || record.state().is_closed()) return events;
+  for (const pb::Member& member : record.state().members()) {
+    const SeatTimer& timer = seat_timers_.at(member.seat_index());
+    if (timer.join_sequence != member.join_sequence() || timer.silence < timeouts_.member) continue;
+    events.emplace_back(make_mixer_event(pb::COMMAND_LEAVE))
+        .mutable_command()
+        ->set_user_id(member.user_id());
+  }
+  if (record.state().members().empty() && idle_time_ >= protocol::kEmptyRoomTimeout)
+    events.push_back(make_mixer_event(pb::COMMAND_CLOSE));
+  return events;
+}
+
+pb::TakeDescription RoomTimeouts::describe_take(pb::TakeDescription take) const {
+  const auto stopped = stopped_takes_.find(take.number());
+  for (pb::Participant& participant : *take.mutable_participants()) {
+    const Tail tail = stopped == stopped_takes_.end()
+                          ? Tail()
+                          : stopped->second.tails.at(participant.member_id());
+    if (tail.is_awaited && !tail.is_saved) participant.set_is_complete(false);
+    if (tail.link) *participant.mutable_link() = *tail.link;
+  }
+  return take;
+}
+
+}  // namespace cuckoo::mixer

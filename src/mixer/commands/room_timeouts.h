@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+
+#include "mixer/commands/room_record.h"
+#include "mixer/failover/peer_rpc.pb.h"
+#include "mixer/mixer.h"
+#include "mixer/realtime/room_view.h"
+
+namespace cuckoo::mixer {
+
+/// Decides the events that a room's primary issues without a command: end the song, free the seats
+/// of silent members, seal takes, and close the empty room. Standbys run it too, so its timers
+/// survive a failover. They advance only in record_observation(), so not while the mixer is paused.
+class RoomTimeouts {
+ public:
+  struct Observation {
+    Duration elapsed{};
+    bool is_primary = false;
+    bool is_store_writable = false;
+    RoomTime room_time;
+  };
+
+  explicit RoomTimeouts(SilenceTimeouts timeouts) : timeouts_(timeouts) {}
+
+  void record_observation(const pb::RoomRecord& record, const RoomSnapshot& snapshot,
+                          const Observation& observation);
+
+  [[nodiscard]] pb::RoomTimers export_timers() const;
+  void import_timers(const pb::RoomTimers& timers);
+
+  /// Returns the events that are due. They are valid together, after `record`.
+  [[nodiscard]] std::vector<pb::RoomEvent> list_due_events(const pb::RoomRecord& record,
+                                                           Tick current_tick) const;
+
+  /// Returns `take` with what this mixer has seen of its participants.
+  [[nodiscard]] pb::TakeDescription describe_take(pb::TakeDescription take) const;
+
+ private:
+  struct SeatTimer {
+    uint32_t join_sequence = 0;
+    Duration silence{};
+  };
+  /// A participant of a stopped take.
+  struct Tail {
+    bool is_saved = false;
+    bool is_awaited = true;
+    Duration unreachable_time{};
+    std::optional<pb::LinkReport> link;
+  };
+  struct StoppedTake {
+    Duration writable_time{};
+    std::map<MemberId, Tail> tails;
+  };
+
+  void observe_stopped_take(const pb::RoomState& state, const pb::TakeDescription& take,
+                            const RoomSnapshot& snapshot, const Observation& observation);
+  [[nodiscard]] bool is_seal_due(const pb::TakeDescription& take, Tick current_tick) const;
+  [[nodiscard]] std::optional<pb::RoomEvent> get_due_stop(const pb::RoomRecord& record,
+                                                          Tick current_tick) const;
+  [[nodiscard]] bool may_time_out() const;
+
+  SilenceTimeouts timeouts_;
+  Duration primary_time_{};
+  /// Since the stores were last unwritable.
+  Duration store_writable_time_{};
+  /// Since a member was last connected, or a user's command was applied.
+  Duration idle_time_{};
+  uint32_t observed_sequence_ = 0;
+  std::array<SeatTimer, kMaxSeats> seat_timers_;
+  std::map<uint32_t, StoppedTake> stopped_takes_;
+};
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,1 @@
+cuckoo_add_module(mixer_engine DEPENDS cuckoo_audio cuckoo_celt TEST_DEPENDS cuckoo_allocation_counter)

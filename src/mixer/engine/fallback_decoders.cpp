@@ -1,0 +1,24 @@
+#include "mixer/engine/fallback_decoders.h"
+
+#include "mixer/engine/input_gain.h"
+
+namespace cuckoo::engine {
+
+std::optional<FallbackDecoders::Id> FallbackDecoders::acquire_decoder(size_t held_by_room) {
+  if (pool_.get_free_count() <= held_by_room) return std::nullopt;
+  const Id id = *pool_.acquire_id();
+  audio::initialize_decoder(decoders_.get_slot<OpusDecoder>(id));
+  analyzers_[id] = {};
+  return id;
+}
+
+void FallbackDecoders::decode_frame(Id id, ByteSpan packet, bool fade_out,
+                                    celt::Spectrum& spectrum) {
+  auto* decoder = decoders_.get_slot<OpusDecoder>(id);
+  audio::PcmFrame samples;
+  if (!audio::decode_packet(decoder, packet, samples)) audio::conceal_packet(decoder, samples);
+  apply_input_gain(1, fade_out ? 0 : 1, samples);
+  analyzers_[id].analyze_frame(samples, spectrum);
+}
+
+}  // namespace cuckoo::engine

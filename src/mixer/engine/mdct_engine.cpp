@@ -1,0 +1,255 @@
+#include "mixer/engine/mdct_engine.h"
+
+#include <bit>
+#include <utility>
+
+#include "audio/celt/frame_encoder.h"
+#include "audio/celt/mdct.h"
+#include "audio/celt/vector_math.h"
+#include "audio/limiter.h"
+#include "base/prefetch.h"
+#include "mixer/engine/spectral_limiter.h"
+#include "mixer/engine/voice_input.h"
+
+namespace cuckoo::engine {
+namespace {
+
+constexpr size_t kMaxBatchMembers = celt::FrameEncoder::kMaxBatchSize;
+
+/// A single voice fitted its sender's full scale. It is limited only beyond that and its coding
+/// noise, so that its level is the same whether it is forwarded or encoded.
+constexpr float kSingleVoiceCeiling = 2;
+
+struct MdctChannel {
+  SpectralLimiter limiter;
+  celt::MeanPowers mean_mix_powers;
+  VoiceInput input;
+};
+
+/// One member's state while its batch is mixed.
+struct BatchMember {
+  MemberJob* job = nullptr;
+  MdctChannel* channel = nullptr;
+  /// The room's voices to sum for this member. 0 if the output needs no encoding.
+  unsigned voice_mask = 0;
+  /// An earlier member whose output this one shares.
+  const MemberJob* output_source = nullptr;
+  /// The member's voice, and later its mix.
+  VoiceInput::Spectra* spectra = nullptr;
+};
+using BatchRoom = std::span<BatchMember>;
+
+void set_output(MemberJob& job, ByteSpan packet) {
+  std::copy(packet.begin(), packet.end(), job.output.begin());
+  job.output_size = packet.size();
+}
+
+class MdctEngine final : public MixEngine {
+ public:
+  explicit MdctEngine(size_t capacity)
+      : pool_(capacity), channels_(capacity, sizeof(MdctChannel)) {}
+
+  std::optional<ChannelId> open_channel() override {
+    const std::optional<ChannelId> id = pool_.acquire_id();
+    if (id)
+      new (channels_.get_slot<MdctChannel>(*id))
+          MdctChannel{{}, {}, VoiceInput(fallback_decoders_)};
+    return id;
+  }
+
+  void close_channel(ChannelId channel) override {
+    pool_.release_id(channel);
+    channels_.get_slot<MdctChannel>(channel)->input.release_fallback_decoder();
+  }
+
+  void mix_rooms(std::span<RoomJob> rooms) override {
+    while (!rooms.empty()) {
+      std::array<BatchRoom, kMaxRoomsPerCall> batch;
+      size_t room_count = 0;
+      BatchRoom unused = members_;
+      while (room_count < std::min(rooms.size(), batch.size()) &&
+             rooms[room_count].members.size() <= unused.size()) {
+        const size_t size = rooms[room_count].members.size();
+        batch[room_count] = unused.first(size);
+        bind_members(rooms[room_count], batch[room_count]);
+        unused = unused.subspan(size);
+        ++room_count;
+      }
+      CUCKOO_CHECK(room_count > 0);
+      batch_end_ = unused.data();
+      mix_batch(rooms, std::span(batch).first(room_count));
+      rooms = rooms.subspan(room_count);
+    }
+  }
+
+  int get_delay_samples() const override { return 0; }
+
+ private:
+  void bind_members(RoomJob& job, BatchRoom room) {
+    CUCKOO_CHECK(room.size() <= kMaxSeats);
+    for (size_t i = 0; i < room.size(); ++i) {
+      room[i] = {.job = &job.members[i],
+                 .channel = channels_.get_slot<MdctChannel>(job.members[i].channel),
+                 .spectra = &spectra_[&room[i] - members_.data()]};
+      prefetch_object(*room[i].channel, sizeof(MdctChannel) - sizeof(celt::Waveform));
+      const ByteSpan input = job.members[i].input;
+      if (!input.empty()) prefetch_object(input[0], std::min(input.size(), kMaxPayloadBytes));
+    }
+  }
+
+  void mix_batch(std::span<RoomJob> jobs, std::span<const BatchRoom> rooms) {
+    for (size_t i = 0; i < rooms.size(); ++i) accept_inputs(jobs[i], rooms[i]);
+    for (const BatchRoom room : rooms) plan_outputs(room);
+    decoder_.finish_batch();
+    for (const BatchRoom room : rooms) queue_mixes(room);
+    encoder_.finish_batch();
+    for (const BatchRoom room : rooms) {
+      for (const BatchMember& member : room) {
+        if (!member.output_source) continue;
+        set_output(*member.job,
+                   std::span(member.output_source->output).first(kNominalPayloadBytes));
+      }
+    }
+  }
+
+  static void accept_inputs(RoomJob& job, BatchRoom room) {
+    job.mixed_mask = job.concealed_mask = 0;
+    size_t fallback_count = 0;
+    for (const BatchMember& member : room)
+      fallback_count += member.channel->input.has_fallback_decoder();
+    for (size_t i = 0; i < room.size(); ++i) {
+      VoiceInput& input = room[i].channel->input;
+      fallback_count -= input.has_fallback_decoder();
+      if (input.accept_input(*room[i].job, fallback_count)) {
+        job.mixed_mask |= 1U << i;
+      } else if (room[i].job->input_state != InputState::kAbsent) {
+        job.concealed_mask |= 1U << i;
+      }
+      fallback_count += input.has_fallback_decoder();
+    }
+  }
+
+  static unsigned get_summed_mask(BatchRoom room) {
+    unsigned mask = 0;
+    for (const BatchMember& member : room) mask |= member.voice_mask;
+    return mask;
+  }
+
+  /// Writes the output of a member that hears silence or one forwardable voice, and returns true.
+  static bool try_output_without_encoding(BatchRoom room, BatchMember& member,
+                                          unsigned heard_mask) {
+    if (heard_mask == 0) {
+      member.channel->limiter = {};
+      set_output(*member.job, celt::kSilencePacket);
+      return true;
+    }
+    if (!std::has_single_bit(heard_mask) || member.channel->limiter.is_attenuating()) return false;
+    const BatchMember& singer = room[std::countr_zero(heard_mask)];
+    if (!singer.channel->input.is_forwardable() || singer.job->gain != 1) return false;
+    set_output(*member.job, singer.job->input);
+    return true;
+  }
+
+  /// Sets each voice_mask and queues the decoding of the voices in them.
+  void plan_outputs(BatchRoom room) {
+    unsigned audible_mask = 0;
+    for (size_t i = 0; i < room.size(); ++i) {
+      audible_mask |= unsigned{room[i].channel->input.is_audible() && room[i].job->gain > 0} << i;
+    }
+    for (size_t i = 0; i < room.size(); ++i) {
+      const unsigned heard_mask = audible_mask & ~(1U << i);
+      if (!try_output_without_encoding(room, room[i], heard_mask)) room[i].voice_mask = heard_mask;
+    }
+    const unsigned summed_mask = get_summed_mask(room);
+    for (size_t i = 0; i < room.size(); ++i) {
+      room[i].channel->input.queue_decoding(summed_mask >> i & 1, decoder_, *room[i].spectra);
+    }
+  }
+
+  void prefetch_waveform(const BatchMember* member) const {
+    if (member == batch_end_) return;
+    if (const celt::Waveform* waveform = member->channel->input.get_used_waveform())
+      prefetch_object(*waveform);
+  }
+
+  void queue_mixes(BatchRoom room) {
+    const unsigned summed_mask = get_summed_mask(room);
+    const celt::Spectrum* partial_sum = &silence_;
+    for (size_t i = 0; i < room.size(); ++i) {
+      prefetch_waveform(&room[i] + 1);
+      room[i].channel->input.finish_frame(*room[i].spectra);
+      if ((summed_mask >> i & 1) == 0) continue;
+      celt::add_spectra(*partial_sum, room[i].spectra->current, room[i].job->gain, room_sum_);
+      partial_sum = &room_sum_;
+    }
+    has_room_samples_ = false;
+
+    // All members whose own voice is not in the sum hear the same mix.
+    const BatchMember* first_listener = nullptr;
+    SpectralLimiter first_listener_limiter;
+    for (size_t i = 0; i < room.size(); ++i) {
+      BatchMember& member = room[i];
+      if (member.voice_mask == 0) continue;
+      const bool is_listener = (summed_mask >> i & 1) == 0;
+      if (is_listener && first_listener && member.channel->limiter == first_listener_limiter) {
+        member.channel->limiter = first_listener->channel->limiter;
+        member.output_source = first_listener->job;
+        continue;
+      }
+      if (is_listener) {
+        first_listener = &member;
+        first_listener_limiter = member.channel->limiter;
+      }
+      queue_mix(room, member, is_listener);
+    }
+  }
+
+  void queue_mix(BatchRoom room, BatchMember& member, bool is_listener) {
+    celt::Spectrum& mix = member.spectra->current;
+    celt::add_spectra(room_sum_, is_listener ? silence_ : mix, -member.job->gain, mix);
+    const bool is_single_voice = std::has_single_bit(member.voice_mask) &&
+                                 room[std::countr_zero(member.voice_mask)].job->gain <= 1;
+    const float gain = member.channel->limiter.update_gain(
+        is_single_voice ? kSingleVoiceCeiling : audio::kPeakCeiling, mix,
+        [&] { return measure_mix_peak(member, is_listener); });
+    encoder_.add_frame(mix, member.channel->mean_mix_powers,
+                       std::span(member.job->output).first<kNominalPayloadBytes>(), gain);
+    member.job->output_size = kNominalPayloadBytes;
+  }
+
+  /// Singers whose samples exist already share one transform of the room's sum.
+  float measure_mix_peak(const BatchMember& member, bool is_listener) {
+    const auto own_samples = member.channel->input.get_samples();
+    if (is_listener || !own_samples) {
+      alignas(64) std::array<float, kFrameSamples> samples;
+      celt::transform_to_samples(member.spectra->current, samples.data());
+      return celt::find_output_peak(samples, samples, 0);
+    }
+    if (!std::exchange(has_room_samples_, true))
+      celt::transform_to_samples(room_sum_, room_samples_.data());
+    return celt::find_output_peak(room_samples_, *own_samples, -member.job->gain);
+  }
+
+  ChannelPool pool_;
+  SlotArray channels_;
+  FallbackDecoders fallback_decoders_;
+  /// A member can need its previous frame as well as its current one.
+  celt::FrameDecoder decoder_{2 * kMaxBatchMembers};
+  celt::FrameEncoder encoder_;
+  std::array<BatchMember, kMaxBatchMembers> members_;
+  const BatchMember* batch_end_ = nullptr;
+  /// Whether room_samples_ is the transform of room_sum_.
+  bool has_room_samples_ = false;
+  std::array<VoiceInput::Spectra, kMaxBatchMembers> spectra_{};
+  celt::Spectrum room_sum_{};
+  alignas(64) std::array<float, kFrameSamples> room_samples_{};
+  const celt::Spectrum silence_{};
+};
+
+}  // namespace
+
+std::unique_ptr<MixEngine> create_mdct_engine(size_t channel_capacity) {
+  return std::make_unique<MdctEngine>(channel_capacity);
+}
+
+}  // namespace cuckoo::engine

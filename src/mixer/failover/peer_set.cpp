@@ -1,0 +1,138 @@
+#include "mixer/failover/peer_set.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace cuckoo::mixer {
+namespace {
+
+constexpr size_t kRingRadius = 6;
+/// With fewer peers than this, a mixer reserves for the loss of one instead of two.
+constexpr size_t kMinPeersForTwoLosses = 5;
+constexpr Duration kPeerPollInterval = 500ms;
+constexpr size_t kIdlePollRounds = 6;
+
+}  // namespace
+
+std::vector<const pb::NodeRecord*> choose_peers(
+    const pb::NodeRecord& self, const std::map<std::string, pb::NodeRecord>& nodes) {
+  std::map<std::string_view, size_t> rack_sizes;
+  std::map<std::pair<size_t, std::string_view>, const pb::NodeRecord*> ring_order;
+  for (const auto& [node_id, node] : nodes) {
+    if (node.role() == pb::NODE_ROLE_MIXER)
+      ring_order[{rack_sizes[node.rack()]++, node.rack()}] = &node;
+  }
+  size_t own_index = 0;
+  std::vector<const pb::NodeRecord*> ring;
+  for (const auto& [order, node] : ring_order) {
+    if (node->id() == self.id()) own_index = ring.size();
+    ring.push_back(node);
+  }
+  std::vector<const pb::NodeRecord*> peers;
+  for (size_t index = 0; index < ring.size(); ++index) {
+    const size_t distance = (index + ring.size() - own_index) % ring.size();
+    const bool is_near = std::min(distance, ring.size() - distance) <= kRingRadius;
+    const bool shares_rack =
+        rack_sizes.size() > 1 && !self.rack().empty() && ring[index]->rack() == self.rack();
+    if (is_near && !shares_rack && ring[index]->id() != self.id()) peers.push_back(ring[index]);
+  }
+  return peers;
+}
+
+PeerSet::PeerSet(Environment environment, const cluster::NodeDirectory& directory,
+                 uint32_t seat_limit)
+    : environment_(environment), directory_(directory), seat_limit_(seat_limit) {
+  poll_peers();
+}
+
+Detached PeerSet::poll_peers() {
+  uint64_t version = 0;
+  for (size_t stable_round_count = 0;; ++stable_round_count) {
+    connected_round_count_ += directory_.is_connected();
+    if (std::exchange(version, directory_.get_version()) != directory_.get_version()) {
+      update_membership();
+      stable_round_count = 0;
+    }
+    const bool polls_all = has_rooms_ || stable_round_count < kIdlePollRounds ||
+                           stable_round_count % kIdlePollRounds == 0;
+    for (const auto& [node_id, peer] : peers_) {
+      if (polls_all || !peer.status) poll_peer(*directory_.find_node(node_id));
+    }
+    co_await environment_.scheduler.sleep_for(kPeerPollInterval);
+  }
+}
+
+void PeerSet::update_membership() {
+  std::map<std::string, Peer> peers;
+  std::map<std::string_view, size_t> rack_sizes;
+  size_t largest_rack = 0;
+  for (const pb::NodeRecord* node : choose_peers(directory_.get_self(), directory_.get_nodes())) {
+    Peer& peer = peers[node->id()] = std::move(peers_[node->id()]);
+    peer.rack = node->rack();
+    const bool is_in_other_rack =
+        !node->rack().empty() && node->rack() != directory_.get_self().rack();
+    largest_rack = std::max(largest_rack, is_in_other_rack ? ++rack_sizes[node->rack()] : 1);
+  }
+  peers_ = std::move(peers);
+  tolerated_loss_count_ =
+      std::max<size_t>(largest_rack, peers_.size() >= kMinPeersForTwoLosses ? 2 : 0);
+}
+
+Detached PeerSet::poll_peer(pb::NodeRecord node) {
+  const pb::PeerStatusRequest request;
+  auto status = co_await environment_.transport.call<pb::PeerStatus>(node.rpc_address(), request,
+                                                                     kPeerPollInterval);
+  const auto peer = peers_.find(node.id());
+  if (peer == peers_.end()) co_return;
+  peer->second.status.reset();
+  if (!status) co_return;
+  peer->second.seat_limit = status->seat_limit();
+  peer->second.load_share = status->load_share();
+  peer->second.status = std::move(*status);
+}
+
+double PeerSet::compute_load_share() const {
+  double total_seat_limit = 0;
+  for (const auto& [node_id, peer] : peers_)
+    total_seat_limit += peer.seat_limit != 0 ? peer.seat_limit : seat_limit_;
+  return peers_.empty() ? 0 : seat_limit_ / total_seat_limit;
+}
+
+double PeerSet::compute_reserve_share() const {
+  std::array<double, 2 * kRingRadius> shares{};
+  std::ranges::transform(peers_, shares.begin(), [this](const auto& entry) {
+    const Peer& peer = entry.second;
+    return peer.load_share != 0 ? peer.load_share : 1 / static_cast<double>(peers_.size());
+  });
+  std::ranges::sort(shares, std::greater());
+  const double lost_share =
+      std::accumulate(shares.begin(), shares.begin() + tolerated_loss_count_, 0.0);
+  if (peers_.size() < kMinPeersForTwoLosses) return lost_share;
+  // Two lost peers can be each other's standbys, and the rooms that they share go to the rest.
+  const auto peer_count = static_cast<double>(peers_.size());
+  return std::max(lost_share, (shares[0] + shares[1]) * peer_count / (peer_count - 1));
+}
+
+Future<bool> PeerSet::check_reachable(std::string node_id) const {
+  const pb::NodeRecord* node = directory_.find_node(node_id);
+  if (node == nullptr) co_return false;
+  const pb::PeerStatusRequest request;
+  const auto status = co_await environment_.transport.call<pb::PeerStatus>(
+      node->rpc_address(), request, kPeerPollInterval);
+  co_return static_cast<bool>(status);
+}
+
+bool PeerSet::has_left(const pb::MixerEndpoint& endpoint) const {
+  const auto peer = peers_.find(endpoint.node_id());
+  if (peer != peers_.end() && peer->second.status) {
+    const auto is_endpoint = [&](const pb::PeerStatus::Thread& thread) {
+      return thread.endpoint().id() == endpoint.id();
+    };
+    return peer->second.status->is_draining() ||
+           std::ranges::none_of(peer->second.status->threads(), is_endpoint);
+  }
+  const pb::NodeRecord* node = directory_.find_node(endpoint.node_id());
+  return node == nullptr || node->is_draining();
+}
+
+}  // namespace cuckoo::mixer

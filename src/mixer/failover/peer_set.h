@@ -1,0 +1,59 @@
+#pragma once
+
+#include "cluster/node_directory.h"
+#include "mixer/failover/peer_rpc.pb.h"
+
+namespace cuckoo::mixer {
+
+/// Returns the mixers, at most 12, that can be standbys of `self`'s rooms: its neighbours on a ring
+/// that alternates between racks, without those of its own rack. The relation is symmetric.
+std::vector<const pb::NodeRecord*> choose_peers(const pb::NodeRecord& self,
+                                                const std::map<std::string, pb::NodeRecord>& nodes);
+
+/// Polls the status of this mixer's peers.
+class PeerSet {
+ public:
+  struct Peer {
+    std::string rack;
+    /// Absent until the peer answers, and whenever its last poll failed.
+    std::optional<pb::PeerStatus> status;
+    /// From the last answer; 0 before the first.
+    uint32_t seat_limit = 0;
+    double load_share = 0;
+  };
+
+  /// `seat_limit` is the sum over all mix threads.
+  PeerSet(Environment environment, const cluster::NodeDirectory& directory, uint32_t seat_limit);
+
+  /// A mixer without rooms polls less often, while no node joins, leaves or fails to answer.
+  void set_has_rooms(bool has_rooms) { has_rooms_ = has_rooms; }
+
+  /// By node id.
+  [[nodiscard]] const std::map<std::string, Peer>& get_peers() const { return peers_; }
+  [[nodiscard]] uint32_t get_seat_limit() const { return seat_limit_; }
+  /// The fraction by which the loss of this mixer raises the load of each peer.
+  [[nodiscard]] double compute_load_share() const;
+  /// The fraction by which the worst tolerated loss of peers raises the load of this mixer.
+  [[nodiscard]] double compute_reserve_share() const;
+  /// False until the peers have had time to learn of each other after this mixer's start.
+  [[nodiscard]] bool is_settled() const { return connected_round_count_ >= 3; }
+  /// True if the endpoint's mixer is unregistered, has restarted or is draining.
+  [[nodiscard]] bool has_left(const pb::MixerEndpoint& endpoint) const;
+
+  [[nodiscard]] Future<bool> check_reachable(std::string node_id) const;
+
+ private:
+  Detached poll_peers();
+  void update_membership();
+  Detached poll_peer(pb::NodeRecord node);
+
+  Environment environment_;
+  const cluster::NodeDirectory& directory_;
+  const uint32_t seat_limit_;
+  std::map<std::string, Peer> peers_;
+  size_t tolerated_loss_count_ = 0;
+  size_t connected_round_count_ = 0;
+  bool has_rooms_ = false;
+};
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,347 @@
+// What RoomController does on its timer.
+#include "base/log.h"
+#include "cluster/keys.h"
+#include "mixer/commands/command_rules.h"
+#include "mixer/room_controller.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+constexpr Duration kMaintenanceInterval = 250ms;
+constexpr Duration kMaintenanceStep = kMaintenanceInterval / 5;
+/// Time for clients to open sessions with the target of a drain.
+constexpr Duration kDrainPreparationTime = 750ms;
+/// If the target has not taken over by then, another is chosen.
+constexpr Duration kDrainHandoverTimeout = 4s;
+/// A placement is kept until concurrent takeovers have settled and clients have opened sessions.
+constexpr Duration kPlacementSettleTime = 750ms;
+/// Rooms do not move to balance load while a failover settles, nor before a mixer that is cut
+/// off from its members can have notified its peers.
+constexpr Duration kMoveDelay = kConnectionTimeout + 1s;
+constexpr uint32_t kMaxMoveDelayFactor = 3;
+/// The silences of a member that count as an outage of its link.
+constexpr Duration kMinOutage = 100ms;
+constexpr Duration kMaxOutage = 10s;
+/// The silences of a member that may have just begun to follow another mixer.
+constexpr Duration kMinSwitchSilence = 50ms;
+constexpr Duration kMaxSwitchSilence = 500ms;
+constexpr Duration kFirstStandbyTimeout = 3s;
+/// Time for the members of a closed room to receive its last events.
+constexpr Duration kCloseLinger = 1500ms;
+/// Without members, the primary's silence is a standby's only evidence.
+constexpr Duration kBeaconTimeout = 1s;
+constexpr Duration kRegisteredPrimaryTimeout = 5s;
+constexpr Duration kSecondRankDelay = 750ms;
+constexpr Duration kPrimaryStatusTimeout = 200ms;
+
+}  // namespace
+
+Detached RoomController::run_maintenance() {
+  const auto self = shared_from_this();
+  Scheduler& scheduler = context_.environment.scheduler;
+  for (Time due_time = align_wakeup(scheduler.now() + kMaintenanceInterval, kMaintenanceStep);;) {
+    co_await scheduler.sleep_for(due_time - scheduler.now());
+    if (is_removed_) co_return;
+    const RoomHealth::Observation observation{
+        kMaintenanceInterval, scheduler.now() - due_time, context_.directory.is_connected(),
+        context_.take_writer.is_writable(get_state().room_id()),
+        !context_.directory.is_connected(kMaintenanceInterval)};
+    health_.record_observation(observation);
+    due_time =
+        align_wakeup(scheduler.now() + kMaintenanceInterval - kMaintenanceStep, kMaintenanceStep);
+    const bool had_connected_member = has_connected_member();
+    co_await refresh_snapshot();
+    if (is_removed_) co_return;
+    timeouts_.record_observation(
+        log_->get_record(), snapshot_,
+        {kMaintenanceInterval, is_primary(), observation.is_store_writable, get_room_time()});
+    placement_age_ += kMaintenanceInterval;
+    if (!is_primary()) {
+      maintain_as_standby();
+    } else if (had_connected_member && !has_connected_member()) {
+      // The members may be following a mixer of which this one has not heard.
+      log_->reclaim_record();
+    } else {
+      maintain_as_primary();
+    }
+  }
+}
+
+Future<> RoomController::refresh_snapshot() {
+  const auto self = shared_from_this();
+  const RoomSnapshot snapshot =
+      co_await room_.take_snapshot(get_primary_health(), get_standby_health(), has_reserve());
+  snapshot_ = snapshot;
+  if (!is_removed_) set_epoch(snapshot_.epoch);
+  co_return Unit();
+}
+
+protocol::Health RoomController::get_primary_health() const {
+  return drain_time_ >= kDrainPreparationTime ? 0 : health_.get_primary_health(!log_->is_idle());
+}
+
+protocol::Health RoomController::get_standby_health() const {
+  if (context_.is_draining) return 0;
+  return has_reserve() ? health_.get_standby_health() : RoomHealth::kMinHealth;
+}
+
+bool RoomController::has_reserve() const {
+  return context_.planner.has_reserve(room_.get_thread().get_index(), 1);
+}
+
+bool RoomController::is_settled() const { return placement_age_ >= kPlacementSettleTime; }
+
+void RoomController::maintain_as_standby() {
+  // Without etcd, the primary could not have recorded that it has members.
+  const bool is_primary_silent = context_.directory.is_connected() &&
+                                 snapshot_.beacon_silence > 2 * kMaintenanceInterval &&
+                                 !has_connected_member();
+  primary_silence_ = is_primary_silent ? primary_silence_ + kMaintenanceInterval : Duration();
+  if (primary_silence_ > kBeaconTimeout) check_silent_primary();
+  // Where there are members, they carry out the handover, to a standby that they can reach.
+  // A snapshot of an earlier epoch has the health of the previous primary.
+  const bool is_healthier = snapshot_.epoch == epoch_ &&
+                            snapshot_.beacon_silence < kBeaconTimeout &&
+                            snapshot_.empty_room_health < get_standby_health();
+  healthier_time_ = is_healthier ? healthier_time_ + kMaintenanceInterval : Duration();
+  // An older beacon may describe an outage that has since ended for the primary too.
+  if (snapshot_.beacon_silence >= healthier_time_) return;
+  if (healthier_time_ > (is_first_standby(get_state().placement()) ? Duration() : kSecondRankDelay))
+    take_over();
+}
+
+bool RoomController::is_first_standby(const pb::Placement& placement) const {
+  return placement.mixers_size() > 1 && placement.mixers(1).id() == get_own_id();
+}
+
+void RoomController::maintain_as_primary() {
+  // A coordinator places the room again when a member asks for it.
+  if (awaits_first_standby() && placement_age_ >= kFirstStandbyTimeout) return remove_room();
+  const bool awaits_member = drain_target_id_ != 0 && is_drain_target_new_ &&
+                             drain_time_ < kDrainPreparationTime && has_member_in_outage();
+  if (is_draining() && !awaits_member) drain_time_ += kMaintenanceInterval;
+  if (is_moving_ && drain_time_ >= kDrainHandoverTimeout) {
+    is_moving_ = false;
+    drain_target_id_ = 0;
+    drain_time_ = placement_age_ = {};
+    update_reservation(get_state().placement());
+  }
+  if (!log_->is_idle()) return;
+  const pb::RoomRecord& record = log_->get_record();
+  sync_standbys();
+  start_seals();
+  if (record.state().is_closed() && record.open_takes().empty()) {
+    closed_time_ += kMaintenanceInterval;
+    if (closed_time_ >= kCloseLinger || !has_connected_member()) delete_room();
+    return;
+  }
+  propose_events(timeouts_.list_due_events(record, get_tick_at(get_room_time())));
+  // Without etcd the directory is stale, and a new placement could not be committed anyway.
+  if (log_->is_idle() && context_.directory.is_connected() && is_settled()) {
+    start_move_if_overloaded();
+    update_placement();
+  }
+}
+
+bool RoomController::has_member_in_outage() const {
+  return std::ranges::any_of(snapshot_.seats, [](const RoomSnapshot::Seat& seat) {
+    return seat.silence > kMinOutage && seat.silence < kMaxOutage;
+  });
+}
+
+bool RoomController::may_members_follow_lost_standby() const {
+  return std::ranges::any_of(get_state().placement().mixers(),
+                             std::bind_front(&RoomController::is_lost, this)) &&
+         std::ranges::any_of(snapshot_.seats, [](const RoomSnapshot::Seat& seat) {
+           return seat.silence > kMinSwitchSilence && seat.silence < kMaxSwitchSilence;
+         });
+}
+
+void RoomController::start_move_if_overloaded() {
+  // Rooms that have changed their primary least often move first. One that never has stays.
+  const uint32_t takeover_count = protocol::get_epoch_counter(epoch_) - 1;
+  const Duration delay = kMoveDelay * std::min(takeover_count, kMaxMoveDelayFactor);
+  if (is_draining() || takeover_count == 0 || placement_age_ < delay ||
+      reservation_.seat_count == 0 || has_member_in_outage())
+    return;
+  is_moving_ = context_.planner.try_start_move(reservation_.thread_index, reservation_.seat_count);
+  update_reservation(get_state().placement());
+}
+
+void RoomController::propose_events(const std::vector<pb::RoomEvent>& events) {
+  uint32_t sequence = get_state().sequence();
+  for (const pb::RoomEvent& event : events) {
+    auto outcome = log_->propose_event([event, expected_sequence = sequence++](
+                                           const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
+      if (record.state().sequence() == expected_sequence) return event;
+      return Error{ErrorCode::kConflict, "the room has changed since the event was decided"};
+    });
+    if (event.command().kind() != pb::COMMAND_SEAL_TAKE) continue;
+    outcome.then([weak_room = weak_from_this()](const Result<pb::RoomEvent>&) {
+      const auto room = weak_room.lock();
+      if (room && !room->is_removed_ && room->is_primary()) room->start_seals();
+    });
+  }
+}
+
+void RoomController::start_seals() {
+  for (const pb::TakeDescription& take : log_->get_record().open_takes()) {
+    if (take.is_sealing() && sealing_take_numbers_.insert(take.number()).second)
+      seal_take(timeouts_.describe_take(take));
+  }
+}
+
+bool RoomController::is_suspect(const pb::MixerEndpoint& standby) const {
+  return is_lost(standby) || standby_sync_->has_refused(standby.id());
+}
+
+pb::Placement RoomController::plan_placement() {
+  const pb::RoomState& state = get_state();
+  CapacityPlanner::StandbyRequest request{room_.get_thread().get_index(),
+                                          static_cast<int>(state.settings().seat_count())};
+  for (const pb::MixerEndpoint& endpoint : state.placement().mixers()) {
+    if (endpoint.node_id() == context_.directory.get_self().id() ||
+        context_.peers.has_left(endpoint))
+      continue;
+    (is_suspect(endpoint) ? request.suspect : request.healthy).push_back(endpoint);
+  }
+  // A member who returns from an outage needs four round trips to reach a mixer that is new to it.
+  request.keeps_first_standby = !request.healthy.empty() && has_member_in_outage();
+  pb::Placement placement;
+  placement.set_epoch(epoch_);
+  *placement.add_mixers() = room_.get_thread().get_endpoint();
+  update_reservation(placement);
+  CapacityPlanner& planner = context_.planner;
+  for (const auto& standby :
+       is_draining() ? planner.choose_drain_standbys(request) : planner.choose_standbys(request)) {
+    *placement.add_mixers() = standby;
+    if (is_lost(standby) && has_connected_member()) placement.set_has_unseen_members(true);
+  }
+  update_reservation(placement);
+  return placement;
+}
+
+Detached RoomController::update_placement() {
+  // A primary that has just stopped hearing its members is probably being replaced.
+  if (is_probing_new_standbys_ || (has_connected_member() && !has_recent_member_packet()))
+    co_return;
+  if (may_members_follow_lost_standby()) co_return;
+  const auto& mixers = get_state().placement().mixers();
+  if (is_draining() && mixers.size() > 1 && mixers[1].id() == drain_target_id_ &&
+      drain_time_ < kDrainHandoverTimeout)
+    co_return;
+  pb::RoomEvent event = make_mixer_event(pb::COMMAND_PLACE);
+  const pb::Placement& placement = *event.mutable_placement() = plan_placement();
+  if (is_draining() && placement.mixers_size() > 1) {
+    drain_target_id_ = placement.mixers(1).id();
+    is_drain_target_new_ = !has_endpoint(get_state().placement(), drain_target_id_);
+    drain_time_ = {};
+  }
+  if (placement.SerializeAsString() == get_state().placement().SerializeAsString()) {
+    co_return;
+  }
+
+  // The peers' status can be older than a partition, so a new standby must answer now.
+  const auto self = shared_from_this();
+  const pb::RoomState initial_state = get_state();
+  is_probing_new_standbys_ = true;
+  bool are_new_standbys_reachable = true;
+  // So must the remaining one, if members are to lose a standby that works.
+  const bool drops_healthy_standby =
+      std::ranges::any_of(mixers, [&](const pb::MixerEndpoint& endpoint) {
+        return !has_endpoint(placement, endpoint.id()) && !is_suspect(endpoint) &&
+               !context_.peers.has_left(endpoint);
+      });
+  for (const pb::MixerEndpoint& endpoint : placement.mixers()) {
+    if (endpoint.id() == get_own_id() ||
+        (has_endpoint(initial_state.placement(), endpoint.id()) && !drops_healthy_standby))
+      continue;
+    are_new_standbys_reachable &= co_await context_.peers.check_reachable(endpoint.node_id());
+  }
+  is_probing_new_standbys_ = false;
+  if (are_new_standbys_reachable && !is_removed_ && epoch_ == placement.epoch() &&
+      get_state().sequence() == initial_state.sequence()) {
+    propose_events({event});
+  }
+}
+
+Detached RoomController::seal_take(pb::TakeDescription take) {
+  const std::weak_ptr<RoomController> room = weak_from_this();
+  const Status status = co_await context_.take_writer.seal_take(take);
+  if (room.expired()) co_return;
+  if (status) {
+    RoomLog::Proposal proposal =
+        [number = take.number()](const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
+      if (find_open_take(record, number) == nullptr)
+        return Error{ErrorCode::kConflict, "the take is already finished"};
+      pb::RoomEvent event = make_mixer_event(pb::COMMAND_FINISH_TAKE);
+      event.mutable_command()->set_take_number(number);
+      return event;
+    };
+    // If this fails, the take stays open and is sealed again, which changes nothing.
+    [[maybe_unused]] const auto event = co_await log_->propose_event(std::move(proposal));
+  } else {
+    log_warning("sealing take {} failed and will be retried: {}",
+                format_take_id({take.room_id(), take.number()}), status.error().message);
+    co_await context_.environment.scheduler.sleep_for(1s);
+  }
+  if (!room.expired()) sealing_take_numbers_.erase(take.number());
+}
+
+Detached RoomController::delete_room() {
+  const auto self = shared_from_this();
+  const Status status = co_await log_->delete_record();
+  if (!status) co_return;
+  pb::SyncRoomRequest request = make_sync_request();
+  request.set_is_deleted(true);
+  for (const pb::MixerEndpoint& endpoint : get_state().placement().mixers())
+    standby_sync_->send_sync(endpoint, request);
+  remove_room();
+}
+
+Detached RoomController::check_silent_primary() {
+  const Time now = context_.environment.scheduler.now();
+  if (now < next_primary_check_time_) co_return;
+  next_primary_check_time_ = now + kBeaconTimeout;
+  const auto self = shared_from_this();
+  const protocol::Epoch initial_epoch = epoch_;
+  const auto entry = co_await context_.environment.key_value_store.get(
+      cluster::get_room_key(get_state().room_id()));
+  pb::RoomRecord stored;
+  if (is_removed_ || epoch_ != initial_epoch || !entry || !stored.ParseFromString(entry->value))
+    co_return;
+  if (entry->revision != 0 && stored.state().sequence() < get_state().sequence()) co_return;
+  const pb::Placement& placement = stored.state().placement();
+  on_replaced(placement);
+  if (is_removed_ || epoch_ != initial_epoch) co_return;
+  // Members who joined since the partition cannot open sessions until their events are known here.
+  for (const pb::RoomEvent& event : stored.recent_events()) {
+    if (event.sequence() == get_state().sequence() + 1 &&
+        event.sequence() <= stored.fixed_sequence())
+      adopt_event(event);
+  }
+  if (is_removed_) co_return;
+  // The takeover that this mixer yielded to was never claimed.
+  if (placement.mixers(0).id() == get_own_id()) co_return take_over();
+  const bool has_primary_left = context_.peers.has_left(placement.mixers(0));
+  if (placement.has_unseen_members() && !has_primary_left) co_return;
+  const Duration timeout = has_primary_left ? kBeaconTimeout : kRegisteredPrimaryTimeout;
+  if (primary_silence_ <=
+      timeout + (is_first_standby(placement) ? Duration() : kRegisteredPrimaryTimeout))
+    co_return;
+  // While commits are slow, has_unseen_members can take longer than `timeout` to be recorded.
+  const bool has_members = co_await check_primary_has_members(placement.mixers(0));
+  if (!has_members && !is_removed_ && epoch_ == initial_epoch && primary_silence_ > timeout)
+    take_over();
+}
+
+Future<bool> RoomController::check_primary_has_members(pb::MixerEndpoint primary) {
+  pb::RoomStatusRequest request;
+  request.set_room_id(get_state().room_id());
+  const auto status = co_await context_.relay.call<pb::RoomStatus>(primary.node_id(), request,
+                                                                   kPrimaryStatusTimeout);
+  co_return status&& std::ranges::any_of(status->members(),
+                                         &pb::RoomStatus::MemberStatus::is_connected);
+}
+
+}  // namespace cuckoo::mixer

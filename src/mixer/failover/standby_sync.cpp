@@ -1,0 +1,141 @@
+#include "mixer/failover/standby_sync.h"
+
+#include "mixer/commands/room_record.h"
+
+namespace cuckoo::mixer {
+namespace {
+/// A new standby's room clock is behind by the delay of its first request.
+constexpr Duration kMaxFirstSyncDelay = 30ms;
+/// A repeated sync cannot overtake the first, and only adds to the load of a standby that is slow.
+constexpr Duration kSyncTimeout = 3s;
+constexpr Duration kConsentTimeout = 60ms;
+constexpr Duration kConsentRetryDelay = 500ms;
+
+pb::ConsentRequest make_consent_request(const pb::RoomState& state, cluster::Revision revision) {
+  pb::ConsentRequest request;
+  request.set_room_id(state.room_id());
+  request.set_epoch(state.placement().epoch());
+  request.set_revision(revision);
+  return request;
+}
+
+/// A standby that has consented cannot move the positions, so the likely successor comes last.
+std::vector<pb::MixerEndpoint> list_asked_standbys(const pb::RoomRecord& record) {
+  const pb::Placement& placement = record.state().placement();
+  std::vector endpoints(placement.mixers().rbegin(), placement.mixers().rend());
+  std::erase_if(endpoints, [&](const pb::MixerEndpoint& endpoint) {
+    return endpoint.id() == protocol::get_primary_id(placement.epoch()) ||
+           std::ranges::count(record.unasked_mixer_ids(), endpoint.id()) > 0;
+  });
+  return endpoints;
+}
+}  // namespace
+
+Future<bool> StandbySync::request_consent(const pb::RoomRecord& record,
+                                          cluster::Revision revision) {
+  const auto self = shared_from_this();
+  pb::ConsentRequest request = make_consent_request(record.state(), revision);
+  const std::vector<pb::MixerEndpoint> endpoints = list_asked_standbys(record);
+  for (const pb::MixerEndpoint& endpoint : endpoints) {
+    const bool has_consented = co_await send_consent_request(endpoint, request);
+    if (has_consented) continue;
+    request.set_is_withdrawal(true);
+    for (const pb::MixerEndpoint& standby : endpoints) send_consent_request(standby, request);
+    co_return false;
+  }
+  for (const pb::MixerEndpoint& endpoint : endpoints) standbys_[endpoint.id()].has_consented = true;
+  co_return true;
+}
+
+Future<bool> StandbySync::request_veto(const pb::RoomRecord& record, cluster::Revision revision,
+                                       protocol::Epoch epoch) {
+  const auto self = shared_from_this();
+  const std::vector<pb::MixerEndpoint> endpoints = list_asked_standbys(record);
+  pb::ConsentRequest request = make_consent_request(record.state(), revision);
+  request.set_epoch(epoch);
+  request.set_is_veto(true);
+  request.set_sequence(record.state().sequence());
+  std::vector<Future<Result<pb::Empty>>> replies;
+  for (const pb::MixerEndpoint& endpoint : endpoints) {
+    if (endpoint.id() != own_id_) replies.push_back(call_standby(endpoint, request));
+  }
+  for (auto& reply : replies) {
+    const Result<pb::Empty> veto = co_await reply;
+    if (veto) co_return true;
+  }
+  co_return false;
+}
+
+Future<Result<pb::Empty>> StandbySync::call_standby(const pb::MixerEndpoint& endpoint,
+                                                    const pb::ConsentRequest& request) {
+  return context_.relay.call<pb::Empty>(endpoint.node_id(), request, kConsentTimeout);
+}
+
+Future<bool> StandbySync::probe_standby(const pb::RoomState& state,
+                                        const pb::MixerEndpoint& endpoint) {
+  return send_consent_request(endpoint, make_consent_request(state, 0));
+}
+
+Future<bool> StandbySync::send_consent_request(const pb::MixerEndpoint& endpoint,
+                                               pb::ConsentRequest request) {
+  const uint32_t endpoint_id = endpoint.id();
+  if (endpoint_id == own_id_) co_return true;
+  const auto self = shared_from_this();
+  const Result<pb::Empty> consent = co_await call_standby(endpoint, request);
+  if (consent) co_return true;
+  const Time now = context_.environment.scheduler.now();
+  std::erase_if(consent_failures_,
+                [now](const auto& entry) { return entry.second.expiry_time <= now; });
+  consent_failures_[endpoint_id] = {consent.error().code, now + kConsentRetryDelay};
+  co_return false;
+}
+
+std::optional<ErrorCode> StandbySync::find_consent_error(uint32_t endpoint_id) const {
+  const auto failure = consent_failures_.find(endpoint_id);
+  if (failure == consent_failures_.end() ||
+      failure->second.expiry_time <= context_.environment.scheduler.now())
+    return std::nullopt;
+  return failure->second.code;
+}
+
+Detached StandbySync::send_sync(pb::MixerEndpoint endpoint, pb::SyncRoomRequest request) {
+  const auto self = shared_from_this();
+  const pb::RoomState& state = request.record().state();
+  const bool is_listed = has_endpoint(state.placement(), endpoint.id());
+  if (!is_listed) standbys_.erase(endpoint.id());
+  // A mixer without etcd has no other way to learn that its room was placed again.
+  const std::string* address = context_.directory.find_last_rpc_address(endpoint.node_id());
+  if (address == nullptr || endpoint.id() == own_id_) co_return;
+  const bool is_first =
+      is_listed && std::exchange(standbys_[endpoint.id()].sequence, state.sequence()) == 0;
+  const Time start_time = context_.environment.scheduler.now();
+  // A standby that has consented cannot move the positions, so it must learn of them by any path.
+  const bool is_urgent = is_listed && std::exchange(standbys_[endpoint.id()].has_consented, false);
+  auto call = is_urgent
+                  ? context_.relay.call<pb::Empty>(endpoint.node_id(), request, kSyncTimeout)
+                  : context_.environment.transport.call<pb::Empty>(*address, request, kSyncTimeout);
+  const auto reply = co_await call;
+  has_reached_standby_ |= reply && is_listed;
+  const auto standby = standbys_.find(endpoint.id());
+  if (standby == standbys_.end()) co_return;
+  standby->second.has_refused = reply.has_error(ErrorCode::kNoCapacity);
+  if (!reply) standby->second.sequence = 0;
+  const Duration delay = context_.environment.scheduler.now() - start_time;
+  if (is_first && delay > kMaxFirstSyncDelay && standby->second.sequence == state.sequence()) {
+    request.set_room_time_ns(request.room_time_ns() + delay.count());
+    send_sync(std::move(endpoint), std::move(request));
+  }
+}
+
+bool StandbySync::is_behind(uint32_t endpoint_id, uint32_t sequence) const {
+  const auto standby = standbys_.find(endpoint_id);
+  return endpoint_id != own_id_ &&
+         (standby == standbys_.end() || standby->second.sequence != sequence);
+}
+
+bool StandbySync::has_refused(uint32_t endpoint_id) const {
+  const auto standby = standbys_.find(endpoint_id);
+  return standby != standbys_.end() && standby->second.has_refused;
+}
+
+}  // namespace cuckoo::mixer

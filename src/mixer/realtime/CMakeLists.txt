@@ -1,0 +1,1 @@
+cuckoo_add_module(mixer_realtime DEPENDS cuckoo_protocol cuckoo_mixer_engine cuckoo_song_clock)

@@ -1,0 +1,73 @@
+#pragma once
+
+#include "base/prefetch.h"
+#include "mixer/realtime/member_link.h"
+#include "mixer/realtime/thread_context.h"
+
+namespace cuckoo::mixer {
+
+class MixRoom;
+
+/// Everything that a mix thread holds for one handshake of one member.
+struct MemberSession {
+  struct LiveFrame {
+    Tick tick = 0;
+    Stamp stamp;
+    PayloadRing::Reference payload;
+  };
+  struct SentMix {
+    /// Without its payload.
+    protocol::DownlinkMix mix;
+    PayloadRing::Reference payload;
+  };
+
+  explicit MemberSession(const MemberLink& member_link) : link(member_link) {}
+
+  [[nodiscard]] const LiveFrame& get_live_frame(Tick tick) const {
+    return live_frames[tick % live_frames.size()];
+  }
+
+  /// Keeps the frames from `first_tick` on readable, however fast other sessions fill `payloads`.
+  void renew_live_frames(Tick first_tick, PayloadRing& payloads) {
+    const Tick end_tick = std::min<Tick>(newest_tick + 1, first_tick + live_frames.size());
+    for (Tick tick = first_tick; tick < end_tick; ++tick) {
+      LiveFrame& frame = live_frames[tick % live_frames.size()];
+      if (frame.tick == tick) payloads.renew_payload(frame.payload);
+    }
+  }
+
+  /// Loads the fields that every packet uses: those up to the start of `save_window`.
+  void prefetch_header() const {
+    prefetch_range(this, reinterpret_cast<const char*>(&save_window) + 24);
+  }
+  /// Reads the header, and loads what the next frame in sequence uses.
+  void prefetch_next_frame() const {
+    prefetch_object(get_live_frame(newest_tick));
+    prefetch_object(get_live_frame(newest_tick + 1));
+    save_window.prefetch_ends();
+  }
+
+  /// Set while the session has a seat.
+  MixRoom* room = nullptr;
+  size_t seat_index = 0;
+  MemberLink link;
+  /// Another run of the app has the seat: nothing more is received or sent.
+  bool is_revoked = false;
+
+  // From the client's newest packet.
+  bool is_capturing = false;
+  bool requests_repeats = false;
+  bool requests_mix_history = false;
+  uint32_t applied_sequence = 0;
+  /// The highest in `live_frames`.
+  Tick newest_tick = 0;
+
+  /// Lets a client clear its backlog at five times real time.
+  TokenBucket save_limit{300, 600};
+  SaveWindow save_window;
+  /// Both are indexed by tick modulo their size. 640 ms covers the largest lead plus deadline.
+  std::array<LiveFrame, 32> live_frames;
+  std::array<SentMix, 8> sent_mixes;
+};
+
+}  // namespace cuckoo::mixer

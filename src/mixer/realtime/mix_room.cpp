@@ -1,0 +1,111 @@
+// MixRoom's state as the control thread and peers set and read it.
+#include "mixer/realtime/mix_room.h"
+
+namespace cuckoo::mixer {
+
+MixRoom::MixRoom(ThreadContext& context, RoomId room_id, Time clock_origin,
+                 const song_clock::DeadlineController& deadline_controller)
+    : context_(context),
+      room_id_(room_id),
+      ownership_(context, room_id, clock_origin),
+      deadline_(deadline_controller.get_deadline()),
+      deadline_controller_(deadline_controller) {}
+
+void MixRoom::swap_view(Time now, std::shared_ptr<const RoomView>& view,
+                        RetiredSessions& retired_sessions) {
+  for (const RoomView::Mixer& mixer : view->mixers)
+    context_.peers.acquire_peer(now, mixer.id, mixer.address);
+  for (const RoomView::Mixer& mixer : view_->mixers) context_.peers.release_peer(mixer.id);
+  for (size_t index = 0; index < kMaxSeats; ++index) {
+    if (view->seats[index].join_sequence == view_->seats[index].join_sequence) continue;
+    if (view->seats[index].member_id == view_->seats[index].member_id) {
+      // A relaunch. The frames that the previous run has sent are still mixed.
+      if (seats_[index].session) seats_[index].session->is_revoked = true;
+      seats_[index].settled_sequence = 0;
+      continue;
+    }
+    swap_session(index, retired_sessions[index]);
+    close_channel(seats_[index]);
+    seats_[index] = {};
+    evidence_[index] = {};
+    deadline_controller_.reset_seat(index);
+  }
+  view_.swap(view);
+  find_awaited_seats();
+  ownership_.record_claim(now, *view_);
+}
+
+void MixRoom::swap_session(size_t seat_index, std::shared_ptr<MemberSession>& session) {
+  if (session) {
+    session->room = this;
+    session->seat_index = seat_index;
+    if (const auto& previous = seats_[seat_index].session) {
+      session->live_frames = previous->live_frames;
+      session->newest_tick = previous->newest_tick;
+      session->is_capturing = previous->is_capturing;
+      session->save_limit = previous->save_limit;
+    }
+  }
+  seats_[seat_index].session.swap(session);
+  if (!session) return;
+  session->room = nullptr;
+  orphaned_frame_count_ += session->save_window.get_pending_count();
+}
+
+void MixRoom::close_channel(Seat& seat) {
+  if (!seat.channel) return;
+  context_.engine->close_channel(*seat.channel);
+  context_.overload.record_closed_channel();
+  seat.channel.reset();
+}
+
+void MixRoom::set_health(Time now, protocol::Health as_primary, protocol::Health as_standby) {
+  health_as_primary_ = as_primary;
+  const bool has_members = std::ranges::any_of(evidence_, [now](const ClientEvidence& client) {
+    return client.last_heard > now - kConnectionTimeout;
+  });
+  if (ownership_.is_primary())
+    ownership_.set_empty_room_health(has_members ? protocol::kFullHealth : as_primary);
+  if (std::exchange(health_as_standby_, as_standby) >= as_standby || ownership_.is_primary())
+    return;
+  // A handover would otherwise wait for the members' next keepalives.
+  for (const Seat& seat : seats_) {
+    protocol::DownlinkPacket packet;
+    if (seat.session) send_downlink(now, *seat.session, packet);
+  }
+}
+
+RoomSnapshot MixRoom::take_snapshot(Time now) const {
+  RoomSnapshot snapshot{ownership_.get_epoch(), ownership_.to_local_time(RoomTime()), deadline_,
+                        ownership_.get_beacon_silence(now), ownership_.get_empty_room_health()};
+  for (size_t index = 0; index < kMaxSeats; ++index) {
+    RoomSnapshot::Seat& result = snapshot.seats[index];
+    result.join_sequence = view_->seats[index].join_sequence;
+    const Seat& seat = seats_[index];
+    if (!seat.session || !evidence_[index].last_heard) continue;
+    result.silence = now - *evidence_[index].last_heard;
+    result.settled_sequence = seat.settled_sequence;
+    result.pending_frame_count = seat.session->save_window.get_pending_count();
+    result.uplink_delay = deadline_controller_.get_suggested_lead(index);
+    result.report = seat.report;
+    result.statistics = seat.statistics;
+  }
+  for (size_t index = 0; index < view_->mixers.size(); ++index) {
+    const uint32_t mixer_id = view_->mixers[index].id;
+    if (context_.peers.is_lost(now, mixer_id)) snapshot.lost_mixer_ids.at(index) = mixer_id;
+  }
+  return snapshot;
+}
+
+void MixRoom::receive_beacon(Time arrival_time, const RoomBeacon& beacon) {
+  if (ownership_.follow_beacon(arrival_time, beacon, *view_) && !is_mixing_) {
+    deadline_ = beacon.deadline;
+    has_inherited_deadline_ = true;
+  }
+}
+
+void MixRoom::queue_beacons(Time now, bool is_periodic) {
+  ownership_.queue_beacons(now, *view_, deadline_, is_periodic);
+}
+
+}  // namespace cuckoo::mixer

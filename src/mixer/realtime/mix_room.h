@@ -1,0 +1,140 @@
+#pragma once
+
+#include "audio/song_clock/deadline_controller.h"
+#include "mixer/realtime/member_session.h"
+#include "mixer/realtime/room_ownership.h"
+
+namespace cuckoo::mixer {
+
+/// One room on one mix thread, as primary or standby: its members' frames, deadline and mixes.
+/// Built and destroyed by the control thread. Functions that replace an object hand the old one
+/// back through their argument, so that the control thread frees it.
+class MixRoom {
+ public:
+  /// A tick whose frames have all arrived is mixed up to this long before its deadline, so that a
+  /// stall of the thread or a burst of due rooms does not make it late.
+  static constexpr Duration kMaxMixEarliness = 4ms;
+
+  MixRoom(ThreadContext& context, RoomId room_id, Time clock_origin,
+          const song_clock::DeadlineController& deadline_controller);
+
+  using RetiredSessions = std::array<std::shared_ptr<MemberSession>, kMaxSeats>;
+  /// A view without members and mixers releases all that the room holds of the thread.
+  void swap_view(Time now, std::shared_ptr<const RoomView>& view,
+                 RetiredSessions& retired_sessions);
+  void swap_session(size_t seat_index, std::shared_ptr<MemberSession>& session);
+  /// A standby must have been healthy for longer than a primary, so that rooms do not flap.
+  void set_health(Time now, protocol::Health as_primary, protocol::Health as_standby);
+  RoomOwnership& get_ownership() { return ownership_; }
+  [[nodiscard]] RoomSnapshot take_snapshot(Time now) const;
+
+  /// These load what an uplink packet uses. Each reads what the previous one loads.
+  void prefetch_seat(size_t seat_index) const {
+    prefetch_range(this, &seats_);
+    prefetch_object(seats_[seat_index]);
+    prefetch_object(evidence_[seat_index]);
+    deadline_controller_.prefetch_seat(seat_index);
+  }
+  void prefetch_view(size_t seat_index) const {
+    prefetch_object(view_->sequence);
+    prefetch_object(view_->seats[seat_index]);
+    deadline_controller_.prefetch_window(seat_index);
+  }
+  void prefetch_takes(size_t seat_index) const {
+    const std::vector<uint32_t>& numbers = view_->seats[seat_index].writable_take_numbers;
+    if (!numbers.empty()) prefetch_object(numbers.front());
+  }
+  /// `is_newest` is false for a reordered packet, of which only the frames count.
+  void receive_uplink(Time arrival_time, MemberSession& session,
+                      const protocol::UplinkPacket& packet, bool is_newest);
+  void confirm_saved(MemberSession& session, uint32_t serial);
+  void receive_beacon(Time arrival_time, const RoomBeacon& beacon);
+  void queue_beacons(Time now, bool is_periodic);
+
+  [[nodiscard]] bool is_mixing() const { return is_mixing_; }
+  /// The deadline of the next tick.
+  [[nodiscard]] Time get_deadline_time() const {
+    return ownership_.to_local_time(get_tick_end(next_tick_) + deadline_);
+  }
+  /// When prepare_mix() must be called next.
+  [[nodiscard]] Time get_due_time() const;
+  /// Fills one of `jobs` per connected member if a tick is due, and returns how many. If any, the
+  /// caller mixes them and calls finish_mix().
+  size_t prepare_mix(Time now, std::span<engine::MemberJob, kMaxSeats> jobs);
+  void finish_mix(Time now, const engine::RoomJob& job);
+
+  [[nodiscard]] RoomId get_id() const { return room_id_; }
+  /// This room's index in its thread's schedule.
+  size_t schedule_index = 0;
+  /// Bounds the handshakes that one room can leave to the control thread.
+  TokenBucket hello_limit{100, 100};
+
+ private:
+  struct Seat {
+    std::shared_ptr<MemberSession> session;
+    /// Open while the member is being mixed.
+    std::optional<engine::ChannelId> channel;
+    uint32_t settled_sequence = 0;
+    /// Before this tick a missing frame is concealed, even if the client has since stopped
+    /// capturing.
+    Tick concealment_end = 0;
+    SeatStatistics statistics;
+    protocol::ClientReport report;
+    /// Keeps one member's relayed announcements from filling the notice queue.
+    TokenBucket relay_limit{20, 5};
+  };
+
+  void record_client_state(Time arrival_time, MemberSession& session,
+                           const protocol::UplinkPacket& packet);
+  void save_frame(Time arrival_time, MemberSession& session, const protocol::UplinkFrame& frame);
+  void buffer_frame(Time arrival_time, MemberSession& session, const protocol::UplinkFrame& frame,
+                    Duration lead);
+  void follow_announcements(ByteSpan announcements);
+  [[nodiscard]] const Timeline& get_timeline() const {
+    return relayed_sequence_ > view_->sequence ? relayed_timeline_ : view_->timeline;
+  }
+  void close_channel(Seat& seat);
+  [[nodiscard]] protocol::Health get_health() const;
+  void update_mixing_state(Time now);
+  bool prepare_member(Time now, size_t seat_index, Stamp stamp, engine::MemberJob& job);
+  void count_frame(Seat& seat, bool is_mixed, bool is_concealed);
+  void skip_ticks(Tick tick_count);
+  void advance_tick();
+  void send_mix(Time now, MemberSession& session, const protocol::DownlinkMix& mix);
+  void append_sent_mix(const MemberSession& session, Tick tick,
+                       protocol::DownlinkPacket& packet) const;
+  void send_downlink(Time now, MemberSession& session, protocol::DownlinkPacket& packet);
+  [[nodiscard]] Time get_mix_time() const;
+  void find_awaited_seats();
+
+  ThreadContext& context_;
+  const RoomId room_id_;
+  std::shared_ptr<const RoomView> view_ = std::make_shared<RoomView>();
+  RoomOwnership ownership_;
+  /// Keeps a member from moving the room back and forth with forged epochs.
+  TokenBucket client_epoch_limit_{0.5, 3};
+  protocol::Health health_as_primary_ = protocol::kFullHealth;
+  protocol::Health health_as_standby_ = 0;
+  /// Set while a standby has clients streaming to it.
+  std::optional<Time> next_evaluation_time_;
+
+  bool is_mixing_ = false;
+  bool has_inherited_deadline_ = false;
+  /// Frames left with the writer, outside any save window, since it last saved any of this room.
+  size_t orphaned_frame_count_ = 0;
+  Tick next_tick_ = 0;
+  /// Bit i is set if seat i may sing, and its frame for `next_tick_` has not arrived.
+  uint32_t awaited_seats_ = 0;
+  Duration deadline_;
+  uint32_t statistics_take_number_ = 0;
+  /// The last event that `relayed_timeline_` reflects.
+  uint32_t relayed_sequence_ = 0;
+  std::array<Seat, kMaxSeats> seats_;
+  std::array<ClientEvidence, kMaxSeats> evidence_;
+  song_clock::DeadlineController deadline_controller_;
+  /// The view's timeline with the segments that members have relayed since, so that mixes have the
+  /// right stamps however far the control thread is behind.
+  Timeline relayed_timeline_;
+};
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,102 @@
+#include <gtest/gtest.h>
+
+#include "mixer/realtime/mix_thread.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+/// A primary's room with two connected singers, 10 ms before the deadline of kTick.
+class MixRoomTest : public testing::Test, public DatagramSender {
+ protected:
+  static constexpr uint32_t kMixerId = 1;
+  static constexpr Tick kTick = 100;
+
+  MixRoomTest() {
+    view.epoch = protocol::make_epoch(1, kMixerId);
+    for (uint32_t index = 0; index < sessions.size(); ++index)
+      view.seats[index] = {.member_id = index + 1, .join_sequence = index + 1, .may_sing = true};
+    post_view();
+    for (uint32_t index = 0; index < sessions.size(); ++index) {
+      auto session = std::make_shared<MemberSession>(MemberLink(index + 1, {}, {}, {}));
+      sessions[index] = session.get();
+      room.swap_session(index, session);
+      room.receive_uplink(start_time, *sessions[index], {}, true);
+    }
+    room.prepare_mix(start_time, jobs);
+  }
+
+  void send_datagram(const SocketAddress& /*destination*/, ByteSpan /*datagram*/) override {}
+
+  void post_view() {
+    auto posted_view = std::make_shared<const RoomView>(view);
+    MixRoom::RetiredSessions retired_sessions;
+    room.swap_view(start_time, posted_view, retired_sessions);
+  }
+
+  void receive_frame(size_t seat_index, Tick tick) {
+    protocol::UplinkPacket packet{.is_capturing = true};
+    protocol::UplinkFrame& frame = packet.frames[packet.frame_count++];
+    frame.tick = tick;
+    frame.stamp = view.timeline.get_stamp(tick);
+    frame.payload = payload;
+    room.receive_uplink(start_time, *sessions[seat_index], packet, true);
+  }
+
+  const Time deadline_time{get_tick_end(kTick).time_since_epoch()};
+  const Time start_time = deadline_time - 10ms;
+  const std::array<protocol::Key, 1> secrets{};
+  const std::array<uint8_t, kNominalPayloadBytes> payload{};
+  MixThread thread{kMixerId, secrets, 1, *this, create_mix_engine(engine::kDefaultEngineKind, 2),
+                   2,        8};
+  MixRoom room{thread.get_context(), 1, Time(), {}};
+  RoomView view;
+  std::array<MemberSession*, 2> sessions{};
+  std::array<engine::MemberJob, kMaxSeats> jobs{};
+};
+
+TEST_F(MixRoomTest, MixesACompleteTickBeforeItsDeadline) {
+  receive_frame(0, kTick);
+  receive_frame(1, kTick);
+  const Time earliest_time = deadline_time - MixRoom::kMaxMixEarliness;
+  EXPECT_EQ(room.get_due_time(), earliest_time);
+  EXPECT_EQ(room.prepare_mix(earliest_time - 1us, jobs), 0);
+  EXPECT_EQ(room.prepare_mix(earliest_time, jobs), 2);
+}
+
+TEST_F(MixRoomTest, WaitsUntilTheDeadlineForASingerWhoIsNotYetCapturing) {
+  receive_frame(0, kTick);
+  EXPECT_EQ(room.prepare_mix(deadline_time - 1us, jobs), 0);
+  EXPECT_EQ(room.prepare_mix(deadline_time, jobs), 2);
+}
+
+TEST_F(MixRoomTest, WaitsForAReorderedFrame) {
+  receive_frame(0, kTick);
+  receive_frame(1, kTick + 1);
+  EXPECT_EQ(room.get_due_time(), deadline_time);
+}
+
+TEST_F(MixRoomTest, WaitsForASingerOnlyWhileUnmuted) {
+  receive_frame(0, kTick);
+  for (const bool is_muted : {true, false}) {
+    view.seats[1].is_muted = is_muted;
+    post_view();
+    EXPECT_EQ(room.get_due_time() < deadline_time, is_muted);
+  }
+}
+
+TEST_F(MixRoomTest, KeepsAnEarlyFrameWhileOtherSessionsFillThePayloadRing) {
+  constexpr Tick kLastTick = kTick + 12;
+  PayloadRing& payloads = thread.get_context().payloads;
+  receive_frame(0, kLastTick);
+  const PayloadRing::Reference later_reference = payloads.append_payload(payload);
+  for (Tick tick = kTick; tick <= kLastTick; ++tick) {
+    for (int count = 0; count < 1000; ++count) payloads.append_payload(payload);
+    ASSERT_EQ(room.prepare_mix(room.get_due_time(), jobs), 2);
+    room.finish_mix(room.get_due_time(), {std::span(jobs).first(2)});
+  }
+  EXPECT_TRUE(payloads.get_payload(later_reference).empty());
+  EXPECT_EQ(jobs[0].input_state, engine::InputState::kPresent);
+}
+
+}  // namespace
+}  // namespace cuckoo::mixer

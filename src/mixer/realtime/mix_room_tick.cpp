@@ -1,0 +1,234 @@
+// How MixRoom mixes a tick and sends the result.
+#include <algorithm>
+
+#include "mixer/realtime/mix_room.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+constexpr Duration kTakeoverEvaluationInterval = 5ms;
+/// A member whose uplink has stalled still hears the mix for this long.
+constexpr Duration kMixTimeout = 10s;
+/// Bounds the pause between two mixes, which clients would otherwise take for a failure.
+constexpr Duration kMaxDeadlineStep = 10ms;
+constexpr Tick kMinConcealedTicks = 3;
+/// No client would play a mix that is later than this, so the tick is skipped.
+constexpr Duration kMaxMixLateness = 100ms;
+
+}  // namespace
+
+Time MixRoom::get_due_time() const {
+  if (is_mixing_ != ownership_.is_mixing()) return Time::min();
+  return std::min(next_evaluation_time_.value_or(Time::max()),
+                  is_mixing_ ? get_mix_time() : Time::max());
+}
+
+Time MixRoom::get_mix_time() const {
+  return get_deadline_time() - (awaited_seats_ == 0 ? kMaxMixEarliness : Duration());
+}
+
+void MixRoom::find_awaited_seats() {
+  awaited_seats_ = 0;
+  for (size_t index = 0; index < kMaxSeats; ++index) {
+    // A singer who is not capturing counts too, because its first frame can arrive at any time.
+    if (!view_->seats[index].may_sing || view_->seats[index].is_muted) continue;
+    const MemberSession* session = seats_[index].session.get();
+    if (session == nullptr || session->get_live_frame(next_tick_).tick != next_tick_)
+      awaited_seats_ |= 1U << index;
+  }
+}
+
+protocol::Health MixRoom::get_health() const {
+  return ownership_.is_primary()
+             ? context_.overload.limit_primary_health(room_id_, health_as_primary_)
+             : context_.overload.limit_standby_health(health_as_standby_);
+}
+
+void MixRoom::update_mixing_state(Time now) {
+  if (next_evaluation_time_ && now >= *next_evaluation_time_) {
+    const bool continues = !ownership_.is_primary() &&
+                           ownership_.evaluate_takeover(now, *view_, get_health(), evidence_);
+    next_evaluation_time_ =
+        continues ? std::optional(now + kTakeoverEvaluationInterval) : std::nullopt;
+  }
+  if (is_mixing_ == ownership_.is_mixing()) return;
+  is_mixing_ = !is_mixing_;
+  if (is_mixing_) {
+    if (has_inherited_deadline_) deadline_controller_.set_deadline(deadline_);
+    next_tick_ = std::max(next_tick_, get_tick_at(ownership_.to_room_time(now) - deadline_));
+    // Events that a member got from a coordinator cannot be relayed. The claim fetches them.
+    const bool is_behind = std::ranges::any_of(seats_, [this](const Seat& seat) {
+      return seat.session && seat.session->applied_sequence > view_->sequence;
+    });
+    if (is_behind) ++next_tick_;
+    find_awaited_seats();
+  } else {
+    for (Seat& seat : seats_) close_channel(seat);
+  }
+}
+
+size_t MixRoom::prepare_mix(Time now, std::span<engine::MemberJob, kMaxSeats> jobs) {
+  update_mixing_state(now);
+  if (!is_mixing_ || now < get_mix_time()) return 0;
+  const Duration lateness = now - get_deadline_time();
+  const auto backlog_tick_count = static_cast<Tick>(lateness / kFrameDuration);
+  if (context_.overload.skips_backlog()) {
+    skip_ticks(backlog_tick_count);
+  } else if (lateness > kMaxMixLateness) {
+    skip_ticks(backlog_tick_count + 1);
+    return 0;
+  }
+  if (ownership_.is_primary()) ownership_.update_member_reachability(now, evidence_);
+
+  const Stamp stamp = get_timeline().get_stamp(next_tick_);
+  if (stamp.is_recorded() &&
+      std::exchange(statistics_take_number_, stamp.take_number) != stamp.take_number) {
+    for (Seat& seat : seats_) seat.statistics = {};
+  }
+  size_t job_count = 0;
+  for (size_t index = 0; index < kMaxSeats; ++index) {
+    if (view_->seats[index].member_id != 0 && prepare_member(now, index, stamp, jobs[job_count]))
+      ++job_count;
+  }
+  if (lateness > kLateMixThreshold) context_.counters.late_mixes += job_count;
+  if (job_count == 0) advance_tick();
+  return job_count;
+}
+
+bool MixRoom::prepare_member(Time now, size_t seat_index, Stamp stamp, engine::MemberJob& job) {
+  Seat& seat = seats_[seat_index];
+  const std::optional<Time>& last_heard = evidence_[seat_index].last_heard;
+  if (!last_heard || now - *last_heard > kMixTimeout) {
+    close_channel(seat);
+    return false;
+  }
+  if (!seat.channel) {
+    seat.channel = context_.engine->open_channel();
+    if (!seat.channel) return false;
+    context_.overload.record_opened_channel();
+  }
+
+  const RoomView::Seat& member = view_->seats[seat_index];
+  const MemberSession& session = *seat.session;
+  session.prefetch_header();
+  deadline_controller_.prefetch_seat(seat_index);
+  prefetch_object(session.sent_mixes[next_tick_ % session.sent_mixes.size()]);
+  prefetch_object(session.sent_mixes[(next_tick_ - 1) % session.sent_mixes.size()]);
+  const MemberSession::LiveFrame& frame = session.get_live_frame(next_tick_);
+  prefetch_object(session.get_live_frame(next_tick_ + 1));
+  job.channel = *seat.channel;
+  job.gain = member.gain;
+  job.input = {};
+  job.input_state = engine::InputState::kAbsent;
+  if (!member.may_sing || member.is_muted) return true;
+  if (frame.tick == next_tick_ && frame.stamp == stamp)
+    job.input = context_.payloads.get_payload(frame.payload);
+  if (!job.input.empty()) {
+    job.input_state = engine::InputState::kPresent;
+    seat.concealment_end = next_tick_ + 1 + kMinConcealedTicks;
+  } else if (session.is_capturing || next_tick_ < seat.concealment_end) {
+    job.input_state = engine::InputState::kMissing;
+    context_.counters.misaligned_frames += frame.tick == next_tick_;
+  }
+  return true;
+}
+
+void MixRoom::skip_ticks(Tick tick_count) {
+  next_tick_ += tick_count;
+  find_awaited_seats();
+  for (const Seat& seat : seats_) context_.counters.late_mixes += seat.channel ? tick_count : 0;
+}
+
+void MixRoom::advance_tick() {
+  ++next_tick_;
+  find_awaited_seats();
+  deadline_ = std::clamp(deadline_controller_.advance_tick(), deadline_ - kMaxDeadlineStep,
+                         deadline_ + kMaxDeadlineStep);
+}
+
+void MixRoom::finish_mix(Time now, const engine::RoomJob& job) {
+  protocol::DownlinkMix mix{
+      .tick = next_tick_,
+      .stamp = get_timeline().get_stamp(next_tick_),
+      .delay_samples = static_cast<uint16_t>(context_.engine->get_delay_samples()),
+      .deadline = deadline_};
+  advance_tick();
+  mix.next_deadline = deadline_;
+
+  // Jobs are in the order of the seats that have a channel.
+  std::array<size_t, kMaxSeats> seat_indices{};
+  for (size_t seat_index = 0, job_index = 0; job_index < job.members.size(); ++seat_index) {
+    if (!seats_[seat_index].channel) continue;
+    const bool is_mixed = (job.mixed_mask >> job_index & 1) != 0;
+    const bool is_concealed = (job.concealed_mask >> job_index & 1) != 0;
+    mix.mixed_seats |= static_cast<int>(is_mixed) << seat_index;
+    mix.concealed_seats |= static_cast<int>(is_concealed) << seat_index;
+    count_frame(seats_[seat_index], is_mixed, is_concealed);
+    seats_[seat_index].session->renew_live_frames(next_tick_, context_.payloads);
+    seat_indices[job_index++] = seat_index;
+  }
+  if (!ownership_.is_primary()) return;
+  for (size_t job_index = 0; job_index < job.members.size(); ++job_index) {
+    const engine::MemberJob& member = job.members[job_index];
+    mix.payload = std::span(member.output).first(member.output_size);
+    mix.suggested_lead = deadline_controller_.get_suggested_lead(seat_indices[job_index]);
+    send_mix(now, *seats_[seat_indices[job_index]].session, mix);
+  }
+}
+
+void MixRoom::count_frame(Seat& seat, bool is_mixed, bool is_concealed) {
+  SeatStatistics& statistics = seat.statistics;
+  statistics.mixed_frames += is_mixed;
+  statistics.concealed_frames += is_concealed;
+  statistics.current_gap_frames = is_concealed ? statistics.current_gap_frames + 1 : 0;
+  statistics.longest_gap_frames =
+      std::max(statistics.longest_gap_frames, statistics.current_gap_frames);
+  context_.counters.mixed_frames += is_mixed;
+  context_.counters.concealed_frames += is_concealed;
+}
+
+void MixRoom::send_mix(Time now, MemberSession& session, const protocol::DownlinkMix& mix) {
+  protocol::DownlinkPacket packet;
+  packet.mixes[packet.mix_count++] = mix;
+  if (session.requests_repeats && session.applied_sequence >= view_->sequence)
+    append_sent_mix(session, mix.tick - 1, packet);
+  send_downlink(now, session, packet);
+  ++context_.counters.sent_mixes;
+  if (session.requests_repeats || session.requests_mix_history) {
+    MemberSession::SentMix& sent = session.sent_mixes[mix.tick % session.sent_mixes.size()];
+    sent.mix = mix;
+    sent.payload = context_.payloads.append_payload(std::exchange(sent.mix.payload, {}));
+  }
+}
+
+void MixRoom::append_sent_mix(const MemberSession& session, Tick tick,
+                              protocol::DownlinkPacket& packet) const {
+  const MemberSession::SentMix& sent = session.sent_mixes[tick % session.sent_mixes.size()];
+  const ByteSpan payload = context_.payloads.get_payload(sent.payload);
+  if (sent.mix.tick != tick || payload.empty()) return;
+  protocol::DownlinkMix& mix = packet.mixes[packet.mix_count++];
+  mix = sent.mix;
+  mix.is_repair = true;
+  mix.payload = payload;
+}
+
+void MixRoom::send_downlink(Time now, MemberSession& session, protocol::DownlinkPacket& packet) {
+  // Before its first packet, the client may not have the session's key.
+  if (session.is_revoked || session.link.get_highest_counter() == 0) return;
+  packet.epoch = ownership_.get_epoch();
+  packet.health = get_health();
+  packet.is_overloaded = context_.overload.is_overloaded();
+  packet.sequence = view_->sequence;
+  packet.room_time = ownership_.to_room_time(now);
+  packet.save_progress = session.save_window.get_progress();
+  if (session.applied_sequence < view_->sequence) {
+    size_t byte_budget = kMaxDatagramBytes - protocol::kMaxPacketOverheadBytes;
+    for (const auto& mix : std::span(packet.mixes).first(packet.mix_count)) {
+      byte_budget -= protocol::kMaxFrameOverheadBytes + mix.payload.size();
+    }
+    packet.announcements = view_->announcements.get_after(session.applied_sequence, byte_budget);
+  }
+  session.link.send_downlink(now, packet, context_.socket);
+}
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,133 @@
+// What MixRoom does with a client's packet.
+#include <algorithm>
+
+#include "mixer/realtime/mix_room.h"
+#include "protocol/room_state.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+/// A retransmission this soon after its tick is a loss repair, for which the deadline may wait.
+constexpr Duration kMaxRepairDelay = 150ms;
+/// A frame further ahead of the room clock than this would overwrite one that is still due.
+constexpr Duration kMaxFrameAdvance = 300ms;
+/// Exceeds every deadline. A backlog of older frames must not displace live payloads.
+constexpr Duration kMaxMixableLateness = 500ms;
+
+/// Bounds the memory that a client can take up by abandoning frames or sessions.
+constexpr size_t kMaxOrphanedFrames = kMaxSeats * protocol::kSaveWindowFrames;
+
+}  // namespace
+
+void MixRoom::receive_uplink(Time arrival_time, MemberSession& session,
+                             const protocol::UplinkPacket& packet, bool is_newest) {
+  if (packet.epoch > ownership_.get_epoch() && client_epoch_limit_.try_consume(arrival_time)) {
+    ownership_.follow_epoch(arrival_time, packet.epoch, *view_);
+    if (packet.applied_sequence == view_->sequence)
+      ownership_.supersede_epoch(arrival_time, packet.epoch);
+  }
+  if (is_newest) record_client_state(arrival_time, session, packet);
+  for (const protocol::UplinkFrame& frame : std::span(packet.frames).first(packet.frame_count)) {
+    if (!view_->seats[session.seat_index].may_sing) break;
+    if (frame.stamp.is_recorded() && ownership_.is_primary())
+      save_frame(arrival_time, session, frame);
+    buffer_frame(arrival_time, session, frame, packet.lead);
+  }
+  if (!is_newest) return;
+
+  if (!ownership_.is_primary()) {
+    if (packet.is_streaming && !next_evaluation_time_) next_evaluation_time_ = arrival_time;
+    // A client that merely duplicates its uplink needs a reply only now and then.
+    if (!packet.is_streaming || packet.alarm_time || packet.report ||
+        context_.overload.is_overloaded()) {
+      protocol::DownlinkPacket reply;
+      send_downlink(arrival_time, session, reply);
+    }
+  } else if (packet.resend_tick) {
+    protocol::DownlinkPacket reply;
+    append_sent_mix(session, *packet.resend_tick, reply);
+    send_downlink(arrival_time, session, reply);
+  }
+}
+
+void MixRoom::record_client_state(Time arrival_time, MemberSession& session,
+                                  const protocol::UplinkPacket& packet) {
+  session.is_capturing = packet.is_capturing;
+  session.requests_repeats = packet.requests_repeats;
+  session.requests_mix_history = packet.requests_mix_history;
+  session.applied_sequence = packet.applied_sequence;
+  orphaned_frame_count_ += session.save_window.skip_to(packet.first_unsaved_serial);
+
+  Seat& seat = seats_[session.seat_index];
+  seat.settled_sequence = packet.settled_sequence;
+  if (packet.report) seat.report = *packet.report;
+
+  ownership_.record_uplink();
+  ClientEvidence& evidence = evidence_[session.seat_index];
+  evidence.record_packet(arrival_time, ownership_.to_room_time(arrival_time), packet);
+  evidence.knows_primary = packet.epoch >= ownership_.get_epoch();
+  if (!packet.announcements.empty() && packet.applied_sequence > view_->sequence &&
+      seat.relay_limit.try_consume(arrival_time)) {
+    context_.post_notice(Notice::Kind::kRelayedAnnouncements, room_id_, {}, packet.announcements);
+    follow_announcements(packet.announcements);
+  }
+}
+
+void MixRoom::follow_announcements(ByteSpan announcements) {
+  relayed_timeline_ = get_timeline();
+  relayed_sequence_ =
+      protocol::extend_timeline(relayed_timeline_, std::max(relayed_sequence_, view_->sequence),
+                                context_.secrets, room_id_, announcements);
+}
+
+void MixRoom::save_frame(Time arrival_time, MemberSession& session,
+                         const protocol::UplinkFrame& frame) {
+  const Stamp stamp = frame.stamp;
+  const bool is_valid = std::ranges::count(view_->seats[session.seat_index].writable_take_numbers,
+                                           stamp.take_number) > 0 &&
+                        stamp.segment >= stamp.take_number && stamp.segment <= view_->sequence &&
+                        stamp.frame_index < 2 * protocol::kMaxFrameIndex;
+  if (!is_valid || !session.save_window.can_accept(frame.serial)) return;
+  FrameToSave* slot = context_.frames_to_save.get_free_slot();
+  if (slot == nullptr || !session.save_limit.try_consume(arrival_time)) {
+    ++context_.counters.shed_frames;
+    return;
+  }
+  slot->releases_earlier_frames = orphaned_frame_count_ > kMaxOrphanedFrames;
+  if (slot->releases_earlier_frames) {
+    orphaned_frame_count_ = 0;
+    for (const Seat& seat : seats_) {
+      if (seat.session) seat.session->save_window.discard_unsaved();
+    }
+  }
+  slot->room_id = room_id_;
+  slot->receipt = uint64_t{session.link.get_session_id()} << 32 | frame.serial;
+  slot->member_id = view_->seats[session.seat_index].member_id;
+  slot->stamp = stamp;
+  slot->payload.assign(frame.payload);
+  context_.frames_to_save.push();
+  session.save_window.mark_accepted(frame.serial);
+}
+
+void MixRoom::confirm_saved(MemberSession& session, uint32_t serial) {
+  session.save_window.mark_saved(serial);
+  orphaned_frame_count_ = 0;
+}
+
+void MixRoom::buffer_frame(Time arrival_time, MemberSession& session,
+                           const protocol::UplinkFrame& frame, Duration lead) {
+  const Duration lateness = ownership_.to_room_time(arrival_time) - get_tick_end(frame.tick);
+  MemberSession::LiveFrame& slot = session.live_frames[frame.tick % session.live_frames.size()];
+  if (lateness < -kMaxFrameAdvance || slot.tick >= frame.tick) return;
+  session.newest_tick = std::max(session.newest_tick, frame.tick);
+  slot.tick = frame.tick;
+  slot.stamp = frame.stamp;
+  slot.payload =
+      context_.payloads.append_payload(lateness < kMaxMixableLateness ? frame.payload : ByteSpan());
+  if (frame.tick == next_tick_) awaited_seats_ &= ~(1U << session.seat_index);
+  if (!is_mixing_ || (frame.is_retransmission && lateness + lead > kMaxRepairDelay)) return;
+  deadline_controller_.record_arrival(session.seat_index, lateness, lead);
+  if (frame.tick < next_tick_) ++seats_[session.seat_index].statistics.late_frames;
+}
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,266 @@
+#include "mixer/realtime/mix_thread.h"
+
+#include <algorithm>
+
+#include "protocol/handshake.h"
+#include "protocol/wire.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+/// Covers a stall of the control thread of 320 ms at the seat limit.
+constexpr size_t kQueuedFramesPerSeat = 16;
+/// Holds 640 ms of frames and mixes at the seat limit, twice the largest deadline.
+constexpr size_t kPayloadBytesPerSeat = 2 * kNominalPayloadBytes * 32;
+/// Buffers have space for this many further seats, because a few clients can be bursty.
+constexpr size_t kExtraBufferSeats = 64;
+constexpr size_t kNoticeCapacity = 1024;
+constexpr size_t kTaskCapacity = 4096;
+constexpr size_t kMaxTasksPerPoll = 128;
+constexpr size_t kMaxPrefetchedSessions = 64;
+/// Mixes leave when their batch ends, so a batch must be short.
+constexpr size_t kMaxRoomsPerPoll = 16;
+constexpr size_t kFullBatchMemberCount = 32;
+/// Rooms that fall due within one step share a wake-up.
+constexpr Duration kWakeUpStep = 1ms;
+/// Bounds how long a datagram or task waits.
+constexpr Duration kMaxSleep = 4ms;
+constexpr Duration kIdleSleep = 50ms;
+/// A longer pause between polls means that this thread, not its peers, was silent.
+constexpr Duration kOwnStallThreshold = 20ms;
+constexpr size_t kHeartbeatsPerBeacon = 16;
+
+}  // namespace
+
+MixThread::MixThread(uint32_t own_id, std::span<const protocol::Key> secrets, uint64_t random_seed,
+                     DatagramSender& socket, std::unique_ptr<engine::MixEngine> engine,
+                     size_t seat_limit, size_t session_capacity)
+    : context_{own_id,
+               {secrets.begin(), secrets.end()},
+               socket,
+               std::move(engine),
+               PeerTable(own_id, secrets, random_seed, socket),
+               PayloadRing(kPayloadBytesPerSeat * (seat_limit + kExtraBufferSeats)),
+               SpscQueue<FrameToSave>(kQueuedFramesPerSeat * (seat_limit + kExtraBufferSeats)),
+               SpscQueue<Notice>(std::min(kNoticeCapacity, session_capacity)),
+               {},
+               OverloadDetector(seat_limit)},
+      tasks_(kTaskCapacity),
+      saved_receipts_(session_capacity),
+      sessions_(session_capacity),
+      member_jobs_(kMaxRoomsPerPoll) {
+  room_index_.reserve(session_capacity);
+  rooms_.reserve(session_capacity);
+  due_times_.reserve(session_capacity);
+  due_indices_.reserve(session_capacity);
+}
+
+void MixThread::add_room(MixRoom& room) {
+  CUCKOO_CHECK(rooms_.size() < rooms_.capacity());
+  room.schedule_index = rooms_.size();
+  rooms_.push_back(&room);
+  due_times_.push_back(room.get_due_time());
+  const std::pair entry(room.get_id(), &room);
+  room_index_.insert(std::ranges::lower_bound(room_index_, entry), entry);
+}
+
+void MixThread::remove_room(MixRoom& room) {
+  room_index_.erase(std::ranges::lower_bound(room_index_, std::pair(room.get_id(), &room)));
+  const size_t index = room.schedule_index;
+  rooms_[index] = rooms_.back();
+  rooms_[index]->schedule_index = index;
+  due_times_[index] = due_times_.back();
+  rooms_.pop_back();
+  due_times_.pop_back();
+}
+
+void MixThread::swap_view(Time now, MixRoom& room, std::shared_ptr<const RoomView>& view,
+                          MixRoom::RetiredSessions& retired_sessions) {
+  room.swap_view(now, view, retired_sessions);
+  for (const auto& session : retired_sessions) unregister_session(session.get());
+  reschedule_room(room);
+}
+
+void MixThread::swap_session(MixRoom& room, size_t seat_index,
+                             std::shared_ptr<MemberSession>& session) {
+  MemberSession* added_session = session.get();
+  room.swap_session(seat_index, session);
+  unregister_session(session.get());
+  sessions_[added_session->link.get_session_id() % sessions_.size()] = added_session;
+}
+
+void MixThread::unregister_session(const MemberSession* session) {
+  if (session != nullptr) sessions_[session->link.get_session_id() % sessions_.size()] = nullptr;
+}
+
+MemberSession* MixThread::find_session(uint32_t session_id) const {
+  MemberSession* session = sessions_[session_id % sessions_.size()];
+  return session != nullptr && session->link.get_session_id() == session_id ? session : nullptr;
+}
+
+MixRoom* MixThread::find_room(RoomId room_id) const {
+  const auto entry =
+      std::ranges::lower_bound(room_index_, room_id, {}, &std::pair<RoomId, MixRoom*>::first);
+  return entry != room_index_.end() && entry->first == room_id ? entry->second : nullptr;
+}
+
+// Each pass follows one pointer from what the previous pass loaded, so that the cache misses of
+// different datagrams overlap.
+void MixThread::prefetch_receivers(std::span<const ByteSpan> datagrams) {
+  std::array<const MemberSession*, kMaxPrefetchedSessions> found_sessions{};
+  size_t session_count = 0;
+  for (const ByteSpan datagram : datagrams) {
+    const auto header = protocol::read_media_header(datagram);
+    if (!header || session_count == found_sessions.size()) continue;
+    const MemberSession* session = sessions_[header->session_id % sessions_.size()];
+    if (session == nullptr) continue;
+    session->prefetch_header();
+    found_sessions[session_count++] = session;
+  }
+  const auto sessions = std::span(found_sessions).first(session_count);
+  for (const MemberSession* session : sessions) {
+    session->prefetch_next_frame();
+    session->room->prefetch_seat(session->seat_index);
+  }
+  for (const MemberSession* session : sessions) session->room->prefetch_view(session->seat_index);
+  for (const MemberSession* session : sessions) session->room->prefetch_takes(session->seat_index);
+}
+
+void MixThread::receive_datagram(Time arrival_time, const SocketAddress& source,
+                                 ByteSpan datagram) {
+  using protocol::PacketType;
+  const PacketType type = protocol::get_packet_type(datagram);
+  const bool is_accepted =
+      (type == PacketType::kUplink && receive_uplink(arrival_time, source, datagram)) ||
+      (type == PacketType::kHeartbeat && receive_heartbeat(arrival_time, datagram)) ||
+      (type == PacketType::kHello && receive_hello(arrival_time, source, datagram));
+  ++context_.counters.received_packets;
+  context_.counters.rejected_packets += !is_accepted;
+}
+
+bool MixThread::receive_uplink(Time arrival_time, const SocketAddress& source, ByteSpan datagram) {
+  const auto header = protocol::read_media_header(datagram);
+  MemberSession* session = header ? find_session(header->session_id) : nullptr;
+  if (session == nullptr || session->is_revoked) return false;
+  // This load overlaps with the decryption.
+  constexpr size_t kUsedSlotBytes = sizeof(FrameToSave) - kMaxPayloadBytes + kNominalPayloadBytes;
+  if (const FrameToSave* slot = context_.frames_to_save.get_free_slot()) {
+    prefetch_object(*slot, kUsedSlotBytes);
+  }
+  protocol::DatagramBuffer buffer;
+  const auto packet =
+      session->link.receive_uplink(arrival_time, source, header->counter, datagram, buffer);
+  if (!packet) return false;
+  session->room->receive_uplink(arrival_time, *session, *packet,
+                                header->counter == session->link.get_highest_counter());
+  reschedule_room(*session->room);
+  return true;
+}
+
+bool MixThread::receive_heartbeat(Time arrival_time, ByteSpan datagram) {
+  BeaconBatch batch;
+  if (!context_.peers.receive_heartbeat(arrival_time, datagram, batch)) return false;
+  for (const RoomBeacon& beacon : std::span(batch.beacons).first(batch.count)) {
+    MixRoom* room = find_room(beacon.room_id);
+    if (room == nullptr) continue;
+    room->receive_beacon(arrival_time, beacon);
+    reschedule_room(*room);
+  }
+  return true;
+}
+
+bool MixThread::receive_hello(Time arrival_time, const SocketAddress& source, ByteSpan datagram) {
+  if (datagram.size() != protocol::Hello::kBytes) return false;
+  RoomId room_id = 0;
+  protocol::WireReader(datagram.subspan(1)).transfer(room_id);
+  MixRoom* room = find_room(room_id);
+  if (room == nullptr || !room->hello_limit.try_consume(arrival_time)) return false;
+  context_.post_notice(Notice::Kind::kHello, room_id, source, datagram);
+  return true;
+}
+
+void MixThread::run_tasks(Time now) {
+  for (size_t count = 0; count < kMaxTasksPerPoll && tasks_.get_front() != nullptr; ++count) {
+    (**tasks_.get_front())(*this, now);
+    tasks_.pop();
+    completed_task_count_.fetch_add(1, std::memory_order_release);
+  }
+  for (; const uint64_t* receipt = saved_receipts_.get_front(); saved_receipts_.pop()) {
+    MemberSession* session = find_session(static_cast<uint32_t>(*receipt >> 32));
+    if (session != nullptr) session->room->confirm_saved(*session, static_cast<uint32_t>(*receipt));
+  }
+}
+
+void MixThread::send_heartbeats(Time now) {
+  if (now > next_heartbeat_ + kLateMixThreshold)
+    context_.overload.record_work(now, next_heartbeat_);
+  next_heartbeat_ = now + PeerTable::kHeartbeatInterval;
+  if (std::exchange(context_.has_urgent_beacons, false)) {
+    for (MixRoom* room : rooms_) room->queue_beacons(now, false);
+  }
+  for (size_t index = ++heartbeat_count_ % kHeartbeatsPerBeacon; index < rooms_.size();
+       index += kHeartbeatsPerBeacon) {
+    rooms_[index]->queue_beacons(now, true);
+  }
+  context_.peers.send_heartbeats(context_.overload.is_overloaded());
+  context_.counters.overloaded_heartbeats += context_.overload.is_overloaded();
+  context_.counters.heartbeat_peers = context_.peers.get_peer_count();
+}
+
+void MixThread::mix_due_rooms(Time now) {
+  due_indices_.clear();
+  for (uint32_t index = 0; index < due_times_.size(); ++index) {
+    if (due_times_[index] <= now) due_indices_.push_back(index);
+  }
+  const auto batch = std::span(due_indices_).first(std::min(due_indices_.size(), kMaxRoomsPerPoll));
+  std::ranges::partial_sort(due_indices_, due_indices_.begin() + std::ssize(batch), {},
+                            [this](uint32_t index) { return rooms_[index]->get_deadline_time(); });
+  const auto oldest =
+      std::ranges::find_if(batch, [this](uint32_t index) { return rooms_[index]->is_mixing(); });
+  if (oldest != batch.end()) {
+    context_.overload.record_work(now, rooms_[*oldest]->get_deadline_time());
+  } else if (batch.size() == due_indices_.size()) {
+    context_.overload.record_work(now, now);
+  }
+
+  std::array<engine::RoomJob, kMaxRoomsPerPoll> jobs;
+  std::array<MixRoom*, kMaxRoomsPerPoll> job_rooms{};
+  size_t job_count = 0;
+  size_t batch_member_count = 0;
+  for (const uint32_t index : batch) {
+    const size_t member_count = rooms_[index]->prepare_mix(now, member_jobs_[job_count]);
+    if (member_count == 0) continue;
+    jobs[job_count].members = std::span(member_jobs_[job_count]).first(member_count);
+    job_rooms[job_count++] = rooms_[index];
+    batch_member_count += member_count;
+    if (batch_member_count >= kFullBatchMemberCount) break;
+  }
+  if (job_count > 0) context_.engine->mix_rooms(std::span(jobs).first(job_count));
+  for (size_t index = 0; index < job_count; ++index) job_rooms[index]->finish_mix(now, jobs[index]);
+  for (const uint32_t index : batch) reschedule_room(*rooms_[index]);
+}
+
+Time MixThread::poll(Time now) {
+  if (last_poll_ && now - *last_poll_ > kOwnStallThreshold)
+    context_.peers.discount_stall(now, now - *last_poll_);
+  last_poll_ = now;
+  run_tasks(now);
+  if (rooms_.empty() && tasks_.get_front() == nullptr) return now + kIdleSleep;
+  // If receiving takes longer than their interval, heartbeats must still leave polls for mixing.
+  has_just_sent_heartbeats_ = !has_just_sent_heartbeats_ && now >= next_heartbeat_;
+  if (has_just_sent_heartbeats_) {
+    // Returning flushes the heartbeats, which carry clock readings, before any mixing delays them.
+    send_heartbeats(now);
+    return now;
+  }
+  mix_due_rooms(now);
+
+  Time next_due = Time::max();
+  for (const Time due_time : due_times_) next_due = std::min(next_due, due_time);
+  if (next_due <= now || tasks_.get_front() != nullptr) return now;
+  // The arrival of a room's last frame advances its due time, but does not wake the thread.
+  return std::clamp(std::min(next_due - MixRoom::kMaxMixEarliness, next_heartbeat_),
+                    now + kWakeUpStep, now + kMaxSleep);
+}
+
+}  // namespace cuckoo::mixer

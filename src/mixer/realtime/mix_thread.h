@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+
+#include "mixer/realtime/mix_loop.h"
+#include "mixer/realtime/mix_room.h"
+
+namespace cuckoo::mixer {
+
+/// Routes a socket's datagrams to its rooms, and mixes each room when it is due.
+///
+/// The control thread uses only the constructor, the queues and get_completed_task_count(). It
+/// calls the other functions from tasks, and keeps rooms and sessions alive while they are added.
+class MixThread final : public MixLoop {
+ public:
+  using Task = std::function<void(MixThread&, Time now)>;
+
+  /// `session_capacity` bounds the seats of all rooms, standby ones included.
+  MixThread(uint32_t own_id, std::span<const protocol::Key> secrets, uint64_t random_seed,
+            DatagramSender& socket, std::unique_ptr<engine::MixEngine> engine, size_t seat_limit,
+            size_t session_capacity);
+
+  void prefetch_receivers(std::span<const ByteSpan> datagrams) override;
+  void receive_datagram(Time arrival_time, const SocketAddress& source, ByteSpan datagram) override;
+  Time poll(Time now) override;
+
+  ThreadContext& get_context() { return context_; }
+  SpscQueue<Task*>& get_task_queue() { return tasks_; }
+  SpscQueue<uint64_t>& get_receipt_queue() { return saved_receipts_; }
+  [[nodiscard]] size_t get_completed_task_count() const {
+    return completed_task_count_.load(std::memory_order_acquire);
+  }
+
+  void add_room(MixRoom& room);
+  /// Requires that the room's view is empty.
+  void remove_room(MixRoom& room);
+  void swap_view(Time now, MixRoom& room, std::shared_ptr<const RoomView>& view,
+                 MixRoom::RetiredSessions& retired_sessions);
+  /// No other session's id may equal this one's modulo the session capacity.
+  void swap_session(MixRoom& room, size_t seat_index, std::shared_ptr<MemberSession>& session);
+  /// Must follow anything that can change room.get_due_time().
+  void reschedule_room(const MixRoom& room) {
+    due_times_[room.schedule_index] = room.get_due_time();
+  }
+
+ private:
+  bool receive_uplink(Time arrival_time, const SocketAddress& source, ByteSpan datagram);
+  bool receive_heartbeat(Time arrival_time, ByteSpan datagram);
+  bool receive_hello(Time arrival_time, const SocketAddress& source, ByteSpan datagram);
+  [[nodiscard]] MixRoom* find_room(RoomId room_id) const;
+  [[nodiscard]] MemberSession* find_session(uint32_t session_id) const;
+  void unregister_session(const MemberSession* session);
+  void run_tasks(Time now);
+  void send_heartbeats(Time now);
+  void mix_due_rooms(Time now);
+
+  ThreadContext context_;
+  SpscQueue<Task*> tasks_;
+  SpscQueue<uint64_t> saved_receipts_;
+  std::atomic<size_t> completed_task_count_ = 0;
+
+  /// Indexed by session id modulo the size.
+  std::vector<MemberSession*> sessions_;
+  /// Sorted by id.
+  std::vector<std::pair<RoomId, MixRoom*>> room_index_;
+  /// Both are indexed by MixRoom::schedule_index. A scan of a few hundred times costs less than
+  /// keeping a heap in order.
+  std::vector<MixRoom*> rooms_;
+  std::vector<Time> due_times_;
+  std::vector<uint32_t> due_indices_;
+
+  std::optional<Time> last_poll_;
+  Time next_heartbeat_ = Time::min();
+  size_t heartbeat_count_ = 0;
+  bool has_just_sent_heartbeats_ = false;
+  std::vector<std::array<engine::MemberJob, kMaxSeats>> member_jobs_;
+};
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,162 @@
+#include "mixer/realtime/peer_table.h"
+
+#include "protocol/wire.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+constexpr size_t kMaxPeers = 1024;
+/// A new peer sends no heartbeat until it has heard of the shared room.
+constexpr Duration kNewPeerGrace = 250ms;
+constexpr Duration kLostPeerSilence = 200ms;
+/// A longer silence is a failure, and says nothing about the delay of later heartbeats.
+constexpr Duration kMaxJitterSample = 300ms;
+/// Jitter decays with a time constant of this many heartbeats.
+constexpr int64_t kJitterDecayCount = 30s / PeerTable::kHeartbeatInterval;
+constexpr uint8_t kMaxUnansweredCount = 1s / PeerTable::kHeartbeatInterval;
+/// The sender's id and counter, which follow the type byte and make the nonce.
+constexpr size_t kHeartbeatNonceBytes = 12;
+
+void transfer_batch(auto& wire, auto& batch) {
+  wire.transfer_count(batch.count, batch.beacons.size());
+  for (auto& beacon : std::span(batch.beacons).first(batch.count)) {
+    wire.transfer(beacon.room_id, beacon.epoch, beacon.empty_room_health);
+    wire.transfer_time(beacon.room_time);
+    wire.transfer_duration(beacon.deadline);
+    wire.transfer_flags(beacon.is_unheard);
+  }
+}
+
+}  // namespace
+
+PeerTable::PeerTable(uint32_t own_id, std::span<const protocol::Key> secrets,
+                     uint64_t first_counter, DatagramSender& socket)
+    : own_id_(own_id),
+      socket_(socket),
+
+      counter_(first_counter / 2) {
+  for (const protocol::Key& secret : secrets) {
+    ciphers_.emplace_back(protocol::compute_hmac(secret, "cuckoo heartbeat 1"));
+  }
+  peers_.reserve(kMaxPeers);
+}
+
+void PeerTable::acquire_peer(Time now, uint32_t peer_id, const SocketAddress& address) {
+  const auto peer = std::ranges::find(peers_, peer_id, &Peer::id);
+  if (peer != peers_.end()) {
+    ++peer->room_count;
+  } else if (peer_id != own_id_ && peers_.size() < kMaxPeers) {
+    peers_.push_back(
+        {.id = peer_id, .room_count = 1, .last_heard = now + kNewPeerGrace, .address = address});
+  }
+}
+
+void PeerTable::release_peer(uint32_t peer_id) {
+  const auto peer = std::ranges::find(peers_, peer_id, &Peer::id);
+  if (peer == peers_.end() || --peer->room_count > 0) return;
+  *peer = peers_.back();
+  peers_.pop_back();
+}
+
+Duration PeerTable::get_silence(Time now, uint32_t peer_id) const {
+  const auto peer = std::ranges::find(peers_, peer_id, &Peer::id);
+  return peer == peers_.end() ? Duration() : now - peer->last_heard;
+}
+
+Duration PeerTable::get_jitter(uint32_t peer_id) const {
+  Duration jitter{};
+  Duration highest_jitter{};
+  for (const Peer& peer : peers_) {
+    jitter =
+        std::max(jitter, peer.id == peer_id ? peer.jitter : std::min(peer.jitter, highest_jitter));
+    highest_jitter = std::max(highest_jitter, peer.jitter);
+  }
+  return jitter;
+}
+
+Time PeerTable::get_resumption_time(uint32_t peer_id) const {
+  const auto peer = std::ranges::find(peers_, peer_id, &Peer::id);
+  return peer == peers_.end() ? Time::min() : peer->resumption_time;
+}
+
+bool PeerTable::is_lost(Time now, uint32_t peer_id) const {
+  const auto peer = std::ranges::find(peers_, peer_id, &Peer::id);
+  return peer != peers_.end() && (now - peer->last_heard > kLostPeerSilence ||
+                                  peer->reported_unanswered_count == kMaxUnansweredCount);
+}
+
+bool PeerTable::is_overloaded(uint32_t peer_id) const {
+  const auto peer = std::ranges::find(peers_, peer_id, &Peer::id);
+  return peer != peers_.end() && peer->is_overloaded;
+}
+
+void PeerTable::discount_stall(Time now, Duration stall) {
+  for (Peer& peer : peers_)
+    peer.last_heard = std::max(peer.last_heard, std::min(now, peer.last_heard + stall));
+}
+
+bool PeerTable::queue_beacon(uint32_t peer_id, const RoomBeacon& beacon) {
+  const auto peer = std::ranges::find(peers_, peer_id, &Peer::id);
+  if (peer == peers_.end()) return true;
+  BeaconBatch& batch = peer->outgoing;
+  if (batch.count == batch.beacons.size()) return false;
+  batch.beacons[batch.count++] = beacon;
+  return true;
+}
+
+void PeerTable::send_heartbeats(bool is_overloaded) {
+  protocol::DatagramBuffer buffer;
+  for (Peer& peer : peers_) {
+    protocol::WireWriter writer(buffer);
+    writer.transfer(protocol::PacketType::kHeartbeat, own_id_, ++counter_, peer.id,
+                    peer.unanswered_count);
+    writer.transfer_flags(is_overloaded);
+    if (peer.unanswered_count < kMaxUnansweredCount) ++peer.unanswered_count;
+    transfer_batch(writer, peer.outgoing);
+    peer.outgoing.count = 0;
+    const size_t size = ciphers_.front()
+                            .encrypt(std::span(buffer).subspan(1), kHeartbeatNonceBytes,
+                                     writer.get_written().size() - 1)
+                            .size();
+    socket_.send_datagram(peer.address, std::span(buffer).first(1 + size));
+  }
+}
+
+bool PeerTable::receive_heartbeat(Time arrival_time, ByteSpan datagram, BeaconBatch& batch) {
+  protocol::DatagramBuffer buffer;
+  std::optional<ByteSpan> body;
+  for (protocol::PacketCipher& cipher : ciphers_) {
+    if (!body) body = cipher.decrypt(datagram.subspan(1), kHeartbeatNonceBytes, buffer);
+  }
+  if (!body) return false;
+  uint32_t sender_id = 0;
+  uint64_t counter = 0;
+  protocol::WireReader(datagram.subspan(1)).transfer(sender_id, counter);
+  protocol::WireReader reader(*body);
+  uint32_t receiver_id = 0;
+  uint8_t unanswered_count = 0;
+  bool is_overloaded = false;
+  reader.transfer(receiver_id, unanswered_count);
+  reader.transfer_flags(is_overloaded);
+  transfer_batch(reader, batch);
+  if (!reader.is_valid() || receiver_id != own_id_) return false;
+
+  const auto peer = std::ranges::find(peers_, sender_id, &Peer::id);
+  if (peer == peers_.end() || counter <= peer->highest_counter) {
+    batch.count = 0;
+  } else {
+    peer->highest_counter = counter;
+    const Duration delay = arrival_time - peer->last_heard - kHeartbeatInterval;
+    peer->jitter -= peer->jitter / kJitterDecayCount;
+    if (delay <= kMaxJitterSample) peer->jitter = std::max(peer->jitter, delay);
+    if (delay > 3 * kHeartbeatInterval || (peer->is_overloaded && !is_overloaded))
+      peer->resumption_time = arrival_time;
+    peer->last_heard = arrival_time;
+    peer->unanswered_count = 0;
+    peer->reported_unanswered_count = unanswered_count;
+    peer->is_overloaded = is_overloaded;
+  }
+  return true;
+}
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "protocol/media_packets.h"
+#include "protocol/packet_cipher.h"
+#include "protocol/packet_type.h"
+
+namespace cuckoo::mixer {
+
+/// What a primary tells its standbys about one room.
+struct RoomBeacon {
+  RoomId room_id = 0;
+  protocol::Epoch epoch = 0;
+  RoomTime room_time;
+  Duration deadline{};
+  /// No member has lately confirmed that it hears the primary.
+  bool is_unheard = false;
+  /// The primary's health if no member is connected, and otherwise full health.
+  protocol::Health empty_room_health = protocol::kFullHealth;
+};
+
+struct BeaconBatch {
+  uint8_t count = 0;
+  std::array<RoomBeacon, 38> beacons;
+};
+
+/// Exchanges heartbeats with the mix threads that share a room with this one.
+class PeerTable {
+ public:
+  static constexpr Duration kHeartbeatInterval = 15ms;
+
+  /// `first_counter` is random, so that a reused endpoint id does not repeat a nonce.
+  PeerTable(uint32_t own_id, std::span<const protocol::Key> secrets, uint64_t first_counter,
+            DatagramSender& socket);
+
+  /// Peers are reference-counted. One that does not fit in the table is never reported silent.
+  void acquire_peer(Time now, uint32_t peer_id, const SocketAddress& address);
+  void release_peer(uint32_t peer_id);
+
+  /// Time since the peer's last heartbeat, not counting this thread's own stalls.
+  [[nodiscard]] Duration get_silence(Time now, uint32_t peer_id) const;
+  /// The longest recent delay of a heartbeat that did arrive: from `peer_id`, or from each of any
+  /// two peers, which points to the network or this machine.
+  [[nodiscard]] Duration get_jitter(uint32_t peer_id) const;
+  /// When the peer's heartbeats last resumed after three were overdue, or its overload last ended.
+  [[nodiscard]] Time get_resumption_time(uint32_t peer_id) const;
+  /// True if heartbeats have not arrived for 200 ms, or the peer reports none for a second.
+  [[nodiscard]] bool is_lost(Time now, uint32_t peer_id) const;
+  /// As the peer's last heartbeat reports.
+  [[nodiscard]] bool is_overloaded(uint32_t peer_id) const;
+  void discount_stall(Time now, Duration stall);
+
+  /// Returns false if the peer's next heartbeat is full.
+  bool queue_beacon(uint32_t peer_id, const RoomBeacon& beacon);
+  void send_heartbeats(bool is_overloaded);
+  /// Returns false unless `datagram` is an authentic heartbeat for this thread.
+  bool receive_heartbeat(Time arrival_time, ByteSpan datagram, BeaconBatch& batch);
+
+  [[nodiscard]] size_t get_peer_count() const { return peers_.size(); }
+
+ private:
+  struct Peer {
+    uint32_t id = 0;
+    uint32_t room_count = 0;
+    uint64_t highest_counter = 0;
+    Time last_heard;
+    Duration jitter{};
+    Time resumption_time = Time::min();
+    /// Heartbeats sent since the last one was received: by this thread, and by the peer.
+    uint8_t unanswered_count = 0;
+    uint8_t reported_unanswered_count = 0;
+    bool is_overloaded = false;
+    SocketAddress address;
+    BeaconBatch outgoing;
+  };
+
+  const uint32_t own_id_;
+  DatagramSender& socket_;
+  /// The first encrypts; all decrypt.
+  std::vector<protocol::PacketCipher> ciphers_;
+  uint64_t counter_;
+  std::vector<Peer> peers_;
+};
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,93 @@
+#pragma once
+
+#include "mixer/realtime/room_view.h"
+#include "mixer/realtime/takeover_policy.h"
+#include "mixer/realtime/thread_context.h"
+
+namespace cuckoo::mixer {
+
+/// Which mixer owns a room's media path, and the room clock that goes with it.
+class RoomOwnership {
+ public:
+  RoomOwnership(ThreadContext& context, RoomId room_id, Time clock_origin)
+      : context_(context), room_id_(room_id), clock_origin_(clock_origin) {}
+
+  [[nodiscard]] protocol::Epoch get_epoch() const { return epoch_; }
+  [[nodiscard]] bool is_primary() const {
+    return protocol::get_primary_id(epoch_) == context_.own_id;
+  }
+  /// True also just before a handover, when a standby mixes without sending to warm its codecs.
+  [[nodiscard]] bool is_mixing() const {
+    return (is_primary() && !is_abandoned_) || handover_time_.has_value();
+  }
+
+  [[nodiscard]] RoomTime to_room_time(Time time) const { return RoomTime(time - clock_origin_); }
+  [[nodiscard]] Time to_local_time(RoomTime time) const {
+    return clock_origin_ + time.time_since_epoch();
+  }
+
+  [[nodiscard]] Duration get_beacon_silence(Time now) const {
+    return now - std::max(epoch_change_time_, last_beacon_.value_or(epoch_change_time_));
+  }
+
+  [[nodiscard]] protocol::Health get_empty_room_health() const { return empty_room_health_; }
+
+  /// Adopts `epoch` if it is higher.
+  void raise_epoch(Time now, protocol::Epoch epoch);
+  /// The same for the epoch of `view`, which a mixer has claimed in etcd.
+  void record_claim(Time now, const RoomView& view);
+  /// The same for the control thread, which takes over only rooms without members. Their events
+  /// may be out of date, so mixing waits for the claim or for a member's packet.
+  void adopt_control_epoch(Time now, protocol::Epoch epoch);
+  void record_uplink() { is_abandoned_ = false; }
+  /// Adopts an uncommitted epoch that a client or peer reports, if it is plausible.
+  void follow_epoch(Time now, protocol::Epoch epoch, const RoomView& view);
+  /// A primary raises its epoch above `epoch`, which is that of a mixer that it has dropped.
+  void supersede_epoch(Time now, protocol::Epoch epoch);
+  /// Returns true if the beacon is from the current primary, whose clock is then followed.
+  bool follow_beacon(Time arrival_time, const RoomBeacon& beacon, const RoomView& view);
+  /// Until its first beacon, a standby takes the earliest `clock_origin` that it is given.
+  void correct_clock(Time clock_origin);
+  /// Called by the primary.
+  void set_empty_room_health(protocol::Health health) { empty_room_health_ = health; }
+  void set_has_reserve(bool has_reserve) { has_reserve_ = has_reserve; }
+  void take_over(Time now);
+  /// Called by the primary every tick.
+  void update_member_reachability(Time now, std::span<const ClientEvidence> clients);
+
+  /// Runs a standby's takeover rules. Returns true if they must run again soon.
+  bool evaluate_takeover(Time now, const RoomView& view, protocol::Health health,
+                         std::span<const ClientEvidence> clients);
+
+  /// Queues a beacon for each standby if its state has changed, or if `is_periodic`.
+  void queue_beacons(Time now, const RoomView& view, Duration deadline, bool is_periodic);
+
+ private:
+  [[nodiscard]] int count_recent_takeovers(Time now) const;
+  /// True while this mixer is new to the room, and an earlier member has not reached it yet.
+  [[nodiscard]] bool awaits_sessions(Time now, const RoomView& view,
+                                     std::span<const ClientEvidence> clients) const;
+  [[nodiscard]] bool is_plausible_successor(protocol::Epoch epoch) const;
+  [[nodiscard]] std::optional<StandbyStatus> get_standby_status(Time now,
+                                                                const RoomView& view) const;
+
+  ThreadContext& context_;
+  const RoomId room_id_;
+  protocol::Epoch epoch_ = 0;
+  protocol::Epoch claimed_epoch_ = 0;
+  /// All members fell silent before the claim: they may follow a placement without this mixer.
+  bool is_abandoned_ = false;
+  bool is_beacon_urgent_ = false;
+  bool is_primary_unheard_ = false;
+  protocol::Health empty_room_health_ = protocol::kFullHealth;
+  bool has_reserve_ = true;
+  int recent_takeover_count_ = 0;
+  Time clock_origin_;
+  Time epoch_change_time_;
+  uint32_t first_sequence_ = 0;
+  Time first_view_time_;
+  std::optional<Time> last_beacon_;
+  std::optional<Time> handover_time_;
+};
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <vector>
+
+#include "base/datagram.h"
+#include "base/ids.h"
+#include "base/timeline.h"
+#include "protocol/announcement_log.h"
+#include "protocol/media_packets.h"
+
+// What the control thread and a mix thread tell each other about a room.
+
+namespace cuckoo::mixer {
+
+/// The announced state of a room, in the form that a mix thread reads. Immutable once posted.
+struct RoomView {
+  struct Seat {
+    MemberId member_id = 0;  ///< 0: free.
+    uint32_t join_sequence = 0;
+    bool may_sing = false;
+    bool is_muted = false;
+    float gain = 1;
+    /// The takes that accept frames and list this member as a participant.
+    std::vector<uint32_t> writable_take_numbers;
+  };
+  struct Mixer {
+    uint32_t id = 0;
+    SocketAddress address;
+  };
+
+  uint32_t sequence = 0;
+  protocol::Epoch epoch = 0;
+  std::array<Seat, kMaxSeats> seats;
+
+  std::vector<Mixer> mixers;
+  protocol::AnnouncementLog announcements;
+  Timeline timeline;
+};
+
+/// A client that is alive sends to each of its mixers well within this time.
+inline constexpr Duration kConnectionTimeout = 2500ms;
+
+/// Counted since the start of the newest take that this mixer mixed.
+struct SeatStatistics {
+  uint32_t mixed_frames = 0;
+  uint32_t concealed_frames = 0;
+  uint32_t late_frames = 0;
+  uint32_t current_gap_frames = 0;
+  uint32_t longest_gap_frames = 0;
+};
+
+struct RoomSnapshot {
+  struct Seat {
+    uint32_t join_sequence = 0;
+    /// Absent if this instance of the member was never heard.
+    std::optional<Duration> silence;
+    uint32_t settled_sequence = 0;
+    uint32_t pending_frame_count = 0;
+    Duration uplink_delay{};
+    protocol::ClientReport report;
+    SeatStatistics statistics;
+
+    [[nodiscard]] bool is_connected() const { return silence && *silence < kConnectionTimeout; }
+  };
+
+  protocol::Epoch epoch = 0;
+  /// The local time at room time 0.
+  Time clock_origin;
+  Duration deadline{};
+  /// On a standby, the time since the primary last mentioned the room.
+  Duration beacon_silence{};
+  /// On a standby, from the primary's last beacon.
+  protocol::Health empty_room_health = protocol::kFullHealth;
+  std::array<Seat, kMaxSeats> seats;
+  /// Ids of the room's mixers for which PeerTable::is_lost() holds; 0 where unused.
+  std::array<uint32_t, 3> lost_mixer_ids{};
+};
+
+}  // namespace cuckoo::mixer

@@ -1,1 +1,0 @@
-cuckoo_add_module(mixing DEPENDS cuckoo_audio cuckoo_celt TEST_DEPENDS cuckoo_allocation_counter)

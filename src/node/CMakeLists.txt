@@ -1,2 +1,0 @@
-cuckoo_add_module(node DEPENDS cuckoo_config cuckoo_coordinator cuckoo_etcd cuckoo_mixer
-                               cuckoo_server_runtime cuckoo_store_disk cuckoo_store_node)

@@ -1,0 +1,1 @@
+cuckoo_add_module(platform DEPENDS cuckoo_http Boost::headers OpenSSL::SSL Threads::Threads)

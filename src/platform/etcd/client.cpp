@@ -1,0 +1,126 @@
+#include "platform/etcd/client.h"
+
+#include <openssl/ssl.h>
+
+namespace cuckoo::etcd {
+namespace {
+
+constexpr Duration kCallTimeout = cluster::KeyValueStore::kTimeout;
+
+// Any other error leaves a write's outcome open. That includes "database space exceeded", which
+// etcd returns after it has applied the write that crossed the quota.
+ErrorCode classify_error(int grpc_code, const std::string& message) {
+  constexpr int kGrpcInvalidArgument = 3;
+  constexpr int kGrpcNotFound = 5;
+  if (grpc_code == kGrpcInvalidArgument) return ErrorCode::kInvalidArgument;
+  if (grpc_code == kGrpcNotFound || message.ends_with("required revision has been compacted")) {
+    return ErrorCode::kNotFound;
+  }
+  if (message == "etcdserver: no leader" || message == "etcdserver: too many requests" ||
+      message == "etcdserver: rpc not supported for learner") {
+    return ErrorCode::kUnavailable;
+  }
+  return ErrorCode::kUnknownOutcome;
+}
+
+}  // namespace
+
+Client::Client(Scheduler& scheduler, std::shared_ptr<platform::Connector> connector,
+               platform::TlsContext tls, std::vector<std::string> endpoints)
+    : scheduler_(scheduler),
+      connector_(std::move(connector)),
+      tls_(std::move(tls)),
+      endpoints_(std::move(endpoints)),
+      selector_(scheduler, endpoints_.size(), 0, std::bind_front(&Client::send_probe, this)) {
+  const ByteSpan protocols = as_byte_span("\2h2");
+  SSL_CTX_set_alpn_protos(tls_.get(), protocols.data(), protocols.size());
+}
+
+GrpcCall Client::make_call(const std::string& method, const Message& request) {
+  // With this header a member that has no leader refuses the request instead of queueing it.
+  return {"/etcdserverpb." + method, {{"hasleader", "true"}}, request.SerializeAsString()};
+}
+
+Status Client::parse_message(std::string_view bytes, Message& message) {
+  if (message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return {};
+  return Error{ErrorCode::kUnknownOutcome, "etcd sent a malformed " + message.GetTypeName()};
+}
+
+Future<Status> Client::run_call(std::string endpoint, GrpcCall call, Traffic traffic) {
+  std::shared_ptr<GrpcConnection> connection = connections_[{endpoint, traffic}].lock();
+  std::optional<Future<Result<platform::StreamPointer>>> new_stream;
+  if (!connection || !connection->accepts_calls()) {
+    const Result<http::Origin> origin = http::parse_origin(endpoint);
+    if (!origin) co_return origin.error();
+    connections_[{endpoint, traffic}] = connection =
+        std::make_shared<GrpcConnection>(scheduler_, *origin);
+    new_stream = connector_->connect(origin->address, origin->uses_tls ? tls_ : nullptr,
+                                     scheduler_.now() + kCallTimeout);
+  }
+  Future<Result<GrpcStatus>> completion = connection->start_call(std::move(call));
+  if (new_stream) connection->run_connection(*std::exchange(new_stream, {}));
+  connection.reset();  // The connection owns this coroutine, through the call's promise.
+  const Result<GrpcStatus> status = co_await completion;
+  if (!status) co_return status.error();
+  if (status->code == 0) co_return Status();
+  co_return Error{classify_error(status->code, status->message), status->message};
+}
+
+Future<Status> Client::send_probe(size_t member_index, Duration timeout) {
+  wire::RangeRequest request;
+  request.set_key("probe");
+  auto reply =
+      call_member<wire::Empty>(endpoints_[member_index], make_call("KV/Range", request), timeout);
+  const Result<wire::Empty> response = co_await reply;
+  if (!response) co_return response.error();
+  co_return Status();
+}
+
+Future<Result<wire::StatusResponse>> Client::get_member_status(const std::string& endpoint) {
+  GrpcCall call = make_call("Maintenance/Status", wire::Empty());
+  call.metadata.clear();
+  return call_member<wire::StatusResponse>(endpoint, std::move(call), kCallTimeout);
+}
+
+Detached Client::maintain_connections() {
+  constexpr Duration kReconnectInterval = 5s;
+  for (;;) {
+    co_await scheduler_.sleep_for(kReconnectInterval);
+    for (const std::string& endpoint : endpoints_) {
+      if (connections_[{endpoint, Traffic::kInteractive}].expired()) get_member_status(endpoint);
+    }
+  }
+}
+
+Detached Client::monitor_bulk_connection(std::string endpoint, std::weak_ptr<void> watch) {
+  GrpcCall call = make_call("Maintenance/Status", wire::Empty());
+  call.handler = [](std::string_view) { return Status(); };
+  call.timeout = kCallTimeout;
+  while (!watch.expired()) {
+    run_call(endpoint, call, Traffic::kBulk);
+    co_await scheduler_.sleep_for(kCallTimeout);
+  }
+}
+
+Future<Error> Client::follow_watch(wire::WatchRequest request, Traffic traffic,
+                                   std::function<Status(wire::WatchResponse&)> handler) {
+  // An aborted watch stays open until its next message, which must not reach `handler`.
+  const auto shared_handler = std::make_shared<decltype(handler)>(std::move(handler));
+  GrpcCall call = make_call("Watch/Watch", request);
+  call.handler = [weak_handler = std::weak_ptr(shared_handler)](std::string_view bytes) -> Status {
+    const auto live_handler = weak_handler.lock();
+    if (!live_handler) return Error{ErrorCode::kUnavailable, "the watch was aborted"};
+    wire::WatchResponse response;
+    const Status status = parse_message(bytes, response);
+    return status ? (*live_handler)(response) : status;
+  };
+  const std::string& endpoint = endpoints_[selector_.get_member_index()];
+  if (traffic == Traffic::kBulk) monitor_bulk_connection(endpoint, shared_handler);
+  Future<Status> completion =
+      selector_.make_abortable(run_call(endpoint, std::move(call), traffic), true);
+  const Status status = co_await completion;
+  if (!status) co_return status.error();
+  co_return Error{ErrorCode::kUnavailable, "etcd ended the watch"};
+}
+
+}  // namespace cuckoo::etcd

@@ -1,0 +1,119 @@
+#include "platform/etcd/etcd_store.h"
+
+#include "cluster/keys.h"
+
+namespace cuckoo::etcd {
+namespace {
+
+using namespace cluster;
+using enum Client::Idempotency;
+
+/// For a watch that is behind, etcd reads the whole backlog while writes wait, sends 1,000
+/// revisions of it, and repeats that after 100 ms. Under load, a watch with a longer backlog never
+/// catches up.
+constexpr Revision kMaxWatchBacklog = 4000;
+
+KeyValue release_entry(wire::Entry& entry) {
+  return {std::move(*entry.mutable_key()), std::move(*entry.mutable_value()), entry.mod_revision()};
+}
+
+/// Makes `request` select the keys that start with `prefix` and are not below `first_key`.
+void select_range(std::string prefix, const std::string& first_key, auto& request) {
+  const std::string unbounded(1, '\0');
+  request.set_key(std::max({prefix, first_key, unbounded}));
+  prefix.erase(prefix.find_last_not_of('\xff') + 1);
+  if (!prefix.empty()) ++prefix.back();
+  request.set_range_end(prefix.empty() ? unbounded : prefix);
+}
+
+}  // namespace
+
+Future<Result<KeyValue>> EtcdStore::get(std::string key) {
+  wire::RangeRequest request;
+  request.set_key(key);
+  auto response = co_await client_.call<wire::RangeResponse>("KV/Range", request, kIdempotent);
+  if (!response) co_return response.error();
+  if (response->entries().empty()) co_return KeyValue{key};
+  co_return release_entry(*response->mutable_entries(0));
+}
+
+Future<Result<RangePage>> EtcdStore::get_range(RangeRequest request) {
+  wire::RangeRequest range;
+  select_range(request.prefix, request.start_after + '\0', range);
+  range.set_limit(static_cast<int64_t>(request.limit));
+  range.set_revision(request.revision);
+  auto response = co_await client_.call<wire::RangeResponse>("KV/Range", range, kIdempotent);
+  if (!response) co_return response.error();
+  // The header holds the newest revision, even if an older one was read.
+  RangePage page{
+      .has_more = response->has_more(),
+      .revision = request.revision != 0 ? request.revision : response->header().revision()};
+  for (wire::Entry& entry : *response->mutable_entries())
+    page.entries.push_back(release_entry(entry));
+  co_return std::move(page);
+}
+
+Future<Result<Revision>> EtcdStore::commit(Transaction transaction) {
+  return batcher_.commit(transaction);
+}
+
+Future<Result<LeaseId>> EtcdStore::grant_lease(Duration time_to_live) {
+  wire::LeaseGrantRequest request;
+  request.set_time_to_live_s(std::chrono::ceil<std::chrono::seconds>(time_to_live).count());
+  // A lease granted by a lost reply holds no key and expires.
+  const auto lease =
+      co_await client_.call<wire::LeaseResponse>("Lease/LeaseGrant", request, kIdempotent);
+  if (!lease) co_return lease.error();
+  co_return lease->id();
+}
+
+Future<Status> EtcdStore::renew_lease(LeaseId lease_id) {
+  wire::LeaseKeepAliveRequest request;
+  request.set_id(lease_id);
+  const auto lease =
+      co_await client_.call<wire::LeaseResponse>("Lease/LeaseKeepAlive", request, kIdempotent);
+  if (!lease) co_return lease.error();
+  if (lease->time_to_live_s() > 0) co_return Status();
+  co_return Error{ErrorCode::kNotFound, "the lease has expired"};
+}
+
+Future<Error> EtcdStore::watch(std::string prefix, Revision after_revision, WatchHandler handler) {
+  wire::WatchRequest request;
+  wire::WatchRequest::Create& create = *request.mutable_create();
+  select_range(prefix, "", create);
+  // Starts one revision early, because a watch that starts exactly at the compacted revision is
+  // accepted and yet misses a deletion made in that revision.
+  if (after_revision != kCurrentRevision)
+    create.set_start_revision(std::max<Revision>(after_revision, 1));
+  create.set_progress_notify(true);
+  const auto traffic =
+      prefix == kRoomPrefix ? Client::Traffic::kBulk : Client::Traffic::kInteractive;
+  Future<Error> end =
+      client_.follow_watch(request, traffic, [&](wire::WatchResponse& response) -> Status {
+        if (response.compact_revision() != 0) {
+          return Error{ErrorCode::kNotFound, "the watched revision is compacted"};
+        }
+        if (response.canceled()) {
+          return Error{ErrorCode::kUnavailable,
+                       "etcd cancelled the watch: " + response.cancel_reason()};
+        }
+        std::vector<WatchEvent> events;
+        for (wire::WatchResponse::Event& event : *response.mutable_events()) {
+          if (event.entry().mod_revision() <= after_revision) continue;
+          events.push_back({release_entry(*event.mutable_entry()),
+                            event.type() == wire::WatchResponse::Event::DELETE});
+        }
+        if (!events.empty() &&
+            response.header().revision() - events.back().entry.revision > kMaxWatchBacklog) {
+          return Error{ErrorCode::kNotFound, "the watch is too far behind"};
+        }
+        if (!events.empty() || (response.created() && after_revision == kCurrentRevision))
+          handler(events);
+        return {};
+      });
+  Error error = co_await end;
+  if (error.code != ErrorCode::kNotFound) error.code = ErrorCode::kUnavailable;
+  co_return error;
+}
+
+}  // namespace cuckoo::etcd

@@ -1,0 +1,87 @@
+#include "platform/files.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "base/text.h"
+
+namespace cuckoo::platform {
+
+Error make_errno_error(std::string_view action, ErrorCode code) {
+  return {code, fmt::format("cannot {}: {}", action, std::generic_category().message(errno))};
+}
+
+FileDescriptor::~FileDescriptor() {
+  if (descriptor_ >= 0) close(descriptor_);
+}
+
+Result<std::string> read_file(const std::filesystem::path& path, size_t max_bytes) {
+  const std::string action = "read " + quote_text(path.string());
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return make_errno_error(action, ErrorCode::kInvalidArgument);
+  std::string content;
+  std::array<char, 1 << 14> block;
+  while (content.size() <= max_bytes) {
+    const ssize_t size = read(file.get(), block.data(), block.size());
+    if (size < 0) return make_errno_error(action, ErrorCode::kInvalidArgument);
+    if (size == 0) return content;
+    content.append(block.data(), size);
+  }
+  return Error{ErrorCode::kInvalidArgument,
+               fmt::format("cannot {}: it is longer than {} bytes", action, max_bytes)};
+}
+
+Status sync_path(const std::filesystem::path& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file && fsync(file.get()) == 0) return {};
+  return make_errno_error("sync " + quote_text(path.string()));
+}
+
+Status write_private_file(const std::filesystem::path& path, std::string_view content) {
+  const std::string action = "write " + quote_text(path.string());
+  std::string temporary_path = path.string() + ".XXXXXX";
+  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));  // Mode 0600.
+  if (!file) return make_errno_error(action);
+  errno = ENOSPC;  // A short write sets no errno.
+  if (write(file.get(), content.data(), content.size()) == std::ssize(content) &&
+      fsync(file.get()) == 0 && rename(temporary_path.c_str(), path.c_str()) == 0) {
+    return sync_path(absolute(path).parent_path());
+  }
+  const Error error = make_errno_error(action);
+  unlink(temporary_path.c_str());
+  return error;
+}
+
+Status create_directories(const std::filesystem::path& directory) {
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  if (!error) return {};
+  return Error{
+      ErrorCode::kUnavailable,
+      fmt::format("cannot create {}: {}", quote_text(directory.string()), error.message())};
+}
+
+Result<TemporaryDirectory> create_temporary_directory(const std::filesystem::path& parent) {
+  std::string name = parent / "cuckoo-XXXXXX";
+  if (mkdtemp(name.data()) == nullptr) {
+    return make_errno_error("create a directory in " + quote_text(parent.string()));
+  }
+  return TemporaryDirectory(new std::filesystem::path(name), [](const std::filesystem::path* path) {
+    std::error_code error;
+    std::filesystem::remove_all(*path, error);
+    delete path;
+  });
+}
+
+void raise_open_file_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace cuckoo::platform

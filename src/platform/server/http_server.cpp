@@ -1,0 +1,215 @@
+#include "platform/server/http_server.h"
+
+#include <fmt/format.h>
+
+#include <boost/beast/http/status.hpp>
+#include <set>
+
+#include "base/log.h"
+#include "platform/http_codec.h"
+
+namespace cuckoo::platform {
+namespace {
+
+using platform::HttpParser;
+
+constexpr Duration kLingerTimeout = 2s;
+
+/// The part of a server that its connections keep alive.
+struct HttpServerState {
+  Scheduler& scheduler;
+  HttpServerOptions options;
+  http::Handler handler;
+  std::set<platform::StreamPointer> streams;
+  bool is_stopped = false;
+};
+
+/// Has the format of the API's errors. `message` must need no JSON escaping.
+http::Response make_refusal(int status, std::string_view code, std::string_view message) {
+  return {.status = status,
+          .headers = {{"content-type", "application/json"}},
+          .body = fmt::format(R"({{"error":{{"code":"{}","message":"{}"}}}})", code, message)};
+}
+
+class HttpConnection {
+ public:
+  HttpConnection(HttpServerState& server, platform::Stream& stream)
+      : server_(server), stream_(stream) {}
+
+  /// Returns whether the connection can carry another request.
+  Future<bool> serve_request() {
+    const Status status = co_await read_request();
+    if (status.has_error(ErrorCode::kUnknownOutcome) || server_.is_stopped) co_return false;
+    if (!status) co_return co_await refuse_request(describe_bad_request(status.error()));
+    const bool is_streamed = has_audio_body();
+    http::Request request{message_.method, std::move(message_.target), std::move(message_.headers)};
+    if (is_streamed) {
+      request.body_reader = [this] { return read_body_part(); };
+    } else {
+      request.body = std::move(message_.body);
+    }
+    http::Response response = co_await server_.handler(std::move(request));
+    if (!message_.is_complete) co_return co_await refuse_request(std::move(response));
+    const bool is_written = co_await write_response(std::move(response));
+    co_return is_written&& message_.keeps_alive;
+  }
+
+  /// Discards input after the response: closing with unread input would reset the connection, and
+  /// the client could lose the response. Returns false.
+  Future<bool> refuse_request(http::Response response) {
+    message_.keeps_alive = false;
+    co_await write_response(std::move(response));
+    stream_.set_deadline(server_.scheduler.now() + kLingerTimeout);
+    while (true) {
+      const Result<std::string_view> bytes = co_await stream_.read_some();
+      if (!bytes || bytes->empty()) co_return false;
+    }
+  }
+
+ private:
+  [[nodiscard]] http::Response describe_bad_request(const Error& error) const {
+    if (error.code != ErrorCode::kNoCapacity) {
+      return make_refusal(400, "invalid_argument", error.message);
+    }
+    return make_refusal(413, "invalid_argument",
+                        fmt::format("{}: a request has at most 16 KiB of headers and {} bytes of "
+                                    "body, unless its Content-Type is audio",
+                                    error.message, server_.options.max_body_bytes));
+  }
+
+  void start_timeout() {
+    stream_.set_deadline(server_.scheduler.now() + server_.options.io_timeout);
+  }
+
+  [[nodiscard]] bool has_audio_body() const {
+    return http::get_header(message_.headers, "content-type").starts_with("audio/");
+  }
+
+  /// Leaves an audio body to read_body_part().
+  Future<Status> read_request() {
+    parser_.start_message(HttpParser::Kind::kRequest, std::numeric_limits<uint64_t>::max());
+    start_timeout();
+    Status status = co_await parser_.read_input(stream_);
+    if (status && !message_.is_complete &&
+        http::get_header(message_.headers, "expect") == "100-continue") {
+      co_await write_bytes("HTTP/1.1 100 Continue\r\n\r\n");
+    }
+    start_timeout();
+    while (status && !has_audio_body()) {
+      if (message_.body.size() > server_.options.max_body_bytes) {
+        status = Error{ErrorCode::kNoCapacity, "body limit exceeded"};
+      } else if (message_.is_complete) {
+        break;
+      } else {
+        status = co_await parser_.read_input(stream_);
+      }
+    }
+    stream_.set_deadline(Time::max());
+    co_return status;
+  }
+
+  Future<Result<std::string>> read_body_part() {
+    Status status;
+    start_timeout();
+    if (message_.body.empty() && !message_.is_complete)
+      status = co_await parser_.read_input(stream_);
+    stream_.set_deadline(Time::max());
+    if (!status) co_return status.error();
+    co_return std::exchange(message_.body, {});
+  }
+
+  Future<bool> write_bytes(std::string bytes) {
+    start_timeout();
+    const Status status = co_await stream_.write_all(std::move(bytes));
+    stream_.set_deadline(Time::max());
+    co_return static_cast<bool>(status);
+  }
+
+  Future<bool> write_response(http::Response response) {
+    const bool has_content = response.status != 204 && response.status != 304;
+    if (has_content && !response.body_reader) {
+      response.headers.emplace("content-length", std::to_string(response.body.size()));
+    }
+    const bool is_chunked =
+        has_content && message_.is_http_1_1 && !response.headers.contains("content-length");
+    if (is_chunked) response.headers["transfer-encoding"] = "chunked";
+    if (!message_.keeps_alive) response.headers["connection"] = "close";
+    const std::string_view reason =
+        obsolete_reason(boost::beast::http::int_to_status(response.status));
+    Result<std::string> bytes = platform::format_http_header(
+        fmt::format("HTTP/1.1 {} {}", response.status, reason), response.headers);
+    if (!bytes) {
+      log_error("cannot send a response: {}", bytes.error().message);
+      co_return false;
+    }
+    const bool sends_body = has_content && message_.method != "HEAD";
+    if (sends_body && !response.body_reader) *bytes += response.body;
+    const bool is_written = co_await write_bytes(std::move(*bytes));
+    if (!is_written || !sends_body || !response.body_reader) co_return is_written;
+    co_return co_await write_streamed_body(std::move(response.body_reader), is_chunked);
+  }
+
+  Future<bool> write_streamed_body(http::BodyReader read_part, bool is_chunked) {
+    while (!server_.is_stopped) {
+      Result<std::string> part = co_await read_part();
+      if (!part) break;
+      const bool is_last = part->empty();
+      if (is_chunked) *part = fmt::format("{:x}\r\n{}\r\n", part->size(), *part);
+      const bool is_written = co_await write_bytes(std::move(*part));
+      if (!is_written || is_last) co_return is_written;
+    }
+    co_return false;
+  }
+
+  HttpServerState& server_;
+  platform::Stream& stream_;
+  HttpParser parser_;
+  HttpParser::Message& message_ = parser_.get_message();
+};
+
+Detached serve_http_stream(std::shared_ptr<HttpServerState> server,
+                           platform::StreamPointer stream) {
+  HttpConnection connection(*server, *stream);
+  if (server->streams.size() >= server->options.max_connections) {
+    http::Response response = make_refusal(503, "unavailable", "too many open connections");
+    response.headers["retry-after"] = "1";
+    co_await connection.refuse_request(std::move(response));
+    co_return;
+  }
+  server->streams.insert(stream);
+  for (bool is_open = true; is_open;) is_open = co_await connection.serve_request();
+  stream->close();
+  server->streams.erase(stream);
+}
+
+class HttpServer final : public platform::Listener {
+ public:
+  HttpServer(std::shared_ptr<HttpServerState> state, std::unique_ptr<Listener> listener)
+      : state_(std::move(state)), listener_(std::move(listener)) {}
+
+  ~HttpServer() override {
+    state_->is_stopped = true;
+    for (const platform::StreamPointer& stream : state_->streams) stream->close();
+  }
+
+  [[nodiscard]] SocketAddress get_address() const override { return listener_->get_address(); }
+
+ private:
+  std::shared_ptr<HttpServerState> state_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<platform::Listener>> start_http_server(platform::EventLoop& loop,
+                                                              const HttpServerOptions& options,
+                                                              http::Handler handler) {
+  const auto state =
+      std::make_shared<HttpServerState>(HttpServerState{loop, options, std::move(handler)});
+  auto listener = platform::listen_tcp(loop, options.address, options.tls,
+                                       std::bind_front(serve_http_stream, state));
+  if (listener) *listener = std::make_unique<HttpServer>(state, std::move(*listener));
+  return listener;
+}
+
+}  // namespace cuckoo::platform

@@ -1,0 +1,158 @@
+#include "platform/server/http_server.h"
+
+#include <gmock/gmock.h>
+
+#include "platform/http_client.h"
+
+namespace cuckoo::platform {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+
+/// The parameter is the address to listen on.
+class HttpTest : public testing::TestWithParam<const char*> {
+ public:
+  void SetUp() override {
+    options.address = *parse_socket_address(GetParam());
+    if (!options.address.is_ipv4() && !platform::listen_tcp(loop, options.address, nullptr, {})) {
+      GTEST_SKIP() << "this machine has no IPv6 loopback";
+    }
+    start_server();
+  }
+
+  void start_server() {
+    server.reset();
+    server = std::move(*start_http_server(
+        loop, options, [this](http::Request request) { return handler(std::move(request)); }));
+    options.address = server->get_address();
+    origin = "http://" + format_socket_address(options.address);
+  }
+
+  void set_response(const http::Response& response) {
+    handler = [response](const http::Request&) { return make_ready_future(response); };
+  }
+
+  Result<http::Response> send_request(const http::Request& request, Duration timeout = 30s) {
+    return loop.run_until_ready(client->send_request(origin, request, timeout));
+  }
+
+  /// Returns what the server sends until the reply contains `last_text` or the stream ends.
+  std::string exchange_bytes(const std::string& bytes, const std::string& last_text) {
+    const auto connector = platform::create_tcp_connector(loop);
+    const platform::StreamPointer stream = *loop.run_until_ready(
+        connector->connect(format_socket_address(options.address), nullptr, Time::max()));
+    EXPECT_TRUE(loop.run_until_ready(stream->write_all(bytes)));
+    std::string reply;
+    while (reply.find(last_text) == std::string::npos) {
+      const Result<std::string_view> part = loop.run_until_ready(stream->read_some());
+      if (!part || part->empty()) break;
+      reply += *part;
+    }
+    return reply;
+  }
+
+  platform::EventLoop loop;
+  HttpServerOptions options{.max_body_bytes = 200000};
+  http::Handler handler = [](const http::Request& request) {
+    return make_ready_future(http::Response{201,
+                                            {{"echo", http::get_header(request.headers, "x-name")}},
+                                            request.target + request.body});
+  };
+  std::unique_ptr<platform::Listener> server;
+  std::unique_ptr<http::Client> client = std::move(*platform::create_http_client(loop));
+  std::string origin;
+};
+
+http::BodyReader create_part_reader(std::vector<Result<std::string>> parts) {
+  return [parts = std::move(parts), index = 0]() mutable {
+    return make_ready_future(parts.at(index++));
+  };
+}
+
+TEST_P(HttpTest, CarriesRequestsOverOneConnection) {
+  options.max_connections = 1;
+  start_server();
+  for (const size_t size : {0, 5, 200000}) {
+    const std::string body(size, 'x');
+    auto response = send_request({"POST", "/a?b", {{"X-Name", "value"}}, body});
+    ASSERT_TRUE(response) << response.error().message;
+    EXPECT_EQ(response->status, 201);
+    EXPECT_EQ(response->headers["echo"], "value");
+    EXPECT_EQ(response->body, "/a?b" + body);
+  }
+  EXPECT_THAT(exchange_bytes("GET / HTTP/1.1\r\n\r\n", "}}"), StartsWith("HTTP/1.1 503"));
+}
+
+TEST_P(HttpTest, OmitsTheBodyForHead) {
+  auto response = send_request({"HEAD", "/four"});
+  EXPECT_EQ(response->headers["content-length"], "5");
+  EXPECT_EQ(response->body, "");
+  EXPECT_EQ(send_request({})->body, "/");
+}
+
+TEST_P(HttpTest, ServesPipelinedAndChunkedRequests) {
+  const std::string reply = exchange_bytes(
+      "POST /1 HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n2\r\nab\r\n1\r\nc\r\n0\r\n\r\n"
+      "GET /2 HTTP/1.1\r\n\r\n",
+      "\r\n/2");
+  EXPECT_THAT(reply, HasSubstr("\r\n\r\n/1abcHTTP/1.1 201"));
+  EXPECT_THAT(reply, testing::EndsWith("/2"));
+}
+
+TEST_P(HttpTest, RefusesOversizedAndMalformedRequests) {
+  EXPECT_EQ(send_request({"POST", "/", {}, std::string(5000000, 'x')})->status, 413);
+  EXPECT_EQ(send_request({"GET", "/" + std::string(20000, 'x')})->status, 413);
+  EXPECT_THAT(exchange_bytes("not http\r\n\r\n", "}}"), StartsWith("HTTP/1.1 400"));
+}
+
+TEST_P(HttpTest, SendsNoHeaderWithALineBreak) {
+  const http::Headers headers{{"name", "a\r\nother: b"}};
+  EXPECT_TRUE(send_request({.headers = headers}).has_error(ErrorCode::kInvalidArgument));
+  set_response({.headers = headers});
+  EXPECT_FALSE(send_request({}));
+}
+
+TEST_P(HttpTest, ClosesAStalledRequest) {
+  options.io_timeout = 20ms;
+  start_server();
+  EXPECT_EQ(exchange_bytes("GET / HT", "HTTP"), "");
+}
+
+TEST_P(HttpTest, ReportsATruncatedStreamedBody) {
+  set_response({.body_reader = create_part_reader({{"ab"}, {"c"}, {""}})});
+  EXPECT_EQ(send_request({})->body, "abc");
+  set_response({.body_reader = create_part_reader({{"ab"}, Error{}})});
+  EXPECT_TRUE(send_request({}).has_error(ErrorCode::kUnknownOutcome));
+}
+
+TEST_P(HttpTest, DestroysTheReaderOfAnAbandonedStream) {
+  const Promise<> destroyed;
+  handler = [&](const http::Request&) {
+    const std::shared_ptr<void> guard(nullptr, [destroyed](void*) { destroyed.resolve({}); });
+    return make_ready_future(http::Response{
+        .body_reader = [guard] { return make_ready_future<Result<std::string>>({"part"}); }});
+  };
+  Result<http::Response> response = loop.run_until_ready(client->open_stream(origin, {}, 30s, 30s));
+  EXPECT_THAT(*loop.run_until_ready(response->body_reader()), StartsWith("part"));
+  response->body_reader();
+  response->body_reader = nullptr;
+  loop.run_until_ready(destroyed.get_future());
+}
+
+TEST_P(HttpTest, DistinguishesUnsentRequestsFromUnknownOutcomes) {
+  EXPECT_TRUE(send_request({}));
+  start_server();
+  EXPECT_TRUE(send_request({})) << "the closed connection must not be reused";
+  const Promise<http::Response> response;
+  handler = [&](const http::Request&) { return response.get_future(); };
+  EXPECT_TRUE(send_request({}, 50ms).has_error(ErrorCode::kUnknownOutcome));
+  server.reset();
+  EXPECT_TRUE(send_request({}).has_error(ErrorCode::kUnavailable));
+}
+
+INSTANTIATE_TEST_SUITE_P(Families, HttpTest, testing::Values("127.0.0.1:0", "[::1]:0"),
+                         [](const auto& info) { return info.index == 0 ? "Ipv4" : "Ipv6"; });
+
+}  // namespace
+}  // namespace cuckoo::platform

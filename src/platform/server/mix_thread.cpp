@@ -1,0 +1,89 @@
+#include "platform/server/mix_thread.h"
+
+#include "base/log.h"
+#include "platform/event_loop.h"
+#include "platform/server/scheduling.h"
+
+namespace cuckoo::platform {
+namespace {
+
+/// Bounds the time spent receiving, so that a flood cannot keep the thread from mixing.
+constexpr int kMaxBatchesPerIteration = 32;
+/// If the sockets were read longer ago than this, as after a preemption, they are read again before
+/// mixing. Otherwise a frame that arrived before its deadline would be concealed.
+constexpr Duration kMaxReceiveAge = 500us;
+/// Bounds the time that stopping the thread takes.
+constexpr Duration kMaxSleep = 100ms;
+
+size_t get_family_index(const SocketAddress& address) { return address.is_ipv4() ? 0 : 1; }
+
+}  // namespace
+
+Result<SocketAddress> MixThread::listen(const SocketAddress& address) {
+  Result<std::unique_ptr<MediaSocket>> socket = MediaSocket::open(address);
+  if (!socket) return socket.error();
+  return (sockets_[get_family_index(address)] = std::move(*socket))->get_address();
+}
+
+void MixThread::start(mixer::MixLoop& mix_loop, size_t thread_index, std::vector<int> cores) {
+  thread_index_ = thread_index;
+  thread_ = std::jthread([this, &mix_loop, cores = std::move(cores)](const std::stop_token& stop) {
+    pthread_setname_np(pthread_self(), ("mix-" + std::to_string(thread_index_)).c_str());
+    pin_thread(cores);
+    RealTimePolicy policy;
+    if (!policy.is_permitted() && thread_index_ == 0) {
+      log_info("other processes can delay the mix threads: set RLIMIT_RTPRIO to 1 (ulimit -r 1)");
+    }
+    while (!stop.stop_requested()) policy.sleep_until(run_iteration(mix_loop));
+  });
+  pthread_getcpuclockid(thread_.native_handle(), &cpu_clock_);
+}
+
+Time MixThread::receive_datagrams(mixer::MixLoop& mix_loop) {
+  Time now = platform::read_monotonic_clock();
+  bool has_more = true;
+  for (int batch = 0; has_more && batch < kMaxBatchesPerIteration; ++batch) {
+    has_more = false;
+    for (const std::unique_ptr<MediaSocket>& socket : sockets_) {
+      if (socket) has_more |= socket->receive_batch(mix_loop);
+    }
+    const Time batch_start = std::exchange(now, platform::read_monotonic_clock());
+    has_more |= now - batch_start > kMaxReceiveAge;
+  }
+  return now;
+}
+
+Time MixThread::run_iteration(mixer::MixLoop& mix_loop) {
+  const Time now = receive_datagrams(mix_loop);
+  const Time next_poll_time = std::min(mix_loop.poll(now), now + kMaxSleep);
+  for (const std::unique_ptr<MediaSocket>& socket : sockets_) {
+    if (socket) socket->flush();
+  }
+  return next_poll_time;
+}
+
+void MixThread::send_datagram(const SocketAddress& destination, ByteSpan datagram) {
+  if (const auto& socket = sockets_[get_family_index(destination)]) {
+    socket->queue_datagram(destination, datagram);
+  }
+}
+
+void MixThread::collect_metrics(Metrics& metrics) const {
+  const std::map<std::string, std::string> labels{{"thread", std::to_string(thread_index_)}};
+  double receive_drop_count = 0;
+  double send_drop_count = 0;
+  for (const std::unique_ptr<MediaSocket>& socket : sockets_) {
+    if (!socket) continue;
+    receive_drop_count += socket->get_receive_drop_count();
+    send_drop_count += socket->get_send_drop_count();
+  }
+  metrics.push_back({"cuckoo_udp_receive_drops_total",
+                     "Datagrams dropped because the socket's receive buffer was full.",
+                     receive_drop_count, labels});
+  metrics.push_back({"cuckoo_udp_send_drops_total", "Datagrams that the kernel refused to send.",
+                     send_drop_count, labels});
+  metrics.push_back({"cuckoo_mix_thread_cpu_seconds_total", "User and kernel time of a mix thread.",
+                     to_seconds(read_cpu_time(cpu_clock_)), labels});
+}
+
+}  // namespace cuckoo::platform

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <thread>
+
+#include "base/metrics.h"
+#include "mixer/realtime/mix_loop.h"
+#include "platform/server/media_socket.h"
+
+namespace cuckoo::platform {
+
+/// Drives one mixer::MixLoop on its own thread, and is that loop's socket.
+class MixThread final : public DatagramSender {
+ public:
+  /// Opens the socket of `address`'s family, and returns the bound address. Call before start().
+  Result<SocketAddress> listen(const SocketAddress& address);
+
+  /// Runs `mix_loop` on `cores` (empty: on any) until this object is destroyed.
+  void start(mixer::MixLoop& mix_loop, size_t thread_index, std::vector<int> cores);
+
+  void send_datagram(const SocketAddress& destination, ByteSpan datagram) override;
+
+  /// Callable from any thread after start().
+  void collect_metrics(Metrics& metrics) const;
+
+ private:
+  /// Returns the time at which it finished.
+  Time receive_datagrams(mixer::MixLoop& mix_loop);
+  /// Returns when the next iteration is due.
+  Time run_iteration(mixer::MixLoop& mix_loop);
+
+  /// IPv4, then IPv6. Either can be null.
+  std::array<std::unique_ptr<MediaSocket>, 2> sockets_;
+  size_t thread_index_ = 0;
+  clockid_t cpu_clock_{};
+  std::jthread thread_;
+};
+
+}  // namespace cuckoo::platform

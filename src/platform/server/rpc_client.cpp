@@ -1,0 +1,144 @@
+#include "platform/server/rpc_client.h"
+
+#include <fmt/format.h>
+
+namespace cuckoo::platform {
+namespace {
+
+/// Ends an attempt before the kernel's SYN backoff can delay recovery by much.
+constexpr Duration kConnectTimeout = 1500ms;
+constexpr Duration kLivenessInterval = 500ms;
+constexpr size_t kMaxUnsentBytes = 2 * Transport::kMaxMessageBytes;
+/// A batch is held in two more copies while it is sent.
+constexpr size_t kWriteBatchBytes = 64 << 10;
+
+}  // namespace
+
+RpcClient::RpcClient(platform::EventLoop& loop, std::string address, const RpcFrame& hello)
+    : loop_(loop), address_(std::move(address)) {
+  append_frame(hello, output_);
+}
+
+Future<> RpcClient::run_connection(platform::Connector& connector, platform::TlsContext tls,
+                                   Duration delay) {
+  const auto self = shared_from_this();
+  co_await loop_.sleep_for(delay);
+  const Result<platform::StreamPointer> stream =
+      co_await connector.connect(address_, std::move(tls), loop_.now() + kConnectTimeout);
+  if (!stream) {
+    close(stream.error().message);
+    co_return Unit();
+  }
+  stream_ = *stream;
+  schedule_write();
+  monitor_liveness();
+  Future<Error> reading = read_frames(stream_, std::bind_front(&RpcClient::handle_frame, this),
+                                      [this] { silent_check_count_.reset(); });
+  const Error error = co_await reading;
+  close("connection lost: " + error.message);
+  co_return Unit();
+}
+
+Transport::Reply RpcClient::call_method(const std::string& method,
+                                        const Transport::RequestParts& parts, Duration timeout) {
+  const uint64_t call_id = ++last_call_id_;
+  Call call{.unsent_request = Request{method, parts}};
+  for (const auto& part : parts) call.unsent_request->body_size += part->size();
+  Transport::Reply reply = call.promise.get_future();
+  std::optional<Error> refusal;
+  if (call.unsent_request->body_size > Transport::kMaxMessageBytes ||
+      method.size() > kMaxMethodBytes) {
+    refusal = {ErrorCode::kInvalidArgument,
+               fmt::format("{} exceeds {} bytes", method, Transport::kMaxMessageBytes)};
+  } else if (unsent_bytes_ >= kMaxUnsentBytes) {
+    refusal = {ErrorCode::kUnavailable, fmt::format("the send queue to {} is full", address_)};
+  }
+  if (refusal) {
+    loop_.post_callback([promise = call.promise, refusal] { promise.resolve(*refusal); });
+    return reply;
+  }
+  unsent_bytes_ += call.unsent_request->get_queued_size();
+  calls_.emplace_hint(calls_.end(), call_id, std::move(call));
+  last_call_time_ = loop_.now();
+  loop_.schedule_at(last_call_time_ + timeout, [weak_self = weak_from_this(), call_id] {
+    if (const auto self = weak_self.lock()) self->fail_call(call_id, "timed out");
+  });
+  schedule_write();
+  return reply;
+}
+
+// Deferred, so that all calls made by the current callback share one write.
+void RpcClient::schedule_write() {
+  if (!stream_ || std::exchange(is_writing_, true)) return;
+  loop_.post_callback([self = shared_from_this()] { self->write_requests(); });
+}
+
+Detached RpcClient::write_requests() {
+  const auto self = shared_from_this();
+  while (!is_closed_) {
+    for (auto entry = calls_.upper_bound(last_sent_call_id_);
+         entry != calls_.end() && output_.size() < kWriteBatchBytes; ++entry) {
+      std::optional<Request>& request = entry->second.unsent_request;
+      append_frame_start({RpcFrame::Kind::kRequest, entry->first, std::move(request->method)},
+                         request->body_size, output_);
+      for (const auto& part : request->parts) output_ += *part;
+      unsent_bytes_ -= request->get_queued_size();
+      request.reset();
+      last_sent_call_id_ = entry->first;
+    }
+    if (output_.empty()) break;
+    silent_check_count_ = silent_check_count_.value_or(0);
+    Future<Status> writing = stream_->write_all(std::exchange(output_, {}));
+    const Status status = co_await writing;
+    if (!status) close("connection lost: " + status.error().message);
+  }
+  is_writing_ = false;
+}
+
+void RpcClient::handle_frame(RpcFrame frame) {
+  if (frame.call_id > last_sent_call_id_) return close("reply to a request that was not sent");
+  const auto call = calls_.extract(frame.call_id);
+  if (!call) return;
+  if (frame.kind == RpcFrame::Kind::kError) {
+    call.mapped().promise.resolve(
+        Error{static_cast<ErrorCode>(frame.body[0]), frame.body.substr(1)});
+  } else {
+    call.mapped().promise.resolve(std::move(frame.body));
+  }
+}
+
+void RpcClient::fail_call(uint64_t call_id, std::string_view reason) {
+  const auto entry = calls_.extract(call_id);
+  if (!entry) return;
+  const Call& call = entry.mapped();
+  if (call.unsent_request) unsent_bytes_ -= call.unsent_request->get_queued_size();
+  call.promise.resolve(
+      Error{call.unsent_request ? ErrorCode::kUnavailable : ErrorCode::kUnknownOutcome,
+            fmt::format("call to {} failed: {}", address_, reason)});
+}
+
+// Counts checks instead of time, so that a pause of this process is not taken for the peer's.
+Detached RpcClient::monitor_liveness() {
+  const auto self = shared_from_this();
+  while (!is_closed_) {
+    // Aligned, so that all connections share one wake-up.
+    co_await loop_.sleep_for(kLivenessInterval -
+                             loop_.now().time_since_epoch() % kLivenessInterval);
+    if (silent_check_count_ && ++*silent_check_count_ > kSilenceTimeout / kLivenessInterval) {
+      close("the peer stopped responding");
+    } else if (silent_check_count_ || !calls_.empty()) {
+      append_frame({.kind = RpcFrame::Kind::kKeepAlive}, output_);
+      schedule_write();
+    } else if (loop_.now() - last_call_time_ > kIdleTimeout) {
+      close("idle");
+    }
+  }
+}
+
+void RpcClient::close(std::string_view reason) {
+  is_closed_ = true;
+  if (stream_) stream_->close();
+  while (!calls_.empty()) fail_call(calls_.begin()->first, reason);
+}
+
+}  // namespace cuckoo::platform

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/transport.h"
+#include "platform/event_loop.h"
+#include "platform/server/rpc_frame.h"
+
+namespace cuckoo::platform {
+
+/// The calling side of one connection. Once it has closed, it is replaced instead of reopened.
+class RpcClient : public std::enable_shared_from_this<RpcClient> {
+ public:
+  /// A peer that owes a reply and sends nothing for this long is disconnected.
+  static constexpr Duration kSilenceTimeout = 2s;
+  static constexpr Duration kIdleTimeout = 60s;
+
+  RpcClient(platform::EventLoop& loop, std::string address, const RpcFrame& hello);
+
+  /// Connects after `delay` and carries calls. Resolves when the client has closed.
+  Future<> run_connection(platform::Connector& connector, platform::TlsContext tls, Duration delay);
+
+  /// See Transport::call_with_parts(). Requires !is_closed().
+  Transport::Reply call_method(const std::string& method, const Transport::RequestParts& parts,
+                               Duration timeout);
+
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
+
+ private:
+  struct Request {
+    std::string method;
+    Transport::RequestParts parts;
+    size_t body_size = 0;
+
+    [[nodiscard]] size_t get_queued_size() const { return sizeof(Request) + body_size; }
+  };
+  struct Call {
+    Promise<Result<std::string>> promise;
+    /// Reset when it is passed to the stream.
+    std::optional<Request> unsent_request;
+  };
+
+  void schedule_write();
+  Detached write_requests();
+  void handle_frame(RpcFrame frame);
+  void fail_call(uint64_t call_id, std::string_view reason);
+  Detached monitor_liveness();
+  void close(std::string_view reason);
+
+  platform::EventLoop& loop_;
+  std::string address_;
+  platform::StreamPointer stream_;
+  std::map<uint64_t, Call> calls_;
+  uint64_t last_call_id_ = 0;
+  uint64_t last_sent_call_id_ = 0;
+  size_t unsent_bytes_ = 0;
+  /// Frames for the next write.
+  std::string output_;
+  Time last_call_time_;
+  /// Liveness checks since the first request that no input has followed; empty if there is none.
+  std::optional<int> silent_check_count_;
+  bool is_writing_ = false;
+  bool is_closed_ = false;
+};
+
+}  // namespace cuckoo::platform

@@ -1,0 +1,49 @@
+#include "platform/server/scheduling.h"
+
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+
+#include <thread>
+
+namespace cuckoo::platform {
+namespace {
+
+TEST(SleepDeficitTest, ToleratesABurstButNotSustainedSaturation) {
+  SleepDeficit deficit;
+  for (int burst = 0; burst < 3; ++burst) {
+    EXPECT_FALSE(deficit.record_window(100ms, 25ms, 75ms));
+    EXPECT_FALSE(deficit.record_window(100ms, 0ms, 100ms));
+    EXPECT_FALSE(deficit.record_window(100ms, 0ms, 100ms));
+  }
+  EXPECT_TRUE(deficit.record_window(100ms, 0ms, 100ms));
+  EXPECT_TRUE(deficit.record_window(100ms, 5ms, 90ms));
+  EXPECT_FALSE(deficit.record_window(100ms, 12ms, 88ms));
+}
+
+TEST(SleepDeficitTest, IgnoresAThreadThatIsKeptOffItsCore) {
+  SleepDeficit deficit;
+  for (int window = 0; window < 10; ++window) EXPECT_FALSE(deficit.record_window(100ms, 0ms, 50ms));
+}
+
+long count_voluntary_switches() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nvcsw;
+}
+
+TEST(ThreadedRealTimePolicyTest, MakesASaturatedThreadSleepAndKeepsItsPolicy) {
+  const std::jthread thread([] {
+    RealTimePolicy policy;
+    const long expected_count = count_voluntary_switches() + (policy.is_permitted() ? 20 : 0);
+    while (count_voluntary_switches() < expected_count && read_cpu_time() < 10s) {
+      const Duration batch_end = read_cpu_time() + 2ms;
+      while (read_cpu_time() < batch_end) continue;
+      policy.sleep_until(Time());
+    }
+    EXPECT_GE(count_voluntary_switches(), expected_count);
+    EXPECT_EQ(sched_getscheduler(0), policy.is_permitted() ? SCHED_FIFO : SCHED_OTHER);
+  });
+}
+
+}  // namespace
+}  // namespace cuckoo::platform

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/datagram.h"
+#include "base/scheduler.h"
+#include "platform/tls.h"
+
+namespace cuckoo::platform {
+
+/// A connected byte stream, held by shared_ptr. At most one read and one write may be pending.
+/// Failures have the code kUnknownOutcome.
+class Stream : public std::enable_shared_from_this<Stream> {
+ public:
+  explicit Stream(Scheduler& scheduler) : scheduler_(scheduler) {}
+  virtual ~Stream() = default;
+
+  /// Returns bytes that stay valid until the next read, or none at the end of the stream.
+  virtual Future<Result<std::string_view>> read_some() = 0;
+  virtual Future<Status> write_all(std::string bytes) = 0;
+  /// Makes pending and later operations fail. None of them resolves before close() returns.
+  virtual void close() = 0;
+  /// True if neither end has closed the stream and there is nothing to read.
+  [[nodiscard]] virtual bool is_reusable() = 0;
+  [[nodiscard]] virtual SocketAddress get_remote_address() const = 0;
+
+  /// Closes the stream at `deadline`, unless another call replaces the deadline first.
+  void set_deadline(Time deadline);
+
+ protected:
+  [[nodiscard]] bool has_timed_out() const { return has_timed_out_; }
+
+ private:
+  void check_deadline(Time timer_time);
+
+  Scheduler& scheduler_;
+  Time deadline_ = Time::max();
+  Time timer_time_ = Time::max();
+  bool has_timed_out_ = false;
+};
+
+using StreamPointer = std::shared_ptr<Stream>;
+
+/// Opens outgoing streams.
+class Connector {
+ public:
+  virtual ~Connector() = default;
+  /// `address` is "HOST:PORT". A null `tls` gives plain TCP. Fails with kUnavailable.
+  virtual Future<Result<StreamPointer>> connect(std::string address, TlsContext tls,
+                                                Time deadline) = 0;
+};
+
+}  // namespace cuckoo::platform

@@ -1,0 +1,309 @@
+#include "platform/tcp.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/write.hpp>
+
+#include "base/log.h"
+#include "platform/native_address.h"
+#include "platform/tls_session.h"
+
+namespace cuckoo::platform {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr Duration kHandshakeTimeout = 5s;
+constexpr Duration kAcceptRetryDelay = 100ms;
+
+/// Doubles whenever a read fills it, and halves after many small reads.
+class ReadBuffer {
+ public:
+  /// Invalidates the bytes of earlier reads.
+  std::span<char> prepare_input() {
+    if (size_ != next_size_) {
+      size_ = next_size_;
+      bytes_ = std::make_unique_for_overwrite<char[]>(kInputOffset + size_);
+    }
+    return get_bytes().subspan(kInputOffset);
+  }
+
+  std::string_view commit_input(size_t size) {
+    small_read_count_ = size < size_ / 4 ? small_read_count_ + 1 : 0;
+    if (size == size_) next_size_ = std::min(2 * size_, kMaxSize);
+    if (small_read_count_ == kMaxSmallReadCount) {
+      small_read_count_ = 0;
+      next_size_ = std::max(size_ / 2, kMinSize);
+    }
+    return {&bytes_[kInputOffset], size};
+  }
+
+  std::span<char> get_bytes() { return {bytes_.get(), kInputOffset + size_}; }
+
+ private:
+  /// Leaves space to decrypt the input within the buffer.
+  static constexpr size_t kInputOffset = TlsSession::kMaxRecordBytes;
+  static constexpr size_t kMinSize = 8 << 10;
+  static constexpr size_t kMaxSize = 1 << 20;
+  static constexpr size_t kMaxSmallReadCount = 64;
+
+  std::unique_ptr<char[]> bytes_;
+  size_t size_ = 0;
+  size_t next_size_ = kMinSize;
+  size_t small_read_count_ = 0;
+};
+
+class TcpStream final : public Stream {
+ public:
+  explicit TcpStream(EventLoop& loop) : Stream(loop), socket_(loop.get_io_context()) {}
+
+  tcp::socket& get_socket() { return socket_; }
+
+  /// Prepares the connected socket. `server_name` is empty on the accepting side.
+  Future<Status> perform_handshake(TlsContext context, std::string server_name) {
+    error_code error;
+    std::ignore = socket_.set_option(tcp::no_delay(true), error);
+    if (!context) co_return Status();
+    tls_.emplace(std::move(context), server_name);
+    while (true) {
+      const Result<bool> is_complete = tls_->continue_handshake();
+      // After a failure, the output is the alert that tells the peer why.
+      auto sending = send_bytes(tls_->extract_output());
+      const Status status = co_await sending;
+      if (!is_complete) co_return is_complete.error();
+      if (!status || *is_complete) co_return status;
+      const Result<std::string_view> input = co_await receive_bytes();
+      if (!input) co_return input.error();
+      tls_->set_input(*input);
+    }
+  }
+
+  Future<Status> connect(const std::vector<tcp::endpoint>& endpoints) {
+    const Completion completion = make_completion();
+    asio::async_connect(socket_, endpoints, completion);
+    return completion.promise.get_future();
+  }
+
+  Future<Result<std::string_view>> read_some() override {
+    return tls_ ? receive_plaintext() : receive_bytes();
+  }
+
+  Future<Status> write_all(std::string bytes) override {
+    if (!tls_) return send_bytes(std::move(bytes));
+    const Status status = tls_->encrypt_bytes(bytes);
+    return status ? send_bytes(tls_->extract_output()) : make_ready_future(status);
+  }
+
+  void close() override {
+    error_code error;
+    std::ignore = socket_.close(error);
+  }
+
+  [[nodiscard]] SocketAddress get_remote_address() const override {
+    error_code error;
+    return from_endpoint(socket_.remote_endpoint(error));
+  }
+
+  bool is_reusable() override {
+    pollfd request{.fd = socket_.native_handle(), .events = POLLIN};
+    return socket_.is_open() && !has_unread_tls_input() && poll(&request, 1, 0) == 0;
+  }
+
+ private:
+  /// An Asio completion handler that keeps the stream alive and resolves `promise`.
+  struct Completion {
+    void operator()(error_code error, const auto&... /*results*/) const {
+      promise.resolve(error ? Status(stream->convert_error(error)) : Status());
+    }
+    std::shared_ptr<TcpStream> stream;
+    Promise<Status> promise;
+  };
+
+  [[nodiscard]] bool has_unread_tls_input() const {
+    return tls_ && (tls_->has_input() || tls_->get_end_status().has_value());
+  }
+
+  Future<Status> send_bytes(std::string bytes) {
+    auto owner = std::make_unique<std::string>(std::move(bytes));
+    const asio::const_buffer buffer = asio::buffer(*owner);
+    const Completion completion = make_completion();
+    // The default completion condition would send at most 64 KiB per system call.
+    asio::async_write(
+        socket_, buffer, [](error_code error, size_t) { return error ? 0 : SIZE_MAX; },
+        [completion, owner = std::move(owner)](error_code error, size_t) { completion(error); });
+    return completion.promise.get_future();
+  }
+
+  Future<Result<std::string_view>> receive_bytes() {
+    const Promise<Result<std::string_view>> promise;
+    auto handler = [this, self = shared_from_this(), promise](error_code error, size_t size) {
+      // Only a close_notify record shows that a TLS stream was not truncated.
+      if (error && (tls_ || error != asio::error::eof))
+        return promise.resolve(convert_error(error));
+      promise.resolve(read_buffer_.commit_input(size));
+    };
+    const std::span<char> input = read_buffer_.prepare_input();
+    socket_.async_read_some(asio::buffer(input.data(), input.size()), std::move(handler));
+    return promise.get_future();
+  }
+
+  Future<Result<std::string_view>> receive_plaintext() {
+    while (true) {
+      if (has_unread_tls_input()) {
+        co_await yield_to_loop();
+        if (!socket_.is_open()) co_return convert_error(asio::error::operation_aborted);
+      } else {
+        const Result<std::string_view> input = co_await receive_bytes();
+        if (!input) co_return input;
+        tls_->set_input(*input);
+      }
+      const std::span<char> plaintext = read_buffer_.get_bytes();
+      const size_t size = tls_->decrypt_input(plaintext);
+      const std::optional<Status>& end_status = tls_->get_end_status();
+      if (size == 0 && !end_status) continue;
+      if (size == 0 && !*end_status) co_return end_status->error();
+      co_return std::string_view(plaintext.data(), size);
+    }
+  }
+
+  Future<> yield_to_loop() {
+    const Promise<> promise;
+    asio::post(socket_.get_executor(),
+               [self = shared_from_this(), promise] { promise.resolve({}); });
+    return promise.get_future();
+  }
+
+  Completion make_completion() { return {std::static_pointer_cast<TcpStream>(shared_from_this())}; }
+
+  [[nodiscard]] Error convert_error(error_code error) const {
+    return {ErrorCode::kUnknownOutcome, has_timed_out() ? "timed out" : error.message()};
+  }
+
+  tcp::socket socket_;
+  std::optional<TlsSession> tls_;
+  ReadBuffer read_buffer_;
+};
+
+using Endpoints = Result<std::vector<tcp::endpoint>>;
+
+/// Returns the host of "HOST:PORT", without the brackets of an IPv6 address.
+std::string get_host(const std::string& address) {
+  const std::string host = address.substr(0, address.rfind(':'));
+  return host.starts_with('[') && host.size() > 2 ? host.substr(1, host.size() - 2) : host;
+}
+
+Future<Endpoints> resolve_address(EventLoop& loop, const std::string& address, Time deadline) {
+  const Promise<Endpoints> promise;
+  if (const Result<SocketAddress> literal = parse_socket_address(address)) {
+    promise.resolve(std::vector{to_endpoint<tcp::endpoint>(*literal)});
+    return promise.get_future();
+  }
+  const auto resolver = std::make_shared<tcp::resolver>(loop.get_io_context());
+  resolver->async_resolve(
+      get_host(address), address.substr(address.rfind(':') + 1), tcp::resolver::numeric_service,
+      [resolver, promise](error_code error, const tcp::resolver::results_type& results) {
+        if (error) return promise.resolve(Error{ErrorCode::kUnavailable, error.message()});
+        promise.resolve(std::vector<tcp::endpoint>(results.begin(), results.end()));
+      });
+  loop.schedule_at(deadline, [promise] {
+    promise.resolve(Error{ErrorCode::kUnavailable, "name resolution timed out"});
+  });
+  return promise.get_future();
+}
+
+class TcpConnector final : public Connector {
+ public:
+  explicit TcpConnector(EventLoop& loop) : loop_(loop) {}
+
+  Future<Result<StreamPointer>> connect(std::string address, TlsContext tls,
+                                        Time deadline) override {
+    const auto stream = std::make_shared<TcpStream>(loop_);
+    const Endpoints endpoints = co_await resolve_address(loop_, address, deadline);
+    Status status = endpoints ? Status() : endpoints.error();
+    stream->set_deadline(deadline);
+    if (status) status = co_await stream->connect(*endpoints);
+    if (status) status = co_await stream->perform_handshake(tls, get_host(address));
+    stream->set_deadline(Time::max());
+    if (status) co_return StreamPointer(stream);
+    co_return Error{ErrorCode::kUnavailable,
+                    fmt::format("cannot connect to {}: {}", address, status.error().message)};
+  }
+
+ private:
+  EventLoop& loop_;
+};
+
+/// The part of a listener that its pending operations keep alive.
+struct Acceptor : std::enable_shared_from_this<Acceptor> {
+  Acceptor(EventLoop& loop, TlsContext tls, StreamHandler handler)
+      : loop(loop), tls(std::move(tls)), handler(std::move(handler)) {}
+
+  void accept_next() {
+    const auto stream = std::make_shared<TcpStream>(loop);
+    socket.async_accept(
+        stream->get_socket(), [this, self = shared_from_this(), stream](error_code error) {
+          if (!socket.is_open()) return;
+          if (error) {
+            log_warning("cannot accept a connection: {}", error.message());
+            return loop.schedule_after(kAcceptRetryDelay, [self] { self->accept_next(); });
+          }
+          accept_next();
+          start_stream(stream);
+        });
+  }
+
+  void start_stream(const std::shared_ptr<TcpStream>& stream) {
+    stream->set_deadline(loop.now() + kHandshakeTimeout);
+    stream->perform_handshake(tls, "").then(
+        [self = shared_from_this(), stream](const Status& status) {
+          stream->set_deadline(Time::max());
+          if (status && self->socket.is_open()) self->handler(stream);
+        });
+  }
+
+  EventLoop& loop;
+  TlsContext tls;
+  StreamHandler handler;
+  tcp::acceptor socket{loop.get_io_context()};
+};
+
+class TcpListener final : public Listener {
+ public:
+  explicit TcpListener(std::shared_ptr<Acceptor> acceptor) : acceptor_(std::move(acceptor)) {}
+  ~TcpListener() override { acceptor_->socket.close(); }
+
+  [[nodiscard]] SocketAddress get_address() const override {
+    return from_endpoint(acceptor_->socket.local_endpoint());
+  }
+
+ private:
+  std::shared_ptr<Acceptor> acceptor_;
+};
+
+}  // namespace
+
+std::shared_ptr<Connector> create_tcp_connector(EventLoop& loop) {
+  return std::make_shared<TcpConnector>(loop);
+}
+
+Result<std::unique_ptr<Listener>> listen_tcp(EventLoop& loop, const SocketAddress& address,
+                                             TlsContext tls, StreamHandler handler) {
+  const auto acceptor = std::make_shared<Acceptor>(loop, std::move(tls), std::move(handler));
+  try {
+    acceptor->socket = tcp::acceptor(loop.get_io_context(), to_endpoint<tcp::endpoint>(address));
+  } catch (const boost::system::system_error& error) {
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("cannot listen on TCP {}: {}", format_socket_address(address),
+                             error.code().message())};
+  }
+  acceptor->accept_next();
+  return std::unique_ptr<Listener>(std::make_unique<TcpListener>(acceptor));
+}
+
+}  // namespace cuckoo::platform

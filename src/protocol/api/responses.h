@@ -1,0 +1,24 @@
+#pragma once
+
+#include <google/protobuf/message.h>
+
+#include "base/http/http.h"
+
+namespace cuckoo::api {
+
+inline const std::string kJsonContentType = "application/json";
+inline const std::string kProtobufContentType = "application/x-protobuf";
+
+http::Response make_json_response(const google::protobuf::Message& body, int status = 200);
+/// Returns binary protobuf if that is the request's Accept header, and otherwise JSON.
+http::Response make_negotiated_response(const http::Request& request,
+                                        const google::protobuf::Message& body);
+
+/// Sets the HTTP status for `error.code`, and Retry-After where a retry can succeed.
+http::Response make_error_response(const Error& error);
+
+/// The inverse of make_error_response(). A body in another form, such as a proxy's, gives
+/// kUnknownOutcome.
+Error parse_error_response(const http::Response& response);
+
+}  // namespace cuckoo::api

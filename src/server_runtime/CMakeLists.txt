@@ -1,1 +1,0 @@
-cuckoo_add_module(server_runtime DEPENDS cuckoo_metadata cuckoo_runtime)

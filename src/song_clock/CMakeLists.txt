@@ -1,1 +1,0 @@
-cuckoo_add_module(song_clock DEPENDS cuckoo_common)

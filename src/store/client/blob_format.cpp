@@ -1,0 +1,207 @@
+#include "store/client/blob_format.h"
+
+#include <fmt/core.h>
+#include <isa-l/crc.h>
+
+#include <algorithm>
+
+#include "base/frame.h"
+
+namespace cuckoo::store {
+namespace {
+
+constexpr char kBlobVersion = 1;
+constexpr size_t kChecksumBytes = 4;
+constexpr size_t kFrameHeaderBytes = 8;
+
+uint32_t extend_crc32c(uint32_t state, std::string_view bytes) {
+  return crc32_iscsi(const_cast<uint8_t*>(as_byte_span(bytes).data()),
+                     static_cast<int>(bytes.size()), state);
+}
+
+uint32_t compute_checksum(std::string_view bytes, TakeId take_id, BlobKey key) {
+  std::string name;
+  name.reserve(kEncodedTakeIdBytes + sizeof(BlobKey));
+  append_take_id(name, take_id);
+  append_blob_key(name, key);
+  return ~extend_crc32c(extend_crc32c(UINT32_MAX, name), bytes);
+}
+
+bool parse_frames(std::string_view body, uint32_t block_index, std::vector<ChunkFrame>& frames) {
+  if (block_index >= UINT32_MAX / kBlockFrames) return false;
+  while (!body.empty()) {
+    if (body.size() < kFrameHeaderBytes) return false;
+    const auto member_id = consume_big_endian<uint32_t>(body);
+    const auto offset = consume_big_endian<uint16_t>(body);
+    const auto size = consume_big_endian<uint16_t>(body);
+    if (offset >= kBlockFrames || size > kMaxPayloadBytes || size > body.size()) return false;
+    frames.push_back({member_id, block_index * kBlockFrames + offset, body.substr(0, size)});
+    body.remove_prefix(size);
+  }
+  return true;
+}
+
+}  // namespace
+
+BlobRuns encode_blob_runs(std::span<const BlobKey> keys) {
+  BlobRuns runs;
+  pb::BlobRun* run = nullptr;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    const BlobKey& key = keys[index];
+    if (run == nullptr || !key.has_same_block(keys[index - 1]) ||
+        key.id != keys[index - 1].id + 1) {
+      run = runs.Add();
+      run->set_segment(key.segment);
+      run->set_block_index(key.block_index);
+      run->set_first_id(key.id);
+    }
+    run->set_count(run->count() + 1);
+  }
+  return runs;
+}
+
+Result<BlobKeys> decode_blob_runs(const BlobRuns& runs, size_t max_key_count) {
+  BlobKeys keys;
+  for (const pb::BlobRun& run : runs) {
+    if (keys.size() + run.count() > max_key_count) {
+      return Error{ErrorCode::kInvalidArgument,
+                   fmt::format("the blob list has more than {} entries", max_key_count)};
+    }
+    for (uint32_t offset = 0; offset < run.count(); ++offset) {
+      const BlobKey key{run.segment(), run.block_index(), run.first_id() + offset};
+      if (!keys.empty() && key <= keys.back()) {
+        return Error{ErrorCode::kInvalidArgument, "the blob list is not ascending"};
+      }
+      keys.push_back(key);
+    }
+  }
+  return keys;
+}
+
+BlobKeys subtract_keys(const BlobKeys& keys, const BlobKeys& excluded_keys) {
+  BlobKeys difference;
+  std::ranges::set_difference(keys, excluded_keys, std::back_inserter(difference));
+  return difference;
+}
+
+void append_take_id(std::string& output, TakeId take_id) {
+  append_big_endian(output, take_id.room_id);
+  append_big_endian(output, take_id.number);
+}
+
+TakeId consume_take_id(std::string_view& input) {
+  return {consume_big_endian<uint64_t>(input), consume_big_endian<uint32_t>(input)};
+}
+
+void append_blob_key(std::string& output, BlobKey key) {
+  append_big_endian(output, key.segment);
+  append_big_endian(output, key.block_index);
+  append_big_endian(output, key.id);
+}
+
+BlobKey consume_blob_key(std::string_view& input) {
+  return {consume_big_endian<uint32_t>(input), consume_big_endian<uint32_t>(input),
+          consume_big_endian<uint64_t>(input)};
+}
+
+std::string start_blob() { return {kBlobVersion}; }
+
+void finish_blob(std::string& blob, TakeId take_id, BlobKey key) {
+  append_big_endian(blob, compute_checksum(blob, take_id, key));
+}
+
+std::optional<std::string_view> open_blob(std::string_view blob, TakeId take_id, BlobKey key) {
+  if (blob.size() < 1 + kChecksumBytes || blob[0] != kBlobVersion) return std::nullopt;
+  const std::string_view covered = blob.substr(0, blob.size() - kChecksumBytes);
+  blob.remove_prefix(covered.size());
+  if (consume_big_endian<uint32_t>(blob) != compute_checksum(covered, take_id, key)) {
+    return std::nullopt;
+  }
+  return covered.substr(1);
+}
+
+void append_chunk_frame(std::string& blob, const ChunkFrame& frame) {
+  append_big_endian<uint64_t>(blob, uint64_t{frame.member_id} << 32 |
+                                        frame.frame_index % kBlockFrames << 16 |
+                                        frame.payload.size());
+  blob.append(frame.payload);
+}
+
+pb::Chunk finish_chunk(std::string blob, TakeId take_id, BlobKey key) {
+  finish_blob(blob, take_id, key);
+  pb::Chunk chunk;
+  chunk.set_room_id(take_id.room_id);
+  chunk.set_take_number(take_id.number);
+  chunk.set_segment(key.segment);
+  chunk.set_block_index(key.block_index);
+  chunk.set_id(key.id);
+  chunk.set_blob(std::move(blob));
+  return chunk;
+}
+
+bool parse_chunk(std::string_view blob, TakeId take_id, BlobKey key,
+                 std::vector<ChunkFrame>& frames) {
+  const size_t initial_count = frames.size();
+  const auto body = open_blob(blob, take_id, key);
+  if (body && parse_frames(*body, key.block_index, frames)) return true;
+  frames.resize(initial_count);
+  return false;
+}
+
+std::string encode_manifest_blob(const SealedTake& sealed, TakeId take_id, uint64_t manifest_id) {
+  pb::SealedTake message;
+  *message.mutable_manifest() = sealed.manifest;
+  *message.mutable_chunks() = encode_blob_runs(sealed.chunk_keys);
+  std::string blob = start_blob();
+  message.AppendToString(&blob);
+  finish_blob(blob, take_id, make_manifest_key(manifest_id));
+  return blob;
+}
+
+std::optional<SealedTake> parse_manifest_blob(std::string_view blob, TakeId take_id,
+                                              uint64_t manifest_id) {
+  const auto body = open_blob(blob, take_id, make_manifest_key(manifest_id));
+  pb::SealedTake message;
+  if (!body || !message.ParseFromArray(body->data(), static_cast<int>(body->size()))) {
+    return std::nullopt;
+  }
+  Result<BlobKeys> chunk_keys = decode_blob_runs(message.chunks());
+  if (!chunk_keys) return std::nullopt;
+  return SealedTake{std::move(*message.mutable_manifest()), std::move(*chunk_keys)};
+}
+
+std::optional<std::string> erase_members(std::string_view blob, TakeId take_id, BlobKey key,
+                                         std::span<const MemberId> member_ids) {
+  if (member_ids.empty()) return std::nullopt;
+  if (key.is_manifest()) {
+    std::optional<SealedTake> sealed = parse_manifest_blob(blob, take_id, key.id);
+    if (!sealed || !erase_members(sealed->manifest, member_ids)) return std::nullopt;
+    return encode_manifest_blob(*sealed, take_id, key.id);
+  }
+  std::vector<ChunkFrame> frames;
+  parse_chunk(blob, take_id, key, frames);
+  const size_t erased_count = std::erase_if(frames, [&](const ChunkFrame& frame) {
+    return std::ranges::count(member_ids, frame.member_id) != 0;
+  });
+  if (erased_count == 0) return std::nullopt;
+  std::string rewritten = start_blob();
+  for (const ChunkFrame& frame : frames) append_chunk_frame(rewritten, frame);
+  finish_blob(rewritten, take_id, key);
+  return rewritten;
+}
+
+bool erase_members(pb::Manifest& manifest, std::span<const MemberId> member_ids) {
+  auto& erased_ids = *manifest.mutable_erased_member_ids();
+  const int initial_count = erased_ids.size();
+  for (const MemberId member_id : member_ids) {
+    if (std::ranges::count(erased_ids, member_id) != 0) continue;
+    erased_ids.Add(member_id);
+    remove_member(*manifest.mutable_stems(), member_id);
+    remove_member(*manifest.mutable_description()->mutable_participants(), member_id);
+  }
+  std::ranges::sort(erased_ids);
+  manifest.set_revision(1 + erased_ids.size());
+  return erased_ids.size() != initial_count;
+}
+
+}  // namespace cuckoo::store

@@ -1,0 +1,286 @@
+#include "store/client/chunk_replicator.h"
+
+#include <google/protobuf/io/coded_stream.h>
+
+#include <algorithm>
+
+namespace cuckoo::store {
+namespace {
+
+/// A window grows by half per round trip while answers take less than this.
+constexpr Duration kMaxGrowthLatency = kAppendTimeout / 3;
+/// Larger requests make malloc fetch fresh pages from the kernel for each.
+constexpr size_t kMaxBatchBytes = 96 << 10;
+constexpr Duration kProbeInterval = 350ms;
+/// A store that has answered nothing this long after a probe is sent probes only.
+constexpr Duration kProbeTimeout = 750ms;
+/// How long after is_writable() a room's replicas count as needed.
+constexpr Duration kNeededDuration = 5s;
+/// Each send retries this many bytes plus this fraction of the unsaved ones. A backlog of 60 s then
+/// clears in under 30 s, at no more than seven times the live rate.
+constexpr size_t kBacklogBaseBytes = 256 << 10;
+constexpr size_t kBacklogDivisor = 200;
+constexpr Duration kBacklogRefusalAge = 2s;
+/// New rooms are refused once more groups than this are affected by one condition.
+constexpr size_t kRefusalGroupCount = kGroupCount / 10;
+
+/// Returns an AppendRequest with `chunk` alone.
+std::string serialize_request(const pb::Chunk& chunk) {
+  constexpr uint8_t kLengthDelimitedWireType = 2;
+  std::array<uint8_t, 6> header{pb::AppendRequest::kChunksFieldNumber << 3 |
+                                kLengthDelimitedWireType};
+  std::string bytes(header.data(), google::protobuf::io::CodedOutputStream::WriteVarint32ToArray(
+                                       chunk.ByteSizeLong(), &header[1]));
+  chunk.AppendToString(&bytes);
+  return bytes;
+}
+
+}  // namespace
+
+ChunkReplicator::ChunkReplicator(Environment environment, TakeWriter::SavedHandler saved_handler)
+    : environment_(environment),
+      saved_handler_(std::move(saved_handler)),
+      placement_(environment, [this] { update_links(); }) {}
+
+void ChunkReplicator::update_links() {
+  const auto previous_links = std::exchange(links_, {});
+  for (const pb::PlacedStore& store : placement_.get_map()->stores()) {
+    const auto previous = std::ranges::find(previous_links, store.address(), &StoreLink::address);
+    links_.push_back(previous == previous_links.end() ? std::make_shared<StoreLink>() : *previous);
+    links_.back()->address = store.address();
+  }
+}
+
+void ChunkReplicator::add_chunk(const pb::Chunk& chunk, std::vector<uint64_t> receipts,
+                                std::shared_ptr<bool> saved_flag) {
+  const auto pending = std::make_shared<PendingChunk>();
+  pending->room_id = chunk.room_id();
+  pending->creation_time = environment_.scheduler.now();
+  pending->receipts = std::move(receipts);
+  pending->saved_flag = std::move(saved_flag);
+  pending->request_bytes = std::make_shared<std::string>(serialize_request(chunk));
+  unsaved_bytes_ += pending->request_bytes->size();
+  if (!try_start_attempt(pending, pending->creation_time)) {
+    backlog_[get_group_index(pending->room_id)].push_back(pending);
+  }
+}
+
+bool ChunkReplicator::try_start_attempt(const ChunkPointer& chunk, Time now) {
+  if (!placement_.get_map()) return false;
+  const pb::PlacementGroup& group = get_group(*placement_.get_map(), chunk->room_id);
+  const auto is_open = [&](StoreIndex index) {
+    const StoreLink& link = *links_[index];
+    return now < link.accepting_until && link.window_bytes < link.window_limit;
+  };
+  const size_t counted_count = std::ranges::count_if(get_replicas(group), [&](StoreIndex index) {
+    return is_open(index) && links_[index]->is_writable(get_group_index(chunk->room_id), now);
+  });
+  if (counted_count < kWriteQuorum) return false;
+  chunk->synced_count = 0;
+  for (const StoreIndex index : get_replicas(group)) {
+    if (!is_open(index)) continue;
+    StoreLink& link = *links_[index];
+    ++chunk->call_count;
+    link.next_batch.chunks.push_back(chunk);
+    link.next_batch.parts.push_back(chunk->request_bytes);
+    link.next_batch.header.add_group_epochs(group.epoch());
+    link.next_batch.byte_count += chunk->request_bytes->size();
+    link.window_bytes += chunk->request_bytes->size();
+    if (link.next_batch.byte_count >= kMaxBatchBytes) {
+      send_batch(links_[index], std::exchange(link.next_batch, {}));
+    }
+  }
+  return true;
+}
+
+void ChunkReplicator::retry_backlog(Time now) {
+  int64_t budget_bytes = kBacklogBaseBytes + unsaved_bytes_ / kBacklogDivisor;
+  // Groups take turns, one chunk each, until the budget is spent or all of them are blocked.
+  for (size_t blocked_count = 0; budget_bytes > 0 && blocked_count < backlog_.size();) {
+    auto entry = backlog_.lower_bound(next_backlog_group_);
+    if (entry == backlog_.end()) entry = backlog_.begin();
+    auto& [group_index, chunks] = *entry;
+    next_backlog_group_ = group_index + 1;
+    if (!try_start_attempt(chunks.front(), now)) {
+      ++blocked_count;
+      continue;
+    }
+    blocked_count = 0;
+    budget_bytes -= std::ssize(*chunks.front()->request_bytes);
+    chunks.pop_front();
+    if (chunks.empty()) backlog_.erase(entry);
+  }
+}
+
+/// Healthy stores that no room needs share one probe per send, whatever their number.
+Duration ChunkReplicator::get_probe_interval(const StoreLink& link, Time now) const {
+  const bool is_healthy = now < link.accepting_until && !link.is_slow && !link.is_low_on_space &&
+                          link.uncounted_groups.none();
+  if (!is_healthy || now < link.needed_until) return kProbeInterval;
+  return std::max<Duration>(kProbeInterval, kSendInterval * std::ssize(links_));
+}
+
+void ChunkReplicator::send_batches() {
+  const Time now = environment_.scheduler.now();
+  retry_backlog(now);
+  for (const auto& link : links_) {
+    if (now >= link->contact_time + get_probe_interval(*link, now)) {
+      // A probe does not wait for the disk, so it tells a slow store from a silent one.
+      link->contact_time = now;
+      link->accepting_until = std::min(link->accepting_until, now + kProbeTimeout);
+      send_batch(link, {});
+    }
+    if (!link->next_batch.chunks.empty()) send_batch(link, std::exchange(link->next_batch, {}));
+  }
+}
+
+Detached ChunkReplicator::send_batch(std::shared_ptr<StoreLink> link, Batch batch) {
+  // Concatenated protobuf messages parse as one with the repeated fields appended.
+  Transport::RequestParts parts = std::exchange(batch.parts, {});
+  parts.insert(parts.begin(), std::make_shared<std::string>(batch.header.SerializeAsString()));
+  const std::string method = batch.header.GetTypeName();
+  const auto sent_batch = link->sent_batches.insert(link->sent_batches.end(), std::move(batch));
+  auto call = environment_.transport.call_with_parts(link->address, method,
+                                                     std::exchange(parts, {}), kAppendTimeout);
+  const Time send_time = environment_.scheduler.now();
+  const Result<std::string> reply = co_await call;
+
+  const Duration latency = environment_.scheduler.now() - send_time;
+  if (reply.has_error(ErrorCode::kUnknownOutcome)) {
+    link->window_limit = kMaxBatchBytes;
+  } else if (reply && latency < kMaxGrowthLatency) {
+    link->window_limit = std::min(link->window_limit + sent_batch->byte_count / 2, kMaxWindowBytes);
+  }
+  const std::vector<ChunkPointer> chunks = std::move(sent_batch->chunks);
+  link->window_bytes -= sent_batch->byte_count;
+  link->sent_batches.erase(sent_batch);
+  pb::AppendResponse response;
+  const bool is_answered = reply && latency <= kAppendTimeout && response.ParseFromString(*reply) &&
+                           response.outcomes_size() == std::ssize(chunks);
+  if (is_answered) {
+    update_health(*link, response);
+  } else if (!reply && !reply.has_error(ErrorCode::kUnknownOutcome)) {
+    link->accepting_until = Time::min();
+  }
+  std::vector<uint64_t> saved_receipts;
+  for (size_t index = 0; index < chunks.size(); ++index) {
+    apply_outcome(chunks[index], is_answered ? response.outcomes(index) : pb::APPEND_UNCOUNTED,
+                  saved_receipts);
+  }
+  saved_frame_count_ += saved_receipts.size();
+  if (!saved_receipts.empty()) saved_handler_(saved_receipts);
+}
+
+void ChunkReplicator::update_health(StoreLink& link, const pb::AppendResponse& response) {
+  const Time now = environment_.scheduler.now();
+  link.accepting_until = Time::max();
+  link.contact_time = now;
+  link.is_slow = response.is_slow();
+  link.is_low_on_space = response.is_low_on_space();
+  link.uncounted_groups = to_group_set(response.uncounted_groups());
+  if (response.map_version() > placement_.get_version() && now >= next_map_fetch_time_) {
+    next_map_fetch_time_ = now + kProbeInterval;
+    placement_.fetch_map(link.address);
+  }
+}
+
+void ChunkReplicator::apply_outcome(const ChunkPointer& chunk, pb::AppendOutcome outcome,
+                                    std::vector<uint64_t>& saved_receipts) {
+  if (!chunk->request_bytes) return;
+  --chunk->call_count;
+  if (outcome == pb::APPEND_FENCED) chunk->is_fenced = true;
+  if (outcome == pb::APPEND_SYNCED) ++chunk->synced_count;
+  if (chunk->synced_count == kWriteQuorum) {
+    saved_receipts.insert(saved_receipts.end(), chunk->receipts.begin(), chunk->receipts.end());
+    if (chunk->saved_flag) *chunk->saved_flag = true;
+    release_chunk(*chunk);
+  } else if (chunk->call_count == 0 && chunk->is_fenced) {
+    release_chunk(*chunk);
+  } else if (chunk->call_count == 0) {
+    ++failed_attempt_count_;
+    backlog_[get_group_index(chunk->room_id)].push_front(chunk);
+  }
+}
+
+void ChunkReplicator::release_chunk(PendingChunk& chunk) {
+  if (const auto bytes = std::exchange(chunk.request_bytes, nullptr))
+    unsaved_bytes_ -= bytes->size();
+}
+
+void ChunkReplicator::drop_room(RoomId room_id) {
+  const auto drop_chunk = [&](const ChunkPointer& chunk) {
+    if (chunk->room_id == room_id) release_chunk(*chunk);
+    return chunk->room_id == room_id;
+  };
+  for (const auto& link : links_) {
+    for (const Batch& batch : link->sent_batches) std::ranges::for_each(batch.chunks, drop_chunk);
+  }
+  const auto entry = backlog_.find(get_group_index(room_id));
+  if (entry == backlog_.end()) return;
+  std::erase_if(entry->second, drop_chunk);
+  if (entry->second.empty()) backlog_.erase(entry);
+}
+
+std::vector<std::string> ChunkReplicator::get_writable_addresses(RoomId room_id,
+                                                                 bool excludes_slow) const {
+  std::vector<std::string> addresses;
+  if (!placement_.get_map()) return addresses;
+  for (const StoreIndex index : get_replicas(get_group(*placement_.get_map(), room_id))) {
+    const StoreLink& link = *links_[index];
+    if (!link.is_writable(get_group_index(room_id), environment_.scheduler.now())) continue;
+    if (!excludes_slow || !link.is_slow) addresses.push_back(link.address);
+  }
+  return addresses;
+}
+
+bool ChunkReplicator::has_healthy_quorum(uint32_t group_index, Time now,
+                                         bool StoreLink::* defect) const {
+  const auto replicas = get_replicas(placement_.get_map()->groups(group_index));
+  const size_t healthy_count = std::ranges::count_if(replicas, [&](StoreIndex index) {
+    const StoreLink& link = *links_[index];
+    return link.is_writable(group_index, now) && (defect == nullptr || !(link.*defect));
+  });
+  return healthy_count >= kWriteQuorum;
+}
+
+bool ChunkReplicator::is_writable(RoomId room_id) const {
+  if (!placement_.get_map()) return false;
+  const Time now = environment_.scheduler.now();
+  for (const StoreIndex index : get_replicas(get_group(*placement_.get_map(), room_id))) {
+    links_[index]->needed_until = now + kNeededDuration;
+  }
+  return has_healthy_quorum(get_group_index(room_id), now, nullptr);
+}
+
+std::string ChunkReplicator::get_refusal_reason() const {
+  if (!placement_.get_map()) return make_no_map_error().message;
+  const Time now = environment_.scheduler.now();
+  const auto affects_too_many_groups = [&](bool StoreLink::* defect) {
+    size_t affected_count = 0;
+    for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
+      if (!has_healthy_quorum(group_index, now, defect)) ++affected_count;
+    }
+    return affected_count > kRefusalGroupCount;
+  };
+  if (affects_too_many_groups(nullptr)) return "too few stores accept writes";
+  if (affects_too_many_groups(&StoreLink::is_low_on_space))
+    return "the stores are low on disk space";
+  if (affects_too_many_groups(&StoreLink::is_slow)) return "the stores' disks are slow";
+  const bool is_behind = std::ranges::any_of(backlog_, [&](const auto& entry) {
+    return now - entry.second.front()->creation_time > kBacklogRefusalAge &&
+           has_healthy_quorum(entry.first, now, nullptr);
+  });
+  return is_behind ? "the stores are behind with saving frames" : "";
+}
+
+void ChunkReplicator::collect_metrics(Metrics& metrics) const {
+  metrics.push_back({"cuckoo_writer_saved_frames_total", "Frames synced on two replicas.",
+                     static_cast<double>(saved_frame_count_)});
+  metrics.push_back({"cuckoo_writer_unsaved_bytes", "Bytes of chunks that are not saved yet.",
+                     static_cast<double>(unsaved_bytes_)});
+  metrics.push_back({"cuckoo_writer_failed_attempts_total",
+                     "Attempts in which fewer than two replicas synced a chunk.",
+                     static_cast<double>(failed_attempt_count_)});
+}
+
+}  // namespace cuckoo::store

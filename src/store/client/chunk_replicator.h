@@ -1,0 +1,115 @@
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "store/client/placement_map.h"
+#include "store/client/replica.pb.h"
+#include "store/client/take_writer.h"
+
+namespace cuckoo::store {
+
+/// Sends chunks to their replicas until two have synced them, and tracks the stores' health.
+///
+/// An attempt sends a chunk to every replica that is healthy and has room in its window, if there
+/// are at least two. A replica that is skipped receives the chunk when the take is sealed.
+class ChunkReplicator {
+ public:
+  /// How often send_batches() must be called.
+  static constexpr Duration kSendInterval = 50ms;
+
+  ChunkReplicator(Environment environment, TakeWriter::SavedHandler saved_handler);
+
+  /// Sets `saved_flag`, unless it is null, once the chunk is saved.
+  void add_chunk(const pb::Chunk& chunk, std::vector<uint64_t> receipts,
+                 std::shared_ptr<bool> saved_flag);
+  /// Sends each store the chunks added since the last call and part of the
+  /// backlog.
+  void send_batches();
+  void drop_room(RoomId room_id);
+
+  [[nodiscard]] const MapPointer& get_map() const { return placement_.get_map(); }
+  /// Addresses of the room's replicas that accept writes. Slow ones are left out if
+  /// `excludes_slow`.
+  [[nodiscard]] std::vector<std::string> get_writable_addresses(RoomId room_id,
+                                                                bool excludes_slow) const;
+  /// Also has the room's replicas probed at the full rate for a while.
+  [[nodiscard]] bool is_writable(RoomId room_id) const;
+  [[nodiscard]] std::string get_refusal_reason() const;
+  void collect_metrics(Metrics& metrics) const;
+
+ private:
+  static constexpr size_t kMaxWindowBytes = 16 << 20;
+
+  struct PendingChunk {
+    RoomId room_id = 0;
+    Time creation_time;
+    /// A serialized AppendRequest with this chunk alone. Null once it is saved or dropped.
+    std::shared_ptr<const std::string> request_bytes;
+    std::vector<uint64_t> receipts;
+    std::shared_ptr<bool> saved_flag;
+    // The current attempt.
+    uint8_t call_count = 0;
+    uint8_t synced_count = 0;
+    bool is_fenced = false;
+  };
+  using ChunkPointer = std::shared_ptr<PendingChunk>;
+
+  struct Batch {
+    std::vector<ChunkPointer> chunks;
+    /// Their request bytes until the batch is sent, even if other replicas save them first.
+    Transport::RequestParts parts;
+    pb::AppendRequest header;  ///< Everything but the chunks.
+    size_t byte_count = 0;
+  };
+
+  struct StoreLink {
+    std::string address;
+    Batch next_batch;
+    std::list<Batch> sent_batches;
+    /// Bytes of next_batch and sent_batches.
+    size_t window_bytes = 0;
+    /// One batch after a timeout, and then grows with prompt answers. A full window would queue at
+    /// a slow disk until it timed out again.
+    size_t window_limit = kMaxWindowBytes;
+    Time accepting_until = Time::min();
+    /// Of the last probe or answer.
+    Time contact_time = Time::min();
+    /// Until then, the store holds a room of which this mixer is the primary or a standby.
+    Time needed_until = Time::min();
+    GroupSet uncounted_groups;
+    bool is_slow = false;
+    bool is_low_on_space = false;
+
+    [[nodiscard]] bool is_writable(uint32_t group_index, Time now) const {
+      return now < accepting_until && !uncounted_groups[group_index];
+    }
+  };
+
+  void update_links();
+  bool try_start_attempt(const ChunkPointer& chunk, Time now);
+  void retry_backlog(Time now);
+  [[nodiscard]] Duration get_probe_interval(const StoreLink& link, Time now) const;
+  Detached send_batch(std::shared_ptr<StoreLink> link, Batch batch);
+  void update_health(StoreLink& link, const pb::AppendResponse& response);
+  void apply_outcome(const ChunkPointer& chunk, pb::AppendOutcome outcome,
+                     std::vector<uint64_t>& saved_receipts);
+  void release_chunk(PendingChunk& chunk);
+  /// True if at least two of the group's replicas are writable and free of `defect`, if given.
+  bool has_healthy_quorum(uint32_t group_index, Time now, bool StoreLink::* defect) const;
+
+  Environment environment_;
+  TakeWriter::SavedHandler saved_handler_;
+  /// By StoreIndex of the current map.
+  std::vector<std::shared_ptr<StoreLink>> links_;
+  /// Chunks that wait for an attempt, by placement group. No queue is empty.
+  std::map<uint32_t, std::deque<ChunkPointer>> backlog_;
+  uint32_t next_backlog_group_ = 0;
+  size_t unsaved_bytes_ = 0;
+  uint64_t saved_frame_count_ = 0;
+  uint64_t failed_attempt_count_ = 0;
+  Time next_map_fetch_time_ = Time::min();
+  PlacementCache placement_;
+};
+
+}  // namespace cuckoo::store

@@ -1,0 +1,127 @@
+#include "store/client/placement_map.h"
+
+#include <algorithm>
+
+namespace cuckoo::store {
+namespace {
+
+bool is_valid_group(const pb::PlacementGroup& group, size_t store_count) {
+  const auto& indexes = group.store_indexes();
+  if (indexes.empty() || indexes.size() % kReplicaCount != 0) return false;
+  for (auto set = indexes.begin(); set != indexes.end(); set += kReplicaCount) {
+    if (set[0] == set[1] || set[0] == set[2] || set[1] == set[2]) return false;
+  }
+  return std::ranges::max(indexes) < store_count;
+}
+
+}  // namespace
+
+GroupSet to_group_set(const google::protobuf::RepeatedField<uint32_t>& group_indexes) {
+  GroupSet groups;
+  for (const uint32_t group_index : group_indexes) {
+    if (group_index < kGroupCount) groups.set(group_index);
+  }
+  return groups;
+}
+
+google::protobuf::RepeatedField<uint32_t> to_group_indexes(const GroupSet& groups) {
+  google::protobuf::RepeatedField<uint32_t> group_indexes;
+  if (groups.none()) return group_indexes;
+  for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
+    if (groups[group_index]) group_indexes.Add(group_index);
+  }
+  return group_indexes;
+}
+
+std::vector<StoreIndex> get_holders(const pb::PlacementGroup& group) {
+  std::vector<StoreIndex> holders;
+  for (const StoreIndex index : group.store_indexes()) {
+    if (std::ranges::count(holders, index) == 0) holders.push_back(index);
+  }
+  return holders;
+}
+
+std::vector<uint32_t> count_groups_per_store(const pb::PlacementMap& map) {
+  std::vector<uint32_t> group_counts(map.stores_size());
+  for (const pb::PlacementGroup& group : map.groups()) {
+    for (const StoreIndex index : get_replicas(group)) ++group_counts[index];
+  }
+  return group_counts;
+}
+
+std::optional<StoreIndex> find_store(const pb::PlacementMap& map, std::string_view node_id) {
+  for (int index = 0; index < map.stores_size(); ++index) {
+    if (map.stores(index).node_id() == node_id) return index;
+  }
+  return std::nullopt;
+}
+
+MapPointer parse_placement_map(const std::string& bytes) {
+  auto map = std::make_shared<pb::PlacementMap>();
+  if (!map->ParseFromString(bytes) || map->groups_size() != kGroupCount) return nullptr;
+  for (const pb::PlacementGroup& group : map->groups()) {
+    if (!is_valid_group(group, map->stores_size())) return nullptr;
+  }
+  for (const pb::PlacedStore& store : map->stores()) {
+    if (store.weight() == 0) return nullptr;
+  }
+  return map;
+}
+
+void advance_version(pb::PlacementMap& map, WallTime now) {
+  map.set_version(std::max<uint64_t>(map.version() + 1, std::max<int64_t>(to_unix_ms(now), 0)));
+}
+
+cluster::Transaction make_map_update(const pb::PlacementMap& map,
+                                     cluster::Revision expected_revision) {
+  return {.conditions = {{kPlacementKey, expected_revision}},
+          .puts = {{kPlacementKey, map.SerializeAsString()}}};
+}
+
+Future<Result<PlacementSnapshot>> read_placement_snapshot(cluster::KeyValueStore& key_value_store) {
+  PlacementSnapshot snapshot;
+  cluster::RangeRequest request{.prefix = kStoreReportPrefix};
+  for (bool has_more = true; has_more;) {
+    const auto page = co_await key_value_store.get_range(request);
+    if (!page) co_return page.error();
+    for (const cluster::KeyValue& entry : page->entries) {
+      pb::StoreReport report;
+      if (report.ParseFromString(entry.value)) snapshot.reports[report.store().node_id()] = report;
+      request.start_after = entry.key;
+    }
+    has_more = page->has_more;
+  }
+  const auto entry = co_await key_value_store.get(kPlacementKey);
+  if (!entry) co_return entry.error();
+  snapshot.map = parse_placement_map(entry->value);
+  snapshot.map_revision = entry->revision;
+  co_return snapshot;
+}
+
+PlacementCache::PlacementCache(Environment environment, std::function<void()> change_handler)
+    : transport_(environment.transport),
+      change_handler_(std::move(change_handler)),
+      mirror_(environment, kPlacementKey, [this](const std::vector<cluster::WatchEvent>& events) {
+        if (!events.empty()) adopt_map(events.back().entry.value);
+      }) {}
+
+void PlacementCache::adopt_map(const std::string& bytes) {
+  MapPointer map = parse_placement_map(bytes);
+  if (!map || map->version() <= get_version()) return;
+  map_ = std::move(map);
+  if (change_handler_) change_handler_();
+}
+
+Future<> PlacementCache::fetch_map(std::string address) {
+  const std::string method = pb::PlacementMapRequest().GetTypeName();
+  const auto bytes = co_await transport_.call_method(address, method, "", 1s);
+  if (bytes) adopt_map(*bytes);
+  co_return {};
+}
+
+Error make_no_map_error() {
+  return {ErrorCode::kUnavailable,
+          "the take store has no placement map yet: it needs etcd and three running stores"};
+}
+
+}  // namespace cuckoo::store

@@ -1,0 +1,124 @@
+#pragma once
+
+#include <bitset>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "base/ids.h"
+#include "cluster/keys.h"
+#include "cluster/prefix_mirror.h"
+#include "store/client/placement.pb.h"
+
+namespace cuckoo::store {
+
+/// pb::PlacementMap.
+inline const std::string kPlacementKey = cluster::kKeyPrefix + "store_placement";
+/// pb::StoreReport by node id.
+inline const std::string kStoreReportPrefix = cluster::kKeyPrefix + "store_reports/";
+/// By take id, while the take is being sealed: empty, then the winning pb::TakeState.
+inline const std::string kSealPrefix = cluster::kKeyPrefix + "seals/";
+
+inline constexpr size_t kReplicaCount = 3;
+inline constexpr size_t kWriteQuorum = 2;
+inline constexpr int kGroupBits = 8;
+inline constexpr uint32_t kGroupCount = 1 << kGroupBits;
+
+/// Two acknowledgements save a chunk only if both arrive this soon after it was sent.
+inline constexpr Duration kAppendTimeout = 5s;
+/// Timeout of other calls to a store.
+inline constexpr Duration kStoreCallTimeout = 5s;
+
+using GroupSet = std::bitset<kGroupCount>;
+/// Index into PlacementMap.stores. Valid for one version of the map only.
+using StoreIndex = uint32_t;
+using MapPointer = std::shared_ptr<const pb::PlacementMap>;
+
+GroupSet to_group_set(const google::protobuf::RepeatedField<uint32_t>& group_indexes);
+google::protobuf::RepeatedField<uint32_t> to_group_indexes(const GroupSet& groups);
+
+/// A placement group is a range of room ids.
+constexpr uint32_t get_group_index(RoomId room_id) { return room_id >> (64 - kGroupBits); }
+constexpr RoomId get_first_room_id(uint32_t group_index) {
+  return RoomId{group_index} << (64 - kGroupBits);
+}
+
+inline const pb::PlacementGroup& get_group(const pb::PlacementMap& map, RoomId room_id) {
+  return map.groups(get_group_index(room_id));
+}
+
+/// The stores that receive the group's writes.
+inline std::span<const StoreIndex> get_replicas(const pb::PlacementGroup& group) {
+  return {group.store_indexes().data(), kReplicaCount};
+}
+
+/// The replica that hashes the room's open takes, and is the first to be asked to seal them.
+inline const pb::PlacedStore& get_preferred_sealer(const pb::PlacementMap& map, RoomId room_id) {
+  return map.stores(get_replicas(get_group(map, room_id))[room_id % kReplicaCount]);
+}
+
+inline bool has_earlier_replicas(const pb::PlacementGroup& group) {
+  return std::cmp_greater(group.store_indexes_size(), kReplicaCount);
+}
+
+inline bool is_present(const pb::PlacedStore& store) {
+  return store.presence() == pb::PRESENCE_PRESENT;
+}
+
+inline bool accepts_groups(const pb::PlacedStore& store) {
+  return is_present(store) && !store.is_draining();
+}
+
+/// The current replicas, then the other members of earlier replica sets.
+std::vector<StoreIndex> get_holders(const pb::PlacementGroup& group);
+
+/// The number of groups of which each store is a current replica.
+std::vector<uint32_t> count_groups_per_store(const pb::PlacementMap& map);
+
+std::optional<StoreIndex> find_store(const pb::PlacementMap& map, std::string_view node_id);
+
+/// Returns null unless `bytes` is a map on which the other functions here are safe.
+MapPointer parse_placement_map(const std::string& bytes);
+
+/// Gives `map` its next version. Versions follow the wall clock, so that maps written before and
+/// after a loss of etcd do not share one.
+void advance_version(pb::PlacementMap& map, WallTime now);
+
+/// Returns the transaction that writes `map` if the key's revision is `expected_revision`.
+cluster::Transaction make_map_update(const pb::PlacementMap& map,
+                                     cluster::Revision expected_revision);
+
+/// The placement map and the stores' reports, as etcd holds them.
+struct PlacementSnapshot {
+  MapPointer map;  ///< Null if there is none.
+  cluster::Revision map_revision = 0;
+  std::map<std::string, pb::StoreReport> reports;
+};
+
+Future<Result<PlacementSnapshot>> read_placement_snapshot(cluster::KeyValueStore& key_value_store);
+
+/// Holds the newest map that etcd or any store has shown to this node.
+class PlacementCache {
+ public:
+  explicit PlacementCache(Environment environment, std::function<void()> change_handler = nullptr);
+
+  /// Null until a map is known.
+  [[nodiscard]] const MapPointer& get_map() const { return map_; }
+  [[nodiscard]] uint64_t get_version() const { return map_ ? map_->version() : 0; }
+
+  /// Ignores a malformed or older map.
+  void adopt_map(const std::string& bytes);
+  /// Adopts the map of the store at `address`, which works while etcd is unreachable.
+  Future<> fetch_map(std::string address);
+
+ private:
+  Transport& transport_;
+  std::function<void()> change_handler_;
+  MapPointer map_;
+  cluster::PrefixMirror mirror_;
+};
+
+Error make_no_map_error();
+
+}  // namespace cuckoo::store

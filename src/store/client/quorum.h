@@ -1,0 +1,119 @@
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/mixer_rpc.pb.h"
+#include "store/client/placement_map.h"
+#include "store/client/replica.pb.h"
+
+namespace cuckoo::store {
+
+struct Vote {
+  StoreIndex store_index = 0;
+  pb::Trust trust = pb::TRUST_DAMAGED;
+};
+
+/// True if the voters together have every write that two replicas of `group` acknowledged.
+///
+/// In each of the group's replica sets, either all stores that are not lost have voted, or two have
+/// with at least `required_trust`. If the third is absent, TRUST_PRESUMED is enough.
+bool has_read_quorum(const pb::PlacementMap& map, const pb::PlacementGroup& group,
+                     std::span<const Vote> votes, pb::Trust required_trust);
+
+/// Responses in order of arrival.
+template <typename Response>
+using Answers = std::vector<std::pair<StoreIndex, Response>>;
+
+template <typename Response>
+std::vector<Vote> get_votes(const Answers<Response>& answers) {
+  std::vector<Vote> votes;
+  votes.reserve(answers.size());
+  for (const auto& [store_index, response] : answers)
+    votes.push_back({store_index, response.trust()});
+  return votes;
+}
+
+/// Calls several stores at once under one version of the placement map.
+class QuorumCaller {
+ public:
+  /// `placement` must have a map.
+  QuorumCaller(Transport& transport, PlacementCache& placement)
+      : transport_(transport), placement_(placement), map_(placement.get_map()) {}
+
+  [[nodiscard]] const pb::PlacementMap& get_map() const { return *map_; }
+
+  /// Resolves as soon as `is_sufficient(map, answers)`, or with kUnavailable once every call has
+  /// ended. A store that answers kConflict has its map fetched first.
+  template <typename Response, typename Request, typename Predicate>
+  Future<Result<Answers<Response>>> call_stores(std::span<const StoreIndex> store_indexes,
+                                                const Request& request,
+                                                Predicate is_sufficient) const {
+    const auto round = std::make_shared<Round<Response>>();
+    round->is_sufficient = std::move(is_sufficient);
+    round->pending_count = store_indexes.size();
+    const Promise<Result<Answers<Response>>> promise;
+    for (const StoreIndex index : store_indexes) {
+      collect_answer(
+          *this, round, promise, index,
+          transport_.call<Response>(map_->stores(index).address(), request, kStoreCallTimeout));
+    }
+    return promise.get_future();
+  }
+
+  /// Succeeds once two current replicas of the room have answered `request`.
+  template <typename Request>
+  Future<Status> write_to_quorum(RoomId room_id, Request request) const {
+    const pb::PlacementGroup& group = get_group(*map_, room_id);
+    request.set_group_epoch(group.epoch());
+    const auto is_sufficient = [](const pb::PlacementMap&, const Answers<pb::Empty>& answers) {
+      return answers.size() >= kWriteQuorum;
+    };
+    const auto answers =
+        co_await call_stores<pb::Empty>(get_replicas(group), request, is_sufficient);
+    co_return answers ? Status() : answers.error();
+  }
+
+  /// Succeeds once two current replicas have merged `state`.
+  [[nodiscard]] Future<Status> write_state(const pb::TakeState& state) const;
+
+ private:
+  template <typename Response>
+  struct Round {
+    std::function<bool(const pb::PlacementMap&, const Answers<Response>&)> is_sufficient;
+    Answers<Response> answers;
+    std::string failures;
+    /// 0 once the round is decided.
+    size_t pending_count = 0;
+  };
+
+  template <typename Response>
+  static Detached collect_answer(QuorumCaller caller, std::shared_ptr<Round<Response>> round,
+                                 Promise<Result<Answers<Response>>> promise, StoreIndex index,
+                                 Future<Result<Response>> call) {
+    Result<Response> response = co_await call;
+    const pb::PlacedStore& store = caller.map_->stores(index);
+    if (response.has_error(ErrorCode::kConflict) && caller.placement_.get_map() == caller.map_) {
+      co_await caller.placement_.fetch_map(store.address());
+    }
+    if (round->pending_count == 0) co_return;
+    --round->pending_count;
+    if (response) {
+      round->answers.emplace_back(index, std::move(*response));
+    } else {
+      round->failures += "; " + store.node_id() + ": " + response.error().message;
+    }
+    if (response && round->is_sufficient(*caller.map_, round->answers)) {
+      round->pending_count = 0;
+      promise.resolve(std::move(round->answers));
+    } else if (round->pending_count == 0) {
+      promise.resolve(
+          Error{ErrorCode::kUnavailable, "too few intact replicas answered" + round->failures});
+    }
+  }
+
+  Transport& transport_;
+  PlacementCache& placement_;
+  MapPointer map_;
+};
+
+}  // namespace cuckoo::store

@@ -1,0 +1,90 @@
+#include "store/client/store_administration.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "store/client/placement_map.h"
+
+namespace cuckoo::store {
+namespace {
+
+pb::StoreState get_store_state(const pb::PlacedStore& store, const pb::StoreReport& report,
+                               uint32_t group_count, bool is_in_changing_group) {
+  if (store.presence() == pb::PRESENCE_LOST) return pb::STORE_STATE_LOST;
+  if (store.presence() == pb::PRESENCE_ABSENT) return pb::STORE_STATE_ABSENT;
+  if (store.is_draining()) {
+    const bool is_empty = group_count == 0 && !is_in_changing_group && !report.has_takes();
+    return is_empty ? pb::STORE_STATE_DRAINED : pb::STORE_STATE_DRAINING;
+  }
+  const bool is_current = report.trust() == pb::TRUST_VERIFIED && !is_in_changing_group &&
+                          report.incomplete_take_count() == 0;
+  return is_current ? pb::STORE_STATE_ACTIVE : pb::STORE_STATE_CATCHING_UP;
+}
+
+Status mark_draining(pb::PlacementMap& map, const std::string& node_id) {
+  const std::optional<StoreIndex> index = find_store(map, node_id);
+  if (!index) return Error{ErrorCode::kNotFound, "no store has this node id"};
+  pb::PlacedStore& store = *map.mutable_stores(*index);
+  if (!is_present(store)) {
+    store.set_presence(pb::PRESENCE_LOST);
+    return {};
+  }
+  store.set_is_draining(true);
+  const auto remaining_count =
+      std::count_if(map.stores().begin(), map.stores().end(), accepts_groups);
+  if (std::cmp_greater_equal(remaining_count, kReplicaCount)) return {};
+  return Error{ErrorCode::kConflict,
+               fmt::format("only {} stores would remain for {} replicas: add a store first",
+                           remaining_count, kReplicaCount)};
+}
+
+}  // namespace
+
+Future<Status> drain_store(Environment environment, std::string node_id) {
+  while (true) {
+    const auto snapshot = co_await read_placement_snapshot(environment.key_value_store);
+    if (!snapshot) co_return snapshot.error();
+    if (!snapshot->map) co_return make_no_map_error();
+    pb::PlacementMap map = *snapshot->map;
+    const Status status = mark_draining(map, node_id);
+    if (!status) co_return status;
+    advance_version(map, environment.scheduler.get_wall_time());
+    const cluster::Transaction update = make_map_update(map, snapshot->map_revision);
+    const auto revision = co_await environment.key_value_store.commit(update);
+    if (revision) co_return Status();
+    if (!revision.has_error(ErrorCode::kConflict)) co_return revision.error();
+  }
+}
+
+Future<Result<std::vector<pb::StoreStatus>>> get_store_statuses(Environment environment) {
+  auto snapshot = co_await read_placement_snapshot(environment.key_value_store);
+  if (!snapshot) co_return snapshot.error();
+  std::vector<pb::StoreStatus> statuses;
+  if (!snapshot->map) co_return statuses;
+  const std::vector<uint32_t> group_counts = count_groups_per_store(*snapshot->map);
+  std::set<StoreIndex> changing_stores;
+  for (const pb::PlacementGroup& group : snapshot->map->groups()) {
+    if (!has_earlier_replicas(group)) continue;
+    changing_stores.insert(group.store_indexes().begin(), group.store_indexes().end());
+  }
+  for (const pb::PlacedStore& store : snapshot->map->stores()) {
+    const StoreIndex index = statuses.size();
+    const pb::StoreReport& report = snapshot->reports[store.node_id()];
+    pb::StoreStatus& status = statuses.emplace_back();
+    status.set_node_id(store.node_id());
+    status.set_rack(store.rack());
+    status.set_state(
+        get_store_state(store, report, group_counts[index], changing_stores.contains(index)));
+    status.set_node_incarnation(report.node_incarnation());
+    status.set_group_count(group_counts[index]);
+    status.set_free_bytes(report.free_bytes());
+    status.set_capacity_bytes(report.capacity_bytes());
+    status.set_incomplete_take_count(report.incomplete_take_count());
+    status.set_repaired_bytes(report.repaired_bytes());
+  }
+  co_return statuses;
+}
+
+}  // namespace cuckoo::store

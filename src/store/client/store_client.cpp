@@ -1,0 +1,129 @@
+#include "store/client/store_client.h"
+
+#include <fmt/core.h>
+#include <google/protobuf/stubs/strutil.h>
+
+#include "store/client/concurrency.h"
+#include "store/client/store_administration.h"
+#include "store/client/take_state.h"
+#include "store/client/user_erasure.h"
+
+namespace cuckoo::store {
+namespace {
+
+class QuorumStoreClient final : public StoreClient {
+ public:
+  explicit QuorumStoreClient(Environment environment) : catalog_(environment) {}
+
+  Future<Result<pb::Manifest>> get_manifest(TakeId take_id) override {
+    return read_from_replica<pb::Manifest>(take_id, pb::ReadManifestRequest());
+  }
+
+  Future<Result<pb::StemPage>> read_stem(TakeId take_id, MemberId member_id, Stamp first_stamp,
+                                         uint32_t max_frame_count) override {
+    pb::ReadStemRequest request;
+    request.set_member_id(member_id);
+    request.set_max_frame_count(max_frame_count);
+    request.set_first_segment(first_stamp.segment);
+    request.set_first_frame_index(first_stamp.frame_index);
+    return read_from_replica<pb::StemPage>(take_id, std::move(request));
+  }
+
+  Future<Result<TakePage>> list_room_takes(RoomId room_id, std::string page_token,
+                                           size_t limit) override {
+    pb::ListTakesRequest request;
+    request.set_room_id(room_id);
+    return list_manifests(std::move(request), std::move(page_token), limit);
+  }
+
+  Future<Result<TakePage>> list_user_takes(std::string user_id, std::string page_token,
+                                           size_t limit) override {
+    pb::ListTakesRequest request;
+    request.set_user_hash(hash_user_id(user_id));
+    return list_manifests(std::move(request), std::move(page_token), limit);
+  }
+
+  Future<Status> delete_take(TakeId take_id) override {
+    Result<QuorumState> current = co_await catalog_.read_state(take_id);
+    if (!current) co_return current.error();
+    if (is_open(current->state)) co_return make_no_take_error(take_id);
+    current->state.set_is_deleted(true);
+    const Status status = co_await catalog_.write_state(current->state);
+    co_return status ? status : to_unknown_outcome(status.error());
+  }
+
+  Future<Result<UserErasure>> erase_user(std::string user_id) override {
+    return store::erase_user(catalog_, std::move(user_id));
+  }
+
+  Future<Status> drain_store(std::string node_id) override {
+    return store::drain_store(catalog_.get_environment(), std::move(node_id));
+  }
+
+  Future<Result<std::vector<pb::StoreStatus>>> get_store_statuses() override {
+    return store::get_store_statuses(catalog_.get_environment());
+  }
+
+ private:
+  /// With a `user_hash`, also fails with kNotFound unless the take has that user.
+  template <typename Response, typename Request>
+  Future<Result<Response>> read_from_replica(TakeId take_id, Request request,
+                                             std::string user_hash = "") {
+    const Result<QuorumState> current = co_await catalog_.read_state(take_id);
+    if (!current) co_return current.error();
+    const bool lacks_user =
+        !user_hash.empty() &&
+        std::ranges::count(current->state.users(), user_hash, &pb::TakeState::User::user_hash) == 0;
+    if (!is_readable(current->state) || lacks_user) co_return make_no_take_error(take_id);
+    *request.mutable_state() = current->state;
+    Error error;
+    for (const std::string& address : current->addresses) {
+      Result<Response> response = co_await catalog_.get_environment().transport.call<Response>(
+          address, request, kStoreCallTimeout);
+      if (response || response.has_error(ErrorCode::kNotFound)) co_return response;
+      if (error.code != ErrorCode::kDataLoss) error = response.error();
+    }
+    if (error.code != ErrorCode::kDataLoss) error.code = ErrorCode::kUnavailable;
+    co_return error;
+  }
+
+  Future<Result<TakePage>> list_manifests(pb::ListTakesRequest request, std::string page_token,
+                                          size_t limit) {
+    if (limit == 0 || limit > kMaxTakesPerPage) {
+      co_return Error{ErrorCode::kInvalidArgument,
+                      fmt::format("limit is {}, expected 1 to {}", limit, kMaxTakesPerPage)};
+    }
+    if (!google::protobuf::WebSafeBase64Unescape(page_token, request.mutable_start_after())) {
+      co_return Error{ErrorCode::kInvalidArgument, "page_token is malformed"};
+    }
+    request.set_limit(limit);
+    const Result<TakeIdPage> ids = co_await catalog_.list_take_ids(request);
+    if (!ids) co_return ids.error();
+    TakePage page;
+    page.manifests.resize(ids->take_ids.size());
+    const auto load_manifest = [&](size_t index) -> Future<Status> {
+      auto read = read_from_replica<pb::Manifest>(ids->take_ids[index], pb::ReadManifestRequest(),
+                                                  request.user_hash());
+      Result<pb::Manifest> manifest = co_await read;
+      if (manifest) page.manifests[index] = std::move(*manifest);
+      co_return manifest || manifest.has_error(ErrorCode::kNotFound) ? Status() : manifest.error();
+    };
+    const Status status =
+        co_await run_concurrently(ids->take_ids.size(), kTakeConcurrency, load_manifest);
+    if (!status) co_return status.error();
+    // A replica that is behind still lists deleted takes and erased users.
+    std::erase_if(page.manifests, std::not_fn(&pb::Manifest::has_description));
+    google::protobuf::WebSafeBase64Escape(ids->last_sort_key, &page.next_page_token);
+    co_return page;
+  }
+
+  TakeCatalog catalog_;
+};
+
+}  // namespace
+
+std::unique_ptr<StoreClient> create_store_client(Environment environment) {
+  return std::make_unique<QuorumStoreClient>(environment);
+}
+
+}  // namespace cuckoo::store

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/frame.h"
+#include "base/ids.h"
+#include "cluster/environment.h"
+#include "store/client/stem_page.h"
+
+namespace cuckoo::store {
+
+inline constexpr size_t kMaxTakesPerPage = 100;
+inline constexpr uint32_t kMaxFramesPerPage = 2048;
+
+struct TakePage {
+  /// Can be shorter than the limit, or empty, although more pages follow.
+  std::vector<pb::Manifest> manifests;
+  /// URL-safe text. Empty on the last page.
+  std::string next_page_token;
+};
+
+struct UserErasure {
+  size_t erased_take_count = 0;
+  /// The user has frames in a take that is not finished yet.
+  bool has_open_take = false;
+  /// Stores with quarantined files, which may hold the user's data.
+  std::vector<std::string> damaged_store_ids;
+};
+
+/// Reads and administers finished takes. Open takes are listed in their room's record instead.
+///
+/// While too few replicas answer, calls fail with kUnavailable, or with kUnknownOutcome if one of
+/// them may have applied a change. Every call can be repeated.
+/// Once the placement map is loaded, only erase_user(), drain_store() and get_store_statuses() need
+/// etcd.
+class StoreClient {
+ public:
+  virtual ~StoreClient() = default;
+
+  /// Fails with kNotFound if the take is unknown, open or deleted.
+  virtual Future<Result<pb::Manifest>> get_manifest(TakeId take_id) = 0;
+
+  /// Oldest first. `page_token` is empty for the first page. `limit` is 1 to kMaxTakesPerPage.
+  virtual Future<Result<TakePage>> list_room_takes(RoomId room_id, std::string page_token,
+                                                   size_t limit) = 0;
+  /// Newest first.
+  virtual Future<Result<TakePage>> list_user_takes(std::string user_id, std::string page_token,
+                                                   size_t limit) = 0;
+
+  /// Returns up to `max_frame_count` of the member's frames from `first_stamp` on, whose
+  /// take_number is ignored. Fails with kDataLoss if no reachable replica has an intact copy of one
+  /// of them.
+  virtual Future<Result<pb::StemPage>> read_stem(TakeId take_id, MemberId member_id,
+                                                 Stamp first_stamp,
+                                                 uint32_t max_frame_count = kMaxFramesPerPage) = 0;
+
+  /// Succeeds again for a deleted take. Fails with kNotFound if the take is unknown or open.
+  virtual Future<Status> delete_take(TakeId take_id) = 0;
+
+  /// Removes the user's audio, name and id from every finished take.
+  virtual Future<Result<UserErasure>> erase_user(std::string user_id) = 0;
+
+  /// Starts moving everything off a store; it is done at STORE_STATE_DRAINED. Declares an absent
+  /// store lost. Fails with kConflict if fewer than three stores would remain.
+  virtual Future<Status> drain_store(std::string node_id) = 0;
+
+  /// Empty until three stores have started and the placement map exists.
+  virtual Future<Result<std::vector<pb::StoreStatus>>> get_store_statuses() = 0;
+};
+
+std::unique_ptr<StoreClient> create_store_client(Environment environment);
+
+}  // namespace cuckoo::store

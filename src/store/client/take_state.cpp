@@ -1,0 +1,60 @@
+#include "store/client/take_state.h"
+
+#include <set>
+#include <tuple>
+
+#include "protocol/crypto.h"
+#include "store/client/blob_format.h"
+
+namespace cuckoo::store {
+
+pb::TakeKey to_take_key(TakeId take_id) {
+  pb::TakeKey key;
+  key.set_room_id(take_id.room_id);
+  key.set_number(take_id.number);
+  return key;
+}
+
+pb::TakeState merge_states(const pb::TakeState& left, const pb::TakeState& right) {
+  if (left.is_deleted() || right.is_deleted()) {
+    auto tombstone = make_take_message<pb::TakeState>(to_take_id(left.take()));
+    tombstone.set_is_fenced(true);
+    tombstone.set_is_deleted(true);
+    return tombstone;
+  }
+  // Two manifests exist only if a take was sealed again after two of its replicas were lost, and
+  // one of those has returned. The replicas must still converge.
+  const auto get_rank = [](const pb::TakeState& state) {
+    return std::tuple(is_readable(state), !state.is_recovered(), state.manifest_id());
+  };
+  pb::TakeState merged = get_rank(left) >= get_rank(right) ? left : right;
+  merged.set_is_fenced(left.is_fenced() || right.is_fenced() || is_readable(merged));
+  if (is_open(merged)) add_missing_users(right, merged);
+  std::set<MemberId> erased_ids(left.erased_member_ids().begin(), left.erased_member_ids().end());
+  erased_ids.insert(right.erased_member_ids().begin(), right.erased_member_ids().end());
+  merged.mutable_erased_member_ids()->Assign(erased_ids.begin(), erased_ids.end());
+  for (const MemberId member_id : erased_ids) remove_member(*merged.mutable_users(), member_id);
+  return merged;
+}
+
+bool has_user(const pb::TakeState& state, MemberId member_id) {
+  return std::ranges::count(state.users(), member_id, &pb::TakeState::User::member_id) != 0;
+}
+
+void add_missing_users(const pb::TakeState& source, pb::TakeState& target) {
+  for (const pb::TakeState::User& user : source.users()) {
+    if (!has_user(target, user.member_id())) *target.add_users() = user;
+  }
+}
+
+Error make_no_take_error(TakeId take_id) {
+  return {ErrorCode::kNotFound, "there is no finished take " + format_take_id(take_id)};
+}
+
+std::string hash_user_id(std::string_view user_id) {
+  constexpr size_t kUserHashBytes = 16;
+  const protocol::Key digest = protocol::compute_sha256(as_byte_span(user_id));
+  return std::string(as_string_view(digest).substr(0, kUserHashBytes));
+}
+
+}  // namespace cuckoo::store

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "base/ids.h"
+#include "store/client/replica.pb.h"
+
+namespace cuckoo::store {
+
+inline TakeId to_take_id(const pb::TakeKey& key) { return {key.room_id(), key.number()}; }
+pb::TakeKey to_take_key(TakeId take_id);
+
+/// Returns a message that has only its `take` field set. For pb::TakeState, that is an open take.
+template <typename Message>
+Message make_take_message(TakeId take_id) {
+  Message message;
+  *message.mutable_take() = to_take_key(take_id);
+  return message;
+}
+
+inline bool is_readable(const pb::TakeState& state) { return state.manifest_id() != 0; }
+inline bool is_open(const pb::TakeState& state) {
+  return !is_readable(state) && !state.is_deleted();
+}
+inline std::span<const MemberId> get_erased_members(const pb::TakeState& state) {
+  return {state.erased_member_ids().data(), static_cast<size_t>(state.erased_member_ids_size())};
+}
+
+/// Returns the earliest state that is at or past both. Commutative, associative and idempotent.
+pb::TakeState merge_states(const pb::TakeState& left, const pb::TakeState& right);
+
+bool has_user(const pb::TakeState& state, MemberId member_id);
+void add_missing_users(const pb::TakeState& source, pb::TakeState& target);
+
+Error make_no_take_error(TakeId take_id);
+
+/// The form in which a user id appears in take states and index keys.
+std::string hash_user_id(std::string_view user_id);
+
+}  // namespace cuckoo::store

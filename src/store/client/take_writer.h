@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/bytes.h"
+#include "base/frame.h"
+#include "base/ids.h"
+#include "base/metrics.h"
+#include "cluster/environment.h"
+#include "protocol/records.pb.h"
+
+namespace cuckoo::store {
+
+/// The mixer's side of the take store: packs frames into chunks, replicates them and seals takes.
+class TakeWriter {
+ public:
+  /// Receives the receipts of frames that are now synced on two replicas.
+  using SavedHandler = std::function<void(std::span<const uint64_t> receipts)>;
+  /// Returns the user id of a room's member, or an empty string if it is unknown.
+  using UserIdResolver = std::function<std::string(RoomId, MemberId)>;
+
+  virtual ~TakeWriter() = default;
+
+  /// Chunks carry a hash of each member's user id, so that erasure by user does not depend on etcd.
+  void set_user_id_resolver(UserIdResolver resolver) { user_id_resolver_ = std::move(resolver); }
+
+  /// Retries until the frame is saved, its take is fenced or its room is released. The caller
+  /// bounds memory: it has at most 60 s of frames unsaved per singer. A frame can be appended any
+  /// number of times, here and on other mixers, in any order.
+  virtual void append_frame(RoomId room_id, MemberId member_id, Stamp stamp, ByteSpan payload,
+                            uint64_t receipt) = 0;
+
+  /// Drops the room's unsaved frames, which its clients resend to the new primary.
+  virtual void release_room(RoomId room_id) = 0;
+
+  /// Makes one attempt, of bounded duration, to finish the take. Idempotent, and safe when several
+  /// mixers call it at once with different descriptions: one manifest wins.
+  virtual Future<Status> seal_take(pb::TakeDescription description) = 0;
+
+  /// True if two of the room's replicas accept writes from this node, whether or not it is
+  /// writing to them. Turns false within about a second of losing them, provided that it is called
+  /// every few seconds.
+  [[nodiscard]] virtual bool is_writable(RoomId room_id) const = 0;
+
+  /// Why new rooms must be refused (stores down, full, or behind), or empty if they need not be.
+  [[nodiscard]] virtual std::string get_refusal_reason() const = 0;
+
+  virtual void collect_metrics(Metrics& metrics) const = 0;
+
+ protected:
+  [[nodiscard]] std::string resolve_user_id(RoomId room_id, MemberId member_id) const {
+    return user_id_resolver_ ? user_id_resolver_(room_id, member_id) : "";
+  }
+
+ private:
+  UserIdResolver user_id_resolver_;
+};
+
+std::unique_ptr<TakeWriter> create_take_writer(Environment environment,
+                                               TakeWriter::SavedHandler saved_handler);
+
+}  // namespace cuckoo::store

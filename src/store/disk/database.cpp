@@ -1,0 +1,309 @@
+#include "store/disk/database.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/slice_transform.h>
+#include <rocksdb/table.h>
+#include <rocksdb/utilities/write_batch_with_index.h>
+
+#include "store/disk/erasure_plan.h"
+#include "store/disk/log_scrub.h"
+#include "store/disk/reverse_index.h"
+#include "store/replica/take_table.h"
+
+namespace cuckoo::store {
+namespace {
+
+// The database's own keys start with a byte that sorts after all of the caller's.
+
+/// The extent of the newest commit in the segment log.
+constexpr std::string_view kLogTailKey = "~t";
+constexpr size_t kMaxCachedRecords = 65'536;
+constexpr Duration kFlushInterval = 30s;
+
+rocksdb::Options make_index_options(rocksdb::Env& environment) {
+  rocksdb::BlockBasedTableOptions table_options;
+  // Index and filter partitions share this cache, so memory does not grow with the number of takes.
+  // It is small because the page cache has the same blocks.
+  table_options.block_cache = rocksdb::NewLRUCache(256 << 10, 0);
+  table_options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table_options.partition_filters = true;
+  table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  rocksdb::Options options;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
+  options.env = &environment;
+  options.create_if_missing = true;
+  options.compression = rocksdb::kNoCompression;
+  options.write_buffer_size = 16 << 20;
+  options.max_bytes_for_level_base = 64 << 20;
+  // Each new blob is inserted right after its take's previous one.
+  options.allow_concurrent_memtable_write = false;
+  options.memtable_insert_with_hint_prefix_extractor.reset(
+      rocksdb::NewFixedPrefixTransform(kTakePrefixBytes));
+  options.level_compaction_dynamic_level_bytes = true;
+  options.max_open_files = 256;
+  options.allow_fallocate = false;
+  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.keep_log_file_num = 2;
+  return options;
+}
+
+rocksdb::Status sync_directory(rocksdb::Env& environment, const std::filesystem::path& path) {
+  std::unique_ptr<rocksdb::Directory> directory;
+  const rocksdb::Status status = environment.NewDirectory(path, &directory);
+  return status.ok() ? directory->Fsync() : status;
+}
+
+std::optional<Extent> read_log_tail(DiskReader& reader) {
+  return parse_extent(reader.read_record(kLogTailKey).value_or(""));
+}
+
+}  // namespace
+
+class Database::Transaction final : public DiskTransaction {
+ public:
+  /// `cache` is null for a read job.
+  Transaction(Database& database, RecordCache* cache)
+      : database_(database), index_(*database.index_), cache_(cache), log_reader_(database.log_) {}
+
+  std::optional<std::string> read_record(std::string_view key) override {
+    if (!is_cached(key)) return read_value(key);
+    if (const auto entry = cache_->find(std::string(key)); entry != cache_->end())
+      return entry->second;
+    std::optional<std::string> value = read_value(key);
+    if (cache_->size() == kMaxCachedRecords) cache_->clear();
+    if (value) cache_->emplace(key, *value);
+    return value;
+  }
+
+  bool read_blob_into(std::string_view key, std::string& output) override {
+    const size_t initial_size = output.size();
+    while (true) {
+      const std::optional<Extent> extent = find_extent(key);
+      if (!extent) return false;
+      if (const auto bytes =
+              has_blobs_ ? database_.log_.find_unsynced_blob(*extent) : std::nullopt) {
+        output += *bytes;
+        return true;
+      }
+      record_status(log_reader_.read_extent(*extent, output));
+      if (erasure_count_ == database_.erasure_count_)
+        return output.size() == initial_size + extent->size;
+      output.resize(initial_size);
+      cursor_.reset();
+    }
+  }
+
+  void scan_keys(std::string_view first_key, std::string_view end_key,
+                 const Visitor& visitor) override {
+    const rocksdb::Slice upper_bound = end_key;
+    rocksdb::ReadOptions options;
+    options.iterate_upper_bound = &upper_bound;
+    std::unique_ptr<rocksdb::Iterator> entry(index_.NewIterator(options));
+    if (has_writes_between(first_key, end_key))
+      entry.reset(batch_.NewIteratorWithBase(entry.release()));
+    entry->Seek(first_key);
+    while (entry->Valid() && entry->key().ToStringView() < end_key &&
+           visitor(entry->key().ToStringView(), entry->value().ToStringView())) {
+      entry->Next();
+    }
+    record_status(entry->status());
+  }
+
+  ScrubStep scrub_blobs(std::string_view cursor, const Visitor& is_intact) override {
+    return scrub_log(*this, database_.log_, read_log_tail(*this).value_or(Extent()), cursor,
+                     is_intact);
+  }
+
+  void write_record(std::string_view key, std::string_view value) override {
+    if (is_cached(key)) cache_->erase(std::string(key));
+    record_status(batch_.Put(key, value));
+  }
+  void delete_record(std::string_view key) override {
+    if (is_cached(key)) cache_->erase(std::string(key));
+    record_status(batch_.Delete(key));
+  }
+
+  void write_blob(std::string_view key, std::string_view bytes) override {
+    if (!advance_last_blob_key(key)) delete_blob(key);
+    const Extent extent = database_.log_.append_blob(bytes);
+    write_record(key, encode_extent(extent));
+    reverse_index_.add_blob(key, extent);
+    has_blobs_ = true;
+  }
+
+  void delete_blob(std::string_view key) override {
+    const std::optional<Extent> extent = find_extent(key);
+    if (!extent) return;
+    write_record(make_dead_extent_key(*extent), "");
+    delete_record(key);
+  }
+
+  [[nodiscard]] const rocksdb::Status& get_status() const { return status_; }
+
+  /// Blobs are synced first, so the index never refers to bytes that a power loss can take away.
+  rocksdb::Status commit_writes() {
+    if (status_.ok() && has_blobs_) {
+      reverse_index_.flush_record();
+      write_record(kLogTailKey, encode_extent(database_.log_.get_unsynced_extent()));
+      record_status(database_.log_.sync_blobs());
+    }
+    if (!status_.ok() || batch_.GetWriteBatch()->Count() == 0) return status_;
+    rocksdb::WriteOptions options;
+    options.sync = true;
+    return index_.Write(options, batch_.GetWriteBatch());
+  }
+
+ private:
+  [[nodiscard]] bool is_cached(std::string_view key) const {
+    return cache_ != nullptr && key.size() == kTakePrefixBytes;
+  }
+
+  bool has_writes_between(std::string_view first_key, std::string_view end_key) {
+    const std::unique_ptr<rocksdb::WBWIIterator> write(batch_.NewIterator());
+    write->Seek(first_key);
+    return write->Valid() && write->Entry().key.ToStringView() < end_key;
+  }
+
+  /// Returns true if `key` sorts after every blob of its take.
+  bool advance_last_blob_key(std::string_view key) {
+    const auto [entry, is_new] =
+        database_.last_blob_keys_.try_emplace(std::string(key.substr(0, kTakePrefixBytes)));
+    auto& [prefix, last_key] = *entry;
+    if (is_new) {
+      const rocksdb::Slice lower_bound = prefix;
+      rocksdb::ReadOptions options;
+      options.iterate_lower_bound = &lower_bound;
+      const std::unique_ptr<rocksdb::Iterator> cursor(index_.NewIterator(options));
+      cursor->SeekForPrev(get_prefix_end(prefix));
+      if (cursor->Valid()) last_key.assign(cursor->key().ToStringView().substr(prefix.size()));
+      record_status(cursor->status());
+    }
+    key.remove_prefix(prefix.size());
+    if (key <= std::string_view(last_key)) return false;
+    last_key.assign(key);
+    return true;
+  }
+
+  /// Read jobs read a take's chunks in key order, so stepping a cursor beats a search for each.
+  std::optional<Extent> find_extent(std::string_view key) {
+    if (!cursor_) erasure_count_ = database_.erasure_count_;
+    if (cache_ != nullptr) return parse_extent(read_value(key).value_or(""));
+    if (!cursor_) cursor_.reset(index_.NewIterator({}));
+    const auto is_at_key = [&] { return cursor_->Valid() && cursor_->key() == key; };
+    if (cursor_->Valid()) cursor_->Next();
+    if (!is_at_key()) cursor_->Seek(key);
+    record_status(cursor_->status());
+    return is_at_key() ? parse_extent(cursor_->value().ToStringView()) : std::nullopt;
+  }
+
+  std::optional<std::string> read_value(std::string_view key) {
+    std::string value;
+    const rocksdb::Status status = batch_.GetFromBatchAndDB(&index_, {}, key, &value);
+    if (status.ok()) return value;
+    if (!status.IsNotFound()) record_status(status);
+    return std::nullopt;
+  }
+
+  void record_status(const rocksdb::Status& status) {
+    if (status_.ok()) status_ = status;
+  }
+
+  Database& database_;
+  rocksdb::DB& index_;
+  RecordCache* cache_;
+  SegmentLog::Reader log_reader_;
+  rocksdb::WriteBatchWithIndex batch_{rocksdb::BytewiseComparator(), 0, true};
+  ReverseIndexWriter reverse_index_{*this};
+  std::unique_ptr<rocksdb::Iterator> cursor_;
+  /// Database::erasure_count_ before the last extent was looked up.
+  uint64_t erasure_count_ = 0;
+  bool has_blobs_ = false;
+  rocksdb::Status status_;
+};
+
+Database::Database(const std::filesystem::path& directory, rocksdb::Env& environment)
+    : directory_(directory), environment_(environment), log_(directory / "segments", environment) {}
+
+rocksdb::Status Database::open_files() {
+  next_flush_time_ = std::chrono::steady_clock::now() + kFlushInterval;
+  rocksdb::DB* index = nullptr;
+  rocksdb::Status status = environment_.CreateDirIfMissing(directory_);
+  if (status.ok())
+    status = rocksdb::DB::Open(make_index_options(environment_), directory_ / "index", &index);
+  index_.reset(index);
+  std::optional<Extent> tail;
+  const auto read_tail = [&](DiskReader& reader) { tail = read_log_tail(reader); };
+  if (status.ok()) status = run_read(read_tail);
+  if (status.ok()) status = log_.recover_log(tail);
+  if (status.ok()) status = sync_directory(environment_, directory_);
+  if (status.ok()) status = sync_directory(environment_, directory_.parent_path());
+  return status;
+}
+
+rocksdb::Status Database::flush_if_due() {
+  const Time now = std::chrono::steady_clock::now();
+  if (now < next_flush_time_ && last_blob_keys_.size() < kMaxCachedRecords) return {};
+  next_flush_time_ = now + kFlushInterval;
+  record_cache_.clear();
+  last_blob_keys_.clear();
+  rocksdb::FlushOptions options;
+  options.wait = false;
+  options.allow_write_stall = true;
+  const rocksdb::Status status = index_->Flush(options);
+  // TryAgain means that earlier flushes are still waiting for a slow disk.
+  return status.IsTryAgain() ? rocksdb::Status() : status;
+}
+
+rocksdb::Status Database::run_write(const ChunkStore::WriteJob& job) {
+  if (rocksdb::Status status = flush_if_due(); !status.ok()) return status;
+  Transaction transaction(*this, &record_cache_);
+  job(transaction);
+  return transaction.commit_writes();
+}
+
+rocksdb::Status Database::run_read(const ChunkStore::ReadJob& job) {
+  Transaction transaction(*this, nullptr);
+  job(transaction);
+  return transaction.get_status();
+}
+
+Result<bool> Database::erase_dead_extents(uint64_t free_bytes) {
+  if (compactor_.is_running()) return false;
+  const Extent first = std::exchange(erasure_cursor_, {});
+  std::optional<ErasurePlan> plan;
+  rocksdb::Status status = run_read([&](DiskReader& reader) {
+    plan = plan_erasure(reader, first, log_.get_active_segment_id());
+  });
+  if (!status.ok()) return to_error(status);
+  // A scan that continued from the cursor has not seen the extents before it.
+  if (!plan) return first != Extent();
+  const uint64_t segment_id = plan->dead_extents[0].segment_id;
+  if (plan->prefers_compaction && compactor_.try_start(segment_id, free_bytes)) {
+    erasure_cursor_ = {segment_id};
+    return false;
+  }
+  erasure_cursor_ = plan->dead_extents.back();
+  ++erasure_count_;
+  const Result<Erasure> erasure = log_.erase_extents(plan->holes);
+  if (!erasure) return erasure.error();
+  rocksdb::WriteBatch batch;
+  for (const Extent& extent : plan->dead_extents) batch.Delete(make_dead_extent_key(extent));
+  status = run_read([&](DiskReader& reader) { record_fragmentation(reader, *erasure, batch); });
+  if (status.ok()) status = index_->Write({}, &batch);
+  if (!status.ok()) return to_error(status);
+  return true;
+}
+
+ChunkStore::WriteJob Database::plan_compaction_step(uint64_t free_bytes) {
+  ChunkStore::WriteJob job;
+  const rocksdb::Status status =
+      run_read([&](DiskReader& reader) { job = compactor_.plan_step(reader, free_bytes); });
+  return status.ok() ? std::move(job) : nullptr;
+}
+
+Error to_error(const rocksdb::Status& status) {
+  return {ErrorCode::kUnavailable, "the store's disk failed: " + status.ToString()};
+}
+
+}  // namespace cuckoo::store

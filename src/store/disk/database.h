@@ -1,0 +1,59 @@
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include <boost/container/string.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "base/time.h"
+#include "store/disk/compactor.h"
+
+namespace cuckoo::store {
+
+/// The files of a ChunkStore: blobs in a segment log, and records and blob locations in RocksDB.
+/// journal/take-store-disk.md compares this with keeping the blobs in RocksDB.
+///
+/// Calls block. One thread writes and one erases while any number read. After a failed write the
+/// database must be opened again.
+class Database {
+ public:
+  Database(const std::filesystem::path& directory, rocksdb::Env& environment);
+
+  rocksdb::Status open_files();
+  rocksdb::Status run_write(const ChunkStore::WriteJob& job);
+  rocksdb::Status run_read(const ChunkStore::ReadJob& job);
+
+  /// Erases some of the bytes of deleted blobs. Returns false if there are none, or if a
+  /// compaction is to run first.
+  Result<bool> erase_dead_extents(uint64_t free_bytes);
+  /// For the thread that erases. See Compactor::plan_step().
+  ChunkStore::WriteJob plan_compaction_step(uint64_t free_bytes);
+
+ private:
+  class Transaction;
+  using RecordCache = boost::unordered_flat_map<std::string, std::string>;
+
+  /// Empties the write buffer and the caches, so that their size depends on the load, not on
+  /// uptime.
+  rocksdb::Status flush_if_due();
+
+  const std::filesystem::path directory_;
+  rocksdb::Env& environment_;
+  std::unique_ptr<rocksdb::DB> index_;
+  SegmentLog log_;
+  Compactor compactor_{log_};
+  /// Records that write jobs have read: every append reads its take's state.
+  RecordCache record_cache_;
+  /// By take prefix, the rest of a key after which the take has no blob. New chunks need no lookup.
+  /// Unlike std::string, the value type holds those 16 bytes inline.
+  boost::unordered_flat_map<std::string, boost::container::string> last_blob_keys_;
+  Time next_flush_time_;
+  /// Increases before each erasure, so that a reader notices one that overtakes it.
+  std::atomic<uint64_t> erasure_count_ = 0;
+  /// The erasure continues from this extent.
+  Extent erasure_cursor_;
+};
+
+Error to_error(const rocksdb::Status& status);
+
+}  // namespace cuckoo::store

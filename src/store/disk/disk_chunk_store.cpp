@@ -1,0 +1,289 @@
+#include "store/disk/disk_chunk_store.h"
+
+#include <rocksdb/file_system.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <shared_mutex>
+#include <thread>
+
+#include "base/log.h"
+#include "base/time.h"
+#include "store/disk/database.h"
+#include "store/disk/job_queue.h"
+
+namespace cuckoo::store {
+namespace {
+
+/// The directory's name carries the version of the format of everything in it.
+constexpr std::string_view kDirectoryPrefix = "takes-v";
+constexpr std::string_view kDirectoryName = "takes-v1";
+constexpr std::string_view kQuarantinePrefix = "damaged-";
+constexpr size_t kReadThreadCount = 4;
+/// A sync costs as much CPU as hundreds of frames, so a busy store lets jobs accumulate this long.
+constexpr Duration kCommitInterval = 50ms;
+constexpr Duration kErasureInterval = 500ms;
+constexpr Duration kCompactionPollInterval = 10ms;
+constexpr Duration kErasureRetryDelay = 10s;
+constexpr Duration kReopenInterval = 1s;
+constexpr Duration kSpaceCheckInterval = 200ms;
+
+bool is_damage(const rocksdb::Status& status) {
+  return status.IsCorruption() || status.IsPathNotFound();
+}
+
+/// Returns false if `stop_token` is stopped.
+bool sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
+  return !stop_token.stop_requested();
+}
+
+/// Runs write jobs on one thread, all that are queued under one sync, and read jobs on a pool.
+class DiskChunkStore final : public ChunkStore {
+ public:
+  DiskChunkStore(std::filesystem::path data_directory, PostFunction post,
+                 const std::shared_ptr<rocksdb::FileSystem>& file_system)
+      : data_directory_(std::move(data_directory)),
+        post_(std::make_shared<PostFunction>(std::move(post))),
+        environment_(rocksdb::NewCompositeEnv(file_system)) {}
+
+  Status start_threads() {
+    open_database();
+    // A full disk can get space back without a restart.
+    if (!failure_.ok() && !failure_.IsNoSpace()) return to_error(failure_);
+    measure_space();
+    threads_.emplace_back([this](const std::stop_token& token) { serve_writes(token); });
+    threads_.emplace_back([this](const std::stop_token& token) { reclaim_space(token); });
+    for (size_t index = 0; index < kReadThreadCount; ++index) {
+      threads_.emplace_back([this](const std::stop_token& token) { serve_reads(token); });
+    }
+    return {};
+  }
+
+  Future<Status> run_write(WriteJob job) override { return enqueue_job(writes_, std::move(job)); }
+  Future<Status> run_read(ReadJob job) override { return enqueue_job(reads_, std::move(job)); }
+
+  [[nodiscard]] DiskState get_state() const override {
+    return {free_bytes_, capacity_bytes_, reset_count_, has_quarantined_files_};
+  }
+
+  void delete_quarantined_files(uint64_t reset_count) override {
+    rebuilt_reset_count_ = reset_count;
+  }
+
+ private:
+  template <typename Job>
+  Future<Status> enqueue_job(JobQueue<Job>& queue, Job job) {
+    const auto promise = promises_.emplace(promises_.end());
+    queue.push_entry({std::move(job), promise});
+    return promise->get_future();
+  }
+
+  /// `callback` does not run if this object is destroyed first.
+  void post_callback(std::function<void()> callback) {
+    (*post_)([owner = std::weak_ptr(post_), callback = std::move(callback)] {
+      if (!owner.expired()) callback();
+    });
+  }
+
+  template <typename Entry>
+  void resolve_entries(std::vector<Entry> entries, const rocksdb::Status& status) {
+    post_callback([this, entries = std::move(entries), status] {
+      for (const Entry& entry : entries) {
+        entry.promise->resolve(status.ok() ? Status() : to_error(status));
+        promises_.erase(entry.promise);
+      }
+    });
+  }
+
+  void serve_reads(const std::stop_token& stop_token) {
+    while (true) {
+      auto entries = reads_.pop_entries(stop_token, 1);
+      if (entries.empty()) return;
+      const std::shared_lock lock = lock_database_for_reading();
+      const rocksdb::Status status = database_ ? database_->run_read(entries[0].job) : failure_;
+      if (database_ && is_damage(status)) has_read_damage_ = true;
+      resolve_entries(std::move(entries), status);
+    }
+  }
+
+  void serve_writes(const std::stop_token& stop_token) {
+    while (true) {
+      auto entries = writes_.pop_entries(stop_token, SIZE_MAX);
+      if (entries.empty()) return;
+      const Time now = std::chrono::steady_clock::now();
+      if (now >= next_space_check_time_) measure_space();
+      if (!failure_.ok() && now >= next_open_time_ && free_bytes_ > 0) open_database();
+      rocksdb::Status status = failure_;
+      if (has_read_damage_) status = rocksdb::Status::Corruption("a read found a corrupt index");
+      if (status.ok()) {
+        status = database_->run_write([&](DiskTransaction& transaction) {
+          for (const auto& entry : entries) entry.job(transaction);
+        });
+      }
+      if (!status.ok() && failure_.ok()) handle_failure(status);
+      resolve_entries(std::move(entries), status);
+      std::this_thread::sleep_until(now + kCommitInterval);
+    }
+  }
+
+  void reclaim_space(const std::stop_token& stop_token) {
+    for (Duration pause = kErasureInterval; sleep_unless_stopped(stop_token, pause);) {
+      delete_quarantine_directory_if_rebuilt();
+      if (is_compaction_step_pending_) continue;
+      const std::shared_lock lock = lock_database_for_reading();
+      const Time start_time = std::chrono::steady_clock::now();
+      const Result<bool> has_erased =
+          failure_.ok() ? database_->erase_dead_extents(free_bytes_) : false;
+      if (!has_erased) {
+        log_error("deleted blobs are not erased yet: {}", has_erased.error().message);
+        pause = kErasureRetryDelay;
+      } else if (*has_erased) {
+        // Leaves the disk to the other jobs half of the time.
+        pause = std::chrono::steady_clock::now() - start_time;
+      } else {
+        pause =
+            failure_.ok() && start_compaction_step() ? kCompactionPollInterval : kErasureInterval;
+      }
+    }
+  }
+
+  bool start_compaction_step() {
+    WriteJob job = database_->plan_compaction_step(free_bytes_);
+    if (!job) return false;
+    is_compaction_step_pending_ = true;
+    post_callback([this, job = std::move(job)]() mutable {
+      run_write(std::move(job)).then([this](const Status&) {
+        is_compaction_step_pending_ = false;
+      });
+    });
+    return true;
+  }
+
+  void delete_quarantine_directory_if_rebuilt() {
+    std::shared_lock lock = lock_database_for_reading();
+    if (quarantine_directory_.empty() || rebuilt_reset_count_ != reset_count_) return;
+    const std::filesystem::path directory = std::exchange(quarantine_directory_, {});
+    lock.unlock();
+    std::error_code error;
+    std::filesystem::remove_all(directory, error);
+    log_warning("the store is rebuilt and deletes {}: {}", directory.string(), error.message());
+  }
+
+  /// A failed sync is never repeated: the database serves only reads until it is opened again.
+  void handle_failure(const rocksdb::Status& status) {
+    log_error("{}", to_error(status).message);
+    const std::lock_guard turnstile_lock(turnstile_);
+    const std::lock_guard lock(database_mutex_);
+    failure_ = status;
+    if (is_damage(status)) quarantine_files();
+  }
+
+  void open_database() {
+    const std::lock_guard turnstile_lock(turnstile_);
+    const std::lock_guard lock(database_mutex_);
+    next_open_time_ = std::chrono::steady_clock::now() + kReopenInterval;
+    const auto open_files = [&] {
+      has_read_damage_ = false;
+      failure_ = database_.emplace(data_directory_ / kDirectoryName, *environment_).open_files();
+      if (!failure_.ok()) database_.reset();
+    };
+    open_files();
+    if (!is_damage(failure_)) return;
+    quarantine_files();
+    open_files();
+  }
+
+  /// The files are kept in case they hold the last copy of something.
+  void quarantine_files() {
+    database_.reset();
+    ++reset_count_;
+    has_quarantined_files_ = true;
+    quarantine_directory_ =
+        data_directory_ / fmt::format("{}{}", kQuarantinePrefix, environment_->NowMicros());
+    const rocksdb::Status status =
+        environment_->RenameFile(data_directory_ / kDirectoryName, quarantine_directory_);
+    log_error("{}; the store starts empty and its files are moved to {}: {}", failure_.ToString(),
+              quarantine_directory_.string(), status.ToString());
+  }
+
+  std::shared_lock<std::shared_mutex> lock_database_for_reading() {
+    const std::lock_guard turnstile_lock(turnstile_);
+    return std::shared_lock(database_mutex_);
+  }
+
+  void measure_space() {
+    next_space_check_time_ = std::chrono::steady_clock::now() + kSpaceCheckInterval;
+    std::error_code error;
+    const std::filesystem::space_info space = std::filesystem::space(data_directory_, error);
+    if (!error) capacity_bytes_ = space.capacity;
+    // For root, RocksDB counts the blocks that the file system reserves (f_bfree). `available`
+    // (f_bavail) does not, and is the largest integer after an error.
+    uint64_t free_bytes = 0;
+    if (environment_->GetFreeSpace(data_directory_, &free_bytes).ok())
+      free_bytes_ = std::min<uint64_t>(free_bytes, space.available);
+    std::vector<std::string> names;
+    if (!environment_->GetChildren(data_directory_, &names).ok()) return;
+    has_quarantined_files_ = std::ranges::any_of(
+        names, [](const std::string& name) { return name.starts_with(kQuarantinePrefix); });
+  }
+
+  const std::filesystem::path data_directory_;
+  const std::shared_ptr<PostFunction> post_;
+  const std::unique_ptr<rocksdb::Env> environment_;
+  PromiseList promises_;
+  JobQueue<WriteJob> writes_;
+  JobQueue<ReadJob> reads_;
+
+  /// Held while waiting for database_mutex_, so that readers cannot starve the write thread.
+  std::mutex turnstile_;
+  /// Guards changes of database_ and failure_, which only the write thread makes.
+  std::shared_mutex database_mutex_;
+  std::optional<Database> database_;
+  rocksdb::Status failure_;
+  Time next_open_time_;
+  Time next_space_check_time_;
+  /// Of the latest reset. Set under database_mutex_, and cleared by the erasure thread.
+  std::filesystem::path quarantine_directory_;
+
+  std::atomic<bool> is_compaction_step_pending_ = false;
+  std::atomic<bool> has_read_damage_ = false;
+  std::atomic<uint64_t> free_bytes_ = 0;
+  std::atomic<uint64_t> capacity_bytes_ = 0;
+  std::atomic<uint64_t> reset_count_ = 0;
+  std::atomic<uint64_t> rebuilt_reset_count_ = 0;
+  std::atomic<bool> has_quarantined_files_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+Status prepare_data_directory(const std::filesystem::path& data_directory) try {
+  std::filesystem::create_directories(data_directory);
+  std::filesystem::permissions(data_directory, std::filesystem::perms::owner_all);
+  for (const auto& entry : std::filesystem::directory_iterator(data_directory)) {
+    const std::string name = entry.path().filename();
+    if (!name.starts_with(kDirectoryPrefix) || name == kDirectoryName) continue;
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("{} has a format that this version cannot read; expected {}",
+                             entry.path().string(), kDirectoryName)};
+  }
+  return {};
+} catch (const std::filesystem::filesystem_error& error) {
+  return Error{ErrorCode::kInvalidArgument, error.what()};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ChunkStore>> open_disk_chunk_store(
+    const std::filesystem::path& data_directory, PostFunction post,
+    std::shared_ptr<rocksdb::FileSystem> file_system) {
+  if (!file_system) file_system = rocksdb::FileSystem::Default();
+  auto store = std::make_unique<DiskChunkStore>(data_directory, std::move(post), file_system);
+  Status status = prepare_data_directory(data_directory);
+  if (status) status = store->start_threads();
+  if (!status) return status.error();
+  return std::unique_ptr<ChunkStore>(std::move(store));
+}
+
+}  // namespace cuckoo::store

@@ -1,0 +1,1 @@
+cuckoo_add_module(store_replica DEPENDS cuckoo_store_client)

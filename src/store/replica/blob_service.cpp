@@ -1,0 +1,123 @@
+#include "store/replica/blob_service.h"
+
+namespace cuckoo::store {
+namespace {
+
+constexpr size_t kMaxQueuedAppendBytes = 256 << 20;
+constexpr uint64_t kLowSpaceFactor = 4;
+
+}  // namespace
+
+BlobService::BlobService(Replica& replica) : replica_(replica) {
+  replica.add_handler(*this, &BlobService::append_chunks);
+  replica.add_handler(*this, &BlobService::fence_take);
+  replica.add_handler(*this, &BlobService::list_take_blobs);
+  replica.add_handler(*this, &BlobService::fetch_blobs);
+}
+
+std::set<TakeId> BlobService::extract_active_takes() {
+  std::set<TakeId> take_ids;
+  for (const auto& [room_id, number] : std::exchange(active_takes_, {}))
+    take_ids.insert({room_id, number});
+  return take_ids;
+}
+
+Future<Result<pb::AppendResponse>> BlobService::append_chunks(pb::AppendRequest request) {
+  if (request.group_epochs_size() != request.chunks_size()) {
+    co_return Error{ErrorCode::kInvalidArgument, "group_epochs and chunks differ in length"};
+  }
+  if (queued_bytes_ > kMaxQueuedAppendBytes) {
+    co_return Error{ErrorCode::kNoCapacity, "the store's write queue is full"};
+  }
+  Status status = replica_.check_writable();
+  if (!status) co_return status.error();
+
+  pb::AppendResponse response;
+  const GroupSet uncounted_groups = replica_.get_uncounted_groups();
+  size_t byte_count = 0;
+  for (const pb::Chunk& chunk : request.chunks()) {
+    if (!replica_.check_epoch(chunk.room_id(), request.group_epochs(response.outcomes_size()))) {
+      response.add_outcomes(pb::APPEND_WRONG_EPOCH);
+      continue;
+    }
+    const bool is_counted = !uncounted_groups[get_group_index(chunk.room_id())];
+    response.add_outcomes(is_counted ? pb::APPEND_SYNCED : pb::APPEND_UNCOUNTED);
+    active_takes_.emplace(chunk.room_id(), chunk.take_number());
+    byte_count += chunk.blob().size();
+  }
+  const auto write_chunks = [&](DiskTransaction& transaction) {
+    for (int index = 0; index < request.chunks_size(); ++index) {
+      if (response.outcomes(index) == pb::APPEND_WRONG_EPOCH) continue;
+      if (!append_chunk(transaction, request.chunks(index))) {
+        response.set_outcomes(index, pb::APPEND_FENCED);
+      }
+    }
+  };
+  if (!request.chunks().empty()) {
+    queued_bytes_ += byte_count;
+    status = co_await replica_.run_write(write_chunks);
+    queued_bytes_ -= byte_count;
+    if (status) appended_bytes_ += byte_count;
+  }
+  response.set_map_version(replica_.get_placement().get_version());
+  *response.mutable_uncounted_groups() = to_group_indexes(replica_.get_uncounted_groups());
+  response.set_is_slow(replica_.is_slow());
+  response.set_is_low_on_space(replica_.get_disk_state().free_bytes <
+                               kLowSpaceFactor * replica_.options.reserved_bytes);
+  co_return make_response(status, std::move(response));
+}
+
+Future<Result<pb::TakeStateResponse>> BlobService::fence_take(pb::FenceRequest request) {
+  const TakeId take_id = to_take_id(request.take());
+  const uint64_t incarnation = replica_.get_incarnation();
+  const auto write_fence = [&](DiskTransaction& transaction) { apply_fence(transaction, take_id); };
+  Status status = replica_.check_epoch(take_id.room_id, request.group_epoch());
+  if (status) status = co_await replica_.run_write(write_fence);
+  if (!status) co_return status.error();
+  auto listing = list_take_blobs(make_take_message<pb::ListBlobsRequest>(take_id));
+  Result<pb::TakeStateResponse> response = co_await listing;
+  status = replica_.check_unchanged(incarnation, take_id.room_id, request.group_epoch());
+  co_return status ? std::move(response) : status.error();
+}
+
+Future<Result<pb::TakeStateResponse>> BlobService::list_take_blobs(pb::ListBlobsRequest request) {
+  const TakeId take_id = to_take_id(request.take());
+  pb::TakeStateResponse response;
+  response.set_trust(replica_.get_trust());
+  response.set_incarnation(replica_.get_incarnation());
+  const auto list_keys = [&](DiskReader& reader) {
+    *response.mutable_blobs() = encode_blob_runs(list_blobs(reader, take_id));
+    *response.mutable_state() = read_state(reader, take_id);
+  };
+  const Status status = co_await replica_.run_read(list_keys);
+  co_return make_response(status, std::move(response));
+}
+
+Future<Result<pb::FetchBlobsResponse>> BlobService::fetch_blobs(pb::FetchBlobsRequest request) {
+  const TakeId take_id = to_take_id(request.take());
+  const Result<BlobKeys> keys = decode_blob_runs(request.blobs(), kBlobsPerPage);
+  if (!keys) co_return keys.error();
+  pb::FetchBlobsResponse response;
+  const auto read_blobs = [&](DiskReader& reader) {
+    for (const BlobKey& key : *keys) {
+      response.add_blobs(read_intact_blob(reader, take_id, key).value_or(""));
+    }
+    // Read last, so that it lists every member who was erased from the blobs.
+    *response.mutable_state() = read_state(reader, take_id);
+  };
+  const Status status = co_await replica_.run_read(read_blobs);
+  co_return make_response(status, std::move(response));
+}
+
+std::vector<BlobKeys> split_into_pages(const BlobKeys& keys) {
+  std::vector<BlobKeys> pages;
+  for (const BlobKey& key : keys) {
+    const bool is_page_full = pages.empty() || pages.back().size() == BlobService::kBlobsPerPage ||
+                              pages.back().back().is_manifest();
+    if (is_page_full) pages.emplace_back();
+    pages.back().push_back(key);
+  }
+  return pages;
+}
+
+}  // namespace cuckoo::store

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "store/replica/replica.h"
+
+namespace cuckoo::store {
+
+/// Remembers the newest changes to finished takes that were made on this store, for its peers to
+/// poll. A peer that misses some scans the store instead.
+class ChangeFeed {
+ public:
+  ChangeFeed(Replica& replica, const cluster::NodeDirectory& directory);
+
+  /// Merges `state` on the disk and publishes the result.
+  Future<Status> publish_state(pb::TakeState state);
+  /// Takes that started before this time have expired by this store's options and clock, or 0.
+  [[nodiscard]] int64_t get_retention_cutoff_unix_ms() const;
+
+ private:
+  Future<Result<pb::Empty>> merge_state(pb::MergeStateRequest request);
+  Future<Result<pb::PollChangesResponse>> poll_changes(pb::PollChangesRequest request);
+  Future<Result<pb::ScanStatesResponse>> scan_states(pb::ScanStatesRequest request);
+
+  Replica& replica_;
+  const cluster::NodeDirectory& directory_;
+  std::deque<pb::TakeState> changes_;
+  /// The cursor of changes_.front().
+  uint64_t first_cursor_ = 0;
+};
+
+}  // namespace cuckoo::store

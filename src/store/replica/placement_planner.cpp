@@ -1,0 +1,138 @@
+#include "store/replica/placement_planner.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace cuckoo::store {
+namespace {
+
+/// A moving group has two complete replicas, so few move at once unless they must.
+constexpr size_t kMaxBusyGroups = kGroupCount / 4;
+
+using ReplicaSet = std::vector<StoreIndex>;
+
+class Planner {
+ public:
+  explicit Planner(pb::PlacementMap& map) : map_(map), group_counts_(count_groups_per_store(map)) {}
+
+  void add_group() {
+    ReplicaSet replicas;
+    while (replicas.size() < kReplicaCount) {
+      replicas.push_back(choose_store(map_.groups_size(), replicas).value());
+      ++group_counts_[replicas.back()];
+    }
+    set_replicas(*map_.add_groups(), replicas);
+  }
+
+  /// Returns true if a replica was moved.
+  bool move_replica(uint32_t group_index, bool is_urgent_only) {
+    pb::PlacementGroup& group = *map_.mutable_groups(group_index);
+    ReplicaSet replicas(get_replicas(group).begin(), get_replicas(group).end());
+    std::ranges::sort(replicas, std::greater(), [&](StoreIndex index) {
+      return std::pair(!accepts_groups(map_.stores(index)), get_load(index, 0));
+    });
+    for (const StoreIndex source : replicas) {
+      if (is_urgent_only && is_present(map_.stores(source))) continue;
+      ReplicaSet others = replicas;
+      std::erase(others, source);
+      const std::optional<StoreIndex> target = choose_store(group_index, others);
+      if (!target || !is_improvement(source, *target, others)) continue;
+      --group_counts_[source];
+      ++group_counts_[*target];
+      others.push_back(*target);
+      set_replicas(group, others);
+      return true;
+    }
+    return false;
+  }
+
+ private:
+  [[nodiscard]] double get_load(StoreIndex index, uint32_t added_group_count) const {
+    return static_cast<double>(group_counts_[index] + added_group_count) /
+           map_.stores(index).weight();
+  }
+
+  [[nodiscard]] size_t count_same_rack(StoreIndex index, const ReplicaSet& others) const {
+    const std::string& rack = map_.stores(index).rack();
+    return std::ranges::count_if(others, [&](StoreIndex other) {
+      return !rack.empty() && map_.stores(other).rack() == rack;
+    });
+  }
+
+  /// Returns the best store to join `others`. Ties are broken pseudo-randomly, so that a store
+  /// shares its groups with many peers and is rebuilt from all of them.
+  [[nodiscard]] std::optional<StoreIndex> choose_store(uint32_t group_index,
+                                                       const ReplicaSet& others) const {
+    SeededRandom random(group_index);
+    std::vector<std::tuple<size_t, double, uint64_t, StoreIndex>> ranks;
+    for (StoreIndex index = 0; index < group_counts_.size(); ++index) {
+      if (!accepts_groups(map_.stores(index)) || std::ranges::count(others, index) != 0) continue;
+      ranks.emplace_back(count_same_rack(index, others), get_load(index, 1), random(), index);
+    }
+    if (ranks.empty()) return std::nullopt;
+    return std::get<3>(std::ranges::min(ranks));
+  }
+
+  [[nodiscard]] bool is_improvement(StoreIndex source, StoreIndex target,
+                                    const ReplicaSet& others) const {
+    return !accepts_groups(map_.stores(source)) ||
+           std::pair(count_same_rack(target, others), get_load(target, 1)) <
+               std::pair(count_same_rack(source, others), get_load(source, 0));
+  }
+
+  /// Puts `replicas` first, and keeps the group's other sets behind it.
+  void set_replicas(pb::PlacementGroup& group, ReplicaSet replicas) const {
+    std::ranges::sort(replicas);
+    ReplicaSet indexes = replicas;
+    const auto& earlier = group.store_indexes();
+    for (auto set = earlier.begin(); set != earlier.end(); set += kReplicaCount) {
+      if (std::equal(replicas.begin(), replicas.end(), set)) continue;
+      indexes.insert(indexes.end(), set, set + kReplicaCount);
+    }
+    group.mutable_store_indexes()->Assign(indexes.begin(), indexes.end());
+    group.set_epoch(map_.version());
+  }
+
+  pb::PlacementMap& map_;
+  std::vector<uint32_t> group_counts_;
+};
+
+}  // namespace
+
+void assign_groups(pb::PlacementMap& map) {
+  Planner planner(map);
+  while (map.groups_size() != kGroupCount) planner.add_group();
+}
+
+void move_replicas(pb::PlacementMap& map, const GroupSet& busy_groups) {
+  Planner planner(map);
+  GroupSet moving_groups = busy_groups;
+  for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
+    while (planner.move_replica(group_index, true)) moving_groups.set(group_index);
+  }
+  for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
+    if (moving_groups[group_index] || moving_groups.count() >= kMaxBusyGroups) continue;
+    moving_groups[group_index] = planner.move_replica(group_index, false);
+  }
+}
+
+std::vector<std::string> remove_retired_stores(pb::PlacementMap& map) {
+  std::vector<std::string> node_ids;
+  for (StoreIndex index = map.stores_size(); index-- > 0;) {
+    const pb::PlacedStore& store = map.stores(index);
+    const auto has_store = [&](const pb::PlacementGroup& group) {
+      return std::ranges::count(group.store_indexes(), index) != 0;
+    };
+    const bool is_retired =
+        store.presence() >= (store.is_draining() ? pb::PRESENCE_ABSENT : pb::PRESENCE_LOST);
+    if (!is_retired || std::any_of(map.groups().begin(), map.groups().end(), has_store)) continue;
+    node_ids.push_back(store.node_id());
+    map.mutable_stores()->DeleteSubrange(index, 1);
+    for (pb::PlacementGroup& group : *map.mutable_groups()) {
+      for (StoreIndex& other : *group.mutable_store_indexes()) other -= other > index ? 1 : 0;
+    }
+  }
+  return node_ids;
+}
+
+}  // namespace cuckoo::store

@@ -1,0 +1,147 @@
+#include "store/replica/read_service.h"
+
+#include <fmt/core.h>
+
+#include "base/frame.h"
+#include "store/client/store_client.h"
+#include "store/replica/block_reader.h"
+
+namespace cuckoo::store {
+namespace {
+
+/// Each attempt repairs the manifest or one block of the page.
+constexpr int kReadAttemptCount = 64;
+
+/// Returns the first stamp from `stamp` on at which the stem can have a frame.
+std::optional<Stamp> find_next_frame(const pb::Stem& stem, Stamp stamp) {
+  for (const pb::FrameRange& range : stem.ranges()) {
+    if (stamp < Stamp{range.segment(), range.first_frame_index() + range.frame_count()}) {
+      return std::max(stamp, Stamp{range.segment(), range.first_frame_index()});
+    }
+  }
+  return stem.are_ranges_truncated() ? std::optional(stamp) : std::nullopt;
+}
+
+/// Returns the chunks that must be repaired before `page` is valid.
+BlobKeys fill_stem_page(DiskReader& reader, const pb::ReadStemRequest& request,
+                        const BlobKeys& chunk_keys, const pb::Stem& stem, pb::StemPage& page) {
+  const int max_frame_count = std::clamp(request.max_frame_count(), 1U, kMaxFramesPerPage);
+  auto next_stamp = find_next_frame(stem, {request.first_segment(), request.first_frame_index()});
+  while (next_stamp) {
+    const BlobKey first_key{next_stamp->segment, next_stamp->frame_index / kBlockFrames};
+    const auto begin = std::ranges::lower_bound(chunk_keys, first_key);
+    if (begin == chunk_keys.end()) break;
+    const BlobKey end_key{begin->segment, begin->block_index + 1};
+    const BlobKeys keys(begin, std::ranges::lower_bound(chunk_keys, end_key));
+    const Block block =
+        read_block(reader, to_take_id(request.state().take()), keys, stem.member_id());
+    if (!block.missing_keys.empty()) return block.missing_keys;
+    for (const ChunkFrame& frame : block.frames) {
+      if (Stamp{end_key.segment, frame.frame_index} < next_stamp) continue;
+      append_stem_frame(page, {{end_key.segment, frame.frame_index}, frame.payload});
+      if (page.frame_indexes_size() < max_frame_count) continue;
+      page.set_has_more(find_next_frame(stem, get_next_stamp(page)).has_value());
+      return {};
+    }
+    next_stamp = find_next_frame(stem, {end_key.segment, end_key.block_index * kBlockFrames});
+  }
+  return {};
+}
+
+}  // namespace
+
+ReadService::ReadService(Replica& replica, Repairer& repairer)
+    : replica_(replica), repairer_(repairer) {
+  replica.add_handler(*this, &ReadService::get_placement_map);
+  replica.add_handler(*this, &ReadService::get_take_state);
+  replica.add_handler(*this, &ReadService::list_finished_takes);
+  replica.add_handler(*this, &ReadService::read_manifest);
+  replica.add_handler(*this, &ReadService::read_stem);
+}
+
+Future<Result<pb::PlacementMap>> ReadService::get_placement_map(pb::PlacementMapRequest) {
+  co_return *replica_.get_placement().get_map();
+}
+
+Future<Result<pb::TakeStateResponse>> ReadService::get_take_state(pb::TakeStateRequest request) {
+  pb::TakeStateResponse response;
+  response.set_trust(replica_.get_trust());
+  response.set_incarnation(replica_.get_incarnation());
+  const auto read_record = [&](DiskReader& reader) {
+    *response.mutable_state() = read_state(reader, to_take_id(request.take()));
+  };
+  Status status = co_await replica_.run_read(read_record);
+  if (status) status = replica_.check_epoch(request.take().room_id(), request.group_epoch());
+  co_return make_response(status, std::move(response));
+}
+
+Future<Result<pb::ListTakesResponse>> ReadService::list_finished_takes(
+    pb::ListTakesRequest request) {
+  request.set_limit(std::min<uint32_t>(request.limit(), kMaxTakesPerPage));
+  pb::ListTakesResponse response;
+  response.set_trust(replica_.get_trust());
+  const auto read_keys = [&](DiskReader& reader) {
+    for (std::string& key : list_sort_keys(reader, request)) response.add_sort_keys(std::move(key));
+  };
+  const Status status = co_await replica_.run_read(read_keys);
+  for (const pb::PlacementGroup& group : replica_.get_placement().get_map()->groups()) {
+    if (group.epoch() <= request.map_version()) continue;
+    co_return Error{ErrorCode::kConflict, "a placement group has moved since map_version"};
+  }
+  co_return make_response(status, std::move(response));
+}
+
+Future<Status> ReadService::read_with_repair(
+    pb::TakeState state, std::function<BlobKeys(DiskReader&, SealedTake&)> job) {
+  const TakeId take_id = to_take_id(state.take());
+  for (int attempt_count = 0; attempt_count < kReadAttemptCount; ++attempt_count) {
+    if (!is_readable(state)) co_return make_no_take_error(take_id);
+    BlobKeys missing_keys(1, make_manifest_key(state.manifest_id()));
+    bool is_state_current = false;
+    const auto read_take = [&](DiskReader& reader) {
+      if (std::optional<SealedTake> sealed = read_sealed_take(reader, state)) {
+        erase_members(sealed->manifest, get_erased_members(state));
+        missing_keys = job(reader, *sealed);
+      }
+      // Read last, so that it lists every member who was erased from the chunks.
+      const pb::TakeState merged = merge_states(state, read_state(reader, take_id));
+      is_state_current = merged.SerializeAsString() == state.SerializeAsString();
+      state = merged;
+    };
+    Status status = co_await replica_.run_read(read_take);
+    if (status && !is_state_current) continue;
+    if (status) status = co_await repairer_.restore_blobs(take_id, missing_keys);
+    if (!status || missing_keys.empty()) co_return status;
+  }
+  co_return Error{ErrorCode::kUnavailable, "the take keeps changing during the read"};
+}
+
+Future<Result<pb::Manifest>> ReadService::read_manifest(pb::ReadManifestRequest request) {
+  pb::Manifest manifest;
+  const auto copy_manifest = [&](DiskReader&, SealedTake& sealed) {
+    manifest = std::move(sealed.manifest);
+    return BlobKeys();
+  };
+  const Status status = co_await read_with_repair(request.state(), copy_manifest);
+  co_return make_response(status, std::move(manifest));
+}
+
+Future<Result<pb::StemPage>> ReadService::read_stem(pb::ReadStemRequest request) {
+  const TakeId take_id = to_take_id(request.state().take());
+  std::optional<pb::StemPage> page;
+  const auto fill_page = [&](DiskReader& reader, SealedTake& sealed) {
+    page.reset();
+    for (const pb::Stem& stem : sealed.manifest.stems()) {
+      if (stem.member_id() != request.member_id()) continue;
+      return fill_stem_page(reader, request, sealed.chunk_keys, stem, page.emplace());
+    }
+    return BlobKeys();
+  };
+  const Status status = co_await read_with_repair(request.state(), fill_page);
+  if (!status) co_return status.error();
+  if (page) co_return std::move(*page);
+  co_return Error{ErrorCode::kNotFound, fmt::format("take {} has no stem of member {}",
+                                                    format_take_id(take_id), request.member_id())};
+}
+
+}  // namespace cuckoo::store

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "store/replica/repairer.h"
+
+namespace cuckoo::store {
+
+/// Serves StoreClient's reads. A blob that is missing or corrupt here is first copied from a peer.
+class ReadService {
+ public:
+  ReadService(Replica& replica, Repairer& repairer);
+
+ private:
+  Future<Result<pb::PlacementMap>> get_placement_map(pb::PlacementMapRequest request);
+  Future<Result<pb::TakeStateResponse>> get_take_state(pb::TakeStateRequest request);
+  Future<Result<pb::ListTakesResponse>> list_finished_takes(pb::ListTakesRequest request);
+  Future<Result<pb::Manifest>> read_manifest(pb::ReadManifestRequest request);
+  Future<Result<pb::StemPage>> read_stem(pb::ReadStemRequest request);
+
+  /// Runs `job` on the take's current manifest until it returns no missing chunks.
+  Future<Status> read_with_repair(pb::TakeState state,
+                                  std::function<BlobKeys(DiskReader&, SealedTake&)> job);
+
+  Replica& replica_;
+  Repairer& repairer_;
+};
+
+}  // namespace cuckoo::store

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "store/replica/replica.h"
+
+namespace cuckoo::store {
+
+/// How many takes one kind of background work handles at once.
+inline constexpr size_t kBackgroundConcurrency = 32;
+
+/// This long after a chunk was sent, every replica whose acknowledgement can count has synced it.
+inline constexpr Duration kAppendSettleTime = kAppendTimeout + kAppendTimeout / 100;
+
+/// Copies missing and corrupt blobs from other stores: for takes marked incomplete, for takes that
+/// the scrubber finds damaged, and on behalf of seals, reads and catch-up.
+class Repairer {
+ public:
+  explicit Repairer(Replica& replica);
+
+  /// Stores each blob from the first peer that has it intact. Returns the keys that no replica has
+  /// kAppendSettleTime after `listing_time`, when they were known to exist. Fails if a peer that
+  /// did not answer might have them.
+  Future<Result<BlobKeys>> copy_blobs(TakeId take_id, BlobKeys keys, Time listing_time);
+  /// Like copy_blobs(), but fails with kDataLoss at once if no peer has one of the blobs.
+  Future<Status> restore_blobs(TakeId take_id, BlobKeys keys);
+
+  /// Merges the take's state from `address` and, if the take is open, copies its blobs.
+  Future<Status> pull_take(TakeId take_id, std::string address);
+  /// Verifies every blob of the take, replaces bad ones, and applies erasures.
+  Future<Status> repair_take(TakeId take_id, std::optional<std::string> extra_address = {});
+
+  [[nodiscard]] uint64_t get_copied_bytes() const { return copied_bytes_; }
+  [[nodiscard]] uint64_t get_corrupt_blob_count() const { return corrupt_blob_count_; }
+
+ private:
+  struct Inventory {
+    pb::TakeState state;
+    /// What the take must have. Nothing if it is readable and its manifest is not intact.
+    std::optional<BlobKeys> needed_keys;
+  };
+
+  /// Spaces work evenly at StoreOptions::repair_bytes_per_second.
+  Future<> charge_bytes(size_t byte_count);
+  Future<Result<size_t>> copy_page(TakeId take_id, BlobKeys& keys, std::string address);
+  Future<Result<BlobKeys>> copy_pages(TakeId take_id, BlobKeys keys,
+                                      std::vector<std::string> addresses, bool is_throttled);
+  Future<Result<BlobKeys>> copy_from_peers(TakeId take_id, BlobKeys keys);
+  Future<Status> run_exclusively(TakeId take_id, std::function<Future<Status>()> task);
+  static Future<Status> require_all_blobs(TakeId take_id, Future<Result<BlobKeys>> copy);
+  Future<Result<Inventory>> read_inventory(TakeId take_id);
+  Future<Status> repair_page(pb::TakeState state, BlobKeys keys,
+                             std::vector<std::string> addresses);
+  Future<Status> repair_blobs(TakeId take_id, std::vector<std::string> addresses);
+  Future<Result<pb::Empty>> accept_offer(pb::OfferTakeRequest request);
+  Detached repair_incomplete_takes();
+
+  Replica& replica_;
+  Time idle_time_ = Time::min();
+  std::set<TakeId> busy_takes_;
+  uint64_t copied_bytes_ = 0;
+  uint64_t corrupt_blob_count_ = 0;
+};
+
+/// Runs `visitor` on the takes in `index`, several at once, and stops at the first failure.
+Future<Status> visit_takes(Replica& replica, TakeIndex index, TakeQuery query,
+                           std::function<Future<Status>(TakeId)> visitor);
+
+}  // namespace cuckoo::store

@@ -1,0 +1,134 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <set>
+
+#include "store/client/quorum.h"
+#include "store/replica/store_node.h"
+#include "store/replica/take_table.h"
+
+namespace cuckoo::store {
+
+/// Returns `response` if `status` is a success.
+template <typename Response>
+Result<Response> make_response(const Status& status, Response response = {}) {
+  if (!status) return status.error();
+  return response;
+}
+
+/// What the services of one store node share: its disk, its view of the placement map, and how far
+/// its contents can be trusted.
+class Replica {
+ public:
+  Replica(Environment environment, std::string node_id, ChunkStore& chunk_store,
+          StoreOptions options);
+
+  const Environment environment;
+  const std::string node_id;
+  const StoreOptions options;
+
+  /// Registers `method` as the handler of Request. It is called only once is_loaded().
+  template <typename Service, typename Response, typename Request>
+  void add_handler(Service& service, Future<Result<Response>> (Service::*method)(Request)) {
+    environment.transport.set_handler<Request>([this, &service, method](Request request) {
+      if (is_loaded()) return (service.*method)(std::move(request));
+      return make_ready_future<Result<Response>>(make_no_map_error());
+    });
+  }
+
+  /// Like ChunkStore's, but also fail if the disk was reset while the job was pending.
+  Future<Status> run_write(ChunkStore::WriteJob job);
+  Future<Status> run_read(ChunkStore::ReadJob job);
+  /// Fails if the disk is full, failing or stalled.
+  [[nodiscard]] Status check_writable() const;
+  [[nodiscard]] bool is_slow() const;
+  [[nodiscard]] DiskState get_disk_state() const { return chunk_store_.get_state(); }
+  void delete_quarantined_files(uint64_t reset_count) {
+    chunk_store_.delete_quarantined_files(reset_count);
+  }
+
+  /// True once the disk's metadata is read and a placement map is known.
+  [[nodiscard]] bool is_loaded() const { return identity_ && placement_.get_map(); }
+  [[nodiscard]] bool is_ready() const {
+    return is_loaded() && trust_ != pb::TRUST_DAMAGED && check_writable();
+  }
+  PlacementCache& get_placement() { return placement_; }
+  QuorumCaller make_caller() { return {environment.transport, placement_}; }
+  /// Fails with kConflict unless the room's group has `group_epoch`.
+  [[nodiscard]] Status check_epoch(RoomId room_id, uint64_t group_epoch) const;
+  /// The groups that write to this store.
+  [[nodiscard]] const GroupSet& get_current_groups() const { return current_groups_; }
+  /// Those, and the groups that have this store in an earlier replica set.
+  [[nodiscard]] const GroupSet& get_held_groups() const { return held_groups_; }
+  /// Current groups that keep an earlier replica set until this store has synchronized.
+  [[nodiscard]] const GroupSet& get_unsynchronized_groups() const { return unsynchronized_groups_; }
+  /// Groups in which this store may have missed a fence, so that its acknowledgements do not count.
+  GroupSet get_uncounted_groups();
+  void mark_fences_known(uint32_t group_index);
+  void mark_synchronized(uint32_t group_index);
+
+  /// Addresses of the room's other holders that are not lost. Responsive ones come first.
+  std::vector<std::string> get_peer_addresses(RoomId room_id);
+  [[nodiscard]] const std::set<std::string>& get_unresponsive_addresses() const {
+    return unresponsive_addresses_;
+  }
+  void set_peer_responsive(const std::string& address, bool is_responsive);
+
+  pb::Trust get_trust();
+  /// The time since the trust was last TRUST_DAMAGED, as it is at start-up.
+  Duration get_intact_duration();
+  void raise_trust(pb::Trust trust);
+  /// Random. Changes when the disk is reset.
+  uint64_t get_incarnation();
+  /// Fails if the disk has been reset since get_incarnation() returned `incarnation`.
+  Status check_incarnation(uint64_t incarnation);
+  /// Ends a request of several disk jobs: fails if the disk was reset or the group moved meanwhile.
+  Status check_unchanged(uint64_t incarnation, RoomId room_id, uint64_t group_epoch);
+  [[nodiscard]] Time get_incarnation_start() const { return incarnation_start_; }
+
+  /// True while the disk has yet to be compared with this store's last report.
+  [[nodiscard]] bool needs_identity_check() const { return identity_ && !is_identity_checked_; }
+  /// Raises the trust to TRUST_PRESUMED unless the disk is older than `last_report` says.
+  void check_identity(const pb::StoreReport& last_report);
+  /// Has generation 0 until a checked identity is synced.
+  [[nodiscard]] const pb::DiskIdentity& get_synced_identity() const { return synced_identity_; }
+
+ private:
+  Detached maintain_metadata();
+  Future<Status> load_metadata();
+  Future<> persist_metadata();
+  void start_new_identity();
+  /// Starts a new incarnation if the disk has been reset.
+  void observe_reset();
+  Future<Status> await_job(uint64_t incarnation, Future<Status> job);
+  void apply_map();
+
+  ChunkStore& chunk_store_;
+  uint64_t reset_count_;
+  uint64_t incarnation_;
+  Time incarnation_start_;
+  pb::Trust trust_ = pb::TRUST_DAMAGED;
+  Time last_damaged_time_;
+  std::optional<pb::DiskIdentity> identity_;
+  pb::DiskIdentity synced_identity_;
+  bool is_identity_checked_ = false;
+  uint64_t synced_map_version_ = 0;
+
+  std::deque<Time> write_start_times_;
+  Time last_fast_write_time_;
+  Status last_heartbeat_status_;
+
+  GroupSet current_groups_;
+  GroupSet held_groups_;
+  /// Current groups with an earlier replica set that lacks this store.
+  GroupSet joined_groups_;
+  GroupSet unsynchronized_groups_;
+  std::array<uint64_t, kGroupCount> synchronized_epochs_{};
+  /// The epochs at which the groups' take states were copied from a read quorum.
+  std::array<uint64_t, kGroupCount> fence_epochs_{};
+  std::set<std::string> unresponsive_addresses_;
+  PlacementCache placement_;
+};
+
+}  // namespace cuckoo::store

@@ -1,0 +1,114 @@
+#include "store/replica/reporter.h"
+
+#include "base/log.h"
+#include "store/client/store_transport.h"
+
+namespace cuckoo::store {
+namespace {
+
+constexpr Duration kReportInterval = 1s;
+constexpr Duration kFirstReportInterval = 50ms;
+constexpr Duration kMapCheckInterval = 3s;
+/// Bounds the cost of a report while a large store is rebuilt.
+constexpr size_t kMaxCountedTakesPerGroup = 100;
+
+void count_takes(DiskReader& reader, pb::StoreReport& report) {
+  GroupSet incomplete_groups;
+  size_t incomplete_count = 0;
+  TakeQuery query{.limit = kMaxCountedTakesPerGroup};
+  for (bool has_more = true; has_more; query.groups = ~incomplete_groups) {
+    const std::vector<TakeId> take_ids = list_takes(reader, TakeIndex::kIncomplete, query);
+    for (const TakeId& take_id : take_ids) {
+      incomplete_groups.set(get_group_index(take_id.room_id));
+      query.start_after = take_id;
+    }
+    incomplete_count += take_ids.size();
+    has_more = take_ids.size() == query.limit;
+  }
+  *report.mutable_incomplete_groups() = to_group_indexes(incomplete_groups);
+  report.set_incomplete_take_count(incomplete_count);
+  report.set_has_takes(!list_takes(reader, TakeIndex::kStates, {.limit = 1}).empty());
+}
+
+}  // namespace
+
+Reporter::Reporter(Replica& replica, const Repairer& repairer, const Synchronizer& synchronizer,
+                   const pb::NodeRecord& self)
+    : replica_(replica), repairer_(repairer), synchronizer_(synchronizer) {
+  report_.mutable_store()->set_node_id(self.id());
+  report_.mutable_store()->set_address(make_store_address(self.id(), self.rpc_address()));
+  report_.mutable_store()->set_rack(self.rack());
+  report_.set_node_incarnation(self.incarnation());
+  report_periodically();
+}
+
+Detached Reporter::report_periodically() {
+  Scheduler& scheduler = replica_.environment.scheduler;
+  cluster::KeyValueStore& key_value_store = replica_.environment.key_value_store;
+  const std::string key = kStoreReportPrefix + replica_.node_id;
+  Time next_map_check_time = Time::min();
+  for (Duration interval = kFirstReportInterval;;
+       interval = std::min(2 * interval, kReportInterval)) {
+    co_await scheduler.sleep_for(interval);
+    if (replica_.needs_identity_check()) {
+      const auto entry = co_await key_value_store.get(key);
+      pb::StoreReport last_report;
+      if (entry && last_report.ParseFromString(entry->value)) replica_.check_identity(last_report);
+    }
+    // The generation advances only while the disk syncs, so a failing disk makes the store absent.
+    if (replica_.get_synced_identity().generation() == 0) continue;
+    Status status = co_await update_report();
+    if (status && scheduler.now() >= next_map_check_time) {
+      status = co_await restore_placement_map();
+      if (status) next_map_check_time = scheduler.now() + kMapCheckInterval;
+    }
+    const cluster::Transaction update{.puts = {{key, report_.SerializeAsString()}}};
+    if (status) std::ignore = co_await key_value_store.commit(update);
+  }
+}
+
+Future<Status> Reporter::restore_placement_map() {
+  const MapPointer own_map = replica_.get_placement().get_map();
+  if (!own_map) co_return Status();
+  const auto entry = co_await replica_.environment.key_value_store.get(kPlacementKey);
+  if (!entry) co_return entry.error();
+  const MapPointer stored_map = parse_placement_map(entry->value);
+  if (stored_map && stored_map->version() >= own_map->version()) co_return Status();
+  log_warning("etcd lacks placement map {}: store {} restores it", own_map->version(),
+              replica_.node_id);
+  const cluster::Transaction update = make_map_update(*own_map, entry->revision);
+  const auto revision = co_await replica_.environment.key_value_store.commit(update);
+  co_return revision ? Status() : revision.error();
+}
+
+Future<Status> Reporter::update_report() {
+  pb::StoreReport report = report_;
+  const DiskState disk = replica_.get_disk_state();
+  report.mutable_store()->set_weight(static_cast<uint32_t>(disk.capacity_bytes >> 30));
+  report.set_free_bytes(disk.free_bytes);
+  report.set_capacity_bytes(disk.capacity_bytes);
+  report.set_has_quarantined_files(disk.has_quarantined_files);
+  report.set_trust(replica_.get_trust());
+  report.set_incarnation(replica_.get_incarnation());
+  report.set_disk_id(replica_.get_synced_identity().disk_id());
+  report.set_generation(replica_.get_synced_identity().generation());
+  report.set_map_version(replica_.get_placement().get_version());
+  report.set_repaired_bytes(repairer_.get_copied_bytes());
+  const std::set<std::string>& addresses = replica_.get_unresponsive_addresses();
+  report.mutable_unresponsive_addresses()->Assign(addresses.begin(), addresses.end());
+  // Taken before the count, which then covers every take that the synchronization marked.
+  *report.mutable_unsynchronized_groups() = to_group_indexes(replica_.get_unsynchronized_groups());
+  const auto count = [&](DiskReader& reader) { count_takes(reader, report); };
+  const Status status = co_await replica_.run_read(count);
+  if (!status) co_return status;
+  const bool is_rebuilt = report.trust() == pb::TRUST_VERIFIED &&
+                          report.unsynchronized_groups().empty() &&
+                          report.incomplete_take_count() == 0;
+  if (disk.has_quarantined_files && is_rebuilt && synchronizer_.have_peers_stayed_intact()) {
+    replica_.delete_quarantined_files(disk.reset_count);
+  }
+  report_ = std::move(report);
+  co_return status;
+}
+
+}  // namespace cuckoo::store

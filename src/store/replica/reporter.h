@@ -1,0 +1,27 @@
+#pragma once
+
+#include "store/replica/synchronizer.h"
+
+namespace cuckoo::store {
+
+/// Publishes this store's pb::StoreReport, and writes its placement map back to an etcd that has
+/// lost it.
+class Reporter {
+ public:
+  Reporter(Replica& replica, const Repairer& repairer, const Synchronizer& synchronizer,
+           const pb::NodeRecord& self);
+
+  [[nodiscard]] const pb::StoreReport& get_last_report() const { return report_; }
+
+ private:
+  Detached report_periodically();
+  Future<Status> restore_placement_map();
+  Future<Status> update_report();
+
+  Replica& replica_;
+  const Repairer& repairer_;
+  const Synchronizer& synchronizer_;
+  pb::StoreReport report_;
+};
+
+}  // namespace cuckoo::store

@@ -1,0 +1,77 @@
+#include "store/replica/store_node.h"
+
+#include "store/client/store_transport.h"
+#include "store/replica/placement_controller.h"
+#include "store/replica/read_service.h"
+#include "store/replica/reporter.h"
+#include "store/replica/scrubber.h"
+#include "store/replica/sweeps.h"
+
+namespace cuckoo::store {
+namespace {
+
+class ReplicatedStoreNode final : public StoreNode {
+ public:
+  ReplicatedStoreNode(Environment environment, cluster::NodeDirectory& directory,
+                      ChunkStore& chunk_store, StoreOptions options)
+      : transport_(environment, directory.get_self().id()),
+        replica_(transport_.get_environment(), directory.get_self().id(), chunk_store, options),
+        change_feed_(replica_, directory),
+        reporter_(replica_, repairer_, synchronizer_, directory.get_self()),
+        placement_controller_(environment, directory, replica_, synchronizer_, options) {
+    hand_off_takes(replica_, reporter_.get_last_report().store().address());
+    seal_orphaned_takes(replica_, blob_service_, sealer_);
+    delete_expired_takes(replica_, change_feed_, synchronizer_);
+  }
+
+  [[nodiscard]] bool is_ready() const override { return replica_.is_ready(); }
+
+  void collect_metrics(Metrics& metrics) const override {
+    const auto add_metric = [&](const char* name, const char* help, auto value) {
+      metrics.push_back({std::string("cuckoo_store_") + name, help, static_cast<double>(value)});
+    };
+    const pb::StoreReport& report = reporter_.get_last_report();
+    add_metric("appended_bytes_total", "Chunk bytes received from mixers and synced.",
+               blob_service_.get_appended_bytes());
+    add_metric("sealed_takes_total", "Seals that this store carried out.",
+               sealer_.get_sealed_take_count());
+    add_metric("repaired_bytes_total", "Bytes copied from other stores.",
+               repairer_.get_copied_bytes());
+    add_metric("corrupt_blobs_total", "Checksum failures found by scrubbing and repair.",
+               repairer_.get_corrupt_blob_count());
+    add_metric("scrub_passes_total", "Completed verifications of the whole disk.",
+               scrubber_.get_pass_count());
+    add_metric("incomplete_takes", "Finished takes that wait for repair, at most 100 per group.",
+               report.incomplete_take_count());
+    add_metric("trust", "0: damaged or unchecked disk, 1: restarted, 2: caught up.",
+               report.trust());
+    add_metric("groups", "Placement groups that write to this store.",
+               replica_.get_current_groups().count());
+    add_metric("slow", "1 while syncs take longer than 400 ms.", replica_.is_slow());
+    add_metric("free_bytes", "Free space on the disk.", replica_.get_disk_state().free_bytes);
+    add_metric("capacity_bytes", "Size of the disk.", replica_.get_disk_state().capacity_bytes);
+  }
+
+ private:
+  StoreTransport transport_;
+  Replica replica_;
+  BlobService blob_service_{replica_};
+  ChangeFeed change_feed_;
+  Repairer repairer_{replica_};
+  Scrubber scrubber_{replica_, repairer_, blob_service_};
+  Synchronizer synchronizer_{replica_, repairer_};
+  Sealer sealer_{replica_, repairer_};
+  ReadService read_service_{replica_, repairer_};
+  Reporter reporter_;
+  PlacementController placement_controller_;
+};
+
+}  // namespace
+
+std::unique_ptr<StoreNode> create_store_node(Environment environment,
+                                             cluster::NodeDirectory& directory,
+                                             ChunkStore& chunk_store, StoreOptions options) {
+  return std::make_unique<ReplicatedStoreNode>(environment, directory, chunk_store, options);
+}
+
+}  // namespace cuckoo::store

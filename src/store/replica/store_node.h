@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+
+#include "base/metrics.h"
+#include "cluster/node_directory.h"
+#include "store/replica/chunk_store.h"
+
+namespace cuckoo::store {
+
+struct StoreOptions {
+  /// Finished takes older than this are deleted once two stores agree. Zero keeps them forever.
+  Duration retention = 0s;
+  /// A store silent for this long has its placement groups moved to other stores.
+  Duration absent_timeout = 15s;
+  /// A store silent for this long is no longer waited for, even if a second replica is damaged.
+  Duration lost_timeout = 5min;
+  double repair_bytes_per_second = 100e6;
+  /// The scrubber reads at this rate plus twice that of appends.
+  double scrub_bytes_per_second = 10e6;
+  /// From the end of one pass of the scrubber to the start of the next.
+  Duration scrub_interval = 10min;
+  /// Frames are refused below this much free space, and new rooms below four times as much.
+  uint64_t reserved_bytes = uint64_t{256} << 20;
+};
+
+/// One replica of the take store. The stores also maintain the placement map among themselves.
+class StoreNode {
+ public:
+  virtual ~StoreNode() = default;
+
+  /// True while the disk accepts writes and is not known or suspected to lack any.
+  [[nodiscard]] virtual bool is_ready() const = 0;
+  virtual void collect_metrics(Metrics& metrics) const = 0;
+};
+
+/// Registers the store's request handlers and starts at once.
+std::unique_ptr<StoreNode> create_store_node(Environment environment,
+                                             cluster::NodeDirectory& directory,
+                                             ChunkStore& chunk_store, StoreOptions options = {});
+
+}  // namespace cuckoo::store

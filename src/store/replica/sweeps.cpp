@@ -1,0 +1,128 @@
+#include "store/replica/sweeps.h"
+
+#include "base/log.h"
+#include "store/client/concurrency.h"
+
+namespace cuckoo::store {
+namespace {
+
+constexpr Duration kHandOffInterval = 1s;
+constexpr Duration kOrphanSweepInterval = 30s;
+constexpr Duration kMaxRetentionSweepInterval = 10min;
+/// Removing a four-minute take from the index delays its commit, and so live saves, by about 10 ms.
+constexpr size_t kRetentionConcurrency = 1;
+
+Future<Status> hand_off_take(Replica& replica, std::string own_address, TakeId take_id) {
+  const QuorumCaller caller = replica.make_caller();
+  const pb::PlacementGroup& group = get_group(caller.get_map(), take_id.room_id);
+  auto request = make_take_message<pb::OfferTakeRequest>(take_id);
+  request.set_group_epoch(group.epoch());
+  request.set_source_address(std::move(own_address));
+  const auto is_sufficient = [](const pb::PlacementMap&, const Answers<pb::Empty>& answers) {
+    return answers.size() == kReplicaCount;
+  };
+  const auto is_held = [&] { return replica.get_held_groups()[get_group_index(take_id.room_id)]; };
+  if (is_held()) co_return Status();
+  const auto answers =
+      co_await caller.call_stores<pb::Empty>(get_replicas(group), request, is_sufficient);
+  // A refused offer is repeated in the next pass, and does not hold up the other takes.
+  if (!answers || is_held()) co_return Status();
+  const auto remove = [take_id](DiskTransaction& transaction) {
+    remove_take(transaction, take_id);
+  };
+  co_return co_await replica.run_write(remove);
+}
+
+Future<Status> seal_if_orphaned(Replica& replica, Sealer& sealer, TakeId take_id) {
+  const std::string room_key = cluster::get_room_key(take_id.room_id);
+  const auto entry = co_await replica.environment.key_value_store.get(room_key);
+  if (!entry) co_return entry.error();
+  pb::RoomRecord record;
+  if (!record.ParseFromString(entry->value)) co_return Status();
+  for (const pb::TakeDescription& open_take : record.open_takes()) {
+    if (open_take.number() == take_id.number) co_return Status();
+  }
+  auto attempt = sealer.seal_take(take_id, std::nullopt);
+  const Status status = co_await attempt;
+  if (!status) {
+    log_warning("orphaned take {} is not sealed yet: {}", format_take_id(take_id),
+                status.error().message);
+  }
+  co_return Status();
+}
+
+/// Finishes the seals that are also in `previous_takes`, and returns the takes with a key now.
+Future<std::set<TakeId>> finish_stale_seals(Replica& replica, Sealer& sealer,
+                                            std::set<TakeId> previous_takes) {
+  std::set<TakeId> takes;
+  const cluster::RangeRequest request{.prefix = kSealPrefix};
+  const auto page = co_await replica.environment.key_value_store.get_range(request);
+  if (!page) co_return takes;
+  for (const cluster::KeyValue& entry : page->entries) {
+    const Result<TakeId> take_id = parse_take_id(entry.key.substr(kSealPrefix.size()));
+    if (!take_id || !replica.get_current_groups()[get_group_index(take_id->room_id)]) continue;
+    takes.insert(*take_id);
+    if (!previous_takes.contains(*take_id)) continue;
+    const Status status = co_await seal_if_orphaned(replica, sealer, *take_id);
+    if (!status) break;
+  }
+  co_return takes;
+}
+
+}  // namespace
+
+Detached hand_off_takes(Replica& replica, std::string own_address) {
+  const auto hand_off_one = [&](TakeId take_id) {
+    return hand_off_take(replica, own_address, take_id);
+  };
+  while (true) {
+    co_await replica.environment.scheduler.sleep_for(kHandOffInterval);
+    const TakeQuery query{~replica.get_held_groups()};
+    if (!replica.is_loaded() || query.groups.none()) continue;
+    std::ignore = co_await visit_takes(replica, TakeIndex::kStates, query, hand_off_one);
+  }
+}
+
+Detached seal_orphaned_takes(Replica& replica, BlobService& blob_service, Sealer& sealer) {
+  std::set<TakeId> sealing_takes;
+  while (true) {
+    co_await replica.environment.scheduler.sleep_for(kOrphanSweepInterval);
+    const std::set<TakeId> active_takes = blob_service.extract_active_takes();
+    const auto seal_if_idle = [&](TakeId take_id) {
+      return active_takes.contains(take_id) ? make_ready_future(Status())
+                                            : seal_if_orphaned(replica, sealer, take_id);
+    };
+    const TakeQuery query{replica.get_current_groups()};
+    const Status status = co_await visit_takes(replica, TakeIndex::kOpen, query, seal_if_idle);
+    if (status) sealing_takes = co_await finish_stale_seals(replica, sealer, sealing_takes);
+  }
+}
+
+Detached delete_expired_takes(Replica& replica, ChangeFeed& change_feed,
+                              const Synchronizer& synchronizer) {
+  const Duration interval =
+      std::clamp<Duration>(replica.options.retention / 10, 1s, kMaxRetentionSweepInterval);
+  while (replica.options.retention != 0s) {
+    co_await replica.environment.scheduler.sleep_for(interval);
+    const int64_t cutoff_unix_ms = std::min(change_feed.get_retention_cutoff_unix_ms(),
+                                            synchronizer.get_peer_retention_cutoff_unix_ms());
+    TakeQuery query{replica.get_current_groups()};
+    std::vector<pb::TakeState> states;
+    const auto read_page = [&](DiskReader& reader) { states = list_states(reader, query); };
+    const auto delete_if_expired = [&](size_t index) {
+      pb::TakeState& state = states[index];
+      if (!is_readable(state) || state.started_unix_ms() >= cutoff_unix_ms) {
+        return make_ready_future(Status());
+      }
+      state.set_is_deleted(true);
+      return change_feed.publish_state(state);
+    };
+    for (Status status; status; query.start_after = to_take_id(states.back().take())) {
+      status = co_await replica.run_read(read_page);
+      if (!status || states.empty()) break;
+      status = co_await run_concurrently(states.size(), kRetentionConcurrency, delete_if_expired);
+    }
+  }
+}
+
+}  // namespace cuckoo::store

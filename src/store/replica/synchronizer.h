@@ -1,0 +1,71 @@
+#pragma once
+
+#include "store/replica/repairer.h"
+
+namespace cuckoo::store {
+
+/// Keeps this store's take states and open takes in step with its peers: follows each peer's change
+/// feed, and scans the groups that they share after a restart, a gap or a placement change. Raises
+/// the store's trust, and marks groups synchronized, once the scanned peers form a read quorum.
+class Synchronizer {
+ public:
+  Synchronizer(Replica& replica, Repairer& repairer);
+
+  /// The latest retention cutoff that a peer reports, or 0.
+  [[nodiscard]] int64_t get_peer_retention_cutoff_unix_ms() const;
+  /// True if no peer has been damaged, restarted or removed since this incarnation started. The
+  /// peers then have a second copy of everything that was saved on this store before.
+  [[nodiscard]] bool have_peers_stayed_intact() const;
+  /// According to the peer's last answer to a poll.
+  [[nodiscard]] bool is_peer_disconnected_from_etcd(const std::string& node_id) const;
+
+ private:
+  /// A completed scan of one group on one peer.
+  struct GroupScan {
+    uint64_t epoch = 0;
+    pb::Trust trust = pb::TRUST_DAMAGED;
+    Time start_time = Time::min();
+  };
+
+  using GroupScans = std::array<GroupScan, kGroupCount>;
+
+  struct Peer {
+    std::string address;
+    bool is_busy = false;
+    /// The round of follow_peers() that started the last poll, or 0.
+    uint64_t poll_round = 0;
+    pb::PollChangesResponse last_poll;
+    /// The peer was not damaged between these times.
+    Time intact_start_time = Time::max();
+    Time intact_end_time = Time::min();
+    /// The take states are copied.
+    GroupScans state_scans;
+    /// The blobs of the open takes are copied too.
+    GroupScans scans;
+    /// Groups in which the feed has had a gap since the last scan.
+    GroupSet stale_groups;
+  };
+
+  Detached follow_peers();
+  /// The stores that hold one of this store's groups.
+  [[nodiscard]] std::set<StoreIndex> find_group_peers() const;
+  void remove_former_peers();
+  Detached synchronize_peer(Peer& peer, pb::PlacedStore store);
+  Future<Status> poll_peer(Peer& peer);
+  [[nodiscard]] GroupSet select_groups(const Peer& peer, StoreIndex peer_index) const;
+  Future<Status> copy_states(const Peer& peer, pb::ScanStatesRequest& request,
+                             std::vector<TakeId>& open_takes);
+  Future<Status> scan_peer(Peer& peer, GroupSet groups);
+  Future<Status> merge_page(const google::protobuf::RepeatedPtrField<pb::TakeState>& states);
+  [[nodiscard]] Time get_settle_time() const;
+  [[nodiscard]] bool has_scanned_quorum(uint32_t group_index, Time earliest_start,
+                                        GroupScans Peer::* scans = &Peer::scans) const;
+  void update_trust();
+
+  Replica& replica_;
+  Repairer& repairer_;
+  std::map<std::string, Peer> peers_;
+  Time last_peer_removal_time_ = Time::min();
+};
+
+}  // namespace cuckoo::store

@@ -1,0 +1,239 @@
+#include "store/replica/take_table.h"
+
+namespace cuckoo::store {
+namespace {
+
+/// The value of a take in TakeIndex::kOpen until it is fenced.
+constexpr std::string_view kAppendableValue = "a";
+
+char get_user_index_tag(bool is_open_take) { return is_open_take ? 'v' : 'u'; }
+
+/// Sorts a user's newest take first.
+std::string make_user_key(const pb::TakeState& state, const pb::TakeState::User& user) {
+  std::string key = get_user_index_tag(is_open(state)) + user.user_hash();
+  append_big_endian(key, ~static_cast<uint64_t>(state.started_unix_ms()));
+  append_take_id(key, to_take_id(state.take()));
+  return key;
+}
+
+pb::TakeState parse_state(std::string_view bytes) {
+  pb::TakeState state;
+  state.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+  return state;
+}
+
+void scan_takes(DiskReader& reader, TakeIndex index, const TakeQuery& query,
+                const std::function<void(TakeId, std::string_view value)>& visitor) {
+  size_t visited_count = 0;
+  const std::string start_key = make_take_key(index, query.start_after) + '\0';
+  for (uint32_t group_index = get_group_index(query.start_after.room_id);
+       group_index < kGroupCount && visited_count < query.limit; ++group_index) {
+    if (!query.groups[group_index]) continue;
+    const std::string first_key = make_take_key(index, {get_first_room_id(group_index), 0});
+    while (group_index + 1 < kGroupCount && query.groups[group_index + 1]) ++group_index;
+    const TakeId last_take{get_first_room_id(group_index + 1) - 1, UINT32_MAX};
+    reader.scan_keys(std::max(first_key, start_key), make_take_key(index, last_take) + '\0',
+                     [&](std::string_view key, std::string_view value) {
+                       key.remove_prefix(1);
+                       visitor(consume_take_id(key), value);
+                       return ++visited_count < query.limit;
+                     });
+  }
+}
+
+}  // namespace
+
+std::string make_take_key(TakeIndex index, TakeId take_id) {
+  std::string key(1, static_cast<char>(index));
+  append_take_id(key, take_id);
+  return key;
+}
+
+std::string make_disk_key(TakeId take_id, BlobKey key) {
+  std::string disk_key = make_take_key(TakeIndex::kBlobs, take_id);
+  append_blob_key(disk_key, key);
+  return disk_key;
+}
+
+std::optional<std::pair<TakeId, BlobKey>> parse_disk_key(std::string_view disk_key) {
+  if (disk_key.size() != kTakePrefixBytes + sizeof(BlobKey)) return std::nullopt;
+  disk_key.remove_prefix(1);
+  return std::pair{consume_take_id(disk_key), consume_blob_key(disk_key)};
+}
+
+bool is_intact_blob(std::string_view disk_key, std::string_view blob) {
+  const auto name = parse_disk_key(disk_key);
+  return name && open_blob(blob, name->first, name->second);
+}
+
+std::string get_prefix_end(std::string_view prefix) {
+  constexpr size_t kMaxKeyBytes = 40;
+  return std::string(prefix).append(kMaxKeyBytes, '\xff');
+}
+
+std::vector<TakeId> list_takes(DiskReader& reader, TakeIndex index, const TakeQuery& query) {
+  std::vector<TakeId> take_ids;
+  scan_takes(reader, index, query,
+             [&](TakeId take_id, std::string_view) { take_ids.push_back(take_id); });
+  return take_ids;
+}
+
+std::vector<pb::TakeState> list_states(DiskReader& reader, const TakeQuery& query) {
+  std::vector<pb::TakeState> states;
+  scan_takes(reader, TakeIndex::kStates, query,
+             [&](TakeId, std::string_view value) { states.push_back(parse_state(value)); });
+  return states;
+}
+
+std::vector<std::string> list_sort_keys(DiskReader& reader, const pb::ListTakesRequest& request) {
+  const bool is_by_user = !request.user_hash().empty();
+  // A sort key is the part of a disk key after `prefix`.
+  const std::string prefix = (is_by_user ? get_user_index_tag(request.lists_open_takes())
+                                         : static_cast<char>(TakeIndex::kStates)) +
+                             request.user_hash();
+  std::string range_prefix = prefix;
+  if (!is_by_user) append_big_endian(range_prefix, request.room_id());
+  std::vector<std::string> sort_keys;
+  reader.scan_keys(std::max(range_prefix, prefix + request.start_after() + '\0'),
+                   get_prefix_end(range_prefix), [&](std::string_view key, std::string_view value) {
+                     if (is_by_user || is_readable(parse_state(value))) {
+                       sort_keys.emplace_back(key.substr(prefix.size()));
+                     }
+                     return sort_keys.size() <= request.limit();
+                   });
+  return sort_keys;
+}
+
+BlobKeys list_blobs(DiskReader& reader, TakeId take_id, BlobKey first_key) {
+  BlobKeys keys;
+  const std::string prefix = make_take_key(TakeIndex::kBlobs, take_id);
+  reader.scan_keys(make_disk_key(take_id, first_key), get_prefix_end(prefix),
+                   [&](std::string_view key, std::string_view) {
+                     key.remove_prefix(kTakePrefixBytes);
+                     keys.push_back(consume_blob_key(key));
+                     return true;
+                   });
+  return keys;
+}
+
+pb::TakeState read_state(DiskReader& reader, TakeId take_id) {
+  const auto bytes = reader.read_record(make_take_key(TakeIndex::kStates, take_id));
+  return bytes ? parse_state(*bytes) : make_take_message<pb::TakeState>(take_id);
+}
+
+std::optional<std::string> read_intact_blob(DiskReader& reader, TakeId take_id, BlobKey key) {
+  std::optional<std::string> blob = reader.read_blob(make_disk_key(take_id, key));
+  if (blob && !open_blob(*blob, take_id, key)) blob.reset();
+  return blob;
+}
+
+std::optional<SealedTake> read_sealed_take(DiskReader& reader, const pb::TakeState& state) {
+  const TakeId take_id = to_take_id(state.take());
+  const auto blob =
+      reader.read_blob(make_disk_key(take_id, make_manifest_key(state.manifest_id())));
+  return blob ? parse_manifest_blob(*blob, take_id, state.manifest_id()) : std::nullopt;
+}
+
+std::optional<BlobKeys> list_needed_blobs(DiskReader& reader, const pb::TakeState& state) {
+  if (state.is_deleted()) return BlobKeys();
+  std::optional<SealedTake> sealed = read_sealed_take(reader, state);
+  if (!sealed) return std::nullopt;
+  sealed->chunk_keys.push_back(make_manifest_key(state.manifest_id()));
+  return std::move(sealed->chunk_keys);
+}
+
+pb::TakeState apply_state(DiskTransaction& transaction, const pb::TakeState& state) {
+  const TakeId take_id = to_take_id(state.take());
+  const std::string state_key = make_take_key(TakeIndex::kStates, take_id);
+  const std::optional<std::string> stored_bytes = transaction.read_record(state_key);
+  const auto stored =
+      stored_bytes ? parse_state(*stored_bytes) : make_take_message<pb::TakeState>(take_id);
+  pb::TakeState merged = merge_states(stored, state);
+  const std::string merged_bytes = merged.SerializeAsString();
+  if (stored_bytes == merged_bytes) return merged;
+
+  transaction.write_record(state_key, merged_bytes);
+  for (const auto& user : stored.users()) transaction.delete_record(make_user_key(stored, user));
+  for (const auto& user : merged.users()) transaction.write_record(make_user_key(merged, user), "");
+  const std::string open_key = make_take_key(TakeIndex::kOpen, take_id);
+  if (is_open(merged)) {
+    transaction.write_record(open_key, merged.is_fenced() ? "" : kAppendableValue);
+    return merged;
+  }
+  if (stored_bytes && is_open(stored)) transaction.delete_record(open_key);
+  // An erasure that arrived before the manifest has not been applied yet.
+  const bool has_new_erasure =
+      merged.erased_member_ids_size() > (is_open(stored) ? 0 : stored.erased_member_ids_size());
+  if (!prune_blobs(transaction, merged) || has_new_erasure)
+    set_incomplete(transaction, take_id, true);
+  return merged;
+}
+
+pb::TakeState apply_fence(DiskTransaction& transaction, TakeId take_id) {
+  auto state = make_take_message<pb::TakeState>(take_id);
+  state.set_is_fenced(true);
+  return apply_state(transaction, state);
+}
+
+bool is_incomplete(DiskReader& reader, TakeId take_id) {
+  return reader.read_record(make_take_key(TakeIndex::kIncomplete, take_id)).has_value();
+}
+
+void set_incomplete(DiskTransaction& transaction, TakeId take_id, bool needs_repair) {
+  const std::string key = make_take_key(TakeIndex::kIncomplete, take_id);
+  if (needs_repair == is_incomplete(transaction, take_id)) return;
+  if (needs_repair) {
+    transaction.write_record(key, "");
+  } else {
+    transaction.delete_record(key);
+  }
+}
+
+void remove_take(DiskTransaction& transaction, TakeId take_id) {
+  const pb::TakeState state = read_state(transaction, take_id);
+  for (const auto& user : state.users()) transaction.delete_record(make_user_key(state, user));
+  for (const BlobKey& key : list_blobs(transaction, take_id)) {
+    transaction.delete_blob(make_disk_key(take_id, key));
+  }
+  if (is_open(state)) transaction.delete_record(make_take_key(TakeIndex::kOpen, take_id));
+  set_incomplete(transaction, take_id, false);
+  transaction.delete_record(make_take_key(TakeIndex::kStates, take_id));
+}
+
+bool prune_blobs(DiskTransaction& transaction, const pb::TakeState& state) {
+  const TakeId take_id = to_take_id(state.take());
+  const std::optional<BlobKeys> needed_keys = list_needed_blobs(transaction, state);
+  if (!needed_keys) return false;
+  const BlobKeys stored_keys = list_blobs(transaction, take_id);
+  if (!std::ranges::includes(stored_keys, *needed_keys)) return false;
+  for (const BlobKey& key : subtract_keys(stored_keys, *needed_keys)) {
+    transaction.delete_blob(make_disk_key(take_id, key));
+  }
+  return true;
+}
+
+void write_copied_blob(DiskTransaction& transaction, const pb::TakeState& state, BlobKey key,
+                       std::string_view blob) {
+  const bool is_losing_manifest =
+      is_readable(state) && key.is_manifest() && key.id != state.manifest_id();
+  if (state.is_deleted() || is_losing_manifest) return;
+  const TakeId take_id = to_take_id(state.take());
+  const auto rewritten = erase_members(blob, take_id, key, get_erased_members(state));
+  transaction.write_blob(make_disk_key(take_id, key), rewritten ? *rewritten : blob);
+}
+
+bool append_chunk(DiskTransaction& transaction, const pb::Chunk& chunk) {
+  const TakeId take_id{chunk.room_id(), chunk.take_number()};
+  if (!chunk.users().empty() ||
+      transaction.read_record(make_take_key(TakeIndex::kOpen, take_id)) != kAppendableValue) {
+    if (read_state(transaction, take_id).is_fenced()) return false;
+    auto state = make_take_message<pb::TakeState>(take_id);
+    *state.mutable_users() = chunk.users();
+    apply_state(transaction, state);
+  }
+  const BlobKey key{chunk.segment(), chunk.block_index(), chunk.id()};
+  transaction.write_blob(make_disk_key(take_id, key), chunk.blob());
+  return true;
+}
+
+}  // namespace cuckoo::store

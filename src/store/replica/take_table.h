@@ -1,0 +1,70 @@
+#pragma once
+
+#include "store/client/blob_format.h"
+#include "store/client/placement_map.h"
+#include "store/client/take_state.h"
+#include "store/replica/chunk_store.h"
+
+// The layout of takes in a ChunkStore (docs/store-formats.md). Everything here runs in disk jobs.
+
+namespace cuckoo::store {
+
+inline constexpr std::string_view kIdentityKey = "i";
+inline constexpr std::string_view kStoredMapKey = "p";
+inline constexpr std::string_view kScrubCursorKey = "s";
+
+/// The first byte of the keys that continue with a take id.
+enum class TakeIndex : char { kBlobs = 'b', kOpen = 'o', kIncomplete = 'r', kStates = 't' };
+inline constexpr size_t kTakePrefixBytes = 1 + kEncodedTakeIdBytes;
+
+std::string make_take_key(TakeIndex index, TakeId take_id);
+std::string make_disk_key(TakeId take_id, BlobKey key);
+std::optional<std::pair<TakeId, BlobKey>> parse_disk_key(std::string_view disk_key);
+bool is_intact_blob(std::string_view disk_key, std::string_view blob);
+/// Returns an exclusive upper bound for the keys that start with `prefix`.
+std::string get_prefix_end(std::string_view prefix);
+
+struct TakeQuery {
+  GroupSet groups = GroupSet().set();
+  TakeId start_after;
+  size_t limit = 256;
+};
+
+/// `index` must not be kBlobs.
+std::vector<TakeId> list_takes(DiskReader& reader, TakeIndex index, const TakeQuery& query);
+std::vector<pb::TakeState> list_states(DiskReader& reader, const TakeQuery& query);
+/// Returns up to request.limit() + 1 sort keys.
+std::vector<std::string> list_sort_keys(DiskReader& reader, const pb::ListTakesRequest& request);
+BlobKeys list_blobs(DiskReader& reader, TakeId take_id, BlobKey first_key = {});
+
+/// An unknown take is open.
+pb::TakeState read_state(DiskReader& reader, TakeId take_id);
+std::optional<std::string> read_intact_blob(DiskReader& reader, TakeId take_id, BlobKey key);
+/// Returns the winning manifest, or nothing if this store has no intact copy.
+std::optional<SealedTake> read_sealed_take(DiskReader& reader, const pb::TakeState& state);
+
+/// Returns the blobs of a finished take, or nothing if its manifest is needed and not intact.
+std::optional<BlobKeys> list_needed_blobs(DiskReader& reader, const pb::TakeState& state);
+
+/// Merges `state` into the stored one and returns the result. Keeps the indexes in step, deletes
+/// blobs that a finished take does not need, and marks the take incomplete if it needs repair.
+pb::TakeState apply_state(DiskTransaction& transaction, const pb::TakeState& state);
+
+pb::TakeState apply_fence(DiskTransaction& transaction, TakeId take_id);
+bool is_incomplete(DiskReader& reader, TakeId take_id);
+void set_incomplete(DiskTransaction& transaction, TakeId take_id, bool needs_repair);
+
+/// Removes every trace of the take, and leaves no tombstone.
+void remove_take(DiskTransaction& transaction, TakeId take_id);
+
+/// If every blob that the finished take needs is present, deletes the others and returns true.
+bool prune_blobs(DiskTransaction& transaction, const pb::TakeState& state);
+
+/// Writes an intact blob from another store, without what `state` erases or deletes.
+void write_copied_blob(DiskTransaction& transaction, const pb::TakeState& state, BlobKey key,
+                       std::string_view blob);
+
+/// Returns false, and writes nothing, if the take is fenced.
+bool append_chunk(DiskTransaction& transaction, const pb::Chunk& chunk);
+
+}  // namespace cuckoo::store

@@ -1,1 +1,0 @@
-cuckoo_add_module(store_node DEPENDS cuckoo_store)

@@ -1,0 +1,80 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "app/local_cluster/port_allocator.h"
+#include "tests/app/command_fixture.h"
+
+namespace cuckoo {
+namespace {
+
+using nlohmann::json;
+using testing::HasSubstr;
+
+class RealProcessUpTest : public RealProcessCommandTest {
+ public:
+  void start_cluster(std::vector<std::string> flags = {}) {
+    flags.insert(flags.begin(), {"up", "--base-port", "0", "--data-dir", data_directory});
+    up = start_command(flags);
+    ASSERT_TRUE(wait_until([&] { return exists(client_file) || !up.is_running(); }));
+    ASSERT_TRUE(up.is_running()) << up.describe_exit();
+  }
+
+  void stop_cluster(int signal_number) {
+    up.send_signal(signal_number);
+    EXPECT_EQ(wait_for_outcome(up).exit_status, 0);
+    EXPECT_FALSE(exists(client_file));
+  }
+
+  json run_client_command(std::vector<std::string> arguments) {
+    arguments.insert(arguments.end(), {"--json", "--config", client_file});
+    return json::parse(run_command(arguments).output, nullptr, false);
+  }
+
+  std::map<std::string, pid_t> list_pids() {
+    const json status = run_client_command({"status"});
+    std::map<std::string, pid_t> pids;
+    for (const json& node : status.at("nodes")) pids[node.at("id")] = node.at("pid");
+    return pids;
+  }
+
+  std::filesystem::path data_directory = *directory / "data é 'x'";
+  std::filesystem::path client_file = data_directory / "client.toml";
+  local_cluster::ManagedProcess up;
+};
+
+TEST_F(RealProcessUpTest, OutlivesAKilledNodeAndRestartsWithItsRooms) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  using std::filesystem::perms;
+  EXPECT_EQ(status(client_file).permissions(), perms::owner_read | perms::owner_write);
+  EXPECT_THAT(run_command({"up", "--base-port", "0", "--data-dir", data_directory}).output,
+              HasSubstr("another cluster is running"));
+  const std::map<std::string, pid_t> pids = list_pids();
+  EXPECT_EQ(pids.size(), 9);
+  kill(pids.at("coordinator-0"), SIGKILL);
+  ASSERT_TRUE(wait_until([&] { return kill(pids.at("coordinator-0"), 0) != 0; }));
+  const std::string room_id = run_client_command({"room", "create"}).at("room_id");
+  stop_cluster(SIGTERM);
+  for (const auto& [id, pid] : pids) EXPECT_NE(kill(pid, 0), 0) << id << " still runs";
+
+  remove_all(data_directory / "etcd-1");
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  EXPECT_TRUE(wait_until(
+      [&] { return run_client_command({"room", "show", room_id}).contains("primary"); }));
+  stop_cluster(SIGINT);
+}
+
+TEST_F(RealProcessUpTest, ReportsWhyItCannotStart) {
+  local_cluster::PortAllocator ports(*parse_socket_address("127.0.0.1:0"));
+  const std::string port = std::to_string(ports.allocate_ports(1)->port);
+  EXPECT_THAT(run_command({"up", "--data-dir", data_directory, "--base-port", port}).output,
+              HasSubstr(port + "; choose another --base-port"));
+  const Outcome outcome =
+      run_command({"up", "--data-dir", data_directory, "--base-port", "0", "--engine", "x"});
+  EXPECT_EQ(outcome.exit_status, 1);
+  EXPECT_THAT(outcome.output, HasSubstr("unknown engine"));
+}
+
+}  // namespace
+}  // namespace cuckoo

@@ -1,0 +1,147 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "app/config/etcd_connection.h"
+#include "app/local_cluster/etcd_rejoin.h"
+#include "platform/tcp.h"
+#include "tests/platform/real_etcd.h"
+
+namespace cuckoo::etcd {
+namespace {
+
+TEST(RealProcessEtcdTest, LeavesAFrozenMemberAndEndsItsWatches) {
+  RealEtcd etcd(3);
+  const Future<Error> watch = etcd.store.watch("a", 0, [](const auto&) {});
+  for (const local_cluster::LocalEtcd::Member& member : etcd.cluster.get_members()) {
+    member.process.send_signal(SIGSTOP);
+    EXPECT_TRUE(etcd.retry_until_success([&] { return etcd.store.commit({.puts = {{"a"}}}); }));
+    member.process.send_signal(SIGCONT);
+  }
+  EXPECT_TRUE(watch.is_ready());
+}
+
+TEST(RealProcessEtcdTest, ReportsAnUnknownOutcomeOnlyForAWriteThatWasSent) {
+  RealEtcd etcd;
+  local_cluster::ManagedProcess& process = etcd.cluster.get_members()[0].process;
+  process.child->pause();
+  EXPECT_EQ(etcd.wait_for(etcd.store.commit({.puts = {{"a"}}})).error().code,
+            ErrorCode::kUnknownOutcome);
+  process.kill();
+  EXPECT_EQ(etcd.wait_for(etcd.store.commit({.puts = {{"a"}}})).error().code,
+            ErrorCode::kUnavailable);
+}
+
+TEST(RealProcessEtcdTest, ConcurrentCallsLargerThanTheFlowControlWindowComplete) {
+  RealEtcd etcd;
+  const std::string value(200'000, 'v');
+  ASSERT_TRUE(
+      etcd.retry_until_success([&] { return etcd.store.commit({.puts = {{"a", value}}}); }));
+  std::vector<Future<Result<cluster::KeyValue>>> reads;
+  while (reads.size() < 50) reads.push_back(etcd.store.get("a"));
+  for (const auto& read : reads) EXPECT_TRUE(etcd.wait_for(read)->value == value);
+}
+
+TEST(RealProcessEtcdTest, CommitsThatWaitForARequestShareTheNext) {
+  RealEtcd etcd;
+  const auto first = etcd.store.commit({.puts = {{"a"}}});
+  const auto second = etcd.store.commit({.puts = {{"b"}}});
+  const cluster::Revision revision = *etcd.wait_for(etcd.store.commit({.puts = {{"c"}}}));
+  EXPECT_NE(*etcd.wait_for(first), revision);
+  EXPECT_EQ(*etcd.wait_for(second), revision);
+}
+
+TEST(RealProcessEtcdTest, NodeOfALargeClusterSendsTenRequestsASecond) {
+  RealEtcd etcd;
+  etcd.client.get_selector().set_node_counter([] { return 1000; });
+  const Time start_time = etcd.loop.now();
+  std::vector<Future<Result<cluster::Revision>>> commits;
+  while (commits.size() < 50) {
+    commits.push_back(etcd.store.commit({.puts = {{std::to_string(commits.size())}}}));
+    etcd.wait_for(etcd.loop.sleep_for(20ms));
+  }
+  std::set<cluster::Revision> revisions;
+  for (const auto& commit : commits) revisions.insert(*etcd.wait_for(commit));
+  EXPECT_LE(std::ssize(revisions), 2 + (etcd.loop.now() - start_time) / 100ms);
+  EXPECT_GE(revisions.size(), 8);
+}
+
+TEST(RealProcessEtcdTest, LeaseRenewalFailsWhileTheMemberIsFrozenAndThenResumes) {
+  RealEtcd etcd;
+  const cluster::LeaseId lease_id = *etcd.wait_for(etcd.store.grant_lease(100s));
+  const auto renew_lease = [&] { return etcd.store.renew_lease(lease_id); };
+  EXPECT_TRUE(etcd.wait_for(renew_lease()));
+  const local_cluster::ManagedProcess& process = etcd.cluster.get_members()[0].process;
+  process.child->pause();
+  EXPECT_TRUE(etcd.wait_for(renew_lease()).has_error(ErrorCode::kUnavailable));
+  process.send_signal(SIGCONT);
+  EXPECT_TRUE(etcd.retry_until_success(renew_lease));
+}
+
+TEST(RealProcessEtcdTest, RefusesAClientWithoutACertificate) {
+  RealEtcd etcd;
+  const config::NodeConfig config = etcd.cluster.create_node_config();
+  const auto get_status = [&](const Result<platform::TlsContext>& tls) {
+    Client client(etcd.loop, platform::create_tcp_connector(etcd.loop), *tls,
+                  config.etcd_endpoints);
+    return etcd.wait_for(client.get_member_status(config.etcd_endpoints[0]));
+  };
+  EXPECT_TRUE(get_status(create_etcd_tls_context(config)));
+  EXPECT_FALSE(get_status(platform::create_client_tls_context({.ca_file = config.etcd_ca_file})));
+  EXPECT_THAT(get_status(platform::create_client_tls_context({})).error().message,
+              testing::HasSubstr("certificate verify failed"));
+}
+
+TEST(RealProcessEtcdTest, WipedMemberRejoinsUnderANewIdentityWithTheData) {
+  RealEtcd etcd(3);
+  ASSERT_TRUE(etcd.retry_until_success([&] { return etcd.store.commit({.puts = {{"a", "b"}}}); }));
+  const auto list_voters = [&] {
+    const auto reply = etcd.wait_for(etcd.client.call<wire::MemberListResponse>(
+        "Cluster/MemberList", wire::Empty(), Client::Idempotency::kIdempotent));
+    std::set<uint64_t> ids;
+    for (const wire::Member& member : reply->members()) {
+      if (!member.is_learner()) ids.insert(member.id());
+    }
+    return ids;
+  };
+  const std::set<uint64_t> old_voters = list_voters();
+  std::vector<local_cluster::LocalEtcd::Member>& members = etcd.cluster.get_members();
+  const auto invalid_rejoin = local_cluster::rejoin_etcd_member(
+      etcd.cluster.create_node_config(),
+      {"etcd-0", "https://" + format_socket_address(members[1].peer_address), *etcd.directory});
+  EXPECT_TRUE(invalid_rejoin.has_error(ErrorCode::kConflict));
+
+  members[0].process.kill();
+  std::filesystem::remove_all(members[0].process.get_data_directory());
+  const Status status = etcd.cluster.start_members({members.data()});
+  ASSERT_TRUE(status) << status.error().message;
+  members[1].process.kill();
+  ASSERT_TRUE(etcd.retry_until_success([&] { return etcd.store.commit({.puts = {{"c"}}}); }));
+  EXPECT_EQ(etcd.wait_for(etcd.store.get("a"))->value, "b");
+  EXPECT_EQ(list_voters().size(), 3);
+  EXPECT_NE(list_voters(), old_voters);
+}
+
+TEST(RealProcessEtcdTest, RejoinRefusesARunningMemberButNotAnotherAtItsFormerClientUrl) {
+  RealEtcd etcd(3);
+  std::vector<local_cluster::LocalEtcd::Member>& members = etcd.cluster.get_members();
+  const config::NodeConfig config = etcd.cluster.create_node_config();
+  // A member serves clients once it has published its client URL.
+  ASSERT_TRUE(etcd.retry_until_success(
+      [&] { return etcd.client.get_member_status(config.etcd_endpoints[0]); }));
+  ASSERT_TRUE(etcd.retry_until_success([&] { return etcd.store.commit({.puts = {{"a"}}}); }));
+  const auto refused_rejoin = local_cluster::rejoin_etcd_member(
+      config,
+      {"etcd-0", "https://" + format_socket_address(members[0].peer_address), *etcd.directory});
+  ASSERT_FALSE(refused_rejoin);
+  EXPECT_THAT(refused_rejoin.error().message, testing::HasSubstr("still runs"));
+
+  for (auto& member : members) member.process.kill();
+  std::filesystem::remove_all(members[0].process.get_data_directory());
+  std::swap(members[0].client_address, members[1].client_address);
+  const Status status = etcd.cluster.start_members();
+  EXPECT_TRUE(status) << status.error().message;
+}
+
+}  // namespace
+}  // namespace cuckoo::etcd
