@@ -5,8 +5,9 @@ install(TARGETS cuckoo cuckoo-harness cuckoo-fault-node)
 install(DIRECTORY deploy/config deploy/prometheus workloads
         DESTINATION ${CMAKE_INSTALL_DATADIR}/cuckoo)
 install(DIRECTORY docs examples TYPE DOC)
-# docs/protocol.md links to it by this path.
-install(FILES src/protocol/room.proto DESTINATION ${CMAKE_INSTALL_DOCDIR}/src/protocol)
+# docs/protocol.md links to them by these paths.
+install(FILES src/protocol/room.proto src/protocol/capture.proto
+  DESTINATION ${CMAKE_INSTALL_DOCDIR}/src/protocol)
 install(FILES CHANGELOG.md README.md TYPE DOC)
 install(FILES deploy/systemd/cuckoo@.service deploy/systemd/cuckoo-etcd.service
         DESTINATION lib/systemd/system)

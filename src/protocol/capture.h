@@ -1,0 +1,48 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/frame.h"
+#include "base/result.h"
+#include "protocol/capture.pb.h"
+#include "protocol/room_state.h"
+
+// Declarations of captured frames, and late uploads. See docs/protocol.md.
+
+namespace cuckoo::protocol {
+
+using FrameRanges = google::protobuf::RepeatedPtrField<pb::FrameRange>;
+
+inline constexpr std::string_view kUploadPath = "/v1/member/uploads";
+/// A serialized pb::UploadRequest.
+inline constexpr std::string_view kUploadContentType = "audio/vnd.cuckoo.upload.v1";
+/// Twice the limit on song positions, because a client can miss the stop at that limit.
+inline constexpr uint32_t kMaxCapturedFrameIndex = 2 * kMaxFrameIndex;
+inline constexpr size_t kMaxUploadFrames = 500;
+inline constexpr int kMaxDeclaredRanges = 4096;
+inline constexpr size_t kMaxUploadBytes = 256 << 10;
+/// A take accepts uploads for this long after the last stamp that its room played.
+inline constexpr Duration kUploadPeriod = 7 * 24h;
+
+/// An uplink frame with this stamp has a serialized pb::CaptureDeclaration as its payload.
+constexpr Stamp make_declaration_stamp(uint32_t take_number) { return {0, 0, take_number}; }
+constexpr bool is_declaration(Stamp stamp) { return stamp.segment == 0 && stamp.is_recorded(); }
+
+/// The first 8 bytes, big-endian, of the SHA-256 of segment and frame index (4 bytes each,
+/// big-endian) and `payload`. Sums of these can be extended and reduced in any order.
+uint64_t hash_frame(uint32_t segment, uint32_t frame_index, ByteSpan payload);
+
+/// The position must follow every position of `ranges`.
+void append_position(FrameRanges& ranges, uint32_t segment, uint32_t frame_index);
+
+/// `stamp` must follow every position that `declaration` lists.
+void add_declared_frame(pb::CaptureDeclaration& declaration, Stamp stamp, ByteSpan payload);
+/// Does nothing unless `declaration` lists `stamp`.
+void remove_declared_frame(pb::CaptureDeclaration& declaration, Stamp stamp, ByteSpan payload);
+
+/// Both fail with kInvalidArgument if `bytes` is malformed, unordered or past a limit.
+Result<pb::CaptureDeclaration> parse_declaration(ByteSpan bytes);
+Result<pb::UploadRequest> parse_upload(ByteSpan bytes);
+
+}  // namespace cuckoo::protocol
