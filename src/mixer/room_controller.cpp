@@ -46,30 +46,14 @@ void RoomController::remove_room() {
   context_.erase_room(get_state().room_id());
 }
 
-RoomLog::Proposal RoomController::limit_rate(RoomLog::Proposal proposal, TokenBucket& limit) {
-  return [this, &limit,
-          proposal = std::move(proposal)](const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
-    Result<pb::RoomEvent> event = proposal(record);
-    const Time now = context_.environment.scheduler.now();
-    if (is_rejected_by_state(event) && !rejection_limit_.try_consume(now)) {
-      return Error{ErrorCode::kRateLimited,
-                   "the room has rejected more than 2 requests a second; the last because " +
-                       event.error().message};
-    }
-    if (!event || event->sequence() != 0 || limit.try_consume(now)) return event;
-    return Error{ErrorCode::kRateLimited,
-                 "each second a room accepts 3 playback commands, 2 others and 2 joins"};
-  };
-}
-
 Future<Result<pb::RoomEvent>> RoomController::apply_command(pb::RoomCommandRequest request) {
-  TokenBucket& limit =
-      request.command().kind() <= pb::COMMAND_STOP ? playback_limit_ : setting_limit_;
   const uint64_t command_id = request.command().id();
-  auto proposal = [request = std::move(request)](const pb::RoomRecord& record) {
-    return decide_command(record, request);
+  auto proposal = [this, request = std::move(request)](const pb::RoomRecord& record) {
+    return limits_.limit_decision(context_.environment.scheduler.now(), record.state(),
+                                  request.has_issuer() ? &request.issuer() : nullptr,
+                                  decide_command(record, request));
   };
-  return log_->propose_event(limit_rate(std::move(proposal), limit), command_id);
+  return log_->propose_event(std::move(proposal), command_id);
 }
 
 Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest request) {
@@ -77,9 +61,10 @@ Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest re
   const std::weak_ptr<RoomController> room = weak_from_this();
   if (awaits_first_standby())
     co_return Error{ErrorCode::kUnavailable, "no standby holds the room yet"};
-  auto proposal =
-      limit_rate([request](const pb::RoomRecord& record) { return decide_join(record, request); },
-                 join_limit_);
+  auto proposal = [this, request](const pb::RoomRecord& record) {
+    return limits_.limit_decision(context_.environment.scheduler.now(), record.state(),
+                                  &request.claims(), decide_join(record, request));
+  };
   const Result<pb::RoomEvent> event = co_await log_->propose_event(std::move(proposal));
   if (!event) co_return event.error();
   if (room.expired()) co_return make_not_primary_error();

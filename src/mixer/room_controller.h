@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "base/token_bucket.h"
+#include "mixer/commands/request_limits.h"
 #include "mixer/commands/room_log.h"
 #include "mixer/commands/room_timeouts.h"
 #include "mixer/failover/room_health.h"
@@ -69,7 +69,6 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] bool is_lost(const pb::MixerEndpoint& endpoint) const;
   /// True while a room that has had no member is on this mixer alone, which may be cut off.
   [[nodiscard]] bool awaits_first_standby() const;
-  RoomLog::Proposal limit_rate(RoomLog::Proposal proposal, TokenBucket& limit);
   void set_epoch(protocol::Epoch epoch);
   void take_over();
   void update_reservation(const pb::Placement& placement);
@@ -120,13 +119,7 @@ class RoomController final : public RoomLog::Owner,
   /// The room leaves a thread that is above its capacity, in the same way as in a drain.
   bool is_moving_ = false;
 
-  /// With these limits a command's id stays among the recent events for as long as it is retried,
-  /// and the segments that are announced at one time fit in a Timeline.
-  TokenBucket playback_limit_{3, 10};
-  TokenBucket setting_limit_{2, 16};
-  TokenBucket join_limit_{2, 16};
-  /// A rejection costs a write to etcd too.
-  TokenBucket rejection_limit_{2, 16};
+  RequestLimits limits_;
 
   std::set<uint32_t> sealing_take_numbers_;
   RoomHealth health_;

@@ -197,9 +197,10 @@ Status RoomApi::limit_command_rate(const ApiRequest& request) {
   if (request.ticket && !member_command_limiter_.try_consume(now, get_issuer_key(request))) {
     return make_rate_error("a member's commands", kMemberCommandsPerSecond);
   }
-  // The backend has its own bucket, so that it can always remove members who flood.
-  if (!room_command_limiter_.try_consume(
-          now, format_room_id(request.room_id) + (request.ticket ? "members" : "backend"))) {
+  // The backend and the hosts have their own buckets, so that they can remove members who flood.
+  const bool is_host = request.ticket && request.ticket->role() == pb::ROLE_HOST;
+  const char* group = is_host ? "hosts" : request.ticket ? "members" : "backend";
+  if (!room_command_limiter_.try_consume(now, format_room_id(request.room_id) + group)) {
     return make_rate_error("a room's commands", kRoomCommandsPerSecond);
   }
   return {};

@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "base/text.h"
+#include "mixer/commands/restrictions.h"
 #include "mixer/commands/room_record.h"
 
 namespace cuckoo::mixer {
@@ -36,14 +37,19 @@ Status check_ticket(const pb::RoomRecord& record, const pb::TicketClaims& claims
 
 Status check_permission(const pb::RoomRecord& record, const pb::TicketClaims& issuer,
                         const pb::Command& command) {
-  if (Status status = check_ticket(record, issuer); !status || issuer.role() == pb::ROLE_HOST)
-    return status;
+  if (Status status = check_ticket(record, issuer); !status) return status;
+  // A repeated leave is a conflict.
+  const bool is_own_leave =
+      command.kind() == pb::COMMAND_LEAVE && command.user_id() == issuer.user_id();
+  if (!is_own_leave && protocol::find_member(record.state(), issuer.user_id()) == nullptr)
+    return make_denial("the ticket's user has no seat in the room; join it first");
+  if (issuer.role() == pb::ROLE_HOST) return {};
   switch (command.kind()) {
     case pb::COMMAND_LEAVE:
     case pb::COMMAND_SET_READY:
     case pb::COMMAND_SET_MUTED:
     case pb::COMMAND_SET_GAIN:
-      if (command.user_id() == issuer.user_id()) return {};
+      if (command.user_id() == issuer.user_id()) return check_restriction(record, command);
       return make_denial("only a host may send this command for another member");
     case pb::COMMAND_REMOVE:
     case pb::COMMAND_CLOSE:
@@ -160,6 +166,15 @@ Status check_state(const pb::RoomRecord& record, const pb::Command& command) {
   }
 }
 
+/// A host's own mute or gain binds nobody, except that it replaces what was imposed on that host.
+bool is_imposed(const pb::RoomRecord& record, const pb::RoomCommandRequest& request,
+                const pb::Command& command) {
+  if (command.kind() != pb::COMMAND_SET_MUTED && command.kind() != pb::COMMAND_SET_GAIN)
+    return false;
+  return command.user_id() != request.issuer().user_id() ||
+         (request.issuer().role() == pb::ROLE_HOST && is_restricted(record, command.user_id()));
+}
+
 /// True if a command, not a timeout, took the user's seat.
 bool was_unseated_by_command(const pb::RoomRecord& record, const std::string& user_id) {
   bool is_by_command = false;
@@ -188,6 +203,7 @@ Result<pb::Member> assign_seat(const pb::RoomRecord& record, const std::string& 
   for (const pb::Member& other : state.members()) taken_seats |= 1U << other.seat_index();
   pb::Member member;
   member.set_seat_index(std::countr_one(taken_seats));
+  restore_restriction(record, user_id, member);
   for (const pb::TakeDescription& take : record.open_takes()) {
     const auto participant =
         std::ranges::find(take.participants(), user_id, &pb::Participant::user_id);
@@ -229,6 +245,11 @@ Result<pb::RoomEvent> decide_command(const pb::RoomRecord& record,
   }
   pb::RoomEvent event;
   *event.mutable_command() = *command;
+  event.set_is_imposed(is_imposed(record, request, *command));
+  if (event.is_imposed()) {
+    if (const Status status = check_restriction_count(record, *command); !status)
+      return status.error();
+  }
   return event;
 }
 

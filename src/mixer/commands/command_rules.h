@@ -13,6 +13,12 @@ Result<pb::RoomEvent> decide_command(const pb::RoomRecord& record,
 
 Result<pb::RoomEvent> decide_join(const pb::RoomRecord& record, const pb::RoomJoinRequest& request);
 
+/// True for a rejection that depends on the record, which a write must therefore confirm.
+inline bool is_rejected_by_state(const Result<pb::RoomEvent>& decision) {
+  return decision.has_error(ErrorCode::kConflict) ||
+         decision.has_error(ErrorCode::kPermissionDenied);
+}
+
 /// Returns an event that a mixer issues itself. Its command has id 0.
 pb::RoomEvent make_mixer_event(pb::CommandKind kind);
 

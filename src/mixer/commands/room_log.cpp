@@ -249,8 +249,7 @@ void RoomLog::fill_batch(pb::RoomRecord& draft) {
        requests_.pop_front()) {
     Request& request = batch_.emplace_back(std::move(requests_.front()));
     request.decision = request.proposal(draft);
-    if (request.decision.has_error(ErrorCode::kConflict))
-      record_rejection(draft, request.command_id);
+    if (is_rejected_by_state(request.decision)) record_rejection(draft, request.command_id);
     if (request.decision && request.decision->sequence() == 0)
       append_to_draft(draft, *request.decision);
   }

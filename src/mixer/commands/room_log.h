@@ -13,12 +13,6 @@ inline Error make_not_primary_error() {
   return {ErrorCode::kUnavailable, "this mixer is not the room's primary"};
 }
 
-/// True for a rejection that depends on the record, which a write must therefore confirm.
-inline bool is_rejected_by_state(const Result<pb::RoomEvent>& decision) {
-  return decision.has_error(ErrorCode::kConflict) ||
-         decision.has_error(ErrorCode::kPermissionDenied);
-}
-
 /// A mixer's copy of a room's record. On the primary it orders proposals through etcd: nothing is
 /// announced before it has committed, and no announced position ever moves.
 ///
@@ -70,7 +64,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   /// Writes the record, and claims it, if its revision in etcd is still `revision` (0: absent).
   /// `attachment` is part of that commit.
   Future<Status> establish_record(cluster::Revision revision, cluster::Transaction attachment);
-  /// A conflict is recorded under `command_id`, unless that is 0.
+  /// A rejection is recorded under `command_id`, unless that is 0.
   Future<Result<pb::RoomEvent>> propose_event(Proposal proposal, uint64_t command_id = 0);
   /// On the primary: reads the record again and claims it.
   void reclaim_record();

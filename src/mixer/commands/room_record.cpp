@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "mixer/commands/restrictions.h"
+
 namespace cuckoo::mixer {
 namespace {
 
@@ -128,6 +130,7 @@ void append_event(pb::RoomRecord& record, const pb::RoomEvent& event) {
   const pb::CommandKind kind = command.kind();
   if (kind == pb::COMMAND_PLAY && record.state().take_number() == 0) open_take(record, event);
   if (kind == pb::COMMAND_REMOVE) revoke_tickets(record, event);
+  if (event.is_imposed()) record_restriction(record, event);
   if (kind == pb::COMMAND_JOIN || kind == pb::COMMAND_REMOVE ||
       (kind == pb::COMMAND_LEAVE && !command.flag())) {
     mark_incomplete(record, command.user_id());
