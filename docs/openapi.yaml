@@ -746,6 +746,9 @@ components:
         participants: {type: array, items: {$ref: "#/components/schemas/Participant"}}
         stop_sequence: {type: integer}
         is_sealing: {type: boolean}
+        is_interrupted:
+          type: boolean
+          description: The room stopped the take because no member was reachable.
     Participant:
       type: object
       required: [member_id, user_id, name, is_complete]
@@ -753,8 +756,27 @@ components:
         member_id: {type: integer}
         user_id: {type: string}
         name: {type: string}
-        is_complete: {type: boolean, description: The app confirmed that all its frames are saved.}
+        is_complete:
+          type: boolean
+          description: Every run of the app has declared what it captured, and the stem has it all.
         link: {$ref: "#/components/schemas/LinkReport"}
+        declarations: {type: array, items: {$ref: "#/components/schemas/CaptureDeclaration"}}
+        windows: {type: array, items: {$ref: "#/components/schemas/CaptureWindow"}}
+    CaptureDeclaration:
+      type: object
+      description: What one run of a member's app captured.
+      properties:
+        instance_id: {$ref: "#/components/schemas/Id"}
+        version: {type: integer, description: 0 if the run has not declared yet.}
+        ranges: {type: array, items: {$ref: "#/components/schemas/FrameRun"}}
+        frame_hash_sum: {$ref: "#/components/schemas/Id"}
+    CaptureWindow:
+      type: object
+      description: The ticks at which one run of a member's app was allowed to sing.
+      properties:
+        instance_id: {$ref: "#/components/schemas/Id"}
+        first_tick: {type: integer}
+        end_tick: {type: integer}
     Stem:
       type: object
       required: [member_id, frame_count, sha256, ranges, holes]

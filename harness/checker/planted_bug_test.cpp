@@ -93,6 +93,10 @@ class FaultyWriter final : public store::TakeWriter {
     writer_->append_frame(room_id, member_id, stamp, payload, receipt);
   }
   void release_room(RoomId room_id) override { writer_->release_room(room_id); }
+  void append_declaration(TakeId take_id, MemberId member_id,
+                          const pb::CaptureDeclaration& declaration, uint64_t receipt) override {
+    writer_->append_declaration(take_id, member_id, declaration, receipt);
+  }
   Future<Status> seal_take(pb::TakeDescription description) override {
     return writer_->seal_take(std::move(description));
   }

@@ -21,6 +21,11 @@ class FakeTakeWriter final : public store::TakeWriter {
       saved_handler_({&receipt, 1});
     });
   }
+  void append_declaration(TakeId /*take_id*/, MemberId /*member_id*/,
+                          const pb::CaptureDeclaration& /*declaration*/,
+                          uint64_t receipt) override {
+    scheduler_.schedule_after(200ms, [=, this] { saved_handler_({&receipt, 1}); });
+  }
   void release_room(RoomId /*room_id*/) override {}
   Future<Status> seal_take(pb::TakeDescription description) override {
     cluster_.sealed_takes.push_back(std::move(description));

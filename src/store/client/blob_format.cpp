@@ -6,6 +6,8 @@
 #include <algorithm>
 
 #include "base/frame.h"
+#include "protocol/crypto.h"
+#include "store/client/take_state.h"
 
 namespace cuckoo::store {
 namespace {
@@ -120,6 +122,12 @@ std::optional<std::string_view> open_blob(std::string_view blob, TakeId take_id,
   return covered.substr(1);
 }
 
+uint64_t compute_content_id(std::string_view bytes) {
+  const protocol::Key digest = protocol::compute_sha256(as_byte_span(bytes));
+  std::string_view digest_bytes = as_string_view(digest);
+  return consume_big_endian<uint64_t>(digest_bytes) | 1;
+}
+
 void append_chunk_frame(std::string& blob, const ChunkFrame& frame) {
   append_big_endian<uint64_t>(blob, uint64_t{frame.member_id} << 32 |
                                         frame.frame_index % kBlockFrames << 16 |
@@ -137,6 +145,31 @@ pb::Chunk finish_chunk(std::string blob, TakeId take_id, BlobKey key) {
   chunk.set_id(key.id);
   chunk.set_blob(std::move(blob));
   return chunk;
+}
+
+pb::Chunk finish_member_chunk(std::string blob, TakeId take_id, BlobKey key,
+                              const pb::Participant& participant) {
+  key.id = compute_content_id(blob);
+  pb::Chunk chunk = finish_chunk(std::move(blob), take_id, key);
+  if (participant.user_id().empty()) return chunk;
+  pb::TakeState::User& user = *chunk.add_users();
+  user.set_member_id(participant.member_id());
+  user.set_user_hash(hash_user_id(participant.user_id()));
+  return chunk;
+}
+
+pb::Chunk encode_participant_blob(TakeId take_id, const pb::Participant& participant) {
+  return finish_member_chunk(start_blob() + participant.SerializeAsString(), take_id,
+                             {UINT32_MAX, BlobKey::kParticipantBlock}, participant);
+}
+
+std::optional<pb::Participant> parse_participant_blob(std::string_view blob, TakeId take_id,
+                                                      BlobKey key) {
+  const auto body = open_blob(blob, take_id, key);
+  pb::Participant participant;
+  if (body && participant.ParseFromArray(body->data(), static_cast<int>(body->size())))
+    return participant;
+  return std::nullopt;
 }
 
 bool parse_chunk(std::string_view blob, TakeId take_id, BlobKey key,

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/frame.h"
 #include "base/ids.h"
 #include "store/client/replica.pb.h"
 
@@ -19,15 +20,18 @@ inline constexpr uint32_t kBlockFrames = 512;
 inline constexpr size_t kMaxChunkBytes = 32 << 10;
 inline constexpr size_t kEncodedTakeIdBytes = 12;
 
-/// Names a chunk or a manifest within its take.
+/// Names a chunk, a participant entry or a manifest within its take.
 struct BlobKey {
   static constexpr uint32_t kManifestBlock = UINT32_MAX;
+  /// Of blobs whose body is a pb::Participant that extends the take's description.
+  static constexpr uint32_t kParticipantBlock = UINT32_MAX - 1;
 
   uint32_t segment = 0;
   uint32_t block_index = 0;
   uint64_t id = 0;
 
   [[nodiscard]] bool is_manifest() const { return block_index == kManifestBlock; }
+  [[nodiscard]] bool is_participant() const { return block_index == kParticipantBlock; }
   [[nodiscard]] bool has_same_block(const BlobKey& other) const {
     return segment == other.segment && block_index == other.block_index;
   }
@@ -81,6 +85,9 @@ void finish_blob(std::string& blob, TakeId take_id, BlobKey key);
 /// Returns nothing unless the version is known and the checksum matches the bytes and the key.
 std::optional<std::string_view> open_blob(std::string_view blob, TakeId take_id, BlobKey key);
 
+/// Equal bytes get equal ids, so a repeated request leaves one blob. Never 0.
+uint64_t compute_content_id(std::string_view bytes);
+
 struct ChunkFrame {
   MemberId member_id = 0;
   uint32_t frame_index = 0;
@@ -90,7 +97,18 @@ struct ChunkFrame {
 };
 
 void append_chunk_frame(std::string& blob, const ChunkFrame& frame);
+inline bool is_chunk_full(const std::string& blob) {
+  return blob.size() + 2 * kMaxPayloadBytes > kMaxChunkBytes;
+}
 pb::Chunk finish_chunk(std::string blob, TakeId take_id, BlobKey key);
+/// Like finish_chunk(), but derives the key's id from `blob`, and lists the chunk's one user.
+pb::Chunk finish_member_chunk(std::string blob, TakeId take_id, BlobKey key,
+                              const pb::Participant& participant);
+
+pb::Chunk encode_participant_blob(TakeId take_id, const pb::Participant& participant);
+/// Returns nothing if `blob` is corrupt. An erased entry has member_id 0.
+std::optional<pb::Participant> parse_participant_blob(std::string_view blob, TakeId take_id,
+                                                      BlobKey key);
 
 /// Appends the frames, which point into `blob`. Returns false, and appends none, if it is corrupt.
 bool parse_chunk(std::string_view blob, TakeId take_id, BlobKey key,

@@ -188,7 +188,7 @@ void ChunkReplicator::apply_outcome(const ChunkPointer& chunk, pb::AppendOutcome
                                     std::vector<uint64_t>& saved_receipts) {
   if (!chunk->request_bytes) return;
   --chunk->call_count;
-  if (outcome == pb::APPEND_FENCED) chunk->is_fenced = true;
+  if (outcome == pb::APPEND_REFUSED) chunk->is_fenced = true;
   if (outcome == pb::APPEND_SYNCED) ++chunk->synced_count;
   if (chunk->synced_count == kWriteQuorum) {
     saved_receipts.insert(saved_receipts.end(), chunk->receipts.begin(), chunk->receipts.end());

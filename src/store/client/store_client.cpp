@@ -5,6 +5,7 @@
 
 #include "store/client/concurrency.h"
 #include "store/client/store_administration.h"
+#include "store/client/take_addition.h"
 #include "store/client/take_state.h"
 #include "store/client/user_erasure.h"
 
@@ -15,13 +16,26 @@ class QuorumStoreClient final : public StoreClient {
  public:
   explicit QuorumStoreClient(Environment environment) : catalog_(environment) {}
 
-  Future<Result<pb::Manifest>> get_manifest(TakeId take_id) override {
-    return read_from_replica<pb::Manifest>(take_id, pb::ReadManifestRequest());
+  Future<Result<pb::Manifest>> get_manifest(TakeId take_id, uint32_t revision) override {
+    pb::ReadManifestRequest request;
+    request.set_revision(revision);
+    return read_from_replica<pb::Manifest>(take_id, std::move(request));
+  }
+
+  Future<Status> add_to_take(const TakeAddition& addition) override {
+    return store::add_to_take(catalog_, addition);
+  }
+
+  Future<Result<bool>> is_take_deleted(TakeId take_id) override {
+    const Result<QuorumState> current = co_await catalog_.read_state(take_id);
+    if (!current) co_return current.error();
+    co_return current->state.is_deleted();
   }
 
   Future<Result<pb::StemPage>> read_stem(TakeId take_id, MemberId member_id, Stamp first_stamp,
-                                         uint32_t max_frame_count) override {
+                                         uint32_t max_frame_count, uint32_t revision) override {
     pb::ReadStemRequest request;
+    request.set_revision(revision);
     request.set_member_id(member_id);
     request.set_max_frame_count(max_frame_count);
     request.set_first_segment(first_stamp.segment);

@@ -13,6 +13,7 @@ namespace cuckoo::store {
 
 inline constexpr size_t kMaxTakesPerPage = 100;
 inline constexpr uint32_t kMaxFramesPerPage = 2048;
+inline constexpr uint32_t kNewestRevision = 0;
 
 struct TakePage {
   /// Can be shorter than the limit, or empty, although more pages follow.
@@ -29,7 +30,16 @@ struct UserErasure {
   std::vector<std::string> damaged_store_ids;
 };
 
-/// Reads and administers finished takes. Open takes are listed in their room's record instead.
+/// What one member adds to a take, before or after its seal.
+struct TakeAddition {
+  TakeId take_id;
+  /// Needs member_id and user_id. Its declarations are added to the take's.
+  pb::Participant participant;
+  /// In any order, and take_number is ignored. A position that a revision has keeps its frame.
+  std::vector<StemFrame> frames;
+};
+
+/// Reads, extends and administers finished takes. Open takes are listed in their room's record.
 ///
 /// While too few replicas answer, calls fail with kUnavailable, or with kUnknownOutcome if one of
 /// them may have applied a change. Every call can be repeated.
@@ -39,8 +49,18 @@ class StoreClient {
  public:
   virtual ~StoreClient() = default;
 
-  /// Fails with kNotFound if the take is unknown, open or deleted.
-  virtual Future<Result<pb::Manifest>> get_manifest(TakeId take_id) = 0;
+  /// Fails with kNotFound if the take is unknown, open or deleted, or has no such revision.
+  virtual Future<Result<pb::Manifest>> get_manifest(TakeId take_id,
+                                                    uint32_t revision = kNewestRevision) = 0;
+
+  /// Succeeds once two replicas have synced the addition, which then is in the take's first
+  /// revision or makes a new one. The take can be in any state, even unknown. The payloads are
+  /// copied before the call returns. Fails with kNotFound if the take is deleted, and with
+  /// kPermissionDenied if the member is erased from it.
+  virtual Future<Status> add_to_take(const TakeAddition& addition) = 0;
+
+  /// False for an unknown take too.
+  virtual Future<Result<bool>> is_take_deleted(TakeId take_id) = 0;
 
   /// Oldest first. `page_token` is empty for the first page. `limit` is 1 to kMaxTakesPerPage.
   virtual Future<Result<TakePage>> list_room_takes(RoomId room_id, std::string page_token,
@@ -51,10 +71,11 @@ class StoreClient {
 
   /// Returns up to `max_frame_count` of the member's frames from `first_stamp` on, whose
   /// take_number is ignored. Fails with kDataLoss if no reachable replica has an intact copy of one
-  /// of them.
+  /// of them. To read several pages of one revision, pass its number.
   virtual Future<Result<pb::StemPage>> read_stem(TakeId take_id, MemberId member_id,
                                                  Stamp first_stamp,
-                                                 uint32_t max_frame_count = kMaxFramesPerPage) = 0;
+                                                 uint32_t max_frame_count = kMaxFramesPerPage,
+                                                 uint32_t revision = kNewestRevision) = 0;
 
   /// Succeeds again for a deleted take. Fails with kNotFound if the take is unknown or open.
   virtual Future<Status> delete_take(TakeId take_id) = 0;

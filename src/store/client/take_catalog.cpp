@@ -37,6 +37,21 @@ Future<Result<QuorumState>> query_state(QuorumCaller caller, TakeId take_id) {
   co_return result;
 }
 
+Future<Status> append_to_quorum(QuorumCaller caller, pb::AppendRequest request) {
+  const pb::PlacementGroup& group = get_group(caller.get_map(), request.chunks(0).room_id());
+  request.mutable_group_epochs()->Resize(request.chunks_size(), group.epoch());
+  const auto is_sufficient = [chunk_count = request.chunks_size()](const pb::PlacementMap&,
+                                                                   const auto& answers) {
+    const size_t synced_count = std::ranges::count_if(answers, [&](const auto& answer) {
+      return std::ranges::count(answer.second.outcomes(), pb::APPEND_SYNCED) == chunk_count;
+    });
+    return synced_count >= kWriteQuorum;
+  };
+  const auto answers =
+      co_await caller.call_stores<pb::AppendResponse>(get_replicas(group), request, is_sufficient);
+  co_return answers ? Status() : answers.error();
+}
+
 Future<Result<TakeIdPage>> query_take_ids(QuorumCaller caller, pb::ListTakesRequest request) {
   request.set_map_version(caller.get_map().version());
   const pb::PlacementGroup* room_group = nullptr;
@@ -96,6 +111,12 @@ Future<Result<T>> TakeCatalog::retry_quorum_call(
 Future<Status> TakeCatalog::write_state(const pb::TakeState& state) {
   return retry_quorum_call<Unit>(
       [state](const QuorumCaller& caller) { return caller.write_state(state); });
+}
+
+Future<Status> TakeCatalog::append_chunks(pb::AppendRequest request) {
+  return retry_quorum_call<Unit>([request = std::move(request)](const QuorumCaller& caller) {
+    return append_to_quorum(caller, request);
+  });
 }
 
 Future<Result<QuorumState>> TakeCatalog::read_state(TakeId take_id) {

@@ -34,6 +34,8 @@ class TakeCatalog {
 
   Future<Result<QuorumState>> read_state(TakeId take_id);
   Future<Status> write_state(const pb::TakeState& state);
+  /// Succeeds once two replicas have synced all of `request`'s chunks, which are of one take.
+  Future<Status> append_chunks(pb::AppendRequest request);
   Future<Result<TakeIdPage>> list_take_ids(const pb::ListTakesRequest& request);
 
   /// Its transport accepts the stores' addresses.

@@ -56,7 +56,16 @@ class ChunkingTakeWriter final : public TakeWriter {
     append_chunk_frame(stream.blob, {member_id, stamp.frame_index, as_string_view(payload)});
     stream.receipts.push_back(receipt);
     if (std::ranges::count(stream.member_ids, member_id) == 0) add_user(room_id, member_id, stream);
-    if (stream.blob.size() + 2 * kMaxPayloadBytes > kMaxChunkBytes) close_chunk(room_id, stream);
+    if (is_chunk_full(stream.blob)) close_chunk(room_id, stream);
+  }
+
+  void append_declaration(TakeId take_id, MemberId member_id,
+                          const pb::CaptureDeclaration& declaration, uint64_t receipt) override {
+    pb::Participant participant;
+    participant.set_member_id(member_id);
+    participant.set_user_id(resolve_user_id(take_id.room_id, member_id));
+    *participant.add_declarations() = declaration;
+    replicator_.add_chunk(encode_participant_blob(take_id, participant), {receipt}, nullptr);
   }
 
   void release_room(RoomId room_id) override {

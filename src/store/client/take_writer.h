@@ -25,17 +25,22 @@ class TakeWriter {
   /// Chunks carry a hash of each member's user id, so that erasure by user does not depend on etcd.
   void set_user_id_resolver(UserIdResolver resolver) { user_id_resolver_ = std::move(resolver); }
 
-  /// Retries until the frame is saved, its take is fenced or its room is released. The caller
+  /// Retries until the frame is saved, its take is deleted or its room is released. The caller
   /// bounds memory: it has at most 60 s of frames unsaved per singer. A frame can be appended any
-  /// number of times, here and on other mixers, in any order.
+  /// number of times, here and on other mixers, in any order, and after the take's seal.
   virtual void append_frame(RoomId room_id, MemberId member_id, Stamp stamp, ByteSpan payload,
                             uint64_t receipt) = 0;
+
+  /// Saves the declaration like a frame.
+  virtual void append_declaration(TakeId take_id, MemberId member_id,
+                                  const pb::CaptureDeclaration& declaration, uint64_t receipt) = 0;
 
   /// Drops the room's unsaved frames, which its clients resend to the new primary.
   virtual void release_room(RoomId room_id) = 0;
 
   /// Makes one attempt, of bounded duration, to finish the take. Idempotent, and safe when several
-  /// mixers call it at once with different descriptions: one manifest wins.
+  /// mixers call it at once with different descriptions: one timeline wins, and the participants
+  /// are merged. Declares the chunks that this writer has reported as saved.
   virtual Future<Status> seal_take(pb::TakeDescription description) = 0;
 
   /// True if two of the room's replicas accept writes from this node, whether or not it is

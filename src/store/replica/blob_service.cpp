@@ -49,7 +49,7 @@ Future<Result<pb::AppendResponse>> BlobService::append_chunks(pb::AppendRequest 
     for (int index = 0; index < request.chunks_size(); ++index) {
       if (response.outcomes(index) == pb::APPEND_WRONG_EPOCH) continue;
       if (!append_chunk(transaction, request.chunks(index))) {
-        response.set_outcomes(index, pb::APPEND_FENCED);
+        response.set_outcomes(index, pb::APPEND_REFUSED);
       }
     }
   };
