@@ -117,13 +117,18 @@ class Cluster:
 
 
 @contextmanager
+def run_cluster(directory: Path) -> Iterator[Cluster]:
+    """Runs `cuckoo up` on `directory`, which may hold data but no client.toml."""
+    command = [os.environ["CUCKOO_PROGRAM"], "up", "--data-dir", str(directory), "--base-port", "0"]
+    with subprocess.Popen([*command, "--coordinators", "1"]) as process:
+        try:
+            wait_until(lambda: (directory / "client.toml").exists() or process.poll() is not None)
+            yield Cluster(directory)
+        finally:
+            process.terminate()
+
+
+@contextmanager
 def start_cluster() -> Iterator[Cluster]:
-    with tempfile.TemporaryDirectory() as directory:
-        command = [os.environ["CUCKOO_PROGRAM"], "up", "--data-dir", directory, "--base-port", "0"]
-        with subprocess.Popen([*command, "--coordinators", "1"]) as process:
-            try:
-                config_path = Path(directory, "client.toml")
-                wait_until(lambda: config_path.exists() or process.poll() is not None)
-                yield Cluster(Path(directory))
-            finally:
-                process.terminate()
+    with tempfile.TemporaryDirectory() as directory, run_cluster(Path(directory)) as cluster:
+        yield cluster

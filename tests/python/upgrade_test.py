@@ -1,0 +1,85 @@
+"""Starts a real cluster on the stores' directories and the etcd snapshot of each release."""
+
+import json
+import socket
+import subprocess
+import tarfile
+import tempfile
+import unittest
+from pathlib import Path
+from typing import Any
+
+from local_cluster import Cluster, run_cluster, wait_until
+from singing import join_room, run_clients
+
+FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
+
+
+def restore_etcd_snapshot(directory: Path) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    (directory / "etcd-peers.toml").write_text(f'peer_addresses = ["{address}"]\n')
+    subprocess.run(["etcdctl", "snapshot", "restore", directory / "etcd.snapshot",
+                    "--data-dir", directory / "etcd-0/data", "--name=etcd-0",
+                    f"--initial-cluster=etcd-0=https://{address}",
+                    f"--initial-advertise-peer-urls=https://{address}"], check=True)
+
+
+def select_fields(actual: Any, expected: Any) -> Any:
+    """Returns `actual` without the object fields that `expected` lacks."""
+    if isinstance(actual, dict) and isinstance(expected, dict):
+        return {name: select_fields(actual.get(name), value) for name, value in expected.items()}
+    if isinstance(actual, list) and isinstance(expected, list) and len(actual) == len(expected):
+        return list(map(select_fields, actual, expected))
+    return actual
+
+
+class UpgradeTest(unittest.TestCase):
+    maxDiff = None
+
+    def test_data_of_version_0_1_0_opens_whole(self) -> None:
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        with tarfile.open(FIXTURE_DIRECTORY / "cluster-0.1.0.tar.xz") as archive:
+            archive.extractall(directory)
+        restore_etcd_snapshot(directory)
+        expected = json.loads((directory / "expected.json").read_text())
+        with run_cluster(directory) as cluster:
+            self.check_finished_takes(cluster, expected)
+            self.check_open_room(cluster, **expected["open_room"])
+
+    def check_finished_takes(self, cluster: Cluster, expected: Any) -> None:
+        take_ids = [take["take_id"] for take in expected["takes"]]
+        for name, operation_id in (("takes", "get_take"), ("frames", "list_frames")):
+            bodies = [cluster.call_api(operation_id, take_id=take_id) for take_id in take_ids]
+            self.assertEqual(select_fields(bodies, expected[name]), expected[name])
+        listed_takes = cluster.call_api("list_user_takes", user_id="ana")["takes"]
+        self.assertEqual([take["take_id"] for take in listed_takes], take_ids[::-1])
+        self.assertEqual(cluster.call_api("list_user_takes", user_id="erased")["takes"], [])
+        response = cluster.call_operation("get_take", take_id=expected["deleted_take_id"])
+        self.assertEqual(response.status, 404)
+
+    def check_open_room(self, cluster: Cluster, room_id: str, take_id: str,
+                        saved_frame_counts: dict[str, int]) -> None:
+        def call_until_success(operation_id: str, body: Any = None, **arguments: Any) -> None:
+            wait_until(
+                lambda: cluster.call_operation(operation_id, body, **arguments).status == 200)
+
+        call_until_success("get_room", room_id=room_id)
+        members = cluster.call_api("get_room", room_id=room_id)["members"]
+        self.assertEqual([member["user_id"] for member in members], list(saved_frame_counts))
+        call_until_success("send_command", {"kind": "stop"}, room_id=room_id)
+        wait_until(lambda: cluster.call_api("get_take", take_id=take_id)["state"] == "finished")
+        stems = cluster.call_api("get_take", take_id=take_id)["stems"]
+        frame_counts = {stem["member_id"]: stem["frame_count"] for stem in stems}
+        for member in members:
+            self.assertGreaterEqual(frame_counts[member["id"]],
+                                    saved_frame_counts[member["user_id"]])
+
+        singer = join_room(cluster, room_id, "dev")
+        with run_clients(singer):
+            singer.send_command("play")
+            wait_until(lambda: singer.saved_end > 0)
+
+
+if __name__ == "__main__":
+    unittest.main()
