@@ -611,6 +611,8 @@ components:
         segment: {$ref: "#/components/schemas/Segment"}
         member: {$ref: "#/components/schemas/Member"}
         placement: {$ref: "#/components/schemas/Placement"}
+        tick: {type: integer, description: When the event was decided.}
+        is_imposed: {type: boolean, description: A host or the backend set this mute or gain.}
     Segment:
       type: object
       required: [sequence, start_tick, take_number, start_frame_index, left_frame_index]
@@ -636,6 +638,7 @@ components:
         is_muted: {type: boolean}
         gain_db: {type: number}
         is_ready: {type: boolean}
+        is_name_public: {type: boolean, description: The ticket gave the name.}
     Placement:
       type: object
       required: [epoch, mixers]
@@ -680,11 +683,12 @@ components:
           description: The client's room clock; 0 if unknown.
     JoinGrant:
       type: object
-      required: [member_key, recent_events]
+      required: [member_key, recent_events, upload_token]
       properties:
         state: {$ref: "#/components/schemas/RoomState"}
         member: {$ref: "#/components/schemas/Member"}
         member_key: {type: string, contentEncoding: base64}
+        upload_token: {type: string}
         recent_events: {type: array, items: {$ref: "#/components/schemas/RoomEvent"}}
     RoomState:
       type: object

@@ -33,6 +33,14 @@ Network::HostSet get_hosts(const std::vector<NodeRef>& nodes) {
   return hosts;
 }
 
+/// Passes an audio body through a reader, as the HTTP server does.
+void stream_audio_body(http::Request& request) {
+  if (!http::get_header(request.headers, "content-type").starts_with("audio/")) return;
+  request.body_reader = [body = std::exchange(request.body, {})]() mutable {
+    return make_ready_future<Result<std::string>>(std::exchange(body, {}));
+  };
+}
+
 }  // namespace
 
 struct SimulatedCluster::Server {
@@ -279,6 +287,7 @@ Future<Result<http::Response>> SimulatedCluster::send_http_request(Process& clie
                                                                    Duration timeout) {
   const Machine& machine =
       machines_.at({Role::kCoordinator, std::stoul(origin.substr(origin.rfind('-') + 1))});
+  stream_audio_body(request);
   return simulation_.network.call<http::Response>(
       client, machine.last_process, timeout, [&machine, request = std::move(request)]() mutable {
         const Promise<Result<http::Response>> promise;

@@ -159,6 +159,10 @@ Status ApiRouter::authenticate_request(Access access, ApiRequest& request) const
   if (access == Access::kApiKeyOrLink && request.query.contains("token")) {
     return authenticator_.verify_link(request.get_text("token"), request.take_id);
   }
+  if (access == Access::kUploadToken) {
+    return assign_result(authenticator_.verify_upload_token(request.http.headers),
+                         request.upload_claims.emplace());
+  }
   if (access != Access::kTicket) return authenticator_.verify_api_key(request.http.headers);
   Result<pb::TicketClaims> claims = authenticator_.verify_ticket(request.http.headers);
   if (!claims) return claims.error();

@@ -27,6 +27,7 @@ struct ApiRequest {
   std::map<std::string, std::string> query;
   std::string idempotency_key;
   std::optional<pb::TicketClaims> ticket;
+  std::optional<pb::UploadClaims> upload_claims;
   RoomId room_id = 0;  ///< Also set from a ticket.
   TakeId take_id;
   MemberId member_id = 0;
@@ -56,7 +57,7 @@ struct ApiRequest {
 
 using ApiReply = Future<Result<http::Response>>;
 
-enum class Access { kApiKey, kTicket, kApiKeyOrLink };
+enum class Access { kApiKey, kTicket, kApiKeyOrLink, kUploadToken };
 
 struct Route {
   std::string method;

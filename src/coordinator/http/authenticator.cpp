@@ -10,6 +10,7 @@ namespace cuckoo::coordinator {
 namespace {
 
 constexpr std::string_view kLinkLabel = "cuckoo link 1";
+constexpr std::string_view kUploadLabel = "cuckoo upload 1";
 
 Result<std::string> get_bearer_token(const http::Headers& headers, const std::string& credential) {
   constexpr std::string_view kScheme = "Bearer ";
@@ -44,6 +45,15 @@ std::string Authenticator::issue_link(TakeId take_id, int64_t expires_unix_ms) c
   return protocol::sign_token(secrets_.front(), kLinkLabel, claims.SerializeAsString());
 }
 
+std::string Authenticator::issue_upload_token(const pb::TicketClaims& ticket,
+                                              uint64_t instance_id) const {
+  pb::UploadClaims claims;
+  claims.set_room_id(ticket.room_id());
+  claims.set_user_id(ticket.user_id());
+  claims.set_instance_id(instance_id);
+  return protocol::sign_token(secrets_.front(), kUploadLabel, claims.SerializeAsString());
+}
+
 Status Authenticator::verify_api_key(const http::Headers& headers) const {
   const Result<std::string> token = get_bearer_token(headers, "API_KEY");
   if (!token) return token.error();
@@ -65,12 +75,8 @@ Result<pb::TicketClaims> Authenticator::verify_ticket(const http::Headers& heade
 }
 
 Status Authenticator::verify_link(std::string_view token, TakeId take_id) const {
-  std::optional<std::string> payload;
-  for (const protocol::Key& secret : secrets_) {
-    if (!payload) payload = protocol::open_token(secret, kLinkLabel, token);
-  }
   pb::LinkClaims claims;
-  if (!payload || !claims.ParseFromString(*payload)) {
+  if (!parse_token(kLinkLabel, token, claims)) {
     return Error{ErrorCode::kUnauthenticated, "the link's token was not issued by this cluster"};
   }
   if (to_unix_ms(scheduler_.get_wall_time()) >= claims.expires_unix_ms()) {
@@ -80,6 +86,22 @@ Status Authenticator::verify_link(std::string_view token, TakeId take_id) const 
     return Error{ErrorCode::kPermissionDenied, "the link is for another take"};
   }
   return {};
+}
+
+Result<pb::UploadClaims> Authenticator::verify_upload_token(const http::Headers& headers) const {
+  const Result<std::string> token = get_bearer_token(headers, "UPLOAD_TOKEN");
+  if (!token) return token.error();
+  pb::UploadClaims claims;
+  if (parse_token(kUploadLabel, *token, claims)) return claims;
+  return Error{ErrorCode::kUnauthenticated, "the upload token was not issued by this cluster"};
+}
+
+bool Authenticator::parse_token(std::string_view label, std::string_view token,
+                                google::protobuf::MessageLite& claims) const {
+  return std::ranges::any_of(secrets_, [&](const protocol::Key& secret) {
+    const std::optional<std::string> payload = protocol::open_token(secret, label, token);
+    return payload && claims.ParseFromString(*payload);
+  });
 }
 
 }  // namespace cuckoo::coordinator

@@ -3,24 +3,33 @@
 #include "base/ids.h"
 #include "base/scheduler.h"
 #include "coordinator/coordinator.h"
+#include "protocol/capture.pb.h"
 #include "protocol/ticket.h"
 
 namespace cuckoo::coordinator {
 
-/// Issues and verifies the API's three credentials: the API key, member tickets and take links.
+/// Issues and verifies the API's credentials: the API key, tickets, take links and upload tokens.
 class Authenticator {
  public:
   Authenticator(const Scheduler& scheduler, const CoordinatorOptions& options);
 
   [[nodiscard]] std::string issue_ticket(const pb::TicketClaims& claims) const;
   [[nodiscard]] std::string issue_link(TakeId take_id, int64_t expires_unix_ms) const;
+  /// The token does not expire: each take limits the stamps and the period that it covers.
+  [[nodiscard]] std::string issue_upload_token(const pb::TicketClaims& ticket,
+                                               uint64_t instance_id) const;
 
   Status verify_api_key(const http::Headers& headers) const;
   Result<pb::TicketClaims> verify_ticket(const http::Headers& headers) const;
   /// Fails with kPermissionDenied if the link is valid, but for another take.
   Status verify_link(std::string_view token, TakeId take_id) const;
+  Result<pb::UploadClaims> verify_upload_token(const http::Headers& headers) const;
 
  private:
+  /// Returns false unless one of the secrets signed `token` under `label`.
+  bool parse_token(std::string_view label, std::string_view token,
+                   google::protobuf::MessageLite& claims) const;
+
   const Scheduler& scheduler_;
   /// The first one signs.
   std::vector<protocol::Key> secrets_;

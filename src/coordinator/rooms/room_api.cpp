@@ -187,8 +187,9 @@ ApiReply RoomApi::join_room(ApiRequest request) {
   pb::RoomJoinRequest join;
   *join.mutable_claims() = *request.ticket;
   *join.mutable_join() = *body;
-  const Result<pb::JoinGrant> grant = co_await room_router_.join_room(join);
+  Result<pb::JoinGrant> grant = co_await room_router_.join_room(join);
   if (!grant) co_return grant.error();
+  grant->set_upload_token(authenticator_.issue_upload_token(join.claims(), body->instance_id()));
   co_return api::make_json_response(*grant);
 }
 

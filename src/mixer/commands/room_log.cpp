@@ -110,6 +110,7 @@ Tick RoomLog::get_earliest_tick() const {
 }
 
 void RoomLog::append_to_draft(pb::RoomRecord& draft, pb::RoomEvent& event) const {
+  event.set_tick(get_tick_at(owner_->get_room_time()));
   schedule_event(draft.state(), get_earliest_tick(), event);
   append_event(draft, event);
 }
