@@ -17,9 +17,12 @@ struct Verdict {
   /// Empty if the run is valid.
   std::vector<std::string> invalid_reasons;
 
-  /// 0 passed, 1 a check failed, 3 invalid run.
+  /// 0 passed, 1 failed, 3 invalid. Unconditional violations and crashes fail an invalid run too.
   [[nodiscard]] int get_exit_status() const;
 };
+
+/// Returns the result of several runs: 1 if any failed, 0 if over half passed, and otherwise 3.
+int combine_exit_statuses(const std::vector<int>& exit_statuses);
 
 /// Applies the limits that are pooled over the whole run, and decides whether it is valid.
 Verdict compute_verdict(Summary summary);

@@ -90,8 +90,8 @@ void check_delivery(RoomView& room, const CommandRecord& command) {
     if (client.presence.contains(period.start) && client.presence.contains(period.end) &&
         !client.is_disconnected(period) && !client.records.events.empty() &&
         client.records.events.back().sequence < command.sequence) {
-      room.add_violation(Check::kCommandOrder, period.start, &client,
-                         "never applied acknowledged event {}", command.sequence);
+      room.add_conditional_violation(Check::kCommandOrder, period.start, &client,
+                                     "never applied acknowledged event {}", command.sequence);
     }
   }
 }
@@ -117,6 +117,11 @@ void check_outcome(RoomView& room, const CommandRecord& command,
       command.request.error_code >= static_cast<uint32_t>(ErrorCode::kNoCapacity);
   if (is_server_error && period.end != history::kNever && is_cluster_healthy(room.run, period) &&
       !room.has_disconnected_client(period) && !overlaps_total_loss(room, period)) {
+    if (has_error(command, ErrorCode::kUnknownOutcome)) {
+      return room.add_conditional_violation(
+          Check::kCommandOrder, period.start, nullptr,
+          "command {:x} of kind {} timed out on a healthy cluster", command.id, command.kind);
+    }
     room.add_violation(Check::kCommandOrder, period.start, nullptr,
                        "command {:x} of kind {} failed with code {} on a healthy cluster",
                        command.id, command.kind, command.request.error_code);

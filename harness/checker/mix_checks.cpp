@@ -1,5 +1,6 @@
 #include <opus.h>
 
+#include "harness/checker/host_stalls.h"
 #include "harness/checker/room_checks.h"
 
 namespace cuckoo::checker {
@@ -8,8 +9,6 @@ namespace {
 using history::MixRecord;
 
 constexpr Duration kArrivalMargin = 2ms;
-constexpr Duration kMaxMixLateness = 5ms;
-constexpr Duration kTimelinessWindow = 10s;
 /// A mixer need not send to a member for this long after it joins or regains its link.
 constexpr Duration kSessionSetupTime = 1s;
 /// Concealment fades out, so after this many missing frames a singer may be reported absent.
@@ -162,13 +161,20 @@ void record_lateness(RoomView& room, const MixRecord& mix, Duration due_time) {
     room.summary.mix_lateness_after_fault.add_value(lateness);
 }
 
+bool is_cpu_stolen(const RoomView& room, uint32_t mixer_id, Duration time) {
+  return std::ranges::any_of(room.run.faults, [&](const history::FaultRecord& fault) {
+    return Period(fault.interval).contains(time) && fault.action == "steal_cpu" &&
+           disrupts_node(fault, get_node_id(room.records, mixer_id));
+  });
+}
+
 void count_due_mixes(RoomView& room, const ClientView& client) {
   if (client.presence.start >= client.presence.end) return;
   Tick tick = UINT32_MAX;
   for (const ClientView& member : room.clients) tick = std::min(tick, member.first_tick);
   // Stands in for a frame that no member got: the latest one that any did.
   MixRecord latest;
-  std::map<uint32_t, std::map<int32_t, Share>*> windows_by_mixer;
+  std::map<uint32_t, std::map<int32_t, MixWindow>*> windows_by_mixer;
   for (Duration elapsed{}; elapsed < room.run.duration + 1s; elapsed += kFrameDuration, ++tick) {
     const TickRecords& records = client.get_records(tick);
     const MixRecord* mix = records.mix;
@@ -186,14 +192,23 @@ void count_due_mixes(RoomView& room, const ClientView& client) {
         mix == nullptr || std::chrono::abs(mix->departure_time - due_time) > kMaxMixLateness;
     auto*& windows = windows_by_mixer[latest.mixer_id];
     if (windows == nullptr) {
-      windows = &room.summary.untimely_mixes[get_node_id(room.records, latest.mixer_id)];
+      windows = &room.summary.mix_windows[get_node_id(room.records, latest.mixer_id)];
     }
-    (*windows)[static_cast<int32_t>(due_time / kTimelinessWindow)].add_case(is_untimely);
-    if (is_untimely) describe_untimely_mix(room, client, tick, due_time);
+    MixWindow& window = (*windows)[static_cast<int32_t>(due_time / kTimelinessWindow)];
+    if (mix != nullptr) record_lateness(room, *mix, due_time);
+    if (is_cpu_stolen(room, latest.mixer_id, due_time)) {
+      window.unjudged.add_case(is_untimely);
+      continue;
+    }
+    window.untimely.add_case(is_untimely);
+    if (is_untimely) {
+      describe_untimely_mix(room, client, tick, due_time);
+      if (mix != nullptr && is_covered_by_stall(room.run, room.records, *mix, due_time))
+        ++window.covered_count;
+    }
     if (records.is_uplink_scripted && records.capture != nullptr) {
       room.summary.held_up_mixes.add_case(is_untimely);
     }
-    if (mix != nullptr) record_lateness(room, *mix, due_time);
   }
 }
 

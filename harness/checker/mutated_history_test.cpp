@@ -236,6 +236,34 @@ TEST_F(MutatedHistory, MakesTheRunInvalid) {
   EXPECT_EQ(evaluate_and_restore().get_exit_status(), 3);
 }
 
+TEST_F(MutatedHistory, FailsAnInvalidRunOnWrongResultsOnly) {
+  const auto get_invalid_run_status = [this] {
+    edited.run.faults.push_back({.action = "kill", .has_fired = false});
+    return evaluate_and_restore().get_exit_status();
+  };
+  get_take().content.frames.pop_back();
+  EXPECT_EQ(get_invalid_run_status(), 1);
+  get_take().content.frames.push_back(get_take().content.frames.front());
+  EXPECT_EQ(get_invalid_run_status(), 1);
+  get_singer().playouts[200].stamp = get_singer().playouts[199].stamp;
+  EXPECT_EQ(get_invalid_run_status(), 1);
+  get_singer().events.back().event_hash ^= 1;
+  EXPECT_EQ(get_invalid_run_status(), 1);
+  edited.run.node_crashes.emplace_back("mixer-0 exited");
+  EXPECT_EQ(get_invalid_run_status(), 1);
+
+  get_take() = {.number = get_take().number};
+  EXPECT_EQ(get_invalid_run_status(), 3);
+  for (history::EventRecord& event : get_singer().events) event.time += 1s;
+  EXPECT_EQ(get_invalid_run_status(), 3);
+}
+
+TEST(SeveralRuns, CountIfOverHalfPassedAndNoneFailed) {
+  EXPECT_EQ(combine_exit_statuses({0, 3, 0}), 0);
+  EXPECT_EQ(combine_exit_statuses({0, 3}), 3);
+  EXPECT_EQ(combine_exit_statuses({0, 0, 1}), 1);
+}
+
 TEST_F(MutatedHistory, GivesTheSameSummaryFromThreadsAndShards) {
   for (RoomHistory& room : edited.rooms) room.takes.clear();
   edited.run.schedule_accuracy = {};

@@ -26,10 +26,19 @@ class RoomView {
   void add_cases(Check check, uint64_t count = 1) { summary.get_check(check).case_count += count; }
   void require_cases(Check check) { summary.get_check(check).is_required = true; }
 
-  /// `client` may be null.
+  /// `client` may be null. A violation of `monotonic`, `alignment`, `saved_durable`,
+  /// `exactly_once` or `command_order` is unconditional: it fails even an invalid run.
   template <typename... Arguments>
   void add_violation(Check check, Duration time, const ClientView* client,
                      fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    summary.unconditional_violation_count += is_unconditional(check) ? 1 : 0;
+    add_formatted_violation(check, time, client, format, fmt::make_format_args(arguments...));
+  }
+  /// For a command's latency and for a take that was not read, which an invalid run can cause.
+  template <typename... Arguments>
+  void add_conditional_violation(Check check, Duration time, const ClientView* client,
+                                 fmt::format_string<Arguments...> format,
+                                 Arguments&&... arguments) {
     add_formatted_violation(check, time, client, format, fmt::make_format_args(arguments...));
   }
 
@@ -47,6 +56,11 @@ class RoomView {
   std::map<uint64_t, const history::CommandRecord*> commands;
 
  private:
+  static bool is_unconditional(Check check) {
+    return check == Check::kMonotonic || check == Check::kAlignment ||
+           check == Check::kSavedDurable || check == Check::kExactlyOnce ||
+           check == Check::kCommandOrder;
+  }
   void add_formatted_violation(Check check, Duration time, const ClientView* client,
                                fmt::string_view format, fmt::format_args arguments);
 };

@@ -13,6 +13,7 @@ void merge_value(T& total, const T& other) {
     merge_value(total.cpu_seconds, other.cpu_seconds);
     merge_value(total.mixer_memory, other.mixer_memory);
     merge_value(total.harness_errors, other.harness_errors);
+    merge_value(total.node_crashes, other.node_crashes);
   } else if constexpr (requires { total.merge_from(other); }) {
     total.merge_from(other);
   } else if constexpr (std::is_arithmetic_v<T>) {

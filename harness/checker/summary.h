@@ -72,6 +72,14 @@ struct Share {
   }
 };
 
+/// The mix frames that were due from one mixer in 10 s.
+struct MixWindow {
+  Share untimely;
+  uint64_t covered_count = 0;  ///< Untimely frames that a stall of the host explains.
+  Share unjudged;              ///< As `untimely`, of the frames due under `steal_cpu`.
+  CUCKOO_FIELDS(untimely, covered_count, unjudged)
+};
+
 /// Lag and concealment over a set of (listener, other singer, voiced frame).
 struct Quality {
   Histogram lag;
@@ -143,14 +151,16 @@ struct Summary {
   history::RunHistory run;
   std::vector<uint32_t> shard_indexes;
   std::array<CheckResult, kCheckNames.size()> checks;
+  /// The violations that fail even an invalid run.
+  uint64_t unconditional_violation_count = 0;
   std::map<std::string, GroupFigures> groups;
   std::vector<RoomFigures> rooms;
   /// By index in run.faults.
   std::map<uint32_t, FaultFigures> faults;
   /// By the skews of singer and listener.
   std::map<std::string, Comparison> drift_cohorts;
-  /// Mix frames due and not on time, by node id and 10 s window.
-  std::map<std::string, std::map<int32_t, Share>> untimely_mixes;
+  /// By node id and window index.
+  std::map<std::string, std::map<int32_t, MixWindow>> mix_windows;
   /// By the first second of each plotted period. Lag is rounded up to whole milliseconds.
   std::map<int32_t, Quality> time_series;
   /// Of the mixes for which a scripted link withheld a frame, those that left late.
@@ -164,9 +174,9 @@ struct Summary {
   Histogram failover_command_latency;
   Histogram slow_etcd_command_latency;
   Histogram fault_free_save_latency;
-  CUCKOO_FIELDS(run, shard_indexes, checks, groups, rooms, faults, drift_cohorts, untimely_mixes,
-                time_series, held_up_mixes, untimely_examples, mix_lateness,
-                mix_lateness_after_fault, command_latency, failover_command_latency,
+  CUCKOO_FIELDS(run, shard_indexes, checks, unconditional_violation_count, groups, rooms, faults,
+                drift_cohorts, mix_windows, time_series, held_up_mixes, untimely_examples,
+                mix_lateness, mix_lateness_after_fault, command_latency, failover_command_latency,
                 slow_etcd_command_latency, fault_free_save_latency)
 
   CheckResult& get_check(Check check) { return checks[static_cast<size_t>(check)]; }

@@ -179,8 +179,8 @@ class TakeChecker {
   void check_reads(const history::TakeHistory& take, bool is_blocked) {
     for (const std::string& error : take.read_errors) {
       if (is_blocked) break;
-      room_.add_violation(Check::kSavedDurable, 0s, nullptr, "reading take {} failed: {}",
-                          take.number, error);
+      room_.add_conditional_violation(Check::kSavedDurable, 0s, nullptr,
+                                      "reading take {} failed: {}", take.number, error);
     }
     for (const uint32_t hash : take.read_hashes) {
       if (hash == take.read_hashes.front()) continue;
@@ -227,10 +227,16 @@ class TakeChecker {
     if (is_saved) room_.add_cases(Check::kSavedDurable);
     if (is_saved && !frame.is_read) {
       for (const Check check : {Check::kSavedDurable, Check::kExactlyOnce}) {
-        room_.add_violation(check, capture.time, stem.client,
-                            "tick {} at {} was acknowledged at {:.3f} s but {}", capture.tick,
-                            format_stamp(capture.stamp), to_seconds(frame.save_time),
-                            take.is_read() ? "is not in the take" : "its take was never read");
+        if (take.is_read()) {
+          room_.add_violation(check, capture.time, stem.client,
+                              "tick {} at {} was acknowledged at {:.3f} s but is not in the take",
+                              capture.tick, format_stamp(capture.stamp),
+                              to_seconds(frame.save_time));
+        } else {
+          room_.add_conditional_violation(check, capture.time, stem.client,
+                                          "tick {} was acknowledged, but take {} was never read",
+                                          capture.tick, capture.stamp.take_number);
+        }
       }
     }
     if (!must_be_saved(*stem.client, take)) return;

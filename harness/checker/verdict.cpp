@@ -6,6 +6,7 @@
 namespace cuckoo::checker {
 namespace {
 
+constexpr double kMaxUntimelyPercent = 0.1;
 constexpr double kMaxLagRiseMs = 10;
 constexpr double kMaxConcealmentRise = 0.2;
 constexpr Duration kMaxAdmissionLatency = 1s;
@@ -24,15 +25,16 @@ void evaluate_limit(CheckResult& check, Duration time, std::string_view quantity
 void evaluate_timeliness(Summary& summary) {
   CheckResult& check = summary.get_check(Check::kTimeliness);
   Share overall;
-  for (const auto& [node_id, windows] : summary.untimely_mixes) {
-    for (const auto& [index, untimely] : windows) {
+  for (const auto& [node_id, windows] : summary.mix_windows) {
+    for (const auto& [index, window] : windows) {
+      const Share untimely = window.untimely;
       overall = {overall.total + untimely.total, overall.part + untimely.part};
       evaluate_limit(
           check, index * 10s,
           fmt::format("{}: the percentage of {} mix frames due in 10 s that were not sent "
                       "within 5 ms",
                       node_id, untimely.total),
-          untimely.get_percent(), 0.1);
+          untimely.get_percent(), kMaxUntimelyPercent);
     }
   }
   check.case_count += overall.total;
@@ -158,13 +160,34 @@ void evaluate_admission(Summary& summary, const GroupFigures& totals) {
                          run.expectations.max_refused_rooms);
     });
   }
-  const bool was_full = std::ranges::any_of(occupancy, [&](const auto& entry) {
-    return entry.second * 10 > int64_t{run.advertised_seats} * 9;
-  });
+}
+
+void evaluate_admitted_rooms(Summary& summary) {
+  CheckResult& check = summary.get_check(Check::kAdmission);
+  const bool was_full =
+      std::ranges::any_of(compute_occupancy(summary.rooms), [&](const auto& entry) {
+        return entry.second * 10 > int64_t{summary.run.advertised_seats} * 9;
+      });
   if (was_full && check.violation_count == 0 &&
       std::ranges::any_of(summary.checks, &CheckResult::violation_count)) {
     check.add_violation(0s, [] { return "rooms admitted to a full cluster failed another check"; });
   }
+}
+
+/// Whether `timeliness` alone is violated, and would hold without the mixes that stalls cover.
+bool is_only_stalled(const Summary& summary) {
+  uint64_t violation_count = 0;
+  for (const CheckResult& check : summary.checks) violation_count += check.violation_count;
+  uint64_t covered_window_count = 0;
+  for (const auto& [node_id, windows] : summary.mix_windows) {
+    for (const auto& [index, window] : windows) {
+      const Share uncovered{window.untimely.total, window.untimely.part - window.covered_count};
+      if (window.untimely.get_percent() > kMaxUntimelyPercent &&
+          uncovered.get_percent() <= kMaxUntimelyPercent)
+        ++covered_window_count;
+    }
+  }
+  return violation_count > 0 && violation_count == covered_window_count;
 }
 
 void evaluate_coverage(Summary& summary) {
@@ -203,8 +226,14 @@ std::vector<std::string> find_invalid_reasons(const Summary& summary) {
 }  // namespace
 
 int Verdict::get_exit_status() const {
+  if (summary.unconditional_violation_count > 0 || !summary.run.node_crashes.empty()) return 1;
   if (!invalid_reasons.empty()) return 3;
   return std::ranges::any_of(summary.checks, &CheckResult::violation_count) ? 1 : 0;
+}
+
+int combine_exit_statuses(const std::vector<int>& exit_statuses) {
+  if (std::ranges::count(exit_statuses, 1) > 0) return 1;
+  return 2 * std::ranges::count(exit_statuses, 0) > std::ssize(exit_statuses) ? 0 : 3;
 }
 
 Verdict compute_verdict(Summary summary) {
@@ -215,6 +244,11 @@ Verdict compute_verdict(Summary summary) {
   evaluate_admission(summary, totals);
   evaluate_coverage(summary);
   std::vector<std::string> invalid_reasons = find_invalid_reasons(summary);
+  if (is_only_stalled(summary)) {
+    invalid_reasons.emplace_back(
+        "`timeliness` was missed only while the host stalled a mixer's CPU");
+  }
+  evaluate_admitted_rooms(summary);
   return {std::move(summary), std::move(invalid_reasons)};
 }
 

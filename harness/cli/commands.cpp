@@ -80,11 +80,11 @@ Result<int> run_tap(const Arguments& arguments) {
 Result<int> add_taps(const Arguments& arguments) {
   Result<history::History> history = read_run(arguments);
   if (!history) return history.error();
-  std::vector<tap::PacketTable> taps;
+  std::vector<tap::TapFile> taps;
   for (const std::filesystem::path& path : arguments.tap_paths) {
-    Result<tap::PacketTable> packets = tap::read_tap_file(path);
-    if (!packets) return packets.error();
-    taps.push_back(std::move(*packets));
+    Result<tap::TapFile> file = tap::read_tap_file(path);
+    if (!file) return file.error();
+    taps.push_back(std::move(*file));
   }
   const Result<size_t> lost_count =
       tap::merge_taps(std::move(taps), *history, arguments.thread_count);

@@ -32,6 +32,7 @@ struct Arguments {
   std::vector<std::pair<double, double>> leaderless_intervals_s;
   tap::TapOptions tap_options;
   std::vector<std::filesystem::path> tap_paths;
+  size_t run_count = 3;
   size_t seed_count = 100;
   size_t thread_count = 1;
 };

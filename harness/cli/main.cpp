@@ -28,8 +28,14 @@ class CommandLine {
         ->needs(start);
     run.add_option("--shard-index", arguments_.shard_index, "This process's share, from 0");
 
-    add_run_options(add_command("capacity", "Find the most singers for which every check passes",
-                                find_capacity));
+    CLI::App& capacity = add_command(
+        "capacity", "Find the most singers for which every check passes", find_capacity);
+    add_run_options(capacity);
+    capacity
+        .add_option("--runs", arguments_.run_count,
+                    "Runs per load, of which over half must pass and none may fail")
+        ->check(CLI::Range(1, 100))
+        ->capture_default_str();
 
     CLI::App& check =
         add_command("check", "Check a run again, or merge and check its shards", check_runs);
@@ -108,6 +114,9 @@ class CommandLine {
         ->required();
     tap.add_option("--ports", arguments_.tap_options.ports, "First and last UDP port of the mixer")
         ->required();
+    tap.add_option("--mixer-pid", arguments_.tap_options.mixer_pid,
+                   "Also measure the host's stalls on the CPUs of this process's mix threads")
+        ->check(CLI::PositiveNumber);
     tap.add_option("--output-dir", arguments_.output_directory,
                    "Gets ADDRESS.tap for each load machine")
         ->required();

@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "app/config/client_config.h"
 #include "harness/cli/commands.h"
@@ -98,14 +98,51 @@ Result<checker::Verdict> run_and_check(const Arguments& arguments,
   return report::check_and_write_run(*history, directory, arguments.thread_count);
 }
 
-/// Moves the history of a trial up to the output directory, and copies its reports there.
-void publish_trial(const fs::path& trial_directory) {
+/// Moves the history of a run up to the output directory, and copies its reports there.
+void publish_run(const fs::path& run_directory) {
   for (const char* name : {"report.json", "report.html", "summary.bin"}) {
-    fs::copy_file(trial_directory / name, trial_directory.parent_path() / name,
+    fs::copy_file(run_directory / name, run_directory.parent_path() / name,
                   fs::copy_options::overwrite_existing);
   }
-  fs::rename(trial_directory / history::kHistoryFileName,
-             trial_directory.parent_path() / history::kHistoryFileName);
+  fs::rename(run_directory / history::kHistoryFileName,
+             run_directory.parent_path() / history::kHistoryFileName);
+}
+
+/// The runs at one load.
+struct Trial {
+  std::vector<int> exit_statuses;
+  /// Of the last run with each exit status: its directory and its singers in all and per mixer
+  /// core.
+  std::map<int, std::tuple<fs::path, int64_t, double>> last_runs;
+
+  [[nodiscard]] int get_exit_status() const {
+    return checker::combine_exit_statuses(exit_statuses);
+  }
+};
+
+/// Makes arguments.run_count runs with consecutive seeds, and prints the verdict of each.
+Result<Trial> run_trial(const Arguments& arguments, workload::Workload workload, int trial_number,
+                        double load_fraction) {
+  Trial trial;
+  for (size_t number = 1; number <= arguments.run_count; ++number, ++workload.seed) {
+    const fs::path directory =
+        arguments.output_directory / fmt::format("trial-{}-run-{}", trial_number, number);
+    fs::create_directories(directory);
+    const auto verdict =
+        run_and_check(arguments, workload, {.load_fraction = load_fraction}, directory);
+    fmt::print("Trial {}, run {} of {}: {:.0f}% of the advertised capacity\n", trial_number, number,
+               arguments.run_count, 100 * load_fraction);
+    const Result<int> exit_status = print_verdict(verdict);
+    if (!exit_status) return exit_status.error();
+    const int64_t singer_count = verdict->summary.compute_totals().get_peak_singers();
+    trial.exit_statuses.push_back(*exit_status);
+    trial.last_runs[*exit_status] = {
+        directory, singer_count,
+        static_cast<double>(singer_count) / verdict->summary.run.mixer_core_count};
+    // No further run can change the trial's result.
+    if (*exit_status == kFailedStatus) break;
+  }
+  return trial;
 }
 
 }  // namespace
@@ -130,33 +167,29 @@ Result<int> find_capacity(const Arguments& arguments) {
   double passing_fraction = 0;
   double failing_fraction = 1;
   bool is_bound_valid = true;
-  checker::Verdict result;
-  for (int trial = 1; failing_fraction - passing_fraction > kCapacityResolution; ++trial) {
+  Trial result;
+  for (int number = 1; failing_fraction - passing_fraction > kCapacityResolution; ++number) {
     const double descent = std::max(3 * (1 - failing_fraction), kCapacityResolution);
     const double midpoint = (passing_fraction + failing_fraction) / 2;
-    const double fraction = trial == 1 ? 1 : std::max(failing_fraction - descent, midpoint);
-    const fs::path directory = arguments.output_directory / fmt::format("trial-{}", trial);
-    fs::create_directories(directory);
-    const auto verdict =
-        run_and_check(arguments, *workload, {.load_fraction = fraction}, directory);
-    fmt::print("Trial {}: {:.0f}% of the advertised capacity\n", trial, 100 * fraction);
-    const Result<int> exit_status = print_verdict(verdict);
-    if (!exit_status) return exit_status.error();
-    (*exit_status == 0 ? passing_fraction : failing_fraction) = fraction;
-    if (*exit_status != 0) is_bound_valid = *exit_status != kInvalidRunStatus;
-    if (*exit_status == 0 || passing_fraction == 0) {
-      result = *verdict;
-      publish_trial(directory);
-    }
+    const double fraction = number == 1 ? 1 : std::max(failing_fraction - descent, midpoint);
+    const Result<Trial> trial = run_trial(arguments, *workload, number, fraction);
+    if (!trial) return trial.error();
+    const int exit_status = trial->get_exit_status();
+    fmt::print("Trial {}: the runs' exit statuses are {}\n", number,
+               fmt::join(trial->exit_statuses, ", "));
+    (exit_status == 0 ? passing_fraction : failing_fraction) = fraction;
+    if (exit_status != 0) is_bound_valid = exit_status != kInvalidRunStatus;
+    if (exit_status == 0 || passing_fraction == 0) result = *trial;
   }
+  const auto& [directory, singer_count, singers_per_core] =
+      result.last_runs.at(result.get_exit_status());
+  publish_run(directory);
   if (passing_fraction == 0) {
     fmt::print("No trial passed\n");
     return result.get_exit_status();
   }
-  const int64_t singer_count = result.summary.compute_totals().get_peak_singers();
   fmt::print("Capacity: {} singers, {:.0f} per mixer core, at {:.0f}% of the advertised capacity\n",
-             singer_count, static_cast<double>(singer_count) / result.summary.run.mixer_core_count,
-             100 * passing_fraction);
+             singer_count, singers_per_core, 100 * passing_fraction);
   if (!is_bound_valid) fmt::print("This is a lower bound: the next larger trial was invalid\n");
   return 0;
 }

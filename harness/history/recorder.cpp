@@ -4,6 +4,7 @@
 #include <cstring>
 #include <ranges>
 
+#include "base/datagram.h"
 #include "harness/history/codec.h"
 #include "harness/history/speaker_probe.h"
 #include "protocol/packet_type.h"
@@ -36,6 +37,10 @@ void record_placement(RoomHistory& room, Duration now, uint32_t sequence,
   PlacementRecord record{to_timestamp(now), sequence};
   for (const pb::MixerEndpoint& mixer : placement.mixers()) {
     room.mixer_nodes[mixer.id()] = mixer.node_id();
+    for (const std::string& text : mixer.media_addresses()) {
+      if (const auto address = parse_socket_address(text))
+        room.mixer_ports[mixer.id()] = address->port;
+    }
     record.mixer_ids.push_back(mixer.id());
   }
   if (room.placements.empty() || sequence > room.placements.back().sequence) {

@@ -61,6 +61,13 @@ class ClientRecorder {
   void record_speaker_output(Duration first_sample_time, std::span<const float> samples);
   void record_save(Duration now, Stamp stamp, bool is_abandoned);
 
+  /// Call when the servers have acknowledged this run's declaration for a take.
+  void record_declaration(Duration now, uint32_t take_number) {
+    client_.declarations.push_back({to_timestamp(now), take_number});
+  }
+  /// Call on a killed run when its spool is opened again.
+  void record_relaunch(Duration now) { client_.relaunch_time = to_timestamp(now); }
+
   /// UDP payload bytes of every datagram.
   void add_uplink_bytes(size_t byte_count) { client_.uplink_bytes += byte_count; }
   void add_downlink_bytes(size_t byte_count) { client_.downlink_bytes += byte_count; }

@@ -147,6 +147,13 @@ struct SegmentRecord {
   CUCKOO_FIELDS(time, is_from_snapshot, start_tick, first_stamp, left_frame_index)
 };
 
+/// The servers acknowledged the client's declaration of what it captured in a take.
+struct DeclarationRecord {
+  Timestamp time{};
+  uint32_t take_number = 0;
+  CUCKOO_FIELDS(time, take_number)
+};
+
 enum class ClientEventKind : uint8_t {
   kOutage,  ///< Also a suspended app.
   kRebind,
@@ -186,6 +193,7 @@ struct ClientHistory {
   Timestamp start_time{};
   Timestamp end_time = kNever;
   EndReason end_reason = EndReason::kRunning;
+  Timestamp relaunch_time = kNever;  ///< When a later run of the app opened this run's spool.
   std::string error_message;
   uint64_t uplink_bytes = 0;
   uint64_t downlink_bytes = 0;
@@ -194,6 +202,7 @@ struct ClientHistory {
   std::vector<EventRecord> events;
   std::vector<SegmentRecord> segments;
   std::vector<ClientEventRecord> client_events;
+  std::vector<DeclarationRecord> declarations;
   Table<CaptureRecord> captures;
   Table<UplinkRecord> uplinks;
   Table<MixRecord> mixes;
@@ -202,9 +211,10 @@ struct ClientHistory {
   Table<SpeakerMarkerRecord> speaker_markers;
   /// One per row of `mixes` if the client has the audio path, otherwise empty.
   std::deque<std::vector<uint8_t>> mix_payloads;
-  CUCKOO_FIELDS(description, start_time, end_time, end_reason, error_message, uplink_bytes,
-                downlink_bytes, joins, reconnects, events, segments, client_events, captures,
-                uplinks, mixes, playouts, saves, speaker_markers, mix_payloads)
+  CUCKOO_FIELDS(description, start_time, end_time, end_reason, relaunch_time, error_message,
+                uplink_bytes, downlink_bytes, joins, reconnects, events, segments, client_events,
+                declarations, captures, uplinks, mixes, playouts, saves, speaker_markers,
+                mix_payloads)
 };
 
 /// A datagram stamped `room_time_ns` left the mixer at `departure_time`.
@@ -281,6 +291,7 @@ struct RoomHistory {
   RequestRecord admission;
   Timestamp close_time = kNever;
   std::map<uint32_t, std::string> mixer_nodes;  ///< Node id by mixer id.
+  std::map<uint32_t, uint32_t> mixer_ports;     ///< UDP port by mixer id, which names its thread.
   /// By mixer id: the least round trip between it and the far end of the emulated links.
   std::map<uint32_t, uint32_t> network_round_trips_us;
   std::vector<PlacementRecord> placements;
@@ -289,7 +300,8 @@ struct RoomHistory {
   std::deque<ClientHistory> clients;
   std::vector<TakeHistory> takes;
   CUCKOO_FIELDS(group_name, room_index, seat_count, room_id, admission, close_time, mixer_nodes,
-                network_round_trips_us, placements, commands, clock_samples, clients, takes)
+                mixer_ports, network_round_trips_us, placements, commands, clock_samples, clients,
+                takes)
 };
 
 enum class NodeRole : uint8_t { kMixer, kStore, kCoordinator };
@@ -301,7 +313,22 @@ struct FaultRecord {
   std::vector<std::string> node_ids;  ///< What `target` resolved to.
   Interval interval;                  ///< From just before it was injected until it was undone.
   bool has_fired = false;
-  CUCKOO_FIELDS(action, target, role, node_ids, interval, has_fired)
+  bool is_cut_from_clients = false;  ///< A partition that drops the packets of clients.
+  CUCKOO_FIELDS(action, target, role, node_ids, interval, has_fired, is_cut_from_clients)
+};
+
+/// What a probe observed on the CPU of one mix thread.
+struct CpuProbeRecord {
+  std::string node_id;
+  uint32_t media_port = 0;
+  uint32_t core = 0;
+  /// Real-time priorities, as the kernel reported them. 0 is the normal policy.
+  uint32_t priority = 0;
+  uint32_t mixer_priority = 0;
+  Timestamp steal_time{};  ///< The rise of the kernel's steal counter for `core`.
+  /// From a planned wake-up to the actual one, in order.
+  std::vector<Interval> stalls;
+  CUCKOO_FIELDS(node_id, media_port, core, priority, mixer_priority, steal_time, stalls)
 };
 
 struct MemoryRecord {
@@ -336,8 +363,11 @@ struct Expectations {
   uint32_t max_refused_rooms = UINT32_MAX;
   uint32_t max_takeovers_per_room = UINT32_MAX;
   uint32_t max_reconnects_per_client = UINT32_MAX;
+  bool excludes_client_outages = false;
+  double max_slow_etcd_command_ms = 0;  ///< 0: a slow etcd disk does not change the limits.
   CUCKOO_FIELDS(max_gap_ms, max_concealed_percent, max_mix_lag_p99_ms, min_refused_rooms,
-                max_refused_rooms, max_takeovers_per_room, max_reconnects_per_client)
+                max_refused_rooms, max_takeovers_per_room, max_reconnects_per_client,
+                excludes_client_outages, max_slow_etcd_command_ms)
 };
 
 /// Everything that belongs to no one room.
@@ -354,6 +384,7 @@ struct RunHistory {
   std::vector<FaultRecord> faults;
   /// When etcd had no leader, or commands had no path to it. They may overlap.
   std::vector<Interval> leaderless_intervals;
+  std::vector<CpuProbeRecord> cpu_probes;
 
   // This shard's part. Merging adds these up, so each node is reported by one shard only.
   uint32_t shard_index = 0;
@@ -361,9 +392,11 @@ struct RunHistory {
   std::map<std::string, double> cpu_seconds;  ///< By "mixer", "store", "coordinator" and "etcd".
   std::vector<MemoryRecord> mixer_memory;
   std::vector<std::string> harness_errors;  ///< Any entry makes the run invalid.
+  std::vector<std::string> node_crashes;    ///< Exits without a fault. Any entry fails the run.
   CUCKOO_FIELDS(workload_name, seed, is_simulated, shard_count, duration, expectations,
-                advertised_seats, mixer_core_count, faults, leaderless_intervals, shard_index,
-                schedule_accuracy, cpu_seconds, mixer_memory, harness_errors)
+                advertised_seats, mixer_core_count, faults, leaderless_intervals, cpu_probes,
+                shard_index, schedule_accuracy, cpu_seconds, mixer_memory, harness_errors,
+                node_crashes)
 };
 
 struct History {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "harness/history/records.h"
 #include "harness/workload/workload.h"
 
 namespace cuckoo::load {
@@ -66,6 +67,9 @@ class Cluster {
   /// Returns the index of the coordinator whose etcd member leads.
   virtual Result<size_t> find_etcd_leader() = 0;
   virtual std::vector<NodeUsage> measure_usage() = 0;
+  /// Measures the host's stalls on the CPUs of the mix threads. Times count from `origin`.
+  virtual void start_cpu_probes() {}
+  virtual std::vector<history::CpuProbeRecord> stop_cpu_probes(Time /*origin*/) { return {}; }
   /// Call once no room is mixed any more. The other nodes and this process may then use all cores.
   virtual void release_mixer_cores() {}
 };

@@ -61,7 +61,9 @@ void record_fault(const Fault& fault, const std::vector<NodeRef>& nodes, history
                          static_cast<history::NodeRole>(node.role),
                          {},
                          interval,
-                         has_fired});
+                         has_fired,
+                         fault.action == FaultAction::kPartition &&
+                             std::ranges::count(fault.from, workload::PeerGroup::kClients) > 0});
     }
     records.back().node_ids.push_back(node.get_id());
   }

@@ -84,7 +84,10 @@ class Run {
     context.start_time = scheduler_.now() + start_delay;
     if (start_delay >= 0s) {
       const FaultInjector faults(context, scheduler_, testbed_.get_cluster(), history_.run);
-      const bool is_complete = drive_rooms(rooms, faults) && read_takes(rooms);
+      testbed_.get_cluster().start_cpu_probes();
+      const bool have_rooms_ended = drive_rooms(rooms, faults);
+      history_.run.cpu_probes = testbed_.get_cluster().stop_cpu_probes(context.start_time);
+      const bool is_complete = have_rooms_ended && read_takes(rooms);
       if (is_complete && !options_.take_path.empty()) save_take();
     }
     std::ranges::move(testbed_.stop_client_hosts(),
@@ -164,6 +167,8 @@ class Run {
     limits.max_mix_lag_p99_ms = expect.max_mix_lag_p99_ms.value_or(limits.max_mix_lag_p99_ms);
     limits.max_takeovers_per_room = expect.max_takeovers_per_room;
     limits.max_reconnects_per_client = expect.max_reconnects_per_client;
+    limits.excludes_client_outages = expect.excludes_client_outages;
+    limits.max_slow_etcd_command_ms = expect.max_slow_etcd_command_ms;
     if (expect.refused_rooms) {
       limits.min_refused_rooms = static_cast<uint32_t>(expect.refused_rooms->low);
       limits.max_refused_rooms = static_cast<uint32_t>(expect.refused_rooms->high);
@@ -231,7 +236,7 @@ class Run {
           usage.cpu_seconds - (start == usage_at_start.end() ? 0 : start->cpu_seconds);
       // The other nodes hide a crash from the clients, so no check would report it.
       if (!usage.crash_description.empty())
-        history_.run.harness_errors.push_back(usage.crash_description);
+        history_.run.node_crashes.push_back(usage.crash_description);
       if (usage.node.role != Role::kMixer) continue;
       const std::string node_id = usage.node.get_id();
       history_.run.mixer_memory.push_back(

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "app/config/etcd_connection.h"
+#include "harness/cpu_probe/cpu_probe.h"
 #include "harness/process/core_layout.h"
 #include "harness/process/process_faults.h"
 #include "platform/etcd/client.h"
@@ -93,6 +94,19 @@ class ProcessCluster final : public load::Cluster {
     return usages;
   }
 
+  void start_cpu_probes() override {
+    for (const NodeRef& node : list_nodes()) {
+      if (node.role != Role::kMixer) continue;
+      const std::string& address = cluster_.get_node(node.get_id()).config.media_listen.front();
+      cpu_probe::start_probes(probes_, get_process(node).child->get_pid(), node.get_id(),
+                              parse_socket_address(address)->port);
+    }
+  }
+
+  std::vector<history::CpuProbeRecord> stop_cpu_probes(Time origin) override {
+    return cpu_probe::stop_probes(probes_, origin);
+  }
+
   void release_mixer_cores() override {
     pin_all_threads(allowed_cores_);
     for (const local_cluster::ManagedProcess* process : cluster_.get_processes()) {
@@ -155,6 +169,7 @@ class ProcessCluster final : public load::Cluster {
   std::vector<std::string> etcd_endpoints_;
   std::unique_ptr<etcd::Client> etcd_client_;
   bool has_faulted_coordinator_ = false;
+  std::deque<cpu_probe::CpuProbe> probes_;
 };
 
 }  // namespace

@@ -175,6 +175,8 @@ std::string describe_failures(const Result<Summary>& summary) {
   for (const std::string& reason : verdict.invalid_reasons) {
     failures += fmt::format("  invalid: {}\n", reason);
   }
+  for (const std::string& crash : summary->run.node_crashes)
+    failures += fmt::format("  {}\n", crash);
   for (size_t index = 0; index < checker::kCheckNames.size(); ++index) {
     failures += describe_failure(verdict.summary, static_cast<Check>(index));
   }

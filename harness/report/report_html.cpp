@@ -180,11 +180,11 @@ std::string format_html(const checker::Verdict& verdict) {
          fmt::format(
              R"(<title>{0}: {1}</title><h1>{0}: <span class="{1}">{1}</span></h1>)"
              R"(<p>A {2} run of {3:g} s with seed {4}: {5} rooms, {6} singers at the peak.</p>)"
-             R"(<div class="invalid">{7}</div>)",
+             R"(<div class="invalid">{7}</div><div class="failed">{8}</div>)",
              render_value(report["workload"]), render_value(report["result"]),
              render_value(report["mode"]), report["duration_s"].get<double>(),
              report["seed"].dump(), report["rooms_admitted"].dump(), report["peak_singers"].dump(),
-             render_value(report["invalid_reasons"])) +
+             render_value(report["invalid_reasons"]), render_value(report["node_crashes"])) +
          render_table("Checks", report["checks"],
                       {{"Check", "/name"},
                        {"Status", "/status"},

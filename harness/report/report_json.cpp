@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "harness/checker/host_stalls.h"
 #include "harness/report/report.h"
 
 namespace cuckoo::report {
@@ -128,13 +129,32 @@ Json describe_faults(const Summary& summary) {
 /// By mixer and 10 s window.
 Json describe_timeliness(const Summary& summary) {
   Json mixers = Json::object();
-  for (const auto& [node_id, windows] : summary.untimely_mixes) {
-    for (const auto& [index, untimely] : windows) {
-      mixers[node_id].push_back(
-          {{"start_s", index * 10}, {"due", untimely.total}, {"untimely", untimely.part}});
+  for (const auto& [node_id, windows] : summary.mix_windows) {
+    for (const auto& [index, window] : windows) {
+      mixers[node_id].push_back({{"start_s", index * 10},
+                                 {"due", window.untimely.total},
+                                 {"untimely", window.untimely.part},
+                                 {"covered_by_stalls", window.covered_count},
+                                 {"due_under_steal_cpu", window.unjudged.total},
+                                 {"untimely_under_steal_cpu", window.unjudged.part}});
     }
   }
   return mixers;
+}
+
+Json describe_cpu_probes(const history::RunHistory& run) {
+  Json probes = Json::array();
+  for (const history::CpuProbeRecord& probe : run.cpu_probes) {
+    const Duration stalled_time =
+        checker::measure_stalled_time(probe, {Duration::min(), Duration::max()});
+    probes.push_back({{"node", probe.node_id},
+                      {"core", probe.core},
+                      {"stalls", probe.stalls.size()},
+                      {"stalled_ms", round_figure(to_milliseconds(stalled_time))},
+                      {"steal_ms", to_milliseconds(probe.steal_time)},
+                      {"confirmed", checker::is_probe_confirmed(probe)}});
+  }
+  return probes;
 }
 
 Json describe_efficiency(const history::RunHistory& run, const checker::GroupFigures& totals) {
@@ -161,11 +181,12 @@ Json build_json(const checker::Verdict& verdict) {
   const Summary& summary = verdict.summary;
   const history::RunHistory& run = summary.run;
   const checker::GroupFigures totals = summary.compute_totals();
-  const char* result = verdict.get_exit_status() == 0 ? "passed" : "failed";
+  const char* result = verdict.get_exit_status() == 0 ? "passed" : "invalid";
   Json report = {{"valid", verdict.invalid_reasons.empty()},
                  {"mode", run.is_simulated ? "simulated" : "real"},
-                 {"result", verdict.invalid_reasons.empty() ? result : "invalid"},
+                 {"result", verdict.get_exit_status() == 1 ? "failed" : result},
                  {"invalid_reasons", verdict.invalid_reasons},
+                 {"node_crashes", run.node_crashes},
                  {"workload", run.workload_name},
                  {"seed", run.seed},
                  {"duration_s", to_seconds(run.duration)},
@@ -179,6 +200,7 @@ Json build_json(const checker::Verdict& verdict) {
     report[key]["p99.9"] = round_figure(lateness->get_percentile_ms(0.999));
   }
   report["timeliness"] = describe_timeliness(summary);
+  report["cpu_probes"] = describe_cpu_probes(run);
   report["command_latency_ms"] = describe_histogram(summary.command_latency);
   report["failover_command_latency_ms"] = describe_histogram(summary.failover_command_latency);
   report["slow_etcd_command_latency_ms"] = describe_histogram(summary.slow_etcd_command_latency);

@@ -54,6 +54,7 @@ std::string format_text(const checker::Verdict& verdict) {
                         schedule_accuracy.late_frame_count, schedule_accuracy.frame_count,
                         to_milliseconds(schedule_accuracy.max_lateness));
   }
+  for (const Json& crash : report["node_crashes"]) text += "failed: " + sanitize_text(crash) + "\n";
   for (const Json& reason : report["invalid_reasons"]) {
     text += "invalid: " + sanitize_text(reason) + "\n";
   }

@@ -83,6 +83,13 @@ Result<PacketTap> PacketTap::open_tap(const TapOptions& options) {
   } else if (pcap_datalink(handle) != DLT_RAW) {
     return tap.make_error("it is neither Ethernet nor an IP tunnel");
   }
+  if (options.mixer_pid == 0) return tap;
+  cpu_probe::start_probes(*tap.probes_, options.mixer_pid, "", first_port);
+  if (tap.probes_->empty()) {
+    return Error{
+        ErrorCode::kInvalidArgument,
+        fmt::format("process {} has no mix thread that is pinned to one CPU", options.mixer_pid)};
+  }
   return tap;
 }
 
@@ -115,11 +122,12 @@ void PacketTap::add_packet(WallTime time, ByteSpan packet) {
       {packet_id, history::to_timestamp(time - start_time_)});
 }
 
-Status PacketTap::write_files(const std::filesystem::path& output_directory) const {
-  for (const auto& [client, packets] : packets_) {
-    Status status =
-        history::write_block_file(output_directory / format_file_name(client), kFileKind,
-                                  std::array{history::encode_value(packets)});
+Status PacketTap::write_files(const std::filesystem::path& output_directory) {
+  TapFile file{.cpu_probes = cpu_probe::stop_probes(*probes_, monotonic_start_time_)};
+  for (auto& [client, packets] : packets_) {
+    file.packets = std::move(packets);
+    Status status = history::write_block_file(output_directory / format_file_name(client),
+                                              kFileKind, std::array{history::encode_value(file)});
     if (!status) return status;
   }
   return {};
@@ -130,14 +138,14 @@ Error PacketTap::make_error(std::string_view cause) const {
           fmt::format("cannot tap the interface {}: {}", options_.interface_name, cause)};
 }
 
-Result<PacketTable> read_tap_file(const std::filesystem::path& path) {
+Result<TapFile> read_tap_file(const std::filesystem::path& path) {
   const auto blocks = history::read_block_file(path, kFileKind);
   if (!blocks) return blocks.error();
-  PacketTable packets;
-  if (!history::decode_value(blocks->front(), packets)) {
-    return Error{ErrorCode::kInvalidArgument, path.string() + ": malformed packet table"};
+  TapFile file;
+  if (!history::decode_value(blocks->front(), file)) {
+    return Error{ErrorCode::kInvalidArgument, path.string() + ": malformed tap file"};
   }
-  return packets;
+  return file;
 }
 
 }  // namespace cuckoo::tap

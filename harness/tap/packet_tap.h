@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/datagram.h"
-#include "harness/history/records.h"
+#include "harness/cpu_probe/cpu_probe.h"
 
 struct pcap;
 
@@ -20,9 +20,16 @@ struct PacketRecord {
 /// The packets between one mixer's machine and one load machine, in both directions.
 using PacketTable = history::Table<PacketRecord>;
 
+struct TapFile {
+  PacketTable packets;
+  std::vector<history::CpuProbeRecord> cpu_probes;  ///< On the packets' clock, without node ids.
+  CUCKOO_FIELDS(packets, cpu_probes)
+};
+
 struct TapOptions {
   std::string interface_name;
   std::pair<uint16_t, uint16_t> ports;  ///< The mixer's first and last.
+  pid_t mixer_pid = 0;                  ///< If not 0, the CPUs of its mix threads are probed.
 };
 
 /// The kernel passes packets on after at most this long, and buffers several seconds of them.
@@ -36,8 +43,8 @@ class PacketTap {
 
   /// Never blocks. Fails once the kernel has dropped a packet, which would pass for network loss.
   Status read_packets();
-  /// Writes ADDRESS.tap for each IP address of clients.
-  [[nodiscard]] Status write_files(const std::filesystem::path& output_directory) const;
+  /// Stops the probes, and writes ADDRESS.tap for each IP address of clients.
+  Status write_files(const std::filesystem::path& output_directory);
 
  private:
   PacketTap(pcap* handle, TapOptions options);
@@ -48,10 +55,13 @@ class PacketTap {
   TapOptions options_;
   size_t link_header_size_ = 0;
   WallTime start_time_ = std::chrono::system_clock::now();
+  Time monotonic_start_time_{std::chrono::steady_clock::now().time_since_epoch()};
+  std::unique_ptr<std::deque<cpu_probe::CpuProbe>> probes_ =
+      std::make_unique<std::deque<cpu_probe::CpuProbe>>();
   /// By the client's address, with port 0.
   std::map<SocketAddress, PacketTable> packets_;
 };
 
-Result<PacketTable> read_tap_file(const std::filesystem::path& path);
+Result<TapFile> read_tap_file(const std::filesystem::path& path);
 
 }  // namespace cuckoo::tap

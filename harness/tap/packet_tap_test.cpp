@@ -52,12 +52,12 @@ TEST(RealProcessPacketTapTest, RecordsTheKernelTimesOfOnlyTheMixersMediaPackets)
   const auto directory = std::filesystem::temp_directory_path() / ("tap-" + std::to_string(port));
   std::filesystem::create_directory(directory);
   EXPECT_TRUE(tap->read_packets() && tap->write_files(directory));
-  const Result<PacketTable> packets = read_tap_file(directory / "127.0.0.1.tap");
+  const Result<TapFile> file = read_tap_file(directory / "127.0.0.1.tap");
   std::filesystem::remove_all(directory);
-  ASSERT_TRUE(packets);
-  ASSERT_THAT(*packets, testing::ElementsAre(testing::Field(&PacketRecord::packet_id, 1),
-                                             testing::Field(&PacketRecord::packet_id, 4)));
-  EXPECT_GE(packets->back().time - packets->front().time, 29ms);
+  ASSERT_TRUE(file);
+  ASSERT_THAT(file->packets, testing::ElementsAre(testing::Field(&PacketRecord::packet_id, 1),
+                                                  testing::Field(&PacketRecord::packet_id, 4)));
+  EXPECT_GE(file->packets.back().time - file->packets.front().time, 29ms);
 }
 
 TEST(RealProcessPacketTapTest, NamesAnInterfaceThatCannotBeOpened) {

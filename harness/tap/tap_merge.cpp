@@ -14,10 +14,11 @@ using history::Timestamp;
 
 class PacketIndex {
  public:
-  explicit PacketIndex(std::vector<PacketTable> taps) : offsets_(taps.size(), history::kNever) {
+  explicit PacketIndex(std::vector<TapFile>& taps)
+      : offsets_(taps.size(), history::kNever), node_ids_(taps.size()) {
     for (uint32_t tap_index = 0; tap_index < taps.size(); ++tap_index) {
       // Of a duplicated packet, the first copy counts.
-      for (const PacketRecord& packet : std::exchange(taps[tap_index], {})) {
+      for (const PacketRecord& packet : std::exchange(taps[tap_index].packets, {})) {
         entries_.emplace(packet.packet_id, Entry{packet.time, tap_index});
       }
     }
@@ -25,9 +26,10 @@ class PacketIndex {
 
   /// Shifts the clock of the tap that saw `mix`, so that its least delayed mix has no delay.
   /// Returns false if no tap saw it.
-  bool align_clock(const history::MixRecord& mix) {
+  bool align_clock(const history::MixRecord& mix, const std::string& node_id) {
     const auto entry = entries_.find(mix.packet_id);
     if (entry == entries_.end()) return false;
+    node_ids_[entry->second.tap_index] = node_id;
     Timestamp& offset = offsets_[entry->second.tap_index];
     offset = std::min(offset, mix.departure_time - entry->second.time);
     return true;
@@ -42,6 +44,18 @@ class PacketIndex {
     return offset == history::kNever ? recorded_time : entry->second.time + offset;
   }
 
+  /// Appends the probes of `tap` on the history's clock, unless its mixer was only a standby.
+  void add_probes(TapFile& tap, size_t tap_index, history::RunHistory& run) const {
+    const Timestamp offset = offsets_[tap_index];
+    if (offset == history::kNever) return;
+    for (history::CpuProbeRecord& probe : tap.cpu_probes) {
+      probe.node_id = node_ids_[tap_index];
+      for (history::Interval& stall : probe.stalls)
+        stall = {stall.start + offset, stall.end + offset};
+      run.cpu_probes.push_back(std::move(probe));
+    }
+  }
+
  private:
   struct Entry {
     Timestamp time;
@@ -51,6 +65,7 @@ class PacketIndex {
   boost::unordered_flat_map<history::PacketId, Entry> entries_;
   /// By tap: the history's clock minus the tap's.
   std::vector<Timestamp> offsets_;
+  std::vector<std::string> node_ids_;
 };
 
 /// Returns the number of lost uplinks.
@@ -75,9 +90,9 @@ size_t replace_times(const PacketIndex& index, history::RoomHistory& room) {
 
 }  // namespace
 
-Result<size_t> merge_taps(std::vector<PacketTable> taps, history::History& history,
+Result<size_t> merge_taps(std::vector<TapFile> taps, history::History& history,
                           size_t thread_count) {
-  PacketIndex index(std::move(taps));
+  PacketIndex index(taps);
   for (history::RoomHistory& room : history.rooms) {
     for (const history::ClientHistory& client : room.clients) {
       for (const history::MixRecord& mix : client.mixes) {
@@ -85,13 +100,17 @@ Result<size_t> merge_taps(std::vector<PacketTable> taps, history::History& histo
           return Error{ErrorCode::kInvalidArgument,
                        "the history has no packet ids; only a run with --config records them"};
         }
-        if (index.align_clock(mix)) continue;
+        if (index.align_clock(mix, room.mixer_nodes[mix.mixer_id])) continue;
         return Error{ErrorCode::kInvalidArgument,
                      fmt::format("no tap file has the mix that {} sent at {:.3f} s; tap each mixer "
                                  "for the whole run, and give its file for this load machine",
                                  room.mixer_nodes[mix.mixer_id], to_seconds(mix.departure_time))};
       }
     }
+  }
+  history.run.cpu_probes.clear();
+  for (size_t tap_index = 0; tap_index < taps.size(); ++tap_index) {
+    index.add_probes(taps[tap_index], tap_index, history.run);
   }
   std::atomic<size_t> lost_count = 0;
   platform::run_in_parallel(history.rooms.size(), thread_count, [&](size_t room_index, size_t) {

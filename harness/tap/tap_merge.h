@@ -6,11 +6,12 @@ namespace cuckoo::tap {
 
 /// Replaces the times at which frames reached mixers and mixes left them, which the load generator
 /// sees across the real network, with those of `taps`. Each tap's clock is shifted by one constant,
-/// so intervals at a mixer are exact and the machines' clocks need not agree.
+/// so intervals at a mixer are exact and the machines' clocks need not agree. The taps' probes
+/// replace those of `history`.
 ///
 /// Returns the number of uplink records whose packet the network lost. Fails, and changes nothing,
 /// unless the taps hold every mix of `history`.
-Result<size_t> merge_taps(std::vector<PacketTable> taps, history::History& history,
+Result<size_t> merge_taps(std::vector<TapFile> taps, history::History& history,
                           size_t thread_count);
 
 }  // namespace cuckoo::tap

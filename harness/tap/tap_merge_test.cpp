@@ -22,7 +22,7 @@ class TapMergeTest : public testing::Test {
       return to_timestamp(from_seconds(0.02 * random.draw_fraction()));
     };
     for (history::RoomHistory& room : history.rooms) {
-      PacketTable& tap = taps.emplace_back();
+      PacketTable& tap = taps.emplace_back().packets;
       const Timestamp clock_offset = to_timestamp(taps.size() * 7s);
       for (history::ClockRecord& sample : room.clock_samples) sample.departure_time += draw_delay();
       for (history::ClientHistory& client : room.clients) {
@@ -58,7 +58,7 @@ class TapMergeTest : public testing::Test {
 
   history::History history =
       *simulator::simulate_workload(checker::make_test_workload(), {.records_packet_ids = true});
-  std::vector<PacketTable> taps;
+  std::vector<TapFile> taps;
 };
 
 TEST_F(TapMergeTest, NetworkJitterFailsTimelinessOnlyWithoutTaps) {
@@ -102,6 +102,16 @@ TEST_F(TapMergeTest, FramesThatTheMixerLosesBehindTheTapFailMixComplete) {
   add_network_delay();
   EXPECT_EQ(*merge_taps(taps, history, 1), 0);
   EXPECT_TRUE(has_violation(evaluate_history(), Check::kMixComplete, "is not in the mix"));
+}
+
+TEST_F(TapMergeTest, PutsProbesOnTheClockOfTheHistory) {
+  add_network_delay();
+  taps.front().cpu_probes.push_back({.stalls = {{9s, 10s}}});
+  ASSERT_TRUE(merge_taps(taps, history, 1));
+  const history::RoomHistory& room = history.rooms.front();
+  const history::CpuProbeRecord& probe = history.run.cpu_probes.at(0);
+  EXPECT_EQ(probe.node_id, room.mixer_nodes.at(room.clients.front().mixes.front().mixer_id));
+  EXPECT_NEAR(to_seconds(probe.stalls.at(0).start), 2, 0.001);
 }
 
 TEST_F(TapMergeTest, RefusesTapsThatLackAMixer) {

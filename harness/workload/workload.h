@@ -159,6 +159,8 @@ struct Expectations {
   std::optional<Range> refused_rooms;
   size_t max_takeovers_per_room = UINT32_MAX;
   size_t max_reconnects_per_client = UINT32_MAX;
+  bool excludes_client_outages = false;
+  double max_slow_etcd_command_ms = 0;
 };
 
 struct Workload {

@@ -279,6 +279,8 @@ void read_workload(TableReader& reader, const std::filesystem::path& directory,
     table.read_number("max_gap_ms", expect.max_gap_ms, kMilliseconds);
     table.read_number("max_concealed_percent", expect.max_concealed_percent, kPercent);
     table.read_number("max_mix_lag_p99_ms", expect.max_mix_lag_p99_ms, kMilliseconds);
+    table.read_flag("excludes_client_outages", expect.excludes_client_outages);
+    table.read_number("max_slow_etcd_command_ms", expect.max_slow_etcd_command_ms, kMilliseconds);
     expect.refused_rooms = table.read_range("refused_rooms", {0, UINT32_MAX});
     table.read_count("max_takeovers_per_room", expect.max_takeovers_per_room, 0, UINT32_MAX);
     table.read_count("max_reconnects_per_client", expect.max_reconnects_per_client, 0, UINT32_MAX);

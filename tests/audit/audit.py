@@ -18,7 +18,9 @@ HISTORY_CHECKS = LONG_RUN_CHECKS | {
     "admission", "alignment", "all_saved", "command_latency", "command_order", "concealment",
     "exactly_once", "failover_gap", "flat_lag", "lag", "mix_complete", "mix_position", "monotonic",
     "saved_durable", "seek_position", "session_survives", "store_isolation", "survivors",
-    "timeliness", "valid_run"}
+    "node_survives", "take_readable", "timeliness", "valid_run"}
+# The generated workload does not fill its cluster.
+OPTIONAL_CHECKS = LONG_RUN_CHECKS | {"survivors"}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -61,12 +63,14 @@ def main() -> int:
     arguments = parse_arguments()
     results = run_audit(arguments)
     print(results.format_report())
-    unexercised_checks = HISTORY_CHECKS - set(results.case_counts)
+    unexercised_checks = HISTORY_CHECKS - set(results.case_counts) | results.unexercised_checks
     print(f"\nNot exercised: {', '.join(sorted(unexercised_checks)) or 'none'}")
-    print(f"Failed: {', '.join(sorted(results.violation_counts)) or 'none'}")
-    if results.violation_counts:
-        return 1
-    return 3 if unexercised_checks - LONG_RUN_CHECKS and not arguments.check else 0
+    print(f"Violated: {', '.join(sorted(results.violation_counts)) or 'none'}")
+    exit_status = results.get_exit_status()
+    if exit_status == 0 and unexercised_checks - OPTIONAL_CHECKS and not arguments.check:
+        exit_status = 1
+    print({0: "Passed", 1: "Failed", 3: "Invalid"}[exit_status])
+    return exit_status
 
 
 if __name__ == "__main__":

@@ -14,11 +14,12 @@ import numpy as np
 
 from audio_checks import FRAME_SAMPLES, Samples, check_absence, check_presence, generate_source
 from audit import HISTORY_CHECKS, LONG_RUN_CHECKS
-from history import COMMAND_SEEK, END_FAILED, Hole, Interval, Record, Run, read_history
+from history import (COMMAND_PAUSE, COMMAND_SEEK, END_FAILED, ERROR_CONFLICT, ERROR_RATE_LIMITED,
+                     CpuProbe, Hole, Record, Run, read_history)
 from live_checks import get_due_time
-from results import IntervalSet, Results
+from results import Results
 from room_index import RoomIndex
-from run_checks import check_admission, check_pools, check_rooms, check_usage, check_validity
+from run_checks import check_rooms, check_usage, check_whole_run
 
 Mutation = Callable[[Run], object]
 
@@ -57,11 +58,8 @@ def simulate_workload(text: str) -> bytes:
     return pickle.dumps(read_history(harness_program, content))
 
 
-def check_run(run: Run, stalls: IntervalSet = IntervalSet()) -> Results:
-    results = check_rooms(run, stalls, stalls)
-    check_admission(run, stalls, results)
-    check_pools(run, results)
-    check_validity(run, stalls, results)
+def check_run(run: Run) -> Results:
+    check_whole_run(run, results := check_rooms(run))
     return results
 
 
@@ -81,14 +79,25 @@ def edit_rows(table: str, start_s: float, end_s: float, **edits: Callable[[Any],
     return mutate_run
 
 
-def delay_mixes_past_deadline(run: Run) -> None:
-    """A complete mix leaves up to 4 ms early, so this counts the delay from the deadline."""
-    index = RoomIndex(run, run.rooms[0], IntervalSet(), IntervalSet())
+def delay_mixes(run: Run, lateness_ms: float = 5.1, stall_ms: float = 0) -> None:
+    """Delays five mixes past their deadlines, at which the mixer's CPU stalls for `stall_ms`."""
+    index = RoomIndex(run, run.rooms[0])
     mixes = run.rooms[0].clients[0].mixes
-    for mix_index, mix in enumerate(mixes):
-        if 5000 <= mix.departure_time < 5200:
-            due_time = get_due_time(index, mix.mixer_id, mix.tick, mix.deadline)
-            edit_item(mixes, mix_index, departure_time=due_time + 5.1)
+    mixer_id = mixes[0].mixer_id
+    probe = CpuProbe({"node_id": index.mixer_nodes[mixer_id], "priority": 10, "mixer_priority": 1,
+                      "media_port": dict(run.rooms[0].header["mixer_ports"])[mixer_id],
+                      "steal_time": 5 * stall_ms})
+    run.cpu_probes.append(probe)
+    for mix_index in range(100, 150, 10):
+        mix = mixes[mix_index]
+        due_time = get_due_time(index, mixer_id, mix.tick, mixes[mix_index - 1].next_deadline)
+        edit_item(mixes, mix_index, departure_time=due_time + lateness_ms)
+        probe.stalls.append({"start": due_time, "end": due_time + stall_ms})
+
+
+def add_rejection(run: Run, kind: int, error_code: int) -> None:
+    run.rooms[0].commands.append({"id": 1, "kind": kind, "sequence": 0, "request": {
+        "interval": {"start": 5000, "end": 5050}, "error_code": error_code}})
 
 
 def edit_item(rows: list[Any], row_index: int, **values: Any) -> None:
@@ -112,7 +121,7 @@ MUTATIONS: dict[str, list[Mutation]] = {
                      lambda run: max((client.uplinks for client in run.rooms[0].clients),
                                      key=len).clear()],
     "concealment": [edit_rows("mixes", 0, 24, concealed_seats=lambda _: 0)],
-    "timeliness": [delay_mixes_past_deadline,
+    "timeliness": [delay_mixes,
                    edit_rows("mixes", 5, 5.1, departure_time=lambda time: time + 10),
                    edit_rows("mixes", 5, 5.1)],
     "lag": [edit_rows("playouts", 0, 30, time=lambda time: time + 200),
@@ -134,6 +143,8 @@ MUTATIONS: dict[str, list[Mutation]] = {
         lambda run: find_last_seek(run)["request"].update(error_code=5),
         lambda run: find_last_seek(run).update(sequence=1),
         lambda run: find_last_seek(run)["request"]["interval"].update(start=0, end=0),
+        lambda run: add_rejection(run, COMMAND_PAUSE, ERROR_CONFLICT),
+        lambda run: add_rejection(run, COMMAND_SEEK, ERROR_RATE_LIMITED),
         edit_rows("events", 0, 30, command_id=lambda _: 1)],
     "command_latency": [edit_rows("events", 0, 30, time=lambda time: time + 1000)],
     "seek_position": [
@@ -162,9 +173,11 @@ MUTATIONS: dict[str, list[Mutation]] = {
                         lambda run: run.mixer_memory.append({"used_bytes": 2, "cap_bytes": 1})],
     "admission": [lambda run: run.rooms[0].header["admission"].update(error_code=7),
                   lambda run: run.rooms[0].header["admission"]["interval"].update(end=2100)],
+    "node_survives": [lambda run: run.header["node_crashes"].append("mixer-0 exited")],
+    "take_readable": [lambda run: run.rooms[0].takes[0].header["read_errors"].append("timeout")],
     "valid_run": [lambda run: run.faults[0].update(has_fired=False),
                   lambda run: run.header["schedule_accuracy"].update(late_frame_count=20),
-                  lambda run: run.header["harness_errors"].append("mixer-0 exited")],
+                  lambda run: run.header["harness_errors"].append("no sockets left")],
 }
 
 
@@ -179,6 +192,7 @@ class HistoryTest(unittest.TestCase):
         results = check_run(pickle.loads(self.pickled_run))
         self.assertFalse(results.violation_counts, results.format_report())
         self.assertEqual(set(results.case_counts), HISTORY_CHECKS - LONG_RUN_CHECKS)
+        self.assertEqual(results.unexercised_checks, {"survivors"})
 
     def test_each_check_catches_its_mutations(self) -> None:
         for check in sorted(HISTORY_CHECKS - LONG_RUN_CHECKS):
@@ -187,18 +201,37 @@ class HistoryTest(unittest.TestCase):
                     mutate_run(run := pickle.loads(self.pickled_run))
                     self.assertIn(check, check_run(run).violation_counts)
 
-    def test_a_host_stall_explains_only_its_own_length(self) -> None:
-        edit_rows("playouts", 5, 5.4)(run := pickle.loads(self.pickled_run))
-        for stall_ms, is_violation in ((30, True), (150, False)):
-            results = check_run(run, IntervalSet([Interval(5100, 5100 + stall_ms)]))
-            self.assertEqual("failover_gap" in results.violation_counts, is_violation)
+    def test_a_host_stall_makes_only_covered_late_mixes_invalid(self) -> None:
+        cases: list[tuple[float, float, Mutation, int]] = [
+            (12, 8, lambda run: None, 3),
+            (6, 0, lambda run: None, 1),
+            (14, 8, lambda run: None, 1),
+            (12, 8, lambda run: run.cpu_probes[0].header.update(steal_time=20), 1),
+            (12, 8, lambda run: run.cpu_probes[0].header.update(priority=1), 1),
+            (12, 8, lambda run: run.cpu_probes[0].header.update(media_port=1), 1),
+            (22, 21, lambda run: None, 1),
+            (12, 8, edit_rows("mixes", 5, 5.1), 1),
+            (12, 8, edit_rows("playouts", 5, 5.4), 1)]
+        for case_index, (lateness_ms, stall_ms, mutate_run, exit_status) in enumerate(cases):
+            delay_mixes(run := pickle.loads(self.pickled_run), lateness_ms, stall_ms)
+            mutate_run(run)
+            results = check_run(run)
+            self.assertIn("timeliness", results.violation_counts)
+            self.assertEqual(results.get_exit_status(), exit_status, case_index)
 
-    def test_a_slow_mixer_may_be_late_only_in_its_first_second(self) -> None:
-        for start_ms, is_violation in ((4500, False), (3900, True)):
+    def test_an_invalid_run_still_fails_on_data_loss(self) -> None:
+        (run := pickle.loads(self.pickled_run)).faults[0]["has_fired"] = False
+        edit_rows("playouts", 5, 5.4)(run)
+        self.assertEqual(check_run(run).get_exit_status(), 3)
+        run.rooms[0].takes[0].frames.pop(9)
+        self.assertEqual(check_run(run).get_exit_status(), 1)
+
+    def test_only_steal_cpu_exempts_a_mixer_from_timeliness(self) -> None:
+        for action, is_violation in (("steal_cpu", False), ("slow_cpu", True)):
             edit_rows("mixes", 5, 5.1)(run := pickle.loads(self.pickled_run))
-            run.faults += [run.faults[0] | {"action": "slow_cpu", "node_ids": [f"mixer-{index}"],
-                                            "interval": {"start": start_ms, "end": 6000 + index}}
-                           for index in range(3)]
+            run.faults.append(run.faults[0] | {
+                "action": action, "node_ids": ["mixer-0", "mixer-1", "mixer-2"],
+                "interval": {"start": 4500, "end": 6000}})
             self.assertEqual("timeliness" in check_run(run).violation_counts, is_violation)
 
     def test_a_client_outage_passes(self) -> None:

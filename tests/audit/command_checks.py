@@ -4,13 +4,16 @@ import itertools
 import math
 from collections import Counter
 
-from history import COMMAND_SEEK, ERROR_UNKNOWN_OUTCOME, Event, parse_interval
+from history import (COMMAND_PAUSE, COMMAND_PLAY, COMMAND_SEEK, COMMAND_STOP, ERROR_CONFLICT,
+                     ERROR_RATE_LIMITED, ERROR_UNKNOWN_OUTCOME, Event, Record, parse_interval)
 from results import IntervalSet, Results
 from room_index import RoomIndex
 
 MAX_ANNOUNCEMENT_LEAD_MS = 1000
 # A member who learns of a segment this long before singing a frame was told in time.
 REACTION_MS = 50
+MIN_BURST_SIZE = 10
+RATE_WINDOW_MS = 5000
 
 
 def collect_events(index: RoomIndex) -> dict[int, Event]:
@@ -57,23 +60,53 @@ def check_command_outcomes(index: RoomIndex, results: Results) -> None:
                              command, "precedes the acknowledged event", earlier_sequence)
 
 
+def may_conflict(index: RoomIndex, command: Record) -> bool:
+    """Whether the playback state can have forbidden `command` while it was pending."""
+    conflicting_kinds = {COMMAND_PLAY: {COMMAND_PLAY}, COMMAND_PAUSE: {COMMAND_PAUSE, COMMAND_STOP},
+                         COMMAND_STOP: {COMMAND_STOP}}.get(command["kind"], set())
+    start, end = parse_interval(command["request"])
+    changes = sorted((other["sequence"] or math.inf, parse_interval(other["request"]),
+                      other["kind"]) for other in index.room.commands
+                     if other["kind"] in (COMMAND_PLAY, COMMAND_PAUSE, COMMAND_STOP)
+                     and other["request"]["error_code"] in (0, ERROR_UNKNOWN_OUTCOME))
+    kinds = {COMMAND_STOP}
+    for sequence, interval, kind in changes:
+        if interval.end < start and sequence < math.inf:
+            kinds = {kind}
+        elif interval.start <= end:
+            kinds.add(kind)
+    return bool(kinds & conflicting_kinds)
+
+
+def check_rejections(index: RoomIndex, results: Results) -> None:
+    """A conflict needs a cause in the room's state, and a rate limit a burst of commands."""
+    send_times = [parse_interval(command["request"]).start for command in index.room.commands]
+    for command in index.room.commands:
+        start, end = parse_interval(command["request"])
+        if command["request"]["error_code"] == ERROR_CONFLICT:
+            results.add_case("command_order", may_conflict(index, command),
+                             command, "conflicts with nothing")
+        elif command["request"]["error_code"] == ERROR_RATE_LIMITED:
+            recent_count = sum(start - RATE_WINDOW_MS <= time <= end for time in send_times)
+            results.add_case("command_order", recent_count > MIN_BURST_SIZE,
+                             command, "was rate limited after", recent_count, "commands")
+
+
 def measure_command_latency(index: RoomIndex, results: Results) -> None:
     """From sending a command to each member applying it, without leaderless time."""
     send_times = {command["id"]: parse_interval(command["request"]).start
                   for command in index.room.commands}
     leaderless = IntervalSet(map(parse_interval, index.run.leaderless_intervals))
-    total_outages = index.find_total_outages(15_000)
     for client in index.room.clients:
         for event in client.events:
             span = send_times.get(event.command_id, math.inf), event.time
-            if (span[0] == math.inf or total_outages.overlaps(*span)
+            if (span[0] == math.inf
                     or any(outages.overlaps(*span) for outages in index.outages.values())):
                 continue
             latency_ms = span[1] - span[0] - leaderless.measure_overlap(*span)
             results.add_figure("command_latency_ms", latency_ms)
-            results.add_timed_case("command_latency", latency_ms - 2000,
-                                   index.all_stalls.measure_overlap(*span),
-                                   client, "applied", event, "after", round(latency_ms), "ms")
+            results.add_case("command_latency", latency_ms <= 2000,
+                             client, "applied", event, "after", round(latency_ms), "ms")
 
 
 def check_announcements(index: RoomIndex, results: Results) -> None:
@@ -114,5 +147,5 @@ def check_segment_switches(index: RoomIndex, results: Results) -> None:
                                  client, "used", stamp, "instead of", expected_stamp, "at", time)
 
 
-COMMAND_CHECKS = [check_event_order, check_command_outcomes, measure_command_latency,
-                  check_announcements, check_segment_switches]
+COMMAND_CHECKS = [check_event_order, check_command_outcomes, check_rejections,
+                  measure_command_latency, check_announcements, check_segment_switches]

@@ -16,8 +16,8 @@ FRAME_MS = 20
 DELIVERY_NORMAL, DELIVERY_HELD, DELIVERY_DROPPED = range(3)
 END_CRASHED, END_FAILED = 2, 3
 CLIENT_OUTAGE = 0
-COMMAND_SEEK = 3
-ERROR_UNKNOWN_OUTCOME = 9
+COMMAND_PLAY, COMMAND_PAUSE, COMMAND_SEEK, COMMAND_STOP = 1, 2, 3, 4
+ERROR_CONFLICT, ERROR_RATE_LIMITED, ERROR_UNKNOWN_OUTCOME = 5, 6, 9
 # docs/protocol.md: a client that was offline rejoins with a backoff of up to about 2 s.
 REJOIN_MS = 3000
 
@@ -91,6 +91,7 @@ class Event(NamedTuple):
     sequence: int
     is_snapshot: bool
     command_id: int
+    command_kind: int
     event_hash: int
 
 
@@ -143,6 +144,7 @@ class Client:
     reconnects: list[Record] = field(default_factory=list)
     events: list[Event] = field(default_factory=list)
     segments: list[Segment] = field(default_factory=list)
+    declarations: list[Record] = field(default_factory=list)
     client_events: list[Record] = field(default_factory=list)
     captures: list[Capture] = field(default_factory=list)
     uplinks: list[Uplink] = field(default_factory=list)
@@ -182,10 +184,17 @@ class Room:
 
 
 @dataclass
+class CpuProbe:
+    header: Record
+    stalls: list[Record] = field(default_factory=list)
+
+
+@dataclass
 class Run:
     header: Record
     faults: list[Record] = field(default_factory=list)
     leaderless_intervals: list[Record] = field(default_factory=list)
+    cpu_probes: list[CpuProbe] = field(default_factory=list)
     mixer_memory: list[Record] = field(default_factory=list)
     rooms: list[Room] = field(default_factory=list)
 
@@ -195,6 +204,9 @@ class Run:
                      if any(node_prefix in ("", node, node.split("-")[0])
                             for node in fault["node_ids"])]
         return [Interval(start, end + recovery_ms) for start, end in intervals]
+
+    def list_node_faults(self, node: str) -> list[Record]:
+        return [fault for fault in self.faults if node in fault["node_ids"]]
 
 
 def convert_row(record: Record) -> Any:
@@ -217,6 +229,10 @@ def parse_dump(records: Iterator[Record]) -> Run:
             run.rooms[-1].clients.append(owner := Client(record))
         elif record["type"] == "takes":
             run.rooms[-1].takes.append(owner := Take(record))
+        elif record["type"] == "cpu_probes":
+            run.cpu_probes.append(CpuProbe(record))
+        elif record["type"] == "stalls":
+            run.cpu_probes[-1].stalls.append(record)
         else:
             getattr(owner, record["type"]).append(convert_row(record))
     return run

@@ -6,19 +6,13 @@ from collections import defaultdict
 
 from history import (DELIVERY_DROPPED, DELIVERY_HELD, DELIVERY_NORMAL, END_FAILED,
                      FRAME_MS, Capture, Client, Interval, Mix, Playout, parse_interval)
+from host_stalls import MAX_MIX_LATENESS_MS, WINDOW_MS
 from results import IntervalSet, Quality, Results, get_percentile
 from room_index import RoomIndex
 
 MAX_ALIGNMENT_ERROR_MS = 10
 MAX_GAP_MS = 300
-MAX_LAG_MS = 250
-MAX_MIX_LATENESS_MS = 5
 ARRIVAL_MARGIN_MS = 2
-REPLACEMENT_MS = 15_000
-# A mixer that becomes slow is in a failover for this long. Its other rooms must then be on time.
-SLOW_MIXER_FAILOVER_MS = 1000
-# A second with a longer host stall is left out of the comparisons of lag and concealment.
-MAX_COMPARED_STALL_MS = 100
 
 
 def has_seat(mask: int, capture: Capture) -> bool:
@@ -88,8 +82,9 @@ def find_arrival_times(singer: Client) -> dict[tuple[int, int], float]:
 
 def check_mix_contents(index: RoomIndex, results: Results) -> None:
     round_trips_us = dict(index.room.header["network_round_trips_us"])
-    faults = {mixer_id: IntervalSet(index.run.list_fault_intervals(node))
-              for mixer_id, node in index.mixer_nodes.items()}
+    cuts = {mixer_id: IntervalSet(map(parse_interval, filter(
+        lambda fault: fault["is_cut_from_clients"], index.run.list_node_faults(node))))
+        for mixer_id, node in index.mixer_nodes.items()}
     arrival_times = {client: find_arrival_times(client) for client in index.room.clients}
     for member, singer in itertools.permutations(index.room.clients, 2):
         captures = index.captures[singer]
@@ -101,7 +96,7 @@ def check_mix_contents(index: RoomIndex, results: Results) -> None:
             due_time = get_due_time(index, mix.mixer_id, mix.tick, mix.deadline)
             margin_ms = due_time - arrival_time - round_trips_us.get(mix.mixer_id, 0) / 1e3
             if (capture.is_voiced and capture.stamp == mix.stamp and margin_ms >= ARRIVAL_MARGIN_MS
-                    and not faults[mix.mixer_id].overlaps(arrival_time, due_time)
+                    and not cuts[mix.mixer_id].overlaps(arrival_time, due_time)
                     and not index.outages[singer].overlaps(arrival_time, due_time)):
                 results.add_case("mix_complete", is_mixed, member, mix, "lacks", singer,
                                  "with a margin in ms of", margin_ms)
@@ -115,40 +110,39 @@ def check_mix_contents(index: RoomIndex, results: Results) -> None:
                                  member, mix, "does not conceal", singer)
 
 
-def list_slow_mixer_failovers(index: RoomIndex, node: str) -> list[Interval]:
-    start_times = [parse_interval(fault).start for fault in index.run.faults
-                   if fault["action"] == "slow_cpu" and node in fault["node_ids"]]
-    return [Interval(start, start + SLOW_MIXER_FAILOVER_MS) for start in start_times]
-
-
 def check_timeliness(index: RoomIndex, results: Results) -> None:
     """Counts every tick from a client's first mix to its last, whether or not a mix was sent."""
-    failovers = IntervalSet(interval for node in set(index.mixer_nodes.values())
-                            for interval in index.run.list_fault_intervals(node, MAX_GAP_MS))
-    total_outages = index.find_total_outages(REPLACEMENT_MS)
+    faults = {node: IntervalSet(index.run.list_fault_intervals(node, MAX_GAP_MS))
+              for node in index.mixer_nodes.values()}
+    steals = {node: IntervalSet(parse_interval(fault) for fault in index.run.list_node_faults(node)
+                                if fault["action"] == "steal_cpu") for node in faults}
     for client in index.room.clients:
         mixes: dict[int, Mix] = {mix.tick: mix for mix in sorted(
             client.mixes, key=lambda mix: -mix.departure_time)}
         absences = IntervalSet([*client.list_outages(), Interval(client.get_end_time(), math.inf)])
         for previous, mix in itertools.pairwise(sorted(mixes.values())):
             span = previous.departure_time, mix.departure_time
-            if (absences.overlaps(*span) or total_outages.overlaps(*span)
-                    or (previous.mixer_id != mix.mixer_id and failovers.overlaps(*span))):
+            node = index.mixer_nodes[previous.mixer_id]
+            if (absences.overlaps(*span)
+                    or (previous.mixer_id != mix.mixer_id and faults[node].overlaps(*span))):
                 continue
             due_time = get_due_time(index, previous.mixer_id, previous.tick + 1,
                                     previous.next_deadline)
             lateness_ms = mix.departure_time - due_time
-            node = index.mixer_nodes[previous.mixer_id]
-            outcomes = results.mix_outcomes[node, int(due_time // 10_000)]
-            if mix.tick == previous.tick + 1 and lateness_ms <= MAX_MIX_LATENESS_MS:
+            if steals[node].overlaps(due_time, due_time):
+                results.add_figure("lateness_under_steal_cpu_ms", lateness_ms)
+                continue
+            outcomes = results.mix_outcomes[node, int(due_time // WINDOW_MS)]
+            stalls = index.cpu_stalls.get(mix.mixer_id)
+            if mix.tick > previous.tick + 1:
+                outcomes["late"] += mix.tick - previous.tick - 1
+                due_time = get_due_time(index, mix.mixer_id, mix.tick, mix.deadline)
+            if mix.departure_time - due_time <= MAX_MIX_LATENESS_MS:
                 outcomes["on_time"] += 1
-                continue
-            if IntervalSet(list_slow_mixer_failovers(index, node)).overlaps(span[1], span[1]):
-                results.add_figure("slow_mixer_lateness_ms", lateness_ms)
-                continue
-            stall_ms = index.cpu_stalls.measure_overlap(due_time, mix.departure_time)
-            is_stalled = stall_ms > 0 and lateness_ms - stall_ms <= MAX_MIX_LATENESS_MS
-            outcomes["stalled" if is_stalled else "late"] += mix.tick - previous.tick
+            elif stalls and stalls.covers_mix(due_time, mix.departure_time):
+                outcomes["stalled"] += 1
+            else:
+                outcomes["late"] += 1
 
 
 def find_scripted_losses(member: Client, singer: Client) -> set[int]:
@@ -161,8 +155,10 @@ def find_scripted_losses(member: Client, singer: Client) -> set[int]:
 
 def check_gaps(index: RoomIndex, results: Results) -> None:
     """Applies the limit to every gap in a voice, not only to those near a fault."""
-    total_outages = index.find_total_outages(REPLACEMENT_MS)
+    total_outages = index.find_total_outages()
+    stated_limit_ms = index.run.header["expectations"]["max_gap_ms"]
     for member, singer in itertools.permutations(index.room.clients, 2):
+        outages = IntervalSet(member.list_outages() + singer.list_outages())
         captures = index.captures[singer]
         audible = [playout for playout in member.playouts if playout.tick in captures
                    and playout.time < min(index.run.header["duration"], singer.get_end_time(),
@@ -177,23 +173,21 @@ def check_gaps(index: RoomIndex, results: Results) -> None:
             is_failover = mixer_ids.get(after.tick) not in (mixer_ids.get(before.tick), None)
             if gap_ms <= MAX_GAP_MS and not is_failover:
                 continue
-            if any(intervals.overlaps(before.time, after.time) for intervals in (
-                    index.outages[member], index.outages[singer], total_outages)):
-                continue
             # Only losses at the edges of a gap can have lengthened it.
             ticks = range(before.tick + 1, after.tick)
-            gap_ms -= FRAME_MS * len({tick for edge in (ticks, ticks[::-1]) for tick in
-                                      itertools.takewhile(scripted_losses.__contains__, edge)})
+            edge_ticks = {tick for edge in (ticks, ticks[::-1])
+                          for tick in itertools.takewhile(scripted_losses.__contains__, edge)}
+            gap_ms -= max(FRAME_MS * len(edge_ticks),
+                          outages.measure_overlap(before.time, after.time))
+            limit_ms = (stated_limit_ms if total_outages.overlaps(before.time, after.time)
+                        else min(stated_limit_ms, MAX_GAP_MS))
             results.add_figure("failover_gap_ms", gap_ms)
-            results.add_timed_case("failover_gap", gap_ms - MAX_GAP_MS,
-                                   index.cpu_stalls.measure_overlap(captures[before.tick].time,
-                                                                    after.time),
-                                   member, "lost", singer, "for", round(gap_ms), "ms after", before)
+            results.add_case("failover_gap", gap_ms <= limit_ms,
+                             member, "lost", singer, "for", round(gap_ms), "ms after", before)
 
 
 def measure_quality_per_second(index: RoomIndex) -> dict[int, Quality]:
     seconds: dict[int, Quality] = defaultdict(Quality)
-    total_outages = index.find_total_outages(REPLACEMENT_MS)
     for member, singer in itertools.permutations(index.room.clients, 2):
         if not member.playouts:
             continue
@@ -201,7 +195,6 @@ def measure_quality_per_second(index: RoomIndex) -> dict[int, Quality]:
         outages = IntervalSet(member.list_outages() + singer.list_outages())
         for capture in singer.captures:
             if (not capture.is_voiced or outages.overlaps(capture.time, capture.time)
-                    or total_outages.overlaps(capture.time, capture.time + MAX_LAG_MS)
                     or not member.playouts[0].tick <= capture.tick <= member.playouts[-1].tick):
                 continue
             quality = seconds[int(capture.time // 1000)]
@@ -227,7 +220,6 @@ def collect_quality(index: RoomIndex, results: Results) -> None:
         for second, quality in seconds.items():
             time = 1000 * second
             if (start_ms <= time + 500 < end_ms
-                    and index.cpu_stalls.measure_overlap(time, time + 1000) <= MAX_COMPARED_STALL_MS
                     and not any(time - 500 < move_time < time + 1500 for move_time in move_times)):
                 pool.merge_from(quality)
         results.qualities[name].merge_from(pool)

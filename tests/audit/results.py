@@ -1,4 +1,4 @@
-"""Counts cases and violations, and attributes missed time limits to measured host stalls."""
+"""Counts cases and violations, and derives the result of a run."""
 
 import bisect
 from collections import Counter, defaultdict
@@ -8,6 +8,11 @@ from dataclasses import dataclass, field
 from history import Interval
 
 MAX_EXAMPLE_COUNT = 8
+# A violation of any other check fails even an invalid run.
+CONDITIONAL_CHECKS = {
+    "admission", "all_saved", "command_latency", "concealment", "drift", "failover_gap", "flat_lag",
+    "flat_usage", "lag", "mix_complete", "seek_position", "session_survives", "store_isolation",
+    "survivors", "take_readable", "timeliness", "valid_run"}
 
 
 class IntervalSet:
@@ -63,7 +68,10 @@ class Quality:
 class Results:
     case_counts: Counter[str] = field(default_factory=Counter)
     violation_counts: Counter[str] = field(default_factory=Counter)
-    stalled_counts: Counter[str] = field(default_factory=Counter)
+    # Windows that miss `timeliness` only by mixes that a stall of the host covers.
+    stalled_window_count: int = 0
+    # Checks that were judged although the run lacks the conditions that their promise names.
+    unexercised_checks: set[str] = field(default_factory=set)
     examples: defaultdict[str, list[str]] = field(default_factory=lambda: defaultdict(list))
     figures: defaultdict[str, Counter[float]] = field(default_factory=lambda: defaultdict(Counter))
     # Inputs of the checks that pool all rooms.
@@ -79,13 +87,15 @@ class Results:
         if len(self.examples[check]) < MAX_EXAMPLE_COUNT:
             self.examples[check].append(" ".join(map(str, description)))
 
-    def add_timed_case(self, check: str, excess_ms: float, stall_ms: float,
-                       *description: object) -> None:
-        """A case that exceeds its limit by at most `stall_ms` neither passes nor fails."""
-        if 0 < excess_ms <= stall_ms:
-            self.stalled_counts[check] += 1
-        else:
-            self.add_case(check, excess_ms <= 0, *description)
+    def get_exit_status(self) -> int:
+        """Returns 0 if the run passed, 1 if it failed, and 3 if it is invalid."""
+        if self.violation_counts.keys() - CONDITIONAL_CHECKS:
+            return 1
+        if "valid_run" in self.violation_counts:
+            return 3
+        if not self.violation_counts:
+            return 0
+        return 3 if self.violation_counts.total() == self.stalled_window_count else 1
 
     def add_figure(self, name: str, value: float, digit_count: int = 0) -> None:
         self.figures[name][round(value, digit_count)] += 1
@@ -93,7 +103,6 @@ class Results:
     def merge_from(self, other: "Results", label: str) -> None:
         self.case_counts.update(other.case_counts)
         self.violation_counts.update(other.violation_counts)
-        self.stalled_counts.update(other.stalled_counts)
         for check, examples in other.examples.items():
             self.examples[check] += [f"{label}: {example}" for example in examples[:2]]
         for name, histogram in other.figures.items():
@@ -104,10 +113,9 @@ class Results:
             self.mix_outcomes[window].update(outcomes)
 
     def format_report(self) -> str:
-        lines = [f"{'check':24}{'cases':>10}{'violations':>12}{'host stalls':>13}"]
-        for check in sorted(self.case_counts | self.stalled_counts):
-            lines.append(f"{check:24}{self.case_counts[check]:10}{self.violation_counts[check]:12}"
-                         f"{self.stalled_counts[check]:13}")
+        lines = [f"{'check':24}{'cases':>10}{'violations':>12}"]
+        for check in sorted(self.case_counts):
+            lines.append(f"{check:24}{self.case_counts[check]:10}{self.violation_counts[check]:12}")
             lines += [f"    {example}" for example in self.examples[check][:MAX_EXAMPLE_COUNT]]
         lines.append(f"\n{'figure':36}{'count':>10}{'min':>9}{'p50':>9}{'p99':>9}{'max':>9}")
         for name, histogram in sorted(self.figures.items()):

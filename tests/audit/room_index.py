@@ -4,19 +4,22 @@ import bisect
 from collections import defaultdict
 
 from history import FRAME_MS, Room, Run, Segment, Stamp
+from host_stalls import CpuStalls
 from results import IntervalSet
 
 CLOCK_SAMPLE_RADIUS = 3
 
 
 class RoomIndex:
-    def __init__(self, run: Run, room: Room, cpu_stalls: IntervalSet,
-                 all_stalls: IntervalSet) -> None:
+    def __init__(self, run: Run, room: Room) -> None:
         self.run = run
         self.room = room
-        self.cpu_stalls = cpu_stalls
-        self.all_stalls = all_stalls  # Of the CPU or the disk.
         self.mixer_nodes: dict[int, str] = dict(room.header["mixer_nodes"])
+        ports = dict(room.header["mixer_ports"])
+        self.cpu_stalls = {
+            mixer_id: CpuStalls(probe, run.header["duration"])
+            for mixer_id, node in self.mixer_nodes.items() for probe in run.cpu_probes
+            if (probe.header["node_id"], probe.header["media_port"]) == (node, ports[mixer_id])}
         self.outages = {client: IntervalSet(client.list_outages()) for client in room.clients}
         self.captures = {client: {capture.tick: capture for capture in client.captures}
                          for client in room.clients}
@@ -49,8 +52,8 @@ class RoomIndex:
             self.tick_times[tick, mixer_id] = tick * FRAME_MS + min(pair[1] for pair in nearest)
         return self.tick_times[tick, mixer_id]
 
-    def find_total_outages(self, recovery_ms: float) -> IntervalSet:
-        """Returns the faults that hit all mixers at once, for which no gap is promised."""
-        node_intervals = [set(self.run.list_fault_intervals(node, recovery_ms))
+    def find_total_outages(self) -> IntervalSet:
+        """Returns the faults that hit all mixers at once and so may get a higher gap limit."""
+        node_intervals = [set(self.run.list_fault_intervals(node))
                           for node in self.mixer_nodes.values()]
         return IntervalSet(set.intersection(*node_intervals) if node_intervals else ())

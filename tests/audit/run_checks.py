@@ -11,8 +11,7 @@ from collections import defaultdict
 from pathlib import Path
 
 from command_checks import COMMAND_CHECKS
-from history import Interval, Record, Room, Run, parse_interval, read_history, split_history
-from host_monitor import PROBE_PERIOD_S
+from history import Record, Room, Run, parse_interval, read_history, split_history
 from live_checks import LIVE_CHECKS
 from results import IntervalSet, Results, get_percentile
 from room_index import RoomIndex
@@ -22,35 +21,26 @@ ADMISSION_RECOVERY_MS = 5000
 # Caches and allocators take a few minutes to reach their steady size.
 MIN_FLAT_USAGE_LIFETIME_S = 600
 MAX_USAGE_GROWTH = 1.2
-# Stalls that cover more of a run would explain any missed time limit.
-MAX_STALLED_PERCENT = 20
 MAX_LATE_FRAME_PERCENT = 0.1
+DATA_LOSS_ACTIONS = {"wipe", "restore_old_disk", "flip_bits", "truncate_file"}
 
 
-def list_stalls(host_records: list[Record], *types: str) -> list[Interval]:
-    origins = [record["time_s"] for record in host_records if record["type"] == "origin"]
-    return [Interval(1e3 * (record["start_s"] + PROBE_PERIOD_S - origins[0]),
-                     1e3 * (record["end_s"] - origins[0]))
-            for record in host_records if record["type"] in types]
-
-
-def check_rooms(run: Run, cpu_stalls: IntervalSet, all_stalls: IntervalSet) -> Results:
+def check_rooms(run: Run) -> Results:
     results = Results()
     for room in run.rooms:
-        index = RoomIndex(run, room, cpu_stalls, all_stalls)
+        index = RoomIndex(run, room)
         for check in LIVE_CHECKS + COMMAND_CHECKS + TAKE_CHECKS:
             check(index, results)
     return results
 
 
-def check_admission(run: Run, stalls: IntervalSet, results: Results) -> None:
+def check_admission(run: Run, results: Results) -> None:
     faults = IntervalSet(run.list_fault_intervals("", ADMISSION_RECOVERY_MS))
     headers = [room.header for room in run.rooms]
     for header in headers:
         start, end = parse_interval(header["admission"])
         results.add_figure("admission_latency_ms", end - start)
-        results.add_timed_case("admission", end - start - 1000, stalls.measure_overlap(start, end),
-                               "slow answer:", header["admission"])
+        results.add_case("admission", end - start <= 1000, "slow answer:", header["admission"])
         if header["admission"]["error_code"] == 0 or faults.overlaps(start, end):
             continue
         seat_count = header["seat_count"] + sum(
@@ -87,26 +77,42 @@ def check_pools(run: Run, results: Results) -> None:
         results.add_case("store_isolation", sample["used_bytes"] <= sample["cap_bytes"], sample)
     for window, outcomes in results.mix_outcomes.items():
         allowed_count = 0.001 * outcomes.total()
-        if outcomes["late"] <= allowed_count < outcomes["late"] + outcomes["stalled"]:
-            results.stalled_counts["timeliness"] += 1
-        else:
-            results.add_case("timeliness", outcomes["late"] <= allowed_count, window, outcomes)
+        holds = outcomes["late"] + outcomes["stalled"] <= allowed_count
+        results.add_case("timeliness", holds, window, outcomes)
+        results.stalled_window_count += not holds and outcomes["late"] <= allowed_count
 
 
-def check_validity(run: Run, cpu_stalls: IntervalSet, results: Results) -> None:
-    duration_ms, schedule_accuracy = run.header["duration"], run.header["schedule_accuracy"]
-    stalled_percent = 100 * cpu_stalls.measure_overlap(0, duration_ms) / duration_ms
-    results.add_figure("host_stalled_percent", stalled_percent, 2)
+def check_conditions(run: Run, results: Results) -> None:
+    """`saved_durable` needs a lost store, and `survivors` a mixer fault in a full cluster."""
+    if not any(fault["action"] in DATA_LOSS_ACTIONS or fault["action"] == "kill"
+               and (fault["interval"]["end"] is None or fault["target"].endswith(":all"))
+               for fault in run.faults if fault["node_ids"][0].startswith("store")):
+        results.unexercised_checks.add("saved_durable")
+    seat_counts = [sum(room.header["seat_count"] for room in run.rooms if room.header["room_id"]
+                       and parse_interval(room.header["admission"]).end <= start
+                       < (room.header["close_time"] or math.inf))
+                   for start, _ in run.list_fault_intervals("mixer")]
+    if max(seat_counts, default=0) < 0.9 * run.header["advertised_seats"]:
+        results.unexercised_checks.add("survivors")
+
+
+def check_validity(run: Run, results: Results) -> None:
+    schedule_accuracy = run.header["schedule_accuracy"]
     late_percent = 100 * schedule_accuracy["late_frame_count"] / schedule_accuracy["frame_count"]
     results.add_figure("load_sent_late_percent", late_percent, 3)
     results.add_figure("load_max_lateness_ms", schedule_accuracy["max_lateness"])
-    results.add_case("valid_run", stalled_percent <= MAX_STALLED_PERCENT,
-                     f"the host stalled for {stalled_percent:.0f}% of the run")
     results.add_case("valid_run", late_percent <= MAX_LATE_FRAME_PERCENT,
                      f"the load generator sent {late_percent:.2f}% of its frames late")
     for fault in run.faults:
         results.add_case("valid_run", fault["has_fired"], fault)
     results.add_case("valid_run", not run.header["harness_errors"], run.header["harness_errors"])
+    results.add_case("node_survives", not run.header["node_crashes"], run.header["node_crashes"])
+
+
+def check_whole_run(run: Run, results: Results) -> None:
+    """`results` holds those of the rooms."""
+    for check in (check_admission, check_pools, check_conditions, check_validity):
+        check(run, results)
 
 
 def check_usage(host_records: list[Record], results: Results) -> None:
@@ -127,10 +133,9 @@ def check_usage(host_records: list[Record], results: Results) -> None:
                              node, key, "grew from", early, "to", late)
 
 
-def check_history_part(harness_program: Path, cpu_stalls: IntervalSet, all_stalls: IntervalSet,
-                       content: bytes) -> tuple[Run, Results]:
+def check_history_part(harness_program: Path, content: bytes) -> tuple[Run, Results]:
     run = read_history(harness_program, content)
-    results = check_rooms(run, cpu_stalls, all_stalls)
+    results = check_rooms(run)
     run.rooms = [Room(room.header) for room in run.rooms]
     return run, results
 
@@ -140,9 +145,7 @@ def check_directory(harness_program: Path, directory: Path) -> Results:
     host_path = directory / "host.jsonl"
     host_lines = host_path.read_text().splitlines() if host_path.exists() else []
     host_records = [json.loads(line) for line in host_lines]
-    all_stalls = IntervalSet(list_stalls(host_records, "cpu_stall", "disk_stall"))
-    cpu_stalls = IntervalSet(list_stalls(host_records, "cpu_stall"))
-    check_part = functools.partial(check_history_part, harness_program, cpu_stalls, all_stalls)
+    check_part = functools.partial(check_history_part, harness_program)
     results = Results()
     # The rows have no reference cycles, and scanning millions of them would double the run time.
     with multiprocessing.Pool(min(len(os.sched_getaffinity(0)), 8), gc.disable) as pool:
@@ -151,12 +154,6 @@ def check_directory(harness_program: Path, directory: Path) -> Results:
         results.merge_from(part_results, f"room {part.rooms[0].header['room']}")
     run = parts[0][0]
     run.rooms = [room for part, _ in parts for room in part.rooms]
-    check_admission(run, all_stalls, results)
-    check_pools(run, results)
+    check_whole_run(run, results)
     check_usage(host_records, results)
-    check_validity(run, cpu_stalls, results)
-    for stall_type in ("cpu_stall", "disk_stall"):
-        for start, end in list_stalls(host_records, stall_type):
-            if 0 <= start <= run.header["duration"]:
-                results.add_figure(f"host_{stall_type}_ms", end - start)
     return results

@@ -17,6 +17,8 @@ def get_member_ids(client: Client) -> set[int]:
 
 def check_saves(index: RoomIndex, results: Results) -> None:
     stored_frames = {frame for take in index.room.takes for frame in take.frames}
+    read_numbers = {take.header["number"] for take in index.room.takes
+                    if take.header["read_hashes"]}
     faults = index.run.list_fault_intervals("", FAULT_RECOVERY_MS)
     for client in index.room.clients:
         member_ids = get_member_ids(client)
@@ -32,7 +34,8 @@ def check_saves(index: RoomIndex, results: Results) -> None:
                 continue
             is_stored = any((member_id, capture.stamp, capture.payload_hash) in stored_frames
                             for member_id in member_ids)
-            results.add_case("saved_durable", is_stored, client, capture, "is not in the take")
+            check = "saved_durable" if capture.stamp.take in read_numbers else "take_readable"
+            results.add_case(check, is_stored, client, capture, "is not in the take")
             if not disruptions.overlaps(capture.time, save_time):
                 results.add_figure("save_latency_without_faults_ms", save_time - capture.time)
 
@@ -43,8 +46,9 @@ def check_take_contents(index: RoomIndex, results: Results) -> None:
                        for capture in client.captures}
     for take in index.room.takes:
         hashes = take.header["read_hashes"]
-        results.add_case("exactly_once", len(hashes) >= 2 and len(set(hashes)) == 1
-                         and not take.header["read_errors"], "reads differ:", take.header)
+        results.add_case("exactly_once", len(set(hashes)) <= 1, "reads differ:", take.header)
+        results.add_case("take_readable", len(hashes) >= 2 and not take.header["read_errors"],
+                         take.header)
         copy_counts = Counter(frame[:2] for frame in take.frames)
         for frame in take.frames:
             results.add_case("exactly_once", copy_counts[frame[:2]] == 1

@@ -1,0 +1,1 @@
+cuckoo_add_module(cpu_probe DEPENDS cuckoo_history)
