@@ -45,13 +45,13 @@ class RealProcessUpTest : public RealProcessCommandTest {
 };
 
 TEST_F(RealProcessUpTest, OutlivesAKilledNodeAndRestartsWithItsRooms) {
-  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  ASSERT_NO_FATAL_FAILURE(start_cluster({"--stores", "4"}));
   using std::filesystem::perms;
   EXPECT_EQ(status(client_file).permissions(), perms::owner_read | perms::owner_write);
   EXPECT_THAT(run_command({"up", "--base-port", "0", "--data-dir", data_directory}).output,
               HasSubstr("another cluster is running"));
   const std::map<std::string, pid_t> pids = list_pids();
-  EXPECT_EQ(pids.size(), 9);
+  EXPECT_EQ(pids.size(), 10);
   kill(pids.at("coordinator-0"), SIGKILL);
   ASSERT_TRUE(wait_until([&] { return kill(pids.at("coordinator-0"), 0) != 0; }));
   const std::string room_id = run_client_command({"room", "create"}).at("room_id");
@@ -59,7 +59,10 @@ TEST_F(RealProcessUpTest, OutlivesAKilledNodeAndRestartsWithItsRooms) {
   for (const auto& [id, pid] : pids) EXPECT_NE(kill(pid, 0), 0) << id << " still runs";
 
   remove_all(data_directory / "etcd-1");
+  EXPECT_THAT(run_command({"up", "--data-dir", data_directory, "--stores", "3"}).output,
+              HasSubstr("holds the takes of 4 stores"));
   ASSERT_NO_FATAL_FAILURE(start_cluster());
+  EXPECT_TRUE(list_pids().contains("store-3"));
   EXPECT_TRUE(wait_until(
       [&] { return run_client_command({"room", "show", room_id}).contains("primary"); }));
   stop_cluster(SIGINT);

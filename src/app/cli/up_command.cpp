@@ -28,6 +28,31 @@ void reap_processes(LocalCluster& cluster) {
   }
 }
 
+size_t count_node_directories(const std::filesystem::path& data_directory, std::string_view role) {
+  size_t count = 0;
+  while (std::filesystem::exists(data_directory / fmt::format("{}-{}", role, count))) ++count;
+  return count;
+}
+
+/// A restarted cluster keeps the node counts that `command` does not give, and all its stores.
+Status restore_node_counts(const CLI::App& command, UpOptions& options) {
+  local_cluster::ClusterOptions& cluster = options.cluster;
+  for (const auto& [role, count] : {std::pair("mixer", &cluster.mixer_count),
+                                    {"store", &cluster.store_count},
+                                    {"coordinator", &cluster.coordinator_count}}) {
+    const size_t earlier_count = count_node_directories(options.data_directory, role);
+    if (command.count(fmt::format("--{}s", role)) == 0 && earlier_count != 0)
+      *count = count == &cluster.store_count ? std::max(*count, earlier_count) : earlier_count;
+  }
+  const size_t store_count = count_node_directories(options.data_directory, "store");
+  if (cluster.store_count >= store_count) return {};
+  return Error{
+      ErrorCode::kInvalidArgument,
+      fmt::format("--stores is {}, but {} holds the takes of {} stores; omit the option, or "
+                  "drain the last stores and delete their directories",
+                  cluster.store_count, options.data_directory, store_count)};
+}
+
 Status run_local_cluster(UpOptions options) {
   platform::EventLoop loop;
   bool is_stopping = false;
@@ -88,7 +113,10 @@ void register_up_command(CLI::App& app, Context& context) {
       ->check(CLI::Range(1, 256));
   command.add_option("--engine", options->engine, "As for `cuckoo mixer`");
   command.add_option("--thread-seat-limit", options->thread_seat_limit, "As for `cuckoo mixer`");
-  context.set_action(command, [options] { return run_local_cluster(*options); });
+  context.set_action(command, [&command, options] {
+    const Status status = restore_node_counts(command, *options);
+    return status ? run_local_cluster(*options) : status;
+  });
 }
 
 }  // namespace cuckoo::cli
