@@ -5,6 +5,7 @@
 #include "harness/workload/table_reader.h"
 #include "mixer/engine/mix_engine.h"
 #include "platform/files.h"
+#include "platform/toml_limit.h"
 
 namespace cuckoo::workload {
 namespace {
@@ -305,6 +306,8 @@ void apply_override(toml::table& root, const std::string& assignment) {
                       0);
   }
   const std::string value = assignment.substr(equals + 1);
+  if (const Status status = platform::check_toml_depth(value); !status)
+    throw SchemaError(status.error().message, 0);
   try {
     table->insert_or_assign(path.substr(dot + 1), *toml::parse("value=" + value).get("value"));
   } catch (const toml::parse_error&) {
@@ -324,6 +327,8 @@ Result<Workload> parse_workload(std::string_view text, const std::filesystem::pa
     return Error{ErrorCode::kInvalidArgument,
                  fmt::format("{}:{}: {}", path.string(), line, message)};
   };
+  if (const Status status = platform::check_toml_depth(text); !status)
+    return make_error(0, status.error().message);
   try {
     toml::table root = toml::parse(text);
     for (const std::string& assignment : overrides) apply_override(root, assignment);

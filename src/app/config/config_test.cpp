@@ -48,6 +48,14 @@ TEST_F(ConfigTest, NamesTheLineAndKeyOfAnError) {
   }
 }
 
+TEST_F(ConfigTest, RefusesAKeyOfManyParts) {
+  std::string key = "a";
+  while (key.size() < 2 * 4096) key += ".a";
+  EXPECT_THAT(load_node_config(key + " = 1").error().message, HasSubstr("unknown key"));
+  while (key.size() < 2 * 200'000) key += ".a";
+  EXPECT_THAT(load_node_config(key + " = 1").error().message, HasSubstr("nested too deeply"));
+}
+
 TEST_F(ConfigTest, LoadsWhatItSaved) {
   ASSERT_TRUE(save_client_config(path, {{"https://[::1]/"}, "a\"b\\\n", "/é 'c'"}));
   const ClientConfig loaded = *load_client_config(path);

@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "platform/files.h"
+#include "platform/toml_limit.h"
 
 namespace cuckoo::config {
 namespace {
@@ -82,6 +83,8 @@ Status parse_settings(std::string_view text, const std::filesystem::path& path,
     return Error{ErrorCode::kInvalidArgument,
                  fmt::format("{} is UTF-16 or binary; TOML must be UTF-8", path.string())};
   }
+  if (const Status status = platform::check_toml_depth(text); !status)
+    return make_error(path, {}, status.error().message);
   toml::table table;
   try {
     table = toml::parse(text);
