@@ -18,6 +18,8 @@ constexpr uint64_t kMaxBufferedBodyBytes = 1 << 30;
 struct ConnectionPool {
   Scheduler& scheduler;
   std::shared_ptr<Connector> connector;
+  /// Null until the first https request if it trusts the system's authorities, which are slow to
+  /// load.
   TlsContext tls;
   /// By origin, the most recently used last.
   std::map<std::string, std::deque<StreamPointer>> idle_streams;
@@ -89,6 +91,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
       streams.pop_back();
       if (stream->is_reusable()) return make_ready_future<Result<StreamPointer>>(stream);
     }
+    if (origin.uses_tls && !pool_->tls) pool_->tls = *create_client_tls_context({});
     return pool_->connector->connect(origin.address, origin.uses_tls ? pool_->tls : nullptr,
                                      deadline);
   }
@@ -157,7 +160,8 @@ std::unique_ptr<http::Client> create_http_client(Scheduler& scheduler,
 
 Result<std::unique_ptr<http::Client>> create_http_client(EventLoop& loop,
                                                          const std::string& ca_file) {
-  const Result<TlsContext> tls = create_client_tls_context({.ca_file = ca_file});
+  const Result<TlsContext> tls =
+      ca_file.empty() ? TlsContext() : create_client_tls_context({.ca_file = ca_file});
   if (!tls) return tls.error();
   return create_http_client(loop, create_tcp_connector(loop), *tls);
 }

@@ -42,8 +42,7 @@ Result<TlsContext> create_client_tls_context(const TlsFiles& files) {
   const TlsContext context = create_empty_tls_context();
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
   if (files.ca_file.empty()) {
-    // The directory is searched on demand, whereas the default bundle would be parsed now.
-    SSL_CTX_set_default_verify_dir(context.get());
+    SSL_CTX_set_default_verify_paths(context.get());
   } else if (SSL_CTX_load_verify_file(context.get(), files.ca_file.c_str()) != 1) {
     return make_load_error("certificate authority", files.ca_file);
   }

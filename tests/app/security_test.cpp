@@ -89,6 +89,26 @@ TEST_F(RealProcessCommandTest, TlsServerHonoursAClientsMaximumFragmentLength) {
   EXPECT_EQ(received, expected);
 }
 
+TEST_F(RealProcessCommandTest, TlsClientTrustsTheDefaultBundleFile) {
+  ASSERT_TRUE(local_cluster::generate_credentials(*directory / "secrets", {}));
+  const platform::TlsFiles files =
+      local_cluster::CredentialFiles(*directory / "secrets").etcd_member;
+  platform::EventLoop loop;
+  const auto listener = listen_tcp(loop, *parse_socket_address("127.0.0.1:0"),
+                                   *platform::create_server_tls_context(files),
+                                   [](const platform::StreamPointer&) {});
+  const auto connector = create_tcp_connector(loop);
+  const auto can_connect = [&] {
+    return static_cast<bool>(loop.run_until_ready(
+        connector->connect(format_socket_address((*listener)->get_address()),
+                           *platform::create_client_tls_context({}), loop.now() + 30s)));
+  };
+  EXPECT_FALSE(can_connect());
+  setenv("SSL_CERT_FILE", files.ca_file.c_str(), 1);
+  EXPECT_TRUE(can_connect());
+  unsetenv("SSL_CERT_FILE");
+}
+
 class RealProcessSecureClusterTest : public RealProcessCommandTest {
  public:
   void SetUp() override { ASSERT_TRUE(cluster.plan_nodes()); }
