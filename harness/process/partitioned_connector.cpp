@@ -39,6 +39,7 @@ class PartitionedStream final : public platform::Stream {
     return stream_->get_remote_address();
   }
   bool is_reusable() override { return stream_->is_reusable(); }
+  bool is_closed() override { return stream_->is_closed(); }
 
  private:
   Future<Status> wait_until_unblocked(uint8_t direction) {

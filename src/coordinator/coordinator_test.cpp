@@ -160,16 +160,18 @@ TEST(RenderCacheTest, SharesOneRenderingAndDropsItWhenIdle) {
   simulator::World world;
   RenderCache<int> cache(world.create_process("coordinator"), [](int) { return 1; });
   const Promise<Result<int>> rendering;
-  auto first = cache.get_or_render("key", [&] { return rendering.get_future(); });
-  const auto render_again = [] { return make_ready_future<Result<int>>(2); };
-  auto second = cache.get_or_render("key", render_again);
+  const auto is_abandoned = [] { return false; };
+  auto first =
+      cache.get_or_render("key", is_abandoned, [&](const auto&) { return rendering.get_future(); });
+  const auto render_again = [](const auto&) { return make_ready_future<Result<int>>(2); };
+  auto second = cache.get_or_render("key", is_abandoned, render_again);
   rendering.resolve(1);
   EXPECT_EQ(*first.take_value(), 1);
   EXPECT_EQ(*second.take_value(), 1);
   world.run_for(50s);
-  EXPECT_EQ(*cache.get_or_render("key", render_again).take_value(), 1);
+  EXPECT_EQ(*cache.get_or_render("key", is_abandoned, render_again).take_value(), 1);
   world.run_for(80s);
-  EXPECT_EQ(*cache.get_or_render("key", render_again).take_value(), 2);
+  EXPECT_EQ(*cache.get_or_render("key", is_abandoned, render_again).take_value(), 2);
 }
 
 TEST(ByteRangeTest, FollowsRfc9110) {

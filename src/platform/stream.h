@@ -23,12 +23,17 @@ class Stream : public std::enable_shared_from_this<Stream> {
   virtual void close() = 0;
   /// True if neither end has closed the stream and there is nothing to read.
   [[nodiscard]] virtual bool is_reusable() = 0;
+  /// True if either end has closed the stream, even if there is input left to read.
+  [[nodiscard]] virtual bool is_closed() = 0;
   [[nodiscard]] virtual SocketAddress get_remote_address() const = 0;
 
   /// Closes the stream at `deadline`, unless another call replaces the deadline first.
   void set_deadline(Time deadline);
+  /// Bounds the memory that an untrusted peer can make the stream's read buffer take.
+  void set_max_read_bytes(size_t byte_count) { max_read_bytes_ = byte_count; }
 
  protected:
+  [[nodiscard]] size_t get_max_read_bytes() const { return max_read_bytes_; }
   [[nodiscard]] bool has_timed_out() const { return has_timed_out_; }
 
  private:
@@ -38,6 +43,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   Time deadline_ = Time::max();
   Time timer_time_ = Time::max();
   bool has_timed_out_ = false;
+  size_t max_read_bytes_ = 1 << 20;
 };
 
 using StreamPointer = std::shared_ptr<Stream>;

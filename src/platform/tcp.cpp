@@ -34,9 +34,9 @@ class ReadBuffer {
     return get_bytes().subspan(kInputOffset);
   }
 
-  std::string_view commit_input(size_t size) {
+  std::string_view commit_input(size_t size, size_t max_size) {
     small_read_count_ = size < size_ / 4 ? small_read_count_ + 1 : 0;
-    if (size == size_) next_size_ = std::min(2 * size_, kMaxSize);
+    if (size == size_) next_size_ = std::min(2 * size_, max_size);
     if (small_read_count_ == kMaxSmallReadCount) {
       small_read_count_ = 0;
       next_size_ = std::max(size_ / 2, kMinSize);
@@ -50,7 +50,6 @@ class ReadBuffer {
   /// Leaves space to decrypt the input within the buffer.
   static constexpr size_t kInputOffset = TlsSession::kMaxRecordBytes;
   static constexpr size_t kMinSize = 8 << 10;
-  static constexpr size_t kMaxSize = 1 << 20;
   static constexpr size_t kMaxSmallReadCount = 64;
 
   std::unique_ptr<char[]> bytes_;
@@ -115,6 +114,11 @@ class TcpStream final : public Stream {
     return socket_.is_open() && !has_unread_tls_input() && poll(&request, 1, 0) == 0;
   }
 
+  bool is_closed() override {
+    pollfd request{.fd = socket_.native_handle(), .events = POLLRDHUP};
+    return !socket_.is_open() || poll(&request, 1, 0) > 0;
+  }
+
  private:
   /// An Asio completion handler that keeps the stream alive and resolves `promise`.
   struct Completion {
@@ -146,7 +150,7 @@ class TcpStream final : public Stream {
       // Only a close_notify record shows that a TLS stream was not truncated.
       if (error && (tls_ || error != asio::error::eof))
         return promise.resolve(convert_error(error));
-      promise.resolve(read_buffer_.commit_input(size));
+      promise.resolve(read_buffer_.commit_input(size, get_max_read_bytes()));
     };
     const std::span<char> input = read_buffer_.prepare_input();
     socket_.async_read_some(asio::buffer(input.data(), input.size()), std::move(handler));

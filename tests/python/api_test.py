@@ -80,6 +80,17 @@ class ApiTest(unittest.TestCase):
         self.assertEqual(response.body, whole)
         head = self.cluster.send_request("HEAD", link["mix_path"], {})
         self.assertEqual(int(head.headers["content-length"]), len(whole))
+        etag = head.headers["etag"]
+        for header, value, expected_status in (
+            ("If-Match", f'"other", {etag}', 200), ("If-Match", '"stale"', 412),
+            ("If-Match", f"W/{etag}", 412), ("If-None-Match", f"W/{etag}", 304),
+            ("If-None-Match", '"stale"', 200),
+        ):
+            response = self.cluster.send_request("GET", link["mix_path"], {header: value})
+            self.assertEqual(response.status, expected_status, f"{header}: {value}")
+        headers = {"Authorization": f"Bearer {self.cluster.api_key}", "If-Match": '"stale"'}
+        response = self.cluster.send_request("DELETE", f"/v1/takes/{self.take_id}", headers)
+        self.assertEqual(response.status, 412)
         self.assertIn(b"<html", self.cluster.send_request("GET", link["share_path"], {}).body)
 
         stem = call_operation("get_stem", member_id=self.member_ids[1], format="opus", **take)
@@ -97,6 +108,11 @@ class ApiTest(unittest.TestCase):
                             gain_db=quiet_singers, backing_gain_db=-20)
         samples = array("h", mix[44:])
         self.assertEqual(len(samples), 200 * 960)
+        headers = {"Authorization": f"Bearer {self.cluster.api_key}", "Range": "bytes=0-9",
+                   "Content-Type": "audio/wav"}
+        response = self.cluster.send_request("POST", f"/v1/takes/{self.take_id}/mix", headers,
+                                             backing.getvalue())
+        self.assertEqual((response.status, len(response.body)), (200, len(mix)))
         voices = self.call_api("get_mix", take_id=self.take_id, gain_db=quiet_singers)
         for sample, voice, level in zip(samples, array("h", voices[44:]), ramp):
             self.assertAlmostEqual(sample, voice + level / 10, delta=1)

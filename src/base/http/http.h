@@ -25,6 +25,8 @@ struct Request {
   /// A server sets this instead of `body` if the content type is audio. It reads nothing ahead, and
   /// is valid until the handler has answered.
   BodyReader body_reader;
+  /// True once the client has closed the connection, so that nobody waits for the response.
+  std::function<bool()> is_abandoned = [] { return false; };
 };
 
 struct Response {

@@ -128,12 +128,19 @@ ApiReply DownloadApi::get_audio(bool is_stem, ApiRequest request) {
 
   const auto member_id = is_stem ? std::optional(request.member_id) : std::nullopt;
   const std::string key = get_rendering_key(*take, request, is_stem);
-  Future<Result<File>> pending_file = files_.get_or_render(key, [&] {
-    return queue_.run_task<Result<File>>(
-        [source = queue_.make_take(take->description()), member_id, format, options] {
-          return exporting::open_rendered_file(source, member_id, *format, *options);
-        });
-  });
+  const auto permit = limiter_.acquire_permit(request.take_id, key);
+  if (!permit) co_return permit.error();
+  Future<Result<File>> pending_file =
+      files_.get_or_render(key, request.http.is_abandoned, [&](AbandonmentCheck is_abandoned) {
+        const std::function<Result<File>()> task =
+            std::bind_front(exporting::open_rendered_file,
+                            queue_.make_take(take->description(), std::move(is_abandoned)),
+                            member_id, *format, *options);
+        // A WAV file is rendered as it is read.
+        return *format == exporting::AudioFormat::kWav
+                   ? queue_.run_task(task)
+                   : queue_.run_long_task(request.take_id, task);
+      });
   const Result<File> file = co_await pending_file;
   if (!file) co_return file.error();
 
@@ -141,7 +148,7 @@ ApiReply DownloadApi::get_audio(bool is_stem, ApiRequest request) {
       is_stem ? exporting::assign_stem_names(take->description())[request.member_id] : "mix";
   http::Headers headers = make_audio_headers(name, *format);
   headers["etag"] = fmt::format("\"{}\"", key);
-  co_return make_file_response(request.http, *file, std::move(headers));
+  co_return make_file_response(request.http, *file, std::move(headers), *permit);
 }
 
 ApiReply DownloadApi::mix_over_backing(ApiRequest request) {
@@ -149,6 +156,9 @@ ApiReply DownloadApi::mix_over_backing(ApiRequest request) {
   if (!format) co_return format.error();
   Result<exporting::MixOptions> options = parse_mix_options(request);
   if (!options) co_return options.error();
+  const auto permit =
+      limiter_.acquire_permit(request.take_id, fmt::format("backing {}", ++backing_mix_count_));
+  if (!permit) co_return permit.error();
   const auto backing = co_await receive_file(request.http.body_reader);
   if (!backing) co_return backing.error();
   const Result<api::Take> take = co_await admit_download(request.take_id);
@@ -156,12 +166,14 @@ ApiReply DownloadApi::mix_over_backing(ApiRequest request) {
 
   options->backing_path = (*backing)->get_descriptor_path();
   options->backing_name = "in the body";
-  auto pending_file = queue_.run_task<Result<File>>(
-      std::bind_front(exporting::open_rendered_file, queue_.make_take(take->description()),
+  auto pending_file = queue_.run_long_task<Result<File>>(
+      request.take_id,
+      std::bind_front(exporting::open_rendered_file,
+                      queue_.make_take(take->description(), request.http.is_abandoned),
                       std::nullopt, *format, *options));
   const Result<File> file = co_await pending_file;
   if (!file) co_return file.error();
-  co_return make_file_response(request.http, *file, make_audio_headers("mix", *format));
+  co_return make_file_response(request.http, *file, make_audio_headers("mix", *format), *permit);
 }
 
 Future<Result<std::shared_ptr<exporting::OutputFile>>> DownloadApi::receive_file(
@@ -193,11 +205,13 @@ Future<Result<std::shared_ptr<exporting::OutputFile>>> DownloadApi::receive_file
 }
 
 http::Response DownloadApi::make_file_response(const http::Request& request, const File& file,
-                                               http::Headers headers) {
+                                               http::Headers headers,
+                                               DownloadLimiter::Permit permit) {
   const uint64_t size = file->get_size();
   auto range = parse_byte_range(http::get_header(request.headers, "range"), size);
   const std::string expected_etag = http::get_header(request.headers, "if-range");
-  if (!expected_etag.empty() && expected_etag != headers["etag"]) range.reset();
+  if (request.method != "GET" || (!expected_etag.empty() && expected_etag != headers["etag"]))
+    range.reset();
   if (range && range->begin == range->end) {
     http::Response response = api::make_error_response(
         {ErrorCode::kInvalidArgument, fmt::format("Range is outside the file's {} bytes", size)});
@@ -209,15 +223,16 @@ http::Response DownloadApi::make_file_response(const http::Request& request, con
     headers["content-range"] = fmt::format("bytes {}-{}/{}", range->begin, range->end - 1, size);
   }
   const ByteRange sent_range = range.value_or(ByteRange{0, size});
-  headers["accept-ranges"] = "bytes";
+  if (request.method != "POST") headers["accept-ranges"] = "bytes";
   headers["content-length"] = std::to_string(sent_range.end - sent_range.begin);
   return {.status = range ? 206 : 200,
           .headers = std::move(headers),
-          .body_reader = make_body_reader(file, sent_range)};
+          .body_reader = make_body_reader(file, sent_range, std::move(permit))};
 }
 
-http::BodyReader DownloadApi::make_body_reader(const File& file, ByteRange range) {
-  return [this, file, remaining = std::make_shared<ByteRange>(range)] {
+http::BodyReader DownloadApi::make_body_reader(const File& file, ByteRange range,
+                                               DownloadLimiter::Permit permit) {
+  return [this, file, permit = std::move(permit), remaining = std::make_shared<ByteRange>(range)] {
     const uint64_t offset = remaining->begin;
     const uint64_t size = std::min(kPartBytes, remaining->end - offset);
     if (size == 0) return make_ready_future<Result<std::string>>(std::string());
@@ -233,10 +248,16 @@ ApiReply DownloadApi::get_peaks(ApiRequest request) {
   if (!bucket_count) co_return bucket_count.error();
   const Result<api::Take> take = co_await admit_download(request.take_id);
   if (!take) co_return take.error();
+  const std::string key = get_rendering_key(*take, request, false);
+  const auto permit = limiter_.acquire_permit(request.take_id, "peaks " + key);
+  if (!permit) co_return permit.error();
   Future<Result<std::string>> pending_body =
-      peaks_.get_or_render(get_rendering_key(*take, request, false), [&] {
-        return queue_.run_task<Result<std::string>>(
-            std::bind_front(render_peaks, queue_.make_take(take->description()), *bucket_count));
+      peaks_.get_or_render(key, request.http.is_abandoned, [&](AbandonmentCheck is_abandoned) {
+        return queue_.run_long_task<Result<std::string>>(
+            request.take_id,
+            std::bind_front(render_peaks,
+                            queue_.make_take(take->description(), std::move(is_abandoned)),
+                            *bucket_count));
       });
   Result<std::string> body = co_await pending_body;
   if (!body) co_return body.error();

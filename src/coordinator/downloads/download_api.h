@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/downloads/download_limiter.h"
 #include "coordinator/downloads/render_cache.h"
 #include "coordinator/downloads/render_queue.h"
 #include "coordinator/export/output_file.h"
@@ -28,15 +29,18 @@ class DownloadApi {
   /// Fails unless the take is finished and a download can start.
   Future<Result<api::Take>> admit_download(TakeId take_id);
   http::Response make_file_response(const http::Request& request, const File& file,
-                                    http::Headers headers);
-  http::BodyReader make_body_reader(const File& file, ByteRange range);
+                                    http::Headers headers, DownloadLimiter::Permit permit);
+  http::BodyReader make_body_reader(const File& file, ByteRange range,
+                                    DownloadLimiter::Permit permit);
 
   TakeReader& reader_;
   RenderQueue queue_;
+  DownloadLimiter limiter_;
   RenderCache<File> files_;
   /// JSON bodies.
   RenderCache<std::string> peaks_;
   uint64_t downloaded_bytes_ = 0;
+  uint64_t backing_mix_count_ = 0;
 };
 
 }  // namespace cuckoo::coordinator

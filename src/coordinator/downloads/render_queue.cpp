@@ -12,15 +12,19 @@ constexpr unsigned kThreadsPerTask = 4;
 }  // namespace
 
 RenderQueue::RenderQueue(Scheduler& scheduler, TakeReader& reader, RenderWorkers workers)
-    : reader_(reader),
+    : scheduler_(scheduler),
+      reader_(reader),
       workers_(std::move(workers)),
-      free_workers_(scheduler, workers_.thread_count) {}
+      free_workers_(scheduler, workers_.thread_count),
+      long_task_permits_(scheduler, std::max<size_t>(workers_.thread_count, 2) - 1) {}
 
 RenderQueue::~RenderQueue() { *is_closed_ = true; }
 
-exporting::Take RenderQueue::make_take(const pb::TakeDescription& description) {
+exporting::Take RenderQueue::make_take(const pb::TakeDescription& description,
+                                       AbandonmentCheck is_abandoned) {
   const auto read_frames =
-      [reader = &reader_, is_closed = is_closed_, post_to_loop = workers_.post_to_loop,
+      [reader = &reader_, is_abandoned = std::move(is_abandoned), is_closed = is_closed_,
+       post_to_loop = workers_.post_to_loop,
        take_id = TakeId{description.room_id(), description.number()}](
           const exporting::FrameRange& range) -> Result<std::vector<exporting::StoredPacket>> {
     // Unlike a condition variable, a promise never makes the event loop wait for a preempted
@@ -28,6 +32,8 @@ exporting::Take RenderQueue::make_take(const pb::TakeDescription& description) {
     const auto promise = std::make_shared<std::promise<Result<std::string>>>();
     auto reply = promise->get_future();
     post_to_loop([=] {
+      if (is_abandoned())
+        return promise->set_value(Error{ErrorCode::kUnavailable, "the download was abandoned"});
       reader->read_frames(take_id, range).then([promise](Result<std::string> page) {
         promise->set_value(std::move(page));
       });
@@ -38,6 +44,15 @@ exporting::Take RenderQueue::make_take(const pb::TakeDescription& description) {
     return api::extract_packets<exporting::StoredPacket>(parse_frame_page(reply.get()));
   };
   return {description, read_frames, kThreadsPerTask};
+}
+
+std::shared_ptr<Semaphore> RenderQueue::get_take_permits(TakeId take_id) {
+  std::erase_if(take_permits_, [](const auto& entry) { return entry.second.expired(); });
+  if (const auto entry = take_permits_.find(take_id); entry != take_permits_.end())
+    return entry->second.lock();
+  auto permits = std::make_shared<Semaphore>(scheduler_, (workers_.thread_count + 1) / 2);
+  take_permits_[take_id] = permits;
+  return permits;
 }
 
 Status RenderQueue::check_capacity() const {

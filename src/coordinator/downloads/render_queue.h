@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "coordinator/coordinator.h"
+#include "coordinator/downloads/render_cache.h"
 #include "coordinator/downloads/take_reader.h"
 #include "coordinator/semaphore.h"
 
@@ -16,8 +17,9 @@ class RenderQueue {
   /// Fails the reads that workers are waiting for.
   ~RenderQueue();
 
-  /// Returns a take that only tasks of run_task() may render.
-  exporting::Take make_take(const pb::TakeDescription& description);
+  /// Returns a take that only tasks of run_task() may render. Its reads fail once `is_abandoned`
+  /// returns true.
+  exporting::Take make_take(const pb::TakeDescription& description, AbandonmentCheck is_abandoned);
 
   /// Fails if no download should start now. Tasks of running downloads are always queued.
   [[nodiscard]] Status check_capacity() const;
@@ -31,12 +33,30 @@ class RenderQueue {
     co_return std::move(**result);
   }
 
+  /// Runs a task that reads a whole take. Such tasks leave one worker to the others, and those of
+  /// one take use at most half of the workers.
+  template <typename T>
+  Future<T> run_long_task(TakeId take_id, std::function<T()> task) {
+    const std::shared_ptr<Semaphore> take_permits = get_take_permits(take_id);
+    co_await take_permits->acquire_permit();
+    co_await long_task_permits_.acquire_permit();
+    Future<T> pending_result = run_task(std::move(task));
+    T result = co_await pending_result;
+    long_task_permits_.release_permit();
+    take_permits->release_permit();
+    co_return std::move(result);
+  }
+
  private:
+  std::shared_ptr<Semaphore> get_take_permits(TakeId take_id);
   Future<> submit_task(std::function<void()> task);
 
+  Scheduler& scheduler_;
   TakeReader& reader_;
   RenderWorkers workers_;
   Semaphore free_workers_;
+  Semaphore long_task_permits_;
+  std::map<TakeId, std::weak_ptr<Semaphore>> take_permits_;
   std::shared_ptr<std::atomic<bool>> is_closed_ = std::make_shared<std::atomic<bool>>();
   /// Promises are single-threaded, so workers get only their ids.
   std::map<uint64_t, Promise<>> running_tasks_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "coordinator/http/preconditions.h"
 #include "protocol/room_state.h"
 
 namespace cuckoo::coordinator {
@@ -110,13 +111,17 @@ Future<http::Response> ApiRouter::handle_request(http::Request request, api::Tar
 Future<http::Response> ApiRouter::run_handler(Entry& entry, Result<ApiRequest> request) {
   const Time start_time = scheduler_.now();
   Result<http::Response> result;
-  if (request) {
+  if (!request) {
+    result = request.error();
+  } else if (const Preconditions preconditions(request->http);
+             auto refusal = preconditions.check_request()) {
+    result = std::move(*refusal);
+  } else {
     const auto forwarded =
         entry.route.needs_index && forwarder_ ? forwarder_(request->http) : std::nullopt;
     ApiReply reply = forwarded ? *forwarded : entry.route.handler(std::move(*request));
     result = co_await reply;
-  } else {
-    result = request.error();
+    if (result) result = preconditions.check_response(std::move(*result));
   }
   http::Response response = result ? std::move(*result) : api::make_error_response(result.error());
   const Duration latency = scheduler_.now() - start_time;

@@ -1,26 +1,26 @@
 #include "platform/server/http_server.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <boost/beast/http/status.hpp>
-#include <set>
 
 #include "base/log.h"
 #include "platform/http_codec.h"
+#include "platform/server/connection_table.h"
 
 namespace cuckoo::platform {
 namespace {
 
-using platform::HttpParser;
-
 constexpr Duration kLingerTimeout = 2s;
+constexpr size_t kMaxReadBytes = 16 << 10;
 
 /// The part of a server that its connections keep alive.
 struct HttpServerState {
   Scheduler& scheduler;
   HttpServerOptions options;
   http::Handler handler;
-  std::set<platform::StreamPointer> streams;
+  ConnectionTable connections{options.max_connections};
   bool is_stopped = false;
 };
 
@@ -43,6 +43,10 @@ class HttpConnection {
     if (!status) co_return co_await refuse_request(describe_bad_request(status.error()));
     const bool is_streamed = has_audio_body();
     http::Request request{message_.method, std::move(message_.target), std::move(message_.headers)};
+    request.is_abandoned = [weak_stream = stream_.weak_from_this()] {
+      const StreamPointer stream = weak_stream.lock();
+      return !stream || stream->is_closed();
+    };
     if (is_streamed) {
       request.body_reader = [this] { return read_body_part(); };
     } else {
@@ -133,6 +137,8 @@ class HttpConnection {
     const bool is_chunked =
         has_content && message_.is_http_1_1 && !response.headers.contains("content-length");
     if (is_chunked) response.headers["transfer-encoding"] = "chunked";
+    const auto wall_time = std::chrono::system_clock::to_time_t(server_.scheduler.get_wall_time());
+    response.headers["date"] = fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(wall_time));
     if (!message_.keeps_alive) response.headers["connection"] = "close";
     const std::string_view reason =
         obsolete_reason(boost::beast::http::int_to_status(response.status));
@@ -170,16 +176,17 @@ class HttpConnection {
 Detached serve_http_stream(std::shared_ptr<HttpServerState> server,
                            platform::StreamPointer stream) {
   HttpConnection connection(*server, *stream);
-  if (server->streams.size() >= server->options.max_connections) {
+  stream->set_max_read_bytes(kMaxReadBytes);
+  const ConnectionTable::ClientId client_id = get_client_id(stream->get_remote_address());
+  if (!server->connections.insert_stream(client_id, stream)) {
     http::Response response = make_refusal(503, "unavailable", "too many open connections");
     response.headers["retry-after"] = "1";
     co_await connection.refuse_request(std::move(response));
     co_return;
   }
-  server->streams.insert(stream);
   for (bool is_open = true; is_open;) is_open = co_await connection.serve_request();
   stream->close();
-  server->streams.erase(stream);
+  server->connections.erase_stream(client_id, stream);
 }
 
 class HttpServer final : public platform::Listener {
@@ -189,7 +196,7 @@ class HttpServer final : public platform::Listener {
 
   ~HttpServer() override {
     state_->is_stopped = true;
-    for (const platform::StreamPointer& stream : state_->streams) stream->close();
+    state_->connections.close_streams();
   }
 
   [[nodiscard]] SocketAddress get_address() const override { return listener_->get_address(); }

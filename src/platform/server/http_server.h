@@ -9,9 +9,11 @@ struct HttpServerOptions {
   SocketAddress address;
   /// Null: plain HTTP.
   platform::TlsContext tls;
-  /// A longer request is answered with 413. The handler limits an audio body.
-  uint64_t max_body_bytes = 1 << 20;
-  /// Further connections are answered with 503.
+  /// A longer request is answered with 413. It is buffered before the handler has authenticated the
+  /// client. The handler limits an audio body.
+  uint64_t max_body_bytes = 16 << 10;
+  /// A further connection replaces one of the client that has the most, or is answered with 503 if
+  /// it is from that client.
   size_t max_connections = 20000;
   /// Limits the wait for a request's headers, the reading of its body, and each write.
   Duration io_timeout = 30s;

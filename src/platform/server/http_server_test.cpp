@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "platform/http_client.h"
+#include "platform/server/connection_table.h"
 
 namespace cuckoo::platform {
 namespace {
@@ -82,6 +83,58 @@ TEST_P(HttpTest, CarriesRequestsOverOneConnection) {
     EXPECT_EQ(response->body, "/a?b" + body);
   }
   EXPECT_THAT(exchange_bytes("GET / HTTP/1.1\r\n\r\n", "}}"), StartsWith("HTTP/1.1 503"));
+}
+
+TEST_P(HttpTest, SendsTheDate) {
+  EXPECT_THAT(
+      send_request({})->headers["date"],
+      testing::MatchesRegex("[A-Z][a-z]{2}, [0-9]{2} [A-Z][a-z]{2} 2[0-9]{3} [0-9:]{8} GMT"));
+}
+
+TEST_P(HttpTest, BuffersOnlyASmallBodyByDefault) {
+  options.max_body_bytes = HttpServerOptions().max_body_bytes;
+  start_server();
+  const std::string header = "POST / HTTP/1.1\r\ncontent-length: 1048576\r\n\r\n";
+  EXPECT_THAT(exchange_bytes(header + std::string(17 << 10, 'x'), "}}"),
+              StartsWith("HTTP/1.1 413"));
+}
+
+TEST_P(HttpTest, TellsTheHandlerOfAnAbandonedRequest) {
+  const Promise<http::Response> response;
+  const Promise<http::Request> received;
+  handler = [&](http::Request request) {
+    received.resolve(std::move(request));
+    return response.get_future();
+  };
+  const StreamPointer stream = *loop.run_until_ready(create_tcp_connector(loop)->connect(
+      format_socket_address(options.address), nullptr, Time::max()));
+  ASSERT_TRUE(loop.run_until_ready(stream->write_all("GET / HTTP/1.1\r\n\r\n")));
+  const http::Request request = loop.run_until_ready(received.get_future());
+  ASSERT_TRUE(loop.run_until_ready(stream->write_all("GET /pipelined HTTP/1.1\r\n\r\n")));
+  EXPECT_FALSE(request.is_abandoned());
+  stream->close();
+  const Time deadline = loop.now() + 30s;
+  while (!request.is_abandoned() && loop.now() < deadline)
+    loop.run_until_ready(loop.sleep_for(1ms));
+  EXPECT_TRUE(request.is_abandoned());
+}
+
+TEST_P(HttpTest, ClientWithTheMostConnectionsLosesOneToAnotherClient) {
+  ConnectionTable table(3);
+  std::vector<StreamPointer> streams;
+  const auto insert_stream = [&](const char* client_address) {
+    streams.push_back(*loop.run_until_ready(create_tcp_connector(loop)->connect(
+        format_socket_address(options.address), nullptr, Time::max())));
+    return table.insert_stream(get_client_id(*parse_socket_address(client_address)),
+                               streams.back());
+  };
+  EXPECT_TRUE(insert_stream("[2001:db8::1]:1") && insert_stream("[2001:db8::2]:1") &&
+              insert_stream("[2001:db8::3]:1"));
+  EXPECT_FALSE(insert_stream("[2001:db8::4]:1"));
+  EXPECT_TRUE(insert_stream("192.0.2.1:1"));
+  EXPECT_TRUE(streams[0]->is_closed());
+  EXPECT_FALSE(streams[1]->is_closed());
+  EXPECT_FALSE(insert_stream("192.0.2.1:2"));
 }
 
 TEST_P(HttpTest, OmitsTheBodyForHead) {

@@ -1,0 +1,45 @@
+#include "coordinator/http/preconditions.h"
+
+#include "protocol/api/responses.h"
+
+namespace cuckoo::coordinator {
+namespace {
+
+http::Response make_precondition_failure() {
+  http::Response response = api::make_error_response(
+      {ErrorCode::kConflict, "If-Match does not name the current ETag of this resource"});
+  response.status = 412;
+  return response;
+}
+
+/// `etag` is strong and includes its quotes, so it can only occur as a whole element of `list`.
+bool is_tag_listed(std::string_view list, std::string_view etag, bool accepts_weak_tag) {
+  if (list == "*") return true;
+  const size_t offset = etag.empty() ? std::string_view::npos : list.find(etag);
+  return offset != std::string_view::npos &&
+         (accepts_weak_tag || !list.substr(0, offset).ends_with("W/"));
+}
+
+}  // namespace
+
+Preconditions::Preconditions(const http::Request& request)
+    : is_read_(request.method == "GET" || request.method == "HEAD"),
+      if_match_(http::get_header(request.headers, "if-match")),
+      if_none_match_(http::get_header(request.headers, "if-none-match")) {}
+
+std::optional<http::Response> Preconditions::check_request() const {
+  if (is_read_ || if_match_.empty() || if_match_ == "*") return std::nullopt;
+  return make_precondition_failure();
+}
+
+http::Response Preconditions::check_response(http::Response response) const {
+  if (!is_read_ || response.status / 100 != 2) return response;
+  const std::string etag = http::get_header(response.headers, "etag");
+  if (!if_match_.empty() && !is_tag_listed(if_match_, etag, false))
+    return make_precondition_failure();
+  if (!etag.empty() && is_tag_listed(if_none_match_, etag, true))
+    return {.status = 304, .headers = {{"etag", etag}}};
+  return response;
+}
+
+}  // namespace cuckoo::coordinator
