@@ -30,7 +30,7 @@ void transfer_stamp(auto& wire, auto& stamp) {
 void transfer_uplink(auto& wire, auto& packet) {
   wire.transfer_flags(packet.is_streaming, packet.is_capturing, packet.requests_repeats,
                       packet.requests_mix_history, packet.is_alarm_confirmed);
-  wire.transfer(packet.epoch, packet.primary_health, packet.applied_sequence,
+  wire.transfer(packet.epoch, packet.primary_health_rank, packet.applied_sequence,
                 packet.settled_sequence, packet.first_unsaved_serial);
   wire.transfer_duration(packet.lead);
   transfer_presence(wire, packet.alarm_time, packet.report, packet.path_token, packet.resend_tick);
@@ -53,14 +53,14 @@ void transfer_uplink(auto& wire, auto& packet) {
 }
 
 void transfer_downlink(auto& wire, auto& packet) {
-  wire.transfer(packet.epoch, packet.health, packet.sequence, packet.acknowledged_counter);
+  wire.transfer(packet.epoch, packet.health_rank, packet.sequence, packet.acknowledged_counter);
   wire.transfer_duration(packet.hold_time);
   wire.transfer_time(packet.room_time);
   auto& progress = packet.save_progress;
   wire.transfer(progress.saved_end, progress.accepted_end, progress.accepted_mask,
                 progress.saved_run_end, progress.saved_run_length);
   bool has_path_token = packet.path_token.has_value();
-  wire.transfer_flags(has_path_token, packet.is_overloaded);
+  wire.transfer_flags(has_path_token, packet.is_overloaded, packet.has_lost_etcd);
   if constexpr (requires { packet.path_token.emplace(); }) {
     if (has_path_token) packet.path_token.emplace();
   }

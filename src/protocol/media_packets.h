@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/frame.h"
+#include "protocol/health.h"
 #include "protocol/packet_cipher.h"
 #include "protocol/packet_type.h"
 
@@ -10,10 +11,6 @@ namespace cuckoo::protocol {
 
 /// A mixer accepts a frame for saving only within this many serials of the first unsaved one.
 inline constexpr uint32_t kSaveWindowFrames = 3072;
-
-/// A mixer's fitness to be primary: 0 while draining, else 1, plus 1 with etcd, plus 2 with stores.
-using Health = uint8_t;
-inline constexpr Health kFullHealth = 4;
 
 /// Upper bounds on the encoded size of a packet without its variable parts, and on what each frame
 /// or mix adds to its payload.
@@ -53,7 +50,7 @@ struct UplinkPacket {
   /// works.
   bool is_alarm_confirmed = false;
   Epoch epoch = 0;
-  Health primary_health = kFullHealth;
+  HealthRank primary_health_rank = HealthRank::kFull;
   uint32_t applied_sequence = 0;
   /// The client holds and will capture no unsaved frame of a segment below this.
   uint32_t settled_sequence = 0;
@@ -98,8 +95,14 @@ struct SaveProgress {
 };
 
 struct DownlinkPacket {
+  void set_health(Health health) {
+    health_rank = health.get_rank();
+    has_lost_etcd = health.has_lost_etcd;
+  }
+
   Epoch epoch = 0;
-  Health health = 0;
+  HealthRank health_rank = HealthRank::kFull;
+  bool has_lost_etcd = false;
   /// The mix thread cannot keep up with its rooms. As a standby, it is to be sent only probes.
   bool is_overloaded = false;
   uint32_t sequence = 0;

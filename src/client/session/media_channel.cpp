@@ -33,8 +33,6 @@ constexpr Duration kMaxLiveFrameAge = 500ms;
 constexpr Duration kPrimaryEtcdTimeout = 15s;
 constexpr Tick kMaxResendTicks = 3;
 
-bool has_lost_etcd(protocol::Health health) { return health % 2 == 1; }
-
 }  // namespace
 
 MediaChannel::MediaChannel(DatagramSender& socket, SessionObserver& observer,
@@ -112,17 +110,18 @@ void MediaChannel::update_epoch(Time now) {
   if (former_primary != links_.end()) send_packet(now, *former_primary, {});
 }
 
-protocol::Health MediaChannel::get_primary_health() const {
+const MixerLink::MixerStatus& MediaChannel::get_primary_status() const {
+  static constexpr MixerLink::MixerStatus kDefaultStatus;
   const MixerLink* primary = find_link(protocol::get_primary_id(epoch_));
   // A standby rates its health more strictly, so only a report made as this primary counts.
-  return primary != nullptr && primary->get_status().epoch == epoch_ ? primary->get_status().health
-                                                                     : protocol::kFullHealth;
+  return primary != nullptr && primary->get_status().epoch == epoch_ ? primary->get_status()
+                                                                     : kDefaultStatus;
 }
 
 bool MediaChannel::is_primary_isolated(Time now) const {
   const auto silent_count = std::ranges::count_if(
       links_, [&](const MixerLink& link) { return !is_primary(link) && link.is_silent(now); });
-  return (get_primary_health() != protocol::kFullHealth &&
+  return (get_primary_status().health_rank != protocol::HealthRank::kFull &&
           silent_count + 1 == std::ssize(links_)) ||
          (silent_count > 0 && has_primary_lost_etcd(now));
 }
@@ -132,7 +131,8 @@ bool MediaChannel::has_primary_lost_etcd(Time now) const {
 }
 
 bool MediaChannel::is_streaming_to(const MixerLink& link) const {
-  if (is_primary(link) || alarm_time_ || link.get_status().health > get_primary_health())
+  if (is_primary(link) || alarm_time_ ||
+      link.get_status().health_rank > get_primary_status().health_rank)
     return true;
   return (options_.duplicates_uplink || is_mix_overdue_) && is_first_standby(link);
 }
@@ -313,7 +313,7 @@ bool MediaChannel::send_frame(Time now, const CapturedFrame& frame) {
   if (estimate_room_time(now - kMaxLiveFrameAge) > get_tick_end(frame.tick)) return true;
   const size_t frame_count = uplink_repeats_.is_repeating(now) ? 2 : 1;
   for (MixerLink& link : links_) {
-    if (link.get_status().health > get_primary_health()) extend_duplication(now);
+    if (link.get_status().health_rank > get_primary_status().health_rank) extend_duplication(now);
     if ((is_streaming_to(link) || now < duplication_end_) && !is_probing(now, link))
       send_packet(now, link, {.recent_frame_count = frame_count, .has_new_frame = true});
   }
@@ -352,7 +352,7 @@ void MediaChannel::settle_idle_segments(Time now) {
 
 Time MediaChannel::poll(Time now, Random& random) {
   settle_idle_segments(now);
-  if (!has_lost_etcd(get_primary_health())) primary_etcd_time_ = now;
+  if (!get_primary_status().has_lost_etcd) primary_etcd_time_ = now;
   if (!alarm_time_ && now >= alarm_deadline_) raise_alarm(now);
   if (now >= mix_overdue_time_) start_early_duplication(now);
   Time next_poll = std::min(now + kAlarmTimeout, mix_overdue_time_);
@@ -377,7 +377,7 @@ void MediaChannel::send_packet(Time now, MixerLink& link, const PacketContent& c
       .is_alarm_confirmed = alarm_time_ && link.get_acknowledged_send_time() >= alarm_start_ &&
                             !is_probing(now, link),
       .epoch = highest_epoch_,
-      .primary_health = get_primary_health(),
+      .primary_health_rank = get_primary_status().health_rank,
       .applied_sequence = state_.sequence(),
       .settled_sequence = outbox_.get_first_unsaved_stamp().value_or(min_capture_stamp_).segment,
       .first_unsaved_serial = outbox_.get_first_unsaved_serial(),

@@ -68,7 +68,8 @@ class MediaChannel {
   /// True for a standby that leaves an alarm unanswered. The client's own link is then down or
   /// congested, so the standby gets only probes without frames. So does an overloaded standby.
   [[nodiscard]] bool is_probing(Time now, const MixerLink& link) const;
-  [[nodiscard]] protocol::Health get_primary_health() const;
+  /// The default status until the primary has reported under the current epoch.
+  [[nodiscard]] const MixerLink::MixerStatus& get_primary_status() const;
 
   [[nodiscard]] Duration get_send_interval(Time now, const MixerLink& link) const;
   [[nodiscard]] bool is_capturing(Time now) const;

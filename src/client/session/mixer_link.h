@@ -14,11 +14,12 @@ class MixerLink {
   /// What the mixer's newest packet said.
   struct MixerStatus {
     protocol::Epoch epoch = 0;
-    protocol::Health health = protocol::kFullHealth;
+    protocol::HealthRank health_rank = protocol::HealthRank::kFull;
     /// Unknown until the first packet.
     std::optional<uint32_t> sequence;
     protocol::SaveProgress save_progress;
     bool is_overloaded = false;
+    bool has_lost_etcd = false;
   };
 
   struct Reception {

@@ -18,7 +18,7 @@ constexpr Duration kStallRecoveryTime = 1s;
 constexpr Duration kLossReportDelayAfterStall = 5s;
 
 protocol::Health make_health(bool has_etcd, bool has_stores) {
-  return RoomHealth::kMinHealth + (has_etcd ? 1 : 0) + (has_stores ? 2 : 0);
+  return {.has_lost_etcd = !has_etcd, .has_lost_stores = !has_stores};
 }
 
 }  // namespace
@@ -54,7 +54,7 @@ protocol::Health RoomHealth::get_primary_health(bool has_pending_write) const {
 }
 
 protocol::Health RoomHealth::get_standby_health() const {
-  if (time_since_stall_ < kStallRecoveryTime) return kMinHealth;
+  if (time_since_stall_ < kStallRecoveryTime) return {.refuses_rooms = true};
   // The primary may have missed a short outage, and would then look healthier even without etcd.
   const Duration store_delay = stores_.outage_duration > kStoreLossReportDelay / 2
                                    ? kStoreRecoveryReportDelay

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "protocol/media_packets.h"
+#include "base/time.h"
+#include "protocol/health.h"
 
 namespace cuckoo::mixer {
 
@@ -18,9 +19,6 @@ class RoomHealth {
     /// Without a renewal of the lease, etcd will count as unreachable at the next observation.
     bool is_renewal_overdue = false;
   };
-
-  /// Takes rooms only from a primary that drains.
-  static constexpr protocol::Health kMinHealth = 1;
 
   void record_observation(const Observation& observation);
 

@@ -5,6 +5,10 @@
 namespace cuckoo::mixer {
 namespace {
 
+constexpr protocol::Health kFullHealth;
+constexpr protocol::Health kWithoutEtcd{.has_lost_etcd = true};
+constexpr protocol::Health kWithoutBoth{.has_lost_etcd = true, .has_lost_stores = true};
+
 void observe_for(RoomHealth& health, Duration duration, bool is_reachable, Duration lateness = {}) {
   for (; duration > 0s; duration -= 250ms)
     health.record_observation({250ms, lateness, is_reachable, is_reachable});
@@ -13,14 +17,14 @@ void observe_for(RoomHealth& health, Duration duration, bool is_reachable, Durat
 TEST(RoomHealth, APrimaryReportsARecoveryBeforeAStandby) {
   RoomHealth health;
   observe_for(health, 500ms, false);
-  EXPECT_EQ(health.get_primary_health(), protocol::kFullHealth - 1) << "only etcd is reported yet";
+  EXPECT_EQ(health.get_primary_health(), kWithoutEtcd) << "only etcd is reported yet";
   observe_for(health, 750ms, false);
-  EXPECT_EQ(health.get_primary_health(), RoomHealth::kMinHealth);
+  EXPECT_EQ(health.get_primary_health(), kWithoutBoth);
   observe_for(health, 500ms, true);
-  EXPECT_EQ(health.get_primary_health(), protocol::kFullHealth);
-  EXPECT_EQ(health.get_standby_health(), RoomHealth::kMinHealth);
+  EXPECT_EQ(health.get_primary_health(), kFullHealth);
+  EXPECT_EQ(health.get_standby_health(), kWithoutBoth);
   observe_for(health, 3s, true);
-  EXPECT_EQ(health.get_standby_health(), protocol::kFullHealth);
+  EXPECT_EQ(health.get_standby_health(), kFullHealth);
 }
 
 TEST(RoomHealth, AStandbyReportsTheLossOfEtcdBeforeAPrimaryWithAPendingWrite) {
@@ -30,22 +34,22 @@ TEST(RoomHealth, AStandbyReportsTheLossOfEtcdBeforeAPrimaryWithAPendingWrite) {
                                       .is_store_writable = true,
                                       .is_renewal_overdue = true};
   health.record_observation(observation);
-  EXPECT_EQ(health.get_primary_health(true), protocol::kFullHealth);
-  EXPECT_EQ(health.get_standby_health(), protocol::kFullHealth - 1);
+  EXPECT_EQ(health.get_primary_health(true), kFullHealth);
+  EXPECT_EQ(health.get_standby_health(), kWithoutEtcd);
   observation.is_etcd_reachable = false;
   health.record_observation(observation);
-  EXPECT_EQ(health.get_primary_health(true), protocol::kFullHealth - 1);
-  EXPECT_EQ(health.get_primary_health(false), protocol::kFullHealth);
+  EXPECT_EQ(health.get_primary_health(true), kWithoutEtcd);
+  EXPECT_EQ(health.get_primary_health(false), kFullHealth);
 }
 
 TEST(RoomHealth, AStalledMixerTakesNoRoomAndReportsOnlyALongOutage) {
   RoomHealth health;
   observe_for(health, 1s, true, 200ms);
-  EXPECT_EQ(health.get_standby_health(), RoomHealth::kMinHealth);
+  EXPECT_TRUE(health.get_standby_health().refuses_rooms);
   observe_for(health, 4s, false, 200ms);
-  EXPECT_EQ(health.get_primary_health(), protocol::kFullHealth);
+  EXPECT_EQ(health.get_primary_health(), kFullHealth);
   observe_for(health, 2s, false, 200ms);
-  EXPECT_EQ(health.get_primary_health(), RoomHealth::kMinHealth);
+  EXPECT_EQ(health.get_primary_health(), kWithoutBoth);
 }
 
 }  // namespace

@@ -77,12 +77,16 @@ Future<> RoomController::refresh_snapshot() {
 }
 
 protocol::Health RoomController::get_primary_health() const {
-  return drain_time_ >= kDrainPreparationTime ? 0 : health_.get_primary_health(!log_->is_idle());
+  protocol::Health health = health_.get_primary_health(!log_->is_idle());
+  health.is_draining = drain_time_ >= kDrainPreparationTime;
+  return health;
 }
 
 protocol::Health RoomController::get_standby_health() const {
-  if (context_.is_draining) return 0;
-  return has_reserve() ? health_.get_standby_health() : RoomHealth::kMinHealth;
+  protocol::Health health = health_.get_standby_health();
+  health.is_draining = context_.is_draining;
+  health.refuses_rooms |= !has_reserve();
+  return health;
 }
 
 bool RoomController::has_reserve() const {
@@ -102,7 +106,7 @@ void RoomController::maintain_as_standby() {
   // A snapshot of an earlier epoch has the health of the previous primary.
   const bool is_healthier = snapshot_.epoch == epoch_ &&
                             snapshot_.beacon_silence < kBeaconTimeout &&
-                            snapshot_.empty_room_health < get_standby_health();
+                            snapshot_.empty_room_health < get_standby_health().get_rank();
   healthier_time_ = is_healthier ? healthier_time_ + kMaintenanceInterval : Duration();
   // An older beacon may describe an outage that has since ended for the primary too.
   if (snapshot_.beacon_silence >= healthier_time_) return;

@@ -65,8 +65,10 @@ void MixRoom::set_health(Time now, protocol::Health as_primary, protocol::Health
     return client.last_heard > now - kConnectionTimeout;
   });
   if (ownership_.is_primary())
-    ownership_.set_empty_room_health(has_members ? protocol::kFullHealth : as_primary);
-  if (std::exchange(health_as_standby_, as_standby) >= as_standby || ownership_.is_primary())
+    ownership_.set_empty_room_health(has_members ? protocol::HealthRank::kFull
+                                                 : as_primary.get_rank());
+  if (std::exchange(health_as_standby_, as_standby).get_rank() >= as_standby.get_rank() ||
+      ownership_.is_primary())
     return;
   // A handover would otherwise wait for the members' next keepalives.
   for (const Seat& seat : seats_) {

@@ -113,8 +113,8 @@ class MixRoom {
   RoomOwnership ownership_;
   /// Keeps a member from moving the room back and forth with forged epochs.
   TokenBucket client_epoch_limit_{0.5, 3};
-  protocol::Health health_as_primary_ = protocol::kFullHealth;
-  protocol::Health health_as_standby_ = 0;
+  protocol::Health health_as_primary_;
+  protocol::Health health_as_standby_{.is_draining = true};
   /// Set while a standby has clients streaming to it.
   std::optional<Time> next_evaluation_time_;
 

@@ -39,15 +39,18 @@ void MixRoom::find_awaited_seats() {
 }
 
 protocol::Health MixRoom::get_health() const {
-  return ownership_.is_primary()
-             ? context_.overload.limit_primary_health(room_id_, health_as_primary_)
-             : context_.overload.limit_standby_health(health_as_standby_);
+  const bool is_primary = ownership_.is_primary();
+  protocol::Health health = is_primary ? health_as_primary_ : health_as_standby_;
+  health.is_overloaded =
+      is_primary ? context_.overload.sheds_room(room_id_) : context_.overload.is_saturated();
+  return health;
 }
 
 void MixRoom::update_mixing_state(Time now) {
   if (next_evaluation_time_ && now >= *next_evaluation_time_) {
-    const bool continues = !ownership_.is_primary() &&
-                           ownership_.evaluate_takeover(now, *view_, get_health(), evidence_);
+    const bool continues =
+        !ownership_.is_primary() &&
+        ownership_.evaluate_takeover(now, *view_, get_health().get_rank(), evidence_);
     next_evaluation_time_ =
         continues ? std::optional(now + kTakeoverEvaluationInterval) : std::nullopt;
   }
@@ -216,7 +219,7 @@ void MixRoom::send_downlink(Time now, MemberSession& session, protocol::Downlink
   // Before its first packet, the client may not have the session's key.
   if (session.is_revoked || session.link.get_highest_counter() == 0) return;
   packet.epoch = ownership_.get_epoch();
-  packet.health = get_health();
+  packet.set_health(get_health());
   packet.is_overloaded = context_.overload.is_overloaded();
   packet.sequence = view_->sequence;
   packet.room_time = ownership_.to_room_time(now);

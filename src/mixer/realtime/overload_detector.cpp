@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/frame.h"
+
 namespace cuckoo::mixer {
 namespace {
 
@@ -18,7 +20,6 @@ constexpr int kMaxWeight = 4;
 /// One that skips no tick yet needs to shed only a few rooms.
 constexpr int kMildOverloadDivisor = 5;
 constexpr int kDecayDivisor = 4;
-constexpr protocol::Health kOverloadedHealth = protocol::kFullHealth - 1;
 
 }  // namespace
 
@@ -42,17 +43,10 @@ bool OverloadDetector::skips_backlog() const { return behind_time_ > kSkipDelay;
 
 bool OverloadDetector::is_overloaded() const { return behind_time_ > kOverloadDelay; }
 
-protocol::Health OverloadDetector::limit_primary_health(RoomId room_id,
-                                                        protocol::Health health) const {
+bool OverloadDetector::sheds_room(RoomId room_id) const {
   constexpr int64_t kStepCount = 64;
   const auto step = static_cast<int64_t>(room_id % kStepCount);
-  const bool is_shed =
-      overload_time_ > kSheddingStart + (kSheddingEnd - kSheddingStart) / kStepCount * step;
-  return is_shed ? std::min(health, kOverloadedHealth) : health;
-}
-
-protocol::Health OverloadDetector::limit_standby_health(protocol::Health health) const {
-  return is_saturated() ? std::min(health, kOverloadedHealth) : health;
+  return overload_time_ > kSheddingStart + (kSheddingEnd - kSheddingStart) / kStepCount * step;
 }
 
 }  // namespace cuckoo::mixer

@@ -2,7 +2,6 @@
 
 #include "base/ids.h"
 #include "base/time.h"
-#include "protocol/media_packets.h"
 
 namespace cuckoo::mixer {
 
@@ -32,11 +31,9 @@ class OverloadDetector {
     return overload_time_ > Duration() || free_channel_count_ <= 0;
   }
 
-  /// Lowers the health of a share of the rooms, which grows while the overload lasts. Their members
-  /// hand them to a standby whose health is full.
-  [[nodiscard]] protocol::Health limit_primary_health(RoomId room_id,
-                                                      protocol::Health health) const;
-  [[nodiscard]] protocol::Health limit_standby_health(protocol::Health health) const;
+  /// True for a share of the rooms, which grows while the overload lasts. Their members hand them
+  /// to a standby whose health is full.
+  [[nodiscard]] bool sheds_room(RoomId room_id) const;
 
  private:
   int64_t free_channel_count_;

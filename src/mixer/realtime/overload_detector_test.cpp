@@ -5,8 +5,6 @@
 namespace cuckoo::mixer {
 namespace {
 
-using protocol::kFullHealth;
-
 class OverloadDetectorTest : public testing::Test {
  protected:
   static constexpr int kRoomCount = 128;
@@ -19,7 +17,7 @@ class OverloadDetectorTest : public testing::Test {
   [[nodiscard]] int count_shed_rooms() const {
     int count = 0;
     for (RoomId room_id = 0; room_id < kRoomCount; ++room_id)
-      count += detector_.limit_primary_health(room_id, kFullHealth) < kFullHealth ? 1 : 0;
+      count += detector_.sheds_room(room_id) ? 1 : 0;
     return count;
   }
 
@@ -50,16 +48,16 @@ TEST_F(OverloadDetectorTest, EscalatesWhileTheThreadIsBehindAndThenRecovers) {
   poll_for(700ms, 0ms);
   EXPECT_FALSE(detector_.is_overloaded());
   EXPECT_EQ(count_shed_rooms(), 0);
-  EXPECT_LT(detector_.limit_standby_health(kFullHealth), kFullHealth);
+  EXPECT_TRUE(detector_.is_saturated());
   poll_for(200ms, 0ms);
-  EXPECT_EQ(detector_.limit_standby_health(kFullHealth), kFullHealth);
+  EXPECT_FALSE(detector_.is_saturated());
 }
 
 TEST_F(OverloadDetectorTest, AThreadAtItsSeatLimitAcceptsNoShedRoom) {
   detector_.record_opened_channel();
-  EXPECT_LT(detector_.limit_standby_health(kFullHealth), kFullHealth);
+  EXPECT_TRUE(detector_.is_saturated());
   detector_.record_closed_channel();
-  EXPECT_EQ(detector_.limit_standby_health(kFullHealth), kFullHealth);
+  EXPECT_FALSE(detector_.is_saturated());
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ struct RoomBeacon {
   /// No member has lately confirmed that it hears the primary.
   bool is_unheard = false;
   /// The primary's health if no member is connected, and otherwise full health.
-  protocol::Health empty_room_health = protocol::kFullHealth;
+  protocol::HealthRank empty_room_health = protocol::HealthRank::kFull;
 };
 
 struct BeaconBatch {

@@ -36,7 +36,7 @@ void RoomOwnership::raise_epoch(Time now, protocol::Epoch epoch) {
   epoch_change_time_ = now;
   handover_time_.reset();
   is_primary_unheard_ = false;
-  empty_room_health_ = protocol::kFullHealth;
+  empty_room_health_ = protocol::HealthRank::kFull;
   is_beacon_urgent_ = is_primary();
   context_.has_urgent_beacons |= is_beacon_urgent_;
   context_.post_notice(Notice::Kind::kEpochChanged, room_id_);
@@ -148,7 +148,7 @@ bool RoomOwnership::awaits_sessions(Time now, const RoomView& view,
   return false;
 }
 
-bool RoomOwnership::evaluate_takeover(Time now, const RoomView& view, protocol::Health health,
+bool RoomOwnership::evaluate_takeover(Time now, const RoomView& view, protocol::HealthRank health,
                                       std::span<const ClientEvidence> clients) {
   auto status = get_standby_status(now, view);
   // The second standby, which all members know, takes over instead.

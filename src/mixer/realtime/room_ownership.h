@@ -30,7 +30,7 @@ class RoomOwnership {
     return now - std::max(epoch_change_time_, last_beacon_.value_or(epoch_change_time_));
   }
 
-  [[nodiscard]] protocol::Health get_empty_room_health() const { return empty_room_health_; }
+  [[nodiscard]] protocol::HealthRank get_empty_room_health() const { return empty_room_health_; }
 
   /// Adopts `epoch` if it is higher.
   void raise_epoch(Time now, protocol::Epoch epoch);
@@ -49,14 +49,14 @@ class RoomOwnership {
   /// Until its first beacon, a standby takes the earliest `clock_origin` that it is given.
   void correct_clock(Time clock_origin);
   /// Called by the primary.
-  void set_empty_room_health(protocol::Health health) { empty_room_health_ = health; }
+  void set_empty_room_health(protocol::HealthRank health) { empty_room_health_ = health; }
   void set_has_reserve(bool has_reserve) { has_reserve_ = has_reserve; }
   void take_over(Time now);
   /// Called by the primary every tick.
   void update_member_reachability(Time now, std::span<const ClientEvidence> clients);
 
   /// Runs a standby's takeover rules. Returns true if they must run again soon.
-  bool evaluate_takeover(Time now, const RoomView& view, protocol::Health health,
+  bool evaluate_takeover(Time now, const RoomView& view, protocol::HealthRank health,
                          std::span<const ClientEvidence> clients);
 
   /// Queues a beacon for each standby if its state has changed, or if `is_periodic`.
@@ -79,7 +79,7 @@ class RoomOwnership {
   bool is_abandoned_ = false;
   bool is_beacon_urgent_ = false;
   bool is_primary_unheard_ = false;
-  protocol::Health empty_room_health_ = protocol::kFullHealth;
+  protocol::HealthRank empty_room_health_ = protocol::HealthRank::kFull;
   bool has_reserve_ = true;
   int recent_takeover_count_ = 0;
   Time clock_origin_;

@@ -70,7 +70,7 @@ struct RoomSnapshot {
   /// On a standby, the time since the primary last mentioned the room.
   Duration beacon_silence{};
   /// On a standby, from the primary's last beacon.
-  protocol::Health empty_room_health = protocol::kFullHealth;
+  protocol::HealthRank empty_room_health = protocol::HealthRank::kFull;
   std::array<Seat, kMaxSeats> seats;
   /// Ids of the room's mixers for which PeerTable::is_lost() holds; 0 where unused.
   std::array<uint32_t, 3> lost_mixer_ids{};

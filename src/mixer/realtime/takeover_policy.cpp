@@ -182,7 +182,7 @@ bool is_primary_unreachable(Time now, const StandbyStatus& standby,
 
 /// The primary's own report shows that the members' links are not why they stream to this standby.
 bool is_primary_too_slow(const StandbyStatus& standby, const EvidenceSummary& summary) {
-  const bool is_draining = standby.health == 0;
+  const bool is_draining = standby.health == protocol::HealthRank::kDraining;
   if (!standby.is_primary_overloaded || is_draining || get_alarm_backoff(standby) > Duration() ||
       (summary.connected_count < standby.member_count && standby.epoch_age <= kSessionSetupTime))
     return false;
@@ -223,8 +223,8 @@ void ClientEvidence::record_packet(Time arrival_time, RoomTime room_time,
                        packet.is_alarm_confirmed;
   is_alarm_confirmed |= alarm_start && withdrawn_alarm_duration > Duration();
 
-  primary_health = packet.primary_health;
-  if (!is_streaming || primary_health == protocol::kFullHealth) {
+  primary_health = packet.primary_health_rank;
+  if (!is_streaming || primary_health == protocol::HealthRank::kFull) {
     handover_start.reset();
   } else if (!handover_start) {
     handover_start = arrival_time;

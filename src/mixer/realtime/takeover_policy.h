@@ -32,7 +32,7 @@ struct ClientEvidence {
   Time alarm_withdrawal_time = Time::min();
   /// Of the confirmed alarm that was just withdrawn, or that the current one continues.
   Duration withdrawn_alarm_duration{};
-  protocol::Health primary_health = protocol::kFullHealth;
+  protocol::HealthRank primary_health = protocol::HealthRank::kFull;
   /// While the client streams because the primary is unhealthy: since when.
   std::optional<Time> handover_start;
 };
@@ -40,7 +40,7 @@ struct ClientEvidence {
 struct StandbyStatus {
   /// False if a live standby has a better rank.
   bool is_next_in_rank = true;
-  protocol::Health health = protocol::kFullHealth;
+  protocol::HealthRank health = protocol::HealthRank::kFull;
   Duration primary_silence{};
   /// PeerTable::get_jitter() of the primary.
   Duration heartbeat_jitter{};

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace cuckoo::protocol {
+
+/// Orders mixers by their fitness to be a room's primary. Only comparisons are meaningful.
+enum class HealthRank : uint8_t { kDraining = 0, kRefusesRooms = 1, kOverloaded = 3, kFull = 4 };
+
+/// What limits a mixer's fitness to be one room's primary. The default is full health.
+struct Health {
+  bool operator==(const Health&) const = default;
+
+  /// The loss of the stores weighs more than that of etcd.
+  [[nodiscard]] constexpr HealthRank get_rank() const {
+    if (is_draining) return HealthRank::kDraining;
+    if (refuses_rooms) return HealthRank::kRefusesRooms;
+    const auto rank = static_cast<HealthRank>(static_cast<int>(HealthRank::kFull) -
+                                              (has_lost_etcd ? 1 : 0) - (has_lost_stores ? 2 : 0));
+    return is_overloaded ? std::min(rank, HealthRank::kOverloaded) : rank;
+  }
+
+  bool is_draining = false;
+  /// A standby that takes a room only from a draining primary.
+  bool refuses_rooms = false;
+  bool is_overloaded = false;
+  bool has_lost_etcd = false;
+  bool has_lost_stores = false;
+};
+
+}  // namespace cuckoo::protocol
