@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <csignal>
 
+#include "harness/process/process_staller.h"
+
 namespace cuckoo::process {
 namespace {
 
@@ -28,7 +30,7 @@ bool involves_coordinator_partition(const Fault& fault) {
 }  // namespace
 
 bool ProcessFaults::needs_fault_node(const Fault& fault) {
-  if (fault.action == kPause || fault.action == kDrain) return false;
+  if (fault.action == kPause || fault.action == kDrain || fault.action == kStealCpu) return false;
   const bool has_no_store =
       fault.target.starts_with("mixer") || fault.target.starts_with("coordinator");
   return !(has_no_store && (fault.action == kKill || fault.action == kWipe));
@@ -123,16 +125,39 @@ std::string ProcessFaults::describe_crash(const load::NodeRef& node) {
   return peer.crash_description;
 }
 
+Status ProcessFaults::change_without_stallers(const Nodes& nodes,
+                                              const std::function<Status()>& change) {
+  const std::vector<Peer*> peers = find_peers(nodes);
+  for (Peer* peer : peers) peer->staller = {};
+  Status status = change();
+  for (Peer* peer : peers) {
+    if (peer->stolen_cpu_fraction > 0 && !peer->is_killed && !peer->is_paused &&
+        peer->process->child)
+      peer->staller =
+          start_process_staller(*peer->process->child, peer->stolen_cpu_fraction, random_());
+  }
+  return status;
+}
+
 Status ProcessFaults::apply_fault(const Fault& fault, const Nodes& nodes) {
+  return change_without_stallers(nodes, [&] { return start_fault(fault, nodes); });
+}
+
+Status ProcessFaults::undo_fault(const Fault& fault, const Nodes& nodes) {
+  return change_without_stallers(nodes, [&] { return end_fault(fault, nodes); });
+}
+
+Status ProcessFaults::start_fault(const Fault& fault, const Nodes& nodes) {
   const std::vector<Peer*> peers = find_peers(nodes);
   for (Peer* peer : peers) {
     peer->record_crash();
     peer->is_draining |= fault.action == kDrain;
+    peer->is_paused |= fault.action == kPause;
   }
   // The other faults concern a node's machine, and stay in force when the node restarts.
   const bool needs_live_process = fault.action == kKill || fault.action == kPause ||
                                   fault.action == kDrain || fault.action == kHangThread ||
-                                  fault.action == kSlowCpu;
+                                  fault.action == kSlowCpu || fault.action == kStealCpu;
   const auto is_live = [](const Peer* peer) {
     return !peer->is_killed && peer->process->is_running();
   };
@@ -174,13 +199,14 @@ Status ProcessFaults::damage_disk(workload::FaultAction action, const Peer& peer
   return {};
 }
 
-Status ProcessFaults::undo_fault(const Fault& fault, const Nodes& nodes) {
+Status ProcessFaults::end_fault(const Fault& fault, const Nodes& nodes) {
   if (set_switches(fault, nodes, false) || fault.action == kCopyDisk) return {};
   for (Peer* peer : find_peers(nodes)) {
     if (fault.action == kDrain && !peer->is_killed &&
         !peer->process->child->wait_for_exit(kDrainExitTimeout)) {
       return Error{ErrorCode::kUnavailable, peer->process->id + " did not finish draining"};
     }
+    peer->is_paused = false;
     if (fault.action != kPause) peer->is_killed = peer->is_draining = false;
     if (fault.action == kPause && !peer->is_killed) peer->process->send_signal(SIGCONT);
   }
@@ -214,7 +240,7 @@ bool ProcessFaults::set_switches(const Fault& fault, const Nodes& nodes, bool is
     return true;
   }
   const double delay_ms = is_active ? fault.fsync_delay_ms : 0;
-  for (const Peer* target : targets) {
+  for (Peer* target : targets) {
     FaultSwitches& switches = *target->switches;
     if (fault.action == kSlowDisk && target->group == PeerGroup::kCoordinators) {
       for (auto& [id, peer] : peers_) peer.switches->commit_delay = from_milliseconds(delay_ms);
@@ -226,6 +252,8 @@ bool ProcessFaults::set_switches(const Fault& fault, const Nodes& nodes, bool is
       switches.hangs_first_mix_thread = is_active;
     } else if (fault.action == kSlowCpu) {
       switches.cpu_load = is_active ? fault.cpu_load : 0;
+    } else if (fault.action == kStealCpu) {
+      target->stolen_cpu_fraction = is_active ? fault.cpu_fraction : 0;
     } else if (fault.action == kJumpClock) {
       switches.wall_clock_offset = switches.wall_clock_offset.load() +
                                    from_seconds(is_active ? fault.jump_s : -fault.jump_s);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <thread>
 
 #include "app/local_cluster/local_cluster.h"
 #include "harness/load/cluster.h"
@@ -39,7 +40,11 @@ class ProcessFaults {
     local_cluster::ManagedProcess* process = nullptr;
     std::shared_ptr<FaultSwitches> switches;
     bool is_killed = false;
+    bool is_paused = false;
     bool is_draining = false;
+    /// Of a steal_cpu fault, whose `staller` runs while the process is neither killed nor paused.
+    double stolen_cpu_fraction = 0;
+    std::jthread staller;
     std::string crash_description;
   };
 
@@ -52,6 +57,10 @@ class ProcessFaults {
   };
 
   Status insert_proxies();
+  /// Calls `change`, which may signal or restart `nodes`, while no staller signals them.
+  Status change_without_stallers(const Nodes& nodes, const std::function<Status()>& change);
+  Status start_fault(const workload::Fault& fault, const Nodes& nodes);
+  Status end_fault(const workload::Fault& fault, const Nodes& nodes);
   /// A coordinator yields its etcd member too.
   std::vector<Peer*> find_peers(const Nodes& nodes);
   /// Handles the faults that FaultSwitches carry, and returns false for the others.

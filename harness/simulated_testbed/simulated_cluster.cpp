@@ -2,6 +2,7 @@
 
 #include "coordinator/coordinator.h"
 #include "harness/load/fault_injector.h"
+#include "harness/load/stolen_cpu.h"
 #include "harness/simulated_testbed/mix_thread.h"
 #include "harness/simulated_testbed/null_engine.h"
 #include "store/replica/store_node.h"
@@ -154,6 +155,19 @@ void SimulatedCluster::drain_node(NodeRef node) {
   });
 }
 
+Detached SimulatedCluster::steal_cpu(const Fault& fault, NodeRef node) {
+  SeededRandom random = simulation_.world.create_random_stream("stolen CPU " + node.get_id());
+  Machine& machine = machines_.at(node);
+  machine.steal_fault = &fault;
+  while (true) {
+    const load::StolenCpuCycle cycle = load::draw_stolen_cpu_cycle(random, fault.cpu_fraction);
+    co_await supervisor_.sleep_for(cycle.run_time);
+    if (machine.steal_fault != &fault) co_return;
+    for (Process* process : get_processes(node)) process->stall_for(cycle.stall_time);
+    co_await supervisor_.sleep_for(cycle.stall_time);
+  }
+}
+
 Status SimulatedCluster::damage_disk(FaultAction action, Machine& machine) {
   bool has_data = true;
   if (action == FaultAction::kWipe) {
@@ -189,6 +203,9 @@ Status SimulatedCluster::apply_to_node(const Fault& fault, NodeRef node) {
     case FaultAction::kSlowCpu:
       for (MixThread& thread : machine.server->mix_threads) thread.cpu_load = fault.cpu_load;
       break;
+    case FaultAction::kStealCpu:
+      steal_cpu(fault, node);
+      break;
     case FaultAction::kSlowDisk:
       set_sync_delay(node, from_milliseconds(fault.fsync_delay_ms));
       break;
@@ -221,6 +238,9 @@ void SimulatedCluster::undo_on_node(const Fault& fault, NodeRef node) {
     case FaultAction::kSlowCpu:
       if (!machine.server) break;
       for (MixThread& thread : machine.server->mix_threads) thread.cpu_load = 0;
+      break;
+    case FaultAction::kStealCpu:
+      machine.steal_fault = nullptr;
       break;
     case FaultAction::kSlowDisk:
       return set_sync_delay(node, 0s);

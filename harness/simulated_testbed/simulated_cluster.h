@@ -47,11 +47,14 @@ class SimulatedCluster final : public load::Cluster {
     harness::SimulatedDisk disk;
     std::optional<harness::SimulatedDisk::Image> disk_copy;
     bool restarts_after_exit = false;
+    /// The steal_cpu fault in force, if any.
+    const workload::Fault* steal_fault = nullptr;
   };
 
   void start_node(load::NodeRef node);
   void start_mixer(Server& server);
   void drain_node(load::NodeRef node);
+  Detached steal_cpu(const workload::Fault& fault, load::NodeRef node);
   std::vector<Process*> get_processes(load::NodeRef node);
   void end_node(load::NodeRef node, void (Process::*end_process)());
   Status damage_disk(workload::FaultAction action, Machine& machine);

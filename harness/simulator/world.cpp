@@ -46,6 +46,8 @@ void Process::schedule_at_true_time(Time true_time, std::function<void()> callba
 
 void Process::run_callback(uint32_t slot) {
   if (!is_alive_) return;
+  if (world_.get_true_time() < stall_end_time_)
+    return world_.push_event(stall_end_time_, *this, slot);
   if (is_paused_) {
     overdue_slots_.push_back(slot);
     return;
@@ -72,6 +74,10 @@ void Process::resume() {
   for (const uint32_t slot : std::exchange(overdue_slots_, {})) {
     world_.push_event(Time::min(), *this, slot);
   }
+}
+
+void Process::stall_for(Duration duration) {
+  stall_end_time_ = std::max(stall_end_time_, world_.get_true_time() + duration);
 }
 
 SeededRandom World::create_random_stream(const std::string& name) {

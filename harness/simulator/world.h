@@ -39,6 +39,8 @@ class Process final : public Scheduler {
   /// Callbacks that become due while paused run, in order, after resume(). Clocks run on.
   void pause() { is_paused_ = true; }
   void resume();
+  /// Like a pause of `duration`, which pause() and resume() neither lengthen nor end.
+  void stall_for(Duration duration);
   void jump_wall_clock(Duration step) { wall_clock_offset_ += step; }
 
   [[nodiscard]] bool is_alive() const { return is_alive_; }
@@ -56,6 +58,8 @@ class Process final : public Scheduler {
   std::string host_;
   ClockError clock_error_;
   Duration wall_clock_offset_{};
+  /// In true time.
+  Time stall_end_time_ = Time::min();
   bool is_alive_ = true;
   bool is_paused_ = false;
   bool has_exited_ = false;

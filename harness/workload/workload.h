@@ -101,6 +101,7 @@ enum class FaultAction {
   kFlipBits,        ///< Kill, and flip bits in a store's data. Undo: restart.
   kTruncateFile,    ///< Kill, and cut a store's largest data file in half. Undo: restart.
   kSlowCpu,         ///< A mixer's mix threads run on, but each needs cpu_load more cores.
+  kStealCpu,        ///< A mixer is stalled for cpu_fraction of the time, 5 to 30 ms at once.
 };
 
 /// Returns the name that workload files use.
@@ -121,6 +122,7 @@ struct Fault {
   double fsync_delay_ms = 500;
   double jump_s = 0;
   double cpu_load = 2;
+  double cpu_fraction = 0.25;
 
   [[nodiscard]] std::string get_target_kind() const { return target.substr(0, target.find(':')); }
   [[nodiscard]] std::string get_target_selector() const {

@@ -25,7 +25,8 @@ constexpr std::array kFaultNames{"kill"sv,
                                  "restore_old_disk"sv,
                                  "flip_bits"sv,
                                  "truncate_file"sv,
-                                 "slow_cpu"sv};
+                                 "slow_cpu"sv,
+                                 "steal_cpu"sv};
 constexpr std::array kClientActionNames{"outage"sv,         "rebind"sv,        "change_link"sv,
                                         "crash"sv,          "suspend"sv,       "flood_packets"sv,
                                         "flood_commands"sv, "change_latency"sv};
@@ -196,6 +197,7 @@ void validate_target(const TableReader& reader, const Fault& fault, const Cluste
   switch (fault.action) {
     case FaultAction::kHangThread:
     case FaultAction::kSlowCpu:
+    case FaultAction::kStealCpu:
       return require_kind(kind == "mixer" || kind == "room");
     case FaultAction::kSlowDisk:
       return require_kind(kind == "store" || kind == "coordinator");
@@ -225,6 +227,7 @@ Fault read_fault(TableReader& reader, const Workload& workload) {
   reader.read_number("fsync_delay_ms", fault.fsync_delay_ms, kMilliseconds);
   reader.read_number("jump_s", fault.jump_s, {-1e8, 1e8});
   reader.read_number("cpu_load", fault.cpu_load, {0, 100});
+  reader.read_number("cpu_fraction", fault.cpu_fraction, {0.001, 0.99});
   reader.reject_unknown_keys();
   for (const char* key : {"at_s", "action", "target"}) reader.require_key(key);
   if (fault.action == FaultAction::kJumpClock) reader.require_key("jump_s");
