@@ -1,0 +1,1 @@
+cuckoo_add_module(spool DEPENDS cuckoo_protocol Boost::headers TEST_DEPENDS cuckoo_simulator)

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "base/frame.h"
+
+namespace cuckoo::spool {
+
+/// Learns what becomes of the recorded frames of one run of an app.
+class FrameObserver {
+ public:
+  virtual ~FrameObserver() = default;
+  /// Exactly one of these two follows for each frame. A frame is abandoned only if the servers
+  /// refuse it for good.
+  virtual void on_frame_saved(Stamp /*stamp*/) {}
+  virtual void on_frame_abandoned(Stamp /*stamp*/) {}
+  /// The servers have saved the declaration of what the run captured for this take.
+  virtual void on_take_declared(uint32_t /*take_number*/) {}
+};
+
+}  // namespace cuckoo::spool

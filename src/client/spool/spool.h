@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+
+#include "base/random.h"
+#include "base/scheduler.h"
+#include "client/spool/spooled_take.h"
+
+namespace cuckoo::spool {
+
+/// With the delay of a frame on its way to the spool, this bounds what a kill loses.
+inline constexpr Duration kCheckpointInterval = 400ms;
+/// About four hours of one singer.
+inline constexpr size_t kDefaultMaxBytes = 128 << 20;
+
+/// Sends one request to the coordinators. It resolves in bounded time.
+using UploadFunction = std::function<Future<Result<pb::UploadResponse>>(
+    const std::string& upload_token, const pb::UploadRequest& request)>;
+
+struct SpoolOptions {
+  /// Must outlive the spool. Null: frames are held only in memory.
+  SpoolStorage* storage = nullptr;
+  /// Frames past this limit are held only in memory. No frame is ever evicted.
+  size_t max_bytes = kDefaultMaxBytes;
+  /// Returns the observer, or null, for the recovered frames of the run with `instance_id`.
+  std::function<FrameObserver*(uint64_t instance_id)> find_recovery_observer;
+};
+
+struct SpoolStatus {
+  FrameTotals totals;
+  uint64_t unsaved_count = 0;
+  /// Takes with unsaved frames or an unsaved declaration.
+  size_t pending_take_count = 0;
+  /// The failure of the last upload, which will be retried.
+  Status upload_status;
+  /// An error while some unsaved frames are only in memory although there is a storage.
+  Status storage_status;
+};
+
+/// Holds a device's recorded frames until the servers have saved them, copies them to a storage,
+/// and uploads those that the mixers do not save, including those of earlier runs of the app.
+/// Single-threaded; it may be destroyed while the scheduler runs on, which is like a kill.
+class Spool {
+ public:
+  virtual ~Spool() = default;
+
+  /// The result must not be used after the spool is destroyed.
+  virtual std::shared_ptr<SpooledTake> open_take(TakeId take_id, uint64_t instance_id,
+                                                 const std::string& upload_token) = 0;
+  /// Calls SpooledTake::release_for_upload(), and starts uploading.
+  virtual void release_take(SpooledTake& take) = 0;
+  /// Passes everything to the storage now. Call it before an orderly exit.
+  virtual void write_checkpoints() = 0;
+  [[nodiscard]] virtual SpoolStatus get_status() const = 0;
+};
+
+/// Starts uploading what the storage holds. The references must outlive the spool.
+std::shared_ptr<Spool> create_spool(Scheduler& scheduler, Random& random, UploadFunction upload,
+                                    const SpoolOptions& options = {});
+
+}  // namespace cuckoo::spool

@@ -1,0 +1,118 @@
+#include "client/spool/spool_format.h"
+
+#include <fmt/core.h>
+
+#include <boost/crc.hpp>
+#include <charconv>
+
+#include "protocol/capture.h"
+#include "protocol/wire.h"
+
+namespace cuckoo::spool {
+namespace {
+
+constexpr std::string_view kRecordMarker = "CKS1";
+constexpr uint8_t kFrameRecord = 1;
+constexpr uint8_t kCheckpointRecord = 2;
+constexpr size_t kRecordHeaderBytes = kRecordMarker.size() + 9;
+/// Holds a declaration of kMaxDeclaredRanges. It also bounds the work per damaged record.
+constexpr size_t kMaxBodyBytes = 96 << 10;
+constexpr size_t kLogIdDigits = 16;
+
+uint32_t compute_record_checksum(uint64_t log_id, uint8_t type, ByteSpan body) {
+  const auto size = static_cast<uint32_t>(body.size());
+  boost::crc_32_type crc;
+  for (const ByteSpan part :
+       {get_object_bytes(log_id), get_object_bytes(type), get_object_bytes(size), body}) {
+    crc.process_bytes(part.data(), part.size());
+  }
+  return crc.checksum();
+}
+
+void append_record(uint64_t log_id, uint8_t type, ByteSpan body, std::string& bytes) {
+  std::array<uint8_t, kRecordHeaderBytes> buffer{};
+  protocol::WireWriter header(buffer);
+  header.transfer(compute_record_checksum(log_id, type, body), type,
+                  static_cast<uint32_t>(body.size()));
+  bytes.append(kRecordMarker)
+      .append(as_string_view(header.get_written()))
+      .append(as_string_view(body));
+}
+
+void parse_frame_body(ByteSpan body, RecoveredLog& log) {
+  protocol::WireReader reader(body);
+  Stamp stamp;
+  reader.transfer(stamp.segment, stamp.frame_index);
+  const ByteSpan payload = reader.get_remaining();
+  if (!reader.is_valid() || payload.empty() || payload.size() > kMaxPayloadBytes ||
+      stamp.segment == 0 || stamp.frame_index >= protocol::kMaxCapturedFrameIndex)
+    return;
+  log.payloads.try_emplace(stamp, as_string_view(payload));
+  log.files.back().last_stamp = std::max(log.files.back().last_stamp, stamp);
+}
+
+void parse_records(uint64_t log_id, std::string_view content, RecoveredLog& log) {
+  for (size_t offset = 0; (offset = content.find(kRecordMarker, offset)) != std::string::npos;) {
+    protocol::WireReader reader(as_byte_span(content.substr(offset + kRecordMarker.size())));
+    uint32_t checksum = 0;
+    uint8_t type = 0;
+    uint32_t size = 0;
+    reader.transfer(checksum, type, size);
+    const ByteSpan rest = reader.get_remaining();
+    if (!reader.is_valid() || size > std::min(rest.size(), kMaxBodyBytes) ||
+        checksum != compute_record_checksum(log_id, type, rest.first(size))) {
+      ++offset;
+      continue;
+    }
+    offset += kRecordHeaderBytes + size;
+    if (type == kFrameRecord) parse_frame_body(rest.first(size), log);
+    pb::SpoolCheckpoint checkpoint;
+    if (type == kCheckpointRecord && checkpoint.ParseFromArray(rest.data(), static_cast<int>(size)))
+      log.checkpoint = std::move(checkpoint);
+  }
+}
+
+std::optional<std::pair<uint64_t, uint32_t>> parse_file_name(std::string_view name) {
+  if (name.size() <= kLogIdDigits) return std::nullopt;
+  std::pair<uint64_t, uint32_t> key;
+  std::from_chars(name.data(), name.data() + kLogIdDigits, key.first, 16);
+  std::from_chars(name.data() + kLogIdDigits + 1, name.data() + name.size(), key.second, 16);
+  return format_file_name(key.first, key.second) == name ? std::optional(key) : std::nullopt;
+}
+
+}  // namespace
+
+std::string format_file_name(uint64_t log_id, uint32_t file_index) {
+  return fmt::format("{:016x}-{:08x}", log_id, file_index);
+}
+
+void append_frame_record(uint64_t log_id, Stamp stamp, ByteSpan payload, std::string& bytes) {
+  std::array<uint8_t, 2 * sizeof(uint32_t) + kMaxPayloadBytes> body;
+  protocol::WireWriter writer(body);
+  writer.transfer(stamp.segment, stamp.frame_index);
+  const size_t position_size = writer.get_written().size();
+  CUCKOO_CHECK(payload.size() <= kMaxPayloadBytes);
+  std::ranges::copy(payload, body.begin() + position_size);
+  append_record(log_id, kFrameRecord, ByteSpan(body).first(position_size + payload.size()), bytes);
+}
+
+void append_checkpoint_record(uint64_t log_id, const pb::SpoolCheckpoint& checkpoint,
+                              std::string& bytes) {
+  append_record(log_id, kCheckpointRecord, as_byte_span(checkpoint.SerializeAsString()), bytes);
+}
+
+std::map<uint64_t, RecoveredLog> parse_logs(const std::vector<SpoolFile>& files) {
+  std::map<std::pair<uint64_t, uint32_t>, std::string_view> contents;
+  for (const SpoolFile& file : files) {
+    if (const auto key = parse_file_name(file.name)) contents[*key] = file.content;
+  }
+  std::map<uint64_t, RecoveredLog> logs;
+  for (const auto& [key, content] : contents) {
+    RecoveredLog& log = logs[key.first];
+    log.files.push_back({key.second, content.size()});
+    parse_records(key.first, content, log);
+  }
+  return logs;
+}
+
+}  // namespace cuckoo::spool

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/frame.h"
+#include "client/spool/spool.pb.h"
+#include "client/spool/spool_storage.h"
+
+// Spool format 1. One run's part of one take is a log, which consists of files named
+// "<log id>-<file index>", both hexadecimal. A file is a run of records:
+//
+//   "CKS1" | u32 CRC-32 | u8 type | u32 body size | body
+//
+// Integers are little-endian. The CRC covers the log id (u64) and everything after the CRC. A
+// frame's body is u32 segment, u32 frame index and the payload. A checkpoint's body is a
+// pb::SpoolCheckpoint, which replaces all earlier ones. A reader skips from a damaged record to the
+// next "CKS1", so damage costs only the records that it touches.
+
+namespace cuckoo::spool {
+
+/// No file that the spool writes is larger.
+inline constexpr size_t kMaxFileBytes = 1 << 20;
+
+std::string format_file_name(uint64_t log_id, uint32_t file_index);
+
+void append_frame_record(uint64_t log_id, Stamp stamp, ByteSpan payload, std::string& bytes);
+void append_checkpoint_record(uint64_t log_id, const pb::SpoolCheckpoint& checkpoint,
+                              std::string& bytes);
+
+struct LogFile {
+  uint32_t index = 0;
+  size_t byte_count = 0;
+  /// The highest stamp of its frames, without a take number.
+  Stamp last_stamp;
+};
+
+struct RecoveredLog {
+  /// By index.
+  std::vector<LogFile> files;
+  /// The newest intact one.
+  std::optional<pb::SpoolCheckpoint> checkpoint;
+  /// The stamps have no take number.
+  std::map<Stamp, std::string> payloads;
+};
+
+/// Returns the intact records by log id. Ignores files with other names.
+std::map<uint64_t, RecoveredLog> parse_logs(const std::vector<SpoolFile>& files);
+
+}  // namespace cuckoo::spool

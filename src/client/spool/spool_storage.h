@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/future.h"
+
+namespace cuckoo::spool {
+
+struct SpoolFile {
+  std::string name;
+  std::string content;
+};
+
+/// The files of one running app's spool. No call blocks, and calls take effect in order.
+class SpoolStorage {
+ public:
+  virtual ~SpoolStorage() = default;
+
+  /// Returns the files that ended apps left behind. Call once, before any other function.
+  virtual std::vector<SpoolFile> take_recovered_files() = 0;
+  /// Creates the file if needed. Resolves once `bytes` are synced. A failure can leave a prefix.
+  virtual Future<Status> append_to_file(const std::string& name, std::string bytes) = 0;
+  virtual void remove_file(const std::string& name) = 0;
+};
+
+}  // namespace cuckoo::spool

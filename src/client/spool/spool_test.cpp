@@ -1,0 +1,327 @@
+#include "client/spool/spool.h"
+
+#include <gmock/gmock.h>
+
+#include "client/spool/memory_storage.h"
+#include "harness/simulator/world.h"
+#include "protocol/capture.h"
+
+namespace cuckoo::spool {
+namespace {
+
+constexpr TakeId kTakeId{7, 3};
+constexpr uint32_t kSegment = 3;
+
+std::string make_payload(uint32_t frame_index) {
+  return std::string(kNominalPayloadBytes - 8, 'x') + "CKS1" + std::to_string(frame_index);
+}
+
+/// Writes a prefix of each append and then fails, while `is_full` is set.
+class FillingStorage final : public MemoryStorage {
+ public:
+  Future<Status> append_to_file(const std::string& name, std::string bytes) override {
+    if (!is_full) return MemoryStorage::append_to_file(name, std::move(bytes));
+    files[name] += bytes.substr(0, 100);
+    return make_ready_future<Status>(Error{ErrorCode::kUnavailable, "no space left on device"});
+  }
+  [[nodiscard]] size_t get_byte_count() const {
+    size_t count = 0;
+    for (const auto& [name, content] : files) count += content.size();
+    return count;
+  }
+
+  bool is_full = false;
+};
+
+class SpoolTest : public testing::Test {
+ protected:
+  /// Kills the running app, if there is one.
+  void launch_app() {
+    take.reset();
+    spool = create_spool(process, world.get_random(),
+                         std::bind_front(&SpoolTest::receive_upload, this), options);
+  }
+
+  void begin_take() {
+    launch_app();
+    take = spool->open_take(kTakeId, 99, "token");
+  }
+
+  /// A mixer saves each frame `save_delay_frames` later, unless that is 0.
+  void capture_frames(uint32_t count, uint32_t save_delay_frames = 0) {
+    for (const uint32_t end = frame_count + count; frame_count < end; ++frame_count) {
+      take->add_frame({kSegment, frame_count, kTakeId.number},
+                      as_byte_span(make_payload(frame_count)));
+      if (save_delay_frames != 0 && frame_count >= save_delay_frames) {
+        const uint32_t frame_index = frame_count - save_delay_frames;
+        stem[frame_index] = make_payload(frame_index);
+        take->mark_saved({kSegment, frame_index, kTakeId.number});
+      }
+      world.run_for(kFrameDuration);
+    }
+  }
+
+  void release_whole_take() {
+    take->close_take();
+    spool->release_take(*take);
+  }
+
+  SpoolStatus wait_for_uploads() {
+    EXPECT_TRUE(world.run_until([&] { return spool->get_status().pending_take_count == 0; }, 600s));
+    world.run_for(kCheckpointInterval);
+    EXPECT_THAT(storage.files, testing::IsEmpty());
+    return spool->get_status();
+  }
+
+  /// True if the stem has exactly the declared content in the declared ranges.
+  bool is_stem_complete() {
+    uint64_t hash_sum = 0;
+    for (const pb::FrameRange& range : declaration.ranges()) {
+      for (uint32_t offset = 0; offset < range.frame_count(); ++offset) {
+        const auto frame = stem.find(range.first_frame_index() + offset);
+        if (frame == stem.end()) return false;
+        hash_sum += protocol::hash_frame(kSegment, frame->first, as_byte_span(frame->second));
+      }
+    }
+    return declaration.version() > 0 && hash_sum == declaration.frame_hash_sum();
+  }
+
+  Future<Result<pb::UploadResponse>> receive_upload(const std::string& token,
+                                                    const pb::UploadRequest& request) {
+    EXPECT_EQ(token, "token");
+    EXPECT_TRUE(protocol::parse_upload(as_byte_span(request.SerializeAsString())));
+    if (const auto code = choose_error(request)) co_return Error{*code, "refused by the test"};
+    pb::UploadResponse response;
+    for (const pb::UploadRequest::Run& run : request.runs()) {
+      for (int offset = 0; offset < run.payloads_size(); ++offset) {
+        const uint32_t frame_index = run.first_frame_index() + offset;
+        EXPECT_EQ(run.payloads(offset), make_payload(frame_index));
+        if (is_refused(frame_index)) {
+          protocol::append_position(*response.mutable_refused_ranges(), kSegment, frame_index);
+        } else {
+          stem[frame_index] = run.payloads(offset);
+        }
+      }
+    }
+    if (request.declaration().version() > declaration.version())
+      declaration = request.declaration();
+    co_return response;
+  }
+
+  void fail_uploads(std::optional<ErrorCode> code) {
+    choose_error = [code](const pb::UploadRequest&) { return code; };
+  }
+
+  simulator::World world;
+  simulator::Process& process = world.create_process("phone", {});
+  FillingStorage storage;
+  SpoolOptions options{.storage = &storage};
+  std::shared_ptr<Spool> spool;
+  std::shared_ptr<SpooledTake> take;
+  uint32_t frame_count = 0;
+
+  std::function<std::optional<ErrorCode>(const pb::UploadRequest&)> choose_error =
+      [](const pb::UploadRequest&) { return std::nullopt; };
+  std::function<bool(uint32_t)> is_refused = [](uint32_t) { return false; };
+  std::map<uint32_t, std::string> stem;
+  pb::CaptureDeclaration declaration;
+};
+
+TEST_F(SpoolTest, AKillLosesAtMostOneCheckpointInterval) {
+  for (uint32_t offline_frame_count = 500; offline_frame_count < 525; ++offline_frame_count) {
+    frame_count = 0;
+    stem.clear();
+    declaration.Clear();
+    begin_take();
+    capture_frames(1000, 10);
+    capture_frames(offline_frame_count);
+    launch_app();
+    EXPECT_TRUE(wait_for_uploads().totals.loss);
+    EXPECT_GE(stem.size(), frame_count - kCheckpointInterval / kFrameDuration);
+    EXPECT_EQ(stem.rbegin()->first + 1, stem.size());
+    EXPECT_TRUE(is_stem_complete());
+  }
+}
+
+TEST_F(SpoolTest, UploadsFromMemoryWithoutAStorage) {
+  options.storage = nullptr;
+  begin_take();
+  capture_frames(1200);
+  release_whole_take();
+  EXPECT_EQ(wait_for_uploads().totals.saved_count, 1200);
+  EXPECT_EQ(stem.size(), 1200);
+  EXPECT_TRUE(is_stem_complete());
+}
+
+TEST_F(SpoolTest, ResumesAnUploadThroughKillsAndErrors) {
+  begin_take();
+  capture_frames(5000);
+  spool->write_checkpoints();
+  SeededRandom random(1);
+  choose_error = [&](const pb::UploadRequest&) -> std::optional<ErrorCode> {
+    constexpr std::array kCodes{ErrorCode::kUnavailable,     ErrorCode::kUnknownOutcome,
+                                ErrorCode::kUnauthenticated, ErrorCode::kNotFound,
+                                ErrorCode::kRateLimited,     ErrorCode::kInternal};
+    if (random.draw_fraction() < 0.5) return std::nullopt;
+    return kCodes[random.draw_index(kCodes.size())];
+  };
+  int launch_count = 0;
+  for (; !storage.files.empty() && launch_count < 1000; ++launch_count) {
+    launch_app();
+    world.run_for(from_seconds(random.draw_fraction()));
+    EXPECT_TRUE(spool->get_status().totals.loss);
+  }
+  EXPECT_GT(launch_count, 3);
+  EXPECT_EQ(stem.size(), 5000);
+  EXPECT_TRUE(is_stem_complete());
+}
+
+TEST_F(SpoolTest, SendsSmallerRequestsOnASlowLink) {
+  begin_take();
+  capture_frames(600);
+  choose_error = [](const pb::UploadRequest& request) {
+    return request.ByteSizeLong() > 8000 ? std::optional(ErrorCode::kUnknownOutcome) : std::nullopt;
+  };
+  release_whole_take();
+  EXPECT_EQ(wait_for_uploads().totals.saved_count, 600);
+}
+
+TEST_F(SpoolTest, DamageLosesOnlyTheRecordsThatItTouchesAndIsReported) {
+  begin_take();
+  capture_frames(1000);
+  spool->write_checkpoints();
+  const auto intact_files = storage.files;
+  ASSERT_GT(intact_files.size(), 2);
+  SeededRandom random(1);
+  int loss_count = 0;
+  for (int trial = 0; trial < 200; ++trial) {
+    storage.files = intact_files;
+    std::string& content =
+        std::next(storage.files.begin(), random.draw_index(intact_files.size()))->second;
+    // Every fourth trial hits the last record, which is a checkpoint.
+    const size_t offset = trial % 4 == 0 ? content.size() - 1 : random.draw_index(content.size());
+    content[offset] ^= static_cast<char>(1 << random.draw_index(8));
+    stem.clear();
+    declaration.Clear();
+    launch_app();
+    const FrameTotals totals = wait_for_uploads().totals;
+    ASSERT_GE(stem.size(), 999);
+    EXPECT_EQ(totals.abandoned_count, 1000 - stem.size());
+    EXPECT_EQ(totals.loss.has_error(ErrorCode::kDataLoss), stem.size() < 1000);
+    EXPECT_EQ(is_stem_complete(), stem.size() == 1000);
+    loss_count += totals.loss ? 0 : 1;
+  }
+  EXPECT_GT(loss_count, 100);
+}
+
+TEST_F(SpoolTest, ATornAppendKeepsEveryWholeRecord) {
+  begin_take();
+  capture_frames(100);
+  spool->write_checkpoints();
+  const auto [name, content] = *storage.files.begin();
+  for (size_t size = 0; size < content.size(); size += 37) {
+    storage.files = {{name, content.substr(0, size)}};
+    size_t whole_count = 0;
+    while (content.find(make_payload(whole_count)) <
+           size + 1 - std::min(size + 1, make_payload(whole_count).size()))
+      ++whole_count;
+    stem.clear();
+    declaration.Clear();
+    launch_app();
+    EXPECT_TRUE(wait_for_uploads().totals.loss) << size;
+    EXPECT_EQ(stem.size(), whole_count) << size;
+    EXPECT_TRUE(whole_count == 0 || is_stem_complete()) << size;
+  }
+}
+
+TEST_F(SpoolTest, StaysSmallWhileTheMixersSave) {
+  begin_take();
+  for (int second = 0; second < 600; ++second) {
+    capture_frames(50, 15);
+    ASSERT_LT(storage.get_byte_count(), 80'000);
+  }
+}
+
+TEST_F(SpoolTest, KeepsItsLimitAndUploadsTheRestFromMemory) {
+  options.max_bytes = 512 << 10;
+  begin_take();
+  capture_frames(15'000);
+  EXPECT_LE(storage.get_byte_count(), options.max_bytes);
+  EXPECT_TRUE(spool->get_status().storage_status.has_error(ErrorCode::kNoCapacity));
+  const auto full_files = storage.files;
+  release_whole_take();
+  EXPECT_TRUE(wait_for_uploads().totals.loss);
+  EXPECT_EQ(stem.size(), 15'000);
+
+  // After a kill instead, the frames past the limit are reported as lost.
+  storage.files = full_files;
+  stem.clear();
+  launch_app();
+  EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kDataLoss));
+  EXPECT_GT(stem.size(), 2000);
+}
+
+TEST_F(SpoolTest, CatchesUpAfterFailedWrites) {
+  begin_take();
+  capture_frames(100);
+  storage.is_full = true;
+  capture_frames(3000);
+  EXPECT_FALSE(spool->get_status().storage_status);
+  storage.is_full = false;
+  world.run_for(5 * kCheckpointInterval);
+  EXPECT_TRUE(spool->get_status().storage_status);
+  launch_app();
+  EXPECT_TRUE(wait_for_uploads().totals.loss);
+  EXPECT_EQ(stem.size(), 3100);
+}
+
+TEST_F(SpoolTest, RefusedFramesAreAnErrorAndLeaveTheDeclaration) {
+  begin_take();
+  capture_frames(700);
+  is_refused = [](uint32_t frame_index) { return frame_index >= 480 && frame_index < 530; };
+  release_whole_take();
+  const FrameTotals totals = wait_for_uploads().totals;
+  EXPECT_EQ(totals.saved_count, 650);
+  EXPECT_THAT(totals.loss.error().message, testing::HasSubstr("50 frames"));
+  EXPECT_TRUE(is_stem_complete());
+}
+
+TEST_F(SpoolTest, ADeletedTakeIsAnError) {
+  begin_take();
+  capture_frames(700);
+  fail_uploads(ErrorCode::kPermissionDenied);
+  release_whole_take();
+  const FrameTotals totals = wait_for_uploads().totals;
+  EXPECT_EQ(totals.abandoned_count, 700);
+  EXPECT_THAT(totals.loss.error().message, testing::HasSubstr("refused by the test"));
+}
+
+TEST_F(SpoolTest, GivesUpOnlyOnAnAnswerAfterTheUploadPeriod) {
+  begin_take();
+  capture_frames(100);
+  spool->write_checkpoints();
+  const auto count_unsaved_after = [&](Duration clock_jump, ErrorCode code) {
+    process.jump_wall_clock(clock_jump);
+    fail_uploads(code);
+    launch_app();
+    world.run_for(20s);
+    return spool->get_status().unsaved_count;
+  };
+  EXPECT_EQ(count_unsaved_after(protocol::kUploadPeriod, ErrorCode::kUnauthenticated), 100);
+  EXPECT_EQ(count_unsaved_after(48h, ErrorCode::kUnavailable), 100);
+  EXPECT_EQ(count_unsaved_after(0h, ErrorCode::kUnauthenticated), 0);
+  EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kDataLoss));
+}
+
+TEST(SpoolFormatTest, Version1IsUnchanged) {
+  std::string bytes;
+  append_frame_record(0x2a, {3, 5}, as_byte_span("abc"), bytes);
+  using namespace std::string_literals;
+  EXPECT_EQ(bytes, "CKS1\xf2\x22\x02\x27\x01\x0b\0\0\0\x03\0\0\0\x05\0\0\0"s + "abc");
+  EXPECT_EQ(parse_logs({{"000000000000002a-00000001", bytes}}).at(0x2a).payloads.at({3, 5}), "abc");
+  EXPECT_THAT(parse_logs({{"000000000000002b-00000001", bytes}}).at(0x2b).payloads,
+              testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace cuckoo::spool

@@ -1,0 +1,223 @@
+#include "client/spool/spooled_take.h"
+
+#include <fmt/core.h>
+
+#include "base/log.h"
+#include "protocol/capture.h"
+
+namespace cuckoo::spool {
+namespace {
+
+bool contains_stamp(const protocol::FrameRanges& ranges, Stamp stamp) {
+  return std::ranges::any_of(ranges, [&](const pb::FrameRange& range) {
+    return range.segment() == stamp.segment &&
+           stamp.frame_index - range.first_frame_index() < range.frame_count();
+  });
+}
+
+uint64_t count_frames_from(const protocol::FrameRanges& ranges, Stamp first) {
+  uint64_t count = 0;
+  for (const pb::FrameRange& range : ranges) {
+    if (range.segment() < first.segment) continue;
+    const uint32_t begin = std::max(range.first_frame_index(),
+                                    range.segment() == first.segment ? first.frame_index : 0);
+    count += range.frame_count() - std::min(range.frame_count(), begin - range.first_frame_index());
+  }
+  return count;
+}
+
+std::vector<Stamp> list_stamps(const pb::UploadRequest& request) {
+  std::vector<Stamp> stamps;
+  for (const pb::UploadRequest::Run& run : request.runs()) {
+    for (int offset = 0; offset < run.payloads_size(); ++offset)
+      stamps.push_back({run.segment(), run.first_frame_index() + offset});
+  }
+  return stamps;
+}
+
+}  // namespace
+
+void FrameTotals::record_loss(uint64_t frame_count, std::string_view cause) {
+  abandoned_count += frame_count;
+  loss = Error{ErrorCode::kDataLoss,
+               fmt::format("{} frames could not be saved: {}", abandoned_count, cause)};
+}
+
+SpooledTake::SpooledTake(FrameTotals& totals, pb::SpoolCheckpoint checkpoint,
+                         std::shared_ptr<TakeLog> log)
+    : totals_(totals),
+      end_stamp_{checkpoint.pending_segment(), checkpoint.pending_frame_index()},
+      checkpoint_(std::move(checkpoint)),
+      log_(std::move(log)) {}
+
+void SpooledTake::recover_frames(std::map<Stamp, std::string> payloads) {
+  const protocol::FrameRanges declared = checkpoint_.declaration().ranges();
+  uint64_t missing_count = count_frames_from(declared, end_stamp_);
+  Stamp declared_end;
+  if (!declared.empty()) {
+    const pb::FrameRange& last = *declared.rbegin();
+    declared_end = {last.segment(), last.first_frame_index() + last.frame_count()};
+  }
+  payloads.erase(payloads.begin(), payloads.lower_bound(end_stamp_));
+  for (auto& [stamp, payload] : payloads) {
+    if (stamp >= declared_end) {
+      // Its checkpoint is torn or damaged.
+      add_frame(stamp, as_byte_span(payload));
+    } else if (contains_stamp(declared, stamp)) {
+      --missing_count;
+      ++unsaved_count_;
+      frames_.push_back({.stamp = stamp, .payload = std::move(payload)});
+    }
+  }
+  end_stamp_ = std::max(end_stamp_, declared_end);
+  if (missing_count > 0) record_loss(missing_count, "the spool was full, unwritable or damaged");
+  is_closed_ = true;
+  release_for_upload();
+  has_changed_ = false;
+}
+
+void SpooledTake::set_upload_token(const std::string& upload_token) {
+  checkpoint_.set_upload_token(upload_token);
+  has_changed_ = true;
+}
+
+void SpooledTake::add_frame(Stamp stamp, ByteSpan payload) {
+  // One range past the limit, so that the servers refuse the declaration as a whole.
+  if (checkpoint_.declaration().ranges_size() <= protocol::kMaxDeclaredRanges)
+    protocol::add_declared_frame(*checkpoint_.mutable_declaration(), stamp, payload);
+  frames_.push_back({.stamp = {stamp.segment, stamp.frame_index},
+                     .payload = std::string(as_string_view(payload))});
+  ++unsaved_count_;
+  end_stamp_ = {stamp.segment, stamp.frame_index + 1};
+  has_changed_ = true;
+}
+
+void SpooledTake::close_take() {
+  if (std::exchange(is_closed_, true)) return;
+  // Outranks what a relaunch would declare from an earlier checkpoint.
+  checkpoint_.mutable_declaration()->set_version(checkpoint_.declaration().version() + 1);
+  has_changed_ = true;
+}
+
+void SpooledTake::mark_saved(Stamp stamp) {
+  if (protocol::is_declaration(stamp)) {
+    if (!is_released_) mark_declared();
+  } else if (PendingFrame* frame = find_unsaved_frame({stamp.segment, stamp.frame_index})) {
+    settle_frame(*frame, true);
+    remove_settled_frames();
+  }
+}
+
+void SpooledTake::release_for_upload() {
+  released_end_ = end_stamp_;
+  is_released_ = is_closed_;
+}
+
+pb::UploadRequest SpooledTake::make_upload(size_t max_frame_count) const {
+  pb::UploadRequest request;
+  request.set_take_number(checkpoint_.take_number());
+  if (frames_.empty()) *request.mutable_declaration() = checkpoint_.declaration();
+  Stamp run_end;
+  for (const PendingFrame& frame : frames_) {
+    if (frame.stamp >= released_end_ || max_frame_count-- == 0) break;
+    if (frame.is_settled) continue;
+    if (frame.stamp != run_end) {
+      pb::UploadRequest::Run& run = *request.add_runs();
+      run.set_segment(frame.stamp.segment);
+      run.set_first_frame_index(frame.stamp.frame_index);
+    }
+    request.mutable_runs()->rbegin()->add_payloads(frame.payload);
+    run_end = {frame.stamp.segment, frame.stamp.frame_index + 1};
+  }
+  return request;
+}
+
+void SpooledTake::finish_upload(const pb::UploadRequest& request,
+                                const pb::UploadResponse& response) {
+  pb::CaptureDeclaration& declaration = *checkpoint_.mutable_declaration();
+  uint64_t refused_count = 0;
+  for (const Stamp stamp : list_stamps(request)) {
+    PendingFrame* frame = find_unsaved_frame(stamp);
+    if (frame == nullptr) continue;
+    const bool is_refused = contains_stamp(response.refused_ranges(), stamp);
+    if (is_refused) {
+      ++refused_count;
+      protocol::remove_declared_frame(declaration, stamp, as_byte_span(frame->payload));
+    }
+    settle_frame(*frame, !is_refused);
+  }
+  if (refused_count > 0) {
+    // Also outranks a final declaration that a mixer saved after this log's last checkpoint.
+    declaration.set_version(declaration.version() + 2);
+    checkpoint_.set_is_declared(false);
+    record_loss(refused_count, "the singer was muted, had left or was removed at their positions");
+  }
+  remove_settled_frames();
+  if (request.has_declaration()) mark_declared();
+}
+
+void SpooledTake::abandon_upload(const pb::UploadRequest& request, std::string_view cause) {
+  if (request.has_declaration()) {
+    log_warning("the declaration for take {} was refused: {}", format_take_id(get_id()), cause);
+    checkpoint_.set_is_declared(true);
+    has_changed_ = true;
+    return;
+  }
+  // They stay in the declaration, so that the take does not call itself complete without them.
+  uint64_t abandoned_count = 0;
+  for (const Stamp stamp : list_stamps(request)) {
+    if (PendingFrame* frame = find_unsaved_frame(stamp)) {
+      settle_frame(*frame, false);
+      ++abandoned_count;
+    }
+  }
+  if (abandoned_count > 0) record_loss(abandoned_count, cause);
+  remove_settled_frames();
+}
+
+void SpooledTake::write_checkpoint(WallTime now) {
+  if (!is_closed_) checkpoint_.set_captured_unix_ms(to_unix_ms(now));
+  if (!log_) return;
+  if (std::exchange(has_changed_, false) || log_->is_behind()) {
+    const Stamp pending = frames_.empty() ? end_stamp_ : frames_.front().stamp;
+    checkpoint_.set_pending_segment(pending.segment);
+    checkpoint_.set_pending_frame_index(pending.frame_index);
+    // For a finished take too: after a kill between two removals, the rest must show no loss.
+    log_->write_checkpoint(frames_, checkpoint_);
+  }
+  if (is_finished()) std::exchange(log_, nullptr)->remove_files();
+}
+
+PendingFrame* SpooledTake::find_unsaved_frame(Stamp stamp) {
+  if (frames_.empty()) return nullptr;
+  const auto frame = frames_.front().stamp == stamp
+                         ? frames_.begin()
+                         : std::ranges::lower_bound(frames_, stamp, {}, &PendingFrame::stamp);
+  return frame != frames_.end() && frame->stamp == stamp && !frame->is_settled ? &*frame : nullptr;
+}
+
+void SpooledTake::settle_frame(PendingFrame& frame, bool is_saved) {
+  frame.is_settled = true;
+  --unsaved_count_;
+  if (is_saved) ++totals_.saved_count;
+  if (observer_ == nullptr) return;
+  const Stamp stamp{frame.stamp.segment, frame.stamp.frame_index, checkpoint_.take_number()};
+  is_saved ? observer_->on_frame_saved(stamp) : observer_->on_frame_abandoned(stamp);
+}
+
+void SpooledTake::remove_settled_frames() {
+  while (!frames_.empty() && frames_.front().is_settled) frames_.pop_front();
+  has_changed_ = true;
+}
+
+void SpooledTake::mark_declared() {
+  checkpoint_.set_is_declared(true);
+  has_changed_ = true;
+  if (observer_ != nullptr) observer_->on_take_declared(checkpoint_.take_number());
+}
+
+void SpooledTake::record_loss(uint64_t frame_count, std::string_view cause) {
+  totals_.record_loss(frame_count, fmt::format("take {}: {}", format_take_id(get_id()), cause));
+}
+
+}  // namespace cuckoo::spool

@@ -1,0 +1,87 @@
+#pragma once
+
+#include "base/ids.h"
+#include "client/spool/frame_observer.h"
+#include "client/spool/take_log.h"
+
+namespace cuckoo::spool {
+
+/// Over all takes of a spool, recovered ones included.
+struct FrameTotals {
+  uint64_t saved_count = 0;
+  uint64_t abandoned_count = 0;
+  /// kDataLoss once a frame has been given up.
+  Status loss;
+
+  void record_loss(uint64_t frame_count, std::string_view cause);
+};
+
+/// What one run of the app captured for one take: its declaration, and the frames that are not
+/// saved yet. The mixers save both, unless they are released for upload.
+class SpooledTake {
+ public:
+  /// `log` is null if the spool has no storage.
+  SpooledTake(FrameTotals& totals, pb::SpoolCheckpoint checkpoint, std::shared_ptr<TakeLog> log);
+
+  /// Adds the frames of a log, counts the declared ones that it lacks as lost, and releases all.
+  void recover_frames(std::map<Stamp, std::string> payloads);
+
+  void set_observer(FrameObserver* observer) { observer_ = observer; }
+  void set_upload_token(const std::string& upload_token);
+
+  /// Requires !is_closed(), and a stamp above all earlier ones.
+  void add_frame(Stamp stamp, ByteSpan payload);
+  /// Makes the declaration final.
+  void close_take();
+  /// A mixer has saved the frame, or with a declaration's stamp, the declaration.
+  void mark_saved(Stamp stamp);
+  /// The mixers will not save the frames added so far, nor the declaration if the take is closed.
+  void release_for_upload();
+
+  [[nodiscard]] TakeId get_id() const { return {checkpoint_.room_id(), checkpoint_.take_number()}; }
+  [[nodiscard]] const pb::SpoolCheckpoint& get_checkpoint() const { return checkpoint_; }
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
+  [[nodiscard]] bool has_released_frames() const {
+    return !frames_.empty() && frames_.front().stamp < released_end_;
+  }
+  [[nodiscard]] bool is_released() const { return is_released_; }
+  [[nodiscard]] bool is_finished() const {
+    return is_closed_ && frames_.empty() && checkpoint_.is_declared();
+  }
+  [[nodiscard]] size_t get_unsaved_count() const { return unsaved_count_; }
+
+  [[nodiscard]] bool needs_upload() const {
+    return has_released_frames() || (is_released_ && !is_finished());
+  }
+  /// Requires needs_upload(). Has the oldest released frames, or after those the declaration.
+  [[nodiscard]] pb::UploadRequest make_upload(size_t max_frame_count) const;
+  void finish_upload(const pb::UploadRequest& request, const pb::UploadResponse& response);
+  /// Gives up everything that `request` had, because the servers will never accept it.
+  void abandon_upload(const pb::UploadRequest& request, std::string_view cause);
+
+  /// Does nothing if the log is up to date. Removes the log of a finished take.
+  void write_checkpoint(WallTime now);
+
+ private:
+  PendingFrame* find_unsaved_frame(Stamp stamp);
+  void settle_frame(PendingFrame& frame, bool is_saved);
+  void remove_settled_frames();
+  void mark_declared();
+  void record_loss(uint64_t frame_count, std::string_view cause);
+
+  FrameTotals& totals_;
+  FrameObserver* observer_ = nullptr;
+  std::deque<PendingFrame> frames_;
+  size_t unsaved_count_ = 0;
+  /// Follows the newest frame.
+  Stamp end_stamp_;
+  /// The frames before this one are to be uploaded.
+  Stamp released_end_;
+  bool is_closed_ = false;
+  bool is_released_ = false;
+  bool has_changed_ = true;
+  pb::SpoolCheckpoint checkpoint_;
+  std::shared_ptr<TakeLog> log_;
+};
+
+}  // namespace cuckoo::spool

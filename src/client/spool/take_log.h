@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "client/spool/spool_format.h"
+
+namespace cuckoo::spool {
+
+/// A captured frame that the spool still holds. Its stamp has no take number.
+struct PendingFrame {
+  Stamp stamp;
+  /// Saved or given up, but kept until all earlier frames are.
+  bool is_settled = false;
+  std::string payload;
+};
+
+/// The storage that all logs of a spool share.
+struct LogSpace {
+  SpoolStorage& storage;
+  size_t max_bytes = 0;
+  size_t used_bytes = 0;
+  /// An error while some pending frames exist only in memory.
+  Status status;
+};
+
+/// Writes one take's log, and removes the files that hold nothing pending.
+class TakeLog : public std::enable_shared_from_this<TakeLog> {
+ public:
+  /// `files` exist already, and hold every pending frame.
+  TakeLog(LogSpace& space, uint64_t id, std::vector<LogFile> files);
+
+  /// Appends the frames that the log lacks, as far as the space allows, and then `checkpoint`.
+  void write_checkpoint(const std::deque<PendingFrame>& frames,
+                        const pb::SpoolCheckpoint& checkpoint);
+  /// True if the last checkpoint failed or left frames out.
+  [[nodiscard]] bool is_behind() const { return is_behind_; }
+  void remove_files();
+
+ private:
+  struct Append {
+    uint32_t file_index = 0;
+    size_t byte_count = 0;
+    Stamp first_stamp;    ///< The log had every earlier frame before this append.
+    Stamp pending_stamp;  ///< That of the checkpoint.
+  };
+
+  void finish_append(const Append& append, const Status& status);
+  void set_space_status(Status status);
+  void remove_file(const LogFile& file);
+
+  LogSpace& space_;
+  const uint64_t id_;
+  std::vector<LogFile> files_;
+  /// The log has every pending frame before this one.
+  Stamp unwritten_stamp_;
+  bool is_behind_ = false;
+  Append last_synced_append_;
+};
+
+}  // namespace cuckoo::spool

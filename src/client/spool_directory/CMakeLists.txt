@@ -1,0 +1,1 @@
+cuckoo_add_module(spool_directory DEPENDS cuckoo_platform cuckoo_spool)
