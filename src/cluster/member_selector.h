@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/scheduler.h"
-#include "cluster/call_window.h"
+#include "base/semaphore.h"
 #include "cluster/key_value_store.h"
 
 namespace cuckoo::cluster {
@@ -35,17 +35,15 @@ class MemberSelector {
   Future<Result<T>> call(Sender<T> send_request, Idempotency idempotency,
                          Duration timeout = KeyValueStore::kTimeout) {
     const Time deadline = scheduler_.now() + timeout;
-    CallWindow& window = windows_[static_cast<size_t>(idempotency)];
-    if (!window.try_acquire_slot()) {
-      const bool has_slot = co_await window.wait_for_slot();
-      if (!has_slot) {
-        co_return Error{ErrorCode::kUnavailable,
-                        "etcd is unavailable: earlier calls are unanswered"};
-      }
-    }
+    Semaphore& window = windows_[static_cast<size_t>(idempotency)];
+    // A call that started with little of its timeout left would fail, and shrink the window
+    // further.
+    const bool has_permit = co_await window.acquire_permit(KeyValueStore::kTimeout / 2);
+    if (!has_permit)
+      co_return Error{ErrorCode::kUnavailable, "etcd is unavailable: earlier calls are unanswered"};
     Future<Result<T>> completion = call_until(deadline, std::move(send_request), idempotency);
     Result<T> reply = co_await completion;
-    window.release_slot();
+    window.release_permit();
     co_return reply;
   }
 
@@ -63,7 +61,11 @@ class MemberSelector {
 
       const bool is_unknown = reply.has_error(ErrorCode::kUnknownOutcome);
       const bool is_answered = !is_unknown && !reply.has_error(ErrorCode::kUnavailable);
-      for (CallWindow& window : windows_) window.record_attempt(is_answered);
+      for (Semaphore& window : windows_) {
+        const size_t size = window.get_permit_count();
+        window.set_permit_count(
+            std::clamp(is_answered ? size + 1 : size / 2, kMinWindowSize, kMaxWindowSize));
+      }
       if (is_answered) co_return reply;
       if (is_unknown && idempotency == Idempotency::kAtMostOnce) co_return reply;
       if (scheduler_.now() + 2 * kRetryDelay > deadline) {
@@ -108,6 +110,8 @@ class MemberSelector {
   [[nodiscard]] size_t get_node_count() const { return count_nodes_(); }
 
  private:
+  static constexpr size_t kMinWindowSize = 4;
+  static constexpr size_t kMaxWindowSize = 1024;
   /// Above the 650 ms commits with which commands must still apply in time.
   static constexpr Duration kMinAttemptTimeout = 700ms;
 
@@ -127,7 +131,10 @@ class MemberSelector {
 
   Scheduler& scheduler_;
   /// By Idempotency, so that slow writes cannot take the slots of reads.
-  std::array<CallWindow, 2> windows_{CallWindow(scheduler_), CallWindow(scheduler_)};
+  /// Congestion control. Each unanswered attempt halves the number of concurrent calls, and each
+  /// answer raises it by one. Otherwise every room retries during an election, and that load keeps
+  /// etcd from recovering (journal/peak.md).
+  std::array<Semaphore, 2> windows_{{{scheduler_, kMaxWindowSize}, {scheduler_, kMaxWindowSize}}};
   const size_t member_count_;
   size_t member_index_;
   const Sender<Unit> send_probe_;

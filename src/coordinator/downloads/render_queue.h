@@ -2,10 +2,10 @@
 
 #include <atomic>
 
+#include "base/semaphore.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/downloads/render_cache.h"
 #include "coordinator/downloads/take_reader.h"
-#include "coordinator/semaphore.h"
 
 namespace cuckoo::coordinator {
 

@@ -1,9 +1,9 @@
 #pragma once
 
+#include "base/semaphore.h"
 #include "coordinator/downloads/take_reader.h"
 #include "coordinator/http/api_router.h"
 #include "coordinator/rooms/room_index.h"
-#include "coordinator/semaphore.h"
 
 namespace cuckoo::coordinator {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/semaphore.h"
+#include "base/semaphore.h"
 
 namespace cuckoo::coordinator {
 

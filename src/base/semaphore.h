@@ -4,7 +4,7 @@
 
 #include "base/scheduler.h"
 
-namespace cuckoo::coordinator {
+namespace cuckoo {
 
 /// Bounds concurrent operations on one event loop. Waiters are served in order of arrival.
 class Semaphore {
@@ -56,4 +56,4 @@ class Semaphore {
   std::map<uint64_t, Promise<bool>> waiters_;
 };
 
-}  // namespace cuckoo::coordinator
+}  // namespace cuckoo
