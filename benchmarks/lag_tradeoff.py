@@ -21,7 +21,6 @@ COMMON_OVERRIDES = ["faults=[]", "cluster.mixers=3", "cluster.thread_seat_limit=
 COMMON_OVERRIDES += set_in_rooms("audio_fraction=0")
 RULE_VARIANTS = {
     **{name: set_in_rooms(f"preset={name}") for name in ("low_latency", "balanced", "smooth")},
-    **{name: [f"cluster.delay_rule={name}"] for name in ("quantile", "shadow_buffers")},
     **{
         f"fixed_{margin}": ["cluster.delay_rule=fixed", f"cluster.fixed_margin_ms={margin}"]
         for margin in (5, 10, 15, 20, 30, 40, 60, 120)

@@ -22,8 +22,6 @@ PRESETS = ("low_latency", "balanced", "smooth")
 SERIES = (
     ("fixed margins", ("fixed_",), "C7.-"),
     ("cost rule (presets)", PRESETS, "C0o-"),
-    ("quantile (after NetEq)", ("quantile",), "C1s"),
-    ("shadow buffers (after Jamulus)", ("shadow_buffers",), "C2^"),
 )
 
 

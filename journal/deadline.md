@@ -168,3 +168,10 @@ which needs slack under 1% for outages and real networks. Its median is 4 ms abo
 
 The wired goal is still missed, at 57.5 ms. After the first 15 s the p99 is 56.5 ms. A cost of 3 ms lowers that to 55.2 ms,
 and relying on early mixing to 55.7 ms.
+
+## The rules that lost
+
+![Lag against concealment for each deadline rule](lag.png)
+
+The quantile rule (after NetEq) and the shadow buffers (after Jamulus) add 50 to 65 ms on the reference links at equal
+concealment, so no operator would choose them. They are removed; 2b7a972 has both.

@@ -35,7 +35,7 @@ std::vector<Setting> bind_role_settings(NodeConfig& config) {
         {"engine", &config.engine, "Mix engine. Default: the fastest"},
         {"thread_seat_limit", &config.thread_seat_limit,
          "Seats per mix thread, failover reserve included. 0: measured at start-up"},
-        {"delay_rule", &config.delay_rule, "cost (the default), fixed, quantile or shadow_buffers"},
+        {"delay_rule", &config.delay_rule, "cost (the default) or fixed"},
         {"fixed_margin_ms", &config.fixed_margin_ms, "Margin of the fixed rule. 0: its default"},
         {"late_frame_cost_ms", &config.late_frame_cost_ms,
          "Delay that the cost rule equates with 1% late frames. 0: set by the room's preset"},

@@ -36,7 +36,6 @@ int DelayEstimator::get_bin(Duration delay) {
 
 bool DelayEstimator::record_delay(Duration delay, bool has_missed_deadline) {
   append_bin(get_bin(delay));
-  ++samples_since_update_;
   const bool is_late = budget_ > 0ns && (delay > budget_ || has_missed_deadline);
   consecutive_late_count_ = is_late ? std::min(consecutive_late_count_ + 1, kLevelShiftFrames) : 0;
   return consecutive_late_count_ == kLevelShiftFrames && restart_on_level_shift();
@@ -91,14 +90,7 @@ void DelayEstimator::update_budget(const DelayPolicy& policy) {
     case DelayRule::kFixed:
       budget_ = minimum + policy.fixed_margin;
       break;
-    case DelayRule::kQuantile:
-      budget_ = std::min(choose_by_quantile(), limit);
-      break;
-    case DelayRule::kShadowBuffers:
-      budget_ = std::min(choose_by_shadow_buffers(), limit);
-      break;
   }
-  samples_since_update_ = 0;
 }
 
 Duration DelayEstimator::choose_by_cost(const DelayPolicy& policy, Duration limit) const {
@@ -125,31 +117,6 @@ Duration DelayEstimator::predict_budget(Duration minimum) const {
   Duration jitter = upper_spread + kTailPerAsymmetry * std::max(asymmetry, 0ns);
   if (sample_count_ < kMinShapeFrames) jitter = std::max(jitter, median - kWiredDelay);
   return median + std::min(jitter, kMaxPredictedJitter);
-}
-
-Duration DelayEstimator::choose_by_quantile() const {
-  constexpr int kIntervalFrames = 25;
-  std::array<int, kWindowFrames / kIntervalFrames> peaks{};
-  for (int age = 0; age < sample_count_; ++age) {
-    int& peak = peaks[age / kIntervalFrames];
-    peak = std::max(peak, get_recent_bin(age));
-  }
-  std::ranges::sort(peaks, std::greater());
-  return get_bin_start(peaks[sample_count_ / kIntervalFrames / 20] + 1);
-}
-
-Duration DelayEstimator::choose_by_shadow_buffers() const {
-  // Jamulus's bound of 0.05% errors is less than one frame of the window.
-  const Duration smallest_clean_budget = get_bin_start(highest_bin_ + 1);
-  if (budget_ == 0ns) return smallest_clean_budget;
-  int late_count = 0;
-  for (int bin = get_bin(budget_); bin <= highest_bin_; ++bin) late_count += counts_[bin];
-  const bool adapts_quickly = sample_count_ < kWindowFrames || late_count * 100 > sample_count_;
-  const Duration rise_time = adapts_quickly ? 5300ms : 533s;
-  const Duration fall_time = adapts_quickly ? 2700ms : 27s;
-  const Duration time_constant = smallest_clean_budget > budget_ ? rise_time : fall_time;
-  return budget_ + (smallest_clean_budget - budget_) * samples_since_update_ /
-                       std::max<int64_t>(time_constant / kFrameDuration, samples_since_update_);
 }
 
 }  // namespace cuckoo::song_clock

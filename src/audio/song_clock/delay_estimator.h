@@ -89,15 +89,12 @@ class DelayEstimator {
   [[nodiscard]] Duration get_percentile(int percent) const;
   /// Returns the budget that a new link is expected to have once its window is full.
   [[nodiscard]] Duration predict_budget(Duration minimum) const;
-  [[nodiscard]] Duration choose_by_quantile() const;
-  [[nodiscard]] Duration choose_by_shadow_buffers() const;
 
   Duration budget_{};
   Duration margin_{};
   int sample_count_ = 0;
   int next_index_ = 0;
   int consecutive_late_count_ = 0;
-  int samples_since_update_ = 0;
   bool has_restarted_ = false;
   /// Bounds on the occupied bins; exact after update_budget().
   int lowest_bin_ = kBinCount;

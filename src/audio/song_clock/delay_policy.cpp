@@ -22,8 +22,6 @@ DelayPolicy get_preset_policy(Preset preset) {
 std::optional<DelayRule> parse_delay_rule(std::string_view name) {
   if (name == "cost") return DelayRule::kCost;
   if (name == "fixed") return DelayRule::kFixed;
-  if (name == "quantile") return DelayRule::kQuantile;
-  if (name == "shadow_buffers") return DelayRule::kShadowBuffers;
   return std::nullopt;
 }
 

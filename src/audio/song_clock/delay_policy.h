@@ -12,17 +12,14 @@ namespace cuckoo::song_clock {
 enum class Preset { kBalanced, kLowLatency, kSmooth };
 
 /// How a link's delay budget follows from its recent delays. kCost has the least lag at equal
-/// concealment, so the others are off: kQuantile and kShadowBuffers add 50 to 65 ms on the
-/// reference links, and are for comparisons. kFixed gains constant lag; choose it on a network
-/// whose jitter is known. See journal/deadline.md.
+/// concealment, so kFixed is off. It gains constant lag; choose it on a network whose jitter is
+/// known. See journal/deadline.md.
 enum class DelayRule {
-  kCost,           ///< Minimizes delay + late_frame_cost * percentage of late frames.
-  kFixed,          ///< The minimum delay plus `fixed_margin`.
-  kQuantile,       ///< After NetEq: the 0.95 quantile of the worst delay in each 500 ms.
-  kShadowBuffers,  ///< After Jamulus: the smallest buffer without a late frame in 15 s, smoothed.
+  kCost,   ///< Minimizes delay + late_frame_cost * percentage of late frames.
+  kFixed,  ///< The minimum delay plus `fixed_margin`.
 };
 
-/// Accepts "cost", "fixed", "quantile" and "shadow_buffers".
+/// Accepts "cost" and "fixed".
 std::optional<DelayRule> parse_delay_rule(std::string_view name);
 
 struct DeadlineOptions {
