@@ -138,6 +138,20 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/RoomEvent"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/member/uploads:
+    post:
+      operationId: upload_frames
+      summary: Add frames that no mixer saved, or a declaration, to the member's stem
+      description: See "Late upload" in protocol.md.
+      security: [UploadToken: []]
+      requestBody:
+        required: true
+        content: {audio/vnd.cuckoo.upload.v1: {}}
+      responses:
+        "200":
+          description: Every frame is saved, except those of refused_ranges.
+          content: {application/json: {schema: {$ref: "#/components/schemas/UploadResponse"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/events:
     get:
       operationId: list_events
@@ -296,6 +310,7 @@ components:
   securitySchemes:
     ApiKey: {type: http, scheme: bearer, description: The api_key of client.toml.}
     Ticket: {type: http, scheme: bearer, description: From create_ticket.}
+    UploadToken: {type: http, scheme: bearer, description: From join_room.}
     LinkToken: {type: apiKey, in: query, name: token, description: From create_link.}
 
   parameters:
@@ -690,6 +705,11 @@ components:
         member_key: {type: string, contentEncoding: base64}
         upload_token: {type: string}
         recent_events: {type: array, items: {$ref: "#/components/schemas/RoomEvent"}}
+    UploadResponse:
+      type: object
+      required: [refused_ranges]
+      properties:
+        refused_ranges: {type: array, items: {$ref: "#/components/schemas/FrameRun"}}
     RoomState:
       type: object
       required: [room_id, sequence, members, segments, playback, take_number, resume_frame_index,

@@ -7,6 +7,7 @@
 #include "coordinator/http/cluster_api.h"
 #include "coordinator/http/request_forwarder.h"
 #include "coordinator/rooms/room_api.h"
+#include "coordinator/uploads/upload_api.h"
 #include "web/assets.h"
 
 namespace cuckoo::coordinator {
@@ -38,11 +39,13 @@ class CoordinatorService final : public Coordinator {
         room_api_(environment, authenticator_, admission_, room_router_, index_, feed_),
         take_api_(environment.scheduler, directory, authenticator_, index_, *store_, take_reader_),
         download_api_(environment.scheduler, take_reader_, std::move(options.render_workers)),
+        upload_api_(environment.scheduler, take_reader_, *store_),
         api_router_(environment.scheduler, authenticator_) {
     cluster_api_.add_routes(api_router_);
     room_api_.add_routes(api_router_);
     take_api_.add_routes(api_router_);
     download_api_.add_routes(api_router_);
+    upload_api_.add_routes(api_router_);
     cluster::serve_relay_requests(environment, directory);
     api_router_.set_forwarder([this](const http::Request& request) -> std::optional<ApiReply> {
       if (!indexers_.is_delegating()) return std::nullopt;
@@ -125,6 +128,7 @@ class CoordinatorService final : public Coordinator {
   RoomApi room_api_;
   TakeApi take_api_;
   DownloadApi download_api_;
+  UploadApi upload_api_;
   ApiRouter api_router_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "mixer/mixer_metrics.h"
 #include "mixer/room_table.h"
+#include "protocol/capture.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -134,14 +135,29 @@ class MixerNode final : public Mixer {
       for (; const FrameToSave* frame = queues.frames_to_save.get_front();
            queues.frames_to_save.pop()) {
         if (frame->releases_earlier_frames) take_writer_->release_room(frame->room_id);
-        take_writer_->append_frame(frame->room_id, frame->member_id, frame->stamp,
-                                   frame->payload.get_bytes(), frame->receipt);
+        if (protocol::is_declaration(frame->stamp)) {
+          save_declaration(*frame);
+        } else {
+          take_writer_->append_frame(frame->room_id, frame->member_id, frame->stamp,
+                                     frame->payload.get_bytes(), frame->receipt);
+        }
       }
       for (; const Notice* notice = queues.notices.get_front(); queues.notices.pop()) {
         if (RoomController* room = rooms_.find_room(notice->room_id)) room->receive_notice(*notice);
       }
       thread.exchange_tasks();
     }
+  }
+
+  /// A declaration that is malformed, or is another instance's, is never acknowledged.
+  void save_declaration(const FrameToSave& frame) {
+    const auto declaration = protocol::parse_declaration(frame.payload.get_bytes());
+    const RoomController* room = rooms_.find_room(frame.room_id);
+    if (!declaration || room == nullptr) return;
+    const pb::Member* member = protocol::find_member(room->get_state(), frame.member_id);
+    if (member == nullptr || member->instance_id() != declaration->instance_id()) return;
+    take_writer_->append_declaration({frame.room_id, frame.stamp.take_number}, frame.member_id,
+                                     *declaration, frame.receipt);
   }
 
   void confirm_saved(std::span<const uint64_t> receipts) {

@@ -19,6 +19,18 @@ std::vector<uint32_t> list_writable_takes(const pb::RoomRecord& record, MemberId
   return numbers;
 }
 
+Duration find_max_position_lead(const pb::RoomRecord& record) {
+  Duration lead = Duration::min();
+  for (const pb::TakeDescription& take : record.open_takes()) {
+    for (const pb::Segment& segment : take.segments()) {
+      if (segment.take_number() == 0) continue;
+      lead = std::max(
+          lead, kFrameDuration * (int64_t{segment.start_frame_index()} - segment.start_tick()));
+    }
+  }
+  return lead;
+}
+
 }  // namespace
 
 RoomHandle::RoomHandle(const MixerContext& context, ThreadHandle& thread,
@@ -47,6 +59,7 @@ void RoomHandle::publish_record(const pb::RoomRecord& record) {
   view->epoch = state.placement().epoch();
   view->announcements = announcements_;
   view->timeline = protocol::make_timeline(state);
+  view->max_position_lead = find_max_position_lead(record);
   for (const pb::Member& member : state.members()) {
     view->seats.at(member.seat_index()) = {member.id(),
                                            member.join_sequence(),

@@ -8,6 +8,9 @@
 namespace cuckoo::protocol {
 namespace {
 
+/// Each version can make a revision of the take.
+constexpr uint32_t kMaxDeclarationVersion = 255;
+
 Error make_capture_error(std::string message) {
   return {ErrorCode::kInvalidArgument, std::move(message)};
 }
@@ -39,6 +42,10 @@ class RangeOrderChecker {
 Status check_declaration(const pb::CaptureDeclaration& declaration) {
   if (declaration.instance_id() == 0 || declaration.version() == 0)
     return make_capture_error("the declaration's instance_id and version must not be 0");
+  if (declaration.version() > kMaxDeclarationVersion) {
+    return make_capture_error(fmt::format("the declaration's version is {}; the limit is {}",
+                                          declaration.version(), kMaxDeclarationVersion));
+  }
   if (declaration.ranges_size() > kMaxDeclaredRanges) {
     return make_capture_error(fmt::format("the declaration has {} ranges; the limit is {}",
                                           declaration.ranges_size(), kMaxDeclaredRanges));

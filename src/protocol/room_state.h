@@ -21,7 +21,8 @@ inline constexpr int kRecentEventCount = 64;
 
 /// A member who sends nothing for this long loses the seat, and can join again if one is free.
 inline constexpr Duration kMemberTimeout = 60s;
-/// A song is stopped when no member has been heard, and no command given, for this long.
+/// A song that is paused or has no length is stopped when no member has been heard, and no command
+/// given, for this long.
 inline constexpr Duration kAbandonedSongTimeout = 30s;
 /// A room is closed when it has had no member and no command for this long.
 inline constexpr Duration kEmptyRoomTimeout = 120s;

@@ -1,6 +1,7 @@
-set(room_schema ${PROJECT_SOURCE_DIR}/src/protocol/room.proto)
+set(room_schema ${PROJECT_SOURCE_DIR}/src/protocol/room.proto
+                ${PROJECT_SOURCE_DIR}/src/protocol/capture.proto)
 add_custom_command(
-  OUTPUT protocol/room_pb2.py
+  OUTPUT protocol/room_pb2.py protocol/capture_pb2.py
   COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --python_out . ${room_schema}
   DEPENDS ${room_schema})
 add_custom_target(python_room_schema ALL DEPENDS protocol/room_pb2.py)

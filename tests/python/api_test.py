@@ -8,6 +8,7 @@ from array import array
 from typing import Any
 
 from local_cluster import OPERATIONS, SPECIFICATION, start_cluster, wait_until
+from protocol_client import capture_pb2
 from singing import join_room, run_clients
 
 MARKUP_NAME = '../<b>"美空"\r\nx: y'
@@ -22,6 +23,7 @@ class ApiTest(unittest.TestCase):
         self.room_id = room["room_id"]
         self.record_take()
         self.check_removal()
+        self.check_upload()
         self.check_downloads()
         self.check_backing()
         self.check_credentials()
@@ -33,6 +35,7 @@ class ApiTest(unittest.TestCase):
     def record_take(self) -> None:
         singers = [join_room(self.cluster, self.room_id, name) for name in ("ana", MARKUP_NAME)]
         self.member_ids = [singer.member["id"] for singer in singers]
+        self.upload_token = singers[0].upload_token
         with run_clients(*singers):
             singers[0].send_command("set_song", song={"id": "song-1", "frame_count": 200})
             singers[0].send_command("set_ready", flag=True)
@@ -56,6 +59,16 @@ class ApiTest(unittest.TestCase):
         join_request = {"instance_id": "2" * 16}  # A removed instance is refused with any ticket.
         self.assertEqual(self.cluster.call_operation("join_room", join_request, ticket).status, 403)
         self.call_api("join_room", join_request, bearer=self.create_ticket())
+
+    def check_upload(self) -> None:
+        upload = capture_pb2.UploadRequest(take_number=self.segment)
+        upload.runs.add(segment=self.segment + 99, payloads=[bytes(320)] * 400)
+        refused_range = {"segment": self.segment + 99, "first_frame_index": 0, "frame_count": 400}
+        response = self.call_api("upload_frames", upload.SerializeToString(),
+                                 bearer=self.upload_token)
+        self.assertEqual(response, {"refused_ranges": [refused_range]})
+        response = self.cluster.call_operation("upload_frames", bytes(1 << 20), self.upload_token)
+        self.assertIn("at most 262144 bytes", response.body["error"]["message"])
 
     def check_downloads(self) -> None:
         take: dict[str, Any] = {"take_id": self.take_id}
@@ -131,6 +144,7 @@ class ApiTest(unittest.TestCase):
         credentials: dict[str, dict[str, Any]] = {
             "ApiKey": {},
             "Ticket": {"bearer": self.create_ticket()},
+            "UploadToken": {"bearer": self.upload_token},
             "LinkToken": {"token": self.call_api("create_link", take_id=self.take_id)["token"]},
         }
         ids = {"room_id": self.room_id, "take_id": self.take_id, "member_id": self.member_ids[0],

@@ -93,8 +93,8 @@ class Cluster:
             values["header"]["Authorization"] = f"Bearer {bearer or self.api_key}"
         assert not arguments, f"{operation_id} does not document {list(arguments)}"
         if isinstance(body, bytes):
-            assert "audio/*" in operation["requestBody"]["content"]
-            values["header"]["Content-Type"] = "audio/wav"
+            (content_type,) = operation["requestBody"]["content"]
+            values["header"]["Content-Type"] = content_type.replace("audio/*", "audio/wav")
         elif body is not None:
             validate_value(body, operation["requestBody"]["content"]["application/json"]["schema"])
         segments = {name: urllib.parse.quote(text, "") for name, text in values["path"].items()}

@@ -22,6 +22,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 room_pb2: Any = importlib.import_module("protocol.room_pb2")  # Generated from room.proto.
+capture_pb2: Any = importlib.import_module("protocol.capture_pb2")
 
 TICK_S = 0.02
 HELLO, WELCOME, UPLINK, DOWNLINK = 0x11, 0x12, 0x13, 0x14
@@ -130,6 +131,7 @@ class Client:
         }
         grant = self.post_json("/v1/member/join", request)
         self.join_count += 1
+        self.upload_token: str = grant["upload_token"]
         self.state: dict[str, Any] = grant["state"]
         self.member: dict[str, Any] = grant["member"]
         member_key = base64.b64decode(grant["member_key"])

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "mixer/commands/capture_windows.h"
 #include "mixer/commands/restrictions.h"
 
 namespace cuckoo::mixer {
@@ -31,6 +32,15 @@ void mark_incomplete(pb::RoomRecord& record, const std::string& user_id) {
   }
 }
 
+void update_captures(pb::RoomRecord& record, const pb::RoomEvent& event) {
+  for (pb::TakeDescription& take : *record.mutable_open_takes()) {
+    for (pb::Participant& participant : *take.mutable_participants()) {
+      if (participant.user_id() == event.command().user_id() && !take.is_sealing())
+        update_capture(participant, record.state(), event, take.stop_sequence() == 0);
+    }
+  }
+}
+
 void open_take(pb::RoomRecord& record, const pb::RoomEvent& event) {
   pb::TakeDescription& take = *record.add_open_takes();
   take.set_room_id(record.state().room_id());
@@ -39,6 +49,8 @@ void open_take(pb::RoomRecord& record, const pb::RoomEvent& event) {
   take.set_started_unix_ms(record.clock_origin_unix_ms() +
                            get_tick_start(event.segment().start_tick()).time_since_epoch() / 1ms);
   for (const pb::Member& member : record.state().members()) add_participant(take, member);
+  for (pb::Participant& participant : *take.mutable_participants())
+    start_capture(participant, *protocol::find_member(record.state(), participant.member_id()), 0);
 }
 
 void update_recording_take(pb::TakeDescription& take, const pb::RoomEvent& event) {
@@ -47,6 +59,7 @@ void update_recording_take(pb::TakeDescription& take, const pb::RoomEvent& event
   const pb::CommandKind kind = event.command().kind();
   if (kind == pb::COMMAND_STOP || kind == pb::COMMAND_CLOSE)
     take.set_stop_sequence(event.sequence());
+  if (kind == pb::COMMAND_STOP) take.set_is_interrupted(event.command().flag());
 }
 
 void revoke_tickets(pb::RoomRecord& record, const pb::RoomEvent& event) {
@@ -139,6 +152,7 @@ void append_event(pb::RoomRecord& record, const pb::RoomEvent& event) {
   auto& takes = *record.mutable_open_takes();
   if (!takes.empty() && takes.rbegin()->stop_sequence() == 0)
     update_recording_take(*takes.rbegin(), event);
+  update_captures(record, event);
   const auto take = std::ranges::find(takes, command.take_number(), &pb::TakeDescription::number);
   if (take != takes.end() && kind == pb::COMMAND_SEAL_TAKE) take->set_is_sealing(true);
   if (take != takes.end() && kind == pb::COMMAND_FINISH_TAKE) takes.erase(take);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "mixer/commands/capture_windows.h"
 #include "mixer/commands/command_rules.h"
 #include "mixer/link_report.h"
 
@@ -15,6 +16,11 @@ constexpr Duration kMaxTailTime = 15min;
 constexpr Tick kMaxTakeTicks = 8h / kFrameDuration;
 /// The stop at a song's end is proposed early enough to be announced in time.
 constexpr Tick kSongEndNoticeTicks = 46;
+
+/// Unreachable members may be singing such a song still, and it stops without them.
+bool is_playing_to_end(const pb::RoomState& state) {
+  return state.playback() == pb::PLAYBACK_PLAYING && state.song().frame_count() != 0;
+}
 
 }  // namespace
 
@@ -69,7 +75,8 @@ void RoomTimeouts::observe_stopped_take(const pb::RoomState& state, const pb::Ta
     const RoomSnapshot::Seat& seat = snapshot.seats.at(member->seat_index());
     if (seat.join_sequence != member->join_sequence()) continue;
     if (!tail.link) tail.link = make_link_report(seat);
-    tail.is_saved |= seat.settled_sequence >= take.segments().rbegin()->sequence();
+    if (!tail.saved_tick && seat.settled_sequence >= take.segments().rbegin()->sequence())
+      tail.saved_tick = get_tick_at(observation.room_time);
     if (seat.is_connected() || seat.pending_frame_count > 0) tail.unreachable_time = {};
   }
 }
@@ -107,7 +114,7 @@ bool RoomTimeouts::is_seal_due(const pb::TakeDescription& take, Tick current_tic
   return stopped->second.writable_time > kMaxTailTime ||
          std::ranges::all_of(stopped->second.tails, [&](const auto& entry) {
            const Tail& tail = entry.second;
-           return tail.is_saved || !tail.is_awaited ||
+           return tail.saved_tick || !tail.is_awaited ||
                   (may_time_out() && tail.unreachable_time >= protocol::kSealGracePeriod);
          });
 }
@@ -118,8 +125,9 @@ std::optional<pb::RoomEvent> RoomTimeouts::get_due_stop(const pb::RoomRecord& re
   const pb::TakeDescription* take = find_open_take(record, state.take_number());
   if (take == nullptr) return std::nullopt;
   pb::RoomEvent event = make_mixer_event(pb::COMMAND_STOP);
-  if ((may_time_out() && idle_time_ >= timeouts_.abandoned_song) ||
-      current_tick > take->segments(0).start_tick() + kMaxTakeTicks) {
+  if (current_tick > take->segments(0).start_tick() + kMaxTakeTicks) return event;
+  if (may_time_out() && idle_time_ >= timeouts_.abandoned_song && !is_playing_to_end(state)) {
+    event.mutable_command()->set_flag(true);
     return event;
   }
   const uint32_t frame_count =
@@ -149,8 +157,10 @@ std::vector<pb::RoomEvent> RoomTimeouts::list_due_events(const pb::RoomRecord& r
         .mutable_command()
         ->set_user_id(member.user_id());
   }
-  if (record.state().members().empty() && idle_time_ >= protocol::kEmptyRoomTimeout)
+  if (record.state().members().empty() && idle_time_ >= protocol::kEmptyRoomTimeout &&
+      record.state().take_number() == 0) {
     events.push_back(make_mixer_event(pb::COMMAND_CLOSE));
+  }
   return events;
 }
 
@@ -160,7 +170,8 @@ pb::TakeDescription RoomTimeouts::describe_take(pb::TakeDescription take) const 
     const Tail tail = stopped == stopped_takes_.end()
                           ? Tail()
                           : stopped->second.tails.at(participant.member_id());
-    if (tail.is_awaited && !tail.is_saved) participant.set_is_complete(false);
+    if (tail.is_awaited && !tail.saved_tick) participant.set_is_complete(false);
+    if (tail.saved_tick) end_capture(participant, *tail.saved_tick);
     if (tail.link) *participant.mutable_link() = *tail.link;
   }
   return take;

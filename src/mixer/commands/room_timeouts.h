@@ -43,7 +43,8 @@ class RoomTimeouts {
   };
   /// A participant of a stopped take.
   struct Tail {
-    bool is_saved = false;
+    /// When the member was first seen to have all frames saved.
+    std::optional<Tick> saved_tick;
     bool is_awaited = true;
     Duration unreachable_time{};
     std::optional<pb::LinkReport> link;

@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "mixer/realtime/mix_room.h"
-#include "protocol/room_state.h"
+#include "protocol/capture.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kMaxRepairDelay = 150ms;
 /// A frame further ahead of the room clock than this would overwrite one that is still due.
 constexpr Duration kMaxFrameAdvance = 300ms;
+/// A frame further ahead than this is not saved until the client resends it.
+constexpr Duration kMaxSavedFrameAdvance = 2s;
 /// Exceeds every deadline. A backlog of older frames must not displace live payloads.
 constexpr Duration kMaxMixableLateness = 500ms;
 
@@ -83,10 +85,15 @@ void MixRoom::follow_announcements(ByteSpan announcements) {
 void MixRoom::save_frame(Time arrival_time, MemberSession& session,
                          const protocol::UplinkFrame& frame) {
   const Stamp stamp = frame.stamp;
-  const bool is_valid = std::ranges::count(view_->seats[session.seat_index].writable_take_numbers,
-                                           stamp.take_number) > 0 &&
-                        stamp.segment >= stamp.take_number && stamp.segment <= view_->sequence &&
-                        stamp.frame_index < 2 * protocol::kMaxFrameIndex;
+  // Every saved frame is rendered, so one from the future would lengthen the take.
+  const Duration position_lead =
+      get_tick_start(stamp.frame_index) - ownership_.to_room_time(arrival_time);
+  const bool is_captured = stamp.segment >= stamp.take_number && stamp.segment <= view_->sequence &&
+                           stamp.frame_index < protocol::kMaxCapturedFrameIndex &&
+                           position_lead - kMaxSavedFrameAdvance < view_->max_position_lead;
+  const bool is_valid = (is_captured || protocol::is_declaration(stamp)) &&
+                        std::ranges::count(view_->seats[session.seat_index].writable_take_numbers,
+                                           stamp.take_number) > 0;
   if (!is_valid || !session.save_window.can_accept(frame.serial)) return;
   FrameToSave* slot = context_.frames_to_save.get_free_slot();
   if (slot == nullptr || !session.save_limit.try_consume(arrival_time)) {

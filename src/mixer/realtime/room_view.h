@@ -35,6 +35,8 @@ struct RoomView {
   std::vector<Mixer> mixers;
   protocol::AnnouncementLog announcements;
   Timeline timeline;
+  /// No segment of an open take, continued in real time, is further ahead of the room clock.
+  Duration max_position_lead = Duration::min();
 };
 
 /// A client that is alive sends to each of its mixers well within this time.

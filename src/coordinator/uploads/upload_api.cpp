@@ -1,0 +1,92 @@
+#include "coordinator/uploads/upload_api.h"
+
+#include <fmt/core.h>
+
+#include "coordinator/uploads/upload_rules.h"
+
+namespace cuckoo::coordinator {
+namespace {
+
+// Per coordinator, room and user. The rate is 100 times that at which frames are captured.
+constexpr int kUploadsPerSecond = 10;
+constexpr int kMaxActiveUploads = 4;
+
+Future<Result<pb::UploadRequest>> read_upload(http::Request request) {
+  if (http::get_header(request.headers, "content-type") != protocol::kUploadContentType) {
+    co_return Error{ErrorCode::kInvalidArgument,
+                    fmt::format("Content-Type must be {}", protocol::kUploadContentType)};
+  }
+  std::string body;
+  while (body.size() <= protocol::kMaxUploadBytes) {
+    const Result<std::string> part = co_await request.body_reader();
+    if (!part) co_return part.error();
+    if (part->empty()) break;
+    body += *part;
+  }
+  co_return protocol::parse_upload(as_byte_span(body));
+}
+
+Error make_deleted_take_error(TakeId take_id) {
+  return {ErrorCode::kPermissionDenied, fmt::format("take {} is deleted", format_take_id(take_id))};
+}
+
+}  // namespace
+
+UploadApi::UploadApi(const Scheduler& scheduler, TakeReader& take_reader, store::StoreClient& store)
+    : scheduler_(scheduler),
+      take_reader_(take_reader),
+      store_(store),
+      rate_limiter_(kUploadsPerSecond, 2 * kUploadsPerSecond) {}
+
+void UploadApi::add_routes(ApiRouter& router) {
+  router.add_route({.method = "POST",
+                    .path = std::string(protocol::kUploadPath),
+                    .handler = std::bind_front(&UploadApi::admit_upload, this),
+                    .access = Access::kUploadToken,
+                    .has_audio_body = true});
+}
+
+ApiReply UploadApi::admit_upload(ApiRequest request) {
+  const std::string key =
+      format_room_id(request.upload_claims->room_id()) + request.upload_claims->user_id();
+  const auto active = active_request_counts_.find(key);
+  if ((active != active_request_counts_.end() && active->second == kMaxActiveUploads) ||
+      !rate_limiter_.try_consume(scheduler_.now(), key)) {
+    co_return Error{ErrorCode::kRateLimited,
+                    fmt::format("a member's uploads are limited to {} a second and {} at a time",
+                                kUploadsPerSecond, kMaxActiveUploads)};
+  }
+  ++active_request_counts_[key];
+  ApiReply reply = receive_upload(std::move(request));
+  Result<http::Response> response = co_await reply;
+  if (--active_request_counts_[key] == 0) active_request_counts_.erase(key);
+  co_return std::move(response);
+}
+
+ApiReply UploadApi::receive_upload(ApiRequest request) {
+  auto pending_upload = read_upload(std::move(request.http));
+  const Result<pb::UploadRequest> upload = co_await pending_upload;
+  if (!upload) co_return upload.error();
+  const TakeId take_id{request.upload_claims->room_id(), upload->take_number()};
+  const Result<api::Take> take = co_await read_take(take_id);
+  if (!take) co_return take.error();
+  const Result<UploadPlan> plan =
+      plan_upload(*take, *request.upload_claims, *upload, scheduler_.get_wall_time());
+  if (!plan) co_return plan.error();
+  if (!plan->addition.frames.empty() || !plan->addition.participant.declarations().empty()) {
+    const Status status = co_await store_.add_to_take(plan->addition);
+    if (status.has_error(ErrorCode::kNotFound)) co_return make_deleted_take_error(take_id);
+    if (!status) co_return status.error();
+  }
+  co_return api::make_json_response(plan->response);
+}
+
+Future<Result<api::Take>> UploadApi::read_take(TakeId take_id) {
+  Result<api::Take> take = co_await take_reader_.get_take(take_id);
+  if (!take.has_error(ErrorCode::kNotFound)) co_return std::move(take);
+  const Result<bool> is_deleted = co_await store_.is_take_deleted(take_id);
+  if (!is_deleted) co_return is_deleted.error();
+  co_return *is_deleted ? make_deleted_take_error(take_id) : take.error();
+}
+
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,117 @@
+#include "coordinator/uploads/upload_rules.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace cuckoo::coordinator {
+namespace {
+
+/// How far this coordinator's wall clock may be behind that of the mixer which created the room.
+constexpr Duration kMaxWallClockLag = 10s;
+
+Error make_upload_denial(std::string message) {
+  return {ErrorCode::kPermissionDenied, std::move(message)};
+}
+
+/// A client that missed the segment's end counts on, so the tick can lie in a later segment.
+std::optional<int64_t> find_capture_tick(const pb::TakeDescription& description, Stamp stamp) {
+  const auto segment =
+      std::ranges::lower_bound(description.segments(), stamp.segment, {}, &pb::Segment::sequence);
+  if (segment == description.segments().end() || segment->sequence() != stamp.segment ||
+      segment->take_number() != description.number() ||
+      stamp.frame_index < segment->start_frame_index()) {
+    return std::nullopt;
+  }
+  return int64_t{segment->start_tick()} + stamp.frame_index - segment->start_frame_index();
+}
+
+bool was_allowed_to_sing(const pb::Participant& participant, uint64_t instance_id, int64_t tick) {
+  return std::ranges::any_of(participant.windows(), [&](const pb::CaptureWindow& window) {
+    return window.instance_id() == instance_id && tick >= window.first_tick() &&
+           (!window.has_end_tick() || tick < window.end_tick());
+  });
+}
+
+bool has_frame(const api::Stem& stem, Stamp stamp) {
+  const auto range =
+      std::ranges::upper_bound(stem.ranges(), stamp, {}, [](const api::FrameRun& run) {
+        return Stamp{run.segment(), run.first_frame_index() + run.frame_count()};
+      });
+  return range != stem.ranges().end() &&
+         Stamp{range->segment(), range->first_frame_index()} <= stamp;
+}
+
+const api::Stem& get_stem(const api::Take& take, MemberId member_id) {
+  const auto stem = std::ranges::find(take.stems(), member_id, &api::Stem::member_id);
+  return stem == take.stems().end() ? api::Stem::default_instance() : *stem;
+}
+
+Status plan_declaration(const pb::Participant& participant, const pb::UploadClaims& claims,
+                        const pb::CaptureDeclaration& declaration, UploadPlan& plan) {
+  if (declaration.instance_id() != claims.instance_id())
+    return make_upload_denial("the declaration's instance_id is not that of the upload token");
+  const auto known = std::ranges::find(participant.declarations(), claims.instance_id(),
+                                       &pb::CaptureDeclaration::instance_id);
+  // An instance without an entry had no singer's seat in the take, and owes no declaration.
+  if (known != participant.declarations().end() && known->version() < declaration.version())
+    *plan.addition.participant.add_declarations() = declaration;
+  return {};
+}
+
+}  // namespace
+
+Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& claims,
+                               const pb::UploadRequest& upload, WallTime now) {
+  const pb::TakeDescription& description = take.description();
+  const auto participant =
+      std::ranges::find(description.participants(), claims.user_id(), &pb::Participant::user_id);
+  if (participant == description.participants().end() || description.segments().empty()) {
+    return make_upload_denial(
+        fmt::format("the user did not sing in take {}, or was erased from it", take.take_id()));
+  }
+  const int64_t first_tick = description.segments(0).start_tick();
+  const int64_t last_segment_tick = description.segments().rbegin()->start_tick();
+  const int64_t current_tick =
+      first_tick + (to_unix_ms(now) - description.started_unix_ms()) * 1ms / kFrameDuration;
+  if (take.state() == api::TAKE_STATE_FINISHED &&
+      current_tick > last_segment_tick + protocol::kUploadPeriod / kFrameDuration) {
+    return make_upload_denial(fmt::format("take {} accepted uploads for {} days after its end",
+                                          take.take_id(), protocol::kUploadPeriod / 24h));
+  }
+  const int64_t end_tick = current_tick + kMaxWallClockLag / kFrameDuration;
+
+  UploadPlan plan{.addition = {.take_id = {description.room_id(), description.number()}}};
+  plan.addition.participant.set_member_id(participant->member_id());
+  plan.addition.participant.set_user_id(participant->user_id());
+  const api::Stem& stem = get_stem(take, participant->member_id());
+  // An honest stem has one frame per tick at most, although each segment offers every later tick.
+  const bool is_stem_full =
+      stem.frame_count() >=
+      std::min(end_tick, last_segment_tick + protocol::kMaxCapturedFrameIndex) - first_tick;
+  for (const pb::UploadRequest::Run& run : upload.runs()) {
+    for (int index = 0; index < run.payloads_size(); ++index) {
+      const Stamp stamp{run.segment(), run.first_frame_index() + index};
+      if (has_frame(stem, stamp)) continue;
+      const std::optional<int64_t> tick = find_capture_tick(description, stamp);
+      if (!tick || is_stem_full ||
+          !was_allowed_to_sing(*participant, claims.instance_id(), *tick)) {
+        protocol::append_position(*plan.response.mutable_refused_ranges(), stamp.segment,
+                                  stamp.frame_index);
+      } else if (*tick < end_tick) {
+        plan.addition.frames.push_back({stamp, run.payloads(index)});
+      } else {
+        return Error{ErrorCode::kConflict,
+                     fmt::format("frame index {} of segment {} lies in the future",
+                                 stamp.frame_index, stamp.segment)};
+      }
+    }
+  }
+  if (upload.has_declaration()) {
+    const Status status = plan_declaration(*participant, claims, upload.declaration(), plan);
+    if (!status) return status.error();
+  }
+  return plan;
+}
+
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "base/time.h"
+#include "protocol/api/api.pb.h"
+#include "protocol/capture.h"
+#include "store/client/store_client.h"
+
+namespace cuckoo::coordinator {
+
+struct UploadPlan {
+  /// What the take lacks and the uploader may add. The frames point into the request.
+  store::TakeAddition addition;
+  pb::UploadResponse response;
+};
+
+/// Decides what `upload` adds to `take`. Fails with kPermissionDenied if it never can add anything,
+/// and with kConflict if it has a frame whose tick has not come yet.
+Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& claims,
+                               const pb::UploadRequest& upload, WallTime now);
+
+}  // namespace cuckoo::coordinator

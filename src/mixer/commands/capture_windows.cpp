@@ -1,0 +1,97 @@
+#include "mixer/commands/capture_windows.h"
+
+#include <algorithm>
+
+#include "protocol/room_state.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+/// The frame that a client is capturing lies within this many ticks of the room clock.
+constexpr Tick kCaptureSkewTicks = 15;
+/// These bound the room's record. The oldest window is dropped; further runs share one entry.
+constexpr int kMaxWindows = 64;
+constexpr int kMaxDeclarations = 32;
+
+pb::CaptureWindow* find_open_window(pb::Participant& participant) {
+  auto& windows = *participant.mutable_windows();
+  return windows.empty() || windows.rbegin()->has_end_tick() ? nullptr : &*windows.rbegin();
+}
+
+void close_window(pb::Participant& participant, Tick end_tick) {
+  if (pb::CaptureWindow* window = find_open_window(participant))
+    window->set_end_tick(std::max(end_tick, window->first_tick()));
+}
+
+void open_window(pb::Participant& participant, uint64_t instance_id, Tick first_tick) {
+  if (find_open_window(participant) != nullptr) return;
+  auto& windows = *participant.mutable_windows();
+  if (!windows.empty()) first_tick = std::max(first_tick, windows.rbegin()->end_tick());
+  if (windows.size() == kMaxWindows) windows.erase(windows.begin());
+  pb::CaptureWindow& window = *windows.Add();
+  window.set_instance_id(instance_id);
+  window.set_first_tick(first_tick);
+}
+
+bool has_declaration(const pb::Participant& participant, uint64_t instance_id) {
+  return std::ranges::count(participant.declarations(), instance_id,
+                            &pb::CaptureDeclaration::instance_id) > 0;
+}
+
+Tick subtract_skew(Tick tick) { return tick - std::min(tick, kCaptureSkewTicks); }
+
+void apply_join(pb::Participant& participant, const pb::RoomEvent& event, bool is_recording) {
+  const pb::Member& member = event.member();
+  const pb::CaptureWindow* window = find_open_window(participant);
+  if (window != nullptr && window->instance_id() != member.instance_id())
+    close_window(participant, std::max(member.first_tick(), event.tick()));
+  if (member.role() == pb::ROLE_LISTENER || member.is_muted())
+    end_capture(participant, event.tick());
+  if (is_recording && member.role() != pb::ROLE_LISTENER)
+    start_capture(participant, member, subtract_skew(event.tick()));
+}
+
+}  // namespace
+
+void start_capture(pb::Participant& participant, const pb::Member& member, Tick first_tick) {
+  // No client can declare for instance 0, so past the limit the stem stays incomplete.
+  const uint64_t instance_id =
+      participant.declarations_size() < kMaxDeclarations ? member.instance_id() : 0;
+  if (!has_declaration(participant, member.instance_id()) &&
+      !has_declaration(participant, instance_id)) {
+    participant.add_declarations()->set_instance_id(instance_id);
+  }
+  if (!member.is_muted()) open_window(participant, member.instance_id(), first_tick);
+}
+
+void update_capture(pb::Participant& participant, const pb::RoomState& state,
+                    const pb::RoomEvent& event, bool is_recording) {
+  const pb::Command& command = event.command();
+  switch (command.kind()) {
+    case pb::COMMAND_JOIN:
+      return apply_join(participant, event, is_recording);
+    case pb::COMMAND_LEAVE:
+      // A member whose seat timed out does not know it, and sings on.
+      if (command.id() == 0) return;
+      [[fallthrough]];
+    case pb::COMMAND_REMOVE:
+      return end_capture(participant, event.tick());
+    case pb::COMMAND_SET_MUTED: {
+      if (command.flag()) return end_capture(participant, event.tick());
+      const pb::Member* member = protocol::find_member(state, command.user_id());
+      if (member != nullptr && member->role() != pb::ROLE_LISTENER &&
+          has_declaration(participant, member->instance_id())) {
+        open_window(participant, member->instance_id(), subtract_skew(event.tick()));
+      }
+      return;
+    }
+    default:
+      return;
+  }
+}
+
+void end_capture(pb::Participant& participant, Tick tick) {
+  close_window(participant, tick + kCaptureSkewTicks);
+}
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "base/frame.h"
+#include "protocol/records.pb.h"
+
+// Records in a take which runs of a member's app owe a declaration, and at which ticks each was
+// allowed to sing. Coordinators check late uploads against that.
+
+namespace cuckoo::mixer {
+
+/// Requires that `member` is `participant`, and has a singer's seat from `first_tick` on.
+void start_capture(pb::Participant& participant, const pb::Member& member, Tick first_tick);
+
+/// Applies a join, leave, removal or mute of `participant`'s user.
+void update_capture(pb::Participant& participant, const pb::RoomState& state,
+                    const pb::RoomEvent& event, bool is_recording);
+
+/// The participant may upload no frame that was captured after `tick`.
+void end_capture(pb::Participant& participant, Tick tick);
+
+}  // namespace cuckoo::mixer
