@@ -51,7 +51,7 @@ class FaultyFile final : public rocksdb::FSWritableFileOwnerWrapper {
 
   IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
                   IODebugContext* context) override {
-    if (switches_.is_full) return IOStatus::NoSpace("injected fault");
+    if (switches_.is_full || switches_.is_over_quota) return IOStatus::NoSpace("injected fault");
     return target()->Append(data, options, context);
   }
   IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
@@ -89,7 +89,7 @@ class FaultyFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* file,
                            IODebugContext* context) override {
-    if (switches_.is_full) return IOStatus::NoSpace("injected fault");
+    if (switches_.is_full || switches_.is_over_quota) return IOStatus::NoSpace("injected fault");
     IOStatus status = target()->NewWritableFile(path, options, file, context);
     if (status.ok())
       *file = std::make_unique<FaultyFile>(std::move(*file), path, journal_, switches_);

@@ -16,6 +16,8 @@ struct DiskFaultSwitches {
   std::atomic<uint32_t> sync_delay_ms = 0;
   /// The disk reports no free space and fails every write.
   std::atomic<bool> is_full = false;
+  /// Writes fail for lack of space although the disk reports some, as under a quota.
+  std::atomic<bool> is_over_quota = false;
   /// Plants the bug of acknowledging writes that are not synced.
   std::atomic<bool> skips_sync = false;
 };

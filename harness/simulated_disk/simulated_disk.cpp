@@ -79,7 +79,7 @@ class OverlayTransaction final : public store::DiskTransaction {
   void delete_record(std::string_view key) override { writes_[std::string(key)].reset(); }
   void delete_blob(std::string_view key) override { delete_record(key); }
 
-  [[nodiscard]] bool has_writes() const { return !writes_.empty(); }
+  [[nodiscard]] bool has_writes() const override { return !writes_.empty(); }
   void discard_writes() { writes_.clear(); }
 
   void sync_writes() {

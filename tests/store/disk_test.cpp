@@ -140,11 +140,79 @@ TEST_F(ThreadedDisk, FullDiskFailsWritesServesReadsAndRecovers) {
   }));
   EXPECT_EQ(read_blob("before"), "first");
   EXPECT_TRUE(open_store());
+  EXPECT_EQ(read_blob("before"), "first");
   switches.is_full = false;
   wait_until_writable();
   EXPECT_EQ(read_blob("before"), "first");
   EXPECT_EQ(read_blob("during"), std::nullopt);
-  EXPECT_EQ(store->get_state().reset_count, 0);
+  EXPECT_FALSE(store->get_state().has_quarantined_files);
+  EXPECT_FALSE(store->get_state().has_lost_writes);
+}
+
+TEST_F(ThreadedDisk, FailedIndexWriteReleasesTheReserveKeepsReadsAndCountsAsAReset) {
+  const fs::path reserve_path = *directory / "reserved-space";
+  struct stat reserve{};
+  ASSERT_EQ(stat(reserve_path.c_str(), &reserve), 0);
+  EXPECT_GE(reserve.st_blocks * 512, 32 << 20);
+  ASSERT_TRUE(write_blob("key", "first"));
+  const auto delete_blob = [](DiskTransaction& transaction) { transaction.delete_blob("key"); };
+  switches.is_over_quota = true;
+  ASSERT_TRUE(wait_until([&] {
+    EXPECT_FALSE(run_write(delete_blob));
+    EXPECT_EQ(read_blob("key"), "first");
+    return store->get_state().reset_count >= 2;
+  }));
+  EXPECT_FALSE(fs::exists(reserve_path));
+  switches.is_over_quota = false;
+  EXPECT_TRUE(wait_until([&] { return run_write(delete_blob) && fs::exists(reserve_path); }));
+  EXPECT_EQ(read_blob("key"), std::nullopt);
+}
+
+TEST_F(ThreadedDisk, CorruptIndexLogIsReportedButATruncatedLastRecordIsNot) {
+  for (const bool is_corrupt : {false, true}) {
+    ASSERT_TRUE(write_blob("earlier", "first"));
+    const fs::path log_path = list_files(".log").back();
+    const uint64_t log_size = fs::file_size(log_path);
+    for (const char* key : {"damaged", "later"}) ASSERT_TRUE(write_blob(key, "second"));
+    store.reset();
+    if (is_corrupt) {
+      std::fstream(log_path, std::ios::in | std::ios::out).seekp(log_size + 20) << "garbage";
+    } else {
+      fs::resize_file(log_path, log_size + 20);
+    }
+    ASSERT_TRUE(open_store());
+    EXPECT_EQ(store->get_state().has_lost_writes, is_corrupt);
+    EXPECT_EQ(read_blob("earlier"), "first");
+    EXPECT_EQ(read_blob("later"), std::nullopt);
+  }
+}
+
+TEST(IndexScan, FailsAtACorruptFirstBlockOfALaterTable) {
+  const platform::TemporaryDirectory directory = *platform::create_temporary_directory();
+  std::string second_table_path;
+  {
+    rocksdb::Options options;
+    options.create_if_missing = true;
+    rocksdb::DB* opened = nullptr;
+    ASSERT_TRUE(rocksdb::DB::Open(options, *directory / "index", &opened).ok());
+    const std::unique_ptr<rocksdb::DB> index(opened);
+    for (const char* key : {"a", "b", "c"}) {
+      ASSERT_TRUE(index->Put({}, key, "value").ok() && index->Flush({}).ok());
+    }
+    ASSERT_TRUE(index->CompactRange({}, nullptr, nullptr).ok());
+    std::vector<rocksdb::LiveFileMetaData> tables;
+    index->GetLiveFilesMetaData(&tables);
+    ASSERT_EQ(tables.size(), 3);
+    ASSERT_GT(tables[1].level, 0);
+    second_table_path = tables[1].db_path + tables[1].name;
+  }
+  std::fstream(second_table_path, std::ios::in | std::ios::out) << "garbage";
+  Database database(*directory, *rocksdb::Env::Default());
+  ASSERT_TRUE(database.open_files().ok());
+  const auto scan = [](DiskReader& reader) {
+    reader.scan_keys("a", "z", [](std::string_view, std::string_view) { return true; });
+  };
+  EXPECT_TRUE(database.run_read(scan).IsCorruption());
 }
 
 TEST_F(ThreadedDisk, FreeBytesExcludeTheBlocksReservedForRoot) {

@@ -147,6 +147,8 @@ TEST(Removal, QuarantinedFilesThatMayHoldTheLastCopyAreKeptAndReported) {
   cluster.record_takes(1);
   cluster.stores[0].disk.quarantine_contents();
   cluster.stores[1].disk.wipe_contents();
+  cluster.options.accepts_data_loss = true;
+  cluster.start_store(1);
   cluster.run_for(1min);
   ASSERT_TRUE(cluster.wait_until_settled());
   EXPECT_EQ(cluster.wait_for(cluster.get_client().erase_user("user-1"))->damaged_store_ids,

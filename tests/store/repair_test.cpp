@@ -224,23 +224,5 @@ TEST(Fault, DrainCompletesWhenCopyingATakeOutlastsTheCallTimeout) {
   EXPECT_TRUE(cluster.has_three_copies());
 }
 
-TEST(Fault, OperatorCanRebuildFromTheLastReplica) {
-  StoreCluster cluster;
-  const std::vector<TakeId> take_ids = cluster.record_takes(10);
-  cluster.run_for(1s);
-  cluster.kill_store(0);
-  cluster.kill_store(1);
-  cluster.run_for(30s);
-  for (const char* id : {"store-0", "store-1"}) {
-    EXPECT_FALSE(cluster.read_take(take_ids[0]));
-    ASSERT_TRUE(cluster.wait_for(cluster.get_client().drain_store(id)));
-  }
-  EXPECT_TRUE(cluster.verify_takes(take_ids));
-  cluster.add_store("");
-  cluster.add_store("");
-  ASSERT_TRUE(cluster.wait_until_settled());
-  EXPECT_TRUE(cluster.has_three_copies());
-}
-
 }  // namespace
 }  // namespace cuckoo::store

@@ -172,7 +172,7 @@ Future<uint64_t> ProcessStores::rebuild_store(Node& store) {
     if (!old_disk_id) {
       old_disk_id = report.disk_id();
       require_success(cluster_.start_node(store));
-    } else if (report.disk_id() != old_disk_id && report.trust() != pb::TRUST_DAMAGED &&
+    } else if (report.disk_id() != old_disk_id && report.trust() == pb::TRUST_VERIFIED &&
                report.incomplete_take_count() == 0) {
       co_return report.repaired_bytes();
     }

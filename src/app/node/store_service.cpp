@@ -48,8 +48,14 @@ class StoreService final : public Service {
         std::bind_front(&platform::EventLoop::post_callback, &context.platform.get_loop()));
     if (!chunk_store) return chunk_store.error();
     chunk_store_ = std::move(*chunk_store);
-    store_node_ = store::create_store_node(context.environment, context.directory, *chunk_store_,
-                                           choose_store_options(config));
+    store::StoreOptions options = choose_store_options(config);
+    // A file instead of a setting: it applies to one start, and a missed mount lacks it.
+    std::error_code error;
+    options.accepts_data_loss =
+        std::filesystem::remove(std::filesystem::path(config.data_dir) / "accept-data-loss", error);
+    if (error) return config::make_setting_error("data_dir", error.message());
+    store_node_ =
+        store::create_store_node(context.environment, context.directory, *chunk_store_, options);
     return {};
   }
 

@@ -135,6 +135,7 @@ void ChunkReplicator::send_batches() {
 }
 
 Detached ChunkReplicator::send_batch(std::shared_ptr<StoreLink> link, Batch batch) {
+  *batch.header.mutable_write_mark() = link->write_mark;
   // Concatenated protobuf messages parse as one with the repeated fields appended.
   Transport::RequestParts parts = std::exchange(batch.parts, {});
   parts.insert(parts.begin(), std::make_shared<std::string>(batch.header.SerializeAsString()));
@@ -175,6 +176,7 @@ void ChunkReplicator::update_health(StoreLink& link, const pb::AppendResponse& r
   const Time now = environment_.scheduler.now();
   link.accepting_until = Time::max();
   link.contact_time = now;
+  link.write_mark = response.write_mark();
   link.is_slow = response.is_slow();
   link.is_low_on_space = response.is_low_on_space();
   link.uncounted_groups = to_group_set(response.uncounted_groups());

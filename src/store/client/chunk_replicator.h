@@ -77,6 +77,7 @@ class ChunkReplicator {
     Time contact_time = Time::min();
     /// Until then, the store holds a room of which this mixer is the primary or a standby.
     Time needed_until = Time::min();
+    pb::WriteMark write_mark;
     GroupSet uncounted_groups;
     bool is_slow = false;
     bool is_low_on_space = false;

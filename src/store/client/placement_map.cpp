@@ -56,6 +56,20 @@ std::optional<StoreIndex> find_store(const pb::PlacementMap& map, std::string_vi
   return std::nullopt;
 }
 
+const pb::PlacedStore* find_lost_partner(const pb::PlacementMap& map, StoreIndex index) {
+  for (const pb::PlacementGroup& group : map.groups()) {
+    const auto& indexes = group.store_indexes();
+    for (auto set = indexes.begin(); set != indexes.end(); set += kReplicaCount) {
+      if (std::count(set, set + kReplicaCount, index) == 0) continue;
+      for (const StoreIndex other : std::span(&*set, kReplicaCount)) {
+        const pb::PlacedStore& store = map.stores(other);
+        if (other != index && store.presence() == pb::PRESENCE_LOST) return &store;
+      }
+    }
+  }
+  return nullptr;
+}
+
 MapPointer parse_placement_map(const std::string& bytes) {
   auto map = std::make_shared<pb::PlacementMap>();
   if (!map->ParseFromString(bytes) || map->groups_size() != kGroupCount) return nullptr;

@@ -78,6 +78,10 @@ std::vector<uint32_t> count_groups_per_store(const pb::PlacementMap& map);
 
 std::optional<StoreIndex> find_store(const pb::PlacementMap& map, std::string_view node_id);
 
+/// Returns a lost store that shares a replica set with store `index`, which then must not be
+/// declared lost too: the two may hold the only copies of a frame.
+const pb::PlacedStore* find_lost_partner(const pb::PlacementMap& map, StoreIndex index);
+
 /// Returns null unless `bytes` is a map on which the other functions here are safe.
 MapPointer parse_placement_map(const std::string& bytes);
 

@@ -1,32 +1,32 @@
 #include "store/client/quorum.h"
 
 namespace cuckoo::store {
+namespace {
+
+pb::Trust get_required_trust(pb::Presence third_presence) {
+  if (third_presence == pb::PRESENCE_LOST) return pb::TRUST_UNCHECKED;
+  return third_presence == pb::PRESENCE_ABSENT ? pb::TRUST_PRESUMED : pb::TRUST_VERIFIED;
+}
+
+}  // namespace
 
 bool has_read_quorum(const pb::PlacementMap& map, const pb::PlacementGroup& group,
-                     std::span<const Vote> votes, pb::Trust required_trust) {
+                     std::span<const Vote> votes, pb::Trust lowest_trust) {
   const auto& indexes = group.store_indexes();
-  bool has_voter = false;
   for (auto set = indexes.begin(); set != indexes.end(); set += kReplicaCount) {
-    size_t voter_count = 0;
-    pb::Trust lowest_trust = pb::TRUST_VERIFIED;
-    std::optional<pb::Presence> missing_presence;
-    for (const StoreIndex index : std::span(&*set, kReplicaCount)) {
+    const std::span<const StoreIndex> members(&*set, kReplicaCount);
+    pb::Trust required_trust = pb::TRUST_DAMAGED;
+    for (const StoreIndex index : members) {
+      if (std::ranges::count(votes, index, &Vote::store_index) != 0) continue;
+      required_trust = std::max(lowest_trust, get_required_trust(map.stores(index).presence()));
+    }
+    const size_t trusted_count = std::ranges::count_if(members, [&](StoreIndex index) {
       const auto vote = std::ranges::find(votes, index, &Vote::store_index);
-      if (vote != votes.end()) {
-        ++voter_count;
-        has_voter = true;
-        lowest_trust = std::min(lowest_trust, vote->trust);
-      } else if (map.stores(index).presence() != pb::PRESENCE_LOST) {
-        missing_presence = map.stores(index).presence();
-      }
-    }
-    if (!missing_presence) continue;
-    const bool is_absent = missing_presence == pb::PRESENCE_ABSENT;
-    if (voter_count < 2 || lowest_trust < (is_absent ? pb::TRUST_PRESUMED : required_trust)) {
-      return false;
-    }
+      return vote != votes.end() && vote->trust >= required_trust;
+    });
+    if (trusted_count < kWriteQuorum) return false;
   }
-  return has_voter;
+  return true;
 }
 
 Future<Status> QuorumCaller::write_state(const pb::TakeState& state) const {

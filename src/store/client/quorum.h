@@ -13,12 +13,14 @@ struct Vote {
   pb::Trust trust = pb::TRUST_DAMAGED;
 };
 
-/// True if the voters together have every write that two replicas of `group` acknowledged.
+/// True if the voters together have every write that two replicas of `group` acknowledged: in each
+/// of the group's replica sets, two verified stores have voted, or all three, of which at most one
+/// is empty.
 ///
-/// In each of the group's replica sets, either all stores that are not lost have voted, or two have
-/// with at least `required_trust`. If the third is absent, TRUST_PRESUMED is enough.
+/// Only for a store's comparison with its peers is `lowest_trust` below TRUST_VERIFIED. Two voters
+/// then need TRUST_PRESUMED if the third store is absent, and TRUST_UNCHECKED if it is lost.
 bool has_read_quorum(const pb::PlacementMap& map, const pb::PlacementGroup& group,
-                     std::span<const Vote> votes, pb::Trust required_trust);
+                     std::span<const Vote> votes, pb::Trust lowest_trust = pb::TRUST_VERIFIED);
 
 /// Responses in order of arrival.
 template <typename Response>

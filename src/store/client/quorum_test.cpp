@@ -12,26 +12,37 @@ class ReadQuorum : public testing::Test {
     for (const StoreIndex index : {0, 1, 2}) group.add_store_indexes(index);
   }
 
-  bool can_seal(const std::vector<Vote>& votes) {
-    return has_read_quorum(map, group, votes, pb::TRUST_VERIFIED);
+  bool can_seal(const std::vector<Vote>& votes) { return has_read_quorum(map, group, votes); }
+  bool can_verify(const std::vector<Vote>& votes) {
+    return has_read_quorum(map, group, votes, pb::TRUST_UNCHECKED);
   }
 
   pb::PlacementMap map;
   pb::PlacementGroup group;
 };
 
-TEST_F(ReadQuorum, TwoVotersNeedLessTrustTheLongerTheThirdIsGone) {
+TEST_F(ReadQuorum, TwoVotersSealOnlyIfVerifiedAndNeedLessTrustToCompareTheLongerTheThirdIsGone) {
   for (const auto& [presence, required_trust] :
        {std::pair(pb::PRESENCE_PRESENT, pb::TRUST_VERIFIED),
         {pb::PRESENCE_ABSENT, pb::TRUST_PRESUMED},
-        {pb::PRESENCE_LOST, pb::TRUST_DAMAGED}}) {
+        {pb::PRESENCE_LOST, pb::TRUST_UNCHECKED}}) {
     map.mutable_stores(2)->set_presence(presence);
-    for (const pb::Trust trust : {pb::TRUST_DAMAGED, pb::TRUST_PRESUMED, pb::TRUST_VERIFIED}) {
-      EXPECT_EQ(can_seal({{0, pb::TRUST_VERIFIED}, {1, trust}}), trust >= required_trust);
+    for (const pb::Trust trust : {pb::TRUST_EMPTY, pb::TRUST_DAMAGED, pb::TRUST_UNCHECKED,
+                                  pb::TRUST_PRESUMED, pb::TRUST_VERIFIED}) {
+      EXPECT_EQ(can_seal({{0, pb::TRUST_VERIFIED}, {1, trust}}), trust == pb::TRUST_VERIFIED);
+      EXPECT_EQ(can_verify({{0, pb::TRUST_VERIFIED}, {1, trust}}), trust >= required_trust);
     }
-    EXPECT_FALSE(can_seal({{0, pb::TRUST_VERIFIED}}));
-    EXPECT_TRUE(can_seal({{0}, {1}, {2}}));
   }
+}
+
+TEST_F(ReadQuorum, OneVoterIsNoQuorumEvenIfBothOthersAreLost) {
+  for (const int index : {1, 2}) map.mutable_stores(index)->set_presence(pb::PRESENCE_LOST);
+  EXPECT_FALSE(can_verify({{0, pb::TRUST_VERIFIED}}));
+}
+
+TEST_F(ReadQuorum, ThreeVotersAreAQuorumUnlessTwoAreEmpty) {
+  EXPECT_TRUE(can_seal({{0, pb::TRUST_DAMAGED}, {1, pb::TRUST_DAMAGED}, {2, pb::TRUST_EMPTY}}));
+  EXPECT_FALSE(can_verify({{0, pb::TRUST_VERIFIED}, {1, pb::TRUST_EMPTY}, {2, pb::TRUST_EMPTY}}));
 }
 
 TEST_F(ReadQuorum, MovingGroupNeedsAQuorumOfEverySet) {

@@ -28,6 +28,12 @@ Status mark_draining(pb::PlacementMap& map, const std::string& node_id) {
   if (!index) return Error{ErrorCode::kNotFound, "no store has this node id"};
   pb::PlacedStore& store = *map.mutable_stores(*index);
   if (!is_present(store)) {
+    if (const pb::PlacedStore* partner = find_lost_partner(map, *index)) {
+      return Error{ErrorCode::kConflict,
+                   fmt::format("{} is already lost, and it and {} may hold the only copies of "
+                               "saved frames: start one of them (docs/runbooks/store-down.md)",
+                               partner->node_id(), node_id)};
+    }
     store.set_presence(pb::PRESENCE_LOST);
     return {};
   }

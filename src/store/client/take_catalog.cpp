@@ -18,7 +18,7 @@ Future<Result<QuorumState>> query_state(QuorumCaller caller, TakeId take_id) {
   auto request = make_take_message<pb::TakeStateRequest>(take_id);
   request.set_group_epoch(group.epoch());
   const auto is_sufficient = [&group](const pb::PlacementMap& map, const auto& answers) {
-    return has_read_quorum(map, group, get_votes(answers), pb::TRUST_PRESUMED);
+    return has_read_quorum(map, group, get_votes(answers));
   };
   std::vector<StoreIndex> holders = get_holders(group);
   const auto answers =
@@ -63,7 +63,7 @@ Future<Result<TakeIdPage>> query_take_ids(QuorumCaller caller, pb::ListTakesRequ
   }
   const auto is_sufficient = [room_group](const pb::PlacementMap& map, const auto& answers) {
     const auto has_quorum = [&map, votes = get_votes(answers)](const pb::PlacementGroup& group) {
-      return has_read_quorum(map, group, votes, pb::TRUST_PRESUMED);
+      return has_read_quorum(map, group, votes);
     };
     if (room_group != nullptr) return has_quorum(*room_group);
     return std::all_of(map.groups().begin(), map.groups().end(), has_quorum);

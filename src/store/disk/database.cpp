@@ -2,6 +2,7 @@
 
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/write_batch_with_index.h>
@@ -48,6 +49,14 @@ rocksdb::Options make_index_options(rocksdb::Env& environment) {
   return options;
 }
 
+rocksdb::ReadOptions make_scan_options() {
+  rocksdb::ReadOptions options;
+  // The index has no range deletions. In RocksDB 7.8.3 the code that handles them drops the error
+  // of a table's first block, and the scan skips the rest of that level.
+  options.ignore_range_deletions = true;
+  return options;
+}
+
 rocksdb::Status sync_directory(rocksdb::Env& environment, const std::filesystem::path& path) {
   std::unique_ptr<rocksdb::Directory> directory;
   const rocksdb::Status status = environment.NewDirectory(path, &directory);
@@ -59,6 +68,30 @@ std::optional<Extent> read_log_tail(DiskReader& reader) {
 }
 
 }  // namespace
+
+/// Keeps the index's first error, and stops RocksDB from resuming after it. A resumed RocksDB 7.8.3
+/// appends to the log file that failed, and aborts on an assertion.
+class Database::FailureLatch final : public rocksdb::EventListener {
+ public:
+  void OnBackgroundError(rocksdb::BackgroundErrorReason, rocksdb::Status* status) override {
+    record_status(*status);
+  }
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason, rocksdb::Status,
+                            bool* auto_recovery) override {
+    *auto_recovery = false;
+  }
+
+  /// Returns the first error, if there is one.
+  rocksdb::Status record_status(const rocksdb::Status& status) {
+    const std::lock_guard lock(mutex_);
+    if (failure_.ok()) failure_ = status;
+    return failure_;
+  }
+
+ private:
+  std::mutex mutex_;
+  rocksdb::Status failure_;
+};
 
 class Database::Transaction final : public DiskTransaction {
  public:
@@ -97,7 +130,7 @@ class Database::Transaction final : public DiskTransaction {
   void scan_keys(std::string_view first_key, std::string_view end_key,
                  const Visitor& visitor) override {
     const rocksdb::Slice upper_bound = end_key;
-    rocksdb::ReadOptions options;
+    rocksdb::ReadOptions options = make_scan_options();
     options.iterate_upper_bound = &upper_bound;
     std::unique_ptr<rocksdb::Iterator> entry(index_.NewIterator(options));
     if (has_writes_between(first_key, end_key))
@@ -139,6 +172,10 @@ class Database::Transaction final : public DiskTransaction {
     delete_record(key);
   }
 
+  [[nodiscard]] bool has_writes() const override {
+    return batch_.GetDataSize() > empty_batch_size_;
+  }
+
   [[nodiscard]] const rocksdb::Status& get_status() const { return status_; }
 
   /// Blobs are synced first, so the index never refers to bytes that a power loss can take away.
@@ -148,10 +185,10 @@ class Database::Transaction final : public DiskTransaction {
       write_record(kLogTailKey, encode_extent(database_.log_.get_unsynced_extent()));
       record_status(database_.log_.sync_blobs());
     }
-    if (!status_.ok() || batch_.GetWriteBatch()->Count() == 0) return status_;
+    if (!status_.ok() || !has_writes()) return status_;
     rocksdb::WriteOptions options;
     options.sync = true;
-    return index_.Write(options, batch_.GetWriteBatch());
+    return database_.change_index([&] { return index_.Write(options, batch_.GetWriteBatch()); });
   }
 
  private:
@@ -172,7 +209,7 @@ class Database::Transaction final : public DiskTransaction {
     auto& [prefix, last_key] = *entry;
     if (is_new) {
       const rocksdb::Slice lower_bound = prefix;
-      rocksdb::ReadOptions options;
+      rocksdb::ReadOptions options = make_scan_options();
       options.iterate_lower_bound = &lower_bound;
       const std::unique_ptr<rocksdb::Iterator> cursor(index_.NewIterator(options));
       cursor->SeekForPrev(get_prefix_end(prefix));
@@ -189,7 +226,7 @@ class Database::Transaction final : public DiskTransaction {
   std::optional<Extent> find_extent(std::string_view key) {
     if (!cursor_) erasure_count_ = database_.erasure_count_;
     if (cache_ != nullptr) return parse_extent(read_value(key).value_or(""));
-    if (!cursor_) cursor_.reset(index_.NewIterator({}));
+    if (!cursor_) cursor_.reset(index_.NewIterator(make_scan_options()));
     const auto is_at_key = [&] { return cursor_->Valid() && cursor_->key() == key; };
     if (cursor_->Valid()) cursor_->Next();
     if (!is_at_key()) cursor_->Seek(key);
@@ -214,6 +251,7 @@ class Database::Transaction final : public DiskTransaction {
   RecordCache* cache_;
   SegmentLog::Reader log_reader_;
   rocksdb::WriteBatchWithIndex batch_{rocksdb::BytewiseComparator(), 0, true};
+  const size_t empty_batch_size_ = batch_.GetDataSize();
   ReverseIndexWriter reverse_index_{*this};
   std::unique_ptr<rocksdb::Iterator> cursor_;
   /// Database::erasure_count_ before the last extent was looked up.
@@ -225,13 +263,41 @@ class Database::Transaction final : public DiskTransaction {
 Database::Database(const std::filesystem::path& directory, rocksdb::Env& environment)
     : directory_(directory), environment_(environment), log_(directory / "segments", environment) {}
 
+rocksdb::Status Database::open_index(rocksdb::WALRecoveryMode recovery_mode) {
+  rocksdb::Options options = make_index_options(environment_);
+  options.wal_recovery_mode = recovery_mode;
+  failure_latch_ = std::make_shared<FailureLatch>();
+  options.listeners.push_back(failure_latch_);
+  rocksdb::DB* index = nullptr;
+  const rocksdb::Status status = rocksdb::DB::Open(options, directory_ / "index", &index);
+  index_.reset(index);
+  return status;
+}
+
+rocksdb::Status Database::open_files_read_only() {
+  rocksdb::Options options = make_index_options(environment_);
+  options.create_if_missing = false;
+  options.wal_recovery_mode = rocksdb::WALRecoveryMode::kTolerateCorruptedTailRecords;
+  rocksdb::DB* index = nullptr;
+  const rocksdb::Status status =
+      rocksdb::DB::OpenForReadOnly(options, directory_ / "index", &index);
+  index_.reset(index);
+  return status;
+}
+
+rocksdb::Status Database::change_index(const std::function<rocksdb::Status()>& change) {
+  const std::lock_guard lock(change_mutex_);
+  const rocksdb::Status status = failure_latch_->record_status({});
+  return status.ok() ? failure_latch_->record_status(change()) : status;
+}
+
 rocksdb::Status Database::open_files() {
   next_flush_time_ = std::chrono::steady_clock::now() + kFlushInterval;
-  rocksdb::DB* index = nullptr;
   rocksdb::Status status = environment_.CreateDirIfMissing(directory_);
-  if (status.ok())
-    status = rocksdb::DB::Open(make_index_options(environment_), directory_ / "index", &index);
-  index_.reset(index);
+  // The default mode silently drops every write from a corrupt log record on.
+  if (status.ok()) status = open_index(rocksdb::WALRecoveryMode::kTolerateCorruptedTailRecords);
+  has_lost_writes_ = status.IsCorruption();
+  if (has_lost_writes_) status = open_index(rocksdb::WALRecoveryMode::kPointInTimeRecovery);
   std::optional<Extent> tail;
   const auto read_tail = [&](DiskReader& reader) { tail = read_log_tail(reader); };
   if (status.ok()) status = run_read(read_tail);
@@ -250,9 +316,11 @@ rocksdb::Status Database::flush_if_due() {
   rocksdb::FlushOptions options;
   options.wait = false;
   options.allow_write_stall = true;
-  const rocksdb::Status status = index_->Flush(options);
-  // TryAgain means that earlier flushes are still waiting for a slow disk.
-  return status.IsTryAgain() ? rocksdb::Status() : status;
+  return change_index([&] {
+    const rocksdb::Status status = index_->Flush(options);
+    // TryAgain means that earlier flushes are still waiting for a slow disk.
+    return status.IsTryAgain() ? rocksdb::Status() : status;
+  });
 }
 
 rocksdb::Status Database::run_write(const ChunkStore::WriteJob& job) {
@@ -290,7 +358,7 @@ Result<bool> Database::erase_dead_extents(uint64_t free_bytes) {
   rocksdb::WriteBatch batch;
   for (const Extent& extent : plan->dead_extents) batch.Delete(make_dead_extent_key(extent));
   status = run_read([&](DiskReader& reader) { record_fragmentation(reader, *erasure, batch); });
-  if (status.ok()) status = index_->Write({}, &batch);
+  if (status.ok()) status = change_index([&] { return index_->Write({}, &batch); });
   if (!status.ok()) return to_error(status);
   return true;
 }

@@ -4,6 +4,7 @@
 
 #include <boost/container/string.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <mutex>
 
 #include "base/time.h"
 #include "store/disk/compactor.h"
@@ -20,6 +21,11 @@ class Database {
   Database(const std::filesystem::path& directory, rocksdb::Env& environment);
 
   rocksdb::Status open_files();
+  /// Needs no free space. Only run_read() may follow.
+  rocksdb::Status open_files_read_only();
+  /// True if open_files() dropped the writes from a corrupt log record on.
+  [[nodiscard]] bool has_lost_writes() const { return has_lost_writes_; }
+
   rocksdb::Status run_write(const ChunkStore::WriteJob& job);
   rocksdb::Status run_read(const ChunkStore::ReadJob& job);
 
@@ -30,16 +36,23 @@ class Database {
   ChunkStore::WriteJob plan_compaction_step(uint64_t free_bytes);
 
  private:
+  class FailureLatch;
   class Transaction;
   using RecordCache = boost::unordered_flat_map<std::string, std::string>;
 
+  rocksdb::Status open_index(rocksdb::WALRecoveryMode recovery_mode);
+  /// Runs `change` while no other one runs, unless the index has failed before.
+  rocksdb::Status change_index(const std::function<rocksdb::Status()>& change);
   /// Empties the write buffer and the caches, so that their size depends on the load, not on
   /// uptime.
   rocksdb::Status flush_if_due();
 
   const std::filesystem::path directory_;
   rocksdb::Env& environment_;
+  std::shared_ptr<FailureLatch> failure_latch_;
+  std::mutex change_mutex_;
   std::unique_ptr<rocksdb::DB> index_;
+  bool has_lost_writes_ = false;
   SegmentLog log_;
   Compactor compactor_{log_};
   /// Records that write jobs have read: every append reads its take's state.

@@ -1,5 +1,6 @@
 #include "store/disk/disk_chunk_store.h"
 
+#include <fcntl.h>
 #include <rocksdb/file_system.h>
 
 #include <algorithm>
@@ -19,6 +20,11 @@ namespace {
 constexpr std::string_view kDirectoryPrefix = "takes-v";
 constexpr std::string_view kDirectoryName = "takes-v1";
 constexpr std::string_view kQuarantinePrefix = "damaged-";
+/// A file that is deleted once the disk is full, so that the index can still record deletions.
+constexpr std::string_view kReserveName = "reserved-space";
+/// Holds a flush of the index's write buffer.
+constexpr uint64_t kReserveBytes = 32 << 20;
+constexpr uint64_t kMinFreeBytesToReserve = 8 * kReserveBytes;
 constexpr size_t kReadThreadCount = 4;
 /// A sync costs as much CPU as hundreds of frames, so a busy store lets jobs accumulate this long.
 constexpr Duration kCommitInterval = 50ms;
@@ -66,7 +72,7 @@ class DiskChunkStore final : public ChunkStore {
   Future<Status> run_read(ReadJob job) override { return enqueue_job(reads_, std::move(job)); }
 
   [[nodiscard]] DiskState get_state() const override {
-    return {free_bytes_, capacity_bytes_, reset_count_, has_quarantined_files_};
+    return {free_bytes_, capacity_bytes_, reset_count_, has_quarantined_files_, has_lost_writes_};
   }
 
   void delete_quarantined_files(uint64_t reset_count) override {
@@ -115,7 +121,7 @@ class DiskChunkStore final : public ChunkStore {
       if (entries.empty()) return;
       const Time now = std::chrono::steady_clock::now();
       if (now >= next_space_check_time_) measure_space();
-      if (!failure_.ok() && now >= next_open_time_ && free_bytes_ > 0) open_database();
+      if (!failure_.ok() && now >= next_open_time_ && has_writable_space_) open_database();
       rocksdb::Status status = failure_;
       if (has_read_damage_) status = rocksdb::Status::Corruption("a read found a corrupt index");
       if (status.ok()) {
@@ -179,21 +185,46 @@ class DiskChunkStore final : public ChunkStore {
     const std::lock_guard lock(database_mutex_);
     failure_ = status;
     if (is_damage(status)) quarantine_files();
+    if (status.IsNoSpace()) release_reserve();
   }
 
   void open_database() {
     const std::lock_guard turnstile_lock(turnstile_);
     const std::lock_guard lock(database_mutex_);
     next_open_time_ = std::chrono::steady_clock::now() + kReopenInterval;
-    const auto open_files = [&] {
+    if (database_) {
+      ++reset_count_;
+      // As after a restart, nothing shows any more that the peers have all of it.
+      quarantine_directory_.clear();
+    }
+    has_lost_writes_ = false;
+    const auto create_database = [&]() -> Database& {
       has_read_damage_ = false;
-      failure_ = database_.emplace(data_directory_ / kDirectoryName, *environment_).open_files();
-      if (!failure_.ok()) database_.reset();
+      return database_.emplace(data_directory_ / kDirectoryName, *environment_);
+    };
+    const auto open_files = [&] {
+      failure_ = create_database().open_files();
+      if (database_->has_lost_writes()) has_lost_writes_ = true;
     };
     open_files();
-    if (!is_damage(failure_)) return;
-    quarantine_files();
-    open_files();
+    if (failure_.IsNoSpace() && release_reserve()) open_files();
+    if (is_damage(failure_)) {
+      quarantine_files();
+      open_files();
+    }
+    if (!failure_.ok() && !create_database().open_files_read_only().ok()) database_.reset();
+  }
+
+  bool release_reserve() {
+    has_reserve_ = false;
+    return environment_->DeleteFile(data_directory_ / kReserveName).ok();
+  }
+
+  /// The file's size stays 0, so a backup does not copy the blocks.
+  void create_reserve() {
+    const platform::FileDescriptor file(
+        open((data_directory_ / kReserveName).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+    has_reserve_ = file && fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, kReserveBytes) == 0;
   }
 
   /// The files are kept in case they hold the last copy of something.
@@ -222,8 +253,11 @@ class DiskChunkStore final : public ChunkStore {
     // For root, RocksDB counts the blocks that the file system reserves (f_bfree). `available`
     // (f_bavail) does not, and is the largest integer after an error.
     uint64_t free_bytes = 0;
-    if (environment_->GetFreeSpace(data_directory_, &free_bytes).ok())
+    if (environment_->GetFreeSpace(data_directory_, &free_bytes).ok()) {
+      has_writable_space_ = free_bytes > 0;
       free_bytes_ = std::min<uint64_t>(free_bytes, space.available);
+    }
+    if (!has_reserve_ && failure_.ok() && free_bytes_ >= kMinFreeBytesToReserve) create_reserve();
     std::vector<std::string> names;
     if (!environment_->GetChildren(data_directory_, &names).ok()) return;
     has_quarantined_files_ = std::ranges::any_of(
@@ -245,6 +279,8 @@ class DiskChunkStore final : public ChunkStore {
   rocksdb::Status failure_;
   Time next_open_time_;
   Time next_space_check_time_;
+  bool has_writable_space_ = false;
+  bool has_reserve_ = false;
   /// Of the latest reset. Set under database_mutex_, and cleared by the erasure thread.
   std::filesystem::path quarantine_directory_;
 
@@ -255,6 +291,7 @@ class DiskChunkStore final : public ChunkStore {
   std::atomic<uint64_t> reset_count_ = 0;
   std::atomic<uint64_t> rebuilt_reset_count_ = 0;
   std::atomic<bool> has_quarantined_files_ = false;
+  std::atomic<bool> has_lost_writes_ = false;
   std::vector<std::jthread> threads_;
 };
 

@@ -23,6 +23,7 @@ std::set<TakeId> BlobService::extract_active_takes() {
 }
 
 Future<Result<pb::AppendResponse>> BlobService::append_chunks(pb::AppendRequest request) {
+  replica_.check_write_mark(request.write_mark(), true);
   if (request.group_epochs_size() != request.chunks_size()) {
     co_return Error{ErrorCode::kInvalidArgument, "group_epochs and chunks differ in length"};
   }
@@ -61,6 +62,7 @@ Future<Result<pb::AppendResponse>> BlobService::append_chunks(pb::AppendRequest 
   }
   response.set_map_version(replica_.get_placement().get_version());
   *response.mutable_uncounted_groups() = to_group_indexes(replica_.get_uncounted_groups());
+  *response.mutable_write_mark() = replica_.get_write_mark();
   response.set_is_slow(replica_.is_slow());
   response.set_is_low_on_space(replica_.get_disk_state().free_bytes <
                                kLowSpaceFactor * replica_.options.reserved_bytes);

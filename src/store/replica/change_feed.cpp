@@ -39,7 +39,9 @@ Future<Result<pb::Empty>> ChangeFeed::merge_state(pb::MergeStateRequest request)
 }
 
 Future<Result<pb::PollChangesResponse>> ChangeFeed::poll_changes(pb::PollChangesRequest request) {
+  replica_.check_write_mark(request.write_mark(), false);
   pb::PollChangesResponse response;
+  *response.mutable_write_mark() = replica_.get_write_mark();
   response.set_trust(replica_.get_trust());
   response.set_map_version(replica_.get_placement().get_version());
   response.set_incarnation(replica_.get_incarnation());

@@ -54,15 +54,19 @@ class DiskTransaction : public DiskReader {
   /// The bytes of a replaced or deleted blob are removed from the disk soon afterwards.
   virtual void write_blob(std::string_view key, std::string_view bytes) = 0;
   virtual void delete_blob(std::string_view key) = 0;
+  /// Includes the writes of earlier jobs that share this job's sync.
+  [[nodiscard]] virtual bool has_writes() const = 0;
 };
 
 struct DiskState {
   uint64_t free_bytes = 0;
   uint64_t capacity_bytes = 0;
-  /// Increases when synced data may have been lost, before any later job resolves.
+  /// Increases when the files are reopened, which can lose synced data, before any later job runs.
   uint64_t reset_count = 0;
   /// Files from before a reset remain, which deletions and erasures do not reach.
   bool has_quarantined_files = false;
+  /// The files were opened without the writes from a corrupt log record on.
+  bool has_lost_writes = false;
 };
 
 /// A store node's disk. Jobs may run on other threads, so they touch only their argument and the
@@ -80,6 +84,7 @@ class ChunkStore {
   /// `job` sees only synced writes. Write jobs can commit between two of its reads.
   virtual Future<Status> run_read(ReadJob job) = 0;
 
+  /// Jobs may call this.
   [[nodiscard]] virtual DiskState get_state() const = 0;
   /// Starts deleting the files of the reset that raised DiskState::reset_count to `reset_count`,
   /// unless another reset has followed.

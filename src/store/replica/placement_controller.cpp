@@ -156,14 +156,16 @@ void PlacementController::update_stores(pb::PlacementMap& map, const PlacementSn
   }
   const Time now = environment_.scheduler.now();
   const size_t present_count = std::count_if(map.stores().begin(), map.stores().end(), is_present);
-  for (pb::PlacedStore& store : *map.mutable_stores()) {
+  for (int index = 0; index < map.stores_size(); ++index) {
+    pb::PlacedStore& store = *map.mutable_stores(index);
     const Observation& observation =
         observations_.try_emplace(store.node_id(), Observation{0, 0, now, now}).first->second;
     const Duration silence = now - observation.report_time;
     pb::Presence presence = store.presence();
     if (now - observation.healthy_time < options_.absent_timeout) {
       if (observation.was_healthy) presence = pb::PRESENCE_PRESENT;
-    } else if (silence >= options_.lost_timeout && present_count >= kWriteQuorum) {
+    } else if (silence >= options_.lost_timeout && present_count >= kWriteQuorum &&
+               find_lost_partner(map, index) == nullptr) {
       presence = pb::PRESENCE_LOST;
     } else {
       presence = std::max(presence, pb::PRESENCE_ABSENT);

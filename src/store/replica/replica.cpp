@@ -34,8 +34,20 @@ Future<Status> Replica::await_job(uint64_t incarnation, Future<Status> job) {
 Future<Status> Replica::run_write(ChunkStore::WriteJob job) {
   const uint64_t incarnation = get_incarnation();
   write_start_times_.push_back(environment.scheduler.now());
-  auto pending_job = await_job(incarnation, chunk_store_.run_write(std::move(job)));
-  const Status status = co_await pending_job;
+  const uint64_t reset_count = reset_count_;
+  const uint64_t write_number = ++started_write_number_;
+  bool has_writes = false;
+  const auto run_marked_job = [&](DiskTransaction& transaction) {
+    // After a reset, the mark would cover writes that the reset has lost.
+    if (chunk_store_.get_state().reset_count != reset_count) return;
+    job(transaction);
+    has_writes = transaction.has_writes();
+    if (has_writes) store_write_mark(transaction, incarnation, write_number);
+  };
+  auto pending_job = chunk_store_.run_write(run_marked_job);
+  Status status = co_await pending_job;
+  if (status) status = check_incarnation(incarnation);
+  if (status && has_writes) synced_write_number_ = std::max(synced_write_number_, write_number);
   write_start_times_.pop_front();
   co_return status;
 }
@@ -56,6 +68,11 @@ Status Replica::check_writable() const {
   return last_heartbeat_status_;
 }
 
+bool Replica::is_ready() const {
+  if (!is_loaded() || trust_ < pb::TRUST_UNCHECKED || !check_writable()) return false;
+  return trust_ == pb::TRUST_VERIFIED || filter_unknown_fences(current_groups_).none();
+}
+
 bool Replica::is_slow() const {
   return environment.scheduler.now() - last_fast_write_time_ > kSlowWindow;
 }
@@ -68,8 +85,12 @@ Status Replica::check_epoch(RoomId room_id, uint64_t group_epoch) const {
 }
 
 GroupSet Replica::get_uncounted_groups() {
-  GroupSet groups =
-      get_trust() != pb::TRUST_VERIFIED ? current_groups_ : joined_groups_ & unsynchronized_groups_;
+  return filter_unknown_fences(get_trust() != pb::TRUST_VERIFIED
+                                   ? current_groups_
+                                   : joined_groups_ & unsynchronized_groups_);
+}
+
+GroupSet Replica::filter_unknown_fences(GroupSet groups) const {
   for (const uint32_t group_index : to_group_indexes(groups)) {
     groups[group_index] =
         fence_epochs_[group_index] != placement_.get_map()->groups(group_index).epoch();
@@ -115,34 +136,51 @@ pb::Trust Replica::get_trust() {
 }
 
 Duration Replica::get_intact_duration() {
-  if (get_trust() == pb::TRUST_DAMAGED) return {};
-  return environment.scheduler.now() - last_damaged_time_;
+  if (get_trust() != pb::TRUST_VERIFIED) return {};
+  return environment.scheduler.now() - last_untrusted_time_;
 }
 
-void Replica::raise_trust(pb::Trust trust) {
-  if (trust_ == pb::TRUST_DAMAGED) last_damaged_time_ = environment.scheduler.now();
-  trust_ = std::max(trust_, trust);
-  is_identity_checked_ = true;
+void Replica::set_trust(pb::Trust trust) {
+  if (trust_ != pb::TRUST_VERIFIED) last_untrusted_time_ = environment.scheduler.now();
+  trust_ = trust;
+  identity_->set_is_damaged(trust < pb::TRUST_UNCHECKED);
+  identity_->set_is_empty(trust == pb::TRUST_EMPTY);
 }
 
-void Replica::check_identity(const pb::StoreReport& last_report) {
-  if (!needs_identity_check()) return;
-  const bool is_rolled_back =
-      last_report.generation() != 0 && (last_report.disk_id() != identity_->disk_id() ||
-                                        last_report.generation() > identity_->generation());
-  if (is_rolled_back) {
-    log_warning("store {} last reported generation {}, but its disk is another one or older ({})",
-                node_id, last_report.generation(), identity_->generation());
-    start_new_identity();
+void Replica::mark_verified() {
+  if (!is_metadata_current_) return;
+  set_trust(pb::TRUST_VERIFIED);
+  write_marks_ = {};
+}
+
+pb::WriteMark Replica::get_write_mark() {
+  pb::WriteMark mark;
+  mark.set_incarnation(get_incarnation());
+  mark.set_write_number(synced_write_number_);
+  return mark;
+}
+
+void Replica::check_write_mark(const pb::WriteMark& mark, bool is_from_mixer) {
+  if (get_trust() == pb::TRUST_VERIFIED) return;
+  if (mark.incarnation() == 0 || mark.incarnation() == incarnation_) return;
+  write_marks_.add_witnessed_mark(mark, is_from_mixer);
+  assess_disk();
+}
+
+void Replica::assess_disk() {
+  if (!is_metadata_current_ || trust_ == pb::TRUST_VERIFIED) return;
+  if (accepts_data_loss_) {
+    set_trust(pb::TRUST_PRESUMED);
+  } else if (identity_->is_damaged()) {
+    set_trust(identity_->is_empty() ? pb::TRUST_EMPTY : pb::TRUST_DAMAGED);
+  } else if (write_marks_.is_rolled_back() || get_disk_state().has_lost_writes) {
+    log_warning("store {} has lost synced writes: its disk is another one or older", node_id);
+    set_trust(pb::TRUST_DAMAGED);
+    fence_epochs_.fill(0);
+    persist_metadata();
+  } else {
+    set_trust(write_marks_.has_acknowledged_mark ? pb::TRUST_PRESUMED : pb::TRUST_UNCHECKED);
   }
-  raise_trust(identity_->is_damaged() ? pb::TRUST_DAMAGED : pb::TRUST_PRESUMED);
-}
-
-void Replica::start_new_identity() {
-  identity_.emplace();
-  identity_->set_disk_id(environment.random());
-  identity_->set_is_damaged(true);
-  is_identity_checked_ = true;
 }
 
 uint64_t Replica::get_incarnation() {
@@ -162,25 +200,32 @@ Status Replica::check_unchanged(uint64_t incarnation, RoomId room_id, uint64_t g
 
 void Replica::observe_reset() {
   const uint64_t reset_count = chunk_store_.get_state().reset_count;
-  if (std::exchange(reset_count_, reset_count) != reset_count) {
-    log_warning("store {} has lost its disk's contents and catches up from its peers", node_id);
-    incarnation_ = environment.random();
-    incarnation_start_ = environment.scheduler.now();
-    trust_ = pb::TRUST_DAMAGED;
-    synced_map_version_ = 0;
-    synchronized_epochs_.fill(0);
-    fence_epochs_.fill(0);
-    start_new_identity();
-    apply_map();
-  }
+  if (std::exchange(reset_count_, reset_count) == reset_count) return;
+  log_warning("store {} has reopened its files and compares them with its peers'", node_id);
+  write_marks_.add_witnessed_mark(get_write_mark(), trust_ >= pb::TRUST_PRESUMED);
+  incarnation_ = environment.random();
+  incarnation_start_ = environment.scheduler.now();
+  trust_ = pb::TRUST_EMPTY;
+  if (std::exchange(is_metadata_current_, false)) accepts_data_loss_ = false;
+  synced_write_number_ = 0;
+  synced_map_version_ = 0;
+  synchronized_epochs_.fill(0);
+  fence_epochs_.fill(0);
+  apply_map();
+  load_metadata();
 }
 
 void Replica::apply_map() {
   if (!is_loaded()) return;
   const pb::PlacementMap& map = *placement_.get_map();
   const std::optional<StoreIndex> own_index = find_store(map, node_id);
-  if (own_index && map.stores(*own_index).first_incarnation() == incarnation_) {
-    raise_trust(pb::TRUST_VERIFIED);
+  const uint64_t first_incarnation = own_index ? map.stores(*own_index).first_incarnation() : 0;
+  if (first_incarnation == incarnation_) mark_verified();
+  if (is_metadata_current_ && trust_ == pb::TRUST_EMPTY &&
+      write_marks_.stored.contains(first_incarnation)) {
+    // The store joined the map with this disk, and restarted before it recorded that.
+    set_trust(pb::TRUST_UNCHECKED);
+    assess_disk();
   }
   for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
     const pb::PlacementGroup& group = map.groups(group_index);
@@ -198,8 +243,8 @@ void Replica::apply_map() {
 
 Detached Replica::maintain_metadata() {
   while (true) {
-    if (!identity_) last_heartbeat_status_ = co_await load_metadata();
-    if (identity_) co_await persist_metadata();
+    if (!is_metadata_current_) last_heartbeat_status_ = co_await load_metadata();
+    co_await persist_metadata();
     co_await environment.scheduler.sleep_for(kHeartbeatInterval);
   }
 }
@@ -207,27 +252,33 @@ Detached Replica::maintain_metadata() {
 Future<Status> Replica::load_metadata() {
   std::optional<std::string> identity_bytes;
   std::optional<std::string> map_bytes;
+  WriteNumbers write_numbers;
   const auto read_metadata = [&](DiskReader& reader) {
     identity_bytes = reader.read_record(kIdentityKey);
     map_bytes = reader.read_record(kStoredMapKey);
+    write_numbers = read_write_marks(reader);
   };
-  const Status status = co_await run_read(read_metadata);
-  if (!status) co_return status;
+  const uint64_t incarnation = get_incarnation();
+  Status status = co_await run_read(read_metadata);
+  if (status) status = check_incarnation(incarnation);
+  if (!status || is_metadata_current_) co_return status;
+  is_metadata_current_ = true;
+  write_marks_.stored = std::move(write_numbers);
+  if (!identity_bytes || !identity_.emplace().ParseFromString(*identity_bytes)) {
+    identity_.emplace().set_disk_id(environment.random());
+    set_trust(pb::TRUST_EMPTY);
+  }
+  if (accepts_data_loss_) log_warning("store {} accepts the loss of what its disk lacks", node_id);
+  assess_disk();
   if (map_bytes) placement_.adopt_map(*map_bytes);
-  if (!identity_bytes || !identity_.emplace().ParseFromString(*identity_bytes))
-    start_new_identity();
   apply_map();
   co_return status;
 }
 
 Future<> Replica::persist_metadata() {
   observe_reset();
-  // An unchecked disk keeps its generation, so that a rollback is still seen after another restart.
-  if (is_identity_checked_) {
-    identity_->set_generation(identity_->generation() + 1);
-    identity_->set_is_damaged(trust_ == pb::TRUST_DAMAGED);
-  }
-  const bool is_checked = is_identity_checked_;
+  if (!is_metadata_current_) co_return {};
+  identity_->set_generation(identity_->generation() + 1);
   const pb::DiskIdentity identity = *identity_;
   const MapPointer map =
       placement_.get_version() == synced_map_version_ ? nullptr : placement_.get_map();
@@ -240,7 +291,7 @@ Future<> Replica::persist_metadata() {
   if (!last_heartbeat_status_) co_return {};
   const Time now = environment.scheduler.now();
   if (now - start_time < kSlowWriteLatency) last_fast_write_time_ = now;
-  if (is_checked) synced_identity_ = identity;
+  synced_identity_ = identity;
   if (map) synced_map_version_ = map->version();
   co_return {};
 }

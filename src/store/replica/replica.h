@@ -7,6 +7,7 @@
 #include "store/client/quorum.h"
 #include "store/replica/store_node.h"
 #include "store/replica/take_table.h"
+#include "store/replica/write_marks.h"
 
 namespace cuckoo::store {
 
@@ -50,9 +51,7 @@ class Replica {
 
   /// True once the disk's metadata is read and a placement map is known.
   [[nodiscard]] bool is_loaded() const { return identity_ && placement_.get_map(); }
-  [[nodiscard]] bool is_ready() const {
-    return is_loaded() && trust_ != pb::TRUST_DAMAGED && check_writable();
-  }
+  [[nodiscard]] bool is_ready() const;
   PlacementCache& get_placement() { return placement_; }
   QuorumCaller make_caller() { return {environment.transport, placement_}; }
   /// Fails with kConflict unless the room's group has `group_epoch`.
@@ -76,9 +75,9 @@ class Replica {
   void set_peer_responsive(const std::string& address, bool is_responsive);
 
   pb::Trust get_trust();
-  /// The time since the trust was last TRUST_DAMAGED, as it is at start-up.
+  /// The time since the trust was last below TRUST_VERIFIED, as it is at start-up.
   Duration get_intact_duration();
-  void raise_trust(pb::Trust trust);
+  void mark_verified();
   /// Random. Changes when the disk is reset.
   uint64_t get_incarnation();
   /// Fails if the disk has been reset since get_incarnation() returned `incarnation`.
@@ -87,18 +86,22 @@ class Replica {
   Status check_unchanged(uint64_t incarnation, RoomId room_id, uint64_t group_epoch);
   [[nodiscard]] Time get_incarnation_start() const { return incarnation_start_; }
 
-  /// True while the disk has yet to be compared with this store's last report.
-  [[nodiscard]] bool needs_identity_check() const { return identity_ && !is_identity_checked_; }
-  /// Raises the trust to TRUST_PRESUMED unless the disk is older than `last_report` says.
-  void check_identity(const pb::StoreReport& last_report);
-  /// Has generation 0 until a checked identity is synced.
+  /// Covers every write that has resolved.
+  pb::WriteMark get_write_mark();
+  /// Lowers the trust to TRUST_DAMAGED if the disk lacks `mark`, which another node has seen.
+  /// Otherwise a mixer's mark of an earlier incarnation raises it to TRUST_PRESUMED.
+  void check_write_mark(const pb::WriteMark& mark, bool is_from_mixer);
+  /// Has generation 0 until the identity is synced.
   [[nodiscard]] const pb::DiskIdentity& get_synced_identity() const { return synced_identity_; }
 
  private:
   Detached maintain_metadata();
   Future<Status> load_metadata();
   Future<> persist_metadata();
-  void start_new_identity();
+  /// Derives the trust of a store that is not verified from its disk and the marks.
+  void assess_disk();
+  void set_trust(pb::Trust trust);
+  [[nodiscard]] GroupSet filter_unknown_fences(GroupSet groups) const;
   /// Starts a new incarnation if the disk has been reset.
   void observe_reset();
   Future<Status> await_job(uint64_t incarnation, Future<Status> job);
@@ -108,11 +111,16 @@ class Replica {
   uint64_t reset_count_;
   uint64_t incarnation_;
   Time incarnation_start_;
-  pb::Trust trust_ = pb::TRUST_DAMAGED;
-  Time last_damaged_time_;
+  pb::Trust trust_ = pb::TRUST_EMPTY;
+  Time last_untrusted_time_;
   std::optional<pb::DiskIdentity> identity_;
   pb::DiskIdentity synced_identity_;
-  bool is_identity_checked_ = false;
+  /// False from a reset until the metadata is read again.
+  bool is_metadata_current_ = false;
+  bool accepts_data_loss_ = options.accepts_data_loss;
+  WriteMarks write_marks_;
+  uint64_t started_write_number_ = 0;
+  uint64_t synced_write_number_ = 0;
   uint64_t synced_map_version_ = 0;
 
   std::deque<Time> write_start_times_;

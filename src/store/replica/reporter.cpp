@@ -47,13 +47,17 @@ Detached Reporter::report_periodically() {
   cluster::KeyValueStore& key_value_store = replica_.environment.key_value_store;
   const std::string key = kStoreReportPrefix + replica_.node_id;
   Time next_map_check_time = Time::min();
+  bool is_last_report_checked = false;
   for (Duration interval = kFirstReportInterval;;
        interval = std::min(2 * interval, kReportInterval)) {
     co_await scheduler.sleep_for(interval);
-    if (replica_.needs_identity_check()) {
+    if (!is_last_report_checked) {
       const auto entry = co_await key_value_store.get(key);
       pb::StoreReport last_report;
-      if (entry && last_report.ParseFromString(entry->value)) replica_.check_identity(last_report);
+      if (!entry) continue;
+      is_last_report_checked = true;
+      if (last_report.ParseFromString(entry->value))
+        replica_.check_write_mark(last_report.write_mark(), false);
     }
     // The generation advances only while the disk syncs, so a failing disk makes the store absent.
     if (replica_.get_synced_identity().generation() == 0) continue;
@@ -90,6 +94,7 @@ Future<Status> Reporter::update_report() {
   report.set_has_quarantined_files(disk.has_quarantined_files);
   report.set_trust(replica_.get_trust());
   report.set_incarnation(replica_.get_incarnation());
+  *report.mutable_write_mark() = replica_.get_write_mark();
   report.set_disk_id(replica_.get_synced_identity().disk_id());
   report.set_generation(replica_.get_synced_identity().generation());
   report.set_map_version(replica_.get_placement().get_version());

@@ -43,7 +43,7 @@ class ReplicatedStoreNode final : public StoreNode {
                scrubber_.get_pass_count());
     add_metric("incomplete_takes", "Finished takes that wait for repair, at most 100 per group.",
                report.incomplete_take_count());
-    add_metric("trust", "0: damaged or unchecked disk, 1: restarted, 2: caught up.",
+    add_metric("trust", "-2: empty disk, -1: rolled back, 0 or 1: restarted, 2: caught up.",
                report.trust());
     add_metric("groups", "Placement groups that write to this store.",
                replica_.get_current_groups().count());

@@ -13,7 +13,8 @@ struct StoreOptions {
   Duration retention = 0s;
   /// A store silent for this long has its placement groups moved to other stores.
   Duration absent_timeout = 15s;
-  /// A store silent for this long is no longer waited for, even if a second replica is damaged.
+  /// A store silent for this long is no longer waited for, unless a second replica is damaged, or
+  /// lost too.
   Duration lost_timeout = 5min;
   double repair_bytes_per_second = 100e6;
   /// The scrubber reads at this rate plus twice that of appends.
@@ -22,6 +23,8 @@ struct StoreOptions {
   Duration scrub_interval = 10min;
   /// Frames are refused below this much free space, and new rooms below four times as much.
   uint64_t reserved_bytes = uint64_t{256} << 20;
+  /// The operator declares that whatever the disk lacks at this start is gone for good.
+  bool accepts_data_loss = false;
 };
 
 /// One replica of the take store. The stores also maintain the placement map among themselves.
@@ -29,7 +32,8 @@ class StoreNode {
  public:
   virtual ~StoreNode() = default;
 
-  /// True while the disk accepts writes and is not known or suspected to lack any.
+  /// True while the disk accepts writes and is not known to lack any, and its acknowledgements
+  /// count.
   [[nodiscard]] virtual bool is_ready() const = 0;
   virtual void collect_metrics(Metrics& metrics) const = 0;
 };

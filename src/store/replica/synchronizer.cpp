@@ -96,6 +96,7 @@ Detached Synchronizer::synchronize_peer(Peer& peer, pb::PlacedStore store) {
 Future<Status> Synchronizer::poll_peer(Peer& peer) {
   pb::PollChangesRequest request;
   request.set_incarnation(peer.last_poll.incarnation());
+  *request.mutable_write_mark() = peer.last_poll.write_mark();
   request.set_cursor(peer.last_poll.cursor());
   *request.mutable_groups() = to_group_indexes(replica_.get_held_groups());
   const Time request_time = replica_.environment.scheduler.now();
@@ -131,7 +132,7 @@ GroupSet Synchronizer::select_groups(const Peer& peer, StoreIndex peer_index) co
     const pb::PlacementGroup& group = replica_.get_placement().get_map()->groups(group_index);
     const GroupScan& scan = peer.scans[group_index];
     const bool is_outdated = scan.epoch != group.epoch() || scan.start_time < earliest_start ||
-                             scan.trust < peer.last_poll.trust() || peer.stale_groups[group_index];
+                             scan.trust != peer.last_poll.trust() || peer.stale_groups[group_index];
     if (is_outdated && std::ranges::count(group.store_indexes(), peer_index) != 0) {
       groups.set(group_index);
     }
@@ -154,6 +155,7 @@ Future<Status> Synchronizer::copy_states(const Peer& peer, pb::ScanStatesRequest
     for (const pb::TakeState& state : page->states()) {
       if (is_open(state)) open_takes.push_back(to_take_id(state.take()));
     }
+    for (const pb::TakeKey& take : page->unrevised_takes()) open_takes.push_back(to_take_id(take));
     *request.mutable_start_after() = page->states().rbegin()->take();
   }
 }
@@ -206,7 +208,7 @@ Time Synchronizer::get_settle_time() const {
 }
 
 bool Synchronizer::has_scanned_quorum(uint32_t group_index, Time earliest_start,
-                                      GroupScans Peer::* scans) const {
+                                      pb::Trust lowest_trust, GroupScans Peer::* scans) const {
   const pb::PlacementMap& map = *replica_.get_placement().get_map();
   const pb::PlacementGroup& group = map.groups(group_index);
   std::vector<Vote> votes;
@@ -220,28 +222,26 @@ bool Synchronizer::has_scanned_quorum(uint32_t group_index, Time earliest_start,
       votes.push_back({index, scan.trust});
     }
   }
-  return has_read_quorum(map, group, votes, pb::TRUST_VERIFIED);
+  return has_read_quorum(map, group, votes, lowest_trust);
 }
 
 void Synchronizer::update_trust() {
   const bool is_verified = replica_.get_trust() == pb::TRUST_VERIFIED;
   const GroupSet groups =
       is_verified ? replica_.get_unsynchronized_groups() : replica_.get_held_groups();
-  pb::Trust trust = pb::TRUST_VERIFIED;
+  const Time start_time = replica_.get_incarnation_start();
+  const pb::Trust lowest_trust = is_verified ? pb::TRUST_VERIFIED : pb::TRUST_UNCHECKED;
+  bool has_compared_all = true;
   for (const uint32_t group_index : to_group_indexes(groups)) {
-    if (has_scanned_quorum(group_index, replica_.get_incarnation_start(), &Peer::state_scans)) {
+    if (has_scanned_quorum(group_index, start_time, lowest_trust, &Peer::state_scans)) {
       replica_.mark_fences_known(group_index);
     }
-    if (!has_scanned_quorum(group_index, replica_.get_incarnation_start())) {
-      trust = pb::TRUST_DAMAGED;
-      continue;
+    if (is_verified && has_scanned_quorum(group_index, start_time, lowest_trust)) {
+      replica_.mark_synchronized(group_index);
     }
-    replica_.mark_synchronized(group_index);
-    if (!has_scanned_quorum(group_index, get_settle_time())) {
-      trust = std::min(trust, pb::TRUST_PRESUMED);
-    }
+    has_compared_all &= has_scanned_quorum(group_index, get_settle_time(), lowest_trust);
   }
-  if (trust != pb::TRUST_DAMAGED) replica_.raise_trust(trust);
+  if (!is_verified && has_compared_all) replica_.mark_verified();
 }
 
 }  // namespace cuckoo::store

@@ -35,7 +35,7 @@ class Synchronizer {
     /// The round of follow_peers() that started the last poll, or 0.
     uint64_t poll_round = 0;
     pb::PollChangesResponse last_poll;
-    /// The peer was not damaged between these times.
+    /// The peer was verified between these times.
     Time intact_start_time = Time::max();
     Time intact_end_time = Time::min();
     /// The take states are copied.
@@ -59,6 +59,7 @@ class Synchronizer {
   Future<Status> merge_page(const google::protobuf::RepeatedPtrField<pb::TakeState>& states);
   [[nodiscard]] Time get_settle_time() const;
   [[nodiscard]] bool has_scanned_quorum(uint32_t group_index, Time earliest_start,
+                                        pb::Trust lowest_trust,
                                         GroupScans Peer::* scans = &Peer::scans) const;
   void update_trust();
 

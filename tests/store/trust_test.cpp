@@ -1,0 +1,193 @@
+// When a restarted, rolled-back, empty or silent store counts in a quorum.
+
+#include <gmock/gmock.h>
+
+#include "tests/store/store_cluster.h"
+
+namespace cuckoo::store {
+namespace {
+
+/// Saves an open take on stores 0 and 1 while store 2 sees nothing of it.
+TakeId save_on_first_two_stores(StoreCluster& cluster) {
+  const auto partition = cluster.isolate_store(2);
+  cluster.run_for(2s);
+  const TakeId take_id = cluster.draw_take_id();
+  cluster.append_range(take_id, 0, 20);
+  EXPECT_TRUE(cluster.wait_until_saved());
+  cluster.kill_store(2);
+  cluster.simulation.network.heal_partition(partition);
+  return take_id;
+}
+
+size_t count_lost_stores(StoreCluster& cluster) {
+  const MapPointer map = cluster.get_map();
+  return std::ranges::count(map->stores(), pb::PRESENCE_LOST, &pb::PlacedStore::presence);
+}
+
+/// Starts the store as after `touch DATA_DIR/accept-data-loss`.
+void start_accepting_data_loss(StoreCluster& cluster, size_t index) {
+  cluster.options.accepts_data_loss = true;
+  cluster.start_store(index);
+  cluster.options.accepts_data_loss = false;
+}
+
+TEST(Trust, RollbackOfOneWriteThatOnlyAMixerSawMakesTheSealWaitForTheOtherCopy) {
+  for (const bool is_restarted : {true, false}) {
+    StoreCluster cluster;
+    const TakeId take_id = save_on_first_two_stores(cluster);
+    cluster.simulation.etcd.kill_all_members();
+    const auto partition = cluster.simulation.network.add_partition({"store-0"}, {"store-1"});
+    cluster.run_for(2s);
+    const auto old_image = cluster.stores[0].disk.copy_image();
+    cluster.append_range(take_id, 20, 21);
+    ASSERT_TRUE(cluster.wait_until_saved());
+    cluster.kill_store(1);
+    cluster.simulation.network.heal_partition(partition);
+    cluster.stores[0].disk.restore_image(old_image);
+    if (is_restarted) cluster.start_store(0);
+    cluster.start_store(2);
+    cluster.simulation.etcd.restart_all_members();
+    const Future<> seal = cluster.start_seal(make_description(take_id, 21));
+    cluster.run_for(10min);
+    EXPECT_FALSE(seal.is_ready());
+    EXPECT_FALSE(cluster.stores[0].service->is_ready());
+    cluster.start_store(1);
+    cluster.wait_for(seal);
+    EXPECT_TRUE(cluster.verify_take(take_id));
+  }
+}
+
+TEST(Trust, RolledBackStoreAnswersNoReadWithAPeerThatMissedTheDeletion) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.record_takes(1)[0];
+  cluster.run_for(1s);
+  cluster.simulation.etcd.kill_all_members();
+  const auto old_image = cluster.stores[0].disk.copy_image();
+  const auto partition = cluster.isolate_store(2);
+  ASSERT_TRUE(cluster.wait_for(cluster.get_client().delete_take(take_id)));
+  cluster.kill_store(1);
+  cluster.kill_store(2);
+  cluster.stores[0].disk.restore_image(old_image);
+  cluster.simulation.network.heal_partition(partition);
+  for (const size_t index : {0, 2}) cluster.start_store(index);
+  cluster.run_for(1min);
+  EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kUnavailable));
+  cluster.start_store(1);
+  cluster.run_for(1s);
+  EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kNotFound));
+}
+
+TEST(Trust, RestartWithAPeerGoneForGoodWaitsUntilItIsAbsentOrWithoutMixersUntilItIsLost) {
+  for (const bool has_mixers : {true, false}) {
+    StoreCluster cluster;
+    const TakeId take_id = cluster.record_takes(1)[0];
+    cluster.kill_store(2);
+    if (!has_mixers) cluster.simulation.network.add_partition({"mixer-0", "mixer-1"}, {"store-0"});
+    cluster.start_store(0);
+    cluster.run_for(has_mixers ? 5s : 4min);
+    EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kUnavailable));
+    cluster.run_for(has_mixers ? 15s : 70s);
+    EXPECT_TRUE(cluster.verify_take(take_id));
+  }
+}
+
+TEST(Trust, NeitherATimerNorADrainWritesOffASecondReplica) {
+  StoreCluster cluster(5);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  const MapPointer map = cluster.get_map();
+  const auto is_on_first_three = [&](TakeId take_id) {
+    return std::ranges::max(get_replicas(get_group(*map, take_id.room_id))) == 2;
+  };
+  TakeId take_id = cluster.draw_take_id();
+  while (!is_on_first_three(take_id)) take_id = cluster.draw_take_id();
+  cluster.simulation.network.add_partition({"mixer-0"}, {"store-2"});
+  cluster.append_range(take_id, 0, 20);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  for (const size_t index : {0, 1}) cluster.kill_store(index);
+  const Future<> seal = cluster.start_seal(make_description(take_id, 20), 1);
+  cluster.run_for(11min);
+  EXPECT_EQ(count_lost_stores(cluster), 1);
+  const Status drain = cluster.wait_for(cluster.get_client().drain_store("store-1"));
+  ASSERT_TRUE(drain.has_error(ErrorCode::kConflict));
+  EXPECT_THAT(drain.error().message, testing::HasSubstr("store-0 is already lost"));
+  cluster.run_for(30s);
+  EXPECT_FALSE(seal.is_ready());
+  cluster.start_store(1);
+  cluster.wait_for(seal);
+  EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
+/// Restarts every store on an empty disk, and returns the real ones.
+std::vector<harness::SimulatedDisk::Image> miss_all_mounts(StoreCluster& cluster) {
+  std::vector<harness::SimulatedDisk::Image> images;
+  for (size_t index = 0; index < cluster.stores.size(); ++index) {
+    images.push_back(cluster.stores[index].disk.copy_image());
+    cluster.stores[index].disk.wipe_contents();
+    cluster.start_store(index);
+  }
+  return images;
+}
+
+TEST(Trust, EmptyDirectoriesAnswerNothingUntilTheDisksAreMounted) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.record_takes(1)[0];
+  const auto images = miss_all_mounts(cluster);
+  cluster.run_for(30s);
+  for (size_t index = 0; index < 3; ++index) cluster.start_store(index);
+  cluster.run_for(6min);
+  for (size_t index = 0; index < 3; ++index) {
+    EXPECT_FALSE(cluster.stores[index].service->is_ready());
+    EXPECT_EQ(cluster.get_store_state(index), pb::STORE_STATE_CATCHING_UP);
+  }
+  EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kUnavailable));
+  EXPECT_TRUE(cluster.wait_for(cluster.get_client().erase_user("user-1"))
+                  .has_error(ErrorCode::kUnavailable));
+  EXPECT_NE(cluster.get_writer().get_refusal_reason(), "");
+
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.stores[index].disk.restore_image(images[index]);
+    cluster.start_store(index);
+  }
+  ASSERT_TRUE(cluster.wait_until_settled());
+  EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
+TEST(Trust, OperatorCanStartAfreshOnEmptyDirectories) {
+  StoreCluster cluster;
+  const TakeId old_take_id = cluster.record_takes(1)[0];
+  miss_all_mounts(cluster);
+  cluster.run_for(10s);
+  for (size_t index = 0; index < 3; ++index) start_accepting_data_loss(cluster, index);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  EXPECT_TRUE(cluster.read_take(old_take_id).has_error(ErrorCode::kNotFound));
+  EXPECT_TRUE(cluster.verify_takes(cluster.record_takes(1)));
+}
+
+TEST(Trust, OperatorCanRebuildFromTheLastReplica) {
+  StoreCluster cluster;
+  const std::vector<TakeId> take_ids = cluster.record_takes(10);
+  cluster.run_for(1s);
+  cluster.kill_store(0);
+  cluster.stores[1].disk.wipe_contents();
+  cluster.start_store(1);
+  cluster.run_for(6min);
+  EXPECT_TRUE(cluster.read_take(take_ids[0]).has_error(ErrorCode::kUnavailable));
+  start_accepting_data_loss(cluster, 1);
+  cluster.run_for(7s);
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+  cluster.add_store("");
+  ASSERT_TRUE(cluster.wait_until_settled());
+  EXPECT_TRUE(cluster.has_three_copies());
+}
+
+TEST(Trust, NewStoresThatRestartBeforeTheyLearnTheFirstMapNeedNoOperator) {
+  StoreCluster cluster(2);
+  cluster.add_store("");
+  ASSERT_TRUE(
+      cluster.simulation.world.run_until([&] { return cluster.get_map() != nullptr; }, 1min));
+  for (size_t index = 0; index < 3; ++index) cluster.start_store(index);
+  EXPECT_TRUE(cluster.wait_until_settled());
+}
+
+}  // namespace
+}  // namespace cuckoo::store
