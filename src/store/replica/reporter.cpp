@@ -58,6 +58,12 @@ Detached Reporter::report_periodically() {
       is_last_report_checked = true;
       if (last_report.ParseFromString(entry->value))
         replica_.check_write_mark(last_report.write_mark(), false);
+      if (entry->revision != 0 && replica_.get_trust() == pb::TRUST_EMPTY) {
+        log_warning(
+            "store {} has run before, but its data_dir is empty: it waits for its peers' copies. "
+            "Check the mount (docs/runbooks/store-down.md)",
+            replica_.node_id);
+      }
     }
     // The generation advances only while the disk syncs, so a failing disk makes the store absent.
     if (replica_.get_synced_identity().generation() == 0) continue;
