@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "mixer/realtime/mix_thread.h"
+#include "protocol/capture.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -82,6 +83,26 @@ TEST_F(MixRoomTest, WaitsForASingerOnlyWhileUnmuted) {
     post_view();
     EXPECT_EQ(room.get_due_time() < deadline_time, is_muted);
   }
+}
+
+TEST_F(MixRoomTest, SavesADeclarationButNoPositionThatLiesInTheFuture) {
+  view.sequence = 5;
+  view.seats[0].writable_take_numbers = {5};
+  view.max_position_lead = 10s;
+  post_view();
+  auto& frames_to_save = thread.get_context().frames_to_save;
+  protocol::UplinkPacket packet{.frame_count = 1};
+  const auto is_queued = [&](Stamp stamp) {
+    packet.frames[0] = {.serial = packet.frames[0].serial + 1, .stamp = stamp, .payload = payload};
+    room.receive_uplink(start_time, *sessions[0], packet, true);
+    if (frames_to_save.get_front() == nullptr) return false;
+    frames_to_save.pop();
+    return true;
+  };
+  EXPECT_TRUE(is_queued({5, kTick + 550, 5}));
+  EXPECT_FALSE(is_queued({5, kTick + 650, 5}));
+  EXPECT_TRUE(is_queued(protocol::make_declaration_stamp(5)));
+  EXPECT_FALSE(is_queued(protocol::make_declaration_stamp(4)));
 }
 
 TEST_F(MixRoomTest, KeepsAnEarlyFrameWhileOtherSessionsFillThePayloadRing) {
