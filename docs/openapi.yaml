@@ -172,6 +172,7 @@ paths:
       security: [ApiKey: [], LinkToken: []]
       parameters:
         - $ref: "#/components/parameters/TakeId"
+        - $ref: "#/components/parameters/Revision"
       responses:
         "200":
           description: OK
@@ -264,6 +265,7 @@ paths:
       summary: List every stored frame, by member and then by stamp
       parameters:
         - $ref: "#/components/parameters/TakeId"
+        - $ref: "#/components/parameters/Revision"
         - $ref: "#/components/parameters/PageToken"
       responses:
         "200": {$ref: "#/components/responses/Frames"}
@@ -274,6 +276,7 @@ paths:
       summary: Read one singer's frames in a range of positions
       parameters:
         - $ref: "#/components/parameters/TakeId"
+        - $ref: "#/components/parameters/Revision"
         - $ref: "#/components/parameters/MemberId"
         - $ref: "#/components/parameters/Segment"
         - $ref: "#/components/parameters/FirstFrameIndex"
@@ -324,6 +327,11 @@ components:
       in: path
       required: true
       schema: {type: string, pattern: "^[0-9a-f]{16}-[0-9]+$"}
+    Revision:
+      name: revision
+      in: query
+      description: The take's revision. The default is the newest.
+      schema: {type: integer, minimum: 1}
     MemberId:
       name: member_id
       in: path
@@ -739,23 +747,26 @@ components:
       properties:
         type: {$ref: "#/components/schemas/EventType"}
         room_id: {$ref: "#/components/schemas/Id"}
-        sequence: {type: integer, description: The room's sequence after the event.}
+        sequence: {type: integer, description: The room's sequence after the event. 0 in take_revised.}
+        revision: {type: integer, description: "The take's new one, in take_revised."}
         take_id: {type: string}
         command: {$ref: "#/components/schemas/Command"}
     EventType:
       type: string
       enum: [room_created, room_closed, room_moved, song_changed, playback_resumed, playback_paused,
              position_changed, member_joined, member_left, member_removed, member_changed,
-             take_started, take_stopped, take_finished]
+             take_started, take_stopped, take_finished, take_revised]
     Take:
       type: object
-      required: [take_id, state, frame_count, manifest_revision, stems]
+      required: [take_id, state, frame_count, revision, manifest_revision, is_complete, stems]
       properties:
         take_id: {type: string}
         state: {$ref: "#/components/schemas/TakeState"}
         description: {$ref: "#/components/schemas/TakeDescription"}
         frame_count: {type: integer, description: The length of every rendered file.}
-        manifest_revision: {type: integer, description: Rises with each erased member.}
+        revision: {type: integer, description: Rises when late frames or declarations arrive.}
+        manifest_revision: {type: integer, description: revision plus the erased members' count.}
+        is_complete: {type: boolean, description: Every stem's participant is complete.}
         stems: {type: array, items: {$ref: "#/components/schemas/Stem"}}
     TakeDescription:
       type: object
@@ -803,7 +814,7 @@ components:
         end_tick: {type: integer}
     Stem:
       type: object
-      required: [member_id, frame_count, sha256, ranges, holes]
+      required: [member_id, frame_count, sha256, ranges, holes, missing_ranges]
       properties:
         member_id: {type: integer}
         frame_count: {type: integer}
@@ -816,6 +827,17 @@ components:
           type: array
           items: {$ref: "#/components/schemas/FrameRun"}
           description: The positions that were played and have none.
+        missing_ranges:
+          type: array
+          items: {$ref: "#/components/schemas/FrameRun"}
+          description: The positions that the member declared and that have none.
+        undeclared_from:
+          type: object
+          description: Present if a run of the member's app has not declared what it captured.
+          required: [segment, frame_index]
+          properties:
+            segment: {type: integer}
+            frame_index: {type: integer}
     FrameRun:
       type: object
       required: [segment, first_frame_index, frame_count]

@@ -14,7 +14,13 @@ inline const std::string kHistoryIdKey = kKeyPrefix + "history_id";
 inline const std::string kNodePrefix = kKeyPrefix + "nodes/";
 /// pb::RoomRecord by room id.
 inline const std::string kRoomPrefix = kKeyPrefix + "rooms/";
+/// Exists from the choice of a take's new revision until that is readable, and its deletion is the
+/// revision's event. It lies under kRoomPrefix so that one watch orders all events.
+inline const std::string kRevisionPrefix = kRoomPrefix + "revisions/";
 
+inline std::string get_revision_key(TakeId take_id, uint32_t revision) {
+  return kRevisionPrefix + format_take_id(take_id) + "/" + std::to_string(revision);
+}
 inline std::string get_room_key(RoomId room_id) { return kRoomPrefix + format_room_id(room_id); }
 
 }  // namespace cuckoo::cluster

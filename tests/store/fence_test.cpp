@@ -81,7 +81,7 @@ TEST(Fault, NewStoreAtTheAddressOfADeadOneDoesNotVoteForIt) {
   EXPECT_TRUE(cluster.verify_take(take_id));
 }
 
-TEST(Fault, WipedStoreDoesNotAcknowledgePastALostFence) {
+TEST(Fault, FramesAcknowledgedByAWipedStoreAfterTheSealReachTheTake) {
   StoreCluster cluster;
   const TakeId take_id = save_without_third_store(cluster);
   cluster.wait_for(cluster.start_seal(make_description(take_id, 20)));
@@ -92,7 +92,8 @@ TEST(Fault, WipedStoreDoesNotAcknowledgePastALostFence) {
   cluster.append_range(take_id, 20, 30, 1);
   EXPECT_FALSE(cluster.wait_until_saved(60s));
   cluster.simulation.network.heal_partition(partition);
-  EXPECT_FALSE(cluster.wait_until_saved(20s));
+  EXPECT_TRUE(cluster.wait_until_saved(20s));
+  cluster.run_for(30s);
   EXPECT_TRUE(cluster.verify_take(take_id));
 }
 
@@ -130,18 +131,25 @@ TEST(Fault, SealKeepsFramesAcknowledgedByAStoreWipedBetweenTheTwoFences) {
   EXPECT_TRUE(cluster.verify_take(take_id));
 }
 
-TEST(Fault, StoreDoesNotAcknowledgePastAFenceLostInARollbackTooShortToDetect) {
+TEST(Fault, FramesSentAfterARollbackThatLostTheSealReachTheTake) {
   StoreCluster cluster;
-  cluster.simulation.network.add_partition({"store-2"}, {"store-0", "store-1", "mixer-0"});
+  simulator::Network& network = cluster.simulation.network;
+  const auto first_partition =
+      network.add_partition({"store-2"}, {"store-0", "store-1", "mixer-0"});
   cluster.run_for(2s);
   auto old_image = cluster.stores[0].disk.copy_image();
   const TakeId take_id = cluster.record_takes(1, 20)[0];
   old_image["i"] = cluster.stores[0].disk.copy_image().at("i");  // Keeps the disk's generation.
-  cluster.simulation.network.add_partition({"store-0"}, {"store-1"});
+  const auto second_partition = network.add_partition({"store-0"}, {"store-1"});
   cluster.stores[0].disk.restore_image(old_image);
   cluster.start_store(0);
   cluster.append_range(take_id, 20, 30, 1);
-  EXPECT_FALSE(cluster.wait_until_saved(10s));
+  cluster.run_for(10s);
+  network.heal_partition(first_partition);
+  network.heal_partition(second_partition);
+  EXPECT_TRUE(cluster.wait_until_saved());
+  cluster.run_for(30s);
+  EXPECT_TRUE(cluster.verify_take(take_id));
 }
 
 TEST(Fault, NewReplicaDoesNotAcknowledgePastAFenceItHasNotSeen) {

@@ -165,7 +165,10 @@ class RandomFaultRun {
     const auto manifest = cluster_.wait_for(cluster_.get_client().get_manifest(take.id));
     for (const pb::Stem& stem : manifest->stems()) readable_frame_count_ += stem.frame_count();
     if (first_manifest) {
-      EXPECT_EQ(manifest->SerializeAsString(), first_manifest->SerializeAsString());
+      const auto reread = cluster_.wait_for(
+          cluster_.get_client().get_manifest(take.id, first_manifest->revision()));
+      ASSERT_TRUE(reread) << reread.error().message;
+      EXPECT_EQ(reread->DebugString(), first_manifest->DebugString());
     } else {
       EXPECT_EQ(first_manifest.error().code, ErrorCode::kUnavailable)
           << first_manifest.error().message;

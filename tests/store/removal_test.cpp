@@ -61,7 +61,8 @@ TEST(Removal, ErasedUserLeavesEveryDiskAndOtherUsersKeepTheirStems) {
   EXPECT_TRUE(cluster.verify_takes(take_ids));
 
   const auto after = cluster.wait_for(client.get_manifest(take_ids[0]));
-  EXPECT_EQ(after->revision(), before->revision() + 1);
+  EXPECT_EQ(after->revision(), before->revision());
+  EXPECT_EQ(after->erased_member_ids_size(), 1);
   EXPECT_EQ(after->stems(0).sha256(), before->stems(1).sha256());
   EXPECT_TRUE(
       cluster.wait_for(client.read_stem(take_ids[0], 1, {})).has_error(ErrorCode::kNotFound));

@@ -166,7 +166,8 @@ Result<std::vector<FrameId>> StoreCluster::read_take(TakeId take_id) {
     const size_t initial_count = frames.size();
     std::string hashed_bytes;
     for (std::optional<Stamp> stamp = Stamp(); stamp;) {
-      const auto page = wait_for(client_->read_stem(take_id, stem.member_id(), *stamp));
+      const auto page = wait_for(client_->read_stem(take_id, stem.member_id(), *stamp,
+                                                    kMaxFramesPerPage, manifest->revision()));
       if (!page) return page.error();
       for (const StemFrame& frame : list_stem_frames(*page)) {
         frames.push_back({take_id, stem.member_id(), frame.stamp.segment, frame.stamp.frame_index});

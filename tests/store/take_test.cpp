@@ -142,16 +142,6 @@ TEST(Take, OpenAndUnknownTakesAreNotFound) {
       cluster.wait_for(client.read_stem(finished_id, 9, {})).has_error(ErrorCode::kNotFound));
 }
 
-TEST(Take, FramesAfterTheSealAreNotAcknowledged) {
-  StoreCluster cluster;
-  const TakeId take_id = cluster.record_takes(1, 20)[0];
-  cluster.append_range(take_id, 20, 30, 1);
-  EXPECT_FALSE(cluster.wait_until_saved(10s));
-  EXPECT_EQ(cluster.saved_frames.size(), 40);
-  EXPECT_EQ(cluster.read_take(take_id)->size(), 40);
-  EXPECT_EQ(cluster.get_writer(1).get_refusal_reason(), "");
-}
-
 TEST(Take, ConcurrentSealsChooseOneManifest) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     StoreCluster cluster(3, seed);

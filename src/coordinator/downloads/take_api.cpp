@@ -62,16 +62,21 @@ void TakeApi::add_routes(ApiRouter& router) {
                     .path = "/v1/users/{user_id}",
                     .handler = bind(&TakeApi::erase_user),
                     .needs_index = true});
-  router.add_route(
-      {"GET", "/v1/takes/{take_id}", bind(&TakeApi::get_take), {}, Access::kApiKeyOrLink});
+  router.add_route({"GET",
+                    "/v1/takes/{take_id}",
+                    bind(&TakeApi::get_take),
+                    {"revision"},
+                    Access::kApiKeyOrLink});
   router.add_route({"DELETE", "/v1/takes/{take_id}", bind(&TakeApi::delete_take)});
   router.add_route({"POST", "/v1/takes/{take_id}/links", bind(&TakeApi::create_link)});
-  router.add_route(
-      {"GET", "/v1/takes/{take_id}/frames", bind(&TakeApi::list_frames), {"page_token"}});
+  router.add_route({"GET",
+                    "/v1/takes/{take_id}/frames",
+                    bind(&TakeApi::list_frames),
+                    {"page_token", "revision"}});
   router.add_route({"GET",
                     "/v1/takes/{take_id}/stems/{member_id}/frames",
                     bind(&TakeApi::read_frames),
-                    {"segment", "first_frame_index", "frame_count"}});
+                    {"segment", "first_frame_index", "frame_count", "revision"}});
 }
 
 ApiReply TakeApi::list_room_takes(ApiRequest request) {
@@ -100,13 +105,15 @@ ApiReply TakeApi::list_user_takes(ApiRequest request) {
 }
 
 ApiReply TakeApi::get_take(ApiRequest request) {
-  Result<api::Take> take = co_await reader_.get_take(request.take_id);
+  Result<api::Take> take = co_await reader_.get_take(request.take_id, request.revision);
   if (!take) co_return take.error();
   if (request.query.contains("token")) {
     // A link is shared with third parties, who need only the names of the members.
     for (pb::Participant& participant : *take->mutable_description()->mutable_participants()) {
       participant.clear_user_id();
       participant.clear_link();
+      participant.clear_declarations();
+      participant.clear_windows();
     }
   }
   co_return api::make_json_response(*take);
@@ -125,7 +132,8 @@ ApiReply TakeApi::delete_take(ApiRequest request) {
 
 ApiReply TakeApi::list_frames(ApiRequest request) {
   co_await frame_reads_.acquire_permit();
-  auto page = co_await reader_.list_frames(request.take_id, request.get_text("page_token"));
+  auto page = co_await reader_.list_frames(request.take_id, request.revision,
+                                           request.get_text("page_token"));
   frame_reads_.release_permit();
   co_return make_frames_response(request, std::move(page));
 }
@@ -141,7 +149,7 @@ ApiReply TakeApi::read_frames(ApiRequest request) {
                                     static_cast<uint32_t>(*first_index),
                                     static_cast<uint32_t>(*frame_count)};
   co_await frame_reads_.acquire_permit();
-  auto page = co_await reader_.read_frames(request.take_id, range);
+  auto page = co_await reader_.read_frames(request.take_id, range, request.revision);
   frame_reads_.release_permit();
   co_return make_frames_response(request, std::move(page));
 }

@@ -91,6 +91,46 @@ TEST_F(TakeApiTest, FramePagesHoldEveryFrameOnce) {
   EXPECT_EQ(range->frames(2399).frame_index(), 2406);
 }
 
+TEST_F(TakeApiTest, RevisionIsAnnouncedOnceAndEarlierOnesStayReadable) {
+  finish_take(1, 2500);
+  const std::string cursor = call_api<api::EventPage>("GET", "/v1/events")->cursor();
+  const std::string frames_path = get_take_path(1) + "/frames?";
+  const std::string token = call_api<api::FramePage>("GET", frames_path)->next_page_token();
+  cluster.append_range({kRoomId, 1}, 2500, 2510);
+  const auto events = call_api<api::EventPage>("GET", "/v1/events?wait_s=25&cursor=" + cursor);
+  ASSERT_EQ(events->events_size(), 1);
+  EXPECT_EQ(events->events(0).type(), api::EVENT_TAKE_REVISED);
+  EXPECT_EQ(events->events(0).take_id(), format_take_id({kRoomId, 1}));
+  EXPECT_EQ(events->events(0).revision(), 2);
+
+  EXPECT_EQ(call_api<api::Take>("GET", get_take_path(1))->revision(), 2);
+  EXPECT_EQ(merge_pages<api::FramePage>(frames_path).frames_size(), 5020);
+  EXPECT_EQ(merge_pages<api::FramePage>(frames_path + "revision=1&").frames_size(), 5000);
+  EXPECT_EQ(call_api<api::FramePage>("GET", frames_path + "page_token=" + token)->frames_size(),
+            2500 - store::kMaxFramesPerPage);
+  EXPECT_EQ(call_api<api::Take>("GET", get_take_path(1) + "?revision=1")->stems(0).frame_count(),
+            2500);
+  EXPECT_EQ(call_api<api::Take>("GET", get_take_path(1) + "?revision=3").error().code,
+            ErrorCode::kNotFound);
+  EXPECT_EQ(call_api<api::Take>("GET", get_take_path(1) + "?revision=0").error().code,
+            ErrorCode::kInvalidArgument);
+  EXPECT_EQ(call_api<api::EventPage>("GET", "/v1/events?wait_s=25&cursor=" + events->cursor())
+                ->events_size(),
+            0);
+}
+
+TEST_F(TakeApiTest, TakeIsCompleteOnlyIfEveryParticipantIs) {
+  for (const uint32_t complete_count : {1, 2}) {
+    pb::TakeDescription description = store::make_description({kRoomId, complete_count}, 10);
+    for (uint32_t index = 0; index < complete_count; ++index)
+      description.mutable_participants(index)->set_is_complete(true);
+    cluster.wait_for(cluster.start_seal(description));
+    const auto take = call_api<api::Take>("GET", get_take_path(complete_count));
+    EXPECT_EQ(take->is_complete(), complete_count == 2);
+    EXPECT_EQ(take->stems(1).has_undeclared_from(), complete_count == 1);
+  }
+}
+
 TEST_F(TakeApiTest, OpenTakeIsShownButNotReadOrDeleted) {
   set_open_takes({1});
   EXPECT_EQ(call_api<api::Take>("GET", get_take_path(1))->state(), api::TAKE_STATE_SAVING);
@@ -130,6 +170,7 @@ TEST_F(TakeApiTest, ErasureIsIncompleteWhileTheUserIsInAnOpenTake) {
   const auto erasure = call_api<api::Erasure>("DELETE", "/v1/users/user-1");
   EXPECT_EQ(erasure->erased_take_count(), 1);
   EXPECT_FALSE(erasure->is_complete());
+  EXPECT_EQ(call_api<api::Take>("GET", get_take_path(1))->manifest_revision(), 2);
   set_open_takes({});
   EXPECT_TRUE(call_api<api::Erasure>("DELETE", "/v1/users/user-1")->is_complete());
   EXPECT_EQ(merge_pages<api::TakePage>("/v1/users/user-1/takes?").takes_size(), 0);

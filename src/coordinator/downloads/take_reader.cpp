@@ -61,7 +61,7 @@ Result<api::FramePage> parse_frame_page(const Result<std::string>& bytes) {
   return page;
 }
 
-Future<Result<api::Take>> TakeReader::get_take(TakeId take_id) {
+Future<Result<api::Take>> TakeReader::get_take(TakeId take_id, uint32_t revision) {
   // The record decides: while a seal has reached only one replica, quorum reads disagree about it.
   auto pending_room =
       limit_duration(scheduler_, read_room_record(key_value_store_, take_id.room_id),
@@ -72,15 +72,15 @@ Future<Result<api::Take>> TakeReader::get_take(TakeId take_id) {
       if (description.number() == take_id.number) co_return make_open_take_view(description);
     }
   }
-  const Result<pb::Manifest> manifest = co_await store_.get_manifest(take_id);
+  const Result<pb::Manifest> manifest = co_await store_.get_manifest(take_id, revision);
   if (manifest) co_return make_finished_take_view(*manifest);
   const bool may_be_open = !room && !room.has_error(ErrorCode::kNotFound);
   co_return may_be_open&& manifest.has_error(ErrorCode::kNotFound) ? room.error()
                                                                    : manifest.error();
 }
 
-Future<Result<api::Take>> TakeReader::get_finished_take(TakeId take_id) {
-  Result<api::Take> take = co_await get_take(take_id);
+Future<Result<api::Take>> TakeReader::get_finished_take(TakeId take_id, uint32_t revision) {
+  Result<api::Take> take = co_await get_take(take_id, revision);
   if (!take || take->state() == api::TAKE_STATE_FINISHED) co_return std::move(take);
   co_return Error{ErrorCode::kConflict,
                   fmt::format("take {} is not finished: its state is {}", take->take_id(),
@@ -119,36 +119,43 @@ Future<Result<api::TakePage>> TakeReader::list_room_takes(RoomId room_id, std::s
   co_return page;
 }
 
-Future<Result<std::string>> TakeReader::list_frames(TakeId take_id, std::string page_token) {
-  const auto position = parse_page_token<3>(page_token);
+Future<Result<std::string>> TakeReader::list_frames(TakeId take_id, uint32_t revision,
+                                                    std::string page_token) {
+  const auto position = parse_page_token<4>(page_token);
   if (!position) co_return position.error();
-  const Result<api::Take> take = co_await get_finished_take(take_id);
-  if (!take) co_return take.error();
   const auto& numbers = position->numbers;
+  if (revision == store::kNewestRevision) revision = numbers[3];
+  if (!page_token.empty() && revision != numbers[3]) co_return make_page_token_error();
+  const Result<api::Take> take = co_await get_finished_take(take_id, revision);
+  if (!take) co_return take.error();
+  revision = take->revision();
   const auto stem = std::ranges::lower_bound(take->stems(), numbers[0], {}, &api::Stem::member_id);
   api::FramePage page;
   if (stem == take->stems().end()) co_return page.SerializeAsString();
   const MemberId member_id = stem->member_id();
   const Stamp first_stamp = member_id == numbers[0] ? Stamp{numbers[1], numbers[2]} : Stamp{};
-  Result<pb::StemPage> stem_page = co_await store_.read_stem(take_id, member_id, first_stamp);
+  Result<pb::StemPage> stem_page = co_await store_.read_stem(take_id, member_id, first_stamp,
+                                                             store::kMaxFramesPerPage, revision);
   if (!stem_page) co_return stem_page.error();
   if (stem_page->has_more()) {
     const Stamp next = store::get_next_stamp(*stem_page);
-    page.set_next_page_token(fmt::format("{}.{}.{}.", member_id, next.segment, next.frame_index));
+    page.set_next_page_token(
+        fmt::format("{}.{}.{}.{}.", member_id, next.segment, next.frame_index, revision));
   } else if (stem + 1 != take->stems().end()) {
-    page.set_next_page_token(fmt::format("{}.0.0.", member_id + 1));
+    page.set_next_page_token(fmt::format("{}.0.0.{}.", member_id + 1, revision));
   }
   std::string page_bytes = page.SerializeAsString();
   append_frames(member_id, *stem_page, std::nullopt, page_bytes);
   co_return std::move(page_bytes);
 }
 
-Future<Result<std::string>> TakeReader::read_frames(TakeId take_id, exporting::FrameRange range) {
+Future<Result<std::string>> TakeReader::read_frames(TakeId take_id, exporting::FrameRange range,
+                                                    uint32_t revision) {
   const Stamp end_stamp{range.segment, range.first_frame_index + range.frame_count};
   std::string page_bytes;
   for (Stamp stamp{range.segment, range.first_frame_index}; stamp < end_stamp;) {
     Result<pb::StemPage> stem_page = co_await store_.read_stem(
-        take_id, range.member_id, stamp, end_stamp.frame_index - stamp.frame_index);
+        take_id, range.member_id, stamp, end_stamp.frame_index - stamp.frame_index, revision);
     if (!stem_page) co_return stem_page.error();
     append_frames(range.member_id, *stem_page, end_stamp, page_bytes);
     if (!stem_page->has_more()) break;

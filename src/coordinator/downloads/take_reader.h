@@ -15,17 +15,21 @@ class TakeReader {
              store::StoreClient& store)
       : scheduler_(scheduler), key_value_store_(key_value_store), store_(store) {}
 
-  Future<Result<api::Take>> get_take(TakeId take_id);
+  Future<Result<api::Take>> get_take(TakeId take_id, uint32_t revision = store::kNewestRevision);
   /// Fails with kConflict if the take is open.
-  Future<Result<api::Take>> get_finished_take(TakeId take_id);
+  Future<Result<api::Take>> get_finished_take(TakeId take_id,
+                                              uint32_t revision = store::kNewestRevision);
 
   /// Oldest first. Open takes do not count toward `limit`.
   Future<Result<api::TakePage>> list_room_takes(RoomId room_id, std::string page_token,
                                                 size_t limit);
 
-  /// These return a serialized api::FramePage. The first lists by member id and then by stamp.
-  Future<Result<std::string>> list_frames(TakeId take_id, std::string page_token);
-  Future<Result<std::string>> read_frames(TakeId take_id, exporting::FrameRange range);
+  /// These return a serialized api::FramePage. The first lists by member id and then by stamp,
+  /// and its later pages keep the revision of the first.
+  Future<Result<std::string>> list_frames(TakeId take_id, uint32_t revision,
+                                          std::string page_token);
+  Future<Result<std::string>> read_frames(TakeId take_id, exporting::FrameRange range,
+                                          uint32_t revision = store::kNewestRevision);
 
  private:
   Scheduler& scheduler_;

@@ -143,6 +143,11 @@ Result<ApiRequest> ApiRouter::prepare_request(const Entry& entry, http::Request 
   const Status authentication = authenticate_request(entry.route.access, prepared);
   if (!authentication) return authentication.error();
   if (status) status = check_query_names(entry.route, prepared);
+  if (status && prepared.query.contains("revision")) {
+    const Result<int64_t> revision = prepared.get_integer("revision", 1, UINT32_MAX);
+    if (!revision) return revision.error();
+    prepared.revision = *revision;
+  }
   if (status && entry.route.has_audio_body != static_cast<bool>(prepared.http.body_reader)) {
     status =
         Error{ErrorCode::kInvalidArgument,

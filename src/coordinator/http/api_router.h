@@ -30,6 +30,7 @@ struct ApiRequest {
   std::optional<pb::UploadClaims> upload_claims;
   RoomId room_id = 0;  ///< Also set from a ticket.
   TakeId take_id;
+  uint32_t revision = 0;  ///< Of the take, from the query. 0 stands for the newest.
   MemberId member_id = 0;
   std::string user_id;
   std::string node_id;

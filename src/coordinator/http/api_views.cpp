@@ -89,7 +89,10 @@ api::Take make_finished_take_view(const pb::Manifest& manifest) {
   api::Take take = make_open_take_view(manifest.description());
   take.set_state(api::TAKE_STATE_FINISHED);
   take.set_frame_count(exporting::get_frame_count(manifest.description()));
-  take.set_manifest_revision(manifest.revision());
+  take.set_revision(manifest.revision());
+  take.set_manifest_revision(manifest.revision() + manifest.erased_member_ids_size());
+  take.set_is_complete(std::ranges::count(manifest.description().participants(), true,
+                                          &pb::Participant::is_complete) == manifest.stems_size());
   for (const pb::Stem& stem : manifest.stems()) {
     api::Stem& view = *take.add_stems();
     view.set_member_id(stem.member_id());
@@ -97,6 +100,10 @@ api::Take make_finished_take_view(const pb::Manifest& manifest) {
     view.set_sha256(fmt::format("{:02x}", fmt::join(as_byte_span(stem.sha256()), "")));
     copy_frame_ranges(stem.ranges(), *view.mutable_ranges());
     copy_frame_ranges(stem.holes(), *view.mutable_holes());
+    copy_frame_ranges(stem.missing_ranges(), *view.mutable_missing_ranges());
+    if (!stem.has_undeclared_from()) continue;
+    view.mutable_undeclared_from()->set_segment(stem.undeclared_from().segment());
+    view.mutable_undeclared_from()->set_frame_index(stem.undeclared_from().frame_index());
   }
   return take;
 }

@@ -1,6 +1,8 @@
 #include "coordinator/rooms/room_events.h"
 
 #include "base/ids.h"
+#include "cluster/keys.h"
+#include "protocol/api/target.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -101,6 +103,20 @@ std::vector<api::Event> derive_deletion_events(const pb::RoomRecord& last_record
     translator.add_event(api::EVENT_TAKE_FINISHED, take.number());
   }
   return translator.release_events();
+}
+
+std::optional<api::Event> derive_revision_event(std::string_view key) {
+  key.remove_prefix(cluster::kRevisionPrefix.size());
+  const size_t separator = key.find('/');
+  const Result<TakeId> take_id = parse_take_id(key.substr(0, separator));
+  const auto revision = api::parse_number<uint32_t>(key.substr(separator + 1));
+  if (!take_id || !revision) return std::nullopt;
+  api::Event event;
+  event.set_type(api::EVENT_TAKE_REVISED);
+  event.set_room_id(take_id->room_id);
+  event.set_take_id(format_take_id(*take_id));
+  event.set_revision(*revision);
+  return event;
 }
 
 }  // namespace cuckoo::coordinator

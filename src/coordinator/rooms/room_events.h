@@ -23,5 +23,7 @@ inline FeedPosition get_feed_position(const pb::RoomState& state) {
 std::vector<api::Event> derive_events(std::optional<FeedPosition> previous,
                                       const pb::RoomRecord& record);
 std::vector<api::Event> derive_deletion_events(const pb::RoomRecord& last_record);
+/// `key` starts with cluster::kRevisionPrefix. Returns nothing if the rest is malformed.
+std::optional<api::Event> derive_revision_event(std::string_view key);
 
 }  // namespace cuckoo::coordinator

@@ -48,7 +48,14 @@ RoomIndex::Entry* RoomIndex::find_room(RoomId room_id) {
 void RoomIndex::apply_changes(const std::vector<cluster::WatchEvent>& changes) {
   const bool is_listing = listed_revision_ != mirror_->get_listed_revision();
   listed_revision_ = mirror_->get_listed_revision();
-  for (const cluster::WatchEvent& change : changes) apply_change(change, is_listing);
+  for (const cluster::WatchEvent& change : changes) {
+    if (!change.entry.key.starts_with(cluster::kRevisionPrefix)) {
+      apply_change(change, is_listing);
+    } else if (const auto event = derive_revision_event(change.entry.key);
+               event && change.is_deleted && !is_listing) {
+      feed_.append_event(change.entry.revision, *event);
+    }
+  }
   if (is_listing) {
     feed_.restart_history(mirror_->get_revision(), checksum_);
   } else {

@@ -80,6 +80,12 @@ Result<BlobKeys> decode_blob_runs(const BlobRuns& runs, size_t max_key_count) {
   return keys;
 }
 
+BlobKeys unite_keys(const BlobKeys& left, const BlobKeys& right) {
+  BlobKeys keys;
+  std::ranges::set_union(left, right, std::back_inserter(keys));
+  return keys;
+}
+
 BlobKeys subtract_keys(const BlobKeys& keys, const BlobKeys& excluded_keys) {
   BlobKeys difference;
   std::ranges::set_difference(keys, excluded_keys, std::back_inserter(difference));
@@ -181,10 +187,29 @@ bool parse_chunk(std::string_view blob, TakeId take_id, BlobKey key,
   return false;
 }
 
+BlobKeys SealedTake::list_referenced_keys() const {
+  BlobKeys manifest_keys;
+  for (const uint64_t id : earlier_manifest_ids) manifest_keys.push_back(make_manifest_key(id));
+  std::ranges::sort(manifest_keys);
+  return unite_keys(chunk_keys, manifest_keys);
+}
+
 std::string encode_manifest_blob(const SealedTake& sealed, TakeId take_id, uint64_t manifest_id) {
   pb::SealedTake message;
   *message.mutable_manifest() = sealed.manifest;
-  *message.mutable_chunks() = encode_blob_runs(sealed.chunk_keys);
+  std::vector<BlobKeys> keys_by_manifest(sealed.manifest_index + 1);
+  for (const BlobKey& key : sealed.chunk_keys) {
+    keys_by_manifest.at(get_manifest_index(sealed.late_chunks, key)).push_back(key);
+  }
+  *message.mutable_chunks() = encode_blob_runs(keys_by_manifest[0]);
+  for (const BlobKeys& keys : std::span(keys_by_manifest).subspan(1)) {
+    *message.add_later_chunks()->mutable_blobs() = encode_blob_runs(keys);
+  }
+  message.mutable_earlier_manifest_ids()->Assign(sealed.earlier_manifest_ids.begin(),
+                                                 sealed.earlier_manifest_ids.end());
+  *message.mutable_lost_chunks() = encode_blob_runs(sealed.lost_keys);
+  message.mutable_confirmed_member_ids()->Assign(sealed.confirmed_member_ids.begin(),
+                                                 sealed.confirmed_member_ids.end());
   std::string blob = start_blob();
   message.AppendToString(&blob);
   finish_blob(blob, take_id, make_manifest_key(manifest_id));
@@ -199,8 +224,27 @@ std::optional<SealedTake> parse_manifest_blob(std::string_view blob, TakeId take
     return std::nullopt;
   }
   Result<BlobKeys> chunk_keys = decode_blob_runs(message.chunks());
-  if (!chunk_keys) return std::nullopt;
-  return SealedTake{std::move(*message.mutable_manifest()), std::move(*chunk_keys)};
+  Result<BlobKeys> lost_keys = decode_blob_runs(message.lost_chunks());
+  if (!chunk_keys || !lost_keys) return std::nullopt;
+  SealedTake sealed{.manifest = std::move(*message.mutable_manifest()),
+                    .lost_keys = std::move(*lost_keys)};
+  for (const pb::SealedTake::BlobList& list : message.later_chunks()) {
+    const Result<BlobKeys> keys =
+        decode_blob_runs(list.blobs(), kMaxBlobsPerTake - sealed.late_chunks.size());
+    if (!keys) return std::nullopt;
+    ++sealed.manifest_index;
+    for (const BlobKey& key : *keys) sealed.late_chunks.emplace(key, sealed.manifest_index);
+  }
+  BlobKeys late_keys;
+  for (const auto& [key, manifest_index] : sealed.late_chunks) late_keys.push_back(key);
+  sealed.chunk_keys = unite_keys(*chunk_keys, late_keys);
+  sealed.earlier_manifest_ids.assign(message.earlier_manifest_ids().begin(),
+                                     message.earlier_manifest_ids().end());
+  sealed.confirmed_member_ids.assign(message.confirmed_member_ids().begin(),
+                                     message.confirmed_member_ids().end());
+  // In a manifest without earlier_manifest_ids, the stored number can also count erasures.
+  sealed.manifest.set_revision(sealed.earlier_manifest_ids.size() + 1);
+  return sealed;
 }
 
 std::optional<std::string> erase_members(std::string_view blob, TakeId take_id, BlobKey key,
@@ -210,6 +254,13 @@ std::optional<std::string> erase_members(std::string_view blob, TakeId take_id, 
     std::optional<SealedTake> sealed = parse_manifest_blob(blob, take_id, key.id);
     if (!sealed || !erase_members(sealed->manifest, member_ids)) return std::nullopt;
     return encode_manifest_blob(*sealed, take_id, key.id);
+  }
+  if (key.is_participant()) {
+    const auto participant = parse_participant_blob(blob, take_id, key);
+    if (!participant || participant->ByteSizeLong() == 0 ||
+        std::ranges::count(member_ids, participant->member_id()) == 0)
+      return std::nullopt;
+    return finish_chunk(start_blob(), take_id, key).blob();
   }
   std::vector<ChunkFrame> frames;
   parse_chunk(blob, take_id, key, frames);
@@ -233,7 +284,6 @@ bool erase_members(pb::Manifest& manifest, std::span<const MemberId> member_ids)
     remove_member(*manifest.mutable_description()->mutable_participants(), member_id);
   }
   std::ranges::sort(erased_ids);
-  manifest.set_revision(1 + erased_ids.size());
   return erased_ids.size() != initial_count;
 }
 

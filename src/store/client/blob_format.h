@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -18,6 +19,8 @@ namespace cuckoo::store {
 /// A block is this many consecutive song positions of one segment. No chunk spans two blocks.
 inline constexpr uint32_t kBlockFrames = 512;
 inline constexpr size_t kMaxChunkBytes = 32 << 10;
+/// A take of eight hours at five chunks a second has 144,000.
+inline constexpr size_t kMaxBlobsPerTake = 2'000'000;
 inline constexpr size_t kEncodedTakeIdBytes = 12;
 
 /// Names a chunk, a participant entry or a manifest within its take.
@@ -47,8 +50,8 @@ constexpr BlobKey make_manifest_key(uint64_t manifest_id) {
 }
 
 BlobRuns encode_blob_runs(std::span<const BlobKey> keys);
-/// A take of eight hours at five chunks a second has 144,000.
-Result<BlobKeys> decode_blob_runs(const BlobRuns& runs, size_t max_key_count = 2'000'000);
+Result<BlobKeys> decode_blob_runs(const BlobRuns& runs, size_t max_key_count = kMaxBlobsPerTake);
+BlobKeys unite_keys(const BlobKeys& left, const BlobKeys& right);
 BlobKeys subtract_keys(const BlobKeys& keys, const BlobKeys& excluded_keys);
 
 template <typename Integer>
@@ -106,7 +109,7 @@ pb::Chunk finish_member_chunk(std::string blob, TakeId take_id, BlobKey key,
                               const pb::Participant& participant);
 
 pb::Chunk encode_participant_blob(TakeId take_id, const pb::Participant& participant);
-/// Returns nothing if `blob` is corrupt. An erased entry has member_id 0.
+/// Returns nothing if `blob` is corrupt. An erased entry is an empty message.
 std::optional<pb::Participant> parse_participant_blob(std::string_view blob, TakeId take_id,
                                                       BlobKey key);
 
@@ -114,9 +117,27 @@ std::optional<pb::Participant> parse_participant_blob(std::string_view blob, Tak
 bool parse_chunk(std::string_view blob, TakeId take_id, BlobKey key,
                  std::vector<ChunkFrame>& frames);
 
+/// For each chunk that a take's first manifest lacks, the index of the manifest that added it.
+using LateChunks = std::map<BlobKey, uint32_t>;
+
+inline uint32_t get_manifest_index(const LateChunks& late_chunks, const BlobKey& key) {
+  const auto entry = late_chunks.find(key);
+  return entry == late_chunks.end() ? 0 : entry->second;
+}
+
+/// The members are those of pb::SealedTake.
 struct SealedTake {
   pb::Manifest manifest;
+  /// All chunks and participant entries, late ones included.
   BlobKeys chunk_keys;
+  LateChunks late_chunks;
+  uint32_t manifest_index = 0;
+  std::vector<uint64_t> earlier_manifest_ids;
+  BlobKeys lost_keys;
+  std::vector<MemberId> confirmed_member_ids;
+
+  /// Every blob that the manifest refers to.
+  [[nodiscard]] BlobKeys list_referenced_keys() const;
 };
 
 std::string encode_manifest_blob(const SealedTake& sealed, TakeId take_id, uint64_t manifest_id);
@@ -127,7 +148,7 @@ std::optional<SealedTake> parse_manifest_blob(std::string_view blob, TakeId take
 std::optional<std::string> erase_members(std::string_view blob, TakeId take_id, BlobKey key,
                                          std::span<const MemberId> member_ids);
 
-/// Advances `manifest` to the revision without the members. Returns false if it is unchanged.
+/// Removes the members from `manifest`. Returns false if it is unchanged.
 bool erase_members(pb::Manifest& manifest, std::span<const MemberId> member_ids);
 
 template <typename Message>

@@ -55,6 +55,7 @@ void ChunkReplicator::add_chunk(const pb::Chunk& chunk, std::vector<uint64_t> re
                                 std::shared_ptr<bool> saved_flag) {
   const auto pending = std::make_shared<PendingChunk>();
   pending->room_id = chunk.room_id();
+  pending->name = {chunk.take_number(), {chunk.segment(), chunk.block_index(), chunk.id()}};
   pending->creation_time = environment_.scheduler.now();
   pending->receipts = std::move(receipts);
   pending->saved_flag = std::move(saved_flag);
@@ -190,13 +191,14 @@ void ChunkReplicator::apply_outcome(const ChunkPointer& chunk, pb::AppendOutcome
                                     std::vector<uint64_t>& saved_receipts) {
   if (!chunk->request_bytes) return;
   --chunk->call_count;
-  if (outcome == pb::APPEND_REFUSED) chunk->is_fenced = true;
+  if (outcome == pb::APPEND_REFUSED) chunk->is_refused = true;
   if (outcome == pb::APPEND_SYNCED) ++chunk->synced_count;
   if (chunk->synced_count == kWriteQuorum) {
     saved_receipts.insert(saved_receipts.end(), chunk->receipts.begin(), chunk->receipts.end());
     if (chunk->saved_flag) *chunk->saved_flag = true;
+    saved_chunks_[chunk->room_id].push_back(chunk->name);
     release_chunk(*chunk);
-  } else if (chunk->call_count == 0 && chunk->is_fenced) {
+  } else if (chunk->call_count == 0 && chunk->is_refused) {
     release_chunk(*chunk);
   } else if (chunk->call_count == 0) {
     ++failed_attempt_count_;
@@ -209,7 +211,28 @@ void ChunkReplicator::release_chunk(PendingChunk& chunk) {
     unsaved_bytes_ -= bytes->size();
 }
 
+BlobKeys ChunkReplicator::list_saved_chunks(TakeId take_id) const {
+  BlobKeys keys;
+  const auto room = saved_chunks_.find(take_id.room_id);
+  if (room == saved_chunks_.end()) return keys;
+  for (const ChunkName& name : room->second) {
+    if (name.take_number == take_id.number) keys.push_back(name.key);
+  }
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  return keys;
+}
+
+void ChunkReplicator::forget_saved_chunks(TakeId take_id) {
+  const auto room = saved_chunks_.find(take_id.room_id);
+  if (room == saved_chunks_.end()) return;
+  std::erase_if(room->second,
+                [&](const ChunkName& name) { return name.take_number == take_id.number; });
+  if (room->second.empty()) saved_chunks_.erase(room);
+}
+
 void ChunkReplicator::drop_room(RoomId room_id) {
+  saved_chunks_.erase(room_id);
   const auto drop_chunk = [&](const ChunkPointer& chunk) {
     if (chunk->room_id == room_id) release_chunk(*chunk);
     return chunk->room_id == room_id;

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <list>
 
+#include "store/client/blob_format.h"
 #include "store/client/placement_map.h"
 #include "store/client/replica.pb.h"
 #include "store/client/take_writer.h"
@@ -27,6 +29,9 @@ class ChunkReplicator {
   /// backlog.
   void send_batches();
   void drop_room(RoomId room_id);
+  /// Returns the chunks that were saved since the room was last dropped or the take was forgotten.
+  [[nodiscard]] BlobKeys list_saved_chunks(TakeId take_id) const;
+  void forget_saved_chunks(TakeId take_id);
 
   [[nodiscard]] const MapPointer& get_map() const { return placement_.get_map(); }
   /// Addresses of the room's replicas that accept writes. Slow ones are left out if
@@ -41,8 +46,15 @@ class ChunkReplicator {
  private:
   static constexpr size_t kMaxWindowBytes = 16 << 20;
 
+  /// A chunk within its room.
+  struct ChunkName {
+    uint32_t take_number = 0;
+    BlobKey key;
+  };
+
   struct PendingChunk {
     RoomId room_id = 0;
+    ChunkName name;
     Time creation_time;
     /// A serialized AppendRequest with this chunk alone. Null once it is saved or dropped.
     std::shared_ptr<const std::string> request_bytes;
@@ -51,7 +63,7 @@ class ChunkReplicator {
     // The current attempt.
     uint8_t call_count = 0;
     uint8_t synced_count = 0;
-    bool is_fenced = false;
+    bool is_refused = false;
   };
   using ChunkPointer = std::shared_ptr<PendingChunk>;
 
@@ -105,6 +117,7 @@ class ChunkReplicator {
   std::vector<std::shared_ptr<StoreLink>> links_;
   /// Chunks that wait for an attempt, by placement group. No queue is empty.
   std::map<uint32_t, std::deque<ChunkPointer>> backlog_;
+  boost::unordered_flat_map<RoomId, std::vector<ChunkName>> saved_chunks_;
   uint32_t next_backlog_group_ = 0;
   size_t unsaved_bytes_ = 0;
   uint64_t saved_frame_count_ = 0;

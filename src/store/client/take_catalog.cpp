@@ -31,6 +31,9 @@ Future<Result<QuorumState>> query_state(QuorumCaller caller, TakeId take_id) {
     result.addresses.push_back(caller.get_map().stores(index).address());
     std::erase(holders, index);
   }
+  result.manifest_holder_count = std::ranges::count_if(*answers, [&](const auto& answer) {
+    return answer.second.state().manifest_id() == result.state.manifest_id();
+  });
   for (const StoreIndex index : holders) {
     result.addresses.push_back(caller.get_map().stores(index).address());
   }

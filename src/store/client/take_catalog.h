@@ -17,6 +17,8 @@ struct QuorumState {
   pb::TakeState state;
   /// The take's holders, starting with those that answered fastest.
   std::vector<std::string> addresses;
+  /// How many of the replicas that answered have state.manifest_id().
+  size_t manifest_holder_count = 0;
 };
 
 /// A change that reached one replica spreads to the others.

@@ -22,14 +22,17 @@ pb::TakeState merge_states(const pb::TakeState& left, const pb::TakeState& right
     tombstone.set_is_deleted(true);
     return tombstone;
   }
-  // Two manifests exist only if a take was sealed again after two of its replicas were lost, and
-  // one of those has returned. The replicas must still converge.
+  // Two manifests share an index only if etcd was lost during a seal. The replicas must still
+  // converge, and the loser's chunks then make a new revision.
   const auto get_rank = [](const pb::TakeState& state) {
-    return std::tuple(is_readable(state), !state.is_recovered(), state.manifest_id());
+    return std::tuple(is_readable(state), state.manifest_index(), !state.is_recovered(),
+                      state.manifest_id());
   };
   pb::TakeState merged = get_rank(left) >= get_rank(right) ? left : right;
   merged.set_is_fenced(left.is_fenced() || right.is_fenced() || is_readable(merged));
-  if (is_open(merged)) add_missing_users(right, merged);
+  add_missing_users(left, merged);
+  add_missing_users(right, merged);
+  std::ranges::sort(*merged.mutable_users(), {}, &pb::TakeState::User::member_id);
   std::set<MemberId> erased_ids(left.erased_member_ids().begin(), left.erased_member_ids().end());
   erased_ids.insert(right.erased_member_ids().begin(), right.erased_member_ids().end());
   merged.mutable_erased_member_ids()->Assign(erased_ids.begin(), erased_ids.end());

@@ -23,6 +23,8 @@ inline bool is_readable(const pb::TakeState& state) { return state.manifest_id()
 inline bool is_open(const pb::TakeState& state) {
   return !is_readable(state) && !state.is_deleted();
 }
+/// `state` must be readable.
+inline uint32_t get_revision(const pb::TakeState& state) { return std::max(state.revision(), 1U); }
 inline std::span<const MemberId> get_erased_members(const pb::TakeState& state) {
   return {state.erased_member_ids().data(), static_cast<size_t>(state.erased_member_ids_size())};
 }

@@ -89,12 +89,17 @@ class ChunkingTakeWriter final : public TakeWriter {
       address = addresses[environment_.random.draw_index(addresses.size())];
     }
     last_address = address;
+    const TakeId take_id{room_id, description.number()};
     pb::SealRequest request;
+    *request.mutable_acknowledged_chunks() =
+        encode_blob_runs(replicator_.list_saved_chunks(take_id));
     *request.mutable_description() = std::move(description);
     const auto response =
         co_await environment_.transport.call<pb::Empty>(address, request, kSealCallTimeout);
-    if (response) last_sealer_addresses_.erase(room_id);
-    co_return response ? Status() : response.error();
+    if (!response) co_return response.error();
+    last_sealer_addresses_.erase(room_id);
+    replicator_.forget_saved_chunks(take_id);
+    co_return Status();
   }
 
   [[nodiscard]] bool is_writable(RoomId room_id) const override {

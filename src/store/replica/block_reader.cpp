@@ -25,7 +25,7 @@ void sort_frames(std::vector<ChunkFrame>& frames) {
 std::vector<BlobKeys> split_into_blocks(const BlobKeys& keys) {
   std::vector<BlobKeys> blocks;
   for (const BlobKey& key : keys) {
-    if (key.is_manifest()) continue;
+    if (key.is_manifest() || key.is_participant()) continue;
     if (blocks.empty() || !blocks.back().back().has_same_block(key)) blocks.emplace_back();
     blocks.back().push_back(key);
   }
@@ -33,7 +33,7 @@ std::vector<BlobKeys> split_into_blocks(const BlobKeys& keys) {
 }
 
 Block read_block(DiskReader& reader, TakeId take_id, const BlobKeys& keys,
-                 std::optional<MemberId> member_id) {
+                 const LateChunks& late_chunks, std::optional<MemberId> member_id) {
   Block block;
   block.bytes->reserve(keys.size() * kTypicalChunkBytes);
   std::vector<size_t> offsets(keys.size() + 1);
@@ -41,20 +41,29 @@ Block read_block(DiskReader& reader, TakeId take_id, const BlobKeys& keys,
     reader.read_blob_into(make_disk_key(take_id, keys[index]), *block.bytes);
     offsets[index + 1] = block.bytes->size();
   }
+  std::map<uint32_t, std::vector<ChunkFrame>> frames_by_manifest;
   for (size_t index = 0; index < keys.size(); ++index) {
     const std::string_view blob(block.bytes->data() + offsets[index],
                                 offsets[index + 1] - offsets[index]);
-    if (!parse_chunk(blob, take_id, keys[index], block.frames))
-      block.missing_keys.push_back(keys[index]);
+    auto& frames = frames_by_manifest[get_manifest_index(late_chunks, keys[index])];
+    if (!parse_chunk(blob, take_id, keys[index], frames)) block.missing_keys.push_back(keys[index]);
   }
-  if (member_id) {
-    std::erase_if(block.frames,
-                  [&](const ChunkFrame& frame) { return frame.member_id != member_id; });
-  }
-  sort_frames(block.frames);
-  const auto duplicates = std::ranges::unique(block.frames, {}, [](const ChunkFrame& frame) {
+  const auto get_position = [](const ChunkFrame& frame) {
     return std::pair(frame.member_id, frame.frame_index);
-  });
+  };
+  for (auto& [manifest_index, frames] : frames_by_manifest) {
+    if (member_id) {
+      std::erase_if(frames, [&](const ChunkFrame& frame) { return frame.member_id != member_id; });
+    }
+    sort_frames(frames);
+    if (block.frames.empty()) {
+      block.frames = std::move(frames);
+    } else {
+      const auto middle = block.frames.insert(block.frames.end(), frames.begin(), frames.end());
+      std::ranges::inplace_merge(block.frames, middle, {}, get_position);
+    }
+  }
+  const auto duplicates = std::ranges::unique(block.frames, {}, get_position);
   block.frames.erase(duplicates.begin(), duplicates.end());
   return block;
 }

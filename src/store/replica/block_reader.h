@@ -16,12 +16,12 @@ struct Block {
   std::unique_ptr<std::string> bytes = std::make_unique<std::string>();
 };
 
-/// Groups the chunk keys by block, and leaves out manifests.
+/// Groups the chunk keys by block, and leaves out manifests and participant entries.
 std::vector<BlobKeys> split_into_blocks(const BlobKeys& keys);
 
 /// Reads all members' frames unless `member_id` is given. Of two payloads for one position, keeps
-/// the one that sorts first.
+/// that of the earlier manifest, or else the one that sorts first.
 Block read_block(DiskReader& reader, TakeId take_id, const BlobKeys& keys,
-                 std::optional<MemberId> member_id = {});
+                 const LateChunks& late_chunks, std::optional<MemberId> member_id = {});
 
 }  // namespace cuckoo::store

@@ -74,6 +74,11 @@ Future<Result<pb::ScanStatesResponse>> ChangeFeed::scan_states(pb::ScanStatesReq
                           kScanPageTakes};
     for (pb::TakeState& state : list_states(reader, query))
       *response.add_states() = std::move(state);
+    for (const TakeId take_id : list_takes(reader, TakeIndex::kUnrevised, query)) {
+      if (response.states().empty() || take_id > to_take_id(response.states().rbegin()->take()))
+        break;
+      *response.add_unrevised_takes() = to_take_key(take_id);
+    }
   };
   if (status) status = co_await replica_.run_read(read_page);
   response.set_incarnation(replica_.get_incarnation());

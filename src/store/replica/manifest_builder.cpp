@@ -4,6 +4,7 @@
 #include <openssl/evp.h>
 
 #include "base/check.h"
+#include "protocol/capture.h"
 
 namespace cuckoo::store {
 namespace {
@@ -48,6 +49,7 @@ struct ManifestBuilder::StemBuilder {
 
   std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> hash{EVP_MD_CTX_new(), EVP_MD_CTX_free};
   pb::Stem stem;
+  uint64_t frame_hash_sum = 0;
 };
 
 ManifestBuilder::ManifestBuilder() = default;
@@ -63,7 +65,7 @@ void ManifestBuilder::add_block(uint32_t segment, const Block& block) {
   std::string encoded_frames;
   for (auto frame = block.frames.begin(); frame != block.frames.end(); encoded_frames.clear()) {
     const MemberId member_id = frame->member_id;
-    auto& [hash, stem] = get_stem_builder(member_id);
+    auto& [hash, stem, frame_hash_sum] = get_stem_builder(member_id);
     auto& [first_index, end_index] =
         segment_bounds_.try_emplace(segment, UINT32_MAX, 0).first->second;
     first_index = std::min(first_index, frame->frame_index);
@@ -71,6 +73,8 @@ void ManifestBuilder::add_block(uint32_t segment, const Block& block) {
       append_big_endian(encoded_frames, uint64_t{segment} << 32 | frame->frame_index);
       append_big_endian(encoded_frames, static_cast<uint16_t>(frame->payload.size()));
       encoded_frames.append(frame->payload);
+      frame_hash_sum +=
+          protocol::hash_frame(segment, frame->frame_index, as_byte_span(frame->payload));
       stem.set_frame_count(stem.frame_count() + 1);
       end_index = std::max(end_index, frame->frame_index + 1);
 
@@ -89,10 +93,13 @@ void ManifestBuilder::add_block(uint32_t segment, const Block& block) {
   }
 }
 
+uint64_t ManifestBuilder::get_frame_hash_sum(MemberId member_id) {
+  return get_stem_builder(member_id).frame_hash_sum;
+}
+
 pb::Manifest ManifestBuilder::build_manifest(const pb::TakeDescription& description) {
   pb::Manifest manifest;
   *manifest.mutable_description() = description;
-  manifest.set_revision(1);
   for (const pb::Participant& participant : description.participants()) {
     get_stem_builder(participant.member_id());
   }

@@ -17,6 +17,8 @@ class ManifestBuilder {
   void add_block(uint32_t segment, const Block& block);
 
   pb::Manifest build_manifest(const pb::TakeDescription& description);
+  /// The sum of protocol::hash_frame() over the member's frames.
+  uint64_t get_frame_hash_sum(MemberId member_id);
   /// Describes a take of which only the frames are known.
   [[nodiscard]] pb::TakeDescription derive_description(TakeId take_id, WallTime now) const;
 

@@ -24,17 +24,18 @@ std::optional<Stamp> find_next_frame(const pb::Stem& stem, Stamp stamp) {
 
 /// Returns the chunks that must be repaired before `page` is valid.
 BlobKeys fill_stem_page(DiskReader& reader, const pb::ReadStemRequest& request,
-                        const BlobKeys& chunk_keys, const pb::Stem& stem, pb::StemPage& page) {
+                        const SealedTake& sealed, const pb::Stem& stem, pb::StemPage& page) {
+  const BlobKeys& chunk_keys = sealed.chunk_keys;
   const int max_frame_count = std::clamp(request.max_frame_count(), 1U, kMaxFramesPerPage);
   auto next_stamp = find_next_frame(stem, {request.first_segment(), request.first_frame_index()});
   while (next_stamp) {
     const BlobKey first_key{next_stamp->segment, next_stamp->frame_index / kBlockFrames};
     const auto begin = std::ranges::lower_bound(chunk_keys, first_key);
-    if (begin == chunk_keys.end()) break;
+    if (begin == chunk_keys.end() || begin->is_participant()) break;
     const BlobKey end_key{begin->segment, begin->block_index + 1};
     const BlobKeys keys(begin, std::ranges::lower_bound(chunk_keys, end_key));
-    const Block block =
-        read_block(reader, to_take_id(request.state().take()), keys, stem.member_id());
+    const Block block = read_block(reader, to_take_id(request.state().take()), keys,
+                                   sealed.late_chunks, stem.member_id());
     if (!block.missing_keys.empty()) return block.missing_keys;
     for (const ChunkFrame& frame : block.frames) {
       if (Stamp{end_key.segment, frame.frame_index} < next_stamp) continue;
@@ -92,14 +93,27 @@ Future<Result<pb::ListTakesResponse>> ReadService::list_finished_takes(
 }
 
 Future<Status> ReadService::read_with_repair(
-    pb::TakeState state, std::function<BlobKeys(DiskReader&, SealedTake&)> job) {
+    pb::TakeState state, uint32_t revision, std::function<BlobKeys(DiskReader&, SealedTake&)> job) {
   const TakeId take_id = to_take_id(state.take());
+  // A newer revision that this store knows may not have reached a quorum yet.
+  if (revision == kNewestRevision) revision = get_revision(state);
+  if (revision > get_revision(state)) {
+    co_return Error{ErrorCode::kNotFound,
+                    fmt::format("take {} has no revision {}; the newest is {}",
+                                format_take_id(take_id), revision, get_revision(state))};
+  }
   for (int attempt_count = 0; attempt_count < kReadAttemptCount; ++attempt_count) {
     if (!is_readable(state)) co_return make_no_take_error(take_id);
     BlobKeys missing_keys(1, make_manifest_key(state.manifest_id()));
     bool is_state_current = false;
     const auto read_take = [&](DiskReader& reader) {
-      if (std::optional<SealedTake> sealed = read_sealed_take(reader, state)) {
+      std::optional<SealedTake> sealed = read_sealed_take(reader, state);
+      if (sealed && revision < sealed->manifest.revision()) {
+        const uint64_t manifest_id = sealed->earlier_manifest_ids[revision - 1];
+        missing_keys[0] = make_manifest_key(manifest_id);
+        sealed = store::read_manifest(reader, take_id, manifest_id);
+      }
+      if (sealed) {
         erase_members(sealed->manifest, get_erased_members(state));
         missing_keys = job(reader, *sealed);
       }
@@ -122,7 +136,8 @@ Future<Result<pb::Manifest>> ReadService::read_manifest(pb::ReadManifestRequest 
     manifest = std::move(sealed.manifest);
     return BlobKeys();
   };
-  const Status status = co_await read_with_repair(request.state(), copy_manifest);
+  const Status status =
+      co_await read_with_repair(request.state(), request.revision(), copy_manifest);
   co_return make_response(status, std::move(manifest));
 }
 
@@ -133,11 +148,11 @@ Future<Result<pb::StemPage>> ReadService::read_stem(pb::ReadStemRequest request)
     page.reset();
     for (const pb::Stem& stem : sealed.manifest.stems()) {
       if (stem.member_id() != request.member_id()) continue;
-      return fill_stem_page(reader, request, sealed.chunk_keys, stem, page.emplace());
+      return fill_stem_page(reader, request, sealed, stem, page.emplace());
     }
     return BlobKeys();
   };
-  const Status status = co_await read_with_repair(request.state(), fill_page);
+  const Status status = co_await read_with_repair(request.state(), request.revision(), fill_page);
   if (!status) co_return status.error();
   if (page) co_return std::move(*page);
   co_return Error{ErrorCode::kNotFound, fmt::format("take {} has no stem of member {}",

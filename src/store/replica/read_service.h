@@ -16,8 +16,8 @@ class ReadService {
   Future<Result<pb::Manifest>> read_manifest(pb::ReadManifestRequest request);
   Future<Result<pb::StemPage>> read_stem(pb::ReadStemRequest request);
 
-  /// Runs `job` on the take's current manifest until it returns no missing chunks.
-  Future<Status> read_with_repair(pb::TakeState state,
+  /// Runs `job` on the revision's manifest until it returns no missing chunks.
+  Future<Status> read_with_repair(pb::TakeState state, uint32_t revision,
                                   std::function<BlobKeys(DiskReader&, SealedTake&)> job);
 
   Replica& replica_;

@@ -52,7 +52,7 @@ Future<Result<size_t>> Repairer::copy_page(TakeId take_id, BlobKeys& keys, std::
     for (size_t index = 0; index < keys.size(); ++index) {
       const std::string& blob = response->blobs(index);
       if (open_blob(blob, take_id, keys[index])) {
-        write_copied_blob(transaction, state, keys[index], blob);
+        write_take_blob(transaction, state, keys[index], blob);
         byte_count += blob.size();
       } else if (!state.is_deleted()) {
         missing_keys.push_back(keys[index]);
@@ -139,8 +139,11 @@ Future<Status> Repairer::pull_take(TakeId take_id, std::string address) {
   Result<BlobKeys> keys = decode_blob_runs(listing->blobs());
   if (!keys) co_return keys.error();
   const auto select_keys = [&](DiskTransaction& transaction) {
-    const bool is_take_open = is_open(apply_state(transaction, listing->state()));
-    keys = is_take_open ? subtract_keys(*keys, list_blobs(transaction, take_id)) : BlobKeys();
+    const pb::TakeState state = apply_state(transaction, listing->state());
+    keys = state.is_deleted() ? BlobKeys() : subtract_keys(*keys, list_blobs(transaction, take_id));
+    // Repair copies what a manifest refers to.
+    if (!keys->empty())
+      keys = subtract_keys(*keys, list_needed_blobs(transaction, state).value_or(BlobKeys()));
   };
   const auto copy_missing_blobs = [&]() -> Future<Status> {
     const Status status = co_await replica_.run_write(select_keys);
@@ -159,7 +162,8 @@ Future<Result<Repairer::Inventory>> Repairer::read_inventory(TakeId take_id) {
   Inventory inventory;
   const auto read_keys = [&](DiskReader& reader) {
     inventory.state = read_state(reader, take_id);
-    inventory.needed_keys = is_open(inventory.state) ? list_blobs(reader, take_id)
+    inventory.stored_keys = list_blobs(reader, take_id);
+    inventory.needed_keys = is_open(inventory.state) ? inventory.stored_keys
                                                      : list_needed_blobs(reader, inventory.state);
   };
   const Status status = co_await replica_.run_read(read_keys);
@@ -189,7 +193,7 @@ Future<Status> Repairer::repair_page(pb::TakeState state, BlobKeys keys,
     const pb::TakeState current_state = read_state(transaction, take_id);
     for (const BlobKey& key : unerased_keys) {
       const std::optional<std::string> blob = read_intact_blob(transaction, take_id, key);
-      if (blob) write_copied_blob(transaction, current_state, key, *blob);
+      if (blob) write_take_blob(transaction, current_state, key, *blob);
     }
   };
   Status status = co_await replica_.run_read(verify_blobs);
@@ -199,6 +203,22 @@ Future<Status> Repairer::repair_page(pb::TakeState state, BlobKeys keys,
   if (!status) co_return status;
   auto copy = copy_pages(take_id, std::move(missing_keys), std::move(addresses), true);
   co_return co_await require_all_blobs(take_id, copy);
+}
+
+/// A blob that is corrupt everywhere is kept, unless it may hold the data of an erased member.
+Future<Status> Repairer::repair_unreferenced_page(pb::TakeState state, BlobKeys keys,
+                                                  std::vector<std::string> addresses) {
+  const Status status = co_await repair_page(state, keys, std::move(addresses));
+  if (!status.has_error(ErrorCode::kDataLoss)) co_return status;
+  if (state.erased_member_ids().empty()) co_return Status();
+  const TakeId take_id = to_take_id(state.take());
+  const auto delete_corrupt_blobs = [&](DiskTransaction& transaction) {
+    for (const BlobKey& key : keys) {
+      if (!read_intact_blob(transaction, take_id, key))
+        transaction.delete_blob(make_disk_key(take_id, key));
+    }
+  };
+  co_return co_await replica_.run_write(delete_corrupt_blobs);
 }
 
 Future<Status> Repairer::repair_blobs(TakeId take_id, std::vector<std::string> addresses) {
@@ -211,20 +231,27 @@ Future<Status> Repairer::repair_blobs(TakeId take_id, std::vector<std::string> a
     inventory = co_await read_inventory(take_id);
   }
   if (!inventory) co_return inventory.error();
-  for (const BlobKeys& page : split_into_pages(inventory->needed_keys.value_or(BlobKeys()))) {
+  const BlobKeys needed_keys = inventory->needed_keys.value_or(BlobKeys());
+  for (const BlobKeys& page : split_into_pages(needed_keys)) {
     const Status status = co_await repair_page(inventory->state, page, addresses);
     if (!status) outcome = status;
     // The rest of a take is worth copying even if one chunk is permanently lost.
     if (!status && !status.has_error(ErrorCode::kDataLoss)) break;
   }
   if (is_open(inventory->state)) co_return outcome;
+  for (const BlobKeys& page :
+       split_into_pages(subtract_keys(inventory->stored_keys, needed_keys))) {
+    const Status status = co_await repair_unreferenced_page(inventory->state, page, addresses);
+    if (!status && outcome) outcome = status;
+  }
 
   const auto update_mark = [&](DiskTransaction& transaction) {
     const pb::TakeState state = read_state(transaction, take_id);
     if (is_open(state)) return;  // Handed off meanwhile.
     const bool has_new_erasure =
         state.erased_member_ids_size() > inventory->state.erased_member_ids_size();
-    if (outcome && (has_new_erasure || !prune_blobs(transaction, state))) {
+    const bool has_all_blobs = reconcile_blobs(transaction, state);
+    if (outcome && (has_new_erasure || !has_all_blobs)) {
       outcome = Error{ErrorCode::kUnavailable, "the take changed during its repair"};
     }
     set_incomplete(transaction, take_id, !outcome);

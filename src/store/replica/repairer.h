@@ -23,7 +23,7 @@ class Repairer {
   /// Like copy_blobs(), but fails with kDataLoss at once if no peer has one of the blobs.
   Future<Status> restore_blobs(TakeId take_id, BlobKeys keys);
 
-  /// Merges the take's state from `address` and, if the take is open, copies its blobs.
+  /// Merges the take's state from `address` and copies its blobs that no manifest refers to.
   Future<Status> pull_take(TakeId take_id, std::string address);
   /// Verifies every blob of the take, replaces bad ones, and applies erasures.
   Future<Status> repair_take(TakeId take_id, std::optional<std::string> extra_address = {});
@@ -34,6 +34,7 @@ class Repairer {
  private:
   struct Inventory {
     pb::TakeState state;
+    BlobKeys stored_keys;
     /// What the take must have. Nothing if it is readable and its manifest is not intact.
     std::optional<BlobKeys> needed_keys;
   };
@@ -49,6 +50,8 @@ class Repairer {
   Future<Result<Inventory>> read_inventory(TakeId take_id);
   Future<Status> repair_page(pb::TakeState state, BlobKeys keys,
                              std::vector<std::string> addresses);
+  Future<Status> repair_unreferenced_page(pb::TakeState state, BlobKeys keys,
+                                          std::vector<std::string> addresses);
   Future<Status> repair_blobs(TakeId take_id, std::vector<std::string> addresses);
   Future<Result<pb::Empty>> accept_offer(pb::OfferTakeRequest request);
   Detached repair_incomplete_takes();

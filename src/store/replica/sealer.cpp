@@ -1,50 +1,21 @@
 #include "store/replica/sealer.h"
 
 #include "base/log.h"
-#include "protocol/crypto.h"
+#include "cluster/keys.h"
 
 namespace cuckoo::store {
 namespace {
 
 constexpr size_t kMaxConcurrentSeals = 256;
+/// A round that finds another attempt's winner in the key commits that one instead.
+constexpr int kMaxSealRounds = 3;
 
-/// Equal proposals get equal ids, so repeated attempts leave one blob.
-uint64_t compute_manifest_id(const SealedTake& sealed, TakeId take_id) {
-  const auto digest =
-      protocol::compute_sha256(as_byte_span(encode_manifest_blob(sealed, take_id, 0)));
-  std::string_view bytes = as_string_view(digest);
-  return consume_big_endian<uint64_t>(bytes) | 1;
+Error make_contention_error() {
+  return {ErrorCode::kUnavailable, "another store is finishing the take"};
 }
 
-/// Succeeds if every store in `fences` still has the incarnation that answered. All the fences then
-/// existed at one instant, so a store that loses its own afterwards copies another one's.
-Future<Status> confirm_fences(QuorumCaller caller, TakeId take_id,
-                              const Answers<pb::TakeStateResponse>& fences) {
-  std::vector<StoreIndex> indexes;
-  std::map<StoreIndex, uint64_t> incarnations;
-  for (const auto& [index, response] : fences) {
-    indexes.push_back(index);
-    incarnations[index] = response.incarnation();
-  }
-  auto request = make_take_message<pb::TakeStateRequest>(take_id);
-  request.set_group_epoch(get_group(caller.get_map(), take_id.room_id).epoch());
-  const auto is_sufficient = [count = indexes.size()](const pb::PlacementMap&,
-                                                      const auto& answers) {
-    return answers.size() == count;
-  };
-  auto round = caller.call_stores<pb::TakeStateResponse>(indexes, request, is_sufficient);
-  const auto answers = co_await round;
-  if (!answers) co_return answers.error();
-  for (const auto& [index, response] : *answers) {
-    if (response.incarnation() == incarnations[index]) continue;
-    co_return Error{ErrorCode::kUnavailable,
-                    caller.get_map().stores(index).node_id() + " restarted after it was fenced"};
-  }
-  co_return Status();
-}
-
-/// A member whose user id the description lacks keeps the hash that `open_state` has.
-void add_users(const pb::Manifest& manifest, const pb::TakeState& open_state,
+/// A member whose user id the description lacks keeps the hash that `previous_state` has.
+void add_users(const pb::Manifest& manifest, const pb::TakeState& previous_state,
                pb::TakeState& state) {
   for (const pb::Participant& participant : manifest.description().participants()) {
     if (participant.user_id().empty()) continue;
@@ -52,7 +23,7 @@ void add_users(const pb::Manifest& manifest, const pb::TakeState& open_state,
     user.set_member_id(participant.member_id());
     user.set_user_hash(hash_user_id(participant.user_id()));
   }
-  add_missing_users(open_state, state);
+  add_missing_users(previous_state, state);
   for (const pb::Stem& stem : manifest.stems()) {
     if (has_user(state, stem.member_id())) continue;
     log_warning("member {} of take {} has no user id, so user erasure cannot find its stem",
@@ -69,45 +40,61 @@ Sealer::Sealer(Replica& replica, Repairer& repairer) : replica_(replica), repair
 
 Future<Result<pb::Empty>> Sealer::handle_seal_request(pb::SealRequest request) {
   const TakeId take_id{request.description().room_id(), request.description().number()};
-  auto attempt = seal_take(take_id, std::move(*request.mutable_description()));
+  Result<BlobKeys> acknowledged_keys = decode_blob_runs(request.acknowledged_chunks());
+  if (!acknowledged_keys) co_return acknowledged_keys.error();
+  auto attempt = seal_take(
+      take_id, {std::move(*request.mutable_description()), std::move(*acknowledged_keys)});
   const Status status = co_await attempt;
   co_return make_response<pb::Empty>(status);
 }
 
-Future<Status> Sealer::seal_take(TakeId take_id, std::optional<pb::TakeDescription> description) {
-  if (const auto attempt = attempts_.find(take_id); attempt != attempts_.end()) {
-    auto outcome = attempt->second.emplace_back().get_future();
-    co_return co_await outcome;
+Future<Status> Sealer::seal_take(TakeId take_id, WriterDeclaration declaration) {
+  while (attempts_.contains(take_id)) {
+    auto outcome = attempts_[take_id].emplace_back().get_future();
+    const Status status = co_await outcome;
+    if (!status) co_return status;
   }
   if (attempts_.size() == kMaxConcurrentSeals) {
     co_return Error{ErrorCode::kUnavailable, "the store is sealing too many takes"};
   }
   attempts_.try_emplace(take_id);
-  auto attempt = attempt_seal(take_id, std::move(description));
+  auto attempt = attempt_seal(take_id, std::move(declaration));
   const Status status = co_await attempt;
   const auto waiters = attempts_.extract(take_id);
   for (const Promise<Status>& waiter : waiters.mapped()) waiter.resolve(status);
   co_return status;
 }
 
-Future<Status> Sealer::attempt_seal(TakeId take_id,
-                                    std::optional<pb::TakeDescription> description) {
+Future<Status> Sealer::attempt_seal(TakeId take_id, WriterDeclaration declaration) {
   // The key is opened before the fence and deleted after the commit. An attempt that starts after
   // another has won therefore finds the winner either in the key or on the replicas.
   const std::string key = kSealPrefix + format_take_id(take_id);
-  const Result<cluster::KeyValue> seal_key = co_await open_seal_key(key);
-  if (!seal_key) co_return seal_key.error();
-  Result<pb::TakeState> winner;
-  if (!winner->ParseFromString(seal_key->value) || is_open(*winner)) {
-    winner = co_await choose_manifest(take_id, *seal_key, description);
+  for (int round = 0; round < kMaxSealRounds; ++round) {
+    Result<cluster::KeyValue> seal_key = co_await open_seal_key(key);
+    if (!seal_key) co_return seal_key.error();
+    Result<pb::TakeState> winner;
+    const bool is_decided = winner->ParseFromString(seal_key->value) && !is_open(*winner);
+    if (!is_decided) winner = co_await choose_manifest(take_id, *seal_key, declaration);
+    if (!winner) co_return winner.error();
+    const Status status = co_await commit_state(*seal_key, *winner);
+    if (!status || !is_decided) co_return status;
   }
-  if (!winner) co_return winner.error();
+  co_return make_contention_error();
+}
+
+Future<Status> Sealer::commit_state(cluster::KeyValue seal_key, pb::TakeState state) {
   const QuorumCaller caller = replica_.make_caller();
-  const Status status = co_await caller.write_state(*winner);
+  const Status status = co_await caller.write_state(state);
   if (!status) co_return status;
   ++sealed_take_count_;
-  // If this fails, the sweep of orphaned takes repeats it.
-  replica_.environment.key_value_store.commit({.deletes = {key}});
+  // The condition protects the decision of a later revision. If this fails, the next attempt or the
+  // sweep of orphaned takes repeats it.
+  cluster::Transaction deletion{.conditions = {{seal_key.key, seal_key.revision}},
+                                .deletes = {seal_key.key}};
+  if (state.revision() > 1)
+    deletion.deletes.push_back(
+        cluster::get_revision_key(to_take_id(state.take()), state.revision()));
+  replica_.environment.key_value_store.commit(deletion);
   co_return status;
 }
 
@@ -121,25 +108,64 @@ Future<Result<cluster::KeyValue>> Sealer::open_seal_key(std::string key) {
   co_return entry;
 }
 
-Future<Result<pb::TakeState>> Sealer::choose_manifest(
-    TakeId take_id, cluster::KeyValue seal_key, std::optional<pb::TakeDescription> description) {
+Future<Status> Sealer::load_base(pb::TakeState state, BlobKeys acknowledged_keys,
+                                 AssemblyInput& input) {
+  BlobKeys own_keys;
+  const auto read_base = [&](DiskReader& reader) {
+    input.base = read_sealed_take(reader, state);
+    own_keys = list_unreferenced_blobs(reader, state);
+  };
+  Status status = co_await replica_.run_read(read_base);
+  if (status && !input.base) {
+    const BlobKeys manifest_keys(1, make_manifest_key(state.manifest_id()));
+    status = co_await repairer_.restore_blobs(input.take_id, manifest_keys);
+    if (status) status = co_await replica_.run_read(read_base);
+  }
+  if (!status) co_return status;
+  if (!input.base) co_return Error{ErrorCode::kUnavailable, "a copied manifest is missing"};
+  erase_members(input.base->manifest, input.erased_member_ids);
+  input.base_manifest_id = state.manifest_id();
+  acknowledged_keys = subtract_keys(acknowledged_keys, input.base->lost_keys);
+  input.new_keys = subtract_keys(
+      unite_keys(unite_keys(input.new_keys, own_keys), acknowledged_keys), input.base->chunk_keys);
+  co_return status;
+}
+
+Future<Result<pb::TakeState>> Sealer::choose_manifest(TakeId take_id, cluster::KeyValue& seal_key,
+                                                      WriterDeclaration declaration) {
   Result<FencedTake> fenced = co_await fence_replicas(take_id);
   if (!fenced) co_return fenced.error();
-  if (!is_open(fenced->state)) co_return fenced->state;
-  auto assembly =
-      assembler_.assemble_take(take_id, std::move(fenced->keys), std::move(description));
+  const pb::TakeState& previous = fenced->state;
+  if (previous.is_deleted()) co_return previous;
+  AssemblyInput input{.take_id = take_id,
+                      .new_keys = std::move(fenced->keys),
+                      .description = std::move(declaration.description)};
+  input.erased_member_ids.assign(previous.erased_member_ids().begin(),
+                                 previous.erased_member_ids().end());
+  if (is_readable(previous)) {
+    const Status status = co_await load_base(previous, declaration.acknowledged_keys, input);
+    if (!status) co_return status.error();
+  } else {
+    input.new_keys = unite_keys(input.new_keys, declaration.acknowledged_keys);
+  }
+  std::erase_if(input.new_keys, std::mem_fn(&BlobKey::is_manifest));
+  if (!input.has_news()) co_return previous;
+
+  auto assembly = assembler_.assemble_take(std::move(input));
   Result<SealedTake> sealed = co_await assembly;
   if (!sealed) co_return sealed.error();
-  auto proposal = propose_manifest(std::move(fenced->state), std::move(*sealed));
+  auto proposal = propose_manifest(previous, std::move(*sealed));
   const Result<pb::TakeState> state = co_await proposal;
   if (!state) co_return state;
-  const cluster::Transaction decision{.conditions = {{seal_key.key, seal_key.revision}},
-                                      .puts = {{seal_key.key, state->SerializeAsString()}}};
+  cluster::Transaction decision{.conditions = {{seal_key.key, seal_key.revision}},
+                                .puts = {{seal_key.key, state->SerializeAsString()}}};
+  if (state->revision() > get_revision(previous))
+    decision.puts.push_back({cluster::get_revision_key(take_id, state->revision()), ""});
   const auto revision = co_await replica_.environment.key_value_store.commit(decision);
-  if (revision.has_error(ErrorCode::kConflict)) {
-    co_return Error{ErrorCode::kUnavailable, "another store is finishing the take"};
-  }
-  co_return revision ? state : revision.error();
+  if (revision.has_error(ErrorCode::kConflict)) co_return make_contention_error();
+  if (!revision) co_return revision.error();
+  seal_key.revision = *revision;
+  co_return state;
 }
 
 Future<Result<Sealer::FencedTake>> Sealer::fence_replicas(TakeId take_id) {
@@ -159,32 +185,33 @@ Future<Result<Sealer::FencedTake>> Sealer::fence_replicas(TakeId take_id) {
       caller.call_stores<pb::TakeStateResponse>(get_holders(group), request, is_sufficient);
   const auto answers = co_await round;
   if (!answers) co_return answers.error();
-  const Status status = co_await confirm_fences(caller, take_id, *answers);
-  if (!status) co_return status.error();
   FencedTake fenced{make_take_message<pb::TakeState>(take_id)};
   for (const auto& [index, response] : *answers) {
     const Result<BlobKeys> keys = decode_blob_runs(response.blobs());
     if (!keys) co_return keys.error();
     fenced.state = merge_states(fenced.state, response.state());
-    std::ranges::set_union(std::exchange(fenced.keys, {}), *keys, std::back_inserter(fenced.keys));
+    fenced.keys = unite_keys(fenced.keys, *keys);
   }
   co_return fenced;
 }
 
-Future<Result<pb::TakeState>> Sealer::propose_manifest(pb::TakeState open_state,
+Future<Result<pb::TakeState>> Sealer::propose_manifest(pb::TakeState previous_state,
                                                        SealedTake sealed) {
-  const TakeId take_id = to_take_id(open_state.take());
+  const TakeId take_id = to_take_id(previous_state.take());
   auto request = make_take_message<pb::ProposeRequest>(take_id);
-  request.set_manifest_id(compute_manifest_id(sealed, take_id));
+  request.set_manifest_id(compute_content_id(encode_manifest_blob(sealed, take_id, 0)));
   request.set_manifest_blob(encode_manifest_blob(sealed, take_id, request.manifest_id()));
   const QuorumCaller caller = replica_.make_caller();
   const Status status = co_await caller.write_to_quorum(take_id.room_id, request);
 
   auto state = make_take_message<pb::TakeState>(take_id);
   state.set_manifest_id(request.manifest_id());
+  state.set_manifest_index(sealed.manifest_index);
+  state.set_revision(sealed.manifest.revision());
+  *state.mutable_erased_member_ids() = previous_state.erased_member_ids();
   state.set_started_unix_ms(sealed.manifest.description().started_unix_ms());
   state.set_is_recovered(sealed.manifest.is_recovered());
-  add_users(sealed.manifest, open_state, state);
+  add_users(sealed.manifest, previous_state, state);
   co_return make_response(status, std::move(state));
 }
 
@@ -195,11 +222,10 @@ Future<Result<pb::Empty>> Sealer::accept_proposal(pb::ProposeRequest request) {
   BlobKeys missing_keys;
   const auto write_manifest = [&](DiskTransaction& transaction) {
     const pb::TakeState state = apply_fence(transaction, take_id);
-    write_copied_blob(transaction, state, make_manifest_key(request.manifest_id()),
-                      request.manifest_blob());
-    // Once the take is finished no other proposal can win, and repair completes the winner.
-    if (is_open(state))
-      missing_keys = subtract_keys(sealed->chunk_keys, list_blobs(transaction, take_id));
+    write_take_blob(transaction, state, make_manifest_key(request.manifest_id()),
+                    request.manifest_blob());
+    if (state.is_deleted()) return;
+    missing_keys = subtract_keys(sealed->list_referenced_keys(), list_blobs(transaction, take_id));
   };
   const uint64_t incarnation = replica_.get_incarnation();
   Status status = replica_.check_epoch(take_id.room_id, request.group_epoch());

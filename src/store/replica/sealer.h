@@ -4,13 +4,20 @@
 
 namespace cuckoo::store {
 
-/// Finishes takes. The protocol is described in docs/take-store.md.
+/// What a mixer knows of the take that it wants sealed.
+struct WriterDeclaration {
+  std::optional<pb::TakeDescription> description;
+  BlobKeys acknowledged_keys;
+};
+
+/// Finishes takes and revises finished ones. The protocol is described in docs/take-store.md.
 class Sealer {
  public:
   Sealer(Replica& replica, Repairer& repairer);
 
-  /// Makes one attempt, or joins the one in progress. Without a description, derives one.
-  Future<Status> seal_take(TakeId take_id, std::optional<pb::TakeDescription> description);
+  /// Makes one attempt to give the take a manifest that covers `declaration`, this store's chunks
+  /// and those of a quorum. Waits for an attempt that is in progress, and fails if that does.
+  Future<Status> seal_take(TakeId take_id, WriterDeclaration declaration = {});
 
   [[nodiscard]] uint64_t get_sealed_take_count() const { return sealed_take_count_; }
 
@@ -23,13 +30,18 @@ class Sealer {
   Future<Result<pb::Empty>> handle_seal_request(pb::SealRequest request);
   Future<Result<pb::Empty>> accept_proposal(pb::ProposeRequest request);
 
-  Future<Status> attempt_seal(TakeId take_id, std::optional<pb::TakeDescription> description);
+  Future<Status> attempt_seal(TakeId take_id, WriterDeclaration declaration);
   Future<Result<cluster::KeyValue>> open_seal_key(std::string key);
   Future<Result<FencedTake>> fence_replicas(TakeId take_id);
+  /// Sets the base of `input`, and reduces its new_keys to those that the base lacks.
+  Future<Status> load_base(pb::TakeState state, BlobKeys acknowledged_keys, AssemblyInput& input);
   /// Returns the state that the take has if the proposal wins.
-  Future<Result<pb::TakeState>> propose_manifest(pb::TakeState open_state, SealedTake sealed);
-  Future<Result<pb::TakeState>> choose_manifest(TakeId take_id, cluster::KeyValue seal_key,
-                                                std::optional<pb::TakeDescription> description);
+  Future<Result<pb::TakeState>> propose_manifest(pb::TakeState previous_state, SealedTake sealed);
+  /// Updates `seal_key` if it writes the key.
+  Future<Result<pb::TakeState>> choose_manifest(TakeId take_id, cluster::KeyValue& seal_key,
+                                                WriterDeclaration declaration);
+  /// Has a quorum store `state`, and then starts deleting the keys.
+  Future<Status> commit_state(cluster::KeyValue seal_key, pb::TakeState state);
 
   Replica& replica_;
   Repairer& repairer_;

@@ -21,6 +21,7 @@ class ReplicatedStoreNode final : public StoreNode {
         placement_controller_(environment, directory, replica_, synchronizer_, options) {
     hand_off_takes(replica_, reporter_.get_last_report().store().address());
     seal_orphaned_takes(replica_, blob_service_, sealer_);
+    revise_takes(replica_, sealer_);
     delete_expired_takes(replica_, change_feed_, synchronizer_);
   }
 

@@ -8,6 +8,11 @@ namespace {
 
 constexpr Duration kHandOffInterval = 1s;
 constexpr Duration kOrphanSweepInterval = 30s;
+constexpr Duration kRevisionSweepInterval = 1s;
+/// Collects an upload's chunks in few revisions. The other replicas wait for the preferred one.
+constexpr Duration kRevisionDelay = 2s;
+constexpr Duration kFallbackRevisionDelay = 6s;
+constexpr size_t kMaxPendingRevisions = 192;
 constexpr Duration kMaxRetentionSweepInterval = 10min;
 /// Removing a four-minute take from the index delays its commit, and so live saves, by about 10 ms.
 constexpr size_t kRetentionConcurrency = 1;
@@ -42,7 +47,7 @@ Future<Status> seal_if_orphaned(Replica& replica, Sealer& sealer, TakeId take_id
   for (const pb::TakeDescription& open_take : record.open_takes()) {
     if (open_take.number() == take_id.number) co_return Status();
   }
-  auto attempt = sealer.seal_take(take_id, std::nullopt);
+  auto attempt = sealer.seal_take(take_id);
   const Status status = co_await attempt;
   if (!status) {
     log_warning("orphaned take {} is not sealed yet: {}", format_take_id(take_id),
@@ -69,7 +74,59 @@ Future<std::set<TakeId>> finish_stale_seals(Replica& replica, Sealer& sealer,
   co_return takes;
 }
 
+Future<Status> revise_take(Replica& replica, Sealer& sealer, TakeId take_id) {
+  bool has_late_chunk = false;
+  // Copying a chunk that the manifest lists also sets the mark.
+  const auto update_mark = [&](DiskTransaction& transaction) {
+    const pb::TakeState state = read_state(transaction, take_id);
+    if (is_open(state) || !read_sealed_take(transaction, state)) return;
+    reconcile_blobs(transaction, state);
+    has_late_chunk = is_unrevised(transaction, take_id);
+  };
+  const Status status = co_await replica.run_write(update_mark);
+  if (!status || !has_late_chunk) co_return status;
+  auto attempt = sealer.seal_take(take_id);
+  co_return co_await attempt;
+}
+
+/// Revises the take if it still has late chunks after a delay, and then leaves `busy_takes`.
+Detached revise_after_delay(Replica& replica, Sealer& sealer, TakeId take_id,
+                            std::set<TakeId>& busy_takes) {
+  const bool is_preferred =
+      get_preferred_sealer(*replica.get_placement().get_map(), take_id.room_id).node_id() ==
+      replica.node_id;
+  co_await replica.environment.scheduler.sleep_for(is_preferred ? kRevisionDelay
+                                                                : kFallbackRevisionDelay);
+  const Status status = co_await revise_take(replica, sealer, take_id);
+  if (!status) {
+    log_warning("take {} is not revised yet: {}", format_take_id(take_id), status.error().message);
+  }
+  busy_takes.erase(take_id);
+}
+
 }  // namespace
+
+Detached revise_takes(Replica& replica, Sealer& sealer) {
+  std::set<TakeId> busy_takes;
+  TakeQuery query;
+  std::vector<TakeId> take_ids;
+  const auto read_page = [&](DiskReader& reader) {
+    take_ids = list_takes(reader, TakeIndex::kUnrevised, query);
+  };
+  while (true) {
+    co_await replica.environment.scheduler.sleep_for(kRevisionSweepInterval);
+    query.groups = replica.get_current_groups();
+    query.limit = kMaxPendingRevisions - busy_takes.size();
+    const Status status = co_await replica.run_read(read_page);
+    if (!status || query.limit == 0) continue;
+    // Continuing after this page keeps takes that cannot be revised from starving the others.
+    query.start_after = take_ids.size() < query.limit ? TakeId() : take_ids.back();
+    for (const TakeId take_id : take_ids) {
+      if (busy_takes.insert(take_id).second)
+        revise_after_delay(replica, sealer, take_id, busy_takes);
+    }
+  }
+}
 
 Detached hand_off_takes(Replica& replica, std::string own_address) {
   const auto hand_off_one = [&](TakeId take_id) {

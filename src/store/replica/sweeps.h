@@ -17,6 +17,9 @@ Detached hand_off_takes(Replica& replica, std::string own_address);
 /// whose key was left in etcd.
 Detached seal_orphaned_takes(Replica& replica, BlobService& blob_service, Sealer& sealer);
 
+/// Gives each finished take that has chunks outside its manifest a new manifest with them.
+Detached revise_takes(Replica& replica, Sealer& sealer);
+
 /// Deletes the finished takes that have expired according to both this store and a peer.
 Detached delete_expired_takes(Replica& replica, ChangeFeed& change_feed,
                               const Synchronizer& synchronizer);

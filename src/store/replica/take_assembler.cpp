@@ -1,5 +1,8 @@
 #include "store/replica/take_assembler.h"
 
+#include "store/replica/completeness.h"
+#include "store/replica/take_description.h"
+
 namespace cuckoo::store {
 namespace {
 
@@ -9,11 +12,57 @@ constexpr size_t kTakesPerJob = 16;
 /// Late frames rarely reach a block after this many chunks (2 s) of later ones.
 constexpr size_t kMinLaterChunkCount = 10;
 
+bool is_recovered(const AssemblyInput& input) {
+  return !input.description && (!input.base || input.base->manifest.is_recovered());
+}
+
+/// The first description that a mixer supplied keeps its timeline in every revision.
+pb::TakeDescription choose_description(const AssemblyInput& input, const ManifestBuilder& builder,
+                                       WallTime now) {
+  if (!input.base)
+    return input.description ? *input.description : builder.derive_description(input.take_id, now);
+  const pb::TakeDescription& previous = input.base->manifest.description();
+  pb::TakeDescription description = previous;
+  if (is_recovered(input)) {
+    description = builder.derive_description(input.take_id, now);
+    description.set_started_unix_ms(previous.started_unix_ms());
+  } else if (input.base->manifest.is_recovered()) {
+    description = *input.description;
+  }
+  merge_participants(description, previous);
+  if (input.description) merge_participants(description, *input.description);
+  for (pb::Participant& participant : *description.mutable_participants()) {
+    if (std::ranges::count(input.base->confirmed_member_ids, participant.member_id()) != 0)
+      participant.set_is_complete(true);
+  }
+  return description;
+}
+
+void list_lost_ranges(SealedTake& sealed) {
+  for (const BlobKeys& keys : split_into_blocks(sealed.lost_keys)) {
+    pb::FrameRange& range = *sealed.manifest.add_lost_ranges();
+    range.set_segment(keys.front().segment);
+    range.set_first_frame_index(keys.front().block_index * kBlockFrames);
+    range.set_frame_count(kBlockFrames);
+  }
+}
+
 }  // namespace
 
+bool AssemblyInput::has_news() const {
+  if (!base || !new_keys.empty()) return true;
+  if (!description) return false;
+  if (base->manifest.is_recovered()) return true;
+  pb::TakeDescription merged = base->manifest.description();
+  merge_participants(merged, *description);
+  for (const MemberId member_id : erased_member_ids)
+    remove_member(*merged.mutable_participants(), member_id);
+  return merged.SerializeAsString() != base->manifest.description().SerializeAsString();
+}
+
 BlobKeys TakeAssembler::Progress::add_block(DiskReader& reader, TakeId take_id,
-                                            const BlobKeys& keys) {
-  Block block = read_block(reader, take_id, keys);
+                                            const BlobKeys& keys, const LateChunks& late_chunks) {
+  Block block = read_block(reader, take_id, keys, late_chunks);
   if (block.missing_keys.empty() && !keys.empty()) {
     builder.add_block(keys.front().segment, block);
     chunks.MergeFrom(encode_blob_runs(keys));
@@ -23,11 +72,11 @@ BlobKeys TakeAssembler::Progress::add_block(DiskReader& reader, TakeId take_id,
 
 void TakeAssembler::Progress::add_complete_blocks(DiskReader& reader, TakeId take_id) {
   const BlobKeys keys = list_blobs(reader, take_id, get_end_key());
-  size_t later_count = keys.size();
+  size_t later_count = std::ranges::count(keys, false, &BlobKey::is_participant);
   for (const BlobKeys& block_keys : split_into_blocks(keys)) {
     later_count -= block_keys.size();
     if (later_count < kMinLaterChunkCount || read_state(reader, take_id).is_fenced()) return;
-    if (!add_block(reader, take_id, block_keys).empty()) return;
+    if (!add_block(reader, take_id, block_keys, {}).empty()) return;
   }
 }
 
@@ -76,47 +125,130 @@ void TakeAssembler::select_takes(const std::vector<TakeId>& take_ids) {
   }
 }
 
-Future<Result<SealedTake>> TakeAssembler::assemble_take(
-    TakeId take_id, BlobKeys keys, std::optional<pb::TakeDescription> description) {
-  Scheduler& scheduler = replica_.environment.scheduler;
-  const Time listing_time = scheduler.now();
-  while (busy_takes_.contains(take_id)) co_await scheduler.sleep_for(kBusyPollInterval);
-  auto progress = std::make_unique<Progress>();
-  if (const auto entry = progress_.extract(take_id)) {
+Future<Status> TakeAssembler::consume_blobs(Assembly& assembly, BlobKeys keys,
+                                            BlobConsumer consumer) {
+  BlobKeys missing_keys;
+  const auto read_blobs = [&](DiskReader& reader) { missing_keys = consumer(reader, keys); };
+  Status status = co_await replica_.run_read(read_blobs);
+  if (!status || missing_keys.empty()) co_return status;
+  const Result<BlobKeys> lost_keys =
+      co_await repairer_.copy_blobs(assembly.take_id, missing_keys, assembly.listing_time);
+  if (!lost_keys) co_return lost_keys.error();
+  keys = subtract_keys(keys, *lost_keys);
+  assembly.sealed.lost_keys = unite_keys(assembly.sealed.lost_keys, *lost_keys);
+  status = co_await replica_.run_read(read_blobs);
+  if (!status || missing_keys.empty()) co_return status;
+  co_return Error{ErrorCode::kUnavailable, "a copied chunk is missing"};
+}
+
+Future<Status> TakeAssembler::hash_chunks(Assembly& assembly) {
+  const TakeId take_id = assembly.take_id;
+  while (busy_takes_.contains(take_id))
+    co_await replica_.environment.scheduler.sleep_for(kBusyPollInterval);
+  BlobKeys keys = assembly.sealed.chunk_keys;
+  if (const auto entry = progress_.extract(take_id); entry && assembly.sealed.late_chunks.empty()) {
     // A chunk that arrived late, or only on other replicas, invalidates the hashes.
     const auto hashed_end = std::ranges::lower_bound(keys, entry.mapped()->get_end_key());
     const Result<BlobKeys> hashed_keys = decode_blob_runs(entry.mapped()->chunks);
     if (hashed_keys && std::ranges::equal(*hashed_keys, std::span(keys.begin(), hashed_end))) {
-      progress = std::move(entry.mapped());
+      assembly.progress = std::move(entry.mapped());
       keys.erase(keys.begin(), hashed_end);
     }
   }
-  for (BlobKeys& block_keys : split_into_blocks(keys)) {
-    BlobKeys missing_keys;
-    const auto add_block = [&](DiskReader& reader) {
-      missing_keys = progress->add_block(reader, take_id, block_keys);
-    };
-    Status status = co_await replica_.run_read(add_block);
-    if (status && !missing_keys.empty()) {
-      // A chunk that is corrupt wherever it exists leaves a hole.
-      const Result<BlobKeys> lost_keys =
-          co_await repairer_.copy_blobs(take_id, missing_keys, listing_time);
-      if (!lost_keys) co_return lost_keys.error();
-      block_keys = subtract_keys(block_keys, *lost_keys);
-      status = co_await replica_.run_read(add_block);
-    }
-    if (!status) co_return status.error();
-    if (!missing_keys.empty())
-      co_return Error{ErrorCode::kUnavailable, "a copied chunk is missing"};
+  const BlobConsumer add_block = [&](DiskReader& reader, const BlobKeys& block_keys) {
+    return assembly.progress->add_block(reader, take_id, block_keys, assembly.sealed.late_chunks);
+  };
+  for (const BlobKeys& block_keys : split_into_blocks(keys)) {
+    const Status status = co_await consume_blobs(assembly, block_keys, add_block);
+    if (!status) co_return status;
   }
-  Result<BlobKeys> chunk_keys = decode_blob_runs(progress->chunks);
-  if (!chunk_keys) co_return chunk_keys.error();
-  const bool is_recovered = !description;
-  if (is_recovered)
-    description = progress->builder.derive_description(take_id, scheduler.get_wall_time());
-  SealedTake sealed{progress->builder.build_manifest(*description), std::move(*chunk_keys)};
-  sealed.manifest.set_is_recovered(is_recovered);
-  co_return sealed;
+  co_return Status();
+}
+
+Future<Status> TakeAssembler::merge_participant_blobs(Assembly& assembly, BlobKeys keys,
+                                                      pb::TakeDescription& description) {
+  std::erase_if(keys, std::not_fn(&BlobKey::is_participant));
+  // Merging an entry twice changes nothing.
+  const BlobConsumer merge_entries = [&](DiskReader& reader, const BlobKeys& entry_keys) {
+    BlobKeys missing_keys;
+    for (const BlobKey& key : entry_keys) {
+      const std::string blob = reader.read_blob(make_disk_key(assembly.take_id, key)).value_or("");
+      const auto participant = parse_participant_blob(blob, assembly.take_id, key);
+      if (!participant) {
+        missing_keys.push_back(key);
+      } else if (participant->ByteSizeLong() != 0) {
+        merge_participant(description, *participant);
+      }
+    }
+    return missing_keys;
+  };
+  if (keys.empty()) co_return Status();
+  co_return co_await consume_blobs(assembly, keys, merge_entries);
+}
+
+Future<Status> TakeAssembler::check_completeness(Assembly& assembly) {
+  SealedTake& sealed = assembly.sealed;
+  auto& participants = *sealed.manifest.mutable_description()->mutable_participants();
+  std::vector<CompletenessCheck> checks;
+  for (pb::Participant& participant : participants) {
+    const MemberId member_id = participant.member_id();
+    pb::Stem& stem =
+        *std::ranges::find(*sealed.manifest.mutable_stems(), member_id, &pb::Stem::member_id);
+    checks.emplace_back(participant, stem,
+                        assembly.progress->builder.get_frame_hash_sum(member_id));
+    if (participant.is_complete() && participant.declarations().empty() &&
+        !sealed.lost_keys.empty())
+      sealed.confirmed_member_ids.push_back(member_id);
+  }
+  if (std::ranges::any_of(checks, &CompletenessCheck::needs_blocks)) {
+    for (const BlobKeys& keys : split_into_blocks(sealed.chunk_keys)) {
+      bool is_intact = false;
+      const auto add_block = [&](DiskReader& reader) {
+        const Block block = read_block(reader, assembly.take_id, keys, sealed.late_chunks);
+        is_intact = block.missing_keys.empty();
+        for (CompletenessCheck& check : checks) check.add_block(keys.front().segment, block);
+      };
+      const Status status = co_await replica_.run_read(add_block);
+      if (!status) co_return status;
+      if (!is_intact) co_return Error{ErrorCode::kUnavailable, "a hashed chunk is missing"};
+    }
+  }
+  for (CompletenessCheck& check : checks) check.write_result(sealed.manifest.lost_ranges());
+  co_return Status();
+}
+
+Future<Result<SealedTake>> TakeAssembler::assemble_take(AssemblyInput input) {
+  const Scheduler& scheduler = replica_.environment.scheduler;
+  Assembly assembly{input.take_id, scheduler.now(), input.base.value_or(SealedTake())};
+  SealedTake& sealed = assembly.sealed;
+  sealed.chunk_keys = unite_keys(sealed.chunk_keys, input.new_keys);
+  sealed.lost_keys = subtract_keys(sealed.lost_keys, input.new_keys);
+  sealed.confirmed_member_ids.clear();
+  if (input.base) {
+    ++sealed.manifest_index;
+    for (const BlobKey& key : input.new_keys) sealed.late_chunks[key] = sealed.manifest_index;
+  }
+  Status status = co_await hash_chunks(assembly);
+  if (!status) co_return status.error();
+  ManifestBuilder& builder = assembly.progress->builder;
+  pb::TakeDescription description = choose_description(input, builder, scheduler.get_wall_time());
+  status = co_await merge_participant_blobs(assembly, sealed.chunk_keys, description);
+  if (!status) co_return status.error();
+
+  sealed.chunk_keys = subtract_keys(sealed.chunk_keys, sealed.lost_keys);
+  sealed.manifest = builder.build_manifest(description);
+  sealed.manifest.set_is_recovered(is_recovered(input));
+  list_lost_ranges(sealed);
+  erase_members(sealed.manifest, input.erased_member_ids);
+  status = co_await check_completeness(assembly);
+  if (!status) co_return status.error();
+  sealed.manifest.set_revision(sealed.earlier_manifest_ids.size() + 1);
+  if (input.base &&
+      sealed.manifest.SerializeAsString() != input.base->manifest.SerializeAsString()) {
+    sealed.earlier_manifest_ids.push_back(input.base_manifest_id);
+    sealed.manifest.set_revision(sealed.manifest.revision() + 1);
+  }
+  co_return std::move(sealed);
 }
 
 }  // namespace cuckoo::store

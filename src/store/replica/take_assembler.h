@@ -5,6 +5,22 @@
 
 namespace cuckoo::store {
 
+/// What a manifest is built from.
+struct AssemblyInput {
+  TakeId take_id;
+  /// The manifest to extend, without `erased_member_ids`. Nothing for the take's first.
+  std::optional<SealedTake> base;
+  uint64_t base_manifest_id = 0;
+  /// The chunks and participant entries that `base` lacks.
+  BlobKeys new_keys;
+  /// The mixer's. It is derived from the frames if neither this nor `base` has one.
+  std::optional<pb::TakeDescription> description;
+  std::vector<MemberId> erased_member_ids;
+
+  /// False if the manifest would equal `base`.
+  [[nodiscard]] bool has_news() const;
+};
+
 /// Builds the manifests of seals. The earlier blocks of an open take are hashed while it is still
 /// recorded, by the replica that its mixer will ask first, so a seal usually reads only the last
 /// blocks. That progress is only in memory.
@@ -12,14 +28,14 @@ class TakeAssembler {
  public:
   TakeAssembler(Replica& replica, Repairer& repairer);
 
-  /// `keys` are those of a fenced quorum. Without a description, derives one.
-  Future<Result<SealedTake>> assemble_take(TakeId take_id, BlobKeys keys,
-                                           std::optional<pb::TakeDescription> description);
+  /// The result keeps the revision number of input.base if readers would see no difference.
+  Future<Result<SealedTake>> assemble_take(AssemblyInput input);
 
  private:
   struct Progress {
     /// Reads the block. Adds it unless chunks are absent or corrupt, and returns those.
-    BlobKeys add_block(DiskReader& reader, TakeId take_id, const BlobKeys& keys);
+    BlobKeys add_block(DiskReader& reader, TakeId take_id, const BlobKeys& keys,
+                       const LateChunks& late_chunks);
     /// Adds the blocks on the local disk that the recording has left behind.
     void add_complete_blocks(DiskReader& reader, TakeId take_id);
     /// Sorts after the keys of the added blocks, and before all others.
@@ -30,10 +46,27 @@ class TakeAssembler {
   };
   using ProgressMap = std::map<TakeId, std::unique_ptr<Progress>>;
 
+  /// One call of assemble_take().
+  struct Assembly {
+    TakeId take_id;
+    Time listing_time;
+    SealedTake sealed;
+    std::unique_ptr<Progress> progress = std::make_unique<Progress>();
+  };
+  /// Consumes the blobs if all are intact. Otherwise returns those that are not.
+  using BlobConsumer = std::function<BlobKeys(DiskReader&, const BlobKeys&)>;
+
   Detached follow_open_takes();
   /// Starts and drops progress, so that it exists for those of `take_ids` that this store is to
   /// seal.
   void select_takes(const std::vector<TakeId>& take_ids);
+
+  /// Copies the blobs that `consumer` misses from peers, and adds to lost_keys those that none has.
+  Future<Status> consume_blobs(Assembly& assembly, BlobKeys keys, BlobConsumer consumer);
+  Future<Status> hash_chunks(Assembly& assembly);
+  Future<Status> merge_participant_blobs(Assembly& assembly, BlobKeys keys,
+                                         pb::TakeDescription& description);
+  Future<Status> check_completeness(Assembly& assembly);
 
   Replica& replica_;
   Repairer& repairer_;

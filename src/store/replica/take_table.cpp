@@ -3,9 +3,6 @@
 namespace cuckoo::store {
 namespace {
 
-/// The value of a take in TakeIndex::kOpen until it is fenced.
-constexpr std::string_view kAppendableValue = "a";
-
 char get_user_index_tag(bool is_open_take) { return is_open_take ? 'v' : 'u'; }
 
 /// Sorts a user's newest take first.
@@ -39,6 +36,37 @@ void scan_takes(DiskReader& reader, TakeIndex index, const TakeQuery& query,
                        return ++visited_count < query.limit;
                      });
   }
+}
+
+void set_mark(DiskTransaction& transaction, TakeIndex index, TakeId take_id, bool is_marked) {
+  const std::string key = make_take_key(index, take_id);
+  if (is_marked == transaction.read_record(key).has_value()) return;
+  if (is_marked) {
+    transaction.write_record(key, "");
+  } else {
+    transaction.delete_record(key);
+  }
+}
+
+BlobKeys list_needed_keys(const SealedTake& sealed, const pb::TakeState& state) {
+  return unite_keys(sealed.list_referenced_keys(), {make_manifest_key(state.manifest_id())});
+}
+
+BlobKeys select_unreferenced_keys(DiskReader& reader, const pb::TakeState& state,
+                                  const SealedTake& sealed, const BlobKeys& stored_keys) {
+  BlobKeys keys = subtract_keys(stored_keys, list_needed_keys(sealed, state));
+  std::erase_if(keys, [&](const BlobKey& key) {
+    return std::ranges::binary_search(sealed.lost_keys, key) &&
+           !read_intact_blob(reader, to_take_id(state.take()), key);
+  });
+  return keys;
+}
+
+void delete_blobs(DiskTransaction& transaction, TakeId take_id) {
+  for (const BlobKey& key : list_blobs(transaction, take_id)) {
+    transaction.delete_blob(make_disk_key(take_id, key));
+  }
+  set_mark(transaction, TakeIndex::kUnrevised, take_id, false);
 }
 
 }  // namespace
@@ -127,19 +155,27 @@ std::optional<std::string> read_intact_blob(DiskReader& reader, TakeId take_id, 
   return blob;
 }
 
+std::optional<SealedTake> read_manifest(DiskReader& reader, TakeId take_id, uint64_t manifest_id) {
+  const auto blob = reader.read_blob(make_disk_key(take_id, make_manifest_key(manifest_id)));
+  return blob ? parse_manifest_blob(*blob, take_id, manifest_id) : std::nullopt;
+}
+
 std::optional<SealedTake> read_sealed_take(DiskReader& reader, const pb::TakeState& state) {
-  const TakeId take_id = to_take_id(state.take());
-  const auto blob =
-      reader.read_blob(make_disk_key(take_id, make_manifest_key(state.manifest_id())));
-  return blob ? parse_manifest_blob(*blob, take_id, state.manifest_id()) : std::nullopt;
+  if (!is_readable(state)) return std::nullopt;
+  return read_manifest(reader, to_take_id(state.take()), state.manifest_id());
 }
 
 std::optional<BlobKeys> list_needed_blobs(DiskReader& reader, const pb::TakeState& state) {
   if (state.is_deleted()) return BlobKeys();
-  std::optional<SealedTake> sealed = read_sealed_take(reader, state);
+  const std::optional<SealedTake> sealed = read_sealed_take(reader, state);
   if (!sealed) return std::nullopt;
-  sealed->chunk_keys.push_back(make_manifest_key(state.manifest_id()));
-  return std::move(sealed->chunk_keys);
+  return list_needed_keys(*sealed, state);
+}
+
+BlobKeys list_unreferenced_blobs(DiskReader& reader, const pb::TakeState& state) {
+  const std::optional<SealedTake> sealed = read_sealed_take(reader, state);
+  BlobKeys keys = list_blobs(reader, to_take_id(state.take()));
+  return sealed ? select_unreferenced_keys(reader, state, *sealed, keys) : keys;
 }
 
 pb::TakeState apply_state(DiskTransaction& transaction, const pb::TakeState& state) {
@@ -157,14 +193,14 @@ pb::TakeState apply_state(DiskTransaction& transaction, const pb::TakeState& sta
   for (const auto& user : merged.users()) transaction.write_record(make_user_key(merged, user), "");
   const std::string open_key = make_take_key(TakeIndex::kOpen, take_id);
   if (is_open(merged)) {
-    transaction.write_record(open_key, merged.is_fenced() ? "" : kAppendableValue);
+    transaction.write_record(open_key, "");
     return merged;
   }
   if (stored_bytes && is_open(stored)) transaction.delete_record(open_key);
   // An erasure that arrived before the manifest has not been applied yet.
   const bool has_new_erasure =
       merged.erased_member_ids_size() > (is_open(stored) ? 0 : stored.erased_member_ids_size());
-  if (!prune_blobs(transaction, merged) || has_new_erasure)
+  if (!reconcile_blobs(transaction, merged) || has_new_erasure)
     set_incomplete(transaction, take_id, true);
   return merged;
 }
@@ -175,65 +211,70 @@ pb::TakeState apply_fence(DiskTransaction& transaction, TakeId take_id) {
   return apply_state(transaction, state);
 }
 
+bool is_unrevised(DiskReader& reader, TakeId take_id) {
+  return reader.read_record(make_take_key(TakeIndex::kUnrevised, take_id)).has_value();
+}
+
 bool is_incomplete(DiskReader& reader, TakeId take_id) {
   return reader.read_record(make_take_key(TakeIndex::kIncomplete, take_id)).has_value();
 }
 
 void set_incomplete(DiskTransaction& transaction, TakeId take_id, bool needs_repair) {
-  const std::string key = make_take_key(TakeIndex::kIncomplete, take_id);
-  if (needs_repair == is_incomplete(transaction, take_id)) return;
-  if (needs_repair) {
-    transaction.write_record(key, "");
-  } else {
-    transaction.delete_record(key);
-  }
+  set_mark(transaction, TakeIndex::kIncomplete, take_id, needs_repair);
 }
 
 void remove_take(DiskTransaction& transaction, TakeId take_id) {
   const pb::TakeState state = read_state(transaction, take_id);
   for (const auto& user : state.users()) transaction.delete_record(make_user_key(state, user));
-  for (const BlobKey& key : list_blobs(transaction, take_id)) {
-    transaction.delete_blob(make_disk_key(take_id, key));
-  }
+  delete_blobs(transaction, take_id);
   if (is_open(state)) transaction.delete_record(make_take_key(TakeIndex::kOpen, take_id));
   set_incomplete(transaction, take_id, false);
   transaction.delete_record(make_take_key(TakeIndex::kStates, take_id));
 }
 
-bool prune_blobs(DiskTransaction& transaction, const pb::TakeState& state) {
+bool reconcile_blobs(DiskTransaction& transaction, const pb::TakeState& state) {
   const TakeId take_id = to_take_id(state.take());
-  const std::optional<BlobKeys> needed_keys = list_needed_blobs(transaction, state);
-  if (!needed_keys) return false;
-  const BlobKeys stored_keys = list_blobs(transaction, take_id);
-  if (!std::ranges::includes(stored_keys, *needed_keys)) return false;
-  for (const BlobKey& key : subtract_keys(stored_keys, *needed_keys)) {
-    transaction.delete_blob(make_disk_key(take_id, key));
+  if (state.is_deleted()) {
+    delete_blobs(transaction, take_id);
+    return true;
   }
-  return true;
+  const std::optional<SealedTake> sealed = read_sealed_take(transaction, state);
+  if (!sealed) return false;
+  const BlobKeys stored_keys = list_blobs(transaction, take_id);
+  bool has_late_chunk = false;
+  for (const BlobKey& key : select_unreferenced_keys(transaction, state, *sealed, stored_keys)) {
+    if (!key.is_manifest()) {
+      has_late_chunk = true;
+    } else if (const auto candidate = read_manifest(transaction, take_id, key.id);
+               !candidate || candidate->manifest_index <= state.manifest_index()) {
+      transaction.delete_blob(make_disk_key(take_id, key));
+    }
+  }
+  set_mark(transaction, TakeIndex::kUnrevised, take_id, has_late_chunk);
+  return std::ranges::includes(stored_keys, sealed->list_referenced_keys());
 }
 
-void write_copied_blob(DiskTransaction& transaction, const pb::TakeState& state, BlobKey key,
-                       std::string_view blob) {
-  const bool is_losing_manifest =
-      is_readable(state) && key.is_manifest() && key.id != state.manifest_id();
-  if (state.is_deleted() || is_losing_manifest) return;
+void write_take_blob(DiskTransaction& transaction, const pb::TakeState& state, BlobKey key,
+                     std::string_view blob) {
+  if (state.is_deleted()) return;
   const TakeId take_id = to_take_id(state.take());
   const auto rewritten = erase_members(blob, take_id, key, get_erased_members(state));
   transaction.write_blob(make_disk_key(take_id, key), rewritten ? *rewritten : blob);
+  if (is_readable(state)) set_mark(transaction, TakeIndex::kUnrevised, take_id, true);
 }
 
 bool append_chunk(DiskTransaction& transaction, const pb::Chunk& chunk) {
   const TakeId take_id{chunk.room_id(), chunk.take_number()};
-  if (!chunk.users().empty() ||
-      transaction.read_record(make_take_key(TakeIndex::kOpen, take_id)) != kAppendableValue) {
-    if (read_state(transaction, take_id).is_fenced()) return false;
-    auto state = make_take_message<pb::TakeState>(take_id);
-    *state.mutable_users() = chunk.users();
-    apply_state(transaction, state);
-  }
   const BlobKey key{chunk.segment(), chunk.block_index(), chunk.id()};
-  transaction.write_blob(make_disk_key(take_id, key), chunk.blob());
-  return true;
+  if (chunk.users().empty() && transaction.read_record(make_take_key(TakeIndex::kOpen, take_id))) {
+    transaction.write_blob(make_disk_key(take_id, key), chunk.blob());
+    return true;
+  }
+  auto state = make_take_message<pb::TakeState>(take_id);
+  *state.mutable_users() = chunk.users();
+  state = apply_state(transaction, state);
+  write_take_blob(transaction, state, key, chunk.blob());
+  return !state.is_deleted();
 }
 
 }  // namespace cuckoo::store

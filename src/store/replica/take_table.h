@@ -14,7 +14,13 @@ inline constexpr std::string_view kStoredMapKey = "p";
 inline constexpr std::string_view kScrubCursorKey = "s";
 
 /// The first byte of the keys that continue with a take id.
-enum class TakeIndex : char { kBlobs = 'b', kOpen = 'o', kIncomplete = 'r', kStates = 't' };
+enum class TakeIndex : char {
+  kBlobs = 'b',
+  kUnrevised = 'n',
+  kOpen = 'o',
+  kIncomplete = 'r',
+  kStates = 't'
+};
 inline constexpr size_t kTakePrefixBytes = 1 + kEncodedTakeIdBytes;
 
 std::string make_take_key(TakeIndex index, TakeId take_id);
@@ -40,31 +46,39 @@ BlobKeys list_blobs(DiskReader& reader, TakeId take_id, BlobKey first_key = {});
 /// An unknown take is open.
 pb::TakeState read_state(DiskReader& reader, TakeId take_id);
 std::optional<std::string> read_intact_blob(DiskReader& reader, TakeId take_id, BlobKey key);
-/// Returns the winning manifest, or nothing if this store has no intact copy.
+/// Returns nothing if this store has no intact copy.
+std::optional<SealedTake> read_manifest(DiskReader& reader, TakeId take_id, uint64_t manifest_id);
+/// Returns the newest manifest, or nothing if this store has no intact copy.
 std::optional<SealedTake> read_sealed_take(DiskReader& reader, const pb::TakeState& state);
 
 /// Returns the blobs of a finished take, or nothing if its manifest is needed and not intact.
 std::optional<BlobKeys> list_needed_blobs(DiskReader& reader, const pb::TakeState& state);
+/// Returns the stored blobs that the manifest of `state` does not refer to, or all of them without
+/// a manifest. Leaves out those that it lists as lost, unless they are intact here.
+BlobKeys list_unreferenced_blobs(DiskReader& reader, const pb::TakeState& state);
 
-/// Merges `state` into the stored one and returns the result. Keeps the indexes in step, deletes
-/// blobs that a finished take does not need, and marks the take incomplete if it needs repair.
+/// Merges `state` into the stored one and returns the result. Keeps the indexes in step, reconciles
+/// the blobs of a finished take, and marks it incomplete if it needs repair.
 pb::TakeState apply_state(DiskTransaction& transaction, const pb::TakeState& state);
 
 pb::TakeState apply_fence(DiskTransaction& transaction, TakeId take_id);
+bool is_unrevised(DiskReader& reader, TakeId take_id);
 bool is_incomplete(DiskReader& reader, TakeId take_id);
 void set_incomplete(DiskTransaction& transaction, TakeId take_id, bool needs_repair);
 
 /// Removes every trace of the take, and leaves no tombstone.
 void remove_take(DiskTransaction& transaction, TakeId take_id);
 
-/// If every blob that the finished take needs is present, deletes the others and returns true.
-bool prune_blobs(DiskTransaction& transaction, const pb::TakeState& state);
+/// For a take that is not open: deletes the blobs of a deleted take and the manifests that can no
+/// longer win, and marks the take unrevised exactly if it has unreferenced chunks. Those are never
+/// deleted. Returns true if every blob that the take needs is present.
+bool reconcile_blobs(DiskTransaction& transaction, const pb::TakeState& state);
 
-/// Writes an intact blob from another store, without what `state` erases or deletes.
-void write_copied_blob(DiskTransaction& transaction, const pb::TakeState& state, BlobKey key,
-                       std::string_view blob);
+/// Writes an intact blob without what `state` erases or deletes. Marks a finished take unrevised.
+void write_take_blob(DiskTransaction& transaction, const pb::TakeState& state, BlobKey key,
+                     std::string_view blob);
 
-/// Returns false, and writes nothing, if the take is fenced.
+/// Returns false, and writes nothing, if the take is deleted.
 bool append_chunk(DiskTransaction& transaction, const pb::Chunk& chunk);
 
 }  // namespace cuckoo::store
