@@ -96,6 +96,11 @@ class MixerNode final : public Mixer {
         return make_ready_future(room.handle_consent_request(request));
       });
     });
+    transport.set_handler<pb::ResignationRequest>([this](const pb::ResignationRequest& request) {
+      if (RoomController* room = rooms_.find_room(request.room_id()))
+        room->receive_resignation(request);
+      return make_ready_future(Result(pb::Empty()));
+    });
     transport.set_handler<pb::AwaitTakeoverRequest>(
         [this](const pb::AwaitTakeoverRequest& request) {
           return call_room<pb::Empty>(request.room_id(), [&](RoomController& room) {

@@ -14,8 +14,9 @@ RoomController::RoomController(MixerContext& context, ThreadHandle& thread,
       log_(std::make_shared<RoomLog>(context.environment, *this, record, context.commit_estimate)),
       standby_sync_(std::make_shared<StandbySync>(context, get_own_id())) {}
 
-void RoomController::start_as_standby(const pb::RoomTimers& timers) {
-  timeouts_.import_timers(timers);
+void RoomController::start_as_standby(const pb::SyncRoomRequest& request) {
+  timeouts_.import_timers(request.timers());
+  member_lease_end_ = RoomTime(Duration(request.member_lease_end_ns()));
   room_.publish_record(log_->get_record());
   set_epoch(get_state().placement().epoch());
   run_maintenance();
@@ -47,6 +48,10 @@ void RoomController::remove_room() {
 }
 
 Future<Result<pb::RoomEvent>> RoomController::apply_command(pb::RoomCommandRequest request) {
+  if (awaits_members() && request.command().kind() != pb::COMMAND_LEAVE) {
+    return make_ready_future<Result<pb::RoomEvent>>(
+        Error{ErrorCode::kUnavailable, "the room was placed again, and waits for its members"});
+  }
   const uint64_t command_id = request.command().id();
   auto proposal = [this, request = std::move(request)](const pb::RoomRecord& record) {
     return limits_.limit_decision(context_.environment.scheduler.now(), record.state(),
@@ -212,6 +217,15 @@ bool RoomController::awaits_first_standby() const {
          get_state().members().empty() && get_state().placement().mixers_size() > 1;
 }
 
+bool RoomController::awaits_members() const {
+  return get_room_time() < member_lease_end_ &&
+         std::ranges::any_of(
+             get_state().members(),
+             [this](const pb::Member& member) {
+               return !snapshot_.seats.at(member.seat_index()).silence;
+             });
+}
+
 void RoomController::set_epoch(protocol::Epoch epoch) {
   if (epoch <= epoch_) return;
   epoch_ = epoch;
@@ -314,6 +328,10 @@ Future<bool> RoomController::request_consent(const pb::RoomRecord& record,
   return standby_sync_->request_consent(record, revision);
 }
 
+void RoomController::send_resignation(protocol::Epoch epoch) {
+  standby_sync_->send_resignation(get_state(), epoch);
+}
+
 bool RoomController::is_lost(const pb::MixerEndpoint& endpoint) const {
   return std::ranges::count(snapshot_.lost_mixer_ids, endpoint.id()) > 0;
 }
@@ -341,6 +359,7 @@ pb::SyncRoomRequest RoomController::make_sync_request() const {
   pb::SyncRoomRequest request;
   *request.mutable_record() = log_->get_record();
   request.set_room_time_ns(get_room_time().time_since_epoch().count());
+  request.set_member_lease_end_ns(member_lease_end_.time_since_epoch().count());
   *request.mutable_timers() = timeouts_.export_timers();
   return request;
 }

@@ -21,7 +21,11 @@ class RoomController final : public RoomLog::Owner,
   RoomController(MixerContext& context, ThreadHandle& thread, const pb::RoomRecord& record,
                  RoomTime room_time);
 
-  void start_as_standby(const pb::RoomTimers& timers);
+  void start_as_standby(const pb::SyncRoomRequest& request);
+  /// Holds commands until the members have arrived, or have had to leave the room's former mixers.
+  void await_member_leases() {
+    member_lease_end_ = get_room_time() + protocol::kMemberLeaseDuration;
+  }
   /// Starts with `epoch`, provided that the record's revision is still `revision` (0: absent).
   Future<Result<pb::RoomState>> start_as_primary(protocol::Epoch epoch, cluster::Revision revision,
                                                  cluster::Transaction attachment = {});
@@ -36,6 +40,9 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] Duration get_unfinished_take_age() const;
   void receive_sync(const pb::SyncRoomRequest& request);
   Result<pb::Empty> handle_consent_request(const pb::ConsentRequest& request);
+  void receive_resignation(const pb::ResignationRequest& request) {
+    log_->record_resignation(request.epoch(), request.sequence());
+  }
   void receive_notice(const Notice& notice);
   void remove_room();
 
@@ -57,6 +64,7 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] bool may_be_replaced() const override;
   Future<bool> request_veto(const pb::RoomRecord& record, cluster::Revision revision) override;
   Future<bool> request_consent(const pb::RoomRecord& record, cluster::Revision revision) override;
+  void send_resignation(protocol::Epoch epoch) override;
   [[nodiscard]] bool is_listed(const pb::Placement& placement) const override;
   [[nodiscard]] bool drops_successor(const pb::Placement& placement) const override;
   void on_record_changed(const pb::Placement& previous_placement) override;
@@ -69,6 +77,8 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] bool is_lost(const pb::MixerEndpoint& endpoint) const;
   /// True while a room that has had no member is on this mixer alone, which may be cut off.
   [[nodiscard]] bool awaits_first_standby() const;
+  /// True while a member may still be with the mixers from which the room was recovered.
+  [[nodiscard]] bool awaits_members() const;
   void set_epoch(protocol::Epoch epoch);
   void take_over();
   void update_reservation(const pb::Placement& placement);
@@ -111,6 +121,7 @@ class RoomController final : public RoomLog::Owner,
   protocol::Epoch epoch_ = 0;
   /// A successor may be moving the positions of this revision.
   cluster::Revision vetoed_revision_ = 0;
+  RoomTime member_lease_end_;
   CapacityPlanner::Reservation reservation_;
   std::vector<Promise<Result<pb::Empty>>> takeover_waiters_;
   bool is_first_holder_ = false;

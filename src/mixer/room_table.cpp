@@ -136,6 +136,7 @@ Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest req
       context_.planner.choose_recovery_thread(static_cast<int>(state.settings().seat_count()));
   const auto room = add_room(thread_index, record, room_time);
   if (!room) co_return room.error();
+  (*room)->await_member_leases();
   const uint32_t counter = protocol::get_epoch_counter(request.lost_epoch()) + kRecoveryEpochStep;
   auto start = (*room)->start_as_primary(
       protocol::make_epoch(counter, threads_[*thread_index].get_endpoint().id()), entry->revision);
@@ -158,7 +159,7 @@ Result<pb::Empty> RoomTable::sync_room(const pb::SyncRoomRequest& request) {
     const auto standby =
         add_room(thread.get_index(), request.record(), RoomTime(Duration(request.room_time_ns())));
     if (!standby) return standby.error();
-    (*standby)->start_as_standby(request.timers());
+    (*standby)->start_as_standby(request);
   }
   return pb::Empty();
 }

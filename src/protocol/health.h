@@ -3,7 +3,13 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/time.h"
+
 namespace cuckoo::protocol {
+
+/// A member stays with a primary that lacks etcd for at most this long without asking a
+/// coordinator. A room that was placed again waits as long for its members before any command.
+inline constexpr Duration kMemberLeaseDuration = 15s;
 
 /// Orders mixers by their fitness to be a room's primary. Only comparisons are meaningful.
 enum class HealthRank : uint8_t { kDraining = 0, kRefusesRooms = 1, kOverloaded = 3, kFull = 4 };

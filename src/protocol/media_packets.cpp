@@ -60,7 +60,8 @@ void transfer_downlink(auto& wire, auto& packet) {
   wire.transfer(progress.saved_end, progress.accepted_end, progress.accepted_mask,
                 progress.saved_run_end, progress.saved_run_length);
   bool has_path_token = packet.path_token.has_value();
-  wire.transfer_flags(has_path_token, packet.is_overloaded, packet.has_lost_etcd);
+  wire.transfer_flags(has_path_token, packet.is_overloaded, packet.has_lost_etcd,
+                      packet.may_be_replaced);
   if constexpr (requires { packet.path_token.emplace(); }) {
     if (has_path_token) packet.path_token.emplace();
   }

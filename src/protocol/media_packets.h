@@ -103,6 +103,8 @@ struct DownlinkPacket {
   Epoch epoch = 0;
   HealthRank health_rank = HealthRank::kFull;
   bool has_lost_etcd = false;
+  /// A member has reported an epoch of a placement that this mixer does not know.
+  bool may_be_replaced = false;
   /// The mix thread cannot keep up with its rooms. As a standby, it is to be sent only probes.
   bool is_overloaded = false;
   uint32_t sequence = 0;

@@ -64,6 +64,10 @@ class SingingRoom : public testing::Test {
                                                            20s);
   }
 
+  cluster::Revision get_etcd_revision() {
+    return cluster.simulation.etcd.get_key_space().get_revision();
+  }
+
   /// The one mixer that is neither primary nor standby.
   std::string get_unplaced_node_id() {
     std::set<std::string> node_ids;
@@ -329,6 +333,26 @@ TEST_F(SingingRoom, AReplacedPrimaryDoesNotAnnounceAPositionThatItsSuccessorMove
   EXPECT_TRUE(cluster.simulation.world.wait_for(reply).has_error(ErrorCode::kUnknownOutcome));
 }
 
+TEST_F(SingingRoom, AFalseTakeoverDuringASlowCommitAnnouncesTheSeekAhead) {
+  simulator::Network& network = cluster.simulation.network;
+  const auto partition =
+      network.add_partition({"mixer-0"}, {"mixer-1", "mixer-2", "mixer-3", "backend"});
+  cluster.run_for(600ms);
+  first->events.clear();
+  cluster.simulation.etcd.set_commit_delay(1500ms);
+  send_seek_to("mixer-0");
+  // The commit that names both standbys as unasked lands during the pause.
+  ASSERT_TRUE(cluster.simulation.world.run_until(
+      [&, revision = get_etcd_revision()] { return get_etcd_revision() > revision; }));
+  cluster.run_for(1s);
+  cluster.mixers[0].node.process.pause();
+  network.heal_partition(partition);
+  cluster.run_for(1500ms);
+  cluster.mixers[0].node.process.resume();
+  cluster.run_for(6s);
+  expect_one_timely_segment();
+}
+
 TEST_F(SingingRoom, AStandbyThatReachesOnlyEtcdDoesNotTakeTheRoom) {
   const pb::Placement placement = cluster.read_record(kRoom).state().placement();
   const std::string& standby_id = placement.mixers(1).node_id();
@@ -360,7 +384,7 @@ TEST_F(SingingRoom, MembersFollowARoomThatIsPlacedAgainWhileItsMixersLackEtcd) {
   EXPECT_EQ(first->session->get_room_state().placement().mixers(0).node_id(), spare_node_id);
 }
 
-TEST_F(SingingRoom, MembersLeaveThreeMixersThatAreCutOffFromTheCluster) {
+TEST_F(SingingRoom, MembersLeaveThreeCutOffMixersBeforeTheNextCommand) {
   const pb::Placement placement = cluster.read_record(kRoom).state().placement();
   const std::string spare_node_id = get_unplaced_node_id();
   for (const pb::MixerEndpoint& endpoint : placement.mixers()) {
@@ -369,9 +393,12 @@ TEST_F(SingingRoom, MembersLeaveThreeMixersThatAreCutOffFromTheCluster) {
   }
   cluster.run_for(7s);
   ASSERT_TRUE(recover_room(spare_node_id, placement));
+  first->events.clear();
+  cluster.send_command(kRoom, make_command(pb::COMMAND_SEEK, 7));
   cluster.run_for(20s);
   EXPECT_EQ(first->session->get_room_state().placement().mixers(0).node_id(), spare_node_id);
   EXPECT_EQ(second->session->get_room_state().placement().mixers(0).node_id(), spare_node_id);
+  expect_one_timely_segment();
 }
 
 TEST_F(SingingRoom, MembersFindARoomThatWasPlacedAgainBeyondTheReachOfItsMixers) {

@@ -28,9 +28,10 @@ constexpr Duration kCaptureTimeout = 100ms;
 /// A frame is submitted within this time of its tick, whatever the device's latency.
 constexpr Duration kMaxCaptureDelay = 1s;
 constexpr Duration kMaxLiveFrameAge = 500ms;
-/// Longer than most outages of etcd, and shorter than the time in which another mixer can be given
-/// the room and seal its take.
-constexpr Duration kPrimaryEtcdTimeout = 15s;
+/// No room is placed again before its primary has lacked etcd for this long.
+constexpr Duration kMinEtcdOutageForRecovery = 3s;
+/// For this long after a command has failed, the member looks for another placement.
+constexpr Duration kFailedCommandRejoinPeriod = 3s;
 constexpr Tick kMaxResendTicks = 3;
 
 }  // namespace
@@ -69,12 +70,17 @@ void MediaChannel::update_placement(Time now, Random& random) {
       keeps_a_link = true;
     }
   }
-  links_ = std::move(links);
   if (!keeps_a_link) {
+    // The former primary then sends its other members to a coordinator.
+    highest_epoch_ = std::max(highest_epoch_, state_.placement().epoch());
+    for (MixerLink& link : links_) {
+      if (is_primary(link)) send_packet(now, link, {});
+    }
     last_acknowledged_ = primary_etcd_time_ = now;
     alarm_deadline_ = now + kFirstAlarmTimeout;
     alarm_time_.reset();
   }
+  links_ = std::move(links);
   update_epoch(now);
 }
 
@@ -127,7 +133,10 @@ bool MediaChannel::is_primary_isolated(Time now) const {
 }
 
 bool MediaChannel::has_primary_lost_etcd(Time now) const {
-  return now - primary_etcd_time_ > kPrimaryEtcdTimeout;
+  const bool suspects_recovery = get_primary_status().may_be_replaced ||
+                                 failed_command_time_ > now - kFailedCommandRejoinPeriod;
+  return now - primary_etcd_time_ >
+         (suspects_recovery ? kMinEtcdOutageForRecovery : protocol::kMemberLeaseDuration);
 }
 
 bool MediaChannel::is_streaming_to(const MixerLink& link) const {

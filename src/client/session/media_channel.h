@@ -38,7 +38,9 @@ class MediaChannel {
   [[nodiscard]] Time get_last_acknowledged() const { return last_acknowledged_; }
   /// True if the primary is unhealthy and no standby answers, so the room may have moved unheard.
   [[nodiscard]] bool is_primary_isolated(Time now) const;
-  /// True after 15 s without etcd. Either etcd is down, or the room's mixers are all cut off.
+  void record_failed_command(Time now) { failed_command_time_ = now; }
+  /// True after protocol::kMemberLeaseDuration without etcd, or sooner on a sign of another
+  /// placement. Either etcd is down, or the room's mixers are all cut off.
   [[nodiscard]] bool has_primary_lost_etcd(Time now) const;
   /// False while the newest frame may still be waiting for its deadline.
   [[nodiscard]] bool is_last_frame_mixed(Time now) const;
@@ -104,6 +106,7 @@ class MediaChannel {
   Time last_acknowledged_;
   /// When the primary last reported that it reaches etcd.
   Time primary_etcd_time_;
+  Time failed_command_time_ = Time::min();
   Time alarm_deadline_;
   /// Until then, any packet of a new primary counts as an acknowledgement.
   Time first_acknowledgement_due_;

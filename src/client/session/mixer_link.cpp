@@ -99,8 +99,9 @@ std::optional<MixerLink::Reception> MixerLink::receive_downlink(Time now, ByteSp
   Reception reception{*packet};
   if (header->counter != replay_window_.get_highest_counter()) return reception;
 
-  status_ = {packet->epoch,         packet->health_rank,   packet->sequence,
-             packet->save_progress, packet->is_overloaded, packet->has_lost_etcd};
+  status_ = {packet->epoch,          packet->health_rank,   packet->sequence,
+             packet->save_progress,  packet->is_overloaded, packet->has_lost_etcd,
+             packet->may_be_replaced};
   path_token_ = packet->path_token;
   const uint32_t counter = packet->acknowledged_counter;
   if (counter > acknowledged_counter_ && send_counter_ - counter < send_times_.size()) {

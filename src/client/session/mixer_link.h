@@ -20,6 +20,7 @@ class MixerLink {
     protocol::SaveProgress save_progress;
     bool is_overloaded = false;
     bool has_lost_etcd = false;
+    bool may_be_replaced = false;
   };
 
   struct Reception {

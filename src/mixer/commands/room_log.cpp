@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kNoticePeriod = 620ms;
 constexpr Duration kMinNoticePeriod = 450ms;
 constexpr Duration kMaxNoticePeriod = 700ms;
+/// An inherited position that is this far ahead is not worth another commit.
+constexpr Duration kMinInheritedNoticePeriod = 200ms;
 constexpr size_t kMaxBatchSize = 8;
 constexpr size_t kMaxQueuedRequests = 64;
 constexpr Duration kSlowCommitThreshold = 300ms;
@@ -147,8 +149,10 @@ bool RoomLog::was_dropped(const pb::RoomRecord& record) const {
 
 Future<bool> RoomLog::check_unannounced(const pb::RoomRecord& stored, cluster::Revision revision) {
   const bool can_replay = find_recent_event(stored, record_.state().sequence() + 1) != nullptr;
-  if (!can_replay || !get_notice_period(stored) || has_consented(revision))
-    return make_ready_future(false);
+  if (!can_replay || !get_notice_period(stored)) return make_ready_future(false);
+  inherited_events_ = {stored.state().placement().epoch(), stored.fixed_sequence()};
+  if (has_writer_resigned(*inherited_events_)) return make_ready_future(true);
+  if (has_consented(revision)) return make_ready_future(false);
   const uint32_t own_id = protocol::get_primary_id(*owner_->get_primary_epoch());
   const bool was_asked = !was_dropped(stored) && owner_->is_listed(record_.state().placement()) &&
                          std::ranges::count(stored.unasked_mixer_ids(), own_id) == 0;
@@ -205,6 +209,8 @@ Detached RoomLog::run_writer() {
     }
   }
   is_writing_ = false;
+  if (owner_ != nullptr && !is_primary() && unannounced_epoch_)
+    owner_->send_resignation(*std::exchange(unannounced_epoch_, std::nullopt));
   fail_requests(make_not_primary_error());
 }
 
@@ -225,11 +231,16 @@ Future<Result<pb::RoomRecord>> RoomLog::load_draft() {
   // Members leave a dropped mixer when they hear of that. If they stay, it was never announced.
   if (is_dropped && !owner_->is_settled()) co_return make_not_primary_error();
   revision_ = entry->revision;
+  inherited_events_.reset();
   if (stored.state().placement().epoch() <= owner_->get_primary_epoch()) {
     if (!is_own) {
       const bool is_unannounced = co_await check_unannounced(stored, entry->revision);
       if (!is_primary()) co_return make_not_primary_error();
-      if (!is_unannounced) stored.set_fixed_sequence(stored.state().sequence());
+      if (is_unannounced) {
+        inherited_events_.reset();
+      } else {
+        stored.set_fixed_sequence(stored.state().sequence());
+      }
       inherit_commit_latency(stored);
     }
     co_return reschedule_events(stored);
@@ -322,6 +333,7 @@ Future<Result<cluster::Revision>> RoomLog::commit_draft(pb::RoomRecord& draft, b
   if (!is_primary()) co_return make_not_primary_error();
   draft.set_fixed_sequence(std::max(draft.fixed_sequence(), record_.state().sequence()));
   draft.set_commit_latency_ms(commit_estimate_.latency / 1ms);
+  unannounced_epoch_ = draft.state().placement().epoch();
   RecordWrite write{.key = key_,
                     .expected_revision = *std::exchange(revision_, std::nullopt),
                     .value = draft.SerializeAsString(),
@@ -342,6 +354,16 @@ Future<Result<cluster::Revision>> RoomLog::commit_draft(pb::RoomRecord& draft, b
   co_return outcome.revision;
 }
 
+bool RoomLog::apply_late_resignation(pb::RoomRecord& draft) {
+  const std::optional<WrittenEvents> events = std::exchange(inherited_events_, std::nullopt);
+  if (!events || !has_writer_resigned(*events)) return false;
+  const uint32_t sequence = std::max(events->sequence, record_.state().sequence());
+  if (get_notice_period_after(draft, sequence).value_or(kNoticePeriod) > kMinInheritedNoticePeriod)
+    return false;
+  draft.set_fixed_sequence(sequence);
+  return true;
+}
+
 Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
   // A successor that asks for consent has moved the positions of `draft`.
   const auto is_superseded = [this, consented_revision = consented_revision_] {
@@ -360,6 +382,10 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
                              draft.state().sequence() == record_.state().sequence();
     if (is_creation) owner_->on_record_changed({});
 
+    if (apply_late_resignation(draft)) {
+      draft = reschedule_events(draft);
+      continue;
+    }
     if (const std::optional<Duration> notice_period = get_notice_period(draft)) {
       // After slow commits, writing an earlier position is quicker than waiting for this one.
       // The last latency counts only in part, because it may have been an election's.
@@ -385,6 +411,7 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
       if (is_superseded()) break;
     }
     *record_.mutable_rejected_command_ids() = draft.rejected_command_ids();
+    unannounced_epoch_.reset();
     adopt_record(std::move(draft));
     co_return Status();
   }

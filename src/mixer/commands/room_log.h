@@ -18,7 +18,8 @@ inline Error make_not_primary_error() {
 ///
 /// A primary announces a position only after each standby has consented to that write, or is named
 /// in it as unasked. So a successor that was to be asked can determine which committed events were
-/// never announced, and gives those a new position with the full notice period.
+/// never announced, and gives those a new position with the full notice period. So can any
+/// successor to which the writer has resigned.
 class RoomLog : public std::enable_shared_from_this<RoomLog> {
  public:
   /// Not called after close().
@@ -44,6 +45,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
     /// As StandbySync::request_consent().
     virtual Future<bool> request_consent(const pb::RoomRecord& record,
                                          cluster::Revision revision) = 0;
+    /// As StandbySync::send_resignation().
+    virtual void send_resignation(protocol::Epoch epoch) = 0;
     [[nodiscard]] virtual bool is_listed(const pb::Placement& placement) const = 0;
     /// True if another mixer has taken over, and `placement` leaves it out.
     [[nodiscard]] virtual bool drops_successor(const pb::Placement& placement) const = 0;
@@ -81,6 +84,10 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   void withdraw_consent(cluster::Revision revision) {
     if (consented_revision_ == revision) --consented_revision_;
   }
+  /// The primary of `epoch` announces no event after `sequence`.
+  void record_resignation(protocol::Epoch epoch, uint32_t sequence) {
+    resignation_ = {epoch, sequence};
+  }
   void close();
 
   [[nodiscard]] const pb::RoomRecord& get_record() const { return record_; }
@@ -101,6 +108,15 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
     bool may_have_committed = false;
   };
 
+  /// The events after `sequence` that the primary of `epoch` wrote.
+  struct WrittenEvents {
+    protocol::Epoch epoch = 0;
+    uint32_t sequence = 0;
+  };
+
+  [[nodiscard]] bool has_writer_resigned(WrittenEvents events) const {
+    return resignation_.epoch == events.epoch && resignation_.sequence <= events.sequence;
+  }
   [[nodiscard]] bool is_primary() const { return owner_ != nullptr && owner_->get_primary_epoch(); }
   [[nodiscard]] bool is_claimed() const {
     return record_.state().placement().epoch() == owner_->get_primary_epoch();
@@ -124,6 +140,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   /// For both, `draft` must outlive the call.
   Future<> choose_unasked_standbys(pb::RoomRecord& draft, bool is_rewrite);
   Future<Result<cluster::Revision>> commit_draft(pb::RoomRecord& draft, bool is_rewrite);
+  /// Returns true if that has freed positions of `draft` to move.
+  bool apply_late_resignation(pb::RoomRecord& draft);
   Future<Status> commit_and_announce(pb::RoomRecord draft);
   void fail_requests(const Error& error);
 
@@ -140,6 +158,11 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   bool is_established_ = true;
   bool is_writing_ = false;
   cluster::Revision consented_revision_ = 0;
+  WrittenEvents resignation_;
+  /// What the current claim has fixed because its writer may have announced it.
+  std::optional<WrittenEvents> inherited_events_;
+  /// The epoch of this mixer's last write, until that is announced.
+  std::optional<protocol::Epoch> unannounced_epoch_;
   CommitEstimate& commit_estimate_;
   std::deque<Request> requests_;
   /// The requests that the write in progress decides.

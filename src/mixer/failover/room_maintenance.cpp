@@ -139,7 +139,9 @@ void RoomController::maintain_as_primary() {
     if (closed_time_ >= kCloseLinger || !has_connected_member()) delete_room();
     return;
   }
-  propose_events(timeouts_.list_due_events(record, get_tick_at(get_room_time())));
+  if (!awaits_members()) member_lease_end_ = {};
+  if (member_lease_end_ == RoomTime())
+    propose_events(timeouts_.list_due_events(record, get_tick_at(get_room_time())));
   // Without etcd the directory is stale, and a new placement could not be committed anyway.
   if (log_->is_idle() && context_.directory.is_connected() && is_settled()) {
     start_move_if_overloaded();

@@ -66,6 +66,17 @@ Future<bool> StandbySync::request_veto(const pb::RoomRecord& record, cluster::Re
   co_return false;
 }
 
+void StandbySync::send_resignation(const pb::RoomState& state, protocol::Epoch epoch) {
+  pb::ResignationRequest request;
+  request.set_room_id(state.room_id());
+  request.set_epoch(epoch);
+  request.set_sequence(state.sequence());
+  for (const pb::MixerEndpoint& endpoint : state.placement().mixers()) {
+    if (endpoint.id() != own_id_)
+      context_.relay.call<pb::Empty>(endpoint.node_id(), request, kSyncTimeout);
+  }
+}
+
 Future<Result<pb::Empty>> StandbySync::call_standby(const pb::MixerEndpoint& endpoint,
                                                     const pb::ConsentRequest& request) {
   return context_.relay.call<pb::Empty>(endpoint.node_id(), request, kConsentTimeout);

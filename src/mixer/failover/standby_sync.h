@@ -19,6 +19,8 @@ class StandbySync : public std::enable_shared_from_this<StandbySync> {
                             protocol::Epoch epoch);
   /// Sends an empty consent request, which updates find_consent_error().
   Future<bool> probe_standby(const pb::RoomState& state, const pb::MixerEndpoint& endpoint);
+  /// Tells the other mixers of `state` that this one announces no later event under `epoch`.
+  void send_resignation(const pb::RoomState& state, protocol::Epoch epoch);
   /// The error with which the standby has just failed to consent, if it has.
   [[nodiscard]] std::optional<ErrorCode> find_consent_error(uint32_t endpoint_id) const;
   /// Does nothing for this mixer's own endpoint.

@@ -93,6 +93,10 @@ class MixRoom {
   [[nodiscard]] const Timeline& get_timeline() const {
     return relayed_sequence_ > view_->sequence ? relayed_timeline_ : view_->timeline;
   }
+  /// The last event that get_timeline() reflects.
+  [[nodiscard]] uint32_t get_timeline_sequence() const {
+    return std::max(relayed_sequence_, view_->sequence);
+  }
   void close_channel(Seat& seat);
   [[nodiscard]] protocol::Health get_health() const;
   void update_mixing_state(Time now);
@@ -129,6 +133,8 @@ class MixRoom {
   uint32_t statistics_take_number_ = 0;
   /// The last event that `relayed_timeline_` reflects.
   uint32_t relayed_sequence_ = 0;
+  /// A segment in a frame of the tick being mixed that get_timeline() lacks.
+  std::optional<uint32_t> missed_segment_;
   std::array<Seat, kMaxSeats> seats_;
   std::array<ClientEvidence, kMaxSeats> evidence_;
   song_clock::DeadlineController deadline_controller_;

@@ -105,6 +105,17 @@ TEST_F(MixRoomTest, SavesADeclarationButNoPositionThatLiesInTheFuture) {
   EXPECT_FALSE(is_queued(protocol::make_declaration_stamp(4)));
 }
 
+TEST_F(MixRoomTest, SendsNoMixOfASegmentThatAMemberHasLeft) {
+  constexpr uint32_t kMissedSegment = 5;
+  protocol::UplinkPacket packet{
+      .is_capturing = true, .applied_sequence = kMissedSegment, .frame_count = 1};
+  packet.frames[0] = {.tick = kTick, .stamp = {.segment = kMissedSegment}, .payload = payload};
+  room.receive_uplink(start_time, *sessions[0], packet, true);
+  ASSERT_EQ(room.prepare_mix(deadline_time, jobs), 2);
+  room.finish_mix(deadline_time, {std::span(jobs).first(2)});
+  EXPECT_EQ(thread.get_context().counters.sent_mixes, 1);
+}
+
 TEST_F(MixRoomTest, KeepsAnEarlyFrameWhileOtherSessionsFillThePayloadRing) {
   constexpr Tick kLastTick = kTick + 12;
   PayloadRing& payloads = thread.get_context().payloads;

@@ -88,6 +88,7 @@ size_t MixRoom::prepare_mix(Time now, std::span<engine::MemberJob, kMaxSeats> jo
       std::exchange(statistics_take_number_, stamp.take_number) != stamp.take_number) {
     for (Seat& seat : seats_) seat.statistics = {};
   }
+  missed_segment_.reset();
   size_t job_count = 0;
   for (size_t index = 0; index < kMaxSeats; ++index) {
     if (view_->seats[index].member_id != 0 && prepare_member(now, index, stamp, jobs[job_count]))
@@ -126,6 +127,8 @@ bool MixRoom::prepare_member(Time now, size_t seat_index, Stamp stamp, engine::M
   if (!member.may_sing || member.is_muted) return true;
   if (frame.tick == next_tick_ && frame.stamp == stamp)
     job.input = context_.payloads.get_payload(frame.payload);
+  if (frame.tick == next_tick_ && frame.stamp.segment > get_timeline_sequence())
+    missed_segment_ = std::min(missed_segment_.value_or(UINT32_MAX), frame.stamp.segment);
   if (!job.input.empty()) {
     job.input_state = engine::InputState::kPresent;
     seat.concealment_end = next_tick_ + 1 + kMinConcealedTicks;
@@ -172,10 +175,13 @@ void MixRoom::finish_mix(Time now, const engine::RoomJob& job) {
   }
   if (!ownership_.is_primary()) return;
   for (size_t job_index = 0; job_index < job.members.size(); ++job_index) {
+    MemberSession& session = *seats_[seat_indices[job_index]].session;
+    // The member has left the segment of this mix.
+    if (missed_segment_ && session.applied_sequence >= *missed_segment_) continue;
     const engine::MemberJob& member = job.members[job_index];
     mix.payload = std::span(member.output).first(member.output_size);
     mix.suggested_lead = deadline_controller_.get_suggested_lead(seat_indices[job_index]);
-    send_mix(now, *seats_[seat_indices[job_index]].session, mix);
+    send_mix(now, session, mix);
   }
 }
 
@@ -221,7 +227,11 @@ void MixRoom::send_downlink(Time now, MemberSession& session, protocol::Downlink
   packet.epoch = ownership_.get_epoch();
   packet.set_health(get_health());
   packet.is_overloaded = context_.overload.is_overloaded();
-  packet.sequence = view_->sequence;
+  packet.may_be_replaced = ownership_.may_be_replaced();
+  // The member relays the events after this one. The timeline gets them first, so that it never
+  // waits for the control thread. They are then repeated until the view has them too.
+  packet.sequence = session.applied_sequence > get_timeline_sequence() ? get_timeline_sequence()
+                                                                       : view_->sequence;
   packet.room_time = ownership_.to_room_time(now);
   packet.save_progress = session.save_window.get_progress();
   if (session.applied_sequence < view_->sequence) {

@@ -27,6 +27,7 @@ void MixRoom::receive_uplink(Time arrival_time, MemberSession& session,
     ownership_.follow_epoch(arrival_time, packet.epoch, *view_);
     if (packet.applied_sequence == view_->sequence)
       ownership_.supersede_epoch(arrival_time, packet.epoch);
+    ownership_.record_reported_epoch(packet.epoch);
   }
   if (is_newest) record_client_state(arrival_time, session, packet);
   for (const protocol::UplinkFrame& frame : std::span(packet.frames).first(packet.frame_count)) {
@@ -77,9 +78,8 @@ void MixRoom::record_client_state(Time arrival_time, MemberSession& session,
 
 void MixRoom::follow_announcements(ByteSpan announcements) {
   relayed_timeline_ = get_timeline();
-  relayed_sequence_ =
-      protocol::extend_timeline(relayed_timeline_, std::max(relayed_sequence_, view_->sequence),
-                                context_.secrets, room_id_, announcements);
+  relayed_sequence_ = protocol::extend_timeline(relayed_timeline_, get_timeline_sequence(),
+                                                context_.secrets, room_id_, announcements);
 }
 
 void MixRoom::save_frame(Time arrival_time, MemberSession& session,

@@ -44,6 +44,9 @@ class RoomOwnership {
   void follow_epoch(Time now, protocol::Epoch epoch, const RoomView& view);
   /// A primary raises its epoch above `epoch`, which is that of a mixer that it has dropped.
   void supersede_epoch(Time now, protocol::Epoch epoch);
+  void record_reported_epoch(protocol::Epoch epoch) { reported_epoch_ = epoch; }
+  /// True if a member has reported an epoch that this mixer could not follow.
+  [[nodiscard]] bool may_be_replaced() const { return reported_epoch_ > epoch_; }
   /// Returns true if the beacon is from the current primary, whose clock is then followed.
   bool follow_beacon(Time arrival_time, const RoomBeacon& beacon, const RoomView& view);
   /// Until its first beacon, a standby takes the earliest `clock_origin` that it is given.
@@ -75,6 +78,7 @@ class RoomOwnership {
   const RoomId room_id_;
   protocol::Epoch epoch_ = 0;
   protocol::Epoch claimed_epoch_ = 0;
+  protocol::Epoch reported_epoch_ = 0;
   /// All members fell silent before the claim: they may follow a placement without this mixer.
   bool is_abandoned_ = false;
   bool is_beacon_urgent_ = false;
