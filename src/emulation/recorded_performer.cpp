@@ -4,27 +4,30 @@ namespace cuckoo::emulation {
 
 using audio::Interpolator;
 
-RecordedPerformer::RecordedPerformer(std::vector<float> voice, std::vector<float> backing)
-    : voice_(std::move(voice)), backing_(std::move(backing)) {
-  voice_.insert(voice_.begin(), Interpolator::kRadius, 0);
-  voice_.insert(voice_.end(), Interpolator::kRadius, 0);
-}
-
 void RecordedPerformer::sing_block(std::span<const client::SongPosition> positions,
                                    std::span<float> microphone) {
   const Interpolator& interpolator = Interpolator::get_instance();
   for (size_t i = 0; i < positions.size(); ++i) {
     if (!positions[i].is_in_song()) continue;
-    const auto whole = static_cast<size_t>(positions[i].samples);
-    if (whole + Interpolator::kTapCount >= voice_.size()) continue;
+    const auto whole = static_cast<int64_t>(positions[i].samples);
+    if (whole - Interpolator::kRadius < window_start_ ||
+        whole + Interpolator::kRadius - window_start_ >= std::ssize(voice_window_)) {
+      load_voice_window(whole - Interpolator::kRadius);
+    }
     microphone[i] = interpolator.interpolate_sample(
-        &voice_[whole + Interpolator::kRadius], positions[i].samples - static_cast<double>(whole));
+        &voice_window_[whole - window_start_], positions[i].samples - static_cast<double>(whole));
   }
 }
 
+void RecordedPerformer::load_voice_window(int64_t start) {
+  window_start_ = start;
+  voice_window_.fill(0);
+  const int64_t padding = std::max<int64_t>(-start, 0);
+  voice_(start + padding, std::span(voice_window_).subspan(padding));
+}
+
 void RecordedPerformer::read_backing(int64_t position, std::span<float> samples) {
-  const int64_t count = std::min(std::ssize(samples), std::ssize(backing_) - position);
-  if (count > 0) std::copy_n(backing_.begin() + position, count, samples.begin());
+  backing_(position, samples);
 }
 
 void MixRecording::add_frame(const client::PlayoutReport& report) {

@@ -1,10 +1,11 @@
 #pragma once
 
+#include <limits>
 #include <map>
-#include <vector>
 
 #include "audio/interpolator.h"
 #include "audio/opus_codec.h"
+#include "audio/sample_source.h"
 #include "emulation/virtual_member.h"
 
 namespace cuckoo::emulation {
@@ -13,16 +14,24 @@ namespace cuckoo::emulation {
 /// which may be empty, sample 0 is song position 0.
 class RecordedPerformer : public Performer {
  public:
-  RecordedPerformer(std::vector<float> voice, std::vector<float> backing);
+  RecordedPerformer(audio::SampleSource voice, audio::SampleSource backing)
+      : voice_(std::move(voice)), backing_(std::move(backing)) {}
+  RecordedPerformer(std::vector<float> voice, std::vector<float> backing)
+      : RecordedPerformer(audio::make_sample_source(std::move(voice)),
+                          audio::make_sample_source(std::move(backing))) {}
 
   void sing_block(std::span<const client::SongPosition> positions,
                   std::span<float> microphone) override;
   void read_backing(int64_t position, std::span<float> samples) override;
 
  private:
-  /// Padded with silence for the interpolator at both ends.
-  std::vector<float> voice_;
-  std::vector<float> backing_;
+  void load_voice_window(int64_t start);
+
+  audio::SampleSource voice_;
+  audio::SampleSource backing_;
+  /// The song position of the first sample of voice_window_.
+  int64_t window_start_ = std::numeric_limits<int64_t>::max();
+  std::array<float, 4096> voice_window_{};
 };
 
 /// The mix that a member played, concealment included, arranged by song position. Of a position

@@ -1,122 +1,165 @@
 #include "audio/file/audio_file.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
-#include <samplerate.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
-#include <cmath>
-#include <numeric>
+#include <csignal>
+#include <cstring>
 #include <sndfile.hh>
 
+#include "base/check.h"
 #include "base/frame.h"
+#include "platform/files.h"
+#include "platform/server/child_process.h"
 
 namespace cuckoo::audio {
 namespace {
 
+using platform::FileDescriptor;
+using Stream = std::unique_ptr<FILE, decltype([](FILE* stream) { std::fclose(stream); })>;
+
 constexpr int64_t kMaxFileSeconds = 3600;
 constexpr int64_t kBlockSamples = 4096;
-constexpr const char* kNoSamplesMessage = "it contains no samples";
 
-class SndfileReader final : public AudioReader {
+Error make_read_error(std::string_view name, std::string_view cause) {
+  return {ErrorCode::kInvalidArgument, fmt::format("cannot read audio file {}: {}", name, cause)};
+}
+
+/// Reads the output of a `cuckoo-decode` process.
+class DecoderProcess final : public AudioReader {
  public:
-  explicit SndfileReader(const std::filesystem::path& path, const std::string& name = "")
-      : name_(name.empty() ? path.native() : name), file_(path.native()) {
-    if (file_.error() != 0) {
-      failure_ = file_.strError();
-      if (file_.error() == SF_ERR_UNRECOGNISED_FORMAT) {
-        failure_ += " Use WAV, AIFF, FLAC, Ogg or MP3; convert M4A, AAC and WebM first.";
-      }
-    } else if (file_.frames() == 0) {
-      failure_ = kNoSamplesMessage;
-    } else if (src_is_valid_ratio(get_ratio()) == 0) {
-      failure_ = fmt::format("its sample rate of {} Hz is not supported", file_.samplerate());
-    } else if (file_.samplerate() != kSampleRate) {
-      int error = 0;
-      converter_.reset(
-          src_callback_new(supply_converter, SRC_SINC_MEDIUM_QUALITY, 1, &error, this));
-      if (error != 0) failure_ = src_strerror(error);
-    }
+  explicit DecoderProcess(std::string name) : name_(std::move(name)) {}
+  ~DecoderProcess() override {
+    if (pid_ == 0) return;
+    kill(pid_, SIGKILL);
+    waitpid(pid_, nullptr, 0);
   }
 
-  [[nodiscard]] Status get_status() const {
-    if (failure_.empty()) return {};
-    return Error{ErrorCode::kInvalidArgument,
-                 fmt::format("cannot read audio file {}: {}", name_, failure_)};
+  /// Returns once the first samples are decoded.
+  Status start_decoding(const std::filesystem::path& path) {
+    const FileDescriptor input(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!input) return make_read_error(name_, std::strerror(errno));
+    if (Status status = spawn_process(input); !status) return status;
+    if (std::ungetc(std::fgetc(output_.get()), output_.get()) == EOF) reap_process();
+    return status_;
   }
 
   Result<size_t> read_samples(std::span<float> samples) override {
-    const size_t count = converter_ ? src_callback_read(converter_.get(), get_ratio(),
-                                                        std::ssize(samples), samples.data())
-                                    : read_mono_samples(samples);
-    if (!failure_.empty()) return get_status().error();
+    const size_t count = std::fread(samples.data(), sizeof(float), samples.size(), output_.get());
+    if (count < samples.size() && pid_ != 0) reap_process();
+    if (!status_) return status_.error();
     return count;
-  }
-
-  Result<std::vector<float>> read_all_samples() {
-    if (!failure_.empty()) return get_status().error();
-    // A streamed file states no length.
-    const int64_t stated_seconds =
-        file_.frames() == SF_COUNT_MAX ? 0 : file_.frames() / file_.samplerate();
-    std::vector<float> samples;
-    std::array<float, kBlockSamples> block;
-    while (std::max(stated_seconds, std::ssize(samples) / kSampleRate) <= kMaxFileSeconds) {
-      const Result<size_t> count = read_samples(block);
-      if (!count) return count.error();
-      if (*count == 0)
-        return samples.empty() ? fail_with(kNoSamplesMessage) : Result(std::move(samples));
-      samples.insert(samples.end(), block.begin(), block.begin() + *count);
-    }
-    return fail_with(fmt::format("it is longer than the limit of {} s", kMaxFileSeconds));
   }
 
  private:
-  [[nodiscard]] double get_ratio() const {
-    return static_cast<double>(kSampleRate) / file_.samplerate();
-  }
-
-  Error fail_with(std::string failure) {
-    failure_ = std::move(failure);
-    return get_status().error();
-  }
-
-  static long supply_converter(void* context, float** samples) {
-    auto& reader = *static_cast<SndfileReader*>(context);
-    *samples = reader.converter_input_.data();
-    return reader.read_mono_samples(reader.converter_input_);
-  }
-
-  long read_mono_samples(std::span<float> samples) {
-    const int channel_count = file_.channels();
-    interleaved_.resize(samples.size() * channel_count);
-    const sf_count_t count = file_.readf(interleaved_.data(), std::ssize(samples));
-    if (file_.error() != 0) failure_ = file_.strError();
-    for (sf_count_t index = 0; index < count; ++index) {
-      const float* channels = &interleaved_[index * channel_count];
-      samples[index] = std::accumulate(channels, channels + channel_count, 0.0F) /
-                       static_cast<float>(channel_count);
-      if (!std::isfinite(samples[index])) failure_ = "a sample is not a finite number";
+  Status spawn_process(const FileDescriptor& input) {
+    std::array<int, 2> pipe_ends{};
+    messages_ = FileDescriptor(memfd_create("decoder-messages", MFD_CLOEXEC));
+    if (!messages_ || pipe2(pipe_ends.data(), O_CLOEXEC) != 0) {
+      return platform::make_errno_error("create a pipe to the audio decoder");
     }
-    return count;
+    output_.reset(fdopen(pipe_ends[0], "r"));
+    const FileDescriptor write_end(pipe_ends[1]);
+    posix_spawn_file_actions_t actions;
+    posix_spawn_file_actions_init(&actions);
+    posix_spawn_file_actions_adddup2(&actions, input.get(), STDIN_FILENO);
+    posix_spawn_file_actions_adddup2(&actions, write_end.get(), STDOUT_FILENO);
+    posix_spawn_file_actions_adddup2(&actions, messages_.get(), STDERR_FILENO);
+    posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+    std::string program = platform::get_program_path().parent_path() / "cuckoo-decode";
+    const std::array<char*, 2> arguments = {program.data(), nullptr};
+    std::array<char*, 1> environment = {nullptr};
+    const int error_number = posix_spawn(&pid_, program.c_str(), &actions, nullptr,
+                                         arguments.data(), environment.data());
+    posix_spawn_file_actions_destroy(&actions);
+    errno = error_number;
+    return errno == 0 ? Status() : platform::make_errno_error("start " + program);
+  }
+
+  void reap_process() {
+    // A read of the pipe that a signal interrupted is not the end of the file.
+    if (std::ferror(output_.get()) != 0) kill(pid_, SIGKILL);
+    int wait_status = -1;
+    TEMP_FAILURE_RETRY(waitpid(pid_, &wait_status, 0));
+    pid_ = 0;
+    if (wait_status == 0) return;
+    std::string cause(1024, '\0');
+    cause.resize(std::max<ssize_t>(0, pread(messages_.get(), cause.data(), cause.size(), 0)));
+    if (WIFSIGNALED(wait_status)) {
+      cause = fmt::format("the decoder ended with signal {}", WTERMSIG(wait_status));
+    }
+    status_ = make_read_error(name_, cause);
   }
 
   std::string name_;
-  SndfileHandle file_;
-  std::string failure_;
-  std::unique_ptr<SRC_STATE, decltype(&src_delete)> converter_{nullptr, src_delete};
-  std::vector<float> interleaved_;
-  std::array<float, kBlockSamples> converter_input_{};
+  pid_t pid_ = 0;
+  Stream output_;
+  FileDescriptor messages_;
+  Status status_;
 };
+
+/// Passes a whole file to `consume_block`.
+Status read_blocks(const std::filesystem::path& path,
+                   const std::function<Status(std::span<const float>)>& consume_block) {
+  const auto reader = open_audio_file(path);
+  if (!reader) return reader.error();
+  std::array<float, kBlockSamples> block;
+  for (int64_t sample_count = 0; sample_count <= kMaxFileSeconds * kSampleRate;) {
+    const Result<size_t> count = (*reader)->read_samples(block);
+    if (!count) return count.error();
+    if (*count == 0) return {};
+    if (Status status = consume_block(std::span(block).first(*count)); !status) return status;
+    sample_count += static_cast<int64_t>(*count);
+  }
+  return make_read_error(path.native(),
+                         fmt::format("it is longer than the limit of {} s", kMaxFileSeconds));
+}
 
 }  // namespace
 
 Result<std::unique_ptr<AudioReader>> open_audio_file(const std::filesystem::path& path,
                                                      const std::string& name) {
-  auto reader = std::make_unique<SndfileReader>(path, name);
-  if (const Status status = reader->get_status(); !status) return status.error();
+  auto reader = std::make_unique<DecoderProcess>(name.empty() ? path.native() : name);
+  if (const Status status = reader->start_decoding(path); !status) return status.error();
   return {std::move(reader)};
 }
 
 Result<std::vector<float>> read_audio_file(const std::filesystem::path& path) {
-  return SndfileReader(path).read_all_samples();
+  std::vector<float> samples;
+  const Status status = read_blocks(path, [&](std::span<const float> block) {
+    samples.insert(samples.end(), block.begin(), block.end());
+    return Status();
+  });
+  if (!status) return status.error();
+  return samples;
+}
+
+Result<SampleSource> cache_audio_file(const std::filesystem::path& path) {
+  const auto make_error = [&] {
+    return platform::make_errno_error(
+        fmt::format("decode {} into a file in TMPDIR", path.native()));
+  };
+  std::error_code ignored;
+  std::string cache_path = std::filesystem::temp_directory_path(ignored) / "cuckoo-audio-XXXXXX";
+  const auto cache = std::make_shared<FileDescriptor>(mkostemp(cache_path.data(), O_CLOEXEC));
+  if (!*cache || unlink(cache_path.c_str()) != 0) return make_error();
+  const Status status = read_blocks(path, [&](std::span<const float> block) -> Status {
+    for (auto bytes = std::as_bytes(block); !bytes.empty();) {
+      const ssize_t count = write(cache->get(), bytes.data(), bytes.size());
+      if (count < 0) return make_error();
+      bytes = bytes.subspan(count);
+    }
+    return {};
+  });
+  if (!status) return status.error();
+  return SampleSource([cache](int64_t index, std::span<float> samples) {
+    const off_t offset = index * static_cast<off_t>(sizeof(float));
+    CUCKOO_CHECK(pread(cache->get(), samples.data(), samples.size_bytes(), offset) >= 0);
+  });
 }
 
 Status write_wav_file(const std::filesystem::path& path, int64_t sample_count,

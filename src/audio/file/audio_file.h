@@ -1,16 +1,17 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
 
+#include "audio/sample_source.h"
 #include "base/result.h"
 
 namespace cuckoo::audio {
 
-/// Streams any file that libsndfile reads as 48 kHz mono, without shifting it in time.
+/// Streams an audio file as 48 kHz mono, without its encoder's delay. docs/cli.md lists the
+/// formats.
 class AudioReader {
  public:
   virtual ~AudioReader() = default;
@@ -25,8 +26,8 @@ Result<std::unique_ptr<AudioReader>> open_audio_file(const std::filesystem::path
 /// Reads a whole file through an AudioReader. Refuses one that is empty or longer than an hour.
 Result<std::vector<float>> read_audio_file(const std::filesystem::path& path);
 
-/// Fills `samples`, which is zeroed, from `index` on.
-using SampleSource = std::function<void(int64_t index, std::span<float> samples)>;
+/// Like read_audio_file, but keeps the samples in an unnamed temporary file instead of memory.
+Result<SampleSource> cache_audio_file(const std::filesystem::path& path);
 
 /// Writes 48 kHz mono 16-bit WAV, clipping at full scale.
 Status write_wav_file(const std::filesystem::path& path, int64_t sample_count,

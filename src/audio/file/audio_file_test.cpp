@@ -1,5 +1,6 @@
 #include "audio/file/audio_file.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <unistd.h>
 
@@ -8,6 +9,7 @@
 #include <sndfile.hh>
 
 #include "audio/analysis.h"
+#include "audio/synthetic_voice.h"
 #include "base/frame.h"
 
 namespace cuckoo::audio {
@@ -17,7 +19,35 @@ using testing::HasSubstr;
 
 class AudioFileTest : public testing::Test {
  protected:
-  void TearDown() override { std::filesystem::remove(path); }
+  void TearDown() override {
+    for (const std::string& name : {path, source_path}) std::filesystem::remove(name);
+  }
+
+  /// Encodes `voice` to `path`. Through a pipe, ffmpeg cannot go back to complete a header.
+  void encode_voice(const std::string& arguments, bool uses_pipe = false) const {
+    ASSERT_TRUE(write_wav_file(source_path, voice));
+    const std::string command = fmt::format("ffmpeg -nostdin -y -v error -i {} {} {}{}",
+                                            source_path, arguments, uses_pipe ? "- >" : "", path);
+    ASSERT_EQ(std::system(command.c_str()), 0) << command;
+  }
+
+  void expect_voice() const {
+    const auto samples = read_audio_file(path);
+    ASSERT_TRUE(samples) << samples.error().message;
+    ASSERT_GE(samples->size(), voice.size() - 48);
+    EXPECT_LT(samples->size(), voice.size() + kSampleRate / 10);
+    for (const size_t start : {kSampleRate / 2, 3 * kSampleRate}) {
+      const Match match = find_best_match(std::span(voice).subspan(start, kSampleRate / 4),
+                                          std::span(*samples).subspan(start), 1500);
+      EXPECT_NEAR(match.offset_samples, 0, 1);
+      EXPECT_GT(match.correlation, 0.9);
+    }
+  }
+
+  [[nodiscard]] std::string get_failure() const {
+    const auto samples = read_audio_file(path);
+    return samples ? "" : samples.error().message;
+  }
 
   void write_file(int format, int channel_count, int rate,
                   const std::vector<float>& samples) const {
@@ -26,7 +56,98 @@ class AudioFileTest : public testing::Test {
   }
 
   const std::string path = testing::TempDir() + "audio_file_" + std::to_string(getpid());
+  const std::string source_path = path + ".wav";
+  const std::vector<float> voice = synthesize_voice(1, 200, 0.5F);
 };
+
+struct Encoding {
+  std::string name;
+  std::string arguments;
+  bool uses_pipe = false;
+};
+
+class AudioFormatTest : public AudioFileTest, public testing::WithParamInterface<Encoding> {};
+
+INSTANTIATE_TEST_SUITE_P(
+    Formats, AudioFormatTest,
+    testing::ValuesIn(std::vector<Encoding>{
+        {"Mp3", "-ar 44100 -ac 2 -f mp3"},
+        {"Mp3WithoutHeader", "-ar 44100 -q:a 2 -write_xing 0 -write_id3v1 1 -f mp3"},
+        {"M4a", "-ar 44100 -f ipod"},
+        {"FragmentedMp4", "-movflags frag_keyframe+empty_moov -f mp4", true},
+        {"VideoMp4", "-f lavfi -i color=s=16x16:d=6 -c:v mpeg4 -f mp4"},
+        {"Adts", "-f adts"},
+        {"Alac", "-c:a alac -f ipod"},
+        {"WebmOpus", "-c:a libopus -f webm"},
+        {"StreamedWebmOpus", "-c:a libopus -f webm", true},
+        {"OggOpus", "-c:a libopus -f ogg"},
+        {"OggVorbis", "-ar 44100 -c:a libvorbis -f ogg"},
+        {"Flac", "-ar 96000 -f flac"},
+        {"StreamedFlac", "-f flac", true},
+        {"Caf", "-f caf"},
+        {"Aiff", "-c:a pcm_s24be -f aiff"},
+        {"StreamedWav", "-f wav", true},
+        {"Rf64", "-rf64 always -c:a pcm_f64le -f wav"},
+        {"SurroundWav", "-af 'pan=5.1|c0=c0|c1=c0|c2=c0|c3=c0|c4=c0|c5=c0' -f wav"},
+        {"MuLawWav", "-ar 22050 -c:a pcm_mulaw -f wav"},
+        {"AdpcmWav", "-c:a adpcm_ms -f wav"}}),
+    [](const auto& info) { return info.param.name; });
+
+TEST_P(AudioFormatTest, IsWholeAndAlignedLikeWav) {
+  encode_voice(GetParam().arguments, GetParam().uses_pipe);
+  expect_voice();
+}
+
+TEST_F(AudioFileTest, IgnoresBytesAfterTheLastMp3Frame) {
+  encode_voice("-f mp3");
+  std::ofstream(path, std::ios::app) << "LYRICSBEGIN" << std::string(900, 'a');
+  expect_voice();
+}
+
+TEST_F(AudioFileTest, AGapInAWebmRecordingShiftsNothing) {
+  encode_voice("-af \"aselect='not(between(t,1,2))'\" -c:a pcm_s16le -f matroska");
+  expect_voice();
+}
+
+TEST_F(AudioFileTest, RefusesATruncatedFile) {
+  for (const char* arguments : {"-f wav", "-f aiff", "-f flac", "-f mp3", "-f ipod", "-f webm",
+                                "-f caf", "-movflags faststart -f ipod"}) {
+    encode_voice(arguments);
+    std::filesystem::resize_file(path, std::filesystem::file_size(path) / 2);
+    EXPECT_THAT(get_failure(), HasSubstr("truncated")) << arguments;
+  }
+}
+
+TEST_F(AudioFileTest, RefusesACorruptFile) {
+  for (const char* arguments : {"-f flac", "-f mp3", "-c:a libopus -f ogg", "-f ipod", "-f adts"}) {
+    encode_voice(arguments);
+    std::fstream file(path);
+    file.seekp(static_cast<int64_t>(std::filesystem::file_size(path) / 2));
+    file << std::string(2000, 'U') << std::flush;
+    EXPECT_THAT(get_failure(), HasSubstr("corrupt")) << arguments;
+  }
+}
+
+TEST_F(AudioFileTest, DoesNotFollowAPlaylist) {
+  ASSERT_TRUE(write_wav_file(source_path, voice));
+  const std::string name = std::filesystem::path(source_path).filename();
+  for (const std::string& playlist :
+       {"ffconcat version 1.0\nfile " + name + "\n",
+        "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n" + source_path + "\n#EXT-X-ENDLIST\n"}) {
+    std::ofstream(path) << playlist;
+    EXPECT_THAT(get_failure(), HasSubstr("not recognized"));
+  }
+}
+
+TEST_F(AudioFileTest, ACachedFileEqualsTheFileAndIsSilentAfterIt) {
+  ASSERT_TRUE(write_wav_file(path, voice));
+  std::vector<float> expected = *read_audio_file(path);
+  expected.resize(expected.size() + 100);
+  expected.erase(expected.begin(), expected.begin() + 777);
+  std::vector<float> samples(expected.size());
+  (*cache_audio_file(path))(777, samples);
+  EXPECT_EQ(samples, expected);
+}
 
 TEST_F(AudioFileTest, ConvertsRateAndChannelsWithoutShifting) {
   const auto expected = audio::synthesize_tone(100, kSampleRate / 4, 0.5F);
@@ -52,15 +173,23 @@ TEST_F(AudioFileTest, NamesTheCauseOfAFailure) {
   EXPECT_THAT(read_audio_file(path).error().message, HasSubstr("No such file"));
   EXPECT_THAT(write_wav_file(path + "/a.wav", {}).error().message, HasSubstr("No such file"));
   std::ofstream(path) << "This text is not an audio file.";
-  EXPECT_THAT(read_audio_file(path).error().message, HasSubstr("not recognised"));
+  EXPECT_THAT(read_audio_file(path).error().message, HasSubstr("not recognized"));
   write_file(SF_FORMAT_WAV | SF_FORMAT_FLOAT, 1, kSampleRate, {});
   EXPECT_THAT(read_audio_file(path).error().message, HasSubstr("no samples"));
   write_file(SF_FORMAT_WAV | SF_FORMAT_FLOAT, 1, kSampleRate, {0, NAN});
   EXPECT_THAT(read_audio_file(path).error().message, HasSubstr("not a finite"));
   write_file(SF_FORMAT_WAV | SF_FORMAT_FLOAT, 1, 1, {0});
   EXPECT_THAT(read_audio_file(path).error().message, HasSubstr("rate of 1 Hz"));
-  write_file(SF_FORMAT_FLAC | SF_FORMAT_PCM_16, 1, 200, std::vector<float>(3601 * 200));
-  EXPECT_THAT(read_audio_file(path).error().message, HasSubstr("limit of 3600 s"));
+  write_file(SF_FORMAT_WAV | SF_FORMAT_PCM_16, 1000, kSampleRate, {0, 0});
+  EXPECT_THAT(get_failure(), HasSubstr("1000 channels"));
+  write_file(SF_FORMAT_WAV | SF_FORMAT_PCM_16, 65, kSampleRate, {0, 0});
+  EXPECT_THAT(get_failure(), HasSubstr("65 channels"));
+}
+
+using SlowAudioFileTest = AudioFileTest;
+TEST_F(SlowAudioFileTest, RefusesMoreThanAnHour) {
+  write_file(SF_FORMAT_FLAC | SF_FORMAT_PCM_16, 1, 1000, std::vector<float>(3601 * 1000));
+  EXPECT_THAT(get_failure(), HasSubstr("limit of 3600 s"));
 }
 
 }  // namespace

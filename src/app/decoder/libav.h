@@ -1,0 +1,36 @@
+#pragma once
+
+extern "C" {
+#include <libavcodec/avcodec.h>
+#include <libavformat/avformat.h>
+#include <libavutil/opt.h>
+#include <libswresample/swresample.h>
+}
+
+#include <fmt/core.h>
+
+#include <array>
+#include <memory>
+
+#include "base/result.h"
+
+namespace cuckoo::decoder {
+
+template <auto kFree>
+struct LibavDeleter {
+  void operator()(auto* object) const { kFree(&object); }
+};
+template <typename T, auto kFree>
+using LibavPointer = std::unique_ptr<T, LibavDeleter<kFree>>;
+
+inline Error make_file_error(std::string cause) {
+  return {ErrorCode::kInvalidArgument, std::move(cause)};
+}
+
+inline Error make_libav_error(std::string_view cause, int code) {
+  std::array<char, AV_ERROR_MAX_STRING_SIZE> text{};
+  av_strerror(code, text.data(), text.size());
+  return make_file_error(fmt::format("{} ({})", cause, text.data()));
+}
+
+}  // namespace cuckoo::decoder

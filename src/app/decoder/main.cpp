@@ -1,0 +1,19 @@
+// `cuckoo-decode` is the child process behind audio::open_audio_file. It is a separate program so
+// that nodes do not load libavformat, and so that no uploaded file can crash a coordinator.
+// See journal/audio-files.md.
+
+#include <fmt/core.h>
+#include <sys/resource.h>
+
+#include "app/decoder/file_decoder.h"
+
+int main() {
+#ifndef CUCKOO_HAS_SHADOW_MEMORY
+  constexpr rlim_t kMaxHeapBytes = 256 << 20;
+  const rlimit heap_limit{kMaxHeapBytes, kMaxHeapBytes};
+  setrlimit(RLIMIT_DATA, &heap_limit);
+#endif
+  const cuckoo::Status status = cuckoo::decoder::decode_standard_input();
+  if (!status) fmt::print(stderr, "{}", status.error().message);
+  return status && std::fflush(stdout) == 0 ? 0 : 1;
+}

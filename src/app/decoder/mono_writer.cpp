@@ -1,0 +1,91 @@
+#include "app/decoder/mono_writer.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstdio>
+
+namespace cuckoo::decoder {
+namespace {
+
+constexpr int kMinSampleRate = 1000;
+constexpr int kMaxSampleRate = 768'000;
+/// The limit of libswresample.
+constexpr int kMaxChannelCount = 64;
+
+}  // namespace
+
+Status MonoWriter::write_frame(const AVFrame& frame) {
+  const InputFormat format{frame.format, frame.sample_rate, frame.ch_layout.nb_channels};
+  if (!resampler_ || format != format_) {
+    if (Status status = flush_samples(); !status) return status;
+    if (Status status = open_resampler(format); !status) return status;
+  }
+  return convert_samples(const_cast<const uint8_t**>(frame.extended_data), frame.nb_samples);
+}
+
+Status MonoWriter::write_silence(double duration_s) {
+  static constexpr std::array<float, kFrameSamples> kSilence{};
+  Status status = flush_samples();
+  for (int64_t count = std::llround(duration_s * kSampleRate); status && count > 0;
+       count -= kFrameSamples) {
+    status = write_samples(std::span(kSilence).first(std::min<int64_t>(count, kFrameSamples)));
+  }
+  return status;
+}
+
+Status MonoWriter::flush_samples() {
+  if (!resampler_) return {};
+  Status status = convert_samples(nullptr, 0);
+  resampler_.reset();
+  return status;
+}
+
+Status MonoWriter::open_resampler(const InputFormat& format) {
+  if (format.sample_rate < kMinSampleRate || format.sample_rate > kMaxSampleRate) {
+    return make_file_error(fmt::format("its sample rate of {} Hz is not in [{}, {}]",
+                                       format.sample_rate, kMinSampleRate, kMaxSampleRate));
+  }
+  format_ = format;
+  AVChannelLayout mono{};
+  av_channel_layout_default(&mono, 1);
+  AVChannelLayout layout{.order = AV_CHANNEL_ORDER_UNSPEC, .nb_channels = format.channel_count};
+  SwrContext* resampler = nullptr;
+  int code = swr_alloc_set_opts2(&resampler, &mono, AV_SAMPLE_FMT_FLT, kSampleRate, &layout,
+                                 static_cast<AVSampleFormat>(format.sample_format),
+                                 format.sample_rate, 0, nullptr);
+  resampler_.reset(resampler);
+  std::array<double, kMaxChannelCount> weights{};
+  weights.fill(1.0 / format.channel_count);
+  if (code >= 0) code = av_opt_set_sample_fmt(resampler, "tsf", AV_SAMPLE_FMT_FLTP, 0);
+  if (code >= 0 && format.channel_count <= kMaxChannelCount) {
+    code = swr_set_matrix(resampler, weights.data(), kMaxChannelCount);
+  }
+  if (code >= 0) code = swr_init(resampler);
+  if (code >= 0) return {};
+  return make_libav_error(fmt::format("its {} channels cannot be mixed down; the limit is {}",
+                                      format.channel_count, kMaxChannelCount),
+                          code);
+}
+
+Status MonoWriter::convert_samples(const uint8_t** planes, int sample_count) {
+  converted_.resize(std::max(swr_get_out_samples(resampler_.get(), sample_count), 1));
+  auto* output = reinterpret_cast<uint8_t*>(converted_.data());
+  const int count = swr_convert(resampler_.get(), &output, static_cast<int>(converted_.size()),
+                                planes, sample_count);
+  if (count < 0) return make_libav_error("it cannot be resampled", count);
+  const int64_t skip_count = std::min<int64_t>(count, remaining_skip_count_);
+  remaining_skip_count_ -= skip_count;
+  return write_samples(std::span(converted_).first(count).subspan(skip_count));
+}
+
+Status MonoWriter::write_samples(std::span<const float> samples) {
+  if (!std::ranges::all_of(samples, [](float sample) { return std::isfinite(sample); })) {
+    return make_file_error("a sample is not a finite number");
+  }
+  written_count_ += std::ssize(samples);
+  if (std::fwrite(samples.data(), sizeof(float), samples.size(), stdout) == samples.size())
+    return {};
+  return make_file_error("its samples cannot be written");
+}
+
+}  // namespace cuckoo::decoder

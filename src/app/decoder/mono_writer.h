@@ -1,0 +1,44 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "app/decoder/libav.h"
+#include "base/frame.h"
+
+namespace cuckoo::decoder {
+
+/// Writes decoded frames to standard output as 48 kHz floats, the mean of their channels. The
+/// format may change between frames.
+class MonoWriter {
+ public:
+  /// Call before the first frame.
+  void skip_leading_samples(int64_t sample_count) { remaining_skip_count_ = sample_count; }
+  Status write_frame(const AVFrame& frame);
+  Status write_silence(double duration_s);
+  /// Writes what the resampler still holds.
+  Status flush_samples();
+
+  [[nodiscard]] int64_t get_written_count() const { return written_count_; }
+
+ private:
+  struct InputFormat {
+    int sample_format = 0;
+    int sample_rate = 0;
+    int channel_count = 0;
+
+    bool operator==(const InputFormat&) const = default;
+  };
+
+  Status open_resampler(const InputFormat& format);
+  Status convert_samples(const uint8_t** planes, int sample_count);
+  Status write_samples(std::span<const float> samples);
+
+  InputFormat format_;
+  LibavPointer<SwrContext, swr_free> resampler_;
+  std::vector<float> converted_;
+  int64_t remaining_skip_count_ = 0;
+  int64_t written_count_ = 0;
+};
+
+}  // namespace cuckoo::decoder
