@@ -209,6 +209,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/TakeId"
         - $ref: "#/components/parameters/Format"
+        - $ref: "#/components/parameters/Pass"
         - $ref: "#/components/parameters/GainDb"
         - $ref: "#/components/parameters/OffsetMs"
         - $ref: "#/components/parameters/Range"
@@ -222,11 +223,12 @@ paths:
       parameters:
         - $ref: "#/components/parameters/TakeId"
         - $ref: "#/components/parameters/Format"
+        - $ref: "#/components/parameters/Pass"
         - $ref: "#/components/parameters/GainDb"
         - $ref: "#/components/parameters/OffsetMs"
         - $ref: "#/components/parameters/BackingGainDb"
       requestBody:
-        description: Up to 256 MiB in any format that libsndfile reads. It is not kept.
+        description: Up to 256 MiB in any common audio format. It is not kept.
         required: true
         content: {audio/*: {}}
       responses:
@@ -241,6 +243,7 @@ paths:
         - $ref: "#/components/parameters/TakeId"
         - $ref: "#/components/parameters/MemberId"
         - $ref: "#/components/parameters/Format"
+        - $ref: "#/components/parameters/Pass"
         - $ref: "#/components/parameters/Range"
       responses:
         "200": {$ref: "#/components/responses/Audio"}
@@ -254,6 +257,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/TakeId"
         - $ref: "#/components/parameters/BucketCount"
+        - $ref: "#/components/parameters/Pass"
       responses:
         "200":
           description: OK
@@ -404,6 +408,13 @@ components:
       in: query
       description: Delays from -1000 to 1000, by member id.
       schema: {type: string, examples: ["2:-40"]}
+    Pass:
+      name: pass
+      in: query
+      description: >-
+        Passes to render in place of the last one that was sung, each
+        MEMBER_ID:SEGMENT or MEMBER_ID:SEGMENT:START_S-END_S. A stem's `ranges` name its segments.
+      schema: {type: string, examples: ["1:3,2:3:60-92.5"]}
     BucketCount:
       name: bucket_count
       in: query

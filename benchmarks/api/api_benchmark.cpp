@@ -188,7 +188,7 @@ class ApiBenchmark {
       time_request("list_room_takes", "GET", "/v1/rooms/" + room + "/takes");
       time_request("list_user_takes", "GET", "/v1/users/" + room + "-1/takes");
       time_command({"take", "list", room});
-      time_command({"take", "export", take, "--output-dir", directory_ / "export"});
+      time_command({"take", "export", take, "--overwrite", "--output-dir", directory_ / "export"});
       time_request("mix_over_backing", "POST", path + "/mix",
                    get_or_throw(platform::read_file(directory_ / "export/mix.wav", 1 << 30)),
                    {{"content-type", "audio/wav"}});

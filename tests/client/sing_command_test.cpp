@@ -78,7 +78,8 @@ TEST_F(RealProcessSingTest, BadInputIsRefusedWithItsCause) {
   const std::string voice = *directory / "voice.wav";
   ASSERT_TRUE(audio::write_wav_file(voice, load_voice(0)));
   const std::map<std::string, std::vector<std::string>> arguments_by_cause = {
-      {"Format not recognised", {room_id, "--input", config_file}},
+      {"format is not recognized", {room_id, "--input", config_file}},
+      {"exists; pass --overwrite", {room_id, "--input", voice, "--output", config_file}},
       {"is also an input", {room_id, "--input", voice, "--output", voice}},
       {"cannot write --output", {room_id, "--input", voice, "--output", voice + "/heard.wav"}},
       {"--delay-ms", {room_id, "--input", voice, "--delay-ms", "nan"}},

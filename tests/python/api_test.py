@@ -86,6 +86,11 @@ class ApiTest(unittest.TestCase):
         self.assertNotEqual(self.call_api("get_mix", gain_db=gain, **take), whole)
         for bad_gain in ("x", f"{self.member_ids[0]}:nan", f"{self.member_ids[0]}:25"):
             self.assertEqual(call_operation("get_mix", gain_db=bad_gain, **take).status, 400)
+        stem = self.call_api("get_take", **take)["stems"][0]
+        only_pass = f"{stem['member_id']}:{stem['ranges'][0]['segment']}"
+        self.assertEqual(self.call_api("get_mix", **{"pass": only_pass}, **take), whole)
+        for bad_pass in ("x", f"{stem['member_id']}:999", f"{only_pass}:2-1"):
+            self.assertEqual(call_operation("get_mix", **{"pass": bad_pass}, **take).status, 400)
 
         link = self.call_api("create_link", **take)
         stale_range = {"Range": "bytes=0-9", "If-Range": '"stale"'}
@@ -132,7 +137,7 @@ class ApiTest(unittest.TestCase):
 
         for body, bearer, expected_text in (
             (backing.getvalue(), "wrong", "not this cluster's API key"),
-            (b"not audio" * 9, None, "audio file in the body: Format not recognised"),
+            (b"not audio" * 9, None, "audio file in the body: its format is not recognized"),
             (bytes(257 << 20), None, "larger than 256 MiB"),
             (None, None, "Content-Type must be an audio type"),
         ):

@@ -48,10 +48,18 @@ class CliTest(unittest.TestCase):
             self.assertEqual(stem.getparams()[:4], (1, 2, 48000, take["frame_count"] * 960))
             self.assertFalse(any(stem.readframes(72000)))
             self.assertTrue(any(stem.readframes(stem.getnframes())))
+        arguments = ["take", "export", take_id, f"--output-dir={output_directory}"]
+        export = self.cluster.run_cli(*arguments)
+        self.assertEqual(export.returncode, 2)
+        self.assertIn("exists; pass --overwrite", export.stderr)
+        segment = take["stems"][0]["ranges"][0]["segment"]
+        self.get_output(*arguments, "--overwrite", f"--pass=Zoë={segment}:1.5-2")
+        export = self.cluster.run_cli(*arguments, "--overwrite", f"--pass=Zoë={segment}:0-1")
+        self.assertIn("has no frames in pass", export.stderr)
         # /dev/null accepts the write and refuses the sync.
         (output_directory / "manifest.json").unlink()
         (output_directory / "manifest.json").symlink_to("/dev/null")
-        export = self.cluster.run_cli("take", "export", take_id, f"--output-dir={output_directory}")
+        export = self.cluster.run_cli(*arguments, "--overwrite")
         self.assertEqual(export.returncode, 1)
         self.assertIn("cannot sync", export.stderr)
         self.get_output("room", "close", room_id)

@@ -62,6 +62,7 @@ void add_performance_options(CLI::App& command, Context& context, bool is_singer
       .add_option("--output", options->output_path,
                   "WAV file for the mix and backing track that were heard, by song position")
       ->required(!is_singer);
+  command.add_flag("--overwrite", options->overwrites_output, "Replace an existing --output file");
 
   emulation::LinkProfile& link = options->link;
   add_link_option(command, "--delay-ms", link.delay_ms, 0, 800, "Delay each way");

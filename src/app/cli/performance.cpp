@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "client/api_client/api_client.h"
 #include "client/api_client/control_channel.h"
+#include "coordinator/export/export.h"
 #include "emulation/link/emulated_link.h"
 #include "emulation/recorded_performer.h"
 #include "platform/http_client.h"
@@ -22,7 +23,8 @@ constexpr Duration kTakeEndTimeout = 3s;
 /// Records the first take that it sees, and leaves the room when that has been played to its end.
 class TakeFollower final : public client::ClientObserver {
  public:
-  TakeFollower(Scheduler& scheduler, RoomId room_id) : scheduler_(scheduler), take_id_{room_id} {}
+  TakeFollower(Scheduler& scheduler, RoomId room_id, bool records_mix)
+      : scheduler_(scheduler), records_mix_(records_mix), take_id_{room_id} {}
 
   /// Resolves when the session has ended.
   Future<Status> follow_session(session::Session& session) {
@@ -73,7 +75,7 @@ class TakeFollower final : public client::ClientObserver {
 
   void on_frame_played(const client::PlayoutReport& report) override {
     if (end_tick_ && report.tick > *end_tick_) return session_->leave_room();
-    recording_.add_frame(report);
+    if (records_mix_) recording_.add_frame(report);
     if (!report.stamp.is_recorded()) return;
     ++summary_.played_frame_count;
     if (report.is_concealed || report.concealed_seats != 0) ++summary_.concealed_frame_count;
@@ -89,6 +91,7 @@ class TakeFollower final : public client::ClientObserver {
   void on_ended(const Status& status) override { end_.resolve(status ? status_ : status); }
 
   Scheduler& scheduler_;
+  bool records_mix_;
   session::Session* session_ = nullptr;
   TakeId take_id_;
   std::optional<Tick> end_tick_;
@@ -108,6 +111,8 @@ Status check_output_path(const PerformanceOptions& options) {
       std::filesystem::equivalent(path, options.backing_path, ignored)) {
     return Error{ErrorCode::kInvalidArgument, fmt::format("--output {} is also an input", path)};
   }
+  if (Status status = exporting::check_output_file(path, options.overwrites_output); !status)
+    return status;
   const bool existed = std::filesystem::exists(std::filesystem::symlink_status(path, ignored));
   if (!std::ofstream(path, std::ios::app)) {
     return Error{ErrorCode::kInvalidArgument,
@@ -117,8 +122,8 @@ Status check_output_path(const PerformanceOptions& options) {
   return {};
 }
 
-Result<std::vector<float>> read_optional_audio(const std::string& path) {
-  return path.empty() ? std::vector<float>() : audio::read_audio_file(path);
+Result<audio::SampleSource> read_optional_audio(const std::string& path) {
+  return path.empty() ? audio::make_sample_source({}) : audio::cache_audio_file(path);
 }
 
 Future<Result<std::string>> obtain_ticket(api_client::ApiClient api, RoomId room_id,
@@ -166,7 +171,7 @@ Result<PerformanceSummary> run_performance(const config::ClientConfig& config,
   const auto control_channel =
       api_client::create_control_channel(loop, **http_client, config.coordinators, *ticket);
 
-  TakeFollower follower(loop, *room_id);
+  TakeFollower follower(loop, *room_id, !options.output_path.empty());
   std::unique_ptr<DatagramSender> socket;
   std::optional<emulation::EmulatedLink> link;
   std::shared_ptr<emulation::VirtualMember> member;
@@ -183,8 +188,10 @@ Result<PerformanceSummary> run_performance(const config::ClientConfig& config,
   const Status status = loop.run_until_ready(follower.follow_session(member->get_session()));
 
   if (!options.output_path.empty() && (status || follower.get_summary().played_frame_count > 0)) {
-    const Status written =
-        write_heard_file(options.output_path, follower.get_recording(), performer);
+    // Another process may have written the file during the song.
+    Status written = check_output_path(options);
+    if (written)
+      written = write_heard_file(options.output_path, follower.get_recording(), performer);
     if (!written) return written.error();
   }
   if (!status) return status.error();

@@ -15,6 +15,7 @@ struct PerformanceOptions {
   std::string input_path;
   std::string backing_path;
   std::string output_path;
+  bool overwrites_output = false;
   emulation::LinkProfile link;
   emulation::SoundCardOptions sound_card;
   uint64_t seed = 1;

@@ -3,6 +3,7 @@
 #include "app/cli/api_connection.h"
 #include "base/frame.h"
 #include "base/text.h"
+#include "coordinator/export/export.h"
 
 namespace cuckoo::cli {
 namespace {
@@ -12,6 +13,20 @@ void print_take_list(const std::vector<api::TakeSummary>& takes) {
   for (const api::TakeSummary& take : takes) {
     rows.push_back(
         {take.take_id(), api::format_enum(take.state()), format_unix_ms(take.started_unix_ms())});
+  }
+  print_table(rows);
+}
+
+/// Prints nothing for a take without a seek or a pause.
+void print_passes(const api::Take& take) {
+  const std::vector<exporting::Pass> passes = exporting::list_passes(take);
+  if (std::ranges::adjacent_find(passes, {}, &exporting::Pass::member_id) == passes.end()) return;
+  Table rows = {{}, {"MEMBER", "SEGMENT", "PASS"}};
+  for (const exporting::Pass& pass : passes) {
+    rows.push_back(
+        {std::to_string(pass.member_id), std::to_string(pass.segment),
+         fmt::format("{:.2f}-{:.2f} s", to_seconds(kFrameDuration * pass.first_frame_index),
+                     to_seconds(kFrameDuration * pass.end_frame_index))});
   }
   print_table(rows);
 }
@@ -49,6 +64,7 @@ void print_take(const api::Take& take) {
                     format_reported(link.longest_gap_ms(), "ms"), quote_text(participant.name())});
   }
   print_table(rows);
+  print_passes(take);
 }
 
 void register_link_command(CLI::App& take, Context& context) {

@@ -27,6 +27,8 @@ struct ExportArguments {
   double backing_gain_db = 0;
   std::vector<std::string> gains_db;
   std::vector<std::string> offsets_ms;
+  std::vector<std::string> passes;
+  bool overwrites = false;
 };
 
 /// Waits while the take is stopped but not yet sealed.
@@ -45,28 +47,46 @@ Result<api::Take> wait_until_finished(const ApiConnection& connection, TakeId ta
   }
 }
 
+struct SingerValue {
+  MemberId member_id = 0;
+  std::string value;
+};
+
+/// Splits "SINGER=VALUE".
+Result<SingerValue> parse_singer_item(const std::string& option_name, const std::string& item,
+                                      const api::Take& take) {
+  const size_t separator = item.rfind('=');
+  const std::string singer = item.substr(0, separator);
+  std::vector<MemberId> matches;
+  for (const pb::Participant& participant : take.description().participants()) {
+    if (singer == participant.name() || singer == std::to_string(participant.member_id())) {
+      matches.push_back(participant.member_id());
+    }
+  }
+  if (separator == std::string::npos || matches.size() != 1) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("{} {} must be SINGER=VALUE, where SINGER is the name or member id "
+                             "of exactly one singer in `cuckoo take show`",
+                             option_name, quote_text(item))};
+  }
+  return SingerValue{
+      matches.front(),
+      item.substr(std::min(item.find_first_not_of('+', separator + 1), item.size()))};
+}
+
 /// Reads `items`, each "SINGER=NUMBER", into `field` of the adjustments.
 Status parse_singer_values(const std::string& option_name, const std::vector<std::string>& items,
                            double exporting::SingerAdjustment::* field, const api::Take& take,
                            exporting::MixOptions& options) {
   for (const std::string& item : items) {
-    const size_t separator = item.rfind('=');
-    const std::string singer = item.substr(0, separator);
-    const auto value = api::parse_number<double>(
-        item.substr(std::min(item.find_first_not_of('+', separator + 1), item.size())));
-    std::vector<MemberId> matches;
-    for (const pb::Participant& participant : take.description().participants()) {
-      if (singer == participant.name() || singer == std::to_string(participant.member_id())) {
-        matches.push_back(participant.member_id());
-      }
-    }
-    if (separator == std::string::npos || !value || matches.size() != 1) {
+    const Result<SingerValue> singer = parse_singer_item(option_name, item, take);
+    if (!singer) return singer.error();
+    const auto value = api::parse_number<double>(singer->value);
+    if (!value) {
       return Error{ErrorCode::kInvalidArgument,
-                   fmt::format("{} {} must be SINGER=NUMBER, where SINGER is the name or member id "
-                               "of exactly one singer in `cuckoo take show`",
-                               option_name, quote_text(item))};
+                   fmt::format("{} {} must be SINGER=NUMBER", option_name, quote_text(item))};
     }
-    options.adjustments[matches.front()].*field = *value;
+    options.adjustments[singer->member_id].*field = *value;
   }
   return {};
 }
@@ -77,8 +97,8 @@ Result<exporting::ExportOptions> make_export_options(const ExportArguments& argu
   exporting::ExportOptions options{
       .stem_format = *exporting::parse_audio_format(arguments.stem_format),
       .mix_format = *exporting::parse_audio_format(arguments.mix_format),
-      .mix = {.backing_path = arguments.backing_path,
-              .backing_gain_db = arguments.backing_gain_db}};
+      .mix = {.backing_path = arguments.backing_path, .backing_gain_db = arguments.backing_gain_db},
+      .overwrites = arguments.overwrites};
   Status status = parse_singer_values("--gain-db", arguments.gains_db, &SingerAdjustment::gain_db,
                                       take, options.mix);
   if (status) {
@@ -97,7 +117,7 @@ Result<exporting::ExportOptions> make_export_options(const ExportArguments& argu
 /// Renders on another thread, while this one runs the event loop that fetches the frames.
 Result<std::vector<std::filesystem::path>> render_take_files(
     const ApiConnection& connection, TakeId take_id, const api::Take& take,
-    const std::filesystem::path& output_directory, const exporting::ExportOptions& options) {
+    const ExportArguments& arguments, const exporting::ExportOptions& options) {
   const auto read_frames = [&](const exporting::FrameRange& range) {
     api::FrameRun run;
     run.set_segment(range.segment);
@@ -111,11 +131,19 @@ Result<std::vector<std::filesystem::path>> render_take_files(
     });
     return api::extract_packets<exporting::StoredPacket>(page.get());
   };
-  const exporting::Take source{
-      take.description(), read_frames,
-      std::clamp(std::thread::hardware_concurrency(), 1U, kMaxExportThreads)};
+  exporting::Take source{take.description(),
+                         read_frames,
+                         std::clamp(std::thread::hardware_concurrency(), 1U, kMaxExportThreads),
+                         {exporting::list_passes(take)}};
+  for (const std::string& item : arguments.passes) {
+    const Result<SingerValue> choice = parse_singer_item("--pass", item, take);
+    if (!choice) return choice.error();
+    if (Status status = exporting::choose_pass(source.passes, choice->member_id, choice->value);
+        !status)
+      return status.error();
+  }
   auto paths = std::async(std::launch::async, [&] {
-    auto result = exporting::export_take(source, output_directory, options);
+    auto result = exporting::export_take(source, arguments.output_directory, options);
     connection.loop.stop();
     return result;
   });
@@ -129,10 +157,13 @@ Status run_take_export(const ApiConnection& connection, TakeId take_id,
   if (!take) return take.error();
   const Result<exporting::ExportOptions> options = make_export_options(arguments, *take);
   if (!options) return options.error();
-  auto paths = render_take_files(connection, take_id, *take, arguments.output_directory, *options);
+  const auto manifest_path = std::filesystem::path(arguments.output_directory) / "manifest.json";
+  if (Status status = exporting::check_output_file(manifest_path, arguments.overwrites); !status)
+    return status;
+  auto paths = render_take_files(connection, take_id, *take, arguments, *options);
   if (!paths) return paths.error();
 
-  paths->push_back(std::filesystem::path(arguments.output_directory) / "manifest.json");
+  paths->push_back(manifest_path);
   std::ofstream manifest(paths->back());
   manifest << api::format_json(*take, 2) << '\n';
   manifest.close();
@@ -180,6 +211,12 @@ void register_take_export_command(CLI::App& take_command, Context& context) {
       .add_option("--offset-ms", arguments->offsets_ms, "A singer's delay in the mix; repeatable")
       ->type_name("SINGER=MS")
       ->allow_extra_args(false);
+  command
+      .add_option("--pass", arguments->passes,
+                  "Render a pass from `take show`, not the last one that was sung; repeatable")
+      ->type_name("SINGER=SEGMENT[:START_S-END_S]")
+      ->allow_extra_args(false);
+  command.add_flag("--overwrite", arguments->overwrites, "Replace existing files");
 }
 
 }  // namespace cuckoo::cli

@@ -44,6 +44,23 @@ Result<exporting::MixOptions> parse_mix_options(const ApiRequest& request) {
   return options;
 }
 
+Result<exporting::PassSelection> parse_passes(const ApiRequest& request, const api::Take& take) {
+  exporting::PassSelection passes{exporting::list_passes(take)};
+  const std::string text = request.get_text("pass");
+  if (text.empty()) return passes;
+  for (const std::string_view item : api::split_text(text, ',')) {
+    const size_t separator = item.find(':');
+    const auto member_id = api::parse_number<MemberId>(item.substr(0, separator));
+    if (!member_id || separator == std::string_view::npos) {
+      return Error{ErrorCode::kInvalidArgument,
+                   "pass must be a comma-separated list of MEMBER_ID:SEGMENT[:START_S-END_S]"};
+    }
+    const Status status = exporting::choose_pass(passes, *member_id, item.substr(separator + 1));
+    if (!status) return status.error();
+  }
+  return passes;
+}
+
 Result<exporting::AudioFormat> parse_format(const ApiRequest& request) {
   return exporting::parse_audio_format(request.query.contains("format") ? request.get_text("format")
                                                                         : "wav");
@@ -91,22 +108,22 @@ void DownloadApi::add_routes(ApiRouter& router) {
   router.add_route({"GET",
                     "/v1/takes/{take_id}/mix",
                     std::bind_front(&DownloadApi::get_audio, this, false),
-                    {"format", "gain_db", "offset_ms"},
+                    {"format", "gain_db", "offset_ms", "pass"},
                     Access::kApiKeyOrLink});
   router.add_route({.method = "POST",
                     .path = "/v1/takes/{take_id}/mix",
                     .handler = std::bind_front(&DownloadApi::mix_over_backing, this),
-                    .query_names = {"format", "gain_db", "offset_ms", "backing_gain_db"},
+                    .query_names = {"format", "gain_db", "offset_ms", "backing_gain_db", "pass"},
                     .has_audio_body = true});
   router.add_route({"GET",
                     "/v1/takes/{take_id}/stems/{member_id}",
                     std::bind_front(&DownloadApi::get_audio, this, true),
-                    {"format"},
+                    {"format", "pass"},
                     Access::kApiKeyOrLink});
   router.add_route({"GET",
                     "/v1/takes/{take_id}/peaks",
                     std::bind_front(&DownloadApi::get_peaks, this),
-                    {"bucket_count"},
+                    {"bucket_count", "pass"},
                     Access::kApiKeyOrLink});
 }
 
@@ -125,6 +142,8 @@ ApiReply DownloadApi::get_audio(bool is_stem, ApiRequest request) {
   if (!options) co_return options.error();
   const Result<api::Take> take = co_await admit_download(request.take_id);
   if (!take) co_return take.error();
+  const Result<exporting::PassSelection> passes = parse_passes(request, *take);
+  if (!passes) co_return passes.error();
 
   const auto member_id = is_stem ? std::optional(request.member_id) : std::nullopt;
   const std::string key = get_rendering_key(*take, request, is_stem);
@@ -134,7 +153,7 @@ ApiReply DownloadApi::get_audio(bool is_stem, ApiRequest request) {
       files_.get_or_render(key, request.http.is_abandoned, [&](AbandonmentCheck is_abandoned) {
         const std::function<Result<File>()> task =
             std::bind_front(exporting::open_rendered_file,
-                            queue_.make_take(take->description(), std::move(is_abandoned)),
+                            queue_.make_take(take->description(), *passes, std::move(is_abandoned)),
                             member_id, *format, *options);
         // A WAV file is rendered as it is read.
         return *format == exporting::AudioFormat::kWav
@@ -163,13 +182,15 @@ ApiReply DownloadApi::mix_over_backing(ApiRequest request) {
   if (!backing) co_return backing.error();
   const Result<api::Take> take = co_await admit_download(request.take_id);
   if (!take) co_return take.error();
+  const Result<exporting::PassSelection> passes = parse_passes(request, *take);
+  if (!passes) co_return passes.error();
 
   options->backing_path = (*backing)->get_descriptor_path();
   options->backing_name = "in the body";
   auto pending_file = queue_.run_long_task<Result<File>>(
       request.take_id,
       std::bind_front(exporting::open_rendered_file,
-                      queue_.make_take(take->description(), request.http.is_abandoned),
+                      queue_.make_take(take->description(), *passes, request.http.is_abandoned),
                       std::nullopt, *format, *options));
   const Result<File> file = co_await pending_file;
   if (!file) co_return file.error();
@@ -248,6 +269,8 @@ ApiReply DownloadApi::get_peaks(ApiRequest request) {
   if (!bucket_count) co_return bucket_count.error();
   const Result<api::Take> take = co_await admit_download(request.take_id);
   if (!take) co_return take.error();
+  const Result<exporting::PassSelection> passes = parse_passes(request, *take);
+  if (!passes) co_return passes.error();
   const std::string key = get_rendering_key(*take, request, false);
   const auto permit = limiter_.acquire_permit(request.take_id, "peaks " + key);
   if (!permit) co_return permit.error();
@@ -256,7 +279,7 @@ ApiReply DownloadApi::get_peaks(ApiRequest request) {
         return queue_.run_long_task<Result<std::string>>(
             request.take_id,
             std::bind_front(render_peaks,
-                            queue_.make_take(take->description(), std::move(is_abandoned)),
+                            queue_.make_take(take->description(), *passes, std::move(is_abandoned)),
                             *bucket_count));
       });
   Result<std::string> body = co_await pending_body;

@@ -21,6 +21,7 @@ RenderQueue::RenderQueue(Scheduler& scheduler, TakeReader& reader, RenderWorkers
 RenderQueue::~RenderQueue() { *is_closed_ = true; }
 
 exporting::Take RenderQueue::make_take(const pb::TakeDescription& description,
+                                       exporting::PassSelection passes,
                                        AbandonmentCheck is_abandoned) {
   const auto read_frames =
       [reader = &reader_, is_abandoned = std::move(is_abandoned), is_closed = is_closed_,
@@ -43,7 +44,7 @@ exporting::Take RenderQueue::make_take(const pb::TakeDescription& description,
     }
     return api::extract_packets<exporting::StoredPacket>(parse_frame_page(reply.get()));
   };
-  return {description, read_frames, kThreadsPerTask};
+  return {description, read_frames, kThreadsPerTask, std::move(passes)};
 }
 
 std::shared_ptr<Semaphore> RenderQueue::get_take_permits(TakeId take_id) {

@@ -19,7 +19,8 @@ class RenderQueue {
 
   /// Returns a take that only tasks of run_task() may render. Its reads fail once `is_abandoned`
   /// returns true.
-  exporting::Take make_take(const pb::TakeDescription& description, AbandonmentCheck is_abandoned);
+  exporting::Take make_take(const pb::TakeDescription& description, exporting::PassSelection passes,
+                            AbandonmentCheck is_abandoned);
 
   /// Fails if no download should start now. Tasks of running downloads are always queued.
   [[nodiscard]] Status check_capacity() const;

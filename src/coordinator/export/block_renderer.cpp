@@ -13,8 +13,6 @@
 namespace cuckoo::exporting {
 namespace {
 
-// A WAV file holds 4 GiB, which is 12.4 hours.
-constexpr uint32_t kMaxTakeFrames = 12h / kFrameDuration;
 // CELT predicts band energies from the previous frame with weight 1/2, so a new decoder's error
 // halves with each frame.
 constexpr uint32_t kPreRollFrames = 20;
@@ -40,7 +38,8 @@ Error make_unknown_member_error(ErrorCode code, MemberId member_id) {
 }  // namespace
 
 BlockRenderer::BlockRenderer(Take take)
-    : take_(std::move(take)), frame_count_(get_frame_count(take_.description)) {}
+    : take_(std::move(take)),
+      frame_count_(get_frame_count(take_.description, take_.passes.stored)) {}
 
 Result<BlockRenderer> BlockRenderer::create(Take take, std::optional<MemberId> member_id,
                                             const MixOptions& options) {

@@ -65,6 +65,14 @@ Status run_encoders(BlockRenderer& renderer, std::span<const std::unique_ptr<Fil
 
 }  // namespace
 
+Status check_output_file(const std::filesystem::path& path, bool overwrites) {
+  std::error_code error;
+  const uintmax_t size = std::filesystem::file_size(path, error);
+  if (overwrites || error || size == 0) return {};
+  return Error{ErrorCode::kInvalidArgument,
+               fmt::format("{} exists; pass --overwrite to replace it", path.native())};
+}
+
 Result<AudioFormat> parse_audio_format(std::string_view extension) {
   const auto* match = std::ranges::find(kExtensions, extension);
   if (match == kExtensions.end()) {
@@ -118,15 +126,19 @@ Result<std::vector<std::filesystem::path>> export_take(
   std::vector<std::unique_ptr<FileEncoder>> encoders;
   for (const auto& [member_id, name] : names) {
     const AudioFormat format = member_id ? options.stem_format : options.mix_format;
+    paths.push_back(output_directory / fmt::format("{}.{}", name, get_extension(format)));
+    if (Status status = check_output_file(paths.back(), options.overwrites); !status)
+      return status.error();
     const auto file = OutputFile::create_in(output_directory);
     if (!file) return file.error();
-    paths.push_back(output_directory / fmt::format("{}.{}", name, get_extension(format)));
     files.push_back(*file);
     encoders.push_back(create_file_encoder(format, {*renderer, member_id, *file}));
   }
   Status status = run_encoders(*renderer, encoders, options);
   for (size_t index = 0; index < files.size() && status; ++index) {
-    status = files[index]->publish_as(paths[index]);
+    // The file may have appeared meanwhile, or be an earlier stem on a case-folding file system.
+    status = check_output_file(paths[index], options.overwrites);
+    if (status) status = files[index]->publish_as(paths[index]);
   }
   if (!status) return status.error();
   return paths;

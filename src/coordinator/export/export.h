@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -12,12 +13,15 @@
 #include "base/frame.h"
 #include "base/ids.h"
 #include "base/result.h"
-#include "protocol/records.pb.h"
+#include "protocol/api/api.pb.h"
 
 // Renders a finished take as audio files, 48 kHz mono, in which time 0 is song position 0. Memory
 // does not grow with the take's length. Everything here blocks: call it off the event loop.
 
 namespace cuckoo::exporting {
+
+/// A WAV file holds 4 GiB, which is 12.4 hours.
+inline constexpr uint32_t kMaxTakeFrames = 12h / kFrameDuration;
 
 /// Positions [first_frame_index, first_frame_index + frame_count) of one singer in one segment.
 struct FrameRange {
@@ -32,6 +36,29 @@ struct StoredPacket {
   std::string payload;
 };
 
+/// The song positions that one singer recorded in one segment, which may include holes. They go
+/// past the segment's end if the singer heard of the next command late.
+struct Pass {
+  MemberId member_id = 0;
+  uint32_t segment = 0;
+  uint32_t first_frame_index = 0;
+  uint32_t end_frame_index = 0;
+
+  [[nodiscard]] bool overlaps_range(uint32_t first, uint32_t end) const {
+    return std::max(first, first_frame_index) < std::min(end, end_frame_index);
+  }
+};
+
+/// Each singer's passes, oldest first.
+std::vector<Pass> list_passes(const api::Take& take);
+
+struct PassSelection {
+  /// From list_passes().
+  std::vector<Pass> stored;
+  /// From choose_pass().
+  std::vector<Pass> chosen;
+};
+
 struct Take {
   pb::TakeDescription description;
   /// Returns all of the take's frames in the range, in any order. Blocks, and is called from up to
@@ -39,7 +66,14 @@ struct Take {
   std::function<Result<std::vector<StoredPacket>>(const FrameRange&)> read_frames;
   /// With 1, rendering starts no thread.
   unsigned thread_count = 1;
+  PassSelection passes;
+  /// Called before each block, from the same threads. An error fails the rendering.
+  std::function<Status()> check_cancelled = [] { return Status(); };
 };
+
+/// Renders the pass `choice`, "SEGMENT" or "SEGMENT:START_S-END_S", wherever it has frames, in
+/// place of the last pass in which the singer sang. A later choice takes precedence.
+Status choose_pass(PassSelection& passes, MemberId member_id, std::string_view choice);
 
 enum class AudioFormat { kWav, kFlac, kOggOpus };
 
@@ -56,7 +90,7 @@ struct SingerAdjustment {
 /// Applies to the mix only. Stems are never adjusted.
 struct MixOptions {
   std::map<MemberId, SingerAdjustment> adjustments;
-  /// Any file that libsndfile reads, or empty. It is cut at the end of the take.
+  /// Any file that audio::open_audio_file reads, or empty. It is cut at the end of the take.
   std::filesystem::path backing_path;
   double backing_gain_db = 0;
   /// Replaces `backing_path` in errors, unless it is empty.
@@ -82,8 +116,8 @@ Result<std::shared_ptr<RenderedFile>> open_rendered_file(Take take,
                                                          AudioFormat format,
                                                          const MixOptions& options = {});
 
-/// The length of every rendered file: the furthest song position that the take reached.
-uint32_t get_frame_count(const pb::TakeDescription& description);
+/// The length of every rendered file: the furthest song position that the room or a singer reached.
+uint32_t get_frame_count(const pb::TakeDescription& description, std::span<const Pass> passes);
 
 /// For each singer, the largest sample magnitude (0 to 1, four decimals) in each of `bucket_count`
 /// (1 to 10,000) equal parts of the take.
@@ -98,9 +132,14 @@ struct ExportOptions {
   AudioFormat stem_format = AudioFormat::kWav;
   AudioFormat mix_format = AudioFormat::kWav;
   MixOptions mix;
+  /// Whether existing files are replaced. Otherwise the export fails before it writes anything.
+  bool overwrites = false;
   /// Optional. Receives the finished fraction, 0 to 1, on the calling thread.
   std::function<void(double)> report_progress;
 };
+
+/// Fails if writing to `path` would destroy a regular file's content, unless `overwrites`.
+Status check_output_file(const std::filesystem::path& path, bool overwrites);
 
 /// Writes every stem and the mix into `output_directory`, which is created if needed, and returns
 /// their paths. Files get their names only once all are complete.

@@ -93,9 +93,21 @@ class ExportTest : public testing::Test {
     return segment.sequence();
   }
 
+  void add_stored_range(MemberId member_id, uint32_t segment, uint32_t first_frame,
+                        uint32_t end_frame) {
+    api::Stem& stem = *view.add_stems();
+    stem.set_member_id(member_id);
+    api::FrameRun& run = *stem.add_ranges();
+    run.set_segment(segment);
+    run.set_first_frame_index(first_frame);
+    run.set_frame_count(end_frame - first_frame);
+    take.passes.stored = list_passes(view);
+  }
+
   /// Like a client, feeds the encoder early by its look-ahead.
   void record_tone(MemberId member_id, uint32_t segment, int first_frame, int end_frame,
                    Tone tone) {
+    add_stored_range(member_id, segment, first_frame, end_frame);
     Samples samples((end_frame - first_frame) * kFrameSamples);
     int64_t position = first_frame * kFrameSamples + audio::kCodecDelaySamples;
     for (float& sample : samples) sample = tone.get_sample(position++);
@@ -110,7 +122,8 @@ class ExportTest : public testing::Test {
     record_tone(add_singer("bo"), segment, 0, frame_count, kHighTone);
   }
 
-  void run_export(const ExportOptions& options = {}) {
+  void run_export(ExportOptions options = {}) {
+    options.overwrites = true;
     const auto paths = export_take(take, directory, options);
     ASSERT_TRUE(paths) << paths.error().message;
   }
@@ -132,11 +145,13 @@ class ExportTest : public testing::Test {
   // An error of one sample in either tone would give less than kAlignedSnrDb.
   static constexpr Tone kLowTone = {733};
   static constexpr Tone kHighTone = {1171};
+  static constexpr Tone kRoomNoise = {100, 0.005};
   static constexpr double kAlignedSnrDb = 25;
 
   const fs::path directory = testing::TempDir() + fmt::format("export_test_{}", getpid());
   std::map<std::tuple<MemberId, uint32_t, uint32_t>, std::string> frames;
   std::atomic<uint64_t> requested_frame_count = 0;
+  api::Take view;
   Take take;
 };
 
@@ -189,7 +204,7 @@ TEST_F(ExportTest, AFileThatIsReadToItsEndKeepsNoDecodedStems) {
   EXPECT_GE(requested_frame_count, 2 * 300);
 }
 
-TEST_F(ExportTest, RendersEachSingersLastPassAndNothingPastASegmentEnd) {
+TEST_F(ExportTest, RendersEachSingersLastPassAlsoPastASegmentEnd) {
   const MemberId ann = add_singer("ann");
   const MemberId bo = add_singer("bo");
   const uint32_t first_pass = add_segment(0, 100);
@@ -202,13 +217,83 @@ TEST_F(ExportTest, RendersEachSingersLastPassAndNothingPastASegmentEnd) {
   run_export();
 
   const Samples stem = read_samples("ann.wav");
-  ASSERT_EQ(stem.size(), 950 * kFrameSamples);
+  ASSERT_EQ(stem.size(), 960 * kFrameSamples);
   EXPECT_GT(compute_snr_db(stem, 1, 30, kLowTone), kAlignedSnrDb);
-  EXPECT_GT(compute_snr_db(stem, 40, 60, kHighTone), kAlignedSnrDb);
-  EXPECT_GT(compute_snr_db(stem, 70, 100, kLowTone), kAlignedSnrDb);
-  EXPECT_EQ(find_frames_peak(stem, 102, 900), 0);
-  EXPECT_GT(compute_snr_db(stem, 910, 950, kLowTone), kAlignedSnrDb);
+  EXPECT_GT(compute_snr_db(stem, 40, 90, kHighTone), kAlignedSnrDb);
+  EXPECT_GT(compute_snr_db(stem, 100, 120, kLowTone), kAlignedSnrDb);
+  EXPECT_EQ(find_frames_peak(stem, 122, 900), 0);
+  EXPECT_GT(compute_snr_db(stem, 910, 960, kLowTone), kAlignedSnrDb);
   EXPECT_GT(compute_snr_db(read_samples("bo.wav"), 1, 100, kLowTone), kAlignedSnrDb);
+}
+
+TEST_F(ExportTest, ASilentPassDoesNotReplaceASungOne) {
+  record_duet(600);
+  const MemberId quiet_singer = add_singer("cy");
+  record_tone(quiet_singer, 1, 0, 600, {kLowTone.frequency, 0.01});
+  const uint32_t second_pass = add_segment(100, 600);
+  record_tone(1, second_pass, 100, 600, kHighTone);
+  record_tone(2, second_pass, 100, 600, kRoomNoise);
+  record_tone(2, second_pass, 300, 302, {3000, 0.9});  // A click.
+  record_tone(quiet_singer, second_pass, 100, 600, {kHighTone.frequency, 0.005});
+  run_export();
+  run_export({.stem_format = AudioFormat::kOggOpus});
+  for (const std::string extension : {".wav", ".opus"}) {
+    EXPECT_GT(compute_snr_db(read_samples("ann" + extension), 110, 600, kHighTone), kAlignedSnrDb);
+    EXPECT_GT(compute_snr_db(read_samples("bo" + extension), 1, 600, kHighTone), kAlignedSnrDb);
+    EXPECT_GT(
+        compute_snr_db(read_samples("cy" + extension), 110, 600, {kHighTone.frequency, 0.005}),
+        kAlignedSnrDb);
+  }
+}
+
+TEST_F(ExportTest, ALaterPassReplacesOnlyThePhrasesThatWereSungAgain) {
+  record_duet(800);
+  const uint32_t second_pass = add_segment(0, 800);
+  record_tone(1, second_pass, 0, 800, kRoomNoise);
+  // The breath between these spans two blocks.
+  record_tone(1, second_pass, 150, 220, kHighTone);
+  record_tone(1, second_pass, 290, 400, kHighTone);
+  run_export();
+  const Samples stem = read_samples("ann.wav");
+  EXPECT_GT(compute_snr_db(stem, 1, 135, kLowTone), kAlignedSnrDb);
+  EXPECT_GT(compute_snr_db(stem, 155, 219, kHighTone), kAlignedSnrDb);
+  EXPECT_LT(find_frames_peak(stem, 225, 289), 2 * kRoomNoise.amplitude);
+  EXPECT_GT(compute_snr_db(stem, 295, 399, kHighTone), kAlignedSnrDb);
+  EXPECT_GT(compute_snr_db(stem, 420, 800, kLowTone), kAlignedSnrDb);
+}
+
+TEST_F(ExportTest, AChosenPassIsRenderedInItsRangeForItsSinger) {
+  record_duet(300);
+  const uint32_t second_pass = add_segment(0, 300);
+  record_tone(1, second_pass, 0, 300, kHighTone);
+  record_tone(2, second_pass, 100, 300, kRoomNoise);
+  ASSERT_TRUE(choose_pass(take.passes, 1, "1:1-3.5"));
+  ASSERT_TRUE(choose_pass(take.passes, 2, "2"));
+  run_export();
+  const Samples ann = read_samples("ann.wav");
+  EXPECT_GT(compute_snr_db(ann, 1, 50, kHighTone), kAlignedSnrDb);
+  EXPECT_GT(compute_snr_db(ann, 60, 175, kLowTone), kAlignedSnrDb);
+  EXPECT_GT(compute_snr_db(ann, 185, 300, kHighTone), kAlignedSnrDb);
+  const Samples bo = read_samples("bo.wav");
+  EXPECT_GT(compute_snr_db(bo, 1, 100, kHighTone), kAlignedSnrDb);
+  EXPECT_LT(find_frames_peak(bo, 105, 300), 2 * kRoomNoise.amplitude);
+
+  EXPECT_THAT(choose_pass(take.passes, 2, "2:0-2").error().message,
+              HasSubstr("no frames in pass 2:0-2"));
+  for (const char* choice : {"", "3", "x", "1:", "1:2", "1:2-1", "1:-1-2", "1:nan-2", "1:1-2:3"}) {
+    EXPECT_TRUE(choose_pass(take.passes, 1, choice).has_error(ErrorCode::kInvalidArgument))
+        << choice;
+  }
+}
+
+TEST_F(ExportTest, ReplacesNoFileUnlessAsked) {
+  record_duet(10);
+  std::ofstream(directory / "bo.wav") << "edited";
+  EXPECT_THAT(export_take(take, directory, {}).error().message, HasSubstr("bo.wav exists"));
+  EXPECT_EQ(read_bytes(directory / "bo.wav"), "edited");
+  EXPECT_EQ(std::distance(fs::directory_iterator(directory), {}), 1);
+  EXPECT_TRUE(export_take(take, directory, {.overwrites = true}));
+  EXPECT_EQ(read_samples("bo.wav").size(), 10 * kFrameSamples);
 }
 
 TEST_F(ExportTest, InvalidPayloadsAreSilentAndShiftNothing) {
@@ -283,8 +368,8 @@ TEST_F(ThreadedExportTest, ByteRangesEqualTheExportedFile) {
 }
 
 TEST_F(ExportTest, WavRangeOfALongTakeReadsOnlyNearbyFrames) {
-  add_singer("ann");
-  add_segment(0, 10h / kFrameDuration);
+  add_stored_range(add_singer("ann"), add_segment(0, 10h / kFrameDuration), 0,
+                   10h / kFrameDuration);
   const auto file = *open_rendered_file(take, std::nullopt, AudioFormat::kWav);
   EXPECT_EQ(file->read_range(file->get_size() / 2, 1000)->size(), 1000);
   EXPECT_LT(requested_frame_count, 1200);
@@ -314,8 +399,7 @@ TEST_F(ThreadedExportTest, PeaksFollowEachStem) {
 }
 
 TEST_F(ThreadedExportTest, ReadFailureLeavesNoFile) {
-  add_singer("ann");
-  add_segment(0, 3000);
+  add_stored_range(add_singer("ann"), add_segment(0, 3000), 0, 3000);
   take.thread_count = 4;
   take.read_frames = [](const FrameRange& range) -> Result<std::vector<StoredPacket>> {
     if (range.first_frame_index > 2000) return Error{ErrorCode::kDataLoss, "no intact replica"};

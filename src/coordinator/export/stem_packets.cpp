@@ -5,28 +5,13 @@
 #include <algorithm>
 #include <array>
 
+#include "coordinator/export/voice_activity.h"
+
 namespace cuckoo::exporting {
 namespace {
 
-/// The song positions that one segment played.
-struct Pass {
-  uint32_t segment = 0;
-  uint32_t first_frame_index = 0;
-  uint32_t end_frame_index = 0;
-};
-
-/// Oldest first.
-std::vector<Pass> list_passes(const pb::TakeDescription& description) {
-  std::vector<Pass> passes;
-  for (int index = 0; index + 1 < description.segments_size(); ++index) {
-    const pb::Segment& segment = description.segments(index);
-    const Tick end_tick = description.segments(index + 1).start_tick();
-    if (segment.take_number() == 0 || end_tick <= segment.start_tick()) continue;
-    passes.push_back({segment.sequence(), segment.start_frame_index(),
-                      segment.start_frame_index() + (end_tick - segment.start_tick())});
-  }
-  return passes;
-}
+/// One packet per position, which is empty where there is none.
+using PacketRow = std::vector<std::string>;
 
 bool is_one_opus_frame(ByteSpan packet) {
   const auto size = static_cast<opus_int32>(packet.size());
@@ -36,33 +21,79 @@ bool is_one_opus_frame(ByteSpan packet) {
          opus_packet_parse(packet.data(), size, nullptr, nullptr, frame_sizes.data(), nullptr) > 0;
 }
 
-}  // namespace
-
-uint32_t get_frame_count(const pb::TakeDescription& description) {
-  uint32_t frame_count = 1;  // Players reject a file without samples.
-  for (const Pass& pass : list_passes(description)) {
-    frame_count = std::max(frame_count, pass.end_frame_index);
+/// Returns the packets of `pass` for the positions [row_start, row_end).
+Result<PacketRow> read_pass(const Take& take, const Pass& pass, uint32_t row_start,
+                            uint32_t row_end) {
+  const uint32_t first = std::max(row_start, pass.first_frame_index);
+  const uint32_t end = std::min(row_end, pass.end_frame_index);
+  auto frames = take.read_frames({pass.member_id, pass.segment, first, end - first});
+  if (!frames) return frames.error();
+  PacketRow row(row_end - row_start);
+  for (StoredPacket& frame : *frames) {
+    if (frame.frame_index >= first && frame.frame_index < end &&
+        is_one_opus_frame(as_byte_span(frame.payload))) {
+      row[frame.frame_index - row_start] = std::move(frame.payload);
+    }
   }
-  return frame_count;
+  return row;
 }
+
+/// Replaces the packets of `earlier` where `later` was sung, and adds those that it lacks.
+void overlay_pass(const PacketRow& later, PacketRow& earlier) {
+  std::vector<bool> are_sung;
+  for (size_t index = 0; index < later.size() && are_sung.empty(); ++index) {
+    if (!later[index].empty() && !earlier[index].empty())
+      are_sung = find_sung_frames(later, earlier);
+  }
+  for (size_t index = 0; index < later.size(); ++index) {
+    if (!later[index].empty() && (earlier[index].empty() || are_sung[index]))
+      earlier[index] = later[index];
+  }
+}
+
+/// Returns the segment that the last choice for this position names, or 0.
+uint32_t find_chosen_segment(const Take& take, MemberId member_id, uint32_t frame_index) {
+  uint32_t segment = 0;
+  for (const Pass& choice : take.passes.chosen) {
+    if (choice.member_id == member_id && choice.overlaps_range(frame_index, frame_index + 1))
+      segment = choice.segment;
+  }
+  return segment;
+}
+
+}  // namespace
 
 Result<std::vector<std::string>> read_stem_packets(const Take& take, MemberId member_id,
                                                    uint32_t first_frame_index,
                                                    uint32_t end_frame_index) {
-  std::vector<std::string> packets(end_frame_index - first_frame_index,
-                                   std::string(kSilencePacket));
-  for (const Pass& pass : list_passes(take.description)) {
-    const uint32_t first = std::max(first_frame_index, pass.first_frame_index);
-    const uint32_t end = std::min(end_frame_index, pass.end_frame_index);
-    if (first >= end) continue;
-    auto frames = take.read_frames({member_id, pass.segment, first, end - first});
-    if (!frames) return frames.error();
-    for (StoredPacket& frame : *frames) {
-      if (frame.frame_index >= first && frame.frame_index < end &&
-          is_one_opus_frame(as_byte_span(frame.payload))) {
-        packets[frame.frame_index - first_frame_index] = std::move(frame.payload);
-      }
+  if (Status status = take.check_cancelled(); !status) return status.error();
+  const auto is_within = [member_id](uint32_t first, uint32_t end) {
+    return [=](const Pass& pass) {
+      return pass.member_id == member_id && pass.overlaps_range(first, end);
+    };
+  };
+  const bool has_alternatives =
+      std::ranges::count_if(take.passes.stored, is_within(first_frame_index, end_frame_index)) > 1;
+  const uint32_t context = has_alternatives ? kVoiceContextFrames : 0;
+  const uint32_t row_start = first_frame_index - std::min(first_frame_index, context);
+  const uint32_t row_end = end_frame_index + context;
+
+  PacketRow sung(row_end - row_start);
+  PacketRow packets(end_frame_index - first_frame_index);
+  for (const Pass& pass : take.passes.stored) {
+    if (!is_within(row_start, row_end)(pass)) continue;
+    const Result<PacketRow> row = read_pass(take, pass, row_start, row_end);
+    if (!row) return row.error();
+    overlay_pass(*row, sung);
+    for (uint32_t index = first_frame_index; index < end_frame_index; ++index) {
+      if (find_chosen_segment(take, member_id, index) == pass.segment)
+        packets[index - first_frame_index] = (*row)[index - row_start];
     }
+  }
+  for (uint32_t index = first_frame_index; index < end_frame_index; ++index) {
+    std::string& packet = packets[index - first_frame_index];
+    if (packet.empty()) packet = std::move(sung[index - row_start]);
+    if (packet.empty()) packet = kSilencePacket;
   }
   return packets;
 }

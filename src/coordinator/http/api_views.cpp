@@ -88,7 +88,6 @@ api::Take make_open_take_view(const pb::TakeDescription& description) {
 api::Take make_finished_take_view(const pb::Manifest& manifest) {
   api::Take take = make_open_take_view(manifest.description());
   take.set_state(api::TAKE_STATE_FINISHED);
-  take.set_frame_count(exporting::get_frame_count(manifest.description()));
   take.set_revision(manifest.revision());
   take.set_manifest_revision(manifest.revision() + manifest.erased_member_ids_size());
   take.set_is_complete(std::ranges::count(manifest.description().participants(), true,
@@ -105,6 +104,8 @@ api::Take make_finished_take_view(const pb::Manifest& manifest) {
     view.mutable_undeclared_from()->set_segment(stem.undeclared_from().segment());
     view.mutable_undeclared_from()->set_frame_index(stem.undeclared_from().frame_index());
   }
+  take.set_frame_count(
+      exporting::get_frame_count(take.description(), exporting::list_passes(take)));
   return take;
 }
 
