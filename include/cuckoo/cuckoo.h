@@ -109,7 +109,10 @@ typedef enum CuckooEventType {
   /* Every member receives these in the same order. */
   CUCKOO_EVENT_COMMAND,
   /* The last event. Unless `result` is CUCKOO_OK, it also sets the error message. */
-  CUCKOO_EVENT_ENDED
+  CUCKOO_EVENT_ENDED,
+  /* The device's real sample rate cannot be followed, so the voice has gaps or is off the beat. It
+   * sets the error message. The session goes on, and ends with this error in place of CUCKOO_OK. */
+  CUCKOO_EVENT_DEVICE_ERROR
 } CuckooEventType;
 
 typedef struct CuckooEvent {

@@ -45,6 +45,21 @@ float measure_discontinuity(std::span<const float> samples) {
   return static_cast<float>(largest);
 }
 
+float measure_envelope_step(std::span<const float> samples, double frequency_hz) {
+  constexpr size_t kStepSamples = kSampleRate / 500;
+  constexpr size_t kRadius = 4;
+  const double scale = 2 * std::sin(2 * std::numbers::pi * kRadius * frequency_hz / kSampleRate);
+  const auto get_amplitude = [&](size_t index) {
+    return std::hypot(samples[index],
+                      (samples[index + kRadius] - samples[index - kRadius]) / scale);
+  };
+  double step = 0;
+  for (size_t index = kRadius; index + kStepSamples + kRadius < samples.size(); ++index) {
+    step = std::max(step, std::abs(get_amplitude(index + kStepSamples) - get_amplitude(index)));
+  }
+  return static_cast<float>(step);
+}
+
 double measure_snr_db(std::span<const float> reference, std::span<const float> signal) {
   double reference_energy = 0;
   double noise_energy = 0;

@@ -22,6 +22,9 @@ Match find_best_match(std::span<const float> reference, std::span<const float> s
 /// 20 ms. A step of height h gives 0.77 h, while vowels and sibilants give almost nothing.
 float measure_discontinuity(std::span<const float> samples);
 
+/// Returns the largest change within 2 ms of the amplitude of a tone of `frequency_hz` below 2 kHz.
+float measure_envelope_step(std::span<const float> samples, double frequency_hz);
+
 /// Returns the signal-to-noise ratio over the samples that both have.
 double measure_snr_db(std::span<const float> reference, std::span<const float> signal);
 

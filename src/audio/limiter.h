@@ -23,4 +23,18 @@ class Limiter {
   float gain_ = 1;
 };
 
+/// Keeps a device's output below full scale without adding delay. A block is shorter than a pitch
+/// period, so a Limiter would flatten each peak. This one lowers its gain further than the block
+/// needs and holds it, so a passage that stays loud passes undistorted.
+class OutputLimiter {
+ public:
+  static constexpr float kCeiling = 0.98F;
+
+  void limit_block(std::span<float> samples);
+
+ private:
+  float gain_ = 1;
+  int remaining_hold_samples_ = 0;
+};
+
 }  // namespace cuckoo::audio

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <span>
 
 #include "base/frame.h"
@@ -17,6 +18,12 @@ constexpr Duration from_samples(double sample_count) {
 constexpr float get_fade_gain(double progress) {
   const auto x = static_cast<float>(std::clamp(progress, 0.0, 1.0));
   return x * x * (3 - 2 * x);
+}
+
+/// Clamps an app's sample to full scale, and replaces NaN by 0. Any other value would stay in the
+/// state of a codec or a limiter long after its buffer.
+inline float sanitize_sample(float sample) {
+  return std::isnan(sample) ? 0 : std::clamp(sample, -1.0F, 1.0F);
 }
 
 /// `second` is at least as long as `first`.

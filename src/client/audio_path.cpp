@@ -21,6 +21,8 @@ bool AudioPath::process_block(Time callback_time, DeviceLatency latency,
   block_.sample_count = std::max(static_cast<int>(input.size()), block_.sample_count - 1);
   block_.callback_time = callback_time;
   block_.latency = latency;
+  if (const auto rate_hz = rate_monitor_.record_callback(callback_time, block_.index))
+    wrong_sample_rate_hz_ = *rate_hz;
 
   singer_.append_input(input);
   std::ranges::fill(output, 0.0F);
@@ -32,7 +34,7 @@ bool AudioPath::process_block(Time callback_time, DeviceLatency latency,
     has_captured = queue_captured_frames(timing);
   }
   player_.render_block(timing, block_, output, positions);
-  limiter_.limit_frame(output);
+  limiter_.limit_block(output);
   if (timing.has_ended) {
     for (float& sample : output) {
       sample *= audio::get_fade_gain(static_cast<double>(remaining_fade_samples_--) /
@@ -73,6 +75,8 @@ Client::MixFrameSink AudioPath::get_mix_frame_sink() {
 
 std::optional<Time> AudioPath::exchange_with(Client& client, Time now) {
   timing_.write_value(client.get_timing());
+  if (const double rate_hz = wrong_sample_rate_hz_; rate_hz != 0)
+    client.report_wrong_sample_rate(rate_hz);
   sent_report_.playout_delay = client.get_timing().playout_delay;
   sent_report_.concealed_frame_count = concealed_count_.load(std::memory_order_relaxed);
   client.get_session().set_audio_report(sent_report_);

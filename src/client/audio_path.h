@@ -7,6 +7,7 @@
 #include "client/client.h"
 #include "client/latest_value.h"
 #include "client/mix_player.h"
+#include "client/sample_rate_monitor.h"
 #include "client/singer_path.h"
 
 namespace cuckoo::client {
@@ -56,15 +57,18 @@ class AudioPath {
   SpscQueue<EncodedFrame> encoded_frames_{1024};
   std::atomic<bool> is_muted_ = false;
   std::atomic<uint32_t> concealed_count_ = 0;
+  /// 0 while the device's rate can be followed.
+  std::atomic<double> wrong_sample_rate_hz_ = 0;
 
   session::AudioReport sent_report_;
 
   DeviceBlock block_;
+  SampleRateMonitor rate_monitor_;
   /// Counts down once the session has ended.
   int remaining_fade_samples_ = song_clock::kFadeSamples;
   SingerPath singer_;
   MixPlayer player_;
-  audio::Limiter limiter_{1};
+  audio::OutputLimiter limiter_;
 };
 
 }  // namespace cuckoo::client

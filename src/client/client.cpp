@@ -1,5 +1,8 @@
 #include "client/client.h"
 
+#include <fmt/core.h>
+
+#include "audio/song_clock/steering.h"
 #include "protocol/room_state.h"
 
 namespace cuckoo::client {
@@ -28,6 +31,16 @@ void Client::submit_frame(const CaptureReport& frame) {
   if (session_->submit_frame({frame.tick, frame.stamp, frame.payload})) {
     observer_.on_frame_captured(frame);
   }
+}
+
+void Client::report_wrong_sample_rate(double rate_hz) {
+  if (!device_status_ || timing_.has_ended) return;
+  device_status_ = Error{
+      ErrorCode::kInvalidArgument,
+      fmt::format("the sound card's real sample rate is {:.0f} Hz, or it misses callbacks; only "
+                  "{} Hz within {:.0f} ppm can be kept on the beat",
+                  rate_hz, kSampleRate, song_clock::kMaxRateDeviation * 1e6)};
+  observer_.on_device_error(device_status_.error());
 }
 
 void Client::list_working_set(WorkingSet& working_set) const {
@@ -80,7 +93,7 @@ void Client::on_mix_frame(const session::MixFrame& frame) {
 
 void Client::on_ended(const Status& status) {
   timing_.has_ended = true;
-  observer_.on_ended(status);
+  observer_.on_ended(status ? device_status_ : status);
 }
 
 bool Client::mark_tick_received(Tick tick) {

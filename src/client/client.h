@@ -31,6 +31,8 @@ class Client final : private session::SessionObserver {
   session::Session& get_session() { return *session_; }
   [[nodiscard]] const Timing& get_timing() const { return timing_; }
   void submit_frame(const CaptureReport& frame);
+  /// Reports that the sound card runs at `rate_hz`, which steering cannot follow.
+  void report_wrong_sample_rate(double rate_hz);
   /// Adds what sending and receiving the next frame will touch.
   void list_working_set(WorkingSet& working_set) const;
 
@@ -62,6 +64,7 @@ class Client final : private session::SessionObserver {
   song_clock::DelayPolicy policy_;
   song_clock::DelayEstimator downlink_;
   std::shared_ptr<session::Session> session_;
+  Status device_status_;
 };
 
 }  // namespace cuckoo::client

@@ -45,6 +45,8 @@ class ClientObserver : public session::SessionObserver {
  public:
   /// Follows the frame's first on_frame_sending().
   virtual void on_frame_captured(const CaptureReport& /*report*/) {}
+  /// Called at most once. The session goes on, but it ends with `error` in place of success.
+  virtual void on_device_error(const Error& /*error*/) {}
   /// Called on the audio thread, if there is one. The call can precede or follow `heard_at`.
   virtual void on_frame_played(const PlayoutReport& /*report*/) {}
 };

@@ -35,7 +35,8 @@ void PlayedTimeline::read_backing(BackingTrack& track, int64_t position,
     const auto part = samples.first(std::min<size_t>(samples.size(), kFrameSamples - offset));
     const Stamp stamp = get_stamp(position / kFrameSamples);
     if (stamp.is_recorded()) track.read_backing(stamp.get_position_samples() + offset, part);
-    for (float& sample : part) sample *= get_gain(static_cast<double>(position++));
+    for (float& sample : part)
+      sample = audio::sanitize_sample(sample) * get_gain(static_cast<double>(position++));
     samples = samples.subspan(part.size());
   }
 }

@@ -1,6 +1,14 @@
 #include "client/singer_path.h"
 
 namespace cuckoo::client {
+namespace {
+constexpr double kUnmuteRampSamples = audio::to_samples(10ms);
+}
+
+void SingerPath::append_input(std::span<const float> input) {
+  for (const float sample : input)
+    microphone_.append_samples(std::array{audio::sanitize_sample(sample)});
+}
 
 void SingerPath::render_block(const Timing& timing, const DeviceBlock& block,
                               std::span<float> output, std::span<SongPosition> positions) {
@@ -39,10 +47,11 @@ std::optional<CaptureReport> SingerPath::capture_frame(const Timing& timing,
   while (resample_input()) {
     frame_sample_count_ = 0;
     CaptureReport report = schedule_->finish_frame(timing, block, audio_report);
+    // A muted frame is encoded too, so that the encoder's overlap keeps no earlier input.
+    report.payload = encoder_.encode_frame(frame_);
     // After a jump of seconds, the stamps of the frames in flight are no longer known.
     if (is_muted_ || !played_timeline_.contains_tick(report.tick)) continue;
     report.stamp = played_timeline_.get_stamp(report.tick);
-    report.payload = encoder_.encode_frame(frame_);
     return report;
   }
   return std::nullopt;
@@ -54,12 +63,11 @@ bool SingerPath::resample_input() {
     const double index = schedule_->get_input_index(position);
     if (index >= microphone_.get_readable_end()) return false;
     unmuted_sample_count_ = is_muted_ ? 0 : std::min(unmuted_sample_count_ + 1, kFrameSamples);
-    const float unmute_gain =
-        song_clock::Gap{.end = audio::Interpolator::kTapCount}.get_gain(unmuted_sample_count_);
+    const float unmute_gain = audio::get_fade_gain(
+        (unmuted_sample_count_ - audio::Interpolator::kTapCount) / kUnmuteRampSamples);
     const float gain =
         unmute_gain * schedule_->get_input_gain(position) * played_timeline_.get_gain(position);
-    const float sample = gain * microphone_.read_sample(index);
-    frame_[frame_sample_count_] = std::isfinite(sample) ? sample : 0;
+    frame_[frame_sample_count_] = gain * microphone_.read_sample(index);
   }
   return true;
 }

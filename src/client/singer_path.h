@@ -17,7 +17,7 @@ class SingerPath {
       : backing_track_(backing_track), steers_clock_(steers_clock) {}
 
   /// Call for every block of the device, also before the client runs.
-  void append_input(std::span<const float> input) { microphone_.append_samples(input); }
+  void append_input(std::span<const float> input);
   /// Writes the backing track to `output`, and its song positions to `positions`.
   void render_block(const Timing& timing, const DeviceBlock& block, std::span<float> output,
                     std::span<SongPosition> positions);

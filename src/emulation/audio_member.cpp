@@ -19,6 +19,7 @@ class AudioMember final : public ClockedMember {
         client_(environment, options, audio_path_.get_mix_frame_sink()) {}
 
   session::Session& get_session() override { return client_.get_session(); }
+  void set_muted(bool is_muted) override { audio_path_.set_muted(is_muted); }
 
   void schedule_block(int64_t sample_index) {
     const client::DeviceBlock block = get_sound_card().get_block(sample_index);

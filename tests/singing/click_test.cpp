@@ -9,17 +9,6 @@ constexpr float kPeakAmplitude = 0.3F;
 /// -46 dBFS. Cutting the voice without a fade gives 30 times as much.
 constexpr float kMaxDiscontinuity = 0.005F;
 
-class SpeakerRecorder final : public emulation::RecordedPerformer {
- public:
-  using RecordedPerformer::RecordedPerformer;
-  void hear_block(std::span<const client::SongPosition> /*positions*/,
-                  std::span<const float> speaker, Time /*heard_at*/) override {
-    output.insert(output.end(), speaker.begin(), speaker.end());
-  }
-
-  std::vector<float> output;
-};
-
 /// A pure tone, which masks nothing, or the recording named by CUCKOO_VOICE_FILE.
 std::vector<float> load_voice() {
   const char* path = std::getenv("CUCKOO_VOICE_FILE");

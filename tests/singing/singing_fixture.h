@@ -37,6 +37,8 @@ class RecordingMember final : public client::ClientObserver, private DatagramSen
   /// Without samples, which are in `mix`.
   std::vector<client::PlayoutReport> playouts;
   emulation::MixRecording mix;
+  std::optional<Status> end_status;
+  std::vector<Error> device_errors;
   /// Made by this observer inside the audio callback.
   size_t own_allocation_count = 0;
 
@@ -44,11 +46,24 @@ class RecordingMember final : public client::ClientObserver, private DatagramSen
   void on_frame_captured(const client::CaptureReport& report) override;
   void on_frame_played(const client::PlayoutReport& report) override;
   void on_frame_saved(Stamp /*stamp*/) override { ++saved_frame_count; }
+  void on_device_error(const Error& error) override { device_errors.push_back(error); }
+  void on_ended(const Status& status) override { end_status = status; }
   void send_datagram(const SocketAddress& destination, ByteSpan datagram) override {
     socket_->send_datagram(destination, datagram);
   }
 
   simulator::Socket* socket_ = nullptr;
+};
+
+class SpeakerRecorder : public emulation::RecordedPerformer {
+ public:
+  using RecordedPerformer::RecordedPerformer;
+  void hear_block(std::span<const client::SongPosition> /*positions*/,
+                  std::span<const float> speaker, Time /*heard_at*/) override {
+    output.insert(output.end(), speaker.begin(), speaker.end());
+  }
+
+  std::vector<float> output;
 };
 
 struct PairQuality {

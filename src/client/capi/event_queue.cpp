@@ -57,6 +57,11 @@ std::optional<Status> EventQueue::wait_for_end(Duration timeout) {
   return end_status_;
 }
 
+Status EventQueue::get_device_status() {
+  const std::lock_guard lock(mutex_);
+  return device_status_;
+}
+
 CuckooStatus EventQueue::make_status(const session::Session& session,
                                      const session::AudioReport& audio_report, Time now) const {
   CuckooStatus status{.lead_ms = to_milliseconds(audio_report.lead),
@@ -94,6 +99,14 @@ void EventQueue::on_room_event(const pb::RoomEvent& event, const pb::RoomState& 
   copy_text(event.has_member() ? event.member().user_id() : event.command().user_id(),
             result.user_id);
   push_event(result);
+}
+
+void EventQueue::on_device_error(const Error& error) {
+  {
+    const std::lock_guard lock(mutex_);
+    device_status_ = error;
+  }
+  push_event({.type = CUCKOO_EVENT_DEVICE_ERROR, .result = get_result_code(error)});
 }
 
 void EventQueue::on_ended(const Status& status) {

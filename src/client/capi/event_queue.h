@@ -19,6 +19,8 @@ class EventQueue final : public client::ClientObserver {
   std::optional<CuckooEvent> wait_for_event(Duration timeout);
   /// Any thread. Returns how the session ended, or nullopt after `timeout`.
   std::optional<Status> wait_for_end(Duration timeout);
+  /// Any thread.
+  Status get_device_status();
 
   /// Network thread.
   [[nodiscard]] CuckooStatus make_status(const session::Session& session,
@@ -30,6 +32,7 @@ class EventQueue final : public client::ClientObserver {
   void on_clock_sample(const session::ClockSample& sample) override { clock_sample_ = sample; }
   void on_frame_saved(Stamp /*stamp*/) override { ++saved_frame_count_; }
   void on_frame_abandoned(Stamp /*stamp*/) override { ++abandoned_frame_count_; }
+  void on_device_error(const Error& error) override;
   void on_ended(const Status& status) override;
 
   void push_event(const CuckooEvent& event);
@@ -42,6 +45,7 @@ class EventQueue final : public client::ClientObserver {
   std::condition_variable changed_;
   std::deque<CuckooEvent> events_;
   std::optional<Status> end_status_;
+  Status device_status_;
 };
 
 }  // namespace cuckoo::capi

@@ -16,12 +16,21 @@ constexpr Duration kMaxJoinBackoff = 2s;
 constexpr Duration kMaxJoinBackoffWithoutEtcd = 8s;
 /// A first join is given up after this long. A resumption never is.
 constexpr Duration kFirstJoinTimeout = 15s;
+/// A member that a coordinator can still admit this long after its first join, but that has never
+/// heard from a mixer, has no UDP connectivity.
+constexpr Duration kFirstDatagramTimeout = 10s;
 /// Within this time the room still remembers a command's id.
 constexpr Duration kCommandRetryTimeout = 3s;
 constexpr Duration kCommandRetryInterval = 200ms;
 
 bool is_transient(const Error& error) {
   return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kUnknownOutcome;
+}
+
+Error make_blocked_udp_error() {
+  return {ErrorCode::kUnavailable,
+          "no UDP datagram has arrived from the room's mixers, although the HTTP API answers; "
+          "a firewall or NAT may block UDP, or the mixers' media addresses are unreachable"};
 }
 
 /// Membership and the room's state. MediaChannel does the rest.
@@ -113,6 +122,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
       if (session.expired() || has_ended_) co_return;
       if (grant) {
         apply_grant(*grant);
+        if (has_never_heard_mixer(kFirstDatagramTimeout)) end_session(make_blocked_udp_error());
       } else if (!should_retry_join(grant.error())) {
         end_session(state_.is_closed() || has_sent_leave_ ? Status() : grant.error());
       }
@@ -123,6 +133,12 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
  private:
   [[nodiscard]] bool has_joined() const { return member_.id() != 0; }
   [[nodiscard]] bool is_active() const { return has_joined() && !has_ended_; }
+
+  [[nodiscard]] bool has_never_heard_mixer(Duration min_time_since_join) const {
+    const Time now = scheduler_.now();
+    return has_joined() && now - joined_at_ > min_time_since_join &&
+           !media_.estimate_room_time(now);
+  }
 
   [[nodiscard]] bool needs_rejoin() const {
     return !has_sent_leave_ && (has_lost_room() || media_.has_primary_lost_etcd(scheduler_.now()));
@@ -154,6 +170,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
       return end_session(Error{ErrorCode::kInternal, "the join grant lacks member or member_key"});
     }
     const bool was_joined = has_joined();
+    if (!was_joined) joined_at_ = scheduler_.now();
     protocol::Key member_key;
     std::ranges::copy(as_byte_span(grant.member_key()), member_key.begin());
     // The key changes with the seat, and when the cluster's secret is rotated.
@@ -221,7 +238,8 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
   void end_session(const Status& status) {
     if (std::exchange(has_ended_, true)) return;
     media_.get_outbox().abandon_unwritable({});
-    observer_.on_ended(status);
+    const bool was_cut_off = status && has_never_heard_mixer(2 * kRejoinTimeout);
+    observer_.on_ended(was_cut_off ? make_blocked_udp_error() : status);
   }
 
   Scheduler& scheduler_;
@@ -230,6 +248,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
   SessionObserver& observer_;
   const uint64_t instance_id_;
   const Time created_at_;
+  Time joined_at_;
 
   pb::RoomState state_;
   pb::Member member_;

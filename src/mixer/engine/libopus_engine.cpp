@@ -16,8 +16,8 @@ constexpr int kInitialIntraFrames = 3;
 
 struct Channel {
   audio::Limiter limiter;
-  /// The gain at the end of the last frame.
-  float input_gain = 0;
+  /// The gain at the end of the last frame. Empty before the first, which may continue a stream.
+  std::optional<float> input_gain;
   bool is_contributing = false;
   int intra_frames_left = kInitialIntraFrames;
 };
@@ -66,16 +66,16 @@ class LibopusEngine final : public MixEngine {
     if (member.input_state == InputState::kPresent &&
         audio::decode_packet(decoder, member.input, samples)) {
       room.mixed_mask |= 1U << member_index;
-      if (!channel.is_contributing) channel.input_gain = member.gain;
       channel.is_contributing = true;
     } else {
       if (!is_absent) room.concealed_mask |= 1U << member_index;
       samples.fill(0);
+      if (is_absent && !channel.is_contributing) channel.input_gain = 0;
       if (!channel.is_contributing) return;
       audio::conceal_packet(decoder, samples);
     }
     const float gain = is_absent ? 0 : member.gain;
-    apply_input_gain(channel.input_gain, gain, samples);
+    apply_input_gain(channel.input_gain.value_or(gain), gain, samples);
     channel.input_gain = gain;
     if (is_absent) {
       opus_decoder_ctl(decoder, OPUS_RESET_STATE);

@@ -22,6 +22,9 @@ constexpr float kSingleVoiceCeiling = 2;
 
 struct MdctChannel {
   SpectralLimiter limiter;
+  /// The input's gain at the end of the last frame. Empty before the first, which may continue
+  /// another mixer's stream.
+  std::optional<float> input_gain;
   celt::MeanPowers mean_mix_powers;
   VoiceInput input;
 };
@@ -30,18 +33,37 @@ struct MdctChannel {
 struct BatchMember {
   MemberJob* job = nullptr;
   MdctChannel* channel = nullptr;
+  /// The gain at the start of the frame, from which it ramps to job->gain.
+  float start_gain = 1;
   /// The room's voices to sum for this member. 0 if the output needs no encoding.
   unsigned voice_mask = 0;
   /// An earlier member whose output this one shares.
   const MemberJob* output_source = nullptr;
   /// The member's voice, and later its mix.
   VoiceInput::Spectra* spectra = nullptr;
+
+  [[nodiscard]] bool is_ramping() const { return start_gain != job->gain; }
+  [[nodiscard]] float get_max_gain() const { return std::max(start_gain, job->gain); }
+  /// The factor of the voice's spectrum in a mix. A ramp is applied to the spectrum itself.
+  [[nodiscard]] float get_mix_gain() const { return is_ramping() ? 1 : job->gain; }
 };
 using BatchRoom = std::span<BatchMember>;
 
 void set_output(MemberJob& job, ByteSpan packet) {
   std::copy(packet.begin(), packet.end(), job.output.begin());
   job.output_size = packet.size();
+}
+
+/// The gain is constant within each overlap, so aliasing still cancels with the adjacent frames.
+void ramp_spectrum_gain(float start_gain, float end_gain, celt::Spectrum& spectrum) {
+  constexpr float kRampSamples = kFrameSamples - celt::kOverlapSamples;
+  alignas(64) std::array<float, kFrameSamples> samples;
+  celt::transform_to_samples(spectrum, samples.data());
+  for (int i = 0; i < kFrameSamples; ++i) {
+    const float progress = static_cast<float>(i - celt::kHalfOverlapSamples) / kRampSamples;
+    samples[i] *= start_gain + (end_gain - start_gain) * std::clamp(progress, 0.0F, 1.0F);
+  }
+  celt::transform_to_spectrum(samples.data(), spectrum);
 }
 
 class MdctEngine final : public MixEngine {
@@ -53,7 +75,7 @@ class MdctEngine final : public MixEngine {
     const std::optional<ChannelId> id = pool_.acquire_id();
     if (id)
       new (channels_.get_slot<MdctChannel>(*id))
-          MdctChannel{{}, {}, VoiceInput(fallback_decoders_)};
+          MdctChannel{{}, {}, {}, VoiceInput(fallback_decoders_)};
     return id;
   }
 
@@ -126,6 +148,9 @@ class MdctEngine final : public MixEngine {
         job.concealed_mask |= 1U << i;
       }
       fallback_count += input.has_fallback_decoder();
+      std::optional<float>& gain = room[i].channel->input_gain;
+      room[i].start_gain = gain.value_or(room[i].job->gain);
+      gain = input.is_fading_out() ? 0 : room[i].job->gain;
     }
   }
 
@@ -145,7 +170,8 @@ class MdctEngine final : public MixEngine {
     }
     if (!std::has_single_bit(heard_mask) || member.channel->limiter.is_attenuating()) return false;
     const BatchMember& singer = room[std::countr_zero(heard_mask)];
-    if (!singer.channel->input.is_forwardable() || singer.job->gain != 1) return false;
+    if (!singer.channel->input.is_forwardable() || singer.job->gain != 1 || singer.is_ramping())
+      return false;
     set_output(*member.job, singer.job->input);
     return true;
   }
@@ -154,7 +180,8 @@ class MdctEngine final : public MixEngine {
   void plan_outputs(BatchRoom room) {
     unsigned audible_mask = 0;
     for (size_t i = 0; i < room.size(); ++i) {
-      audible_mask |= unsigned{room[i].channel->input.is_audible() && room[i].job->gain > 0} << i;
+      audible_mask |= unsigned{room[i].channel->input.is_audible() && room[i].get_max_gain() > 0}
+                      << i;
     }
     for (size_t i = 0; i < room.size(); ++i) {
       const unsigned heard_mask = audible_mask & ~(1U << i);
@@ -179,7 +206,9 @@ class MdctEngine final : public MixEngine {
       prefetch_waveform(&room[i] + 1);
       room[i].channel->input.finish_frame(*room[i].spectra);
       if ((summed_mask >> i & 1) == 0) continue;
-      celt::add_spectra(*partial_sum, room[i].spectra->current, room[i].job->gain, room_sum_);
+      celt::Spectrum& voice = room[i].spectra->current;
+      if (room[i].is_ramping()) ramp_spectrum_gain(room[i].start_gain, room[i].job->gain, voice);
+      celt::add_spectra(*partial_sum, voice, room[i].get_mix_gain(), room_sum_);
       partial_sum = &room_sum_;
     }
     has_room_samples_ = false;
@@ -206,9 +235,9 @@ class MdctEngine final : public MixEngine {
 
   void queue_mix(BatchRoom room, BatchMember& member, bool is_listener) {
     celt::Spectrum& mix = member.spectra->current;
-    celt::add_spectra(room_sum_, is_listener ? silence_ : mix, -member.job->gain, mix);
+    celt::add_spectra(room_sum_, is_listener ? silence_ : mix, -member.get_mix_gain(), mix);
     const bool is_single_voice = std::has_single_bit(member.voice_mask) &&
-                                 room[std::countr_zero(member.voice_mask)].job->gain <= 1;
+                                 room[std::countr_zero(member.voice_mask)].get_max_gain() <= 1;
     const float gain = member.channel->limiter.update_gain(
         is_single_voice ? kSingleVoiceCeiling : audio::kPeakCeiling, mix,
         [&] { return measure_mix_peak(member, is_listener); });
@@ -220,7 +249,7 @@ class MdctEngine final : public MixEngine {
   /// Singers whose samples exist already share one transform of the room's sum.
   float measure_mix_peak(const BatchMember& member, bool is_listener) {
     const auto own_samples = member.channel->input.get_samples();
-    if (is_listener || !own_samples) {
+    if (is_listener || !own_samples || member.is_ramping()) {
       alignas(64) std::array<float, kFrameSamples> samples;
       celt::transform_to_samples(member.spectra->current, samples.data());
       return celt::find_output_peak(samples, samples, 0);

@@ -27,7 +27,8 @@ TEST(MdctEngine, SwitchingBetweenForwardingAndEncodingIsSeamless) {
   TestRoom room(EngineKind::kMdct, synthesize_tones(2));
   for (size_t frame = 0; frame < kTestFrames; ++frame) {
     const bool is_forwarded = frame % 3 == 0;
-    room.get_member(1).gain = is_forwarded ? 1 : 0.9999F;
+    // The frame in which the gain returns to 1 is encoded too, with its ramp.
+    room.get_member(1).gain = frame % 3 == 1 ? 0.9999F : 1;
     room.mix_until(frame + 1);
     EXPECT_EQ(room.get_downlink(0)[frame] == room.get_uplink(1)[frame], is_forwarded);
   }

@@ -29,7 +29,7 @@ struct MemberJob {
   ChannelId channel = 0;
   InputState input_state = InputState::kAbsent;
   ByteSpan input;
-  /// The linear gain of `input` in the other members' mixes. It may change between frames.
+  /// The linear gain of `input` in the other members' mixes. A change is ramped over one frame.
   float gain = 1;
   /// Result: one Opus packet with the mix of all other members.
   std::array<uint8_t, kMaxPayloadBytes> output;

@@ -144,6 +144,26 @@ TEST_P(MixEngineTest, MutedSingerFadesOutAndReturnsWithoutClicks) {
   EXPECT_LT(audio::measure_discontinuity(get_frames(heard, 5, 24)), kClickThreshold);
 }
 
+TEST_P(MixEngineTest, UnmutingAndGainChangesFollowARamp) {
+  const Samples tone = audio::synthesize_tone(443, kTestFrames * kFrameSamples, kToneAmplitude);
+  TestRoom room(GetParam(), {Samples(tone.size()), tone});
+  size_t frame_count = 10;
+  for (const float gain : {0.1F, 1.0F, 0.0F, 2.0F, 1.0F}) {
+    room.mix_until(frame_count += 5);
+    room.get_member(1).gain = gain;
+  }
+  for (const InputState state : {InputState::kAbsent, InputState::kPresent}) {
+    room.mix_until(frame_count += 5);
+    room.get_member(1).input_state = state;
+  }
+  room.mix_until(frame_count + 10);
+  const Samples heard = room.decode_output(0);
+  // Without a ramp, the overlap of two frames changes the level by all of the step in 2.5 ms.
+  EXPECT_LT(audio::measure_envelope_step(get_frames(heard, 5, frame_count), 443),
+            0.4 * kToneAmplitude);
+  EXPECT_GT(room.measure_snr_db(0, frame_count + 2, 5), 20);
+}
+
 TEST_P(MixEngineTest, DoesNotAllocateAfterConstruction) {
   const Samples voice = synthesize_voices(1, 0.9F)[0];
   std::vector<Stream> uplinks = {

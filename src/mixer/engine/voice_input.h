@@ -30,6 +30,8 @@ class VoiceInput {
   void finish_frame(Spectra& spectra);
 
   [[nodiscard]] bool is_audible() const { return source_ != Source::kNone || fallback_id_; }
+  /// Whether the voice is silent at the end of this frame, because it is absent or long lost.
+  [[nodiscard]] bool is_fading_out() const { return is_fading_out_; }
   /// Whether the packet decodes correctly as part of another stream.
   [[nodiscard]] bool is_forwardable() const {
     return source_ == Source::kFrame && frames_[frame_index_].is_intra;

@@ -1,0 +1,34 @@
+#include "client/sample_rate_monitor.h"
+
+#include <gtest/gtest.h>
+
+#include <functional>
+
+namespace cuckoo::client {
+namespace {
+
+/// Returns the first rate that is reported in a minute of 5 ms callbacks, or 0.
+double run_device(double rate_hz, const std::function<Duration(int)>& get_delay) {
+  SampleRateMonitor monitor;
+  for (int block = 0; block < 12'000; ++block) {
+    const Time time = Time(from_seconds(block * 240 / rate_hz)) + get_delay(block);
+    if (const auto rate = monitor.record_callback(time, int64_t{block} * 240)) return *rate;
+  }
+  return 0;
+}
+
+TEST(SampleRateMonitorTest, ReportsOnlyARateOutsideTheSteeringRange) {
+  const auto get_jitter = [](int block) { return block % 7 * 20us; };
+  for (const double rate_hz : {16'000, 44'100, 47'950, 48'050, 96'000})
+    EXPECT_NEAR(run_device(rate_hz, get_jitter), rate_hz, 2);
+  for (const double rate_hz : {47'976, 48'000, 48'024})
+    EXPECT_EQ(run_device(rate_hz, get_jitter), 0);
+}
+
+TEST(SampleRateMonitorTest, IgnoresStopsAndOccasionalMissedCallbacks) {
+  EXPECT_EQ(run_device(kSampleRate, [](int block) { return block / 3000 * 20s; }), 0);
+  EXPECT_EQ(run_device(kSampleRate, [](int block) { return block / 400 * 20ms; }), 0);
+}
+
+}  // namespace
+}  // namespace cuckoo::client

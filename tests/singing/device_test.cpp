@@ -1,0 +1,116 @@
+#include <gmock/gmock.h>
+
+#include "audio/analysis.h"
+#include "audio/limiter.h"
+#include "tests/singing/singing_fixture.h"
+
+namespace cuckoo::test {
+namespace {
+
+using testing::HasSubstr;
+using Samples = std::vector<float>;
+
+constexpr double kToneHz = 443;
+
+class DeviceTest : public SingingFixture {
+ protected:
+  const SpeakerRecorder& add_singer(Samples voice, Samples backing) {
+    const auto speaker = std::make_shared<SpeakerRecorder>(std::move(voice), std::move(backing));
+    add_member({.performer = speaker});
+    return *speaker;
+  }
+
+  static Samples make_tone(float amplitude, double frequency_hz = kToneHz) {
+    return audio::synthesize_tone(frequency_hz, 20 * kSampleRate, amplitude);
+  }
+};
+
+TEST_F(DeviceTest, MutingAndUnmutingTheMicrophoneFollowARamp) {
+  constexpr float kAmplitude = 0.25F;
+  add_singer(make_tone(kAmplitude), {});
+  const SpeakerRecorder& speaker = add_singer({}, {});
+  start_song();
+  cluster.run_for(2s);
+  const size_t start_index = speaker.output.size();
+  // The changes fall on each part of a frame.
+  for (int index = 0; index < 20; ++index) {
+    members[0].member->set_muted(index % 2 == 0);
+    cluster.run_for(703ms);
+    const float level = std::ranges::max(std::span(speaker.output).last(kFrameSamples));
+    EXPECT_NEAR(level, index % 2 == 0 ? 0 : kAmplitude, 0.03);
+  }
+  EXPECT_LT(audio::measure_envelope_step(std::span(speaker.output).subspan(start_index), kToneHz),
+            kAmplitude / 2);
+}
+
+TEST_F(DeviceTest, ALoudBackingTrackAndALoudMixAreNotClipped) {
+  add_singer(make_tone(0.9F), {});
+  const SpeakerRecorder& speaker = add_singer({}, make_tone(1, 100));
+  start_song();
+  cluster.run_for(5s);
+  const auto is_above = [](float level) {
+    return [level](float sample) { return std::abs(sample) > level; };
+  };
+  constexpr float kCeiling = audio::OutputLimiter::kCeiling;
+  EXPECT_EQ(std::ranges::count_if(speaker.output, is_above(kCeiling + 1e-4F)), 0);
+  const auto steady_output = std::span(speaker.output).last(3 * kSampleRate);
+  EXPECT_EQ(std::ranges::count_if(steady_output, is_above(kCeiling - 1e-3F)), 0);
+  EXPECT_GT(std::ranges::max(steady_output), 0.8);
+}
+
+TEST_F(DeviceTest, OneBadBufferDoesNotAffectLaterAudio) {
+  Samples tone = make_tone(0.25F);
+  const std::array bad_values = {1e30F, NAN, -INFINITY, 32767.0F};
+  for (size_t index = 0; index < bad_values.size(); ++index)
+    std::fill_n(&tone[kSampleRate + index * 2000], 480, bad_values[index]);
+  const SpeakerRecorder& own_speaker = add_singer(tone, tone);
+  const SpeakerRecorder& other_speaker = add_singer({}, {});
+  start_song();
+  cluster.run_for(3s);
+  for (const SpeakerRecorder* speaker : {&own_speaker, &other_speaker}) {
+    EXPECT_TRUE(
+        std::ranges::all_of(speaker->output, [](float sample) { return std::abs(sample) < 1; }));
+    EXPECT_NEAR(std::ranges::max(std::span(speaker->output).last(kSampleRate / 10)), 0.25, 0.02);
+  }
+}
+
+// The members of these tests do not play every tick.
+class BrokenDeviceTest : public SingingFixture {
+ protected:
+  void TearDown() override { cluster.simulation.world.kill_all(); }
+};
+
+TEST_F(BrokenDeviceTest, ASampleRateThatCannotBeFollowedIsAnError) {
+  for (const double skew_ppm : {(44'100.0 / kSampleRate - 1) * 1e6, 500.0}) {
+    add_member({.sound_card = {.skew_ppm = skew_ppm},
+                .performer = std::make_shared<emulation::Performer>()});
+  }
+  start_song();
+  cluster.run_for(25s);
+  for (RecordingMember& member : members) member.member->get_session().leave_room();
+  cluster.run_for(3s);
+  ASSERT_EQ(members[0].device_errors.size(), 1);
+  EXPECT_THAT(members[0].device_errors[0].message, HasSubstr("44100 Hz"));
+  EXPECT_TRUE(members[0].end_status.value().has_error(ErrorCode::kInvalidArgument));
+  EXPECT_EQ(members[0].saved_frame_count, members[0].recorded_frame_count);
+  EXPECT_TRUE(members[1].end_status.value());
+}
+
+TEST_F(BrokenDeviceTest, BlockedUdpIsAnErrorWhetherOrNotTheMemberLeaves) {
+  add_member({.link = {.loss_percent = 100}});
+  add_member({.link = {.loss_percent = 100}});
+  add_member({});
+  start_song();
+  cluster.run_for(2s);
+  members[1].member->get_session().leave_room();
+  members[2].link.set_profile({.loss_percent = 100});
+  cluster.run_for(12s);
+  for (const size_t index : {0, 1}) {
+    ASSERT_TRUE(members[index].end_status && !*members[index].end_status) << index;
+    EXPECT_THAT(members[index].end_status->error().message, HasSubstr("UDP"));
+  }
+  EXPECT_FALSE(members[2].end_status);
+}
+
+}  // namespace
+}  // namespace cuckoo::test
