@@ -18,6 +18,17 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{node_id}:
+    delete:
+      operationId: retire_node
+      summary: Remove a node that is down from the status; drain a store first
+      parameters:
+        - $ref: "#/components/parameters/NodeId"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/nodes/{node_id}/drain:
     post:
       operationId: drain_node
@@ -481,21 +492,25 @@ components:
         payload: {type: string, contentEncoding: base64, description: An Opus packet.}
     ClusterStatus:
       type: object
-      required: [nodes, seat_capacity, reserved_seats, room_count, member_count, takeover_count]
+      required: [nodes, seat_capacity, reserved_seats, room_count, member_count, takeover_count,
+                 unreachable_room_count, refusal_reason, is_stale]
       properties:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         seat_capacity: {type: integer}
         reserved_seats: {type: integer}
         room_count: {type: integer}
         member_count: {type: integer}
-        takeover_count: {type: integer, format: int64}
+        takeover_count: {type: integer, format: int64, description: Since the cluster was created.}
+        unreachable_room_count: {type: integer, description: Rooms whose primary does not answer.}
+        refusal_reason: {type: string, description: Not empty while a room of 8 seats is refused.}
+        is_stale: {type: boolean, description: The coordinator cannot reach etcd.}
     Node:
       type: object
       required: [id, role, pid, state, rack, address]
       properties:
         id: {type: string}
         role: {$ref: "#/components/schemas/NodeRole"}
-        pid: {type: integer}
+        pid: {type: integer, description: Of the last run if the node is down.}
         state: {$ref: "#/components/schemas/NodeState"}
         rack: {type: string}
         address: {type: string}
@@ -506,11 +521,11 @@ components:
       enum: [mixer, store, coordinator]
     NodeState:
       type: string
-      enum: [up, draining, drained, unreachable, catching_up]
+      enum: [up, draining, drained, unreachable, catching_up, down]
     MixerLoad:
       type: object
       required: [seat_capacity, reserved_seats, room_count, member_count, standby_room_count,
-                 takeover_count, refusal_reason, thread_count, thread_seat_limit]
+                 takeover_count, refusal_reason, thread_count, thread_seat_limit, max_room_seats]
       properties:
         seat_capacity: {type: integer, description: Excludes the failover reserve.}
         reserved_seats: {type: integer}
@@ -521,6 +536,7 @@ components:
         refusal_reason: {type: string, description: Not empty while admission is closed.}
         thread_count: {type: integer}
         thread_seat_limit: {type: integer}
+        max_room_seats: {type: integer, description: Of the largest room that fits now.}
     StoreUsage:
       type: object
       required: [group_count, free_bytes, capacity_bytes, incomplete_take_count]
@@ -540,7 +556,7 @@ components:
       enum: [balanced, low_latency, smooth]
     Room:
       type: object
-      required: [room_id, sequence, primary, standbys, playback, is_closed, members]
+      required: [room_id, sequence, primary, standbys, playback, is_closed, members, is_reachable]
       properties:
         room_id: {$ref: "#/components/schemas/Id"}
         sequence: {type: integer, description: Of the last applied command.}
@@ -554,6 +570,7 @@ components:
         members: {type: array, items: {$ref: "#/components/schemas/RoomMember"}}
         frame_index: {type: integer, description: The song position in 20 ms frames.}
         deadline_us: {type: integer, description: From a frame's end to its mix.}
+        is_reachable: {type: boolean, description: False while the primary does not answer.}
     RoomSettings:
       type: object
       required: [seat_count, preset, only_hosts_command]
@@ -597,7 +614,7 @@ components:
         drift_ppm: {type: integer}
         mixed_frames: {type: integer}
         concealed_frames: {type: integer, description: Missed the mix; late or lost.}
-        late_frames: {type: integer}
+        late_frames: {type: integer, description: The first copy arrived after the deadline.}
         playout_concealed_frames: {type: integer}
         longest_gap_ms: {type: integer}
     RoomPage:
@@ -805,6 +822,7 @@ components:
         is_complete:
           type: boolean
           description: Every run of the app has declared what it captured, and the stem has it all.
+        is_name_public: {type: boolean, description: The ticket gave the name.}
         link: {$ref: "#/components/schemas/LinkReport"}
         declarations: {type: array, items: {$ref: "#/components/schemas/CaptureDeclaration"}}
         windows: {type: array, items: {$ref: "#/components/schemas/CaptureWindow"}}

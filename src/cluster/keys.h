@@ -12,11 +12,17 @@ inline const std::string kKeyPrefix = "/cuckoo/v1/";
 inline const std::string kHistoryIdKey = kKeyPrefix + "history_id";
 /// pb::NodeRecord by node id.
 inline const std::string kNodePrefix = kKeyPrefix + "nodes/";
+/// The last pb::NodeRecord of every node that has not been retired, by node id. It has no lease.
+inline const std::string kRosterPrefix = kKeyPrefix + "roster/";
+/// pb::TakeoverTotals.
+inline const std::string kTakeoverTotalsKey = kKeyPrefix + "takeover_totals";
 /// pb::RoomRecord by room id.
 inline const std::string kRoomPrefix = kKeyPrefix + "rooms/";
 /// Exists from the choice of a take's new revision until that is readable, and its deletion is the
 /// revision's event. It lies under kRoomPrefix so that one watch orders all events.
 inline const std::string kRevisionPrefix = kRoomPrefix + "revisions/";
+/// Briefly holds the id of an erased user. Its prefix orders it with the rooms' events.
+inline const std::string kErasureKey = kRoomPrefix + "erasure";
 
 inline std::string get_revision_key(TakeId take_id, uint32_t revision) {
   return kRevisionPrefix + format_take_id(take_id) + "/" + std::to_string(revision);

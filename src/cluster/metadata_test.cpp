@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "cluster/keys.h"
 #include "cluster/node_directory.h"
 #include "harness/simulator/simulation.h"
 
@@ -78,6 +79,14 @@ TEST_F(NodeDirectoryTest, RegistersAgainAfterItsLeaseExpired) {
   subject.node.process.resume();
   simulation.world.run_for(2s);
   EXPECT_NE(find_subject(), nullptr);
+}
+
+TEST_F(NodeDirectoryTest, KeepsARunningNodeWhoseRecordIsDeleted) {
+  ASSERT_TRUE(simulation.etcd.get_key_space().commit({.deletes = {kNodePrefix + "subject"}}));
+  for (int step = 0; step < 300; ++step) {
+    simulation.world.run_for(10ms);
+    ASSERT_NE(find_subject(), nullptr) << step;
+  }
 }
 
 TEST_F(NodeDirectoryTest, ResumedProcessDoesNotDisplaceItsReplacement) {

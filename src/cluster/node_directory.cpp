@@ -4,10 +4,11 @@
 #include "base/text.h"
 #include "cluster/keys.h"
 #include "cluster/member_selector.h"
+#include "cluster/node_directory.pb.h"
 
 namespace cuckoo::cluster {
 namespace {
-constexpr Duration kLeaseTimeToLive = 5s;
+constexpr Duration kLeaseTimeToLive = 4s;
 constexpr Duration kRenewalRetryDelay = 62500us;
 
 Duration get_renewal_interval(size_t node_count) {
@@ -19,6 +20,12 @@ Duration get_connection_timeout(size_t node_count) {
   return 200ms + 3 * get_slow_call_threshold(node_count);
 }
 
+/// Outlasts a renewal interval and a new registration. An etcd leader that resumes from a pause
+/// revokes leases that its successor has been renewing (docs/etcd.md).
+Duration get_removal_delay(size_t node_count) {
+  return 400ms + 4 * get_slow_call_threshold(node_count);
+}
+
 }  // namespace
 
 NodeDirectory::NodeDirectory(Environment environment, pb::NodeRecord self)
@@ -27,6 +34,8 @@ NodeDirectory::NodeDirectory(Environment environment, pb::NodeRecord self)
       mirror_(environment, kNodePrefix, std::bind_front(&NodeDirectory::apply_events, this)) {
   self_.set_incarnation(environment_.random());
   nodes_[self_.id()] = self_;
+  environment_.transport.set_handler<pb::PingRequest>(
+      [](const pb::PingRequest& request) { return make_ready_future(Result(request)); });
   maintain_registration();
 }
 
@@ -68,10 +77,26 @@ Detached NodeDirectory::maintain_registration() {
     was_reachable = static_cast<bool>(status);
     if (status) {
       connected_until_ = environment_.scheduler.now() + get_connection_timeout(nodes_.size());
+      remove_unregistered_nodes();
       if (is_record_stale()) co_await publish_record();
+    } else {
+      last_failure_time_ = environment_.scheduler.now();
     }
     co_await environment_.scheduler.sleep_for(status ? get_renewal_delay() : kRenewalRetryDelay);
   }
+}
+
+// The delay restarts whenever this node could not have registered either.
+void NodeDirectory::remove_unregistered_nodes() {
+  const Time cutoff = environment_.scheduler.now() - get_removal_delay(nodes_.size());
+  if (std::max(last_failure_time_, lease_grant_time_) > cutoff) return;
+  std::erase_if(deletion_times_, [&](const auto& entry) {
+    if (entry.second > cutoff) return false;
+    nodes_.erase(entry.first);
+    registration_revisions_.erase(entry.first);
+    ++version_;
+    return true;
+  });
 }
 
 // Groups of nodes renew at the same wall time, because waking etcd costs more than a renewal does.
@@ -112,6 +137,7 @@ bool NodeDirectory::is_record_stale() const {
 Future<> NodeDirectory::publish_record() {
   Transaction transaction;
   transaction.puts.push_back({kNodePrefix + self_.id(), self_.SerializeAsString(), lease_id_});
+  transaction.puts.push_back({kRosterPrefix + self_.id(), self_.SerializeAsString()});
   const Result<Revision> revision = co_await environment_.key_value_store.commit(transaction);
   if (revision) has_registered_ = true;
   co_return Unit();
@@ -128,7 +154,7 @@ void NodeDirectory::apply_events(const std::vector<WatchEvent>& events) {
     }
     if (record && (node_id != self_.id() || record->incarnation() == self_.incarnation())) {
       registration_revisions_[node_id] = event.entry.revision;
-    } else {
+    } else if (node_id == self_.id()) {
       registration_revisions_.erase(node_id);
     }
     if (node_id == self_.id()) {
@@ -139,8 +165,9 @@ void NodeDirectory::apply_events(const std::vector<WatchEvent>& events) {
     } else if (record) {
       nodes_[node_id] = *record;
       last_rpc_addresses_[node_id] = record->rpc_address();
+      deletion_times_.erase(node_id);
     } else {
-      nodes_.erase(node_id);
+      deletion_times_.try_emplace(node_id, environment_.scheduler.now());
     }
   }
 }

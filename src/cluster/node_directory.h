@@ -8,8 +8,8 @@
 
 namespace cuckoo::cluster {
 
-/// Keeps this node registered under a lease, and mirrors the registered nodes. While etcd is
-/// unreachable the last known nodes stay listed.
+/// Keeps this node registered under a lease, and mirrors the registered nodes. A node that loses
+/// its lease stays listed for long enough to register again, and while etcd is unreachable.
 class NodeDirectory {
  public:
   /// Fills in self.incarnation and starts at once.
@@ -41,6 +41,7 @@ class NodeDirectory {
   [[nodiscard]] Duration get_renewal_delay() const;
   Future<Status> refresh_lease();
   Future<> publish_record();
+  void remove_unregistered_nodes();
   [[nodiscard]] bool is_record_stale() const;
   void apply_events(const std::vector<WatchEvent>& events);
 
@@ -49,12 +50,15 @@ class NodeDirectory {
   std::map<std::string, pb::NodeRecord> nodes_;
   std::map<std::string, Revision> registration_revisions_;
   std::map<std::string, std::string> last_rpc_addresses_;
+  /// Of the listed nodes whose record is deleted.
+  std::map<std::string, Time> deletion_times_;
   /// What etcd holds under this node's id.
   std::optional<pb::NodeRecord> registered_record_;
   uint64_t version_ = 0;
   LeaseId lease_id_ = 0;
   Time lease_grant_time_ = environment_.scheduler.now();
   Time connected_until_ = Time::min();
+  Time last_failure_time_ = Time::min();
   bool has_registered_ = false;
   PrefixMirror mirror_;
 };

@@ -36,7 +36,7 @@ class CoordinatorService final : public Coordinator {
         room_router_(environment, monitor_, locator_, recovery_),
         take_reader_(environment.scheduler, environment.key_value_store, *store_),
         cluster_api_(environment, directory, monitor_, index_, *store_),
-        room_api_(environment, authenticator_, admission_, room_router_, index_, feed_),
+        room_api_(environment, authenticator_, admission_, room_router_, index_, monitor_, feed_),
         take_api_(environment.scheduler, directory, authenticator_, index_, *store_, take_reader_),
         download_api_(environment.scheduler, take_reader_, std::move(options.render_workers)),
         upload_api_(environment.scheduler, take_reader_, *store_),

@@ -22,6 +22,9 @@ class TestMixer : public TestNode {
       load.set_seat_capacity(seat_capacity);
       load.set_reserved_seats(count_reserved_seats());
       load.set_room_count(room_seats.size());
+      load.set_max_room_seats(
+          std::clamp<int>(seat_capacity - count_reserved_seats(), 0, kMaxSeats));
+      load.set_takeover_count(takeover_count);
       return make_ready_future<Result<pb::MixerLoad>>(load);
     });
     node.transport.set_handler<pb::DrainMixerRequest>([this](const auto&) {
@@ -59,6 +62,7 @@ class TestMixer : public TestNode {
   }
 
   uint32_t seat_capacity;
+  uint64_t takeover_count = 0;
   size_t load_request_count = 0;
   std::map<RoomId, uint32_t> room_seats;
   std::optional<Duration> recovered_room_time;

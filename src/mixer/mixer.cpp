@@ -199,6 +199,9 @@ class MixerNode final : public Mixer {
       load.set_takeover_count(load.takeover_count() + counters.takeovers);
     }
     load.set_refusal_reason(rooms_.get_refusal_reason());
+    int max_room_seats = kMaxSeats;
+    while (max_room_seats > 0 && !planner_.choose_thread(max_room_seats)) --max_room_seats;
+    load.set_max_room_seats(max_room_seats);
     load.set_thread_count(threads_.size());
     load.set_thread_seat_limit(options_.thread_seat_limit);
     return load;

@@ -1,6 +1,8 @@
 """Holds a real cluster to docs/openapi.yaml."""
 
 import io
+import os
+import signal
 import unittest
 import urllib.parse
 import wave
@@ -30,6 +32,7 @@ class ApiTest(unittest.TestCase):
         self.call_api("send_command", {"kind": "close"}, room_id=self.room_id)
         self.check_events(cursor)
         self.check_erasure()
+        self.check_retirement()
         self.assertEqual(self.cluster.succeeded_operations, set(OPERATIONS))
 
     def record_take(self) -> None:
@@ -188,6 +191,16 @@ class ApiTest(unittest.TestCase):
         self.assertEqual(self.call_api("read_frames", **stems[0], **positions), expected_page)
         self.call_api("delete_take", take_id=self.take_id)
         self.assertEqual(self.cluster.call_operation("get_mix", take_id=self.take_id).status, 404)
+
+    def check_retirement(self) -> None:
+        def list_mixers() -> list[Any]:
+            return [node for node in self.call_api("get_status")["nodes"] if node["role"] == "mixer"]
+
+        mixer, *other_mixers = list_mixers()
+        os.kill(mixer["pid"], signal.SIGKILL)
+        wait_until(lambda: list_mixers()[0]["state"] == "down")
+        self.call_api("retire_node", node_id=mixer["id"])
+        self.assertEqual(len(list_mixers()), len(other_mixers))
 
 
 if __name__ == "__main__":

@@ -1,4 +1,5 @@
 #include <CLI/CLI.hpp>
+#include <algorithm>
 
 #include "app/cli/api_connection.h"
 #include "app/cli/commands.h"
@@ -24,12 +25,21 @@ std::string describe_node_load(const api::Node& node) {
 void print_cluster_status(const api::ClusterStatus& status) {
   Table rows = {{"ROLE", "ID", "PID", "STATE", "RACK", "LOAD"}};
   for (const api::Node& node : status.nodes()) {
-    rows.push_back({api::format_enum(node.role()), node.id(), std::to_string(node.pid()),
+    rows.push_back({api::format_enum(node.role()), node.id(),
+                    node.state() == api::NODE_STATE_DOWN ? "-" : std::to_string(node.pid()),
                     api::format_enum(node.state()), node.rack(), describe_node_load(node)});
   }
   print_table(rows);
-  fmt::print("\nrooms: {}, members: {}, seats reserved: {} of {}\n", status.room_count(),
-             status.member_count(), status.reserved_seats(), status.seat_capacity());
+  fmt::print(
+      "\nnodes up: {} of {}, rooms: {}, members: {}, seats reserved: {} of {}, failovers: {}\n",
+      std::ranges::count(status.nodes(), api::NODE_STATE_UP, &api::Node::state),
+      status.nodes_size(), status.room_count(), status.member_count(), status.reserved_seats(),
+      status.seat_capacity(), status.takeover_count());
+  if (status.is_stale()) fmt::print("not up to date: the coordinator cannot reach etcd\n");
+  if (status.unreachable_room_count() != 0)
+    fmt::print("rooms whose mixer does not answer: {}\n", status.unreachable_room_count());
+  if (!status.refusal_reason().empty())
+    fmt::print("new rooms are refused: {}\n", status.refusal_reason());
 }
 
 struct DrainArguments {
@@ -81,6 +91,13 @@ void register_api_commands(CLI::App& app, Context& context) {
       ->capture_default_str();
   set_api_action(drain, context, [arguments](const ApiConnection& connection) {
     return wait_until_drained(connection, *arguments);
+  });
+  CLI::App& retire = *node.add_subcommand("retire", "Remove a node that is down from the status");
+  retire.add_option("node", arguments->node_id, "An id from `cuckoo status`")->required();
+  set_api_action(retire, context, [arguments](const ApiConnection& connection) {
+    return connection.print_reply(
+        connection.client.retire_node(arguments->node_id),
+        [](const api::Node& retired) { fmt::print("{} is retired\n", retired.id()); });
   });
 }
 

@@ -131,6 +131,7 @@ Future<Result<std::string>> obtain_ticket(api_client::ApiClient api, RoomId room
   if (!options.ticket.empty()) co_return options.ticket;
   api::NewTicket request;
   request.set_user_id(options.name);
+  request.set_name(options.name);
   request.set_role(options.is_singer ? pb::ROLE_SINGER : pb::ROLE_LISTENER);
   const Result<api::Ticket> reply = co_await api.create_ticket(room_id, request);
   if (!reply) co_return reply.error();

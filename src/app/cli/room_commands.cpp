@@ -29,6 +29,10 @@ void add_enum_option(CLI::App& command, const std::string& name, const std::stri
       ->check(CLI::IsMember(values));
 }
 
+std::string describe_primary(const api::Room& room) {
+  return room.primary() + (room.is_reachable() ? "" : " (unreachable)");
+}
+
 void print_room(const api::Room& room) {
   print_table({
       {"room", format_room_id(room.room_id()) + (room.is_closed() ? " (closed)" : "")},
@@ -38,7 +42,7 @@ void print_room(const api::Room& room) {
       {"take", room.has_take_id() ? room.take_id() : "none"},
       {"song", room.has_song() ? quote_text(room.song().id()) : "none"},
       {"seats", fmt::format("{} of {} taken", room.members_size(), room.settings().seat_count())},
-      {"primary", room.primary()},
+      {"primary", describe_primary(room)},
       {"standbys", fmt::to_string(fmt::join(room.standbys(), ", "))},
   });
   if (room.members().empty()) return;
@@ -61,7 +65,7 @@ void print_room_list(const std::vector<api::Room>& rooms) {
     rows.push_back({format_room_id(room.room_id()),
                     room.is_closed() ? "closed" : api::format_enum(room.playback()),
                     fmt::format("{}/{}", room.members_size(), room.settings().seat_count()),
-                    room.primary()});
+                    describe_primary(room)});
   }
   print_table(rows);
 }

@@ -51,6 +51,11 @@ Future<Result<api::Node>> ApiClient::drain_node(const std::string& node_id) {
       {.method = "POST", .target = "/v1/nodes/" + api::percent_encode(node_id) + "/drain"});
 }
 
+Future<Result<api::Node>> ApiClient::retire_node(const std::string& node_id) {
+  return pool_.call_api<api::Node>(
+      {.method = "DELETE", .target = "/v1/nodes/" + api::percent_encode(node_id)});
+}
+
 Future<Result<api::Room>> ApiClient::create_room(const api::NewRoom& room) {
   http::Request request = make_post_request("/v1/rooms", room);
   request.headers["idempotency-key"] = fmt::format("{:016x}", random_());

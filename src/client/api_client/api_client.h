@@ -18,6 +18,8 @@ class ApiClient {
   Future<Result<api::ClusterStatus>> get_status();
   /// Starts the drain, or reports on it: it is complete once the state is NODE_STATE_DRAINED.
   Future<Result<api::Node>> drain_node(const std::string& node_id);
+  /// Removes a node that is down from the status.
+  Future<Result<api::Node>> retire_node(const std::string& node_id);
 
   /// Fails with kNoCapacity if the room is refused.
   Future<Result<api::Room>> create_room(const api::NewRoom& room);

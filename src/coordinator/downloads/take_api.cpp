@@ -25,12 +25,14 @@ Result<http::Response> make_frames_response(const ApiRequest& request, Result<st
                         .body = std::move(*page)};
 }
 
-bool has_open_take(const RoomIndex& index, const std::string& user_id) {
+bool has_seat_or_open_take(const RoomIndex& index, const std::string& user_id) {
   for (const auto& [room_id, room] : index.get_rooms()) {
     if (memmem(room.record_bytes.data(), room.record_bytes.size(), user_id.data(),
                user_id.size()) == nullptr)
       continue;
     const pb::RoomRecord record = room.parse_record();
+    if (!record.state().is_closed() && protocol::find_member(record.state(), user_id) != nullptr)
+      return true;
     for (const pb::TakeDescription& take : record.open_takes()) {
       if (std::ranges::count(take.participants(), user_id, &pb::Participant::user_id) != 0) {
         return true;
@@ -107,15 +109,7 @@ ApiReply TakeApi::list_user_takes(ApiRequest request) {
 ApiReply TakeApi::get_take(ApiRequest request) {
   Result<api::Take> take = co_await reader_.get_take(request.take_id, request.revision);
   if (!take) co_return take.error();
-  if (request.query.contains("token")) {
-    // A link is shared with third parties, who need only the names of the members.
-    for (pb::Participant& participant : *take->mutable_description()->mutable_participants()) {
-      participant.clear_user_id();
-      participant.clear_link();
-      participant.clear_declarations();
-      participant.clear_windows();
-    }
-  }
+  if (request.query.contains("token")) redact_for_link(*take->mutable_description());
   co_return api::make_json_response(*take);
 }
 
@@ -177,7 +171,9 @@ ApiReply TakeApi::erase_user(ApiRequest request) {
   }
   api::Erasure erasure;
   // Checked first: a take that finishes during the erasure can be missed by it.
-  erasure.set_is_complete(!has_open_take(index_, request.user_id));
+  erasure.set_is_complete(!has_seat_or_open_take(index_, request.user_id));
+  const Status feed_status = co_await index_.erase_user_events(request.user_id);
+  if (!feed_status) co_return feed_status.error();
   const Result<store::UserErasure> result = co_await store_.erase_user(request.user_id);
   if (!result) co_return result.error();
   erasure.set_erased_take_count(result->erased_take_count);

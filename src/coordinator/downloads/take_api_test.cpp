@@ -177,6 +177,21 @@ TEST_F(TakeApiTest, ErasureIsIncompleteWhileTheUserIsInAnOpenTake) {
   EXPECT_EQ(merge_pages<api::TakePage>("/v1/users/user-2/takes?").takes_size(), 1);
 }
 
+TEST_F(TakeApiTest, LinkHidesANameThatDefaultedToTheUserId) {
+  cluster.append_range({kRoomId, 1}, 0, 10);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  pb::TakeDescription description = store::make_description({kRoomId, 1}, 10);
+  description.mutable_participants(0)->set_name("user-1");
+  description.mutable_participants(1)->set_name("user-2");
+  description.mutable_participants(1)->set_is_name_public(true);
+  cluster.wait_for(cluster.start_seal(description));
+  const std::string query =
+      "?token=" + call_api<api::Link>("POST", get_take_path(1) + "/links")->token();
+  const auto take = call_api<api::Take>("GET", get_take_path(1) + query, "");
+  EXPECT_EQ(take->description().participants(0).name(), "Singer 1");
+  EXPECT_EQ(take->description().participants(1).name(), "user-2");
+}
+
 TEST_F(TakeApiTest, LinkReadsItsTakeWithoutUserIdsAndChangesNothing) {
   finish_take(1);
   finish_take(5);

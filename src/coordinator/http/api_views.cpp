@@ -20,8 +20,9 @@ void copy_frame_ranges(const google::protobuf::RepeatedPtrField<pb::FrameRange>&
 
 }  // namespace
 
-api::Room make_room_view(const pb::RoomState& state) {
+api::Room make_room_view(const pb::RoomState& state, bool is_reachable) {
   api::Room room;
+  room.set_is_reachable(is_reachable);
   room.set_room_id(state.room_id());
   room.set_sequence(state.sequence());
   *room.mutable_settings() = state.settings();
@@ -48,7 +49,7 @@ api::Room make_room_view(const pb::RoomState& state) {
 }
 
 api::Room make_room_view(const pb::RoomStatus& status) {
-  api::Room room = make_room_view(status.state());
+  api::Room room = make_room_view(status.state(), true);
   // Like the other fields, the position describes the room once its last segment has started.
   const Tick tick = std::max(status.tick(), status.state().segments().rbegin()->start_tick());
   const Stamp stamp = protocol::make_timeline(status.state()).get_stamp(tick);
@@ -107,6 +108,19 @@ api::Take make_finished_take_view(const pb::Manifest& manifest) {
   take.set_frame_count(
       exporting::get_frame_count(take.description(), exporting::list_passes(take)));
   return take;
+}
+
+void redact_for_link(pb::TakeDescription& description) {
+  for (int number = 0; pb::Participant & participant : *description.mutable_participants()) {
+    ++number;
+    if (!participant.is_name_public() && !participant.user_id().empty() &&
+        participant.name() == participant.user_id())
+      participant.set_name(fmt::format("Singer {}", number));
+    participant.clear_user_id();
+    participant.clear_link();
+    participant.clear_declarations();
+    participant.clear_windows();
+  }
 }
 
 }  // namespace cuckoo::coordinator

@@ -1,5 +1,7 @@
 #include "coordinator/http/cluster_api.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 namespace cuckoo::coordinator {
@@ -68,6 +70,25 @@ api::Node make_store_view(const pb::NodeRecord& record,
   return node;
 }
 
+/// Returns why a room of the default size would be refused, or an empty string.
+std::string find_refusal_reason(const api::ClusterStatus& status) {
+  std::string reason = "no mixer answers";
+  std::optional<uint32_t> max_room_seats;
+  for (const api::Node& node : status.nodes()) {
+    if (!node.has_load()) continue;
+    if (node.load().refusal_reason().empty()) {
+      max_room_seats = std::max(max_room_seats.value_or(0), node.load().max_room_seats());
+    } else {
+      reason =
+          fmt::format("no mixer admits rooms ({}: {})", node.id(), node.load().refusal_reason());
+    }
+  }
+  if (!max_room_seats) return reason;
+  if (*max_room_seats >= kMaxSeats) return "";
+  if (*max_room_seats < 2) return "the cluster is full";
+  return fmt::format("the cluster is full for rooms of over {} seats", *max_room_seats);
+}
+
 }  // namespace
 
 void ClusterApi::add_routes(ApiRouter& router) {
@@ -75,6 +96,8 @@ void ClusterApi::add_routes(ApiRouter& router) {
                     .path = "/v1/status",
                     .handler = [this](const ApiRequest&) { return get_status(); },
                     .needs_index = true});
+  router.add_route(
+      {"DELETE", "/v1/nodes/{node_id}", std::bind_front(&ClusterApi::retire_node, this)});
   router.add_route(
       {"POST", "/v1/nodes/{node_id}/drain", std::bind_front(&ClusterApi::drain_node, this)});
 }
@@ -93,25 +116,57 @@ ApiReply ClusterApi::get_status() {
 ApiReply ClusterApi::report_status(Future<> refreshed) {
   co_await refreshed;
   api::ClusterStatus status;
+  status.set_is_stale(!directory_.is_connected() || !index_.is_loaded() || !roster_.is_loaded());
   status.set_room_count(index_.get_rooms().size());
-  for (const auto& [node_id, record] : directory_.get_nodes()) {
-    api::Node& node = *status.add_nodes();
-    switch (record.role()) {
-      case pb::NODE_ROLE_MIXER:
-        node = make_mixer_view(record, monitor_.find_mixer(node_id)->load);
-        break;
-      case pb::NODE_ROLE_STORE:
-        node = make_store_view(record, store_statuses_);
-        break;
-      default:
-        node = make_node_view(record);
-    }
-    status.set_seat_capacity(status.seat_capacity() + node.load().seat_capacity());
-    status.set_reserved_seats(status.reserved_seats() + node.load().reserved_seats());
-    status.set_member_count(status.member_count() + node.load().member_count());
-    status.set_takeover_count(status.takeover_count() + node.load().takeover_count());
+  status.set_unreachable_room_count(std::ranges::count_if(
+      index_.get_rooms(), [&](const auto& room) { return !monitor_.is_reachable(room.second); }));
+  status.set_takeover_count(takeovers_.get_count());
+  for (const auto& [node_id, record] : roster_.list_nodes()) {
+    const pb::MixerLoad& load = (*status.add_nodes() = describe_node(record)).load();
+    status.set_seat_capacity(status.seat_capacity() + load.seat_capacity());
+    status.set_reserved_seats(status.reserved_seats() + load.reserved_seats());
+    status.set_member_count(status.member_count() + load.member_count());
   }
+  status.set_refusal_reason(find_refusal_reason(status));
   co_return api::make_json_response(status);
+}
+
+api::Node ClusterApi::describe_node(const pb::NodeRecord& record) {
+  const bool is_registered = directory_.find_node(record.id()) != nullptr;
+  // A mixer that has lost only etcd still serves its rooms.
+  const auto mixer = monitor_.find_mixer(record.id());
+  if (mixer && (is_registered || mixer->load)) return make_mixer_view(record, mixer->load);
+  api::Node node = make_node_view(record);
+  if (!is_registered) {
+    node.set_state(api::NODE_STATE_DOWN);
+  } else if (roster_.is_silent(record)) {
+    node.set_state(api::NODE_STATE_UNREACHABLE);
+  } else if (record.role() == pb::NODE_ROLE_STORE) {
+    node = make_store_view(record, store_statuses_);
+  }
+  return node;
+}
+
+ApiReply ClusterApi::retire_node(ApiRequest request) {
+  const std::string& node_id = request.node_id;
+  if (!roster_.is_loaded())
+    co_return Error{ErrorCode::kUnavailable, "the nodes are not loaded yet"};
+  const auto record = roster_.list_nodes().extract(node_id);
+  if (!record)
+    co_return Error{ErrorCode::kNotFound, "no node has the id " + api::percent_encode(node_id)};
+  const Error running_error{ErrorCode::kConflict, node_id + " is not down: stop it first"};
+  const api::Node node = describe_node(record.mapped());
+  if (node.state() != api::NODE_STATE_DOWN) co_return running_error;
+  if (node.role() == pb::NODE_ROLE_STORE) {
+    const auto statuses = co_await store_.get_store_statuses();
+    if (!statuses) co_return statuses.error();
+    const auto store = std::ranges::find(*statuses, node_id, &pb::StoreStatus::node_id);
+    if (store != statuses->end() && convert_store_state(store->state()) != api::NODE_STATE_DRAINED)
+      co_return Error{ErrorCode::kConflict, node_id + " may still hold takes: drain it first"};
+  }
+  const Status status = co_await roster_.retire_node(node_id);
+  if (!status) co_return status.has_error(ErrorCode::kConflict) ? running_error : status.error();
+  co_return api::make_json_response(node);
 }
 
 ApiReply ClusterApi::drain_node(const ApiRequest& request) {

@@ -3,6 +3,8 @@
 #include "coordinator/http/api_router.h"
 #include "coordinator/rooms/mixer_monitor.h"
 #include "coordinator/rooms/room_index.h"
+#include "coordinator/status/node_roster.h"
+#include "coordinator/status/takeover_counter.h"
 #include "protocol/api/api.pb.h"
 #include "store/client/store_client.h"
 
@@ -17,13 +19,17 @@ class ClusterApi {
         directory_(directory),
         monitor_(monitor),
         index_(index),
-        store_(store) {}
+        store_(store),
+        roster_(environment, directory, index),
+        takeovers_(environment, monitor, index) {}
 
   void add_routes(ApiRouter& router);
 
  private:
   ApiReply get_status();
   ApiReply report_status(Future<> refreshed);
+  api::Node describe_node(const pb::NodeRecord& record);
+  ApiReply retire_node(ApiRequest request);
   ApiReply drain_node(const ApiRequest& request);
   ApiReply drain_mixer(pb::NodeRecord record);
   ApiReply drain_store(pb::NodeRecord record);
@@ -33,6 +39,8 @@ class ClusterApi {
   MixerMonitor& monitor_;
   const RoomIndex& index_;
   store::StoreClient& store_;
+  NodeRoster roster_;
+  TakeoverCounter takeovers_;
   /// The last answer, which is shown while a silent store delays the next.
   std::vector<pb::StoreStatus> store_statuses_;
 };

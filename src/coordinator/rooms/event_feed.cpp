@@ -17,6 +17,17 @@ Error make_cursor_error(cluster::Revision cursor, std::string_view reason) {
           fmt::format("cursor {} {}: get a new cursor, then list the rooms", cursor, reason)};
 }
 
+void remove_user_id(auto& entries, const std::string& user_id) {
+  api::Event event;
+  for (pb::FeedEntry& entry : entries) {
+    if (entry.event().find(user_id) == std::string::npos || !event.ParseFromString(entry.event()) ||
+        event.command().user_id() != user_id)
+      continue;
+    event.mutable_command()->clear_user_id();
+    entry.set_event(event.SerializeAsString());
+  }
+}
+
 }  // namespace
 
 EventFeed::EventFeed(Environment environment, const cluster::NodeDirectory& directory,
@@ -40,6 +51,11 @@ void EventFeed::append_event(cluster::Revision revision, const api::Event& event
   pb::FeedEntry& entry = entries_.emplace_back();
   entry.set_revision(revision);
   entry.set_event(event.SerializeAsString());
+}
+
+void EventFeed::erase_user(const std::string& user_id) {
+  remove_user_id(entries_, user_id);
+  if (is_copying_) erased_user_ids_.push_back(user_id);
 }
 
 void EventFeed::publish_events(cluster::Revision revision, uint64_t checksum) {
@@ -136,7 +152,9 @@ Detached EventFeed::copy_history(uint64_t checksum) {
       if (!status) is_complete = false;
     }
   }
-  if (generation == generation_) is_copying_ = false;
+  if (generation != generation_) co_return;
+  is_copying_ = false;
+  erased_user_ids_.clear();
 }
 
 Future<Status> EventFeed::copy_history_from(std::string address, uint64_t checksum) {
@@ -144,11 +162,12 @@ Future<Status> EventFeed::copy_history_from(std::string address, uint64_t checks
   request.set_checksum(checksum);
   while (entries_.size() < capacity_) {
     request.set_last_revision(start_revision_);
-    const auto history =
-        co_await environment_.transport.call<pb::EventHistory>(address, request, 1s);
+    auto history = co_await environment_.transport.call<pb::EventHistory>(address, request, 1s);
     if (history.has_error(ErrorCode::kNotFound) || start_revision_ != request.last_revision())
       break;
     if (!history) co_return history.error();
+    for (const std::string& user_id : erased_user_ids_)
+      remove_user_id(*history->mutable_entries(), user_id);
     entries_.insert(entries_.begin(), history->entries().begin(), history->entries().end());
     start_revision_ = history->after_revision();
   }

@@ -24,6 +24,8 @@ class EventFeed {
   void restart_history(cluster::Revision revision, uint64_t checksum);
   /// publish_events() must follow before the event loop runs again.
   void append_event(cluster::Revision revision, const api::Event& event);
+  /// Removes the user's id from the events so far.
+  void erase_user(const std::string& user_id);
   /// Declares that all events up to `revision` are appended, and wakes the waiting readers.
   void publish_events(cluster::Revision revision, uint64_t checksum);
 
@@ -53,6 +55,8 @@ class EventFeed {
   /// Counts calls of restart_history().
   uint64_t generation_ = 0;
   bool is_copying_ = false;
+  /// Erased while history is being copied, perhaps from a coordinator that is behind.
+  std::vector<std::string> erased_user_ids_;
   uint64_t next_reader_id_ = 0;
   std::map<uint64_t, Promise<>> waiting_readers_;
 };

@@ -52,6 +52,33 @@ TEST_F(EventFeedTest, CursorSurvivesARollingRestart) {
   }
 }
 
+TEST_F(EventFeedTest, ErasureRemovesOnlyThatUserIdFromEveryFeed) {
+  const std::string cursor = get_cursor();
+  const RoomId room_id = create_room().room_id();
+  for (const char* user_id : {"ana", "anabel"}) {
+    pb::Command command = make_command(pb::COMMAND_REMOVE);
+    command.set_user_id(user_id);
+    ASSERT_TRUE(world.wait_for(client.send_command(room_id, command)));
+  }
+  const auto list_user_ids = [&](const std::string& origin) {
+    std::vector<std::string> user_ids;
+    const Result<api::EventPage> page = read_events(origin, cursor);
+    for (const api::Event& event : page->events()) user_ids.push_back(event.command().user_id());
+    return user_ids;
+  };
+  EXPECT_THAT(list_user_ids(origins[0]), ElementsAre("", "ana", "anabel"));
+  // This coordinator misses the erasure, and another starts while it still has the id.
+  const auto partition =
+      simulation.network.add_partition({origins[1]}, {"etcd-0", "etcd-1", "etcd-2"});
+  call_api("DELETE", "/v1/users/ana");
+  restart_coordinator(origins[2]);
+  world.run_for(100s);
+  simulation.network.heal_partition(partition);
+  world.run_for(20s);
+  for (const std::string& origin : origins)
+    EXPECT_THAT(list_user_ids(origin), ElementsAre("", "", "anabel")) << origin;
+}
+
 TEST_F(EventFeedTest, EventsSkippedDuringAPartitionAreCopied) {
   const std::string cursor = get_cursor();
   const auto partition =

@@ -40,6 +40,11 @@ std::shared_ptr<MixerMonitor::Mixer> MixerMonitor::find_mixer(const std::string&
   return mixer;
 }
 
+bool MixerMonitor::is_reachable(const RoomIndex::Entry& room) const {
+  const auto primary = mixers_.find(room.primary_node_id);
+  return primary != mixers_.end() && primary->second->load && !room.lost_since;
+}
+
 Detached MixerMonitor::follow_directory() {
   for (std::optional<uint64_t> version;;) {
     if (std::exchange(version, directory_.get_version()) != directory_.get_version()) {

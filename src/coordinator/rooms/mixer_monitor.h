@@ -41,6 +41,8 @@ class MixerMonitor {
   }
   /// Returns nullptr if the mixer is unknown or was removed.
   std::shared_ptr<Mixer> find_mixer(const std::string& node_id);
+  /// False if the room's primary did not answer its last poll, or no mixer holds the room.
+  [[nodiscard]] bool is_reachable(const RoomIndex::Entry& room) const;
 
  private:
   Detached follow_directory();

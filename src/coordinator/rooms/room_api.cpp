@@ -57,12 +57,13 @@ Error make_rate_error(std::string_view what, int per_second) {
 
 RoomApi::RoomApi(Environment environment, const Authenticator& authenticator,
                  RoomAdmission& admission, RoomRouter& room_router, const RoomIndex& index,
-                 EventFeed& feed)
+                 const MixerMonitor& monitor, EventFeed& feed)
     : environment_(environment),
       authenticator_(authenticator),
       admission_(admission),
       room_router_(room_router),
       index_(index),
+      monitor_(monitor),
       feed_(feed),
       member_join_limiter_(kMemberJoinsPerSecond, kMemberJoinsPerSecond * kBurstSeconds),
       member_command_limiter_(kMemberCommandsPerSecond, kMemberCommandsPerSecond * kBurstSeconds),
@@ -110,7 +111,7 @@ ApiReply RoomApi::create_room(ApiRequest request) {
   const auto state =
       co_await admission_.admit_room(settings, request.idempotency_key, *elapsed_ms * 1ms);
   if (!state) co_return state.error();
-  co_return api::make_json_response(make_room_view(*state), 201);
+  co_return api::make_json_response(make_room_view(*state, true), 201);
 }
 
 Result<http::Response> RoomApi::list_rooms(const ApiRequest& request) const {
@@ -129,7 +130,8 @@ Result<http::Response> RoomApi::list_rooms(const ApiRequest& request) const {
       page.set_next_page_token(format_room_id(entry->first));
       break;
     }
-    *page.add_rooms() = make_room_view(entry->second.parse_record().state());
+    *page.add_rooms() =
+        make_room_view(entry->second.parse_record().state(), monitor_.is_reachable(entry->second));
   }
   return api::make_negotiated_response(request.http, page);
 }
@@ -140,7 +142,7 @@ ApiReply RoomApi::get_room(ApiRequest request) {
   if (status.has_error(ErrorCode::kNotFound)) co_return status.error();
   const auto room = co_await read_room_record(environment_.key_value_store, request.room_id);
   if (!room) co_return room.error();
-  co_return api::make_json_response(make_room_view(room->record.state()));
+  co_return api::make_json_response(make_room_view(room->record.state(), false));
 }
 
 ApiReply RoomApi::create_ticket(ApiRequest request) {
@@ -150,6 +152,7 @@ ApiReply RoomApi::create_ticket(ApiRequest request) {
   claims.set_room_id(request.room_id);
   claims.set_user_id(body->user_id());
   claims.set_name(body->has_name() ? body->name() : body->user_id());
+  claims.set_is_name_public(body->has_name());
   claims.set_role(body->has_role() ? body->role() : pb::ROLE_SINGER);
   Status status = check_text_size("user_id", claims.user_id(), protocol::kMaxUserIdBytes);
   if (status) status = check_text_size("name", claims.name(), protocol::kMaxNameBytes);

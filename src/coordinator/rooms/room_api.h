@@ -11,7 +11,8 @@ namespace cuckoo::coordinator {
 class RoomApi {
  public:
   RoomApi(Environment environment, const Authenticator& authenticator, RoomAdmission& admission,
-          RoomRouter& room_router, const RoomIndex& index, EventFeed& feed);
+          RoomRouter& room_router, const RoomIndex& index, const MixerMonitor& monitor,
+          EventFeed& feed);
 
   void add_routes(ApiRouter& router);
 
@@ -31,6 +32,7 @@ class RoomApi {
   RoomAdmission& admission_;
   RoomRouter& room_router_;
   const RoomIndex& index_;
+  const MixerMonitor& monitor_;
   EventFeed& feed_;
   RateLimiter member_join_limiter_;
   RateLimiter member_command_limiter_;

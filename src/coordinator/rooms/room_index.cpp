@@ -45,6 +45,22 @@ RoomIndex::Entry* RoomIndex::find_room(RoomId room_id) {
   return entry == rooms_.end() ? nullptr : &entry->second;
 }
 
+Future<Status> RoomIndex::erase_user_events(std::string user_id) const {
+  // Watches deliver the first value, and the second removes it from etcd's current state.
+  const std::array values{std::move(user_id), std::string()};
+  for (const std::string& value : values) {
+    const cluster::Transaction update{.puts = {{cluster::kErasureKey, value}}};
+    const Result<cluster::Revision> revision = co_await environment_.key_value_store.commit(update);
+    if (!revision) co_return revision.error();
+  }
+  co_return Status();
+}
+
+void RoomIndex::apply_erasure(const cluster::WatchEvent& change) {
+  erasure_revision_ = change.is_deleted ? 0 : change.entry.revision;
+  if (!change.entry.value.empty()) feed_.erase_user(change.entry.value);
+}
+
 void RoomIndex::apply_changes(const std::vector<cluster::WatchEvent>& changes) {
   const bool is_listing = listed_revision_ != mirror_->get_listed_revision();
   listed_revision_ = mirror_->get_listed_revision();
@@ -56,10 +72,12 @@ void RoomIndex::apply_changes(const std::vector<cluster::WatchEvent>& changes) {
       feed_.append_event(change.entry.revision, *event);
     }
   }
+  // History must not be copied from a coordinator that has missed an erasure.
+  const uint64_t checksum = checksum_ + erasure_revision_;
   if (is_listing) {
-    feed_.restart_history(mirror_->get_revision(), checksum_);
+    feed_.restart_history(mirror_->get_revision(), checksum);
   } else {
-    feed_.publish_events(mirror_->get_revision(), checksum_);
+    feed_.publish_events(mirror_->get_revision(), checksum);
   }
 }
 
@@ -78,6 +96,7 @@ bool RoomIndex::parse_change(const std::string& bytes, uint32_t known_sequence) 
 }
 
 void RoomIndex::apply_change(const cluster::WatchEvent& change, bool is_listing) {
+  if (change.entry.key == cluster::kErasureKey) return apply_erasure(change);
   const Result<RoomId> room_id =
       parse_room_id(std::string_view(change.entry.key).substr(cluster::kRoomPrefix.size()));
   Entry* entry = room_id ? find_room(*room_id) : nullptr;

@@ -48,10 +48,13 @@ class RoomIndex {
   [[nodiscard]] bool is_loaded() const { return mirror_ && mirror_->is_loaded(); }
   [[nodiscard]] const std::map<RoomId, Entry>& get_rooms() const { return rooms_; }
   Entry* find_room(RoomId room_id);
+  /// Removes the user's id from the events so far, in the feed of every indexer.
+  Future<Status> erase_user_events(std::string user_id) const;
 
  private:
   void apply_changes(const std::vector<cluster::WatchEvent>& changes);
   void apply_change(const cluster::WatchEvent& change, bool is_listing);
+  void apply_erasure(const cluster::WatchEvent& change);
   /// Fills `outline_`, and `changed_record_` with the state and the events after `known_sequence`.
   bool parse_change(const std::string& bytes, uint32_t known_sequence);
 
@@ -60,6 +63,7 @@ class RoomIndex {
   std::map<RoomId, Entry> rooms_;
   /// The sum of a hash of each entry's revision.
   uint64_t checksum_ = 0;
+  cluster::Revision erasure_revision_ = 0;
   std::optional<cluster::Revision> listed_revision_;
   /// Reused for their memory.
   pb::RoomRecordOutline outline_;

@@ -283,6 +283,7 @@ Result<pb::RoomEvent> decide_join(const pb::RoomRecord& record,
   if (!member) return member.error();
   member->set_user_id(claims.user_id());
   member->set_name(claims.name());
+  member->set_is_name_public(claims.is_name_public());
   member->set_role(claims.role());
   member->set_join_sequence(record.state().sequence() + 1);
   member->set_instance_id(request.join().instance_id());

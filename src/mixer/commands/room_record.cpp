@@ -18,6 +18,7 @@ void add_participant(pb::TakeDescription& take, const pb::Member& member) {
   participant.set_member_id(member.id());
   participant.set_user_id(member.user_id());
   participant.set_name(member.name());
+  participant.set_is_name_public(member.is_name_public());
   participant.set_is_complete(true);
 }
 

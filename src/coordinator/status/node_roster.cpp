@@ -1,0 +1,67 @@
+#include "coordinator/status/node_roster.h"
+
+#include "cluster/keys.h"
+#include "cluster/node_directory.pb.h"
+
+namespace cuckoo::coordinator {
+namespace {
+constexpr Duration kPingInterval = 1s;
+}  // namespace
+
+NodeRoster::NodeRoster(Environment environment, const cluster::NodeDirectory& directory,
+                       const RoomIndex& index)
+    : environment_(environment),
+      directory_(directory),
+      index_(index),
+      mirror_(environment, cluster::kRosterPrefix,
+              std::bind_front(&NodeRoster::apply_events, this)) {
+  ping_nodes();
+}
+
+std::map<std::string, pb::NodeRecord> NodeRoster::list_nodes() const {
+  std::map<std::string, pb::NodeRecord> nodes = directory_.get_nodes();
+  nodes.insert(records_.begin(), records_.end());
+  return nodes;
+}
+
+Future<Status> NodeRoster::retire_node(std::string node_id) {
+  const cluster::Transaction removal{.conditions = {{cluster::kNodePrefix + node_id, 0}},
+                                     .deletes = {cluster::kRosterPrefix + node_id}};
+  const Result<cluster::Revision> revision = co_await environment_.key_value_store.commit(removal);
+  if (!revision) co_return revision.error();
+  // The caller's next status must not depend on the watch's delay.
+  if (mirror_.get_revision() < *revision) records_.erase(node_id);
+  co_return Status();
+}
+
+void NodeRoster::apply_events(const std::vector<cluster::WatchEvent>& events) {
+  for (const cluster::WatchEvent& event : events) {
+    const std::string node_id = event.entry.key.substr(cluster::kRosterPrefix.size());
+    if (event.is_deleted || !records_[node_id].ParseFromString(event.entry.value))
+      records_.erase(node_id);
+  }
+}
+
+Detached NodeRoster::ping_nodes() {
+  const pb::PingRequest request;
+  for (;;) {
+    Future<> next_round = environment_.scheduler.sleep_for(kPingInterval);
+    std::vector<std::pair<uint64_t, Future<Result<pb::PingRequest>>>> replies;
+    for (const auto& [node_id, node] : directory_.get_nodes()) {
+      if (!index_.is_loaded() || node.role() == pb::NODE_ROLE_MIXER ||
+          node_id == directory_.get_self().id())
+        continue;
+      replies.emplace_back(node.incarnation(), environment_.transport.call<pb::PingRequest>(
+                                                   node.rpc_address(), request, kPingInterval));
+    }
+    std::set<uint64_t> silent_incarnations;
+    for (auto& [incarnation, reply] : replies) {
+      const Result<pb::PingRequest> response = co_await reply;
+      if (!response) silent_incarnations.insert(incarnation);
+    }
+    silent_incarnations_ = std::move(silent_incarnations);
+    co_await next_round;
+  }
+}
+
+}  // namespace cuckoo::coordinator

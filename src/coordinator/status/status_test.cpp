@@ -1,0 +1,119 @@
+#include "coordinator/test_cluster.h"
+
+namespace cuckoo::coordinator {
+namespace {
+
+class StatusTest : public ClusterTest {
+ protected:
+  StatusTest() { start_mixers({12, 12}); }
+
+  api::ClusterStatus get_status() {
+    api::ClusterStatus status;
+    EXPECT_TRUE(
+        api::parse_json(call_api("GET", "/v1/status").body, api::UnknownFields::kReject, status));
+    return status;
+  }
+
+  std::string get_state(const std::string& node_id) {
+    const api::ClusterStatus status = get_status();
+    const auto node = std::ranges::find(status.nodes(), node_id, &api::Node::id);
+    return node == status.nodes().end() ? "absent" : api::format_enum(node->state());
+  }
+
+  void restart_coordinators() {
+    for (const std::string& origin : origins) restart_coordinator(origin);
+    world.run_for(2s);
+  }
+};
+
+TEST_F(StatusTest, DeadNodeIsDownUntilItReturnsOrIsRetired) {
+  EXPECT_EQ(call_api("DELETE", "/v1/nodes/mixer-0").status, 409);
+  EXPECT_EQ(call_api("DELETE", "/v1/nodes/mixer-9").status, 404);
+  mixers.clear();
+  world.run_for(8s);
+  restart_coordinators();
+  EXPECT_EQ(get_state("mixer-0"), "down");
+  EXPECT_EQ(get_state("mixer-1"), "down");
+  EXPECT_EQ(get_status().refusal_reason(), "no mixer answers");
+
+  EXPECT_EQ(call_api("DELETE", "/v1/nodes/mixer-0").status, 200);
+  EXPECT_EQ(get_state("mixer-0"), "absent");
+  restart_mixer("mixer-1");
+  restart_coordinators();
+  EXPECT_EQ(get_state("mixer-0"), "absent");
+  EXPECT_EQ(get_state("mixer-1"), "up");
+}
+
+TEST_F(StatusTest, FrozenCoordinatorIsMarkedWithinTwoSeconds) {
+  coordinators[origins[1]]->node.process.pause();
+  world.run_for(2100ms);
+  EXPECT_EQ(get_state(origins[1]), "unreachable");
+  EXPECT_EQ(get_state(origins[2]), "up");
+  world.run_for(5s);
+  EXPECT_EQ(get_state(origins[1]), "down");
+  coordinators[origins[1]]->node.process.resume();
+  world.run_for(3s);
+  EXPECT_EQ(get_state(origins[1]), "up");
+}
+
+TEST_F(StatusTest, RoomWithoutMixersIsUnreachable) {
+  const RoomId room_id = create_room().room_id();
+  world.run_for(1s);
+  const auto check_room = [&](bool is_reachable) {
+    EXPECT_EQ(world.wait_for(client.get_room(room_id))->is_reachable(), is_reachable);
+    EXPECT_EQ(world.wait_for(client.list_rooms())->at(0).is_reachable(), is_reachable);
+    EXPECT_EQ(get_status().unreachable_room_count(), is_reachable ? 0 : 1);
+  };
+  check_room(true);
+  mixers.clear();
+  for (const Duration delay : {2s, 20s}) {
+    world.run_for(delay);
+    check_room(false);
+  }
+}
+
+TEST_F(StatusTest, NamesWhyRoomsAreRefused) {
+  create_room();
+  world.run_for(1s);
+  EXPECT_EQ(get_status().refusal_reason(), "");
+  create_room();
+  world.run_for(1s);
+  EXPECT_TRUE(world.wait_for(client.create_room({})).has_error(ErrorCode::kNoCapacity));
+  EXPECT_EQ(get_status().refusal_reason(), "the cluster is full for rooms of over 4 seats");
+  for (const auto& [node_id, mixer] : mixers) mixer->seat_capacity = 8;
+  world.run_for(1s);
+  EXPECT_EQ(get_status().refusal_reason(), "the cluster is full");
+}
+
+TEST_F(StatusTest, IsStaleWithoutEtcd) {
+  EXPECT_FALSE(get_status().is_stale());
+  simulation.etcd.kill_all_members();
+  world.run_for(2s);
+  EXPECT_TRUE(get_status().is_stale());
+}
+
+TEST_F(StatusTest, TakeoverCountOutlivesMixersAndCoordinators) {
+  mixers["mixer-0"]->takeover_count = 7;
+  mixers["mixer-1"]->takeover_count = 6;
+  world.run_for(2s);
+  EXPECT_EQ(get_status().takeover_count(), 13);
+  mixers["mixer-1"]->node.process.pause();
+  restart_mixer("mixer-0");
+  world.run_for(10s);
+  restart_coordinators();
+  EXPECT_EQ(get_status().takeover_count(), 13);
+  mixers["mixer-0"]->takeover_count = 2;
+  mixers["mixer-1"]->node.process.resume();
+  world.run_for(5s);
+  EXPECT_EQ(get_status().takeover_count(), 15);
+  const auto read_revision = [&] {
+    auto& store = mixers["mixer-0"]->node.key_value_store;
+    return world.wait_for(store.get(cluster::kTakeoverTotalsKey))->revision;
+  };
+  const cluster::Revision revision = read_revision();
+  world.run_for(5s);
+  EXPECT_EQ(read_revision(), revision);
+}
+
+}  // namespace
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "coordinator/rooms/mixer_monitor.h"
+#include "coordinator/status/takeover_totals.pb.h"
+
+namespace cuckoo::coordinator {
+
+/// Adds the mixers' takeovers to a total in etcd. Only an indexer writes, and only after a
+/// takeover.
+class TakeoverCounter {
+ public:
+  TakeoverCounter(Environment environment, const MixerMonitor& monitor, const RoomIndex& index);
+
+  [[nodiscard]] uint64_t get_count() const { return totals_.takeover_count(); }
+
+ private:
+  Detached record_takeovers();
+  [[nodiscard]] pb::TakeoverTotals compute_totals() const;
+
+  Environment environment_;
+  const MixerMonitor& monitor_;
+  const RoomIndex& index_;
+  pb::TakeoverTotals totals_;
+  cluster::Revision revision_ = 0;
+  cluster::PrefixMirror mirror_;
+};
+
+}  // namespace cuckoo::coordinator
