@@ -17,9 +17,16 @@ async function signIn(page, apiKey) {
 
 async function checkSignIn({ page, cluster }) {
   await page.goto(cluster.origin);
-  await signIn(page, "wrong");
-  await page.getByText("rejected this API key").waitFor();
-  assert.equal(await page.locator(".node").count(), 0);
+  for (const apiKey of ["wrong", "誤り"]) {
+    await signIn(page, apiKey);
+    await page.getByText("rejected this API key").waitFor();
+    assert.ok(await page.locator("nav").isHidden());
+  }
+  await page.route("**/v1/status", (route) => route.abort());
+  await signIn(page, "unverified");
+  await page.getByText("does not respond").waitFor();
+  assert.ok(await page.locator("nav").isHidden());
+  await page.unrouteAll();
   await signIn(page, cluster.apiKey);
   await page.getByText("mixer-2").waitFor();
   assert.equal(await page.locator(".node").count(), 9);
@@ -31,20 +38,67 @@ async function checkLiveRoom({ page, take }) {
   await page.getByText(MARKUP_NAME).waitFor();
   await page.getByRole("link", { name: take.roomId }).click();
   const findRow = (name) => page.locator("tr", { hasText: name });
-  await findRow("山田").locator(".badge.bad", { hasText: "packet loss" }).waitFor();
+  await findRow("山田")
+    .locator(".badge.bad", { hasText: /link loss/ })
+    .waitFor();
+  await findRow("Listener").locator(".badge.bad", { hasText: "downlink loss" }).waitFor();
   await findRow(MARKUP_NAME).locator(".badge", { hasText: "high delay" }).waitFor();
   await findRow("Ann").locator(".badge.good").waitFor();
   assert.equal(await page.locator("#view img").count(), 0);
   await saveScreenshot(page, "room");
 }
 
+/** The member's counters show a bad past, and no concealed frame since the page opened. */
+async function checkPastLossIsNotShown({ page, cluster, take }) {
+  const room = await cluster.queryJson("room", "show", take.roomId);
+  const { link } = room.members[0];
+  Object.assign(link, { concealed_frames: 5000, playout_concealed_frames: 5000 });
+  await page.route(`**/v1/rooms/${take.roomId}`, (route) => {
+    link.mixed_frames += 50;
+    return route.fulfill({ json: { ...room, members: [room.members[0]] } });
+  });
+  await page.reload();
+  const badge = page.locator("tr", { hasText: "Ann" }).locator(".badge");
+  assert.equal(await badge.filter({ hasNotText: "measuring" }).textContent(), "good");
+  await page.unrouteAll();
+}
+
+async function findPid(cluster, nodeId) {
+  return (await cluster.queryJson("status")).nodes.find((node) => node.id === nodeId).pid;
+}
+
+function findNodeBadge(page, nodeId) {
+  return page.locator(".node", { hasText: nodeId }).locator(".badge.bad");
+}
+
+async function checkFrozenCoordinator({ page, cluster, openPage }) {
+  await page.getByRole("link", { name: "Cluster" }).click();
+  const otherPage = await openPage();
+  await otherPage.goto(`http://${cluster.readSetting("coordinator-1", "api_listen")}`);
+  await signIn(otherPage, cluster.apiKey);
+  await otherPage.getByText("mixer-2").waitFor();
+  const pid = await findPid(cluster, "coordinator-0");
+  process.kill(pid, "SIGSTOP");
+  try {
+    await page.getByText("Not up to date").waitFor({ timeout: 10_000 });
+    await findNodeBadge(otherPage, "coordinator-0").waitFor({ timeout: 10_000 });
+    await saveScreenshot(page, "frozen");
+  } finally {
+    process.kill(pid, "SIGCONT");
+  }
+  await page.getByText("Not up to date").waitFor({ state: "hidden" });
+  await findNodeBadge(otherPage, "coordinator-0").waitFor({ state: "hidden" });
+  await otherPage.close();
+}
+
 async function checkFailover({ page, cluster, take }) {
   await page.getByRole("link", { name: "Cluster" }).click();
   const { primary } = await cluster.queryJson("room", "show", take.roomId);
-  const { nodes } = await cluster.queryJson("status");
-  process.kill(nodes.find((node) => node.id === primary).pid, "SIGKILL");
-  await page.locator(".node", { hasText: primary }).getByText("gone").waitFor();
-  await page.getByText(`1 node down: ${primary}`).waitFor();
+  process.kill(await findPid(cluster, primary), "SIGKILL");
+  await findNodeBadge(page, primary).getByText("down").waitFor();
+  await page.reload();
+  await page.getByText(`1 node down or unreachable: ${primary}`).waitFor();
+  await page.locator(".statistic", { hasText: /^Nodes up8of 9/ }).waitFor();
   await page.locator(".statistic", { hasText: /^Failovers[1-9]/ }).waitFor();
   await saveScreenshot(page, "cluster");
 }
@@ -89,6 +143,39 @@ async function checkSharePage({ page: consolePage, cluster, take, openPage }) {
   await page.getByText("This take cannot be shown").waitFor();
 }
 
+async function checkFullCluster({ page, cluster }) {
+  await page.goto(cluster.origin);
+  const isRefused = (error) => /no_capacity|free seats|capacity/.test(error.stderr);
+  await waitUntil(() => cluster.runCommand("room", "create").then(() => false, isRefused));
+  await page.getByText("New rooms are refused: the cluster is full").waitFor();
+  await waitUntil(async () => /cluster is full/.test((await cluster.runCommand("status")).stdout));
+}
+
+async function checkLossOfAllMixers({ page, cluster, take }) {
+  const { nodes, takeover_count: takeoverCount } = await cluster.queryJson("status");
+  const mixers = nodes.filter((node) => node.role === "mixer");
+  for (const { pid, state } of mixers) if (state !== "down") process.kill(pid, "SIGKILL");
+  for (const { id } of mixers) await findNodeBadge(page, id).getByText("down").waitFor();
+  await page.getByText(/rooms without a mixer that answers/).waitFor();
+  await saveScreenshot(page, "no-mixers");
+  assert.ok((await cluster.queryJson("status")).takeover_count >= takeoverCount);
+  assert.match((await cluster.runCommand("status")).stdout, /mixer-0 +- +down[^]*nodes up: 6 of 9/);
+
+  await cluster.runCommand("node", "retire", "mixer-0");
+  await page.locator(".statistic", { hasText: /^Nodes up6of 8/ }).waitFor();
+  await assert.rejects(cluster.runCommand("node", "retire", "store-0"), /is not down/);
+
+  await page.getByRole("link", { name: "Rooms" }).click();
+  await page.locator("tbody tr").first().waitFor();
+  assert.deepEqual(
+    new Set(await page.locator("tbody .badge").allTextContents()),
+    new Set(["unreachable"]),
+  );
+  await page.goto(`${cluster.origin}/#room=${take.roomId}`);
+  await page.locator(".title .badge.bad", { hasText: "unreachable" }).waitFor();
+  await saveScreenshot(page, "unreachable-room");
+}
+
 test("the console on a real cluster", async (t) => {
   const cluster = new Cluster();
   const executablePath = (await runProgram("which", ["chromium"])).stdout.trim();
@@ -107,9 +194,20 @@ test("the console on a real cluster", async (t) => {
     山田: ["--delay-ms=25", "--loss-percent=30"],
     [MARKUP_NAME]: ["--delay-ms=95"],
   });
+  const listenerOptions = ["--name=Listener", "--output=heard.wav", "--loss-percent=28"];
+  cluster.runCommand("listen", take.roomId, ...listenerOptions).catch(() => {});
   const context = { page: await openPage(), cluster, take, openPage };
-  for (const check of [checkSignIn, checkLiveRoom, checkPaging, checkFailover, checkSharePage]) {
-    await t.test(check.name, () => check(context));
-  }
+  const checks = [
+    checkSignIn,
+    checkLiveRoom,
+    checkPastLossIsNotShown,
+    checkFrozenCoordinator,
+    checkPaging,
+    checkFailover,
+    checkSharePage,
+    checkFullCluster,
+    checkLossOfAllMixers,
+  ];
+  for (const check of checks) await t.test(check.name, () => check(context));
   assert.deepEqual(pageErrors, []);
 });

@@ -30,11 +30,11 @@ export async function fetchJson(path, options = {}) {
  * Like fetchJson, with the API key of this tab.
  * @param {string} path
  * @param {RequestInit} options
+ * @param {string} apiKey
  */
-export function callApi(path, options = {}) {
-  const headers = {
-    Authorization: `Bearer ${sessionStorage.apiKey}`,
-    "Content-Type": "application/json",
-  };
+export function callApi(path, options = {}, apiKey = sessionStorage.apiKey) {
+  // No header can carry other characters.
+  if (!/^[ -~]+$/.test(apiKey)) return Promise.reject(new ApiError(401, "Malformed API key"));
+  const headers = { Authorization: `Bearer ${apiKey}`, "Content-Type": "application/json" };
   return fetchJson(path, { ...options, headers });
 }

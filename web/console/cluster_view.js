@@ -15,21 +15,13 @@ const MAX_BANNER_NODES = 10;
 const ID_COLLATOR = new Intl.Collator("en", { numeric: true });
 
 /**
- * Every node seen since the page loaded. A crashed node leaves the status when its lease expires,
- * and stays here as "gone".
- * @type {Map<string, ClusterNode>}
+ * @param {ClusterNode} left
+ * @param {ClusterNode} right
  */
-const knownNodes = new Map();
-
-/** @param {ClusterNode[]} currentNodes */
-function mergeNodes(currentNodes) {
-  for (const [id, node] of knownNodes)
-    knownNodes.set(id, { ...node, state: "gone", load: null, usage: null });
-  for (const node of currentNodes) knownNodes.set(node.id, node);
-  return [...knownNodes.values()].sort(
-    (left, right) =>
-      Number(left.state === "up") - Number(right.state === "up") ||
-      ID_COLLATOR.compare(left.id, right.id),
+function compareNodes(left, right) {
+  return (
+    Number(left.state === "up") - Number(right.state === "up") ||
+    ID_COLLATOR.compare(left.id, right.id)
   );
 }
 
@@ -51,7 +43,8 @@ function renderMixerLoad(load) {
   const lines = [
     formatSeats(load),
     `${formatCount(load.room_count, "room")}, standby for ${formatCount(load.standby_room_count)}`,
-    formatCount(load.takeover_count, "takeover"),
+    `${formatCount(load.takeover_count, "takeover")} since its start`,
+    ...(load.refusal_reason ? [`Refuses rooms: ${load.refusal_reason}`] : []),
   ];
   return [
     components.renderMeter(utilization, components.classifyValue(utilization, 0.8, 1)),
@@ -89,12 +82,14 @@ function renderNode(node) {
   );
 }
 
-/** @param {ClusterNode[]} nodes */
-function renderRefusalBanner(nodes) {
-  const reasons = nodes.flatMap((node) => (node.state === "up" && node.load?.refusal_reason) || []);
-  if (reasons.length === 0) return "";
-  const text = `New rooms are refused by ${formatCount(reasons.length, "mixer")}: ${reasons[0]}`;
-  return createElement("p", { class: "banner" }, text);
+/** @param {ClusterStatus} status */
+function renderNotices({ is_stale: isStale, unreachable_room_count: roomCount, ...status }) {
+  const notices = [
+    isStale && "Not up to date: the coordinator cannot reach etcd",
+    roomCount > 0 && `${formatCount(roomCount, "room")} without a mixer that answers`,
+    status.refusal_reason && `New rooms are refused: ${status.refusal_reason}`,
+  ];
+  return notices.flatMap((text) => (text ? components.renderBanner(text) : []));
 }
 
 /**
@@ -106,8 +101,8 @@ function renderFailureBanner(nodes) {
   if (failedNodes.length === 0) return "";
   const ids = failedNodes.slice(0, MAX_BANNER_NODES).map((node) => node.id);
   if (failedNodes.length > MAX_BANNER_NODES) ids.push("…");
-  const text = `${formatCount(failedNodes.length, "node")} down: ${ids.join(", ")}`;
-  return createElement("p", { class: "banner" }, text);
+  const count = formatCount(failedNodes.length, "node");
+  return components.renderBanner(`${count} down or unreachable: ${ids.join(", ")}`);
 }
 
 /** @returns {View} */
@@ -115,7 +110,7 @@ export function createClusterView() {
   return async () => {
     /** @type {ClusterStatus} */
     const status = await callApi("/v1/status");
-    const nodes = mergeNodes(status.nodes);
+    const nodes = status.nodes.sort(compareNodes);
     const upCount = nodes.filter((node) => node.state === "up").length;
     const statistics = [
       ["Rooms", formatCount(status.room_count), "open"],
@@ -127,7 +122,7 @@ export function createClusterView() {
     return [
       components.renderTitle("Cluster"),
       renderFailureBanner(nodes),
-      renderRefusalBanner(nodes),
+      ...renderNotices(status),
       components.renderGrid(
         statistics.map(([label, value, note]) => components.renderStatistic(label, value, note)),
       ),

@@ -19,8 +19,14 @@ export function renderBadge(text, severity) {
   return createElement("span", { class: `badge ${severity}` }, text);
 }
 
+/** @param {string} text */
+export function renderBanner(text) {
+  return createElement("p", { class: "banner" }, text);
+}
+
 /** @param {Room} room */
 export function renderPlaybackBadge(room) {
+  if (!room.is_reachable) return renderBadge("unreachable", "bad");
   if (room.is_closed) return renderBadge("closed", "muted");
   return renderBadge(room.playback, room.playback === "playing" ? "good" : "muted");
 }

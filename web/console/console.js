@@ -1,10 +1,12 @@
-import { ApiError } from "./api.js";
+import { ApiError, callApi } from "./api.js";
 import { createClusterView } from "./cluster_view.js";
 import { createElement, getElement, patchChildren, showError } from "./dom.js";
 import { createRoomListView } from "./room_list_view.js";
 import { createRoomView, openSharePage } from "./room_view.js";
 
 const REFRESH_INTERVAL_MS = 1000;
+const STALE_TIMEOUT_MS = 2000;
+const REJECTION_MESSAGE = "The coordinator rejected this API key.";
 
 /** Incremented on each navigation, which ends the previous refresh loop. */
 let navigationCount = 0;
@@ -16,29 +18,54 @@ function createView(route) {
   return route.has("rooms") ? createRoomListView(route) : createClusterView();
 }
 
+/** @param {string} reason Empty if the view is up to date. */
+function markStale(reason) {
+  showError(reason && `Not up to date: ${reason}`);
+  getElement("#view").classList.toggle("stale", Boolean(reason));
+}
+
 async function showCurrentRoute() {
   const navigationIndex = ++navigationCount;
   const isSignedIn = Boolean(sessionStorage.apiKey);
   getElement("nav").hidden = !isSignedIn;
   getElement("#sign-in").hidden = isSignedIn;
   getElement("#view").replaceChildren();
-  showError("");
+  markStale("");
 
   const renderView = createView(new URLSearchParams(location.hash.slice(1)));
   while (isSignedIn && navigationIndex === navigationCount) {
+    const staleTimer = setTimeout(() => {
+      if (navigationIndex === navigationCount) markStale("The coordinator does not respond");
+    }, STALE_TIMEOUT_MS);
     const result = await renderView().catch((/** @type {Error} */ error) => error);
+    clearTimeout(staleTimer);
     if (navigationIndex !== navigationCount) return;
     if (result instanceof ApiError && result.status === 401) {
-      signOut("The coordinator rejected this API key.");
+      signOut(REJECTION_MESSAGE);
     } else if (result instanceof Error) {
-      showError(`Not up to date: ${result.message}`);
+      markStale(result.message);
     } else {
-      showError("");
+      markStale("");
       patchChildren(getElement("#view"), createElement("div", {}, ...result));
     }
     await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
     await new Promise(requestAnimationFrame); // Does not fire while the tab is hidden.
   }
+}
+
+/** @param {string} apiKey Kept only once the coordinator has accepted it. */
+async function signIn(apiKey) {
+  showError("");
+  const staleTimer = setTimeout(showError, STALE_TIMEOUT_MS, "The coordinator does not respond");
+  const result = await callApi("/v1/status", {}, apiKey).catch((error) => error);
+  clearTimeout(staleTimer);
+  if (result instanceof Error) {
+    const isRejected = result instanceof ApiError && result.status === 401;
+    showError(isRejected ? REJECTION_MESSAGE : result.message);
+    return;
+  }
+  sessionStorage.apiKey = apiKey;
+  showCurrentRoute();
 }
 
 /** @param {string} message */
@@ -61,10 +88,7 @@ function addSubmitHandler(selector, handleValue) {
   });
 }
 
-addSubmitHandler("#sign-in", (apiKey) => {
-  sessionStorage.apiKey = apiKey;
-  showCurrentRoute();
-});
+addSubmitHandler("#sign-in", signIn);
 addSubmitHandler("#room-search", (room) => (location.hash = `${new URLSearchParams({ room })}`));
 getElement("#sign-out").addEventListener("click", () => signOut(""));
 getElement("#view").addEventListener("click", (event) => {

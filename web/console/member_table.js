@@ -11,6 +11,7 @@ const COLUMNS = [
   "Playout",
   "Lost",
   "Late",
+  "Downlink",
   "Drift",
   "Concealed, last minute",
 ];
@@ -53,12 +54,13 @@ function renderHistoryChart(series) {
 /**
  * Names the link's worst symptom.
  * @param {LinkReport} link
- * @param {{concealed: number, late: number, lost: number}} percentages
+ * @param {import("./link_history.js").LinkPercentages} percentages
  */
-function renderDiagnosis(link, { concealed, late, lost }) {
+function renderDiagnosis(link, { uplink, late, lost, downlink }) {
   for (const severity of /** @type {Severity[]} */ (["bad", "warning"])) {
-    if (classifyPercent(concealed) === severity) {
-      return renderBadge(late > lost ? "late frames" : "packet loss", severity);
+    if (classifyPercent(Math.max(uplink, downlink)) === severity) {
+      const uplinkSymptom = late > lost ? "late frames" : "uplink loss";
+      return renderBadge(downlink > uplink ? "downlink loss" : uplinkSymptom, severity);
     }
     if (classifyRoundTrip(link) === severity) return renderBadge("high delay", severity);
   }
@@ -79,12 +81,13 @@ function renderLinkCells({ link, is_connected: isConnected }, history) {
   const percentages = history.getRecentPercentages();
   const meter = renderMeter(link.round_trip_us / MAX_ROUND_TRIP_US, classifyRoundTrip(link));
   return [
-    renderDiagnosis(link, percentages),
+    percentages ? renderDiagnosis(link, percentages) : renderBadge("measuring", "muted"),
     createElement("div", {}, formatDelay(link.round_trip_us), meter),
     formatDelay(link.uplink_delay_us),
     formatDelay(link.playout_delay_us),
-    renderPercent(percentages.lost),
-    renderPercent(percentages.late),
+    percentages ? renderPercent(percentages.lost) : "",
+    percentages ? renderPercent(percentages.late) : "",
+    percentages ? renderPercent(percentages.downlink) : "",
     `${link.drift_ppm > 0 ? "+" : ""}${link.drift_ppm} ppm`,
     renderHistoryChart(history.getConcealedSeries()),
   ];

@@ -15,14 +15,15 @@ function renderRoomStatistics(room) {
   const { renderStatistic, renderLink } = components;
   const { seat_count: seatCount, preset } = room.settings;
   const standbys = `Standbys: ${room.standbys.join(", ") || "none"}`;
+  const deadline = room.is_reachable ? formatDelay(room.deadline_us ?? 0) : "unknown";
   return components.renderGrid([
     renderStatistic(
       "Song position",
-      formatPosition(room.frame_index ?? 0),
+      room.is_reachable ? formatPosition(room.frame_index ?? 0) : "unknown",
       room.song?.id || "no song chosen",
     ),
     renderStatistic("Members", formatCount(room.members.length), `of ${seatCount} seats`),
-    renderStatistic("Mix deadline", formatDelay(room.deadline_us ?? 0), "after a frame's end"),
+    renderStatistic("Mix deadline", deadline, "after a frame's end"),
     renderStatistic("Preset", preset.replace("_", " "), "lag against concealment"),
     renderStatistic("Primary mixer", renderLink({ rooms: room.primary }, room.primary), standbys),
   ]);
@@ -62,6 +63,7 @@ async function renderTakeTable(roomPath) {
 export function createRoomView(roomId) {
   const roomPath = `/v1/rooms/${encodeURIComponent(roomId)}`;
   const histories = new Map();
+  let counterSource = "";
   // Takes load beside the refresh loop, so that slow stores do not delay the live figures.
   /** @type {Element} */
   let takeTable = components.renderNote("Loading");
@@ -70,7 +72,7 @@ export function createRoomView(roomId) {
     if (isLoadingTakes) return;
     isLoadingTakes = true;
     takeTable = await renderTakeTable(roomPath).catch((error) =>
-      createElement("p", { class: "banner" }, error.message),
+      components.renderBanner(error.message),
     );
     isLoadingTakes = false;
   };
@@ -85,8 +87,12 @@ export function createRoomView(roomId) {
     const badge = room
       ? components.renderPlaybackBadge(room)
       : components.renderBadge("not open", "muted");
+    // Each mixer counts frames by itself, and from the start of a take.
+    if (counterSource !== `${room?.primary} ${room?.take_id}`) histories.clear();
+    counterSource = `${room?.primary} ${room?.take_id}`;
     const liveSections = room
       ? [
+          room.is_reachable ? "" : components.renderBanner(`${room.primary} does not answer.`),
           renderRoomStatistics(room),
           components.renderHeading("Members"),
           renderMemberTable(room.members, histories),

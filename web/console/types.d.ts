@@ -32,6 +32,9 @@ interface ClusterStatus {
   room_count: number;
   member_count: number;
   takeover_count: number;
+  unreachable_room_count: number;
+  refusal_reason: string;
+  is_stale: boolean;
 }
 
 interface LinkReport {
@@ -42,6 +45,7 @@ interface LinkReport {
   mixed_frames: number;
   concealed_frames: number;
   late_frames: number;
+  playout_concealed_frames: number;
   longest_gap_ms: number;
 }
 
@@ -61,7 +65,9 @@ interface Room {
   standbys: string[];
   playback: string;
   song?: { id: string; frame_count: number } | null;
+  take_id?: string | null;
   is_closed: boolean;
+  is_reachable: boolean;
   members: RoomMember[];
   frame_index?: number | null;
   deadline_us?: number | null;
