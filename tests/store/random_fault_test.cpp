@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <cmath>
 #include <sstream>
 
 #include "tests/store/store_cluster.h"
@@ -12,13 +13,13 @@ namespace {
 constexpr Duration kStepDuration = 100ms;
 constexpr int kStepsPerRound = 300;
 constexpr int kRoundCount = 2;
+constexpr int kBurstCount = 3;
+constexpr int kStepsPerBurst = 40;
 
 /// In each round any store can stall or lose power, and one store can also lose data.
 class RandomFaultRun {
  public:
-  explicit RandomFaultRun(uint64_t seed)
-      : cluster_(3 + seed % 3, seed,
-                 {.absent_timeout = seed % 2 == 0 ? 15s : 5s, .scrub_interval = 2s}) {}
+  RandomFaultRun(uint64_t seed, StoreOptions options) : cluster_(3 + seed % 3, seed, options) {}
 
   void run_rounds() {
     for (int round = 0; round < kRoundCount && !testing::Test::HasFailure(); ++round) {
@@ -34,6 +35,30 @@ class RandomFaultRun {
     }
   }
 
+  /// One round of short bursts of takes, in and between outages of up to `max_outage`, which hit
+  /// etcd and any number of stores. One store's disk is damaged or rolled back by any amount.
+  void run_outages(Duration max_outage) {
+    target_index_ = draw_index(cluster_.stores.size());
+    std::vector<harness::SimulatedDisk::Image> images;
+    for (int burst = 0; burst < kBurstCount; ++burst) {
+      for (int step = 0; step < kStepsPerBurst; ++step) {
+        if (images.empty() || draw_index(4) == 0)
+          images.push_back(cluster_.stores[target_index_].disk.copy_image());
+        if (draw_index(10) == 0) takes_.push_back({cluster_.draw_take_id(), draw_index(30)});
+        if (draw_index(20) == 0) start_outage(draw_duration(max_outage));
+        if (draw_index(40) == 0) {
+          old_image_ = images[images.size() - 1 - draw_index(1 + draw_index(images.size()))];
+          damage_target();
+        }
+        if (draw_index(60) == 0) start_fault();
+        run_step();
+      }
+      run_idle(draw_duration(max_outage / 2));
+    }
+    if (!recoveries_.empty()) run_idle(recoveries_.rbegin()->first - get_time());
+    finish_round();
+  }
+
  private:
   struct Take {
     TakeId id;
@@ -45,6 +70,15 @@ class RandomFaultRun {
   };
 
   uint32_t draw_index(size_t count) { return cluster_.get_random().draw_index(count); }
+
+  Time get_time() { return cluster_.simulation.world.get_true_time(); }
+
+  /// Half of the draws are log-uniform from 100 ms, and the others uniform.
+  Duration draw_duration(Duration max_duration) {
+    const double fraction = cluster_.get_random().draw_fraction();
+    if (draw_index(2) == 0) return from_seconds(fraction * to_seconds(max_duration));
+    return from_seconds(0.1 * std::pow(10 * to_seconds(max_duration), fraction));
+  }
 
   /// Appends continue past the seal, and two mixers seal with different descriptions.
   void advance_take(Take& take) {
@@ -72,15 +106,59 @@ class RandomFaultRun {
   void run_step() {
     for (Take& take : takes_) advance_take(take);
     cluster_.run_for(1us * draw_index(2 * kStepDuration / 1us));
-    while (!recoveries_.empty() &&
-           recoveries_.begin()->first <= cluster_.simulation.world.get_true_time()) {
+    run_due_recoveries();
+  }
+
+  void run_idle(Duration duration) {
+    for (const Time end_time = get_time() + duration; get_time() < end_time; run_due_recoveries())
+      cluster_.run_for(kStepDuration);
+  }
+
+  void run_due_recoveries() {
+    while (!recoveries_.empty() && recoveries_.begin()->first <= get_time())
       recoveries_.extract(recoveries_.begin()).mapped()();
-    }
   }
 
   void schedule_recovery(std::function<void()> recovery) {
     const Duration delay = 1ms * draw_index(draw_index(3) == 0 ? 25'000 : 2000);
-    recoveries_.emplace(cluster_.simulation.world.get_true_time() + delay, std::move(recovery));
+    recoveries_.emplace(get_time() + outage_duration_.value_or(delay), std::move(recovery));
+  }
+
+  void pause_store(size_t index) {
+    StoreCluster::Store& store = cluster_.stores[index];
+    if (store.node) store.node->process.pause();
+    schedule_recovery([&store] {
+      if (store.node) store.node->process.resume();
+    });
+  }
+
+  void stop_etcd() {
+    cluster_.simulation.etcd.kill_all_members();
+    schedule_recovery([this] { cluster_.simulation.etcd.restart_all_members(); });
+  }
+
+  /// Stops etcd, or silences stores to everyone, to the mixers alone or to all but the mixers.
+  void start_outage(Duration duration) {
+    outage_duration_ = duration;
+    simulator::Network& network = cluster_.simulation.network;
+    const uint32_t kind = draw_index(6);
+    const size_t store_count = cluster_.stores.size();
+    const size_t first_index = draw_index(store_count);
+    const size_t silent_count = kind == 0 ? 0 : 1 + draw_index(1 + draw_index(store_count));
+    if (kind == 0) stop_etcd();
+    for (size_t offset = 0; offset < silent_count; ++offset) {
+      const size_t index = (first_index + offset) % store_count;
+      const std::string& id = cluster_.stores[index].id;
+      simulator::Network::HostSet servers{"etcd-0", "etcd-1", "etcd-2"};
+      for (const StoreCluster::Store& store : cluster_.stores) servers.insert(store.id);
+      servers.erase(id);
+      if (kind == 1) restart_store(index);
+      if (kind == 2) pause_store(index);
+      if (kind == 3) add_partition(cluster_.isolate_store(index, draw_index(2) == 0));
+      if (kind == 4) add_partition(network.add_partition({"mixer-0", "mixer-1"}, {id}));
+      if (kind == 5) add_partition(network.add_partition(servers, {id}));
+    }
+    outage_duration_.reset();
   }
 
   void restart_store(size_t index) {
@@ -109,10 +187,7 @@ class RandomFaultRun {
       case 0:
         return restart_store(index);
       case 1:
-        if (store.node) store.node->process.pause();
-        return schedule_recovery([&store] {
-          if (store.node) store.node->process.resume();
-        });
+        return pause_store(index);
       case 2:
         return add_partition(cluster_.isolate_store(index, draw_index(2) == 0));
       case 3:
@@ -126,10 +201,9 @@ class RandomFaultRun {
         store.disk.set_full(true);
         return schedule_recovery([&store] { store.disk.set_full(false); });
       case 6:
-        cluster_.simulation.etcd.kill_all_members();
         for (size_t other = 0; index == 0 && other < cluster_.stores.size(); ++other)
           restart_store(other);
-        return schedule_recovery([this] { cluster_.simulation.etcd.restart_all_members(); });
+        return stop_etcd();
       case 7:
         return cluster_.add_store("");
       case 8:
@@ -180,20 +254,43 @@ class RandomFaultRun {
   harness::SimulatedDisk::Image old_image_;
   std::vector<Take> takes_;
   std::multimap<Time, std::function<void()>> recoveries_;
+  /// Replaces the drawn delay of recoveries while an outage starts.
+  std::optional<Duration> outage_duration_;
   size_t readable_frame_count_ = 0;
 };
 
-TEST(SlowRandomFaults, LoseNoSavedFrame) {
+void run_seeds(const char* default_range, const std::function<void(uint64_t)>& run_seed) {
   const char* seed_range = std::getenv("CUCKOO_STORE_SEEDS");
   uint64_t seed = 0;
   uint64_t last_seed = 0;
   char separator = 0;
-  ASSERT_TRUE(std::istringstream(seed_range != nullptr ? seed_range : "1-6") >> seed >> separator >>
-              last_seed);
-  for (; seed <= last_seed && !HasFailure(); ++seed) {
+  ASSERT_TRUE(std::istringstream(seed_range != nullptr ? seed_range : default_range) >> seed >>
+              separator >> last_seed);
+  for (; seed <= last_seed && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    RandomFaultRun(seed).run_rounds();
+    run_seed(seed);
   }
+}
+
+Duration get_absent_timeout(uint64_t seed) { return seed % 2 == 0 ? 15s : 5s; }
+
+TEST(SlowRandomFaults, LoseNoSavedFrame) {
+  run_seeds("1-6", [](uint64_t seed) {
+    RandomFaultRun(seed, {.absent_timeout = get_absent_timeout(seed), .scrub_interval = 2s})
+        .run_rounds();
+  });
+}
+
+/// An hour of virtual time takes seconds, so most seeds shorten the outages and `lost_timeout`
+/// alike.
+TEST(SlowRandomFaults, LoseNoSavedFrameInLongOutages) {
+  run_seeds("1-25", [](uint64_t seed) {
+    const bool is_full_length = seed % 25 == 0;
+    RandomFaultRun(seed, {.absent_timeout = get_absent_timeout(seed),
+                          .lost_timeout = is_full_length ? StoreOptions().lost_timeout : 20s,
+                          .scrub_interval = 10s})
+        .run_outages(is_full_length ? 1h : 80s);
+  });
 }
 
 }  // namespace
