@@ -96,6 +96,13 @@ class FaultyFileSystem final : public rocksdb::FileSystemWrapper {
     return status;
   }
 
+  /// The base class writes the log through NewWritableFile(), which the wrapper would bypass.
+  IOStatus NewLogger(const std::string& path, const IOOptions& options,
+                     std::shared_ptr<rocksdb::Logger>* logger, IODebugContext* context) override {
+    // NOLINTNEXTLINE(bugprone-parent-virtual-call)
+    return FileSystem::NewLogger(path, options, logger, context);
+  }
+
   IOStatus GetFreeSpace(const std::string& path, const IOOptions& options, uint64_t* free_bytes,
                         IODebugContext* context) override {
     IOStatus status = target()->GetFreeSpace(path, options, free_bytes, context);

@@ -7,6 +7,7 @@
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/write_batch_with_index.h>
 
+#include "base/log.h"
 #include "store/disk/erasure_plan.h"
 #include "store/disk/log_scrub.h"
 #include "store/disk/reverse_index.h"
@@ -21,6 +22,20 @@ namespace {
 constexpr std::string_view kLogTailKey = "~t";
 constexpr size_t kMaxCachedRecords = 65'536;
 constexpr Duration kFlushInterval = 30s;
+
+/// Replaces RocksDB's LOG file, whose second failed write aborts RocksDB 7.8.3 on an assertion.
+class IndexLogger final : public rocksdb::Logger {
+ public:
+  IndexLogger() : Logger(rocksdb::WARN_LEVEL) {}
+
+  using Logger::Logv;
+  void LogHeader(const char*, va_list) override {}
+  __attribute__((format(printf, 2, 0))) void Logv(const char* format, va_list arguments) override {
+    std::array<char, 1024> text{};
+    std::ignore = std::vsnprintf(text.data(), text.size(), format, arguments);
+    log_warning("RocksDB: {}", text.data());
+  }
+};
 
 rocksdb::Options make_index_options(rocksdb::Env& environment) {
   rocksdb::BlockBasedTableOptions table_options;
@@ -44,8 +59,7 @@ rocksdb::Options make_index_options(rocksdb::Env& environment) {
   options.level_compaction_dynamic_level_bytes = true;
   options.max_open_files = 256;
   options.allow_fallocate = false;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.keep_log_file_num = 2;
+  options.info_log = std::make_shared<IndexLogger>();
   return options;
 }
 
@@ -69,8 +83,8 @@ std::optional<Extent> read_log_tail(DiskReader& reader) {
 
 }  // namespace
 
-/// Keeps the index's first error, and stops RocksDB from resuming after it. A resumed RocksDB 7.8.3
-/// appends to the log file that failed, and aborts on an assertion.
+/// Keeps the index's first error, and stops RocksDB from resuming after it. RocksDB 7.8.3 can
+/// otherwise append to the log file that failed, and abort on an assertion.
 class Database::FailureLatch final : public rocksdb::EventListener {
  public:
   void OnBackgroundError(rocksdb::BackgroundErrorReason, rocksdb::Status* status) override {
