@@ -85,6 +85,7 @@ void summarize_room(const history::RoomHistory& records, const history::RunHisto
   check_mixes(room);
   check_timeline(room);
   check_commands(room);
+  check_rejections(room);
   check_takes(room);
   const Quality quality = check_playout_quality(room);
   merge_quality(room.group.quality, quality);

@@ -1,7 +1,5 @@
 #include "harness/checker/client_view.h"
 
-#include <span>
-
 namespace cuckoo::checker {
 namespace {
 
@@ -54,7 +52,6 @@ ClientView::ClientView(const history::ClientHistory& client, const history::RunH
     tick->is_downlink_scripted = is_scripted(mix.delivery);
   }
   index_uplinks();
-  mark_jitter();
   mark_disconnections(clock);
   mark_link_changes();
 }
@@ -84,27 +81,15 @@ void ClientView::index_uplinks() {
   }
 }
 
-void ClientView::mark_jitter() {
-  std::vector<std::pair<Duration, TickRecords*>> delays;
-  for (const history::UplinkRecord& uplink : records.uplinks) {
-    TickRecords* tick = find_records(uplink.tick);
-    if (tick != nullptr && uplink.delivery == DeliveryStatus::kDelivered && is_live(uplink, *tick))
-      delays.emplace_back(uplink.arrival_time - uplink.send_time, tick);
-  }
-  if (delays.empty()) return;
-  const auto p99 = delays.begin() + std::ssize(delays) * 99 / 100;
-  std::ranges::nth_element(delays, p99);
-  for (const auto& [delay, tick] : std::span(p99, delays.end()))
-    tick->has_uplink_jitter = delay > p99->first;
-}
-
 void ClientView::mark_disconnections(const RoomClockMap& clock) {
   if (records.client_events.empty()) return;
   // A mix frame that is sent to an abandoned address or a suspended app leaves no record.
   const Duration margin = records.description.round_trip + 2 * kFrameDuration;
   for (size_t index = 0; index < ticks_.size(); ++index) {
     const Duration time = clock.get_true_time(get_tick_end(first_tick + index));
-    if (is_disconnected({time - margin, time + margin})) ticks_[index].is_downlink_scripted = true;
+    if (is_disconnected({time - margin, time + margin})) {
+      ticks_[index].is_downlink_scripted = ticks_[index].is_disconnected = true;
+    }
     if (has_event(ClientEventKind::kOutage, {time - margin, time})) {
       ticks_[index].is_uplink_scripted = true;
     }

@@ -32,8 +32,8 @@ struct TickRecords {
   /// A scripted link dropped or held the live frame, or the mix frame.
   bool is_uplink_scripted = false;
   bool is_downlink_scripted = false;
-  /// The live frame's delay is among the highest 1% of its link.
-  bool has_uplink_jitter = false;
+  /// A scripted outage or change of address hit the tick's packets.
+  bool is_disconnected = false;
 
   [[nodiscard]] history::Timestamp get_arrival_time(uint32_t mixer_id) const {
     const auto arrival = std::ranges::find(arrivals, mixer_id, &Arrival::mixer_id);
@@ -71,7 +71,6 @@ class ClientView {
  private:
   TickRecords* find_records(Tick tick);
   void index_uplinks();
-  void mark_jitter();
   void mark_link_changes();
   void mark_disconnections(const RoomClockMap& clock);
 

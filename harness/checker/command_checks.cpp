@@ -6,17 +6,6 @@ namespace {
 using history::CommandRecord;
 using history::EventRecord;
 
-bool has_error(const CommandRecord& command, ErrorCode code) {
-  return command.request.error_code == static_cast<uint32_t>(code);
-}
-
-bool overlaps_total_loss(const RoomView& room, Period period) {
-  return std::ranges::any_of(room.failovers, [&](const Failover& failover) {
-    return failover.is_total_loss &&
-           failover.get_period().widen_by(0s, kNodeRecoveryTime).overlaps(period);
-  });
-}
-
 Duration measure_leaderless_time(const history::RunHistory& run, Period period) {
   std::vector<Period> outages(run.leaderless_intervals.begin(), run.leaderless_intervals.end());
   std::ranges::sort(outages, {}, &Period::start);
@@ -35,7 +24,8 @@ Histogram& choose_latency_histogram(RoomView& room, Period period) {
     return failover.get_period().overlaps(period);
   });
   for (const history::FaultRecord& fault : room.run.faults) {
-    if (disrupts_role(fault, history::NodeRole::kCoordinator) && fault.action == "slow_disk" &&
+    if (room.run.expectations.max_slow_etcd_command_ms > 0 &&
+        disrupts_role(fault, history::NodeRole::kCoordinator) && fault.action == "slow_disk" &&
         Period(fault.interval).widen_by(0s, kNodeRecoveryTime).overlaps(period)) {
       return room.summary.slow_etcd_command_latency;
     }
@@ -44,8 +34,7 @@ Histogram& choose_latency_histogram(RoomView& room, Period period) {
 }
 
 void add_command_latency(RoomView& room, const ClientView& client, Period period) {
-  if (period.start < client.presence.start || room.has_disconnected_client(period) ||
-      overlaps_total_loss(room, period)) {
+  if (period.start < client.presence.start || room.has_disconnected_client(period)) {
     return;
   }
   const Duration latency = period.end - period.start - measure_leaderless_time(room.run, period);
@@ -113,10 +102,8 @@ void check_outcome(RoomView& room, const CommandRecord& command,
                        "command {:x} was rejected with code {} but applied as event {}", command.id,
                        command.request.error_code, *applied_sequence);
   }
-  const bool is_server_error =
-      command.request.error_code >= static_cast<uint32_t>(ErrorCode::kNoCapacity);
-  if (is_server_error && period.end != history::kNever && is_cluster_healthy(room.run, period) &&
-      !room.has_disconnected_client(period) && !overlaps_total_loss(room, period)) {
+  if (is_server_error(command) && period.end != history::kNever &&
+      is_cluster_healthy(room.run, period) && !room.has_disconnected_client(period)) {
     if (has_error(command, ErrorCode::kUnknownOutcome)) {
       return room.add_conditional_violation(
           Check::kCommandOrder, period.start, nullptr,

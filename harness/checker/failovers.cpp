@@ -7,7 +7,6 @@
 namespace cuckoo::checker {
 namespace {
 
-constexpr Duration kFailoverBudget = 300ms;
 /// Reconnects to a room that was placed again are paced.
 constexpr Duration kReconnectSpread = 5s;
 
@@ -43,7 +42,7 @@ bool are_all_mixers_down(const history::RoomHistory& room, const history::RunHis
   const auto is_down = [&](const std::string& node_id) {
     return std::ranges::any_of(run.faults, [&](const history::FaultRecord& fault) {
       return disrupts_node(fault, node_id) && fault.action != "drain" &&
-             Period(fault.interval).widen_by(kFailoverBudget, kNodeRecoveryTime).contains(time);
+             Period(fault.interval).contains(time);
     });
   };
   const history::PlacementRecord* placement = nullptr;
@@ -60,16 +59,22 @@ bool are_all_mixers_down(const history::RoomHistory& room, const history::RunHis
                              [&](uint32_t id) { return is_down(get_node_id(room, id)); });
 }
 
+/// A death, a freeze, or a partition from the clients.
+bool stops_media(const history::FaultRecord& fault) {
+  return fault.is_cut_from_clients || fault.action == "kill" || fault.action == "wipe" ||
+         fault.action == "pause" || fault.action == "hang_thread";
+}
+
 }  // namespace
 
 bool Failover::interrupts_mixing(Duration time, bool is_missing) const {
-  // A partition discards frames that left on time. `failover_gap` checks the interruption.
-  if (is_missing && Period(start, end).contains(time)) return true;
-  if (is_total_loss) {
+  if (!fault_index) return false;
+  if (takeover_time && std::chrono::abs(time - *takeover_time) < kMaxGap) return true;
+  // `failover_gap` limits the frames that are missing.
+  if (is_missing && is_total_loss)
     return Period(start - kFrameDuration, end + kReconnectSpread).contains(time);
-  }
-  return Period(start - kFrameDuration, start + kFailoverBudget).contains(time) ||
-         (takeover_time && std::chrono::abs(time - *takeover_time) < kFailoverBudget);
+  return stops_media && (Period(start - kFrameDuration, start + kMaxGap).contains(time) ||
+                         (is_missing && Period(start, end).contains(time)));
 }
 
 std::string get_node_id(const history::RoomHistory& room, uint32_t mixer_id) {
@@ -89,7 +94,9 @@ std::vector<Failover> find_failovers(const history::RoomHistory& room,
         continue;
       }
       Failover failover{index, std::max(fault.start, term.period.start)};
-      failover.is_total_loss = are_all_mixers_down(room, run, failover.start);
+      failover.stops_media = stops_media(run.faults[index]);
+      failover.is_total_loss = run.expectations.max_gap_ms > to_milliseconds(kMaxGap) &&
+                               are_all_mixers_down(room, run, failover.start);
       failover.end = fault.end == history::kNever ? failover.start : fault.end;
       if (needs_cause && (failover.is_total_loss || term.period.end < fault.end + 1s)) {
         failover.takeover_time = failover.end = term.period.end;

@@ -1,6 +1,24 @@
 #include "harness/checker/faults.h"
 
+#include <array>
+
 namespace cuckoo::checker {
+
+Duration find_last_store_loss(const history::RunHistory& run) {
+  constexpr std::array kDamagingActions{"wipe", "restore_old_disk", "flip_bits", "truncate_file"};
+  Duration time{};
+  for (const history::FaultRecord& fault : run.faults) {
+    const bool is_power_loss =
+        fault.action == "kill" && fault.target.ends_with(":all") && fault.node_ids.size() > 1;
+    if (disrupts_role(fault, history::NodeRole::kStore) &&
+        (is_power_loss || std::ranges::count(kDamagingActions, fault.action) > 0 ||
+         (fault.interval.end == history::kNever &&
+          (fault.action == "kill" || fault.action == "pause")))) {
+      time = std::max<Duration>(time, fault.interval.start);
+    }
+  }
+  return time;
+}
 
 std::vector<Period> find_store_quorum_losses(const history::RunHistory& run) {
   std::vector<Period> losses;

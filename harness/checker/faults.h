@@ -49,6 +49,9 @@ inline bool is_cluster_healthy(const history::RunHistory& run, Period period) {
   });
 }
 
+/// Returns when a store last lost its data for good, or all stores lost power. Returns 0 if never.
+Duration find_last_store_loss(const history::RunHistory& run);
+
 /// Returns the periods in which two or more stores were disrupted, so that saving may have stopped.
 std::vector<Period> find_store_quorum_losses(const history::RunHistory& run);
 

@@ -19,7 +19,7 @@ std::multimap<uint32_t, Period> find_unreachable_periods(const RoomView& room) {
   std::multimap<uint32_t, Period> periods;
   for (const auto& [mixer_id, node_id] : room.records.mixer_nodes) {
     for (const history::FaultRecord& fault : room.run.faults) {
-      if (disrupts_node(fault, node_id) && fault.action != "drain") {
+      if (disrupts_node(fault, node_id) && fault.is_cut_from_clients) {
         periods.emplace(mixer_id, Period(fault.interval).widen_by(kFrameDuration, kFrameDuration));
       }
     }
@@ -212,6 +212,19 @@ void count_due_mixes(RoomView& room, const ClientView& client) {
   }
 }
 
+/// Whether a scripted link kept a voiced frame of `singer` from the mix of another member.
+bool has_frame_to_conceal(const RoomView& room, const ClientView& singer) {
+  constexpr Duration kMaxRepairTime = 200ms;
+  return std::ranges::any_of(singer.records.captures, [&](const history::CaptureRecord& capture) {
+    const TickRecords& sung = singer.get_records(capture.tick);
+    return capture.is_voiced && sung.is_uplink_scripted &&
+           sung.arrivals.front().time > sung.first_send_time + kMaxRepairTime &&
+           std::ranges::any_of(room.clients, [&](const ClientView& listener) {
+             return &listener != &singer && listener.should_play(capture);
+           });
+  });
+}
+
 void check_codec_settings(RoomView& room, const ClientView& listener) {
   constexpr uint64_t kFramesPerAverage = 250;
   uint64_t frame_count = 0;
@@ -243,6 +256,7 @@ void check_codec_settings(RoomView& room, const ClientView& listener) {
 void check_mixes(RoomView& room) {
   MixContentChecker content_checker(room);
   for (const ClientView& client : room.clients) {
+    if (has_frame_to_conceal(room, client)) room.require_cases(Check::kConcealment);
     if (!room.clock.has_samples()) {
       if (client.presence.start + 2 * kSessionSetupTime < client.presence.end) {
         room.add_violation(Check::kTimeliness, client.presence.start, &client,

@@ -1,5 +1,7 @@
 // Plants the bugs that no interface exposes by editing the history of a passing simulated run.
 
+#include <set>
+
 #include "harness/checker/test_workload.h"
 #include "harness/history/codec.h"
 
@@ -7,6 +9,7 @@ namespace cuckoo::checker {
 namespace {
 
 using history::ClientHistory;
+using history::DeliveryStatus;
 using history::History;
 using history::RoomHistory;
 
@@ -32,6 +35,15 @@ class MutatedHistory : public testing::Test {
 
   history::CommandRecord& get_command(pb::CommandKind kind) {
     return *std::ranges::find(get_room().commands, kind, &history::CommandRecord::kind);
+  }
+
+  /// Adds a fault on the first room's primary.
+  history::FaultRecord& add_mixer_fault(std::string action, history::Interval interval) {
+    return edited.run.faults.emplace_back(history::FaultRecord{
+        .action = std::move(action),
+        .node_ids = {get_room().mixer_nodes.at(get_singer().mixes.front().mixer_id)},
+        .interval = interval,
+        .has_fired = true});
   }
 
   /// Applies `edit` to every member's record of the last segment.
@@ -65,33 +77,118 @@ TEST_F(MutatedHistory, FailsTheLimitsOnTakeoversAndReconnects) {
   EXPECT_TRUE(is_caught(Check::kFailoverGap, "takeover 1 exceeds"));
 }
 
-TEST_F(MutatedHistory, SubtractsOnlyRareAndSmallUplinkDelaysFromAGap) {
-  const auto has_gap = [this](Tick frame_count, Timestamp lateness) {
+TEST_F(MutatedHistory, SubtractsOnlyLinkLossesAtTheEdgesOfAGap) {
+  // The singer is lost for 20 ticks. Its link drops `dropped`, and jitter delays the others.
+  const auto has_gap = [this](std::set<Tick> dropped) {
     ClientHistory& singer = get_singer();
     const history::MixRecord first_mix = singer.mixes.at(200);
-    const Timestamp start = first_mix.departure_time;
-    edited.run.expectations.max_gap_ms = 15;
-    edited.run.faults.push_back({.action = "pause",
-                                 .node_ids = {get_room().mixer_nodes.at(first_mix.mixer_id)},
-                                 .interval = {start, start + 1ms},
-                                 .has_fired = true});
+    add_mixer_fault("pause", {first_mix.departure_time, first_mix.departure_time + 1ms});
     for (history::UplinkRecord& uplink : singer.uplinks) {
       const Tick index = uplink.tick - first_mix.tick;
-      if (index < frame_count)
-        uplink.arrival_time = singer.mixes.at(200 + index).departure_time + lateness;
+      if (index >= 20) continue;
+      uplink.arrival_time = singer.mixes.at(200 + index).departure_time + 7ms;
+      uplink.delivery =
+          dropped.contains(index) ? DeliveryStatus::kDropped : DeliveryStatus::kDelivered;
     }
     for (ClientHistory& client : get_room().clients) {
       for (history::PlayoutRecord& playout : client.playouts) {
-        if (playout.tick - first_mix.tick < frame_count)
+        if (playout.tick - first_mix.tick < 20)
           playout.mixed_seats &= ~(1U << singer.captures.front().seat_index);
       }
     }
     return is_caught(Check::kFailoverGap, "no real audio");
   };
-  EXPECT_FALSE(has_gap(2, 7ms));
-  EXPECT_TRUE(has_gap(2, 20ms));
-  EXPECT_TRUE(has_gap(2, -1ms));
-  EXPECT_TRUE(has_gap(10, 7ms));
+  EXPECT_TRUE(has_gap({}));
+  EXPECT_TRUE(has_gap({6, 7, 8, 9, 10, 11, 12, 13}));
+  EXPECT_FALSE(has_gap({0, 1, 2, 3, 16, 17, 18, 19}));
+}
+
+TEST_F(MutatedHistory, ExemptsFramesFromMixCompleteOnlyAcrossAPartitionFromClients) {
+  for (const bool is_cut_from_clients : {false, true}) {
+    add_mixer_fault("partition", {2s, 5s}).is_cut_from_clients = is_cut_from_clients;
+    for (history::MixRecord& mix : get_singer().mixes) {
+      if (mix.departure_time > 3s && mix.departure_time < 4s) mix.mixed_seats = 0;
+    }
+    EXPECT_EQ(is_caught(Check::kMixComplete, "is not in the mix"), !is_cut_from_clients);
+  }
+}
+
+TEST_F(MutatedHistory, JudgesTimelinessAroundAFalseTakeoverAndOnASlowMixer) {
+  const auto drop_mixes = [this] {
+    auto& mixes = get_singer().mixes;
+    const Timestamp start = mixes.at(200).departure_time;
+    mixes.erase(mixes.begin() + 200, mixes.begin() + 205);
+    return start;
+  };
+  const Timestamp start = drop_mixes();
+  for (ClientHistory& client : get_room().clients) {
+    for (history::MixRecord& mix : client.mixes) {
+      if (mix.departure_time < start + 90ms) continue;
+      ++mix.epoch_counter;
+      ++mix.mixer_id;
+    }
+  }
+  EXPECT_TRUE(is_caught(Check::kTimeliness, "not sent within 5 ms"));
+  for (const std::string action : {"slow_cpu", "pause"}) {
+    add_mixer_fault(action, {drop_mixes(), start + 100ms});
+    EXPECT_EQ(is_caught(Check::kTimeliness, "not sent within 5 ms"), action == "slow_cpu");
+  }
+}
+
+TEST_F(MutatedHistory, FailsCommandOrderOnRejectionsWithoutACause) {
+  const auto is_rejection_caught = [this](pb::CommandKind kind, ErrorCode code, size_t count) {
+    const history::CommandRecord& play = get_command(pb::COMMAND_PLAY);
+    const Timestamp time = play.request.interval.end + 1ms;
+    auto& commands = get_room().commands;
+    commands.insert(commands.begin() + (&play - commands.data()) + 1, count,
+                    {.id = 2,
+                     .kind = static_cast<uint32_t>(kind),
+                     .request = {{time, time + 1ms}, static_cast<uint32_t>(code)}});
+    return is_caught(Check::kCommandOrder, "without a cause");
+  };
+  EXPECT_TRUE(is_rejection_caught(pb::COMMAND_SEEK, ErrorCode::kConflict, 1));
+  EXPECT_TRUE(is_rejection_caught(pb::COMMAND_STOP, ErrorCode::kConflict, 1));
+  EXPECT_FALSE(is_rejection_caught(pb::COMMAND_PLAY, ErrorCode::kConflict, 1));
+  EXPECT_TRUE(is_rejection_caught(pb::COMMAND_SEEK, ErrorCode::kRateLimited, 5));
+  EXPECT_FALSE(is_rejection_caught(pb::COMMAND_SEEK, ErrorCode::kRateLimited, 11));
+  EXPECT_TRUE(is_rejection_caught(pb::COMMAND_SEEK, ErrorCode::kPermissionDenied, 1));
+}
+
+TEST_F(MutatedHistory, FailsAdmissionSoonAfterStoreFaultsAndWithoutAnEtcdLeader) {
+  edited.run.faults.push_back({"slow_disk",
+                               "store:all",
+                               history::NodeRole::kStore,
+                               {"store-0", "store-1"},
+                               {0s, 1s},
+                               true});
+  edited.rooms.push_back({.room_index = 9,
+                          .seat_count = 2,
+                          .admission = {{7s, 7s}, static_cast<uint32_t>(ErrorCode::kNoCapacity)}});
+  EXPECT_TRUE(is_caught(Check::kAdmission, "was refused"));
+
+  edited.run.leaderless_intervals.push_back({0s, 1s});
+  get_room().admission.interval.end += 1s;
+  EXPECT_TRUE(is_caught(Check::kAdmission, "time to an answer"));
+}
+
+TEST_F(MutatedHistory, CountsCasesOnlyUnderThePromisedConditions) {
+  const auto count_cases = [this](Check check) {
+    return evaluate_and_restore().summary.get_check(check).case_count;
+  };
+  for (const std::string action : {"kill", "wipe"}) {
+    edited.run.faults.push_back(
+        {action, "store:0", history::NodeRole::kStore, {"store-0"}, {5s, 6s}, true});
+    EXPECT_EQ(count_cases(Check::kSavedDurable) > 0, action == "wipe");
+  }
+  for (const uint32_t seat_count : {13, 14}) {
+    edited.run.advertised_seats = seat_count;
+    add_mixer_fault("pause", {5s, 5001ms});
+    EXPECT_EQ(count_cases(Check::kSurvivors) > 0, seat_count == 13);
+  }
+  for (RoomHistory& room : edited.rooms) {
+    for (ClientHistory& client : room.clients) client.mixes.clear();
+  }
+  EXPECT_TRUE(is_caught(Check::kConcealment, "no cases"));
 }
 
 TEST_F(MutatedHistory, FailsCommandOrder) {

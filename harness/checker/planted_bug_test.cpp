@@ -157,6 +157,7 @@ using SlowPlantedBug = PlantedBug;
 
 TEST_F(SlowPlantedBug, NoneLetsEveryCheckPass) {
   rooms.audio_fraction = 0.34;
+  workload.cluster.thread_seat_limit = 6;
   add_fault(FaultAction::kKill, "mixer:busiest");
   add_fault(FaultAction::kKill, "store:all", 1);
   const Verdict verdict = run_workload();
@@ -288,7 +289,7 @@ TEST_F(PlantedBug, LongClientBufferFailsLag) {
 }
 
 TEST_F(SlowPlantedBug, GrowingQueueFailsDrift) {
-  workload.duration_s = 240;
+  workload.duration_s = 242;
   rooms = {.name = "duet",
            .count = 1,
            .singers = {{2, 1}},
@@ -299,11 +300,18 @@ TEST_F(SlowPlantedBug, GrowingQueueFailsDrift) {
   EXPECT_TRUE(has_passed(healthy));
   EXPECT_GT(healthy.summary.get_check(Check::kDrift).case_count, 0);
   socket_bug = [](Duration time) { return time / 10'000; };
+  workload.duration_s = 230;
+  const Verdict short_run = run_workload();
+  EXPECT_TRUE(has_violation(short_run, Check::kDrift, "fast singer to fast listener: lag"));
+  EXPECT_EQ(short_run.summary.get_check(Check::kDrift).case_count, 0);
+  workload.duration_s = 242;
   EXPECT_TRUE(has_violation(run_workload(), Check::kDrift, "fast singer to fast listener: lag"));
 }
 
 TEST_F(PlantedBug, FillerMixesAfterATakeoverFailFailoverGap) {
   add_fault(FaultAction::kKill, "mixer:busiest");
+  // A higher limit applies only to rooms that lose all their mixers.
+  workload.expect.max_gap_ms = 2000;
   engine_bug.before_mixing = [mix_counts =
                                   std::map<engine::ChannelId, int>()](RoomJob& room) mutable {
     for (MemberJob& member : room.members) {
@@ -311,6 +319,24 @@ TEST_F(PlantedBug, FillerMixesAfterATakeoverFailFailoverGap) {
     }
   };
   EXPECT_TRUE(has_violation(run_workload(), Check::kFailoverGap, "no real audio"));
+}
+
+TEST_F(PlantedBug, HarmlessFaultOnEveryMixerLeavesTheGapLimitInForce) {
+  workload.faults.push_back({.at_s = 2,
+                             .action = FaultAction::kPartition,
+                             .target = "mixer:all",
+                             .duration_s = 0.1,
+                             .from = {workload::PeerGroup::kStores}});
+  add_fault(FaultAction::kKill, "room:primary");
+  workload.expect.max_gap_ms = 20;
+  EXPECT_TRUE(has_violation(run_workload(), Check::kFailoverGap, "no real audio"));
+}
+
+TEST_F(PlantedBug, LosingAllMixersFailsFailoverGapUnlessTheWorkloadStatesALimit) {
+  add_fault(FaultAction::kPause, "mixer:all", 1);
+  EXPECT_TRUE(has_violation(run_workload(), Check::kFailoverGap, "no real audio"));
+  workload.expect.max_gap_ms = 2000;
+  EXPECT_EQ(run_workload().summary.get_check(Check::kFailoverGap).violation_count, 0);
 }
 
 TEST_F(PlantedBug, OverloadAfterATakeoverFailsSurvivors) {

@@ -3,13 +3,14 @@
 namespace cuckoo::checker {
 namespace {
 
-constexpr Duration kMaxGap = 300ms;
 constexpr Duration kMaxGapRoundTrip = 180ms;
 constexpr Duration kBaselineLength = 10s;
 constexpr Duration kSurvivorPeriod = 5s;
 /// Lag in a pair's first moments reflects the initial deadline, not the steady state.
 constexpr Duration kSettlingTime = 2s;
+/// Shorter pairs are judged too, but do not count as cases.
 constexpr Duration kMinDriftSpan = 200s;
+constexpr Duration kPromisedDriftSpan = 240s;
 constexpr int kMaxPlottedPeriods = 240;
 
 /// One voiced frame of one singer at one listener.
@@ -68,20 +69,24 @@ class PairChecker {
            listener_.get_records(tick).is_downlink_scripted;
   }
 
-  /// True if the listener played the mix, and the emulated uplink's jitter made the frame miss it.
-  [[nodiscard]] bool is_lost_to_jitter(Tick tick) const {
-    // The frames behind a stall are 20 ms apart, so this limit exempts at most one of them.
-    constexpr Duration kMaxLateness = kFrameDuration / 2;
-    // Taps replace the round trips, and add the real network's delay to arrival times.
-    const bool has_taps = room_.records.network_round_trips_us.empty();
-    const TickRecords& sung = singer_.get_records(tick);
-    const history::PlayoutRecord* playout = listener_.get_records(tick).playout;
-    if (has_taps || !sung.has_uplink_jitter || sung.mix == nullptr || playout == nullptr ||
-        playout->is_concealed)
-      return false;
-    const Duration lateness =
-        sung.get_arrival_time(sung.mix->mixer_id) - room_.get_due_time(singer_, *sung.mix);
-    return lateness > Duration() && lateness < kMaxLateness;
+  [[nodiscard]] bool is_disconnected(Tick tick) const {
+    return singer_.get_records(tick).is_disconnected || listener_.get_records(tick).is_disconnected;
+  }
+
+  /// Returns how many of the lost ticks [first_tick, end_tick) the scripted links account for: runs
+  /// of scripted losses at either edge or around a client event. A packet that a link drops in
+  /// the middle of the gap would not have been heard anyway.
+  [[nodiscard]] int64_t count_scripted_ticks(Tick first_tick, Tick end_tick) const {
+    int64_t total = 0;
+    for (Tick tick = first_tick; tick < end_tick; ++tick) {
+      const Tick run_start = tick;
+      bool has_client_event = false;
+      for (; tick < end_tick && is_scripted(tick); ++tick)
+        has_client_event |= is_disconnected(tick);
+      if (has_client_event || run_start == first_tick || tick == end_tick)
+        total += tick - run_start;
+    }
+    return total;
   }
 
   void collect_deliveries() {
@@ -94,6 +99,7 @@ class PairChecker {
       if (const history::PlayoutRecord* playout = find_real_playout(capture.tick)) {
         delivery.lag = history::to_timestamp(Duration(playout->time) - capture.time);
       }
+      if (!is_disconnected(capture.tick)) room_.summary.connected_concealed.add_case(!delivery.lag);
     }
   }
 
@@ -146,13 +152,18 @@ class PairChecker {
     if (presence_.end - presence_.start < kMinDriftSpan || has_scripted_delay_change(presence_)) {
       return;
     }
-    room_.require_cases(Check::kDrift);
     // Pooling opposite skews would let their drifts cancel.
     const std::string cohort =
         fmt::format("{} singer to {} listener", classify_skew(singer_), classify_skew(listener_));
-    add_to_comparison(room_.summary.drift_cohorts[cohort],
-                      {presence_.start + 30s, presence_.start + 60s},
+    Comparison& comparison = room_.summary.drift_cohorts[cohort];
+    const uint64_t previous_count = comparison.after.concealed.total;
+    add_to_comparison(comparison, {presence_.start + 30s, presence_.start + 60s},
                       {presence_.end - 30s, presence_.end});
+    const bool is_skewed =
+        classify_skew(singer_) != "accurate" || classify_skew(listener_) != "accurate";
+    if (!is_skewed || presence_.end - presence_.start < kPromisedDriftSpan) return;
+    room_.require_cases(Check::kDrift);
+    room_.add_cases(Check::kDrift, comparison.after.concealed.total - previous_count);
   }
 
   void compare_fault_periods(uint32_t fault_index) {
@@ -174,7 +185,7 @@ class PairChecker {
         has_scripted_delay_change({before.start, after.end})) {
       return;
     }
-    room_.require_cases(is_mixer_fault ? Check::kSurvivors : Check::kStoreIsolation);
+    if (!is_mixer_fault) room_.require_cases(Check::kStoreIsolation);
     add_to_comparison(room_.summary.faults[fault_index].comparison, before, after);
   }
 
@@ -193,30 +204,33 @@ class PairChecker {
   [[nodiscard]] std::optional<Gap> find_longest_gap(Period period) const {
     std::optional<Gap> longest;
     const history::PlayoutRecord* previous = nullptr;
-    int64_t scripted_tick_count = 0;
-    const auto close_gap = [&](Tick tick, Duration time) {
+    const auto close_gap = [&](Tick tick, Duration time, Tick end_tick) {
       if (previous == nullptr || !period.overlaps({previous->time, time})) return;
       const Duration distance =
           std::max<Duration>(time - previous->time, (tick - previous->tick) * kFrameDuration);
-      const Duration length = distance - (scripted_tick_count + 1) * kFrameDuration;
+      const Duration length =
+          distance - (count_scripted_ticks(previous->tick + 1, end_tick) + 1) * kFrameDuration;
       if (!longest || length > longest->length) longest = {length, previous->tick, previous->time};
     };
     for (Tick tick = singer_.first_tick; tick != singer_.get_end_tick(); ++tick) {
       const history::PlayoutRecord* playout = find_real_playout(tick);
-      if (playout == nullptr) {
-        scripted_tick_count += is_scripted(tick) || is_lost_to_jitter(tick) ? 1 : 0;
-        continue;
-      }
-      close_gap(tick, playout->time);
+      if (playout == nullptr) continue;
+      close_gap(tick, playout->time, tick);
       if (playout->time > period.end) return longest;
       previous = playout;
-      scripted_tick_count = 0;
     }
     // Audio that never resumes is a gap until one of the two leaves.
     if (previous != nullptr && !ends_disconnected()) {
-      close_gap(previous->tick, presence_.end);
+      close_gap(previous->tick, presence_.end, singer_.get_end_tick());
     }
     return longest;
+  }
+
+  [[nodiscard]] bool is_in_total_loss(const Gap& gap) const {
+    return std::ranges::any_of(room_.failovers, [&](const Failover& failover) {
+      return failover.is_total_loss &&
+             failover.get_period().overlaps({gap.start, gap.start + gap.length});
+    });
   }
 
   void check_gap(const Failover& failover) {
@@ -231,14 +245,14 @@ class PairChecker {
     FaultFigures& figures =
         failover.fault_index ? room_.summary.faults[*failover.fault_index] : unattributed;
     room_.add_cases(Check::kFailoverGap);
-    if (failover.is_total_loss) return figures.recovery_gap.add_value(length);
     if (std::max(singer_.records.description.round_trip, listener_.records.description.round_trip) >
         kMaxGapRoundTrip) {
       return figures.long_round_trip_gap.add_value(length);
     }
-    figures.gap.add_value(length);
+    (failover.is_total_loss ? figures.recovery_gap : figures.gap).add_value(length);
     room_.group.failover_gap.add_value(length);
-    if (length > kMaxGap || to_milliseconds(length) > room_.run.expectations.max_gap_ms) {
+    if (to_milliseconds(length) > room_.run.expectations.max_gap_ms ||
+        (length > kMaxGap && !is_in_total_loss(*gap))) {
       room_.add_violation(Check::kFailoverGap, gap->start, &listener_,
                           "no real audio from {} for {:.1f} ms after tick {}",
                           singer_.records.description.name, to_milliseconds(length),

@@ -17,6 +17,8 @@ Quality check_playout_quality(RoomView& room);
 void check_timeline(RoomView& room);
 /// `command_order`.
 void check_commands(RoomView& room);
+/// `command_order`, as far as it forbids rejecting valid commands.
+void check_rejections(RoomView& room);
 /// `saved_durable`, `exactly_once` and `all_saved`.
 void check_takes(RoomView& room);
 

@@ -10,6 +10,14 @@ namespace cuckoo::checker {
 
 std::string format_stamp(Stamp stamp);
 
+inline bool has_error(const history::CommandRecord& command, ErrorCode code) {
+  return command.request.error_code == static_cast<uint32_t>(code);
+}
+
+inline bool is_server_error(const history::CommandRecord& command) {
+  return command.request.error_code >= static_cast<uint32_t>(ErrorCode::kNoCapacity);
+}
+
 /// One room's history with the indexes that the checks share, and the summary that they add to.
 class RoomView {
  public:

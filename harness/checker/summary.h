@@ -128,7 +128,7 @@ struct FaultFigures {
   uint64_t room_count = 0;  ///< Rooms whose primary the fault hit.
   Histogram gap;
   Histogram long_round_trip_gap;  ///< Pairs with a round trip above 180 ms.
-  Histogram recovery_gap;         ///< Rooms that lost all of their mixers.
+  Histogram recovery_gap;         ///< Rooms that lost all of their mixers, under a stated limit.
   /// For `survivors` after a mixer fault, or `store_isolation` during a store fault.
   Comparison comparison;
   CUCKOO_FIELDS(room_count, gap, long_round_trip_gap, recovery_gap, comparison)
@@ -163,6 +163,8 @@ struct Summary {
   std::map<std::string, std::map<int32_t, MixWindow>> mix_windows;
   /// By the first second of each plotted period. Lag is rounded up to whole milliseconds.
   std::map<int32_t, Quality> time_series;
+  /// Of the deliveries outside scripted client outages, those that were concealed.
+  Share connected_concealed;
   /// Of the mixes for which a scripted link withheld a frame, those that left late.
   Share held_up_mixes;
   /// Describes the first untimely mix frames, which are shown if there are too many.
@@ -175,9 +177,9 @@ struct Summary {
   Histogram slow_etcd_command_latency;
   Histogram fault_free_save_latency;
   CUCKOO_FIELDS(run, shard_indexes, checks, unconditional_violation_count, groups, rooms, faults,
-                drift_cohorts, mix_windows, time_series, held_up_mixes, untimely_examples,
-                mix_lateness, mix_lateness_after_fault, command_latency, failover_command_latency,
-                slow_etcd_command_latency, fault_free_save_latency)
+                drift_cohorts, mix_windows, time_series, connected_concealed, held_up_mixes,
+                untimely_examples, mix_lateness, mix_lateness_after_fault, command_latency,
+                failover_command_latency, slow_etcd_command_latency, fault_free_save_latency)
 
   CheckResult& get_check(Check check) { return checks[static_cast<size_t>(check)]; }
   [[nodiscard]] const CheckResult& get_check(Check check) const {

@@ -64,7 +64,9 @@ bool has_backlog(const ClientView& client, Period period) {
 class TakeChecker {
  public:
   explicit TakeChecker(RoomView& room)
-      : room_(room), quorum_losses_(find_store_quorum_losses(room.run)) {}
+      : room_(room),
+        quorum_losses_(find_store_quorum_losses(room.run)),
+        last_store_loss_(find_last_store_loss(room.run)) {}
 
   void check_room() {
     for (const history::TakeHistory& take : room_.records.takes)
@@ -224,7 +226,8 @@ class TakeChecker {
     const TakeState& take = takes_[capture.stamp.take_number];
     if (take.is_blocked && !take.is_read()) return;
     const bool is_saved = frame.save_time != history::kNever;
-    if (is_saved) room_.add_cases(Check::kSavedDurable);
+    // Every acknowledged frame must be read back, but only a later loss of a store tests it.
+    if (frame.save_time < last_store_loss_) room_.add_cases(Check::kSavedDurable);
     if (is_saved && !frame.is_read) {
       for (const Check check : {Check::kSavedDurable, Check::kExactlyOnce}) {
         if (take.is_read()) {
@@ -298,6 +301,7 @@ class TakeChecker {
 
   RoomView& room_;
   std::vector<Period> quorum_losses_;
+  Duration last_store_loss_;
   std::vector<Stem> stems_;
   std::map<uint32_t, TakeState> takes_;
 };

@@ -11,7 +11,6 @@ constexpr double kMaxLagRiseMs = 10;
 constexpr double kMaxConcealmentRise = 0.2;
 constexpr Duration kMaxAdmissionLatency = 1s;
 constexpr Duration kSeatReleaseTime = 5s;
-constexpr Duration kMaxBacklogTime = 60s;
 
 /// Adds a violation if `value` exceeds `limit`.
 void evaluate_limit(CheckResult& check, Duration time, std::string_view quantity, double value,
@@ -55,7 +54,6 @@ void evaluate_comparison(CheckResult& check, Duration time, std::string_view nam
                          const Comparison& comparison, std::initializer_list<int> lag_percentiles) {
   const auto& [before, after] = comparison;
   if (before.lag.count == 0) return;
-  check.case_count += after.concealed.total;
   for (const int percentile : lag_percentiles) {
     const double baseline_ms = before.lag.get_percentile_ms(percentile / 100.0);
     evaluate_limit(check, time, fmt::format("{}: lag p{} in ms", name, percentile),
@@ -68,6 +66,16 @@ void evaluate_comparison(CheckResult& check, Duration time, std::string_view nam
                  before.unscripted_concealed.get_percent() + kMaxConcealmentRise);
 }
 
+/// Whether open rooms hold at least 90% of the advertised seats at `time`.
+bool is_cluster_full(const Summary& summary, Duration time) {
+  uint64_t seat_count = 0;
+  for (const RoomFigures& room : summary.rooms) {
+    if (room.room_id != 0 && room.admission.interval.end <= time && time < room.close_time)
+      seat_count += room.seat_count;
+  }
+  return seat_count * 10 >= uint64_t{summary.run.advertised_seats} * 9;
+}
+
 void evaluate_comparisons(Summary& summary) {
   for (const auto& [name, comparison] : summary.drift_cohorts) {
     evaluate_comparison(summary.get_check(Check::kDrift), summary.run.duration, name, comparison,
@@ -78,10 +86,18 @@ void evaluate_comparisons(Summary& summary) {
     const history::FaultRecord& fault = summary.run.faults[index];
     const Comparison& comparison = summary.faults[index].comparison;
     const std::string name = fault.action + " " + fault.target;
+    const uint64_t case_count =
+        comparison.before.lag.count > 0 ? comparison.after.concealed.total : 0;
     if (fault.role == history::NodeRole::kMixer) {
-      evaluate_comparison(summary.get_check(Check::kSurvivors), fault.interval.start, name,
-                          comparison, {50, 99});
+      CheckResult& survivors = summary.get_check(Check::kSurvivors);
+      evaluate_comparison(survivors, fault.interval.start, name, comparison, {50, 99});
+      // Any mixer fault is judged, but only a failover in a full cluster gives cases.
+      if (summary.faults[index].room_count > 0 && is_cluster_full(summary, fault.interval.start)) {
+        survivors.case_count += case_count;
+        survivors.is_required |= comparison.before.concealed.total > 0;
+      }
     } else {
+      isolation.case_count += case_count;
       evaluate_comparison(isolation, fault.interval.start, name, comparison, {99});
     }
   }
@@ -97,7 +113,10 @@ void evaluate_latencies(Summary& summary, const GroupFigures& totals) {
   lag.case_count += totals.quality.concealed.total;
   evaluate_limit(lag, 0s, "lag p99 in ms", totals.quality.lag.get_percentile_ms(0.99),
                  summary.run.expectations.max_mix_lag_p99_ms);
-  evaluate_limit(lag, 0s, "the concealed percentage", totals.quality.concealed.get_percent(),
+  const Share concealed = summary.run.expectations.excludes_client_outages
+                              ? summary.connected_concealed
+                              : totals.quality.concealed;
+  evaluate_limit(lag, 0s, "the concealed percentage", concealed.get_percent(),
                  summary.run.expectations.max_concealed_percent);
   CheckResult& order = summary.get_check(Check::kCommandOrder);
   evaluate_limit(order, 0s, "command latency p99 in ms",
@@ -105,7 +124,8 @@ void evaluate_latencies(Summary& summary, const GroupFigures& totals) {
   evaluate_limit(order, 0s, "command latency p99 across failovers in ms",
                  summary.failover_command_latency.get_percentile_ms(0.99), 2000);
   evaluate_limit(order, 0s, "command latency p99 with a slow etcd disk in ms",
-                 summary.slow_etcd_command_latency.get_percentile_ms(0.99), 2000);
+                 summary.slow_etcd_command_latency.get_percentile_ms(0.99),
+                 summary.run.expectations.max_slow_etcd_command_ms);
   evaluate_limit(summary.get_check(Check::kAllSaved), 0s, "save latency p99 without faults in ms",
                  summary.fault_free_save_latency.get_percentile_ms(0.99), 1000);
 }
@@ -123,29 +143,32 @@ std::map<Duration, int64_t> compute_occupancy(const std::vector<RoomFigures>& ro
   return occupancy;
 }
 
+/// Whether every coordinator was dead, frozen or cut off, so that nothing could receive `request`.
+bool has_no_receiver(const history::RunHistory& run, Period request) {
+  return std::ranges::any_of(run.faults, [&](const history::FaultRecord& fault) {
+    return fault.target == "coordinator:all" && fault.node_ids.size() > 1 &&
+           (fault.action == "pause" || fault.action == "kill" || fault.is_cut_from_clients) &&
+           Period(fault.interval).overlaps({request.start, request.start + kMaxAdmissionLatency});
+  });
+}
+
 void evaluate_admission(Summary& summary, const GroupFigures& totals) {
   const history::RunHistory& run = summary.run;
   CheckResult& check = summary.get_check(Check::kAdmission);
   const std::map<Duration, int64_t> occupancy = compute_occupancy(summary.rooms);
-  const std::vector<Period> quorum_losses = find_store_quorum_losses(run);
   for (const RoomFigures& room : summary.rooms) {
     ++check.case_count;
     const Period request(room.admission.interval);
-    const bool is_leaderless = std::ranges::any_of(
-        run.leaderless_intervals, [&](Period leaderless) { return leaderless.overlaps(request); });
-    if (!is_leaderless) {
+    if (!has_no_receiver(run, request)) {
       evaluate_limit(check, request.start,
                      fmt::format("room {}: the time to an answer in ms", room.room_index),
                      to_milliseconds(request.end - request.start),
                      to_milliseconds(kMaxAdmissionLatency));
     }
-    const bool has_backlog = std::ranges::any_of(quorum_losses, [&](Period loss) {
-      return loss.widen_by(0s, kMaxBacklogTime).overlaps(request);
-    });
     const int64_t seat_count = std::prev(occupancy.upper_bound(request.end))->second;
     const int64_t capacity = run.advertised_seats;
-    if (room.room_id == 0 && is_cluster_healthy(run, request) && !has_backlog &&
-        seat_count * 10 < capacity * 9 && seat_count + room.seat_count <= capacity) {
+    if (room.room_id == 0 && is_cluster_healthy(run, request) && seat_count * 10 < capacity * 9 &&
+        seat_count + room.seat_count <= capacity) {
       check.add_violation(room.admission.interval.start, [&] {
         return fmt::format("room {} was refused with code {} while {} of {} seats were taken",
                            room.room_index, room.admission.error_code, seat_count, capacity);
@@ -192,10 +215,11 @@ bool is_only_stalled(const Summary& summary) {
 
 void evaluate_coverage(Summary& summary) {
   for (const Check check : {Check::kMixComplete, Check::kTimeliness, Check::kLag, Check::kMonotonic,
-                            Check::kCommandOrder, Check::kSeekPosition, Check::kSavedDurable,
-                            Check::kExactlyOnce, Check::kAllSaved, Check::kAdmission}) {
+                            Check::kCommandOrder, Check::kSeekPosition, Check::kExactlyOnce,
+                            Check::kAllSaved, Check::kAdmission}) {
     summary.get_check(check).is_required = true;
   }
+  summary.get_check(Check::kSavedDurable).is_required = find_last_store_loss(summary.run) > 0s;
   for (CheckResult& check : summary.checks) {
     if (check.is_required && check.case_count == 0) {
       check.add_violation(0s, [] { return "no cases, although the workload should give some"; });

@@ -52,7 +52,8 @@ class NetworkStallTest : public testing::TestWithParam<int> {
          {Check::kFailoverGap, Check::kMonotonic, Check::kCommandOrder, Check::kSeekPosition,
           Check::kSavedDurable, Check::kExactlyOnce, Check::kAllSaved}) {
       const checker::CheckResult& result = summary.get_check(check);
-      EXPECT_GT(result.case_count, 0);
+      // No store is lost, which `saved_durable` needs for a case.
+      EXPECT_EQ(result.case_count > 0, check != Check::kSavedDurable);
       EXPECT_EQ(result.violation_count, 0) << result.examples.front().second;
     }
   }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 #include <optional>
 #include <vector>
@@ -14,6 +15,7 @@ namespace {
 constexpr double kDurationS = 20;
 /// Every room is singing by then.
 constexpr double kFirstFaultS = 4;
+constexpr double kMixerRecoveryS = 5;
 
 constexpr std::string_view kFixedTables = R"(
 [links.wired]
@@ -33,11 +35,6 @@ duplicate_percent = 0.5
 [links.distant]
 delay_ms = 75
 jitter_ms = 2
-
-# Client outages conceal a large share of so short a run, so these two limits do not apply.
-[expect]
-max_concealed_percent = 100
-max_mix_lag_p99_ms = 1000
 )";
 
 /// Draws one value per statement, because the order in which arguments are evaluated differs
@@ -54,6 +51,7 @@ class Generator {
     add_coordinator_faults();
     for (size_t count = random_.draw_index(4); count > 0; --count) add_client_event();
     if (draw_bernoulli(0.3)) add_late_rooms();
+    add_expectations();
   }
 
   [[nodiscard]] const std::string& get_text() const { return text_; }
@@ -79,6 +77,25 @@ class Generator {
     add_line(fmt::format("{} = \"{}\"", key, name));
   }
 
+  /// A command takes two commits if the first returns too late for its position, and a third if a
+  /// mixer fails meanwhile. Call after the mixer faults are drawn.
+  void state_command_limit(double start_s, double end_s, double commit_ms) {
+    constexpr double kMaxToleratedCommitMs = 650;
+    const bool has_mixer_fault = std::ranges::any_of(
+        mixer_fault_periods_s_,
+        [&](const auto& period) { return period.first < end_s && start_s <= period.second; });
+    double limit_ms = std::max(1000.0, 500 + 2 * commit_ms);
+    if (has_mixer_fault)
+      limit_ms = commit_ms <= kMaxToleratedCommitMs ? 2000 : 1000 + 3 * commit_ms;
+    max_slow_etcd_command_ms_ = std::max(max_slow_etcd_command_ms_, limit_ms);
+  }
+
+  void add_expectations() {
+    add_line("\n[expect]\nexcludes_client_outages = true");
+    if (max_slow_etcd_command_ms_ > 0)
+      add_number("max_slow_etcd_command_ms", max_slow_etcd_command_ms_);
+  }
+
   void add_fault(double at_s, std::string_view action, std::string_view target,
                  std::optional<double> duration_s) {
     add_line("\n[[faults]]");
@@ -86,7 +103,15 @@ class Generator {
     add_name("action", action);
     add_name("target", target);
     if (duration_s) add_number("duration_s", *duration_s);
-    if (action == "slow_disk") add_number("fsync_delay_ms", draw_number(20, 3000));
+    const double end_s = at_s + duration_s.value_or(2 * kDurationS);
+    if (action == "slow_disk") {
+      const double delay_ms = draw_number(20, 3000);
+      add_number("fsync_delay_ms", delay_ms);
+      if (target.starts_with("coordinator"))
+        state_command_limit(at_s, end_s + delay_ms / 1000, delay_ms);
+    }
+    if (action != "jump_clock" && (target.starts_with("mixer") || target.starts_with("room")))
+      mixer_fault_periods_s_.emplace_back(at_s, end_s + kMixerRecoveryS);
     if (action == "jump_clock") add_number("jump_s", draw_number(-3600, 3600));
     if (action != "partition") return;
     std::vector<std::string_view> groups;
@@ -196,6 +221,8 @@ class Generator {
   SeededRandom random_;
   std::string text_;
   size_t store_count_ = 0;
+  std::vector<std::pair<double, double>> mixer_fault_periods_s_;
+  double max_slow_etcd_command_ms_ = 0;
 };
 
 }  // namespace

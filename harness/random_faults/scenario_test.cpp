@@ -1,4 +1,4 @@
-#include <gmock/gmock.h>
+#include <gtest/gtest.h>
 
 #include "harness/history/codec.h"
 #include "harness/random_faults/random_workload.h"
@@ -34,19 +34,16 @@ bool is_short_store_fault(const workload::Fault& fault) {
 class FaultScenarioTest : public testing::TestWithParam<std::string> {};
 
 // The scenarios size their load by the cluster's capacity, so small mixers make them cheap.
-TEST_P(FaultScenarioTest, PassesOnSmallMixersWithoutAudio) {
+TEST_P(FaultScenarioTest, PassesOnSmallMixers) {
   auto workload = workload::load_workload(GetParam(), {"cluster.thread_seat_limit=40"});
   if (std::ranges::any_of(workload->faults, is_short_store_fault)) {
     workload = workload::load_workload(GetParam(), {"cluster.thread_seat_limit=200"});
   }
-  for (workload::RoomGroup& group : workload->rooms) group.audio_fraction = 0;
-  if (workload->name == "etcd-commit-timeouts") {
-    // Commits of 2.5 s must cost nothing but command latency.
-    EXPECT_THAT(find_failures(workload),
-                testing::MatchesRegex("  command_order .1 violations[^\n]*slow etcd[^\n]*\n"));
-  } else {
-    EXPECT_EQ(find_failures(workload), "");
+  // Groups that do not choose their own share get markers in one room in all.
+  for (workload::RoomGroup& group : workload->rooms) {
+    if (!group.audio_fraction) group.audio_fraction = &group == &workload->rooms.front() ? 1e-6 : 0;
   }
+  EXPECT_EQ(find_failures(workload), "");
 }
 
 INSTANTIATE_TEST_SUITE_P(Slow, FaultScenarioTest,
@@ -54,16 +51,25 @@ INSTANTIATE_TEST_SUITE_P(Slow, FaultScenarioTest,
 
 class AudioScenarioTest : public testing::TestWithParam<std::string> {};
 
-TEST_P(AudioScenarioTest, PassesWithMarkersInOneRoom) {
+// The one room with markers in FaultScenarioTest is seldom on the mixer that fails.
+TEST_P(AudioScenarioTest, PassesWithMarkersInEveryRoom) {
   EXPECT_EQ(find_failures(workload::load_workload(
-                GetParam(), {"cluster.thread_seat_limit=40", "rooms[0].audio_fraction=0.01"})),
+                GetParam(),
+                {"cluster.mixers=3", "cluster.thread_seat_limit=12", "rooms[0].audio_fraction=1"})),
             "");
 }
 
 INSTANTIATE_TEST_SUITE_P(Slow, AudioScenarioTest,
-                         testing::Values("workloads/demo.toml",
-                                         "workloads/faults/client-device-changes.toml"),
+                         testing::Values("workloads/faults/mixer-freeze.toml",
+                                         "workloads/faults/mixer-kill-during-seeks.toml"),
                          get_test_name);
+
+TEST(SlowDemoTest, PassesWithMarkersInOneRoom) {
+  EXPECT_EQ(
+      find_failures(workload::load_workload(
+          "workloads/demo.toml", {"cluster.thread_seat_limit=40", "rooms[0].audio_fraction=0.01"})),
+      "");
+}
 
 class RegressionTest : public testing::TestWithParam<std::string> {};
 

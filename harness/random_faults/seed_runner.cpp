@@ -14,41 +14,10 @@ using checker::Summary;
 
 constexpr std::array kPooledChecks{Check::kSurvivors, Check::kStoreIsolation};
 
-/// Three slower commits do not fit in the checker's 2 s limit on a command's latency.
-constexpr double kMaxToleratedCommitDelayMs = 650;
 /// Jitter that makes two frames late for four listeners can exceed 0.2 points in one run.
 constexpr uint64_t kConcealmentNoiseCount = 8;
 /// The checker's 10 ms, and the 10 ms by which a mobile link's playout delay steps by itself.
 constexpr double kMaxSingleRunLagRiseMs = 20;
-
-double get_command_limit_ms(double commit_ms, bool has_mixer_fault) {
-  if (!has_mixer_fault) return std::max(1000.0, 500 + 2 * commit_ms);
-  return commit_ms <= kMaxToleratedCommitDelayMs ? 2000 : 1000 + 3 * commit_ms;
-}
-
-/// Returns nothing unless a fault slows the commits of etcd.
-std::optional<double> find_slow_command_limit_ms(const workload::Workload& workload,
-                                                 const history::RunHistory& run) {
-  std::optional<double> limit_ms;
-  for (const workload::Fault& fault : workload.faults) {
-    if (fault.action != workload::FaultAction::kSlowDisk ||
-        fault.get_target_kind() != "coordinator")
-      continue;
-    const checker::Period period(
-        from_seconds(fault.at_s),
-        from_seconds(fault.at_s + fault.duration_s.value_or(workload.duration_s)) +
-            from_milliseconds(fault.fsync_delay_ms));
-    const bool has_mixer_fault = std::ranges::any_of(run.faults, [&](const auto& record) {
-      return checker::disrupts_role(record, history::NodeRole::kMixer) &&
-             checker::Period(record.interval)
-                 .widen_by(0s, checker::kNodeRecoveryTime)
-                 .overlaps(period);
-    });
-    limit_ms =
-        std::max(limit_ms.value_or(0), get_command_limit_ms(fault.fsync_delay_ms, has_mixer_fault));
-  }
-  return limit_ms;
-}
 
 checker::Comparison discount_noise(checker::Comparison comparison) {
   uint64_t& concealed_count = comparison.after.unscripted_concealed.part;
@@ -201,23 +170,13 @@ std::string SeedBatch::add_run(size_t run_index, const Result<workload::Workload
   std::erase_if(history->rooms, has_scripted_lag_change);
   const Summary steady_summary = checker::summarize_history(*history, 1);
   const std::lock_guard lock(mutex_);
-  std::string failures;
-  if (const auto limit_ms = find_slow_command_limit_ms(*workload, summary->run)) {
-    const checker::Histogram latency = std::exchange(summary->slow_etcd_command_latency, {});
-    slow_etcd_command_latency_.merge_from(latency);
-    if (latency.get_percentile_ms(0.99) > *limit_ms) {
-      failures = fmt::format(
-          "  command_order: latency p99 with slow commits is {:.0f} ms, above the limit of "
-          "{:.0f}\n",
-          latency.get_percentile_ms(0.99), *limit_ms);
-    }
-  }
+  slow_etcd_command_latency_.merge_from(summary->slow_etcd_command_latency);
   add_to_pool(pools_.at(run_index * pools_.size() / run_count_), *summary);
   add_to_pool(steady_pools_.at(run_index * steady_pools_.size() / run_count_), steady_summary);
   for (auto& [fault_index, figures] : summary->faults)
     figures.comparison = comparisons.at(fault_index);
   for (const Check check : kPooledChecks) summary->get_check(check).is_required = false;
-  return failures + judge_steady_lag(steady_summary) + describe_failures(summary);
+  return judge_steady_lag(steady_summary) + describe_failures(summary);
 }
 
 std::string SeedBatch::find_pooled_failures() {

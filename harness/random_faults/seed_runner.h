@@ -14,10 +14,6 @@ std::string find_failures(const Result<workload::Workload>& workload);
 /// one frame in a run of three rooms. So that limit applies to pools of consecutive runs, and one
 /// run fails it only by a rise beyond chance. Every other limit applies to each run alone.
 /// Thread-safe.
-///
-/// A command takes two commits if the first returns too late for its position, and a third if a
-/// mixer fails meanwhile. Where a fault slows them too much for the promised latency, the limit
-/// follows their duration.
 class SeedBatch {
  public:
   /// In smaller pools, one singer who joins on a slow link can move the 99th percentile of lag.
