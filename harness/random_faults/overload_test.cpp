@@ -69,6 +69,24 @@ TEST(SlowControlThreadTest, ASuccessorMixesTheAnnouncedSegmentWithoutIt) {
                 {Check::kSeekPosition, Check::kMonotonic});
 }
 
+TEST(SlowRecoveryTest, AFailedCommandBringsAllMembersFromCutOffMixersBeforeTheirLeaseEnds) {
+  workload::Workload workload = load_scenario("room-mixers-cut-off-during-seeks",
+                                              {"cluster.thread_seat_limit=40", "duration_s=24"});
+  workload.rooms.front().commands_per_minute.seek = 120;
+  const auto history = simulator::simulate_workload(workload);
+  const Duration cut_time = from_seconds(workload.faults.front().at_s);
+  for (const history::RoomHistory& room : history->rooms) {
+    if (room.room_id == 0) continue;
+    EXPECT_TRUE(std::ranges::any_of(room.commands,
+                                    [&](const history::CommandRecord& command) {
+                                      return command.request.error_code == 0 &&
+                                             command.request.interval.start > cut_time &&
+                                             command.request.interval.end < cut_time + 12s;
+                                    }))
+        << "room " << room.room_index;
+  }
+}
+
 TEST(SlowRebalancingTest, RoomsDoNotFlapBetweenUnequalMixers) {
   size_t mixer_index = 0;
   const auto adjust_mixer = [&](Scheduler&, mixer::MixerOptions& options) {

@@ -77,6 +77,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
       if (result) co_return result;
       Error error = result.error();
       may_have_applied |= error.code == ErrorCode::kUnknownOutcome;
+      if (is_transient(error) && !session.expired()) media_.record_failed_command(scheduler_.now());
       if (is_transient(error) && !session.expired() && scheduler_.now() < retry_end) {
         co_await scheduler_.sleep_for(kCommandRetryInterval);
         if (!session.expired() && scheduler_.now() < retry_end) continue;
