@@ -1,7 +1,10 @@
 /* Joins a room, starts a take, sings a tone for three seconds, and leaves once it is saved.
+ * Without a ticket, it only uploads what a killed run left in its spool.
  *
  *   cc sing_tone.c -o sing_tone $(pkg-config --cflags --libs cuckoo) -lm
  *   CUCKOO_TICKET=... ./sing_tone http://127.0.0.1:7400
+ *
+ * The spool is in $CUCKOO_SPOOL_DIR, or else in ./sing_tone_spool.
  */
 #include <cuckoo/cuckoo.h>
 #include <inttypes.h>
@@ -68,13 +71,27 @@ static CuckooResult sing_take(CuckooClient* client) {
   return result;
 }
 
+/* An app calls this from a background task, until it returns anything but CUCKOO_UNAVAILABLE. */
+static int upload_spool(const CuckooConfig* config, const char* spool_directory) {
+  CuckooUploadStatus status;
+  const CuckooResult result = cuckoo_upload_spool(config, spool_directory, 30000, &status);
+  if (result != CUCKOO_OK) fprintf(stderr, "%s\n", cuckoo_get_error_message());
+  printf("no CUCKOO_TICKET: %" PRIu64 " spooled frames uploaded\n", status.saved_frame_count);
+  return result == CUCKOO_OK ? 0 : 1;
+}
+
 int main(int argument_count, char** arguments) {
   const CuckooConfig config = {.coordinators = (const char* const*)arguments + 1,
                                .coordinator_count = argument_count - 1,
                                .ticket = getenv("CUCKOO_TICKET"),
                                .read_backing = read_backing};
+  const char* spool_directory = getenv("CUCKOO_SPOOL_DIR");
+  if (spool_directory == NULL) spool_directory = "sing_tone_spool";
+  if (config.ticket == NULL && config.coordinator_count > 0)
+    return upload_spool(&config, spool_directory);
+
   CuckooClient* client;
-  if (cuckoo_create_client(&config, &client) != CUCKOO_OK) {
+  if (cuckoo_create_spooled_client(&config, spool_directory, &client) != CUCKOO_OK) {
     fprintf(stderr, "%s\nusage: CUCKOO_TICKET=... sing_tone URL...\n", cuckoo_get_error_message());
     return 2;
   }
@@ -92,5 +109,5 @@ int main(int argument_count, char** arguments) {
   is_device_running = false;
   pthread_join(device, NULL);
   cuckoo_destroy_client(client);
-  return result == CUCKOO_OK && status.abandoned_frame_count == 0 ? 0 : 1;
+  return result == CUCKOO_OK ? 0 : 1;
 }

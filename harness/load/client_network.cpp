@@ -69,14 +69,14 @@ void ClientNetwork::send_datagram(const SocketAddress& destination, ByteSpan dat
   }
 }
 
-template <typename Response, typename Request>
+template <typename Response, typename Channel, typename... Arguments>
 Future<Result<Response>> ClientNetwork::send_request(
-    Future<Result<Response>> (ControlChannel::*send)(Request), Request request) {
+    Future<Result<Response>> (Channel::*send)(Arguments...), Arguments... arguments) {
   Scheduler& scheduler = host_.get_scheduler();
   co_await scheduler.sleep_for(
       from_milliseconds(profile_->delay_ms + profile_->uplink_extra_delay_ms));
   if (!is_online()) co_return Error{ErrorCode::kUnavailable, "the client is offline"};
-  Result<Response> response = co_await ((*coordinators_).*send)(std::move(request));
+  Result<Response> response = co_await ((*coordinators_).*send)(std::move(arguments)...);
   co_await scheduler.sleep_for(from_milliseconds(profile_->delay_ms));
   if (!is_online()) co_return Error{ErrorCode::kUnknownOutcome, "the client went offline"};
   co_return response;
@@ -89,6 +89,15 @@ Future<Result<pb::JoinGrant>> ClientNetwork::join_room(pb::JoinRequest request) 
 
 Future<Result<pb::RoomEvent>> ClientNetwork::send_command(pb::Command command) {
   return send_request(&ControlChannel::send_command, std::move(command));
+}
+
+Future<Result<pb::UploadResponse>> ClientNetwork::send_upload(std::string upload_token,
+                                                              pb::UploadRequest request) {
+  auto reply =
+      send_request(&ControlChannel::send_upload, std::move(upload_token), std::move(request));
+  Result<pb::UploadResponse> response = co_await reply;
+  observer_.on_upload_ended();
+  co_return response;
 }
 
 }  // namespace cuckoo::load

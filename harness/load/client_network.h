@@ -21,6 +21,8 @@ class ClientNetwork final : public session::ControlChannel, private DatagramSend
     virtual void on_datagram_received(const SocketAddress& source, ByteSpan datagram) = 0;
     /// A session that has joined asks a coordinator for its room again.
     virtual void on_reconnecting() = 0;
+    /// An upload has been answered, or has failed.
+    virtual void on_upload_ended() = 0;
   };
 
   /// `scheduler` runs the client's internal timers. Departures and arrivals touch `socket_set`.
@@ -46,12 +48,14 @@ class ClientNetwork final : public session::ControlChannel, private DatagramSend
 
   Future<Result<pb::JoinGrant>> join_room(pb::JoinRequest request) override;
   Future<Result<pb::RoomEvent>> send_command(pb::Command command) override;
+  Future<Result<pb::UploadResponse>> send_upload(std::string upload_token,
+                                                 pb::UploadRequest request) override;
 
  private:
   void send_datagram(const SocketAddress& destination, ByteSpan datagram) override;
-  template <typename Response, typename Request>
-  Future<Result<Response>> send_request(Future<Result<Response>> (ControlChannel::*send)(Request),
-                                        Request request);
+  template <typename Response, typename Channel, typename... Arguments>
+  Future<Result<Response>> send_request(Future<Result<Response>> (Channel::*send)(Arguments...),
+                                        Arguments... arguments);
 
   ClientHost& host_;
   const WorkingSet& socket_set_;

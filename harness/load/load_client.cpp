@@ -43,7 +43,7 @@ LoadClient::LoadClient(RoomContext& room, MemberProfile profile, uint64_t seed)
                                                   room.run.access.coordinator_addresses,
                                                   profile_.ticket)) {
   const client::ClientEnvironment environment{app_scheduler_, random_, network_.get_link(),
-                                              network_, *this};
+                                              network_,       *spool_, *this};
   const history::ClientDescription& description = profile_.description;
   emulation::SoundCardOptions sound_card = room.group.sound_card;
   sound_card.skew_ppm = description.skew_ppm;
@@ -72,6 +72,10 @@ void LoadClient::leave_room() {
   member_->get_session().leave_room();
 }
 
+void LoadClient::relaunch_for_upload() {
+  spool_ = create_app_spool(app_scheduler_, random_, network_, profile_.storage.get());
+}
+
 void LoadClient::record_end(history::EndReason reason, std::string error_message) {
   is_ending_ = true;
   recorder_.record_end(get_run_time(), reason, std::move(error_message));
@@ -84,13 +88,19 @@ void LoadClient::stop_app() {
 }
 
 void LoadClient::on_ended(const Status& status) {
-  record_end(status ? history::EndReason::kLeft : history::EndReason::kFailed,
-             status ? "" : status.error().message);
+  // The driver records the end before it closes the room or lets the member leave.
+  if (status && member_->get_session().get_room_state().is_closed()) {
+    record_end(history::EndReason::kLeft);
+  } else {
+    record_end(history::EndReason::kFailed, status ? "the room vanished" : status.error().message);
+  }
   host_scheduler_.schedule_after(0s, [this] { stop_app(); });
 }
 
 void LoadClient::on_joined(const pb::RoomState& state, const pb::Member& self) {
   has_joined_ = true;
+  if (profile_.storage)
+    profile_.storage->recorders_by_instance_id[self.instance_id()] = &save_recorder_;
   if (performer_) performer_->take_seat(self.seat_index());
   recorder_.record_join(get_run_time(), state, self);
   room_.state_handler(state);
@@ -99,14 +109,6 @@ void LoadClient::on_joined(const pb::RoomState& state, const pb::Member& self) {
 void LoadClient::on_room_event(const pb::RoomEvent& event, const pb::RoomState& state) {
   recorder_.record_event(get_run_time(), event);
   room_.state_handler(state);
-}
-
-void LoadClient::on_frame_saved(Stamp stamp) {
-  recorder_.record_save(get_run_time(), stamp, false);
-}
-
-void LoadClient::on_frame_abandoned(Stamp stamp) {
-  recorder_.record_save(get_run_time(), stamp, true);
 }
 
 void LoadClient::on_frame_sending(Tick tick, uint32_t mixer_id) {

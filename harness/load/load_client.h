@@ -2,6 +2,7 @@
 
 #include "harness/history/recorder.h"
 #include "harness/load/app_scheduler.h"
+#include "harness/load/app_spool.h"
 #include "harness/load/client_network.h"
 #include "harness/load/marked_performer.h"
 #include "harness/load/run_context.h"
@@ -17,6 +18,7 @@ struct RoomContext {
   history::ScheduleAccuracy schedule_accuracy;
   /// Called with every state of the room that a member learns.
   std::function<void(const pb::RoomState&)> state_handler;
+  std::optional<Duration> last_upload_time;
 
   /// Passes `command`, whose id is set, to `send`, and records it and its outcome.
   Future<Result<pb::RoomEvent>> send_recorded_command(
@@ -29,6 +31,8 @@ struct MemberProfile {
   const emulation::LinkProfile* link = nullptr;
   VoiceLibrary::Track track;  ///< Unless description.has_audio_path.
   std::string ticket;
+  /// Null unless the workload relaunches apps.
+  std::shared_ptr<DeviceStorage> storage;
 };
 
 /// One run of one member's app: the production client, and the recording of all that it sends,
@@ -42,12 +46,20 @@ class LoadClient final : private client::ClientObserver, private ClientNetwork::
   [[nodiscard]] bool is_joining() const { return !has_joined_ && !is_ending_; }
   [[nodiscard]] bool is_seated() const { return has_joined_ && !is_ending_; }
   [[nodiscard]] bool is_online() const { return is_seated() && network_.is_online(); }
+  /// False for a client that is killed, or offline for good.
+  [[nodiscard]] bool is_saving() const {
+    return spool_ && !is_offline_for_good_ && spool_->get_status().pending_take_count > 0;
+  }
 
   /// Requires is_running().
   Future<Result<pb::RoomEvent>> send_command(const pb::Command& command);
   /// Requires is_seated(). Undoes the event after its duration, except for a crash.
   void apply_event(const workload::ClientEvent& event);
   void leave_room();
+  /// Call on a killed run just before the next run opens its spool.
+  void record_relaunch() { save_recorder_.record_relaunch(); }
+  /// Stands for a next run that only uploads, because the room has closed.
+  void relaunch_for_upload();
   /// From now on the client is not expected to sing or to hear.
   void record_end(history::EndReason reason, std::string error_message = {});
 
@@ -66,8 +78,9 @@ class LoadClient final : private client::ClientObserver, private ClientNetwork::
   void on_clock_sample(const session::ClockSample& sample) override;
   void on_mix_frame(const session::MixFrame& frame) override;
   void on_frame_sending(Tick tick, uint32_t mixer_id) override;
-  void on_frame_saved(Stamp stamp) override;
-  void on_frame_abandoned(Stamp stamp) override;
+  void on_frame_saved(Stamp stamp) override { save_recorder_.on_frame_saved(stamp); }
+  void on_frame_abandoned(Stamp stamp) override { save_recorder_.on_frame_abandoned(stamp); }
+  void on_take_declared(uint32_t number) override { save_recorder_.on_take_declared(number); }
   void on_ended(const Status& status) override;
   void on_frame_captured(const client::CaptureReport& report) override;
   void on_frame_played(const client::PlayoutReport& report) override;
@@ -76,6 +89,7 @@ class LoadClient final : private client::ClientObserver, private ClientNetwork::
   void on_datagram_sent(const emulation::Transit& transit) override;
   void on_datagram_received(const SocketAddress& source, ByteSpan datagram) override;
   void on_reconnecting() override { recorder_.record_reconnect(get_run_time()); }
+  void on_upload_ended() override { room_.last_upload_time = get_run_time(); }
 
   [[nodiscard]] Duration get_run_time() const { return room_.run.to_run_time(scheduler_.now()); }
   [[nodiscard]] Duration to_run_time(Time app_time) const {
@@ -101,7 +115,11 @@ class LoadClient final : private client::ClientObserver, private ClientNetwork::
   SeededRandom random_;
   AppScheduler app_scheduler_;
   history::ClientRecorder recorder_;
+  SaveRecorder save_recorder_{room_.run, scheduler_, recorder_, profile_.storage != nullptr};
   ClientNetwork network_;
+  /// Outlives the session, but not a kill.
+  std::shared_ptr<spool::Spool> spool_ =
+      create_app_spool(app_scheduler_, random_, network_, profile_.storage.get());
   std::unique_ptr<MarkedPerformer> performer_;
   std::vector<PendingUplink> pending_uplinks_;
   /// From the datagram being received.
@@ -112,6 +130,7 @@ class LoadClient final : private client::ClientObserver, private ClientNetwork::
   bool is_catching_up_ = false;
   bool has_joined_ = false;
   bool is_ending_ = false;
+  bool is_offline_for_good_ = false;
   std::shared_ptr<emulation::VirtualMember> member_;
   WorkingSet internal_set_;
   WorkingSet socket_set_;

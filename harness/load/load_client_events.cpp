@@ -20,6 +20,8 @@ Duration get_event_duration(const workload::ClientEvent& event) {
 
 void LoadClient::apply_event(const workload::ClientEvent& event) {
   std::function<void()> undo = begin_event(event);
+  is_offline_for_good_ |= !event.duration_s && (event.action == ClientAction::kOutage ||
+                                                event.action == ClientAction::kSuspend);
   if (undo && event.duration_s)
     scheduler_.schedule_after(get_event_duration(event), std::move(undo));
 }
@@ -55,6 +57,7 @@ std::function<void()> LoadClient::begin_event(const workload::ClientEvent& event
     case ClientAction::kCrash:
       record_end(history::EndReason::kCrashed);
       stop_app();
+      spool_.reset();
       break;
     case ClientAction::kFloodPackets:
     case ClientAction::kFloodCommands:

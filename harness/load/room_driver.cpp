@@ -17,7 +17,13 @@ constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kJoinTimeout = 5s;
 /// How long members stay to be told that the last take is finished.
 constexpr Duration kFinishTimeout = 3s;
+/// An acknowledged frame is in a revision of its take within this time.
+constexpr Duration kRevisionTimeout = 30s;
 const emulation::LinkProfile kPerfectLink;
+
+bool is_relaunch(const workload::ClientEvent& event) {
+  return event.action == workload::ClientAction::kCrash && event.duration_s;
+}
 }  // namespace
 
 RoomDriver::RoomDriver(RunContext& run, ClientHost& host, RoomPlan plan,
@@ -53,6 +59,10 @@ bool RoomDriver::have_members_joined() const {
 
 bool RoomDriver::have_members_ended() const {
   return std::ranges::none_of(clients_, &LoadClient::is_running);
+}
+
+bool RoomDriver::have_members_saved() const {
+  return pending_relaunch_count_ == 0 && std::ranges::none_of(clients_, &LoadClient::is_saving);
 }
 
 bool RoomDriver::has_free_seat() const {
@@ -104,6 +114,8 @@ MemberProfile RoomDriver::draw_member(bool is_singer) {
       .round_trip = history::to_timestamp(emulation::compute_base_round_trip(*member.link)),
       .output_latency = history::to_timestamp(group.sound_card.latency.output +
                                               from_milliseconds(extra_latency_ms))};
+  if (std::ranges::any_of(workload.client_events, is_relaunch))
+    member.storage = std::make_shared<DeviceStorage>();
   if (!plan_.has_audio_path)
     member.track =
         room_.run.voices.get_track(member_index, group.voice_activity, group.opus_profile);
@@ -147,11 +159,19 @@ void RoomDriver::apply_client_event(const workload::ClientEvent& event) {
     LoadClient& client = clients_[index];
     if (!client.is_seated() || rank >= event.fraction) continue;
     client.apply_event(event);
-    if (event.action != workload::ClientAction::kCrash || !event.duration_s) continue;
-    scheduler_.schedule_after(from_seconds(*event.duration_s), [this, &client] {
-      if (!is_closing_) clients_.emplace_back(room_, client.get_profile(), random_());
-    });
+    const Duration duration = from_seconds(event.duration_s.value_or(0));
+    last_return_time_ = std::max(last_return_time_, get_run_time() + duration);
+    if (!is_relaunch(event)) continue;
+    ++pending_relaunch_count_;
+    scheduler_.schedule_after(duration, [this, &client] { relaunch_app(client); });
   }
+}
+
+void RoomDriver::relaunch_app(LoadClient& killed) {
+  --pending_relaunch_count_;
+  killed.record_relaunch();
+  if (is_closing_) return killed.relaunch_for_upload();
+  clients_.emplace_back(room_, killed.get_profile(), random_());
 }
 
 Future<Result<pb::RoomEvent>> RoomDriver::send_command(LoadClient* issuer, pb::CommandKind kind,
@@ -255,6 +275,13 @@ Future<> RoomDriver::close_room() {
   co_return Unit();
 }
 
+Future<> RoomDriver::wait_for_uploads() {
+  co_await wait_until(&RoomDriver::have_members_saved,
+                      std::max(last_return_time_, get_run_time()) + workload::kSealingPeriod);
+  if (room_.last_upload_time) co_await sleep_until(*room_.last_upload_time + kRevisionTimeout);
+  co_return Unit();
+}
+
 Future<> RoomDriver::run_room() {
   for (const workload::ClientEvent& event : room_.run.workload.client_events) {
     if (!event.rooms.empty() && event.rooms != room_.group.name) continue;
@@ -282,6 +309,7 @@ Future<> RoomDriver::run_room() {
   }
   if (plan_.songs.empty()) co_await sleep_until(plan_.stop_time);
   co_await close_room();
+  co_await wait_for_uploads();
   co_return Unit();
 }
 

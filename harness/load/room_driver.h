@@ -14,8 +14,8 @@ class RoomDriver {
  public:
   RoomDriver(RunContext& run, ClientHost& host, RoomPlan plan, history::RoomHistory& history);
 
-  /// Resolves when the room is refused, or is closed with its takes finished, or when the sealing
-  /// period has passed.
+  /// Resolves when the room is refused, or is closed with its takes finished and its members'
+  /// uploads in them, or when the time allowed for that has passed.
   Future<> run_room();
   /// Reads each take twice. Failures that may pass are retried until `retry_deadline`.
   Future<> read_takes(Time retry_deadline);
@@ -37,6 +37,7 @@ class RoomDriver {
   Future<> wait_until(bool (RoomDriver::*condition)() const, Duration deadline);
   [[nodiscard]] bool have_members_joined() const;
   [[nodiscard]] bool have_members_ended() const;
+  [[nodiscard]] bool have_members_saved() const;
   [[nodiscard]] bool has_free_seat() const;
   [[nodiscard]] bool is_take_finished(uint32_t take_number) const;
   [[nodiscard]] bool are_takes_finished() const;
@@ -47,6 +48,7 @@ class RoomDriver {
   /// Returns nullptr if no singer is online.
   LoadClient* choose_online_singer();
   void apply_client_event(const workload::ClientEvent& event);
+  void relaunch_app(LoadClient& killed);
 
   /// Sends the command from `issuer`, or from the backend if that is null.
   Future<Result<pb::RoomEvent>> send_command(LoadClient* issuer, pb::CommandKind kind,
@@ -57,6 +59,7 @@ class RoomDriver {
   Future<> sing_song(const SongPlan& song);
   Detached request_playback(uint32_t take_number);
   Future<> close_room();
+  Future<> wait_for_uploads();
 
   RoomPlan plan_;
   RoomContext room_;
@@ -71,6 +74,9 @@ class RoomDriver {
   uint32_t newest_sequence_ = 0;
   /// When the last stop was answered, which a slow etcd can delay past the plan.
   Duration last_take_end_{};
+  /// When the last outage of a member ends, or the last killed app is relaunched.
+  Duration last_return_time_{};
+  size_t pending_relaunch_count_ = 0;
   size_t occupied_seat_count_ = 0;
   std::set<uint32_t> take_numbers_;
   bool is_closing_ = false;

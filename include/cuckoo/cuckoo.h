@@ -56,14 +56,34 @@ typedef struct CuckooConfig {
   bool prefers_ipv6;
 } CuckooConfig;
 
-/* Starts joining, and returns at once. CUCKOO_EVENT_JOINED or CUCKOO_EVENT_ENDED follows. */
+/* Starts joining. CUCKOO_EVENT_JOINED or CUCKOO_EVENT_ENDED follows. Unsaved frames are kept in
+ * `spool_directory`, up to 128 MiB, so that a kill loses only the last second. The client also
+ * uploads what earlier ones left there. The directory is created if needed. Clients and processes
+ * may share it if they use the same cluster. */
+CuckooResult cuckoo_create_spooled_client(const CuckooConfig* config, const char* spool_directory,
+                                          CuckooClient** client);
+/* The same for a device without storage: unsaved frames are kept only in memory. */
 CuckooResult cuckoo_create_client(const CuckooConfig* config, CuckooClient** client);
 /* Stops capturing, waits in the background until every frame is saved, and frees the seat.
  * CUCKOO_EVENT_ENDED follows. */
 void cuckoo_leave_room(CuckooClient* client);
 /* Unless the session has ended, first leaves the room, and waits up to 3 s for that. Frames that
- * are still unsaved then are lost. `client` may be NULL. */
+ * are still unsaved then stay in the spool directory; without one they are lost. `client` may be
+ * NULL. */
 void cuckoo_destroy_client(CuckooClient* client);
+
+typedef struct CuckooUploadStatus {
+  uint64_t saved_frame_count; /* By this call. */
+  uint64_t unsaved_frame_count;
+  uint64_t abandoned_frame_count; /* By this call. */
+} CuckooUploadStatus;
+
+/* Uploads what destroyed or killed clients left in `spool_directory`, which is possible for 7 days.
+ * Of `config` it reads only the coordinators and `ca_file`. Blocks for up to `timeout_ms`. Returns
+ * CUCKOO_DATA_LOSS if it gave up a frame, else CUCKOO_UNAVAILABLE if a later call has to continue.
+ * `status` may be NULL. */
+CuckooResult cuckoo_upload_spool(const CuckooConfig* config, const char* spool_directory,
+                                 int timeout_ms, CuckooUploadStatus* status);
 
 /* The next four functions are safe in an audio callback: they do not allocate, lock or block, and
  * so set no error message either. */
@@ -108,7 +128,8 @@ typedef enum CuckooEventType {
   CUCKOO_EVENT_JOINED,
   /* Every member receives these in the same order. */
   CUCKOO_EVENT_COMMAND,
-  /* The last event. Unless `result` is CUCKOO_OK, it also sets the error message. */
+  /* The last event, once every frame of this client is saved or given up. `result` is CUCKOO_OK
+   * only if none was given up. Any other also sets the error message. */
   CUCKOO_EVENT_ENDED,
   /* The device's real sample rate cannot be followed, so the voice has gaps or is off the beat. It
    * sets the error message. The session goes on, and ends with this error in place of CUCKOO_OK. */
@@ -156,10 +177,11 @@ typedef struct CuckooStatus {
   int drift_ppm;           /* Of a singer's device against the room clock. */
   uint64_t concealed_frame_count;
 
-  /* This singer's 20 ms frames, over all takes. */
+  /* This singer's 20 ms frames, over all takes, and those that earlier clients left in the spool.
+   */
   uint64_t saved_frame_count;
   uint64_t unsaved_frame_count;
-  uint64_t abandoned_frame_count; /* Not saved before their take or the session ended. */
+  uint64_t abandoned_frame_count; /* Refused by the servers, or lost from the spool. */
 } CuckooStatus;
 
 void cuckoo_get_status(CuckooClient* client, CuckooStatus* status);

@@ -25,7 +25,8 @@ Client::Client(const ClientEnvironment& environment, const ClientOptions& option
       options_(options),
       sink_(std::move(sink)),
       session_(session::create_session(scheduler_, environment.random, environment.socket,
-                                       environment.control_channel, *this, options.session)) {}
+                                       environment.control_channel, environment.spool, *this,
+                                       options.session)) {}
 
 void Client::submit_frame(const CaptureReport& frame) {
   if (session_->submit_frame({frame.tick, frame.stamp, frame.payload})) {

@@ -83,9 +83,10 @@ TEST_F(RealProcessLibraryTest, ReportsAnInvalidTicket) {
 
 TEST_F(RealProcessLibraryTest, TheExampleRecordsATake) {
   local_cluster::ManagedProcess example{"sing_tone", *directory / "example"};
-  ASSERT_TRUE(example.start({"env", "CUCKOO_TICKET=" + create_ticket("ana"),
-                             program.parent_path() / "sing_tone",
-                             cluster.get_client_config().coordinators[0]}));
+  ASSERT_TRUE(
+      example.start({"env", "CUCKOO_SPOOL_DIR=" + state_directory.string(),
+                     "CUCKOO_TICKET=" + create_ticket("ana"), program.parent_path() / "sing_tone",
+                     cluster.get_client_config().coordinators[0]}));
   const Outcome outcome = wait_for_outcome(example);
   ASSERT_EQ(outcome.exit_status, 0) << outcome.output;
   EXPECT_GE(std::stoi(outcome.output), 100);
@@ -102,6 +103,22 @@ TEST(LibraryConfigTest, NamesTheInvalidField) {
     EXPECT_THAT(cuckoo_get_error_message(), testing::HasSubstr(field));
   }
 }
+
+TEST(LibraryConfigTest, RefusesAnUnusableSpoolDirectory) {
+  const char* origin = "http://127.0.0.1:1";
+  const CuckooConfig config{&origin, 1, "a"};
+  CuckooClient* client = nullptr;
+  for (const auto& [path, cause] :
+       {std::pair("", "spool_directory"), {"/dev/null/spool", "/dev/null/spool"}}) {
+    EXPECT_EQ(cuckoo_create_spooled_client(&config, path, &client), CUCKOO_INVALID_ARGUMENT);
+    EXPECT_THAT(cuckoo_get_error_message(), testing::HasSubstr(cause));
+    EXPECT_EQ(cuckoo_upload_spool(&config, path, 0, nullptr), CUCKOO_INVALID_ARGUMENT);
+  }
+}
+
+// Apps built against release 0.1.0 allocate these sizes.
+static_assert(sizeof(void*) != 8 || (sizeof(CuckooConfig) == 56 && sizeof(CuckooEvent) == 168 &&
+                                     sizeof(CuckooStatus) == 2520));
 
 }  // namespace
 }  // namespace cuckoo

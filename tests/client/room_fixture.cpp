@@ -3,6 +3,7 @@
 namespace cuckoo {
 
 void RealProcessRoomTest::SetUp() {
+  setenv("XDG_STATE_HOME", state_directory.c_str(), 1);
   ASSERT_TRUE(cluster.plan_nodes() && cluster.start_nodes() && cluster.wait_until_ready());
   ASSERT_TRUE(config::save_client_config(config_file, cluster.get_client_config()));
   room_id = run_json_command({"room", "create", "--seats", "4"}).at("room_id");

@@ -21,6 +21,8 @@ class RealProcessRoomTest : public RealProcessCommandTest {
   local_cluster::LocalCluster cluster{
       {.data_directory = *directory / "data", .node_program = program, .coordinator_count = 1}};
   std::string config_file = *directory / "client.toml";
+  /// Holds the default spool of the commands that a test runs.
+  std::filesystem::path state_directory = *directory / "state";
   std::string room_id;
 };
 

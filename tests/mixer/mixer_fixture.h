@@ -3,6 +3,7 @@
 #include <set>
 
 #include "client/session/session.h"
+#include "client/spool/spool.h"
 #include "harness/simulator/simulation.h"
 #include "mixer/mixer.h"
 #include "protocol/mixer_rpc.pb.h"
@@ -35,6 +36,11 @@ class DirectControlChannel final : public session::ControlChannel {
 
   Future<Result<pb::JoinGrant>> join_room(pb::JoinRequest join) override;
   Future<Result<pb::RoomEvent>> send_command(pb::Command command) override;
+  /// Refuses for good, because the cluster has no coordinator.
+  Future<Result<pb::UploadResponse>> send_upload(std::string /*upload_token*/,
+                                                 pb::UploadRequest /*request*/) override {
+    co_return Error{ErrorCode::kPermissionDenied, "MixerCluster accepts no uploads"};
+  }
 
  private:
   MixerCluster& cluster_;
@@ -66,6 +72,8 @@ class TestSinger final : public session::SessionObserver {
   Detached capture_frames();
 
   DirectControlChannel control_channel_;
+  std::shared_ptr<spool::Spool> spool_ =
+      spool::create_spool(node.process, node.random, control_channel_);
   simulator::Socket socket_;
   std::optional<Time> clock_origin_;
 };

@@ -21,7 +21,8 @@ RecordingMember::RecordingMember(MixerCluster& cluster, const pb::TicketClaims& 
       control_channel(cluster, node, claims),
       performer(setup.performer) {
   use_socket(own_socket);
-  const client::ClientEnvironment environment{process, node.random, link, control_channel, *this};
+  const client::ClientEnvironment environment{process,         node.random, link,
+                                              control_channel, *spool,      *this};
   const auto get_payload = [](Tick, Stamp) { return ByteSpan(kSilentPacket); };
   member = performer ? emulation::create_audio_member(environment, setup.client, setup.sound_card,
                                                       *performer)

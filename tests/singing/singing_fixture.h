@@ -28,6 +28,8 @@ class RecordingMember final : public client::ClientObserver, private DatagramSen
   simulator::Socket own_socket;
   emulation::EmulatedLink link;
   DirectControlChannel control_channel;
+  std::shared_ptr<cuckoo::spool::Spool> spool =
+      spool::create_spool(process, node.random, control_channel);
   std::shared_ptr<emulation::Performer> performer;
   std::shared_ptr<emulation::VirtualMember> member;
 

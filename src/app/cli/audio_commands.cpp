@@ -4,6 +4,7 @@
 
 #include "app/cli/commands.h"
 #include "app/cli/performance.h"
+#include "app/cli/upload_command.h"
 
 namespace cuckoo::cli {
 namespace {
@@ -22,12 +23,13 @@ void add_link_option(CLI::App& command, const std::string& name, double& value, 
   command.add_option_function<double>(name, set_value, description)->group("Link emulation");
 }
 
-Status perform_and_print(const Context& context, const PerformanceOptions& options) {
+Status perform_and_print(const Context& context, PerformanceOptions options) {
   if (options.name.empty() && options.ticket.empty()) {
     return Error{ErrorCode::kInvalidArgument, "--name or --ticket is required"};
   }
   const auto config = context.load_client_config();
   if (!config) return config.error();
+  if (options.is_singer) options.default_spool_directory = get_default_spool_directory(context);
   const Result<PerformanceSummary> summary = run_performance(*config, options);
   if (!summary) return summary.error();
   const char* format =
@@ -55,6 +57,7 @@ void add_performance_options(CLI::App& command, Context& context, bool is_singer
     command.add_option("--input", options->input_path, "Voice file; time 0 is song position 0")
         ->required()
         ->check(CLI::ExistingFile);
+    add_spool_option(command, options->spool_directory);
   }
   command.add_option("--backing", options->backing_path, "Backing track file")
       ->check(CLI::ExistingFile);
@@ -86,6 +89,7 @@ void register_audio_commands(CLI::App& app, Context& context) {
                           context, true);
   add_performance_options(*app.add_subcommand("listen", "Record a room's live mix, for one take"),
                           context, false);
+  register_upload_command(app, context);
 }
 
 }  // namespace cuckoo::cli

@@ -15,7 +15,7 @@ void register_server_commands(CLI::App& app, Context& context);
 /// status, room, take, node
 void register_api_commands(CLI::App& app, Context& context);
 
-/// sing, listen
+/// sing, listen, upload
 void register_audio_commands(CLI::App& app, Context& context);
 
 }  // namespace cuckoo::cli

@@ -25,6 +25,7 @@ class Context {
   [[nodiscard]] bool is_json() const { return is_json_; }
   /// Loads the file named by --config or CUCKOO_CONFIG.
   [[nodiscard]] Result<config::ClientConfig> load_client_config() const;
+  [[nodiscard]] const std::string& get_config_path() const { return config_path_; }
 
  private:
   std::string config_path_;

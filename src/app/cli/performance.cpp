@@ -8,6 +8,8 @@
 #include "base/log.h"
 #include "client/api_client/api_client.h"
 #include "client/api_client/control_channel.h"
+#include "client/spool/spool.h"
+#include "client/spool_directory/spool_directory.h"
 #include "coordinator/export/export.h"
 #include "emulation/link/emulated_link.h"
 #include "emulation/recorded_performer.h"
@@ -38,7 +40,7 @@ class TakeFollower final : public client::ClientObserver {
       return end_.resolve(Error{ErrorCode::kUnavailable,
                                 fmt::format("interrupted with {} frames unsaved", unsaved_count)});
     }
-    log_info("leaving once {} frames are saved; interrupt again to abandon them", unsaved_count);
+    log_info("leaving once {} frames are saved; interrupt again to exit now", unsaved_count);
     status_ = Error{ErrorCode::kUnavailable, "interrupted before the take ended"};
     session_->leave_room();
   }
@@ -83,11 +85,6 @@ class TakeFollower final : public client::ClientObserver {
 
   void on_frame_saved(Stamp /*stamp*/) override { ++summary_.saved_frame_count; }
 
-  void on_frame_abandoned(Stamp /*stamp*/) override {
-    status_ = Error{ErrorCode::kDataLoss,
-                    fmt::format("{} frames could not be saved", ++abandoned_frame_count_)};
-  }
-
   void on_ended(const Status& status) override { end_.resolve(status ? status_ : status); }
 
   Scheduler& scheduler_;
@@ -95,7 +92,6 @@ class TakeFollower final : public client::ClientObserver {
   session::Session* session_ = nullptr;
   TakeId take_id_;
   std::optional<Tick> end_tick_;
-  int64_t abandoned_frame_count_ = 0;
   Status status_;
   Promise<Status> end_;
   PerformanceSummary summary_;
@@ -138,6 +134,18 @@ Future<Result<std::string>> obtain_ticket(api_client::ApiClient api, RoomId room
   co_return reply->ticket();
 }
 
+/// Returns null if unsaved frames are to be kept only in memory.
+Result<std::unique_ptr<spool::SpoolStorage>> open_spool_storage(platform::EventLoop& loop,
+                                                                const PerformanceOptions& options) {
+  if (!options.spool_directory.empty())
+    return spool::open_spool_directory(loop, options.spool_directory);
+  if (options.default_spool_directory.empty()) return {nullptr};
+  auto storage = spool::open_spool_directory(loop, options.default_spool_directory);
+  if (storage) return storage;
+  log_warning("{}; without --spool-dir, a kill loses the unsaved frames", storage.error().message);
+  return {nullptr};
+}
+
 Status write_heard_file(const std::string& path, const emulation::MixRecording& recording,
                         client::BackingTrack& backing_track) {
   audio::Limiter limiter(1);
@@ -171,6 +179,10 @@ Result<PerformanceSummary> run_performance(const config::ClientConfig& config,
   if (!ticket) return ticket.error();
   const auto control_channel =
       api_client::create_control_channel(loop, **http_client, config.coordinators, *ticket);
+  const auto storage = open_spool_storage(loop, options);
+  if (!storage) return storage.error();
+  const auto spool =
+      spool::create_spool(loop, random, *control_channel, {.storage = storage->get()});
 
   TakeFollower follower(loop, *room_id, !options.output_path.empty());
   std::unique_ptr<DatagramSender> socket;
@@ -183,10 +195,13 @@ Result<PerformanceSummary> run_performance(const config::ClientConfig& config,
     member->get_session().receive_datagram(source, datagram);
   };
   link.emplace(loop, *socket, deliver_datagram, options.link, options.seed);
-  member = emulation::create_audio_member({loop, random, *link, *control_channel, follower}, {},
-                                          options.sound_card, performer);
+  member = emulation::create_audio_member({loop, random, *link, *control_channel, *spool, follower},
+                                          {}, options.sound_card, performer);
   loop.set_termination_handler([&](int /*signal_number*/) { follower.handle_signal(); });
   const Status status = loop.run_until_ready(follower.follow_session(member->get_session()));
+  spool->write_checkpoints();
+  if (const spool::SpoolStatus left = spool->get_status(); *storage && left.pending_take_count > 0)
+    log_warning("{} frames remain in the spool; `cuckoo upload` saves them", left.unsaved_count);
 
   if (!options.output_path.empty() && (status || follower.get_summary().played_frame_count > 0)) {
     // Another process may have written the file during the song.

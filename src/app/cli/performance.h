@@ -16,6 +16,9 @@ struct PerformanceOptions {
   std::string backing_path;
   std::string output_path;
   bool overwrites_output = false;
+  /// Empty: the default, and without that unsaved frames are kept only in memory.
+  std::string spool_directory;
+  std::string default_spool_directory;
   emulation::LinkProfile link;
   emulation::SoundCardOptions sound_card;
   uint64_t seed = 1;

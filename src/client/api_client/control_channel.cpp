@@ -1,9 +1,13 @@
 #include "client/api_client/control_channel.h"
 
 #include "client/api_client/coordinator_pool.h"
+#include "protocol/capture.h"
 
 namespace cuckoo::api_client {
 namespace {
+
+/// 200 kbit/s.
+constexpr Duration kSlowUplinkTimePerByte = 40us;
 
 class HttpControlChannel final : public session::ControlChannel {
  public:
@@ -16,6 +20,19 @@ class HttpControlChannel final : public session::ControlChannel {
   Future<Result<pb::RoomEvent>> send_command(pb::Command command) override {
     return pool_.call_api<pb::RoomEvent>(make_post_request("/v1/member/commands", command),
                                          {.requires_certain_rejection = true});
+  }
+
+  Future<Result<pb::UploadResponse>> send_upload(std::string upload_token,
+                                                 pb::UploadRequest request) override {
+    http::Request upload{.method = "POST",
+                         .target = std::string(protocol::kUploadPath),
+                         .headers = {{"authorization", "Bearer " + upload_token},
+                                     {"content-type", std::string(protocol::kUploadContentType)}},
+                         .body = request.SerializeAsString()};
+    // A second copy must not compete with the first for a slow uplink.
+    const Duration hedge_delay = 2s + std::ssize(upload.body) * kSlowUplinkTimePerByte;
+    return pool_.call_api<pb::UploadResponse>(
+        std::move(upload), {.hedge_delay = hedge_delay, .timeout = 3 * hedge_delay});
   }
 
  private:

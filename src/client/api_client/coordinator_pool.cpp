@@ -116,7 +116,7 @@ Future<Result<http::Response>> CoordinatorPool::send_request(http::Request reque
     return make_ready_future<Result<http::Response>>(
         Error{ErrorCode::kInvalidArgument, "the list of coordinators is empty"});
   }
-  request.headers["authorization"] = state_->authorization;
+  request.headers.try_emplace("authorization", state_->authorization);
   return std::make_shared<Call>(state_, std::move(request), policy)->start_call();
 }
 

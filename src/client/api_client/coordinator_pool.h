@@ -30,7 +30,8 @@ class CoordinatorPool {
   CoordinatorPool(Scheduler& scheduler, http::Client& http_client, std::vector<std::string> origins,
                   const std::string& bearer_token, uint64_t first_index);
 
-  /// Returns a response with a 2xx status, or the error that the API reported.
+  /// Returns a response with a 2xx status, or the error that the API reported. An
+  /// authorization header in `request` replaces the bearer token.
   [[nodiscard]] Future<Result<http::Response>> send_request(http::Request request,
                                                             RetryPolicy policy) const;
 

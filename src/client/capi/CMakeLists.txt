@@ -1,7 +1,7 @@
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
-cuckoo_add_module(capi DEPENDS cuckoo_api_client cuckoo_client cuckoo_platform)
+cuckoo_add_module(capi DEPENDS cuckoo_api_client cuckoo_client cuckoo_spool_directory)
 target_include_directories(cuckoo_capi PUBLIC ${PROJECT_SOURCE_DIR}/include)
 
 add_library(libcuckoo SHARED exports.map)

@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "client/capi/threaded_client.h"
+#include "client/spool_directory/spool_upload.h"
 #include "protocol/room_state.h"
 
 struct CuckooClient final : cuckoo::capi::ThreadedClient {
@@ -25,13 +26,17 @@ Error make_argument_error(std::string message) {
   return {ErrorCode::kInvalidArgument, std::move(message)};
 }
 
-Status validate_config(const CuckooConfig& config) {
+Status validate_ticket(const CuckooConfig& config) {
   const std::string_view ticket = config.ticket != nullptr ? config.ticket : "";
   if (ticket.empty() ||
       !std::ranges::all_of(ticket, [](unsigned char c) { return std::isgraph(c); })) {
     return make_argument_error(
         "config.ticket is empty or contains whitespace or control characters");
   }
+  return {};
+}
+
+Status validate_coordinators(const CuckooConfig& config) {
   if (config.coordinators == nullptr || config.coordinator_count == 0) {
     return make_argument_error("config.coordinators is empty");
   }
@@ -47,6 +52,23 @@ Status validate_config(const CuckooConfig& config) {
   return {};
 }
 
+Status validate_spool_directory(const char* spool_directory) {
+  if (spool_directory != nullptr && *spool_directory != '\0') return {};
+  return make_argument_error("spool_directory is empty");
+}
+
+Status create_client(const CuckooConfig& config, const char* spool_directory,
+                     CuckooClient** client) try {
+  if (Status status = validate_ticket(config); !status) return status;
+  if (Status status = validate_coordinators(config); !status) return status;
+  auto created = std::make_unique<CuckooClient>(config);
+  Status status = created->start_joining(config, spool_directory);
+  if (status) *client = created.release();
+  return status;
+} catch (const std::exception& error) {
+  return Error{ErrorCode::kInternal, error.what()};
+}
+
 bool is_valid_latency(double milliseconds) {
   return milliseconds >= 0 && milliseconds <= to_milliseconds(client::kMaxDeviceLatency);
 }
@@ -55,13 +77,34 @@ bool is_valid_latency(double milliseconds) {
 
 const char* cuckoo_get_error_message() { return error_message.c_str(); }
 
-CuckooResult cuckoo_create_client(const CuckooConfig* config, CuckooClient** client) try {
+CuckooResult cuckoo_create_client(const CuckooConfig* config, CuckooClient** client) {
   *client = nullptr;
-  if (const Status status = validate_config(*config); !status) return report_status(status);
-  auto created = std::make_unique<CuckooClient>(*config);
-  const Status status = created->start_joining(*config);
-  if (status) *client = created.release();
-  return report_status(status);
+  return report_status(create_client(*config, nullptr, client));
+}
+
+CuckooResult cuckoo_create_spooled_client(const CuckooConfig* config, const char* spool_directory,
+                                          CuckooClient** client) {
+  *client = nullptr;
+  const Status status = validate_spool_directory(spool_directory);
+  return report_status(status ? create_client(*config, spool_directory, client) : status);
+}
+
+CuckooResult cuckoo_upload_spool(const CuckooConfig* config, const char* spool_directory,
+                                 int timeout_ms, CuckooUploadStatus* status) try {
+  if (status != nullptr) *status = {};
+  for (const Status& validity :
+       {validate_coordinators(*config), validate_spool_directory(spool_directory)}) {
+    if (!validity) return report_status(validity);
+  }
+  const Result<spool::SpoolStatus> result = spool::upload_spool_directory(
+      {.coordinators = {config->coordinators, config->coordinators + config->coordinator_count},
+       .ca_file = config->ca_file != nullptr ? config->ca_file : "",
+       .directory = spool_directory,
+       .timeout = timeout_ms * 1ms});
+  if (!result) return report_status(result.error());
+  if (status != nullptr)
+    *status = {result->totals.saved_count, result->unsaved_count, result->totals.abandoned_count};
+  return report_status(spool::get_upload_outcome(*result));
 } catch (const std::exception& error) {
   return report_status(Error{ErrorCode::kInternal, error.what()});
 }

@@ -63,14 +63,15 @@ Status EventQueue::get_device_status() {
 }
 
 CuckooStatus EventQueue::make_status(const session::Session& session,
+                                     const spool::SpoolStatus& spool_status,
                                      const session::AudioReport& audio_report, Time now) const {
   CuckooStatus status{.lead_ms = to_milliseconds(audio_report.lead),
                       .playout_delay_ms = to_milliseconds(audio_report.playout_delay),
                       .drift_ppm = audio_report.drift_ppm,
                       .concealed_frame_count = audio_report.concealed_frame_count,
-                      .saved_frame_count = saved_frame_count_,
-                      .unsaved_frame_count = session.get_unsaved_frame_count(),
-                      .abandoned_frame_count = abandoned_frame_count_};
+                      .saved_frame_count = spool_status.totals.saved_count,
+                      .unsaved_frame_count = spool_status.unsaved_count,
+                      .abandoned_frame_count = spool_status.totals.abandoned_count};
   if (const auto& sample = clock_sample_) {
     status.is_connected = now - sample->reply_received < kConnectionTimeout;
     status.round_trip_ms =

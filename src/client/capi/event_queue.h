@@ -7,12 +7,13 @@
 #include <mutex>
 
 #include "client/client_observer.h"
+#include "client/spool/spool.h"
 
 namespace cuckoo::capi {
 
 CuckooResult get_result_code(const Status& status);
 
-/// Turns the network thread's session events into the C API's events and counters.
+/// Turns the network thread's session events into the C API's events and status.
 class EventQueue final : public client::ClientObserver {
  public:
   /// Any thread.
@@ -24,22 +25,19 @@ class EventQueue final : public client::ClientObserver {
 
   /// Network thread.
   [[nodiscard]] CuckooStatus make_status(const session::Session& session,
+                                         const spool::SpoolStatus& spool_status,
                                          const session::AudioReport& audio_report, Time now) const;
 
  private:
   void on_joined(const pb::RoomState& state, const pb::Member& self) override;
   void on_room_event(const pb::RoomEvent& event, const pb::RoomState& state) override;
   void on_clock_sample(const session::ClockSample& sample) override { clock_sample_ = sample; }
-  void on_frame_saved(Stamp /*stamp*/) override { ++saved_frame_count_; }
-  void on_frame_abandoned(Stamp /*stamp*/) override { ++abandoned_frame_count_; }
   void on_device_error(const Error& error) override;
   void on_ended(const Status& status) override;
 
   void push_event(const CuckooEvent& event);
 
   std::optional<session::ClockSample> clock_sample_;
-  uint64_t saved_frame_count_ = 0;
-  uint64_t abandoned_frame_count_ = 0;
 
   std::mutex mutex_;
   std::condition_variable changed_;

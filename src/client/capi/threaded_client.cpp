@@ -2,7 +2,9 @@
 
 #include <future>
 
+#include "base/log.h"
 #include "client/api_client/control_channel.h"
+#include "client/spool_directory/spool_directory.h"
 #include "platform/http_client.h"
 #include "platform/udp_socket.h"
 
@@ -25,9 +27,12 @@ ThreadedClient::~ThreadedClient() {
   }
   loop_.stop();
   thread_.join();
+  spool_->write_checkpoints();
+  if (const uint64_t count = spool_->get_status().unsaved_count; count > 0 && !spool_storage_)
+    log_error("{} unsaved frames are lost: the client was destroyed without a spool", count);
 }
 
-Status ThreadedClient::start_joining(const CuckooConfig& config) {
+Status ThreadedClient::start_joining(const CuckooConfig& config, const char* spool_directory) {
   auto http_client =
       platform::create_http_client(loop_, config.ca_file != nullptr ? config.ca_file : "");
   if (!http_client) return http_client.error();
@@ -35,6 +40,13 @@ Status ThreadedClient::start_joining(const CuckooConfig& config) {
   control_channel_ = api_client::create_control_channel(
       loop_, *http_client_, {config.coordinators, config.coordinators + config.coordinator_count},
       config.ticket);
+  if (spool_directory != nullptr) {
+    auto storage = spool::open_spool_directory(loop_, spool_directory);
+    if (!storage) return storage.error();
+    spool_storage_ = std::move(*storage);
+  }
+  spool_ =
+      spool::create_spool(loop_, random_, *control_channel_, {.storage = spool_storage_.get()});
   socket_ =
       platform::create_udp_socket(loop_, [this](const SocketAddress& source, ByteSpan datagram) {
         client_->get_session().receive_datagram(source, datagram);
@@ -42,8 +54,9 @@ Status ThreadedClient::start_joining(const CuckooConfig& config) {
       });
   client::ClientOptions options;
   options.session.prefers_ipv6 = config.prefers_ipv6;
-  client_.emplace(client::ClientEnvironment{loop_, random_, *socket_, *control_channel_, events_},
-                  options, audio_path_.get_mix_frame_sink());
+  client_.emplace(
+      client::ClientEnvironment{loop_, random_, *socket_, *control_channel_, *spool_, events_},
+      options, audio_path_.get_mix_frame_sink());
   exchange_periodically();
   thread_ = std::thread([this] { loop_.run(); });
   return {};
@@ -84,8 +97,8 @@ CuckooStatus ThreadedClient::get_status() {
   std::future<CuckooStatus> future = status->get_future();
   loop_.post_callback([this, status] {
     audio_path_.exchange_with(*client_, loop_.now());
-    status->set_value(
-        events_.make_status(client_->get_session(), audio_path_.get_audio_report(), loop_.now()));
+    status->set_value(events_.make_status(client_->get_session(), spool_->get_status(),
+                                          audio_path_.get_audio_report(), loop_.now()));
   });
   return future.get();
 }

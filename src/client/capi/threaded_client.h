@@ -16,8 +16,8 @@ class ThreadedClient : private client::BackingTrack {
   explicit ThreadedClient(const CuckooConfig& config);
   ~ThreadedClient() override;
 
-  /// Must succeed before any other call.
-  Status start_joining(const CuckooConfig& config);
+  /// Must succeed before any other call. `spool_directory` may be null.
+  Status start_joining(const CuckooConfig& config, const char* spool_directory);
   void leave_room();
   Status send_command(const pb::Command& command);
   CuckooStatus get_status();
@@ -55,6 +55,8 @@ class ThreadedClient : private client::BackingTrack {
   WakeupPipe wakeup_pipe_;
   std::unique_ptr<http::Client> http_client_;
   std::unique_ptr<session::ControlChannel> control_channel_;
+  std::unique_ptr<spool::SpoolStorage> spool_storage_;
+  std::shared_ptr<spool::Spool> spool_;
   std::unique_ptr<DatagramSender> socket_;
   std::optional<client::Client> client_;
   std::thread thread_;

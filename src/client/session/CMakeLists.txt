@@ -1,1 +1,1 @@
-cuckoo_add_module(session DEPENDS cuckoo_protocol)
+cuckoo_add_module(session DEPENDS cuckoo_protocol cuckoo_spool)

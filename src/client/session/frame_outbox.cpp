@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/room_state.h"
+#include "protocol/capture.h"
 
 namespace cuckoo::session {
 namespace {
@@ -18,6 +18,13 @@ void FrameOutbox::add_frame(Time now, const CapturedFrame& frame) {
   stored.last_sent = now;
   stored.payload.assign(frame.payload.begin(), frame.payload.end());
   if (frame.stamp.is_recorded()) unsaved_.push_back(stored);
+}
+
+void FrameOutbox::add_declaration(uint32_t take_number, ByteSpan declaration) {
+  unsaved_.push_back({.serial = next_serial_++,
+                      .stamp = protocol::make_declaration_stamp(take_number),
+                      .last_sent = Time::min(),
+                      .payload = {declaration.begin(), declaration.end()}});
 }
 
 bool FrameOutbox::append_frame(const StoredFrame& frame, protocol::UplinkPacket& packet,
@@ -42,26 +49,28 @@ void FrameOutbox::append_recent_frames(size_t count, protocol::UplinkPacket& pac
   }
 }
 
-void FrameOutbox::append_missing_frames(Time now, Time sent_before,
+bool FrameOutbox::append_missing_frames(Time now, Time sent_before,
                                         const protocol::SaveProgress& progress,
                                         protocol::UplinkPacket& packet, size_t& byte_budget) {
   const uint32_t first_serial = get_first_unsaved_serial();
   const uint32_t end = std::min(
       {progress.accepted_end + 64, progress.saved_end + protocol::kSaveWindowFrames, next_serial_});
+  bool has_repeated = false;
   for (uint32_t serial = std::max(progress.accepted_end, first_serial); serial < end; ++serial) {
     StoredFrame& frame = unsaved_[serial - first_serial];
     const bool is_accepted = (progress.accepted_mask >> (serial - progress.accepted_end) & 1) != 0;
     if (is_accepted || frame.is_saved || frame.last_sent >= sent_before) continue;
-    if (!append_frame(frame, packet, byte_budget)) return;
-    frame.last_sent = now;
+    if (!append_frame(frame, packet, byte_budget)) break;
+    has_repeated |= std::exchange(frame.last_sent, now) != Time::min();
   }
+  return has_repeated;
 }
 
 void FrameOutbox::mark_saved(uint32_t begin_serial, uint32_t end_serial) {
   for (uint32_t serial = std::max(begin_serial, get_first_unsaved_serial());
        serial < std::min(end_serial, next_serial_); ++serial) {
     StoredFrame& frame = unsaved_[serial - get_first_unsaved_serial()];
-    if (!std::exchange(frame.is_saved, true)) observer_.on_frame_saved(frame.stamp);
+    if (!std::exchange(frame.is_saved, true)) save_handler_(frame.stamp);
   }
 }
 
@@ -71,17 +80,11 @@ void FrameOutbox::confirm_saved(const protocol::SaveProgress& progress) {
   while (!unsaved_.empty() && unsaved_.front().is_saved) unsaved_.pop_front();
 }
 
-void FrameOutbox::abandon_unwritable(const pb::RoomState& state) {
+void FrameOutbox::drop_unwritable(const pb::RoomState& state) {
   while (!unsaved_.empty() &&
          !protocol::is_take_writable(state, unsaved_.front().stamp.take_number)) {
-    const StoredFrame frame = std::move(unsaved_.front());
     unsaved_.pop_front();
-    if (!frame.is_saved) observer_.on_frame_abandoned(frame.stamp);
   }
-}
-
-std::optional<Stamp> FrameOutbox::get_first_unsaved_stamp() const {
-  return unsaved_.empty() ? std::nullopt : std::optional(unsaved_.front().stamp);
 }
 
 void FrameOutbox::list_working_set(WorkingSet& working_set) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <vector>
 
 #include "client/session/session.h"
@@ -13,25 +14,31 @@ class FrameOutbox {
  public:
   static constexpr size_t kRecentFrameCount = 3;
 
-  explicit FrameOutbox(SessionObserver& observer) : observer_(observer) {}
+  /// `handler` is called once for each frame or declaration that a mixer has saved.
+  void set_save_handler(std::function<void(Stamp)> handler) { save_handler_ = std::move(handler); }
 
   void add_frame(Time now, const CapturedFrame& frame);
+  /// It is sent and saved like a frame that the mixer lacks.
+  void add_declaration(uint32_t take_number, ByteSpan declaration);
 
   /// Appends the newest `count` frames, newest first, as far as `byte_budget` allows.
   void append_recent_frames(size_t count, protocol::UplinkPacket& packet,
                             size_t& byte_budget) const;
 
   /// Appends the oldest frames that `progress` lacks although they were sent before `sent_before`.
-  void append_missing_frames(Time now, Time sent_before, const protocol::SaveProgress& progress,
+  /// Returns true if it repeated a frame.
+  bool append_missing_frames(Time now, Time sent_before, const protocol::SaveProgress& progress,
                              protocol::UplinkPacket& packet, size_t& byte_budget);
 
   void confirm_saved(const protocol::SaveProgress& progress);
   /// Drops the oldest frames as long as `state` does not list their take as writable.
-  void abandon_unwritable(const pb::RoomState& state);
+  void drop_unwritable(const pb::RoomState& state);
 
-  [[nodiscard]] size_t get_unsaved_count() const { return unsaved_.size(); }
+  /// Keeps the mixers from sealing the take with the number `sequence`, and later ones.
+  void set_max_settled_sequence(uint32_t sequence) { max_settled_sequence_ = sequence; }
+  [[nodiscard]] uint32_t get_max_settled_sequence() const { return max_settled_sequence_; }
+
   [[nodiscard]] uint32_t get_first_unsaved_serial() const { return next_serial_ - unsaved_.size(); }
-  [[nodiscard]] std::optional<Stamp> get_first_unsaved_stamp() const;
   /// Adds what the next frame will touch outside this object.
   void list_working_set(WorkingSet& working_set) const;
 
@@ -50,7 +57,8 @@ class FrameOutbox {
                            size_t& byte_budget);
   void mark_saved(uint32_t begin_serial, uint32_t end_serial);
 
-  SessionObserver& observer_;
+  std::function<void(Stamp)> save_handler_;
+  uint32_t max_settled_sequence_ = UINT32_MAX;
   uint32_t next_serial_ = 0;
   std::deque<StoredFrame> unsaved_;
   /// Newest first.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/room_state.h"
+#include "protocol/capture.h"
 
 namespace cuckoo::session {
 namespace {
@@ -43,8 +43,7 @@ MediaChannel::MediaChannel(DatagramSender& socket, SessionObserver& observer,
       observer_(observer),
       options_(options),
       state_(state),
-      announcements_(announcements),
-      outbox_(observer) {}
+      announcements_(announcements) {}
 
 void MediaChannel::set_identity(const pb::Member& member, const protocol::Key& member_key) {
   identity_ = {.room_id = state_.room_id(),
@@ -388,7 +387,7 @@ void MediaChannel::send_packet(Time now, MixerLink& link, const PacketContent& c
       .epoch = highest_epoch_,
       .primary_health_rank = get_primary_status().health_rank,
       .applied_sequence = state_.sequence(),
-      .settled_sequence = outbox_.get_first_unsaved_stamp().value_or(min_capture_stamp_).segment,
+      .settled_sequence = std::min(outbox_.get_max_settled_sequence(), min_capture_stamp_.segment),
       .first_unsaved_serial = outbox_.get_first_unsaved_serial(),
       .lead = audio_report_.lead,
       .alarm_time = alarm_time_,
@@ -405,10 +404,9 @@ void MediaChannel::send_packet(Time now, MixerLink& link, const PacketContent& c
     // Unless a resend is meant to make the live mix, it leaves time for a reordered packet.
     const Duration reorder_margin =
         options_.uplink_repair == LossRepair::kResend ? Duration() : kFrameDuration / 2;
-    const size_t live_frame_count = packet.frame_count;
-    outbox_.append_missing_frames(now, link.get_acknowledged_send_time() - reorder_margin,
-                                  status.save_progress, packet, byte_budget);
-    if (packet.frame_count > live_frame_count) uplink_repeats_.record_loss(now);
+    if (outbox_.append_missing_frames(now, link.get_acknowledged_send_time() - reorder_margin,
+                                      status.save_progress, packet, byte_budget))
+      uplink_repeats_.record_loss(now);
   }
   if (content.requires_frames && packet.frame_count == 0) return;
 
@@ -417,7 +415,8 @@ void MediaChannel::send_packet(Time now, MixerLink& link, const PacketContent& c
                      audio_report_.concealed_frame_count};
   }
   for (const auto& frame : std::span(packet.frames).first(packet.frame_count)) {
-    observer_.on_frame_sending(frame.tick, link.get_mixer_id());
+    if (!protocol::is_declaration(frame.stamp))
+      observer_.on_frame_sending(frame.tick, link.get_mixer_id());
   }
   link.send_uplink(now, packet);
 }

@@ -36,6 +36,8 @@ class MediaChannel {
   [[nodiscard]] const FrameOutbox& get_outbox() const { return outbox_; }
   /// When a primary last acknowledged a new packet, or the links were opened.
   [[nodiscard]] Time get_last_acknowledged() const { return last_acknowledged_; }
+  /// No later frame has a lower stamp.
+  [[nodiscard]] Stamp get_min_capture_stamp() const { return min_capture_stamp_; }
   /// True if the primary is unhealthy and no standby answers, so the room may have moved unheard.
   [[nodiscard]] bool is_primary_isolated(Time now) const;
   void record_failed_command(Time now) { failed_command_time_ = now; }

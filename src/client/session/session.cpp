@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/session/media_channel.h"
+#include "client/session/take_recorder.h"
 #include "protocol/room_state.h"
 
 namespace cuckoo::session {
@@ -22,6 +23,9 @@ constexpr Duration kFirstDatagramTimeout = 10s;
 /// Within this time the room still remembers a command's id.
 constexpr Duration kCommandRetryTimeout = 3s;
 constexpr Duration kCommandRetryInterval = 200ms;
+/// A client that has heard its primary within this time knows of the stop at the song's end.
+constexpr Duration kStopNoticeTimeout = 500ms;
+constexpr Duration kEndPollInterval = 50ms;
 
 bool is_transient(const Error& error) {
   return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kUnknownOutcome;
@@ -33,19 +37,21 @@ Error make_blocked_udp_error() {
           "a firewall or NAT may block UDP, or the mixers' media addresses are unreachable"};
 }
 
-/// Membership and the room's state. MediaChannel does the rest.
+/// Membership and the room's state. MediaChannel and TakeRecorder do the rest.
 class RoomSession final : public Session, public std::enable_shared_from_this<RoomSession> {
  public:
   RoomSession(Scheduler& scheduler, Random& random, DatagramSender& socket,
-              ControlChannel& control_channel, SessionObserver& observer,
+              ControlChannel& control_channel, spool::Spool& spool, SessionObserver& observer,
               const SessionOptions& options)
       : scheduler_(scheduler),
         random_(random),
         control_channel_(control_channel),
+        spool_(spool),
         observer_(observer),
         instance_id_(random()),
         created_at_(scheduler.now()),
-        media_(socket, observer, options, state_, announcements_) {}
+        media_(socket, observer, options, state_, announcements_),
+        recorder_(spool, media_.get_outbox(), observer, instance_id_) {}
 
   void receive_datagram(const SocketAddress& source, ByteSpan datagram) override {
     if (!is_active()) return;
@@ -62,7 +68,11 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
         is_active() && !is_leaving_ && member_.role() != pb::ROLE_LISTENER && !member_.is_muted();
     const bool is_valid = !frame.payload.empty() && frame.payload.size() <= kMaxPayloadBytes &&
                           frame.stamp.segment != 0;
-    return may_sing && is_valid && media_.send_frame(scheduler_.now(), frame);
+    if (!may_sing || !is_valid || !recorder_.accepts_stamp(frame.stamp) ||
+        is_past_missed_stop(frame.stamp) || !media_.send_frame(scheduler_.now(), frame))
+      return false;
+    recorder_.add_frame(frame);
+    return true;
   }
 
   void set_audio_report(const AudioReport& report) override { media_.set_audio_report(report); }
@@ -92,7 +102,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
   [[nodiscard]] const pb::RoomState& get_room_state() const override { return state_; }
   [[nodiscard]] const pb::Member& get_member() const override { return member_; }
   [[nodiscard]] size_t get_unsaved_frame_count() const override {
-    return media_.get_outbox().get_unsaved_count();
+    return recorder_.get_unsaved_count();
   }
 
   void list_working_set(WorkingSet& working_set) const override {
@@ -100,6 +110,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     const auto& take_numbers = state_.writable_take_numbers();
     working_set.add_bytes(take_numbers.data(), take_numbers.size() * sizeof(uint32_t));
     media_.list_working_set(working_set);
+    recorder_.list_working_set(working_set);
   }
 
   /// Asks a coordinator for the room's state, with jittered backoff, until that is not needed.
@@ -125,8 +136,15 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
         apply_grant(*grant);
         if (has_never_heard_mixer(kFirstDatagramTimeout)) end_session(make_blocked_udp_error());
       } else if (!should_retry_join(grant.error())) {
-        end_session(state_.is_closed() || has_sent_leave_ ? Status() : grant.error());
+        // A closed room is deleted once its takes are finished.
+        const bool has_closed =
+            state_.is_closed() || (has_joined() && grant.has_error(ErrorCode::kNotFound));
+        end_session(has_closed || has_sent_leave_ ? Status() : grant.error());
       }
+      // Neither a member who is leaving nor one who cannot regain the seat waits for the mixers.
+      if (is_leaving_ ? get_primary_silence() > kRejoinTimeout
+                      : !grant && has_joined() && get_primary_silence() > protocol::kMemberTimeout)
+        recorder_.release_takes();
     }
     is_joining_ = false;
   }
@@ -141,13 +159,23 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
            !media_.estimate_room_time(now);
   }
 
+  [[nodiscard]] Duration get_primary_silence() const {
+    return scheduler_.now() - media_.get_last_acknowledged();
+  }
+
+  /// A client that is offline stops recording at the song's end by itself.
+  [[nodiscard]] bool is_past_missed_stop(Stamp stamp) const {
+    const uint32_t frame_count = state_.song().frame_count();
+    return stamp.is_recorded() && frame_count != 0 && stamp.frame_index >= frame_count &&
+           get_primary_silence() > kStopNoticeTimeout;
+  }
+
   [[nodiscard]] bool needs_rejoin() const {
     return !has_sent_leave_ && (has_lost_room() || media_.has_primary_lost_etcd(scheduler_.now()));
   }
 
   [[nodiscard]] bool has_lost_room() const {
-    return scheduler_.now() - media_.get_last_acknowledged() > kRejoinTimeout ||
-           media_.is_primary_isolated(scheduler_.now()) ||
+    return get_primary_silence() > kRejoinTimeout || media_.is_primary_isolated(scheduler_.now()) ||
            media_.get_newest_sequence() > state_.sequence() + protocol::kRecentEventCount;
   }
 
@@ -161,7 +189,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
                               error.code == ErrorCode::kNoCapacity;
     // A ticket that has expired since the join does not end a session whose link may recover.
     if (has_joined() && error.code == ErrorCode::kUnauthenticated) {
-      return scheduler_.now() - media_.get_last_acknowledged() < protocol::kMemberTimeout;
+      return get_primary_silence() < protocol::kMemberTimeout;
     }
     return is_retriable && (has_joined() || scheduler_.now() - created_at_ < kFirstJoinTimeout);
   }
@@ -176,6 +204,8 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     std::ranges::copy(as_byte_span(grant.member_key()), member_key.begin());
     // The key changes with the seat, and when the cluster's secret is rotated.
     const bool has_same_key = std::exchange(member_key_, member_key) == member_key;
+    recorder_.set_upload_token(grant.upload_token());
+    if (was_joined) open_missed_takes(grant);
     if (has_same_key) {
       for (const pb::RoomEvent& event : grant.recent_events()) apply_event(event);
       if (state_.sequence() >= grant.state().sequence())
@@ -183,10 +213,23 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     }
     state_ = grant.state();
     member_ = grant.member();
+    // It keeps this run's frames apart from another run's, and this run has not stopped capturing.
+    if (was_joined) member_.set_first_tick(0);
+    recorder_.follow_state(state_, member_.id());
     if (!has_same_key) media_.set_identity(member_, member_key);
     media_.update_placement(scheduler_.now(), random_);
     observer_.on_joined(state_, member_);
     if (!was_joined) poll();
+  }
+
+  /// The member also declares a take that began while it was offline and still had its seat.
+  void open_missed_takes(const pb::JoinGrant& grant) {
+    pb::RoomState state = state_;
+    for (const pb::RoomEvent& event : grant.recent_events()) {
+      if (event.sequence() != state.sequence() + 1) continue;
+      protocol::apply_event(state, event);
+      recorder_.follow_state(state, member_.id());
+    }
   }
 
   void apply_announcements(ByteSpan bytes) {
@@ -208,14 +251,16 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     protocol::apply_event(state_, event);
     const pb::Member* member = protocol::find_member(state_, member_.id());
     if (member != nullptr && member->join_sequence() == member_.join_sequence()) member_ = *member;
+    recorder_.follow_state(state_, member_.id());
     observer_.on_room_event(event, state_);
   }
 
   void poll() {
     if (has_ended_) return;
-    media_.get_outbox().abandon_unwritable(state_);
+    if (is_leaving_) recorder_.close_takes();
+    recorder_.advance_takes(state_, media_.get_min_capture_stamp());
     if (state_.is_closed() && state_.writable_take_numbers().empty()) return end_session({});
-    if (is_leaving_ && !has_sent_leave_ && get_unsaved_frame_count() == 0 &&
+    if (is_leaving_ && !has_sent_leave_ && recorder_.is_finished() &&
         media_.is_last_frame_mixed(scheduler_.now())) {
       send_leave();
     }
@@ -238,14 +283,30 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
 
   void end_session(const Status& status) {
     if (std::exchange(has_ended_, true)) return;
-    media_.get_outbox().abandon_unwritable({});
+    recorder_.close_takes();
+    recorder_.release_takes();
     const bool was_cut_off = status && has_never_heard_mixer(2 * kRejoinTimeout);
-    observer_.on_ended(was_cut_off ? make_blocked_udp_error() : status);
+    report_end_after_uploads(was_cut_off ? make_blocked_udp_error() : status);
+  }
+
+  Detached report_end_after_uploads(Status status) {
+    const std::weak_ptr<RoomSession> session = weak_from_this();
+    while (!recorder_.is_finished()) {
+      co_await scheduler_.sleep_for(kEndPollInterval);
+      if (session.expired()) co_return;
+    }
+    if (const Status loss = spool_.get_status().totals.loss; !loss) {
+      status =
+          status ? loss.error()
+                 : Error{status.error().code, status.error().message + "; " + loss.error().message};
+    }
+    observer_.on_ended(status);
   }
 
   Scheduler& scheduler_;
   Random& random_;
   ControlChannel& control_channel_;
+  spool::Spool& spool_;
   SessionObserver& observer_;
   const uint64_t instance_id_;
   const Time created_at_;
@@ -256,6 +317,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
   protocol::Key member_key_{};
   protocol::AnnouncementLog announcements_;
   MediaChannel media_;
+  TakeRecorder recorder_;
   bool is_joining_ = false;
   bool is_leaving_ = false;
   bool has_sent_leave_ = false;
@@ -266,9 +328,10 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
 
 std::shared_ptr<Session> create_session(Scheduler& scheduler, Random& random,
                                         DatagramSender& socket, ControlChannel& control_channel,
-                                        SessionObserver& observer, const SessionOptions& options) {
-  auto session =
-      std::make_shared<RoomSession>(scheduler, random, socket, control_channel, observer, options);
+                                        spool::Spool& spool, SessionObserver& observer,
+                                        const SessionOptions& options) {
+  auto session = std::make_shared<RoomSession>(scheduler, random, socket, control_channel, spool,
+                                               observer, options);
   session->join_room();
   return session;
 }

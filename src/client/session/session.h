@@ -8,6 +8,11 @@
 #include "base/scheduler.h"
 #include "base/working_set.h"
 #include "client/session/control_channel.h"
+#include "client/spool/frame_observer.h"
+
+namespace cuckoo::spool {
+class Spool;
+}
 
 namespace cuckoo::session {
 
@@ -84,9 +89,8 @@ struct MixFrame {
 };
 
 /// Called synchronously from Session's functions and timers. Must not destroy the session.
-class SessionObserver {
+class SessionObserver : public spool::FrameObserver {
  public:
-  virtual ~SessionObserver() = default;
   /// The state or the member was replaced, not advanced by an event: at the first join, and after
   /// an absence so long that the seat or the missed events are gone.
   virtual void on_joined(const pb::RoomState& /*state*/, const pb::Member& /*self*/) {}
@@ -98,11 +102,8 @@ class SessionObserver {
   virtual void on_mix_frame(const MixFrame& /*frame*/) {}
   /// Called just before each datagram that carries the frame of `tick` is sent.
   virtual void on_frame_sending(Tick /*tick*/, uint32_t /*mixer_id*/) {}
-  /// Exactly one of these two follows for each recorded frame that submit_frame() accepted. A frame
-  /// is abandoned if its take is sealed, or the session ends, before it is acknowledged.
-  virtual void on_frame_saved(Stamp /*stamp*/) {}
-  virtual void on_frame_abandoned(Stamp /*stamp*/) {}
-  /// Success if the member left or the room closed; an error if refused, removed or replaced.
+  /// Follows the last on_frame_saved(). Success if the member left or the room closed; an error if
+  /// refused, removed or replaced, or if the spool has given up a frame.
   virtual void on_ended(const Status& /*status*/) {}
 };
 
@@ -142,6 +143,7 @@ class Session {
 /// Starts joining at once. The references must outlive the session.
 std::shared_ptr<Session> create_session(Scheduler& scheduler, Random& random,
                                         DatagramSender& socket, ControlChannel& control_channel,
-                                        SessionObserver& observer, const SessionOptions& options);
+                                        spool::Spool& spool, SessionObserver& observer,
+                                        const SessionOptions& options);
 
 }  // namespace cuckoo::session

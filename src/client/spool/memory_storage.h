@@ -15,7 +15,8 @@ class MemoryStorage : public SpoolStorage {
     for (const auto& [name, content] : files) recovered.push_back({name, content});
     return recovered;
   }
-  Future<Status> append_to_file(const std::string& name, std::string bytes) override {
+  Future<Status> append_to_file(const std::string& name, std::string bytes,
+                                bool /*requires_sync*/) override {
     files[name] += bytes;
     return make_ready_future(Status());
   }

@@ -15,8 +15,8 @@ constexpr size_t kMaxEmptyLogBytes = 512;
 
 class UploadingSpool final : public Spool, public std::enable_shared_from_this<UploadingSpool> {
  public:
-  UploadingSpool(Scheduler& scheduler, Random& random, UploadFunction upload)
-      : scheduler_(scheduler), random_(random), upload_(std::move(upload)) {}
+  UploadingSpool(Scheduler& scheduler, Random& random, UploadChannel& channel)
+      : scheduler_(scheduler), random_(random), channel_(channel) {}
 
   void recover_takes(const SpoolOptions& options) {
     space_.emplace(LogSpace{*options.storage, options.max_bytes});
@@ -120,7 +120,7 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
       if (!take) continue;
       const pb::UploadRequest request = take->make_upload(upload_frame_count_);
       const Result<pb::UploadResponse> response =
-          co_await upload_(take->get_checkpoint().upload_token(), request);
+          co_await channel_.send_upload(take->get_checkpoint().upload_token(), request);
       if (spool.expired()) co_return;
       const auto entry = std::ranges::find(entries_, take, &Entry::take);
       if (entry != entries_.end()) apply_response(*entry, request, response);
@@ -158,7 +158,7 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
 
   Scheduler& scheduler_;
   Random& random_;
-  const UploadFunction upload_;
+  UploadChannel& channel_;
   std::optional<LogSpace> space_;
   FrameTotals totals_;
   /// In the order in which they were recovered or opened.
@@ -171,9 +171,9 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
 
 }  // namespace
 
-std::shared_ptr<Spool> create_spool(Scheduler& scheduler, Random& random, UploadFunction upload,
+std::shared_ptr<Spool> create_spool(Scheduler& scheduler, Random& random, UploadChannel& channel,
                                     const SpoolOptions& options) {
-  auto spool = std::make_shared<UploadingSpool>(scheduler, random, std::move(upload));
+  auto spool = std::make_shared<UploadingSpool>(scheduler, random, channel);
   if (options.storage != nullptr) spool->recover_takes(options);
   return spool;
 }

@@ -5,17 +5,14 @@
 #include "base/random.h"
 #include "base/scheduler.h"
 #include "client/spool/spooled_take.h"
+#include "client/spool/upload_channel.h"
 
 namespace cuckoo::spool {
 
-/// With the delay of a frame on its way to the spool, this bounds what a kill loses.
+/// Each frame is written at once, but synced only with the next checkpoint.
 inline constexpr Duration kCheckpointInterval = 400ms;
 /// About four hours of one singer.
 inline constexpr size_t kDefaultMaxBytes = 128 << 20;
-
-/// Sends one request to the coordinators. It resolves in bounded time.
-using UploadFunction = std::function<Future<Result<pb::UploadResponse>>(
-    const std::string& upload_token, const pb::UploadRequest& request)>;
 
 struct SpoolOptions {
   /// Must outlive the spool. Null: frames are held only in memory.
@@ -55,7 +52,7 @@ class Spool {
 };
 
 /// Starts uploading what the storage holds. The references must outlive the spool.
-std::shared_ptr<Spool> create_spool(Scheduler& scheduler, Random& random, UploadFunction upload,
+std::shared_ptr<Spool> create_spool(Scheduler& scheduler, Random& random, UploadChannel& channel,
                                     const SpoolOptions& options = {});
 
 }  // namespace cuckoo::spool

@@ -22,7 +22,7 @@
 namespace cuckoo::spool {
 
 /// No file that the spool writes is larger.
-inline constexpr size_t kMaxFileBytes = 1 << 20;
+inline constexpr size_t kMaxFileBytes = 4 << 20;
 
 std::string format_file_name(uint64_t log_id, uint32_t file_index);
 

@@ -19,8 +19,10 @@ class SpoolStorage {
 
   /// Returns the files that ended apps left behind. Call once, before any other function.
   virtual std::vector<SpoolFile> take_recovered_files() = 0;
-  /// Creates the file if needed. Resolves once `bytes` are synced. A failure can leave a prefix.
-  virtual Future<Status> append_to_file(const std::string& name, std::string bytes) = 0;
+  /// Creates the file if needed. Resolves once `bytes` survive a kill, or with `requires_sync`,
+  /// once the whole file survives a power loss. A failure can leave a prefix of `bytes`.
+  virtual Future<Status> append_to_file(const std::string& name, std::string bytes,
+                                        bool requires_sync) = 0;
   virtual void remove_file(const std::string& name) = 0;
 };
 

@@ -19,8 +19,9 @@ std::string make_payload(uint32_t frame_index) {
 /// Writes a prefix of each append and then fails, while `is_full` is set.
 class FillingStorage final : public MemoryStorage {
  public:
-  Future<Status> append_to_file(const std::string& name, std::string bytes) override {
-    if (!is_full) return MemoryStorage::append_to_file(name, std::move(bytes));
+  Future<Status> append_to_file(const std::string& name, std::string bytes,
+                                bool requires_sync) override {
+    if (!is_full) return MemoryStorage::append_to_file(name, std::move(bytes), requires_sync);
     files[name] += bytes.substr(0, 100);
     return make_ready_future<Status>(Error{ErrorCode::kUnavailable, "no space left on device"});
   }
@@ -33,13 +34,12 @@ class FillingStorage final : public MemoryStorage {
   bool is_full = false;
 };
 
-class SpoolTest : public testing::Test {
+class SpoolTest : public testing::Test, private UploadChannel {
  protected:
   /// Kills the running app, if there is one.
   void launch_app() {
     take.reset();
-    spool = create_spool(process, world.get_random(),
-                         std::bind_front(&SpoolTest::receive_upload, this), options);
+    spool = create_spool(process, world.get_random(), *this, options);
   }
 
   void begin_take() {
@@ -86,8 +86,8 @@ class SpoolTest : public testing::Test {
     return declaration.version() > 0 && hash_sum == declaration.frame_hash_sum();
   }
 
-  Future<Result<pb::UploadResponse>> receive_upload(const std::string& token,
-                                                    const pb::UploadRequest& request) {
+  Future<Result<pb::UploadResponse>> send_upload(std::string token,
+                                                 pb::UploadRequest request) override {
     EXPECT_EQ(token, "token");
     EXPECT_TRUE(protocol::parse_upload(as_byte_span(request.SerializeAsString())));
     if (const auto code = choose_error(request)) co_return Error{*code, "refused by the test"};
@@ -127,7 +127,7 @@ class SpoolTest : public testing::Test {
   pb::CaptureDeclaration declaration;
 };
 
-TEST_F(SpoolTest, AKillLosesAtMostOneCheckpointInterval) {
+TEST_F(SpoolTest, AKillBetweenCheckpointsLosesNothing) {
   for (uint32_t offline_frame_count = 500; offline_frame_count < 525; ++offline_frame_count) {
     frame_count = 0;
     stem.clear();
@@ -137,8 +137,8 @@ TEST_F(SpoolTest, AKillLosesAtMostOneCheckpointInterval) {
     capture_frames(offline_frame_count);
     launch_app();
     EXPECT_TRUE(wait_for_uploads().totals.loss);
-    EXPECT_GE(stem.size(), frame_count - kCheckpointInterval / kFrameDuration);
-    EXPECT_EQ(stem.rbegin()->first + 1, stem.size());
+    EXPECT_EQ(stem.size(), frame_count);
+    EXPECT_EQ(declaration.ranges(0).frame_count(), frame_count);
     EXPECT_TRUE(is_stem_complete());
   }
 }

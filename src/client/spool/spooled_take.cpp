@@ -61,7 +61,7 @@ void SpooledTake::recover_frames(std::map<Stamp, std::string> payloads) {
   payloads.erase(payloads.begin(), payloads.lower_bound(end_stamp_));
   for (auto& [stamp, payload] : payloads) {
     if (stamp >= declared_end) {
-      // Its checkpoint is torn or damaged.
+      // It follows the last intact checkpoint.
       add_frame(stamp, as_byte_span(payload));
     } else if (contains_stamp(declared, stamp)) {
       --missing_count;
@@ -90,6 +90,7 @@ void SpooledTake::add_frame(Stamp stamp, ByteSpan payload) {
   ++unsaved_count_;
   end_stamp_ = {stamp.segment, stamp.frame_index + 1};
   has_changed_ = true;
+  if (log_ && !log_->is_behind()) log_->append_records(frames_, nullptr);
 }
 
 void SpooledTake::close_take() {
@@ -183,7 +184,7 @@ void SpooledTake::write_checkpoint(WallTime now) {
     checkpoint_.set_pending_segment(pending.segment);
     checkpoint_.set_pending_frame_index(pending.frame_index);
     // For a finished take too: after a kill between two removals, the rest must show no loss.
-    log_->write_checkpoint(frames_, checkpoint_);
+    log_->append_records(frames_, &checkpoint_);
   }
   if (is_finished()) std::exchange(log_, nullptr)->remove_files();
 }

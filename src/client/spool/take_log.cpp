@@ -4,7 +4,7 @@
 
 namespace cuckoo::spool {
 namespace {
-/// A file of this size is not appended to.
+/// A file of this size ends at its next checkpoint.
 constexpr size_t kFullFileBytes = 64 << 10;
 constexpr size_t kMaxFrameBytesPerAppend = 256 << 10;
 /// Frames leave this much of the space to checkpoints, without which no file can be removed.
@@ -21,14 +21,12 @@ TakeLog::TakeLog(LogSpace& space, uint64_t id, std::vector<LogFile> files)
   }
 }
 
-void TakeLog::write_checkpoint(const std::deque<PendingFrame>& frames,
-                               const pb::SpoolCheckpoint& checkpoint) {
-  if (files_.empty() || files_.back().byte_count >= kFullFileBytes)
+void TakeLog::append_records(const std::deque<PendingFrame>& frames,
+                             const pb::SpoolCheckpoint* checkpoint) {
+  if (std::exchange(needs_new_file_, false))
     files_.push_back({.index = files_.empty() ? 0 : files_.back().index + 1});
   LogFile& file = files_.back();
-  Append append{.file_index = file.index,
-                .first_stamp = unwritten_stamp_,
-                .pending_stamp = {checkpoint.pending_segment(), checkpoint.pending_frame_index()}};
+  Append append{.file_index = file.index, .first_stamp = unwritten_stamp_};
 
   std::string bytes;
   const auto has_space = [&] {
@@ -45,12 +43,17 @@ void TakeLog::write_checkpoint(const std::deque<PendingFrame>& frames,
     set_space_status(Error{ErrorCode::kNoCapacity,
                            fmt::format("the spool is at its limit of {} bytes", space_.max_bytes)});
   }
-  append_checkpoint_record(id_, checkpoint, bytes);
+  if (checkpoint != nullptr) {
+    append_checkpoint_record(id_, *checkpoint, bytes);
+    append.pending_stamp = {checkpoint->pending_segment(), checkpoint->pending_frame_index()};
+    needs_new_file_ = file.byte_count + bytes.size() >= kFullFileBytes;
+  }
 
   append.byte_count = bytes.size();
   file.byte_count += bytes.size();
   space_.used_bytes += bytes.size();
-  space_.storage.append_to_file(format_file_name(id_, file.index), std::move(bytes))
+  space_.storage
+      .append_to_file(format_file_name(id_, file.index), std::move(bytes), checkpoint != nullptr)
       .then([weak_log = weak_from_this(), append](const Status& status) {
         if (const auto log = weak_log.lock()) log->finish_append(append, status);
       });
@@ -64,14 +67,16 @@ void TakeLog::finish_append(const Append& append, const Status& status) {
     space_.used_bytes -= append.byte_count;
     unwritten_stamp_ = std::min(unwritten_stamp_, append.first_stamp);
     is_behind_ = true;
+    needs_new_file_ = files_.back().byte_count >= kFullFileBytes;
     return set_space_status(status);
   }
+  if (!append.pending_stamp) return;
   if (!is_behind_) set_space_status({});
   // By the previous checkpoint, to which a reader falls back if this one is damaged.
-  const Append previous = std::exchange(last_synced_append_, append);
+  const Append previous = std::exchange(last_checkpoint_append_, append);
   std::erase_if(files_, [&](const LogFile& file) {
     const bool is_obsolete =
-        file.index < previous.file_index && file.last_stamp < previous.pending_stamp;
+        file.index < previous.file_index && file.last_stamp < *previous.pending_stamp;
     if (is_obsolete) remove_file(file);
     return is_obsolete;
   });

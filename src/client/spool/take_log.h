@@ -30,10 +30,11 @@ class TakeLog : public std::enable_shared_from_this<TakeLog> {
   /// `files` exist already, and hold every pending frame.
   TakeLog(LogSpace& space, uint64_t id, std::vector<LogFile> files);
 
-  /// Appends the frames that the log lacks, as far as the space allows, and then `checkpoint`.
-  void write_checkpoint(const std::deque<PendingFrame>& frames,
-                        const pb::SpoolCheckpoint& checkpoint);
-  /// True if the last checkpoint failed or left frames out.
+  /// Appends the frames that the log lacks, as far as the space allows. Unless `checkpoint` is
+  /// null, appends that too, and syncs.
+  void append_records(const std::deque<PendingFrame>& frames,
+                      const pb::SpoolCheckpoint* checkpoint);
+  /// True if the last append failed or left frames out.
   [[nodiscard]] bool is_behind() const { return is_behind_; }
   void remove_files();
 
@@ -41,8 +42,8 @@ class TakeLog : public std::enable_shared_from_this<TakeLog> {
   struct Append {
     uint32_t file_index = 0;
     size_t byte_count = 0;
-    Stamp first_stamp;    ///< The log had every earlier frame before this append.
-    Stamp pending_stamp;  ///< That of the checkpoint.
+    Stamp first_stamp;                   ///< The log had every earlier frame before this append.
+    std::optional<Stamp> pending_stamp;  ///< That of the checkpoint, if there is one.
   };
 
   void finish_append(const Append& append, const Status& status);
@@ -55,7 +56,9 @@ class TakeLog : public std::enable_shared_from_this<TakeLog> {
   /// The log has every pending frame before this one.
   Stamp unwritten_stamp_;
   bool is_behind_ = false;
-  Append last_synced_append_;
+  /// True if the newest file, if any, is full and ends with a checkpoint.
+  bool needs_new_file_ = true;
+  Append last_checkpoint_append_{.pending_stamp = Stamp()};
 };
 
 }  // namespace cuckoo::spool

@@ -1,1 +1,1 @@
-cuckoo_add_module(spool_directory DEPENDS cuckoo_platform cuckoo_spool)
+cuckoo_add_module(spool_directory DEPENDS cuckoo_api_client cuckoo_platform cuckoo_spool)

@@ -67,14 +67,17 @@ class DirectoryStorage final : public SpoolStorage {
 
   std::vector<SpoolFile> take_recovered_files() override { return std::move(recovered_files_); }
 
-  Future<Status> append_to_file(const std::string& name, std::string bytes) override {
-    boost::asio::post(write_thread_, [this, path = path_ / name, bytes = std::move(bytes)] {
-      const Status written = write_bytes(path, bytes);
-      // On its own thread, because a write survives a kill and must not wait for a slow sync.
-      boost::asio::post(sync_thread_, [this, path, written] {
-        report_append(written ? sync_file(path) : written);
-      });
-    });
+  Future<Status> append_to_file(const std::string& name, std::string bytes,
+                                bool requires_sync) override {
+    boost::asio::post(write_thread_,
+                      [this, path = path_ / name, bytes = std::move(bytes), requires_sync] {
+                        const Status written = write_bytes(path, bytes);
+                        // On its own thread, because a write survives a kill and must not wait for
+                        // a slow sync.
+                        boost::asio::post(sync_thread_, [this, path, written, requires_sync] {
+                          report_append(written && requires_sync ? sync_file(path) : written);
+                        });
+                      });
     return pending_appends_->emplace_back().get_future();
   }
 

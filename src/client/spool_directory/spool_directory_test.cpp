@@ -21,10 +21,10 @@ class ThreadedSpoolDirectoryTest : public testing::Test {
 
 TEST_F(ThreadedSpoolDirectoryTest, RecoversOnlyTheFilesOfEndedApps) {
   auto first = open_storage();
-  EXPECT_TRUE(loop.run_until_ready(first->append_to_file("kept", "one ")));
+  EXPECT_TRUE(loop.run_until_ready(first->append_to_file("kept", "one ", true)));
   EXPECT_THAT(open_storage()->take_recovered_files(), testing::IsEmpty());
-  first->append_to_file("kept", "two");
-  first->append_to_file("removed", "three");
+  first->append_to_file("kept", "two", false);
+  first->append_to_file("removed", "three", true);
   first->remove_file("removed");
   first.reset();
 
@@ -42,7 +42,7 @@ TEST_F(ThreadedSpoolDirectoryTest, RecoversOnlyTheFilesOfEndedApps) {
 TEST_F(ThreadedSpoolDirectoryTest, ReportsFailures) {
   const auto storage = open_storage();
   fs::remove_all(*directory / "spool");
-  EXPECT_FALSE(loop.run_until_ready(storage->append_to_file("name", "bytes")));
+  EXPECT_FALSE(loop.run_until_ready(storage->append_to_file("name", "bytes", true)));
   ASSERT_TRUE(platform::write_private_file(*directory / "file", ""));
   EXPECT_THAT(open_spool_directory(loop, *directory / "file").error().message,
               testing::HasSubstr("file"));

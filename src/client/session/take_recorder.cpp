@@ -1,0 +1,122 @@
+#include "client/session/take_recorder.h"
+
+#include "protocol/capture.h"
+
+namespace cuckoo::session {
+namespace {
+
+bool has_capture_ended(const pb::RoomState& state, uint32_t take_number, Stamp min_capture_stamp) {
+  return take_number != state.take_number() &&
+         min_capture_stamp.segment >= state.segments(0).sequence() &&
+         std::ranges::none_of(state.segments(), [&](const pb::Segment& segment) {
+           return segment.take_number() == take_number &&
+                  segment.sequence() >= min_capture_stamp.segment;
+         });
+}
+
+}  // namespace
+
+TakeRecorder::TakeRecorder(spool::Spool& spool, FrameOutbox& outbox, spool::FrameObserver& observer,
+                           uint64_t instance_id)
+    : spool_(spool), outbox_(outbox), observer_(observer), instance_id_(instance_id) {
+  outbox_.set_save_handler([this](Stamp stamp) {
+    if (spool::SpooledTake* take = find_take(stamp.take_number)) take->mark_saved(stamp);
+  });
+}
+
+TakeRecorder::~TakeRecorder() {
+  for (const auto& take : takes_) take->set_observer(nullptr);
+}
+
+void TakeRecorder::set_upload_token(const std::string& upload_token) {
+  upload_token_ = upload_token;
+  for (const auto& take : takes_) take->set_upload_token(upload_token);
+}
+
+void TakeRecorder::follow_state(const pb::RoomState& state, MemberId member_id) {
+  if (state.take_number() <= newest_take_number_) return;
+  const pb::Member* member = protocol::find_member(state, member_id);
+  if (member == nullptr || member->instance_id() != instance_id_ ||
+      member->role() == pb::ROLE_LISTENER)
+    return;
+  newest_take_number_ = state.take_number();
+  takes_.push_back(
+      spool_.open_take({state.room_id(), state.take_number()}, instance_id_, upload_token_));
+  takes_.back()->set_observer(&observer_);
+  hold_seal(state);
+}
+
+bool TakeRecorder::accepts_stamp(Stamp stamp) const {
+  if (!stamp.is_recorded()) return true;
+  const spool::SpooledTake* take = find_take(stamp.take_number);
+  return take != nullptr && !take->is_closed() &&
+         stamp.frame_index < protocol::kMaxCapturedFrameIndex;
+}
+
+void TakeRecorder::add_frame(const CapturedFrame& frame) {
+  if (frame.stamp.is_recorded())
+    find_take(frame.stamp.take_number)->add_frame(frame.stamp, frame.payload);
+}
+
+void TakeRecorder::advance_takes(const pb::RoomState& state, Stamp min_capture_stamp) {
+  std::erase_if(takes_, [](const auto& take) { return take->is_finished(); });
+  for (const auto& take : takes_) {
+    const uint32_t take_number = take->get_id().number;
+    if (has_capture_ended(state, take_number, min_capture_stamp)) declare_take(*take);
+    if (!protocol::is_take_writable(state, take_number)) spool_.release_take(*take);
+  }
+  outbox_.drop_unwritable(state);
+  hold_seal(state);
+}
+
+void TakeRecorder::close_takes() {
+  for (const auto& take : takes_) declare_take(*take);
+}
+
+void TakeRecorder::release_takes() {
+  for (const auto& take : takes_) spool_.release_take(*take);
+  outbox_.drop_unwritable({});
+}
+
+void TakeRecorder::declare_take(spool::SpooledTake& take) {
+  if (take.is_closed()) return;
+  take.close_take();
+  const std::string declaration = take.get_checkpoint().declaration().SerializeAsString();
+  // An upload can refuse frames, which changes the declaration.
+  if (take.has_released_frames() || declaration.size() > kMaxPayloadBytes)
+    return spool_.release_take(take);
+  outbox_.add_declaration(take.get_id().number, as_byte_span(declaration));
+}
+
+void TakeRecorder::hold_seal(const pb::RoomState& state) {
+  const auto oldest = std::ranges::find_if(takes_, [&](const auto& take) {
+    return protocol::is_take_writable(state, take->get_id().number);
+  });
+  outbox_.set_max_settled_sequence(oldest == takes_.end() ? UINT32_MAX
+                                                          : (*oldest)->get_id().number);
+}
+
+bool TakeRecorder::is_finished() const {
+  return std::ranges::all_of(takes_, &spool::SpooledTake::is_finished);
+}
+
+size_t TakeRecorder::get_unsaved_count() const {
+  size_t count = 0;
+  for (const auto& take : takes_) count += take->get_unsaved_count();
+  return count;
+}
+
+void TakeRecorder::list_working_set(WorkingSet& working_set) const {
+  if (takes_.empty()) return;
+  working_set.add_object(takes_.back());
+  working_set.add_object(*takes_.back());
+}
+
+spool::SpooledTake* TakeRecorder::find_take(uint32_t take_number) const {
+  for (const auto& take : takes_) {
+    if (take->get_id().number == take_number) return take.get();
+  }
+  return nullptr;
+}
+
+}  // namespace cuckoo::session

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "client/session/frame_outbox.h"
+#include "client/spool/spool.h"
+
+namespace cuckoo::session {
+
+/// Follows each take in which the member has a singer's seat until its frames and its declaration
+/// are saved: by the mixers, through the outbox, or else by the spool's upload.
+class TakeRecorder {
+ public:
+  /// The references must outlive it.
+  TakeRecorder(spool::Spool& spool, FrameOutbox& outbox, spool::FrameObserver& observer,
+               uint64_t instance_id);
+  ~TakeRecorder();
+
+  void set_upload_token(const std::string& upload_token);
+  /// Call with each state of the room, to open the take that is recording.
+  void follow_state(const pb::RoomState& state, MemberId member_id);
+
+  /// True for a talk frame, and for a frame of an open take.
+  [[nodiscard]] bool accepts_stamp(Stamp stamp) const;
+  /// Requires accepts_stamp().
+  void add_frame(const CapturedFrame& frame);
+
+  /// Declares the takes for which no frame can follow `min_capture_stamp`, and releases those that
+  /// the mixers no longer write.
+  void advance_takes(const pb::RoomState& state, Stamp min_capture_stamp);
+  /// Declares every take, because no more frames will be added.
+  void close_takes();
+  /// Moves everything from the outbox to the upload.
+  void release_takes();
+
+  [[nodiscard]] bool is_finished() const;
+  [[nodiscard]] size_t get_unsaved_count() const;
+  void list_working_set(WorkingSet& working_set) const;
+
+ private:
+  [[nodiscard]] spool::SpooledTake* find_take(uint32_t take_number) const;
+  void declare_take(spool::SpooledTake& take);
+  void hold_seal(const pb::RoomState& state);
+
+  spool::Spool& spool_;
+  FrameOutbox& outbox_;
+  spool::FrameObserver& observer_;
+  const uint64_t instance_id_;
+  std::string upload_token_;
+  uint32_t newest_take_number_ = 0;
+  /// Oldest first.
+  std::vector<std::shared_ptr<spool::SpooledTake>> takes_;
+};
+
+}  // namespace cuckoo::session

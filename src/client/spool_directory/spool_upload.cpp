@@ -1,0 +1,38 @@
+#include "client/spool_directory/spool_upload.h"
+
+#include <fmt/core.h>
+
+#include "client/api_client/control_channel.h"
+#include "client/spool_directory/spool_directory.h"
+#include "platform/http_client.h"
+
+namespace cuckoo::spool {
+
+Result<SpoolStatus> upload_spool_directory(const UploadOptions& options) {
+  constexpr Duration kPollInterval = 20ms;
+  platform::EventLoop loop;
+  const Time deadline = loop.now() + options.timeout;
+  const auto http_client = platform::create_http_client(loop, options.ca_file);
+  if (!http_client) return http_client.error();
+  const auto channel =
+      api_client::create_control_channel(loop, **http_client, options.coordinators, "");
+  const auto storage = open_spool_directory(loop, options.directory);
+  if (!storage) return storage.error();
+  SecureRandom random;
+  const auto spool = create_spool(loop, random, *channel, {.storage = storage->get()});
+  while (spool->get_status().pending_take_count > 0 && loop.now() < deadline)
+    loop.run_until_ready(loop.sleep_for(kPollInterval));
+  spool->write_checkpoints();
+  return spool->get_status();
+}
+
+Status get_upload_outcome(const SpoolStatus& status) {
+  if (!status.totals.loss || status.pending_take_count == 0) return status.totals.loss;
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("{} frames of {} takes are still in the spool: {}", status.unsaved_count,
+                           status.pending_take_count,
+                           status.upload_status ? "the timeout passed"
+                                                : status.upload_status.error().message)};
+}
+
+}  // namespace cuckoo::spool
