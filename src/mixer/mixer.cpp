@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "mixer/link_exchange.h"
 #include "mixer/mixer_metrics.h"
 #include "mixer/room_table.h"
 #include "protocol/capture.h"
@@ -40,6 +41,7 @@ class MixerNode final : public Mixer {
       return room != nullptr ? room->get_user_id(member_id) : "";
     });
     register_handlers();
+    exchange_link_shares(context_, rooms_);
   }
 
   MixLoop& get_mix_loop(size_t thread_index) override {

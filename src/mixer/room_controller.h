@@ -8,6 +8,7 @@
 #include "mixer/failover/room_health.h"
 #include "mixer/failover/standby_sync.h"
 #include "mixer/room_handle.h"
+#include "mixer/take_links.h"
 #include "protocol/mixer_rpc.pb.h"
 
 namespace cuckoo::mixer {
@@ -36,6 +37,7 @@ class RoomController final : public RoomLog::Owner,
   Future<Result<pb::Empty>> await_takeover(Duration timeout);
   [[nodiscard]] Result<pb::RoomStatus> get_status() const;
   [[nodiscard]] const RoomSnapshot& get_snapshot() const { return snapshot_; }
+  TakeLinks& get_take_links() { return take_links_; }
   /// Time since the oldest stopped, unfinished take ended; 0 if there is none.
   [[nodiscard]] Duration get_unfinished_take_age() const;
   void receive_sync(const pb::SyncRoomRequest& request);
@@ -117,6 +119,7 @@ class RoomController final : public RoomLog::Owner,
   const std::shared_ptr<RoomLog> log_;
   const std::shared_ptr<StandbySync> standby_sync_;
   RoomTimeouts timeouts_{context_.options.silence_timeouts};
+  TakeLinks take_links_{context_.environment.random()};
 
   protocol::Epoch epoch_ = 0;
   /// A successor may be moving the positions of this revision.

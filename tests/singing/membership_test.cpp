@@ -48,6 +48,7 @@ TEST_F(MembershipTest, TheRoomStatusIdentifiesEachBadLink) {
   add_member({.sound_card = {.skew_ppm = 300}});
   add_member({.link = {.delay_ms = 10, .stall_every_s = 5, .stall_ms = 500}});
   add_member({.link = {.delay_ms = 80, .loss_percent = 10, .loss_burst_frames = 5}});
+  add_member({.link = {.delay_ms = 10, .loss_percent = 28, .loss_burst_frames = 3}});
   start_song();
   cluster.run_for(60s);
   pb::RoomStatusRequest request;
@@ -64,6 +65,8 @@ TEST_F(MembershipTest, TheRoomStatusIdentifiesEachBadLink) {
   EXPECT_GT(get_link(1).late_frames(), 200);
   EXPECT_GT(get_link(2).concealed_frames() - get_link(2).late_frames(), 100);
   EXPECT_NEAR(get_link(2).round_trip_us(), 160'000, 5000);
+  EXPECT_GT(get_link(3).concealed_frames(), 30);
+  EXPECT_LT(get_link(3).late_frames(), get_link(3).concealed_frames() / 10);
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/http/api_views.h"
+
 namespace cuckoo::coordinator {
 namespace {
 
@@ -140,7 +142,7 @@ ApiReply DownloadApi::get_audio(bool is_stem, ApiRequest request) {
   if (!format) co_return format.error();
   const Result<exporting::MixOptions> options = parse_mix_options(request);
   if (!options) co_return options.error();
-  const Result<api::Take> take = co_await admit_download(request.take_id);
+  Result<api::Take> take = co_await admit_download(request.take_id);
   if (!take) co_return take.error();
   const Result<exporting::PassSelection> passes = parse_passes(request, *take);
   if (!passes) co_return passes.error();
@@ -163,6 +165,7 @@ ApiReply DownloadApi::get_audio(bool is_stem, ApiRequest request) {
   const Result<File> file = co_await pending_file;
   if (!file) co_return file.error();
 
+  if (request.query.contains("token")) redact_for_link(*take->mutable_description());
   const std::string name =
       is_stem ? exporting::assign_stem_names(take->description())[request.member_id] : "mix";
   http::Headers headers = make_audio_headers(name, *format);

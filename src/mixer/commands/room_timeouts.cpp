@@ -4,7 +4,6 @@
 
 #include "mixer/commands/capture_windows.h"
 #include "mixer/commands/command_rules.h"
-#include "mixer/link_report.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -74,7 +73,6 @@ void RoomTimeouts::observe_stopped_take(const pb::RoomState& state, const pb::Ta
     if (member == nullptr) continue;
     const RoomSnapshot::Seat& seat = snapshot.seats.at(member->seat_index());
     if (seat.join_sequence != member->join_sequence()) continue;
-    if (!tail.link) tail.link = make_link_report(seat);
     if (!tail.saved_tick && seat.settled_sequence >= take.segments().rbegin()->sequence())
       tail.saved_tick = get_tick_at(observation.room_time);
     if (seat.is_connected() || seat.pending_frame_count > 0) tail.unreachable_time = {};
@@ -172,7 +170,6 @@ pb::TakeDescription RoomTimeouts::describe_take(pb::TakeDescription take) const 
                           : stopped->second.tails.at(participant.member_id());
     if (tail.is_awaited && !tail.saved_tick) participant.set_is_complete(false);
     if (tail.saved_tick) end_capture(participant, *tail.saved_tick);
-    if (tail.link) *participant.mutable_link() = *tail.link;
   }
   return take;
 }

@@ -47,7 +47,6 @@ class RoomTimeouts {
     std::optional<Tick> saved_tick;
     bool is_awaited = true;
     Duration unreachable_time{};
-    std::optional<pb::LinkReport> link;
   };
   struct StoppedTake {
     Duration writable_time{};

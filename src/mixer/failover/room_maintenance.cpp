@@ -55,6 +55,8 @@ Detached RoomController::run_maintenance() {
     timeouts_.record_observation(
         log_->get_record(), snapshot_,
         {kMaintenanceInterval, is_primary(), observation.is_store_writable, get_room_time()});
+    take_links_.record_snapshot(log_->get_record(), snapshot_, get_tick_at(get_room_time()),
+                                is_primary());
     placement_age_ += kMaintenanceInterval;
     if (!is_primary()) {
       maintain_as_standby();
@@ -193,7 +195,7 @@ void RoomController::propose_events(const std::vector<pb::RoomEvent>& events) {
 void RoomController::start_seals() {
   for (const pb::TakeDescription& take : log_->get_record().open_takes()) {
     if (take.is_sealing() && sealing_take_numbers_.insert(take.number()).second)
-      seal_take(timeouts_.describe_take(take));
+      seal_take(take_links_.describe_take(timeouts_.describe_take(take)));
   }
 }
 

@@ -96,6 +96,7 @@ RoomSnapshot MixRoom::take_snapshot(Time now) const {
     const uint32_t mixer_id = view_->mixers[index].id;
     if (context_.peers.is_lost(now, mixer_id)) snapshot.lost_mixer_ids.at(index) = mixer_id;
   }
+  snapshot.statistics_take_number = statistics_take_number_;
   return snapshot;
 }
 

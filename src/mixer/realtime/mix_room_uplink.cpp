@@ -134,7 +134,9 @@ void MixRoom::buffer_frame(Time arrival_time, MemberSession& session,
   if (frame.tick == next_tick_) awaited_seats_ &= ~(1U << session.seat_index);
   if (!is_mixing_ || (frame.is_retransmission && lateness + lead > kMaxRepairDelay)) return;
   deadline_controller_.record_arrival(session.seat_index, lateness, lead);
-  if (frame.tick < next_tick_) ++seats_[session.seat_index].statistics.late_frames;
+  // A repair that misses the deadline replaces a frame that was lost.
+  if (frame.tick < next_tick_ && !frame.is_retransmission)
+    ++seats_[session.seat_index].statistics.late_frames;
 }
 
 }  // namespace cuckoo::mixer

@@ -74,6 +74,8 @@ struct RoomSnapshot {
   /// On a standby, from the primary's last beacon.
   protocol::HealthRank empty_room_health = protocol::HealthRank::kFull;
   std::array<Seat, kMaxSeats> seats;
+  /// The take of the seats' statistics.
+  uint32_t statistics_take_number = 0;
   /// Ids of the room's mixers for which PeerTable::is_lost() holds; 0 where unused.
   std::array<uint32_t, 3> lost_mixer_ids{};
 };

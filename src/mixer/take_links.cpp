@@ -1,0 +1,122 @@
+#include "mixer/take_links.h"
+
+#include <algorithm>
+
+#include "mixer/commands/room_record.h"
+#include "mixer/link_report.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+/// Returns `link` with the counters of `total` added, and the longer of the two gaps.
+pb::LinkReport add_counters(pb::LinkReport link, const pb::LinkReport& total) {
+  link.set_mixed_frames(link.mixed_frames() + total.mixed_frames());
+  link.set_concealed_frames(link.concealed_frames() + total.concealed_frames());
+  link.set_late_frames(link.late_frames() + total.late_frames());
+  link.set_playout_concealed_frames(link.playout_concealed_frames() +
+                                    total.playout_concealed_frames());
+  link.set_longest_gap_ms(std::max(link.longest_gap_ms(), total.longest_gap_ms()));
+  return link;
+}
+
+/// Returns `link` with what was counted after `baseline`. A counter that fell has restarted.
+pb::LinkReport subtract_counters(pb::LinkReport link, const pb::LinkReport& baseline) {
+  const auto subtract = [](uint32_t count, uint32_t earlier_count) {
+    return count >= earlier_count ? count - earlier_count : count;
+  };
+  link.set_mixed_frames(subtract(link.mixed_frames(), baseline.mixed_frames()));
+  link.set_concealed_frames(subtract(link.concealed_frames(), baseline.concealed_frames()));
+  link.set_late_frames(subtract(link.late_frames(), baseline.late_frames()));
+  // The client counts from its own start, so its first report is only a baseline.
+  const bool has_client_report = baseline.round_trip_us() != 0 || baseline.playout_delay_us() != 0;
+  link.set_playout_concealed_frames(
+      has_client_report
+          ? subtract(link.playout_concealed_frames(), baseline.playout_concealed_frames())
+          : 0);
+  if (link.longest_gap_ms() == baseline.longest_gap_ms()) link.clear_longest_gap_ms();
+  return link;
+}
+
+}  // namespace
+
+void TakeLinks::record_snapshot(const pb::RoomRecord& record, const RoomSnapshot& snapshot,
+                                Tick tick, bool is_primary) {
+  std::erase_if(shares_, [&](const pb::LinkShare& share) {
+    return share.take_number() <= record.state().sequence() &&
+           find_open_take(record, share.take_number()) == nullptr;
+  });
+  // A primary that hears nobody may have been replaced, and then conceals frames that nobody
+  // misses. The frames count once a member is heard again.
+  if (is_primary && std::ranges::none_of(snapshot.seats, [](const RoomSnapshot::Seat& seat) {
+        return seat.silence && *seat.silence < 5 * kFrameDuration;
+      }))
+    return;
+  const uint32_t take_number = snapshot.statistics_take_number;
+  const pb::TakeDescription* take = find_open_take(record, take_number);
+  const bool is_counted =
+      is_primary && take != nullptr &&
+      (take->stop_sequence() == 0 || tick <= take->segments().rbegin()->start_tick());
+  for (const pb::Member& member : record.state().members()) {
+    const RoomSnapshot::Seat& seat = snapshot.seats.at(member.seat_index());
+    if (seat.join_sequence != member.join_sequence() || !seat.silence) continue;
+    Baseline& baseline = baselines_.at(member.seat_index());
+    if (baseline.member_id != member.id()) baseline = {take_number, member.id()};
+    if (std::exchange(baseline.take_number, take_number) != take_number) {
+      baseline.link.clear_mixed_frames();
+      baseline.link.clear_concealed_frames();
+      baseline.link.clear_late_frames();
+      baseline.link.clear_longest_gap_ms();
+    }
+    const pb::LinkReport link = make_link_report(seat);
+    if (is_counted && member.role() != pb::ROLE_LISTENER) {
+      pb::LinkShare& share = get_share(take_number, member.id(), source_id_);
+      *share.mutable_link() = add_counters(subtract_counters(link, baseline.link), share.link());
+      share.set_version(share.version() + 1);
+      has_unexported_change_ = true;
+    }
+    baseline.link = link;
+  }
+}
+
+void TakeLinks::merge_shares(const Shares& shares) {
+  for (const pb::LinkShare& share : shares) {
+    pb::LinkShare& known = get_share(share.take_number(), share.member_id(), share.source_id());
+    if (share.version() > known.version()) known = share;
+  }
+}
+
+TakeLinks::Shares TakeLinks::export_shares() {
+  if (!std::exchange(has_unexported_change_, false)) return {};
+  return {shares_.begin(), shares_.end()};
+}
+
+pb::TakeDescription TakeLinks::describe_take(pb::TakeDescription take) const {
+  for (pb::Participant& participant : *take.mutable_participants()) {
+    // The delays and the drift are those of the mixer that served the participant longest.
+    uint32_t max_version = 0;
+    for (const pb::LinkShare& share : shares_) {
+      if (share.take_number() != take.number() || share.member_id() != participant.member_id())
+        continue;
+      pb::LinkReport& total = *participant.mutable_link();
+      total = share.version() > max_version ? add_counters(share.link(), total)
+                                            : add_counters(total, share.link());
+      max_version = std::max(max_version, share.version());
+    }
+  }
+  return take;
+}
+
+pb::LinkShare& TakeLinks::get_share(uint32_t take_number, MemberId member_id, uint64_t source_id) {
+  for (pb::LinkShare& share : shares_) {
+    if (share.take_number() == take_number && share.member_id() == member_id &&
+        share.source_id() == source_id)
+      return share;
+  }
+  pb::LinkShare& share = shares_.emplace_back();
+  share.set_take_number(take_number);
+  share.set_member_id(member_id);
+  share.set_source_id(source_id);
+  return share;
+}
+
+}  // namespace cuckoo::mixer

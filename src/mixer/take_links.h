@@ -1,0 +1,40 @@
+#pragma once
+
+#include "mixer/realtime/room_view.h"
+#include "mixer/take_links.pb.h"
+
+namespace cuckoo::mixer {
+
+/// The link figures of one room's open takes, summed over the mixers that have been its primary.
+class TakeLinks {
+ public:
+  using Shares = google::protobuf::RepeatedPtrField<pb::LinkShare>;
+
+  explicit TakeLinks(uint64_t source_id) : source_id_(source_id) {}
+
+  /// Adds what the seats have counted since the last snapshot, if `is_primary`.
+  void record_snapshot(const pb::RoomRecord& record, const RoomSnapshot& snapshot, Tick tick,
+                       bool is_primary);
+  /// Keeps the newer version of each share.
+  void merge_shares(const Shares& shares);
+  /// Returns every share if this mixer has counted anything since the last call, or else nothing.
+  Shares export_shares();
+  /// Returns `take` with its participants' link reports.
+  [[nodiscard]] pb::TakeDescription describe_take(pb::TakeDescription take) const;
+
+ private:
+  struct Baseline {
+    uint32_t take_number = 0;
+    MemberId member_id = 0;
+    pb::LinkReport link;
+  };
+
+  pb::LinkShare& get_share(uint32_t take_number, MemberId member_id, uint64_t source_id);
+
+  const uint64_t source_id_;
+  std::array<Baseline, kMaxSeats> baselines_;
+  std::vector<pb::LinkShare> shares_;
+  bool has_unexported_change_ = false;
+};
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,39 @@
+#include <gtest/gtest.h>
+
+#include "tests/mixer/mixer_fixture.h"
+
+namespace cuckoo::test {
+namespace {
+
+TEST(TakeLinksTest, FiguresCoverEveryPrimaryOfTheTake) {
+  constexpr RoomId kRoomId = 7;
+  MixerCluster cluster(5);
+  ASSERT_TRUE(cluster.create_room(kRoomId, 4));
+  TestSinger& stalled_singer = cluster.add_singer(kRoomId, "ana");
+  cluster.add_singer(kRoomId, "bo");
+  cluster.run_for(2s);
+  ASSERT_TRUE(cluster.apply_command(kRoomId, make_command(pb::COMMAND_PLAY)));
+  cluster.run_for(10s);
+  stalled_singer.node.process.pause();
+  cluster.run_for(1s);
+  stalled_singer.node.process.resume();
+  // The last primary was not one of the room's mixers during the gap.
+  for (int crash_index = 0; crash_index < 3; ++crash_index) {
+    cluster.run_for(10s);
+    cluster.get_placed_mixer(kRoomId, 0).node.process.kill();
+  }
+  cluster.run_for(9s);
+  ASSERT_TRUE(cluster.apply_command(kRoomId, make_command(pb::COMMAND_STOP)));
+  cluster.run_for(5s);
+
+  const auto& participants = cluster.sealed_takes.at(0).participants();
+  EXPECT_NEAR(participants.at(0).link().longest_gap_ms(), 1000, 100);
+  EXPECT_NEAR(participants.at(0).link().concealed_frames(), 50, 15);
+  EXPECT_LT(participants.at(1).link().longest_gap_ms(), 100);
+  // The take has 2,500 frames, and each crash loses the count of at most 1.25 s.
+  EXPECT_GT(participants.at(1).link().mixed_frames(), 2300);
+  EXPECT_LT(participants.at(1).link().mixed_frames(), 2520);
+}
+
+}  // namespace
+}  // namespace cuckoo::test
