@@ -16,6 +16,15 @@ constexpr int kRoundCount = 2;
 constexpr int kBurstCount = 3;
 constexpr int kStepsPerBurst = 40;
 
+bool has_frame(const pb::Manifest& manifest, const FrameId& frame) {
+  return std::ranges::any_of(manifest.stems(), [&](const pb::Stem& stem) {
+    return stem.member_id() == frame.member_id &&
+           std::ranges::any_of(stem.ranges(), [&](const pb::FrameRange& range) {
+             return frame.frame_index - range.first_frame_index() < range.frame_count();
+           });
+  });
+}
+
 /// In each round any store can stall or lose power, and one store can also lose data.
 class RandomFaultRun {
  public:
@@ -64,6 +73,7 @@ class RandomFaultRun {
     TakeId id;
     uint32_t frame_count = 0;
     uint32_t next_index = 0;
+    std::vector<FrameId> frames_saved_before_seal;
     std::vector<Future<>> seals;
     std::optional<Future<Result<pb::Manifest>>> first_read;
     std::optional<Future<Status>> deletion;
@@ -80,11 +90,21 @@ class RandomFaultRun {
     return from_seconds(0.1 * std::pow(10 * to_seconds(max_duration), fraction));
   }
 
+  std::vector<FrameId> list_saved_frames(TakeId take_id) {
+    std::vector<FrameId> frames;
+    for (auto saved = cluster_.saved_frames.lower_bound({take_id});
+         saved != cluster_.saved_frames.end() && saved->first.take_id == take_id; ++saved) {
+      frames.push_back(saved->first);
+    }
+    return frames;
+  }
+
   /// Appends continue past the seal, and two mixers seal with different descriptions.
   void advance_take(Take& take) {
     if (take.next_index < take.frame_count + 30) {
       cluster_.append_range(take.id, take.next_index, take.next_index + 1, draw_index(2));
       if (take.next_index++ >= take.frame_count && take.seals.size() < 2) {
+        if (take.seals.empty()) take.frames_saved_before_seal = list_saved_frames(take.id);
         take.seals.push_back(
             cluster_.start_seal(make_description(take.id, take.next_index), take.seals.size()));
       }
@@ -243,6 +263,8 @@ class RandomFaultRun {
           cluster_.get_client().get_manifest(take.id, first_manifest->revision()));
       ASSERT_TRUE(reread) << reread.error().message;
       EXPECT_EQ(reread->DebugString(), first_manifest->DebugString());
+      for (const FrameId& frame : take.frames_saved_before_seal)
+        ASSERT_TRUE(has_frame(*first_manifest, frame)) << "frame " << frame.frame_index;
     } else {
       EXPECT_EQ(first_manifest.error().code, ErrorCode::kUnavailable)
           << first_manifest.error().message;
