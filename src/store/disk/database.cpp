@@ -308,6 +308,7 @@ rocksdb::Status Database::change_index(const std::function<rocksdb::Status()>& c
 rocksdb::Status Database::open_files() {
   next_flush_time_ = std::chrono::steady_clock::now() + kFlushInterval;
   rocksdb::Status status = environment_.CreateDirIfMissing(directory_);
+  if (status.ok()) status = environment_.CreateDirIfMissing(directory_ / "index");
   // The default mode silently drops every write from a corrupt log record on.
   if (status.ok()) status = open_index(rocksdb::WALRecoveryMode::kTolerateCorruptedTailRecords);
   has_lost_writes_ = status.IsCorruption();
