@@ -4,6 +4,7 @@ It has no audio: the caller supplies each frame's Opus packet and receives the m
 """
 
 import base64
+import hashlib
 import hmac
 import importlib
 import json
@@ -70,6 +71,21 @@ def compute_code(key: bytes, label: bytes, data: bytes) -> bytes:
     return hmac.digest(key, label + b"\0" + data, "sha256")[:16]
 
 
+def make_declaration(instance_id: str, frames: list[Frame]) -> Any:
+    declaration = capture_pb2.CaptureDeclaration(instance_id=int(instance_id, 16), version=1)
+    next_position = None
+    for frame in frames:
+        _, segment, frame_index = frame.stamp
+        if (segment, frame_index) != next_position:
+            declaration.ranges.add(segment=segment, first_frame_index=frame_index)
+        declaration.ranges[-1].frame_count += 1
+        next_position = (segment, frame_index + 1)
+        digest = hashlib.sha256(struct.pack(">II", segment, frame_index) + frame.packet).digest()
+        frame_hash = int.from_bytes(digest[:8], "big")
+        declaration.frame_hash_sum = (declaration.frame_hash_sum + frame_hash) % 2**64
+    return declaration
+
+
 @dataclass
 class MixerLink:
     """The handshake and the session with one mixer."""
@@ -106,7 +122,9 @@ class Client:
         self.announcements: dict[int, bytes] = {}
         self.last_tick = -1
         self.last_stamp = Stamp(0, 0, -1)
-        self.recorded_frames: list[Frame] = []  # By serial.
+        self.recorded_frames: list[Frame] = []
+        self.numbered_frames: list[Frame] = []  # By serial: recorded frames and declarations.
+        self.undeclared_takes: dict[int, int | None] = {}  # To the last segment, once stopped.
         self.saved_end = 0
         self.mixes: list[Mix] = []
         self.join_count = 0
@@ -134,6 +152,7 @@ class Client:
         self.upload_token: str = grant["upload_token"]
         self.state: dict[str, Any] = grant["state"]
         self.member: dict[str, Any] = grant["member"]
+        self.record_playback(self.state["take_number"])
         member_key = base64.b64decode(grant["member_key"])
         if member_key != self.member_key:
             self.member_key, self.links = member_key, {}
@@ -141,6 +160,24 @@ class Client:
         addresses = {mixer["id"]: mixer["media_addresses"][0] for mixer in placement["mixers"]}
         self.set_placement(int(placement["epoch"], 16), addresses)
         self.record_progress()
+
+    def record_playback(self, take_number: int) -> None:
+        """`take_number` is the room's once its last segment has started."""
+        for number, last_segment in self.undeclared_takes.items():
+            if number != take_number and last_segment is None:
+                self.undeclared_takes[number] = self.state["segments"][-1]["sequence"]
+        if take_number != 0 and self.capture is not None:
+            self.undeclared_takes[take_number] = None
+
+    def declare_ended_takes(self) -> None:
+        for number, last_segment in list(self.undeclared_takes.items()):
+            if last_segment is None or self.last_stamp.segment < last_segment:
+                continue
+            frames = [item for item in self.recorded_frames if item.stamp.take_number == number]
+            packet = make_declaration(self.instance_id, frames).SerializeToString()
+            self.numbered_frames.append(
+                Frame(len(self.numbered_frames), 0, Stamp(number, 0, 0), packet))
+            del self.undeclared_takes[number]
 
     def set_placement(self, epoch: int, addresses: dict[int, str]) -> None:
         links = {}
@@ -192,6 +229,7 @@ class Client:
         ticks = range(max(self.last_tick + 1, ended_tick - 2, 0), ended_tick + 1)
         self.last_tick = max(self.last_tick, ended_tick)
         frames = [frame for tick in ticks if (frame := self.capture_frame(tick))]
+        self.declare_ended_takes()
         primary = self.get_primary()
         for mixer_id, link in self.links.items():
             is_streaming = (
@@ -222,7 +260,8 @@ class Client:
             return None
         frame = Frame(0, tick, stamp, self.capture(stamp), time.monotonic())
         if stamp.take_number != 0:
-            frame.serial = len(self.recorded_frames)
+            frame.serial = len(self.numbered_frames)
+            self.numbered_frames.append(frame)
             self.recorded_frames.append(frame)
         return frame
 
@@ -240,7 +279,7 @@ class Client:
         first_serial = max(self.saved_end, link.accepted_end)
         frames = [
             frame
-            for frame in self.recorded_frames[first_serial:link.accepted_end + 64]
+            for frame in self.numbered_frames[first_serial:link.accepted_end + 64]
             if not link.accepted_mask >> (frame.serial - link.accepted_end) & 1
             and frame.sent_at < link.send_times[link.acknowledged_counter]
         ][:2]
@@ -252,8 +291,9 @@ class Client:
         frames = [frame.encode(False) for frame in live_frames]
         if link is self.get_primary():
             frames += [frame.encode(True) for frame in self.select_retransmissions(link)]
-        unsaved = self.recorded_frames[self.saved_end:]
-        settled_sequence = (unsaved[0].stamp if unsaved else self.last_stamp).segment
+        unsaved = self.numbered_frames[self.saved_end:]
+        settled_sequence = min([self.last_stamp.segment, *self.undeclared_takes,
+                                *(item.stamp.segment or item.stamp.take_number for item in unsaved)])
         flags = is_streaming | (self.capture is not None and not self.member["is_muted"]) << 1
         if self.alarm_time_ns is not None and not self.is_alarm_unanswered(link):
             flags |= (link.send_times[link.acknowledged_counter] >= self.alarm_started_at) << 4
@@ -324,12 +364,14 @@ class Client:
             names = event.segment.DESCRIPTOR.fields_by_name
             self.state["segments"].append({name: getattr(event.segment, name) for name in names})
         command = event.command
+        if command.kind in (room_pb2.COMMAND_PLAY, room_pb2.COMMAND_STOP, room_pb2.COMMAND_CLOSE):
+            self.record_playback(event.segment.take_number)
         if command.kind == room_pb2.COMMAND_PLACE:
             addresses = {mixer.id: mixer.media_addresses[0] for mixer in event.placement.mixers}
             self.set_placement(event.placement.epoch, addresses)
         if command.kind == room_pb2.COMMAND_SET_MUTED and command.user_id == self.member["user_id"]:
             self.member["is_muted"] = command.flag
         if command.kind == room_pb2.COMMAND_SEAL_TAKE:
-            unsaved = self.recorded_frames[self.saved_end:]
+            unsaved = self.numbered_frames[self.saved_end:]
             if any(frame.stamp.take_number == command.take_number for frame in unsaved):
                 raise RuntimeError(f"take {command.take_number} was sealed with unsaved frames")

@@ -1,0 +1,1 @@
+cuckoo_add_module(upload DEPENDS cuckoo_api_client cuckoo_emulation cuckoo_simulated_testbed GTest::gmock)

@@ -1,0 +1,254 @@
+#include <fmt/core.h>
+
+#include "client/api_client/control_channel.h"
+#include "client/spool/spool.h"
+#include "emulation/virtual_member.h"
+#include "harness/load/fault_injector.h"
+#include "tests/upload/upload_fixture.h"
+
+namespace cuckoo::test {
+namespace {
+
+/// A singer's app, with the production client and a spool in memory.
+class Phone final : public client::ClientObserver {
+ public:
+  Phone(simulator::Simulation& simulation, simulator::SimulatedCluster& cluster,
+        const load::ClusterAccess& access, const std::string& user_id, const std::string& ticket)
+      : node(simulation, user_id),
+        network_(simulation.network),
+        socket_(network_, node.process),
+        http_client_(cluster, node.process),
+        channel_(api_client::create_control_channel(node.process, http_client_,
+                                                    access.coordinator_addresses, ticket)),
+        spool_(spool::create_spool(node.process, node.random, *channel_)) {
+    member_ = emulation::create_preencoded_member(
+        {node.process, node.random, socket_, *channel_, *spool_, *this}, {}, {},
+        [this](Tick tick, Stamp) {
+          payload_ = fmt::format("\xf8{} {}", node.process.get_host(), tick);
+          return as_byte_span(payload_);
+        });
+    socket_.set_handler([this](const SocketAddress& source, ByteSpan datagram) {
+      member_->get_session().receive_datagram(source, datagram);
+    });
+  }
+
+  void go_offline() {
+    simulator::Network::HostSet servers;
+    for (const load::NodeRef& server : load::list_nodes({})) servers.insert(server.get_id());
+    partition_id_ = network_.add_partition({node.process.get_host()}, servers);
+  }
+  void leave_room() { member_->get_session().leave_room(); }
+  void go_online() { network_.heal_partition(partition_id_); }
+
+  simulator::Node node;
+  std::map<Stamp, std::string> captured_payloads;
+  std::optional<Status> end_status;
+
+ private:
+  void on_frame_captured(const client::CaptureReport& report) override {
+    if (report.stamp.is_recorded())
+      captured_payloads[report.stamp] = as_string_view(report.payload);
+  }
+  void on_ended(const Status& status) override { end_status = status; }
+
+  simulator::Network& network_;
+  simulator::Network::PartitionId partition_id_ = 0;
+  simulator::Socket socket_;
+  SimulatedHttpClient http_client_;
+  std::unique_ptr<session::ControlChannel> channel_;
+  std::shared_ptr<spool::Spool> spool_;
+  std::string payload_;
+  std::shared_ptr<emulation::VirtualMember> member_;
+};
+
+class OutageTest : public UploadFixture {
+ protected:
+  OutageTest() { world.run_for(2s); }
+  void TearDown() override { world.kill_all(); }
+
+  void sing_for(Duration duration) {
+    start_take();
+    world.run_for(duration);
+  }
+
+  /// Expects that the stem is complete, is what `phone` captured, and lies within the render.
+  void expect_whole_stem(const api::Take& take, const Phone& phone, Duration min_duration) {
+    const std::string& user_id = phone.node.process.get_host();
+    SCOPED_TRACE(user_id);
+    std::map<Stamp, std::string> captured = phone.captured_payloads;
+    std::erase_if(captured,
+                  [&](const auto& entry) { return entry.first.take_number != take_id.number; });
+    const std::map<Stamp, std::string> stem = read_stem(user_id);
+    EXPECT_TRUE(stem == captured) << stem.size() << " frames of " << captured.size();
+    EXPECT_GE(captured.size(), min_duration / kFrameDuration);
+    EXPECT_TRUE(get_participant(take, user_id).is_complete());
+    for (const auto& [stamp, payload] : captured) ASSERT_LT(stamp.frame_index, take.frame_count());
+    if (phone.end_status) EXPECT_TRUE(*phone.end_status) << phone.end_status->error().message;
+  }
+
+  Phone& add_phone(const std::string& user_id, Duration ticket_lifetime = 1h) {
+    return phones.emplace_back(simulation, cluster, access, user_id,
+                               create_ticket(user_id, ticket_lifetime));
+  }
+
+  std::deque<Phone> phones;
+  Phone& ana = add_phone("ana");
+  Phone& ben = add_phone("ben");
+};
+
+TEST_F(OutageTest, TakeWithoutAnOutageIsCompleteInItsFirstRevision) {
+  for (const bool is_paused : {false, true}) {
+    sing_for(6s);
+    if (is_paused) apply_command(pb::COMMAND_PAUSE);
+    world.run_for(3s);
+    apply_command(pb::COMMAND_STOP);
+    world.run_for(3s);
+    const api::Take take = *world.wait_for(backend.get_take(take_id));
+    expect_whole_stem(take, ana, 5s);
+    expect_whole_stem(take, ben, 5s);
+    EXPECT_EQ(read_finished_take().manifest_revision(), 1);
+  }
+}
+
+TEST_F(OutageTest, MemberWhoLeavesMidSongStaysCompleteThroughAFailover) {
+  sing_for(5s);
+  ana.leave_room();
+  world.run_for(3s);
+  ASSERT_TRUE(ana.end_status);
+  const std::string primary = world.wait_for(backend.get_room(take_id.room_id))->primary();
+  ASSERT_TRUE(cluster.apply_fault({}, {{load::Role::kMixer, std::stoul(primary.substr(6))}}));
+  world.run_for(5s);
+  apply_command(pb::COMMAND_STOP);
+  const api::Take take = read_finished_take();
+  expect_whole_stem(take, ana, 4s);
+  expect_whole_stem(take, ben, 12s);
+  EXPECT_EQ(take.manifest_revision(), 1);
+}
+
+TEST_F(OutageTest, SingerIsOfflineOverTheStop) {
+  sing_for(5s);
+  ana.go_offline();
+  world.run_for(15s);
+  apply_command(pb::COMMAND_STOP);
+  EXPECT_FALSE(get_participant(read_finished_take(), "ana").is_complete());
+  ana.go_online();
+  const api::Take take = read_finished_take();
+  expect_whole_stem(take, ana, 49s);
+  expect_whole_stem(take, ben, 19s);
+}
+
+TEST_F(OutageTest, SingerIsOfflineOverTheEndOfTheSong) {
+  set_song_length(1000);
+  sing_for(5s);
+  ana.go_offline();
+  world.run_for(50s);
+  ana.go_online();
+  const api::Take take = read_finished_take();
+  expect_whole_stem(take, ana, 20s);
+  EXPECT_EQ(take.frame_count(), 1000);
+}
+
+TEST_F(OutageTest, SingerMissesASeekAPauseAndTheNextTake) {
+  sing_for(5s);
+  const TakeId first_take_id = take_id;
+  ana.go_offline();
+  seek_to(5000);
+  world.run_for(5s);
+  apply_command(pb::COMMAND_PAUSE);
+  world.run_for(5s);
+  apply_command(pb::COMMAND_STOP);
+  sing_for(30s);
+  ana.go_online();
+  world.run_for(10s);
+  apply_command(pb::COMMAND_STOP);
+  expect_whole_stem(read_finished_take(), ana, 5s);
+  take_id = first_take_id;
+  expect_whole_stem(read_finished_take(), ana, 44s);
+}
+
+TEST_F(OutageTest, SingerWhoLosesTheSeatAndReturnsHasNoHole) {
+  sing_for(5s);
+  ana.go_offline();
+  world.run_for(70s);
+  EXPECT_EQ(world.wait_for(backend.get_room(take_id.room_id))->members_size(), 1);
+  ana.go_online();
+  world.run_for(10s);
+  apply_command(pb::COMMAND_STOP);
+  const api::Take take = read_finished_take();
+  expect_whole_stem(take, ana, 84s);
+  for (const api::Stem& stem : take.stems()) EXPECT_THAT(stem.holes(), testing::IsEmpty());
+}
+
+TEST_F(OutageTest, SingerReturnsAfterTheRoomHasClosedAndTheTicketHasExpired) {
+  Phone& cho = add_phone("cho", 1min);
+  world.run_for(2s);
+  sing_for(5s);
+  for (Phone* phone : {&ana, &cho}) phone->go_offline();
+  world.run_for(5s);
+  apply_command(pb::COMMAND_CLOSE);
+  world.run_for(2min);
+  for (Phone* phone : {&ana, &cho}) phone->go_online();
+  world.run_for(30s);
+  const api::Take take = read_finished_take();
+  EXPECT_TRUE(std::exchange(cho.end_status, {}).value().has_error(ErrorCode::kUnauthenticated));
+  for (const Phone* phone : {&ana, &cho}) expect_whole_stem(take, *phone, 129s);
+}
+
+TEST_F(OutageTest, SongWithALengthPlaysToItsEndWhileEveryoneIsOffline) {
+  for (const Duration outage : {Duration(45s), Duration(70s)}) {
+    SCOPED_TRACE(outage / 1s);
+    set_song_length((outage + 15s) / kFrameDuration);
+    sing_for(5s);
+    for (Phone* phone : {&ana, &ben}) phone->go_offline();
+    world.run_for(outage);
+    for (Phone* phone : {&ana, &ben}) phone->go_online();
+    const api::Take take = read_finished_take();
+    EXPECT_FALSE(take.description().is_interrupted());
+    for (const Phone* phone : {&ana, &ben}) expect_whole_stem(take, *phone, outage + 15s);
+  }
+}
+
+TEST_F(OutageTest, EmptyRoomClosesOnlyAfterItsSong) {
+  set_song_length(150s / kFrameDuration);
+  sing_for(5s);
+  for (Phone* phone : {&ana, &ben}) phone->go_offline();
+  world.run_for(200s);
+  EXPECT_TRUE(world.wait_for(backend.get_room(take_id.room_id)).has_error(ErrorCode::kNotFound));
+  for (Phone* phone : {&ana, &ben}) phone->go_online();
+  world.run_for(30s);
+  const api::Take take = read_finished_take();
+  EXPECT_FALSE(take.description().is_interrupted());
+  for (const Phone* phone : {&ana, &ben}) expect_whole_stem(take, *phone, 150s);
+  for (const api::Stem& stem : take.stems()) EXPECT_THAT(stem.holes(), testing::IsEmpty());
+}
+
+TEST_F(OutageTest, TakeThatIsStoppedWhileEveryoneIsOfflineSaysSo) {
+  sing_for(5s);
+  for (Phone* phone : {&ana, &ben}) phone->go_offline();
+  world.run_for(70s);
+  for (Phone* phone : {&ana, &ben}) phone->go_online();
+  const api::Take take = read_finished_take();
+  EXPECT_TRUE(take.description().is_interrupted());
+  for (const Phone* phone : {&ana, &ben}) expect_whole_stem(take, *phone, 74s);
+}
+
+TEST_F(OutageTest, SingerWhoIsMutedWhileOfflineAddsNothingAfterTheMute) {
+  for (const Duration time_after_stop : {Duration(-5s), Duration(40s)}) {
+    SCOPED_TRACE(time_after_stop / 1s);
+    apply_command(pb::COMMAND_SET_MUTED, "ana", false);
+    sing_for(5s);
+    ana.go_offline();
+    world.run_for(5s);
+    apply_command(pb::COMMAND_SET_MUTED, "ana", true);
+    world.run_for(5s);
+    app.schedule_after(10s + time_after_stop, [this] { ana.go_online(); });
+    world.run_for(10s);
+    apply_command(pb::COMMAND_STOP);
+    world.run_for(time_after_stop + 5s);
+    EXPECT_TRUE(get_participant(read_finished_take(), "ana").is_complete());
+    EXPECT_NEAR(read_stem("ana").size(), 475, 25);
+  }
+}
+
+}  // namespace
+}  // namespace cuckoo::test

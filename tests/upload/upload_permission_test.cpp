@@ -1,0 +1,249 @@
+#include <fmt/core.h>
+
+#include "protocol/capture.h"
+#include "tests/upload/upload_fixture.h"
+
+namespace cuckoo::test {
+namespace {
+
+using testing::HasSubstr;
+
+/// A member who joins, and from then on reaches the cluster only with uploads.
+struct UploadingMember {
+  uint64_t instance_id = 0;
+  std::string ticket;
+  std::string upload_token;
+};
+
+class UploadPermissionTest : public UploadFixture {
+ protected:
+  UploadPermissionTest() : ana(join_room("ana")), segment(start_take()) {}
+
+  template <typename Body>
+  Future<Result<Body>> post_request(const std::string& token, http::Request request) {
+    return api_client::CoordinatorPool(app, http_client, {access.coordinator_addresses[0]}, token,
+                                       0)
+        .call_api<Body>(std::move(request));
+  }
+
+  UploadingMember join_room(const std::string& user_id, pb::Role role = pb::ROLE_SINGER) {
+    UploadingMember member{world.get_random()(), create_ticket(user_id, 100s, role)};
+    pb::JoinRequest join;
+    join.set_instance_id(member.instance_id);
+    member.upload_token =
+        world
+            .wait_for(post_request<pb::JoinGrant>(
+                member.ticket, api_client::make_post_request("/v1/member/join", join)))
+            ->upload_token();
+    return member;
+  }
+
+  static http::Request make_upload_request(const pb::UploadRequest& upload) {
+    return {"POST",
+            std::string(protocol::kUploadPath),
+            {{"content-type", std::string(protocol::kUploadContentType)}},
+            upload.SerializeAsString()};
+  }
+
+  /// Frames of the first segment.
+  pb::UploadRequest make_upload(uint32_t first_index, uint32_t end_index,
+                                const std::string& payload = "voice") const {
+    pb::UploadRequest upload;
+    upload.set_take_number(take_id.number);
+    pb::UploadRequest::Run& run = *upload.add_runs();
+    run.set_segment(segment.sequence());
+    run.set_first_frame_index(first_index);
+    for (uint32_t index = first_index; index < end_index; ++index) run.add_payloads(payload);
+    return upload;
+  }
+
+  pb::UploadRequest make_declaration(const UploadingMember& member, uint32_t frame_count) const {
+    pb::UploadRequest upload;
+    upload.set_take_number(take_id.number);
+    pb::CaptureDeclaration& declaration = *upload.mutable_declaration();
+    declaration.set_instance_id(member.instance_id);
+    declaration.set_version(1);
+    for (uint32_t index = 0; index < frame_count; ++index) {
+      protocol::add_declared_frame(declaration, {segment.sequence(), index},
+                                   as_byte_span(std::string_view("voice")));
+    }
+    return upload;
+  }
+
+  /// Returns the refused frame indexes as "FIRST-END ...", or the error.
+  std::string send_upload(const UploadingMember& member, const pb::UploadRequest& upload) {
+    world.run_for(100ms);
+    const auto response = world.wait_for(
+        post_request<pb::UploadResponse>(member.upload_token, make_upload_request(upload)));
+    if (!response) {
+      return fmt::format("{}: {}", api::make_error_response(response.error()).status,
+                         response.error().message);
+    }
+    std::string text;
+    for (const pb::FrameRange& range : response->refused_ranges()) {
+      text += fmt::format("{}{}-{}", text.empty() ? "" : " ", range.first_frame_index(),
+                          range.first_frame_index() + range.frame_count());
+    }
+    return text;
+  }
+
+  uint32_t get_frame_index(Tick tick) const { return tick - segment.start_tick(); }
+
+  api::Take finish_take_after(Duration duration) {
+    world.run_for(duration);
+    apply_command(pb::COMMAND_STOP);
+    return read_finished_take();
+  }
+
+  /// How far the frame that a client is capturing can be from the room clock.
+  static constexpr uint32_t kSkewFrames = 15;
+
+  const UploadingMember ana;
+  const pb::Segment segment;
+};
+
+TEST_F(UploadPermissionTest, UploadCompletesAStemAfterTheRoomAndTheTicketAreGone) {
+  EXPECT_FALSE(get_participant(finish_take_after(10s), "ana").is_complete());
+  apply_command(pb::COMMAND_CLOSE);
+  world.run_for(2min);
+  ASSERT_TRUE(world.wait_for(backend.get_room(take_id.room_id)).has_error(ErrorCode::kNotFound));
+
+  EXPECT_EQ(send_upload(ana, make_declaration(ana, 900)), "");
+  EXPECT_EQ(send_upload(ana, make_upload(0, 500)), "");
+  EXPECT_FALSE(get_participant(read_finished_take(), "ana").is_complete());
+  EXPECT_EQ(send_upload(ana, make_upload(400, 900)), "");
+  const api::Take take = read_finished_take();
+  EXPECT_TRUE(get_participant(take, "ana").is_complete());
+  EXPECT_EQ(read_stem("ana").size(), 900);
+
+  EXPECT_EQ(send_upload(ana, make_upload(0, 500, "other")), "");
+  EXPECT_EQ(send_upload(ana, make_declaration(ana, 3)), "");
+  EXPECT_EQ(read_finished_take().SerializeAsString(), take.SerializeAsString());
+}
+
+TEST_F(UploadPermissionTest, UploadToAnOpenTakeIsInItsFirstRevision) {
+  world.run_for(10s);
+  EXPECT_EQ(send_upload(ana, make_upload(0, 400)), "");
+  EXPECT_EQ(send_upload(ana, make_declaration(ana, 400)), "");
+  const api::Take take = finish_take_after(0s);
+  EXPECT_TRUE(get_participant(take, "ana").is_complete());
+  EXPECT_EQ(take.manifest_revision(), 1);
+}
+
+TEST_F(UploadPermissionTest, FramesOfAMutedPeriodAreRefused) {
+  world.run_for(3s);
+  const uint32_t mute_index =
+      get_frame_index(apply_command(pb::COMMAND_SET_MUTED, "ana", true).tick());
+  world.run_for(3s);
+  const uint32_t unmute_index = get_frame_index(apply_command(pb::COMMAND_SET_MUTED, "ana").tick());
+  finish_take_after(4s);
+  EXPECT_EQ(send_upload(ana, make_upload(0, 450)),
+            fmt::format("{}-{}", mute_index + kSkewFrames, unmute_index - kSkewFrames));
+  read_finished_take();
+  EXPECT_EQ(read_stem("ana").size(), 450 - (unmute_index - mute_index - 2 * kSkewFrames));
+}
+
+TEST_F(UploadPermissionTest, FramesBeforeTheJoinAndAfterARemovalOrLeaveAreRefused) {
+  world.run_for(2s);
+  const UploadingMember ben = join_room("ben");
+  const uint32_t join_index =
+      get_frame_index(apply_command(pb::COMMAND_SET_READY, "ben").tick()) - kSkewFrames;
+  world.run_for(2s);
+  const uint32_t removal_index = get_frame_index(apply_command(pb::COMMAND_REMOVE, "ben").tick());
+  const uint32_t leave_index = get_frame_index(apply_command(pb::COMMAND_LEAVE, "ana").tick());
+  finish_take_after(6s);
+  EXPECT_EQ(send_upload(ben, make_upload(0, join_index - 5)), fmt::format("0-{}", join_index - 5));
+  EXPECT_EQ(send_upload(ben, make_upload(join_index, 450)),
+            fmt::format("{}-450", removal_index + kSkewFrames));
+  EXPECT_EQ(send_upload(ana, make_upload(0, 450)),
+            fmt::format("{}-450", leave_index + kSkewFrames));
+}
+
+TEST_F(UploadPermissionTest, EachRunOfAnAppUploadsAndDeclaresOnlyItsOwnPeriod) {
+  world.run_for(4s);
+  const UploadingMember relaunched = join_room("ana");
+  const api::Take take = finish_take_after(6s);
+  const uint32_t first_index =
+      get_frame_index(get_participant(take, "ana").windows(1).first_tick());
+  EXPECT_NEAR(first_index, 200, 10);
+  EXPECT_EQ(send_upload(relaunched, make_upload(0, first_index)), fmt::format("0-{}", first_index));
+  EXPECT_EQ(send_upload(ana, make_upload(0, 450)), fmt::format("{}-450", first_index));
+  EXPECT_EQ(send_upload(ana, make_declaration(ana, first_index)), "");
+  EXPECT_THAT(send_upload(ana, make_declaration(relaunched, 0)), HasSubstr("403"));
+  EXPECT_FALSE(get_participant(read_finished_take(), "ana").is_complete());
+  EXPECT_EQ(send_upload(relaunched, make_declaration(relaunched, 0)), "");
+  EXPECT_TRUE(get_participant(read_finished_take(), "ana").is_complete());
+}
+
+TEST_F(UploadPermissionTest, OnlyASingersUploadTokenIsAccepted) {
+  const UploadingMember listener = join_room("ben", pb::ROLE_LISTENER);
+  world.run_for(5s);
+  EXPECT_THAT(send_upload(listener, make_upload(100, 101)),
+              HasSubstr("403: the user did not sing"));
+  for (const std::string& token : {ana.ticket, access.api_key, ana.upload_token + "A"})
+    EXPECT_THAT(send_upload({.upload_token = token}, make_upload(0, 1)), HasSubstr("401"));
+}
+
+TEST_F(UploadPermissionTest, PositionsThatNoClientCouldHaveReachedAreNotSaved) {
+  world.run_for(2s);
+  const pb::Segment later_segment = seek_to(1000).segment();
+  const pb::Segment talk_segment = apply_command(pb::COMMAND_PAUSE).segment();
+  finish_take_after(2s);
+  EXPECT_THAT(send_upload(ana, make_upload(9000, 9001)), HasSubstr("409"));
+  pb::UploadRequest upload = make_upload(990, 1010);
+  upload.mutable_runs(0)->set_segment(later_segment.sequence());
+  EXPECT_EQ(send_upload(ana, upload), "990-1000");
+  upload.mutable_runs(0)->set_segment(talk_segment.sequence());
+  EXPECT_EQ(send_upload(ana, upload), "990-1010");
+  read_finished_take();
+  EXPECT_EQ(read_stem("ana").size(), 10);
+}
+
+TEST_F(UploadPermissionTest, UploadRestoresNeitherAnErasedUserNorADeletedTake) {
+  const UploadingMember ben = join_room("ben");
+  finish_take_after(5s);
+  ASSERT_TRUE(world.wait_for(backend.erase_user("ana")));
+  EXPECT_THAT(send_upload(ana, make_upload(0, 100)), HasSubstr("403"));
+  EXPECT_EQ(read_finished_take().stems_size(), 1);
+  EXPECT_TRUE(world.wait_for(backend.list_user_takes("ana"))->empty());
+
+  ASSERT_TRUE(world.wait_for(backend.delete_take(take_id)));
+  EXPECT_THAT(send_upload(ben, make_upload(0, 100)), HasSubstr("is deleted"));
+  world.run_for(30s);
+  EXPECT_TRUE(world.wait_for(backend.get_take(take_id)).has_error(ErrorCode::kNotFound));
+  take_id.number += 100;
+  EXPECT_THAT(send_upload(ben, make_upload(0, 100)), HasSubstr("404"));
+}
+
+TEST_F(UploadPermissionTest, UploadsAreAcceptedForSevenDays) {
+  finish_take_after(5s);
+  const auto advance_wall_clock = [&](Duration step) {
+    ASSERT_TRUE(cluster.apply_fault(
+        {.action = workload::FaultAction::kJumpClock, .jump_s = to_seconds(step)},
+        {{load::Role::kCoordinator, 0}}));
+  };
+  advance_wall_clock(7 * 24h - 1min);
+  EXPECT_EQ(send_upload(ana, make_upload(0, 100)), "");
+  advance_wall_clock(1min);
+  EXPECT_THAT(send_upload(ana, make_upload(100, 200)), HasSubstr("7 days"));
+}
+
+TEST_F(UploadPermissionTest, OneMembersFloodIsLimitedAndLeavesOthersAlone) {
+  const UploadingMember ben = join_room("ben");
+  world.run_for(5s);
+  http::Request request = make_upload_request(make_upload(0, 1));
+  request.headers["authorization"] = "Bearer " + ana.upload_token;
+  std::map<int, int> status_counts;
+  for (int index = 0; index < 400; ++index) {
+    http_client.send_request(access.coordinator_addresses[0], request, 5s)
+        .then([&](const Result<http::Response>& response) { ++status_counts[response->status]; });
+    world.run_for(5ms);
+  }
+  EXPECT_EQ(send_upload(ben, make_upload(100, 101)), "");
+  world.run_for(1s);
+  EXPECT_NEAR(status_counts[200], 40, 2);
+  EXPECT_EQ(status_counts[200] + status_counts[429], 400);
+}
+
+}  // namespace
+}  // namespace cuckoo::test
