@@ -794,7 +794,7 @@ components:
         frame_count: {type: integer, description: The length of every rendered file.}
         revision: {type: integer, description: Rises when late frames or declarations arrive.}
         manifest_revision: {type: integer, description: revision plus the erased members' count.}
-        is_complete: {type: boolean, description: Every stem's participant is complete.}
+        is_complete: {type: boolean, description: Every stem is complete and it was not interrupted.}
         stems: {type: array, items: {$ref: "#/components/schemas/Stem"}}
     TakeDescription:
       type: object

@@ -45,6 +45,12 @@ hour eight makes every download eight hours long. Both paths now refuse a positi
 a member's window closes once the mixer has seen them settle. A member who pretends to be offline can still lengthen
 a take by the time that has really passed; that cannot be told from singing on.
 
+The first test with a real client found a way around the windows: a phone that is muted while offline and returns before
+the seal resends its backlog over UDP, and 495 muted frames were saved (simulated). The client now uploads a backlog once it
+learns of a mute. Mixers still do not check windows: the save window has no way to refuse one frame, and withholding the
+acknowledgement would stall a client that merely heard of its mute late. So a client that ignores its mute is not heard
+live, but is saved.
+
 ## Rooms without members
 
 The 30 s stop cut short any song whose singers were all offline. A song with a length ends by itself, so it now plays on.

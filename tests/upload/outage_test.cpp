@@ -2,6 +2,7 @@
 
 #include "client/api_client/control_channel.h"
 #include "client/spool/spool.h"
+#include "coordinator/export/stem_packets.h"
 #include "emulation/virtual_member.h"
 #include "harness/load/fault_injector.h"
 #include "tests/upload/upload_fixture.h"
@@ -71,7 +72,29 @@ class OutageTest : public UploadFixture {
     world.run_for(duration);
   }
 
-  /// Expects that the stem is complete, is what `phone` captured, and lies within the render.
+  /// Requires a stem that has no position twice.
+  static void expect_rendered(const api::Take& take, MemberId member_id,
+                              const std::map<Stamp, std::string>& stem) {
+    const auto read_frames = [&](const exporting::FrameRange& range) {
+      std::vector<exporting::StoredPacket> packets;
+      for (uint32_t offset = 0; offset < range.frame_count; ++offset) {
+        const auto frame = stem.find(
+            {range.segment, range.first_frame_index + offset, take.description().number()});
+        if (frame != stem.end()) packets.push_back({frame->first.frame_index, frame->second});
+      }
+      return Result(std::move(packets));
+    };
+    const exporting::Take source{
+        take.description(), read_frames, 1, {exporting::list_passes(take)}};
+    for (const auto& [stamp, payload] : stem) {
+      ASSERT_LT(stamp.frame_index, take.frame_count());
+      const auto packets =
+          exporting::read_stem_packets(source, member_id, stamp.frame_index, stamp.frame_index + 1);
+      ASSERT_EQ(packets->front(), payload);
+    }
+  }
+
+  /// Expects that the stem is complete, is what `phone` captured, and is rendered.
   void expect_whole_stem(const api::Take& take, const Phone& phone, Duration min_duration) {
     const std::string& user_id = phone.node.process.get_host();
     SCOPED_TRACE(user_id);
@@ -82,8 +105,9 @@ class OutageTest : public UploadFixture {
     EXPECT_TRUE(stem == captured) << stem.size() << " frames of " << captured.size();
     EXPECT_GE(captured.size(), min_duration / kFrameDuration);
     EXPECT_TRUE(get_participant(take, user_id).is_complete());
-    for (const auto& [stamp, payload] : captured) ASSERT_LT(stamp.frame_index, take.frame_count());
-    if (phone.end_status) EXPECT_TRUE(*phone.end_status) << phone.end_status->error().message;
+    const Status end_status = phone.end_status.value_or(Status());
+    EXPECT_TRUE(end_status) << end_status.error().message;
+    expect_rendered(take, get_participant(take, user_id).member_id(), stem);
   }
 
   Phone& add_phone(const std::string& user_id, Duration ticket_lifetime = 1h) {
@@ -106,7 +130,7 @@ TEST_F(OutageTest, TakeWithoutAnOutageIsCompleteInItsFirstRevision) {
     const api::Take take = *world.wait_for(backend.get_take(take_id));
     expect_whole_stem(take, ana, 5s);
     expect_whole_stem(take, ben, 5s);
-    EXPECT_EQ(read_finished_take().manifest_revision(), 1);
+    EXPECT_EQ(read_finished_take().revision(), 1);
   }
 }
 
@@ -122,7 +146,7 @@ TEST_F(OutageTest, MemberWhoLeavesMidSongStaysCompleteThroughAFailover) {
   const api::Take take = read_finished_take();
   expect_whole_stem(take, ana, 4s);
   expect_whole_stem(take, ben, 12s);
-  EXPECT_EQ(take.manifest_revision(), 1);
+  EXPECT_EQ(take.revision(), 1);
 }
 
 TEST_F(OutageTest, SingerIsOfflineOverTheStop) {
@@ -203,7 +227,7 @@ TEST_F(OutageTest, SongWithALengthPlaysToItsEndWhileEveryoneIsOffline) {
     world.run_for(outage);
     for (Phone* phone : {&ana, &ben}) phone->go_online();
     const api::Take take = read_finished_take();
-    EXPECT_FALSE(take.description().is_interrupted());
+    EXPECT_TRUE(take.is_complete());
     for (const Phone* phone : {&ana, &ben}) expect_whole_stem(take, *phone, outage + 15s);
   }
 }
@@ -217,7 +241,7 @@ TEST_F(OutageTest, EmptyRoomClosesOnlyAfterItsSong) {
   for (Phone* phone : {&ana, &ben}) phone->go_online();
   world.run_for(30s);
   const api::Take take = read_finished_take();
-  EXPECT_FALSE(take.description().is_interrupted());
+  EXPECT_TRUE(take.is_complete());
   for (const Phone* phone : {&ana, &ben}) expect_whole_stem(take, *phone, 150s);
   for (const api::Stem& stem : take.stems()) EXPECT_THAT(stem.holes(), testing::IsEmpty());
 }
@@ -229,7 +253,15 @@ TEST_F(OutageTest, TakeThatIsStoppedWhileEveryoneIsOfflineSaysSo) {
   for (Phone* phone : {&ana, &ben}) phone->go_online();
   const api::Take take = read_finished_take();
   EXPECT_TRUE(take.description().is_interrupted());
+  EXPECT_FALSE(take.is_complete());
   for (const Phone* phone : {&ana, &ben}) expect_whole_stem(take, *phone, 74s);
+}
+
+TEST_F(OutageTest, TakeThatEveryoneHasLeftIsComplete) {
+  sing_for(5s);
+  for (Phone* phone : {&ana, &ben}) phone->leave_room();
+  world.run_for(10s);
+  EXPECT_TRUE(read_finished_take().is_complete());
 }
 
 TEST_F(OutageTest, SingerWhoIsMutedWhileOfflineAddsNothingAfterTheMute) {

@@ -127,7 +127,7 @@ TEST_F(UploadPermissionTest, UploadToAnOpenTakeIsInItsFirstRevision) {
   EXPECT_EQ(send_upload(ana, make_declaration(ana, 400)), "");
   const api::Take take = finish_take_after(0s);
   EXPECT_TRUE(get_participant(take, "ana").is_complete());
-  EXPECT_EQ(take.manifest_revision(), 1);
+  EXPECT_EQ(take.revision(), 1);
 }
 
 TEST_F(UploadPermissionTest, FramesOfAMutedPeriodAreRefused) {

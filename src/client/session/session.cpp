@@ -26,6 +26,8 @@ constexpr Duration kCommandRetryInterval = 200ms;
 /// A client that has heard its primary within this time knows of the stop at the song's end.
 constexpr Duration kStopNoticeTimeout = 500ms;
 constexpr Duration kEndPollInterval = 50ms;
+/// More unsaved frames than this are a backlog.
+constexpr size_t kMaxLiveUnsavedFrames = 50;
 
 bool is_transient(const Error& error) {
   return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kUnknownOutcome;
@@ -194,6 +196,14 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     return is_retriable && (has_joined() || scheduler_.now() - created_at_ < kFirstJoinTimeout);
   }
 
+  void set_member(const pb::Member& member) {
+    // Only an upload refuses the part of a backlog that was captured after the mute.
+    if (member.is_muted() && !member_.is_muted() &&
+        recorder_.get_unsaved_count() > kMaxLiveUnsavedFrames)
+      recorder_.release_takes();
+    member_ = member;
+  }
+
   void apply_grant(const pb::JoinGrant& grant) {
     if (grant.member_key().size() != sizeof(protocol::Key) || grant.member().id() == 0) {
       return end_session(Error{ErrorCode::kInternal, "the join grant lacks member or member_key"});
@@ -212,7 +222,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
         return media_.update_placement(scheduler_.now(), random_);
     }
     state_ = grant.state();
-    member_ = grant.member();
+    set_member(grant.member());
     // It keeps this run's frames apart from another run's, and this run has not stopped capturing.
     if (was_joined) member_.set_first_tick(0);
     recorder_.follow_state(state_, member_.id());
@@ -250,7 +260,8 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     if (has_ended_ || event.sequence() != state_.sequence() + 1) return;
     protocol::apply_event(state_, event);
     const pb::Member* member = protocol::find_member(state_, member_.id());
-    if (member != nullptr && member->join_sequence() == member_.join_sequence()) member_ = *member;
+    if (member != nullptr && member->join_sequence() == member_.join_sequence())
+      set_member(*member);
     recorder_.follow_state(state_, member_.id());
     observer_.on_room_event(event, state_);
   }

@@ -14,8 +14,7 @@ constexpr int kMaxWindows = 64;
 constexpr int kMaxDeclarations = 32;
 
 pb::CaptureWindow* find_open_window(pb::Participant& participant) {
-  auto& windows = *participant.mutable_windows();
-  return windows.empty() || windows.rbegin()->has_end_tick() ? nullptr : &*windows.rbegin();
+  return may_be_capturing(participant) ? &*participant.mutable_windows()->rbegin() : nullptr;
 }
 
 void close_window(pb::Participant& participant, Tick end_tick) {
@@ -24,7 +23,7 @@ void close_window(pb::Participant& participant, Tick end_tick) {
 }
 
 void open_window(pb::Participant& participant, uint64_t instance_id, Tick first_tick) {
-  if (find_open_window(participant) != nullptr) return;
+  if (may_be_capturing(participant)) return;
   auto& windows = *participant.mutable_windows();
   if (!windows.empty()) first_tick = std::max(first_tick, windows.rbegin()->end_tick());
   if (windows.size() == kMaxWindows) windows.erase(windows.begin());
@@ -88,6 +87,10 @@ void update_capture(pb::Participant& participant, const pb::RoomState& state,
     default:
       return;
   }
+}
+
+bool may_be_capturing(const pb::Participant& participant) {
+  return !participant.windows().empty() && !participant.windows().rbegin()->has_end_tick();
 }
 
 void end_capture(pb::Participant& participant, Tick tick) {

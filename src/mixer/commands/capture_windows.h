@@ -15,6 +15,9 @@ void start_capture(pb::Participant& participant, const pb::Member& member, Tick 
 void update_capture(pb::Participant& participant, const pb::RoomState& state,
                     const pb::RoomEvent& event, bool is_recording);
 
+/// False once the participant has left, was removed, or is muted.
+bool may_be_capturing(const pb::Participant& participant);
+
 /// The participant may upload no frame that was captured after `tick`.
 void end_capture(pb::Participant& participant, Tick tick);
 

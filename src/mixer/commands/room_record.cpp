@@ -60,7 +60,9 @@ void update_recording_take(pb::TakeDescription& take, const pb::RoomEvent& event
   const pb::CommandKind kind = event.command().kind();
   if (kind == pb::COMMAND_STOP || kind == pb::COMMAND_CLOSE)
     take.set_stop_sequence(event.sequence());
-  if (kind == pb::COMMAND_STOP) take.set_is_interrupted(event.command().flag());
+  if (kind == pb::COMMAND_STOP)
+    take.set_is_interrupted(event.command().flag() &&
+                            std::ranges::any_of(take.participants(), may_be_capturing));
 }
 
 void revoke_tickets(pb::RoomRecord& record, const pb::RoomEvent& event) {
