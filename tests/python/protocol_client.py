@@ -292,8 +292,8 @@ class Client:
         if link is self.get_primary():
             frames += [frame.encode(True) for frame in self.select_retransmissions(link)]
         unsaved = self.numbered_frames[self.saved_end:]
-        settled_sequence = min([self.last_stamp.segment, *self.undeclared_takes,
-                                *(item.stamp.segment or item.stamp.take_number for item in unsaved)])
+        unsaved_segments = [frame.stamp.segment or frame.stamp.take_number for frame in unsaved]
+        settled_sequence = min([self.last_stamp.segment, *self.undeclared_takes, *unsaved_segments])
         flags = is_streaming | (self.capture is not None and not self.member["is_muted"]) << 1
         if self.alarm_time_ns is not None and not self.is_alarm_unanswered(link):
             flags |= (link.send_times[link.acknowledged_counter] >= self.alarm_started_at) << 4
