@@ -13,7 +13,7 @@ from 65 to 100 ms in three minutes without steering. With it, the median moves b
   wind-up at the 500 ppm limit. For the same reason the clock estimate has no rate term.
 - **Interpolation by position instead of libsamplerate.** A streaming resampler hides its phase and
   its held-back samples, so stamps would have to be inferred. A 32-tap sinc evaluated at explicit
-  positions has no such state, and measured offsets are 0 samples. libsamplerate still converts files.
+  positions has no such state, and measured offsets are 0 samples.
 - **A clock estimate that slews.** After an asymmetric route change, the midpoint of the fastest
   packets moves by half the change. Following it at once would invalidate every recorded delay.
 - **One call for capture and playout.** Two calls on two threads would need a second clock recovery
@@ -30,3 +30,19 @@ These were chosen by reasoning; the alternatives were not built.
   accepts only peaks of the correlation.
 - A device with 900 ms of latency missed the start of the song, because its backing track has to start
   before the play is announced. The notice period is fixed, so this remains a documented limit.
+
+## Devices that miss callbacks or run at the wrong rate
+
+One of three phones missed 20 ms of callbacks every 2 s. Each miss made its frames 20 ms later, steering
+removes 0.5 ms a second, and it jumped only at 100 ms, so the room's deadline grew to wait for that phone:
+the other two phones' lag rose by 117 ms from 44 ms (measured, one run).
+
+- **Jump as soon as the device's clock steps** (chosen). The callback clock took up to a second to accept a step. It
+  now accepts three callbacks that are equally late, by more than the device's usual jitter; a stalled thread catches up
+  in a burst instead. Steering then jumps at once. About one frame per miss is late, which is cheaper to conceal than to
+  wait for. The others' lag rose by 0 ms (measured, one run). The phone loses the 20 ms that it never captured.
+- **Have the mixer ignore a seat whose lead has fallen** (not built). The phone would be concealed until steering had
+  caught up, 40 s per miss.
+
+A device that delivers callbacks in bursts still takes up to a second to be recognized. A rate outside the steering
+range is reported, not followed: the error must have one sign in each of ten seconds, so misses every 2 s do not count.

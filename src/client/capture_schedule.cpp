@@ -10,6 +10,8 @@ namespace {
 
 /// A smaller change of the reported latency is not worth a fade.
 constexpr double kMinLatencyChangeSamples = audio::to_samples(250us);
+/// Exceeds what skew adds between two blocks.
+constexpr Duration kMinDroppedDuration = 1ms;
 
 double get_round_trip_samples(const DeviceBlock& block) {
   return audio::to_samples(block.latency.input + block.latency.output);
@@ -28,7 +30,8 @@ song_clock::SteeringInput make_steering_input(const Timing& timing, const Device
 }  // namespace
 
 CaptureSchedule::CaptureSchedule(const Timing& timing, const DeviceBlock& block, bool steers_clock)
-    : round_trip_samples_(get_round_trip_samples(block)),
+    : previous_block_(block),
+      round_trip_samples_(get_round_trip_samples(block)),
       steering_(make_steering_input(timing, block), steers_clock) {
   skip_silent_frames();
 }
@@ -44,6 +47,9 @@ void CaptureSchedule::begin_block(const Timing& timing, const DeviceBlock& block
     previous_round_trip_samples_ = std::exchange(round_trip_samples_, round_trip);
     steering_.request_resynchronization();
   }
+  const Time expected_time = previous_block_.get_sample_time(static_cast<double>(block.index));
+  if (block.callback_time - expected_time > kMinDroppedDuration) steering_.report_dropped_samples();
+  previous_block_ = block;
   steering_.update_map(make_steering_input(timing, block), timing.timeline);
 }
 

@@ -39,6 +39,7 @@ class CaptureSchedule {
   void skip_silent_frames();
 
   Tick tick_ = 0;
+  DeviceBlock previous_block_;
   double round_trip_samples_;
   /// Applies to positions before latency_gap_.
   double previous_round_trip_samples_ = 0;

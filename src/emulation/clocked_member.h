@@ -13,6 +13,7 @@ class ClockedMember : public VirtualMember, public std::enable_shared_from_this<
   void change_latency(client::DeviceLatency latency, Duration report_delay) final {
     sound_card_.change_latency(latency, scheduler_.now() + report_delay);
   }
+  void miss_callbacks(Duration duration) final { sound_card_.miss_callbacks(duration); }
 
  protected:
   /// Runs `callback` at `time`, unless the member has been destroyed.

@@ -26,6 +26,8 @@ class SoundCard {
   [[nodiscard]] client::DeviceBlock get_block(int64_t sample_index) const;
 
   void change_latency(client::DeviceLatency latency, Time report_time);
+  /// Delays all later callbacks, as if the samples of `duration` had been dropped both ways.
+  void miss_callbacks(Duration duration) { start_time_ += duration; }
   [[nodiscard]] Duration get_true_output_latency() const { return options_.latency.output; }
   /// How many samples after an output sample the voice sung against it is truly captured.
   [[nodiscard]] size_t get_true_round_trip_samples() const;

@@ -31,6 +31,8 @@ class VirtualMember {
   virtual session::Session& get_session() = 0;
   /// Changes the true latency now. The device reports it to the client after `report_delay`.
   virtual void change_latency(client::DeviceLatency latency, Duration report_delay) = 0;
+  /// The device drops the samples of `duration`, as after an overrun and underrun.
+  virtual void miss_callbacks(Duration duration) = 0;
   /// As cuckoo_set_muted(). A pre-encoded member has no microphone to mute.
   virtual void set_muted(bool /*is_muted*/) {}
   /// Adds what the next frame will touch, as far as loading it in advance pays.

@@ -67,6 +67,14 @@ class CliTest(unittest.TestCase):
         self.get_output("take", "delete", take_id)
         self.assertEqual(self.get_json("take", "list", room_id), [])
 
+    def test_up_keeps_a_foreign_client_file(self) -> None:
+        client_file = self.cluster.directory / "foreign" / "client.toml"
+        client_file.parent.mkdir()
+        client_file.write_text("# mine")
+        result = self.cluster.run_cli("up", "--base-port=0", f"--data-dir={client_file.parent}")
+        self.assertIn("was not written by `cuckoo up`", result.stderr)
+        self.assertEqual(client_file.read_text(), "# mine")
+
     def test_drain_moves_a_room(self) -> None:
         room = self.get_json("room", "create")
         self.assertEqual(self.get_json("node", "drain", room["primary"])["state"], "drained")

@@ -74,6 +74,19 @@ TEST_F(DeviceTest, OneBadBufferDoesNotAffectLaterAudio) {
   }
 }
 
+TEST_F(DeviceTest, ADeviceThatMissesCallbacksDoesNotDelayTheOthers) {
+  for (int index = 0; index < 3; ++index) add_singer(make_tone(0.1F), {});
+  start_song();
+  cluster.run_for(5s);
+  const double initial_lag_ms = measure_pair(members[0], members[1], 2s).median_lag_ms;
+  for (int index = 0; index < 6; ++index) {
+    members[2].member->miss_callbacks(20ms);
+    EXPECT_LT(measure_pair(members[0], members[1], 2s).median_lag_ms, initial_lag_ms + 3);
+  }
+  EXPECT_LT(measure_pair(members[2], members[1], 2s).concealed_percent, 3);
+  EXPECT_TRUE(members[2].device_errors.empty());
+}
+
 // The members of these tests do not play every tick.
 class BrokenDeviceTest : public SingingFixture {
  protected:

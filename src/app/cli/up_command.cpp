@@ -64,6 +64,15 @@ Status run_local_cluster(UpOptions options) {
   platform::raise_open_file_limit();
   options.cluster.data_directory = options.data_directory;
   options.cluster.node_program = platform::get_program_path();
+  // The file's presence tells scripts that the cluster is ready.
+  const std::filesystem::path client_file = options.cluster.data_directory / "client.toml";
+  std::error_code ignored;
+  if (exists(client_file, ignored) &&
+      !exists(options.cluster.data_directory / "store-0", ignored)) {
+    return Error{
+        ErrorCode::kInvalidArgument,
+        client_file.string() + " was not written by `cuckoo up`; choose another --data-dir"};
+  }
   LocalCluster cluster(options.cluster);
   Status status = cluster.plan_nodes();
   if (status.has_error(ErrorCode::kConflict)) {
@@ -75,8 +84,6 @@ Status run_local_cluster(UpOptions options) {
     node.config.thread_seat_limit = options.thread_seat_limit;
   }
 
-  // The file's presence tells scripts that the cluster is ready.
-  const std::filesystem::path client_file = options.cluster.data_directory / "client.toml";
   std::filesystem::remove(client_file);
   log_info("starting {} processes; each logs to {}", cluster.get_processes().size(),
            (options.cluster.data_directory / "NODE/log").string());

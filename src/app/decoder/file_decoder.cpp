@@ -1,12 +1,12 @@
 #include "app/decoder/file_decoder.h"
 
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cmath>
 #include <optional>
 
 #include "app/decoder/mono_writer.h"
+#include "app/decoder/truncation.h"
 
 namespace cuckoo::decoder {
 namespace {
@@ -25,11 +25,6 @@ int read_input(void* /*context*/, uint8_t* buffer, int size) {
   return count == 0 ? AVERROR_EOF : static_cast<int>(count);
 }
 
-int64_t get_input_size() {
-  struct stat attributes = {};
-  return fstat(STDIN_FILENO, &attributes) == 0 ? attributes.st_size : -1;
-}
-
 int64_t seek_input(void* /*context*/, int64_t offset, int whence) {
   if (whence == AVSEEK_SIZE) return get_input_size();
   return lseek(STDIN_FILENO, offset, whence & ~AVSEEK_FORCE);
@@ -38,24 +33,6 @@ int64_t seek_input(void* /*context*/, int64_t offset, int whence) {
 void free_input(AVIOContext** input) {
   av_free((*input)->buffer);
   avio_context_free(input);
-}
-
-/// libavformat reads a truncated WAV file like a streamed one, whose header states no real size.
-Status check_riff_size() {
-  struct {
-    std::array<char, 4> tag;
-    uint32_t size;
-  } header{};
-  constexpr uint32_t kMinPlaceholderSize = 0x7FFF'0000;
-  // Some writers count the header in the size.
-  constexpr int64_t kToleranceBytes = 64;
-  if (pread(STDIN_FILENO, &header, sizeof(header), 0) != sizeof(header) ||
-      header.tag != std::array{'R', 'I', 'F', 'F'} || header.size >= kMinPlaceholderSize ||
-      header.size <= get_input_size() + kToleranceBytes) {
-    return {};
-  }
-  return make_file_error(fmt::format("it is truncated: it has {} of {} bytes", get_input_size(),
-                                     header.size + sizeof(header)));
 }
 
 class FileDecoder {
@@ -231,7 +208,7 @@ class FileDecoder {
 Status decode_standard_input() {
   av_log_set_level(AV_LOG_QUIET);
   FileDecoder decoder;
-  Status status = check_riff_size();
+  Status status = check_truncation();
   if (status) status = decoder.open_stream();
   return status ? decoder.decode_packets() : status;
 }

@@ -111,7 +111,7 @@ TEST_F(AudioFileTest, AGapInAWebmRecordingShiftsNothing) {
 
 TEST_F(AudioFileTest, RefusesATruncatedFile) {
   for (const char* arguments : {"-f wav", "-f aiff", "-f flac", "-f mp3", "-f ipod", "-f webm",
-                                "-f caf", "-movflags faststart -f ipod"}) {
+                                "-f caf", "-f ogg", "-movflags faststart -f ipod"}) {
     encode_voice(arguments);
     std::filesystem::resize_file(path, std::filesystem::file_size(path) / 2);
     EXPECT_THAT(get_failure(), HasSubstr("truncated")) << arguments;

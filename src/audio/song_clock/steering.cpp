@@ -43,7 +43,9 @@ Steering::Steering(const SteeringInput& input, bool resamples)
       map_(input.index, input.clock_position + lead_samples_) {}
 
 void Steering::update_map(const SteeringInput& input, const Timeline& timeline) {
-  if (input.index < map_.get_last_change_index() + kSteeringIntervalSamples) return;
+  const double interval = has_dropped_samples_ ? kFadeSamples : kSteeringIntervalSamples;
+  if (input.index < map_.get_last_change_index() + interval) return;
+  is_resynchronization_requested_ |= std::exchange(has_dropped_samples_, false);
   const double position = map_.get_position(input.index);
   const double clock_error = input.clock_position + lead_samples_ - position;
   // A negative deadline relies on excess lead, and could not follow a jump that shed it.
