@@ -75,9 +75,9 @@ void write_short_take(DiskTransaction& transaction, TakeId take_id) {
   std::string blob = start_blob();
   append_chunk_frame(blob, {1, 0, std::string(kNominalPayloadBytes, 'a')});
   finish_blob(blob, take_id, sealed.chunk_keys[0]);
-  write_copied_blob(transaction, state, sealed.chunk_keys[0], blob);
-  write_copied_blob(transaction, state, make_manifest_key(1),
-                    encode_manifest_blob(sealed, take_id, 1));
+  write_take_blob(transaction, state, sealed.chunk_keys[0], blob);
+  write_take_blob(transaction, state, make_manifest_key(1),
+                  encode_manifest_blob(sealed, take_id, 1));
   apply_state(transaction, state);
 }
 

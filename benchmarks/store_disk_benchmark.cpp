@@ -149,7 +149,7 @@ class DiskBenchmark {
       sealed.chunk_keys = list_blobs(reader, take_id);
       ManifestBuilder builder;
       for (const BlobKeys& keys : split_into_blocks(sealed.chunk_keys)) {
-        if (index % kReplicaCount == 0) builder.add_block(1, read_block(reader, take_id, keys));
+        if (index % kReplicaCount == 0) builder.add_block(1, read_block(reader, take_id, keys, {}));
       }
       sealed.manifest = builder.build_manifest({});
     };
@@ -159,8 +159,8 @@ class DiskBenchmark {
       for (uint32_t member = 0; member < kSingerCount; ++member) {
         state.add_users()->set_user_hash(hash_user_id(fmt::format("user-{}", index + member)));
       }
-      write_copied_blob(transaction, state, make_manifest_key(1),
-                        encode_manifest_blob(sealed, take_id, 1));
+      write_take_blob(transaction, state, make_manifest_key(1),
+                      encode_manifest_blob(sealed, take_id, 1));
       apply_state(transaction, state);
     };
     Status status = co_await store_->run_read(assemble);
@@ -173,7 +173,7 @@ class DiskBenchmark {
       size_t frame_count = 0;
       const SealedTake sealed = read_sealed_take(reader, read_state(reader, take_id)).value();
       for (const BlobKeys& keys : split_into_blocks(sealed.chunk_keys)) {
-        frame_count += read_block(reader, take_id, keys).frames.size();
+        frame_count += read_block(reader, take_id, keys, {}).frames.size();
       }
       CUCKOO_CHECK(frame_count * take_count_ == chunk_count_ * kFramesPerChunk);
     });

@@ -5,6 +5,7 @@
 #include "protocol/capture.h"
 #include "protocol/mixer_rpc.pb.h"
 #include "store/client/blob_format.h"
+#include "store/replica/take_table.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -279,6 +280,30 @@ TEST_F(Revision, AcknowledgedChunkThatNoReplicaHasIsReportedUntilACopyReturns) {
   const pb::Manifest second = get_manifest_after_revision();
   EXPECT_EQ(second.lost_ranges_size(), 0);
   EXPECT_TRUE(is_complete(second, 1));
+  EXPECT_TRUE(cluster_.verify_take(take_id_));
+}
+
+TEST_F(Revision, RevisionWaitsRatherThanDropAChunkOfThePreviousOne) {
+  record_and_seal(20);
+  cluster_.run_for(1s);
+  cluster_.kill_store(0);
+  cluster_.run_for(6min);
+  ASSERT_EQ(cluster_.get_store_state(0), pb::STORE_STATE_LOST);
+  for (const size_t index : {1, 2}) {
+    harness::SimulatedDisk& disk = cluster_.stores[index].disk;
+    harness::SimulatedDisk::Image image = disk.copy_image();
+    for (auto& [disk_key, entry] : image) {
+      if (entry.blob_sequence != 0 && !parse_disk_key(disk_key)->second.is_manifest())
+        entry.bytes.back() ^= 1;
+    }
+    disk.restore_image(std::move(image));
+    cluster_.run_for(10s);
+  }
+  ASSERT_TRUE(add_frames(1, 20, 30));
+  EXPECT_EQ(get_manifest_after_revision().revision(), 1);
+
+  cluster_.start_store(0);
+  EXPECT_EQ(get_manifest_after_revision().revision(), 2);
   EXPECT_TRUE(cluster_.verify_take(take_id_));
 }
 

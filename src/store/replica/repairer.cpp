@@ -103,6 +103,13 @@ Future<Result<BlobKeys>> Repairer::copy_blobs(TakeId take_id, BlobKeys keys, Tim
   co_await scheduler.sleep_for(listing_time + kAppendSettleTime - scheduler.now());
   lost_keys = co_await copy_from_peers(take_id, *lost_keys);
   if (!lost_keys) co_return lost_keys;
+  // Nothing waits for a store that is written off, but it may be answering again.
+  const MapPointer map = replica_.get_placement().get_map();
+  for (const StoreIndex index : get_holders(get_group(*map, take_id.room_id))) {
+    if (map->stores(index).presence() != pb::PRESENCE_LOST) continue;
+    const std::vector<std::string> addresses(1, map->stores(index).address());
+    std::ignore = co_await copy_pages(take_id, *lost_keys, addresses, false);
+  }
   const auto exclude_own_blobs = [&](DiskReader& reader) {
     std::erase_if(*lost_keys, [&](const BlobKey& key) {
       return read_intact_blob(reader, take_id, key).has_value();

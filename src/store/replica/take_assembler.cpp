@@ -236,6 +236,10 @@ Future<Result<SealedTake>> TakeAssembler::assemble_take(AssemblyInput input) {
   if (!status) co_return status.error();
 
   sealed.chunk_keys = subtract_keys(sealed.chunk_keys, sealed.lost_keys);
+  if (input.base && !std::ranges::includes(sealed.chunk_keys, input.base->chunk_keys)) {
+    co_return Error{ErrorCode::kDataLoss,
+                    "no reachable replica has an intact copy of a chunk of the previous revision"};
+  }
   sealed.manifest = builder.build_manifest(description);
   sealed.manifest.set_is_recovered(is_recovered(input));
   list_lost_ranges(sealed);

@@ -1,0 +1,458 @@
+// One take of one or two chunks on three replicas: append, seal, revise, read, repair and delete,
+// as in docs/take-store.md. scripts/check-models runs the cases below.
+//
+// Any step can be delayed without limit, which covers every silence and every outage of etcd. In
+// each run a timer can write off one replica, and replica 0 can be wiped, rolled back or corrupted
+// once; the replicas are symmetric. Placement moves, erasure and the repair of manifests are left
+// out, and a quorum answers at one instant.
+//
+// Always:
+//   has_saved_chunks   Some replica has each saved chunk, unless the take is deleted.
+//   is_finished        When nothing can run any more, all replicas have all saved chunks and one
+//                      manifest that lists them. -l shows that every run gets there.
+// Unless a write-off coincides with damage that nothing has revealed:
+//   covers_saved       A manifest lists every chunk that was saved before its seal.
+//   is_monotonic       No read returns an older revision than an earlier one, or a deleted take.
+//   is_immutable       A revision has one chunk list, unless etcd lost its data.
+//
+// pass: -DHAS_DISK_FAULT
+// pass: -DSEALER_COUNT=2
+// pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_POWER_LOSS -DHAS_DELETION
+// pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -l
+// pass: -DCHUNK_COUNT=1 -DSEALER_COUNT=2 -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -l
+//
+// Planted faults. The first five are those of the design without revisions.
+// fail "has_saved_chunks": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DSEAL_DISCARDS
+// fail "has_saved_chunks": -DCHUNK_COUNT=1 -DTIMER_WRITES_OFF_TWO -DSEAL_DISCARDS
+// fail "covers_saved": -DCHECKS_ONLY_CHUNKS -DTIMER_WRITES_OFF_TWO
+// fail "covers_saved": -DCHECKS_ONLY_CHUNKS -DHAS_DISK_FAULT -DREOPENED_STORE_STAYS_VERIFIED
+// fail "covers_saved": -DCHECKS_ONLY_CHUNKS -DHAS_DISK_FAULT -DONLY_ETCD_REVEALS_ROLLBACK
+// fail "is_finished": -DCHUNK_COUNT=1 -DNEVER_REVISES
+// fail "is_monotonic": -DCHUNK_COUNT=1 -DREAD_SKIPS_WRITE_BACK
+// fail "is_immutable": -DSEALER_COUNT=2 -DDELETES_KEY_UNCONDITIONALLY
+
+#ifndef CHUNK_COUNT
+#define CHUNK_COUNT 2
+#endif
+#ifndef SEALER_COUNT
+#define SEALER_COUNT 1
+#endif
+
+// Sets of chunks and of replicas are bit masks.
+#define ALL_CHUNKS 3
+#define ALL_REPLICAS 7
+#define BIT(index) (1 << (index))
+#define HAS(mask, index) (((mask) & BIT(index)) != 0)
+#define COUNT(mask) (((mask) & 1) + ((mask) >> 1 & 1) + ((mask) >> 2 & 1))
+#define MAX(left, right) ((left) > (right) -> (left) : (right))
+#define SELECT(values, mask, index) (HAS(mask, index) -> values[index] : 0)
+#define UNITE(values, mask) \
+  (SELECT(values, mask, 0) | SELECT(values, mask, 1) | SELECT(values, mask, 2))
+
+// A take's state is its revision and that revision's chunks. The merge of two is their maximum.
+#define OPEN 0
+#define DELETED 255
+#define REVISION(state) ((state) >> 2)
+#define CHUNKS(state) ((state) & ALL_CHUNKS)
+#define IS_FORK(left, right) (REVISION(left) == REVISION(right) && (left) != (right))
+#define IS_READABLE(state) ((state) != OPEN && (state) != DELETED)
+
+byte states[3];
+byte listed_chunks[3];  // In the index.
+byte intact_chunks[3];
+byte verified_replicas = ALL_REPLICAS;
+byte damaged_replicas;  // Known to have lost data. Those in neither set are unchecked.
+byte written_off_replicas;
+byte fenced_replicas;
+
+#define NO_KEY 254
+byte seal_key = NO_KEY;   // OPEN until a winner is chosen.
+byte current_sealers;     // Those whose compare-and-swap of the key would succeed.
+byte active_sealers;
+byte state_acks[SEALER_COUNT];
+bool is_seal_confirmed;
+
+byte chunk_index;
+byte chunk_acks;
+byte saved_chunks;
+
+bool are_faults_over, has_disk_failed, has_power_failed, has_sealer_crashed, was_etcd_lost;
+bool is_damage_hidden;
+byte last_read_state;
+
+// Valid within one atomic step.
+hidden byte quorum, merged_state, target, host, loop_index, stored_chunks;
+hidden byte has_saved_chunks, is_finished, covers_saved, is_monotonic, is_immutable;
+
+#define IS_EXEMPT (is_damage_hidden && written_off_replicas != 0 || are_faults_over)
+#ifdef CHECKS_ONLY_CHUNKS
+#define IS_ORDER_EXEMPT true
+#else
+#define IS_ORDER_EXEMPT IS_EXEMPT
+#endif
+#define IS_DELETION_STARTED (states[0] == DELETED || states[1] == DELETED || states[2] == DELETED)
+
+#ifdef TIMER_WRITES_OFF_TWO
+#define IS_QUORUM(mask) \
+  (COUNT((mask) & verified_replicas) >= 2 || (mask) == ALL_REPLICAS || \
+   COUNT(written_off_replicas) == 2 && (mask) == ALL_REPLICAS - written_off_replicas)
+#define MAX_WRITTEN_OFF_COUNT 2
+#else
+#define IS_QUORUM(mask) (COUNT((mask) & verified_replicas) >= 2 || (mask) == ALL_REPLICAS)
+#define MAX_WRITTEN_OFF_COUNT 1
+#endif
+
+#define QUORUM_STATE(mask) \
+  MAX(MAX(SELECT(states, mask, 0), SELECT(states, mask, 1)), SELECT(states, mask, 2))
+
+inline choose_quorum() {
+  if
+  :: IS_QUORUM(3) -> quorum = 3
+  :: IS_QUORUM(5) -> quorum = 5
+  :: IS_QUORUM(6) -> quorum = 6
+#ifdef TIMER_WRITES_OFF_TWO
+  :: IS_QUORUM(4) -> quorum = 4
+#endif
+  :: quorum = ALL_REPLICAS
+  fi;
+  merged_state = QUORUM_STATE(quorum)
+}
+
+inline check_saved_chunks() {
+  has_saved_chunks =
+      (saved_chunks & ~UNITE(intact_chunks, ALL_REPLICAS)) == 0 || last_read_state == DELETED ||
+      IS_DELETION_STARTED;
+  assert(has_saved_chunks)
+}
+
+// These two are macros because Spin 6.5 cannot parse some of their arguments in an inline.
+#define STORE_CHUNKS(replica, chunks) \
+  stored_chunks = (states[replica] == DELETED -> 0 : (chunks)); \
+  intact_chunks[replica] = intact_chunks[replica] | stored_chunks; \
+  listed_chunks[replica] = listed_chunks[replica] | stored_chunks
+
+#define APPLY_STATE(replica, state) \
+  states[replica] = MAX(states[replica], state); \
+  intact_chunks[replica] = intact_chunks[replica] & KEPT_CHUNKS(states[replica]); \
+  listed_chunks[replica] = listed_chunks[replica] & KEPT_CHUNKS(states[replica]); \
+  check_saved_chunks()
+
+#ifdef SEAL_DISCARDS
+#define KEPT_CHUNKS(state) ((state) == OPEN -> ALL_CHUNKS : ((state) == DELETED -> 0 : (state)))
+#else
+#define KEPT_CHUNKS(state) ((state) == DELETED -> 0 : ALL_CHUNKS)
+#endif
+
+#ifdef SEAL_DISCARDS
+#define ACCEPTS_APPENDS(replica) \
+  (states[replica] == OPEN && HAS(verified_replicas & ~fenced_replicas, replica))
+#else
+#define ACCEPTS_APPENDS(replica) (states[replica] != DELETED)
+#endif
+
+#define CAN_COMPARE(replica, mask) \
+  (IS_QUORUM(mask) || HAS(mask, replica) && ((mask) & damaged_replicas) == 0 && \
+                      (ALL_REPLICAS - (mask) & ~written_off_replicas) == 0)
+
+active [3] proctype run_replica() {
+end:
+  do
+  // An append, from a mixer or an upload.
+  :: d_step {
+       chunk_index < CHUNK_COUNT && !HAS(chunk_acks, _pid) && ACCEPTS_APPENDS(_pid) ->
+       STORE_CHUNKS(_pid, BIT(chunk_index));
+       chunk_acks = chunk_acks | BIT(_pid);
+       if
+       :: COUNT(chunk_acks) == 2 ->
+          saved_chunks = saved_chunks | BIT(chunk_index);
+          chunk_index++;
+          chunk_acks = 0
+       :: else
+       fi;
+       skip
+     }
+  // The comparison after a restart. It outlasts the acknowledgements from before the restart.
+  :: atomic {
+       !HAS(verified_replicas, _pid) ->
+       if
+       :: CAN_COMPARE(_pid, 3) -> quorum = 3
+       :: CAN_COMPARE(_pid, 5) -> quorum = 5
+       :: CAN_COMPARE(_pid, 6) -> quorum = 6
+       :: quorum = ALL_REPLICAS
+       fi;
+       d_step {
+         merged_state = QUORUM_STATE(quorum);
+         APPLY_STATE(_pid, merged_state);
+         STORE_CHUNKS(_pid, UNITE(intact_chunks, quorum) & ~CHUNKS(states[_pid]));
+         fenced_replicas = fenced_replicas | ((fenced_replicas & quorum) != 0 -> BIT(_pid) : 0);
+         verified_replicas = verified_replicas | BIT(_pid);
+         damaged_replicas = damaged_replicas & ~BIT(_pid);
+         chunk_acks = chunk_acks & ~BIT(_pid);
+         for (loop_index : 0 .. SEALER_COUNT - 1) {
+           state_acks[loop_index] = state_acks[loop_index] & ~BIT(_pid)
+         }
+         skip
+       }
+     }
+  // A write-off. Before a disk fault or a restart it would have no effect.
+  :: d_step {
+       (has_disk_failed || has_power_failed || MAX_WRITTEN_OFF_COUNT > 1) && !are_faults_over &&
+       !HAS(written_off_replicas, _pid) && COUNT(written_off_replicas) < MAX_WRITTEN_OFF_COUNT ->
+       written_off_replicas = written_off_replicas | BIT(_pid)
+     }
+  od
+}
+
+#if defined(SEAL_DISCARDS) || defined(NEVER_REVISES)
+#define HAS_LATE_CHUNK(replica) false
+#else
+#define HAS_LATE_CHUNK(replica) \
+  (IS_READABLE(states[replica]) && (intact_chunks[replica] & ~states[replica]) != 0 && \
+   states[replica] == QUORUM_STATE(ALL_REPLICAS))
+#endif
+
+#define HAS_ANY_LATE_CHUNK (HAS_LATE_CHUNK(0) || HAS_LATE_CHUNK(1) || HAS_LATE_CHUNK(2))
+
+#define END_ATTEMPT \
+  active_sealers = active_sealers & ~BIT(SEALER); \
+  current_sealers = current_sealers & ~BIT(SEALER); \
+  state_acks[SEALER] = 0; \
+  winner = OPEN; \
+  goto end
+
+#ifdef HAS_SEALER_CRASH
+#define OR_CRASH \
+  :: atomic { !are_faults_over && !has_sealer_crashed -> has_sealer_crashed = true; END_ATTEMPT }
+#else
+#define OR_CRASH
+#endif
+
+inline choose_replica(excluded_replicas) {
+  if
+  :: !HAS(excluded_replicas, 0) -> target = 0
+  :: !HAS(excluded_replicas, 1) -> target = 1
+  :: !HAS(excluded_replicas, 2) -> target = 2
+  fi
+}
+
+#define SEALER (_pid - 3)
+
+active [SEALER_COUNT] proctype run_sealer() {
+  byte winner;
+end:
+  atomic {
+    !is_seal_confirmed || seal_key != NO_KEY && active_sealers == 0 || HAS_ANY_LATE_CHUNK;
+    active_sealers = active_sealers | BIT(SEALER);
+    current_sealers = current_sealers | BIT(SEALER);
+    seal_key = (seal_key == NO_KEY -> OPEN : seal_key);
+    winner = seal_key;
+    if
+    :: winner != OPEN -> goto commit
+    :: else
+    fi
+  }
+  // Lists a quorum's chunks and reads them. It does not wait for a written-off replica's copy,
+  // unless the previous revision lists the chunk.
+  atomic {
+    if
+    :: HAS_LATE_CHUNK(0) -> host = BIT(0)
+    :: HAS_LATE_CHUNK(1) -> host = BIT(1)
+    :: HAS_LATE_CHUNK(2) -> host = BIT(2)
+    :: !is_seal_confirmed || !HAS_ANY_LATE_CHUNK -> host = 0
+    fi;
+    choose_quorum();
+#ifdef SEAL_DISCARDS
+    fenced_replicas = fenced_replicas | quorum;
+#endif
+    winner = (UNITE(listed_chunks, quorum) | UNITE(intact_chunks, host)) &
+             UNITE(intact_chunks, ALL_REPLICAS - written_off_replicas | quorum | host) |
+             CHUNKS(merged_state);
+    if
+    :: merged_state == DELETED ||
+       merged_state != OPEN && (winner & ~merged_state) == 0 -> winner = merged_state; goto commit
+    :: else
+    fi;
+#ifndef SEAL_DISCARDS
+    covers_saved = (saved_chunks & ~winner) == 0 || IS_EXEMPT || IS_DELETION_STARTED;
+    assert(covers_saved);
+#else
+    if
+    :: merged_state != OPEN -> winner = merged_state; goto commit
+    :: else
+    fi;
+#endif
+    winner = (REVISION(merged_state) + 1) << 2 | winner;
+    // Proposes to all replicas but `target`. They count a corrupt copy as present.
+    choose_replica(0);
+    d_step {
+      for (loop_index : 1 .. 2) {
+        STORE_CHUNKS((target + loop_index) % 3,
+                     CHUNKS(winner) & ~listed_chunks[(target + loop_index) % 3])
+      }
+      skip
+    }
+  }
+  atomic {
+    if
+    :: HAS(current_sealers, SEALER) -> seal_key = winner; current_sealers = BIT(SEALER)
+    :: else -> END_ATTEMPT
+    OR_CRASH
+    fi
+  }
+commit:
+  do
+  :: atomic {
+       COUNT(state_acks[SEALER]) < 2 ->
+       choose_replica(state_acks[SEALER]);
+       d_step {
+         is_immutable = !IS_FORK(winner, states[0]) && !IS_FORK(winner, states[1]) &&
+                        !IS_FORK(winner, states[2]) || was_etcd_lost || IS_ORDER_EXEMPT;
+         assert(is_immutable);
+         APPLY_STATE(target, winner);
+         state_acks[SEALER] = state_acks[SEALER] | BIT(target)
+       }
+     }
+  :: atomic {
+       COUNT(state_acks[SEALER]) >= 2 ->
+       is_seal_confirmed = true;
+       if
+#ifdef DELETES_KEY_UNCONDITIONALLY
+       :: true ->
+#else
+       :: HAS(current_sealers, SEALER) ->
+#endif
+          seal_key = NO_KEY;
+          current_sealers = 0
+       :: else
+       fi;
+       END_ATTEMPT
+     }
+  OR_CRASH
+  od
+}
+
+// A read of a first revision needs no write-back, because the room's record hides the take until
+// two replicas have it.
+#define IS_READ_NEWS(state) \
+  (!are_faults_over && (state) > last_read_state && (state) != DELETED && REVISION(state) > 1 || \
+   (state) < last_read_state && !IS_ORDER_EXEMPT)
+
+inline read_take(mask) {
+  merged_state = QUORUM_STATE(mask);
+  is_monotonic = merged_state >= last_read_state;
+  assert(is_monotonic);
+  last_read_state = merged_state;
+#ifndef READ_SKIPS_WRITE_BACK
+  for (loop_index : 0 .. 2) {
+    APPLY_STATE(loop_index, (HAS(mask, loop_index) -> merged_state : OPEN))
+  }
+#endif
+  skip
+}
+
+inline damage_disk() {
+  if
+  // A corrupt chunk.
+  :: HAS(intact_chunks[0], 0) -> intact_chunks[0] = intact_chunks[0] & ~1; is_damage_hidden = true
+  :: HAS(intact_chunks[0], 1) -> intact_chunks[0] = intact_chunks[0] & ~2; is_damage_hidden = true
+  // A rollback, of which a wipe is the longest.
+  :: select (stored_chunks : 0 .. ALL_CHUNKS);
+     intact_chunks[0] = intact_chunks[0] & stored_chunks;
+     listed_chunks[0] = listed_chunks[0] & stored_chunks;
+     fenced_replicas = fenced_replicas & ~1;
+     if
+     :: states[0] = OPEN
+     :: states[1] < states[0] -> states[0] = states[1]
+     :: states[2] < states[0] -> states[0] = states[2]
+     :: skip
+     fi;
+#ifndef REOPENED_STORE_STAYS_VERIFIED
+     verified_replicas = verified_replicas & ~1;
+     if
+     :: damaged_replicas = 1     // A mixer, a peer or etcd shows it a write mark that it lacks.
+     :: is_damage_hidden = true  // None of them is left.
+#ifdef ONLY_ETCD_REVEALS_ROLLBACK
+     :: skip                     // A mixer is left, but etcd was down.
+#endif
+     fi
+#endif
+  fi;
+  has_disk_failed = true;
+  check_saved_chunks()
+}
+
+#define REPAIRABLE_CHUNKS(replica) \
+  (IS_READABLE(states[replica]) -> states[replica] & UNITE(intact_chunks, ALL_REPLICAS) : 0)
+#define NEEDS_REPAIR(replica) ((REPAIRABLE_CHUNKS(replica) & ~intact_chunks[replica]) != 0)
+
+active proctype run_clients_and_faults() {
+  do
+  // The writer gives up a chunk that one replica has.
+  :: d_step { chunk_acks != 0 -> chunk_index++; chunk_acks = 0 }
+  // The replicas poll each other. The writes of sealers and readers cover the steps in between.
+  :: d_step {
+       states[0] != states[1] || states[0] != states[2] ->
+       merged_state = QUORUM_STATE(ALL_REPLICAS);
+       for (loop_index : 0 .. 2) { APPLY_STATE(loop_index, merged_state) }
+       skip
+     }
+  // Repair only adds copies, so it can wait until the faults are over.
+  :: d_step {
+       are_faults_over && (NEEDS_REPAIR(0) || NEEDS_REPAIR(1) || NEEDS_REPAIR(2)) ->
+       for (loop_index : 0 .. 2) { STORE_CHUNKS(loop_index, REPAIRABLE_CHUNKS(loop_index)) }
+       skip
+     }
+  :: d_step { IS_QUORUM(3) && IS_READ_NEWS(QUORUM_STATE(3)) -> read_take(3) }
+  :: d_step { IS_QUORUM(5) && IS_READ_NEWS(QUORUM_STATE(5)) -> read_take(5) }
+  :: d_step { IS_QUORUM(6) && IS_READ_NEWS(QUORUM_STATE(6)) -> read_take(6) }
+#ifdef HAS_DELETION
+  :: atomic {
+       is_seal_confirmed && last_read_state != DELETED && !are_faults_over ->
+       choose_replica(0);
+       last_read_state = DELETED;
+       APPLY_STATE((target + 1) % 3, DELETED);
+       APPLY_STATE((target + 2) % 3, DELETED)
+     }
+#endif
+#ifdef HAS_DISK_FAULT
+  :: atomic { !are_faults_over && !has_disk_failed -> damage_disk() }
+#endif
+#ifdef HAS_POWER_LOSS
+  :: d_step {
+       !are_faults_over && !has_power_failed -> has_power_failed = true; verified_replicas = 0
+     }
+#endif
+#ifdef HAS_ETCD_LOSS
+  :: d_step {
+       !are_faults_over && !was_etcd_lost && seal_key != NO_KEY ->
+       was_etcd_lost = true;
+       seal_key = NO_KEY;
+       current_sealers = 0
+     }
+#endif
+  // Faults are optional, so the runs before this step already cover every safety property. Those
+  // after it need only reach is_finished, and forget what that does not depend on.
+  :: d_step {
+       !are_faults_over && active_sealers == 0 ->
+       are_faults_over = true;
+       written_off_replicas = 0;
+       has_disk_failed = false;
+       has_power_failed = false;
+       has_sealer_crashed = false;
+       was_etcd_lost = false;
+       is_damage_hidden = false;
+       chunk_index = CHUNK_COUNT;
+       chunk_acks = 0;
+       last_read_state = (last_read_state == DELETED -> DELETED : OPEN)
+     }
+  :: timeout -> break
+  od;
+  atomic {
+    is_finished = states[0] != OPEN && states[0] == states[1] && states[0] == states[2] &&
+                  seal_key == NO_KEY && (states[0] == DELETED) == (last_read_state == DELETED);
+    target = states[0] & intact_chunks[0] & intact_chunks[1] & intact_chunks[2];
+    is_finished = is_finished && (states[0] == DELETED -> UNITE(listed_chunks, ALL_REPLICAS) == 0
+                                                        : (saved_chunks & ~target) == 0);
+    assert(is_finished)
+  }
+}
