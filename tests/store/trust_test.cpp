@@ -57,6 +57,21 @@ TEST(Trust, RollbackOfOneWriteThatOnlyAMixerSawMakesTheSealWaitForTheOtherCopy) 
   }
 }
 
+TEST(Trust, SealOfACorruptChunkWaitsForTheOtherCopyEvenIfItsStoreIsLost) {
+  StoreCluster cluster;
+  const TakeId take_id = save_on_first_two_stores(cluster);
+  cluster.kill_store(1);
+  ASSERT_TRUE(cluster.stores[0].disk.truncate_blobs(1));
+  cluster.start_store(2);
+  const Future<> seal = cluster.start_seal(make_description(take_id, 20));
+  cluster.run_for(6min);
+  ASSERT_EQ(count_lost_stores(cluster), 1);
+  EXPECT_FALSE(seal.is_ready());
+  cluster.start_store(1);
+  cluster.wait_for(seal);
+  EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
 TEST(Trust, RolledBackStoreAnswersNoReadWithAPeerThatMissedTheDeletion) {
   StoreCluster cluster;
   const TakeId take_id = cluster.record_takes(1)[0];

@@ -112,7 +112,7 @@ std::vector<std::string> Replica::get_peer_addresses(RoomId room_id) {
   std::vector<std::string> addresses;
   for (const StoreIndex index : get_holders(get_group(map, room_id))) {
     const pb::PlacedStore& store = map.stores(index);
-    if (store.node_id() == node_id || store.presence() == pb::PRESENCE_LOST) continue;
+    if (store.node_id() == node_id) continue;
     const size_t position = environment.random.draw_index(addresses.size() + 1);
     addresses.insert(addresses.begin() + position, store.address());
   }

@@ -67,7 +67,8 @@ class Replica {
   void mark_fences_known(uint32_t group_index);
   void mark_synchronized(uint32_t group_index);
 
-  /// Addresses of the room's other holders that are not lost. Responsive ones come first.
+  /// Addresses of the room's other holders, the responsive ones first. Includes lost ones: giving
+  /// up on both a corrupt copy and a lost store's would write off two replicas.
   std::vector<std::string> get_peer_addresses(RoomId room_id);
   [[nodiscard]] const std::set<std::string>& get_unresponsive_addresses() const {
     return unresponsive_addresses_;
