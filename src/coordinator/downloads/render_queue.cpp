@@ -24,8 +24,7 @@ exporting::Take RenderQueue::make_take(const pb::TakeDescription& description,
                                        exporting::PassSelection passes,
                                        AbandonmentCheck is_abandoned) {
   const auto read_frames =
-      [reader = &reader_, is_abandoned = std::move(is_abandoned), is_closed = is_closed_,
-       post_to_loop = workers_.post_to_loop,
+      [reader = &reader_, is_closed = is_closed_, post_to_loop = workers_.post_to_loop,
        take_id = TakeId{description.room_id(), description.number()}](
           const exporting::FrameRange& range) -> Result<std::vector<exporting::StoredPacket>> {
     // Unlike a condition variable, a promise never makes the event loop wait for a preempted
@@ -33,8 +32,6 @@ exporting::Take RenderQueue::make_take(const pb::TakeDescription& description,
     const auto promise = std::make_shared<std::promise<Result<std::string>>>();
     auto reply = promise->get_future();
     post_to_loop([=] {
-      if (is_abandoned())
-        return promise->set_value(Error{ErrorCode::kUnavailable, "the download was abandoned"});
       reader->read_frames(take_id, range).then([promise](Result<std::string> page) {
         promise->set_value(std::move(page));
       });
@@ -44,7 +41,15 @@ exporting::Take RenderQueue::make_take(const pb::TakeDescription& description,
     }
     return api::extract_packets<exporting::StoredPacket>(parse_frame_page(reply.get()));
   };
-  return {description, read_frames, kThreadsPerTask, std::move(passes)};
+  // A worker does not wait for the answer, and sees it at a later block.
+  const auto check_cancelled = [is_abandoned = std::move(is_abandoned),
+                                is_cancelled = std::make_shared<std::atomic<bool>>(),
+                                post_to_loop = workers_.post_to_loop]() -> Status {
+    if (*is_cancelled) return Error{ErrorCode::kUnavailable, "the download was abandoned"};
+    post_to_loop([=] { *is_cancelled = is_abandoned(); });
+    return {};
+  };
+  return {description, read_frames, kThreadsPerTask, std::move(passes), check_cancelled};
 }
 
 std::shared_ptr<Semaphore> RenderQueue::get_take_permits(TakeId take_id) {

@@ -17,7 +17,7 @@ class RenderQueue {
   /// Fails the reads that workers are waiting for.
   ~RenderQueue();
 
-  /// Returns a take that only tasks of run_task() may render. Its reads fail once `is_abandoned`
+  /// Returns a take that only tasks of run_task() may render. Rendering fails once `is_abandoned`
   /// returns true.
   exporting::Take make_take(const pb::TakeDescription& description, exporting::PassSelection passes,
                             AbandonmentCheck is_abandoned);
