@@ -1,9 +1,13 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <deque>
 
 #include "app/config/etcd_connection.h"
 #include "app/local_cluster/etcd_rejoin.h"
+#include "cluster/keys.h"
+#include "cluster/node_directory.h"
+#include "platform/server/tls_transport.h"
 #include "platform/tcp.h"
 #include "tests/platform/real_etcd.h"
 
@@ -76,6 +80,57 @@ TEST(RealProcessEtcdTest, LeaseRenewalFailsWhileTheMemberIsFrozenAndThenResumes)
   EXPECT_TRUE(etcd.wait_for(renew_lease()).has_error(ErrorCode::kUnavailable));
   process.send_signal(SIGCONT);
   EXPECT_TRUE(etcd.retry_until_success(renew_lease));
+}
+
+TEST(RealProcessEtcdTest, NodesStayListedAndReadsCurrentAcrossAPauseOfTheLeader) {
+  RealEtcd etcd(3);
+  SecureRandom random;
+  platform::TlsTransport transport(etcd.loop, platform::create_tcp_connector(etcd.loop), {{1}});
+  std::deque<cluster::NodeDirectory> directories;
+  while (directories.size() < 9) {
+    pb::NodeRecord record;
+    record.set_id(std::to_string(directories.size()));
+    directories.emplace_back(Environment{etcd.loop, random, transport, etcd.store}, record);
+  }
+  const auto count_listed_nodes = [&] { return directories.front().get_nodes().size(); };
+  while (count_listed_nodes() < directories.size()) etcd.wait_for(etcd.loop.sleep_for(50ms));
+
+  const std::vector<std::string> endpoints = etcd.cluster.create_node_config().etcd_endpoints;
+  const auto leader = std::ranges::find_if(endpoints, [&](const std::string& endpoint) {
+    const auto status = etcd.wait_for(etcd.client.get_member_status(endpoint));
+    return status && status->leader_id() == status->header().member_id();
+  });
+  ASSERT_NE(leader, endpoints.end());
+  const auto& process = etcd.cluster.get_members().at(leader - endpoints.begin()).process;
+  for (const auto& [signal_number, duration] : {std::pair(SIGSTOP, 8s), {SIGCONT, 4s}}) {
+    process.send_signal(signal_number);
+    for (const Time end_time = etcd.loop.now() + duration; etcd.loop.now() < end_time;) {
+      const auto revision = etcd.wait_for(etcd.store.commit({.puts = {{"a"}}}));
+      const auto entry = etcd.wait_for(etcd.store.get("a"));
+      EXPECT_TRUE(!revision || !entry || entry->revision >= *revision);
+      EXPECT_EQ(count_listed_nodes(), directories.size());
+      etcd.wait_for(etcd.loop.sleep_for(10ms));
+    }
+  }
+  const auto page = etcd.wait_for(etcd.store.get_range({.prefix = cluster::kNodePrefix}));
+  EXPECT_EQ(page->entries.size(), directories.size());
+}
+
+TEST(RealProcessEtcdTest, QuotaAlarmStopsPutsButNotReadsAndDeletions) {
+  RealEtcd etcd;
+  ASSERT_TRUE(etcd.wait_for(etcd.store.commit({.puts = {{"a", "old"}}})));
+  wire::AlarmRequest alarm;
+  alarm.set_action(1);
+  alarm.set_member_id(1);
+  alarm.set_alarm(1);
+  ASSERT_TRUE(etcd.wait_for(
+      etcd.client.call<wire::Empty>("Maintenance/Alarm", alarm, Client::Idempotency::kIdempotent)));
+  const auto revision = etcd.wait_for(etcd.store.commit({.puts = {{"a", "new"}}}));
+  ASSERT_FALSE(revision);
+  EXPECT_THAT(revision.error().message, testing::HasSubstr("database space exceeded"));
+  etcd.wait_for(etcd.loop.sleep_for(cluster::ReadBarrier::kValidity));
+  EXPECT_EQ(etcd.wait_for(etcd.store.get("a"))->value, "old");
+  EXPECT_TRUE(etcd.wait_for(etcd.store.commit({.deletes = {"a"}})));
 }
 
 TEST(RealProcessEtcdTest, RefusesAClientWithoutACertificate) {

@@ -31,7 +31,9 @@ class ApiTest(unittest.TestCase):
         self.check_credentials()
         self.call_api("send_command", {"kind": "close"}, room_id=self.room_id)
         self.check_events(cursor)
+        self.check_link_hides_user_ids()
         self.check_erasure()
+        self.check_user_id_is_gone(cursor)
         self.check_retirement()
         self.assertEqual(self.cluster.succeeded_operations, set(OPERATIONS))
 
@@ -191,6 +193,22 @@ class ApiTest(unittest.TestCase):
         self.assertEqual(self.call_api("read_frames", **stems[0], **positions), expected_page)
         self.call_api("delete_take", take_id=self.take_id)
         self.assertEqual(self.cluster.call_operation("get_mix", take_id=self.take_id).status, 404)
+
+    def check_link_hides_user_ids(self) -> None:
+        link = {"take_id": self.take_id,
+                "token": self.call_api("create_link", take_id=self.take_id)["token"]}
+        participants = self.call_api("get_take", **link)["description"]["participants"]
+        self.assertEqual([(entry["user_id"], entry["name"]) for entry in participants],
+                         [("", "Singer 1"), ("", "Singer 2")])
+        stem = self.cluster.call_operation("get_stem", member_id=self.member_ids[0], **link)
+        self.assertIn("Singer%201", stem.headers["content-disposition"])
+
+    def check_user_id_is_gone(self, cursor: str) -> None:
+        events = self.call_api("list_events", cursor=cursor)["events"]
+        self.assertEqual([event["command"]["user_id"] for event in events[1:3]], ["ana", ""])
+        paths = [path for path in self.cluster.directory.glob("etcd-*/**/*") if path.is_file()]
+        for text, is_expected in ((self.room_id, True), (MARKUP_NAME, False)):
+            self.assertEqual(any(text.encode() in path.read_bytes() for path in paths), is_expected)
 
     def check_retirement(self) -> None:
         def list_mixers() -> list[Any]:

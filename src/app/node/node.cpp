@@ -15,9 +15,12 @@
 #include "app/node/service.h"
 #include "base/log.h"
 #include "cluster/commit_relay.h"
+#include "cluster/encrypting_store.h"
+#include "cluster/keys.h"
 #include "platform/etcd/etcd_store.h"
 #include "platform/files.h"
 #include "platform/server/tls_transport.h"
+#include "store/client/placement_map.h"
 
 namespace cuckoo::node {
 namespace {
@@ -147,8 +150,10 @@ Status run_node(const NodeConfig& config, Platform& platform) {
   etcd::EtcdStore etcd_store(etcd_client, config.role == config::Role::kCoordinator
                                               ? etcd::CommitBatcher::kMaxRelayBatchDelay
                                               : etcd::CommitBatcher::kMaxBatchDelay);
+  cluster::EncryptingStore encrypting_store(etcd_store, random, *secrets,
+                                            {cluster::kRoomPrefix, store::kSealPrefix});
   const Environment environment{platform.get_scheduler(), random, transport,
-                                platform.wrap_key_value_store(etcd_store)};
+                                platform.wrap_key_value_store(encrypting_store)};
   cluster::NodeDirectory directory(environment, *record);
   etcd_client.get_selector().set_node_counter(
       [&directory] { return directory.get_nodes().size(); });

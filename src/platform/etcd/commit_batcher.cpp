@@ -54,6 +54,10 @@ Future<Result<cluster::Revision>> CommitBatcher::commit(const cluster::Transacti
       next_batch_.byte_count + byte_count > kMaxBatchBytes) {
     send_batch();
   }
+  // etcd applies its quota alarm only to puts at the top level. This branch never runs, because the
+  // batch itself has no condition.
+  if (!transaction.puts.empty() && next_batch_.request.failure_operations().empty())
+    next_batch_.request.add_failure_operations()->mutable_put()->set_key("quota");
   *next_batch_.request.add_operations()->mutable_transaction() = std::move(request);
   next_batch_.keys.push_back(key.value_or(""));
   next_batch_.byte_count += byte_count;

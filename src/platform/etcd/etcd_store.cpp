@@ -28,10 +28,39 @@ void select_range(std::string prefix, const std::string& first_key, auto& reques
 
 }  // namespace
 
+Future<Result<wire::RangeResponse>> EtcdStore::read_range(wire::RangeRequest request) {
+  wire::RangeResponse response;
+  Future<Status> outcome =
+      barrier_.run_read([&](Duration timeout) { return send_range(request, response, timeout); });
+  const Status status = co_await outcome;
+  if (!status) co_return status.error();
+  co_return std::move(response);
+}
+
+Future<Result<EtcdStore::Header>> EtcdStore::send_range(const wire::RangeRequest& request,
+                                                        wire::RangeResponse& response,
+                                                        Duration timeout) {
+  auto reply =
+      co_await client_.call<wire::RangeResponse>("KV/Range", request, kIdempotent, timeout);
+  if (!reply) co_return reply.error();
+  response = std::move(*reply);
+  co_return Header{response.header().member_id(), response.header().revision()};
+}
+
+// Deleting an absent key makes no revision, and etcd accepts it even above its quota.
+Future<Result<EtcdStore::Header>> EtcdStore::send_barrier(Duration timeout) {
+  wire::TxnRequest::Delete request;
+  request.set_key(kKeyPrefix + "barrier");
+  const auto reply =
+      co_await client_.call<wire::DeleteResponse>("KV/DeleteRange", request, kIdempotent, timeout);
+  if (!reply) co_return reply.error();
+  co_return Header{reply->header().member_id(), reply->header().revision()};
+}
+
 Future<Result<KeyValue>> EtcdStore::get(std::string key) {
   wire::RangeRequest request;
   request.set_key(key);
-  auto response = co_await client_.call<wire::RangeResponse>("KV/Range", request, kIdempotent);
+  auto response = co_await read_range(request);
   if (!response) co_return response.error();
   if (response->entries().empty()) co_return KeyValue{key};
   co_return release_entry(*response->mutable_entries(0));
@@ -42,7 +71,7 @@ Future<Result<RangePage>> EtcdStore::get_range(RangeRequest request) {
   select_range(request.prefix, request.start_after + '\0', range);
   range.set_limit(static_cast<int64_t>(request.limit));
   range.set_revision(request.revision);
-  auto response = co_await client_.call<wire::RangeResponse>("KV/Range", range, kIdempotent);
+  auto response = co_await read_range(range);
   if (!response) co_return response.error();
   // The header holds the newest revision, even if an older one was read.
   RangePage page{

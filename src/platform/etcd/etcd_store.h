@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/key_value_store.h"
+#include "cluster/read_barrier.h"
 #include "platform/etcd/commit_batcher.h"
 
 namespace cuckoo::etcd {
@@ -9,7 +10,9 @@ namespace cuckoo::etcd {
 class EtcdStore final : public cluster::KeyValueStore {
  public:
   explicit EtcdStore(Client& client, Duration max_batch_delay = CommitBatcher::kMaxBatchDelay)
-      : client_(client), batcher_(client, max_batch_delay) {}
+      : client_(client),
+        batcher_(client, max_batch_delay),
+        barrier_(client.get_scheduler(), std::bind_front(&EtcdStore::send_barrier, this)) {}
 
   Future<Result<cluster::KeyValue>> get(std::string key) override;
   Future<Result<cluster::RangePage>> get_range(cluster::RangeRequest request) override;
@@ -20,8 +23,16 @@ class EtcdStore final : public cluster::KeyValueStore {
                       WatchHandler handler) override;
 
  private:
+  using Header = cluster::ReadBarrier::Header;
+
+  Future<Result<wire::RangeResponse>> read_range(wire::RangeRequest request);
+  Future<Result<Header>> send_range(const wire::RangeRequest& request,
+                                    wire::RangeResponse& response, Duration timeout);
+  Future<Result<Header>> send_barrier(Duration timeout);
+
   Client& client_;
   CommitBatcher batcher_;
+  cluster::ReadBarrier barrier_;
 };
 
 }  // namespace cuckoo::etcd

@@ -1,0 +1,47 @@
+#include "cluster/read_barrier.h"
+
+namespace cuckoo::cluster {
+
+Future<Status> ReadBarrier::run_read(Sender send_read) {
+  const Time start_time = scheduler_.now();
+  const Time deadline = start_time + KeyValueStore::kTimeout;
+  for (bool needs_barrier = start_time >= send_time_ + kValidity;; needs_barrier = true) {
+    // A barrier that was sent before this read began serves only while it is valid.
+    while (needs_barrier) {
+      const Status status = co_await wait_for_barrier(deadline);
+      if (!status) co_return status;
+      needs_barrier = send_time_ < start_time && scheduler_.now() >= send_time_ + kValidity;
+    }
+    const Header barrier = header_;
+    const Time barrier_time = send_time_;
+    Future<Result<Header>> reply = send_read(deadline - scheduler_.now());
+    const Result<Header> header = co_await reply;
+    if (!header) co_return header.error();
+    const bool is_same_leader =
+        header->member_id == barrier.member_id && scheduler_.now() < barrier_time + kValidity;
+    if (header->revision >= barrier.revision && (barrier_time >= start_time || is_same_leader))
+      co_return Status();
+  }
+}
+
+Future<Status> ReadBarrier::wait_for_barrier(Time deadline) {
+  const Time now = scheduler_.now();
+  if (now >= deadline)
+    return make_ready_future<Status>(Error{ErrorCode::kUnavailable, "etcd's reads are stale"});
+  const Promise<Status> waiter = waiters_.emplace_back();
+  scheduler_.schedule_at(deadline, [waiter] {
+    waiter.resolve(Error{ErrorCode::kUnavailable, "etcd is unavailable: timed out"});
+  });
+  if (waiters_.size() > 1) return waiter.get_future();
+  send_barrier_(KeyValueStore::kTimeout).then([this, now](const Result<Header>& header) {
+    if (header) {
+      header_ = *header;
+      send_time_ = now;
+    }
+    for (const Promise<Status>& promise : std::exchange(waiters_, {}))
+      promise.resolve(header ? Status() : header.error());
+  });
+  return waiter.get_future();
+}
+
+}  // namespace cuckoo::cluster
