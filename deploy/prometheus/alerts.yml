@@ -82,7 +82,7 @@ groups:
   - name: cuckoo-control
     rules:
       - alert: CuckooNodeDown
-        expr: up{job="cuckoo"} == 0
+        expr: up{job=~"cuckoo|cuckoo-etcd"} == 0
         for: 2m
         labels: { severity: ticket, promise: "failover_gap, saved_durable" }
         annotations:
@@ -95,6 +95,14 @@ groups:
         labels: { severity: page, promise: "command_order, admission" }
         annotations:
           summary: This node cannot renew its etcd lease.
+          runbook: docs/runbooks/etcd-unreachable.md
+
+      - alert: CuckooEtcdNearQuota
+        expr: etcd_mvcc_db_total_size_in_bytes > 0.7 * etcd_server_quota_backend_bytes
+        for: 1m
+        labels: { severity: page, promise: "command_order, admission" }
+        annotations:
+          summary: This etcd member's database is above 70% of the quota at which writes stop.
           runbook: docs/runbooks/etcd-unreachable.md
 
       - alert: CuckooCommandsSlow

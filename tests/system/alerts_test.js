@@ -52,14 +52,23 @@ test("real nodes expose every series that the rules' unit tests assume", async (
     const address = cluster.readSetting(id, "metrics_listen");
     lines.push(...(await (await fetch(`http://${address}/metrics`)).text()).split("\n"));
   }
+  const etcdMetrics = await runProgram(
+    "curl",
+    [
+      `${cluster.readSetting("mixer-0", "etcd_endpoints").match(/https:[^"']+/)[0]}/metrics`,
+      ...["--cacert", "etcd-ca.pem", "--cert", "etcd-client.pem", "--key", "etcd-client.key"],
+    ],
+    { cwd: `${cluster.directory}/data/secrets` },
+  );
+  lines.push(...etcdMetrics.stdout.split("\n"));
   const exposedSeries = new Set(lines.map((line) => line.slice(0, line.lastIndexOf(" "))));
-  const assumedSeries = [...findMatches(RULE_TESTS_PATH, /cuckoo_\w+(\{.*?\})?/g)];
+  const assumedSeries = [...findMatches(RULE_TESTS_PATH, /(cuckoo|etcd)_\w+(\{.*?\})?/g)];
   assert.deepEqual(
     assumedSeries.filter((series) => !exposedSeries.has(series)),
     [],
   );
   assert.deepEqual(
-    findMatches(RULES_PATH, /cuckoo_\w+/g),
-    findMatches(RULE_TESTS_PATH, /cuckoo_\w+/g),
+    findMatches(RULES_PATH, /(cuckoo|etcd)_\w+/g),
+    findMatches(RULE_TESTS_PATH, /(cuckoo|etcd)_\w+/g),
   );
 });

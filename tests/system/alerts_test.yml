@@ -8,6 +8,8 @@ tests:
     input_series:
       - { series: 'up{job="cuckoo"}', values: 1x180 0x180 }
       - { series: 'cuckoo_etcd_connected', values: 1x180 0x180 }
+      - { series: 'etcd_server_quota_backend_bytes', values: 1000x361 }
+      - { series: 'etcd_mvcc_db_total_size_in_bytes', values: 690x180 710x180 }
       - { series: 'cuckoo_mixer_sent_mixes_total', values: 0+10000x361 }
       - { series: 'cuckoo_mixer_late_mixes_total', values: 0+9x180 1631+11x180 }
       - { series: 'cuckoo_udp_receive_drops_total{thread="0"}', values: 0x180 1+1x180 }
@@ -56,6 +58,7 @@ tests:
           - { labels: '{alertname="CuckooFailoversRepeating"}', value: 1 }
           - { labels: '{alertname="CuckooNodeDown"}', value: 1 }
           - { labels: '{alertname="CuckooEtcdUnreachable"}', value: 1 }
+          - { labels: '{alertname="CuckooEtcdNearQuota"}', value: 1 }
           - { labels: '{alertname="CuckooCommandsSlow"}', value: 1 }
           - { labels: '{alertname="CuckooAdmissionClosed"}', value: 1 }
           - { labels: '{alertname="CuckooCapacityLow"}', value: 1 }
