@@ -175,6 +175,14 @@ TEST_F(UploadPermissionTest, EachRunOfAnAppUploadsAndDeclaresOnlyItsOwnPeriod) {
   EXPECT_TRUE(get_participant(read_finished_take(), "ana").is_complete());
 }
 
+TEST_F(UploadPermissionTest, SealDoesNotWaitForARelaunchedSingerWhoHasLeft) {
+  join_room("ana");
+  apply_command(pb::COMMAND_LEAVE, "ana", true);
+  apply_command(pb::COMMAND_STOP);
+  world.run_for(3s);
+  EXPECT_EQ(world.wait_for(backend.get_take(take_id))->state(), api::TAKE_STATE_FINISHED);
+}
+
 TEST_F(UploadPermissionTest, OnlyASingersUploadTokenIsAccepted) {
   const UploadingMember listener = join_room("ben", pb::ROLE_LISTENER);
   world.run_for(5s);

@@ -69,7 +69,7 @@ void RoomTimeouts::observe_stopped_take(const pb::RoomState& state, const pb::Ta
     Tail& tail = stopped.tails.try_emplace(participant.member_id(), new_tail).first->second;
     tail.unreachable_time += writable_time;
     // A member who lost the seat to a timeout can still return with frames.
-    tail.is_awaited = member != nullptr || !participant.is_complete();
+    tail.is_awaited = member != nullptr || may_be_capturing(participant);
     if (member == nullptr) continue;
     const RoomSnapshot::Seat& seat = snapshot.seats.at(member->seat_index());
     if (seat.join_sequence != member->join_sequence()) continue;
