@@ -69,11 +69,14 @@ TEST(SlowControlThreadTest, ASuccessorMixesTheAnnouncedSegmentWithoutIt) {
                 {Check::kSeekPosition, Check::kMonotonic});
 }
 
-TEST(SlowRecoveryTest, AFailedCommandBringsAllMembersFromCutOffMixersBeforeTheirLeaseEnds) {
-  workload::Workload workload = load_scenario("room-mixers-cut-off-during-seeks",
-                                              {"cluster.thread_seat_limit=40", "duration_s=24"});
+TEST(SlowRecoveryTest, AFailedCommandBringsAllMembersFromCutOffMixersBeforeTheNextOne) {
+  workload::Workload workload =
+      load_scenario("room-mixers-cut-off", {"cluster.thread_seat_limit=40", "duration_s=28"});
   workload.rooms.front().commands_per_minute.seek = 120;
   const auto history = simulator::simulate_workload(workload);
+  expect_passed(checker::summarize_history(*history, 1),
+                {Check::kSeekPosition, Check::kMonotonic, Check::kFailoverGap, Check::kCommandOrder,
+                 Check::kAllSaved});
   const Duration cut_time = from_seconds(workload.faults.front().at_s);
   for (const history::RoomHistory& room : history->rooms) {
     if (room.room_id == 0) continue;

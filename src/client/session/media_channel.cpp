@@ -138,6 +138,11 @@ bool MediaChannel::has_primary_lost_etcd(Time now) const {
          (suspects_recovery ? kMinEtcdOutageForRecovery : protocol::kMemberLeaseDuration);
 }
 
+bool MediaChannel::take_replacement_report() {
+  const bool is_reported = get_primary_status().may_be_replaced;
+  return !std::exchange(has_taken_replacement_report_, is_reported) && is_reported;
+}
+
 bool MediaChannel::is_streaming_to(const MixerLink& link) const {
   if (is_primary(link) || alarm_time_ ||
       link.get_status().health_rank > get_primary_status().health_rank)

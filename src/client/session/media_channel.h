@@ -40,6 +40,8 @@ class MediaChannel {
   [[nodiscard]] Stamp get_min_capture_stamp() const { return min_capture_stamp_; }
   /// True if the primary is unhealthy and no standby answers, so the room may have moved unheard.
   [[nodiscard]] bool is_primary_isolated(Time now) const;
+  /// Returns true once for each time that the primary begins to report a newer placement.
+  bool take_replacement_report();
   void record_failed_command(Time now) { failed_command_time_ = now; }
   /// True after protocol::kMemberLeaseDuration without etcd, or sooner on a sign of another
   /// placement. Either etcd is down, or the room's mixers are all cut off.
@@ -108,6 +110,7 @@ class MediaChannel {
   Time last_acknowledged_;
   /// When the primary last reported that it reaches etcd.
   Time primary_etcd_time_;
+  bool has_taken_replacement_report_ = false;
   Time failed_command_time_ = Time::min();
   Time alarm_deadline_;
   /// Until then, any packet of a new primary counts as an acknowledgement.

@@ -121,8 +121,11 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     is_joining_ = true;
     for (Duration backoff = has_joined() ? kRejoinTimeout / 2 : Duration(); !has_ended_;
          backoff = std::clamp(backoff * 2, kMinJoinBackoff, get_max_join_backoff())) {
-      co_await scheduler_.sleep_for(
-          from_seconds(to_seconds(backoff) * (0.25 + random_.draw_fraction())));
+      backoff_end_ = {};
+      scheduler_.schedule_after(
+          from_seconds(to_seconds(backoff) * (0.25 + random_.draw_fraction())),
+          [promise = backoff_end_] { promise.resolve(Unit()); });
+      co_await backoff_end_.get_future();
       if (session.expired()) co_return;
       if (has_ended_ || (has_joined() && !needs_rejoin())) break;
       pb::JoinRequest request;
@@ -276,6 +279,8 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
       send_leave();
     }
     if (!is_joining_ && needs_rejoin()) join_room();
+    // The room's members are apart until this one has followed.
+    if (media_.take_replacement_report()) Promise(backoff_end_).resolve(Unit());
     scheduler_.schedule_at(media_.poll(scheduler_.now(), random_), [session = weak_from_this()] {
       if (const auto self = session.lock()) self->poll();
     });
@@ -329,6 +334,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
   protocol::AnnouncementLog announcements_;
   MediaChannel media_;
   TakeRecorder recorder_;
+  Promise<> backoff_end_;
   bool is_joining_ = false;
   bool is_leaving_ = false;
   bool has_sent_leave_ = false;
