@@ -1,12 +1,15 @@
 """Holds a real cluster to docs/openapi.yaml."""
 
+import http.client
 import io
 import os
+import select
 import signal
 import unittest
 import urllib.parse
 import wave
 from array import array
+from contextlib import ExitStack, closing
 from typing import Any
 
 from local_cluster import OPERATIONS, SPECIFICATION, start_cluster, wait_until
@@ -36,6 +39,32 @@ class ApiTest(unittest.TestCase):
         self.check_user_id_is_gone(cursor)
         self.check_retirement()
         self.assertEqual(self.cluster.succeeded_operations, set(OPERATIONS))
+
+    def test_abandoned_downloads_stop_rendering(self) -> None:
+        """Without cancellation, the last request would wait for 16 renderings of four hours."""
+        cluster = self.enterContext(start_cluster())
+        room_id = cluster.call_api("create_room", {})["room_id"]
+        singer = join_room(cluster, room_id, "ana")
+        frame_count = 4 * 3600 * 50
+        with run_clients(singer):
+            singer.send_command("set_song", song={"id": "long", "frame_count": frame_count})
+            singer.send_command("seek", frame_index=frame_count - 50)
+            singer.send_command("play")
+            take_id = cluster.call_api("list_room_takes", room_id=room_id)["takes"][0]["take_id"]
+            wait_until(lambda: cluster.call_api("get_take", take_id=take_id)["state"] == "finished")
+
+        link = cluster.call_api("create_link", take_id=take_id)
+        path = f"/v1/takes/{take_id}/mix?token={link['token']}&gain_db={singer.member['id']}"
+        with ExitStack() as stack:
+            sockets = []
+            for gain_db in range(17):
+                connection = http.client.HTTPConnection(cluster.url.removeprefix("http://"))
+                stack.enter_context(closing(connection))
+                connection.request("GET", f"{path}:-{gain_db}&format=opus")
+                sockets.append(connection.sock)
+            (refused_socket,), _, _ = select.select(sockets, [], [], 60)
+            self.assertEqual(refused_socket.recv(12), b"HTTP/1.1 429")
+        wait_until(lambda: cluster.call_operation("get_peaks", take_id=take_id).status == 200)
 
     def record_take(self) -> None:
         singers = [join_room(self.cluster, self.room_id, name) for name in ("ana", MARKUP_NAME)]
