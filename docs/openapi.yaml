@@ -219,6 +219,7 @@ paths:
       security: [ApiKey: [], LinkToken: []]
       parameters:
         - $ref: "#/components/parameters/TakeId"
+        - $ref: "#/components/parameters/Revision"
         - $ref: "#/components/parameters/Format"
         - $ref: "#/components/parameters/Pass"
         - $ref: "#/components/parameters/GainDb"
@@ -233,6 +234,7 @@ paths:
       summary: Download the mix of all singers over the backing file in the body
       parameters:
         - $ref: "#/components/parameters/TakeId"
+        - $ref: "#/components/parameters/Revision"
         - $ref: "#/components/parameters/Format"
         - $ref: "#/components/parameters/Pass"
         - $ref: "#/components/parameters/GainDb"
@@ -252,6 +254,7 @@ paths:
       security: [ApiKey: [], LinkToken: []]
       parameters:
         - $ref: "#/components/parameters/TakeId"
+        - $ref: "#/components/parameters/Revision"
         - $ref: "#/components/parameters/MemberId"
         - $ref: "#/components/parameters/Format"
         - $ref: "#/components/parameters/Pass"
@@ -267,6 +270,7 @@ paths:
       security: [ApiKey: [], LinkToken: []]
       parameters:
         - $ref: "#/components/parameters/TakeId"
+        - $ref: "#/components/parameters/Revision"
         - $ref: "#/components/parameters/BucketCount"
         - $ref: "#/components/parameters/Pass"
       responses:

@@ -12,11 +12,13 @@ namespace cuckoo::coordinator {
 inline const std::string kTestApiKey = "test-api-key";
 
 struct TestCoordinator : TestNode {
-  TestCoordinator(simulator::Simulation& simulation, const std::string& node_id)
+  TestCoordinator(simulator::Simulation& simulation, const std::string& node_id,
+                  RenderWorkers render_workers = {})
       : TestNode(simulation, node_id, pb::NODE_ROLE_COORDINATOR),
         service(create_coordinator(node.get_environment(), directory,
-                                   {.cluster_secret = {1}, .api_keys = {"old-key", kTestApiKey}})) {
-  }
+                                   {.cluster_secret = {1},
+                                    .api_keys = {"old-key", kTestApiKey},
+                                    .render_workers = std::move(render_workers)})) {}
   ~TestCoordinator() { node.process.kill(); }
 
   Future<Result<http::Response>> serve_request(http::Request request) {

@@ -41,10 +41,12 @@ void print_take(const api::Take& take) {
   if (take.state() == api::TAKE_STATE_FINISHED) {
     rows.push_back(
         {"length", fmt::format("{:.2f} s", to_seconds(kFrameDuration * take.frame_count()))});
+    rows.push_back({"revision", std::to_string(take.revision())});
+    rows.push_back({"complete", take.is_complete() ? "yes" : "no"});
   }
   print_table(rows);
   rows = {{},
-          {"MEMBER", "FRAMES", "HOLES", "ROUND TRIP", "PLAYOUT", "DRIFT", "CONCEALED",
+          {"MEMBER", "FRAMES", "HOLES", "COMPLETE", "ROUND TRIP", "PLAYOUT", "DRIFT", "CONCEALED",
            "LONGEST GAP", "NAME"}};
   for (const pb::Participant& participant : description.participants()) {
     const auto stem =
@@ -57,6 +59,7 @@ void print_take(const api::Take& take) {
     rows.push_back({std::to_string(participant.member_id()),
                     has_stem ? std::to_string(stem->frame_count()) : "-",
                     has_stem ? std::to_string(stem->holes_size()) : "-",
+                    has_stem ? (participant.is_complete() ? "yes" : "no") : "-",
                     format_reported(link.round_trip_us() / 1000, "ms"),
                     format_reported(link.playout_delay_us() / 1000, "ms"),
                     format_reported(link.drift_ppm(), "ppm"),

@@ -29,13 +29,16 @@ struct ExportArguments {
   std::vector<std::string> offsets_ms;
   std::vector<std::string> passes;
   bool overwrites = false;
+  uint32_t revision = 0;
 };
 
 /// Waits while the take is stopped but not yet sealed.
-Result<api::Take> wait_until_finished(const ApiConnection& connection, TakeId take_id) {
+Result<api::Take> wait_until_finished(const ApiConnection& connection, TakeId take_id,
+                                      uint32_t revision) {
   const Time deadline = connection.loop.now() + kFinishTimeout;
   for (bool is_first = true;; is_first = false) {
-    Result<api::Take> take = connection.loop.run_until_ready(connection.client.get_take(take_id));
+    Result<api::Take> take =
+        connection.loop.run_until_ready(connection.client.get_take(take_id, revision));
     if (!take || take->state() == api::TAKE_STATE_FINISHED) return take;
     if (take->state() == api::TAKE_STATE_RECORDING || connection.loop.now() >= deadline) {
       return Error{ErrorCode::kConflict,
@@ -125,8 +128,8 @@ Result<std::vector<std::filesystem::path>> render_take_files(
     run.set_frame_count(range.frame_count);
     const auto reply = std::make_shared<std::promise<Result<api::FramePage>>>();
     auto page = reply->get_future();
-    connection.loop.post_callback([=, &connection] {
-      connection.client.read_frames(take_id, range.member_id, run)
+    connection.loop.post_callback([=, &connection, revision = take.revision()] {
+      connection.client.read_frames(take_id, range.member_id, run, revision)
           .then([reply](Result<api::FramePage> result) { reply->set_value(std::move(result)); });
     });
     return api::extract_packets<exporting::StoredPacket>(page.get());
@@ -153,8 +156,12 @@ Result<std::vector<std::filesystem::path>> render_take_files(
 
 Status run_take_export(const ApiConnection& connection, TakeId take_id,
                        const ExportArguments& arguments) {
-  const Result<api::Take> take = wait_until_finished(connection, take_id);
+  const Result<api::Take> take = wait_until_finished(connection, take_id, arguments.revision);
   if (!take) return take.error();
+  if (!take->is_complete()) {
+    fmt::print(stderr, "revision {} of the take may lack audio; `cuckoo take show` tells whose\n",
+               take->revision());
+  }
   const Result<exporting::ExportOptions> options = make_export_options(arguments, *take);
   if (!options) return options.error();
   const auto manifest_path = std::filesystem::path(arguments.output_directory) / "manifest.json";
@@ -216,6 +223,8 @@ void register_take_export_command(CLI::App& take_command, Context& context) {
                   "Render a pass from `take show`, not the last one that was sung; repeatable")
       ->type_name("SINGER=SEGMENT[:START_S-END_S]")
       ->allow_extra_args(false);
+  command.add_option("--revision", arguments->revision, "Default: the take's newest")
+      ->check(CLI::PositiveNumber);
   command.add_flag("--overwrite", arguments->overwrites, "Replace existing files");
 }
 

@@ -36,6 +36,10 @@ Future<Result<std::vector<Item>>> list_all_pages(
   }
 }
 
+std::string format_revision(char separator, uint32_t revision) {
+  return revision == 0 ? "" : fmt::format("{}revision={}", separator, revision);
+}
+
 }  // namespace
 
 ApiClient::ApiClient(Scheduler& scheduler, Random& random, http::Client& http_client,
@@ -99,8 +103,9 @@ Future<Result<std::vector<api::TakeSummary>>> ApiClient::list_user_takes(
   return list_all_pages(pool_, get_user_path(user_id) + "/takes", &api::TakePage::mutable_takes);
 }
 
-Future<Result<api::Take>> ApiClient::get_take(TakeId take_id) {
-  return pool_.call_api<api::Take>({.target = get_take_path(take_id)}, kStorePolicy);
+Future<Result<api::Take>> ApiClient::get_take(TakeId take_id, uint32_t revision) {
+  return pool_.call_api<api::Take>(
+      {.target = get_take_path(take_id) + format_revision('?', revision)}, kStorePolicy);
 }
 
 Future<Result<api::FramePage>> ApiClient::list_frames(TakeId take_id,
@@ -112,11 +117,12 @@ Future<Result<api::FramePage>> ApiClient::list_frames(TakeId take_id,
 }
 
 Future<Result<api::FramePage>> ApiClient::read_frames(TakeId take_id, MemberId member_id,
-                                                      const api::FrameRun& run) {
+                                                      const api::FrameRun& run, uint32_t revision) {
   return pool_.call_api<api::FramePage>(
-      {.target = fmt::format("{}/stems/{}/frames?segment={}&first_frame_index={}&frame_count={}",
-                             get_take_path(take_id), member_id, run.segment(),
-                             run.first_frame_index(), run.frame_count()),
+      {.target =
+           fmt::format("{}/stems/{}/frames?segment={}&first_frame_index={}&frame_count={}{}",
+                       get_take_path(take_id), member_id, run.segment(), run.first_frame_index(),
+                       run.frame_count(), format_revision('&', revision)),
        .headers = {{"accept", api::kProtobufContentType}}},
       kStorePolicy);
 }

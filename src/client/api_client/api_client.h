@@ -34,12 +34,13 @@ class ApiClient {
   /// Open and finished takes, oldest first. Works after the room is deleted.
   Future<Result<std::vector<api::TakeSummary>>> list_room_takes(RoomId room_id);
   Future<Result<std::vector<api::TakeSummary>>> list_user_takes(const std::string& user_id);
-  Future<Result<api::Take>> get_take(TakeId take_id);
+  /// A `revision` of 0 stands for the newest.
+  Future<Result<api::Take>> get_take(TakeId take_id, uint32_t revision = 0);
   /// One page of all frames of a finished take, as stored. The first page's token is empty.
   Future<Result<api::FramePage>> list_frames(TakeId take_id, const std::string& page_token);
   /// The frames of one singer within `run`, which spans at most 3,000 positions.
   Future<Result<api::FramePage>> read_frames(TakeId take_id, MemberId member_id,
-                                             const api::FrameRun& run);
+                                             const api::FrameRun& run, uint32_t revision = 0);
   Future<Result<api::Link>> create_link(TakeId take_id, const api::NewLink& link);
   Future<Result<pb::Empty>> delete_take(TakeId take_id);
   Future<Result<api::Erasure>> erase_user(const std::string& user_id);

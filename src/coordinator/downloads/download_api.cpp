@@ -77,10 +77,11 @@ http::Headers make_audio_headers(const std::string& name, exporting::AudioFormat
 
 /// Returns a hash of everything that the bytes of a rendering depend on.
 std::string get_rendering_key(const api::Take& take, const ApiRequest& request, bool is_stem) {
-  std::string text = fmt::format("{} {} {} {}", take.take_id(), take.manifest_revision(), is_stem,
-                                 request.member_id);
+  std::string text = fmt::format("{} {} {} {} {}", take.take_id(), take.revision(),
+                                 take.manifest_revision(), is_stem, request.member_id);
   for (const auto& [name, value] : request.query) {
-    if (name != "token") text += fmt::format("&{}={}", name, api::percent_encode(value));
+    if (name != "token" && name != "revision")
+      text += fmt::format("&{}={}", name, api::percent_encode(value));
   }
   const protocol::Key digest = protocol::compute_sha256(as_byte_span(text));
   return fmt::format("{:02x}", fmt::join(std::span(digest).first<16>(), ""));
@@ -110,28 +111,29 @@ void DownloadApi::add_routes(ApiRouter& router) {
   router.add_route({"GET",
                     "/v1/takes/{take_id}/mix",
                     std::bind_front(&DownloadApi::get_audio, this, false),
-                    {"format", "gain_db", "offset_ms", "pass"},
+                    {"format", "gain_db", "offset_ms", "pass", "revision"},
                     Access::kApiKeyOrLink});
-  router.add_route({.method = "POST",
-                    .path = "/v1/takes/{take_id}/mix",
-                    .handler = std::bind_front(&DownloadApi::mix_over_backing, this),
-                    .query_names = {"format", "gain_db", "offset_ms", "backing_gain_db", "pass"},
-                    .has_audio_body = true});
+  router.add_route(
+      {.method = "POST",
+       .path = "/v1/takes/{take_id}/mix",
+       .handler = std::bind_front(&DownloadApi::mix_over_backing, this),
+       .query_names = {"format", "gain_db", "offset_ms", "backing_gain_db", "pass", "revision"},
+       .has_audio_body = true});
   router.add_route({"GET",
                     "/v1/takes/{take_id}/stems/{member_id}",
                     std::bind_front(&DownloadApi::get_audio, this, true),
-                    {"format", "pass"},
+                    {"format", "pass", "revision"},
                     Access::kApiKeyOrLink});
   router.add_route({"GET",
                     "/v1/takes/{take_id}/peaks",
                     std::bind_front(&DownloadApi::get_peaks, this),
-                    {"bucket_count", "pass"},
+                    {"bucket_count", "pass", "revision"},
                     Access::kApiKeyOrLink});
 }
 
-Future<Result<api::Take>> DownloadApi::admit_download(TakeId take_id) {
+Future<Result<api::Take>> DownloadApi::admit_download(const ApiRequest& request) {
   // Read for every request, so that the cache never serves a deleted take or an erased stem.
-  Result<api::Take> take = co_await reader_.get_finished_take(take_id);
+  Result<api::Take> take = co_await reader_.get_finished_take(request.take_id, request.revision);
   const Status capacity = queue_.check_capacity();
   if (take && !capacity) co_return capacity.error();
   co_return std::move(take);
@@ -142,7 +144,7 @@ ApiReply DownloadApi::get_audio(bool is_stem, ApiRequest request) {
   if (!format) co_return format.error();
   const Result<exporting::MixOptions> options = parse_mix_options(request);
   if (!options) co_return options.error();
-  Result<api::Take> take = co_await admit_download(request.take_id);
+  Result<api::Take> take = co_await admit_download(request);
   if (!take) co_return take.error();
   const Result<exporting::PassSelection> passes = parse_passes(request, *take);
   if (!passes) co_return passes.error();
@@ -155,8 +157,8 @@ ApiReply DownloadApi::get_audio(bool is_stem, ApiRequest request) {
       files_.get_or_render(key, request.http.is_abandoned, [&](AbandonmentCheck is_abandoned) {
         const std::function<Result<File>()> task =
             std::bind_front(exporting::open_rendered_file,
-                            queue_.make_take(take->description(), *passes, std::move(is_abandoned)),
-                            member_id, *format, *options);
+                            queue_.make_take(*take, *passes, std::move(is_abandoned)), member_id,
+                            *format, *options);
         // A WAV file is rendered as it is read.
         return *format == exporting::AudioFormat::kWav
                    ? queue_.run_task(task)
@@ -183,7 +185,7 @@ ApiReply DownloadApi::mix_over_backing(ApiRequest request) {
   if (!permit) co_return permit.error();
   const auto backing = co_await receive_file(request.http.body_reader);
   if (!backing) co_return backing.error();
-  const Result<api::Take> take = co_await admit_download(request.take_id);
+  const Result<api::Take> take = co_await admit_download(request);
   if (!take) co_return take.error();
   const Result<exporting::PassSelection> passes = parse_passes(request, *take);
   if (!passes) co_return passes.error();
@@ -191,10 +193,9 @@ ApiReply DownloadApi::mix_over_backing(ApiRequest request) {
   options->backing_path = (*backing)->get_descriptor_path();
   options->backing_name = "in the body";
   auto pending_file = queue_.run_long_task<Result<File>>(
-      request.take_id,
-      std::bind_front(exporting::open_rendered_file,
-                      queue_.make_take(take->description(), *passes, request.http.is_abandoned),
-                      std::nullopt, *format, *options));
+      request.take_id, std::bind_front(exporting::open_rendered_file,
+                                       queue_.make_take(*take, *passes, request.http.is_abandoned),
+                                       std::nullopt, *format, *options));
   const Result<File> file = co_await pending_file;
   if (!file) co_return file.error();
   co_return make_file_response(request.http, *file, make_audio_headers("mix", *format), *permit);
@@ -270,7 +271,7 @@ http::BodyReader DownloadApi::make_body_reader(const File& file, ByteRange range
 ApiReply DownloadApi::get_peaks(ApiRequest request) {
   const Result<int64_t> bucket_count = request.get_integer("bucket_count", 1, 10'000, 1000);
   if (!bucket_count) co_return bucket_count.error();
-  const Result<api::Take> take = co_await admit_download(request.take_id);
+  const Result<api::Take> take = co_await admit_download(request);
   if (!take) co_return take.error();
   const Result<exporting::PassSelection> passes = parse_passes(request, *take);
   if (!passes) co_return passes.error();
@@ -281,8 +282,7 @@ ApiReply DownloadApi::get_peaks(ApiRequest request) {
       peaks_.get_or_render(key, request.http.is_abandoned, [&](AbandonmentCheck is_abandoned) {
         return queue_.run_long_task<Result<std::string>>(
             request.take_id,
-            std::bind_front(render_peaks,
-                            queue_.make_take(take->description(), *passes, std::move(is_abandoned)),
+            std::bind_front(render_peaks, queue_.make_take(*take, *passes, std::move(is_abandoned)),
                             *bucket_count));
       });
   Result<std::string> body = co_await pending_body;

@@ -27,7 +27,7 @@ class DownloadApi {
   Future<Result<std::shared_ptr<exporting::OutputFile>>> receive_file(http::BodyReader read_part);
   ApiReply get_peaks(ApiRequest request);
   /// Fails unless the take is finished and a download can start.
-  Future<Result<api::Take>> admit_download(TakeId take_id);
+  Future<Result<api::Take>> admit_download(const ApiRequest& request);
   http::Response make_file_response(const http::Request& request, const File& file,
                                     http::Headers headers, DownloadLimiter::Permit permit);
   http::BodyReader make_body_reader(const File& file, ByteRange range,

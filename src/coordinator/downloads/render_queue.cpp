@@ -20,19 +20,19 @@ RenderQueue::RenderQueue(Scheduler& scheduler, TakeReader& reader, RenderWorkers
 
 RenderQueue::~RenderQueue() { *is_closed_ = true; }
 
-exporting::Take RenderQueue::make_take(const pb::TakeDescription& description,
-                                       exporting::PassSelection passes,
+exporting::Take RenderQueue::make_take(const api::Take& take, exporting::PassSelection passes,
                                        AbandonmentCheck is_abandoned) {
+  const pb::TakeDescription& description = take.description();
   const auto read_frames =
       [reader = &reader_, is_closed = is_closed_, post_to_loop = workers_.post_to_loop,
-       take_id = TakeId{description.room_id(), description.number()}](
+       revision = take.revision(), take_id = TakeId{description.room_id(), description.number()}](
           const exporting::FrameRange& range) -> Result<std::vector<exporting::StoredPacket>> {
     // Unlike a condition variable, a promise never makes the event loop wait for a preempted
     // worker.
     const auto promise = std::make_shared<std::promise<Result<std::string>>>();
     auto reply = promise->get_future();
     post_to_loop([=] {
-      reader->read_frames(take_id, range).then([promise](Result<std::string> page) {
+      reader->read_frames(take_id, range, revision).then([promise](Result<std::string> page) {
         promise->set_value(std::move(page));
       });
     });

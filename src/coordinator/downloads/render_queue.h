@@ -19,7 +19,7 @@ class RenderQueue {
 
   /// Returns a take that only tasks of run_task() may render. Rendering fails once `is_abandoned`
   /// returns true.
-  exporting::Take make_take(const pb::TakeDescription& description, exporting::PassSelection passes,
+  exporting::Take make_take(const api::Take& take, exporting::PassSelection passes,
                             AbandonmentCheck is_abandoned);
 
   /// Fails if no download should start now. Tasks of running downloads are always queued.

@@ -14,11 +14,12 @@ namespace {
 /// Finished takes stay readable without etcd, after this delay.
 constexpr Duration kRecordReadTimeout = 500ms;
 
-/// A page token: `Count` numbers, each followed by a dot, and then the store's own token.
+/// A page token: `Count` numbers, each followed by a dot, and then a suffix: the store's own token,
+/// or a revision above 1.
 template <size_t Count>
 struct PagePosition {
   std::array<uint32_t, Count> numbers{};
-  std::string store_token;
+  std::string suffix;
 };
 
 template <size_t Count>
@@ -32,7 +33,7 @@ Result<PagePosition<Count>> parse_page_token(std::string_view token) {
     number = *value;
     token.remove_prefix(size + 1);
   }
-  position.store_token = token;
+  position.suffix = token;
   return position;
 }
 
@@ -94,7 +95,7 @@ Future<Result<api::TakePage>> TakeReader::list_room_takes(RoomId room_id, std::s
   // The record is read first, so a take that finishes meanwhile is in one of the two answers.
   const auto room = co_await read_room_record(key_value_store_, room_id);
   if (!room && !room.has_error(ErrorCode::kNotFound)) co_return room.error();
-  const auto finished = co_await store_.list_room_takes(room_id, position->store_token, limit);
+  const auto finished = co_await store_.list_room_takes(room_id, position->suffix, limit);
   if (!finished) co_return finished.error();
 
   const uint32_t after_number = position->numbers[0];
@@ -121,14 +122,19 @@ Future<Result<api::TakePage>> TakeReader::list_room_takes(RoomId room_id, std::s
 
 Future<Result<std::string>> TakeReader::list_frames(TakeId take_id, uint32_t revision,
                                                     std::string page_token) {
-  const auto position = parse_page_token<4>(page_token);
+  const auto position = parse_page_token<3>(page_token);
   if (!position) co_return position.error();
   const auto& numbers = position->numbers;
-  if (revision == store::kNewestRevision) revision = numbers[3];
-  if (!page_token.empty() && revision != numbers[3]) co_return make_page_token_error();
+  if (!page_token.empty()) {
+    const auto token_revision =
+        position->suffix.empty() ? 1 : api::parse_number<uint32_t>(position->suffix);
+    if (revision == store::kNewestRevision) revision = token_revision.value_or(0);
+    if (revision == 0 || revision != token_revision) co_return make_page_token_error();
+  }
   const Result<api::Take> take = co_await get_finished_take(take_id, revision);
   if (!take) co_return take.error();
   revision = take->revision();
+  const std::string suffix = revision == 1 ? "" : std::to_string(revision);
   const auto stem = std::ranges::lower_bound(take->stems(), numbers[0], {}, &api::Stem::member_id);
   api::FramePage page;
   if (stem == take->stems().end()) co_return page.SerializeAsString();
@@ -140,9 +146,9 @@ Future<Result<std::string>> TakeReader::list_frames(TakeId take_id, uint32_t rev
   if (stem_page->has_more()) {
     const Stamp next = store::get_next_stamp(*stem_page);
     page.set_next_page_token(
-        fmt::format("{}.{}.{}.{}.", member_id, next.segment, next.frame_index, revision));
+        fmt::format("{}.{}.{}.{}", member_id, next.segment, next.frame_index, suffix));
   } else if (stem + 1 != take->stems().end()) {
-    page.set_next_page_token(fmt::format("{}.0.0.{}.", member_id + 1, revision));
+    page.set_next_page_token(fmt::format("{}.0.0.{}", member_id + 1, suffix));
   }
   std::string page_bytes = page.SerializeAsString();
   append_frames(member_id, *stem_page, std::nullopt, page_bytes);

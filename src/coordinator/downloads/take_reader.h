@@ -29,7 +29,7 @@ class TakeReader {
   Future<Result<std::string>> list_frames(TakeId take_id, uint32_t revision,
                                           std::string page_token);
   Future<Result<std::string>> read_frames(TakeId take_id, exporting::FrameRange range,
-                                          uint32_t revision = store::kNewestRevision);
+                                          uint32_t revision);
 
  private:
   Scheduler& scheduler_;

@@ -1,0 +1,80 @@
+#include <mutex>
+#include <thread>
+
+#include "coordinator/test_cluster.h"
+#include "tests/store/store_cluster.h"
+
+namespace cuckoo::coordinator {
+namespace {
+
+/// One coordinator with a real render thread, in front of three simulated stores.
+class RevisionDownloadTest : public testing::Test {
+ protected:
+  static constexpr TakeId kTakeId{0xa1, 1};
+
+  /// Adds one Opus packet of 20 ms, whose bytes contain `text`.
+  void add_packet(uint32_t frame_index, const std::string& text) {
+    const std::string packet = '\xf8' + text;
+    ASSERT_TRUE(cluster_.wait_for(
+        cluster_.get_client().add_to_take({kTakeId,
+                                           store::make_description(kTakeId, 0).participants(0),
+                                           {{{kTakeId.number, frame_index}, packet}}})));
+  }
+
+  /// Returns the ETag and the body.
+  std::pair<std::string, std::string> download_stem(const std::string& query) {
+    const std::string path = "/v1/takes/" + format_take_id(kTakeId) + "/stems/1?format=opus";
+    http::Response response = wait_for(coordinator_.service->handle_request(
+        {"GET", path + query, {{"authorization", "Bearer " + kTestApiKey}}}));
+    EXPECT_EQ(response.status, 200) << response.body;
+    return {response.headers["etag"], *wait_for(response.body_reader())};
+  }
+
+  /// Runs the simulation and the callbacks that the worker posts.
+  template <typename T>
+  T wait_for(Future<T> future) {
+    while (!future.is_ready()) {
+      std::unique_lock lock(mutex_);
+      const auto callbacks = std::exchange(callbacks_, {});
+      lock.unlock();
+      for (const auto& callback : callbacks) callback();
+      cluster_.run_for(1ms);
+    }
+    return future.take_value();
+  }
+
+  RenderWorkers make_workers() {
+    return {.thread_count = 1,
+            .post_to_worker = [this](std::function<void()> task) { worker_ = std::jthread(task); },
+            .post_to_loop =
+                [this](std::function<void()> callback) {
+                  const std::scoped_lock lock(mutex_);
+                  callbacks_.push_back(std::move(callback));
+                }};
+  }
+
+  std::mutex mutex_;
+  std::vector<std::function<void()>> callbacks_;
+  std::jthread worker_;
+  store::StoreCluster cluster_;
+  TestCoordinator coordinator_{cluster_.simulation, "coordinator-0", make_workers()};
+};
+
+TEST_F(RevisionDownloadTest, EachRevisionHasItsOwnBytesAndEtag) {
+  using testing::HasSubstr;
+  add_packet(0, "early packet");
+  cluster_.wait_for(cluster_.start_seal(store::make_description(kTakeId, 10)));
+  const auto first = download_stem("");
+  EXPECT_THAT(first.second, HasSubstr("early packet"));
+  add_packet(1, "late packet");
+  cluster_.run_for(30s);
+  const auto second = download_stem("");
+  EXPECT_NE(second.first, first.first);
+  EXPECT_THAT(second.second, HasSubstr("late packet"));
+
+  cluster_.run_for(10min);  // The cache drops both files.
+  EXPECT_EQ(download_stem("&revision=1"), first);
+}
+
+}  // namespace
+}  // namespace cuckoo::coordinator
