@@ -102,16 +102,22 @@ TEST(RealProcessEtcdTest, NodesStayListedAndReadsCurrentAcrossAPauseOfTheLeader)
   });
   ASSERT_NE(leader, endpoints.end());
   const auto& process = etcd.cluster.get_members().at(leader - endpoints.begin()).process;
-  for (const auto& [signal_number, duration] : {std::pair(SIGSTOP, 8s), {SIGCONT, 4s}}) {
-    process.send_signal(signal_number);
+  const auto check_nodes_and_reads = [&](Duration duration) {
     for (const Time end_time = etcd.loop.now() + duration; etcd.loop.now() < end_time;) {
       const auto revision = etcd.wait_for(etcd.store.commit({.puts = {{"a"}}}));
       const auto entry = etcd.wait_for(etcd.store.get("a"));
       EXPECT_TRUE(!revision || !entry || entry->revision >= *revision);
-      EXPECT_EQ(count_listed_nodes(), directories.size());
+      ASSERT_EQ(count_listed_nodes(), directories.size());
       etcd.wait_for(etcd.loop.sleep_for(10ms));
     }
-  }
+  };
+  process.send_signal(SIGSTOP);
+  check_nodes_and_reads(8s);
+  process.send_signal(SIGCONT);
+  check_nodes_and_reads(2s);
+  // The resumed leader revokes leases only if it wins a race, so the test does it too.
+  etcd.revoke_all_leases();
+  check_nodes_and_reads(3s);
   const auto page = etcd.wait_for(etcd.store.get_range({.prefix = cluster::kNodePrefix}));
   EXPECT_EQ(page->entries.size(), directories.size());
 }

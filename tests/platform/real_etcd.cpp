@@ -24,4 +24,13 @@ void RealEtcd::compact_history(cluster::Revision revision) {
       wait_for(client.call<wire::Empty>("KV/Compact", request, Client::Idempotency::kAtMostOnce)));
 }
 
+void RealEtcd::revoke_all_leases() {
+  constexpr auto kIdempotent = Client::Idempotency::kIdempotent;
+  const auto list = wait_for(
+      client.call<wire::LeaseListResponse>("Lease/LeaseLeases", wire::Empty(), kIdempotent));
+  CUCKOO_CHECK(list && !list->leases().empty());
+  for (const auto& lease : list->leases())
+    client.call<wire::Empty>("Lease/LeaseRevoke", lease, kIdempotent);
+}
+
 }  // namespace cuckoo::etcd

@@ -23,6 +23,7 @@ struct RealEtcd {
     return false;
   }
   void compact_history(cluster::Revision revision);
+  void revoke_all_leases();
 
   platform::TemporaryDirectory directory = *platform::create_temporary_directory();
   local_cluster::PortAllocator ports{*parse_socket_address("127.0.0.1:0")};

@@ -32,6 +32,7 @@ class ApiTest(unittest.TestCase):
         self.check_downloads()
         self.check_backing()
         self.check_credentials()
+        self.assertFalse(self.call_api("erase_user", user_id="cho")["is_complete"])  # Has a seat.
         self.call_api("send_command", {"kind": "close"}, room_id=self.room_id)
         self.check_events(cursor)
         self.check_link_hides_user_ids()
@@ -240,14 +241,18 @@ class ApiTest(unittest.TestCase):
             self.assertEqual(any(text.encode() in path.read_bytes() for path in paths), is_expected)
 
     def check_retirement(self) -> None:
-        def list_mixers() -> list[Any]:
-            return [node for node in self.call_api("get_status")["nodes"] if node["role"] == "mixer"]
+        def index_nodes() -> dict[str, Any]:
+            return {node["id"]: node for node in self.call_api("get_status")["nodes"]}
 
-        mixer, *other_mixers = list_mixers()
-        os.kill(mixer["pid"], signal.SIGKILL)
-        wait_until(lambda: list_mixers()[0]["state"] == "down")
-        self.call_api("retire_node", node_id=mixer["id"])
-        self.assertEqual(len(list_mixers()), len(other_mixers))
+        nodes = index_nodes()
+        os.kill(nodes.pop("store-0")["pid"], signal.SIGKILL)
+        wait_until(lambda: index_nodes()["store-0"]["state"] == "down")
+        response = self.cluster.call_operation("retire_node", node_id="store-0")
+        self.assertIn("drain it first", response.body["error"]["message"])
+        wait_until(lambda: self.cluster.call_operation("drain_node", node_id="store-0").body.get(
+            "state") == "drained")
+        self.call_api("retire_node", node_id="store-0")
+        self.assertEqual(list(index_nodes()), list(nodes))
 
 
 if __name__ == "__main__":
