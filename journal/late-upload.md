@@ -47,9 +47,9 @@ a take by the time that has really passed; that cannot be told from singing on.
 
 The first test with a real client found a way around the windows: a phone that is muted while offline and returns before
 the seal resends its backlog over UDP, and 495 muted frames were saved (simulated). The client now uploads a backlog once it
-learns of a mute. Mixers still do not check windows: the save window has no way to refuse one frame, and withholding the
-acknowledgement would stall a client that merely heard of its mute late. So a client that ignores its mute is not heard
-live, but is saved.
+learns of a mute. That left a client that ignores its mute, which was not heard live but was saved. Mixers now withhold the
+acknowledgement of frames from 1 s after a window's end. Withholding alone would stall a client that heard of its mute
+late, so such a client, and one that missed events, settles its unsaved frames by an upload.
 
 ## Rooms without members
 

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "mixer/commands/capture_windows.h"
 #include "protocol/room_state.h"
 
 namespace cuckoo::mixer {
@@ -66,7 +67,8 @@ void RoomHandle::publish_record(const pb::RoomRecord& record) {
                                            member.role() != pb::ROLE_LISTENER,
                                            member.is_muted(),
                                            std::pow(10.0F, member.gain_db() / 20),
-                                           list_writable_takes(record, member.id())};
+                                           list_writable_takes(record, member.id()),
+                                           find_muted_stamps(record, member)};
   }
   for (const pb::MixerEndpoint& endpoint : state.placement().mixers()) {
     view->mixers.push_back({endpoint.id(), *parse_socket_address(endpoint.media_addresses(0))});

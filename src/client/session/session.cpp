@@ -4,6 +4,7 @@
 
 #include "client/session/media_channel.h"
 #include "client/session/take_recorder.h"
+#include "protocol/capture.h"
 #include "protocol/room_state.h"
 
 namespace cuckoo::session {
@@ -74,6 +75,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
         is_past_missed_stop(frame.stamp) || !media_.send_frame(scheduler_.now(), frame))
       return false;
     recorder_.add_frame(frame);
+    last_captured_tick_ = frame.tick;
     return true;
   }
 
@@ -199,14 +201,6 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     return is_retriable && (has_joined() || scheduler_.now() - created_at_ < kFirstJoinTimeout);
   }
 
-  void set_member(const pb::Member& member) {
-    // Only an upload refuses the part of a backlog that was captured after the mute.
-    if (member.is_muted() && !member_.is_muted() &&
-        recorder_.get_unsaved_count() > kMaxLiveUnsavedFrames)
-      recorder_.release_takes();
-    member_ = member;
-  }
-
   void apply_grant(const pb::JoinGrant& grant) {
     if (grant.member_key().size() != sizeof(protocol::Key) || grant.member().id() == 0) {
       return end_session(Error{ErrorCode::kInternal, "the join grant lacks member or member_key"});
@@ -225,7 +219,10 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
         return media_.update_placement(scheduler_.now(), random_);
     }
     state_ = grant.state();
-    set_member(grant.member());
+    member_ = grant.member();
+    // The missed events may include a mute, whose frames only an upload can settle.
+    if (was_joined && (member_.is_muted() || recorder_.get_unsaved_count() > kMaxLiveUnsavedFrames))
+      recorder_.release_takes();
     // It keeps this run's frames apart from another run's, and this run has not stopped capturing.
     if (was_joined) member_.set_first_tick(0);
     recorder_.follow_state(state_, member_.id());
@@ -263,8 +260,12 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     if (has_ended_ || event.sequence() != state_.sequence() + 1) return;
     protocol::apply_event(state_, event);
     const pb::Member* member = protocol::find_member(state_, member_.id());
-    if (member != nullptr && member->join_sequence() == member_.join_sequence())
-      set_member(*member);
+    if (member != nullptr && member->join_sequence() == member_.join_sequence()) {
+      if (member->is_muted() && !member_.is_muted() &&
+          last_captured_tick_ >= event.tick() + protocol::kMuteGraceTicks)
+        recorder_.release_takes();
+      member_ = *member;
+    }
     recorder_.follow_state(state_, member_.id());
     observer_.on_room_event(event, state_);
   }
@@ -330,6 +331,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
 
   pb::RoomState state_;
   pb::Member member_;
+  Tick last_captured_tick_ = 0;
   protocol::Key member_key_{};
   protocol::AnnouncementLog announcements_;
   MediaChannel media_;

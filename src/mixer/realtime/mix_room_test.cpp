@@ -85,7 +85,7 @@ TEST_F(MixRoomTest, WaitsForASingerOnlyWhileUnmuted) {
   }
 }
 
-TEST_F(MixRoomTest, SavesADeclarationButNoPositionThatLiesInTheFuture) {
+TEST_F(MixRoomTest, SavesADeclarationButNoFutureOrMutedPosition) {
   view.sequence = 5;
   view.seats[0].writable_take_numbers = {5};
   view.max_position_lead = 10s;
@@ -101,6 +101,10 @@ TEST_F(MixRoomTest, SavesADeclarationButNoPositionThatLiesInTheFuture) {
   };
   EXPECT_TRUE(is_queued({5, kTick + 550, 5}));
   EXPECT_FALSE(is_queued({5, kTick + 650, 5}));
+  view.seats[0].muted_stamps = {.periods = {{5, 20, 30}}, .segments = {{5, 10}}};
+  post_view();
+  EXPECT_FALSE(is_queued({5, 19, 5}));
+  EXPECT_TRUE(is_queued({5, 20, 5}));
   EXPECT_TRUE(is_queued(protocol::make_declaration_stamp(5)));
   EXPECT_FALSE(is_queued(protocol::make_declaration_stamp(4)));
 }

@@ -91,9 +91,10 @@ void MixRoom::save_frame(Time arrival_time, MemberSession& session,
   const bool is_captured = stamp.segment >= stamp.take_number && stamp.segment <= view_->sequence &&
                            stamp.frame_index < protocol::kMaxCapturedFrameIndex &&
                            position_lead - kMaxSavedFrameAdvance < view_->max_position_lead;
+  const RoomView::Seat& member = view_->seats[session.seat_index];
   const bool is_valid = (is_captured || protocol::is_declaration(stamp)) &&
-                        std::ranges::count(view_->seats[session.seat_index].writable_take_numbers,
-                                           stamp.take_number) > 0;
+                        std::ranges::count(member.writable_take_numbers, stamp.take_number) > 0 &&
+                        !member.muted_stamps.contains_stamp(stamp);
   if (!is_valid || !session.save_window.can_accept(frame.serial)) return;
   FrameToSave* slot = context_.frames_to_save.get_free_slot();
   if (slot == nullptr || !session.save_limit.try_consume(arrival_time)) {
@@ -109,7 +110,7 @@ void MixRoom::save_frame(Time arrival_time, MemberSession& session,
   }
   slot->room_id = room_id_;
   slot->receipt = uint64_t{session.link.get_session_id()} << 32 | frame.serial;
-  slot->member_id = view_->seats[session.seat_index].member_id;
+  slot->member_id = member.member_id;
   slot->stamp = stamp;
   slot->payload.assign(frame.payload);
   context_.frames_to_save.push();

@@ -5,6 +5,7 @@
 #include "base/datagram.h"
 #include "base/ids.h"
 #include "base/timeline.h"
+#include "mixer/realtime/muted_stamps.h"
 #include "protocol/announcement_log.h"
 #include "protocol/media_packets.h"
 
@@ -22,6 +23,7 @@ struct RoomView {
     float gain = 1;
     /// The takes that accept frames and list this member as a participant.
     std::vector<uint32_t> writable_take_numbers;
+    MutedStamps muted_stamps;
   };
   struct Mixer {
     uint32_t id = 0;
