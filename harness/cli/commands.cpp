@@ -110,6 +110,8 @@ Result<int> run_seeds(const Arguments& arguments) {
   const Result<std::string> file_text =
       has_file ? platform::read_file(arguments.workload_path) : std::string();
   if (!file_text) return file_text.error();
+  const auto store_faults = arguments.has_store_outages ? random_faults::StoreFaults::kLongOutages
+                                                        : random_faults::StoreFaults::kShort;
   random_faults::SeedBatch batch(arguments.seed_count);
   std::atomic<size_t> failure_count = 0;
   platform::run_in_parallel(
@@ -118,7 +120,7 @@ Result<int> run_seeds(const Arguments& arguments) {
         const std::string text =
             has_file ? std::regex_replace(*file_text, std::regex(R"((^|\n)seed\s*=.*)"),
                                           fmt::format("$1seed = {}", seed))
-                     : random_faults::generate_workload(seed);
+                     : random_faults::generate_workload(seed, store_faults);
         // Written first, so that it is there if the seed crashes the process.
         const std::filesystem::path path =
             arguments.output_directory / fmt::format("seed-{}.toml", seed);

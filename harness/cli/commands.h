@@ -34,6 +34,7 @@ struct Arguments {
   std::vector<std::filesystem::path> tap_paths;
   size_t run_count = 3;
   size_t seed_count = 100;
+  bool has_store_outages = false;
   size_t thread_count = 1;
 };
 

@@ -66,6 +66,8 @@ class CommandLine {
     seeds.add_option("--first", arguments_.seed, "First seed (default: 1)");
     seeds.add_option("--workload", arguments_.workload_path,
                      "Vary only the seed of this file, to repeat its faults with other timings");
+    seeds.add_flag("--store-outages", arguments_.has_store_outages,
+                   "Damage one store while any others are silent for up to an hour");
     seeds.add_option("--count", arguments_.seed_count, "Number of seeds")->capture_default_str();
     seeds
         .add_option("--output-dir", arguments_.output_directory,

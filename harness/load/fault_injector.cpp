@@ -185,7 +185,7 @@ Detached FaultInjector::inject_fault(const Fault& fault, std::vector<NodeRef> no
   const size_t end_record = history_.faults.size();
   if (!has_fired || !fault.duration_s) co_return;
   const Time undo_time = start_time + from_seconds(*fault.duration_s);
-  if (undo_time > run_.get_end_time() + workload::kSealingPeriod) co_return;
+  if (undo_time > run_.get_end_time() + from_seconds(run_.workload.sealing_period_s)) co_return;
 
   ++pending_count_;
   co_await sleep_until(undo_time);

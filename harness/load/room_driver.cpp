@@ -255,7 +255,7 @@ Future<> RoomDriver::close_room() {
   for (LoadClient& client : clients_) client.record_end(history::EndReason::kLeft);
   co_await retry_command(pb::COMMAND_CLOSE, get_sealing_deadline());
   // The checker judges when a take finished, by a limit that is later after a loss of quorum.
-  const Duration poll_deadline = get_sealing_deadline() + workload::kSealingPeriod;
+  const Duration poll_deadline = get_sealing_deadline() + get_sealing_period();
   // The list can name a take that no member heard of, such as one whose play timed out.
   for (bool has_listed = false;
        !(has_listed && are_takes_finished()) && get_run_time() < poll_deadline;) {
@@ -277,7 +277,7 @@ Future<> RoomDriver::close_room() {
 
 Future<> RoomDriver::wait_for_uploads() {
   co_await wait_until(&RoomDriver::have_members_saved,
-                      std::max(last_return_time_, get_run_time()) + workload::kSealingPeriod);
+                      std::max(last_return_time_, get_run_time()) + get_sealing_period());
   if (room_.last_upload_time) co_await sleep_until(*room_.last_upload_time + kRevisionTimeout);
   co_return Unit();
 }

@@ -28,8 +28,11 @@ class RoomDriver {
  private:
   api_client::ApiClient create_api_client();
   [[nodiscard]] Duration get_run_time() const { return room_.run.to_run_time(scheduler_.now()); }
+  [[nodiscard]] Duration get_sealing_period() const {
+    return from_seconds(room_.run.workload.sealing_period_s);
+  }
   [[nodiscard]] Duration get_sealing_deadline() const {
-    return std::max(plan_.stop_time, last_take_end_) + workload::kSealingPeriod;
+    return std::max(plan_.stop_time, last_take_end_) + get_sealing_period();
   }
   Future<> sleep_until(Duration run_time) {
     return scheduler_.sleep_for(run_time - get_run_time());

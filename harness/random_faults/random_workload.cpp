@@ -15,6 +15,7 @@ namespace {
 constexpr double kDurationS = 20;
 /// Every room is singing by then.
 constexpr double kFirstFaultS = 4;
+constexpr double kMaxSilenceS = 3600;
 constexpr double kMixerRecoveryS = 5;
 
 constexpr std::string_view kFixedTables = R"(
@@ -41,13 +42,15 @@ jitter_ms = 2
 /// between compilers.
 class Generator {
  public:
-  explicit Generator(uint64_t seed) : random_(seed) {
-    text_ = fmt::format("name = \"seed-{0}\"\nseed = {0}\nduration_s = {1}\n{2}", seed, kDurationS,
-                        kFixedTables);
+  Generator(uint64_t seed, StoreFaults store_faults) : random_(seed) {
+    text_ = fmt::format("name = \"seed-{0}\"\nseed = {0}\nduration_s = {1}\n", seed, kDurationS);
+    if (store_faults == StoreFaults::kLongOutages)
+      add_number("sealing_period_s", kMaxSilenceS + 60);
+    text_ += kFixedTables;
     add_cluster();
     add_rooms();
     add_mixer_faults();
-    add_store_faults();
+    store_faults == StoreFaults::kShort ? add_store_faults() : add_store_outages();
     add_coordinator_faults();
     for (size_t count = random_.draw_index(4); count > 0; --count) add_client_event();
     if (draw_bernoulli(0.3)) add_late_rooms();
@@ -194,6 +197,28 @@ class Generator {
     }
   }
 
+  /// Each store has at most one fault.
+  void add_store_outages() {
+    const size_t damaged_index = random_.draw_index(store_count_);
+    for (size_t index = 0; index < store_count_; ++index) {
+      const std::string target = fmt::format("store:{}", index);
+      const double at_s = draw_number(kFirstFaultS, kDurationS + 1);
+      if (index == damaged_index) {
+        std::string_view action = draw_choice(
+            {"wipe", "restore_old_disk", "restore_old_disk", "flip_bits", "truncate_file"});
+        if (action == "restore_old_disk") {
+          add_fault(at_s - draw_duration(at_s - 1), "copy_disk", target, std::nullopt);
+        } else if (store_count_ > 3) {
+          action = "wipe";
+        }
+        add_fault(at_s, action, target, draw_duration(10));
+      } else if (draw_bernoulli(0.6)) {
+        const std::string_view action = draw_choice({"kill", "pause", "partition"});
+        add_fault(at_s, action, target, 1 + draw_duration(kMaxSilenceS - 1));
+      }
+    }
+  }
+
   /// One fault at a time, with an election's time between them.
   void add_coordinator_faults() {
     double at_s = draw_number(kFirstFaultS, kDurationS + 1);
@@ -227,6 +252,8 @@ class Generator {
 
 }  // namespace
 
-std::string generate_workload(uint64_t seed) { return Generator(seed).get_text(); }
+std::string generate_workload(uint64_t seed, StoreFaults store_faults) {
+  return Generator(seed, store_faults).get_text();
+}
 
 }  // namespace cuckoo::random_faults

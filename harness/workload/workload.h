@@ -13,9 +13,6 @@
 
 namespace cuckoo::workload {
 
-/// How long saving and sealing may go on after duration_s.
-inline constexpr Duration kSealingPeriod = 30s;
-
 /// Inclusive.
 struct Range {
   double low = 0;
@@ -169,6 +166,8 @@ struct Workload {
   std::string name;
   uint64_t seed = 0;
   double duration_s = 0;
+  /// How long faults, saving and sealing may go on after duration_s.
+  double sealing_period_s = 30;
   /// Share of finished takes that are downloaded while the run goes on.
   double playback_fraction = 0;
   ClusterSpec cluster;

@@ -214,7 +214,7 @@ void validate_target(const TableReader& reader, const Fault& fault, const Cluste
 
 Fault read_fault(TableReader& reader, const Workload& workload) {
   Fault fault;
-  reader.read_number("at_s", fault.at_s, {0, workload.duration_s + to_seconds(kSealingPeriod)});
+  reader.read_number("at_s", fault.at_s, {0, workload.duration_s + workload.sealing_period_s});
   reader.read_choice("action", fault.action, kFaultNames);
   reader.read_text("target", fault.target);
   reader.read_number("duration_s", fault.duration_s, kSeconds);
@@ -262,6 +262,7 @@ void read_workload(TableReader& reader, const std::filesystem::path& directory,
   // If duration_s is misspelt, that is reported as an unknown key and not through other limits.
   workload.duration_s = kSeconds.high;
   reader.read_number("duration_s", workload.duration_s, {1, kSeconds.high});
+  reader.read_number("sealing_period_s", workload.sealing_period_s, kSeconds);
   reader.read_number("playback_fraction", workload.playback_fraction, kFraction);
   reader.read_table("cluster", [&](TableReader& table) { read_cluster(table, workload.cluster); });
   reader.read_table("links", [&](TableReader& links) {
