@@ -53,6 +53,7 @@ inline bool is_cluster_healthy(const history::RunHistory& run, Period period) {
 Duration find_last_store_loss(const history::RunHistory& run);
 
 /// Returns the periods in which two or more stores were disrupted, so that saving may have stopped.
+/// A store with a damaged disk stays disrupted until a peer that it could not compare with returns.
 std::vector<Period> find_store_quorum_losses(const history::RunHistory& run);
 
 }  // namespace cuckoo::checker

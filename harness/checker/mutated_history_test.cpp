@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "harness/checker/faults.h"
 #include "harness/checker/test_workload.h"
 #include "harness/history/codec.h"
 
@@ -289,6 +290,29 @@ TEST_F(MutatedHistory, FailsTheTakeChecks) {
 
   edited.run.mixer_memory.push_back({"mixer-0", 1s, 2'000'000, 1'000'000});
   EXPECT_TRUE(is_caught(Check::kStoreIsolation, "memory"));
+}
+
+TEST_F(MutatedHistory, TakeMayWaitOnlyForAStoreThatADamagedOneCouldNotCompareWith) {
+  const auto is_late = [this](const char* first_action, Duration silence_start,
+                              Duration silence_end) {
+    const auto add_fault = [&](const char* action, const char* node_id, Period period) {
+      edited.run.faults.push_back(
+          {.action = action,
+           .role = history::NodeRole::kStore,
+           .node_ids = {node_id},
+           .interval = {history::to_timestamp(period.start), history::to_timestamp(period.end)},
+           .has_fired = true});
+    };
+    add_fault(first_action, "store-0", {1s, 2s});
+    add_fault("pause", "store-1", {silence_start, silence_end});
+    get_take().finish_time = 100s;
+    return is_caught(Check::kAllSaved, "not finished within 30 s");
+  };
+  EXPECT_FALSE(is_late("wipe", 6s, 90s));
+  EXPECT_TRUE(is_late("wipe", 6s, 60s));
+  EXPECT_TRUE(is_late("wipe", 8s, 90s));
+  EXPECT_TRUE(is_late("wipe", 6s, history::kNever));
+  EXPECT_TRUE(is_late("kill", 6s, 90s));
 }
 
 TEST_F(MutatedHistory, FailsTheMixAndAdmissionChecks) {

@@ -91,6 +91,14 @@ TEST(SlowRandomFaultsTest, BatchPasses) {
   EXPECT_EQ(batch.find_pooled_failures(), "");
 }
 
+TEST(SlowRandomFaultsTest, StoreOutagesLoseNoFrame) {
+  // In seed 6, takes wait for a silent store because another one was damaged.
+  for (const uint64_t seed : {4, 5, 6}) {
+    const std::string text = generate_workload(seed, StoreFaults::kLongOutages);
+    EXPECT_EQ(SeedBatch(1).add_run(0, workload::parse_workload(text)), "") << "seed " << seed;
+  }
+}
+
 TEST(SimulatedRunTest, SameSeedGivesTheSameHistory) {
   const auto workload = workload::parse_workload(generate_workload(1));
   const auto encode_run = [&] {
