@@ -18,7 +18,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   append_frame_record(kLogId, kStamp, as_byte_span("payload"), content);
 
   RecoveredLog log =
-      parse_logs({{format_file_name(kLogId, 0), content}, {std::string(as_string_view(input)), ""}})
+      parse_logs({{std::string(as_string_view(input)), ""}, {format_file_name(kLogId, 0), content}})
           .at(kLogId);
   // No bytes before an intact record hide it.
   CUCKOO_CHECK(log.payloads.contains(kStamp));

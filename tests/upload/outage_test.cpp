@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "client/api_client/control_channel.h"
+#include "client/spool/memory_storage.h"
 #include "client/spool/spool.h"
 #include "coordinator/export/stem_packets.h"
 #include "emulation/virtual_member.h"
@@ -10,18 +11,19 @@
 namespace cuckoo::test {
 namespace {
 
-/// A singer's app, with the production client and a spool in memory.
+/// A singer's app, with the production client and a spool on `storage`, or in memory.
 class Phone final : public client::ClientObserver {
  public:
   Phone(simulator::Simulation& simulation, simulator::SimulatedCluster& cluster,
-        const load::ClusterAccess& access, const std::string& user_id, const std::string& ticket)
+        const load::ClusterAccess& access, const std::string& user_id, const std::string& ticket,
+        spool::SpoolStorage* storage)
       : node(simulation, user_id),
         network_(simulation.network),
         socket_(network_, node.process),
         http_client_(cluster, node.process),
         channel_(api_client::create_control_channel(node.process, http_client_,
                                                     access.coordinator_addresses, ticket)),
-        spool_(spool::create_spool(node.process, node.random, *channel_)) {
+        spool_(spool::create_spool(node.process, node.random, *channel_, {.storage = storage})) {
     member_ = emulation::create_preencoded_member(
         {node.process, node.random, socket_, *channel_, *spool_, *this}, {}, {},
         [this](Tick tick, Stamp) {
@@ -110,11 +112,13 @@ class OutageTest : public UploadFixture {
     expect_rendered(take, get_participant(take, user_id).member_id(), stem);
   }
 
-  Phone& add_phone(const std::string& user_id, Duration ticket_lifetime = 1h) {
+  Phone& add_phone(const std::string& user_id, Duration ticket_lifetime = 1h,
+                   spool::SpoolStorage* storage = nullptr) {
     return phones.emplace_back(simulation, cluster, access, user_id,
-                               create_ticket(user_id, ticket_lifetime));
+                               create_ticket(user_id, ticket_lifetime), storage);
   }
 
+  spool::MemoryStorage device_storage;
   std::deque<Phone> phones;
   Phone& ana = add_phone("ana");
   Phone& ben = add_phone("ben");
@@ -280,6 +284,52 @@ TEST_F(OutageTest, SingerWhoIsMutedWhileOfflineAddsNothingAfterTheMute) {
     EXPECT_TRUE(get_participant(read_finished_take(), "ana").is_complete());
     EXPECT_NEAR(read_stem("ana").size(), 475, 25);
   }
+}
+
+TEST_F(OutageTest, AppThatIsKilledWhileOfflineLosesNothing) {
+  Phone& killed = add_phone("cy", 1h, &device_storage);
+  world.run_for(2s);
+  sing_for(5s);
+  killed.go_offline();
+  world.run_for(5s);
+  killed.node.process.kill();
+  killed.go_online();
+  apply_command(pb::COMMAND_CLOSE);
+  world.run_for(10min);
+  EXPECT_FALSE(get_participant(read_finished_take(), "cy").is_complete());
+
+  // The relaunched app cannot join, and uploads all the same.
+  phones.emplace_back(simulation, cluster, access, "cy", "expired", &device_storage);
+  expect_whole_stem(read_finished_take(), killed, 9s);
+  EXPECT_THAT(device_storage.files, testing::IsEmpty());
+}
+
+TEST_F(OutageTest, RelaunchedAppDeclaresTheTakesThatBeganWhileItsSeatWasHeld) {
+  Phone& killed = add_phone("cy", 1h, &device_storage);
+  world.run_for(2s);
+  killed.node.process.kill();
+  std::vector<TakeId> missed_take_ids;
+  for (int count = 0; count < 6; ++count) {
+    sing_for(2s);
+    missed_take_ids.push_back(take_id);
+    apply_command(pb::COMMAND_STOP);
+  }
+  sing_for(2s);
+  const Phone& relaunched = add_phone("cy", 1h, &device_storage);
+  world.run_for(6s);
+  apply_command(pb::COMMAND_STOP);
+  expect_whole_stem(read_finished_take(), relaunched, 4s);
+  for (const TakeId missed : missed_take_ids)
+    EXPECT_TRUE(get_participant(*world.wait_for(backend.get_take(missed)), "cy").is_complete());
+}
+
+TEST_F(OutageTest, SingerWhoIsOfflineForAWholeTakeAndTheClosingDeclaresIt) {
+  ana.go_offline();
+  sing_for(5s);
+  apply_command(pb::COMMAND_CLOSE);
+  EXPECT_FALSE(get_participant(read_finished_take(), "ana").is_complete());
+  ana.go_online();
+  expect_whole_stem(read_finished_take(), ana, 0s);
 }
 
 }  // namespace

@@ -200,7 +200,7 @@ Result<PerformanceSummary> run_performance(const config::ClientConfig& config,
   loop.set_termination_handler([&](int /*signal_number*/) { follower.handle_signal(); });
   const Status status = loop.run_until_ready(follower.follow_session(member->get_session()));
   spool->write_checkpoints();
-  if (const spool::SpoolStatus left = spool->get_status(); *storage && left.pending_take_count > 0)
+  if (const spool::SpoolStatus left = spool->get_status(); *storage && left.unsaved_count > 0)
     log_warning("{} frames remain in the spool; `cuckoo upload` saves them", left.unsaved_count);
 
   if (!options.output_path.empty() && (status || follower.get_summary().played_frame_count > 0)) {

@@ -54,7 +54,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
         instance_id_(random()),
         created_at_(scheduler.now()),
         media_(socket, observer, options, state_, announcements_),
-        recorder_(spool, media_.get_outbox(), observer, instance_id_) {}
+        recorder_(scheduler, spool, media_.get_outbox(), observer, instance_id_) {}
 
   void receive_datagram(const SocketAddress& source, ByteSpan datagram) override {
     if (!is_active()) return;
@@ -300,8 +300,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
 
   void end_session(const Status& status) {
     if (std::exchange(has_ended_, true)) return;
-    recorder_.close_takes();
-    recorder_.release_takes();
+    recorder_.end_run(state_.is_closed() || (has_sent_leave_ && !has_lost_room()));
     const bool was_cut_off = status && has_never_heard_mixer(2 * kRejoinTimeout);
     report_end_after_uploads(was_cut_off ? make_blocked_udp_error() : status);
   }

@@ -16,9 +16,13 @@ bool has_capture_ended(const pb::RoomState& state, uint32_t take_number, Stamp m
 
 }  // namespace
 
-TakeRecorder::TakeRecorder(spool::Spool& spool, FrameOutbox& outbox, spool::FrameObserver& observer,
-                           uint64_t instance_id)
-    : spool_(spool), outbox_(outbox), observer_(observer), instance_id_(instance_id) {
+TakeRecorder::TakeRecorder(const Scheduler& scheduler, spool::Spool& spool, FrameOutbox& outbox,
+                           spool::FrameObserver& observer, uint64_t instance_id)
+    : scheduler_(scheduler),
+      spool_(spool),
+      outbox_(outbox),
+      observer_(observer),
+      instance_id_(instance_id) {
   outbox_.set_save_handler([this](Stamp stamp) {
     if (spool::SpooledTake* take = find_take(stamp.take_number)) take->mark_saved(stamp);
   });
@@ -31,15 +35,21 @@ TakeRecorder::~TakeRecorder() {
 void TakeRecorder::set_upload_token(const std::string& upload_token) {
   upload_token_ = upload_token;
   for (const auto& take : takes_) take->set_upload_token(upload_token);
+  if (unknown_takes_) unknown_takes_->set_upload_token(upload_token);
 }
 
 void TakeRecorder::follow_state(const pb::RoomState& state, MemberId member_id) {
-  if (state.take_number() <= newest_take_number_) return;
   const pb::Member* member = protocol::find_member(state, member_id);
   if (member == nullptr || member->instance_id() != instance_id_ ||
       member->role() == pb::ROLE_LISTENER)
     return;
+  if (!unknown_takes_) {
+    unknown_takes_ =
+        spool_.open_unknown_takes({state.room_id(), state.sequence()}, instance_id_, upload_token_);
+  }
+  if (state.take_number() <= newest_take_number_) return;
   newest_take_number_ = state.take_number();
+  unknown_takes_->exclude_known_takes(newest_take_number_, scheduler_.get_wall_time());
   takes_.push_back(
       spool_.open_take({state.room_id(), state.take_number()}, instance_id_, upload_token_));
   takes_.back()->set_observer(&observer_);
@@ -76,6 +86,14 @@ void TakeRecorder::close_takes() {
 void TakeRecorder::release_takes() {
   for (const auto& take : takes_) spool_.release_take(*take);
   outbox_.drop_unwritable({});
+}
+
+void TakeRecorder::end_run(bool knows_every_take) {
+  close_takes();
+  release_takes();
+  if (!unknown_takes_) return;
+  knows_every_take ? unknown_takes_->exclude_all_takes() : unknown_takes_->close_take();
+  spool_.release_take(*unknown_takes_);
 }
 
 void TakeRecorder::declare_take(spool::SpooledTake& take) {

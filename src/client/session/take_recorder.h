@@ -10,8 +10,8 @@ namespace cuckoo::session {
 class TakeRecorder {
  public:
   /// The references must outlive it.
-  TakeRecorder(spool::Spool& spool, FrameOutbox& outbox, spool::FrameObserver& observer,
-               uint64_t instance_id);
+  TakeRecorder(const Scheduler& scheduler, spool::Spool& spool, FrameOutbox& outbox,
+               spool::FrameObserver& observer, uint64_t instance_id);
   ~TakeRecorder();
 
   void set_upload_token(const std::string& upload_token);
@@ -30,6 +30,9 @@ class TakeRecorder {
   void close_takes();
   /// Moves everything from the outbox to the upload.
   void release_takes();
+  /// Closes and releases every take. Unless the run has seen every event up to the end of its seat,
+  /// the spool also declares the takes that it missed.
+  void end_run(bool knows_every_take);
 
   [[nodiscard]] bool is_finished() const;
   [[nodiscard]] size_t get_unsaved_count() const;
@@ -40,6 +43,7 @@ class TakeRecorder {
   void declare_take(spool::SpooledTake& take);
   void hold_seal(const pb::RoomState& state);
 
+  const Scheduler& scheduler_;
   spool::Spool& spool_;
   FrameOutbox& outbox_;
   spool::FrameObserver& observer_;
@@ -48,6 +52,8 @@ class TakeRecorder {
   uint32_t newest_take_number_ = 0;
   /// Oldest first.
   std::vector<std::shared_ptr<spool::SpooledTake>> takes_;
+  /// Null for a listener. It has no frames, so is_finished() does not wait for it.
+  std::shared_ptr<spool::SpooledTake> unknown_takes_;
 };
 
 }  // namespace cuckoo::session

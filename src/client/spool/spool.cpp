@@ -13,6 +13,17 @@ constexpr size_t kMinUploadFrames = 10;
 /// A log without a checkpoint and below this size was torn in its first append, before any frame.
 constexpr size_t kMaxEmptyLogBytes = 512;
 
+pb::SpoolCheckpoint make_checkpoint(TakeId take_id, uint64_t instance_id,
+                                    const std::string& upload_token) {
+  pb::SpoolCheckpoint checkpoint;
+  checkpoint.set_room_id(take_id.room_id);
+  checkpoint.set_take_number(take_id.number);
+  checkpoint.set_upload_token(upload_token);
+  checkpoint.mutable_declaration()->set_instance_id(instance_id);
+  checkpoint.mutable_declaration()->set_version(1);
+  return checkpoint;
+}
+
 class UploadingSpool final : public Spool, public std::enable_shared_from_this<UploadingSpool> {
  public:
   UploadingSpool(Scheduler& scheduler, Random& random, UploadChannel& channel)
@@ -30,6 +41,7 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
         continue;
       }
       SpooledTake& take = *add_take(*recovered.checkpoint, std::move(log));
+      if (recovered.checkpoint->is_for_unknown_takes()) ended_runs_.push_back(entries_.back().take);
       if (options.find_recovery_observer) {
         take.set_observer(
             options.find_recovery_observer(recovered.checkpoint->declaration().instance_id()));
@@ -41,19 +53,21 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
 
   std::shared_ptr<SpooledTake> open_take(TakeId take_id, uint64_t instance_id,
                                          const std::string& upload_token) override {
-    pb::SpoolCheckpoint checkpoint;
-    checkpoint.set_room_id(take_id.room_id);
-    checkpoint.set_take_number(take_id.number);
-    checkpoint.set_upload_token(upload_token);
-    checkpoint.mutable_declaration()->set_instance_id(instance_id);
-    checkpoint.mutable_declaration()->set_version(1);
-    // An instance is in one room, and its id is random, so this is unique.
-    const uint64_t log_id = instance_id + take_id.number;
-    const auto take = add_take(
-        std::move(checkpoint),
-        space_ ? std::make_shared<TakeLog>(*space_, log_id, std::vector<LogFile>()) : nullptr);
-    take->write_checkpoint(scheduler_.get_wall_time());
-    return take;
+    return start_log(make_checkpoint(take_id, instance_id, upload_token));
+  }
+
+  std::shared_ptr<SpooledTake> open_unknown_takes(TakeId after, uint64_t instance_id,
+                                                  const std::string& upload_token) override {
+    // Only this join has freed the seats of earlier runs for certain.
+    for (const auto& ended : std::exchange(ended_runs_, {})) {
+      if (ended->get_id().room_id != after.room_id) continue;
+      pb::SpoolCheckpoint checkpoint = ended->get_checkpoint();
+      checkpoint.set_is_declared(false);
+      declare_without_frames(add_take(std::move(checkpoint), nullptr), ended->get_observer());
+    }
+    pb::SpoolCheckpoint checkpoint = make_checkpoint(after, instance_id, upload_token);
+    checkpoint.set_is_for_unknown_takes(true);
+    return start_log(std::move(checkpoint));
   }
 
   void release_take(SpooledTake& take) override {
@@ -71,7 +85,9 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     if (space_) status.storage_status = space_->status;
     for (const Entry& entry : entries_) {
       status.unsaved_count += entry.take->get_unsaved_count();
-      status.pending_take_count += entry.take->is_finished() ? 0 : 1;
+      const bool is_placeholder =
+          entry.take->get_checkpoint().is_for_unknown_takes() && !entry.take->is_closed();
+      status.pending_take_count += entry.take->is_finished() || is_placeholder ? 0 : 1;
     }
     return status;
   }
@@ -89,6 +105,41 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     entries_.push_back(
         {std::make_shared<SpooledTake>(totals_, std::move(checkpoint), std::move(log))});
     return entries_.back().take;
+  }
+
+  std::shared_ptr<SpooledTake> start_log(pb::SpoolCheckpoint checkpoint) {
+    // An instance is in one room, and its id is random, so this is unique.
+    const uint64_t log_id = checkpoint.declaration().instance_id() +
+                            (checkpoint.is_for_unknown_takes() ? 0 : checkpoint.take_number());
+    auto take = add_take(
+        std::move(checkpoint),
+        space_ ? std::make_shared<TakeLog>(*space_, log_id, std::vector<LogFile>()) : nullptr);
+    take->write_checkpoint(scheduler_.get_wall_time());
+    return take;
+  }
+
+  void declare_without_frames(const std::shared_ptr<SpooledTake>& take, FrameObserver* observer) {
+    take->set_observer(observer);
+    take->close_take();
+    release_take(*take);
+  }
+
+  void declare_unknown_takes(SpooledTake& run, const pb::UploadResponse& response) {
+    const uint64_t instance_id = run.get_checkpoint().declaration().instance_id();
+    for (const uint32_t take_number : response.undeclared_take_numbers()) {
+      const TakeId take_id{run.get_id().room_id, take_number};
+      // The run's own log can be ahead of `run` after a failed write, and a recheck can overlap.
+      const bool has_log = std::ranges::any_of(entries_, [&](const Entry& entry) {
+        const pb::SpoolCheckpoint& checkpoint = entry.take->get_checkpoint();
+        return !checkpoint.is_for_unknown_takes() && entry.take->get_id() == take_id &&
+               checkpoint.declaration().instance_id() == instance_id;
+      });
+      if (!has_log) {
+        declare_without_frames(open_take(take_id, instance_id, run.get_checkpoint().upload_token()),
+                               run.get_observer());
+      }
+      run.exclude_known_takes(take_number, scheduler_.get_wall_time());
+    }
   }
 
   void schedule_checkpoints() {
@@ -124,6 +175,7 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
       if (spool.expired()) co_return;
       const auto entry = std::ranges::find(entries_, take, &Entry::take);
       if (entry != entries_.end()) apply_response(*entry, request, response);
+      if (response && request.lists_undeclared_takes()) declare_unknown_takes(*take, *response);
     }
     is_uploading_ = false;
   }
@@ -163,6 +215,8 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
   FrameTotals totals_;
   /// In the order in which they were recovered or opened.
   std::vector<Entry> entries_;
+  /// The recovered entries for unknown takes, until the next join.
+  std::vector<std::shared_ptr<SpooledTake>> ended_runs_;
   size_t upload_frame_count_ = protocol::kMaxUploadFrames;
   Status upload_status_;
   bool is_checkpoint_scheduled_ = false;

@@ -44,6 +44,11 @@ class Spool {
   /// The result must not be used after the spool is destroyed.
   virtual std::shared_ptr<SpooledTake> open_take(TakeId take_id, uint64_t instance_id,
                                                  const std::string& upload_token) = 0;
+  /// A run that is killed or offline keeps its seat, and so owes an empty declaration for each take
+  /// that begins meanwhile. Returns an entry for the takes above `after.number`. Once that is
+  /// closed and released, or recovered, the spool asks the coordinators for them and declares them.
+  virtual std::shared_ptr<SpooledTake> open_unknown_takes(TakeId after, uint64_t instance_id,
+                                                          const std::string& upload_token) = 0;
   /// Calls SpooledTake::release_for_upload(), and starts uploading.
   virtual void release_take(SpooledTake& take) = 0;
   /// Passes everything to the storage now. Call it before an orderly exit.

@@ -75,8 +75,9 @@ void parse_records(uint64_t log_id, std::string_view content, RecoveredLog& log)
 std::optional<std::pair<uint64_t, uint32_t>> parse_file_name(std::string_view name) {
   if (name.size() <= kLogIdDigits) return std::nullopt;
   std::pair<uint64_t, uint32_t> key;
-  std::from_chars(name.data(), name.data() + kLogIdDigits, key.first, 16);
-  std::from_chars(name.data() + kLogIdDigits + 1, name.data() + name.size(), key.second, 16);
+  const char* const begin = &name.front();
+  std::from_chars(begin, begin + kLogIdDigits, key.first, 16);
+  std::from_chars(begin + kLogIdDigits + 1, begin + name.size(), key.second, 16);
   return format_file_name(key.first, key.second) == name ? std::optional(key) : std::nullopt;
 }
 

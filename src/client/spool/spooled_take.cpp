@@ -81,6 +81,17 @@ void SpooledTake::set_upload_token(const std::string& upload_token) {
   has_changed_ = true;
 }
 
+void SpooledTake::exclude_known_takes(uint32_t take_number, WallTime now) {
+  checkpoint_.set_take_number(std::max(checkpoint_.take_number(), take_number));
+  has_changed_ = true;
+  write_checkpoint(now);
+}
+
+void SpooledTake::exclude_all_takes() {
+  is_closed_ = has_changed_ = true;
+  checkpoint_.set_is_declared(true);
+}
+
 void SpooledTake::add_frame(Stamp stamp, ByteSpan payload) {
   // One range past the limit, so that the servers refuse the declaration as a whole.
   if (checkpoint_.declaration().ranges_size() <= protocol::kMaxDeclaredRanges)
@@ -117,7 +128,9 @@ void SpooledTake::release_for_upload() {
 pb::UploadRequest SpooledTake::make_upload(size_t max_frame_count) const {
   pb::UploadRequest request;
   request.set_take_number(checkpoint_.take_number());
-  if (frames_.empty()) *request.mutable_declaration() = checkpoint_.declaration();
+  request.set_lists_undeclared_takes(frames_.empty() && checkpoint_.is_for_unknown_takes());
+  if (frames_.empty() && !request.lists_undeclared_takes())
+    *request.mutable_declaration() = checkpoint_.declaration();
   Stamp run_end;
   for (const PendingFrame& frame : frames_) {
     if (frame.stamp >= released_end_ || max_frame_count-- == 0) break;
@@ -155,9 +168,12 @@ void SpooledTake::finish_upload(const pb::UploadRequest& request,
   }
   remove_settled_frames();
   if (request.has_declaration()) mark_declared();
+  if (request.lists_undeclared_takes() && response.undeclared_take_numbers().empty())
+    exclude_all_takes();
 }
 
 void SpooledTake::abandon_upload(const pb::UploadRequest& request, std::string_view cause) {
+  if (request.lists_undeclared_takes()) return exclude_all_takes();
   if (request.has_declaration()) {
     log_warning("the declaration for take {} was refused: {}", format_take_id(get_id()), cause);
     checkpoint_.set_is_declared(true);

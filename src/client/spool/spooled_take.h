@@ -29,6 +29,13 @@ class SpooledTake {
   void set_observer(FrameObserver* observer) { observer_ = observer; }
   void set_upload_token(const std::string& upload_token);
 
+  [[nodiscard]] FrameObserver* get_observer() const { return observer_; }
+
+  /// These two are for the entry of Spool::open_unknown_takes(). The run knows every take up to
+  /// `take_number`; the run has ended, and knows every take.
+  void exclude_known_takes(uint32_t take_number, WallTime now);
+  void exclude_all_takes();
+
   /// Requires !is_closed(), and a stamp above all earlier ones.
   void add_frame(Stamp stamp, ByteSpan payload);
   /// Makes the declaration final.

@@ -48,6 +48,7 @@ void TakeLog::append_records(const std::deque<PendingFrame>& frames,
     append.pending_stamp = {checkpoint->pending_segment(), checkpoint->pending_frame_index()};
     needs_new_file_ = file.byte_count + bytes.size() >= kFullFileBytes;
   }
+  if (bytes.empty()) return;
 
   append.byte_count = bytes.size();
   file.byte_count += bytes.size();

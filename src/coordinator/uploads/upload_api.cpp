@@ -10,6 +10,8 @@ namespace {
 // Per coordinator, room and user. The rate is 100 times that at which frames are captured.
 constexpr int kUploadsPerSecond = 10;
 constexpr int kMaxActiveUploads = 4;
+/// Each costs a read of its take.
+constexpr int kMaxListedTakes = 4;
 
 Future<Result<pb::UploadRequest>> read_upload(http::Request request) {
   if (http::get_header(request.headers, "content-type") != protocol::kUploadContentType) {
@@ -24,6 +26,15 @@ Future<Result<pb::UploadRequest>> read_upload(http::Request request) {
     body += *part;
   }
   co_return protocol::parse_upload(as_byte_span(body));
+}
+
+bool owes_declaration(const pb::TakeDescription& take, const pb::UploadClaims& claims) {
+  return std::ranges::any_of(take.participants(), [&](const pb::Participant& participant) {
+    return participant.user_id() == claims.user_id() &&
+           std::ranges::any_of(participant.declarations(), [&](const auto& declaration) {
+             return declaration.instance_id() == claims.instance_id() && declaration.version() == 0;
+           });
+  });
 }
 
 Error make_deleted_take_error(TakeId take_id) {
@@ -67,6 +78,8 @@ ApiReply UploadApi::receive_upload(ApiRequest request) {
   auto pending_upload = read_upload(std::move(request.http));
   const Result<pb::UploadRequest> upload = co_await pending_upload;
   if (!upload) co_return upload.error();
+  if (upload->lists_undeclared_takes())
+    co_return co_await list_undeclared_takes(*request.upload_claims, upload->take_number());
   const TakeId take_id{request.upload_claims->room_id(), upload->take_number()};
   const Result<api::Take> take = co_await read_take(take_id);
   if (!take) co_return take.error();
@@ -79,6 +92,28 @@ ApiReply UploadApi::receive_upload(ApiRequest request) {
     if (!status) co_return status.error();
   }
   co_return api::make_json_response(plan->response);
+}
+
+ApiReply UploadApi::list_undeclared_takes(pb::UploadClaims claims, uint32_t after_number) {
+  pb::UploadResponse response;
+  for (std::string page_token;;) {
+    const Result<api::TakePage> page = co_await take_reader_.list_room_takes(
+        claims.room_id(), page_token, store::kMaxTakesPerPage);
+    if (!page) co_return page.error();
+    for (const api::TakeSummary& summary : page->takes()) {
+      const TakeId take_id = *parse_take_id(summary.take_id());
+      if (take_id.number <= after_number) continue;
+      const Result<api::Take> take = co_await take_reader_.get_take(take_id);
+      if (!take) co_return take.error();
+      // The first take that the instance does not owe began after it had lost its seat.
+      const bool is_owed = owes_declaration(take->description(), claims);
+      if (is_owed) response.add_undeclared_take_numbers(take_id.number);
+      if (!is_owed || response.undeclared_take_numbers_size() == kMaxListedTakes)
+        co_return api::make_json_response(response);
+    }
+    if (!page->has_next_page_token()) co_return api::make_json_response(response);
+    page_token = page->next_page_token();
+  }
 }
 
 Future<Result<api::Take>> UploadApi::read_take(TakeId take_id) {

@@ -18,6 +18,7 @@ class UploadApi {
  private:
   ApiReply admit_upload(ApiRequest request);
   ApiReply receive_upload(ApiRequest request);
+  ApiReply list_undeclared_takes(pb::UploadClaims claims, uint32_t after_number);
   /// Fails with kPermissionDenied if the take is deleted, so that a client can tell it from a take
   /// that may still turn up.
   Future<Result<api::Take>> read_take(TakeId take_id);
