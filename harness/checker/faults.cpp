@@ -5,6 +5,9 @@
 namespace cuckoo::checker {
 namespace {
 
+/// A restarted store waits out the 5 s in which an append can be acknowledged, and then polls.
+constexpr Duration kStoreComparisonTime = 6s;
+
 bool damages_disk(const history::FaultRecord& fault) {
   constexpr std::array kDamagingActions{"wipe", "restore_old_disk", "flip_bits", "truncate_file"};
   return std::ranges::count(kDamagingActions, fault.action) > 0;
@@ -40,7 +43,7 @@ std::vector<Period> find_store_quorum_losses(const history::RunHistory& run) {
                            std::min(first.interval.end, second.interval.end));
       if (overlap.start <= overlap.end) losses.push_back(overlap);
       if (damages_disk(first) && second.interval.end != history::kNever &&
-          Period(first.interval).widen_by(0s, kNodeRecoveryTime).overlaps(second.interval)) {
+          Period(first.interval).widen_by(0s, kStoreComparisonTime).overlaps(second.interval)) {
         losses.emplace_back(overlap.start, second.interval.end);
       }
     }

@@ -310,7 +310,7 @@ TEST_F(MutatedHistory, TakeMayWaitOnlyForAStoreThatADamagedOneCouldNotCompareWit
   };
   EXPECT_FALSE(is_late("wipe", 6s, 90s));
   EXPECT_TRUE(is_late("wipe", 6s, 60s));
-  EXPECT_TRUE(is_late("wipe", 8s, 90s));
+  EXPECT_TRUE(is_late("wipe", 9s, 90s));
   EXPECT_TRUE(is_late("wipe", 6s, history::kNever));
   EXPECT_TRUE(is_late("kill", 6s, 90s));
 }
