@@ -57,6 +57,26 @@ class Revision : public testing::Test {
     return status;
   }
 
+  /// Gives store 0 alone a chunk with one frame of member 1.
+  BlobKey append_to_first_store(uint32_t frame_index) {
+    const FrameId frame{take_id_, 1, take_id_.number, frame_index};
+    const BlobKey key{frame.segment, frame_index / kBlockFrames, 7};
+    std::string blob = start_blob();
+    append_chunk_frame(blob, {frame.member_id, frame_index, make_payload(frame)});
+    pb::AppendRequest request;
+    *request.add_chunks() = finish_chunk(blob, take_id_, key);
+    request.add_group_epochs(get_group(*cluster_.get_map(), take_id_.room_id).epoch());
+    EXPECT_TRUE(cluster_.wait_for(cluster_.call_store<pb::AppendResponse>(0, request, 1s)));
+    return key;
+  }
+
+  /// If store 0 returns after this, it hands its takes off and deletes them.
+  void replace_first_store() {
+    cluster_.kill_store(0);
+    cluster_.add_store("");
+    cluster_.run_for(10min);
+  }
+
   pb::Manifest get_manifest(uint32_t revision = kNewestRevision) {
     return *cluster_.wait_for(client_.get_manifest(take_id_, revision));
   }
@@ -152,16 +172,30 @@ TEST_F(Revision, AdditionToAnUnknownTakeRecoversItUntilAMixerDescribesIt) {
 
 TEST_F(Revision, ChunkThatOnlyAReturningReplicaHasIsAdded) {
   record_and_seal(20);
-  const FrameId frame{take_id_, 1, take_id_.number, 50};
-  std::string blob = start_blob();
-  append_chunk_frame(blob, {frame.member_id, frame.frame_index, make_payload(frame)});
-  pb::AppendRequest request;
-  *request.add_chunks() = finish_chunk(blob, take_id_, {frame.segment, 0, 7});
-  request.add_group_epochs(get_group(*cluster_.get_map(), take_id_.room_id).epoch());
-  ASSERT_TRUE(cluster_.wait_for(cluster_.call_store<pb::AppendResponse>(0, request, 1s)));
-  cluster_.kill_store(0);
-  cluster_.add_store("");  // Replaces store 0, which must then hand the chunk off.
-  cluster_.run_for(10min);
+  append_to_first_store(50);
+  replace_first_store();
+  ASSERT_EQ(get_manifest().revision(), 1);
+
+  cluster_.start_store(0);
+  EXPECT_EQ(get_manifest_after_revision().revision(), 2);
+  EXPECT_EQ(count_frames(1, 2), 21);
+}
+
+TEST_F(Revision, ChunkOfALosingManifestOnAReturningReplicaIsAdded) {
+  const SealedTake loser{.chunk_keys = {append_to_first_store(50)}};
+  const uint64_t epoch = get_group(*cluster_.get_map(), take_id_.room_id).epoch();
+  auto proposal = make_take_message<pb::ProposeRequest>(take_id_);
+  proposal.set_group_epoch(epoch);
+  proposal.set_manifest_id(1);
+  proposal.set_manifest_blob(encode_manifest_blob(loser, take_id_, 1));
+  ASSERT_TRUE(cluster_.wait_for(cluster_.call_store<pb::Empty>(0, proposal, 1s)));
+  pb::MergeStateRequest commit;
+  commit.set_group_epoch(epoch);
+  *commit.mutable_state() = make_take_message<pb::TakeState>(take_id_);
+  commit.mutable_state()->set_manifest_id(1);
+  ASSERT_TRUE(cluster_.wait_for(cluster_.call_store<pb::Empty>(0, commit, 1s)));
+  replace_first_store();
+  record_and_seal(20);
   ASSERT_EQ(get_manifest().revision(), 1);
 
   cluster_.start_store(0);

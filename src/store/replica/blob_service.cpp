@@ -89,7 +89,8 @@ Future<Result<pb::TakeStateResponse>> BlobService::list_take_blobs(pb::ListBlobs
   response.set_incarnation(replica_.get_incarnation());
   const auto list_keys = [&](DiskReader& reader) {
     *response.mutable_state() = read_state(reader, take_id);
-    *response.mutable_blobs() = encode_blob_runs(list_unreferenced_blobs(reader, response.state()));
+    *response.mutable_blobs() = encode_blob_runs(
+        list_unreferenced_blobs(reader, merge_states(response.state(), request.caller_state())));
   };
   const Status status = co_await replica_.run_read(list_keys);
   co_return make_response(status, std::move(response));

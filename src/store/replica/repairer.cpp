@@ -139,7 +139,12 @@ Future<Status> Repairer::run_exclusively(TakeId take_id, std::function<Future<St
 }
 
 Future<Status> Repairer::pull_take(TakeId take_id, std::string address) {
-  const auto request = make_take_message<pb::ListBlobsRequest>(take_id);
+  auto request = make_take_message<pb::ListBlobsRequest>(take_id);
+  const auto read_own_state = [&](DiskReader& reader) {
+    *request.mutable_caller_state() = read_state(reader, take_id);
+  };
+  const Status read_status = co_await replica_.run_read(read_own_state);
+  if (!read_status) co_return read_status;
   const auto listing = co_await replica_.environment.transport.call<pb::TakeStateResponse>(
       address, request, kStoreCallTimeout);
   if (!listing) co_return listing.error();
