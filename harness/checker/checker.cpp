@@ -87,6 +87,7 @@ void summarize_room(const history::RoomHistory& records, const history::RunHisto
   check_commands(room);
   check_rejections(room);
   check_takes(room);
+  check_revisions(room);
   const Quality quality = check_playout_quality(room);
   merge_quality(room.group.quality, quality);
   summary.rooms.push_back({records.room_index, records.room_id, records.group_name,

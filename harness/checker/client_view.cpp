@@ -37,6 +37,11 @@ ClientView::ClientView(const history::ClientHistory& client, const history::RunH
   extend_range(client.mixes);
   extend_range(client.playouts);
   if (first_tick > last_tick) return;
+  if (is_disconnected({presence.end, presence.end}) && clock.has_samples()) {
+    // An app that ends while it is suspended has no records of its last ticks.
+    const Duration unrecorded_time = presence.end - clock.get_true_time(get_tick_end(last_tick));
+    last_tick += std::max<int64_t>(0, unrecorded_time / kFrameDuration);
+  }
   ticks_.resize(std::min(last_tick - first_tick, kMaxTickCount) + 1);
 
   for (const history::CaptureRecord& capture : client.captures) {

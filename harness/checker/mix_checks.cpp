@@ -129,6 +129,19 @@ const MixRecord* find_room_mix(const RoomView& room, Tick tick) {
   return nullptr;
 }
 
+/// Whether the member lost its seat in an outage, and has not yet been seated again at `time`.
+bool is_rejoining(const ClientView& client, Duration time) {
+  constexpr Duration kMaxRejoinTime = 3s;
+  const std::vector<history::JoinRecord>& joins = client.records.joins;
+  return std::ranges::adjacent_find(joins, [&](const auto& previous, const auto& join) {
+           return join.join_sequence != previous.join_sequence &&
+                  Period(join.time - kMaxRejoinTime, join.time + kSessionSetupTime)
+                      .contains(time) &&
+                  client.has_event(history::ClientEventKind::kOutage,
+                                   {join.time - kMaxRejoinTime, join.time});
+         }) != joins.end();
+}
+
 bool is_mix_expected(const ClientView& client, Duration due_time) {
   const bool has_started =
       due_time > client.presence.start + kSessionSetupTime ||
@@ -136,7 +149,8 @@ bool is_mix_expected(const ClientView& client, Duration due_time) {
   // A frame that was sent just before the client ended may not have been recorded.
   return has_started &&
          due_time + client.records.description.round_trip + 100ms < client.presence.end &&
-         !client.is_disconnected({due_time - kSessionSetupTime, due_time + kFrameDuration});
+         !client.is_disconnected({due_time - kSessionSetupTime, due_time + kFrameDuration}) &&
+         !is_rejoining(client, due_time);
 }
 
 void describe_untimely_mix(RoomView& room, const ClientView& client, Tick tick, Duration due_time) {

@@ -38,6 +38,22 @@ class MutatedHistory : public testing::Test {
     return *std::ranges::find(get_room().commands, kind, &history::CommandRecord::kind);
   }
 
+  /// Removes the singer's last frames from its acknowledgements and from the take, and ends the
+  /// singer when the last of them was captured.
+  void lose_last_frames(size_t frame_count) {
+    ClientHistory& singer = get_singer();
+    const Stamp last_stamp = singer.saves.back().stamp;
+    singer.end_time =
+        std::ranges::find(singer.captures, last_stamp, &history::CaptureRecord::stamp)->time;
+    singer.saves.resize(singer.saves.size() - frame_count);
+    std::erase_if(get_take().content.frames, [&](const history::TakeFrameRecord& frame) {
+      return frame.member_id == singer.joins.front().member_id &&
+             frame.stamp > singer.saves.back().stamp;
+    });
+    get_take().content.holes.push_back(
+        {singer.joins.front().member_id, last_stamp.segment, 0, UINT32_MAX});
+  }
+
   /// Adds a fault on the first room's primary.
   history::FaultRecord& add_mixer_fault(std::string action, history::Interval interval) {
     return edited.run.faults.emplace_back(history::FaultRecord{
@@ -313,6 +329,77 @@ TEST_F(MutatedHistory, TakeMayWaitOnlyForAStoreThatADamagedOneCouldNotCompareWit
   EXPECT_TRUE(is_late("wipe", 9s, 90s));
   EXPECT_TRUE(is_late("wipe", 6s, history::kNever));
   EXPECT_TRUE(is_late("kill", 6s, 90s));
+}
+
+class RevisedTake : public MutatedHistory {
+ protected:
+  /// Makes the singer's last frame arrive after an outage, at 20 s, and in revision 2.
+  history::TakeContent& revise_take() {
+    ClientHistory& singer = get_singer();
+    singer.client_events.push_back({history::ClientEventKind::kOutage, {edited.run.duration, 20s}});
+    singer.saves.back().time = 20s;
+    history::TakeHistory& take = get_take();
+    history::TakeContent& first = take.older_revisions.emplace_back(take.content);
+    std::erase_if(first.frames, [&](const history::TakeFrameRecord& frame) {
+      return frame.member_id == singer.joins.front().member_id &&
+             frame.stamp == singer.saves.back().stamp;
+    });
+    take.content.revision = 2;
+    take.newest_revisions = {{{49s, 49s}, 1}, {{52s, 52s}, 2}};
+    return first;
+  }
+};
+
+TEST_F(RevisedTake, FailsExactlyOnce) {
+  revise_take();
+  EXPECT_TRUE(has_passed(evaluate_and_restore()));
+
+  revise_take();
+  get_take().newest_revisions.front().request = {51s, 51s};
+  EXPECT_TRUE(is_caught(Check::kExactlyOnce, "in no revision 30 s after"));
+
+  revise_take();
+  get_take().newest_revisions = {{{21s, 21s}, 2}, {{22s, 22s}, 1}};
+  EXPECT_TRUE(is_caught(Check::kExactlyOnce, "went back from revision 2 to 1"));
+
+  revise_take().frames.pop_front();
+  EXPECT_TRUE(is_caught(Check::kExactlyOnce, "acknowledged before the seal of revision 1"));
+
+  revise_take().frames.back().stamp.frame_index += 1000;
+  EXPECT_TRUE(is_caught(Check::kExactlyOnce, "changed in revision 2"));
+
+  history::TakeContent second_read = revise_take();
+  second_read.holes.emplace_back();
+  get_take().older_revisions.push_back(second_read);
+  EXPECT_TRUE(is_caught(Check::kExactlyOnce, "two reads of revision 1"));
+}
+
+TEST_F(RevisedTake, FailsAllSavedIfSealedWithoutAConnectedMembersTail) {
+  revise_take();
+  get_singer().client_events.clear();
+  EXPECT_TRUE(is_caught(Check::kAllSaved, "was connected"));
+}
+
+TEST_F(MutatedHistory, FailsAllSavedOnAWrongIsComplete) {
+  get_take().content.complete_members.clear();
+  EXPECT_TRUE(is_caught(Check::kAllSaved, "is_complete is false"));
+
+  get_singer().declarations.clear();
+  EXPECT_TRUE(is_caught(Check::kAllSaved, "never declared"));
+
+  get_singer().end_reason = history::EndReason::kCrashed;
+  lose_last_frames(60);
+  EXPECT_TRUE(is_caught(Check::kAllSaved, "is_complete is true"));
+}
+
+TEST_F(MutatedHistory, LetsARelaunchedAppLoseOnlyItsLastSecond) {
+  for (const size_t frame_count : {45, 55}) {
+    ClientHistory& singer = get_singer();
+    singer.end_reason = history::EndReason::kCrashed;
+    lose_last_frames(frame_count);
+    singer.relaunch_time = 20s;
+    EXPECT_EQ(is_caught(Check::kAllSaved, "never acknowledged"), frame_count > 50);
+  }
 }
 
 TEST_F(MutatedHistory, FailsTheMixAndAdmissionChecks) {

@@ -21,5 +21,7 @@ void check_commands(RoomView& room);
 void check_rejections(RoomView& room);
 /// `saved_durable`, `exactly_once` and `all_saved`.
 void check_takes(RoomView& room);
+/// `exactly_once`, as far as it compares the revisions of a take.
+void check_revisions(RoomView& room);
 
 }  // namespace cuckoo::checker

@@ -7,12 +7,16 @@ namespace cuckoo::checker {
 namespace {
 
 constexpr Duration kMaxFinishLatency = 30s;
+constexpr Duration kMaxRevisionLatency = 30s;
+constexpr Duration kMaxLossAtKill = 1s;
 
 /// What became of one captured frame of a take.
 struct FrameOutcome {
   const history::CaptureRecord* capture = nullptr;
   Timestamp save_time = history::kNever;
   bool is_read = false;
+  /// The lowest revision in which it was read.
+  uint32_t first_revision = UINT32_MAX;
 
   [[nodiscard]] Stamp get_stamp() const { return capture->stamp; }
 };
@@ -21,6 +25,7 @@ struct FrameOutcome {
 struct Stem {
   const ClientView* client = nullptr;
   std::vector<FrameOutcome> frames;
+  bool can_upload = false;
   size_t next_index = 0;
 
   FrameOutcome* find_frame(Stamp stamp) {
@@ -37,6 +42,11 @@ struct Stem {
     return std::ranges::count(client->records.joins, member_id, &history::JoinRecord::member_id) >
            0;
   }
+
+  [[nodiscard]] bool is_complete_in(const history::TakeContent& content) const {
+    return std::ranges::any_of(content.complete_members,
+                               [&](MemberId id) { return has_member_id(id); });
+  }
 };
 
 struct TakeState {
@@ -45,6 +55,8 @@ struct TakeState {
   Duration last_save_time{};
   /// Faults that lasted to the end of the run may have kept it from being saved or sealed.
   bool is_blocked = false;
+  /// By revision that was read: when its last frame was captured, which precedes its seal.
+  std::map<uint32_t, Duration> last_capture_times;
 
   [[nodiscard]] bool is_read() const { return records != nullptr && !records->read_hashes.empty(); }
 };
@@ -61,12 +73,40 @@ bool has_backlog(const ClientView& client, Period period) {
          });
 }
 
+/// Whether the client was killed, offline or behind after an outage at some time in `period`.
+bool is_away(const ClientView& client, Period period) {
+  return has_backlog(client, period) ||
+         (client.records.end_reason == history::EndReason::kCrashed &&
+          client.records.end_time <= period.end);
+}
+
+bool has_declared(const ClientView& client, uint32_t take_number) {
+  return std::ranges::count(client.records.declarations, take_number,
+                            &history::DeclarationRecord::take_number) > 0;
+}
+
+/// Whether the app was killed within a second of `capture`, which it may then lose.
+bool is_lost_to_kill(const ClientView& client, const history::CaptureRecord& capture) {
+  return client.records.end_reason == history::EndReason::kCrashed &&
+         capture.time + kMaxLossAtKill > client.records.end_time;
+}
+
+/// What the history shows about one member's stem in one take.
+struct Completeness {
+  const Stem* stem = nullptr;  ///< Of a run that sang in the take.
+  bool is_proven = true;
+  bool is_possible = true;
+};
+
 class TakeChecker {
  public:
   explicit TakeChecker(RoomView& room)
       : room_(room),
-        quorum_losses_(find_store_quorum_losses(room.run)),
-        last_store_loss_(find_last_store_loss(room.run)) {}
+        outages_(find_store_quorum_losses(room.run)),
+        last_store_loss_(find_last_store_loss(room.run)) {
+    outages_.insert(outages_.end(), room.run.leaderless_intervals.begin(),
+                    room.run.leaderless_intervals.end());
+  }
 
   void check_room() {
     for (const history::TakeHistory& take : room_.records.takes)
@@ -75,7 +115,7 @@ class TakeChecker {
       if (segment.first_stamp.is_recorded()) takes_.try_emplace(segment.first_stamp.take_number);
     }
     for (const ClientView& client : room_.clients) {
-      Stem& stem = stems_.emplace_back(Stem{&client});
+      Stem& stem = stems_.emplace_back(Stem{.client = &client, .can_upload = can_upload(client)});
       collect_captures(stem);
       collect_saves(stem);
     }
@@ -83,11 +123,15 @@ class TakeChecker {
       take.end_time = find_end_time(number);
       check_finish_time(number, take);
       if (take.records != nullptr) check_reads(*take.records, take.is_blocked);
+      if (take.is_read()) index_revisions(take);
     }
     for (Stem& stem : stems_) {
       for (const FrameOutcome& frame : stem.frames) check_frame(stem, frame);
       check_holes(stem);
       check_uploads_after_saving(stem);
+    }
+    for (const auto& [number, take] : takes_) {
+      if (take.is_read()) check_completeness(take);
     }
   }
 
@@ -124,12 +168,14 @@ class TakeChecker {
       }
       frame->save_time = save.time;
       Duration& last_save_time = takes_[save.stamp.take_number].last_save_time;
-      last_save_time = std::max<Duration>(last_save_time, save.time);
       const Period period(frame->capture->time, save.time);
+      // A take does not wait for a member who is away.
+      if (!is_away(*stem.client, period))
+        last_save_time = std::max<Duration>(last_save_time, save.time);
       const Timestamp latency = history::to_timestamp(period.end - period.start);
       ++room_.group.frames_saved;
       room_.group.save_latency.add_value(latency);
-      if (period.start + 1s < first_fault_time && !has_backlog(*stem.client, period) &&
+      if (period.start + 1s < first_fault_time && !is_away(*stem.client, period) &&
           !stem.client->has_event(history::ClientEventKind::kLinkChange, period)) {
         room_.summary.fault_free_save_latency.add_value(latency);
       }
@@ -159,13 +205,9 @@ class TakeChecker {
   void check_finish_time(uint32_t number, TakeState& take) {
     const Duration finish_time =
         take.records != nullptr ? take.records->finish_time : history::kNever;
-    Duration ready_time = std::max(take.end_time, take.last_save_time);
-    const auto wait_for_end = [&](Period outage) {
-      if (outage.start < finish_time) ready_time = std::max(ready_time, outage.end);
-      take.is_blocked = take.is_blocked || outage.end == history::kNever;
-    };
-    std::ranges::for_each(quorum_losses_, wait_for_end);
-    std::ranges::for_each(room_.run.leaderless_intervals, wait_for_end);
+    const Duration ready_time =
+        find_outage_end(std::max(take.end_time, take.last_save_time), finish_time);
+    take.is_blocked = std::ranges::count(outages_, Duration(history::kNever), &Period::end) > 0;
     room_.add_cases(Check::kAllSaved);
     if (finish_time != history::kNever) {
       ++room_.group.takes_finished;
@@ -212,13 +254,69 @@ class TakeChecker {
     return nullptr;
   }
 
-  [[nodiscard]] static bool must_be_saved(const ClientView& client, const TakeState& take) {
-    const bool is_unreachable =
-        std::ranges::any_of(client.records.client_events, [&](const auto& event) {
-          return event.kind == history::ClientEventKind::kOutage &&
-                 Period(event.interval).contains(take.end_time + protocol::kSealGracePeriod);
-        });
-    return client.records.end_reason != history::EndReason::kCrashed && !is_unreachable;
+  void index_revisions(TakeState& take) {
+    const auto index_revision = [&](const history::TakeContent& content) {
+      Duration& last_capture_time = take.last_capture_times[content.revision];
+      for (const history::TakeFrameRecord& read : content.frames) {
+        FrameOutcome* frame = find_captured_frame(read);
+        if (frame == nullptr) continue;
+        frame->first_revision = std::min(frame->first_revision, content.revision);
+        last_capture_time = std::max<Duration>(last_capture_time, frame->capture->time);
+      }
+    };
+    std::ranges::for_each(take.records->older_revisions, index_revision);
+    index_revision(take.records->content);
+  }
+
+  /// Judges a frame that some revision lacks.
+  void check_late_frame(const ClientView& client, const FrameOutcome& frame,
+                        const TakeState& take) {
+    const history::CaptureRecord& capture = *frame.capture;
+    const auto successor = take.last_capture_times.find(frame.first_revision);
+    if (successor == take.last_capture_times.begin()) return;
+    const auto& [revision, last_capture_time] = *std::prev(successor);
+    if (frame.save_time < last_capture_time) {
+      room_.add_violation(Check::kExactlyOnce, capture.time, &client,
+                          "{} was acknowledged before the seal of revision {}, which lacks it",
+                          format_stamp(capture.stamp), revision);
+    }
+    if (!is_away(client, {capture.time, take.records->finish_time})) {
+      room_.add_violation(Check::kAllSaved, capture.time, &client,
+                          "was connected, but the take was sealed without {}",
+                          format_stamp(capture.stamp));
+    }
+    for (const history::RevisionRecord& answer : take.records->newest_revisions) {
+      if (answer.revision >= frame.first_revision ||
+          answer.request.start <=
+              find_outage_end(frame.save_time, answer.request.start) + kMaxRevisionLatency)
+        continue;
+      return room_.add_violation(Check::kExactlyOnce, answer.request.start, &client,
+                                 "{} was in no revision 30 s after its acknowledgement",
+                                 format_stamp(capture.stamp));
+    }
+  }
+
+  /// Returns `time`, or the later end of a loss of a store or etcd quorum that began before
+  /// `limit`.
+  [[nodiscard]] Duration find_outage_end(Duration time, Duration limit) const {
+    for (const Period outage : outages_) {
+      if (outage.start < limit) time = std::max(time, outage.end);
+    }
+    return time;
+  }
+
+  /// Whether the client, or a later run of its app with its spool, stays alive and reachable.
+  [[nodiscard]] bool can_upload(const ClientView& client) const {
+    const history::ClientHistory& first_run = client.records;
+    return std::ranges::none_of(room_.clients, [&](const ClientView& run) {
+      const bool is_gone = (run.records.end_reason == history::EndReason::kCrashed &&
+                            run.records.relaunch_time == history::kNever) ||
+                           (run.records.end_reason != history::EndReason::kCrashed &&
+                            run.has_event(history::ClientEventKind::kOutage,
+                                          {history::kNever - 1ms, history::kNever}));
+      return is_gone && run.records.description.name == first_run.description.name &&
+             run.records.start_time >= first_run.start_time;
+    });
   }
 
   void check_frame(const Stem& stem, const FrameOutcome& frame) {
@@ -242,7 +340,8 @@ class TakeChecker {
         }
       }
     }
-    if (!must_be_saved(*stem.client, take)) return;
+    if (frame.is_read && frame.first_revision > 1) check_late_frame(*stem.client, frame, take);
+    if (!stem.can_upload || is_lost_to_kill(*stem.client, capture)) return;
     room_.add_cases(Check::kAllSaved);
     if (!is_saved) {
       room_.add_violation(Check::kAllSaved, capture.time, stem.client,
@@ -270,8 +369,7 @@ class TakeChecker {
         return stem.has_member_id(hole.member_id) && hole.segment == stamp.segment &&
                stamp.frame_index - hole.first_frame_index < hole.frame_count;
       });
-      const bool is_incomplete = std::ranges::any_of(
-          content.incomplete_members, [&](MemberId id) { return stem.has_member_id(id); });
+      const bool is_incomplete = !stem.is_complete_in(content);
       // A member who was told late sings past the end of the segment, where the song has no holes.
       const history::SegmentRecord* segment = room_.find_segment_at(frame.capture->tick);
       const bool is_hole = first < stamp && stamp < last &&
@@ -282,6 +380,53 @@ class TakeChecker {
                             format_stamp(stamp));
       }
     }
+  }
+
+  /// `is_complete` holds exactly if every run of the member's app has declared, and the stem has
+  /// all that they captured.
+  void check_completeness(const TakeState& take) {
+    std::map<std::string, Completeness> members;
+    for (const Stem& stem : stems_) {
+      add_run(members[stem.client->records.description.name], stem, take);
+    }
+    for (const auto& [name, member] : members) {
+      if (member.stem == nullptr) continue;
+      room_.add_cases(Check::kAllSaved);
+      const bool is_complete = member.stem->is_complete_in(take.records->content);
+      if (is_complete ? member.is_possible : !member.is_proven) continue;
+      room_.add_violation(Check::kAllSaved, take.end_time, member.stem->client,
+                          "is_complete is {} in take {}, but its stem is {}declared and whole",
+                          is_complete, take.records->number, is_complete ? "not " : "");
+    }
+  }
+
+  /// Adds what one run of a member's app shows about `take`.
+  void add_run(Completeness& member, const Stem& stem, const TakeState& take) {
+    const ClientView& client = *stem.client;
+    const uint32_t number = take.records->number;
+    bool must_declare = false;
+    for (const FrameOutcome& frame : stem.frames) {
+      if (frame.get_stamp().take_number != number) continue;
+      member.stem = &stem;
+      const bool may_be_lost = is_lost_to_kill(client, *frame.capture);
+      must_declare |= !may_be_lost;
+      member.is_proven &= frame.is_read;
+      member.is_possible &= frame.is_read || may_be_lost;
+    }
+    if (has_declared(client, number)) return;
+    if (member.stem == &stem || !stem.can_upload ||
+        (member.stem != nullptr && client.records.start_time < take.end_time))
+      member.is_proven = false;
+    if (!must_declare) return;
+    if (stem.can_upload && !take.is_blocked) {
+      room_.add_violation(Check::kAllSaved, take.end_time, &client, "never declared take {}",
+                          number);
+    }
+    // A run that was killed during the take cannot have sent a declaration.
+    member.is_possible &= client.records.relaunch_time != history::kNever ||
+                          client.records.end_reason != history::EndReason::kCrashed ||
+                          stem.frames.back().get_stamp().take_number != number ||
+                          stem.frames.back().capture != &client.records.captures.back();
   }
 
   /// An upload after the acknowledgement could hide the loss of the acknowledged copy.
@@ -300,7 +445,8 @@ class TakeChecker {
   }
 
   RoomView& room_;
-  std::vector<Period> quorum_losses_;
+  /// Without a quorum of stores or of etcd.
+  std::vector<Period> outages_;
   Duration last_store_loss_;
   std::vector<Stem> stems_;
   std::map<uint32_t, TakeState> takes_;

@@ -98,8 +98,23 @@ void record_take_finished(RoomHistory& room, uint32_t take_number, Duration now)
 void record_take_read(RoomHistory& room, uint32_t take_number, Result<TakeContent> content) {
   TakeHistory& take = find_or_add_take(room, take_number);
   if (!content) return take.read_errors.push_back(content.error().message);
-  take.read_hashes.push_back(hash_payload(as_byte_span(encode_value(*content))));
-  if (take.read_hashes.size() == 1) take.content = std::move(*content);
+  if (content->revision > take.content.revision && !take.read_hashes.empty()) {
+    take.older_revisions.push_back(std::exchange(take.content, {}));
+    take.read_hashes.clear();
+  }
+  const uint32_t hash = hash_payload(as_byte_span(encode_value(*content)));
+  if (content->revision >= take.content.revision) take.read_hashes.push_back(hash);
+  if (content->revision >= take.content.revision && take.read_hashes.size() == 1) {
+    take.content = std::move(*content);
+  } else if (hash != take.read_hashes.front()) {
+    take.older_revisions.push_back(std::move(*content));
+  }
+}
+
+void record_newest_revision(RoomHistory& room, uint32_t take_number, Duration send_time,
+                            Duration now, uint32_t revision) {
+  find_or_add_take(room, take_number)
+      .newest_revisions.push_back({{to_timestamp(send_time), to_timestamp(now)}, revision});
 }
 
 ClientRecorder::ClientRecorder(RoomHistory& room, ClientDescription description, Duration now)

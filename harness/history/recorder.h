@@ -27,8 +27,11 @@ void record_command_outcome(RoomHistory& room, size_t command_index, Duration no
 
 /// Only the earliest time counts. A member's COMMAND_FINISH_TAKE event is recorded as this too.
 void record_take_finished(RoomHistory& room, uint32_t take_number, Duration now);
-/// Call once per read. Reads after the first are kept as hashes.
+/// Call once per read. Repeated reads of the highest revision are kept as hashes.
 void record_take_read(RoomHistory& room, uint32_t take_number, Result<TakeContent> content);
+/// Call for each answer to a read that named no revision.
+void record_newest_revision(RoomHistory& room, uint32_t take_number, Duration send_time,
+                            Duration now, uint32_t revision);
 
 /// Records one run of one member's app. `room` must outlive it and must not move.
 class ClientRecorder {

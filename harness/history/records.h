@@ -266,21 +266,32 @@ struct HoleRecord {
   CUCKOO_FIELDS(member_id, segment, first_frame_index, frame_count)
 };
 
-/// One complete read of a finished take.
+/// One complete read of one revision of a take.
 struct TakeContent {
   Table<TakeFrameRecord> frames;  ///< In the order read.
   std::vector<HoleRecord> holes;
-  std::vector<MemberId> incomplete_members;  ///< Participants without is_complete.
-  CUCKOO_FIELDS(frames, holes, incomplete_members)
+  std::vector<MemberId> complete_members;  ///< Participants with is_complete.
+  uint32_t revision = 0;
+  CUCKOO_FIELDS(frames, holes, complete_members, revision)
+};
+
+/// The answer to a read that named no revision.
+struct RevisionRecord {
+  Interval request;
+  uint32_t revision = 0;
+  CUCKOO_FIELDS(request, revision)
 };
 
 struct TakeHistory {
   uint32_t number = 0;
-  Timestamp finish_time = kNever;  ///< When it was first seen finished.
-  TakeContent content;             ///< Of the first read.
-  std::vector<uint32_t> read_hashes;
+  Timestamp finish_time = kNever;     ///< When it was first seen finished.
+  TakeContent content;                ///< Of the first read of the highest revision.
+  std::vector<uint32_t> read_hashes;  ///< Of each read of that revision.
   std::vector<std::string> read_errors;
-  CUCKOO_FIELDS(number, finish_time, content, read_hashes, read_errors)
+  std::vector<RevisionRecord> newest_revisions;
+  std::vector<TakeContent> older_revisions;  ///< Each read that differs from `content`.
+  CUCKOO_FIELDS(number, finish_time, content, read_hashes, read_errors, newest_revisions,
+                older_revisions)
 };
 
 struct RoomHistory {

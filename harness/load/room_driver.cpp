@@ -5,7 +5,6 @@
 #include <cmath>
 #include <numbers>
 
-#include "harness/load/take_reader.h"
 #include "harness/markers/marker.h"
 #include "protocol/room_state.h"
 
@@ -33,7 +32,8 @@ RoomDriver::RoomDriver(RunContext& run, ClientHost& host, RoomPlan plan,
             history, {},   [this](const pb::RoomState& state) { observe_state(state); }},
       scheduler_(host.get_scheduler()),
       random_(plan_.seed),
-      api_(create_api_client()) {
+      api_(create_api_client()),
+      revisions_(run, scheduler_, history, [this] { return create_api_client(); }) {
   history.group_name = plan_.group->name;
   history.room_index = plan_.room_index;
   history.seat_count = plan_.seat_count;
@@ -298,6 +298,7 @@ Future<> RoomDriver::run_room() {
                             room ? Result<RoomId>(room->room_id()) : room.error());
   if (!room) co_return Unit();
 
+  Future<> watching = revisions_.watch_takes();
   for (size_t index = 0; index < plan_.singer_count + plan_.listener_count; ++index) {
     add_member(index < plan_.singer_count, false);
   }
@@ -310,6 +311,8 @@ Future<> RoomDriver::run_room() {
   if (plan_.songs.empty()) co_await sleep_until(plan_.stop_time);
   co_await close_room();
   co_await wait_for_uploads();
+  revisions_.stop_watching();
+  co_await watching;
   co_return Unit();
 }
 
@@ -317,20 +320,7 @@ Future<> RoomDriver::read_takes(Time retry_deadline) {
   // A copy, because a member who returns late can still add to the set.
   const std::set<uint32_t> take_numbers = take_numbers_;
   for (const uint32_t number : take_numbers) {
-    const TakeId take_id{room_.history.room_id, number};
-    for (int read_count = 0; read_count < 2 && is_take_finished(number);) {
-      // Each new client starts at a random coordinator.
-      const api_client::ApiClient api = create_api_client();
-      Result<history::TakeContent> content = co_await read_take(api, take_id);
-      const bool may_pass = content.has_error(ErrorCode::kUnavailable) ||
-                            content.has_error(ErrorCode::kUnknownOutcome);
-      if (may_pass && scheduler_.now() < retry_deadline) {
-        co_await scheduler_.sleep_for(kRetryInterval);
-      } else {
-        history::record_take_read(room_.history, number, std::move(content));
-        ++read_count;
-      }
-    }
+    if (is_take_finished(number)) co_await revisions_.read_revisions(number, retry_deadline);
   }
   co_return Unit();
 }

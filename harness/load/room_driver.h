@@ -4,6 +4,7 @@
 
 #include "client/api_client/api_client.h"
 #include "harness/load/load_client.h"
+#include "harness/load/revision_watcher.h"
 #include "harness/load/room_plan.h"
 
 namespace cuckoo::load {
@@ -17,7 +18,7 @@ class RoomDriver {
   /// Resolves when the room is refused, or is closed with its takes finished and its members'
   /// uploads in them, or when the time allowed for that has passed.
   Future<> run_room();
-  /// Reads each take twice. Failures that may pass are retried until `retry_deadline`.
+  /// Reads each take's revisions. Failures that may pass are retried until `retry_deadline`.
   Future<> read_takes(Time retry_deadline);
 
   [[nodiscard]] ClientHost& get_host() const { return room_.host; }
@@ -69,6 +70,7 @@ class RoomDriver {
   Scheduler& scheduler_;
   SeededRandom random_;
   api_client::ApiClient api_;
+  RevisionWatcher revisions_;
   std::deque<LoadClient> clients_;
   size_t member_count_ = 0;
   /// Members that have a seat set aside but no ticket yet.

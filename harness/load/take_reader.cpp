@@ -4,10 +4,11 @@
 
 namespace cuckoo::load {
 
-Future<Result<history::TakeContent>> read_take(api_client::ApiClient api, TakeId take_id) {
-  const Result<api::Take> take = co_await api.get_take(take_id);
+Future<Result<history::TakeContent>> read_take(api_client::ApiClient api, TakeId take_id,
+                                               uint32_t revision) {
+  const Result<api::Take> take = co_await api.get_take(take_id, revision);
   if (!take) co_return take.error();
-  history::TakeContent content;
+  history::TakeContent content{.revision = take->revision()};
   for (const api::Stem& stem : take->stems()) {
     for (const api::FrameRun& hole : stem.holes()) {
       content.holes.push_back(
@@ -15,10 +16,11 @@ Future<Result<history::TakeContent>> read_take(api_client::ApiClient api, TakeId
     }
   }
   for (const pb::Participant& participant : take->description().participants()) {
-    if (!participant.is_complete()) content.incomplete_members.push_back(participant.member_id());
+    if (participant.is_complete()) content.complete_members.push_back(participant.member_id());
   }
   for (std::string page_token;;) {
-    const Result<api::FramePage> page = co_await api.list_frames(take_id, page_token);
+    const Result<api::FramePage> page =
+        co_await api.list_frames(take_id, page_token, content.revision);
     if (!page) co_return page.error();
     for (const api::Frame& frame : page->frames()) {
       content.frames.push_back({frame.member_id(),

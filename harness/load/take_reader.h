@@ -5,8 +5,9 @@
 
 namespace cuckoo::load {
 
-/// Reads the manifest and every frame of a finished take.
-Future<Result<history::TakeContent>> read_take(api_client::ApiClient api, TakeId take_id);
+/// Reads the manifest and every frame of a finished take. A `revision` of 0 stands for the newest.
+Future<Result<history::TakeContent>> read_take(api_client::ApiClient api, TakeId take_id,
+                                               uint32_t revision = 0);
 
 /// Streams a take's rendered mix from the coordinator at `origin` through a share link, as a player
 /// does, and writes it to `output` unless that is null.

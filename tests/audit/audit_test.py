@@ -15,7 +15,7 @@ import numpy as np
 from audio_checks import FRAME_SAMPLES, Samples, check_absence, check_presence, generate_source
 from audit import HISTORY_CHECKS, LONG_RUN_CHECKS
 from history import (COMMAND_PAUSE, COMMAND_SEEK, END_FAILED, ERROR_CONFLICT, ERROR_RATE_LIMITED,
-                     CpuProbe, Hole, Record, Run, read_history)
+                     CpuProbe, Hole, Record, Run, Take, read_history)
 from live_checks import get_due_time
 from results import Results
 from room_index import RoomIndex
@@ -34,6 +34,11 @@ OUTAGE_WORKLOAD = """
 duration_s = 20
 rooms = [{ count = 1, singers = { 2 = 1 }, links = { home = 1 }, audio_fraction = 0 }]
 client_events = [{ at_s = 6, action = "outage", duration_s = 6 }]
+"""
+LATE_UPLOAD_WORKLOAD = """
+duration_s = 10
+rooms = [{ count = 1, singers = { 2 = 1 }, links = { home = 1 }, audio_fraction = 0 }]
+client_events = [{ at_s = 6, action = "outage", duration_s = 40 }]
 """
 DRIFT_WORKLOAD = """
 duration_s = 245
@@ -82,7 +87,8 @@ def edit_rows(table: str, start_s: float, end_s: float, **edits: Callable[[Any],
 def delay_mixes(run: Run, lateness_ms: float = 5.1, stall_ms: float = 0) -> None:
     """Delays five mixes past their deadlines, at which the mixer's CPU stalls for `stall_ms`."""
     index = RoomIndex(run, run.rooms[0])
-    mixes = run.rooms[0].clients[0].mixes
+    client = run.rooms[0].clients[0]
+    client.mixes = mixes = [mix for mix in client.mixes if not mix.is_repair]
     mixer_id = mixes[0].mixer_id
     probe = CpuProbe({"node_id": index.mixer_nodes[mixer_id], "priority": 10, "mixer_priority": 1,
                       "media_port": dict(run.rooms[0].header["mixer_ports"])[mixer_id],
@@ -98,6 +104,13 @@ def delay_mixes(run: Run, lateness_ms: float = 5.1, stall_ms: float = 0) -> None
 def add_rejection(run: Run, kind: int, error_code: int) -> None:
     run.rooms[0].commands.append({"id": 1, "kind": kind, "sequence": 0, "request": {
         "interval": {"start": 5000, "end": 5050}, "error_code": error_code}})
+
+
+def add_older_revision(run: Run, newest_until_ms: float) -> Take:
+    take = run.rooms[0].takes[0]
+    take.newest_revisions.insert(0, {"request": {"start": newest_until_ms}, "revision": 0})
+    take.older_revisions.append(Take({"content": {"revision": 0}}, take.frames.copy()))
+    return take.older_revisions[-1]
 
 
 def edit_item(rows: list[Any], row_index: int, **values: Any) -> None:
@@ -160,10 +173,16 @@ MUTATIONS: dict[str, list[Mutation]] = {
         lambda run: run.rooms[0].takes[0].frames.append(run.rooms[0].takes[0].frames[9]),
         lambda run: run.rooms[0].takes[0].frames.append(
             run.rooms[1].takes[0].frames[9]._replace(member_id=99)),
-        lambda run: run.rooms[0].takes[0].header["read_hashes"].append(1)],
+        lambda run: run.rooms[0].takes[0].header["read_hashes"].append(1),
+        lambda run: run.rooms[0].takes[0].newest_revisions[-1].update(revision=0),
+        lambda run: add_older_revision(run, 40_000).frames.pop(9),
+        lambda run: edit_item(add_older_revision(run, 0).frames, 9, payload_hash=1)],
     "all_saved": [edit_rows("saves", 5, 5.3),
                   edit_rows("saves", 0, 5, time=lambda time: time + 1000),
                   lambda run: run.rooms[0].takes.clear(),
+                  lambda run: run.rooms[0].takes[0].header["content"]["complete_members"].clear(),
+                  lambda run: max((client.declarations for client in run.rooms[0].clients),
+                                  key=len).clear(),
                   lambda run: run.rooms[0].takes[0].frames.pop(9),
                   lambda run: run.rooms[0].takes[0].holes.append(Hole(
                       run.rooms[0].takes[0].frames[9].member_id,
@@ -238,6 +257,13 @@ class HistoryTest(unittest.TestCase):
         run = pickle.loads(simulate_workload(OUTAGE_WORKLOAD))
         self.assertTrue(run.rooms[0].clients[0].reconnects)
         self.assertFalse(check_run(run).violation_counts)
+
+    def test_a_late_upload_passes_as_a_revision(self) -> None:
+        run = pickle.loads(simulate_workload(LATE_UPLOAD_WORKLOAD))
+        self.assertTrue(run.rooms[0].takes[0].older_revisions[0].frames)
+        results = check_run(run)
+        self.assertFalse(results.violation_counts.keys() & {"exactly_once", "all_saved"},
+                         results.format_report())
 
     def test_drift_catches_growing_lag(self) -> None:
         run = pickle.loads(simulate_workload(DRIFT_WORKLOAD))

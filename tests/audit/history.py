@@ -171,6 +171,8 @@ class Take:
     header: Record
     frames: list[TakeFrame] = field(default_factory=list)
     holes: list[Hole] = field(default_factory=list)
+    newest_revisions: list[Record] = field(default_factory=list)
+    older_revisions: list["Take"] = field(default_factory=list)
 
 
 @dataclass
@@ -229,6 +231,8 @@ def parse_dump(records: Iterator[Record]) -> Run:
             run.rooms[-1].clients.append(owner := Client(record))
         elif record["type"] == "takes":
             run.rooms[-1].takes.append(owner := Take(record))
+        elif record["type"] == "older_revisions":
+            run.rooms[-1].takes[-1].older_revisions.append(owner := Take({"content": record}))
         elif record["type"] == "cpu_probes":
             run.cpu_probes.append(CpuProbe(record))
         elif record["type"] == "stalls":

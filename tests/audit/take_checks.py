@@ -1,18 +1,34 @@
 """Checks of one room's finished takes against what its singers captured."""
 
 import itertools
+import math
 from collections import Counter
 
-from history import END_CRASHED, Client, Stamp
+from history import END_CRASHED, Capture, Client, Stamp, TakeFrame
 from results import IntervalSet, Results
 from room_index import RoomIndex
 
 MAX_FINISH_LATENCY_MS = 30_000
+MAX_REVISION_LATENCY_MS = 30_000
+MAX_LOSS_AT_KILL_MS = 1000
 FAULT_RECOVERY_MS = 3000
 
 
 def get_member_ids(client: Client) -> set[int]:
     return {join.member_id for join in client.joins}
+
+
+def is_gone(index: RoomIndex, client: Client) -> bool:
+    """Whether the member's last run of the app was killed for good, or is offline for good."""
+    last_run = [other for other in index.room.clients if repr(other) == repr(client)][-1]
+    if last_run.header["end_reason"] == END_CRASHED:
+        return last_run.header["relaunch_time"] is None
+    return any(outage.end == math.inf for outage in last_run.list_outages())
+
+
+def is_lost_to_kill(client: Client, capture: Capture) -> bool:
+    return bool(client.header["end_reason"] == END_CRASHED
+                and capture.time + MAX_LOSS_AT_KILL_MS > client.get_end_time())
 
 
 def check_saves(index: RoomIndex, results: Results) -> None:
@@ -24,11 +40,12 @@ def check_saves(index: RoomIndex, results: Results) -> None:
         member_ids = get_member_ids(client)
         save_times = {save.stamp: save.time for save in client.saves if not save.is_abandoned}
         disruptions = IntervalSet(faults + client.list_outages())
+        can_upload = not is_gone(index, client)
         for capture in client.captures:
             if not capture.stamp.take:
                 continue
             save_time = save_times.get(capture.stamp)
-            if client.header["end_reason"] != END_CRASHED:
+            if can_upload and not is_lost_to_kill(client, capture):
                 results.add_case("all_saved", save_time is not None, client, "lost", capture)
             if save_time is None:
                 continue
@@ -82,4 +99,51 @@ def check_manifests(index: RoomIndex, results: Results) -> None:
         results.add_case("all_saved", number in finished, "take", number, "never finished")
 
 
-TAKE_CHECKS = [check_saves, check_take_contents, check_manifests]
+def check_revisions(index: RoomIndex, results: Results) -> None:
+    save_times = {(member_id, save.stamp): save.time for client in index.room.clients
+                  for member_id in get_member_ids(client) for save in client.saves}
+    for take in index.room.takes:
+        for earlier, later in itertools.pairwise(take.newest_revisions):
+            results.add_case("exactly_once", earlier["revision"] <= later["revision"],
+                             "a read went back:", earlier, later)
+        reads = sorted([*take.older_revisions, take],
+                       key=lambda read: int(read.header["content"]["revision"]))
+        for older, newer in itertools.pairwise(reads):
+            number = older.header["content"]["revision"]
+            added = set(newer.frames) - set(older.frames)
+            results.add_case("exactly_once", Counter(older.frames) <= Counter(newer.frames)
+                             and (not added or number < newer.header["content"]["revision"]),
+                             "a frame changed in", older.header)
+            newest_until = max((answer["request"]["start"] for answer in take.newest_revisions
+                                if answer["revision"] <= number), default=0)
+            for frame in added:
+                save_time = save_times.get(frame[:2], math.inf)
+                results.add_case("exactly_once",
+                                 newest_until <= save_time + MAX_REVISION_LATENCY_MS,
+                                 frame, "was in no revision 30 s after", save_time)
+
+
+def check_completeness(index: RoomIndex, results: Results) -> None:
+    for take in (take for take in index.room.takes if take.header["read_hashes"]):
+        number, stored_frames = take.header["number"], set(take.frames)
+        singers = [client for client in index.room.clients
+                   if any(capture.stamp.take == number for capture in client.captures)]
+        for name in set(map(repr, singers)):
+            runs = [client for client in singers if repr(client) == name]
+            member_ids = {member_id for run in runs for member_id in get_member_ids(run)}
+            missing = [(run, capture) for run in runs for capture in run.captures
+                       if capture.stamp.take == number and stored_frames.isdisjoint(
+                           TakeFrame(member_id, capture.stamp, capture.payload_hash)
+                           for member_id in member_ids)]
+            is_declared = all(number in [record["take_number"] for record in run.declarations]
+                              for run in runs)
+            if member_ids.isdisjoint(take.header["content"]["complete_members"]):
+                holds = bool(missing) or not is_declared
+            else:
+                holds = ((is_declared or is_gone(index, runs[0]))
+                         and all(itertools.starmap(is_lost_to_kill, missing)))
+            results.add_case("all_saved", holds, name, "has a wrong is_complete in take", number)
+
+
+TAKE_CHECKS = [check_saves, check_take_contents, check_manifests, check_revisions,
+               check_completeness]

@@ -108,10 +108,11 @@ Future<Result<api::Take>> ApiClient::get_take(TakeId take_id, uint32_t revision)
       {.target = get_take_path(take_id) + format_revision('?', revision)}, kStorePolicy);
 }
 
-Future<Result<api::FramePage>> ApiClient::list_frames(TakeId take_id,
-                                                      const std::string& page_token) {
+Future<Result<api::FramePage>> ApiClient::list_frames(TakeId take_id, const std::string& page_token,
+                                                      uint32_t revision) {
   return pool_.call_api<api::FramePage>(
-      {.target = get_take_path(take_id) + "/frames?page_token=" + api::percent_encode(page_token),
+      {.target = get_take_path(take_id) + "/frames?page_token=" + api::percent_encode(page_token) +
+                 format_revision('&', revision),
        .headers = {{"accept", api::kProtobufContentType}}},
       kStorePolicy);
 }

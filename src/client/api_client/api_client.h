@@ -37,7 +37,8 @@ class ApiClient {
   /// A `revision` of 0 stands for the newest.
   Future<Result<api::Take>> get_take(TakeId take_id, uint32_t revision = 0);
   /// One page of all frames of a finished take, as stored. The first page's token is empty.
-  Future<Result<api::FramePage>> list_frames(TakeId take_id, const std::string& page_token);
+  Future<Result<api::FramePage>> list_frames(TakeId take_id, const std::string& page_token,
+                                             uint32_t revision = 0);
   /// The frames of one singer within `run`, which spans at most 3,000 positions.
   Future<Result<api::FramePage>> read_frames(TakeId take_id, MemberId member_id,
                                              const api::FrameRun& run, uint32_t revision = 0);
