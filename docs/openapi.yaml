@@ -815,7 +815,7 @@ components:
         is_sealing: {type: boolean}
         is_interrupted:
           type: boolean
-          description: The room stopped the take because no member was reachable.
+          description: The take was stopped because no member was reachable, or because etcd lost the room.
     Participant:
       type: object
       required: [member_id, user_id, name, is_complete]

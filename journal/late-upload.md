@@ -15,7 +15,9 @@ moves the limit. The frames need a path that works after the room, its mixers an
 The token has no expiry, because a session can outlast any fixed one; each take counts 7 days from its own end. It
 names the user and not the member id, which changes when a seat is regained after the take has finished. An erasure
 removes the participant, and with it the permission. The cost is about 25 bytes a singer in the room's record, and
-that a take which is recovered after the loss of etcd has no windows and so refuses uploads.
+that the windows are lost with etcd. A primary that finds its record gone therefore seals its open takes from memory.
+If the mixers are lost too, the take refuses uploads, and the phone reports the loss: accepting them unchecked would
+admit audio of muted and removed singers.
 
 Windows are in ticks, not stamps. A phone that missed a seek stamps frames on a segment that the room has left, so
 a mute has no position on that segment, but both have a tick. Events had no time unless they started a segment. The

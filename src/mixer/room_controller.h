@@ -72,6 +72,7 @@ class RoomController final : public RoomLog::Owner,
   void on_record_changed(const pb::Placement& previous_placement) override;
   void on_replaced(const pb::Placement& placement) override;
   void on_record_lost() override { remove_room(); }
+  void on_record_deleted() override;
 
   [[nodiscard]] uint32_t get_own_id() const { return room_.get_thread().get_endpoint().id(); }
 

@@ -261,6 +261,35 @@ TEST_F(OutageTest, TakeThatIsStoppedWhileEveryoneIsOfflineSaysSo) {
   for (const Phone* phone : {&ana, &ben}) expect_whole_stem(take, *phone, 74s);
 }
 
+TEST_F(OutageTest, LossOfEtcdLosesNoFrameOfAnOnlineOrOfflineSinger) {
+  sing_for(5s);
+  ana.go_offline();
+  world.run_for(5s);
+  simulation.etcd.lose_all_data();
+  world.run_for(100s);
+  ana.go_online();
+  world.run_for(30s);
+  const api::Take take = read_finished_take();
+  EXPECT_TRUE(take.description().is_interrupted());
+  expect_whole_stem(take, ana, 109s);
+  expect_whole_stem(take, ben, 9s);
+}
+
+TEST_F(OutageTest, PrimaryThatResumesAfterTheRoomHasClosedChangesNoTake) {
+  sing_for(5s);
+  const std::string primary = world.wait_for(backend.get_room(take_id.room_id))->primary();
+  const std::vector<load::NodeRef> nodes{{load::Role::kMixer, std::stoul(primary.substr(6))}};
+  const workload::Fault pause{.action = workload::FaultAction::kPause};
+  ASSERT_TRUE(cluster.apply_fault(pause, nodes));
+  world.run_for(5s);
+  apply_command(pb::COMMAND_CLOSE);
+  world.run_for(30s);
+  ASSERT_TRUE(world.wait_for(backend.erase_user("ana")));
+  const api::Take expected = read_finished_take();
+  ASSERT_TRUE(cluster.undo_fault(pause, nodes));
+  EXPECT_EQ(read_finished_take().DebugString(), expected.DebugString());
+}
+
 TEST_F(OutageTest, TakeThatEveryoneHasLeftIsComplete) {
   sing_for(5s);
   for (Phone* phone : {&ana, &ben}) phone->leave_room();

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "harness/load/fault_injector.h"
 #include "protocol/capture.h"
 #include "tests/upload/upload_fixture.h"
 
@@ -221,6 +222,48 @@ TEST_F(UploadPermissionTest, UploadRestoresNeitherAnErasedUserNorADeletedTake) {
   EXPECT_TRUE(world.wait_for(backend.get_take(take_id)).has_error(ErrorCode::kNotFound));
   take_id.number += 100;
   EXPECT_THAT(send_upload(ben, make_upload(0, 100)), HasSubstr("404"));
+}
+
+TEST_F(UploadPermissionTest, TakeKeepsItsCaptureWindowsWhenEtcdIsLost) {
+  world.run_for(3s);
+  const uint32_t mute_index =
+      get_frame_index(apply_command(pb::COMMAND_SET_MUTED, "ana", true).tick());
+  ASSERT_EQ(send_upload(ana, make_upload(0, 50)), "");
+  simulation.etcd.lose_all_data();
+  world.run_for(90s);
+  EXPECT_EQ(send_upload(ana, make_upload(50, 450)),
+            fmt::format("{}-450", mute_index + kSkewFrames));
+  const api::Take take = read_finished_take();
+  EXPECT_FALSE(take.is_complete());
+  ASSERT_EQ(take.stems_size(), 1);
+  EXPECT_EQ(take.stems(0).frame_count(), mute_index + kSkewFrames);
+}
+
+TEST_F(UploadPermissionTest, TakeWithoutASavedFrameAcceptsUploadsAfterEtcdIsLost) {
+  world.run_for(3s);
+  simulation.etcd.lose_all_data();
+  world.run_for(90s);
+  ASSERT_EQ(send_upload(ana, make_upload(0, 450)), "");
+  read_finished_take();
+  EXPECT_EQ(read_stem("ana").size(), 450);
+}
+
+TEST_F(UploadPermissionTest, TakeThatOutlivesEtcdAndItsMixersIsIncompleteAndRefusesWithTheCause) {
+  join_room("ben");  // Has no frame on any store.
+  world.run_for(3s);
+  ASSERT_EQ(send_upload(ana, make_upload(0, 50)), "");
+  ASSERT_EQ(send_upload(ana, make_declaration(ana, 50)), "");
+  for (const load::NodeRef& node : load::list_nodes({})) {
+    if (node.role != load::Role::kMixer) continue;
+    ASSERT_TRUE(cluster.apply_fault({}, {node}));
+  }
+  simulation.etcd.lose_all_data();
+  world.run_for(60s);
+  EXPECT_FALSE(read_finished_take().is_complete());
+  // A final refusal would make the spool drop frames that a mixer's description may yet admit.
+  EXPECT_THAT(send_upload(ana, make_upload(50, 100)), HasSubstr("409"));
+  world.run_for(2min);
+  EXPECT_THAT(send_upload(ana, make_upload(50, 100)), testing::ContainsRegex("403.*etcd"));
 }
 
 TEST_F(UploadPermissionTest, UploadsAreAcceptedForSevenDays) {

@@ -9,9 +9,19 @@ namespace {
 
 /// How far this coordinator's wall clock may be behind that of the mixer which created the room.
 constexpr Duration kMaxWallClockLag = 10s;
+/// How long after the stores have recovered a take a mixer may still supply its description.
+constexpr Duration kDescriptionTimeout = 2min;
 
 Error make_upload_denial(std::string message) {
   return {ErrorCode::kPermissionDenied, std::move(message)};
+}
+
+/// A recovered take's started_unix_ms is the time of its recovery.
+Error make_recovered_take_error(const api::Take& take, WallTime now) {
+  const bool is_final =
+      take.description().started_unix_ms() < to_unix_ms(now - kDescriptionTimeout);
+  return {is_final ? ErrorCode::kPermissionDenied : ErrorCode::kConflict,
+          fmt::format("the capture windows of take {} were lost with etcd's data", take.take_id())};
 }
 
 /// A client that missed the segment's end counts on, so the tick can lie in a later segment.
@@ -64,6 +74,8 @@ Status plan_declaration(const pb::Participant& participant, const pb::UploadClai
 Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& claims,
                                const pb::UploadRequest& upload, WallTime now) {
   const pb::TakeDescription& description = take.description();
+  // Only a description that the stores derived from the frames lacks this field.
+  if (!description.has_song()) return make_recovered_take_error(take, now);
   const auto participant =
       std::ranges::find(description.participants(), claims.user_id(), &pb::Participant::user_id);
   if (participant == description.participants().end() || description.segments().empty()) {

@@ -223,8 +223,11 @@ Future<Result<pb::RoomRecord>> RoomLog::load_draft() {
     co_return Error{ErrorCode::kDataLoss, "the room's record in etcd is malformed"};
   const bool is_own = stored.state().placement().epoch() == owner_->get_primary_epoch();
   const bool is_dropped = !is_own && was_dropped(stored);
-  if (entry->revision == 0 || (!is_established_ && !is_own) ||
-      (is_dropped && !owner_->has_recent_member_packet())) {
+  if (entry->revision == 0 && is_established_) {
+    owner_->on_record_deleted();
+    co_return make_not_primary_error();
+  }
+  if ((!is_established_ && !is_own) || (is_dropped && !owner_->has_recent_member_packet())) {
     owner_->on_record_lost();
     co_return make_not_primary_error();
   }

@@ -53,8 +53,10 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
     virtual void on_record_changed(const pb::Placement& previous_placement) = 0;
     /// Another mixer has claimed the record with a higher epoch.
     virtual void on_replaced(const pb::Placement& placement) = 0;
-    /// The record is deleted, or this mixer has no part in the room.
+    /// The record was never written, or this mixer has no part in the room.
     virtual void on_record_lost() = 0;
+    /// The record existed and is gone: the room has closed, or etcd has lost its data.
+    virtual void on_record_deleted() = 0;
   };
 
   /// Decides on an event, given the record that it would follow. May be called more than once. An

@@ -119,6 +119,8 @@ pb::TakeDescription ManifestBuilder::derive_description(TakeId take_id, WallTime
   description.set_room_id(take_id.room_id);
   description.set_number(take_id.number);
   description.set_started_unix_ms(to_unix_ms(now));
+  // A singer or a run of an app without a saved frame is unknown, so the take is never complete.
+  description.set_is_interrupted(true);
   for (const auto& [member_id, builder] : stem_builders_) {
     pb::Participant& participant = *description.add_participants();
     participant.set_member_id(member_id);
