@@ -54,6 +54,7 @@ class Generator {
     add_coordinator_faults();
     for (size_t count = random_.draw_index(4); count > 0; --count) add_client_event();
     if (draw_bernoulli(0.3)) add_late_rooms();
+    if (draw_bernoulli(0.25)) add_long_absence();
     add_expectations();
   }
 
@@ -241,6 +242,22 @@ class Generator {
     add_number("fraction", draw_number(0.1, 0.6));
     if (action == "change_link") add_name("link", "mobile");
     if (action != "crash" || draw_bernoulli(0.7)) add_number("duration_s", draw_duration(8));
+  }
+
+  /// Outlasts a song's end and, from about 25 s, the seal and the room's closing. An app that is
+  /// killed during its outage has the backlog only in its spool.
+  void add_long_absence() {
+    const double at_s = draw_number(kFirstFaultS, kDurationS - 2);
+    const double duration_s = draw_number(8, 130);
+    const auto add_event = [&](double start_s, std::string_view action) {
+      add_line("\n[[client_events]]");
+      add_number("at_s", start_s);
+      add_name("action", action);
+      add_number("fraction", draw_number(0.2, 0.7));
+      add_number("duration_s", duration_s);
+    };
+    add_event(at_s, draw_choice({"outage", "outage", "suspend"}));
+    if (draw_bernoulli(0.6)) add_event(draw_number(at_s, kDurationS), "crash");
   }
 
   SeededRandom random_;
