@@ -290,6 +290,16 @@ TEST_F(OutageTest, PrimaryThatResumesAfterTheRoomHasClosedChangesNoTake) {
   EXPECT_EQ(read_finished_take().DebugString(), expected.DebugString());
 }
 
+TEST_F(OutageTest, SuspendedAppLosesNoFrame) {
+  sing_for(5s);
+  ana.node.process.pause();
+  world.run_for(protocol::kMemberTimeout + 5s);
+  ana.node.process.resume();
+  world.run_for(30s);
+  apply_command(pb::COMMAND_STOP);
+  expect_whole_stem(read_finished_take(), ana, 30s);
+}
+
 TEST_F(OutageTest, TakeThatEveryoneHasLeftIsComplete) {
   sing_for(5s);
   for (Phone* phone : {&ana, &ben}) phone->leave_room();
