@@ -47,11 +47,23 @@ void TakeRecorder::follow_state(const pb::RoomState& state, MemberId member_id) 
     unknown_takes_ =
         spool_.open_unknown_takes({state.room_id(), state.sequence()}, instance_id_, upload_token_);
   }
-  if (state.take_number() <= newest_take_number_) return;
-  newest_take_number_ = state.take_number();
+  if (std::exchange(join_sequence_, member->join_sequence()) != member->join_sequence() &&
+      state.sequence() > member->join_sequence()) {
+    // A stop may lie between the join and `state`. Only an upload can tell if the take is owed.
+    for (const uint32_t take_number : state.writable_take_numbers()) {
+      if (take_number <= newest_take_number_ || take_number == state.take_number()) continue;
+      open_take(state, take_number);
+      takes_.back()->close_take();
+      spool_.release_take(*takes_.back());
+    }
+  }
+  if (state.take_number() > newest_take_number_) open_take(state, state.take_number());
+}
+
+void TakeRecorder::open_take(const pb::RoomState& state, uint32_t take_number) {
+  newest_take_number_ = take_number;
   unknown_takes_->exclude_known_takes(newest_take_number_, scheduler_.get_wall_time());
-  takes_.push_back(
-      spool_.open_take({state.room_id(), state.take_number()}, instance_id_, upload_token_));
+  takes_.push_back(spool_.open_take({state.room_id(), take_number}, instance_id_, upload_token_));
   takes_.back()->set_observer(&observer_);
   hold_seal(state);
 }

@@ -40,6 +40,7 @@ class TakeRecorder {
 
  private:
   [[nodiscard]] spool::SpooledTake* find_take(uint32_t take_number) const;
+  void open_take(const pb::RoomState& state, uint32_t take_number);
   void declare_take(spool::SpooledTake& take);
   void hold_seal(const pb::RoomState& state);
 
@@ -49,6 +50,7 @@ class TakeRecorder {
   spool::FrameObserver& observer_;
   const uint64_t instance_id_;
   std::string upload_token_;
+  uint32_t join_sequence_ = 0;
   uint32_t newest_take_number_ = 0;
   /// Oldest first.
   std::vector<std::shared_ptr<spool::SpooledTake>> takes_;
