@@ -16,6 +16,8 @@ constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kJoinTimeout = 5s;
 /// How long members stay to be told that the last take is finished.
 constexpr Duration kFinishTimeout = 3s;
+/// The backend waits no longer for the command of an app that was suspended while sending it.
+constexpr Duration kIssuerTimeout = 17s;
 /// An acknowledged frame is in a revision of its take within this time.
 constexpr Duration kRevisionTimeout = 30s;
 const emulation::LinkProfile kPerfectLink;
@@ -185,7 +187,13 @@ Future<Result<pb::RoomEvent>> RoomDriver::send_command(LoadClient* issuer, pb::C
                    : room_.send_recorded_command(
                          command, std::bind_front(&api_client::ApiClient::send_command, &api_,
                                                   room_.history.room_id));
-  Result<pb::RoomEvent> outcome = co_await reply;
+  const Promise<Result<pb::RoomEvent>> first_outcome;
+  reply.then(
+      [first_outcome](Result<pb::RoomEvent> result) { first_outcome.resolve(std::move(result)); });
+  scheduler_.schedule_after(kIssuerTimeout, [first_outcome] {
+    first_outcome.resolve(Error{ErrorCode::kUnknownOutcome, "the issuer is suspended"});
+  });
+  Result<pb::RoomEvent> outcome = co_await first_outcome.get_future();
   if (outcome && outcome->segment().take_number() != 0)
     take_numbers_.insert(outcome->segment().take_number());
   co_return outcome;
