@@ -105,7 +105,22 @@ Future<Result<pb::JoinGrant>> DirectControlChannel::join_room(pb::JoinRequest jo
   pb::RoomJoinRequest request;
   *request.mutable_claims() = claims_;
   *request.mutable_join() = std::move(join);
-  return cluster_.call_primary<pb::JoinGrant>(node_, request);
+  Result<pb::JoinGrant> grant = co_await cluster_.call_primary<pb::JoinGrant>(node_, request);
+  if (grant) member_id_ = grant->member().id();
+  if (grant.has_error(ErrorCode::kPermissionDenied)) member_id_ = 0;
+  co_return grant;
+}
+
+Future<Result<pb::UploadResponse>> DirectControlChannel::send_upload(std::string /*upload_token*/,
+                                                                     pb::UploadRequest request) {
+  if (member_id_ == 0) co_return Error{ErrorCode::kPermissionDenied, "the run has no seat"};
+  for (const pb::UploadRequest::Run& run : request.runs()) {
+    for (int offset = 0; offset < run.payloads_size(); ++offset) {
+      cluster_.saved_stamps[member_id_].insert(
+          {run.segment(), run.first_frame_index() + offset, request.take_number()});
+    }
+  }
+  co_return pb::UploadResponse();
 }
 
 Future<Result<pb::RoomEvent>> DirectControlChannel::send_command(pb::Command command) {

@@ -36,16 +36,15 @@ class DirectControlChannel final : public session::ControlChannel {
 
   Future<Result<pb::JoinGrant>> join_room(pb::JoinRequest join) override;
   Future<Result<pb::RoomEvent>> send_command(pb::Command command) override;
-  /// Refuses for good, because the cluster has no coordinator.
-  Future<Result<pb::UploadResponse>> send_upload(std::string /*upload_token*/,
-                                                 pb::UploadRequest /*request*/) override {
-    co_return Error{ErrorCode::kPermissionDenied, "MixerCluster accepts no uploads"};
-  }
+  /// Adds the frames to MixerCluster::saved_stamps, unless the run was replaced or removed.
+  Future<Result<pb::UploadResponse>> send_upload(std::string upload_token,
+                                                 pb::UploadRequest request) override;
 
  private:
   MixerCluster& cluster_;
   simulator::Node& node_;
   const pb::TicketClaims claims_;
+  MemberId member_id_ = 0;
 };
 
 /// A singer who submits one frame per tick.
