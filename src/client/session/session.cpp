@@ -27,8 +27,6 @@ constexpr Duration kCommandRetryInterval = 200ms;
 /// A client that has heard its primary within this time knows of the stop at the song's end.
 constexpr Duration kStopNoticeTimeout = 500ms;
 constexpr Duration kEndPollInterval = 50ms;
-/// More unsaved frames than this are a backlog.
-constexpr size_t kMaxLiveUnsavedFrames = 50;
 
 bool is_transient(const Error& error) {
   return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kUnknownOutcome;
@@ -218,11 +216,10 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
       if (state_.sequence() >= grant.state().sequence())
         return media_.update_placement(scheduler_.now(), random_);
     }
+    // Only an upload can settle the frames of a muted period.
+    if (was_joined && may_have_missed_mute(grant)) recorder_.release_takes();
     state_ = grant.state();
     member_ = grant.member();
-    // The missed events may include a mute, whose frames only an upload can settle.
-    if (was_joined && (member_.is_muted() || recorder_.get_unsaved_count() > kMaxLiveUnsavedFrames))
-      recorder_.release_takes();
     // It keeps this run's frames apart from another run's, and this run has not stopped capturing.
     if (was_joined) member_.set_first_tick(0);
     recorder_.follow_state(state_, member_.id());
@@ -230,6 +227,16 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     media_.update_placement(scheduler_.now(), random_);
     observer_.on_joined(state_, member_);
     if (!was_joined) poll();
+  }
+
+  [[nodiscard]] bool may_have_missed_mute(const pb::JoinGrant& grant) const {
+    const auto& events = grant.recent_events();
+    if (events.empty() || events[0].sequence() > state_.sequence() + 1) return true;
+    return std::ranges::any_of(events, [this](const pb::RoomEvent& event) {
+      return event.sequence() > state_.sequence() &&
+             event.command().kind() == pb::COMMAND_SET_MUTED &&
+             event.command().user_id() == member_.user_id();
+    });
   }
 
   /// The member also declares a take that began while it was offline and still had its seat.
