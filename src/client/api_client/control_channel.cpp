@@ -32,7 +32,8 @@ class HttpControlChannel final : public session::ControlChannel {
     // A second copy must not compete with the first for a slow uplink.
     const Duration hedge_delay = 2s + std::ssize(upload.body) * kSlowUplinkTimePerByte;
     return pool_.call_api<pb::UploadResponse>(
-        std::move(upload), {.hedge_delay = hedge_delay, .timeout = 3 * hedge_delay});
+        std::move(upload),
+        {.hedge_delay = hedge_delay, .timeout = 3 * hedge_delay, .retries_conflict = true});
   }
 
  private:

@@ -59,6 +59,8 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
       return promise_.resolve(std::move(response));
     }
     Error error = response ? api::parse_error_response(*response) : response.error();
+    if (policy_.retries_conflict && error.code == ErrorCode::kConflict)
+      error.code = ErrorCode::kUnavailable;
     if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kUnknownOutcome) {
       may_have_effect_ |= error.code == ErrorCode::kUnknownOutcome;
       error.message = fmt::format("{}: {}", pool_->origins[origin_index], error.message);

@@ -19,6 +19,8 @@ struct RetryPolicy {
   bool requires_certain_rejection = false;
   /// Until this time into the call, a rejection waits for other attempts, which can still succeed.
   Duration rejection_delay{};
+  /// Treats kConflict like kUnavailable, for a conflict that depends on a coordinator's clock.
+  bool retries_conflict = false;
 };
 
 /// Sends idempotent requests to interchangeable coordinators, first to the one that last answered.

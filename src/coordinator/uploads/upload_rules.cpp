@@ -98,21 +98,22 @@ Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& cl
   plan.addition.participant.set_user_id(participant->user_id());
   const api::Stem& stem = get_stem(take, participant->member_id());
   // An honest stem has one frame per tick at most, although each segment offers every later tick.
-  const bool is_stem_full =
-      stem.frame_count() >=
-      std::min(end_tick, last_segment_tick + protocol::kMaxCapturedFrameIndex) - first_tick;
+  const auto is_stem_full_at = [&](int64_t tick) {
+    return stem.frame_count() >= tick - first_tick;
+  };
   for (const pb::UploadRequest::Run& run : upload.runs()) {
     for (int index = 0; index < run.payloads_size(); ++index) {
       const Stamp stamp{run.segment(), run.first_frame_index() + index};
       if (has_frame(stem, stamp)) continue;
       const std::optional<int64_t> tick = find_capture_tick(description, stamp);
-      if (!tick || is_stem_full ||
+      if (!tick || is_stem_full_at(last_segment_tick + protocol::kMaxCapturedFrameIndex) ||
           !was_allowed_to_sing(*participant, claims.instance_id(), *tick)) {
         protocol::append_position(*plan.response.mutable_refused_ranges(), stamp.segment,
                                   stamp.frame_index);
-      } else if (*tick < end_tick) {
+      } else if (*tick < end_tick && !is_stem_full_at(end_tick)) {
         plan.addition.frames.push_back({stamp, run.payloads(index)});
       } else {
+        // Not a refusal, which is final, because this coordinator's clock may be wrong.
         return Error{ErrorCode::kConflict,
                      fmt::format("frame index {} of segment {} lies in the future",
                                  stamp.frame_index, stamp.segment)};
