@@ -19,7 +19,12 @@ false takeovers in `timeliness`, the 60 s of `admission`, and the seeds' limits 
 | A slow etcd disk allows 2 s, and the seed runner more | `etcd-commit-timeouts`, at 5.2 s | | The workload states `max_slow_etcd_command_ms` |
 | Seeds allow any concealment | Client outages conceal up to a third of a 20 s run | Derive a limit from the script; leave the outages out | Leave them out and keep 3%. A derived limit would be about 47% for one outage of 8 s |
 
-The exact check of `is_complete` found one bug: a take that began while a killed app still held its seat stayed incomplete after the relaunch.
+The exact check of `is_complete` found two bugs. A take stayed incomplete if it began while a killed app still held its seat,
+or if it stopped in the same commit as a relaunched app's join.
+
+A mixer planted to send every mix 6 ms late passed `timeliness`, because the checker took its clock from those same packets. A real
+`slow_cpu` fault showed it first, as 7 false `mix_complete` violations: the clock samples were 7 ms late for 2.7 s. Now the clock may
+drift by only 200 ppm, and a long round trip on one machine counts as the mixer's delay.
 
 ## Host stalls
 

@@ -182,6 +182,15 @@ bool is_cpu_stolen(const RoomView& room, uint32_t mixer_id, Duration time) {
   });
 }
 
+/// A mixer that holds every packet after stamping it shifts the clock samples too, but lengthens
+/// the round trip. That shows only without a real network, where packets have no ids.
+Duration find_constant_send_delay(const RoomView& room, const MixRecord& mix) {
+  constexpr Duration kMaxLocalRoundTrip = 500us;
+  const auto round_trip = room.records.network_round_trips_us.find(mix.mixer_id);
+  if (mix.packet_id != 0 || round_trip == room.records.network_round_trips_us.end()) return {};
+  return std::max<Duration>(0s, round_trip->second * 1us - kMaxLocalRoundTrip);
+}
+
 void count_due_mixes(RoomView& room, const ClientView& client) {
   if (client.presence.start >= client.presence.end) return;
   Tick tick = UINT32_MAX;
@@ -194,7 +203,8 @@ void count_due_mixes(RoomView& room, const ClientView& client) {
     const MixRecord* mix = records.mix;
     if (const MixRecord* known = mix != nullptr ? mix : find_room_mix(room, tick)) latest = *known;
     latest.tick = tick;
-    const Duration due_time = room.get_due_time(client, latest);
+    const Duration due_time =
+        room.get_due_time(client, latest) - find_constant_send_delay(room, latest);
     if (due_time >= client.presence.end) break;
     if ((mix == nullptr && !is_mix_expected(client, due_time)) ||
         std::ranges::any_of(room.failovers, [&](const Failover& failover) {

@@ -276,6 +276,18 @@ TEST_F(PlantedBug, RareLateMixesFailTimeliness) {
   EXPECT_TRUE(has_violation(run_workload(), Check::kTimeliness, "not sent within 5 ms"));
 }
 
+TEST_F(PlantedBug, SendingEveryMixSixMillisecondsLateFailsTimeliness) {
+  socket_bug = [](Duration) { return 6ms; };
+  EXPECT_TRUE(has_violation(run_workload(), Check::kTimeliness, "not sent within 5 ms"));
+}
+
+TEST_F(PlantedBug, SendingEveryMixLateForSomeSecondsIsNotTakenForAClockStep) {
+  socket_bug = [](Duration time) { return time > 2s && time < 6s ? 6ms : 0ms; };
+  const Verdict verdict = run_workload();
+  EXPECT_TRUE(has_violation(verdict, Check::kTimeliness, "not sent within 5 ms"));
+  EXPECT_EQ(verdict.summary.get_check(Check::kMixComplete).violation_count, 0);
+}
+
 TEST_F(PlantedBug, RareUnsentMixesFailTimeliness) {
   socket_bug = [count = 0](Duration) mutable {
     return ++count % 300 == 0 ? std::nullopt : std::optional(0s);

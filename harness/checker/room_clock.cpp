@@ -1,8 +1,25 @@
 #include "harness/checker/room_clock.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace cuckoo::checker {
+
+namespace {
+
+/// A mixer that sends every packet late for some seconds must not pass for a step of its clock.
+template <typename Offsets>
+void limit_drift(Offsets&& offsets) {
+  constexpr int kMinTimePerDrift = 5000;  // 200 ppm.
+  for (auto next = offsets.begin(), previous = next++; next != offsets.end(); previous = next++) {
+    next->true_minus_room =
+        std::min(next->true_minus_room,
+                 previous->true_minus_room +
+                     std::chrono::abs(next->room_time - previous->room_time) / kMinTimePerDrift);
+  }
+}
+
+}  // namespace
 
 RoomClockMap::RoomClockMap(const history::Table<history::ClockRecord>& samples) {
   for (const history::ClockRecord& sample : samples) {
@@ -22,6 +39,8 @@ RoomClockMap::RoomClockMap(const history::Table<history::ClockRecord>& samples) 
       offset.true_minus_room =
           std::ranges::min_element(first, last, {}, &Offset::true_minus_room)->true_minus_room;
     }
+    limit_drift(offsets);
+    limit_drift(offsets | std::views::reverse);
   }
 }
 

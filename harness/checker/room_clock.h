@@ -4,7 +4,8 @@
 
 namespace cuckoo::checker {
 
-/// Maps a room's clock to true time, from the least delayed clock samples within a second.
+/// Maps a room's clock to true time, from the least delayed clock samples within a second. The two
+/// clocks drift by at most 200 ppm.
 class RoomClockMap {
  public:
   static constexpr uint32_t kAnyMixer = 0;

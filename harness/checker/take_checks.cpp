@@ -414,9 +414,7 @@ class TakeChecker {
       member.is_possible &= frame.is_read || may_be_lost;
     }
     if (has_declared(client, number)) return;
-    if (member.stem == &stem || !stem.can_upload ||
-        (member.stem != nullptr && client.records.start_time < take.end_time))
-      member.is_proven = false;
+    if (member.stem == &stem || !stem.can_upload) member.is_proven = false;
     if (!must_declare) return;
     if (stem.can_upload && !take.is_blocked) {
       room_.add_violation(Check::kAllSaved, take.end_time, &client, "never declared take {}",

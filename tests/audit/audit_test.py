@@ -101,6 +101,16 @@ def delay_mixes(run: Run, lateness_ms: float = 5.1, stall_ms: float = 0) -> None
         probe.stalls.append({"start": due_time, "end": due_time + stall_ms})
 
 
+def delay_every_packet(run: Run) -> None:
+    """A mixer that sends 6 ms after stamping looks like a room clock that is 6 ms behind."""
+    edit_rows("mixes", 0, 30, departure_time=lambda time: time + 6)(run)
+    for room in run.rooms:
+        for sample in room.clock_samples:
+            sample["departure_time"] += 6
+        for entry in room.header["network_round_trips_us"]:
+            entry[1] += 6000
+
+
 def add_rejection(run: Run, kind: int, error_code: int) -> None:
     run.rooms[0].commands.append({"id": 1, "kind": kind, "sequence": 0, "request": {
         "interval": {"start": 5000, "end": 5050}, "error_code": error_code}})
@@ -134,7 +144,7 @@ MUTATIONS: dict[str, list[Mutation]] = {
                      lambda run: max((client.uplinks for client in run.rooms[0].clients),
                                      key=len).clear()],
     "concealment": [edit_rows("mixes", 0, 24, concealed_seats=lambda _: 0)],
-    "timeliness": [delay_mixes,
+    "timeliness": [delay_mixes, delay_every_packet,
                    edit_rows("mixes", 5, 5.1, departure_time=lambda time: time + 10),
                    edit_rows("mixes", 5, 5.1)],
     "lag": [edit_rows("playouts", 0, 30, time=lambda time: time + 200),

@@ -63,6 +63,7 @@ class Mix(NamedTuple):
     concealed_seats: int
     is_repair: bool
     delivery: int
+    packet_id: int
 
 
 class Playout(NamedTuple):

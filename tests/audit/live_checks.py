@@ -13,6 +13,7 @@ from room_index import RoomIndex
 MAX_ALIGNMENT_ERROR_MS = 10
 MAX_GAP_MS = 300
 ARRIVAL_MARGIN_MS = 2
+MAX_LOCAL_TRIP_MS = 0.5
 
 
 def has_seat(mask: int, capture: Capture) -> bool:
@@ -114,6 +115,7 @@ def check_timeliness(index: RoomIndex, results: Results) -> None:
     """Counts every tick from a client's first mix to its last, whether or not a mix was sent."""
     faults = {node: IntervalSet(index.run.list_fault_intervals(node, MAX_GAP_MS))
               for node in index.mixer_nodes.values()}
+    round_trips_us = dict(index.room.header["network_round_trips_us"])
     steals = {node: IntervalSet(parse_interval(fault) for fault in index.run.list_node_faults(node)
                                 if fault["action"] == "steal_cpu") for node in faults}
     for client in index.room.clients:
@@ -137,6 +139,9 @@ def check_timeliness(index: RoomIndex, results: Results) -> None:
             if mix.tick > previous.tick + 1:
                 outcomes["late"] += mix.tick - previous.tick - 1
                 due_time = get_due_time(index, mix.mixer_id, mix.tick, mix.deadline)
+            # Without a real network, a long round trip means that the mixer holds every packet.
+            if not mix.packet_id:
+                due_time -= max(round_trips_us.get(mix.mixer_id, 0) / 1e3 - MAX_LOCAL_TRIP_MS, 0)
             if mix.departure_time - due_time <= MAX_MIX_LATENESS_MS:
                 outcomes["on_time"] += 1
             elif stalls and stalls.covers_mix(due_time, mix.departure_time):

@@ -8,6 +8,17 @@ from host_stalls import CpuStalls
 from results import IntervalSet
 
 CLOCK_SAMPLE_RADIUS = 3
+MAX_DRIFT = 200e-6
+
+
+def limit_drift(samples: list[tuple[float, float]]) -> None:
+    """Keeps a mixer that sends late for some seconds from passing for a step of its clock."""
+    for _ in range(2):
+        for index in range(1, len(samples)):
+            (previous_time, previous_offset), (time, offset) = samples[index - 1:index + 1]
+            limit = previous_offset + MAX_DRIFT * abs(time - previous_time)
+            samples[index] = time, min(offset, limit)
+        samples.reverse()
 
 
 class RoomIndex:
@@ -38,6 +49,8 @@ class RoomIndex:
             offset = sample["departure_time"] - room_time
             for mixer_id in (0, sample["mixer_id"]):
                 self.clock_offsets[mixer_id].append((room_time, offset))
+        for samples in self.clock_offsets.values():
+            limit_drift(samples)
         self.tick_times: dict[tuple[int, int], float] = {}
 
     def get_stamp(self, tick: int) -> Stamp:
