@@ -95,11 +95,15 @@ class PairChecker {
       if (!capture.is_voiced || !listener_.should_play(capture)) continue;
       Delivery& delivery = deliveries_.emplace_back();
       delivery.capture_time = capture.time;
-      delivery.is_scripted = is_scripted(capture.tick);
+      // A listener that went offline before its first mix has no ticks to mark.
+      const bool is_offline =
+          is_disconnected(capture.tick) ||
+          listener_.has_event(history::ClientEventKind::kOutage, {capture.time, capture.time});
+      delivery.is_scripted = is_offline || is_scripted(capture.tick);
       if (const history::PlayoutRecord* playout = find_real_playout(capture.tick)) {
         delivery.lag = history::to_timestamp(Duration(playout->time) - capture.time);
       }
-      if (!is_disconnected(capture.tick)) room_.summary.connected_concealed.add_case(!delivery.lag);
+      if (!is_offline) room_.summary.connected_concealed.add_case(!delivery.lag);
     }
   }
 
