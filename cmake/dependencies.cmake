@@ -14,8 +14,9 @@ endif()
 
 find_package(CLI11 REQUIRED)
 find_package(GTest REQUIRED)
-foreach(package ogg samplerate sndfile rocksdb libhwy libnghttp2 libpcap tomlplusplus)
+foreach(package ogg samplerate sndfile rocksdb libbpf libhwy libnghttp2 libpcap libxdp tomlplusplus)
   pkg_check_modules(${package} REQUIRED IMPORTED_TARGET ${package})
 endforeach()
+find_program(CUCKOO_BPF_COMPILER NAMES clang-19 clang REQUIRED)
 # rocksdb.pc sets -std=c++17, which would override the project's standard.
 set_target_properties(PkgConfig::rocksdb PROPERTIES INTERFACE_COMPILE_OPTIONS "")

@@ -55,3 +55,19 @@ function(cuckoo_add_module name)
     endforeach()
   endif()
 endfunction()
+
+# cuckoo_embed_bpf_object(<target> <bpf_source> <source>)
+#
+# Compiles <bpf_source> for the kernel. <source> embeds the result with CUCKOO_DEFINE_BPF_OBJECT.
+function(cuckoo_embed_bpf_object target bpf_source source)
+  set(object ${CMAKE_CURRENT_BINARY_DIR}/${bpf_source}.o)
+  add_custom_command(
+    OUTPUT ${object}
+    COMMAND ${CUCKOO_BPF_COMPILER} -target bpf -O2 -g -Wall -Wextra -Werror
+            -idirafter /usr/include/${CMAKE_LIBRARY_ARCHITECTURE} -MD -MF ${object}.d
+            -c ${CMAKE_CURRENT_SOURCE_DIR}/${bpf_source} -o ${object}
+    DEPENDS ${bpf_source}
+    DEPFILE ${object}.d)
+  set_source_files_properties(${source} TARGET_DIRECTORY ${target} PROPERTIES
+    OBJECT_DEPENDS ${object} COMPILE_DEFINITIONS CUCKOO_BPF_OBJECT_PATH="${object}")
+endfunction()

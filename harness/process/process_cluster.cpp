@@ -7,6 +7,7 @@
 #include "harness/cpu_probe/cpu_probe.h"
 #include "harness/process/core_layout.h"
 #include "harness/process/process_faults.h"
+#include "harness/process/xdp_network.h"
 #include "platform/etcd/client.h"
 #include "platform/server/scheduling.h"
 
@@ -44,8 +45,17 @@ class ProcessCluster final : public load::Cluster {
       return Error{ErrorCode::kInvalidArgument, directory_.string() + " is not empty"};
     }
     platform::raise_open_file_limit();
+    if (workload_.cluster.packet_io == workload::PacketIo::kXdp) {
+      Result<std::unique_ptr<XdpNetwork>> network = XdpNetwork::create();
+      if (!network) return network.error();
+      xdp_network_ = std::move(*network);
+    }
     Status status = cluster_.plan_nodes();
     if (status) configure_nodes();
+    for (local_cluster::LocalCluster::Node& node : cluster_.get_nodes()) {
+      if (status && xdp_network_ && node.config.role == config::Role::kMixer)
+        status = xdp_network_->add_mixer(node, layout_.shared_cores);
+    }
     if (status) status = injector_.prepare_faults(workload_.faults);
     if (status) status = cluster_.start_nodes();
     injector_.record_etcd_pids();
@@ -87,7 +97,9 @@ class ProcessCluster final : public load::Cluster {
   std::vector<load::NodeUsage> measure_usage() override {
     std::vector<load::NodeUsage> usages;
     for (const NodeRef& node : list_nodes()) {
-      const platform::ProcessUsage usage = get_process(node).measure_usage();
+      platform::ProcessUsage usage = get_process(node).measure_usage();
+      if (xdp_network_ && node.role == Role::kMixer)
+        usage.cpu_time += xdp_network_->measure_napi_cpu_time(node.index);
       usages.push_back({node, to_seconds(usage.cpu_time), usage.peak_memory_bytes,
                         injector_.describe_crash(node)});
     }
@@ -163,6 +175,7 @@ class ProcessCluster final : public load::Cluster {
   std::filesystem::path directory_;
   std::vector<int> allowed_cores_ = platform::get_allowed_cores();
   CoreLayout layout_;
+  std::unique_ptr<XdpNetwork> xdp_network_;
   local_cluster::LocalCluster cluster_;
   ProcessFaults injector_;
   platform::EventLoop loop_;

@@ -12,7 +12,9 @@ namespace cuckoo::process {
 /// `cuckoo-fault-node`.
 ///
 /// The nodes are pinned by plan_core_layout(). This process's threads are restricted to the shared
-/// cores from the cluster's creation to its destruction.
+/// cores from the cluster's creation to its destruction. With packet_io = "xdp", the thread that
+/// starts the nodes moves to another network namespace until it destroys the cluster, and must be
+/// the one that starts the clients.
 std::unique_ptr<load::Cluster> create_process_cluster(
     const workload::Workload& workload, const std::filesystem::path& data_directory,
     const std::filesystem::path& program_directory);

@@ -34,9 +34,13 @@ const Key& draw_weighted(const std::map<Key, double>& weights, Random& random) {
   return weights.rbegin()->first;
 }
 
+enum class PacketIo { kSocket, kXdp };
+
 struct ClusterSpec {
   size_t mixers = 3;
   size_t mixer_cores = 1;
+  /// Only a cluster of real processes depends on it.
+  PacketIo packet_io = PacketIo::kSocket;
   size_t mixers_per_rack = 1;
   size_t stores = 3;
   size_t coordinators = 3;

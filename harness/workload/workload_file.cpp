@@ -53,6 +53,8 @@ constexpr size_t kMaxTraceBytes = 16 << 20;
 void read_cluster(TableReader& reader, ClusterSpec& cluster) {
   reader.read_count("mixers", cluster.mixers, 1, kMaxNodeCount);
   reader.read_count("mixer_cores", cluster.mixer_cores, 1, 64);
+  constexpr std::array<std::string_view, 2> kPacketIoNames{"socket", "xdp"};
+  reader.read_choice("packet_io", cluster.packet_io, kPacketIoNames);
   if (cluster.mixers >= 30) cluster.mixers_per_rack = 5;
   reader.read_count("mixers_per_rack", cluster.mixers_per_rack, 1, kMaxNodeCount);
   reader.read_count("stores", cluster.stores, 3, kMaxNodeCount);

@@ -31,6 +31,8 @@ std::vector<Setting> bind_role_settings(NodeConfig& config) {
          "UDP IP:PORT, at most one per address family. Mix thread N uses PORT + N"},
         {"media_advertise", &config.media_advertise,
          "IP:PORT that clients send to, per address family. Default: media_listen"},
+        {"xdp_interface", &config.xdp_interface,
+         "Interface on which mix thread N uses AF_XDP, on queue N. Default: UDP sockets only"},
         {"threads", &config.threads, "Mix threads. 0: one per core in the affinity mask"},
         {"engine", &config.engine, "Mix engine. Default: the fastest"},
         {"thread_seat_limit", &config.thread_seat_limit,

@@ -11,6 +11,7 @@ namespace cuckoo::local_cluster {
 Status ManagedProcess::start(std::vector<std::string> command) {
   kill();
   if (Status status = platform::create_directories(directory); !status) return status;
+  command.insert(command.begin(), command_prefix.begin(), command_prefix.end());
   auto started = platform::ChildProcess::start(
       {std::move(command), get_log_file(), cores, default_environment});
   if (!started) return started.error();

@@ -62,6 +62,12 @@ Result<std::vector<MediaAddresses>> parse_media_addresses(const config::NodeConf
     family->advertise = *address;
   }
   for (const MediaAddresses& family : families) {
+    if (!config.xdp_interface.empty() && config::is_wildcard(family.listen)) {
+      return make_setting_error("media_listen",
+                                "must give the interface's address with "
+                                "xdp_interface, not " +
+                                    format_socket_address(family.listen));
+    }
     if (config::is_wildcard(family.advertise.value_or(family.listen))) {
       return make_setting_error("media_advertise",
                                 "must give an address that clients can reach for " +
@@ -143,6 +149,9 @@ class MixerService final : public Service {
       options->threads.push_back(
           {&context.platform.wrap_media_socket(threads_.back()), *addresses});
     }
+    if (const Status status = enable_xdp(context.config.xdp_interface); !status) {
+      return make_setting_error("xdp_interface", status.error().message);
+    }
 
     // By default, glibc returns the pages of each batch of chunks and faults them in again.
     mallopt(M_MMAP_THRESHOLD, 4 << 20);
@@ -182,6 +191,19 @@ class MixerService final : public Service {
     return advertised_addresses;
   }
 
+  /// Does nothing if `interface_name` is empty.
+  Status enable_xdp(const std::string& interface_name) {
+    if (interface_name.empty()) return {};
+    auto program = platform::XdpProgram::attach(interface_name, threads_.size());
+    if (!program) return program.error();
+    xdp_program_ = std::move(*program);
+    for (size_t index = 0; index < threads_.size(); ++index) {
+      if (Status status = threads_[index].enable_xdp(*xdp_program_, index); !status) return status;
+    }
+    return {};
+  }
+
+  std::unique_ptr<platform::XdpProgram> xdp_program_;
   std::unique_ptr<mixer::Mixer> mixer_;
   std::deque<platform::MixThread> threads_;
 };

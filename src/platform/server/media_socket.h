@@ -28,6 +28,7 @@ class MediaSocket {
   void flush();
 
   // These are callable from any thread.
+  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
   [[nodiscard]] SocketAddress get_address() const;
   /// Datagrams that the kernel dropped because the receive buffer was full.
   [[nodiscard]] uint64_t get_receive_drop_count() const;

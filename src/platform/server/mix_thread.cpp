@@ -25,6 +25,17 @@ Result<SocketAddress> MixThread::listen(const SocketAddress& address) {
   return (sockets_[get_family_index(address)] = std::move(*socket))->get_address();
 }
 
+Status MixThread::enable_xdp(XdpProgram& program, uint32_t queue_index) {
+  std::vector<XdpSocket::UdpSocket> udp_sockets;
+  for (const std::unique_ptr<MediaSocket>& socket : sockets_) {
+    if (socket) udp_sockets.push_back({socket->get_descriptor(), socket->get_address()});
+  }
+  Result<std::unique_ptr<XdpSocket>> socket = XdpSocket::open(program, queue_index, udp_sockets);
+  if (!socket) return socket.error();
+  xdp_socket_ = std::move(*socket);
+  return {};
+}
+
 void MixThread::start(mixer::MixLoop& mix_loop, size_t thread_index, std::vector<int> cores) {
   thread_index_ = thread_index;
   thread_ = std::jthread([this, &mix_loop, cores = std::move(cores)](const std::stop_token& stop) {
@@ -47,6 +58,7 @@ Time MixThread::receive_datagrams(mixer::MixLoop& mix_loop) {
     for (const std::unique_ptr<MediaSocket>& socket : sockets_) {
       if (socket) has_more |= socket->receive_batch(mix_loop);
     }
+    if (xdp_socket_) has_more |= xdp_socket_->receive_batch(mix_loop);
     const Time batch_start = std::exchange(now, platform::read_monotonic_clock());
     has_more |= now - batch_start > kMaxReceiveAge;
   }
@@ -59,10 +71,12 @@ Time MixThread::run_iteration(mixer::MixLoop& mix_loop) {
   for (const std::unique_ptr<MediaSocket>& socket : sockets_) {
     if (socket) socket->flush();
   }
+  if (xdp_socket_) xdp_socket_->flush(now);
   return next_poll_time;
 }
 
 void MixThread::send_datagram(const SocketAddress& destination, ByteSpan datagram) {
+  if (xdp_socket_ && xdp_socket_->queue_datagram(destination, datagram)) return;
   if (const auto& socket = sockets_[get_family_index(destination)]) {
     socket->queue_datagram(destination, datagram);
   }
@@ -76,6 +90,14 @@ void MixThread::collect_metrics(Metrics& metrics) const {
     if (!socket) continue;
     receive_drop_count += socket->get_receive_drop_count();
     send_drop_count += socket->get_send_drop_count();
+  }
+  if (xdp_socket_) {
+    receive_drop_count += xdp_socket_->get_receive_drop_count();
+    send_drop_count += xdp_socket_->get_send_drop_count();
+    metrics.push_back({"cuckoo_xdp_received_datagrams_total", "Datagrams received through AF_XDP.",
+                       static_cast<double>(xdp_socket_->get_received_count()), labels});
+    metrics.push_back({"cuckoo_xdp_sent_datagrams_total", "Datagrams sent through AF_XDP.",
+                       static_cast<double>(xdp_socket_->get_sent_count()), labels});
   }
   metrics.push_back({"cuckoo_udp_receive_drops_total",
                      "Datagrams dropped because the socket's receive buffer was full.",

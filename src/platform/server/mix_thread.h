@@ -5,6 +5,7 @@
 #include "base/metrics.h"
 #include "mixer/realtime/mix_loop.h"
 #include "platform/server/media_socket.h"
+#include "platform/xdp/xdp_socket.h"
 
 namespace cuckoo::platform {
 
@@ -13,6 +14,8 @@ class MixThread final : public DatagramSender {
  public:
   /// Opens the socket of `address`'s family, and returns the bound address. Call before start().
   Result<SocketAddress> listen(const SocketAddress& address);
+  /// Moves the traffic of the open sockets to AF_XDP on one queue. Call before start().
+  Status enable_xdp(XdpProgram& program, uint32_t queue_index);
 
   /// Runs `mix_loop` on `cores` (empty: on any) until this object is destroyed.
   void start(mixer::MixLoop& mix_loop, size_t thread_index, std::vector<int> cores);
@@ -30,6 +33,7 @@ class MixThread final : public DatagramSender {
 
   /// IPv4, then IPv6. Either can be null.
   std::array<std::unique_ptr<MediaSocket>, 2> sockets_;
+  std::unique_ptr<XdpSocket> xdp_socket_;
   size_t thread_index_ = 0;
   clockid_t cpu_clock_{};
   std::jthread thread_;

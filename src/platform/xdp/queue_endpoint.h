@@ -1,0 +1,14 @@
+#pragma once
+
+// Shared by redirect.bpf.c and xdp_program.cpp.
+
+#include <linux/types.h>
+
+/// The address at which a queue's mix thread listens in one family, in network byte order. The map
+/// `endpoints` holds it at 2 * queue index for IPv4, and at the next index for IPv6.
+struct QueueEndpoint {
+  /// IPv4 is held as ::ffff:a.b.c.d.
+  __u32 ip[4];  // NOLINT(modernize-avoid-c-arrays): C includes this file.
+  /// 0 if the thread does not listen in this family.
+  __u32 port;
+};

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+
+#include "base/datagram.h"
+
+// Ethernet frames that carry one UDP datagram, without VLAN tags, IPv4 options, IPv6 extension
+// headers or fragmentation.
+
+namespace cuckoo::platform {
+
+/// Ethernet, IPv6 and UDP.
+inline constexpr size_t kMaxFrameHeaderBytes = 14 + 40 + 8;
+
+/// The header fields that depend on the route to a destination.
+struct NextHop {
+  bool operator==(const NextHop&) const = default;
+
+  /// The destination, then the source.
+  std::array<uint8_t, 12> mac_addresses{};
+  uint8_t hop_limit = 0;
+};
+
+struct UdpFrame {
+  NextHop next_hop;
+  SocketAddress source;
+  SocketAddress destination;
+  ByteSpan payload;
+};
+
+/// Returns nothing for another kind of frame, a wrong length or checksum, or a source address that
+/// cannot be a remote host's. The payload points into `bytes`.
+std::optional<UdpFrame> parse_udp_frame(ByteSpan bytes);
+
+/// Returns the frame's size. Both addresses must have one family, and `output` must have room for
+/// kMaxFrameHeaderBytes and the payload.
+size_t write_udp_frame(const UdpFrame& frame, MutableByteSpan output);
+
+}  // namespace cuckoo::platform
