@@ -64,6 +64,17 @@ class Phone final : public client::ClientObserver {
   std::shared_ptr<emulation::VirtualMember> member_;
 };
 
+class FillingStorage final : public spool::MemoryStorage {
+ public:
+  Future<Status> append_to_file(const std::string& name, std::string bytes,
+                                bool requires_sync) override {
+    if (!is_full) return MemoryStorage::append_to_file(name, std::move(bytes), requires_sync);
+    return make_ready_future<Status>(Error{ErrorCode::kUnavailable, "no space left on device"});
+  }
+
+  bool is_full = false;
+};
+
 class OutageTest : public UploadFixture {
  protected:
   OutageTest() { world.run_for(2s); }
@@ -118,7 +129,7 @@ class OutageTest : public UploadFixture {
                                create_ticket(user_id, ticket_lifetime), storage);
   }
 
-  spool::MemoryStorage device_storage;
+  FillingStorage device_storage;
   std::deque<Phone> phones;
   Phone& ana = add_phone("ana");
   Phone& ben = add_phone("ben");
@@ -341,6 +352,30 @@ TEST_F(OutageTest, AppThatIsKilledWhileOfflineLosesNothing) {
   phones.emplace_back(simulation, cluster, access, "cy", "expired", &device_storage);
   expect_whole_stem(read_finished_take(), killed, 9s);
   EXPECT_THAT(device_storage.files, testing::IsEmpty());
+}
+
+TEST_F(OutageTest, AppThatIsKilledWithAFullDiskLeavesItsStemIncomplete) {
+  for (const bool is_full_before_take : {false, true}) {
+    SCOPED_TRACE(is_full_before_take);
+    const std::string user_id = is_full_before_take ? "cy" : "di";
+    Phone& killed = add_phone(user_id, 1h, &device_storage);
+    world.run_for(2s);
+    device_storage.is_full = is_full_before_take;
+    sing_for(5s);
+    killed.go_offline();
+    device_storage.is_full = true;
+    world.run_for(5s);
+    killed.node.process.kill();
+    killed.go_online();
+    apply_command(pb::COMMAND_STOP);
+    device_storage.is_full = false;
+    world.run_for(30s);
+    Phone& relaunched =
+        phones.emplace_back(simulation, cluster, access, user_id, "expired", &device_storage);
+    EXPECT_FALSE(get_participant(read_finished_take(), user_id).is_complete());
+    EXPECT_THAT(device_storage.files, testing::IsEmpty());
+    relaunched.node.process.kill();
+  }
 }
 
 TEST_F(OutageTest, RelaunchedAppDeclaresTheTakesThatBeganWhileItsSeatWasHeld) {

@@ -33,13 +33,15 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     space_.emplace(LogSpace{*options.storage, options.max_bytes});
     for (auto& [log_id, recovered] : parse_logs(options.storage->take_recovered_files())) {
       const size_t used_bytes = space_->used_bytes;
-      auto log = std::make_shared<TakeLog>(*space_, log_id, recovered.files);
+      auto log = std::make_shared<TakeLog>(*space_, log_id, recovered);
       if (!recovered.checkpoint) {
         if (!recovered.payloads.empty() || space_->used_bytes - used_bytes > kMaxEmptyLogBytes)
           totals_.record_loss(recovered.payloads.size(), "a spool log has no intact checkpoint");
         log->remove_files();
         continue;
       }
+      if (!recovered.has_marker && !recovered.checkpoint->is_final())
+        recovered.checkpoint->set_is_end_unknown(true);
       SpooledTake& take = *add_take(*recovered.checkpoint, std::move(log));
       if (recovered.checkpoint->is_for_unknown_takes()) ended_runs_.push_back(entries_.back().take);
       if (options.find_recovery_observer) {
@@ -111,9 +113,8 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     // An instance is in one room, and its id is random, so this is unique.
     const uint64_t log_id = checkpoint.declaration().instance_id() +
                             (checkpoint.is_for_unknown_takes() ? 0 : checkpoint.take_number());
-    auto take = add_take(
-        std::move(checkpoint),
-        space_ ? std::make_shared<TakeLog>(*space_, log_id, std::vector<LogFile>()) : nullptr);
+    auto take = add_take(std::move(checkpoint),
+                         space_ ? std::make_shared<TakeLog>(*space_, log_id) : nullptr);
     take->write_checkpoint(scheduler_.get_wall_time());
     return take;
   }
@@ -134,7 +135,10 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
         return !checkpoint.is_for_unknown_takes() && entry.take->get_id() == take_id &&
                checkpoint.declaration().instance_id() == instance_id;
       });
-      if (!has_log) {
+      if (!has_log && run.get_checkpoint().is_end_unknown()) {
+        // The run may have sung in the take and failed to create its log.
+        totals_.record_unknown_loss(take_id);
+      } else if (!has_log) {
         declare_without_frames(open_take(take_id, instance_id, run.get_checkpoint().upload_token()),
                                run.get_observer());
       }

@@ -110,6 +110,10 @@ std::map<uint64_t, RecoveredLog> parse_logs(const std::vector<SpoolFile>& files)
   std::map<uint64_t, RecoveredLog> logs;
   for (const auto& [key, content] : contents) {
     RecoveredLog& log = logs[key.first];
+    if (key.second == kMarkerFileIndex) {
+      log.has_marker = true;
+      continue;
+    }
     log.files.push_back({key.second, content.size()});
     parse_records(key.first, content, log);
   }

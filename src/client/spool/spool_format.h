@@ -18,11 +18,15 @@
 // frame's body is u32 segment, u32 frame index and the payload. A checkpoint's body is a
 // pb::SpoolCheckpoint, which replaces all earlier ones. A reader skips from a damaged record to the
 // next "CKS1", so damage costs only the records that it touches.
+//
+// The empty file with index ffffffff is the log's marker. It exists only while the log's writes
+// succeed, because a disk without space for a record of the failure can still remove a file.
 
 namespace cuckoo::spool {
 
 /// No file that the spool writes is larger.
 inline constexpr size_t kMaxFileBytes = 4 << 20;
+inline constexpr uint32_t kMarkerFileIndex = UINT32_MAX;
 
 std::string format_file_name(uint64_t log_id, uint32_t file_index);
 
@@ -38,8 +42,9 @@ struct LogFile {
 };
 
 struct RecoveredLog {
-  /// By index.
+  /// By index, without the marker.
   std::vector<LogFile> files;
+  bool has_marker = false;
   /// The newest intact one.
   std::optional<pb::SpoolCheckpoint> checkpoint;
   /// The stamps have no take number.

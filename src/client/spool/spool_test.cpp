@@ -191,13 +191,14 @@ TEST_F(SpoolTest, DamageLosesOnlyTheRecordsThatItTouchesAndIsReported) {
   capture_frames(1000);
   spool->write_checkpoints();
   const auto intact_files = storage.files;
-  ASSERT_GT(intact_files.size(), 2);
+  const size_t record_file_count = intact_files.size() - 1;  // The last file is the empty marker.
+  ASSERT_GT(record_file_count, 2);
   SeededRandom random(1);
   int loss_count = 0;
   for (int trial = 0; trial < 200; ++trial) {
     storage.files = intact_files;
     std::string& content =
-        std::next(storage.files.begin(), random.draw_index(intact_files.size()))->second;
+        std::next(storage.files.begin(), random.draw_index(record_file_count))->second;
     // Every fourth trial hits the last record, which is a checkpoint.
     const size_t offset = trial % 4 == 0 ? content.size() - 1 : random.draw_index(content.size());
     content[offset] ^= static_cast<char>(1 << random.draw_index(8));
@@ -219,8 +220,9 @@ TEST_F(SpoolTest, ATornAppendKeepsEveryWholeRecord) {
   capture_frames(100);
   spool->write_checkpoints();
   const auto [name, content] = *storage.files.begin();
+  const auto marker = *storage.files.rbegin();
   for (size_t size = 0; size < content.size(); size += 37) {
-    storage.files = {{name, content.substr(0, size)}};
+    storage.files = {{name, content.substr(0, size)}, marker};
     size_t whole_count = 0;
     while (content.find(make_payload(whole_count)) <
            size + 1 - std::min(size + 1, make_payload(whole_count).size()))
@@ -273,6 +275,22 @@ TEST_F(SpoolTest, CatchesUpAfterFailedWrites) {
   launch_app();
   EXPECT_TRUE(wait_for_uploads().totals.loss);
   EXPECT_EQ(stem.size(), 3100);
+}
+
+TEST_F(SpoolTest, AKillAfterFailedWritesIsAnErrorAndDeclaresNothing) {
+  begin_take();
+  capture_frames(100);
+  storage.is_full = true;
+  capture_frames(200);
+  storage.is_full = false;
+  fail_uploads(ErrorCode::kUnavailable);
+  launch_app();
+  world.run_for(5s);
+  fail_uploads(std::nullopt);
+  launch_app();
+  EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kDataLoss));
+  EXPECT_EQ(stem.size(), 100);
+  EXPECT_FALSE(is_stem_complete());
 }
 
 TEST_F(SpoolTest, RefusedFramesAreAnErrorAndLeaveTheDeclaration) {

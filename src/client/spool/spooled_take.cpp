@@ -43,6 +43,13 @@ void FrameTotals::record_loss(uint64_t frame_count, std::string_view cause) {
                fmt::format("{} frames could not be saved: {}", abandoned_count, cause)};
 }
 
+void FrameTotals::record_unknown_loss(TakeId take_id) {
+  loss = Error{ErrorCode::kDataLoss,
+               fmt::format("an unknown number of frames could not be saved: take {}: the spool was "
+                           "unwritable when the app ended",
+                           format_take_id(take_id))};
+}
+
 SpooledTake::SpooledTake(FrameTotals& totals, pb::SpoolCheckpoint checkpoint,
                          std::shared_ptr<TakeLog> log)
     : totals_(totals),
@@ -71,6 +78,7 @@ void SpooledTake::recover_frames(std::map<Stamp, std::string> payloads) {
   }
   end_stamp_ = std::max(end_stamp_, declared_end);
   if (missing_count > 0) record_loss(missing_count, "the spool was full, unwritable or damaged");
+  if (is_undeclarable()) totals_.record_unknown_loss(get_id());
   is_closed_ = true;
   release_for_upload();
   has_changed_ = false;
@@ -106,6 +114,7 @@ void SpooledTake::add_frame(Stamp stamp, ByteSpan payload) {
 
 void SpooledTake::close_take() {
   if (std::exchange(is_closed_, true)) return;
+  checkpoint_.set_is_final(true);
   // Outranks what a relaunch would declare from an earlier checkpoint.
   checkpoint_.mutable_declaration()->set_version(checkpoint_.declaration().version() + 1);
   has_changed_ = true;

@@ -14,6 +14,7 @@ struct FrameTotals {
   Status loss;
 
   void record_loss(uint64_t frame_count, std::string_view cause);
+  void record_unknown_loss(TakeId take_id);
 };
 
 /// What one run of the app captured for one take: its declaration, and the frames that are not
@@ -53,7 +54,7 @@ class SpooledTake {
   }
   [[nodiscard]] bool is_released() const { return is_released_; }
   [[nodiscard]] bool is_finished() const {
-    return is_closed_ && frames_.empty() && checkpoint_.is_declared();
+    return is_closed_ && frames_.empty() && (checkpoint_.is_declared() || is_undeclarable());
   }
   [[nodiscard]] size_t get_unsaved_count() const { return unsaved_count_; }
 
@@ -70,6 +71,10 @@ class SpooledTake {
   void write_checkpoint(WallTime now);
 
  private:
+  /// Without a declaration the stem stays incomplete.
+  [[nodiscard]] bool is_undeclarable() const {
+    return checkpoint_.is_end_unknown() && !checkpoint_.is_for_unknown_takes();
+  }
   PendingFrame* find_unsaved_frame(Stamp stamp);
   void settle_frame(PendingFrame& frame, bool is_saved);
   void remove_settled_frames();

@@ -13,8 +13,14 @@ constexpr size_t kCheckpointReserveBytes = 2 * kFullFileBytes;
 Stamp get_next_stamp(Stamp stamp) { return {stamp.segment, stamp.frame_index + 1}; }
 }  // namespace
 
-TakeLog::TakeLog(LogSpace& space, uint64_t id, std::vector<LogFile> files)
-    : space_(space), id_(id), files_(std::move(files)) {
+TakeLog::TakeLog(LogSpace& space, uint64_t id) : space_(space), id_(id) {}
+
+TakeLog::TakeLog(LogSpace& space, uint64_t id, const RecoveredLog& recovered)
+    : space_(space),
+      id_(id),
+      files_(recovered.files),
+      has_marker_(recovered.has_marker),
+      is_recovered_(true) {
   for (const LogFile& file : files_) {
     space_.used_bytes += file.byte_count;
     unwritten_stamp_ = std::max(unwritten_stamp_, get_next_stamp(file.last_stamp));
@@ -23,10 +29,13 @@ TakeLog::TakeLog(LogSpace& space, uint64_t id, std::vector<LogFile> files)
 
 void TakeLog::append_records(const std::deque<PendingFrame>& frames,
                              const pb::SpoolCheckpoint* checkpoint) {
+  if (files_.empty() && !is_recovered_) create_marker();
   if (std::exchange(needs_new_file_, false))
     files_.push_back({.index = files_.empty() ? 0 : files_.back().index + 1});
   LogFile& file = files_.back();
-  Append append{.file_index = file.index, .first_stamp = unwritten_stamp_};
+  Append append{.file_index = file.index,
+                .first_stamp = unwritten_stamp_,
+                .follows_marker_removal = !has_marker_ && !is_recovered_};
 
   std::string bytes;
   const auto has_space = [&] {
@@ -62,6 +71,7 @@ void TakeLog::append_records(const std::deque<PendingFrame>& frames,
 
 void TakeLog::finish_append(const Append& append, const Status& status) {
   if (!status) {
+    if (!is_recovered_) remove_marker();
     const auto file = std::ranges::find(files_, append.file_index, &LogFile::index);
     if (file == files_.end()) return;
     file->byte_count -= append.byte_count;
@@ -72,6 +82,8 @@ void TakeLog::finish_append(const Append& append, const Status& status) {
     return set_space_status(status);
   }
   if (!append.pending_stamp) return;
+  // The checkpoint declares the frames of the failed appends too.
+  if (append.follows_marker_removal && !files_.empty()) create_marker();
   if (!is_behind_) set_space_status({});
   // By the previous checkpoint, to which a reader falls back if this one is damaged.
   const Append previous = std::exchange(last_checkpoint_append_, append);
@@ -83,6 +95,19 @@ void TakeLog::finish_append(const Append& append, const Status& status) {
   });
 }
 
+void TakeLog::create_marker() {
+  if (std::exchange(has_marker_, true)) return;
+  space_.storage.append_to_file(format_file_name(id_, kMarkerFileIndex), "", true)
+      .then([weak_log = weak_from_this()](const Status& status) {
+        if (const auto log = weak_log.lock(); log && !status) log->remove_marker();
+      });
+}
+
+void TakeLog::remove_marker() {
+  if (std::exchange(has_marker_, false))
+    space_.storage.remove_file(format_file_name(id_, kMarkerFileIndex));
+}
+
 void TakeLog::set_space_status(Status status) {
   if (space_.status && !status)
     log_warning("{}; new unsaved frames are only in memory", status.error().message);
@@ -91,6 +116,7 @@ void TakeLog::set_space_status(Status status) {
 
 void TakeLog::remove_files() {
   for (const LogFile& file : std::exchange(files_, {})) remove_file(file);
+  remove_marker();
 }
 
 void TakeLog::remove_file(const LogFile& file) {

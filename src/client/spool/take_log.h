@@ -27,8 +27,10 @@ struct LogSpace {
 /// Writes one take's log, and removes the files that hold nothing pending.
 class TakeLog : public std::enable_shared_from_this<TakeLog> {
  public:
-  /// `files` exist already, and hold every pending frame.
-  TakeLog(LogSpace& space, uint64_t id, std::vector<LogFile> files);
+  /// Starts a new log.
+  TakeLog(LogSpace& space, uint64_t id);
+  /// Continues the log of an ended run, whose files hold every pending frame.
+  TakeLog(LogSpace& space, uint64_t id, const RecoveredLog& recovered);
 
   /// Appends the frames that the log lacks, as far as the space allows. Unless `checkpoint` is
   /// null, appends that too, and syncs.
@@ -44,9 +46,12 @@ class TakeLog : public std::enable_shared_from_this<TakeLog> {
     size_t byte_count = 0;
     Stamp first_stamp;                   ///< The log had every earlier frame before this append.
     std::optional<Stamp> pending_stamp;  ///< That of the checkpoint, if there is one.
+    bool follows_marker_removal = false;
   };
 
   void finish_append(const Append& append, const Status& status);
+  void create_marker();
+  void remove_marker();
   void set_space_status(Status status);
   void remove_file(const LogFile& file);
 
@@ -56,6 +61,9 @@ class TakeLog : public std::enable_shared_from_this<TakeLog> {
   /// The log has every pending frame before this one.
   Stamp unwritten_stamp_;
   bool is_behind_ = false;
+  bool has_marker_ = false;
+  /// The marker of a recovered log describes the ended run, so later writes do not change it.
+  const bool is_recovered_ = false;
   /// True if the newest file, if any, is full and ends with a checkpoint.
   bool needs_new_file_ = true;
   Append last_checkpoint_append_{.pending_stamp = Stamp()};
