@@ -192,7 +192,7 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
       upload_frame_count_ = std::min(upload_frame_count_ * 2, protocol::kMaxUploadFrames);
       return entry.take->finish_upload(request, *response);
     }
-    if (is_final(*entry.take, response.error().code))
+    if (is_final(*entry.take, request, response.error().code))
       return entry.take->abandon_upload(request, response.error().message);
     upload_status_ = response.error();
     // A slow link may not carry the whole request before its timeout.
@@ -203,9 +203,13 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
                        from_seconds(to_seconds(entry.backoff) * (0.5 + random_.draw_fraction()));
   }
 
-  /// The device's clock alone gives nothing up, because it can be wrong.
-  [[nodiscard]] bool is_final(const SpooledTake& take, ErrorCode code) const {
-    if (code == ErrorCode::kPermissionDenied || code == ErrorCode::kInvalidArgument) return true;
+  /// kInvalidArgument for a valid request comes from the configuration or from a proxy that altered
+  /// it. The device's clock alone gives nothing up, because it can be wrong.
+  [[nodiscard]] bool is_final(const SpooledTake& take, const pb::UploadRequest& request,
+                              ErrorCode code) const {
+    if (code == ErrorCode::kPermissionDenied) return true;
+    if (code == ErrorCode::kInvalidArgument)
+      return !protocol::parse_upload(as_byte_span(request.SerializeAsString()));
     const int64_t expiry_unix_ms =
         to_unix_ms(scheduler_.get_wall_time() - protocol::kUploadPeriod - 24h);
     return (code == ErrorCode::kUnauthenticated || code == ErrorCode::kNotFound) &&

@@ -304,6 +304,18 @@ TEST_F(SpoolTest, RefusedFramesAreAnErrorAndLeaveTheDeclaration) {
   EXPECT_TRUE(is_stem_complete());
 }
 
+TEST_F(SpoolTest, KeepsTheFramesOfAValidRequestThatIsRejectedAsInvalid) {
+  begin_take();
+  capture_frames(700);
+  fail_uploads(ErrorCode::kInvalidArgument);
+  release_whole_take();
+  world.run_for(60s);
+  EXPECT_EQ(spool->get_status().unsaved_count, 700);
+  fail_uploads(std::nullopt);
+  EXPECT_TRUE(wait_for_uploads().totals.loss);
+  EXPECT_TRUE(is_stem_complete());
+}
+
 TEST_F(SpoolTest, ADeletedTakeIsAnError) {
   begin_take();
   capture_frames(700);
