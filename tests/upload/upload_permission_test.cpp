@@ -144,6 +144,22 @@ TEST_F(UploadPermissionTest, FramesOfAMutedPeriodAreRefused) {
   EXPECT_EQ(read_stem("ana").size(), 450 - (unmute_index - mute_index - 2 * kSkewFrames));
 }
 
+TEST_F(UploadPermissionTest, ManyMutesRefuseNoSungFrameAndKeepTheLongestMute) {
+  world.run_for(1s);
+  const uint32_t mute_index =
+      get_frame_index(apply_command(pb::COMMAND_SET_MUTED, "ana", true).tick());
+  world.run_for(2s);
+  const uint32_t unmute_index = get_frame_index(apply_command(pb::COMMAND_SET_MUTED, "ana").tick());
+  world.run_for(1s);
+  for (int command_index = 0; command_index < 126; ++command_index) {
+    apply_command(pb::COMMAND_SET_MUTED, "ana", command_index % 2 == 0);
+    world.run_for(420ms);
+  }
+  EXPECT_EQ(get_participant(finish_take_after(1s), "ana").windows_size(), 64);
+  EXPECT_EQ(send_upload(ana, make_upload(0, 150)),
+            fmt::format("{}-{}", mute_index + kSkewFrames, unmute_index - kSkewFrames));
+}
+
 TEST_F(UploadPermissionTest, FramesBeforeTheJoinAndAfterARemovalOrLeaveAreRefused) {
   world.run_for(2s);
   const UploadingMember ben = join_room("ben");

@@ -38,8 +38,9 @@ std::optional<int64_t> find_capture_tick(const pb::TakeDescription& description,
 
 bool was_allowed_to_sing(const pb::Participant& participant, uint64_t instance_id, int64_t tick) {
   return std::ranges::any_of(participant.windows(), [&](const pb::CaptureWindow& window) {
-    return window.instance_id() == instance_id && tick >= window.first_tick() &&
-           (!window.has_end_tick() || tick < window.end_tick());
+    // A window that was merged from several runs has instance 0.
+    return (window.instance_id() == instance_id || window.instance_id() == 0) &&
+           tick >= window.first_tick() && (!window.has_end_tick() || tick < window.end_tick());
   });
 }
 

@@ -10,7 +10,7 @@ namespace {
 
 /// The frame that a client is capturing lies within this many ticks of the room clock.
 constexpr Tick kCaptureSkewTicks = 15;
-/// These bound the room's record. The oldest window is dropped; further runs share one entry.
+/// These bound the room's record. Further windows are merged; further runs share one entry.
 constexpr int kMaxWindows = 64;
 constexpr int kMaxDeclarations = 32;
 
@@ -23,11 +23,29 @@ void close_window(pb::Participant& participant, Tick end_tick) {
     window->set_end_tick(std::max(end_tick, window->first_tick()));
 }
 
+/// Requires closed windows. Admits the shortest gap, so that no allowed tick is refused.
+void merge_closest_windows(pb::Participant& participant) {
+  auto& windows = *participant.mutable_windows();
+  const auto get_gap_ticks = [&](int index) {
+    return windows[index + 1].first_tick() - windows[index].end_tick();
+  };
+  int closest_index = 0;
+  for (int index = 1; index + 1 < windows.size(); ++index) {
+    if (get_gap_ticks(index) < get_gap_ticks(closest_index)) closest_index = index;
+  }
+  pb::CaptureWindow& merged = windows[closest_index];
+  const auto next = windows.begin() + closest_index + 1;
+  merged.set_end_tick(next->end_tick());
+  // Instance 0 stands for every run of the user's app.
+  if (merged.instance_id() != next->instance_id()) merged.set_instance_id(0);
+  windows.erase(next);
+}
+
 void open_window(pb::Participant& participant, uint64_t instance_id, Tick first_tick) {
   if (may_be_capturing(participant)) return;
   auto& windows = *participant.mutable_windows();
   if (!windows.empty()) first_tick = std::max(first_tick, windows.rbegin()->end_tick());
-  if (windows.size() == kMaxWindows) windows.erase(windows.begin());
+  if (windows.size() == kMaxWindows) merge_closest_windows(participant);
   pb::CaptureWindow& window = *windows.Add();
   window.set_instance_id(instance_id);
   window.set_first_tick(first_tick);

@@ -17,6 +17,8 @@ TEST(CaptureWindowsTest, EndlessRelaunchesKeepTheRecordBoundedAndTheStemIncomple
   }
   EXPECT_LT(participant.ByteSizeLong(), 2000);
   EXPECT_EQ(participant.declarations().rbegin()->instance_id(), 0);
+  EXPECT_EQ(participant.windows(0).first_tick(), 85);
+  EXPECT_EQ(participant.windows(0).instance_id(), 0);
   EXPECT_EQ(participant.windows().rbegin()->instance_id(), 1000);
   EXPECT_EQ(participant.windows().rbegin()->first_tick(), 100'000);
 }
