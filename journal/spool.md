@@ -29,6 +29,9 @@ of an app apart, and the client applied it to the run that had never stopped.
 - Declaring the takes in the spool is not enough. A killed or offline run keeps its seat for 60 s, and a take that
   begins meanwhile waits for that run's empty declaration. Each run now leaves a log without frames, and whoever recovers it asks
   a coordinator for those takes.
+- A relaunch declared the last checkpoint on disk, so a stem was complete without what was sung after the disk had filled up.
+  A full disk cannot record that, but it can remove a file. Each log now has an empty marker, which a failed write removes,
+  and a log without one is never declared. A disk that hangs or refuses the removal too still looks like a kill.
 
 ## Cost
 
