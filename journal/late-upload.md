@@ -16,8 +16,9 @@ The token has no expiry, because a session can outlast any fixed one; each take 
 names the user and not the member id, which changes when a seat is regained after the take has finished. An erasure
 removes the participant, and with it the permission. The cost is about 25 bytes a singer in the room's record, and
 that the windows are lost with etcd. A primary that finds its record gone therefore seals its open takes from memory.
-If the mixers are lost too, the take refuses uploads, and the phone reports the loss: accepting them unchecked would
-admit audio of muted and removed singers.
+The mixers can be lost too, and accepting uploads unchecked would admit audio of muted and removed singers. So the primary also
+saves each change on the stores: a blob per participant, which an erasure can empty, and one for new segments, because whole
+timelines would grow quadratically. A command does not wait for these, so one in the last moment before such a loss can be missing.
 
 Windows are in ticks, not stamps. A phone that missed a seek stamps frames on a segment that the room has left, so
 a mute has no position on that segment, but both have a tick. Events had no time unless they started a segment. The

@@ -92,6 +92,9 @@ class FaultyWriter final : public store::TakeWriter {
     if (is_hit && bug_ == WriterBug::kStoresSilence) payload = kSilence;
     writer_->append_frame(room_id, member_id, stamp, payload, receipt);
   }
+  void save_description(const pb::TakeDescription& description) override {
+    writer_->save_description(description);
+  }
   void release_room(RoomId room_id) override { writer_->release_room(room_id); }
   void append_declaration(TakeId take_id, MemberId member_id,
                           const pb::CaptureDeclaration& declaration, uint64_t receipt) override {

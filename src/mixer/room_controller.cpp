@@ -265,6 +265,8 @@ void RoomController::on_record_changed(const pb::Placement& previous_placement) 
   // The writer of a record passes it on, even if a successor is mixing already.
   if (protocol::get_primary_id(placement.epoch()) != get_own_id()) return;
   if (placement.SerializeAsString() != previous_placement.SerializeAsString()) placement_age_ = {};
+  for (const pb::TakeDescription& take : log_->get_record().open_takes())
+    context_.take_writer.save_description(take);
   sync_standbys();
   for (const pb::MixerEndpoint& endpoint : previous_placement.mixers()) {
     if (!has_endpoint(placement, endpoint.id()))

@@ -26,6 +26,7 @@ class FakeTakeWriter final : public store::TakeWriter {
                           uint64_t receipt) override {
     scheduler_.schedule_after(200ms, [=, this] { saved_handler_({&receipt, 1}); });
   }
+  void save_description(const pb::TakeDescription& /*description*/) override {}
   void release_room(RoomId /*room_id*/) override {}
   Future<Status> seal_take(pb::TakeDescription description) override {
     cluster_.sealed_takes.push_back(std::move(description));

@@ -264,11 +264,13 @@ TEST_F(UploadPermissionTest, TakeWithoutASavedFrameAcceptsUploadsAfterEtcdIsLost
   EXPECT_EQ(read_stem("ana").size(), 450);
 }
 
-TEST_F(UploadPermissionTest, TakeThatOutlivesEtcdAndItsMixersIsIncompleteAndRefusesWithTheCause) {
-  join_room("ben");  // Has no frame on any store.
+TEST_F(UploadPermissionTest, TakeThatOutlivesEtcdAndItsMixersAcceptsUploadsExceptMutedFrames) {
+  const UploadingMember ben = join_room("ben");
   world.run_for(3s);
-  ASSERT_EQ(send_upload(ana, make_upload(0, 50)), "");
-  ASSERT_EQ(send_upload(ana, make_declaration(ana, 50)), "");
+  const uint32_t mute_index =
+      get_frame_index(apply_command(pb::COMMAND_SET_MUTED, "ana", true).tick());
+  const pb::Segment later_segment = seek_to(1000).segment();
+  world.run_for(1s);
   for (const load::NodeRef& node : load::list_nodes({})) {
     if (node.role != load::Role::kMixer) continue;
     ASSERT_TRUE(cluster.apply_fault({}, {node}));
@@ -276,10 +278,33 @@ TEST_F(UploadPermissionTest, TakeThatOutlivesEtcdAndItsMixersIsIncompleteAndRefu
   simulation.etcd.lose_all_data();
   world.run_for(60s);
   EXPECT_FALSE(read_finished_take().is_complete());
-  // A final refusal would make the spool drop frames that a mixer's description may yet admit.
-  EXPECT_THAT(send_upload(ana, make_upload(50, 100)), HasSubstr("409"));
-  world.run_for(2min);
-  EXPECT_THAT(send_upload(ana, make_upload(50, 100)), testing::ContainsRegex("403.*etcd"));
+  EXPECT_EQ(send_upload(ana, make_upload(0, 450)), fmt::format("{}-450", mute_index + kSkewFrames));
+  pb::UploadRequest upload = make_upload(1000, 1400);
+  upload.mutable_runs(0)->set_segment(later_segment.sequence());
+  EXPECT_EQ(send_upload(ana, upload), "1000-1400");
+  EXPECT_EQ(send_upload(ben, upload), "");
+  const api::Take take = read_finished_take();
+  EXPECT_FALSE(take.is_complete());
+  EXPECT_EQ(take.frame_count(), 1400);
+  EXPECT_EQ(read_stem("ana").size(), mute_index + kSkewFrames);
+  EXPECT_EQ(read_stem("ben").size(), 400);
+}
+
+TEST_F(UploadPermissionTest, SingerWithoutASavedFrameStaysErasedWhenEtcdIsLost) {
+  const UploadingMember ben = join_room("ben");
+  world.run_for(3s);
+  simulation.etcd.lose_all_data();
+  const Time deadline = app.now() + 120s;
+  while (true) {
+    const Result<api::Erasure> erasure = world.wait_for(backend.erase_user("ana"));
+    if (erasure && erasure->is_complete()) break;
+    ASSERT_LT(app.now(), deadline);
+    world.run_for(100ms);
+  }
+  world.run_for(90s);
+  EXPECT_THAT(send_upload(ana, make_upload(0, 100)), HasSubstr("403"));
+  EXPECT_EQ(send_upload(ben, make_upload(100, 200)), "");
+  EXPECT_EQ(read_finished_take().description().participants_size(), 1);
 }
 
 TEST_F(UploadPermissionTest, UploadsAreAcceptedForSevenDays) {

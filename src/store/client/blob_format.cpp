@@ -43,6 +43,14 @@ bool parse_frames(std::string_view body, uint32_t block_index, std::vector<Chunk
   return true;
 }
 
+template <typename Message>
+std::optional<Message> parse_message_blob(std::string_view blob, TakeId take_id, BlobKey key) {
+  const auto body = open_blob(blob, take_id, key);
+  Message message;
+  if (body && message.ParseFromArray(body->data(), static_cast<int>(body->size()))) return message;
+  return std::nullopt;
+}
+
 }  // namespace
 
 BlobRuns encode_blob_runs(std::span<const BlobKey> keys) {
@@ -171,11 +179,17 @@ pb::Chunk encode_participant_blob(TakeId take_id, const pb::Participant& partici
 
 std::optional<pb::Participant> parse_participant_blob(std::string_view blob, TakeId take_id,
                                                       BlobKey key) {
-  const auto body = open_blob(blob, take_id, key);
-  pb::Participant participant;
-  if (body && participant.ParseFromArray(body->data(), static_cast<int>(body->size())))
-    return participant;
-  return std::nullopt;
+  return parse_message_blob<pb::Participant>(blob, take_id, key);
+}
+
+pb::Chunk encode_timeline_blob(TakeId take_id, const pb::TakeDescription& timeline) {
+  return finish_member_chunk(start_blob() + timeline.SerializeAsString(), take_id,
+                             {BlobKey::kTimelineSegment, BlobKey::kParticipantBlock}, {});
+}
+
+std::optional<pb::TakeDescription> parse_timeline_blob(std::string_view blob, TakeId take_id,
+                                                       BlobKey key) {
+  return parse_message_blob<pb::TakeDescription>(blob, take_id, key);
 }
 
 bool parse_chunk(std::string_view blob, TakeId take_id, BlobKey key,
@@ -249,7 +263,7 @@ std::optional<SealedTake> parse_manifest_blob(std::string_view blob, TakeId take
 
 std::optional<std::string> erase_members(std::string_view blob, TakeId take_id, BlobKey key,
                                          std::span<const MemberId> member_ids) {
-  if (member_ids.empty()) return std::nullopt;
+  if (member_ids.empty() || key.is_timeline()) return std::nullopt;
   if (key.is_manifest()) {
     std::optional<SealedTake> sealed = parse_manifest_blob(blob, take_id, key.id);
     if (!sealed || !erase_members(sealed->manifest, member_ids)) return std::nullopt;

@@ -28,6 +28,8 @@ struct BlobKey {
   static constexpr uint32_t kManifestBlock = UINT32_MAX;
   /// Of blobs whose body is a pb::Participant that extends the take's description.
   static constexpr uint32_t kParticipantBlock = UINT32_MAX - 1;
+  /// Of the blobs in that block whose body instead is a pb::TakeDescription with some segments.
+  static constexpr uint32_t kTimelineSegment = UINT32_MAX - 1;
 
   uint32_t segment = 0;
   uint32_t block_index = 0;
@@ -35,6 +37,7 @@ struct BlobKey {
 
   [[nodiscard]] bool is_manifest() const { return block_index == kManifestBlock; }
   [[nodiscard]] bool is_participant() const { return block_index == kParticipantBlock; }
+  [[nodiscard]] bool is_timeline() const { return is_participant() && segment == kTimelineSegment; }
   [[nodiscard]] bool has_same_block(const BlobKey& other) const {
     return segment == other.segment && block_index == other.block_index;
   }
@@ -109,6 +112,9 @@ pb::Chunk finish_member_chunk(std::string blob, TakeId take_id, BlobKey key,
                               const pb::Participant& participant);
 
 pb::Chunk encode_participant_blob(TakeId take_id, const pb::Participant& participant);
+pb::Chunk encode_timeline_blob(TakeId take_id, const pb::TakeDescription& timeline);
+std::optional<pb::TakeDescription> parse_timeline_blob(std::string_view blob, TakeId take_id,
+                                                       BlobKey key);
 /// Returns nothing if `blob` is corrupt. An erased entry is an empty message.
 std::optional<pb::Participant> parse_participant_blob(std::string_view blob, TakeId take_id,
                                                       BlobKey key);

@@ -8,6 +8,7 @@
 #include "protocol/mixer_rpc.pb.h"
 #include "store/client/blob_format.h"
 #include "store/client/chunk_replicator.h"
+#include "store/client/description_changes.h"
 #include "store/client/store_transport.h"
 #include "store/client/take_state.h"
 
@@ -68,7 +69,15 @@ class ChunkingTakeWriter final : public TakeWriter {
     replicator_.add_chunk(encode_participant_blob(take_id, participant), {receipt}, nullptr);
   }
 
+  void save_description(const pb::TakeDescription& description) override {
+    if (description.is_sealing())
+      return description_changes_.remove_take({description.room_id(), description.number()});
+    for (const pb::Chunk& chunk : description_changes_.encode_changes(description))
+      replicator_.add_chunk(chunk, {}, nullptr);
+  }
+
   void release_room(RoomId room_id) override {
+    description_changes_.remove_room(room_id);
     rooms_.erase(room_id);
     last_sealer_addresses_.erase(room_id);
     replicator_.drop_room(room_id);
@@ -178,6 +187,7 @@ class ChunkingTakeWriter final : public TakeWriter {
   StoreTransport transport_;
   Environment environment_;
   ChunkReplicator replicator_;
+  DescriptionChanges description_changes_;
   boost::unordered_flat_map<RoomId, RoomStreams> rooms_;
   /// For rooms whose last seal is in progress or has failed.
   std::map<RoomId, std::string> last_sealer_addresses_;

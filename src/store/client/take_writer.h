@@ -35,6 +35,10 @@ class TakeWriter {
   virtual void append_declaration(TakeId take_id, MemberId member_id,
                                   const pb::CaptureDeclaration& declaration, uint64_t receipt) = 0;
 
+  /// Saves what has changed since the last call for this take, so that the stores can describe it
+  /// if no mixer seals it. Does nothing once the take is sealing.
+  virtual void save_description(const pb::TakeDescription& description) = 0;
+
   /// Drops the room's unsaved frames, which its clients resend to the new primary.
   virtual void release_room(RoomId room_id) = 0;
 

@@ -166,24 +166,33 @@ Future<Status> TakeAssembler::hash_chunks(Assembly& assembly) {
 }
 
 Future<Status> TakeAssembler::merge_participant_blobs(Assembly& assembly, BlobKeys keys,
+                                                      bool is_derived,
                                                       pb::TakeDescription& description) {
   std::erase_if(keys, std::not_fn(&BlobKey::is_participant));
+  std::vector<pb::TakeDescription> timelines;
   // Merging an entry twice changes nothing.
   const BlobConsumer merge_entries = [&](DiskReader& reader, const BlobKeys& entry_keys) {
     BlobKeys missing_keys;
     for (const BlobKey& key : entry_keys) {
       const std::string blob = reader.read_blob(make_disk_key(assembly.take_id, key)).value_or("");
+      if (key.is_timeline()) {
+        const auto timeline = parse_timeline_blob(blob, assembly.take_id, key);
+        timeline ? timelines.push_back(*timeline) : missing_keys.push_back(key);
+        continue;
+      }
       const auto participant = parse_participant_blob(blob, assembly.take_id, key);
       if (!participant) {
         missing_keys.push_back(key);
       } else if (participant->ByteSizeLong() != 0) {
-        merge_participant(description, *participant);
+        (is_derived ? merge_recovered_participant : merge_participant)(description, *participant);
       }
     }
     return missing_keys;
   };
   if (keys.empty()) co_return Status();
-  co_return co_await consume_blobs(assembly, keys, merge_entries);
+  const Status status = co_await consume_blobs(assembly, keys, merge_entries);
+  if (is_derived) restore_timeline(description, timelines);
+  co_return status;
 }
 
 Future<Status> TakeAssembler::check_completeness(Assembly& assembly) {
@@ -232,7 +241,8 @@ Future<Result<SealedTake>> TakeAssembler::assemble_take(AssemblyInput input) {
   if (!status) co_return status.error();
   ManifestBuilder& builder = assembly.progress->builder;
   pb::TakeDescription description = choose_description(input, builder, scheduler.get_wall_time());
-  status = co_await merge_participant_blobs(assembly, sealed.chunk_keys, description);
+  status = co_await merge_participant_blobs(assembly, sealed.chunk_keys, is_recovered(input),
+                                            description);
   if (!status) co_return status.error();
 
   sealed.chunk_keys = subtract_keys(sealed.chunk_keys, sealed.lost_keys);

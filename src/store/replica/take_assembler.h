@@ -64,7 +64,7 @@ class TakeAssembler {
   /// Copies the blobs that `consumer` misses from peers, and adds to lost_keys those that none has.
   Future<Status> consume_blobs(Assembly& assembly, BlobKeys keys, BlobConsumer consumer);
   Future<Status> hash_chunks(Assembly& assembly);
-  Future<Status> merge_participant_blobs(Assembly& assembly, BlobKeys keys,
+  Future<Status> merge_participant_blobs(Assembly& assembly, BlobKeys keys, bool is_derived,
                                          pb::TakeDescription& description);
   Future<Status> check_completeness(Assembly& assembly);
 

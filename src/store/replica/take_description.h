@@ -14,4 +14,14 @@ inline void merge_participants(pb::TakeDescription& description,
     merge_participant(description, participant);
 }
 
+/// For a description that no mixer supplied. Also adopts the name, and the windows if they are
+/// newer.
+void merge_recovered_participant(pb::TakeDescription& description,
+                                 const pb::Participant& participant);
+
+/// Replaces the timeline that was derived from the frames with the one that `timelines`, in any
+/// order, add up to. Does nothing if they lack the take's first segment.
+void restore_timeline(pb::TakeDescription& description,
+                      const std::vector<pb::TakeDescription>& timelines);
+
 }  // namespace cuckoo::store
