@@ -16,7 +16,7 @@ of an app apart, and the client applied it to the run that had never stopped.
 | Declared hash | Streaming SHA-256; a sum of per-frame hashes | The sum. Saved frames are deleted, so the hash must resume from a checkpoint, and a refused frame must come out again |
 | When full | Evict the oldest; refuse the newest | New frames wait in memory. Eviction loses data even if the app lives |
 | Sharing a directory | A lock per file; one per app | One locked subdirectory per running app, whose files the next app moves into its own. With locks per file, two apps could each recover half a log |
-| Expiry | By the device's clock; by the server | By the server's 403. The clock decides only after 8 days of 401 or 404, since a wrong clock must not delete audio |
+| Expiry | By the device's clock; by the server | By both: a 401 or 404 when the device's clock says 8 days, since one wrong clock must not delete audio |
 
 ## Wrong guesses
 

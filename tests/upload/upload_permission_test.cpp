@@ -317,7 +317,7 @@ TEST_F(UploadPermissionTest, UploadsAreAcceptedForSevenDays) {
   advance_wall_clock(7 * 24h - 1min);
   EXPECT_EQ(send_upload(ana, make_upload(0, 100)), "");
   advance_wall_clock(1min);
-  EXPECT_THAT(send_upload(ana, make_upload(100, 200)), HasSubstr("7 days"));
+  EXPECT_THAT(send_upload(ana, make_upload(100, 200)), testing::ContainsRegex("404.*7 days"));
 }
 
 TEST_F(UploadPermissionTest, OneMembersFloodIsLimitedAndLeavesOthersAlone) {

@@ -89,8 +89,10 @@ Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& cl
       first_tick + (to_unix_ms(now) - description.started_unix_ms()) * 1ms / kFrameDuration;
   if (take.state() == api::TAKE_STATE_FINISHED &&
       current_tick > last_segment_tick + protocol::kUploadPeriod / kFrameDuration) {
-    return make_upload_denial(fmt::format("take {} accepted uploads for {} days after its end",
-                                          take.take_id(), protocol::kUploadPeriod / 24h));
+    // Not a denial, because this clock can be wrong. The client gives up once its own agrees.
+    return Error{ErrorCode::kNotFound,
+                 fmt::format("take {} accepted uploads for {} days after its end", take.take_id(),
+                             protocol::kUploadPeriod / 24h)};
   }
   const int64_t end_tick = current_tick + kMaxWallClockLag / kFrameDuration;
 

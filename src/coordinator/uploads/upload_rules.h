@@ -14,8 +14,8 @@ struct UploadPlan {
 };
 
 /// Decides what `upload` adds to `take`. Fails with kPermissionDenied if it never can add anything,
-/// and with kConflict if it has a frame whose tick has not come yet, or if a mixer may yet describe
-/// the take.
+/// with kNotFound after the upload period, and with kConflict if it has a frame whose tick has not
+/// come yet, or if a mixer may yet describe the take.
 Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& claims,
                                const pb::UploadRequest& upload, WallTime now);
 
