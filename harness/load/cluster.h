@@ -34,6 +34,9 @@ struct NodeRef {
   auto operator<=>(const NodeRef&) const = default;
 };
 
+/// The first two bytes of an IPv4 /16 network.
+using ClientNetworkPrefix = std::array<uint8_t, 2>;
+
 struct ClusterAccess {
   std::vector<std::string> coordinator_addresses;
   std::string api_key;
@@ -57,6 +60,8 @@ class Cluster {
 
   /// Starts every node, with NodeRef's ids and racks. The caller polls the API for readiness.
   virtual Result<ClusterAccess> start_nodes() = 0;
+  /// A network whose addresses are all local to this process, and to which the mixers can send.
+  [[nodiscard]] virtual std::optional<ClientNetworkPrefix> get_client_network() const { return {}; }
 
   /// `nodes` is the resolved fault.target. It has no kEtcd nodes: a fault on a coordinator also
   /// hits its etcd member. An error means that the fault did not fire, so the run is invalid.

@@ -70,6 +70,10 @@ class ProcessCluster final : public load::Cluster {
     return load::ClusterAccess{config.coordinators, config.api_key};
   }
 
+  [[nodiscard]] std::optional<load::ClientNetworkPrefix> get_client_network() const override {
+    return {{127, 64}};
+  }
+
   Status apply_fault(const workload::Fault& fault, const std::vector<NodeRef>& nodes) override {
     // The peak memory of a node that exits by itself can no longer be read afterwards.
     for (const NodeRef& node : nodes) get_process(node).measure_usage();

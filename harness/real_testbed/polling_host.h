@@ -2,10 +2,9 @@
 
 #include <atomic>
 
-#include "harness/load/testbed.h"
+#include "harness/real_testbed/client_sockets.h"
 #include "harness/real_testbed/timer_wheel.h"
 #include "platform/event_loop.h"
-#include "platform/files.h"
 
 namespace cuckoo::load {
 
@@ -16,7 +15,8 @@ namespace cuckoo::load {
 class PollingHost final : public ClientHost, private Scheduler {
  public:
   /// The host gives up once it is `max_backlog` behind.
-  PollingHost(Duration interval, Duration max_backlog, const std::string& ca_file);
+  PollingHost(Duration interval, Duration max_backlog, const std::string& ca_file,
+              std::optional<ClientNetworkPrefix> client_network = {});
 
   /// Does all work that is due, without blocking. Returns when to call it again.
   Time run_pass();
@@ -25,7 +25,7 @@ class PollingHost final : public ClientHost, private Scheduler {
   [[nodiscard]] bool is_overloaded() const { return is_overloaded_; }
   /// The host's first failure, if any.
   [[nodiscard]] const Status& get_status() const { return status_; }
-  [[nodiscard]] int64_t get_sent_count() const { return sent_count_; }
+  [[nodiscard]] int64_t get_sent_count() const { return sockets_.get_sent_count(); }
 
   Scheduler& get_scheduler() override { return *this; }
   http::Client& get_http_client() override { return *http_client_; }
@@ -39,13 +39,10 @@ class PollingHost final : public ClientHost, private Scheduler {
                              const WorkingSet& working_set) override;
 
  private:
-  class Socket;
-
   [[nodiscard]] Time now() const override { return loop_.now(); }
   [[nodiscard]] WallTime get_wall_time() const override { return loop_.get_wall_time(); }
   void schedule_at(Time time, std::function<void()> callback) override;
   void add_timer(TimerWheel& wheel, Time time, TimerWheel::Timer timer);
-  void receive_datagrams();
   /// Does nothing unless the departures last ran at least `min_age` ago.
   void run_departures(Duration min_age);
 
@@ -56,15 +53,13 @@ class PollingHost final : public ClientHost, private Scheduler {
   platform::EventLoop loop_;
   Status status_;
   std::unique_ptr<http::Client> http_client_;
-  platform::FileDescriptor epoll_;
+  ClientSockets sockets_;
   /// CLOCK_REALTIME, which the kernel's timestamps use, minus the monotonic clock.
   Duration wall_clock_offset_{};
   TimerWheel timers_{loop_.now()};
   TimerWheel departures_{loop_.now()};
   /// Timers that `loop_` has handed back, to be added to their wheels in the next pass.
   std::vector<std::tuple<TimerWheel*, Time, TimerWheel::Timer>> distant_timers_;
-  size_t socket_count_ = 0;
-  int64_t sent_count_ = 0;
 };
 
 }  // namespace cuckoo::load

@@ -53,8 +53,9 @@ CpuTicks read_cpu_ticks() {
 /// A host on a thread of its own.
 class ClientThread {
  public:
-  ClientThread(const std::string& ca_file, size_t heap_bytes)
-      : host_(kClientPassInterval, kMaxClientBacklog, ca_file),
+  ClientThread(const std::string& ca_file, std::optional<ClientNetworkPrefix> client_network,
+               size_t heap_bytes)
+      : host_(kClientPassInterval, kMaxClientBacklog, ca_file, client_network),
         thread_([this, heap_bytes](const std::stop_token& stop) { run_host(stop, heap_bytes); }) {}
 
   PollingHost& get_host() { return host_; }
@@ -116,7 +117,9 @@ class RealTestbed final : public Testbed {
                          sysconf(_SC_PHYS_PAGES) / 2 * getpagesize());
     configure_heaps();
     for (ClientHost*& host : hosts) {
-      host = &client_threads_.emplace_back(ca_file_, heap_bytes / hosts.size()).get_host();
+      host = &client_threads_
+                  .emplace_back(ca_file_, cluster_.get_client_network(), heap_bytes / hosts.size())
+                  .get_host();
     }
     for (const ClientThread& thread : client_threads_) thread.wait_until_ready();
     ticks_at_start_ = read_cpu_ticks();
