@@ -71,7 +71,7 @@ class ProcessCluster final : public load::Cluster {
   }
 
   [[nodiscard]] std::optional<load::ClientNetworkPrefix> get_client_network() const override {
-    return {{127, 64}};
+    return xdp_network_ ? load::ClientNetworkPrefix{198, 19} : load::ClientNetworkPrefix{127, 64};
   }
 
   Status apply_fault(const workload::Fault& fault, const std::vector<NodeRef>& nodes) override {

@@ -21,6 +21,7 @@ constexpr std::string_view kHubScript = R"(
 ip link set lo up
 ip address del 127.0.0.1/8 dev lo
 ip address add 127.0.0.1/32 dev lo
+ip route add local 198.19.0.0/16 dev lo
 cd /proc/sys/net/ipv4
 echo 1 >ip_forward
 echo 1 >conf/all/route_localnet
