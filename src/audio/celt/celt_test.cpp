@@ -198,6 +198,30 @@ TEST_P(Celt, LibopusDecodesExtremeSpectraWithTheEncodersFinalRange) {
   }
 }
 
+TEST_P(Celt, EncodesAFrameAloneAsInABatch) {
+  constexpr size_t kBatchSize = FrameEncoder::kMaxBatchSize;
+  using Packet = std::array<uint8_t, kNominalPayloadBytes>;
+  FrameEncoder encoder;
+  for (int batch = 0; batch < 20; ++batch) {
+    std::vector<Spectrum> spectra(kBatchSize);
+    std::vector<MeanPowers> mean_powers(kBatchSize);
+    std::vector<Packet> packets(kBatchSize);
+    for (size_t i = 0; i < kBatchSize; ++i) {
+      // A few dominant bins make the planned codebooks differ from the written ones.
+      for (float& bin : spectra[i].bins) bin = 0.1F * std::pow(draw_uniform(-1, 1), 9.0F);
+      encoder.add_frame(spectra[i], mean_powers[i], packets[i]);
+    }
+    encoder.finish_batch();
+    for (size_t i = 0; i < kBatchSize; ++i) {
+      MeanPowers own_mean_powers;
+      Packet packet;
+      encoder.add_frame(spectra[i], own_mean_powers, packet);
+      encoder.finish_batch();
+      ASSERT_EQ(packet, packets[i]) << "batch " << batch << ", frame " << i;
+    }
+  }
+}
+
 TEST_P(Celt, EncodesAsAccuratelyAsLibopus) {
   constexpr int kFrameCount = FrameEncoder::kMaxBatchSize;
   const std::vector<float> voice = audio::synthesize_voice(1, kFrameCount, 0.5F);

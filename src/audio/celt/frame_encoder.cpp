@@ -99,27 +99,32 @@ class LaneEncoder {
     analyze_spectra(searcher.frame_bins + first_frame_index, gains, spectra_);
     update_mean_powers();
     plan_.round_count = 0;
+    plan_.slot_rounds = {};
   }
 
   template <typename... Encoders>
-  static HWY_NOINLINE void plan_frames(SearchQueues& queues, Encoders&... encoders) {
+  static HWY_NOINLINE void plan_frames(const Tables& tables, SearchQueues& queues,
+                                       Encoders&... encoders) {
     (encoders.write_side_information(), ...);
-    ShapeTraversal<ShapePlanner>::code_bands(encoders.start_shapes(
-        ShapePlanner{encoders.spectra_, encoders.plan_, encoders.encoders_.get_positions()})...);
+    ShapeTraversal<ShapePlanner>::code_bands(
+        tables, encoders.start_shapes(ShapePlanner{encoders.spectra_, encoders.plan_,
+                                                   encoders.encoders_.get_positions()})...);
     for (const ShapePlan* plan : {&encoders.plan_...}) {
       for (int i = 0; i < plan->round_count; ++i) queues.add_vectors(plan->rounds[i].fields);
     }
   }
 
   template <typename... Encoders>
-  static HWY_NOINLINE void write_frames(Encoders&... encoders) {
-    ShapeTraversal<ShapeWriter>::code_bands(encoders.start_shapes(
-        ShapeWriter{encoders.searcher_, encoders.spectra_, encoders.plan_, encoders.encoders_})...);
+  static HWY_NOINLINE void write_frames(const Tables& tables, Encoders&... encoders) {
+    ShapeTraversal<ShapeWriter>::code_bands(
+        tables, encoders.start_shapes(ShapeWriter{encoders.searcher_, encoders.spectra_,
+                                                  encoders.plan_, encoders.encoders_})...);
     (encoders.finish_frames(), ...);
   }
 
  private:
   HWY_NOINLINE void finish_frames() {
+    encoders_.store_output();
     const LeftoverBits leftover = assign_leftover_bits(allocation_, encoders_.get_remaining_bits());
     IntLanes leftover_word{};
     for (int band = 0; band < kBandCount; ++band) {
@@ -237,8 +242,7 @@ class LaneEncoder {
 
   template <typename Coder>
   [[nodiscard]] HWY_INLINE ShapeTraversal<Coder> start_shapes(const Coder& coder) const {
-    return {tables_, allocation_,     nullptr, broadcast_int(kEncodedFrameEighths),
-            coder,   get_used_lanes()};
+    return {allocation_, nullptr, broadcast_int(kEncodedFrameEighths), coder, get_used_lanes()};
   }
 
   HWY_NOINLINE void store_packets() {
@@ -292,12 +296,12 @@ void encode_frames(const Tables& tables, std::span<FrameEncoder::Job> jobs) {
     new (&slots[slot_count++].encoder) LaneEncoder(searcher, part, static_cast<int>(first));
   }
   for (size_t i = 0; i + 1 < slot_count; i += 2)
-    LaneEncoder::plan_frames(queues, slots[i].encoder, slots[i + 1].encoder);
-  if (slot_count % 2 != 0) LaneEncoder::plan_frames(queues, slots[slot_count - 1].encoder);
+    LaneEncoder::plan_frames(tables, queues, slots[i].encoder, slots[i + 1].encoder);
+  if (slot_count % 2 != 0) LaneEncoder::plan_frames(tables, queues, slots[slot_count - 1].encoder);
   queues.finish_batch();
   for (size_t i = 0; i + 1 < slot_count; i += 2)
-    LaneEncoder::write_frames(slots[i].encoder, slots[i + 1].encoder);
-  if (slot_count % 2 != 0) LaneEncoder::write_frames(slots[slot_count - 1].encoder);
+    LaneEncoder::write_frames(tables, slots[i].encoder, slots[i + 1].encoder);
+  if (slot_count % 2 != 0) LaneEncoder::write_frames(tables, slots[slot_count - 1].encoder);
 }
 
 }  // namespace

@@ -81,7 +81,7 @@ struct KeepFlagReader {
 
 using CodewordQueues = VectorQueues<4, CodewordDecoder>;
 
-/// The codewords of one round of a traversal.
+/// The codewords of one leaf of a traversal.
 struct CodewordRound {
   CodewordQueues::Fields fields;
   LaneMask needs_noise;
@@ -89,39 +89,58 @@ struct CodewordRound {
 
 /// The Coder of a ShapeTraversal that reads the symbols.
 struct ShapeReader {
+  static constexpr bool kIsDecoder = true;
+
   RangeDecoders& decoders;
   CodewordRound*& next_round;
   IntLanes spread_factors;
   IntLanes frame_keys;
+  /// At least this many bits of the decoders' input are loaded.
+  int loaded_bit_count = 0;
 
   [[nodiscard]] HWY_INLINE IntLanes get_used_eighths() const { return decoders.get_used_eighths(); }
 
-  HWY_INLINE IntLanes code_angle(IntLanes, IntLanes step_count, LaneMask is_split_in_time,
+  HWY_INLINE void reserve_input(int bit_count) {
+    if (loaded_bit_count < bit_count) {
+      decoders.load_input();
+      loaded_bit_count = kMaxBufferedBits;
+    }
+    loaded_bit_count -= bit_count;
+  }
+
+  HWY_INLINE IntLanes code_angle(const TreeNode&, const Partition& partition, IntLanes step_count,
                                  LaneMask active) {
-    decoders.load_input();  // An angle shifts by up to 16 bits, and the round's codeword by 8.
-    decoders.load_raw_bits();
+    reserve_input(kMaxAngleBits);
+    const LaneMask is_split_in_time = partition.block_count > 1;
     // A split in time has a uniform distribution. Its 257 finest values need one raw bit.
     const LaneMask has_raw_bit = active & is_split_in_time & (step_count == 256);
-    const IntLanes uniform_total = has_raw_bit ? 129 : step_count + 1;
+    const IntLanes uniform_total = step_count + 1 - (has_raw_bit & 128);
     const IntLanes value =
         decoders.peek_symbol(is_split_in_time ? uniform_total : get_triangular_total(step_count));
-    const IntLanes step = is_split_in_time ? value : find_triangular_step(value, step_count);
+    IntLanes step = is_split_in_time ? value : find_triangular_step(value, step_count);
     const SymbolInterval interval = get_triangular_interval(step, step_count);
     decoders.consume_symbol(
         {is_split_in_time ? value : interval.low, is_split_in_time ? 1 : interval.width}, active);
-    return get_min(step << (has_raw_bit & 1) | decoders.read_raw_bits(has_raw_bit & 1), step_count);
+    if (is_any_set(has_raw_bit)) {
+      decoders.load_raw_bits();
+      step =
+          get_min(step << (has_raw_bit & 1) | decoders.read_raw_bits(has_raw_bit & 1), step_count);
+    }
+    return step;
   }
 
-  HWY_INLINE void code_vector(const CodedVector& vector, LaneMask active) {
-    const IntLanes pulse_count = vector.codebook.get_pulse_count();
-    const IntLanes raw_bit_count = vector.codebook.get_raw_bit_count() & active;
-    const IntLanes symbol = decoders.peek_symbol(vector.codebook.get_symbol_count());
-    decoders.consume_symbol({symbol, broadcast_int(1)}, active & (pulse_count > 0));
+  HWY_INLINE void code_vector(int, const Partition& partition, Codebook codebook) {
+    reserve_input(kMaxCodewordBits);
+    const IntLanes pulse_count = codebook.get_pulse_count();
+    const IntLanes raw_bit_count = codebook.get_raw_bit_count();
+    const IntLanes symbol = decoders.peek_symbol(codebook.get_symbol_count());
+    decoders.consume_symbol({symbol, broadcast_int(1)}, pulse_count > 0);
+    decoders.load_raw_bits();
     const IntLanes indices = as_ints(as_uints(symbol) << as_uints(raw_bit_count)) |
                              decoders.read_raw_bits(raw_bit_count);
-    *next_round++ = {{(vector.key | frame_keys) & active, indices,
-                      vector.block_count | spread_factors << 8, as_ints(vector.gain)},
-                     active & (pulse_count == 0)};
+    *next_round++ = {{partition.key | pulse_count | frame_keys, indices,
+                      partition.block_count | spread_factors << 8, as_ints(partition.gain)},
+                     partition.active & (pulse_count == 0)};
   }
 };
 
@@ -150,10 +169,8 @@ class LaneParser {
   }
 
   /// The traversal appends its rounds at next_round.
-  HWY_INLINE ShapeTraversal<ShapeReader> start_shapes(const Tables& tables,
-                                                      CodewordRound*& next_round) {
-    return {tables,
-            allocation_,
+  HWY_INLINE ShapeTraversal<ShapeReader> start_shapes(CodewordRound*& next_round) {
+    return {allocation_,
             &block_counts_,
             decoders_.get_total_eighths() - 8 * anti_collapse_bits_,
             {decoders_, next_round, spread_factors_, frame_keys_},
@@ -232,7 +249,7 @@ class BatchParser {
 
  private:
   /// More rounds than these are decoded before the next traversal.
-  static constexpr int kQueuedRoundCount = 200;
+  static constexpr int kQueuedRoundCount = 400;
 
   /// Parses one vector of frames for each of kIndices.
   template <int... kIndices>
@@ -243,7 +260,7 @@ class BatchParser {
     }
     LaneParser parsers[] = {LaneParser(jobs_, first_frame_index + kIndices * kLanes)...};
     CodewordRound* next_round = rounds_end_;
-    ShapeTraversal<ShapeReader>::code_bands(parsers[kIndices].start_shapes(tables_, next_round)...);
+    ShapeTraversal<ShapeReader>::code_bands(tables_, parsers[kIndices].start_shapes(next_round)...);
     for (LaneParser& parser : parsers) parser.store_results();
     for (const CodewordRound& round : std::span(rounds_end_, next_round)) {
       queues_.add_vectors(round.fields);
@@ -275,7 +292,7 @@ class BatchParser {
   uint32_t& noise_seed_;
   CodewordRound* rounds_end_ = rounds_;
   CodewordQueues queues_{tables_, {tables_, jobs_.data()}};
-  CodewordRound rounds_[kQueuedRoundCount + 2 * kMaxTraversalRounds];
+  CodewordRound rounds_[kQueuedRoundCount + 2 * kSlotCount];
 };
 
 void parse_frames(std::span<ParseJob> jobs, uint32_t& noise_seed) {

@@ -99,23 +99,6 @@ HWY_INLINE IntLanes gather_words(const void* base, IntLanes byte_offsets) {
 #endif
 }
 
-/// Returns rows[row_indices[lane]][lane] in each lane.
-HWY_INLINE IntLanes gather_rows(const void* rows, IntLanes row_indices) {
-  return gather_words(rows, (row_indices * kLanes + get_lane_indices()) * 4);
-}
-
-/// gather_rows for a few rows. A tree of blends is faster than a gather.
-template <int kRowCount>
-HWY_INLINE IntLanes select_rows(const IntLanes* rows, IntLanes row_indices) {
-  if constexpr (kRowCount == 1) {
-    return rows[0];
-  } else {
-    constexpr int kHalf = std::bit_floor(unsigned{kRowCount - 1});
-    return (row_indices & kHalf) != 0 ? select_rows<kRowCount - kHalf>(rows + kHalf, row_indices)
-                                      : select_rows<kHalf>(rows, row_indices);
-  }
-}
-
 /// Sets rows[row_indices[lane]][lane] in each lane.
 HWY_INLINE void scatter_rows(IntLanes values, IntLanes* rows, IntLanes row_indices) {
   hn::ScatterIndex(to_highway(values), kInts, reinterpret_cast<int32_t*>(rows),

@@ -39,6 +39,10 @@ inline constexpr std::array<int, kBandCount + 1> kBandStart = {
     112, 128, 160, 192, 224, 272, 320, 384, 480, 624, 800};
 
 constexpr int get_band_width(int band) { return kBandStart[band + 1] - kBandStart[band]; }
+/// A vector of two bins is never split.
+constexpr int get_max_split_depth(int band) {
+  return get_band_width(band) < 32 ? get_band_width(band) / 8 + 1 : kMaxSplitDepth;
+}
 
 /// log2 of each band's width, rounded up.
 inline constexpr PerBand<int> kLogWidthEighths = {24, 24, 24, 24, 24, 24, 24, 24, 32, 32, 32,

@@ -18,6 +18,12 @@ alignas(64) inline constexpr std::array<uint32_t, kMaxLanes> kLogFractionLimits 
 /// The fine energies of this many bands fit in one access of 24 raw bits.
 inline constexpr int kBandsPerRawWord = 24 / kMaxFineBits;
 
+/// The coders' buffers suffice for symbols that narrow the range by less than this in total.
+inline constexpr int kMaxBufferedBits = 24;
+/// One split angle and one codeword narrow the range by less than these.
+inline constexpr int kMaxAngleBits = 15;
+inline constexpr int kMaxCodewordBits = 9;
+
 /// A symbol's interval [low, low + width) among a number of equally likely values.
 struct SymbolInterval {
   IntLanes low;

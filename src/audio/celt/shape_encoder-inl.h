@@ -28,14 +28,25 @@ struct AnalyzedSpectra {
   /// At the middle bin of each partition, its split angle as a fraction of 90 degrees.
   std::array<FloatLanes, kBinCount> angles;
 
-  [[nodiscard]] HWY_INLINE IntLanes quantize_angle(IntLanes middle_bin, IntLanes step_count,
-                                                   LaneMask active) const {
-    const FloatLanes angle = as_floats(gather_rows(angles.data(), middle_bin) & active);
+  [[nodiscard]] HWY_INLINE IntLanes quantize_angle(const TreeNode& node, const Partition& partition,
+                                                   IntLanes step_count) const {
+    const IntLanes first_bin = VectorKey<IntLanes>{partition.key}.get_first_bin();
+    const int dimension = node.level->dimension;
+    int bin = kBandStart[node.band];
+    FloatLanes angle = angles[bin + dimension / 2];
+    for (bin += dimension; bin < kBandStart[node.band + 1]; bin += dimension)
+      angle = first_bin == bin ? angles[bin + dimension / 2] : angle;
     return to_ints(angle * to_floats(step_count) + 0.5F);
+  }
+
+  /// Returns the VectorKey of a codeword, or 0 in lanes without one.
+  [[nodiscard]] HWY_INLINE IntLanes get_key(const Partition& partition, Codebook codebook) const {
+    return (partition.key | frame_keys | codebook.get_pulse_count()) &
+           (codebook.get_pulse_count() > 0);
   }
 };
 
-/// The codewords of each round of a traversal.
+/// The codewords of each leaf of a traversal.
 struct ShapePlan {
   struct Round {
     /// A VectorKey, or 0 in lanes without a codeword, and the round's index.
@@ -44,7 +55,9 @@ struct ShapePlan {
   };
 
   int round_count;
-  std::array<Round, kMaxTraversalRounds> rounds;
+  /// The index of each slot's round. It is 0 for a slot without one.
+  std::array<uint16_t, kSlotCount> slot_rounds;
+  std::array<Round, kSlotCount> rounds;
 };
 
 /// The Processor of VectorQueues that searches for the planned codewords of a batch.
@@ -72,8 +85,9 @@ using SearchQueues = VectorQueues<2, PlanSearcher>;
 
 /// The Coder of a ShapeTraversal that only advances the coder position, and fills the plan's keys.
 struct ShapePlanner {
-  const AnalyzedSpectra& spectra;
+  static constexpr bool kIsDecoder = false;
 
+  const AnalyzedSpectra& spectra;
   ShapePlan& plan;
   RangePositions positions;
 
@@ -81,21 +95,20 @@ struct ShapePlanner {
     return positions.get_used_eighths();
   }
 
-  HWY_INLINE IntLanes code_angle(IntLanes middle_bin, IntLanes step_count, LaneMask,
-                                 LaneMask active) {
-    const IntLanes step = spectra.quantize_angle(middle_bin, step_count, active);
+  HWY_INLINE IntLanes code_angle(const TreeNode& node, const Partition& partition,
+                                 IntLanes step_count, LaneMask active) {
+    const IntLanes step = spectra.quantize_angle(node, partition, step_count);
     skip_symbol(get_triangular_interval(step, step_count).width, get_triangular_total(step_count),
                 active);
     return step;
   }
 
-  HWY_INLINE void code_vector(const CodedVector& vector, LaneMask active) {
-    const IntLanes key =
-        (vector.key | spectra.frame_keys) & active & (vector.codebook.get_pulse_count() > 0);
-    plan.rounds[plan.round_count].fields = {key, broadcast_int(plan.round_count)};
-    ++plan.round_count;
-    skip_symbol(broadcast_int(1), vector.codebook.get_symbol_count(), key != 0);
-    positions.raw_bits += vector.codebook.get_raw_bit_count() & active;
+  HWY_INLINE void code_vector(int slot, const Partition& partition, Codebook codebook) {
+    plan.rounds[plan.round_count].fields = {spectra.get_key(partition, codebook),
+                                            broadcast_int(plan.round_count)};
+    plan.slot_rounds[slot] = plan.round_count++;
+    skip_symbol(broadcast_int(1), codebook.get_symbol_count(), codebook.get_pulse_count() > 0);
+    positions.raw_bits += codebook.get_raw_bit_count();
   }
 
   HWY_INLINE void skip_symbol(IntLanes width, IntLanes total, LaneMask active) {
@@ -107,51 +120,68 @@ struct ShapePlanner {
 
 /// The Coder of a ShapeTraversal that writes the symbols.
 struct ShapeWriter {
+  static constexpr bool kIsDecoder = false;
+
   const PlanSearcher& searcher;
   const AnalyzedSpectra& spectra;
   const ShapePlan& plan;
+  /// Their store_output() must follow the traversal.
   RangeEncoders& encoders;
-  int round_index = 0;
+  /// At most this many bits of the encoders' output are not stored.
+  int buffered_bit_count = 0;
 
   [[nodiscard]] HWY_INLINE IntLanes get_used_eighths() const {
     return encoders.get_positions().get_used_eighths();
   }
 
-  HWY_INLINE IntLanes code_angle(IntLanes middle_bin, IntLanes step_count, LaneMask,
-                                 LaneMask active) {
-    const IntLanes step = spectra.quantize_angle(middle_bin, step_count, active);
+  HWY_INLINE void reserve_output(int bit_count) {
+    buffered_bit_count += bit_count;
+    if (buffered_bit_count > kMaxBufferedBits) {
+      encoders.store_output();
+      buffered_bit_count = bit_count;
+    }
+  }
+
+  HWY_INLINE IntLanes code_angle(const TreeNode& node, const Partition& partition,
+                                 IntLanes step_count, LaneMask active) {
+    reserve_output(kMaxAngleBits);
+    const IntLanes step = spectra.quantize_angle(node, partition, step_count);
     encoders.write_symbol(get_triangular_interval(step, step_count),
                           get_triangular_total(step_count), active);
     return step;
   }
 
-  HWY_INLINE void code_vector(const CodedVector& vector, LaneMask active) {
-    const IntLanes key =
-        (vector.key | spectra.frame_keys) & active & (vector.codebook.get_pulse_count() > 0);
-    const ShapePlan::Round& round = plan.rounds[std::min(round_index++, plan.round_count - 1)];
+  HWY_INLINE void code_vector(int slot, const Partition& partition, Codebook codebook) {
+    reserve_output(kMaxCodewordBits);
+    const IntLanes key = spectra.get_key(partition, codebook);
+    const LaneMask has_pulses = codebook.get_pulse_count() > 0;
+    const ShapePlan::Round& round = plan.rounds[plan.slot_rounds[slot]];
     UintLanes indices = __builtin_bit_cast(UintLanes, round.indices);
-    if (const LaneMask differs = (key != 0) & (key != round.fields[0]); is_any_set(differs))
+    if (const LaneMask differs = has_pulses & (key != round.fields[0]); is_any_set(differs))
         [[unlikely]] {
-      for (int lane = 0; lane < kLanes; ++lane) {
-        if (differs[lane]) indices[lane] = find_index(searcher, plan, lane, {key[lane]});
-      }
+      indices = differs ? as_uints(search_unplanned_codewords(searcher, key & differs)) : indices;
     }
-    const IntLanes raw_bit_count = vector.codebook.get_raw_bit_count() & active;
+    const IntLanes raw_bit_count = codebook.get_raw_bit_count();
     encoders.write_symbol({as_ints(indices >> as_uints(raw_bit_count)), broadcast_int(1)},
-                          vector.codebook.get_symbol_count(), key != 0);
-    encoders.store_output();  // The round's angle shifts by up to 16 bits, and its codeword by 8.
+                          codebook.get_symbol_count(), has_pulses);
     encoders.write_raw_bits(as_ints(indices), raw_bit_count);
   }
 
-  /// Takes a codeword from another round of the plan, or else searches for it now.
-  static HWY_NOINLINE uint32_t find_index(const PlanSearcher& searcher, const ShapePlan& plan,
-                                          int lane, VectorKey<int> key) {
-    for (int i = 0; i < plan.round_count; ++i) {
-      if (plan.rounds[i].fields[0][lane] == key.bits) return plan.rounds[i].indices[lane];
+  /// Returns the codeword of each lane of `keys` that is not 0.
+  static HWY_NOINLINE IntLanes search_unplanned_codewords(const PlanSearcher& searcher,
+                                                          IntLanes keys) {
+    IntLanes indices{};
+    while (is_any_set(keys != 0)) {
+      const IntLanes dimension_indices = VectorKey<IntLanes>{keys}.get_dimension_index();
+      const int dimension_index = get_max_lane(to_highway(dimension_indices));
+      const LaneMask is_searched = (dimension_indices == dimension_index) & (keys != 0);
+      indices = is_searched ? search_codewords(searcher.tables, searcher.frame_bins,
+                                               searcher.tables.dimensions[dimension_index],
+                                               keys & is_searched)
+                            : indices;
+      keys &= ~is_searched;
     }
-    return search_codewords(searcher.tables, searcher.frame_bins,
-                            searcher.tables.dimensions[key.get_dimension_index()],
-                            broadcast_int(key.bits))[0];
+    return indices;
   }
 };
 

@@ -14,23 +14,15 @@ namespace cuckoo::celt::HWY_NAMESPACE {
 
 /// A band, or a part of one that results from halving it (RFC 6716, section 4.3.4.4).
 struct Partition {
-  /// An index into Tables::levels. A half has the next one.
-  IntLanes level;
-  IntLanes first_bin;
+  /// The lanes that have this partition.
+  LaneMask active;
+  /// A VectorKey without a frame index and a pulse count.
+  IntLanes key;
   IntLanes budget_eighths;
-  /// The half that is coded second adds to its budget what the frame has left above this.
-  IntLanes inheritance_threshold_eighths;
-  /// The partition's norm, relative to that of its band.
+  /// The number of time blocks that the partition spans. Only a decoder tracks it.
+  IntLanes block_count;
+  /// The partition's norm, relative to that of its band. Only a decoder tracks it.
   FloatLanes gain;
-
-  HWY_INLINE void assign_lanes(LaneMask mask, const Partition& source) {
-    level = mask ? source.level : level;
-    first_bin = mask ? source.first_bin : first_bin;
-    budget_eighths = mask ? source.budget_eighths : budget_eighths;
-    inheritance_threshold_eighths =
-        mask ? source.inheritance_threshold_eighths : inheritance_threshold_eighths;
-    gain = mask ? source.gain : gain;
-  }
 };
 
 /// An entry of a Tables::CodebookRow.
@@ -49,222 +41,226 @@ struct Codebook {
   }
 };
 
-/// A partition that is coded as one codeword.
-struct CodedVector {
-  /// A VectorKey without a frame index.
-  IntLanes key;
-  /// The number of time blocks that the vector spans.
-  IntLanes block_count;
-  FloatLanes gain;
-  /// A vector without pulses has no symbol.
-  Codebook codebook;
+/// A band has at most this many codewords.
+inline constexpr int kSlotsPerBand = 1 << kMaxSplitDepth;
+inline constexpr int kSlotCount = kBandCount * kSlotsPerBand;
+
+/// A node of a band's binary tree of partitions, in which the half that is coded first is the left
+/// child.
+struct TreeNode {
+  int band;
+  int depth;
+  /// Identifies the leftmost leaf below the node, among the kSlotCount leaves of full trees.
+  int slot;
+  const PartitionLevel* level;
 };
 
-/// A band has at most 31 symbols, and each round codes at least one.
-inline constexpr int kMaxTraversalRounds = kBandCount * (2 << kMaxSplitDepth);
-
 /// Visits the split angles and codewords of kLanes frames in bitstream order and tracks their
-/// budgets, which depend on the bits used so far. In each round, every lane codes at most one angle
-/// and one codeword, so lanes can be in different bands. `Coder` reads, writes or plans symbols:
+/// budgets, which depend on the bits used so far. All lanes walk the union of their partition trees
+/// together, so the stack and the properties of a level are scalars. A lane that does not split a
+/// node codes its codeword at the next leaf. `Coder` reads, writes or plans symbols:
+///   static constexpr bool kIsDecoder;
 ///   IntLanes get_used_eighths();
-///   // Returns the angle's step. middle_bin starts the upper half.
-///   IntLanes code_angle(IntLanes middle_bin, IntLanes step_count, LaneMask is_split_in_time,
-///                       LaneMask active);
-///   void code_vector(const CodedVector&, LaneMask active);
+///   // Returns the angle's step.
+///   IntLanes code_angle(const TreeNode&, const Partition&, IntLanes step_count, LaneMask active);
+///   // A codebook without pulses has no symbol.
+///   void code_vector(int slot, const Partition&, Codebook);
 template <typename Coder>
 class ShapeTraversal {
  public:
-  /// `block_counts` is null if every band has one block. The shapes must end before the coder
-  /// position total_eighths.
-  HWY_INLINE ShapeTraversal(const Tables& tables, const Allocation& allocation,
-                            const PerBand<IntLanes>* block_counts, IntLanes total_eighths,
-                            const Coder& coder, LaneMask active)
-      : tables_(tables),
-        allocation_(allocation),
+  /// `block_counts` is null in an encoder, whose bands have one block. The shapes must end before
+  /// the coder position total_eighths.
+  HWY_INLINE ShapeTraversal(const Allocation& allocation, const PerBand<IntLanes>* block_counts,
+                            IntLanes total_eighths, const Coder& coder, LaneMask active)
+      : allocation_(allocation),
         block_counts_(block_counts),
         coder_(coder),
         total_eighths_(total_eighths),
-        active_(active),
+        band_count_(allocation.coded_band_count & active),
         used_eighths_(coder.get_used_eighths()),
-        scheduled_eighths_(used_eighths_ + allocation.excess_eighths) {
-    start_band(active);
-  }
+        scheduled_eighths_(used_eighths_ + allocation.excess_eighths) {}
 
-  /// A round is one long dependency chain, so a second traversal runs in the latency of the first.
+  /// Each step is one long dependency chain, so a second traversal runs in the latency of the
+  /// first.
   template <typename... Traversals>
-  static HWY_INLINE void code_bands(Traversals&&... traversals) {
-    while (is_any_set((traversals.active_ | ...))) {
-      (traversals.code_angle(), ...);
-      ((traversals.angle_ = dequantize_angle(traversals.step_, traversals.step_count_)), ...);
-      (traversals.split_partition(), ...);
-      (traversals.select_codebook(), ...);
-      (traversals.limit_codebook(), ...);
-      (traversals.code_partition(), ...);
-      (traversals.finish_round(), ...);
+  static HWY_INLINE void code_bands(const Tables& tables, Traversals&&... traversals) {
+    for (int band = 0; is_any_set(((traversals.band_count_ > band) | ...)); ++band) {
+      TreeNode node{band, 0, band * kSlotsPerBand, tables.levels[band].data()};
+      (traversals.start_band(node), ...);
+      while (true) {
+        for (; is_any_set((traversals.find_splits(node) | ...)); ++node.depth, ++node.level) {
+          (traversals.select_step_count(node), ...);
+          (traversals.code_angle(node), ...);
+          ((traversals.angle_ = dequantize_angle(traversals.step_, traversals.step_count_)), ...);
+          (traversals.split_partition(node), ...);
+        }
+        (traversals.select_codebook(tables), ...);
+        if (is_any_set((traversals.find_unaffordable_codebooks() | ...))) [[unlikely]]
+          (traversals.limit_codebook(tables), ...);
+        (traversals.code_partition(node), ...);
+        ((traversals.used_eighths_ = traversals.coder_.get_used_eighths()), ...);
+
+        node.slot += kSlotsPerBand >> node.depth;
+        if (node.slot % kSlotsPerBand == 0) break;
+        node.depth = kMaxSplitDepth - std::countr_zero(static_cast<unsigned>(node.slot));
+        node.level = &tables.levels[band][node.depth];
+        (traversals.resume_second_half(node), ...);
+      }
     }
   }
 
  private:
-  [[nodiscard]] HWY_INLINE IntLanes get_level_entry(const LaneTable& table) const {
-    return look_up_entries(table, current_.level);
-  }
-  [[nodiscard]] HWY_INLINE LaneMask needs_split() const {
-    return current_.budget_eighths > get_level_entry(tables_.levels.max_unsplit_eighths);
-  }
-  [[nodiscard]] HWY_INLINE IntLanes get_depth() const { return current_.level - band_level_; }
-  [[nodiscard]] HWY_INLINE IntLanes get_block_count() const {
-    return block_counts_ ? get_max(band_block_count_ >> get_depth(), 1) : broadcast_int(1);
-  }
+  using Key = VectorKey<int>;
 
-  HWY_INLINE void start_band(LaneMask active) {
-    const IntLanes band = get_min(next_band_, kBandCount - 1);
-    const IntLanes allocated = select_rows<kBandCount>(allocation_.shape_eighths.data(), band);
+  struct DeferredHalf {
+    Partition partition;
+    /// The half adds to its budget what the frame has left above this.
+    IntLanes inheritance_threshold_eighths;
+  };
+
+  HWY_INLINE void start_band(const TreeNode& node) {
+    const IntLanes allocated = allocation_.shape_eighths[node.band];
     // The balance of the earlier bands is spread over the next three.
-    const IntLanes divisor = get_min(get_max(allocation_.coded_band_count - band, 1), 3);
+    const IntLanes divisor = get_min(get_max(band_count_ - node.band, 1), 3);
     const IntLanes share =
         to_ints(to_floats(scheduled_eighths_ - used_eighths_) * (1.000001F / to_floats(divisor)));
     const IntLanes available = total_eighths_ - used_eighths_;
-    const IntLanes budget = get_max(get_min(allocated + share, get_min(available, 16383)), 0);
 
-    band_level_ = active ? look_up_entries(tables_.band_levels, band) : band_level_;
-    if (block_counts_)
-      band_block_count_ =
-          active ? select_rows<kBandCount>(block_counts_->data(), band) : band_block_count_;
-    current_.assign_lanes(active, {band_level_, look_up_entries(tables_.band_starts, band), budget,
-                                   kZeroLanes, FloatLanes{} + 1});
-    remaining_eighths_ = active ? available - 1 : remaining_eighths_;
-    scheduled_eighths_ += allocated & active;
-    next_band_ += active & 1;
+    is_split_ = current_.active = band_count_ > node.band;
+    current_.key =
+        broadcast_int(Key::pack_fields(kBandStart[node.band], node.level->dimension_index, 0));
+    current_.budget_eighths = get_max(get_min(allocated + share, get_min(available, 16383)), 0);
+    if constexpr (Coder::kIsDecoder) {
+      current_.block_count = (*block_counts_)[node.band];
+      current_.gain = FloatLanes{} + 1;
+    }
+    remaining_eighths_ = available - 1;
+    scheduled_eighths_ += allocated;
+  }
+
+  HWY_INLINE LaneMask find_splits(const TreeNode& node) {
+    return is_split_ &= current_.budget_eighths > node.level->max_unsplit_eighths;
+  }
+
+  HWY_INLINE void select_step_count(const TreeNode& node) {
+    const IntLanes share = divide_by_reciprocal(current_.budget_eighths, node.level->share_factor);
+    step_count_ = compute_step_count(share + node.level->angle_offset_eighths);
+  }
+
+  HWY_INLINE void code_angle(const TreeNode& node) {
+    step_ = coder_.code_angle(node, current_, step_count_, is_split_);
   }
 
   /// How much more budget the upper half gets than the lower one.
-  [[nodiscard]] HWY_INLINE IntLanes compute_budget_difference(IntLanes half_dimension,
-                                                              IntLanes log_tangent) const {
-    const IntLanes difference = ((half_dimension - 1) * log_tangent + 128) >> 8;
-    if (!block_counts_) return difference;
+  [[nodiscard]] HWY_INLINE IntLanes compute_budget_difference(const TreeNode& node) const {
+    const int half_dimension = node.level[1].dimension;
+    const IntLanes difference = ((half_dimension - 1) * angle_.log_tangent + 128) >> 8;
+    if constexpr (!Coder::kIsDecoder) return difference;
     // If the halves are consecutive in time, temporal masking favors the quieter one.
-    const IntLanes masked = log_tangent > 0
-                                ? difference - (difference >> (2 + get_depth()))
-                                : get_min(difference + (half_dimension >> get_depth()), 0);
-    return get_block_count() > 1 ? masked : difference;
-  }
-
-  HWY_INLINE void code_angle() {
-    is_split_ = active_ & needs_split();
-    const IntLanes share = divide_by_reciprocal(
-        current_.budget_eighths, as_floats(get_level_entry(tables_.levels.share_factor_bits)));
-    step_count_ = compute_step_count(share + get_level_entry(tables_.levels.angle_offset_eighths));
-    const IntLanes middle_bin =
-        current_.first_bin + (get_level_entry(tables_.levels.dimensions) >> 1);
-    step_ = coder_.code_angle(middle_bin, step_count_, get_block_count() > 1, is_split_);
+    const IntLanes masked = angle_.log_tangent > 0
+                                ? difference - (difference >> (2 + node.depth))
+                                : get_min(difference + (half_dimension >> node.depth), 0);
+    return current_.block_count > 1 ? masked : difference;
   }
 
   /// Continues with the half that has the larger budget, and defers the other.
-  HWY_INLINE void split_partition() {
-    const LaneMask active = is_split_;
-    const IntLanes dimension = get_level_entry(tables_.levels.dimensions);
-    const IntLanes lower_bin = current_.first_bin;
-    const IntLanes upper_bin = lower_bin + (dimension >> 1);
-    const IntLanes angle_cost = coder_.get_used_eighths() - used_eighths_;
+  HWY_INLINE void split_partition(const TreeNode& node) {
+    const IntLanes used_eighths = coder_.get_used_eighths();
+    const IntLanes angle_cost = used_eighths - used_eighths_;
+    used_eighths_ = used_eighths;
     remaining_eighths_ -= angle_cost;
 
     const IntLanes budget = current_.budget_eighths - angle_cost;
-    const IntLanes difference = compute_budget_difference(dimension >> 1, angle_.log_tangent);
-    const IntLanes lower_budget = get_min(get_max(budget - difference, 0) >> 1, budget);
-    const IntLanes first_budget = get_max(lower_budget, budget - lower_budget);
-    const LaneMask is_lower_first = first_budget == lower_budget;
-    const FloatLanes lower_gain = current_.gain * 0x1p-15F * to_floats(angle_.cosine_q15);
-    const FloatLanes upper_gain = current_.gain * 0x1p-15F * to_floats(angle_.sine_q15);
-    // A half with a gain of 0 inherits nothing.
-    const IntLanes threshold =
-        remaining_eighths_ - ((first_budget - 24) & (step_ != 0) & (step_ != step_count_));
+    const IntLanes lower_budget =
+        get_min(get_max(budget - compute_budget_difference(node), 0) >> 1, budget);
+    const IntLanes second_budget = get_min(lower_budget, budget - lower_budget) & is_split_;
+    const LaneMask is_upper_first = budget - lower_budget > lower_budget;
+    current_.budget_eighths = budget - second_budget;
 
-    for (int i = kMaxSplitDepth - 1; i > 0; --i) stack_[i].assign_lanes(active, stack_[i - 1]);
-    stack_size_ += active & 1;
-    const IntLanes level = current_.level + 1;
-    stack_[0].assign_lanes(
-        active, {level, is_lower_first ? upper_bin : lower_bin, budget - first_budget, threshold,
-                 is_lower_first ? upper_gain : lower_gain});
-    current_.assign_lanes(active, {level, is_lower_first ? lower_bin : upper_bin, first_budget,
-                                   kZeroLanes, is_lower_first ? lower_gain : upper_gain});
+    const int half_key = Key::pack_fields(node.level[1].dimension, 0, 0);
+    const int level_key = Key::pack_fields(0, node.level[1].dimension_index, 0) -
+                          Key::pack_fields(0, node.level->dimension_index, 0);
+    const IntLanes first_key = (is_upper_first & half_key) + level_key;
+    auto& [second, threshold] = deferred_halves_[node.depth];
+    second.active = is_split_;
+    second.key = (current_.key + (~is_upper_first & half_key) + level_key) & is_split_;
+    second.budget_eighths = second_budget;
+    current_.key += first_key & is_split_;
+    // A half with a gain of 0 inherits nothing.
+    threshold = remaining_eighths_ -
+                ((current_.budget_eighths - 24) & ~((step_ == 0) | (step_ == step_count_)));
+    if constexpr (Coder::kIsDecoder) {
+      second.block_count = get_max(current_.block_count >> 1, 1);
+      current_.block_count = is_split_ < 0 ? second.block_count : current_.block_count;
+      const FloatLanes lower_gain = current_.gain * 0x1p-15F * to_floats(angle_.cosine_q15);
+      const FloatLanes upper_gain = current_.gain * 0x1p-15F * to_floats(angle_.sine_q15);
+      second.gain = is_upper_first < 0 ? lower_gain : upper_gain;
+      current_.gain =
+          is_split_ < 0 ? (is_upper_first < 0 ? upper_gain : lower_gain) : current_.gain;
+    }
   }
 
+  /// A lane of `eighths` that is not active must be 0, which selects no pulses.
   [[nodiscard]] HWY_INLINE Codebook look_up_codebook(const Tables::CodebookRow* rows,
                                                      IntLanes eighths) const {
-    const IntLanes row = get_level_entry(tables_.levels.dimension_indices);
+    const IntLanes row = VectorKey<IntLanes>{current_.key}.get_dimension_index();
     return {gather_words(rows, row * static_cast<int>(sizeof(Tables::CodebookRow)) + 4 * eighths)};
   }
 
   /// Selects the codebook nearest to the current partition's budget.
-  HWY_INLINE void select_codebook() {
-    is_coded_ = active_ & ~needs_split();
-    codebook_ = look_up_codebook(tables_.nearest_codebooks.data(),
-                                 get_min(current_.budget_eighths, kMaxCostEighths));
+  HWY_INLINE void select_codebook(const Tables& tables) {
+    codebook_ =
+        look_up_codebook(tables.nearest_codebooks.data(),
+                         get_min(current_.budget_eighths, current_.active & kMaxCostEighths));
   }
 
-  /// Replaces a codebook that the frame cannot afford.
-  HWY_INLINE void limit_codebook() {
-    const LaneMask is_unaffordable =
-        is_coded_ & (codebook_.get_cost_eighths() > remaining_eighths_);
-    if (is_any_set(is_unaffordable)) [[unlikely]] {
-      const Codebook affordable = look_up_codebook(
-          tables_.affordable_codebooks.data(), get_max(remaining_eighths_, 0) & is_unaffordable);
-      codebook_.bits = is_unaffordable ? affordable.bits : codebook_.bits;
+  [[nodiscard]] HWY_INLINE LaneMask find_unaffordable_codebooks() const {
+    return codebook_.get_cost_eighths() > get_max(remaining_eighths_, 0);
+  }
+
+  HWY_INLINE void limit_codebook(const Tables& tables) {
+    const LaneMask is_unaffordable = find_unaffordable_codebooks();
+    const Codebook affordable = look_up_codebook(tables.affordable_codebooks.data(),
+                                                 get_max(remaining_eighths_, 0) & is_unaffordable);
+    codebook_.bits = is_unaffordable ? affordable.bits : codebook_.bits;
+  }
+
+  HWY_INLINE void code_partition(const TreeNode& node) {
+    remaining_eighths_ -= codebook_.get_cost_eighths();
+    coder_.code_vector(node.slot, current_, codebook_);
+  }
+
+  HWY_INLINE void resume_second_half(const TreeNode& node) {
+    const auto& [second, threshold] = deferred_halves_[node.depth - 1];
+    is_split_ = current_.active = second.active;
+    current_.key = second.key;
+    current_.budget_eighths = second.budget_eighths + get_max(remaining_eighths_ - threshold, 0);
+    if constexpr (Coder::kIsDecoder) {
+      current_.block_count = second.block_count;
+      current_.gain = second.gain;
     }
   }
 
-  /// Codes the current partition unless it needs another split.
-  HWY_INLINE void code_partition() {
-    remaining_eighths_ -= codebook_.get_cost_eighths() & is_coded_;
-    const IntLanes key = VectorKey<IntLanes>::pack_fields(
-        current_.first_bin, get_level_entry(tables_.levels.dimension_indices),
-        codebook_.get_pulse_count());
-    coder_.code_vector({key, get_block_count(), current_.gain, codebook_}, is_coded_);
-    used_eighths_ = coder_.get_used_eighths();
-  }
-
-  HWY_INLINE void finish_round() {
-    const LaneMask is_band_finished = is_coded_ & (stack_size_ == 0);
-    active_ &= ~(is_band_finished & (next_band_ == allocation_.coded_band_count));
-    resume_second_half(is_coded_ & ~is_band_finished);
-    start_band(is_band_finished & active_);
-  }
-
-  HWY_INLINE void resume_second_half(LaneMask active) {
-    Partition half = stack_[0];
-    half.budget_eighths += get_max(remaining_eighths_ - half.inheritance_threshold_eighths, 0);
-    current_.assign_lanes(active, half);
-    for (int i = 0; i + 1 < kMaxSplitDepth; ++i) stack_[i].assign_lanes(active, stack_[i + 1]);
-    stack_size_ -= active & 1;
-  }
-
-  const Tables& tables_;
   const Allocation& allocation_;
   const PerBand<IntLanes>* block_counts_;
   Coder coder_;
   IntLanes total_eighths_;
-  /// The lanes that have partitions left.
-  LaneMask active_;
-  /// The coder position after the last codeword.
+  /// The number of bands that have a shape.
+  IntLanes band_count_;
+  /// The coder position after the last symbol.
   IntLanes used_eighths_;
   /// The coder position if every band so far had used exactly its allocation.
   IntLanes scheduled_eighths_;
-  IntLanes remaining_eighths_{};
-  IntLanes next_band_{};
-  IntLanes band_level_{};
-  IntLanes band_block_count_{};
-  Partition current_{};
-  /// The lanes that code an angle in this round, and that angle.
-  LaneMask is_split_{};
-  IntLanes step_count_{};
-  IntLanes step_{};
-  SplitAngle angle_{};
-  /// The lanes that code a vector in this round, and its codebook.
-  LaneMask is_coded_{};
-  Codebook codebook_{};
-  /// The band's deferred halves, the latest first.
-  Partition stack_[kMaxSplitDepth]{};
-  IntLanes stack_size_{};
+  IntLanes remaining_eighths_;
+  Partition current_;
+  /// The lanes that split the current node, and their angle.
+  LaneMask is_split_;
+  IntLanes step_count_;
+  IntLanes step_;
+  SplitAngle angle_;
+  Codebook codebook_;
+  /// By the depth of their parent.
+  DeferredHalf deferred_halves_[kMaxSplitDepth];
 };
 
 }  // namespace cuckoo::celt::HWY_NAMESPACE

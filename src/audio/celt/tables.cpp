@@ -7,6 +7,7 @@
 #include <limits>
 #include <numbers>
 #include <random>
+#include <utility>
 
 #include "audio/celt/mdct.h"
 
@@ -86,40 +87,29 @@ void fill_codebooks(Tables& tables, size_t dimension_index) {
   }
 }
 
-size_t find_or_add_dimension(Tables& tables, int dimension) {
-  size_t index = 0;
+int find_or_add_dimension(Tables& tables, int dimension) {
+  int index = 0;
   while (tables.dimensions.at(index) != dimension && tables.dimensions[index] != 0) ++index;
-  tables.dimensions[index] = dimension;
+  if (std::exchange(tables.dimensions[index], dimension) == 0) fill_codebooks(tables, index);
   return index;
 }
 
 void fill_partition_levels(Tables& tables) {
-  // Bands of 16 and 8 bins share the levels of the halves of this band.
-  constexpr int kFirstBandOf32Bins = 12;
-  PartitionLevels& levels = tables.levels;
-  int level = 0;
-  for (int band = kFirstBandOf32Bins; band < kBandCount; ++band) {
-    for (int depth = 0; depth <= kMaxSplitDepth && get_band_width(band) != get_band_width(band - 1);
-         ++depth, ++level) {
+  for (int band = 0; band < kBandCount; ++band) {
+    for (int depth = 0; depth <= get_max_split_depth(band); ++depth) {
       const int dimension = get_band_width(band) >> depth;
-      const size_t index = find_or_add_dimension(tables, dimension);
-      fill_codebooks(tables, index);
-      const uint32_t max_cost =
-          tables.affordable_codebooks[index].back() >> kCodebookCostShift & 0x1FF;
-      levels.dimensions[level] = dimension;
-      levels.dimension_indices[level] = index;
-      levels.max_unsplit_eighths[level] =
-          depth < kMaxSplitDepth ? max_cost + 11 : std::numeric_limits<int32_t>::max();
-      levels.share_factor_bits[level] =
-          std::bit_cast<uint32_t>(1 / static_cast<float>(dimension - 1));
-      levels.angle_offset_eighths[level] =
-          std::max((kLogWidthEighths[band] - 8 * depth) / 2 - 8, 0);
+      const int index = find_or_add_dimension(tables, dimension);
+      const auto max_cost =
+          static_cast<int>(tables.affordable_codebooks[index].back() >> kCodebookCostShift & 0x1FF);
+      tables.levels[band][depth] = {
+          .dimension = dimension,
+          .dimension_index = index,
+          .max_unsplit_eighths =
+              depth < get_max_split_depth(band) ? max_cost + 11 : std::numeric_limits<int>::max(),
+          .share_factor = 1 / static_cast<float>(dimension - 1),
+          .angle_offset_eighths = std::max((kLogWidthEighths[band] - 8 * depth) / 2 - 8, 0)};
     }
-    tables.band_levels[band] = level - kMaxSplitDepth - 1;
   }
-  for (int band = 0; band < kFirstBandOf32Bins; ++band)
-    tables.band_levels[band] = get_band_width(band) == 16 ? 1 : 2;
-  std::ranges::copy(kBandStart, tables.band_starts.begin());
 }
 
 }  // namespace

@@ -30,18 +30,15 @@ inline constexpr int kCodebookCostShift = 8;
 inline constexpr int kCodebookRawBitsShift = 17;
 inline constexpr int kCodebookSymbolsShift = 22;
 
-/// A table that is small enough to be indexed by vector permutations.
-struct alignas(64) LaneTable : std::array<uint32_t, 2 * kMaxLanes> {};
-
-/// What is fixed about a band or a part of one. The halves of level i have level i + 1.
-struct PartitionLevels {
-  LaneTable dimensions;
-  LaneTable dimension_indices;
+/// What is fixed about the partitions of one band that result from the same number of halvings.
+struct PartitionLevel {
+  int dimension;
+  int dimension_index;
   /// A vector with a larger budget is split (section 4.3.4.4).
-  LaneTable max_unsplit_eighths;
-  /// A split angle's resolution is the budget times this float, plus the offset.
-  LaneTable share_factor_bits;
-  LaneTable angle_offset_eighths;
+  int max_unsplit_eighths;
+  /// A split angle's resolution is the budget times share_factor, plus angle_offset_eighths.
+  float share_factor;
+  int angle_offset_eighths;
 };
 
 /// Lookup tables, computed once from the definitions in RFC 6716.
@@ -61,9 +58,8 @@ struct Tables {
   std::array<CodebookRow, kDimensionCount> nearest_codebooks{};
   /// The same for the largest codebook that costs at most the budget.
   std::array<CodebookRow, kDimensionCount> affordable_codebooks{};
-  PartitionLevels levels{};
-  LaneTable band_levels{};
-  LaneTable band_starts{};
+  /// By band and by the number of halvings.
+  PerBand<std::array<PartitionLevel, kMaxSplitDepth + 1>> levels{};
   PerBand<EnergyDistribution> inter_energy{};
   PerBand<EnergyDistribution> intra_energy{};
   /// The magnitude response of the de-emphasis filter.

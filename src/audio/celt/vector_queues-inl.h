@@ -81,7 +81,7 @@ class VectorQueues {
   }
 
  private:
-  static constexpr int kMaxRoundCount = 256;
+  static constexpr int kMaxRoundCount = 640;
 
   /// Writes the indices of the rounds with a vector of dimension_index. Returns their number.
   HWY_INLINE size_t find_rounds(int dimension_index, int32_t* round_indices) const {
