@@ -554,7 +554,12 @@ components:
       properties:
         seat_count: {type: integer, minimum: 2, maximum: 8, default: 8}
         preset: {$ref: "#/components/schemas/Preset", default: balanced}
+        codec_profile: {$ref: "#/components/schemas/CodecProfile", default: standard}
         only_hosts_command: {type: boolean}
+    CodecProfile:
+      type: string
+      enum: [standard, any]
+      description: With `any`, members may send any Opus, and the room takes a quarter more seats.
     Preset:
       type: string
       enum: [balanced, low_latency, smooth]
@@ -581,6 +586,7 @@ components:
       properties:
         seat_count: {type: integer}
         preset: {$ref: "#/components/schemas/Preset"}
+        codec_profile: {$ref: "#/components/schemas/CodecProfile"}
         only_hosts_command: {type: boolean}
     Playback:
       type: string

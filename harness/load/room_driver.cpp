@@ -38,7 +38,7 @@ RoomDriver::RoomDriver(RunContext& run, ClientHost& host, RoomPlan plan,
       revisions_(run, scheduler_, history, [this] { return create_api_client(); }) {
   history.group_name = plan_.group->name;
   history.room_index = plan_.room_index;
-  history.seat_count = plan_.seat_count;
+  history.seat_count = plan_.get_seat_price();
 }
 
 api_client::ApiClient RoomDriver::create_api_client() {
@@ -300,6 +300,7 @@ Future<> RoomDriver::run_room() {
   api::NewRoom request;
   request.set_seat_count(plan_.seat_count);
   request.set_preset(room_.group.preset);
+  request.set_codec_profile(room_.group.codec_profile);
   const Duration send_time = get_run_time();
   const Result<api::Room> room = co_await api_.create_room(request);
   history::record_admission(room_.history, send_time, get_run_time(),

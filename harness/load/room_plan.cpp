@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "harness/markers/marker.h"
+#include "protocol/room_state.h"
 
 namespace cuckoo::load {
 namespace {
@@ -84,6 +85,13 @@ void choose_audio_rooms(std::vector<RoomPlan>& rooms, const workload::RoomGroup&
 
 }  // namespace
 
+int RoomPlan::get_seat_price() const {
+  pb::RoomSettings settings;
+  settings.set_seat_count(seat_count);
+  settings.set_codec_profile(group->codec_profile);
+  return protocol::get_seat_price(settings);
+}
+
 std::vector<RoomPlan> plan_rooms(const workload::Workload& workload, size_t advertised_seats,
                                  size_t default_audio_room_count) {
   std::vector<RoomPlan> rooms;
@@ -92,7 +100,7 @@ std::vector<RoomPlan> plan_rooms(const workload::Workload& workload, size_t adve
     double free_seats = group.capacity_fraction * static_cast<double>(advertised_seats);
     for (size_t index = 0; group.count == 0 || index < group.count; ++index) {
       RoomPlan room = plan_room(workload, group, rooms.size());
-      free_seats -= static_cast<double>(room.seat_count);
+      free_seats -= room.get_seat_price();
       if (group.count == 0 && free_seats < 0 && index > 0) break;
       room.first_member_index = member_count;
       member_count += room.member_count;

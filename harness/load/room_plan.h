@@ -15,6 +15,9 @@ struct SongPlan {
 };
 
 struct RoomPlan {
+  /// The seats of the advertised capacity that the room takes.
+  [[nodiscard]] int get_seat_price() const;
+
   size_t room_index = 0;
   const workload::RoomGroup* group = nullptr;
   uint64_t seed = 0;

@@ -79,6 +79,7 @@ struct RoomGroup {
   OpusProfile opus_profile = OpusProfile::kClient;
   CommandRates commands_per_minute;
   pb::Preset preset = pb::PRESET_BALANCED;
+  pb::CodecProfile codec_profile = pb::CODEC_PROFILE_STANDARD;
   /// Share of rooms that run the whole audio path. Empty: a small fixed number of rooms.
   std::optional<double> audio_fraction;
   client::ClientOptions client;

@@ -32,6 +32,7 @@ constexpr std::array kClientActionNames{"outage"sv,         "rebind"sv,        "
                                         "flood_commands"sv, "change_latency"sv};
 constexpr std::array kPeerGroupNames{"clients"sv, "mixers"sv, "stores"sv, "coordinators"sv};
 constexpr std::array kDistributionNames{"normal"sv, "pareto"sv};
+constexpr std::array kCodecProfileNames{"standard"sv, "any"sv};
 constexpr std::array kPresetNames{"balanced"sv, "low_latency"sv, "smooth"sv};
 constexpr std::array kRepairNames{"none"sv, "repeat"sv, "adaptive"sv, "resend"sv};
 constexpr std::array kNamedTargets{
@@ -156,6 +157,7 @@ RoomGroup read_room_group(TableReader& reader, const Workload& workload) {
   reader.read_count("count", group.count, 1, kMaxRoomCount);
   reader.read_number("capacity_fraction", group.capacity_fraction, {1e-6, 100});
   read_members(reader, group, workload);
+  reader.read_choice("codec_profile", group.codec_profile, kCodecProfileNames);
   reader.read_choice("preset", group.preset, kPresetNames);
   reader.read_number("audio_fraction", group.audio_fraction, kFraction);
   group.song_s = reader.read_range("song_s", kSeconds);

@@ -201,7 +201,7 @@ class MixerNode final : public Mixer {
       load.set_takeover_count(load.takeover_count() + counters.takeovers);
     }
     load.set_refusal_reason(rooms_.get_refusal_reason());
-    int max_room_seats = kMaxSeats;
+    int max_room_seats = kMaxSeats + kMaxSeats / protocol::kOffProfileSendersPerSeat;
     while (max_room_seats > 0 && !planner_.choose_thread(max_room_seats)) --max_room_seats;
     load.set_max_room_seats(max_room_seats);
     load.set_thread_count(threads_.size());
@@ -267,19 +267,6 @@ std::vector<protocol::Key> MixerOptions::list_secrets() const {
 std::unique_ptr<Mixer> create_mixer(Environment environment, cluster::NodeDirectory& directory,
                                     MixerOptions options) {
   return std::make_unique<MixerNode>(environment, directory, std::move(options));
-}
-
-uint32_t compute_thread_seat_limit(Duration engine_cost_per_member, size_t thread_count) {
-  // Measured with workloads/worst-case.toml; see journal/seat-price.md. The overhead is kernel
-  // I/O, encryption, protocol and the control thread's share.
-  constexpr Duration kOverheadPerMember = 20us;
-  constexpr Duration kControlCostPerMember = 2500ns;
-  constexpr Duration kBudgetPerCore = kFrameDuration * 80 / 100;
-  // The engine is this much slower while the core's other hardware thread is busy.
-  const Duration engine_cost_in_service = engine_cost_per_member * 3 / 2;
-  // All mix threads share one control thread.
-  return std::min<size_t>(kBudgetPerCore / (engine_cost_in_service + kOverheadPerMember),
-                          kBudgetPerCore / kControlCostPerMember / thread_count);
 }
 
 }  // namespace cuckoo::mixer

@@ -62,9 +62,6 @@ class Mixer {
 std::unique_ptr<Mixer> create_mixer(Environment environment, cluster::NodeDirectory& directory,
                                     MixerOptions options);
 
-/// Returns MixerOptions::thread_seat_limit for a result of engine::measure_member_cost().
-uint32_t compute_thread_seat_limit(Duration engine_cost_per_member, size_t thread_count);
-
 /// The most memory that a mixer uses while the stores accept nothing: 60 s of frames per seat.
 constexpr uint64_t compute_memory_cap_bytes(uint64_t seat_count) {
   return (128U << 20) + seat_count * (1U << 20);

@@ -249,8 +249,7 @@ void RoomController::take_over() {
 void RoomController::update_reservation(const pb::Placement& placement) {
   CapacityPlanner::Reservation reservation;
   if (is_primary() && !get_state().is_closed()) {
-    reservation = {room_.get_thread().get_index(),
-                   static_cast<int>(get_state().settings().seat_count()),
+    reservation = {room_.get_thread().get_index(), protocol::get_seat_price(get_state().settings()),
                    placement.mixers_size() > 1 ? placement.mixers(1).id() : 0, is_moving_};
   }
   context_.planner.replace_reservation(reservation_, reservation);

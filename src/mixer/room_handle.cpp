@@ -58,6 +58,7 @@ void RoomHandle::publish_record(const pb::RoomRecord& record) {
   auto view = std::make_shared<RoomView>();
   view->sequence = state.sequence();
   view->epoch = state.placement().epoch();
+  view->accepts_any_codec = state.settings().codec_profile() == pb::CODEC_PROFILE_ANY;
   view->announcements = announcements_;
   view->timeline = protocol::make_timeline(state);
   view->max_position_lead = find_max_position_lead(record);

@@ -78,17 +78,18 @@ Result<std::shared_ptr<RoomController>> RoomTable::add_room(std::optional<size_t
 Future<Result<pb::RoomState>> RoomTable::create_room(pb::CreateRoomRequest request) {
   const uint32_t seat_count = request.settings().seat_count();
   if (seat_count < 2 || seat_count > kMaxSeats ||
-      !pb::Preset_IsValid(request.settings().preset())) {
+      !pb::Preset_IsValid(request.settings().preset()) ||
+      !pb::CodecProfile_IsValid(request.settings().codec_profile())) {
     co_return Error{ErrorCode::kInvalidArgument,
-                    "seat_count must be from 2 to 8, and preset a known one"};
+                    "seat_count must be from 2 to 8, and preset and codec_profile known ones"};
   }
   std::string refusal_reason = get_refusal_reason();
   if (refusal_reason.empty() && !context_.take_writer.is_writable(request.room_id()))
     refusal_reason = "the room's stores are not writable";
   if (!refusal_reason.empty()) co_return Error{ErrorCode::kNoCapacity, refusal_reason};
 
-  const std::optional<size_t> thread_index =
-      context_.planner.choose_thread(static_cast<int>(seat_count));
+  const int seat_price = protocol::get_seat_price(request.settings());
+  const std::optional<size_t> thread_index = context_.planner.choose_thread(seat_price);
   pb::Placement placement;
   if (thread_index) {
     placement.set_epoch(protocol::make_epoch(1, threads_[*thread_index].get_endpoint().id()));
@@ -133,7 +134,7 @@ Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest req
   const RoomTime room_time = recover_room_time(record, Duration(request.room_time_ns()),
                                                context_.environment.scheduler.get_wall_time());
   const auto thread_index =
-      context_.planner.choose_recovery_thread(static_cast<int>(state.settings().seat_count()));
+      context_.planner.choose_recovery_thread(protocol::get_seat_price(state.settings()));
   const auto room = add_room(thread_index, record, room_time);
   if (!room) co_return room.error();
   (*room)->await_member_leases();

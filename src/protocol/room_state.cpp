@@ -94,6 +94,12 @@ void apply_event(pb::RoomState& state, const pb::RoomEvent& event) {
   }
 }
 
+int get_seat_price(const pb::RoomSettings& settings) {
+  const auto seat_count = static_cast<int>(settings.seat_count());
+  if (settings.codec_profile() == pb::CODEC_PROFILE_STANDARD) return seat_count;
+  return seat_count + (seat_count + kOffProfileSendersPerSeat - 1) / kOffProfileSendersPerSeat;
+}
+
 const pb::Member* find_member(const pb::RoomState& state, std::string_view user_id) {
   for (const pb::Member& member : state.members()) {
     if (member.user_id() == user_id) return &member;

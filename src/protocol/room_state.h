@@ -33,6 +33,12 @@ inline constexpr Duration kSealGracePeriod = 20s;
 /// Requires event.sequence() == state.sequence() + 1.
 void apply_event(pb::RoomState& state, const pb::RoomEvent& event);
 
+/// This many senders outside the standard codec profile cost a mixer one further seat.
+inline constexpr int kOffProfileSendersPerSeat = 4;
+
+/// The seats of a mixer's capacity that a room takes.
+int get_seat_price(const pb::RoomSettings& settings);
+
 const pb::Member* find_member(const pb::RoomState& state, std::string_view user_id);
 const pb::Member* find_member(const pb::RoomState& state, MemberId member_id);
 

@@ -132,6 +132,9 @@ void register_create_room_command(CLI::App& room, Context& context) {
       "Seats for singers and listeners: 2 to 8 (default 8)");
   add_enum_option<pb::Preset>(command, "--preset", "Lag against concealment (default balanced)",
                               [body](pb::Preset preset) { body->set_preset(preset); });
+  add_enum_option<pb::CodecProfile>(
+      command, "--codec-profile", "What members send (default standard, as libcuckoo does)",
+      [body](pb::CodecProfile profile) { body->set_codec_profile(profile); });
   command.add_flag_callback(
       "--only-hosts-command", [body] { body->set_only_hosts_command(true); },
       "Only hosts, not all singers, may play, pause, seek and stop");

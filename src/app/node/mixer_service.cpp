@@ -8,6 +8,8 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "base/text.h"
+#include "mixer/admission/seat_price.h"
+#include "mixer/engine/calibration.h"
 #include "mixer/mixer.h"
 #include "platform/server/mix_thread.h"
 #include "platform/server/scheduling.h"
@@ -77,24 +79,19 @@ Result<std::vector<MediaAddresses>> parse_media_addresses(const config::NodeConf
   return families;
 }
 
-/// Measures until the fastest results agree, because work on the core's other hardware thread slows
-/// a measurement by up to half. The random pauses separate mixers that start together.
-uint32_t calibrate_seat_limit(engine::EngineKind engine, size_t thread_count) {
-  constexpr size_t kAgreeingCount = 4;
-  constexpr double kMaxAgreeingRatio = 1.03;
-  const Time deadline = platform::read_monotonic_clock() + 2s;
+/// Takes the fastest of many short measurements, because work on the core's other hardware thread
+/// slows one by up to half. The random pauses separate mixers that start together.
+Duration measure_engine_cost(engine::EngineKind engine) {
+  const engine::CostProbe probe(engine);
   SecureRandom random;
-  std::vector<Duration> costs;
-  do {
+  Duration cost = Duration::max();
+  for (const Time deadline = platform::read_monotonic_clock() + 1500ms;
+       platform::read_monotonic_clock() < deadline;) {
     std::this_thread::sleep_for(random.draw_index(60) * 1ms);
-    costs.push_back(engine::measure_member_cost(engine, [] { return platform::read_cpu_time(); }));
-    std::ranges::sort(costs);
-  } while (platform::read_monotonic_clock() < deadline &&
-           (costs.size() < kAgreeingCount ||
-            costs[kAgreeingCount - 1] > kMaxAgreeingRatio * costs.front()));
-  const Duration cost = costs.front();
+    cost = std::min(cost, probe.measure_member_cost([] { return platform::read_cpu_time(); }));
+  }
   log_info("the engine takes {} ns per member-frame", cost.count());
-  return mixer::compute_thread_seat_limit(cost, thread_count);
+  return cost;
 }
 
 Result<mixer::MixerOptions> choose_mixing_options(const config::NodeConfig& config,
@@ -121,8 +118,12 @@ Result<mixer::MixerOptions> choose_mixing_options(const config::NodeConfig& conf
   }
   options.silence_timeouts.member += config.extra_silence_timeout_s * 1s;
   options.silence_timeouts.abandoned_song += config.extra_silence_timeout_s * 1s;
-  if (options.thread_seat_limit == 0)
-    options.thread_seat_limit = calibrate_seat_limit(*engine, thread_count);
+  if (options.thread_seat_limit == 0) {
+    options.thread_seat_limit =
+        mixer::compute_thread_seat_limit({.engine_cost_per_member = measure_engine_cost(*engine),
+                                          .uses_xdp = !config.xdp_interface.empty(),
+                                          .thread_count = thread_count});
+  }
   log_info("engine {}, {} seats per mix thread", engine::get_engine_name(*engine),
            options.thread_seat_limit);
   return options;

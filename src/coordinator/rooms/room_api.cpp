@@ -103,6 +103,7 @@ ApiReply RoomApi::create_room(ApiRequest request) {
   pb::RoomSettings settings;
   settings.set_seat_count(*seat_count);
   settings.set_preset(body->preset());
+  settings.set_codec_profile(body->codec_profile());
   settings.set_only_hosts_command(body->only_hosts_command());
   const std::string elapsed_text = http::get_header(request.http.headers, "elapsed-ms");
   const Result<int64_t> elapsed_ms = check_range(

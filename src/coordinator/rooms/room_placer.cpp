@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "coordinator/rooms/room_index.h"
+#include "protocol/room_state.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -224,7 +225,7 @@ Future<Result<pb::RoomState>> RoomPlacer::create_room(const pb::RoomSettings& se
     CreationKeys::set_claim_value(room_id, request.settings(), *request.mutable_key_claim());
     return environment_.transport.call<pb::RoomState>(address, request, kOfferTimeout);
   };
-  return std::make_shared<Search>(*this, 0, settings.seat_count(), true, send_offer)
+  return std::make_shared<Search>(*this, 0, protocol::get_seat_price(settings), true, send_offer)
       ->start_search(deadline, key_claim.key());
 }
 
@@ -240,8 +241,8 @@ Future<Result<pb::RoomState>> RoomPlacer::recover_room(const pb::RoomState& stat
     }
     return environment_.transport.call<pb::RoomState>(address, request, kOfferTimeout);
   };
-  return std::make_shared<Search>(*this, state.room_id(), state.settings().seat_count(), false,
-                                  send_offer)
+  return std::make_shared<Search>(*this, state.room_id(),
+                                  protocol::get_seat_price(state.settings()), false, send_offer)
       ->start_search(environment_.scheduler.now() + kRecoveryTimeout);
 }
 

@@ -35,26 +35,30 @@ std::vector<Duration> measure_frame_costs(EngineKind kind, const CostScenario& s
     }
     costs.emplace_back((read_time() - start) / member_count);
   }
+  costs.erase(costs.begin(), costs.begin() + scenario.warm_up_frame_count);
   std::ranges::sort(costs);
   return costs;
 }
 
-Duration measure_member_cost(EngineKind kind,
-                             const std::function<Duration()>& read_thread_cpu_time) {
-  // Loud voices keep the limiter busy. Prediction and 80 kbit/s are the most that a sender can make
-  // a seat cost.
-  std::vector<audio::Packet> packets = audio::encode_stream(audio::synthesize_voice(1, 150, 0.9F),
-                                                            {.complexity = 5, .bitrate = 80000});
-  CostScenario scenario{.packets = packets,
-                        .room_sizes = std::vector<size_t>(32, kMaxSeats),
-                        .rooms_per_call = 3,
-                        .frame_count = 9};
-  if (kind == EngineKind::kMdct) {
-    for (size_t i = 0; i < packets.size(); i += 10) packets[i].clear();
-    // The faster engine has time for more members.
-    scenario.room_sizes.resize(63, kMaxSeats);
-  }
-  return measure_frame_costs(kind, scenario, read_thread_cpu_time).front();
+// Loud voices keep the limiter busy.
+CostProbe::CostProbe(EngineKind kind)
+    : kind_(kind),
+      packets_(audio::encode_stream(audio::synthesize_voice(1, 150, 0.9F),
+                                    audio::kUplinkEncoderSettings)) {
+  if (kind != EngineKind::kMdct) return;
+  for (size_t index = 0; index < packets_.size(); index += 10) packets_[index].clear();
+}
+
+Duration CostProbe::measure_member_cost(
+    const std::function<Duration()>& read_thread_cpu_time) const {
+  // The faster engine has time for more members.
+  const size_t room_count = kind_ == EngineKind::kMdct ? 63 : 6;
+  const CostScenario scenario{.packets = packets_,
+                              .room_sizes = std::vector<size_t>(room_count, kMaxSeats),
+                              .rooms_per_call = 3,
+                              .frame_count = 4,
+                              .warm_up_frame_count = 1};
+  return measure_frame_costs(kind_, scenario, read_thread_cpu_time).front();
 }
 
 }  // namespace cuckoo::engine

@@ -81,10 +81,4 @@ std::string_view get_engine_name(EngineKind kind);
 /// Reserves address space for `channel_capacity` channels. Only opened ones become resident.
 std::unique_ptr<MixEngine> create_mix_engine(EngineKind kind, size_t channel_capacity);
 
-/// Measures CPU time per member-frame in about 0.1 s, with everyone singing loudly in rooms of
-/// eight, with prediction and, for kMdct, 10% loss. That is the price of any seat: a duet is nearly
-/// free only until a gain changes or a listener joins.
-Duration measure_member_cost(EngineKind kind,
-                             const std::function<Duration()>& read_thread_cpu_time);
-
 }  // namespace cuckoo::engine

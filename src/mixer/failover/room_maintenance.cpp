@@ -206,7 +206,7 @@ bool RoomController::is_suspect(const pb::MixerEndpoint& standby) const {
 pb::Placement RoomController::plan_placement() {
   const pb::RoomState& state = get_state();
   CapacityPlanner::StandbyRequest request{room_.get_thread().get_index(),
-                                          static_cast<int>(state.settings().seat_count())};
+                                          protocol::get_seat_price(state.settings())};
   for (const pb::MixerEndpoint& endpoint : state.placement().mixers()) {
     if (endpoint.node_id() == context_.directory.get_self().id() ||
         context_.peers.has_left(endpoint))

@@ -56,6 +56,7 @@ void MixRoom::close_channel(Seat& seat) {
   if (!seat.channel) return;
   context_.engine->close_channel(*seat.channel);
   context_.overload.record_closed_channel();
+  context_.off_profile_budget.release_sender(seat.off_profile_sender);
   seat.channel.reset();
 }
 

@@ -78,6 +78,9 @@ class MixRoom {
     /// Before this tick a missing frame is concealed, even if the client has since stopped
     /// capturing.
     Tick concealment_end = 0;
+    OffProfileBudget::Sender off_profile_sender;
+    /// The thread has no time for the frame of the tick being mixed.
+    bool is_frame_refused = false;
     SeatStatistics statistics;
     protocol::ClientReport report;
     /// Keeps one member's relayed announcements from filling the notice queue.

@@ -14,6 +14,7 @@ class MixRoomTest : public testing::Test, public DatagramSender {
 
   MixRoomTest() {
     view.epoch = protocol::make_epoch(1, kMixerId);
+    view.accepts_any_codec = true;
     for (uint32_t index = 0; index < sessions.size(); ++index)
       view.seats[index] = {.member_id = index + 1, .join_sequence = index + 1, .may_sing = true};
     post_view();
@@ -68,6 +69,23 @@ TEST_F(MixRoomTest, WaitsUntilTheDeadlineForASingerWhoIsNotYetCapturing) {
   receive_frame(0, kTick);
   EXPECT_EQ(room.prepare_mix(deadline_time - 1us, jobs), 0);
   EXPECT_EQ(room.prepare_mix(deadline_time, jobs), 2);
+}
+
+TEST_F(MixRoomTest, FullThreadMixesAnOffProfileFrameOnlyIfTheRoomPaysForIt) {
+  ASSERT_FALSE(is_standard_frame(payload));
+  // The first mix opens the channels, which fills the thread.
+  room.finish_mix(deadline_time, {std::span(jobs).first(room.prepare_mix(deadline_time, jobs))});
+  Tick tick = kTick + 1;
+  for (const bool accepts_any_codec : {false, true}) {
+    view.accepts_any_codec = accepts_any_codec;
+    post_view();
+    receive_frame(0, tick);
+    const Time time = Time(get_tick_end(tick++).time_since_epoch()) + 15ms;
+    ASSERT_EQ(room.prepare_mix(time, jobs), 2);
+    EXPECT_EQ(jobs[0].input_state == engine::InputState::kPresent, accepts_any_codec);
+    room.finish_mix(time, {std::span(jobs).first(2)});
+  }
+  EXPECT_EQ(thread.get_context().counters.concealed_frames, 1);
 }
 
 TEST_F(MixRoomTest, WaitsForAReorderedFrame) {

@@ -124,12 +124,18 @@ bool MixRoom::prepare_member(Time now, size_t seat_index, Stamp stamp, engine::M
   job.gain = member.gain;
   job.input = {};
   job.input_state = engine::InputState::kAbsent;
+  seat.is_frame_refused = false;
   if (!member.may_sing || member.is_muted) return true;
   if (frame.tick == next_tick_ && frame.stamp == stamp)
     job.input = context_.payloads.get_payload(frame.payload);
   if (frame.tick == next_tick_ && frame.stamp.segment > get_timeline_sequence())
     missed_segment_ = std::min(missed_segment_.value_or(UINT32_MAX), frame.stamp.segment);
-  if (!job.input.empty()) {
+  if (!context_.off_profile_budget.admit_frame(seat.off_profile_sender, next_tick_, job.input,
+                                               context_.overload.get_free_channel_count(),
+                                               view_->accepts_any_codec)) {
+    // The voice fades out, because concealing it would cost more than decoding it.
+    seat.is_frame_refused = true;
+  } else if (!job.input.empty()) {
     job.input_state = engine::InputState::kPresent;
     seat.concealment_end = next_tick_ + 1 + kMinConcealedTicks;
   } else if (session.is_capturing || next_tick_ < seat.concealment_end) {
@@ -166,7 +172,8 @@ void MixRoom::finish_mix(Time now, const engine::RoomJob& job) {
   for (size_t seat_index = 0, job_index = 0; job_index < job.members.size(); ++seat_index) {
     if (!seats_[seat_index].channel) continue;
     const bool is_mixed = (job.mixed_mask >> job_index & 1) != 0;
-    const bool is_concealed = (job.concealed_mask >> job_index & 1) != 0;
+    const bool is_concealed =
+        (job.concealed_mask >> job_index & 1) != 0 || seats_[seat_index].is_frame_refused;
     mix.mixed_seats |= static_cast<int>(is_mixed) << seat_index;
     mix.concealed_seats |= static_cast<int>(is_concealed) << seat_index;
     count_frame(seats_[seat_index], is_mixed, is_concealed);

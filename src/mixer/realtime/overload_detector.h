@@ -19,6 +19,8 @@ class OverloadDetector {
   /// Call when the thread starts or stops mixing for a member.
   void record_opened_channel() { --free_channel_count_; }
   void record_closed_channel() { ++free_channel_count_; }
+  /// Negative if the thread mixes for more members than its seat limit.
+  [[nodiscard]] int64_t get_free_channel_count() const { return free_channel_count_; }
   /// Call at each poll, with the earliest deadline of its work.
   void record_work(Time now, Time deadline);
 

@@ -33,6 +33,8 @@ struct RoomView {
   uint32_t sequence = 0;
   protocol::Epoch epoch = 0;
   std::array<Seat, kMaxSeats> seats;
+  /// The room's price covers senders outside the standard codec profile.
+  bool accepts_any_codec = false;
 
   std::vector<Mixer> mixers;
   protocol::AnnouncementLog announcements;

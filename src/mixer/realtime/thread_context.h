@@ -2,6 +2,7 @@
 
 #include "base/spsc_queue.h"
 #include "mixer/engine/mix_engine.h"
+#include "mixer/realtime/off_profile_budget.h"
 #include "mixer/realtime/overload_detector.h"
 #include "mixer/realtime/payload_ring.h"
 #include "mixer/realtime/peer_table.h"
@@ -76,6 +77,7 @@ struct ThreadContext {
   SpscQueue<Notice> notices;
   ThreadCounters counters;
   OverloadDetector overload;
+  OffProfileBudget off_profile_budget;
   /// A room has a state change to send to its standbys.
   bool has_urgent_beacons = false;
 };
