@@ -75,9 +75,10 @@ struct Allocation {
 HWY_INLINE IntLanes get_quality_eighths(const AllocationParameters& parameters, int band,
                                         IntLanes quality) {
   const int width = get_band_width(band);
-  const IntLanes base = quality == kQualityCount
-                            ? kCapEighths[band]
-                            : look_up_entries(kStaticAllocation[band], quality) * (width / 4);
+  const IntLanes base =
+      quality == kQualityCount
+          ? kCapEighths[band]
+          : look_up_entries<16>(kStaticAllocation[band].data(), quality) * (width / 4);
   const IntLanes tilt = width / 8 * (kBandCount - 1 - band) * (parameters.trim - 8);
   return (get_max(base + tilt, 0) & (base > 0)) + (parameters.boost_eighths[band] & (quality > 0));
 }

@@ -108,6 +108,7 @@ class LaneEncoder {
     (encoders.write_side_information(), ...);
     ShapeTraversal<ShapePlanner>::code_bands(
         tables, encoders.start_shapes(ShapePlanner{encoders.spectra_, encoders.plan_,
+                                                   encoders.searcher_.plans,
                                                    encoders.encoders_.get_positions()})...);
     for (const ShapePlan* plan : {&encoders.plan_...}) {
       for (int i = 0; i < plan->round_count; ++i) queues.add_vectors(plan->rounds[i].fields);

@@ -39,7 +39,8 @@ void read_block_counts(RangeDecoders& decoders, LaneMask has_short_blocks,
                                                                                1, 8, 4, 16};
   for (int band = 0; band < kBandCount; ++band) {
     const IntLanes index = (has_short_blocks & 4) | (select & 2) | (flags[band] & 1);
-    block_counts[band] = get_min(look_up_entries(kBlockCounts, index), get_band_width(band));
+    block_counts[band] =
+        get_min(look_up_entries<8>(kBlockCounts.data(), index), get_band_width(band));
   }
 }
 
@@ -299,7 +300,6 @@ void parse_frames(std::span<ParseJob> jobs, uint32_t& noise_seed) {
   if (jobs.empty()) return;
   // Between two calls, a mixer's other work evicts the tables that the serial loops depend on.
   prefetch_object(get_tables().nearest_codebooks);
-  for (const Tables::CountRow& row : get_tables().positive_counts) prefetch_object(row[0]);
   BatchParser(jobs, noise_seed).parse_batch();
 }
 

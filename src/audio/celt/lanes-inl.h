@@ -24,6 +24,7 @@ inline constexpr IntLanes kZeroLanes{};
 inline constexpr LaneMask kAllLanes = ~kZeroLanes;
 
 HWY_INLINE Ints to_highway(IntLanes lanes) { return __builtin_bit_cast(Ints, lanes); }
+HWY_INLINE Uints to_highway(UintLanes lanes) { return __builtin_bit_cast(Uints, lanes); }
 HWY_INLINE Floats to_highway(FloatLanes lanes) { return __builtin_bit_cast(Floats, lanes); }
 template <typename Vector>
 HWY_INLINE IntLanes as_ints(Vector bits) {
@@ -105,10 +106,37 @@ HWY_INLINE void scatter_rows(IntLanes values, IntLanes* rows, IntLanes row_indic
                    to_highway(row_indices * kLanes + get_lane_indices()));
 }
 
-/// Returns table[indices], for a small table that is aligned and padded to whole vectors.
-template <size_t kSize>
-HWY_INLINE IntLanes look_up_entries(const std::array<uint32_t, kSize>& table, IntLanes indices) {
-  return as_ints(look_up_lanes(table.data(), to_highway(indices), kSize - 1));
+/// Returns table[indices], for indices below kEntryCount, which is a power of 2. It reads at least
+/// kLanes entries. Up to four permutations are faster than a gather.
+template <int kEntryCount>
+HWY_INLINE IntLanes look_up_entries(const uint32_t* table, IntLanes indices) {
+  const auto* entries = reinterpret_cast<const int32_t*>(table);
+  if constexpr (kEntryCount == 1) {
+    return broadcast_int(entries[0]);
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3  // Highway 1.0 has no permutation of two vectors.
+  } else if constexpr (kEntryCount == 2 * kLanes) {
+    return as_ints(_mm512_permutex2var_epi32(hn::LoadU(kInts, entries).raw, to_highway(indices).raw,
+                                             hn::LoadU(kInts, entries + kLanes).raw));
+#elif HWY_TARGET == HWY_AVX2  // On Zen 3, a permutation within 128 bits has half the cost.
+  } else if constexpr (kEntryCount <= 4) {
+    return as_ints(_mm256_permutevar_ps(hn::BitCast(kFloats, hn::LoadDup128(kInts, entries)).raw,
+                                        to_highway(indices).raw));
+#endif
+  } else if constexpr (kEntryCount <= kLanes) {
+    // From AVX2 on, the instruction ignores the high bits of an index.
+    constexpr bool kIgnoresHighBits = HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2;
+    const IntLanes lanes = kIgnoresHighBits ? indices : indices & (kLanes - 1);
+    return as_ints(hn::TableLookupLanes(hn::LoadU(kInts, entries),
+                                        hn::IndicesFromVec(kInts, to_highway(lanes))));
+  } else if constexpr (kEntryCount <= 4 * kLanes) {
+    constexpr int kHalf = kEntryCount / 2;
+    const IntLanes upper = look_up_entries<kHalf>(table + kHalf, indices);
+    const IntLanes lower = look_up_entries<kHalf>(table, indices);
+    return as_ints(hn::IfNegativeThenElse(to_highway(indices << std::countl_zero(unsigned{kHalf})),
+                                          to_highway(upper), to_highway(lower)));
+  } else {
+    return gather_words(table, 4 * indices);
+  }
 }
 
 }  // namespace cuckoo::celt::HWY_NAMESPACE

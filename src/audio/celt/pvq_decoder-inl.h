@@ -5,6 +5,7 @@
 #define CUCKOO_CELT_PVQ_DECODER_INL_H
 #endif
 
+#include "audio/celt/codeword_counts-inl.h"
 #include "audio/celt/frame_parser.h"
 #include "audio/celt/shuffle-inl.h"
 #include "audio/celt/vector_queues-inl.h"
@@ -12,87 +13,32 @@
 HWY_BEFORE_NAMESPACE();
 namespace cuckoo::celt::HWY_NAMESPACE {
 
-/// Returns the largest k with counts[k] <= index. max_pulses is an even upper bound.
-HWY_INLINE Ints count_pulses_left(const uint32_t* counts, Uints index, int max_pulses) {
-  // Two sums halve the dependency chain.
-  Ints sums[2] = {hn::Set(kInts, max_pulses), hn::Zero(kInts)};
-  for (int k = 1; k <= max_pulses; k += 2) {
-    for (int i = 0; i < 2; ++i) {
-      const auto is_below = hn::RebindMask(kInts, hn::Lt(index, hn::Set(kUints, counts[k + i])));
-      sums[i] = hn::IfThenElse(is_below, hn::Sub(sums[i], hn::Set(kInts, 1)), sums[i]);
-    }
-  }
-  return hn::Add(sums[0], sums[1]);
-}
-
-/// count_pulses_left for a max_pulses of 4n + 3. It compares every fourth count, then bisects.
-HWY_INLINE Ints bisect_pulses_left(const uint32_t* counts, Uints index, int max_pulses) {
-  const UintLanes limit = as_uints(as_ints(index));
-  IntLanes pulses{};
-  for (int k = 4; k <= max_pulses; k += 4) pulses = counts[k] <= limit ? pulses + 4 : pulses;
-  for (const int step : {2, 1}) {
-    const Uints count = look_up_lanes(counts, to_highway(pulses + step), max_pulses);
-    pulses = as_uints(as_ints(count)) <= limit ? pulses + step : pulses;
-  }
-  return to_highway(pulses);
-}
-
-/// Returns counts[pulses]. Rows 1 to 3 of positive_counts are polynomials.
-template <int kElementsLeft>
-HWY_INLINE Uints get_positive_count(const uint32_t* counts, Ints pulses, int max_pulses) {
-  if (kElementsLeft > 3) return look_up_lanes(counts, pulses, max_pulses);
-  const IntLanes k = as_ints(pulses);
-  const IntLanes count =
-      kElementsLeft == 1
-          ? get_min(k, 1)
-          : (kElementsLeft == 2 ? get_max(k + k - 1, 0) : 2 * k * (k - 1) + get_min(k, 1));
-  return hn::BitCast(kUints, to_highway(count));
-}
-
 /// Extracts the elements of integer vectors from their codeword indices, first to last.
 struct IndexExpander {
-  Uints index;
-  Ints pulses;
-  Floats squared_norm;
+  UintLanes index;
+  IntLanes pulses;
+  FloatLanes squared_norm;
 
-  /// `counts` is the row of positive_counts for the number of elements left. That number is
-  /// kElementsLeft, unless it is above 3, where the row has no simple inverse.
-  template <int kElementsLeft>
-  HWY_INLINE Floats extract_element(const uint32_t* counts, int max_pulses) {
+  /// `counts` is the row for the number of elements left.
+  template <typename Counts>
+  HWY_INLINE FloatLanes extract_element(const Counts& counts) {
     // Codewords are ordered by the sign of this element, then by the pulses left after it.
-    const Ints one = hn::Set(kInts, 1);
-    const Uints first_negative =
-        get_positive_count<kElementsLeft>(counts, hn::Add(pulses, one), max_pulses + 1);
-    const auto is_positive = hn::RebindMask(kInts, hn::Lt(index, first_negative));
-    index = hn::Min(index, hn::Sub(index, first_negative));
+    const UintLanes from_first_negative = index - counts.get_next_count(pulses);
+    index = get_min(index, from_first_negative);
+    const UintLanes sign_bit = as_uints(index == from_first_negative) << 31;
+    const IntLanes pulses_left = counts.find_pulses(index);
+    index -= counts.get_count(pulses_left);
 
-    Ints pulses_left = hn::Zero(kInts);
-    if constexpr (kElementsLeft > 3) {
-      pulses_left = max_pulses <= 12 ? count_pulses_left(counts, index, max_pulses)
-                                     : bisect_pulses_left(counts, index, max_pulses | 3);
-    } else if constexpr (kElementsLeft == 3) {  // 2 counts[k] = (2k - 1)^2 + 1
-      const Floats root =
-          hn::Sqrt(hn::ConvertTo(kFloats, hn::BitCast(kInts, hn::Add(index, index))));
-      pulses_left = hn::ShiftRight<1>(hn::Add(hn::ConvertTo(kInts, root), one));
-    } else if constexpr (kElementsLeft == 2) {  // counts[k] = 2k - 1
-      pulses_left = hn::ShiftRight<1>(hn::Add(hn::BitCast(kInts, index), one));
-    }
-    index = hn::Sub(index, get_positive_count<kElementsLeft>(counts, pulses_left, max_pulses));
-
-    const Floats element = hn::ConvertTo(
-        kFloats,
-        hn::IfThenElse(is_positive, hn::Sub(pulses, pulses_left), hn::Sub(pulses_left, pulses)));
-    squared_norm = hn::MulAdd(element, element, squared_norm);
+    const FloatLanes magnitude = to_floats(pulses - pulses_left);
+    squared_norm += magnitude * magnitude;
     pulses = pulses_left;
-    return element;
+    return as_floats(as_ints(magnitude) | as_ints(sign_bit));
   }
 
   /// An index past the end of its codebook saturates, as in libopus.
-  HWY_INLINE void limit_index(const uint32_t* counts, int max_pulses) {
-    const Uints codebook_size =
-        hn::Add(look_up_lanes(counts, pulses, max_pulses),
-                look_up_lanes(counts, hn::Add(pulses, hn::Set(kInts, 1)), max_pulses + 1));
-    index = hn::Min(index, hn::Sub(codebook_size, hn::Set(kUints, 1)));
+  template <typename Counts>
+  HWY_INLINE void limit_index(const Counts& counts) {
+    index = get_min(index, counts.get_count(pulses) + counts.get_next_count(pulses) - 1);
   }
 };
 
@@ -118,27 +64,40 @@ HWY_INLINE Rotation compute_spreading_rotation(int dimension, IntLanes pulses, I
 template <int kGroupCount>
 class GroupDecoder {
  public:
-  HWY_INLINE GroupDecoder(int dimension, const VectorGroups<4>& groups, int first_group)
+  /// One element of every vector.
+  using Row = FloatLanes[kGroupCount];
+
+  /// `rows` is scratch space for `dimension` rows.
+  HWY_INLINE GroupDecoder(int dimension, const VectorGroups<4>& groups, int first_group, Row* rows)
       : dimension_(dimension),
         keys_(groups[0] + first_group),
         indices_(groups[1] + first_group),
         layouts_(groups[2] + first_group),
-        norms_(groups[3] + first_group) {}
+        norms_(groups[3] + first_group),
+        rows_(rows) {}
 
   /// Converts the codeword indices to integer vectors.
   HWY_INLINE void expand_indices(const Tables& tables) {
-    // Long vectors have few pulses. A constant bound lets the compiler unroll their inner loops.
-    const int max_pulses =
-        get_max_lane(to_highway(get_max(get_pulses(0), get_pulses(kGroupCount - 1))));
-    if (max_pulses <= 6) {
-      extract_rows(tables, 6);
-    } else if (max_pulses <= 12) {
-      extract_rows(tables, 12);
-    } else if (max_pulses <= 30) {
-      extract_rows(tables, 30);
-    } else {
-      extract_rows(tables, max_pulses);
-    }
+    for (int group = 0; group < kGroupCount; ++group)
+      expanders_[group] = {as_uints(indices_[group]), get_pulses(group), FloatLanes{}};
+    select_count_rows(tables,
+                      get_max_lane(to_highway(get_max(get_pulses(0), get_pulses(kGroupCount - 1)))),
+                      *this);
+    if (dimension_ >= 3) extract_row(PolynomialCounts<3>(), dimension_ - 3);
+    extract_row(PolynomialCounts<2>(), dimension_ - 2);
+    extract_row(PolynomialCounts<1>(), dimension_ - 1);
+    for (int group = 0; group < kGroupCount; ++group)
+      scales_[group] =
+          as_floats(norms_[group]) / compute_square_root(expanders_[group].squared_norm);
+  }
+
+  /// Extracts all but the last kMaxPolynomialDimension elements.
+  template <int kPulseLimit>
+  HWY_INLINE void visit_counts(const CountRow<kPulseLimit>* count_rows) {
+    using Counts = TabulatedCounts<kPulseLimit>;
+    for (IndexExpander& expander : expanders_) expander.limit_index(Counts{count_rows[dimension_]});
+    for (int left = dimension_; left > kMaxPolynomialDimension; --left)
+      extract_row(Counts{count_rows[left]}, dimension_ - left);
   }
 
   /// Applies the spreading rotation to the lanes that have one.
@@ -170,6 +129,7 @@ class GroupDecoder {
 
   /// Scales the first vector_count vectors and writes them to their spectra.
   HWY_INLINE void store_vectors(const ParseJob* jobs, int vector_count) const {
+    const FloatLanes scales[] = {scales_[0], scales_[kGroupCount - 1]};
 #pragma GCC unroll 1
     for (int group = 0; group < kGroupCount; ++group, vector_count -= kLanes) {
       float discarded[kMaxBandWidth];
@@ -179,54 +139,38 @@ class GroupDecoder {
         outputs[lane] = &jobs[key.get_frame_index()].spectrum->bins[key.get_first_bin()];
       }
       if (vector_count < kLanes) std::fill(outputs + vector_count, outputs + kLanes, &discarded[0]);
-      for (int offset = 0; offset < dimension_; offset += kLanes) {
-        FloatLanes square[kLanes];
+      FloatLanes square[kLanes];
+      if (dimension_ < kLanes) {
         for (int i = 0; i < kLanes; ++i)
-          square[i] = rows_[std::min(offset + i, dimension_ - 1)][group] * scales_[group];
+          square[i] = rows_[std::min(i, dimension_ - 1)][group] * scales[group];
         transpose_square(square);
         for (int lane = 0; lane < kLanes; ++lane)
-          store_first_lanes(to_highway(square[lane]), dimension_ - offset, outputs[lane] + offset);
+          store_first_lanes(to_highway(square[lane]), dimension_, outputs[lane]);
+        continue;
+      }
+      // The last square may overlap the one before it, because masked stores are slow with AVX2.
+      for (int end = kLanes; end < dimension_ + kLanes; end += kLanes) {
+        const ptrdiff_t offset = std::min(end, dimension_) - kLanes;
+        for (int i = 0; i < kLanes; ++i) square[i] = rows_[offset + i][group] * scales[group];
+        transpose_square(square);
+        for (int lane = 0; lane < kLanes; ++lane)
+          store_floats(square[lane], outputs[lane] + offset);
       }
     }
   }
 
  private:
-  /// One element of every vector.
-  using Row = FloatLanes[kGroupCount];
   using Rotations = Rotation[kGroupCount];
 
   [[nodiscard]] HWY_INLINE IntLanes get_pulses(int group) const {
     return get_max(VectorKey<IntLanes>{keys_[group]}.get_pulse_count(), 1);
   }
 
-  HWY_INLINE void extract_rows(const Tables& tables, int max_pulses) {
-    const int dimension = dimension_;
-    const auto& counts = tables.positive_counts;
-    IndexExpander expanders[kGroupCount];
-#pragma GCC unroll 2
-    for (int group = 0; group < kGroupCount; ++group) {
-      expanders[group] = {hn::BitCast(kUints, to_highway(indices_[group])),
-                          to_highway(get_pulses(group)), hn::Zero(kFloats)};
-      expanders[group].limit_index(counts[dimension].data(), max_pulses);
-    }
-    Row* end = rows_ + dimension;
-    for (int left = dimension; left > 3; --left)
-      extract_row<4>(expanders, counts[left], max_pulses, end[-left]);
-    if (dimension >= 3) extract_row<3>(expanders, counts[3], max_pulses, end[-3]);
-    extract_row<2>(expanders, counts[2], max_pulses, end[-2]);
-    extract_row<1>(expanders, counts[1], max_pulses, end[-1]);
-    for (int group = 0; group < kGroupCount; ++group)
-      scales_[group] =
-          as_floats(norms_[group]) / as_floats(as_ints(hn::Sqrt(expanders[group].squared_norm)));
-  }
-
-  template <int kElementsLeft>
-  static HWY_INLINE void extract_row(IndexExpander* expanders, const Tables::CountRow& counts,
-                                     int max_pulses, Row& row) {
+  template <typename Counts>
+  HWY_INLINE void extract_row(const Counts& counts, int row_index) {
 #pragma GCC unroll 2
     for (int group = 0; group < kGroupCount; ++group)
-      row[group] = as_floats(
-          as_ints(expanders[group].extract_element<kElementsLeft>(counts.data(), max_pulses)));
+      rows_[row_index][group] = expanders_[group].extract_element(counts);
   }
 
   HWY_INLINE void spread_blocks(int log_block_count, const Rotations& adjacent,
@@ -279,8 +223,10 @@ class GroupDecoder {
   /// The number of time blocks in the low byte, and above it f_r, which is 0 for no spreading.
   const IntLanes* layouts_;
   const IntLanes* norms_;
+  IndexExpander expanders_[kGroupCount];
   Row scales_;
-  Row rows_[kMaxBandWidth];
+  /// Separate storage lets the compiler keep the other members in registers.
+  Row* rows_;
 };
 
 /// The Processor of VectorQueues that writes the vector of each codeword to its frame's spectrum.
@@ -299,7 +245,8 @@ struct CodewordDecoder {
   template <int kGroupCount>
   HWY_NOINLINE void decode_groups(int dimension, int vector_count, const VectorGroups<4>& groups,
                                   int first_group) const {
-    GroupDecoder<kGroupCount> decoder(dimension, groups, first_group);
+    FloatLanes rows[kMaxBandWidth][kGroupCount];
+    GroupDecoder<kGroupCount> decoder(dimension, groups, first_group, rows);
     decoder.expand_indices(tables);
     decoder.spread_pulses();
     decoder.store_vectors(jobs, vector_count - first_group * kLanes);

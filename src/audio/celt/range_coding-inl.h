@@ -35,8 +35,8 @@ HWY_INLINE SymbolInterval get_symbol_interval(IntLanes symbol,
                                               const std::array<uint8_t, kSize>& cumulative) {
   alignas(64) std::array<uint32_t, kMaxLanes> table{};
   for (size_t i = 0; i < kSize; ++i) table[i] = cumulative[i];
-  const IntLanes low = look_up_entries(table, symbol);
-  return {low, look_up_entries(table, symbol + 1) - low};
+  const IntLanes low = look_up_entries<kMaxLanes>(table.data(), symbol);
+  return {low, look_up_entries<kMaxLanes>(table.data(), symbol + 1) - low};
 }
 
 /// The part of the range coders' state that is equal in the encoder and the decoder (RFC 6716,
@@ -55,7 +55,7 @@ struct RangePositions {
   [[nodiscard]] HWY_INLINE IntLanes get_used_eighths() const {
     const IntLanes bits = get_range_float_bits();
     // The leading bits of a float are its logarithm in eighths, or one less.
-    const IntLanes limit = look_up_entries(kLogFractionLimits, bits >> 20 & 7);
+    const IntLanes limit = look_up_entries<8>(kLogFractionLimits.data(), bits >> 20 & 7);
     const IntLanes estimate = 8 * get_biased_bits() - (bits >> 20);
     return estimate + is_negative(limit - ((bits >> 8 & 0x7FFF) | 0x8000));
   }

@@ -49,7 +49,8 @@ struct AnalyzedSpectra {
 /// The codewords of each leaf of a traversal.
 struct ShapePlan {
   struct Round {
-    /// A VectorKey, or 0 in lanes without a codeword, and the round's index.
+    /// A VectorKey, or 0 in lanes without a codeword, and the byte offset of each lane of `indices`
+    /// from the batch's first plan.
     std::array<IntLanes, 2> fields;
     std::array<uint32_t, kLanes> indices;
   };
@@ -69,16 +70,17 @@ struct PlanSearcher {
 
   HWY_INLINE void process_groups(int dimension, int vector_count,
                                  const VectorGroups<2>& groups) const {
-    const auto& [keys, round_indices] = groups;
-    for (int group = 0; group * kLanes < vector_count; ++group) {
-      const IntLanes indices = search_codewords(tables, frame_bins, dimension, keys[group]);
-      for (int lane = 0; lane < std::min(kLanes, vector_count - group * kLanes); ++lane) {
-        const unsigned frame_index = VectorKey<int>{keys[group][lane]}.get_frame_index();
-        plans[frame_index / kLanes]
-            .rounds[round_indices[group][lane]]
-            .indices[frame_index % kLanes] = indices[lane];
-      }
-    }
+    const auto& [keys, result_offsets] = groups;
+    IntLanes indices[kMaxGroupCount];
+    int group = 0;
+    for (; (group + 1) * kLanes < vector_count; group += 2)
+      search_codewords<2>(tables, frame_bins, dimension, keys + group, indices + group);
+    if (group * kLanes < vector_count)
+      search_codewords<1>(tables, frame_bins, dimension, keys + group, indices + group);
+    const auto* results = reinterpret_cast<const uint32_t*>(indices);
+    const auto* offsets = reinterpret_cast<const uint32_t*>(result_offsets);
+    for (int i = 0; i < vector_count; ++i)
+      __builtin_memcpy(reinterpret_cast<char*>(plans) + offsets[i], &results[i], sizeof(uint32_t));
   }
 };
 using SearchQueues = VectorQueues<2, PlanSearcher>;
@@ -89,6 +91,7 @@ struct ShapePlanner {
 
   const AnalyzedSpectra& spectra;
   ShapePlan& plan;
+  const ShapePlan* first_plan;
   RangePositions positions;
 
   [[nodiscard]] HWY_INLINE IntLanes get_used_eighths() const {
@@ -104,8 +107,10 @@ struct ShapePlanner {
   }
 
   HWY_INLINE void code_vector(int slot, const Partition& partition, Codebook codebook) {
-    plan.rounds[plan.round_count].fields = {spectra.get_key(partition, codebook),
-                                            broadcast_int(plan.round_count)};
+    ShapePlan::Round& round = plan.rounds[plan.round_count];
+    const auto offset = static_cast<int>(reinterpret_cast<const char*>(&round.indices) -
+                                         reinterpret_cast<const char*>(first_plan));
+    round.fields = {spectra.get_key(partition, codebook), offset + 4 * get_lane_indices()};
     plan.slot_rounds[slot] = plan.round_count++;
     skip_symbol(broadcast_int(1), codebook.get_symbol_count(), codebook.get_pulse_count() > 0);
     positions.raw_bits += codebook.get_raw_bit_count();
@@ -175,10 +180,11 @@ struct ShapeWriter {
       const IntLanes dimension_indices = VectorKey<IntLanes>{keys}.get_dimension_index();
       const int dimension_index = get_max_lane(to_highway(dimension_indices));
       const LaneMask is_searched = (dimension_indices == dimension_index) & (keys != 0);
-      indices = is_searched ? search_codewords(searcher.tables, searcher.frame_bins,
-                                               searcher.tables.dimensions[dimension_index],
-                                               keys & is_searched)
-                            : indices;
+      const IntLanes searched_keys = keys & is_searched;
+      IntLanes results;
+      search_codewords<1>(searcher.tables, searcher.frame_bins,
+                          searcher.tables.dimensions[dimension_index], &searched_keys, &results);
+      indices |= results & is_searched;
       keys &= ~is_searched;
     }
     return indices;

@@ -37,36 +37,6 @@ HWY_INLINE void store_first_lanes(Floats values, int count, float* output) {
   }
 }
 
-/// Returns table[indices % (kVectorCount * kLanes)], for a kVectorCount of 1 or
-/// kMaxPermutedVectors.
-template <int kVectorCount>
-HWY_INLINE Uints permute_entries(const uint32_t* table, Ints indices) {
-#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3  // Highway 1.0 has no permutation of two vectors.
-  if (kVectorCount == 1)
-    return {_mm512_permutexvar_epi32(indices.raw, hn::Load(kUints, table).raw)};
-  return {_mm512_permutex2var_epi32(hn::Load(kUints, table).raw, indices.raw,
-                                    hn::Load(kUints, table + kLanes).raw)};
-#else
-  const auto lanes = hn::IndicesFromVec(kUints, hn::And(indices, hn::Set(kInts, kLanes - 1)));
-  return hn::TableLookupLanes(hn::Load(kUints, table), lanes);
-#endif
-}
-inline constexpr int kMaxPermutedVectors = HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3 ? 2 : 1;
-
-/// Returns table[indices], for indices up to max_index. Permutations are faster than a gather. A
-/// table of more than kMaxLanes entries must be padded to a multiple of 2 * kMaxLanes.
-HWY_INLINE Uints look_up_lanes(const uint32_t* table, Ints indices, int max_index) {
-  if (max_index < kLanes) return permute_entries<1>(table, indices);
-  constexpr int kStep = kMaxPermutedVectors * kLanes;
-  Uints result = permute_entries<kMaxPermutedVectors>(table, indices);
-  for (int first = kStep; first <= max_index; first += kStep) {
-    const auto is_reached = hn::RebindMask(kUints, hn::Gt(indices, hn::Set(kInts, first - 1)));
-    result = hn::IfThenElse(is_reached,
-                            permute_entries<kMaxPermutedVectors>(table + first, indices), result);
-  }
-  return result;
-}
-
 }  // namespace cuckoo::celt::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 

@@ -19,7 +19,7 @@ HWY_INLINE IntLanes compute_step_count(IntLanes resolution_eighths) {
   alignas(64) static constexpr std::array<uint32_t, kMaxLanes> kPowersQ14 = {
       16384, 17866, 19483, 21247, 23170, 25267, 27554, 30048};
   const IntLanes eighths = get_min(resolution_eighths, 64);
-  return ((look_up_entries(kPowersQ14, eighths & 7) >> (14 - (eighths >> 3))) + 1) & ~1;
+  return ((look_up_entries<8>(kPowersQ14.data(), eighths & 7) >> (14 - (eighths >> 3))) + 1) & ~1;
 }
 
 /// Halves in frequency have an angle with a triangular distribution.

@@ -8,8 +8,10 @@
 #include <numbers>
 #include <random>
 #include <utility>
+#include <vector>
 
 #include "audio/celt/mdct.h"
+#include "base/check.h"
 
 namespace cuckoo::celt {
 namespace {
@@ -43,8 +45,11 @@ EnergyDistribution build_energy_distribution(const LaplaceParameters& parameters
   return distribution;
 }
 
-void fill_positive_counts(Tables& tables) {
-  auto& counts = tables.positive_counts;
+/// [n][k] is U(n, k); see CountRow.
+using CountMatrix = std::vector<std::array<uint32_t, 2 * kMaxPulseCount + 1>>;
+
+CountMatrix compute_counts() {
+  CountMatrix counts(kMaxBandWidth + 1);
   counts[0][0] = 1;
   for (size_t n = 1; n < counts.size(); ++n) {
     for (size_t k = 1; k < counts[n].size(); ++k) {
@@ -52,6 +57,29 @@ void fill_positive_counts(Tables& tables) {
       counts[n][k] = std::min<uint64_t>(count, std::numeric_limits<uint32_t>::max());
     }
   }
+  return counts;
+}
+
+template <int kPulseLimit, size_t kRowCount>
+void fill_count_rows(const CountMatrix& counts,
+                     std::array<CountRow<kPulseLimit>, kRowCount>& rows) {
+  for (size_t n = 1; n + 1 < kRowCount; ++n) {
+    std::copy_n(counts[n].begin(), kPulseLimit + 1, rows[n].counts.begin());
+    size_t node = 0;
+    for (int step = kPulseLimit / 2; step > 0; step /= 2) {
+      for (int k = step; k < kPulseLimit; k += 2 * step)
+        rows[n].search_tree[node++] = (counts[n][k] - 1) ^ kSignBit;
+    }
+  }
+}
+
+/// Whether Tables::count_rows have a row for `dimension` that covers `pulses`.
+bool has_count_row(const Tables& tables, size_t dimension, int pulses) {
+  return std::apply(
+      [&](const auto&... rows) {
+        return ((pulses < rows[0].kLimit && dimension + 1 < rows.size()) || ...);
+      },
+      tables.count_rows);
 }
 
 /// The standard rounds codebook_size up to 16 significant bits before it takes the logarithm.
@@ -61,8 +89,9 @@ int compute_cost_eighths(uint64_t codebook_size) {
   return static_cast<int>(8 * shift + std::ceil(8 * std::log2(mantissa)));
 }
 
-void fill_codebooks(Tables& tables, size_t dimension_index) {
-  const Tables::CountRow& counts = tables.positive_counts[tables.dimensions[dimension_index]];
+void fill_codebooks(Tables& tables, const CountMatrix& count_matrix, size_t dimension_index) {
+  const int dimension = tables.dimensions[dimension_index];
+  const auto& counts = count_matrix[dimension];
   Tables::CodebookRow& nearest = tables.nearest_codebooks[dimension_index];
   Tables::CodebookRow& affordable = tables.affordable_codebooks[dimension_index];
   // Without pulses there is no symbol. A count of 2 keeps the unused division valid.
@@ -75,6 +104,7 @@ void fill_codebooks(Tables& tables, size_t dimension_index) {
        pulses += std::max(1U, std::bit_floor(pulses) / 8)) {
     const uint64_t size = uint64_t{counts[pulses]} + counts[pulses + 1];
     if (size > std::numeric_limits<uint32_t>::max()) break;
+    CUCKOO_CHECK(has_count_row(tables, dimension, static_cast<int>(pulses)));
     const int cost = compute_cost_eighths(size);
     const uint32_t raw_bit_count = std::bit_width((size - 1) >> 8);
     const uint32_t symbol_count = ((size - 1) >> raw_bit_count) + 1;
@@ -87,18 +117,19 @@ void fill_codebooks(Tables& tables, size_t dimension_index) {
   }
 }
 
-int find_or_add_dimension(Tables& tables, int dimension) {
+int find_or_add_dimension(Tables& tables, const CountMatrix& counts, int dimension) {
   int index = 0;
   while (tables.dimensions.at(index) != dimension && tables.dimensions[index] != 0) ++index;
-  if (std::exchange(tables.dimensions[index], dimension) == 0) fill_codebooks(tables, index);
+  if (std::exchange(tables.dimensions[index], dimension) == 0)
+    fill_codebooks(tables, counts, index);
   return index;
 }
 
-void fill_partition_levels(Tables& tables) {
+void fill_partition_levels(Tables& tables, const CountMatrix& counts) {
   for (int band = 0; band < kBandCount; ++band) {
     for (int depth = 0; depth <= get_max_split_depth(band); ++depth) {
       const int dimension = get_band_width(band) >> depth;
-      const int index = find_or_add_dimension(tables, dimension);
+      const int index = find_or_add_dimension(tables, counts, dimension);
       const auto max_cost =
           static_cast<int>(tables.affordable_codebooks[index].back() >> kCodebookCostShift & 0x1FF);
       tables.levels[band][depth] = {
@@ -115,8 +146,9 @@ void fill_partition_levels(Tables& tables) {
 }  // namespace
 
 Tables::Tables() {
-  fill_positive_counts(*this);
-  fill_partition_levels(*this);
+  const CountMatrix counts = compute_counts();
+  std::apply([&](auto&... rows) { (fill_count_rows(counts, rows), ...); }, count_rows);
+  fill_partition_levels(*this, counts);
   post_filter_weights.fill(1);
   for (int i = -kWindowPaddingSamples; i < 2 * kOverlapSamples; ++i) {
     const float window = i < kOverlapSamples ? 0 : compute_window(i - kOverlapSamples);

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <tuple>
 
 #include "audio/celt/mode.h"
 
@@ -30,6 +31,25 @@ inline constexpr int kCodebookCostShift = 8;
 inline constexpr int kCodebookRawBitsShift = 17;
 inline constexpr int kCodebookSymbolsShift = 22;
 
+inline constexpr uint32_t kSignBit = 1U << 31;
+
+/// U(n, k) is the number of vectors of dimension n with k pulses whose first element is positive,
+/// saturated at 2^32 - 1. A codebook has U(n, k) + U(n, k + 1) codewords. A row serves one n and
+/// every k below kPulseLimit.
+template <int kPulseLimit>
+struct alignas(64) CountRow {
+  static constexpr int kLimit = kPulseLimit;
+
+  std::array<uint32_t, kPulseLimit + 1> counts;
+  /// (counts[k] - 1) ^ kSignBit from k = 1, for signed comparisons, as a binary search tree in
+  /// breadth-first order.
+  std::array<uint32_t, kPulseLimit - 1> search_tree;
+};
+
+/// By n. The last row is padding for vector loads.
+template <int kPulseLimit, int kMaxDimension>
+using CountRows = std::array<CountRow<kPulseLimit>, kMaxDimension + 2>;
+
 /// What is fixed about the partitions of one band that result from the same number of halvings.
 struct PartitionLevel {
   int dimension;
@@ -44,15 +64,14 @@ struct PartitionLevel {
 /// Lookup tables, computed once from the definitions in RFC 6716.
 struct Tables {
   using CodebookRow = std::array<uint32_t, kMaxCostEighths + 1>;
-  /// Padded to an odd number of cache lines, so that the rows start in different cache sets.
-  using CountRow = std::array<uint32_t, kMaxPulseCount + 3 * kMaxLanes>;
 
   Tables();
   Tables(const Tables&) = delete;
 
-  /// [n][k] is the number of vectors of dimension n with k pulses whose first element is positive.
-  /// It saturates at 2^32 - 1. A codebook has [n][k] + [n][k + 1] codewords.
-  alignas(64) std::array<CountRow, kMaxBandWidth + 1> positive_counts{};
+  /// Only short vectors can have many pulses, since a codebook has under 2^32 codewords.
+  std::tuple<CountRows<8, kMaxBandWidth>, CountRows<16, 24>, CountRows<32, 12>, CountRows<64, 8>,
+             CountRows<2 * kMaxPulseCount, 6>>
+      count_rows{};
   std::array<int, kDimensionCount> dimensions{};
   /// By dimension index and budget, the codebook with the nearest cost (section 4.3.4.1).
   std::array<CodebookRow, kDimensionCount> nearest_codebooks{};
