@@ -1,5 +1,7 @@
 #include "harness/checker/client_view.h"
 
+#include <bit>
+
 namespace cuckoo::checker {
 namespace {
 
@@ -50,12 +52,7 @@ ClientView::ClientView(const history::ClientHistory& client, const history::RunH
   for (const history::PlayoutRecord& playout : client.playouts) {
     if (TickRecords* tick = find_records(playout.tick)) tick->playout = &playout;
   }
-  for (const history::MixRecord& mix : client.mixes) {
-    TickRecords* tick = find_records(mix.tick);
-    if (tick == nullptr || mix.is_repair || tick->mix != nullptr) continue;
-    tick->mix = &mix;
-    tick->is_downlink_scripted = is_scripted(mix.delivery);
-  }
+  index_mixes();
   index_uplinks();
   mark_disconnections(clock);
   mark_link_changes();
@@ -63,6 +60,24 @@ ClientView::ClientView(const history::ClientHistory& client, const history::RunH
 
 TickRecords* ClientView::find_records(Tick tick) {
   return tick - first_tick < ticks_.size() ? &ticks_[tick - first_tick] : nullptr;
+}
+
+void ClientView::index_mixes() {
+  for (const history::MixRecord& mix : records.mixes) {
+    TickRecords* tick = find_records(mix.tick);
+    if (tick == nullptr || mix.is_repair) continue;
+    if (tick->mix == nullptr) {
+      tick->mix = &mix;
+      tick->is_downlink_scripted = is_scripted(mix.delivery);
+    } else if (get_epoch(mix) != get_epoch(*tick->mix)) {
+      if (std::popcount(mix.mixed_seats) > std::popcount(tick->mix->mixed_seats)) {
+        tick->other_mix = std::exchange(tick->mix, &mix);
+        tick->is_downlink_scripted = is_scripted(mix.delivery);
+      } else if (tick->other_mix == nullptr) {
+        tick->other_mix = &mix;
+      }
+    }
+  }
 }
 
 void ClientView::index_uplinks() {

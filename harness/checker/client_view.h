@@ -23,8 +23,9 @@ struct TickRecords {
   };
 
   const history::CaptureRecord* capture = nullptr;
-  /// The first that was sent, repairs apart.
+  /// The first with the most voices, repairs apart, and the first from any other mixer.
   const history::MixRecord* mix = nullptr;
+  const history::MixRecord* other_mix = nullptr;
   const history::PlayoutRecord* playout = nullptr;
   history::Timestamp first_send_time = history::kNever;
   /// The captured frame's first arrival at each of the first three mixers that it reached.
@@ -70,6 +71,7 @@ class ClientView {
 
  private:
   TickRecords* find_records(Tick tick);
+  void index_mixes();
   void index_uplinks();
   void mark_link_changes();
   void mark_disconnections(const RoomClockMap& clock);

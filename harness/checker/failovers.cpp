@@ -20,6 +20,7 @@ std::vector<PrimaryTerm> find_primary_terms(const history::RoomHistory& room) {
   std::map<uint64_t, history::Timestamp> first_departures;
   for (const history::ClientHistory& client : room.clients) {
     for (const history::MixRecord& mix : client.mixes) {
+      if (mix.is_backup) continue;
       auto& time = first_departures.try_emplace(get_epoch(mix), history::kNever).first->second;
       time = std::min(time, mix.departure_time);
     }
@@ -35,6 +36,17 @@ std::vector<PrimaryTerm> find_primary_terms(const history::RoomHistory& room) {
     terms.back().period.end = history::kNever;
   }
   return terms;
+}
+
+std::optional<Duration> find_first_backup(const history::RoomHistory& room, Period period) {
+  std::optional<Duration> first_time;
+  for (const history::ClientHistory& client : room.clients) {
+    for (const history::MixRecord& mix : client.mixes) {
+      if (mix.is_backup && period.contains(mix.departure_time))
+        first_time = std::min<Duration>(first_time.value_or(period.end), mix.departure_time);
+    }
+  }
+  return first_time;
 }
 
 bool are_all_mixers_down(const history::RoomHistory& room, const history::RunHistory& run,
@@ -69,7 +81,7 @@ bool stops_media(const history::FaultRecord& fault) {
 
 bool Failover::interrupts_mixing(Duration time, bool is_missing) const {
   if (!fault_index) return false;
-  if (takeover_time && std::chrono::abs(time - *takeover_time) < kMaxGap) return true;
+  if (switch_time && std::chrono::abs(time - *switch_time) < kMaxGap) return true;
   // `failover_gap` limits the frames that are missing.
   if (is_missing && is_total_loss)
     return Period(start - kFrameDuration, end + kReconnectSpread).contains(time);
@@ -102,10 +114,14 @@ std::vector<Failover> find_failovers(const history::RoomHistory& room,
         failover.takeover_time = failover.end = term.period.end;
         needs_cause = false;
       }
+      failover.switch_time =
+          find_first_backup(room, {failover.start, std::min(fault.end, term.period.end)});
+      if (!failover.switch_time) failover.switch_time = failover.takeover_time;
       failovers.push_back(failover);
     }
     if (needs_cause) {
-      failovers.push_back({std::nullopt, term.period.end, term.period.end, term.period.end});
+      failovers.push_back(
+          {.start = term.period.end, .takeover_time = term.period.end, .end = term.period.end});
     }
   }
   return failovers;

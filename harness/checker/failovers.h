@@ -14,6 +14,8 @@ struct Failover {
   Duration start{};
   /// When the next primary sent its first mix frame. Empty if the primary did not change.
   std::optional<Duration> takeover_time;
+  /// When another mixer sent its first mix frame, as a backup or as the next primary.
+  std::optional<Duration> switch_time;
   /// The takeover, the end of the fault, or `start` if the fault lasts and nothing took over.
   Duration end{};
   /// The fault kept the primary's packets from the members.

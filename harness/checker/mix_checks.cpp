@@ -44,10 +44,12 @@ class MixContentChecker {
       : room_(room), unreachable_periods_(find_unreachable_periods(room)) {}
 
   void check_mix(const ClientView& listener, const MixRecord& mix) {
-    const MixRecord* first = listener.get_records(mix.tick).mix;
-    if (first != nullptr && first != &mix && get_epoch(*first) == get_epoch(mix)) {
-      room_.add_violation(Check::kMixComplete, mix.departure_time, &listener,
-                          "one mixer sent two mix frames for tick {}", mix.tick);
+    const TickRecords& records = listener.get_records(mix.tick);
+    for (const MixRecord* first : {records.mix, records.other_mix}) {
+      if (first != nullptr && first != &mix && get_epoch(*first) == get_epoch(mix)) {
+        room_.add_violation(Check::kMixComplete, mix.departure_time, &listener,
+                            "one mixer sent two mix frames for tick {}", mix.tick);
+      }
     }
     Duration due_time = room_.get_due_time(listener, mix);
     // Times are observed at the load generator. A frame reaches the mixer one network delay later,
@@ -201,6 +203,8 @@ void count_due_mixes(RoomView& room, const ClientView& client) {
   for (Duration elapsed{}; elapsed < room.run.duration + 1s; elapsed += kFrameDuration, ++tick) {
     const TickRecords& records = client.get_records(tick);
     const MixRecord* mix = records.mix;
+    if (records.other_mix != nullptr && records.other_mix->departure_time < mix->departure_time)
+      mix = records.other_mix;
     if (const MixRecord* known = mix != nullptr ? mix : find_room_mix(room, tick)) latest = *known;
     latest.tick = tick;
     const Duration due_time =

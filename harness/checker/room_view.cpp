@@ -46,7 +46,10 @@ const history::SegmentRecord* RoomView::find_segment_at(Tick tick) const {
 }
 
 Duration RoomView::get_due_time(const ClientView& client, const history::MixRecord& mix) const {
-  const history::MixRecord* previous = client.get_records(mix.tick - 1).mix;
+  const TickRecords& earlier = client.get_records(mix.tick - 1);
+  const bool is_other =
+      earlier.other_mix != nullptr && get_epoch(*earlier.other_mix) == get_epoch(mix);
+  const history::MixRecord* previous = is_other ? earlier.other_mix : earlier.mix;
   const bool is_announced = previous != nullptr && get_epoch(*previous) == get_epoch(mix);
   return clock.get_true_time(
       get_tick_end(mix.tick) + (is_announced ? previous->next_deadline : mix.deadline),

@@ -157,9 +157,10 @@ void check_client_stamp(RoomView& room, const ClientView& client, Tick tick, Sta
 void check_mix_stamps(RoomView& room, const ClientView& client) {
   uint64_t highest_epoch = 0;
   for (const history::MixRecord& mix : client.records.mixes) {
-    highest_epoch = std::max(highest_epoch, get_epoch(mix));
-    // Clients discard the frames of a deposed primary.
-    if (get_epoch(mix) < highest_epoch) continue;
+    if (!mix.is_backup) highest_epoch = std::max(highest_epoch, get_epoch(mix));
+    // Clients discard the frames of a deposed primary and of its standbys.
+    if (mix.is_backup ? mix.epoch_counter < highest_epoch >> 32 : get_epoch(mix) < highest_epoch)
+      continue;
     const SegmentRecord* segment = room.find_segment_at(mix.tick);
     if (segment == nullptr || get_stamp_in(*segment, mix.tick) == mix.stamp) continue;
     if (!room.segments.contains(mix.stamp.segment) &&

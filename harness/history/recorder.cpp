@@ -170,6 +170,7 @@ void ClientRecorder::record_mix(const session::MixFrame& frame, Duration departu
                            .mixed_seats = frame.mixed_seats,
                            .concealed_seats = frame.concealed_seats,
                            .is_repair = frame.is_repair,
+                           .is_backup = frame.is_backup,
                            .delivery = delivery,
                            .packet_id = downlink_packet_id_});
   if (client_.description.has_audio_path) {

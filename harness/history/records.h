@@ -79,11 +79,12 @@ struct MixRecord {
   uint8_t mixed_seats = 0;
   uint8_t concealed_seats = 0;
   bool is_repair = false;
+  bool is_backup = false;  ///< `mixer_id` is a standby under the epoch of `epoch_counter`.
   DeliveryStatus delivery = DeliveryStatus::kDelivered;
   PacketId packet_id = 0;
   CUCKOO_FIELDS(departure_time, payload_size, deadline, next_deadline, mixed_seats, concealed_seats,
-                delivery, is_repair, tick, stamp, epoch_counter, mixer_id, delay_samples, opus_toc,
-                packet_id)
+                delivery, is_repair, is_backup, tick, stamp, epoch_counter, mixer_id, delay_samples,
+                opus_toc, packet_id)
 };
 
 /// One tick that the client played.

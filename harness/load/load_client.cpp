@@ -172,8 +172,13 @@ void LoadClient::on_mix_frame(const session::MixFrame& frame) {
   const Duration departure_time = room_.run.to_run_time(transit.entry_time);
   recorder_.record_mix(frame, departure_time, get_delivery_status(transit));
   unrecorded_mix_.reset();
-  if (!clock_sample_) return;
   const auto mixer_id = static_cast<uint32_t>(frame.epoch);
+  // A standby gives no clock sample, but its mix states when it left.
+  if (frame.is_backup && !frame.is_repair) {
+    recorder_.record_clock_sample(
+        mixer_id, get_tick_end(frame.tick) + frame.deadline - frame.earliness, departure_time);
+  }
+  if (!clock_sample_) return;
   recorder_.record_clock_sample(mixer_id, clock_sample_->room_time, departure_time);
   recorder_.record_round_trip(mixer_id, to_run_time(clock_sample_->request_sent),
                               clock_sample_->hold_time, departure_time);

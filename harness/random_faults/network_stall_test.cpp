@@ -68,8 +68,10 @@ TEST_P(NetworkStallTest, StallsOfUpTo120MsMoveFewRooms) {
   EXPECT_LT(extra_takeover_count_, room_count_ / 2);
 }
 
-// A stall this long cannot be told from a failure in time.
-TEST_P(NetworkStallTest, TakeoversInStallsOfUpTo250MsAreHarmless) { simulate_stalls(250ms); }
+TEST_P(NetworkStallTest, StallsOfUpTo250MsMoveFewRooms) {
+  simulate_stalls(250ms);
+  EXPECT_LT(extra_takeover_count_, room_count_ / 2);
+}
 
 INSTANTIATE_TEST_SUITE_P(Slow, NetworkStallTest, testing::Range(1, 4));
 

@@ -21,7 +21,11 @@ void MixThread::poll_loop() {
   slow_cpu_.set_load(now, cpu_load);
   const Time next_poll_time = loop->poll(now);
   const auto schedule_poll = [=, this] {
-    process.schedule_at(next_poll_time, [this] { poll_loop(); });
+    process.schedule_at(next_poll_time, [this, due_time = std::max(next_poll_time, process.now())] {
+      if (process.now() < due_time + 1us) return poll_loop();
+      // After a stall, a real thread reads its socket before it polls.
+      process.schedule_after(0s, [this] { poll_loop(); });
+    });
   };
   if (busy_time_ == Duration()) return schedule_poll();
   process.schedule_after(std::exchange(busy_time_, {}),

@@ -159,11 +159,14 @@ Detached SimulatedCluster::steal_cpu(const Fault& fault, NodeRef node) {
   SeededRandom random = simulation_.world.create_random_stream("stolen CPU " + node.get_id());
   Machine& machine = machines_.at(node);
   machine.steal_fault = &fault;
+  const Time end_time =
+      fault.duration_s ? supervisor_.now() + from_seconds(*fault.duration_s) : Time::max();
   while (true) {
     const load::StolenCpuCycle cycle = load::draw_stolen_cpu_cycle(random, fault.cpu_fraction);
     co_await supervisor_.sleep_for(cycle.run_time);
     if (machine.steal_fault != &fault) co_return;
-    for (Process* process : get_processes(node)) process->stall_for(cycle.stall_time);
+    for (Process* process : get_processes(node))
+      process->stall_for(std::min(cycle.stall_time, end_time - supervisor_.now()));
     co_await supervisor_.sleep_for(cycle.stall_time);
   }
 }

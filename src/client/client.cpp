@@ -38,9 +38,10 @@ void Client::report_wrong_sample_rate(double rate_hz) {
   if (!device_status_ || timing_.has_ended) return;
   device_status_ = Error{
       ErrorCode::kInvalidArgument,
-      fmt::format("the sound card's real sample rate is {:.0f} Hz, or it misses callbacks; only "
-                  "{} Hz within {:.0f} ppm can be kept on the beat",
-                  rate_hz, kSampleRate, song_clock::kMaxRateDeviation * 1e6)};
+      fmt::format(
+          "the sound card's real sample rate is about {:.0f} Hz, or it misses callbacks; only "
+          "{} Hz within {:.0f} ppm can be kept on the beat",
+          rate_hz, kSampleRate, song_clock::kMaxRateDeviation * 1e6)};
   observer_.on_device_error(device_status_.error());
 }
 
@@ -83,9 +84,15 @@ void Client::on_mix_frame(const session::MixFrame& frame) {
   const Time now = scheduler_.now();
   if (clock_.is_synchronized() && mark_tick_received(frame.tick)) {
     // Any mix can leave as late as its deadline, so the playout delay must not rely on earliness.
-    const Duration delay =
-        timing_.to_room_time(now) - get_tick_end(frame.tick) - frame.deadline + frame.earliness;
-    if (downlink_.record_delay(delay)) downlink_.update_budget(policy_);
+    Duration delay = timing_.to_room_time(now) - get_tick_end(frame.tick) - frame.deadline +
+                     std::max(Duration(), frame.earliness);
+    const Duration lateness = frame.is_repair ? Duration() : -frame.earliness;
+    if (lateness >= song_clock::StallAllowance::kMinLateness) delay -= lateness;
+    if (frame.tick == newest_tick_) stall_allowance_.record_mix(frame.tick, lateness);
+    // A stall between a mix and its departure looks like a delay of the link.
+    const Duration excess = delay - downlink_.get_budget();
+    const bool is_allowed_for = excess > 0ns && excess <= stall_allowance_.get_allowance();
+    if (!is_allowed_for && downlink_.record_delay(delay)) downlink_.update_budget(policy_);
     if (frame.tick == newest_tick_) update_timing(frame);
   }
   sink_(frame, now);
@@ -114,8 +121,10 @@ void Client::update_timing(const session::MixFrame& frame) {
     downlink_.update_budget(policy_);
   }
   timing_.deadline = frame.next_deadline;
-  timing_.playout_delay = frame.next_deadline + downlink_.get_budget();
-  if (options_.uses_lead) {
+  timing_.playout_delay =
+      frame.next_deadline + downlink_.get_budget() + stall_allowance_.get_allowance();
+  // A standby has measured only a few frames.
+  if (options_.uses_lead && !frame.is_backup) {
     // Until the mixer has measured the uplink, it is assumed to be like the downlink.
     Duration lead = frame.suggested_lead > 0ns ? frame.suggested_lead : downlink_.get_budget();
     // Lead cannot jump during a song, and a shortfall would delay the whole room.

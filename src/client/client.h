@@ -4,6 +4,7 @@
 
 #include "audio/song_clock/clock_estimator.h"
 #include "audio/song_clock/delay_estimator.h"
+#include "audio/song_clock/stall_allowance.h"
 #include "client/client_observer.h"
 #include "client/client_options.h"
 #include "client/timing.h"
@@ -64,6 +65,7 @@ class Client final : private session::SessionObserver {
   /// Bit i is newest_tick_ - i.
   uint64_t received_ticks_ = 0;
   song_clock::DelayPolicy policy_;
+  song_clock::StallAllowance stall_allowance_;
   song_clock::DelayEstimator downlink_;
   std::shared_ptr<session::Session> session_;
   Status device_status_;

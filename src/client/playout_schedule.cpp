@@ -1,5 +1,7 @@
 #include "client/playout_schedule.h"
 
+#include <bit>
+
 #include "audio/interpolator.h"
 #include "audio/song_clock/steering.h"
 
@@ -23,12 +25,19 @@ PlayoutPeriod make_silent_period(Duration duration) {
 
 bool PlayoutSchedule::store_frame(const session::MixFrame& frame, Time received_at) {
   Slot& slot = slots_[get_slot_index(frame.tick)];
-  if (slot.received_at != Time::max() &&
-      std::pair(frame.tick, frame.stamp.segment) <=
-          std::pair(slot.report.tick, slot.report.stamp.segment)) {
-    return false;
+  // Of two copies, the one with more voices is played. At a tie the primary's is, so that the
+  // decoder stays on one stream.
+  const auto get_content = [](const auto& mix) {
+    return std::tuple(mix.tick, mix.stamp.segment, std::popcount(mix.mixed_seats));
+  };
+  if (slot.received_at != Time::max()) {
+    const auto order = get_content(frame) <=> get_content(slot.report);
+    if (order < 0 || (order == 0 && (frame.is_backup || !slot.is_backup))) return false;
+    // The same voices have been playable since the first copy arrived.
+    if (order == 0) received_at = slot.received_at;
   }
   slot = {received_at,
+          frame.is_backup,
           {.tick = frame.tick,
            .stamp = frame.stamp,
            .mixed_seats = frame.mixed_seats,

@@ -43,6 +43,7 @@ class PlayoutSchedule {
  private:
   struct Slot {
     Time received_at = Time::max();
+    bool is_backup = false;
     PlayoutReport report;
   };
 

@@ -88,5 +88,18 @@ TEST_F(PlayoutScheduleTest, KeepsStampsIncreasingAcrossClockSteps) {
   }
 }
 
+TEST(MixCopyTest, KeepsTheCopyWithMoreVoicesAndAtATieThePrimarys) {
+  PlayoutSchedule schedule;
+  const auto store_copy = [&](uint8_t mixed_seats, bool is_backup) {
+    return schedule.store_frame({.tick = 7, .mixed_seats = mixed_seats, .is_backup = is_backup},
+                                Time());
+  };
+  EXPECT_TRUE(store_copy(0b000, false));
+  EXPECT_TRUE(store_copy(0b110, true));
+  EXPECT_FALSE(store_copy(0b100, false));
+  EXPECT_TRUE(store_copy(0b011, false));
+  EXPECT_FALSE(store_copy(0b110, true));
+}
+
 }  // namespace
 }  // namespace cuckoo::client

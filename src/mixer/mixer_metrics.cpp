@@ -55,8 +55,7 @@ void append_mixer_metrics(const pb::MixerLoad& load, const ControlStatistics& co
   add_metric("late_mixes_total", "Mix frames begun over 5 ms late, or skipped",
              sum_counter(&ThreadCounters::late_mixes));
   add_metric("overloaded_seconds_total", "Time for which mix threads were too slow for their rooms",
-             to_seconds(sum_counter(&ThreadCounters::overloaded_heartbeats) *
-                        PeerTable::kHeartbeatInterval));
+             to_seconds(sum_counter(&ThreadCounters::overloaded_heartbeats) * kHeartbeatInterval));
   add_metric("mixed_frames_total", "Singers' frames that met the deadline",
              sum_counter(&ThreadCounters::mixed_frames));
   add_metric("concealed_frames_total", "Singers' frames that were concealed",
@@ -66,6 +65,8 @@ void append_mixer_metrics(const pb::MixerLoad& load, const ControlStatistics& co
              sum_counter(&ThreadCounters::misaligned_frames));
   add_metric("shed_frames_total", "Frames that clients were left to resend",
              sum_counter(&ThreadCounters::shed_frames));
+  add_metric("backups_total", "Times that it began to mix a room of another mixer",
+             sum_counter(&ThreadCounters::backups));
   add_metric("takeovers_total", "Rooms taken over from a failed primary", load.takeover_count());
   add_metric("handovers_total", "Rooms received from a draining primary",
              sum_counter(&ThreadCounters::handovers));

@@ -94,6 +94,7 @@ Future<Result<pb::Empty>> RoomController::await_takeover(Duration timeout) {
   std::erase_if(takeover_waiters_,
                 [](const auto& waiter) { return waiter.get_future().is_ready(); });
   const auto waiter = takeover_waiters_.emplace_back();
+  room_.record_waiting_command(context_.environment.scheduler.now() + timeout);
   context_.environment.scheduler.schedule_after(
       timeout, [waiter] { waiter.resolve(make_not_primary_error()); });
   return waiter.get_future();
@@ -242,9 +243,7 @@ void RoomController::set_epoch(protocol::Epoch epoch) {
   for (const auto& waiter : std::exchange(takeover_waiters_, {})) waiter.resolve(pb::Empty());
 }
 
-void RoomController::take_over() {
-  set_epoch(protocol::make_epoch(protocol::get_epoch_counter(epoch_) + 1, get_own_id()));
-}
+void RoomController::take_over() { set_epoch(protocol::make_next_epoch(epoch_, get_own_id())); }
 
 void RoomController::update_reservation(const pb::Placement& placement) {
   CapacityPlanner::Reservation reservation;

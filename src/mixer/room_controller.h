@@ -97,6 +97,9 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] protocol::Health get_standby_health() const;
   [[nodiscard]] bool is_first_standby(const pb::Placement& placement) const;
   [[nodiscard]] bool has_reserve() const;
+  [[nodiscard]] bool has_waiting_command() const;
+  /// Keeps a mixer that may have been dropped unnoticed from serving a member who returns to it.
+  void update_fence();
   void maintain_as_standby();
   void maintain_as_primary();
   void start_move_if_overloaded();
@@ -148,6 +151,7 @@ class RoomController final : public RoomLog::Owner,
   Duration placement_age_{};
   Duration primary_silence_{};
   Duration healthier_time_{};
+  Duration remaining_fence_time_{};
   Time next_primary_check_time_ = Time::min();
 };
 

@@ -90,6 +90,19 @@ void RoomHandle::raise_epoch(protocol::Epoch epoch) {
   });
 }
 
+void RoomHandle::record_waiting_command(Time timeout_time) {
+  thread_.post_task([room = room_, timeout_time](MixThread&, Time) {
+    room->get_ownership().record_waiting_command(timeout_time);
+  });
+}
+
+void RoomHandle::set_fenced(bool is_fenced) {
+  thread_.post_task([room = room_, is_fenced](MixThread& thread, Time) {
+    room->get_ownership().set_fenced(is_fenced);
+    thread.reschedule_room(*room);
+  });
+}
+
 void RoomHandle::correct_clock(Time clock_origin) {
   thread_.post_task([room = room_, clock_origin](MixThread& thread, Time) {
     room->get_ownership().correct_clock(clock_origin);
@@ -98,12 +111,10 @@ void RoomHandle::correct_clock(Time clock_origin) {
 }
 
 Future<RoomSnapshot> RoomHandle::take_snapshot(protocol::Health health_as_primary,
-                                               protocol::Health health_as_standby,
-                                               bool has_reserve) {
+                                               protocol::Health health_as_standby) {
   const auto snapshot = std::make_shared<RoomSnapshot>();
   Future<> completion = thread_.post_task([=, room = room_](MixThread&, Time now) {
     room->set_health(now, health_as_primary, health_as_standby);
-    room->get_ownership().set_has_reserve(has_reserve);
     *snapshot = room->take_snapshot(now);
   });
   co_await completion;

@@ -14,9 +14,11 @@ class RoomHandle {
 
   void publish_record(const pb::RoomRecord& record);
   void raise_epoch(protocol::Epoch epoch);
+  void record_waiting_command(Time timeout_time);
+  void set_fenced(bool is_fenced);
   void correct_clock(Time clock_origin);
   Future<RoomSnapshot> take_snapshot(protocol::Health health_as_primary,
-                                     protocol::Health health_as_standby, bool has_reserve);
+                                     protocol::Health health_as_standby);
   /// Answers an authentic Hello of a member of `state`, which must be the published one.
   void answer_hello(const pb::RoomState& state, const SocketAddress& source, ByteSpan datagram);
   /// Takes the room off its thread. No other function may follow.

@@ -53,6 +53,10 @@ std::string RoomTable::get_refusal_reason() const {
   if (!context_.peers.is_settled()) return "the mixer is starting";
   if (context_.planner.get_seat_capacity() == 0) return "the mixer cannot reach a standby";
   if (has_hung_thread()) return "a mix thread is not running";
+  // Even a half-empty thread then misses the lag limits. A nearly empty one catches up at once.
+  if (std::ranges::any_of(threads_, &ThreadHandle::is_short_of_cpu) &&
+      4 * context_.planner.get_reserved_seats() >= context_.planner.get_seat_capacity())
+    return "the host takes over a tenth of a mix thread's time";
   return context_.take_writer.get_refusal_reason();
 }
 
@@ -138,9 +142,10 @@ Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest req
   const auto room = add_room(thread_index, record, room_time);
   if (!room) co_return room.error();
   (*room)->await_member_leases();
-  const uint32_t counter = protocol::get_epoch_counter(request.lost_epoch()) + kRecoveryEpochStep;
   auto start = (*room)->start_as_primary(
-      protocol::make_epoch(counter, threads_[*thread_index].get_endpoint().id()), entry->revision);
+      protocol::make_next_epoch(request.lost_epoch(), threads_[*thread_index].get_endpoint().id(),
+                                kRecoveryEpochStep),
+      entry->revision);
   co_return co_await start;
 }
 

@@ -39,6 +39,8 @@ class ThreadHandle {
   /// True if tasks have waited through about a second of exchanges.
   [[nodiscard]] bool is_hung() const { return stalled_exchange_count_ > 100; }
 
+  [[nodiscard]] bool is_short_of_cpu() const { return thread_.is_short_of_cpu(); }
+
   /// Counts the seats of all rooms on the thread, standby ones included, against its tables.
   bool try_add_seats(uint32_t seat_count);
   void remove_seats(uint32_t seat_count) { seat_count_ -= seat_count; }

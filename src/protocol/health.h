@@ -14,6 +14,9 @@ inline constexpr Duration kMemberLeaseDuration = 15s;
 /// Orders mixers by their fitness to be a room's primary. Only comparisons are meaningful.
 enum class HealthRank : uint8_t { kDraining = 0, kRefusesRooms = 1, kOverloaded = 3, kFull = 4 };
 
+/// True if the mixer is only overloaded or without etcd, which often ends by itself.
+constexpr bool is_transient(HealthRank rank) { return rank == HealthRank::kOverloaded; }
+
 /// What limits a mixer's fitness to be one room's primary. The default is full health.
 struct Health {
   bool operator==(const Health&) const = default;

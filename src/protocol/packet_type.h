@@ -30,5 +30,9 @@ constexpr uint32_t get_epoch_counter(Epoch epoch) { return static_cast<uint32_t>
 constexpr Epoch make_epoch(uint32_t counter, uint32_t primary_id) {
   return Epoch{counter} << 32 | primary_id;
 }
+/// The epoch with which `primary_id` takes a room from the primary of `epoch`.
+constexpr Epoch make_next_epoch(Epoch epoch, uint32_t primary_id, uint32_t step = 1) {
+  return make_epoch(get_epoch_counter(epoch) + step, primary_id);
+}
 
 }  // namespace cuckoo::protocol

@@ -127,6 +127,32 @@ TEST_F(SingingRoom, SurvivesThreeCrashesInTurn) {
   EXPECT_LE(get_longest_gap(), 80ms);
 }
 
+TEST_F(SingingRoom, StallsOf250MsOfAnyMixerCauseNoWriteToEtcd) {
+  const cluster::Revision revision = get_etcd_revision();
+  for (int round = 0; round < 10; ++round) {
+    for (MixerHost& host : cluster.mixers) {
+      host.node.process.stall_for(250ms);
+      cluster.run_for(607ms);
+    }
+  }
+  EXPECT_EQ(get_etcd_revision(), revision);
+  EXPECT_LE(get_longest_gap(), 80ms);
+  stop_and_expect_whole_take();
+}
+
+TEST_F(SingingRoom, AnOverloadedEtcdGetsNoWrite) {
+  const cluster::Revision revision = get_etcd_revision();
+  Random& random = cluster.simulation.world.get_random();
+  for (int count = 0; count < 150; ++count) {
+    cluster.simulation.etcd.get_member(random.draw_index(3))
+        .stall_for(from_seconds(1.2 * random.draw_fraction()));
+    cluster.run_for(250ms);
+  }
+  cluster.run_for(3s);
+  EXPECT_EQ(get_etcd_revision(), revision);
+  EXPECT_EQ(get_longest_gap(), 0ms);
+}
+
 TEST_F(SingingRoom, DrainsWithoutAGap) {
   const Future<> drained = cluster.get_placed_mixer(kRoom, 0).mixer->drain();
   cluster.run_for(3s);
@@ -326,7 +352,7 @@ TEST_F(SingingRoom, AReplacedPrimaryDoesNotAnnounceAPositionThatItsSuccessorMove
   primary.pause();
   simulator::Network& network = cluster.simulation.network;
   const auto partition = network.add_partition({"etcd-0", "etcd-1", "etcd-2"}, {"mixer-0"});
-  cluster.run_for(100ms);
+  cluster.run_for(500ms);
   network.heal_partition(partition);
   cluster.run_for(170ms);
   primary.resume();

@@ -100,7 +100,7 @@ void MediaChannel::update_epoch(Time now) {
   }
   highest_epoch_ = std::max(highest_epoch_, epoch_);
   if (protocol::get_primary_id(epoch_) == protocol::get_primary_id(previous_epoch)) return;
-  duplication_end_ = Time::min();
+  duplication_end_ = first_backup_end_ = Time::min();
   // The new primary needs a round trip to acknowledge anything, and the frames that it still lacks.
   first_acknowledgement_due_ = now + round_trip_ + kFrameDuration;
   const auto primary =
@@ -143,18 +143,23 @@ bool MediaChannel::take_replacement_report() {
   return !std::exchange(has_taken_replacement_report_, is_reported) && is_reported;
 }
 
-bool MediaChannel::is_streaming_to(const MixerLink& link) const {
-  if (is_primary(link) || alarm_time_ ||
-      link.get_status().health_rank > get_primary_status().health_rank)
-    return true;
+bool MediaChannel::is_redundant(Time now, const MixerLink& link) const {
+  return now < first_backup_end_ && !is_primary(link) && !is_first_standby(link);
+}
+
+bool MediaChannel::is_streaming_to(Time now, const MixerLink& link) const {
+  if (is_primary(link)) return true;
+  if (is_redundant(now, link)) return false;
+  if (alarm_time_ || link.get_status().health_rank > get_primary_status().health_rank) return true;
   return (options_.duplicates_uplink || is_mix_overdue_) && is_first_standby(link);
 }
 
 bool MediaChannel::is_probing(Time now, const MixerLink& link) const {
   if (is_primary(link)) return false;
-  if (link.get_status().is_overloaded) return is_streaming_to(link);
-  return alarm_time_ && now - std::max(alarm_start_, link.get_acknowledged_send_time()) >
-                            round_trip_ + kAlarmReplyTimeout;
+  if (link.get_status().is_overloaded) return is_streaming_to(now, link);
+  return alarm_time_ &&
+         now - std::max({alarm_start_, first_backup_end_, link.get_acknowledged_send_time()}) >
+             round_trip_ + kAlarmReplyTimeout;
 }
 
 bool MediaChannel::is_first_standby(const MixerLink& link) const {
@@ -205,12 +210,15 @@ void MediaChannel::receive_datagram(Time now, const SocketAddress& source, ByteS
       if (reception->clock_sample || now < first_acknowledgement_due_) record_acknowledgement(now);
       record_mix_arrival(now, packet.room_time);
       request_repairs(now, link, packet);
+    } else if (packet.mix_count > 0 && packet.epoch == epoch_) {
+      record_backup_mix(now, link);
     }
     if (link.has_pending_path_token() && now - link.get_last_sent() > kFrameDuration / 4)
       send_packet(now, link, {});
+    const uint32_t sender_id = link.get_mixer_id();
     // The handler can change the placement, which invalidates `link`.
     if (!packet.announcements.empty()) announcement_handler(packet.announcements);
-    deliver_mixes(packet);
+    deliver_mixes(packet, sender_id);
     return;
   }
 }
@@ -274,7 +282,16 @@ void MediaChannel::request_repairs(Time now, MixerLink& link,
   last_mix_tick_ = std::max(last_mix_tick_, tick);
 }
 
-void MediaChannel::deliver_mixes(const protocol::DownlinkPacket& packet) {
+void MediaChannel::record_backup_mix(Time now, const MixerLink& sender) {
+  last_acknowledged_ = now;
+  if (!is_first_standby(sender) || std::exchange(first_backup_end_, now + kAlarmTimeout) > now)
+    return;
+  for (MixerLink& link : links_) {
+    if (is_redundant(now, link)) send_packet(now, link, {});
+  }
+}
+
+void MediaChannel::deliver_mixes(const protocol::DownlinkPacket& packet, uint32_t sender_id) {
   for (const protocol::DownlinkMix& mix : std::span(packet.mixes).first(packet.mix_count)) {
     if (packet.epoch == epoch_ && mix_epoch_ != epoch_) {
       mix_epoch_ = epoch_;
@@ -282,26 +299,27 @@ void MediaChannel::deliver_mixes(const protocol::DownlinkPacket& packet) {
     }
     // A replaced primary fills in only until the first tick of its successor.
     if (packet.epoch < mix_epoch_ && mix.tick >= mix_epoch_first_tick_) continue;
-    observer_.on_mix_frame(make_mix_frame(mix, packet));
+    observer_.on_mix_frame(make_mix_frame(mix, packet, sender_id));
   }
 }
 
 MixFrame MediaChannel::make_mix_frame(const protocol::DownlinkMix& mix,
-                                      const protocol::DownlinkPacket& packet) const {
-  return {
-      .tick = mix.tick,
-      .stamp = mix.stamp,
-      .payload = mix.payload,
-      .delay_samples = mix.delay_samples,
-      .mixed_seats = static_cast<uint8_t>(mix.mixed_seats & ~own_seat_mask_),
-      .concealed_seats = static_cast<uint8_t>(mix.concealed_seats & ~own_seat_mask_),
-      .is_own_frame_mixed = (mix.mixed_seats & own_seat_mask_) != 0,
-      .deadline = mix.deadline,
-      .next_deadline = mix.next_deadline,
-      .earliness = std::max(Duration(), get_tick_end(mix.tick) + mix.deadline - packet.room_time),
-      .suggested_lead = mix.suggested_lead,
-      .epoch = packet.epoch,
-      .is_repair = mix.is_repair};
+                                      const protocol::DownlinkPacket& packet,
+                                      uint32_t sender_id) const {
+  return {.tick = mix.tick,
+          .stamp = mix.stamp,
+          .payload = mix.payload,
+          .delay_samples = mix.delay_samples,
+          .mixed_seats = static_cast<uint8_t>(mix.mixed_seats & ~own_seat_mask_),
+          .concealed_seats = static_cast<uint8_t>(mix.concealed_seats & ~own_seat_mask_),
+          .is_own_frame_mixed = (mix.mixed_seats & own_seat_mask_) != 0,
+          .deadline = mix.deadline,
+          .next_deadline = mix.next_deadline,
+          .earliness = get_tick_end(mix.tick) + mix.deadline - packet.room_time,
+          .suggested_lead = mix.suggested_lead,
+          .epoch = protocol::make_epoch(protocol::get_epoch_counter(packet.epoch), sender_id),
+          .is_repair = mix.is_repair,
+          .is_backup = sender_id != protocol::get_primary_id(packet.epoch)};
 }
 
 std::optional<MixFrame> MediaChannel::peek_mix_frame(ByteSpan datagram) {
@@ -310,7 +328,7 @@ std::optional<MixFrame> MediaChannel::peek_mix_frame(ByteSpan datagram) {
     auto packet = link.decrypt_downlink(datagram, buffer);
     if (!packet || packet->mix_count == 0 || packet->mixes.front().is_repair) continue;
 
-    return make_mix_frame(packet->mixes.front(), *packet);
+    return make_mix_frame(packet->mixes.front(), *packet, link.get_mixer_id());
   }
   return std::nullopt;
 }
@@ -327,7 +345,8 @@ bool MediaChannel::send_frame(Time now, const CapturedFrame& frame) {
   const size_t frame_count = uplink_repeats_.is_repeating(now) ? 2 : 1;
   for (MixerLink& link : links_) {
     if (link.get_status().health_rank > get_primary_status().health_rank) extend_duplication(now);
-    if ((is_streaming_to(link) || now < duplication_end_) && !is_probing(now, link))
+    if ((is_streaming_to(now, link) || (now < duplication_end_ && !is_redundant(now, link))) &&
+        !is_probing(now, link))
       send_packet(now, link, {.recent_frame_count = frame_count, .has_new_frame = true});
   }
   return true;
@@ -350,7 +369,8 @@ void MediaChannel::raise_alarm(Time now) {
 Duration MediaChannel::get_send_interval(Time now, const MixerLink& link) const {
   if (is_probing(now, link)) return kProbeInterval;
   // While frames are being captured they are the stream; an empty packet fills only for a late one.
-  if (is_streaming_to(link)) return is_capturing(now) ? kFrameDuration * 3 / 2 : kFrameDuration;
+  if (is_streaming_to(now, link))
+    return is_capturing(now) ? kFrameDuration * 3 / 2 : kFrameDuration;
   const bool is_in_step =
       !link.awaits_acknowledgement() && link.get_status().sequence >= state_.sequence();
   return is_in_step ? kKeepaliveInterval : kKeepaliveRetryInterval;
@@ -370,6 +390,7 @@ Time MediaChannel::poll(Time now, Random& random) {
   if (now >= mix_overdue_time_) start_early_duplication(now);
   Time next_poll = std::min(now + kAlarmTimeout, mix_overdue_time_);
   if (!alarm_time_) next_poll = std::min(next_poll, alarm_deadline_);
+  if (now < first_backup_end_) next_poll = std::min(next_poll, first_backup_end_);
   for (MixerLink& link : links_) {
     link.advance_handshake(now, random);
     if (!link.is_open()) continue;
@@ -383,7 +404,7 @@ Time MediaChannel::poll(Time now, Random& random) {
 void MediaChannel::send_packet(Time now, MixerLink& link, const PacketContent& content) {
   if (!link.is_open()) return;
   protocol::UplinkPacket packet{
-      .is_streaming = is_streaming_to(link),
+      .is_streaming = is_streaming_to(now, link),
       .is_capturing = is_capturing(now),
       .requests_repeats = downlink_repeats_.is_repeating(now),
       .requests_mix_history = options_.downlink_repair == LossRepair::kResend,

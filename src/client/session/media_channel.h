@@ -34,7 +34,7 @@ class MediaChannel {
   void set_audio_report(const AudioReport& report) { audio_report_ = report; }
   FrameOutbox& get_outbox() { return outbox_; }
   [[nodiscard]] const FrameOutbox& get_outbox() const { return outbox_; }
-  /// When a primary last acknowledged a new packet, or the links were opened.
+  /// When a primary last acknowledged a new packet, a standby sent a mix, or the links were opened.
   [[nodiscard]] Time get_last_acknowledged() const { return last_acknowledged_; }
   /// No later frame has a lower stamp.
   [[nodiscard]] Stamp get_min_capture_stamp() const { return min_capture_stamp_; }
@@ -70,7 +70,9 @@ class MediaChannel {
   [[nodiscard]] const MixerLink* find_link(uint32_t mixer_id) const;
   [[nodiscard]] bool is_primary(const MixerLink& link) const;
   [[nodiscard]] bool is_first_standby(const MixerLink& link) const;
-  [[nodiscard]] bool is_streaming_to(const MixerLink& link) const;
+  /// True for the second standby while the first one backs the primary up.
+  [[nodiscard]] bool is_redundant(Time now, const MixerLink& link) const;
+  [[nodiscard]] bool is_streaming_to(Time now, const MixerLink& link) const;
   /// True for a standby that leaves an alarm unanswered. The client's own link is then down or
   /// congested, so the standby gets only probes without frames. So does an overloaded standby.
   [[nodiscard]] bool is_probing(Time now, const MixerLink& link) const;
@@ -80,7 +82,8 @@ class MediaChannel {
   [[nodiscard]] Duration get_send_interval(Time now, const MixerLink& link) const;
   [[nodiscard]] bool is_capturing(Time now) const;
   [[nodiscard]] MixFrame make_mix_frame(const protocol::DownlinkMix& mix,
-                                        const protocol::DownlinkPacket& packet) const;
+                                        const protocol::DownlinkPacket& packet,
+                                        uint32_t sender_id) const;
   void update_epoch(Time now);
   void extend_duplication(Time now);
   void raise_alarm(Time now);
@@ -89,7 +92,8 @@ class MediaChannel {
   void record_mix_arrival(Time now, RoomTime send_time);
   void start_early_duplication(Time now);
   void request_repairs(Time now, MixerLink& link, const protocol::DownlinkPacket& packet);
-  void deliver_mixes(const protocol::DownlinkPacket& packet);
+  void record_backup_mix(Time now, const MixerLink& sender);
+  void deliver_mixes(const protocol::DownlinkPacket& packet, uint32_t sender_id);
   void settle_idle_segments(Time now);
   void send_packet(Time now, MixerLink& link, const PacketContent& content);
 
@@ -120,6 +124,8 @@ class MediaChannel {
   Duration mean_round_trip_{};
   std::optional<RoomTime> alarm_time_;
   Time alarm_start_;
+  /// The first standby's last backup mix, plus the alarm timeout.
+  Time first_backup_end_ = Time::min();
   /// Until then frames still go to the standbys, which may have just acted on an alarm or a health
   /// report that has since ended.
   Time duplication_end_ = Time::min();

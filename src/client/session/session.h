@@ -33,8 +33,7 @@ enum class LossRepair {
 struct SessionOptions {
   bool prefers_ipv6 = false;
   /// Sends every live frame to the first standby too, which halves the median failover gap, to
-  /// 40 ms. Off because it doubles the uplink and turns a 45 ms stall of a mixer into a takeover.
-  /// It suits unmetered links to mixers on dedicated cores. See journal/failover.md.
+  /// 40 ms. Off because it doubles the uplink. It suits unmetered links. See journal/failover.md.
   bool duplicates_uplink = false;
   LossRepair uplink_repair = LossRepair::kAdaptive;
   LossRepair downlink_repair = LossRepair::kAdaptive;
@@ -78,7 +77,7 @@ struct MixFrame {
   /// From the end of `tick` to its mix, and the same, now fixed, for the next tick.
   Duration deadline{};
   Duration next_deadline{};
-  /// How long before `deadline` the mixer sent the frame; zero if it did not.
+  /// How long before `deadline` the mixer sent the frame; negative if it sent it later.
   Duration earliness{};
   /// The lead at which this member's frames would just meet a deadline of zero.
   Duration suggested_lead{};
@@ -86,6 +85,8 @@ struct MixFrame {
   uint64_t epoch = 0;
   /// A repeated or resent frame, whose arrival says nothing about the link's delay.
   bool is_repair = false;
+  /// Made by a standby, from the frames of only those members who stream to it.
+  bool is_backup = false;
 };
 
 /// Called synchronously from Session's functions and timers. Must not destroy the session.

@@ -166,6 +166,11 @@ bool RoomLog::is_estimate_recent() const {
 void RoomLog::inherit_commit_latency(const pb::RoomRecord& stored) {
   if (is_estimate_recent() && commit_estimate_.latency > kSlowCommitThreshold) return;
   Duration latency = stored.commit_latency_ms() * 1ms;
+  if (latency > kSlowCommitThreshold && get_notice_period(stored)) {
+    // The predecessor has just measured it, so no inference from another room replaces it.
+    commit_estimate_ = {latency, environment_.scheduler.now()};
+    return;
+  }
   // The positions of a predecessor that expected a quick commit are late by that commit's latency,
   // plus the time since.
   const Duration shortfall = kNoticePeriod - get_notice_period(stored).value_or(kNoticePeriod);
@@ -368,9 +373,9 @@ bool RoomLog::apply_late_resignation(pb::RoomRecord& draft) {
 }
 
 Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
-  // A successor that asks for consent has moved the positions of `draft`.
-  const auto is_superseded = [this, consented_revision = consented_revision_] {
-    return owner_ == nullptr || consented_revision_ != consented_revision;
+  // Another mixer announces events of `draft` only with positions of its own.
+  const auto is_superseded = [&] {
+    return owner_ == nullptr || record_.state().sequence() > draft.fixed_sequence();
   };
   int remaining_advance_count = 2;
   for (bool has_committed = false;; has_committed = true) {

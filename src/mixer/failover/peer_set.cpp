@@ -122,6 +122,12 @@ Future<bool> PeerSet::check_reachable(std::string node_id) const {
   co_return static_cast<bool>(status);
 }
 
+bool PeerSet::is_isolated() const {
+  const auto has_answered = [](const auto& entry) { return entry.second.status.has_value(); };
+  return !directory_.is_connected() &&
+         2 * std::ranges::count_if(peers_, has_answered) < std::ssize(peers_);
+}
+
 bool PeerSet::has_left(const pb::MixerEndpoint& endpoint) const {
   const auto peer = peers_.find(endpoint.node_id());
   if (peer != peers_.end() && peer->second.status) {

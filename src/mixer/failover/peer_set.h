@@ -37,6 +37,8 @@ class PeerSet {
   [[nodiscard]] double compute_reserve_share() const;
   /// False until the peers have had time to learn of each other after this mixer's start.
   [[nodiscard]] bool is_settled() const { return connected_round_count_ >= 3; }
+  /// True if this mixer reaches neither etcd nor half of its peers, unlike in an outage of etcd.
+  [[nodiscard]] bool is_isolated() const;
   /// True if the endpoint's mixer is unregistered, has restarted or is draining.
   [[nodiscard]] bool has_left(const pb::MixerEndpoint& endpoint) const;
 

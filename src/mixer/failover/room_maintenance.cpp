@@ -2,6 +2,7 @@
 #include "base/log.h"
 #include "cluster/keys.h"
 #include "mixer/commands/command_rules.h"
+#include "mixer/realtime/failover_timing.h"
 #include "mixer/room_controller.h"
 
 namespace cuckoo::mixer {
@@ -30,6 +31,8 @@ constexpr Duration kFirstStandbyTimeout = 3s;
 constexpr Duration kCloseLinger = 1500ms;
 /// Without members, the primary's silence is a standby's only evidence.
 constexpr Duration kBeaconTimeout = 1s;
+/// Time for a mixer that was isolated to read the room's record.
+constexpr Duration kFenceDuration = 2 * kBeaconTimeout;
 constexpr Duration kRegisteredPrimaryTimeout = 5s;
 constexpr Duration kSecondRankDelay = 750ms;
 constexpr Duration kPrimaryStatusTimeout = 200ms;
@@ -58,6 +61,7 @@ Detached RoomController::run_maintenance() {
     take_links_.record_snapshot(log_->get_record(), snapshot_, get_tick_at(get_room_time()),
                                 is_primary());
     placement_age_ += kMaintenanceInterval;
+    update_fence();
     if (!is_primary()) {
       maintain_as_standby();
     } else if (had_connected_member && !has_connected_member()) {
@@ -72,7 +76,7 @@ Detached RoomController::run_maintenance() {
 Future<> RoomController::refresh_snapshot() {
   const auto self = shared_from_this();
   const RoomSnapshot snapshot =
-      co_await room_.take_snapshot(get_primary_health(), get_standby_health(), has_reserve());
+      co_await room_.take_snapshot(get_primary_health(), get_standby_health());
   snapshot_ = snapshot;
   if (!is_removed_) set_epoch(snapshot_.epoch);
   co_return Unit();
@@ -97,6 +101,16 @@ bool RoomController::has_reserve() const {
 
 bool RoomController::is_settled() const { return placement_age_ >= kPlacementSettleTime; }
 
+void RoomController::update_fence() {
+  const bool was_fenced = remaining_fence_time_ > Duration();
+  if ((was_fenced || !has_connected_member()) && context_.peers.is_isolated()) {
+    remaining_fence_time_ = kFenceDuration;
+  } else if (was_fenced) {
+    remaining_fence_time_ -= kMaintenanceInterval;
+  }
+  if (was_fenced != (remaining_fence_time_ > Duration())) room_.set_fenced(!was_fenced);
+}
+
 void RoomController::maintain_as_standby() {
   // Without etcd, the primary could not have recorded that it has members.
   const bool is_primary_silent = context_.directory.is_connected() &&
@@ -112,8 +126,15 @@ void RoomController::maintain_as_standby() {
   healthier_time_ = is_healthier ? healthier_time_ + kMaintenanceInterval : Duration();
   // An older beacon may describe an outage that has since ended for the primary too.
   if (snapshot_.beacon_silence >= healthier_time_) return;
-  if (healthier_time_ > (is_first_standby(get_state().placement()) ? Duration() : kSecondRankDelay))
-    take_over();
+  Duration delay = is_first_standby(get_state().placement()) ? Duration() : kSecondRankDelay;
+  if (protocol::is_transient(snapshot_.empty_room_health) && !has_waiting_command())
+    delay += 2 * kSlowTransferTimeout;
+  if (healthier_time_ > delay) take_over();
+}
+
+bool RoomController::has_waiting_command() const {
+  return std::ranges::any_of(takeover_waiters_,
+                             [](const auto& waiter) { return !waiter.get_future().is_ready(); });
 }
 
 bool RoomController::is_first_standby(const pb::Placement& placement) const {

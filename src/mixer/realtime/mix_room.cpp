@@ -33,6 +33,8 @@ void MixRoom::swap_view(Time now, std::shared_ptr<const RoomView>& view,
   view_.swap(view);
   find_awaited_seats();
   ownership_.record_claim(now, *view_);
+  // Until a member has new events, a failure of this mixer can make their announcement late.
+  if (ownership_.is_primary() && view_->sequence > view->sequence) send_status(now);
 }
 
 void MixRoom::swap_session(size_t seat_index, std::shared_ptr<MemberSession>& session) {
@@ -72,6 +74,10 @@ void MixRoom::set_health(Time now, protocol::Health as_primary, protocol::Health
       ownership_.is_primary())
     return;
   // A handover would otherwise wait for the members' next keepalives.
+  send_status(now);
+}
+
+void MixRoom::send_status(Time now) {
   for (const Seat& seat : seats_) {
     protocol::DownlinkPacket packet;
     if (seat.session) send_downlink(now, *seat.session, packet);

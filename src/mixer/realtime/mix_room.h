@@ -104,12 +104,16 @@ class MixRoom {
   [[nodiscard]] protocol::Health get_health() const;
   void update_mixing_state(Time now);
   bool prepare_member(Time now, size_t seat_index, Stamp stamp, engine::MemberJob& job);
+  /// True if the seat's mixes are sent.
+  [[nodiscard]] bool is_serving(Time now, size_t seat_index) const;
   void count_frame(Seat& seat, bool is_mixed, bool is_concealed);
   void skip_ticks(Tick tick_count);
   void advance_tick();
   void send_mix(Time now, MemberSession& session, const protocol::DownlinkMix& mix);
   void append_sent_mix(const MemberSession& session, Tick tick,
                        protocol::DownlinkPacket& packet) const;
+  /// Sends every member a downlink without a mix.
+  void send_status(Time now);
   void send_downlink(Time now, MemberSession& session, protocol::DownlinkPacket& packet);
   [[nodiscard]] Time get_mix_time() const;
   void find_awaited_seats();

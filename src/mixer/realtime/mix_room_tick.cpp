@@ -6,7 +6,7 @@
 namespace cuckoo::mixer {
 namespace {
 
-constexpr Duration kTakeoverEvaluationInterval = 5ms;
+constexpr Duration kStandbyEvaluationInterval = 5ms;
 /// A member whose uplink has stalled still hears the mix for this long.
 constexpr Duration kMixTimeout = 10s;
 /// Bounds the pause between two mixes, which clients would otherwise take for a failure.
@@ -41,22 +41,24 @@ void MixRoom::find_awaited_seats() {
 protocol::Health MixRoom::get_health() const {
   const bool is_primary = ownership_.is_primary();
   protocol::Health health = is_primary ? health_as_primary_ : health_as_standby_;
-  health.is_overloaded =
-      is_primary ? context_.overload.sheds_room(room_id_) : context_.overload.is_saturated();
+  health.is_overloaded = is_primary ? context_.overload.was_just_overloaded()
+                                    : context_.overload.is_saturated(is_mixing_);
   return health;
 }
 
 void MixRoom::update_mixing_state(Time now) {
-  if (next_evaluation_time_ && now >= *next_evaluation_time_) {
-    const bool continues =
-        !ownership_.is_primary() &&
-        ownership_.evaluate_takeover(now, *view_, get_health().get_rank(), evidence_);
+  const bool is_tick_due = is_mixing_ && now >= get_mix_time();
+  if (next_evaluation_time_ && (is_tick_due || now >= *next_evaluation_time_)) {
+    const bool continues = !ownership_.is_primary() &&
+                           ownership_.evaluate_standby(now, is_tick_due, *view_, evidence_);
     next_evaluation_time_ =
-        continues ? std::optional(now + kTakeoverEvaluationInterval) : std::nullopt;
+        continues ? std::optional(now + kStandbyEvaluationInterval) : std::nullopt;
   }
   if (is_mixing_ == ownership_.is_mixing()) return;
   is_mixing_ = !is_mixing_;
   if (is_mixing_) {
+    // The delays of an earlier backup may be long out of date.
+    for (size_t index = 0; index < kMaxSeats; ++index) deadline_controller_.reset_seat(index);
     if (has_inherited_deadline_) deadline_controller_.set_deadline(deadline_);
     next_tick_ = std::max(next_tick_, get_tick_at(ownership_.to_room_time(now) - deadline_));
     // Events that a member got from a coordinator cannot be relayed. The claim fetches them.
@@ -75,7 +77,7 @@ size_t MixRoom::prepare_mix(Time now, std::span<engine::MemberJob, kMaxSeats> jo
   if (!is_mixing_ || now < get_mix_time()) return 0;
   const Duration lateness = now - get_deadline_time();
   const auto backlog_tick_count = static_cast<Tick>(lateness / kFrameDuration);
-  if (context_.overload.skips_backlog()) {
+  if (context_.overload.is_overloaded()) {
     skip_ticks(backlog_tick_count);
   } else if (lateness > kMaxMixLateness) {
     skip_ticks(backlog_tick_count + 1);
@@ -180,9 +182,9 @@ void MixRoom::finish_mix(Time now, const engine::RoomJob& job) {
     seats_[seat_index].session->renew_live_frames(next_tick_, context_.payloads);
     seat_indices[job_index++] = seat_index;
   }
-  if (!ownership_.is_primary()) return;
   for (size_t job_index = 0; job_index < job.members.size(); ++job_index) {
     MemberSession& session = *seats_[seat_indices[job_index]].session;
+    if (!is_serving(now, seat_indices[job_index])) continue;
     // The member has left the segment of this mix.
     if (missed_segment_ && session.applied_sequence >= *missed_segment_) continue;
     const engine::MemberJob& member = job.members[job_index];
@@ -190,6 +192,11 @@ void MixRoom::finish_mix(Time now, const engine::RoomJob& job) {
     mix.suggested_lead = deadline_controller_.get_suggested_lead(seat_indices[job_index]);
     send_mix(now, session, mix);
   }
+}
+
+bool MixRoom::is_serving(Time now, size_t seat_index) const {
+  return ownership_.is_primary() || ownership_.is_backing_up_all() ||
+         (ownership_.is_backing_up() && evidence_[seat_index].is_streaming_at(now));
 }
 
 void MixRoom::count_frame(Seat& seat, bool is_mixed, bool is_concealed) {
@@ -233,7 +240,7 @@ void MixRoom::send_downlink(Time now, MemberSession& session, protocol::Downlink
   if (session.is_revoked || session.link.get_highest_counter() == 0) return;
   packet.epoch = ownership_.get_epoch();
   packet.set_health(get_health());
-  packet.is_overloaded = context_.overload.is_overloaded();
+  packet.is_overloaded = context_.overload.is_overloaded() && !ownership_.is_backing_up();
   packet.may_be_replaced = ownership_.may_be_replaced();
   // The member relays the events after this one. The timeline gets them first, so that it never
   // waits for the control thread. They are then repeated until the view has them too.

@@ -41,8 +41,9 @@ void MixRoom::receive_uplink(Time arrival_time, MemberSession& session,
   if (!ownership_.is_primary()) {
     if (packet.is_streaming && !next_evaluation_time_) next_evaluation_time_ = arrival_time;
     // A client that merely duplicates its uplink needs a reply only now and then.
-    if (!packet.is_streaming || packet.alarm_time || packet.report ||
-        context_.overload.is_overloaded()) {
+    if (!is_serving(arrival_time, session.seat_index) &&
+        (!packet.is_streaming || packet.alarm_time || packet.report ||
+         context_.overload.is_overloaded())) {
       protocol::DownlinkPacket reply;
       send_downlink(arrival_time, session, reply);
     }
@@ -66,9 +67,12 @@ void MixRoom::record_client_state(Time arrival_time, MemberSession& session,
   if (packet.report) seat.report = *packet.report;
 
   ownership_.record_uplink();
-  ClientEvidence& evidence = evidence_[session.seat_index];
-  evidence.record_packet(arrival_time, ownership_.to_room_time(arrival_time), packet);
-  evidence.knows_primary = packet.epoch >= ownership_.get_epoch();
+  // A report about an earlier primary asks for no transfer.
+  const bool may_transfer =
+      packet.is_streaming && !ownership_.is_primary() && packet.epoch >= ownership_.get_epoch();
+  evidence_[session.seat_index].record_packet(
+      arrival_time, packet,
+      may_transfer ? get_health().get_rank() : protocol::HealthRank::kDraining);
   if (!packet.announcements.empty() && packet.applied_sequence > view_->sequence &&
       seat.relay_limit.try_consume(arrival_time)) {
     context_.post_notice(Notice::Kind::kRelayedAnnouncements, room_id_, {}, packet.announcements);
@@ -134,7 +138,9 @@ void MixRoom::buffer_frame(Time arrival_time, MemberSession& session,
       context_.payloads.append_payload(lateness < kMaxMixableLateness ? frame.payload : ByteSpan());
   if (frame.tick == next_tick_) awaited_seats_ &= ~(1U << session.seat_index);
   if (!is_mixing_ || (frame.is_retransmission && lateness + lead > kMaxRepairDelay)) return;
-  deadline_controller_.record_arrival(session.seat_index, lateness, lead);
+  // A stall of the host delays arrivals and mixes alike, and members already allow for late mixes.
+  if (context_.overload.get_stall(arrival_time) == Duration())
+    deadline_controller_.record_arrival(session.seat_index, lateness, lead);
   // A repair that misses the deadline replaces a frame that was lost.
   if (frame.tick < next_tick_ && !frame.is_retransmission)
     ++seats_[session.seat_index].statistics.late_frames;

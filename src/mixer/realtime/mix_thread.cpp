@@ -194,7 +194,7 @@ void MixThread::run_tasks(Time now) {
 void MixThread::send_heartbeats(Time now) {
   if (now > next_heartbeat_ + kLateMixThreshold)
     context_.overload.record_work(now, next_heartbeat_);
-  next_heartbeat_ = now + PeerTable::kHeartbeatInterval;
+  next_heartbeat_ = now + kHeartbeatInterval;
   if (std::exchange(context_.has_urgent_beacons, false)) {
     for (MixRoom* room : rooms_) room->queue_beacons(now, false);
   }
@@ -202,7 +202,7 @@ void MixThread::send_heartbeats(Time now) {
        index += kHeartbeatsPerBeacon) {
     rooms_[index]->queue_beacons(now, true);
   }
-  context_.peers.send_heartbeats(context_.overload.is_overloaded());
+  context_.peers.send_heartbeats(context_.overload.was_just_overloaded());
   context_.counters.overloaded_heartbeats += context_.overload.is_overloaded();
   context_.counters.heartbeat_peers = context_.peers.get_peer_count();
 }
@@ -244,6 +244,13 @@ Time MixThread::poll(Time now) {
   if (last_poll_ && now - *last_poll_ > kOwnStallThreshold)
     context_.peers.discount_stall(now, now - *last_poll_);
   last_poll_ = now;
+  const Time next_poll_time = run_due_work(now);
+  context_.overload.record_poll(now, next_poll_time);
+  is_short_of_cpu_.store(context_.overload.is_short_of_cpu(), std::memory_order_relaxed);
+  return next_poll_time;
+}
+
+Time MixThread::run_due_work(Time now) {
   run_tasks(now);
   if (rooms_.empty() && tasks_.get_front() == nullptr) return now + kIdleSleep;
   // If receiving takes longer than their interval, heartbeats must still leave polls for mixing.

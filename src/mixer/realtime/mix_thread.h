@@ -9,7 +9,7 @@ namespace cuckoo::mixer {
 
 /// Routes a socket's datagrams to its rooms, and mixes each room when it is due.
 ///
-/// The control thread uses only the constructor, the queues and get_completed_task_count(). It
+/// The control thread uses only the constructor, the queues and the two atomic getters. It
 /// calls the other functions from tasks, and keeps rooms and sessions alive while they are added.
 class MixThread final : public MixLoop {
  public:
@@ -29,6 +29,11 @@ class MixThread final : public MixLoop {
   SpscQueue<uint64_t>& get_receipt_queue() { return saved_receipts_; }
   [[nodiscard]] size_t get_completed_task_count() const {
     return completed_task_count_.load(std::memory_order_acquire);
+  }
+
+  /// As OverloadDetector::is_short_of_cpu().
+  [[nodiscard]] bool is_short_of_cpu() const {
+    return is_short_of_cpu_.load(std::memory_order_relaxed);
   }
 
   void add_room(MixRoom& room);
@@ -53,11 +58,14 @@ class MixThread final : public MixLoop {
   void run_tasks(Time now);
   void send_heartbeats(Time now);
   void mix_due_rooms(Time now);
+  /// Returns when to poll next.
+  Time run_due_work(Time now);
 
   ThreadContext context_;
   SpscQueue<Task*> tasks_;
   SpscQueue<uint64_t> saved_receipts_;
   std::atomic<size_t> completed_task_count_ = 0;
+  std::atomic<bool> is_short_of_cpu_ = false;
 
   /// Indexed by session id modulo the size.
   std::vector<MemberSession*> sessions_;

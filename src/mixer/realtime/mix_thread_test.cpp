@@ -5,7 +5,6 @@
 #include "base/random.h"
 #include "mixer/realtime/member_link.h"
 #include "mixer/realtime/payload_ring.h"
-#include "mixer/realtime/takeover_policy.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -116,37 +115,6 @@ TEST(MemberLink, SendsAMixThatExceedsTheBudgetToThePreviousAddressWithoutTheToke
   ASSERT_TRUE(received);
   EXPECT_EQ(received->mix_count, 1);
   EXPECT_FALSE(received->path_token);
-}
-
-/// Three members with a 40 ms round trip, of whom `alarm_count` stream an alarm for `duration`.
-TakeoverDecision decide_after_alarms(size_t alarm_count, Duration duration,
-                                     Duration primary_silence, Duration alarm_delay = {}) {
-  std::array<ClientEvidence, 3> clients;
-  for (Duration time{}; time <= duration; time += kFrameDuration) {
-    for (size_t index = 0; index < clients.size(); ++index) {
-      protocol::UplinkPacket packet{.is_streaming = index < alarm_count,
-                                    .report = protocol::ClientReport{40ms}};
-      if (packet.is_streaming) packet.alarm_time = RoomTime();
-      packet.is_alarm_confirmed = packet.is_streaming && time >= 40ms + alarm_delay;
-      clients[index].record_packet(Time(time), RoomTime(time + alarm_delay), packet);
-    }
-  }
-  return decide_takeover(Time(duration),
-                         {.primary_silence = primary_silence, .member_count = 3, .epoch_age = 1min},
-                         clients);
-}
-
-TEST(TakeoverPolicy, NeedsTwoKindsOfEvidence) {
-  EXPECT_EQ(decide_after_alarms(0, 0ms, 100ms), TakeoverDecision::kIdle);
-  EXPECT_EQ(decide_after_alarms(1, 30s, 0ms), TakeoverDecision::kWatch);
-  EXPECT_EQ(decide_after_alarms(1, 0ms, 100ms), TakeoverDecision::kTakeOver);
-  EXPECT_EQ(decide_after_alarms(1, 0ms, 10s), TakeoverDecision::kWatch);
-}
-
-TEST(TakeoverPolicy, AMajorityMustPersistAndArriveInTime) {
-  EXPECT_EQ(decide_after_alarms(2, 60ms, 0ms), TakeoverDecision::kWatch);
-  EXPECT_EQ(decide_after_alarms(2, 120ms, 0ms), TakeoverDecision::kTakeOver);
-  EXPECT_EQ(decide_after_alarms(2, 120ms, 0ms, 2s), TakeoverDecision::kWatch);
 }
 
 }  // namespace

@@ -3,50 +3,38 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/frame.h"
+#include "mixer/realtime/failover_timing.h"
 
 namespace cuckoo::mixer {
 namespace {
 
-constexpr Duration kSkipDelay = 20ms;
 constexpr Duration kOverloadDelay = 50ms;
-/// The share of rooms that are handed over rises from none to all between these overload times.
-constexpr Duration kSheddingStart = 50ms;
-constexpr Duration kSheddingEnd = 350ms;
-constexpr Duration kMaxOverloadTime = 1s;
-/// A severe overload counts several times, and so sheds rooms sooner.
-constexpr Duration kLatenessPerWeight = 10ms;
-constexpr int kMaxWeight = 4;
-/// One that skips no tick yet needs to shed only a few rooms.
-constexpr int kMildOverloadDivisor = 5;
-constexpr int kDecayDivisor = 4;
+constexpr int kToleratedStallDivisor = 10;
+/// One long stall says little about the CPU time that the thread will get.
+constexpr Duration kMaxCountedStall = 30ms;
+constexpr Duration kMaxExcessStallTime = 2 * kMaxCountedStall;
 
 }  // namespace
 
 void OverloadDetector::record_work(Time now, Time deadline) {
-  const Duration interval = now - std::exchange(last_poll_time_, now);
+  const Duration interval = now - std::exchange(last_work_time_, now);
   const bool was_behind = std::exchange(is_behind_, now > deadline + kLateMixThreshold);
   behind_time_ = was_behind && is_behind_ ? behind_time_ + interval : Duration();
-  if (!is_overloaded()) {
-    overload_time_ = std::max(overload_time_ - interval / kDecayDivisor, Duration());
-    return;
-  }
-  const Duration lateness = now - deadline;
-  const Duration elapsed = std::min(interval, behind_time_ - kOverloadDelay);
-  overload_time_ += lateness < kFrameDuration
-                        ? elapsed / kMildOverloadDivisor
-                        : elapsed * std::min<int64_t>(lateness / kLatenessPerWeight, kMaxWeight);
-  overload_time_ = std::min(overload_time_, kMaxOverloadTime);
+  overload_time_ += is_overloaded() ? std::min(interval, behind_time_ - kOverloadDelay) : -interval;
+  overload_time_ = std::clamp(overload_time_, Duration(), kMaxStall);
 }
 
-bool OverloadDetector::skips_backlog() const { return behind_time_ > kSkipDelay; }
+void OverloadDetector::record_poll(Time now, Time next_poll_time) {
+  const Duration tolerated_time =
+      (now - std::exchange(last_poll_time_, now)) / kToleratedStallDivisor;
+  excess_stall_time_ =
+      std::clamp(excess_stall_time_ + std::min(get_stall(now), kMaxCountedStall) - tolerated_time,
+                 Duration(), 4 * kMaxExcessStallTime);
+  planned_poll_time_ = next_poll_time;
+}
+
+bool OverloadDetector::is_short_of_cpu() const { return excess_stall_time_ > kMaxExcessStallTime; }
 
 bool OverloadDetector::is_overloaded() const { return behind_time_ > kOverloadDelay; }
-
-bool OverloadDetector::sheds_room(RoomId room_id) const {
-  constexpr int64_t kStepCount = 64;
-  const auto step = static_cast<int64_t>(room_id % kStepCount);
-  return overload_time_ > kSheddingStart + (kSheddingEnd - kSheddingStart) / kStepCount * step;
-}
 
 }  // namespace cuckoo::mixer

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/ids.h"
 #include "base/time.h"
 
 namespace cuckoo::mixer {
@@ -8,8 +7,7 @@ namespace cuckoo::mixer {
 /// A mix that begins more than this after its deadline is late.
 inline constexpr Duration kLateMixThreshold = 5ms;
 
-/// Detects that a mix thread runs, but too slowly for its rooms. The response escalates with the
-/// time for which the thread has been behind without interruption. A stall from which it catches up
+/// Detects that a mix thread runs, but too slowly for its rooms. A stall from which it catches up
 /// at once counts for nothing, however long.
 class OverloadDetector {
  public:
@@ -24,22 +22,33 @@ class OverloadDetector {
   /// Call at each poll, with the earliest deadline of its work.
   void record_work(Time now, Time deadline);
 
-  /// True if each room is to mix only its newest due tick.
-  [[nodiscard]] bool skips_backlog() const;
-  /// True if that has not ended the backlog.
-  [[nodiscard]] bool is_overloaded() const;
-  /// True during an overload, for up to 4 s afterwards, and at the seat limit.
-  [[nodiscard]] bool is_saturated() const {
-    return overload_time_ > Duration() || free_channel_count_ <= 0;
+  /// Call at the end of each poll, with the time at which it began.
+  void record_poll(Time now, Time next_poll_time);
+  /// How long the thread has been kept from running at `time`, or 0 if that is negligible.
+  [[nodiscard]] Duration get_stall(Time time) const {
+    constexpr Duration kMinStall = 2ms;
+    return time - kMinStall > planned_poll_time_ ? time - planned_poll_time_ : Duration();
   }
 
-  /// True for a share of the rooms, which grows while the overload lasts. Their members hand them
-  /// to a standby whose health is full.
-  [[nodiscard]] bool sheds_room(RoomId room_id) const;
+  /// True while stalls keep taking over a tenth of the thread's time, as on an oversold host.
+  [[nodiscard]] bool is_short_of_cpu() const;
+  /// True if the thread has long been behind. Each room then mixes only its newest due tick.
+  [[nodiscard]] bool is_overloaded() const;
+  /// True during an overload, and for as long afterwards, up to kMaxStall.
+  [[nodiscard]] bool was_just_overloaded() const { return overload_time_ > Duration(); }
+  /// True if the thread has no time to spare for a room. One that `is_mixing` has its seats
+  /// already.
+  [[nodiscard]] bool is_saturated(bool is_mixing) const {
+    return was_just_overloaded() || is_short_of_cpu() || free_channel_count_ < (is_mixing ? 0 : 1);
+  }
 
  private:
   int64_t free_channel_count_;
+  Time last_work_time_;
   Time last_poll_time_;
+  Time planned_poll_time_ = Time::max();
+  /// The recent stalls beyond the tolerated share of the time.
+  Duration excess_stall_time_{};
   bool is_behind_ = false;
   Duration behind_time_{};
   /// Rises during an overload, and decays otherwise.

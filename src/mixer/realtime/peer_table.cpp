@@ -8,12 +8,7 @@ namespace {
 constexpr size_t kMaxPeers = 1024;
 /// A new peer sends no heartbeat until it has heard of the shared room.
 constexpr Duration kNewPeerGrace = 250ms;
-constexpr Duration kLostPeerSilence = 200ms;
-/// A longer silence is a failure, and says nothing about the delay of later heartbeats.
-constexpr Duration kMaxJitterSample = 300ms;
-/// Jitter decays with a time constant of this many heartbeats.
-constexpr int64_t kJitterDecayCount = 30s / PeerTable::kHeartbeatInterval;
-constexpr uint8_t kMaxUnansweredCount = 1s / PeerTable::kHeartbeatInterval;
+constexpr uint8_t kMaxUnansweredCount = 1s / kHeartbeatInterval;
 /// The sender's id and counter, which follow the type byte and make the nonce.
 constexpr size_t kHeartbeatNonceBytes = 12;
 
@@ -23,7 +18,8 @@ void transfer_batch(auto& wire, auto& batch) {
     wire.transfer(beacon.room_id, beacon.epoch, beacon.empty_room_health);
     wire.transfer_time(beacon.room_time);
     wire.transfer_duration(beacon.deadline);
-    wire.transfer_flags(beacon.is_unheard);
+    uint8_t reserved_flags = 0;
+    wire.transfer(reserved_flags);
   }
 }
 
@@ -63,25 +59,9 @@ Duration PeerTable::get_silence(Time now, uint32_t peer_id) const {
   return peer == peers_.end() ? Duration() : now - peer->last_heard;
 }
 
-Duration PeerTable::get_jitter(uint32_t peer_id) const {
-  Duration jitter{};
-  Duration highest_jitter{};
-  for (const Peer& peer : peers_) {
-    jitter =
-        std::max(jitter, peer.id == peer_id ? peer.jitter : std::min(peer.jitter, highest_jitter));
-    highest_jitter = std::max(highest_jitter, peer.jitter);
-  }
-  return jitter;
-}
-
-Time PeerTable::get_resumption_time(uint32_t peer_id) const {
-  const auto peer = std::ranges::find(peers_, peer_id, &Peer::id);
-  return peer == peers_.end() ? Time::min() : peer->resumption_time;
-}
-
 bool PeerTable::is_lost(Time now, uint32_t peer_id) const {
   const auto peer = std::ranges::find(peers_, peer_id, &Peer::id);
-  return peer != peers_.end() && (now - peer->last_heard > kLostPeerSilence ||
+  return peer != peers_.end() && (now - peer->last_heard > kOwnershipTimeout ||
                                   peer->reported_unanswered_count == kMaxUnansweredCount);
 }
 
@@ -146,11 +126,6 @@ bool PeerTable::receive_heartbeat(Time arrival_time, ByteSpan datagram, BeaconBa
     batch.count = 0;
   } else {
     peer->highest_counter = counter;
-    const Duration delay = arrival_time - peer->last_heard - kHeartbeatInterval;
-    peer->jitter -= peer->jitter / kJitterDecayCount;
-    if (delay <= kMaxJitterSample) peer->jitter = std::max(peer->jitter, delay);
-    if (delay > 3 * kHeartbeatInterval || (peer->is_overloaded && !is_overloaded))
-      peer->resumption_time = arrival_time;
     peer->last_heard = arrival_time;
     peer->unanswered_count = 0;
     peer->reported_unanswered_count = unanswered_count;

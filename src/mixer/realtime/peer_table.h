@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "mixer/realtime/failover_timing.h"
 #include "protocol/media_packets.h"
 #include "protocol/packet_cipher.h"
 #include "protocol/packet_type.h"
@@ -16,8 +17,6 @@ struct RoomBeacon {
   protocol::Epoch epoch = 0;
   RoomTime room_time;
   Duration deadline{};
-  /// No member has lately confirmed that it hears the primary.
-  bool is_unheard = false;
   /// The primary's health if no member is connected, and otherwise full health.
   protocol::HealthRank empty_room_health = protocol::HealthRank::kFull;
 };
@@ -30,8 +29,6 @@ struct BeaconBatch {
 /// Exchanges heartbeats with the mix threads that share a room with this one.
 class PeerTable {
  public:
-  static constexpr Duration kHeartbeatInterval = 15ms;
-
   /// `first_counter` is random, so that a reused endpoint id does not repeat a nonce.
   PeerTable(uint32_t own_id, std::span<const protocol::Key> secrets, uint64_t first_counter,
             DatagramSender& socket);
@@ -42,12 +39,8 @@ class PeerTable {
 
   /// Time since the peer's last heartbeat, not counting this thread's own stalls.
   [[nodiscard]] Duration get_silence(Time now, uint32_t peer_id) const;
-  /// The longest recent delay of a heartbeat that did arrive: from `peer_id`, or from each of any
-  /// two peers, which points to the network or this machine.
-  [[nodiscard]] Duration get_jitter(uint32_t peer_id) const;
-  /// When the peer's heartbeats last resumed after three were overdue, or its overload last ended.
-  [[nodiscard]] Time get_resumption_time(uint32_t peer_id) const;
-  /// True if heartbeats have not arrived for 200 ms, or the peer reports none for a second.
+  /// True if heartbeats have not arrived for kOwnershipTimeout, or the peer reports none for a
+  /// second.
   [[nodiscard]] bool is_lost(Time now, uint32_t peer_id) const;
   /// As the peer's last heartbeat reports.
   [[nodiscard]] bool is_overloaded(uint32_t peer_id) const;
@@ -67,8 +60,6 @@ class PeerTable {
     uint32_t room_count = 0;
     uint64_t highest_counter = 0;
     Time last_heard;
-    Duration jitter{};
-    Time resumption_time = Time::min();
     /// Heartbeats sent since the last one was received: by this thread, and by the peer.
     uint8_t unanswered_count = 0;
     uint8_t reported_unanswered_count = 0;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "mixer/realtime/failover_timing.h"
+
 namespace cuckoo::mixer {
 namespace {
 
@@ -9,9 +11,6 @@ namespace {
 constexpr uint32_t kMaxEpochStep = 8;
 /// Two servers' monotonic clocks differ in rate by less than one part in this many.
 constexpr int64_t kClockRateTolerance = 1000;
-constexpr Duration kTwoHeartbeats = 2 * PeerTable::kHeartbeatInterval;
-constexpr Duration kHandoverWarmUp = 120ms;
-constexpr Duration kTakeoverCountTimeout = 20s;
 /// Shorter than the notice period of a seek that another mixer announces.
 constexpr Duration kUnclaimedMixTimeout = 250ms;
 /// An announcement and a handshake take three round trips.
@@ -23,19 +22,13 @@ bool has_mixer(const RoomView& view, uint32_t mixer_id) {
 
 }  // namespace
 
-int RoomOwnership::count_recent_takeovers(Time now) const {
-  return now - epoch_change_time_ < kTakeoverCountTimeout ? recent_takeover_count_ : 0;
-}
-
 void RoomOwnership::raise_epoch(Time now, protocol::Epoch epoch) {
   if (epoch <= epoch_) return;
-  if (epoch_ != 0) recent_takeover_count_ = count_recent_takeovers(now) + 1;
   // A former primary's clock is right, so a beacon that was held up must not move it.
   if (is_primary()) last_beacon_ = now;
   epoch_ = epoch;
   epoch_change_time_ = now;
-  handover_time_.reset();
-  is_primary_unheard_ = false;
+  action_ = StandbyAction::kIdle;
   empty_room_health_ = protocol::HealthRank::kFull;
   is_beacon_urgent_ = is_primary();
   context_.has_urgent_beacons |= is_beacon_urgent_;
@@ -68,14 +61,13 @@ void RoomOwnership::follow_epoch(Time now, protocol::Epoch epoch, const RoomView
 
 void RoomOwnership::supersede_epoch(Time now, protocol::Epoch epoch) {
   if (is_primary() && is_plausible_successor(epoch))
-    raise_epoch(now, protocol::make_epoch(protocol::get_epoch_counter(epoch) + 1, context_.own_id));
+    raise_epoch(now, protocol::make_next_epoch(epoch, context_.own_id));
 }
 
 bool RoomOwnership::follow_beacon(Time arrival_time, const RoomBeacon& beacon,
                                   const RoomView& view) {
   follow_epoch(arrival_time, beacon.epoch, view);
   if (beacon.epoch != epoch_ || is_primary()) return false;
-  is_primary_unheard_ = beacon.is_unheard;
   empty_room_health_ = beacon.empty_room_health;
   // Delay only makes the origin look later, so the origin moves later no faster than clocks drift.
   Time origin = arrival_time - beacon.room_time.time_since_epoch();
@@ -90,51 +82,38 @@ void RoomOwnership::correct_clock(Time clock_origin) {
   if (!is_primary() && !last_beacon_) clock_origin_ = std::min(clock_origin_, clock_origin);
 }
 
-void RoomOwnership::take_over(Time now) {
-  raise_epoch(now, protocol::make_epoch(protocol::get_epoch_counter(epoch_) + 1, context_.own_id));
-}
-
 void RoomOwnership::update_member_reachability(Time now, std::span<const ClientEvidence> clients) {
   is_abandoned_ = epoch_ != claimed_epoch_ &&
                   std::ranges::none_of(clients, [now](const ClientEvidence& client) {
                     return client.last_heard > now - kUnclaimedMixTimeout;
                   });
-  const bool is_unheard = std::ranges::none_of(clients, [now](const ClientEvidence& client) {
-    return client.is_streaming_at(now) && !client.alarm_start;
-  });
-  if (std::exchange(is_primary_unheard_, is_unheard) != is_unheard) {
-    context_.has_urgent_beacons = is_beacon_urgent_ = true;
-  }
 }
 
 std::optional<StandbyStatus> RoomOwnership::get_standby_status(Time now,
                                                                const RoomView& view) const {
+  constexpr RoomId kTransferOrderCount = 64;
   const uint32_t primary_id = protocol::get_primary_id(epoch_);
-  StandbyStatus status{.epoch_age = now - epoch_change_time_,
-                       .is_primary_unheard = is_primary_unheard_,
-                       .is_primary_overloaded = context_.peers.is_overloaded(primary_id),
-                       .is_saturated = context_.overload.is_saturated(),
-                       .has_reserve = has_reserve_,
-                       .recent_takeover_count = count_recent_takeovers(now)};
-  // Clients do not follow a primary that a newer placement has dropped.
-  status.primary_silence =
-      has_mixer(view, primary_id) ? context_.peers.get_silence(now, primary_id) : 500ms;
-  status.heartbeat_jitter = context_.peers.get_jitter(primary_id);
-  status.heartbeat_resumption_time = context_.peers.get_resumption_time(primary_id);
-  status.member_count = kMaxSeats - std::ranges::count(view.seats, 0, &RoomView::Seat::member_id);
-  bool is_listed = false;
+  StandbyStatus status{
+      .is_saturated = context_.overload.is_saturated(is_mixing()),
+      .is_overloaded = context_.overload.is_overloaded(),
+      .is_primary_overloaded = context_.peers.is_overloaded(primary_id),
+      .has_waiting_command = now < command_timeout_time_,
+      .member_count = kMaxSeats - std::ranges::count(view.seats, 0, &RoomView::Seat::member_id),
+      // Clients do not follow a primary that a newer placement has dropped.
+      .primary_silence = has_mixer(view, primary_id) ? context_.peers.get_silence(now, primary_id)
+                                                     : now - epoch_change_time_,
+      .epoch_age = now - epoch_change_time_,
+      .transfer_order = static_cast<double>(room_id_ % kTransferOrderCount) / kTransferOrderCount};
   for (const RoomView::Mixer& mixer : view.mixers) {
-    is_listed |= mixer.id == context_.own_id;
-    if (mixer.id == context_.own_id || mixer.id == primary_id) continue;
-    const Duration silence = context_.peers.get_silence(now, mixer.id);
-    status.is_other_standby_silent = silence >= kTwoHeartbeats;
-    status.may_be_cut_off =
-        status.is_other_standby_silent
-            ? std::chrono::abs(silence - status.primary_silence) < kTwoHeartbeats
-            : context_.peers.get_resumption_time(mixer.id) > now - kTwoHeartbeats;
-    if (!is_listed && !status.is_other_standby_silent) status.is_next_in_rank = false;
+    if (mixer.id == context_.own_id) return status;
+    if (is_live_standby(now, mixer.id)) status.is_next_in_rank = false;
   }
-  return is_listed ? std::optional(status) : std::nullopt;
+  return std::nullopt;
+}
+
+bool RoomOwnership::is_live_standby(Time now, uint32_t mixer_id) const {
+  return mixer_id != context_.own_id && mixer_id != protocol::get_primary_id(epoch_) &&
+         context_.peers.get_silence(now, mixer_id) <= kBackupTimeout;
 }
 
 bool RoomOwnership::awaits_sessions(Time now, const RoomView& view,
@@ -148,28 +127,36 @@ bool RoomOwnership::awaits_sessions(Time now, const RoomView& view,
   return false;
 }
 
-bool RoomOwnership::evaluate_takeover(Time now, const RoomView& view, protocol::HealthRank health,
-                                      std::span<const ClientEvidence> clients) {
-  auto status = get_standby_status(now, view);
-  // The second standby, which all members know, takes over instead.
-  if (status && status->is_next_in_rank && view.mixers.size() > 2 &&
-      !status->is_other_standby_silent && awaits_sessions(now, view, clients))
-    return true;
-  if (status) status->health = health;
-  const TakeoverDecision decision =
-      status ? decide_takeover(now, *status, clients) : TakeoverDecision::kIdle;
-  if (decision == TakeoverDecision::kIdle) {
-    handover_time_.reset();
-  } else if (decision == TakeoverDecision::kTakeOver) {
-    ++context_.counters.takeovers;
-    take_over(now);
-  } else if (handover_time_ && now >= *handover_time_) {
-    ++context_.counters.handovers;
-    take_over(now);
-  } else if (!handover_time_ && decision == TakeoverDecision::kHandOver) {
-    handover_time_ = now + kHandoverWarmUp;
+bool RoomOwnership::evaluate_standby(Time now, bool is_tick_due, const RoomView& view,
+                                     std::span<const ClientEvidence> clients) {
+  const auto status = is_fenced_ ? std::nullopt : get_standby_status(now, view);
+  StandbyAction action =
+      status ? choose_standby_action(now, *status, clients) : StandbyAction::kIdle;
+  // The other standby, which all members know, serves the room instead.
+  if (action != StandbyAction::kIdle && awaits_sessions(now, view, clients) &&
+      std::ranges::any_of(view.mixers, [&](const RoomView::Mixer& mixer) {
+        return is_live_standby(now, mixer.id);
+      }))
+    action = StandbyAction::kWatch;
+  is_primary_failing_ = status && status->is_primary_failing();
+  // Between two ticks, a primary with a later deadline would stop before it has sent the first.
+  if (action == StandbyAction::kHandOver && is_mixing() && !is_tick_due) return true;
+  if (action == StandbyAction::kTakeOver || action == StandbyAction::kHandOver) {
+    ++(action == StandbyAction::kTakeOver ? context_.counters.takeovers
+                                          : context_.counters.handovers);
+    raise_epoch(now, protocol::make_next_epoch(epoch_, context_.own_id));
+    return false;
   }
-  return decision != TakeoverDecision::kIdle && !is_primary();
+  if (action == StandbyAction::kBackUp) {
+    context_.counters.backups += !is_backing_up();
+    backup_request_time_ = now;
+  } else if (action != StandbyAction::kIdle && is_backing_up() &&
+             now - backup_request_time_ < kStreamTimeout) {
+    // Members return to the primary one by one, and one that stalls again needs the backup at once.
+    return true;
+  }
+  action_ = action;
+  return action != StandbyAction::kIdle;
 }
 
 void RoomOwnership::queue_beacons(Time now, const RoomView& view, Duration deadline,
@@ -178,8 +165,7 @@ void RoomOwnership::queue_beacons(Time now, const RoomView& view, Duration deadl
   bool is_queued = true;
   for (const RoomView::Mixer& mixer : view.mixers) {
     is_queued &= context_.peers.queue_beacon(
-        mixer.id,
-        {room_id_, epoch_, to_room_time(now), deadline, is_primary_unheard_, empty_room_health_});
+        mixer.id, {room_id_, epoch_, to_room_time(now), deadline, empty_room_health_});
   }
   is_beacon_urgent_ &= !is_queued;
   context_.has_urgent_beacons |= is_beacon_urgent_;

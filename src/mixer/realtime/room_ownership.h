@@ -16,10 +16,13 @@ class RoomOwnership {
   [[nodiscard]] bool is_primary() const {
     return protocol::get_primary_id(epoch_) == context_.own_id;
   }
-  /// True also just before a handover, when a standby mixes without sending to warm its codecs.
   [[nodiscard]] bool is_mixing() const {
-    return (is_primary() && !is_abandoned_) || handover_time_.has_value();
+    if (is_fenced_) return false;
+    return is_primary() ? !is_abandoned_ : is_backing_up() || action_ == StandbyAction::kWarmUp;
   }
+  /// True for a standby that sends mixes, to all members or to those who stream to it.
+  [[nodiscard]] bool is_backing_up_all() const { return is_backing_up() && is_primary_failing_; }
+  [[nodiscard]] bool is_backing_up() const { return action_ == StandbyAction::kBackUp; }
 
   [[nodiscard]] RoomTime to_room_time(Time time) const { return RoomTime(time - clock_origin_); }
   [[nodiscard]] Time to_local_time(RoomTime time) const {
@@ -39,6 +42,8 @@ class RoomOwnership {
   /// The same for the control thread, which takes over only rooms without members. Their events
   /// may be out of date, so mixing waits for the claim or for a member's packet.
   void adopt_control_epoch(Time now, protocol::Epoch epoch);
+  /// A fenced mixer neither mixes nor takes the room.
+  void set_fenced(bool is_fenced) { is_fenced_ = is_fenced; }
   void record_uplink() { is_abandoned_ = false; }
   /// Adopts an uncommitted epoch that a client or peer reports, if it is plausible.
   void follow_epoch(Time now, protocol::Epoch epoch, const RoomView& view);
@@ -53,23 +58,25 @@ class RoomOwnership {
   void correct_clock(Time clock_origin);
   /// Called by the primary.
   void set_empty_room_health(protocol::HealthRank health) { empty_room_health_ = health; }
-  void set_has_reserve(bool has_reserve) { has_reserve_ = has_reserve; }
-  void take_over(Time now);
+  void record_waiting_command(Time timeout_time) {
+    command_timeout_time_ = std::max(command_timeout_time_, timeout_time);
+  }
   /// Called by the primary every tick.
   void update_member_reachability(Time now, std::span<const ClientEvidence> clients);
 
-  /// Runs a standby's takeover rules. Returns true if they must run again soon.
-  bool evaluate_takeover(Time now, const RoomView& view, protocol::HealthRank health,
-                         std::span<const ClientEvidence> clients);
+  /// Runs a standby's rules. Returns true if they must run again soon.
+  bool evaluate_standby(Time now, bool is_tick_due, const RoomView& view,
+                        std::span<const ClientEvidence> clients);
 
   /// Queues a beacon for each standby if its state has changed, or if `is_periodic`.
   void queue_beacons(Time now, const RoomView& view, Duration deadline, bool is_periodic);
 
  private:
-  [[nodiscard]] int count_recent_takeovers(Time now) const;
   /// True while this mixer is new to the room, and an earlier member has not reached it yet.
   [[nodiscard]] bool awaits_sessions(Time now, const RoomView& view,
                                      std::span<const ClientEvidence> clients) const;
+  /// True for another standby whose heartbeats arrive.
+  [[nodiscard]] bool is_live_standby(Time now, uint32_t mixer_id) const;
   [[nodiscard]] bool is_plausible_successor(protocol::Epoch epoch) const;
   [[nodiscard]] std::optional<StandbyStatus> get_standby_status(Time now,
                                                                 const RoomView& view) const;
@@ -81,17 +88,19 @@ class RoomOwnership {
   protocol::Epoch reported_epoch_ = 0;
   /// All members fell silent before the claim: they may follow a placement without this mixer.
   bool is_abandoned_ = false;
+  bool is_fenced_ = false;
   bool is_beacon_urgent_ = false;
-  bool is_primary_unheard_ = false;
+  bool is_primary_failing_ = false;
   protocol::HealthRank empty_room_health_ = protocol::HealthRank::kFull;
-  bool has_reserve_ = true;
-  int recent_takeover_count_ = 0;
+  StandbyAction action_ = StandbyAction::kIdle;
   Time clock_origin_;
   Time epoch_change_time_;
   uint32_t first_sequence_ = 0;
   Time first_view_time_;
   std::optional<Time> last_beacon_;
-  std::optional<Time> handover_time_;
+  Time command_timeout_time_ = Time::min();
+  /// When the rules last asked for a backup.
+  Time backup_request_time_;
 };
 
 }  // namespace cuckoo::mixer

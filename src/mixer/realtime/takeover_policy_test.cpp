@@ -2,112 +2,107 @@
 
 #include <gtest/gtest.h>
 
+#include "mixer/realtime/failover_timing.h"
+
 namespace cuckoo::mixer {
 namespace {
 
-bool takes_over_after_alarm(StandbyStatus standby, Duration alarm_duration) {
-  standby.epoch_age = 10s;
-  const Time now(1h);
-  const ClientEvidence client{.last_heard = now,
-                              .is_streaming = true,
-                              .alarm_start = now - alarm_duration,
-                              .is_alarm_confirmed = true};
-  return decide_takeover(now, standby, std::array{client, client}) == TakeoverDecision::kTakeOver;
-}
+using enum StandbyAction;
+using protocol::HealthRank;
 
-TEST(AlarmBackoff, AppliesAfterManyTakeoversOrAtTheSeatLimitUnlessThePrimaryIsSilent) {
-  EXPECT_TRUE(takes_over_after_alarm({.recent_takeover_count = 3}, 200ms));
-  for (StandbyStatus standby :
-       {StandbyStatus{.recent_takeover_count = 100}, StandbyStatus{.has_reserve = false}}) {
-    EXPECT_FALSE(takes_over_after_alarm(standby, 7s));
-    EXPECT_TRUE(takes_over_after_alarm(standby, 9s));
-    standby.primary_silence = 1s;
-    EXPECT_TRUE(takes_over_after_alarm(standby, 200ms));
-  }
-}
-
-/// A duet whose members have both been alarmed for 200 ms, while heartbeats continue.
-class AlarmedDuet : public testing::Test {
+/// A first standby of three members with a round trip of 40 ms.
+class StandbyPolicyTest : public testing::Test {
  protected:
-  static constexpr Time kNow{1h};
-  static constexpr ClientEvidence kAlarmedClient{.last_heard = kNow,
-                                                 .is_streaming = true,
-                                                 .alarm_start = kNow - 200ms,
-                                                 .is_alarm_confirmed = true};
+  static constexpr protocol::UplinkPacket kAlarm{.is_streaming = true, .alarm_time = RoomTime()};
+  static constexpr protocol::UplinkPacket kConfirmedAlarm{
+      .is_streaming = true, .is_alarm_confirmed = true, .alarm_time = RoomTime()};
 
-  [[nodiscard]] bool takes_over() const {
-    return decide_takeover(kNow, standby_, clients_) == TakeoverDecision::kTakeOver;
+  static protocol::UplinkPacket make_report(HealthRank primary_rank) {
+    return {.is_streaming = true, .primary_health_rank = primary_rank};
   }
 
-  StandbyStatus standby_{.member_count = 2, .epoch_age = 10s};
-  std::array<ClientEvidence, 2> clients_{kAlarmedClient, kAlarmedClient};
+  /// The action once `sender_count` members have sent `packet` for `duration`.
+  [[nodiscard]] StandbyAction choose_after(size_t sender_count,
+                                           const protocol::UplinkPacket& packet,
+                                           Duration duration) const {
+    std::array<ClientEvidence, 3> clients;
+    const Time end_time = Time(1h) + duration;
+    for (size_t index = 0; index < clients.size(); ++index) {
+      clients[index].round_trip = 40ms;
+      for (Time time(1h); time <= end_time; time += kFrameDuration)
+        clients[index].record_packet(time, index < sender_count ? packet : protocol::UplinkPacket(),
+                                     HealthRank::kFull);
+    }
+    return choose_standby_action(end_time, standby_, clients);
+  }
+
+  StandbyStatus standby_{.member_count = 3, .epoch_age = 1min};
 };
 
-TEST_F(AlarmedDuet, AnAlarmNeedsConfirmationUnlessTheRoundTripIsLong) {
-  EXPECT_TRUE(takes_over());
-  clients_[0].is_alarm_confirmed = false;
-  EXPECT_FALSE(takes_over());
-  clients_[0].round_trip = 150ms;
-  EXPECT_TRUE(takes_over());
-  clients_[0].is_alarm_late = true;
-  EXPECT_FALSE(takes_over());
+TEST_F(StandbyPolicyTest, SilenceAloneAndOneMembersAlarmAloneChangeNothing) {
+  EXPECT_EQ(choose_after(1, kConfirmedAlarm, 30s), kWatch);
+  standby_.primary_silence = 400ms;
+  EXPECT_EQ(choose_after(0, kAlarm, 1s), kIdle);
 }
 
-TEST_F(AlarmedDuet, OneNewAlarmDoesNotSufficeForAStandbyThatMayBeCutOff) {
-  clients_ = {
-      {{.last_heard = kNow, .is_streaming = true, .alarm_start = kNow}, {.last_heard = kNow}}};
-  standby_.primary_silence = 130ms;
-  EXPECT_TRUE(takes_over());
-  standby_.may_be_cut_off = true;
-  EXPECT_FALSE(takes_over());
+TEST_F(StandbyPolicyTest, BacksUpASilentPrimaryAtOnceButOwnsOnlyAfterTheLongestStall) {
+  standby_.primary_silence = 40ms;
+  EXPECT_EQ(choose_after(1, kAlarm, 0ms), kBackUp);
+  standby_.primary_silence = kMaxStall + kHeartbeatInterval;
+  EXPECT_EQ(choose_after(3, kConfirmedAlarm, kMaxStall), kBackUp);
+  standby_.primary_silence = kOwnershipTimeout + 1ms;
+  EXPECT_EQ(choose_after(2, kAlarm, 0ms), kTakeOver);
+  standby_.is_next_in_rank = false;
+  EXPECT_EQ(choose_after(2, kAlarm, 200ms), kBackUp);
 }
 
-TEST_F(AlarmedDuet, AlarmsGetTimeToBeWithdrawnWhenHeartbeatsResume) {
-  standby_.heartbeat_resumption_time = kNow - 50ms;
-  EXPECT_FALSE(takes_over());
-  standby_.heartbeat_resumption_time = kNow - 150ms;
-  EXPECT_TRUE(takes_over());
+TEST_F(StandbyPolicyTest, AnOldSilenceNeedsOneLastingConfirmedAlarm) {
+  standby_.primary_silence = 10s;
+  EXPECT_EQ(choose_after(3, kAlarm, 5s), kBackUp);
+  EXPECT_EQ(choose_after(1, kConfirmedAlarm, 200ms), kWatch);
+  EXPECT_EQ(choose_after(1, kConfirmedAlarm, 400ms), kTakeOver);
 }
 
-TEST_F(AlarmedDuet, OneConfirmedAlarmSufficesOnlyIfThePrimaryIsSilent) {
-  clients_[1] = {.last_heard = kNow - 500ms};
-  EXPECT_FALSE(takes_over());
-  standby_.primary_silence = 2s;
-  EXPECT_TRUE(takes_over());
+TEST_F(StandbyPolicyTest, WithHeartbeatsAlarmsMustLastAndOwningNeedsAConfirmedMajority) {
+  EXPECT_EQ(choose_after(2, kConfirmedAlarm, 60ms), kWatch);
+  EXPECT_EQ(choose_after(2, kConfirmedAlarm, 100ms), kBackUp);
+  EXPECT_EQ(choose_after(2, kConfirmedAlarm, 540ms), kBackUp);
+  EXPECT_EQ(choose_after(2, kConfirmedAlarm, 560ms), kTakeOver);
+  EXPECT_EQ(choose_after(3, kAlarm, 30s), kBackUp);
 }
 
-TEST_F(AlarmedDuet, TheOnlyConnectedMemberSufficesIfNobodyHearsThePrimary) {
-  clients_[1] = {};
-  EXPECT_FALSE(takes_over());
-  standby_.is_primary_unheard = true;
-  EXPECT_TRUE(takes_over());
+TEST_F(StandbyPolicyTest, AnOverloadedStandbyBacksUpOnlyAPrimaryThatStaysSilent) {
+  standby_.is_saturated = standby_.is_overloaded = true;
+  standby_.primary_silence = 60ms;
+  EXPECT_EQ(choose_after(3, kAlarm, 200ms), kWatch);
+  standby_.primary_silence = 150ms;
+  EXPECT_EQ(choose_after(3, kAlarm, 100ms), kBackUp);
 }
 
-TEST_F(AlarmedDuet, TheHeartbeatTimeoutGrowsWithJitterAndWithoutAMajority) {
-  clients_.fill({.last_heard = kNow, .is_streaming = true, .alarm_start = kNow});
-  standby_.primary_silence = 50ms;
-  EXPECT_TRUE(takes_over());
-  clients_[1] = {.last_heard = kNow};
-  EXPECT_FALSE(takes_over());
-  standby_.primary_silence = 70ms;
-  EXPECT_TRUE(takes_over());
-  standby_.heartbeat_jitter = 250ms;
-  EXPECT_FALSE(takes_over());
-  standby_.primary_silence = 155ms;
-  EXPECT_TRUE(takes_over());
+TEST_F(StandbyPolicyTest, ADrainWarmsUpAndWaitsALimitedTimeForTheLastMember) {
+  const protocol::UplinkPacket report = make_report(HealthRank::kDraining);
+  EXPECT_EQ(choose_after(3, report, 100ms), kWarmUp);
+  EXPECT_EQ(choose_after(3, report, 120ms), kHandOver);
+  EXPECT_EQ(choose_after(2, report, 380ms), kWarmUp);
+  EXPECT_EQ(choose_after(2, report, 400ms), kHandOver);
 }
 
-TEST_F(AlarmedDuet, OneShortAlarmSufficesIfOnlyThePrimaryIsOverloaded) {
-  clients_ = {{{.last_heard = kNow, .is_streaming = true, .alarm_start = kNow - 1ms},
-               {.last_heard = kNow}}};
-  EXPECT_FALSE(takes_over());
-  standby_.is_primary_overloaded = true;
-  EXPECT_TRUE(takes_over());
-  standby_.is_saturated = true;
-  clients_.fill(kAlarmedClient);
-  EXPECT_FALSE(takes_over());
-  standby_.primary_silence = 155ms;
-  EXPECT_TRUE(takes_over());
+TEST_F(StandbyPolicyTest, ALossOfEtcdMovesTheRoomSlowlyUnlessACommandWaits) {
+  const protocol::UplinkPacket report =
+      make_report(protocol::Health{.has_lost_etcd = true}.get_rank());
+  EXPECT_EQ(choose_after(3, report, 1s), kWatch);
+  EXPECT_EQ(choose_after(3, report, 1400ms), kHandOver);
+  standby_.has_waiting_command = true;
+  EXPECT_EQ(choose_after(3, report, 120ms), kHandOver);
+}
+
+TEST_F(StandbyPolicyTest, RoomsOfAnOverloadedPrimaryAreBackedUpAtOnceAndMoveInTurn) {
+  const protocol::UplinkPacket report = make_report(HealthRank::kOverloaded);
+  standby_.is_primary_overloaded = standby_.has_waiting_command = true;
+  EXPECT_EQ(choose_after(3, report, 0ms), kBackUp);
+  EXPECT_EQ(choose_after(3, report, 1400ms), kHandOver);
+  standby_.transfer_order = 0.5;
+  EXPECT_EQ(choose_after(3, report, 1400ms), kBackUp);
 }
 
 }  // namespace

@@ -44,6 +44,7 @@ struct ThreadCounters {
   /// Met the deadline, with a stamp other than the room's for their tick.
   uint64_t misaligned_frames = 0;
   uint64_t shed_frames = 0;
+  uint64_t backups = 0;
   uint64_t takeovers = 0;
   uint64_t handovers = 0;
   uint64_t heartbeat_peers = 0;
