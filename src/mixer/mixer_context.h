@@ -3,6 +3,7 @@
 #include "cluster/relay.h"
 #include "mixer/admission/capacity_planner.h"
 #include "mixer/commands/record_commit.h"
+#include "mixer/failover/quiet_rooms.h"
 #include "mixer/mixer.h"
 #include "store/client/take_writer.h"
 
@@ -28,6 +29,7 @@ struct MixerContext {
   std::function<void(RoomId)> erase_room;
   CommitEstimate commit_estimate;
   cluster::RelayTransport relay{environment, directory};
+  QuietRooms quiet_rooms{*this};
 };
 
 }  // namespace cuckoo::mixer

@@ -180,9 +180,7 @@ RoomTime RoomController::get_room_time() const {
 }
 
 bool RoomController::has_recent_member_packet() const {
-  return std::ranges::any_of(snapshot_.seats, [](const RoomSnapshot::Seat& seat) {
-    return seat.silence && *seat.silence < 100ms;
-  });
+  return std::ranges::any_of(snapshot_.seats, &RoomSnapshot::Seat::has_recent_packet);
 }
 
 pb::Placement RoomController::plan_claim(const pb::RoomState& state) {

@@ -92,6 +92,9 @@ class RoomController final : public RoomLog::Owner,
 
   // Periodic work, in room_maintenance.cpp.
   Detached run_maintenance();
+  Future<QuietRooms::Round> wait_for_round(Time due_time);
+  /// True if rounds would change nothing for `duration`, unless QuietRooms detects a change.
+  [[nodiscard]] bool is_quiet(Duration duration) const;
   Future<> refresh_snapshot();
   [[nodiscard]] protocol::Health get_primary_health() const;
   [[nodiscard]] protocol::Health get_standby_health() const;
@@ -102,6 +105,7 @@ class RoomController final : public RoomLog::Owner,
   void update_fence();
   void maintain_as_standby();
   void maintain_as_primary();
+  [[nodiscard]] Duration get_move_delay() const;
   void start_move_if_overloaded();
   [[nodiscard]] bool is_draining() const { return context_.is_draining || is_moving_; }
   [[nodiscard]] bool has_member_in_outage() const;

@@ -25,6 +25,8 @@ class RoomHandle {
   void remove_room();
 
   [[nodiscard]] ThreadHandle& get_thread() const { return thread_; }
+  /// Only tasks of its thread may use the room's state.
+  [[nodiscard]] std::shared_ptr<const MixRoom> get_room() const { return room_; }
 
  private:
   /// The last handshake accepted for a seat.

@@ -79,6 +79,12 @@ void RoomTimeouts::observe_stopped_take(const pb::RoomState& state, const pb::Ta
   }
 }
 
+bool RoomTimeouts::is_quiet(const pb::RoomRecord& record, Tick end_tick, bool is_primary) const {
+  const auto is_stopped = [](const pb::TakeDescription& take) { return take.stop_sequence() != 0; };
+  return !record.state().is_closed() && std::ranges::none_of(record.open_takes(), is_stopped) &&
+         (!is_primary || (may_time_out() && !get_due_stop(record, end_tick)));
+}
+
 pb::RoomTimers RoomTimeouts::export_timers() const {
   pb::RoomTimers timers;
   for (const SeatTimer& timer : seat_timers_) {

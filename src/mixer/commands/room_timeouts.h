@@ -26,6 +26,11 @@ class RoomTimeouts {
   void record_observation(const pb::RoomRecord& record, const RoomSnapshot& snapshot,
                           const Observation& observation);
 
+  /// True if no event falls due until `end_tick`, provided that every member stays connected.
+  [[nodiscard]] bool is_quiet(const pb::RoomRecord& record, Tick end_tick, bool is_primary) const;
+  /// Stands for the observations of a quiet room whose stores were writable.
+  void skip_observations(Duration elapsed) { store_writable_time_ += elapsed; }
+
   [[nodiscard]] pb::RoomTimers export_timers() const;
   void import_timers(const pb::RoomTimers& timers);
 

@@ -11,9 +11,6 @@ constexpr Duration kEtcdRecoveryReportDelay = 500ms;
 constexpr Duration kStoreRecoveryReportDelay = 3s;
 /// Less than that by more than the interval of a standby's probes.
 constexpr Duration kStoreRecoveryReportDelayWithoutEtcd = 2250ms;
-/// The calls of a control thread that is short of CPU time out, whatever the state of their
-/// servers.
-constexpr Duration kStallThreshold = 100ms;
 constexpr Duration kStallRecoveryTime = 1s;
 constexpr Duration kLossReportDelayAfterStall = 5s;
 
@@ -38,6 +35,15 @@ void RoomHealth::record_observation(const Observation& observation) {
   time_since_stall_ = observation.lateness > kStallThreshold
                           ? Duration()
                           : time_since_stall_ + observation.interval;
+}
+
+bool RoomHealth::is_stable() const {
+  const auto is_stable = [](const Dependency& dependency) {
+    return dependency.reachable_time > kStoreRecoveryReportDelay &&
+           dependency.outage_duration == Duration();
+  };
+  return is_stable(etcd_) && is_stable(stores_) && time_since_stall_ >= kStallRecoveryTime &&
+         !is_renewal_overdue_;
 }
 
 protocol::Health RoomHealth::get_primary_health(bool has_pending_write) const {

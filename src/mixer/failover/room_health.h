@@ -10,6 +10,10 @@ namespace cuckoo::mixer {
 /// that hits both then moves no room.
 class RoomHealth {
  public:
+  /// The calls of a control thread that is short of CPU time out, whatever the state of their
+  /// servers.
+  static constexpr Duration kStallThreshold = 100ms;
+
   struct Observation {
     /// The planned time since the previous observation, and how much later this one is.
     Duration interval{};
@@ -21,6 +25,8 @@ class RoomHealth {
   };
 
   void record_observation(const Observation& observation);
+  /// True if the health is full, and further observations without a fault would change nothing.
+  [[nodiscard]] bool is_stable() const;
 
   /// With `has_pending_write`, the loss of etcd is reported at once, because a command is waiting.
   [[nodiscard]] protocol::Health get_primary_health(bool has_pending_write = false) const;

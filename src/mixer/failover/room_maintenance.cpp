@@ -8,8 +8,9 @@
 namespace cuckoo::mixer {
 namespace {
 
-constexpr Duration kMaintenanceInterval = 250ms;
-constexpr Duration kMaintenanceStep = kMaintenanceInterval / 5;
+/// A quiet primary still reviews its standbys and updates its link reports once a second.
+constexpr Duration kMaxPrimarySkipTime = 1s - kMaintenanceInterval;
+constexpr Duration kMaxStandbySkipTime = 4s - kMaintenanceInterval;
 /// Time for clients to open sessions with the target of a drain.
 constexpr Duration kDrainPreparationTime = 750ms;
 /// If the target has not taken over by then, another is chosen.
@@ -43,15 +44,15 @@ Detached RoomController::run_maintenance() {
   const auto self = shared_from_this();
   Scheduler& scheduler = context_.environment.scheduler;
   for (Time due_time = align_wakeup(scheduler.now() + kMaintenanceInterval, kMaintenanceStep);;) {
-    co_await scheduler.sleep_for(due_time - scheduler.now());
+    const QuietRooms::Round round = co_await wait_for_round(due_time);
     if (is_removed_) co_return;
+    timeouts_.skip_observations(round.skipped_time);
     const RoomHealth::Observation observation{
-        kMaintenanceInterval, scheduler.now() - due_time, context_.directory.is_connected(),
+        kMaintenanceInterval, round.lateness, context_.directory.is_connected(),
         context_.take_writer.is_writable(get_state().room_id()),
         !context_.directory.is_connected(kMaintenanceInterval)};
     health_.record_observation(observation);
-    due_time =
-        align_wakeup(scheduler.now() + kMaintenanceInterval - kMaintenanceStep, kMaintenanceStep);
+    due_time = get_next_round_time(scheduler.now());
     const bool had_connected_member = has_connected_member();
     co_await refresh_snapshot();
     if (is_removed_) co_return;
@@ -71,6 +72,35 @@ Detached RoomController::run_maintenance() {
       maintain_as_primary();
     }
   }
+}
+
+Future<QuietRooms::Round> RoomController::wait_for_round(Time due_time) {
+  const Duration max_skipped_time = is_primary() ? kMaxPrimarySkipTime : kMaxStandbySkipTime;
+  const QuietState state{epoch_, get_state().sequence(), is_primary()};
+  if (state.matches_snapshot(snapshot_) && is_quiet(max_skipped_time + kMaintenanceInterval)) {
+    return context_.quiet_rooms.skip_rounds(room_.get_thread(), room_.get_room(), state, due_time,
+                                            max_skipped_time);
+  }
+  Scheduler& scheduler = context_.environment.scheduler;
+  const Promise<QuietRooms::Round> round;
+  scheduler.schedule_at(
+      due_time, [round, due_time, &scheduler] { round.resolve({scheduler.now() - due_time}); });
+  return round.get_future();
+}
+
+bool RoomController::is_quiet(Duration duration) const {
+  if (is_removed_ || is_draining() || !log_->is_idle() || !health_.is_stable() || !has_reserve() ||
+      !timeouts_.is_quiet(log_->get_record(), get_tick_at(get_room_time() + duration),
+                          is_primary()))
+    return false;
+  if (!is_primary()) return true;
+  const auto needs_attention = [this](const pb::MixerEndpoint& endpoint) {
+    return standby_sync_->is_behind(endpoint.id(), get_state().sequence()) ||
+           standby_sync_->has_refused(endpoint.id());
+  };
+  return placement_age_ >= std::max(kPlacementSettleTime, get_move_delay()) &&
+         !is_probing_new_standbys_ && member_lease_end_ == RoomTime() &&
+         std::ranges::none_of(get_state().placement().mixers(), needs_attention);
 }
 
 Future<> RoomController::refresh_snapshot() {
@@ -186,11 +216,15 @@ bool RoomController::may_members_follow_lost_standby() const {
          });
 }
 
+Duration RoomController::get_move_delay() const {
+  // Rooms that have changed their primary least often move first.
+  return kMoveDelay * std::min(protocol::get_epoch_counter(epoch_) - 1, kMaxMoveDelayFactor);
+}
+
 void RoomController::start_move_if_overloaded() {
-  // Rooms that have changed their primary least often move first. One that never has stays.
-  const uint32_t takeover_count = protocol::get_epoch_counter(epoch_) - 1;
-  const Duration delay = kMoveDelay * std::min(takeover_count, kMaxMoveDelayFactor);
-  if (is_draining() || takeover_count == 0 || placement_age_ < delay ||
+  // A room that has never changed its primary stays.
+  const Duration delay = get_move_delay();
+  if (is_draining() || delay == Duration() || placement_age_ < delay ||
       reservation_.seat_count == 0 || has_member_in_outage())
     return;
   is_moving_ = context_.planner.try_start_move(reservation_.thread_index, reservation_.seat_count);

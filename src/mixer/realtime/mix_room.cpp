@@ -104,6 +104,7 @@ RoomSnapshot MixRoom::take_snapshot(Time now) const {
     if (context_.peers.is_lost(now, mixer_id)) snapshot.lost_mixer_ids.at(index) = mixer_id;
   }
   snapshot.statistics_take_number = statistics_take_number_;
+  snapshot.sequence = view_->sequence;
   return snapshot;
 }
 

@@ -67,6 +67,7 @@ struct RoomSnapshot {
     SeatStatistics statistics;
 
     [[nodiscard]] bool is_connected() const { return silence && *silence < kConnectionTimeout; }
+    [[nodiscard]] bool has_recent_packet() const { return silence && *silence < 100ms; }
   };
 
   protocol::Epoch epoch = 0;
@@ -82,6 +83,8 @@ struct RoomSnapshot {
   uint32_t statistics_take_number = 0;
   /// Ids of the room's mixers for which PeerTable::is_lost() holds; 0 where unused.
   std::array<uint32_t, 3> lost_mixer_ids{};
+  /// That of the room's view.
+  uint32_t sequence = 0;
 };
 
 }  // namespace cuckoo::mixer

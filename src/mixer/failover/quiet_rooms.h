@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+
+#include "base/future.h"
+#include "mixer/realtime/room_view.h"
+
+namespace cuckoo::mixer {
+
+class MixRoom;
+class ThreadHandle;
+struct MixerContext;
+
+inline constexpr Duration kMaintenanceInterval = 250ms;
+/// Rooms whose maintenance rounds are due in one step share a wake-up.
+inline constexpr Duration kMaintenanceStep = kMaintenanceInterval / 5;
+
+/// Returns when the round after one that begins at `now` is due.
+Time get_next_round_time(Time now);
+
+/// The state in which a maintenance round has left a room with nothing to decide.
+struct QuietState {
+  /// True if the room still has this state, it has members, and they and its other mixers are all
+  /// connected.
+  [[nodiscard]] bool matches_snapshot(const RoomSnapshot& snapshot) const;
+
+  protocol::Epoch epoch = 0;
+  uint32_t sequence = 0;
+  bool is_primary = false;
+};
+
+/// Lets rooms skip maintenance rounds while nothing happens to them. At the time of a skipped
+/// round, one task checks all such rooms of a mix thread, without visiting their controllers.
+class QuietRooms {
+ public:
+  /// A round that is to run now.
+  struct Round {
+    Duration lateness{};
+    /// The planned time of the rounds that were skipped before it.
+    Duration skipped_time{};
+  };
+
+  explicit QuietRooms(const MixerContext& context) : context_(context) {}
+
+  /// Skips the rounds from `due_time` on, for at most `max_skipped_time`. Resolves at the first one
+  /// that finds the room out of `state`, or the mixer short of etcd, stores, CPU time or seats.
+  Future<Round> skip_rounds(ThreadHandle& thread, std::shared_ptr<const MixRoom> room,
+                            QuietState state, Time due_time, Duration max_skipped_time);
+
+ private:
+  struct Entry {
+    RoomId room_id = 0;
+    std::shared_ptr<const MixRoom> room;
+    QuietState state;
+    Duration max_skipped_time{};
+    Duration skipped_time{};
+    Promise<Round> promise;
+    bool is_quiet = true;
+  };
+
+  std::vector<Entry>& get_batch(ThreadHandle& thread, Time due_time);
+  Detached check_batch(ThreadHandle& thread, Time due_time);
+  /// Removes the entries that are not quiet, and starts their rounds.
+  static void start_rounds(std::vector<Entry>& entries, Duration lateness);
+
+  const MixerContext& context_;
+  /// By the time of their next check and the index of their thread.
+  std::map<std::pair<Time, size_t>, std::vector<Entry>> batches_;
+};
+
+}  // namespace cuckoo::mixer
