@@ -58,13 +58,31 @@ Transport::Reply RpcClient::call_method(const std::string& method,
     return reply;
   }
   unsent_bytes_ += call.unsent_request->get_queued_size();
-  calls_.emplace_hint(calls_.end(), call_id, std::move(call));
   last_call_time_ = loop_.now();
-  loop_.schedule_at(last_call_time_ + timeout, [weak_self = weak_from_this(), call_id] {
-    if (const auto self = weak_self.lock()) self->fail_call(call_id, "timed out");
-  });
+  call.deadline = last_call_time_ + timeout;
+  deadlines_.emplace(call.deadline, call_id);
+  schedule_expiry(call.deadline);
+  calls_.emplace_hint(calls_.end(), call_id, std::move(call));
   schedule_write();
   return reply;
+}
+
+// A timer cannot be cancelled, so one for each call would wake the thread long after the reply.
+void RpcClient::schedule_expiry(Time deadline) {
+  if (deadline >= expiry_time_) return;
+  expiry_time_ = deadline;
+  loop_.schedule_at(deadline, [weak_self = weak_from_this(), deadline] {
+    const auto self = weak_self.lock();
+    if (self && self->expiry_time_ == deadline) self->expire_calls();
+  });
+}
+
+void RpcClient::expire_calls() {
+  const Time now = loop_.now();
+  while (!deadlines_.empty() && deadlines_.begin()->first <= now)
+    fail_call(deadlines_.begin()->second, "timed out");
+  expiry_time_ = Time::max();
+  if (!deadlines_.empty()) schedule_expiry(deadlines_.begin()->first);
 }
 
 // Deferred, so that all calls made by the current callback share one write.
@@ -99,6 +117,7 @@ void RpcClient::handle_frame(RpcFrame frame) {
   if (frame.call_id > last_sent_call_id_) return close("reply to a request that was not sent");
   const auto call = calls_.extract(frame.call_id);
   if (!call) return;
+  deadlines_.erase({call.mapped().deadline, frame.call_id});
   if (frame.kind == RpcFrame::Kind::kError) {
     call.mapped().promise.resolve(
         Error{static_cast<ErrorCode>(frame.body[0]), frame.body.substr(1)});
@@ -111,6 +130,7 @@ void RpcClient::fail_call(uint64_t call_id, std::string_view reason) {
   const auto entry = calls_.extract(call_id);
   if (!entry) return;
   const Call& call = entry.mapped();
+  deadlines_.erase({call.deadline, call_id});
   if (call.unsent_request) unsent_bytes_ -= call.unsent_request->get_queued_size();
   call.promise.resolve(
       Error{call.unsent_request ? ErrorCode::kUnavailable : ErrorCode::kUnknownOutcome,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "cluster/transport.h"
 #include "platform/event_loop.h"
@@ -36,6 +37,7 @@ class RpcClient : public std::enable_shared_from_this<RpcClient> {
   };
   struct Call {
     Promise<Result<std::string>> promise;
+    Time deadline;
     /// Reset when it is passed to the stream.
     std::optional<Request> unsent_request;
   };
@@ -43,6 +45,8 @@ class RpcClient : public std::enable_shared_from_this<RpcClient> {
   void schedule_write();
   Detached write_requests();
   void handle_frame(RpcFrame frame);
+  void schedule_expiry(Time deadline);
+  void expire_calls();
   void fail_call(uint64_t call_id, std::string_view reason);
   Detached monitor_liveness();
   void close(std::string_view reason);
@@ -51,12 +55,16 @@ class RpcClient : public std::enable_shared_from_this<RpcClient> {
   std::string address_;
   platform::StreamPointer stream_;
   std::map<uint64_t, Call> calls_;
+  /// The deadline and id of each of `calls_`.
+  std::set<std::pair<Time, uint64_t>> deadlines_;
   uint64_t last_call_id_ = 0;
   uint64_t last_sent_call_id_ = 0;
   size_t unsent_bytes_ = 0;
   /// Frames for the next write.
   std::string output_;
   Time last_call_time_;
+  /// When expire_calls() runs next. No call has an earlier deadline.
+  Time expiry_time_ = Time::max();
   /// Liveness checks since the first request that no input has followed; empty if there is none.
   std::optional<int> silent_check_count_;
   bool is_writing_ = false;
