@@ -24,15 +24,21 @@ constexpr Duration kBacklogRefusalAge = 2s;
 /// New rooms are refused once more groups than this are affected by one condition.
 constexpr size_t kRefusalGroupCount = kGroupCount / 10;
 
-/// Returns an AppendRequest with `chunk` alone.
-std::string serialize_request(const pb::Chunk& chunk) {
+/// Appends the tag and the size that precede the bytes of a protobuf field.
+void append_field_start(std::string& output, uint8_t field_number, size_t size) {
   constexpr uint8_t kLengthDelimitedWireType = 2;
-  std::array<uint8_t, 6> header{pb::AppendRequest::kChunksFieldNumber << 3 |
-                                kLengthDelimitedWireType};
-  std::string bytes(header.data(), google::protobuf::io::CodedOutputStream::WriteVarint32ToArray(
-                                       chunk.ByteSizeLong(), &header[1]));
-  chunk.AppendToString(&bytes);
-  return bytes;
+  std::array<uint8_t, 6> bytes{static_cast<uint8_t>(field_number << 3 | kLengthDelimitedWireType)};
+  output.append(bytes.data(),
+                google::protobuf::io::CodedOutputStream::WriteVarint32ToArray(size, &bytes[1]));
+}
+
+/// Returns the bytes that form an AppendRequest with `chunk` alone when its blob follows them.
+std::string serialize_request_start(const pb::Chunk& chunk_without_blob, size_t blob_size) {
+  std::string fields = chunk_without_blob.SerializeAsString();
+  append_field_start(fields, pb::Chunk::kBlobFieldNumber, blob_size);
+  std::string bytes;
+  append_field_start(bytes, pb::AppendRequest::kChunksFieldNumber, fields.size() + blob_size);
+  return bytes + fields;
 }
 
 }  // namespace
@@ -51,7 +57,7 @@ void ChunkReplicator::update_links() {
   }
 }
 
-void ChunkReplicator::add_chunk(const pb::Chunk& chunk, std::vector<uint64_t> receipts,
+void ChunkReplicator::add_chunk(pb::Chunk chunk, std::vector<ReceiptRange> receipts,
                                 std::shared_ptr<bool> saved_flag) {
   const auto pending = std::make_shared<PendingChunk>();
   pending->room_id = chunk.room_id();
@@ -59,11 +65,19 @@ void ChunkReplicator::add_chunk(const pb::Chunk& chunk, std::vector<uint64_t> re
   pending->creation_time = environment_.scheduler.now();
   pending->receipts = std::move(receipts);
   pending->saved_flag = std::move(saved_flag);
-  pending->request_bytes = std::make_shared<std::string>(serialize_request(chunk));
-  unsaved_bytes_ += pending->request_bytes->size();
-  if (!try_start_attempt(pending, pending->creation_time)) {
-    backlog_[get_group_index(pending->room_id)].push_back(pending);
-  }
+  pending->blob = std::make_shared<std::string>(std::exchange(*chunk.mutable_blob(), {}));
+  pending->request_start =
+      std::make_shared<std::string>(serialize_request_start(chunk, pending->blob->size()));
+  pending->byte_count = pending->request_start->size() + pending->blob->size();
+  unsaved_bytes_ += pending->byte_count;
+  if (!try_start_attempt(pending, pending->creation_time))
+    prepare_backlog(*pending).push_back(pending);
+}
+
+std::deque<ChunkReplicator::ChunkPointer>& ChunkReplicator::prepare_backlog(PendingChunk& chunk) {
+  // The copy has no spare capacity, for which the mixer's memory cap does not allow.
+  chunk.blob = std::make_shared<std::string>(*chunk.blob);
+  return backlog_[get_group_index(chunk.room_id)];
 }
 
 bool ChunkReplicator::try_start_attempt(const ChunkPointer& chunk, Time now) {
@@ -83,10 +97,10 @@ bool ChunkReplicator::try_start_attempt(const ChunkPointer& chunk, Time now) {
     StoreLink& link = *links_[index];
     ++chunk->call_count;
     link.next_batch.chunks.push_back(chunk);
-    link.next_batch.parts.push_back(chunk->request_bytes);
+    link.next_batch.parts.insert(link.next_batch.parts.end(), {chunk->request_start, chunk->blob});
     link.next_batch.header.add_group_epochs(group.epoch());
-    link.next_batch.byte_count += chunk->request_bytes->size();
-    link.window_bytes += chunk->request_bytes->size();
+    link.next_batch.byte_count += chunk->byte_count;
+    link.window_bytes += chunk->byte_count;
     if (link.next_batch.byte_count >= kMaxBatchBytes) {
       send_batch(links_[index], std::exchange(link.next_batch, {}));
     }
@@ -107,7 +121,7 @@ void ChunkReplicator::retry_backlog(Time now) {
       continue;
     }
     blocked_count = 0;
-    budget_bytes -= std::ssize(*chunks.front()->request_bytes);
+    budget_bytes -= static_cast<int64_t>(chunks.front()->byte_count);
     chunks.pop_front();
     if (chunks.empty()) backlog_.erase(entry);
   }
@@ -164,13 +178,18 @@ Detached ChunkReplicator::send_batch(std::shared_ptr<StoreLink> link, Batch batc
   } else if (!reply && !reply.has_error(ErrorCode::kUnknownOutcome)) {
     link->accepting_until = Time::min();
   }
-  std::vector<uint64_t> saved_receipts;
+  std::vector<ReceiptRange> saved_receipts;
   for (size_t index = 0; index < chunks.size(); ++index) {
     apply_outcome(chunks[index], is_answered ? response.outcomes(index) : pb::APPEND_UNCOUNTED,
                   saved_receipts);
   }
-  saved_frame_count_ += saved_receipts.size();
-  if (!saved_receipts.empty()) saved_handler_(saved_receipts);
+  std::vector<uint64_t> receipts;
+  for (const ReceiptRange& range : saved_receipts) {
+    for (uint32_t offset = 0; offset < range.count; ++offset)
+      receipts.push_back(range.first + offset);
+  }
+  saved_frame_count_ += receipts.size();
+  if (!receipts.empty()) saved_handler_(receipts);
 }
 
 void ChunkReplicator::update_health(StoreLink& link, const pb::AppendResponse& response) {
@@ -188,8 +207,8 @@ void ChunkReplicator::update_health(StoreLink& link, const pb::AppendResponse& r
 }
 
 void ChunkReplicator::apply_outcome(const ChunkPointer& chunk, pb::AppendOutcome outcome,
-                                    std::vector<uint64_t>& saved_receipts) {
-  if (!chunk->request_bytes) return;
+                                    std::vector<ReceiptRange>& saved_receipts) {
+  if (!chunk->blob) return;
   --chunk->call_count;
   if (outcome == pb::APPEND_REFUSED) chunk->is_refused = true;
   if (outcome == pb::APPEND_SYNCED) ++chunk->synced_count;
@@ -202,13 +221,13 @@ void ChunkReplicator::apply_outcome(const ChunkPointer& chunk, pb::AppendOutcome
     release_chunk(*chunk);
   } else if (chunk->call_count == 0) {
     ++failed_attempt_count_;
-    backlog_[get_group_index(chunk->room_id)].push_front(chunk);
+    prepare_backlog(*chunk).push_front(chunk);
   }
 }
 
 void ChunkReplicator::release_chunk(PendingChunk& chunk) {
-  if (const auto bytes = std::exchange(chunk.request_bytes, nullptr))
-    unsaved_bytes_ -= bytes->size();
+  unsaved_bytes_ -= std::exchange(chunk.byte_count, 0);
+  chunk.request_start = chunk.blob = nullptr;
 }
 
 BlobKeys ChunkReplicator::list_saved_chunks(TakeId take_id) const {

@@ -23,7 +23,7 @@ class ChunkReplicator {
   ChunkReplicator(Environment environment, TakeWriter::SavedHandler saved_handler);
 
   /// Sets `saved_flag`, unless it is null, once the chunk is saved.
-  void add_chunk(const pb::Chunk& chunk, std::vector<uint64_t> receipts,
+  void add_chunk(pb::Chunk chunk, std::vector<ReceiptRange> receipts,
                  std::shared_ptr<bool> saved_flag);
   /// Sends each store the chunks added since the last call and part of the
   /// backlog.
@@ -56,9 +56,11 @@ class ChunkReplicator {
     RoomId room_id = 0;
     ChunkName name;
     Time creation_time;
-    /// A serialized AppendRequest with this chunk alone. Null once it is saved or dropped.
-    std::shared_ptr<const std::string> request_bytes;
-    std::vector<uint64_t> receipts;
+    /// Together a serialized AppendRequest with this chunk alone. Null once it is saved or dropped.
+    std::shared_ptr<const std::string> request_start;
+    std::shared_ptr<const std::string> blob;
+    size_t byte_count = 0;
+    std::vector<ReceiptRange> receipts;
     std::shared_ptr<bool> saved_flag;
     // The current attempt.
     uint8_t call_count = 0;
@@ -106,7 +108,9 @@ class ChunkReplicator {
   Detached send_batch(std::shared_ptr<StoreLink> link, Batch batch);
   void update_health(StoreLink& link, const pb::AppendResponse& response);
   void apply_outcome(const ChunkPointer& chunk, pb::AppendOutcome outcome,
-                     std::vector<uint64_t>& saved_receipts);
+                     std::vector<ReceiptRange>& saved_receipts);
+  /// Returns the queue in which `chunk` is to wait.
+  std::deque<ChunkPointer>& prepare_backlog(PendingChunk& chunk);
   void release_chunk(PendingChunk& chunk);
   /// True if at least two of the group's replicas are writable and free of `defect`, if given.
   bool has_healthy_quorum(uint32_t group_index, Time now, bool StoreLink::* defect) const;

@@ -16,20 +16,30 @@ namespace cuckoo::store {
 namespace {
 
 /// A room's chunks close once in each cycle of this many sends, so a chunk spans 200 ms.
-constexpr uint64_t kSendsPerChunk = 4;
+constexpr size_t kSendsPerCycle = 4;
 /// Each send wakes the stores, so a mixer with few rooms uses only the first sends of a cycle.
-constexpr size_t kMinRoomsPerSend = 64;
+constexpr size_t kMinRoomsPerSend = 32;
+/// With more rooms than that, chunks span 400 ms, which halves what they cost besides their bytes.
+constexpr size_t kSendsPerBusyCycle = 8;
 constexpr Duration kSealCallTimeout = 8s;
 
 /// The chunks of one block, of which the newest is being filled. They get consecutive ids, which
 /// keeps the take's chunk list short.
 struct ChunkStream {
+  struct Member {
+    MemberId id = 0;
+    ReceiptRange receipts;
+  };
+
+  [[nodiscard]] bool is_empty() const { return blob == start_blob(); }
+
   uint32_t take_number = 0;
   BlobKey key;
   std::string blob;
-  std::vector<uint64_t> receipts;
-  /// Those of `users`. Every frame searches them, so they are stored inline.
-  boost::container::small_vector<MemberId, 8> member_ids;
+  /// Every frame searches them, so they are stored inline.
+  boost::container::small_vector<Member, kMaxSeats> members;
+  /// The chunk's receipts that precede those in `members`.
+  std::vector<ReceiptRange> earlier_receipts;
   std::vector<pb::TakeState::User> users;
   /// Becomes true, and then null, once a chunk that lists all of `users` is saved.
   std::shared_ptr<bool> are_users_saved;
@@ -55,8 +65,17 @@ class ChunkingTakeWriter final : public TakeWriter {
     CUCKOO_CHECK(payload.size() <= kMaxPayloadBytes);
     ChunkStream& stream = get_stream(room_id, stamp);
     append_chunk_frame(stream.blob, {member_id, stamp.frame_index, as_string_view(payload)});
-    stream.receipts.push_back(receipt);
-    if (std::ranges::count(stream.member_ids, member_id) == 0) add_user(room_id, member_id, stream);
+    auto member = std::ranges::find(stream.members, member_id, &ChunkStream::Member::id);
+    if (member == stream.members.end()) {
+      member = stream.members.insert(member, {member_id});
+      add_users(room_id, stream);
+    }
+    ReceiptRange& range = member->receipts;
+    if (range.first + range.count != receipt) {
+      if (range.count != 0) stream.earlier_receipts.push_back(range);
+      range = {receipt};
+    }
+    ++range.count;
     if (is_chunk_full(stream.blob)) close_chunk(room_id, stream);
   }
 
@@ -66,7 +85,8 @@ class ChunkingTakeWriter final : public TakeWriter {
     participant.set_member_id(member_id);
     participant.set_user_id(resolve_user_id(take_id.room_id, member_id));
     *participant.add_declarations() = declaration;
-    replicator_.add_chunk(encode_participant_blob(take_id, participant), {receipt}, nullptr);
+    replicator_.add_chunk(encode_participant_blob(take_id, participant), {{receipt, 1}}, nullptr);
+    urgent_room_ids_.push_back(take_id.room_id);
   }
 
   void save_description(const pb::TakeDescription& description) override {
@@ -130,35 +150,50 @@ class ChunkingTakeWriter final : public TakeWriter {
     return streams.emplace_back(ChunkStream{stamp.take_number, key, start_blob()});
   }
 
-  void add_user(RoomId room_id, MemberId member_id, ChunkStream& stream) const {
-    const std::string user_id = resolve_user_id(room_id, member_id);
-    if (user_id.empty()) return;
-    stream.member_ids.push_back(member_id);
-    pb::TakeState::User& user = stream.users.emplace_back();
-    user.set_member_id(member_id);
-    user.set_user_hash(hash_user_id(user_id));
-    stream.are_users_saved = std::make_shared<bool>(false);
+  void add_users(RoomId room_id, ChunkStream& stream) const {
+    for (const ChunkStream::Member& member : stream.members) {
+      if (std::ranges::count(stream.users, member.id, &pb::TakeState::User::member_id) != 0)
+        continue;
+      const std::string user_id = resolve_user_id(room_id, member.id);
+      if (user_id.empty()) continue;
+      pb::TakeState::User& user = stream.users.emplace_back();
+      user.set_member_id(member.id);
+      user.set_user_hash(hash_user_id(user_id));
+      stream.are_users_saved = std::make_shared<bool>(false);
+    }
   }
 
   void close_chunk(RoomId room_id, ChunkStream& stream) {
-    pb::Chunk chunk =
-        finish_chunk(std::move(stream.blob), {room_id, stream.take_number}, stream.key);
+    if (stream.is_empty()) return;
+    if (stream.users.size() < stream.members.size()) add_users(room_id, stream);
+    // The frames stay in this buffer until they are saved. The next chunk has a similar size.
+    const size_t expected_size = stream.blob.size() + stream.blob.size() / 4;
+    pb::Chunk chunk = finish_chunk(std::exchange(stream.blob, start_blob()),
+                                   {room_id, stream.take_number}, stream.key);
+    stream.blob.reserve(expected_size);
+    ++stream.key.id;
     if (stream.are_users_saved && *stream.are_users_saved) stream.are_users_saved.reset();
     if (stream.are_users_saved)
       chunk.mutable_users()->Add(stream.users.begin(), stream.users.end());
-    replicator_.add_chunk(chunk, stream.receipts, stream.are_users_saved);
-    ++stream.key.id;
-    // The next chunk reuses the buffer.
-    stream.blob = std::move(*chunk.mutable_blob());
-    stream.blob = std::string_view(start_blob());
-    stream.receipts.clear();
+    std::vector<ReceiptRange> receipts = std::exchange(stream.earlier_receipts, {});
+    receipts.reserve(receipts.size() + stream.members.size());
+    for (ChunkStream::Member& member : stream.members) {
+      if (member.receipts.count != 0) receipts.push_back(std::exchange(member.receipts, {}));
+    }
+    replicator_.add_chunk(std::move(chunk), std::move(receipts), stream.are_users_saved);
+  }
+
+  void close_urgent_chunks() {
+    for (const RoomId room_id : std::exchange(urgent_room_ids_, {})) {
+      const auto room = rooms_.find(room_id);
+      if (room == rooms_.end()) continue;
+      for (ChunkStream& stream : room->second.streams) close_chunk(room_id, stream);
+    }
   }
 
   /// Closes an equal share of the rooms in each send. Taking them in the order of their ids keeps
   /// a placement group's rooms together, so that its replicas get few, large requests.
-  void close_due_chunks(uint64_t send_count) {
-    const uint64_t cycle = send_count / kSendsPerChunk;
-    const size_t remaining_send_count = kSendsPerChunk - send_count % kSendsPerChunk;
+  void close_due_chunks(uint64_t cycle, size_t remaining_send_count) {
     std::vector<RoomId> room_ids;
     for (const auto& [room_id, room] : rooms_) {
       if (room.due_cycle <= cycle) room_ids.push_back(room_id);
@@ -169,7 +204,7 @@ class ChunkingTakeWriter final : public TakeWriter {
     for (const RoomId room_id : room_ids) {
       auto& [streams, due_cycle] = rooms_.at(room_id);
       due_cycle = cycle + 1;
-      const auto is_idle = [](const ChunkStream& stream) { return stream.receipts.empty(); };
+      const auto is_idle = std::mem_fn(&ChunkStream::is_empty);
       streams.erase(std::remove_if(streams.begin(), streams.end(), is_idle), streams.end());
       for (ChunkStream& stream : streams) close_chunk(room_id, stream);
       if (streams.empty()) rooms_.erase(room_id);
@@ -177,10 +212,14 @@ class ChunkingTakeWriter final : public TakeWriter {
   }
 
   Detached send_periodically() {
-    for (uint64_t send_count = 0;; ++send_count) {
-      co_await environment_.scheduler.sleep_for(ChunkReplicator::kSendInterval);
-      close_due_chunks(send_count);
-      replicator_.send_batches();
+    for (uint64_t cycle = 0;; ++cycle) {
+      size_t send_count = rooms_.size() > kMinRoomsPerSend ? kSendsPerBusyCycle : kSendsPerCycle;
+      for (; send_count > 0; --send_count) {
+        co_await environment_.scheduler.sleep_for(ChunkReplicator::kSendInterval);
+        close_due_chunks(cycle, send_count);
+        close_urgent_chunks();
+        replicator_.send_batches();
+      }
     }
   }
 
@@ -189,6 +228,8 @@ class ChunkingTakeWriter final : public TakeWriter {
   ChunkReplicator replicator_;
   DescriptionChanges description_changes_;
   boost::unordered_flat_map<RoomId, RoomStreams> rooms_;
+  /// Their chunks close at the next send.
+  std::vector<RoomId> urgent_room_ids_;
   /// For rooms whose last seal is in progress or has failed.
   std::map<RoomId, std::string> last_sealer_addresses_;
 };

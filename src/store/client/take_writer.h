@@ -12,6 +12,12 @@
 
 namespace cuckoo::store {
 
+/// Consecutive receipts. A member's frames should have consecutive ones, which then share a range.
+struct ReceiptRange {
+  uint64_t first = 0;
+  uint32_t count = 0;
+};
+
 /// The mixer's side of the take store: packs frames into chunks, replicates them and seals takes.
 class TakeWriter {
  public:
@@ -31,7 +37,8 @@ class TakeWriter {
   virtual void append_frame(RoomId room_id, MemberId member_id, Stamp stamp, ByteSpan payload,
                             uint64_t receipt) = 0;
 
-  /// Saves the declaration like a frame.
+  /// Saves the declaration like a frame. It ends a singer's part of the take, so the room's frames
+  /// are sent without the usual delay.
   virtual void append_declaration(TakeId take_id, MemberId member_id,
                                   const pb::CaptureDeclaration& declaration, uint64_t receipt) = 0;
 
