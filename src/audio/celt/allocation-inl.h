@@ -29,7 +29,7 @@ inline constexpr PerBand<int> kCapEighths = {514,  514,  514,  514,  514,  514, 
                                              2064, 2976, 2976, 3792, 4872, 4644, 4532};
 
 /// By band and quality, in 1/32 bit per bin.
-alignas(64) inline constexpr PerBand<std::array<uint32_t, kMaxLanes>> kStaticAllocation = {{
+inline constexpr PerBand<std::array<uint8_t, kQualityCount>> kStaticAllocation = {{
     {0, 90, 110, 118, 126, 134, 144, 152, 162, 172, 200},
     {0, 80, 100, 110, 119, 127, 137, 145, 155, 165, 200},
     {0, 75, 90, 103, 112, 120, 130, 138, 148, 158, 200},
@@ -71,72 +71,88 @@ struct Allocation {
   PerBand<LaneMask> has_low_priority;
 };
 
-/// A column of the static table, tilted and boosted. The caps are the column after the last.
-HWY_INLINE IntLanes get_quality_eighths(const AllocationParameters& parameters, int band,
-                                        IntLanes quality) {
-  const int width = get_band_width(band);
-  const IntLanes base =
-      quality == kQualityCount
-          ? kCapEighths[band]
-          : look_up_entries<16>(kStaticAllocation[band].data(), quality) * (width / 4);
-  const IntLanes tilt = width / 8 * (kBandCount - 1 - band) * (parameters.trim - 8);
-  return (get_max(base + tilt, 0) & (base > 0)) + (parameters.boost_eighths[band] & (quality > 0));
-}
+/// What the search for an allocation needs of one band, laid out for vector loads.
+struct alignas(64) BandConstants {
+  /// By quality. The cap follows the static table's last column.
+  std::array<uint32_t, kMaxLanes> quality_eighths;
+  int tilt_eighths;
+  int threshold_eighths;
+  int cap_eighths;
+};
 
-/// Applies the thresholds and caps to `get_eighths(band)`. Returns the sum of the results.
-template <typename GetEighths>
-HWY_INLINE IntLanes limit_bands(const GetEighths& get_eighths, PerBand<IntLanes>& results) {
+inline constexpr PerBand<BandConstants> kBandConstants = [] {
+  PerBand<BandConstants> bands{};
+  for (int band = 0; band < kBandCount; ++band) {
+    const int width = get_band_width(band);
+    bands[band] = {
+        {}, width / 8 * (kBandCount - 1 - band), get_threshold_eighths(band), kCapEighths[band]};
+    for (int quality = 0; quality < kQualityCount; ++quality)
+      bands[band].quality_eighths[quality] = kStaticAllocation[band][quality] * width / 4;
+    bands[band].quality_eighths[kQualityCount] = kCapEighths[band];
+  }
+  return bands;
+}();
+
+/// Applies the thresholds and caps to each of `get_eighths(band)`, and passes the result to
+/// `store_eighths(band, eighths)`. Returns the sum of the results.
+template <typename GetEighths, typename StoreEighths>
+HWY_INLINE IntLanes limit_bands(const GetEighths& get_eighths, const StoreEighths& store_eighths) {
   IntLanes sum{};
-  LaneMask has_shape{};
-  for (int band = kBandCount - 1; band >= 0; --band) {
+  LaneMask has_no_shape = kAllLanes;
+#pragma GCC unroll 3
+  for (ptrdiff_t band = kBandCount - 1; band >= 0; --band) {
     const IntLanes eighths = get_eighths(band);
-    has_shape |= eighths >= get_threshold_eighths(band);
-    results[band] = has_shape ? get_min(eighths, kCapEighths[band]) : (eighths >= 8) & 8;
-    sum += results[band];
+    has_no_shape &= eighths < kBandConstants[band].threshold_eighths;
+    // Without a shape, a band keeps one bit of fine energy if it can.
+    const IntLanes limited = has_no_shape < 0 ? get_min(eighths, 8) & 8
+                                              : get_min(eighths, kBandConstants[band].cap_eighths);
+    store_eighths(band, limited);
+    sum += limited;
   }
   return sum;
 }
-
-struct QualityCandidate {
-  const AllocationParameters& parameters;
-  IntLanes quality;
-
-  HWY_INLINE IntLanes operator()(int band) const {
-    return get_quality_eighths(parameters, band, quality);
-  }
-};
-
-/// A point between two qualities, in steps of 1/64.
-struct InterpolatedCandidate {
-  PerBand<IntLanes> start;
-  PerBand<IntLanes> span;
-  IntLanes step;
-
-  HWY_INLINE IntLanes operator()(int band) const { return start[band] + (step * span[band] >> 6); }
-};
 
 /// Sets band_eighths to the highest interpolation of the static table that fits in total_eighths.
 /// Returns their sum.
 HWY_INLINE IntLanes interpolate_allocation(const AllocationParameters& parameters,
                                            IntLanes total_eighths,
                                            PerBand<IntLanes>& band_eighths) {
+  PerBand<IntLanes> tilts;
+  for (int band = 0; band < kBandCount; ++band)
+    tilts[band] = kBandConstants[band].tilt_eighths * (parameters.trim - 8);
+  // A column of the static table, tilted and boosted. `quality` is at least 1.
+  const auto get_column = [&](ptrdiff_t band, IntLanes quality) HWY_ATTR {
+    const IntLanes base =
+        look_up_entries<kMaxLanes>(kBandConstants[band].quality_eighths.data(), quality);
+    return (get_max(base + tilts[band], 0) & (base > 0)) + parameters.boost_eighths[band];
+  };
+  const auto discard_eighths = [](ptrdiff_t, IntLanes) HWY_ATTR {};
+
   IntLanes quality{};
+#pragma GCC unroll 1
   for (int increase = 8; increase > 0; increase /= 2) {
-    const QualityCandidate candidate{parameters, get_min(quality + increase, kQualityCount - 1)};
-    quality = limit_bands(candidate, band_eighths) <= total_eighths ? candidate.quality : quality;
+    const IntLanes candidate = get_min(quality + increase, kQualityCount - 1);
+    const IntLanes sum = limit_bands(
+        [&](ptrdiff_t band) HWY_ATTR { return get_column(band, candidate); }, discard_eighths);
+    quality = sum > total_eighths ? quality : candidate;
   }
-  InterpolatedCandidate candidate;
-  candidate.step = kZeroLanes;
+  PerBand<IntLanes> starts;
+  PerBand<IntLanes> spans;
   for (int band = 0; band < kBandCount; ++band) {
-    candidate.start[band] = get_quality_eighths(parameters, band, quality);
-    candidate.span[band] =
-        get_max(get_quality_eighths(parameters, band, quality + 1) - candidate.start[band], 0);
+    starts[band] = get_column(band, quality) & (quality > 0);
+    spans[band] = get_max(get_column(band, quality + 1) - starts[band], 0);
   }
+  // A point between the two qualities, in steps of 1/64.
+  IntLanes step{};
+  const auto interpolate = [&](ptrdiff_t band)
+                               HWY_ATTR { return starts[band] + (step * spans[band] >> 6); };
+#pragma GCC unroll 1
   for (int increase = 32; increase > 0; increase /= 2) {
-    candidate.step += increase;
-    candidate.step -= (limit_bands(candidate, band_eighths) > total_eighths) & increase;
+    step += increase;
+    step -= (limit_bands(interpolate, discard_eighths) > total_eighths) & increase;
   }
-  return limit_bands(candidate, band_eighths);
+  return limit_bands(interpolate, [&](ptrdiff_t band, IntLanes eighths)
+                                      HWY_ATTR { band_eighths[band] = eighths; });
 }
 
 /// Spare bits are spread evenly over units of 8 bins, and the remainder goes to the lowest units.

@@ -1,6 +1,7 @@
 #include "audio/celt/frame_encoder.h"
 
 #include <new>
+#include <utility>
 
 #include "audio/celt/frame_header.h"
 #include "base/check.h"
@@ -21,34 +22,30 @@ namespace {
 
 constexpr int kFractionBits = kMaxFineBits + 1;
 
-/// Returns the sum of `dimension` squared bins, and writes the split angle of each of their
-/// partitions to its middle bin in `angles`. `emphasis` is from get_split_emphasis().
-FloatLanes measure_split_angles(const FloatLanes* squares, int dimension, int depth, float emphasis,
-                                FloatLanes* angles) {
-  if (depth == kMaxSplitDepth || dimension == 2) {
+/// Fills the tree of the band of kWidth `squares`.
+template <int kWidth, int kDepth>
+HWY_NOINLINE void sum_partitions(const FloatLanes* HWY_RESTRICT squares, PowerTree& tree) {
+  constexpr int kLeafCount = 1 << kDepth;
+  constexpr int kLeafWidth = kWidth / kLeafCount;
+#pragma GCC unroll 2
+  for (int leaf = 0; leaf < kLeafCount; ++leaf, squares += kLeafWidth) {
     FloatLanes sum = squares[0] + 1e-30F;
-    for (int i = 1; i < dimension; ++i) sum += squares[i];
-    return sum;
+    for (int i = 1; i < kLeafWidth; ++i) sum += squares[i];
+    tree[kLeafCount + leaf] = sum;
   }
-  const int half = dimension / 2;
-  const FloatLanes lower = measure_split_angles(squares, half, depth + 1, emphasis, angles);
-  const FloatLanes upper =
-      measure_split_angles(squares + half, half, depth + 1, emphasis, angles + half);
-  // The tangent of the angle's distance from 45 degrees, then a polynomial for the arctangent.
-  const FloatLanes lower_norm = compute_square_root(lower);
-  const FloatLanes upper_norm = compute_square_root(upper);
-  FloatLanes tangent = (upper_norm - lower_norm) / (upper_norm + lower_norm);
-  tangent *= 1 + emphasis * (1 - tangent * tangent);
-  FloatLanes series{};
-  for (const float coefficient : {-0.024819F, 0.093114F, -0.204467F, 0.636120F}) {
-    series = series * (tangent * tangent) + coefficient;
-  }
-  angles[half] = 0.5F + tangent * series;
-  return lower + upper;
+#pragma GCC unroll 16
+  for (int node = kLeafCount - 1; node > 0; --node)
+    tree[node] = tree[2 * node] + tree[2 * node + 1];
+}
+
+template <size_t... kBands>
+constexpr auto list_partition_summers(std::index_sequence<kBands...>) {
+  return std::array{&sum_partitions<get_band_width(kBands), get_max_split_depth(kBands)>...};
 }
 
 HWY_NOINLINE void analyze_spectra(const float* const* lane_bins, const FloatLanes& gains,
                                   AnalyzedSpectra& spectra) {
+  static constexpr auto kSummers = list_partition_summers(std::make_index_sequence<kBandCount>());
   int transposed_count = 0;
   FloatLanes squares[kMaxBandWidth];
   for (int band = 0; band < kBandCount; ++band) {
@@ -61,11 +58,8 @@ HWY_NOINLINE void analyze_spectra(const float* const* lane_bins, const FloatLane
       for (int i = 0; i < kLanes; ++i)
         squares[transposed_count - first_bin + i] = as_floats(as_ints(hn::Mul(rows[i], rows[i])));
     }
-    const FloatLanes sum =
-        1e-30F + gains * gains *
-                     measure_split_angles(&squares[kBandStart[band] - first_bin],
-                                          get_band_width(band), 0, get_split_emphasis(band),
-                                          &spectra.angles[kBandStart[band]]);
+    kSummers[band](&squares[kBandStart[band] - first_bin], spectra.power_trees[band]);
+    const FloatLanes sum = 1e-30F + gains * gains * spectra.power_trees[band][1];
     spectra.powers[band] = sum;
     const Floats log_sum = hn::Log2(kFloats, __builtin_bit_cast(Floats, sum));
     spectra.energies[band] = as_floats(as_ints(log_sum)) / 2 - kEnergyOffset[band];
@@ -249,18 +243,23 @@ class LaneEncoder {
   HWY_NOINLINE void store_packets() {
     RangeEncoders::Bytes bytes;
     encoders_.finish_frames(bytes);
-    std::array<UintLanes, kNominalPayloadBytes / 4> words{};
-    words[0] += kTocByte;
-    for (size_t i = 1; i < kNominalPayloadBytes; ++i)
-      words[i / 4] |= as_uints(bytes[i - 1] & 0xFF) << static_cast<uint32_t>(i % 4 * 8);
-    for (size_t lane = 0; lane < jobs_.size(); ++lane) {
-      uint8_t* packet = jobs_[lane].packet;
-      for (size_t i = 0; i < words.size(); ++i) {
-        const uint32_t word = words[i][lane];
-        __builtin_memcpy(packet + 4 * i, &word, sizeof word);
-      }
-      jobs_[lane].final_range = encoders_.get_positions().range[lane];
+    constexpr int kWordCount = kNominalPayloadBytes / 4;
+    UintLanes words[kWordCount];
+    for (int word = 0; word < kWordCount; ++word) {
+      const IntLanes first = word == 0 ? broadcast_int(kTocByte) : bytes[4 * word - 1];
+      words[word] = as_uints(first) | as_uints(bytes[4 * word]) << 8 |
+                    as_uints(bytes[4 * word + 1]) << 16 | as_uints(bytes[4 * word + 2]) << 24;
     }
+    for (int end = kLanes; end < kWordCount + kLanes; end += kLanes) {
+      const int first = std::min(end, kWordCount) - kLanes;
+      UintLanes square[kLanes];
+      for (int i = 0; i < kLanes; ++i) square[i] = words[first + i];
+      transpose_square(square);
+      for (size_t lane = 0; lane < jobs_.size(); ++lane)
+        __builtin_memcpy(jobs_[lane].packet + 4 * first, &square[lane], sizeof(UintLanes));
+    }
+    for (size_t lane = 0; lane < jobs_.size(); ++lane)
+      jobs_[lane].final_range = encoders_.get_positions().range[lane];
   }
 
   const Tables& tables_;

@@ -54,16 +54,6 @@ HWY_INLINE bool is_any_set(LaneMask mask) {
   return !hn::AllFalse(kInts, hn::MaskFromVec(to_highway(mask)));
 }
 
-/// The bitwise OR of all lanes.
-HWY_INLINE int32_t combine_bits(IntLanes lanes) {
-  HWY_ALIGN int32_t words[kLanes];
-  hn::Store(to_highway(lanes), kInts, words);
-  int32_t bits = 0;
-#pragma GCC unroll 1
-  for (const int32_t word : words) bits |= word;
-  return bits;
-}
-
 // GCC compiles the equivalent ?: to a comparison and a blend, which have three times the latency.
 // With one lane, however, GCC 12 has miscompiled Highway's functions for a constant float.
 template <typename Vector, typename VectorOrScalar>
@@ -75,6 +65,10 @@ template <typename Vector, typename VectorOrScalar>
 HWY_INLINE Vector get_max(Vector left, VectorOrScalar right) {
   if constexpr (kLanes == 1) return left[0] > (right - Vector{})[0] ? left : right - Vector{};
   return __builtin_bit_cast(Vector, hn::Max(to_highway(left), to_highway(right - Vector{})));
+}
+
+HWY_INLINE FloatLanes get_magnitude(FloatLanes values) {
+  return as_floats(as_ints(hn::Abs(to_highway(values))));
 }
 
 HWY_INLINE FloatLanes compute_square_root(FloatLanes values) {

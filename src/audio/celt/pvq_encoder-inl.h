@@ -155,9 +155,6 @@ class PulseSearch {
   static constexpr int kPulseScore = 1 << 24;
   static constexpr int kMaxScore = 1 << 30;
 
-  static HWY_INLINE FloatLanes get_magnitude(FloatLanes values) {
-    return as_floats(as_ints(hn::Abs(to_highway(values))));
-  }
   [[nodiscard]] HWY_INLINE std::span<Row> get_rows() const { return {rows_, rows_ + dimension_}; }
   [[nodiscard]] HWY_INLINE IntLanes get_pulse_count(int group) const {
     return VectorKey<IntLanes>{keys_[group]}.get_pulse_count();

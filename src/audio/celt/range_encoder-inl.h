@@ -72,7 +72,7 @@ class RangeEncoders {
     positions_.raw_bits += bit_count;
   }
 
-  /// Sets the low byte of the first kEncodedFrameBytes of `bytes`.
+  /// Sets the first kEncodedFrameBytes of `bytes`.
   HWY_INLINE void finish_frames(Bytes& bytes) {
     CUCKOO_CHECK(!is_any_set(get_remaining_bits() < 0));
     // Round the lower bound up to range_bits, so that it stays in the range whatever bits follow.
@@ -84,11 +84,15 @@ class RangeEncoders {
 
     IntLanes sum{};
     IntLanes raw_word{};
-    for (int i = kEncodedFrameBytes + 1; i >= 0; --i) {
+    for (int i = kEncodedFrameBytes + 1; i >= kEncodedFrameBytes; --i)
       sum = (sum >> 8) + outputs_[i + 1];
-      if (i >= kEncodedFrameBytes) continue;
+    // The bits of byte i that follow the range coder's last one. A shift by 8 clears the byte.
+    IntLanes cleared_bits = 8 * kEncodedFrameBytes - range_bits;
+    for (int i = kEncodedFrameBytes - 1; i >= 0; --i, cleared_bits -= 8) {
+      sum = (sum >> 8) + outputs_[i + 1];
       raw_word = raw_word >> 8 | raw_words_[kEncodedFrameBytes - 1 - i];
-      bytes[i] = (sum & -256 >> get_min(get_max(range_bits - 8 * i, 0), 8)) | raw_word;
+      const UintLanes mask = (UintLanes{} + 0xFF) << as_uints(get_min(get_max(cleared_bits, 0), 8));
+      bytes[i] = ((sum & as_ints(mask)) | raw_word) & 0xFF;
     }
   }
 

@@ -7,6 +7,7 @@
 
 #include <span>
 
+#include "audio/celt/allocation_policy-inl.h"
 #include "audio/celt/pvq_encoder-inl.h"
 #include "audio/celt/range_encoder-inl.h"
 #include "audio/celt/shape_traversal-inl.h"
@@ -18,6 +19,24 @@ namespace cuckoo::celt::HWY_NAMESPACE {
 // That would serialize the searches. The encoder therefore traverses the shapes twice: it plans
 // them with placeholder codewords, searches across the whole batch, and then writes them.
 
+/// The sums of squared bins of a band's partitions. Element 1 is the band, and the lower and upper
+/// halves of element i are 2i and 2i + 1.
+using PowerTree = std::array<FloatLanes, 2 * kSlotsPerBand>;
+
+/// Returns the split angle as a fraction of 90 degrees. `emphasis` is from get_split_emphasis().
+HWY_INLINE FloatLanes compute_split_angle(FloatLanes lower_power, FloatLanes upper_power,
+                                          float emphasis) {
+  // The tangent of the angle's distance from 45 degrees, then a polynomial for the arctangent.
+  const FloatLanes lower_norm = compute_square_root(lower_power);
+  const FloatLanes upper_norm = compute_square_root(upper_power);
+  FloatLanes tangent = (upper_norm - lower_norm) / (upper_norm + lower_norm);
+  tangent *= 1 + emphasis * (1 - tangent * tangent);
+  FloatLanes series = FloatLanes{} - 0.024819F;
+  for (const float coefficient : {0.093114F, -0.204467F, 0.636120F})
+    series = series * (tangent * tangent) + coefficient;
+  return 0.5F + tangent * series;
+}
+
 /// What the encoder needs to know about the spectra of kLanes frames.
 struct AnalyzedSpectra {
   /// VectorKeys with only the frame index.
@@ -25,17 +44,21 @@ struct AnalyzedSpectra {
   /// The sums of squared bins.
   PerBand<FloatLanes> powers;
   PerBand<FloatLanes> energies;
-  /// At the middle bin of each partition, its split angle as a fraction of 90 degrees.
-  std::array<FloatLanes, kBinCount> angles;
+  PerBand<PowerTree> power_trees;
 
   [[nodiscard]] HWY_INLINE IntLanes quantize_angle(const TreeNode& node, const Partition& partition,
                                                    IntLanes step_count) const {
     const IntLanes first_bin = VectorKey<IntLanes>{partition.key}.get_first_bin();
-    const int dimension = node.level->dimension;
-    int bin = kBandStart[node.band];
-    FloatLanes angle = angles[bin + dimension / 2];
-    for (bin += dimension; bin < kBandStart[node.band + 1]; bin += dimension)
-      angle = first_bin == bin ? angles[bin + dimension / 2] : angle;
+    const FloatLanes* halves = &power_trees[node.band][2 << node.depth];
+    FloatLanes lower = halves[0];
+    FloatLanes upper = halves[1];
+    IntLanes offset = first_bin - kBandStart[node.band];
+    for (int i = 2; i < 2 << node.depth; i += 2) {
+      offset -= node.level->dimension;
+      lower = offset == 0 ? halves[i] : lower;
+      upper = offset == 0 ? halves[i + 1] : upper;
+    }
+    const FloatLanes angle = compute_split_angle(lower, upper, get_split_emphasis(node.band));
     return to_ints(angle * to_floats(step_count) + 0.5F);
   }
 

@@ -24,6 +24,19 @@ HWY_INLINE Vector shuffle_pair(Vector first, Vector second,
   return __builtin_bit_cast(Vector, lanes);
 }
 
+constexpr int get_exchanged_index(int lane, int distance) { return lane ^ distance; }
+
+/// The bitwise OR of all lanes.
+template <int kDistance = kLanes / 2>
+HWY_INLINE int32_t combine_bits(IntLanes lanes) {
+  if constexpr (kDistance == 0) {
+    return lanes[0];
+  } else {
+    return combine_bits<kDistance / 2>(
+        lanes | shuffle_pair<get_exchanged_index, kDistance>(lanes, lanes, LaneSequence()));
+  }
+}
+
 /// Rows that are 1 or 2 apart interleave their elements within 128 bits, which is the fastest kind
 /// of shuffle. Rows that are further apart exchange blocks of `distance` elements.
 constexpr int get_transposed_index(int lane, int distance, int output_index) {

@@ -23,18 +23,17 @@ constexpr int kBandLanes = hn::MaxLanes(kBandFloats);
 
 void scale_samples(std::span<const float> input, float gain, float* output) {
   size_t i = 0;
+#pragma GCC unroll 4
   for (; i + kLanes <= input.size(); i += kLanes) {
     hn::StoreU(hn::Mul(hn::LoadU(kFloats, &input[i]), broadcast_float(gain)), kFloats, output + i);
   }
   for (; i < input.size(); ++i) output[i] = gain * input[i];
 }
 
-void add_spectra(const Spectrum& left, const Spectrum& right, float right_gain, Spectrum& output) {
-  for (int i = 0; i < kBinCount; i += kLanes) {
-    const Floats sum = hn::MulAdd(hn::Load(kFloats, &right.bins[i]), broadcast_float(right_gain),
-                                  hn::Load(kFloats, &left.bins[i]));
-    hn::Store(sum, kFloats, &output.bins[i]);
-  }
+void add_samples(std::span<const float> left, const float* right, float right_gain, float* output) {
+#pragma GCC unroll 5
+  for (size_t i = 0; i < left.size(); i += kLanes)
+    store_floats(load_floats(&left[i]) + right_gain * load_floats(right + i), output + i);
 }
 
 void cross_correlate(std::span<const float> pattern, const float* signal, std::span<float> output) {
@@ -54,12 +53,17 @@ void cross_correlate(std::span<const float> pattern, const float* signal, std::s
 }
 
 float sum_weighted_magnitudes(const Spectrum& spectrum, const Spectrum& weights) {
-  Floats sum = hn::Zero(kFloats);
-  for (int i = 0; i < kBinCount; i += kLanes) {
-    sum = hn::MulAdd(hn::Abs(hn::Load(kFloats, &spectrum.bins[i])),
-                     hn::Load(kFloats, &weights.bins[i]), sum);
+  constexpr int kSumCount = 5;  // Independent sums hide the latency of the additions.
+  static_assert(kBinCount % (kSumCount * kLanes) == 0);
+  FloatLanes sums[kSumCount]{};
+#pragma GCC unroll 1
+  for (size_t bin = 0; bin < kBinCount;) {
+    for (FloatLanes& sum : sums) {
+      sum += get_magnitude(load_floats(&spectrum.bins[bin])) * load_floats(&weights.bins[bin]);
+      bin += kLanes;
+    }
   }
-  return sum_lanes(sum);
+  return sum_lanes(to_highway(sums[0] + sums[1] + (sums[2] + sums[3]) + sums[4]));
 }
 
 float sum_squares(std::span<const float> samples) {
@@ -112,14 +116,26 @@ void apply_deemphasis(std::span<float> samples) {
   }
 }
 
-float find_output_peak(FoldedSamples left, FoldedSamples right, float right_gain) {
-  DeemphasisStage<1> filter;
+float find_output_peak(FoldedSamples samples) {
+  // Unaligned loads are cheaper than the shuffles of the first two stages.
+  constexpr int kTapCount = std::min(kLanes, 4);
+  DeemphasisStage<kTapCount> filter;
+  const auto filter_samples = [&](const float* input) HWY_ATTR {
+    FloatLanes sum = load_floats(input);
+    float weight = kPreemphasis;
+    for (int tap = 1; tap < kTapCount; ++tap, weight *= kPreemphasis)
+      sum += weight * load_floats(input - tap);
+    return to_highway(filter.filter_samples(sum, weight));
+  };
+  float first_samples[2 * kLanes]{};
+  store_floats(load_floats(samples.data()), first_samples + kLanes);
+  filter_samples(first_samples + kLanes);
+  for (int i = kLanes; i < kDeemphasisWarmupSamples; i += kLanes) filter_samples(&samples[i]);
   Floats peak = hn::Zero(kFloats);
-  for (int i = 0; i < kFrameSamples - kDeemphasisWarmupSamples; i += kLanes) {
-    const FloatLanes output = filter.filter_samples(
-        load_floats(&left[i]) + right_gain * load_floats(&right[i]), kPreemphasis);
-    if (i >= kDeemphasisWarmupSamples) peak = hn::Max(peak, hn::Abs(to_highway(output)));
-  }
+#pragma GCC unroll 4
+  for (size_t i = kDeemphasisWarmupSamples; i < kFrameSamples - kDeemphasisWarmupSamples;
+       i += kLanes)
+    peak = hn::Max(peak, hn::Abs(filter_samples(&samples[i])));
   return hn::GetLane(hn::MaxOfLanes(kFloats, peak));
 }
 
@@ -174,9 +190,9 @@ void scale_samples(std::span<const float> input, float gain, float* output) {
   HWY_DYNAMIC_DISPATCH(scale_samples)(input, gain, output);
 }
 
-HWY_EXPORT(add_spectra);
-void add_spectra(const Spectrum& left, const Spectrum& right, float right_gain, Spectrum& output) {
-  HWY_DYNAMIC_DISPATCH(add_spectra)(left, right, right_gain, output);
+HWY_EXPORT(add_samples);
+void add_samples(std::span<const float> left, const float* right, float right_gain, float* output) {
+  HWY_DYNAMIC_DISPATCH(add_samples)(left, right, right_gain, output);
 }
 
 HWY_EXPORT(cross_correlate);
@@ -185,8 +201,8 @@ void cross_correlate(std::span<const float> pattern, const float* signal, std::s
 }
 
 HWY_EXPORT(find_output_peak);
-float find_output_peak(FoldedSamples left, FoldedSamples right, float right_gain) {
-  return HWY_DYNAMIC_DISPATCH(find_output_peak)(left, right, right_gain);
+float find_output_peak(FoldedSamples samples) {
+  return HWY_DYNAMIC_DISPATCH(find_output_peak)(samples);
 }
 
 HWY_EXPORT(sum_weighted_magnitudes);

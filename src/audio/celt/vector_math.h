@@ -10,8 +10,15 @@ namespace cuckoo::celt {
 /// output[i] = gain * input[i]. `output` may equal input.data().
 void scale_samples(std::span<const float> input, float gain, float* output);
 
-/// output = left + right_gain * right. `output` may be either operand.
-void add_spectra(const Spectrum& left, const Spectrum& right, float right_gain, Spectrum& output);
+/// output[i] = left[i] + right_gain * right[i]. `output` may be either operand. left.size() is a
+/// multiple of kMaxLanes.
+void add_samples(std::span<const float> left, const float* right, float right_gain, float* output);
+
+inline void add_spectra(const Spectrum& left, const Spectrum& right, float right_gain,
+                        Spectrum& output) {
+  add_samples(std::span(left.bins).first(kBinCount), right.bins.data(), right_gain,
+              output.bins.data());
+}
 
 /// output[lag] is the sum of pattern[i] * signal[lag + i]. Both sizes are multiples of kMaxLanes.
 void cross_correlate(std::span<const float> pattern, const float* signal, std::span<float> output);
@@ -27,9 +34,9 @@ inline constexpr int kDeemphasisWarmupSamples = 32;
 /// results are invalid. samples.size() is a multiple of kMaxLanes.
 void apply_deemphasis(std::span<float> samples);
 
-/// The largest magnitude of left + right_gain * right after de-emphasis. It leaves out
+/// The largest magnitude of `samples` after de-emphasis. It leaves out
 /// kDeemphasisWarmupSamples at each end, where the adjacent frames contribute much.
-float find_output_peak(FoldedSamples left, FoldedSamples right, float right_gain);
+float find_output_peak(FoldedSamples samples);
 
 /// The L2 norm that each band's energy stands for.
 PerBand<float> compute_band_norms(const PerBand<float>& energies);

@@ -5,7 +5,7 @@
 #define CUCKOO_CELT_VECTOR_QUEUES_INL_H
 #endif
 
-#include "audio/celt/lanes-inl.h"
+#include "audio/celt/shuffle-inl.h"
 #include "audio/celt/tables.h"
 
 HWY_BEFORE_NAMESPACE();

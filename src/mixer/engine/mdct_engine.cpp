@@ -249,14 +249,15 @@ class MdctEngine final : public MixEngine {
   /// Singers whose samples exist already share one transform of the room's sum.
   float measure_mix_peak(const BatchMember& member, bool is_listener) {
     const auto own_samples = member.channel->input.get_samples();
+    alignas(64) std::array<float, kFrameSamples> samples;
     if (is_listener || !own_samples || member.is_ramping()) {
-      alignas(64) std::array<float, kFrameSamples> samples;
       celt::transform_to_samples(member.spectra->current, samples.data());
-      return celt::find_output_peak(samples, samples, 0);
+    } else {
+      if (!std::exchange(has_room_samples_, true))
+        celt::transform_to_samples(room_sum_, room_samples_.data());
+      celt::add_samples(room_samples_, own_samples->data(), -member.job->gain, samples.data());
     }
-    if (!std::exchange(has_room_samples_, true))
-      celt::transform_to_samples(room_sum_, room_samples_.data());
-    return celt::find_output_peak(room_samples_, *own_samples, -member.job->gain);
+    return celt::find_output_peak(samples);
   }
 
   ChannelPool pool_;
