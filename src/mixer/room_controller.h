@@ -145,6 +145,8 @@ class RoomController final : public RoomLog::Owner,
 
   std::set<uint32_t> sealing_take_numbers_;
   RoomHealth health_;
+  /// To the mix thread, with the last request for a snapshot.
+  bool has_reported_full_health_ = false;
   /// The standby chosen to take the room in a drain, and for how long it has been first in rank.
   uint32_t drain_target_id_ = 0;
   Duration drain_time_{};

@@ -89,7 +89,8 @@ Future<QuietRooms::Round> RoomController::wait_for_round(Time due_time) {
 }
 
 bool RoomController::is_quiet(Duration duration) const {
-  if (is_removed_ || is_draining() || !log_->is_idle() || !health_.is_stable() || !has_reserve() ||
+  if (is_removed_ || is_draining() || !log_->is_idle() || !health_.is_stable() ||
+      !has_reported_full_health_ || remaining_fence_time_ > Duration() ||
       !timeouts_.is_quiet(log_->get_record(), get_tick_at(get_room_time() + duration),
                           is_primary()))
     return false;
@@ -105,8 +106,10 @@ bool RoomController::is_quiet(Duration duration) const {
 
 Future<> RoomController::refresh_snapshot() {
   const auto self = shared_from_this();
-  const RoomSnapshot snapshot =
-      co_await room_.take_snapshot(get_primary_health(), get_standby_health());
+  const protocol::Health as_primary = get_primary_health();
+  const protocol::Health as_standby = get_standby_health();
+  has_reported_full_health_ = as_primary == protocol::Health() && as_standby == protocol::Health();
+  const RoomSnapshot snapshot = co_await room_.take_snapshot(as_primary, as_standby);
   snapshot_ = snapshot;
   if (!is_removed_) set_epoch(snapshot_.epoch);
   co_return Unit();
