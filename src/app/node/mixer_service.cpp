@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <malloc.h>
 
 #include <deque>
 
@@ -11,6 +10,7 @@
 #include "mixer/admission/seat_price.h"
 #include "mixer/engine/calibration.h"
 #include "mixer/mixer.h"
+#include "platform/server/heap.h"
 #include "platform/server/mix_thread.h"
 #include "platform/server/scheduling.h"
 
@@ -21,6 +21,8 @@ using config::make_setting_error;
 
 constexpr uint32_t kMaxThreadCount = 256;
 constexpr uint32_t kMaxThreadSeatLimit = 20000;
+/// What the sessions and rooms of a seat and its two standby seats take.
+constexpr size_t kHeapBytesPerSeat = 20 << 10;
 
 /// The media addresses of one family, for the first mix thread.
 struct MediaAddresses {
@@ -154,10 +156,10 @@ class MixerService final : public Service {
       return make_setting_error("xdp_interface", status.error().message);
     }
 
-    // By default, glibc returns the pages of each batch of chunks and faults them in again.
-    mallopt(M_MMAP_THRESHOLD, 4 << 20);
-    mallopt(M_TRIM_THRESHOLD, 16 << 20);
-    mixer_ = mixer::create_mixer(context.environment, context.directory, std::move(*options));
+    platform::allocate_in_huge_pages(
+        kHeapBytesPerSeat * options->thread_seat_limit * thread_count, [&] {
+          mixer_ = mixer::create_mixer(context.environment, context.directory, std::move(*options));
+        });
     for (size_t index = 0; index < thread_count; ++index) {
       // With another thread count, other mixers share these cores and would choose the same ones.
       const bool is_pinned = thread_count == cores.size();

@@ -30,6 +30,17 @@ constexpr Duration kIdleSleep = 50ms;
 constexpr Duration kOwnStallThreshold = 20ms;
 constexpr size_t kHeartbeatsPerBeacon = 16;
 
+/// Makes the channels that are opened first resident, so that a takeover causes no page faults.
+void prefault_channels(engine::MixEngine& engine, size_t channel_count) {
+  std::vector<engine::ChannelId> channels;
+  while (channels.size() < channel_count) {
+    const std::optional<engine::ChannelId> channel = engine.open_channel();
+    if (!channel) break;
+    channels.push_back(*channel);
+  }
+  for (; !channels.empty(); channels.pop_back()) engine.close_channel(channels.back());
+}
+
 }  // namespace
 
 MixThread::MixThread(uint32_t own_id, std::span<const protocol::Key> secrets, uint64_t random_seed,
@@ -53,6 +64,7 @@ MixThread::MixThread(uint32_t own_id, std::span<const protocol::Key> secrets, ui
   rooms_.reserve(session_capacity);
   due_times_.reserve(session_capacity);
   due_indices_.reserve(session_capacity);
+  prefault_channels(*context_.engine, seat_limit);
 }
 
 void MixThread::add_room(MixRoom& room) {
