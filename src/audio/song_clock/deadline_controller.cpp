@@ -5,7 +5,6 @@
 namespace cuckoo::song_clock {
 namespace {
 
-constexpr uint32_t kUpdateIntervalTicks = 10;
 /// A seat that has sent nothing for this long does not affect the deadline.
 constexpr uint32_t kInactivityTicks = 100;
 constexpr int kMinSampleCount = 3;

@@ -32,13 +32,20 @@ class DeadlineController {
 
   /// These load what record_arrival() uses. The second reads what the first loads.
   void prefetch_seat(size_t seat_index) const {
-    prefetch_object(tick_count_);
+    prefetch_range(this, &seats_);
     prefetch_object(seats_[seat_index], 64);
   }
   void prefetch_window(size_t seat_index) const { seats_[seat_index].uplink.prefetch_window(); }
+  /// Loads what the next advance_tick() uses of a seat. Reads what prefetch_seat() loads.
+  void prefetch_update(size_t seat_index) const {
+    if ((tick_count_ + 1) % kUpdateIntervalTicks == 0) prefetch_window(seat_index);
+  }
 
  private:
-  struct Seat {
+  static constexpr uint32_t kUpdateIntervalTicks = 10;
+
+  /// The fields before the estimator's arrays share one cache line.
+  struct alignas(64) Seat {
     Duration lead{};
     uint32_t last_arrival_tick_count = 0;
     DelayEstimator uplink;

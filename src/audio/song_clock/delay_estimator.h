@@ -44,7 +44,7 @@ class DelayEstimator {
 
   void prefetch_window() const {
     prefetch_object(window_[next_index_]);
-    if (sample_count_ > 0) prefetch_object(counts_[lowest_bin_], 32);
+    if (sample_count_ > 0) prefetch_range(&counts_[lowest_bin_], &counts_[highest_bin_] + 1);
   }
 
   /// Calls `visit(delay, cost)` for each occupied histogram bin, ascending, with its upper edge and

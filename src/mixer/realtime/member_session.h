@@ -46,6 +46,12 @@ struct MemberSession {
     prefetch_object(get_live_frame(newest_tick + 1));
     save_window.prefetch_ends();
   }
+  /// Loads what the mix of `tick` uses besides the header.
+  void prefetch_tick(Tick tick) const {
+    for (const Tick offset : {0, 1, 2}) prefetch_object(get_live_frame(tick + offset));
+    prefetch_object(sent_mixes[tick % sent_mixes.size()]);
+    prefetch_object(sent_mixes[(tick - 1) % sent_mixes.size()]);
+  }
 
   /// Set while the session has a seat.
   MixRoom* room = nullptr;

@@ -31,10 +31,21 @@ void MixRoom::swap_view(Time now, std::shared_ptr<const RoomView>& view,
     deadline_controller_.reset_seat(index);
   }
   view_.swap(view);
+  copy_view_seats();
   find_awaited_seats();
   ownership_.record_claim(now, *view_);
   // Until a member has new events, a failure of this mixer can make their announcement late.
   if (ownership_.is_primary() && view_->sequence > view->sequence) send_status(now);
+}
+
+void MixRoom::copy_view_seats() {
+  occupied_seats_ = audible_seats_ = {};
+  for (size_t index = 0; index < kMaxSeats; ++index) {
+    const RoomView::Seat& member = view_->seats[index];
+    if (member.member_id != 0) occupied_seats_.insert(index);
+    if (member.may_sing && !member.is_muted) audible_seats_.insert(index);
+    seats_[index].gain = member.gain;
+  }
 }
 
 void MixRoom::swap_session(size_t seat_index, std::shared_ptr<MemberSession>& session) {
@@ -87,7 +98,7 @@ void MixRoom::send_status(Time now) {
 RoomSnapshot MixRoom::take_snapshot(Time now) const {
   RoomSnapshot snapshot{ownership_.get_epoch(), ownership_.to_local_time(RoomTime()), deadline_,
                         ownership_.get_beacon_silence(now), ownership_.get_empty_room_health()};
-  for (size_t index = 0; index < kMaxSeats; ++index) {
+  for (const size_t index : occupied_seats_) {
     RoomSnapshot::Seat& result = snapshot.seats[index];
     result.join_sequence = view_->seats[index].join_sequence;
     const Seat& seat = seats_[index];

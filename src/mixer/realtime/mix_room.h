@@ -3,6 +3,7 @@
 #include "audio/song_clock/deadline_controller.h"
 #include "mixer/realtime/member_session.h"
 #include "mixer/realtime/room_ownership.h"
+#include "mixer/realtime/seat_set.h"
 
 namespace cuckoo::mixer {
 
@@ -28,22 +29,16 @@ class MixRoom {
   RoomOwnership& get_ownership() { return ownership_; }
   [[nodiscard]] RoomSnapshot take_snapshot(Time now) const;
 
-  /// These load what an uplink packet uses. Each reads what the previous one loads.
-  void prefetch_seat(size_t seat_index) const {
-    prefetch_range(this, &seats_);
-    prefetch_object(seats_[seat_index]);
-    prefetch_object(evidence_[seat_index]);
-    deadline_controller_.prefetch_seat(seat_index);
-  }
-  void prefetch_view(size_t seat_index) const {
-    prefetch_object(view_->sequence);
-    prefetch_object(view_->seats[seat_index]);
-    deadline_controller_.prefetch_window(seat_index);
-  }
-  void prefetch_takes(size_t seat_index) const {
-    const std::vector<uint32_t>& numbers = view_->seats[seat_index].writable_take_numbers;
-    if (!numbers.empty()) prefetch_object(numbers.front());
-  }
+  /// Precedes both of the following sequences.
+  void prefetch_header() const;
+  /// These load what an uplink packet uses. Each reads what the previous ones load.
+  void prefetch_seat(size_t seat_index) const;
+  void prefetch_view(size_t seat_index) const;
+  void prefetch_takes(size_t seat_index) const;
+  /// The same for prepare_mix() and finish_mix().
+  void prefetch_occupied_seats() const;
+  void prefetch_sessions() const;
+
   /// `is_newest` is false for a reordered packet, of which only the frames count.
   void receive_uplink(Time arrival_time, MemberSession& session,
                       const protocol::UplinkPacket& packet, bool is_newest);
@@ -70,7 +65,8 @@ class MixRoom {
   TokenBucket hello_limit{100, 100};
 
  private:
-  struct Seat {
+  /// The fields before `report` are used every tick, and fit in one cache line.
+  struct alignas(64) Seat {
     std::shared_ptr<MemberSession> session;
     /// Open while the member is being mixed.
     std::optional<engine::ChannelId> channel;
@@ -81,6 +77,8 @@ class MixRoom {
     OffProfileBudget::Sender off_profile_sender;
     /// The thread has no time for the frame of the tick being mixed.
     bool is_frame_refused = false;
+    /// A copy from the view.
+    float gain = 1;
     SeatStatistics statistics;
     protocol::ClientReport report;
     /// Keeps one member's relayed announcements from filling the notice queue.
@@ -100,6 +98,7 @@ class MixRoom {
   [[nodiscard]] uint32_t get_timeline_sequence() const {
     return std::max(relayed_sequence_, view_->sequence);
   }
+  void copy_view_seats();
   void close_channel(Seat& seat);
   [[nodiscard]] protocol::Health get_health() const;
   void update_mixing_state(Time now);
@@ -134,8 +133,11 @@ class MixRoom {
   /// Frames left with the writer, outside any save window, since it last saved any of this room.
   size_t orphaned_frame_count_ = 0;
   Tick next_tick_ = 0;
-  /// Bit i is set if seat i may sing, and its frame for `next_tick_` has not arrived.
-  uint32_t awaited_seats_ = 0;
+  /// From the view: the seats that have a member, and those whose member may sing and is not muted.
+  SeatSet occupied_seats_;
+  SeatSet audible_seats_;
+  /// The audible seats whose frame for `next_tick_` has not arrived.
+  SeatSet awaited_seats_;
   Duration deadline_;
   uint32_t statistics_take_number_ = 0;
   /// The last event that `relayed_timeline_` reflects.

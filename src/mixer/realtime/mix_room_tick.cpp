@@ -24,17 +24,16 @@ Time MixRoom::get_due_time() const {
 }
 
 Time MixRoom::get_mix_time() const {
-  return get_deadline_time() - (awaited_seats_ == 0 ? kMaxMixEarliness : Duration());
+  return get_deadline_time() - (awaited_seats_.empty() ? kMaxMixEarliness : Duration());
 }
 
 void MixRoom::find_awaited_seats() {
-  awaited_seats_ = 0;
-  for (size_t index = 0; index < kMaxSeats; ++index) {
-    // A singer who is not capturing counts too, because its first frame can arrive at any time.
-    if (!view_->seats[index].may_sing || view_->seats[index].is_muted) continue;
+  awaited_seats_ = {};
+  // A singer who is not capturing counts too, because its first frame can arrive at any time.
+  for (const size_t index : audible_seats_) {
     const MemberSession* session = seats_[index].session.get();
     if (session == nullptr || session->get_live_frame(next_tick_).tick != next_tick_)
-      awaited_seats_ |= 1U << index;
+      awaited_seats_.insert(index);
   }
 }
 
@@ -92,9 +91,8 @@ size_t MixRoom::prepare_mix(Time now, std::span<engine::MemberJob, kMaxSeats> jo
   }
   missed_segment_.reset();
   size_t job_count = 0;
-  for (size_t index = 0; index < kMaxSeats; ++index) {
-    if (view_->seats[index].member_id != 0 && prepare_member(now, index, stamp, jobs[job_count]))
-      ++job_count;
+  for (const size_t index : occupied_seats_) {
+    if (prepare_member(now, index, stamp, jobs[job_count])) ++job_count;
   }
   if (lateness > kLateMixThreshold) context_.counters.late_mixes += job_count;
   if (job_count == 0) advance_tick();
@@ -114,20 +112,20 @@ bool MixRoom::prepare_member(Time now, size_t seat_index, Stamp stamp, engine::M
     context_.overload.record_opened_channel();
   }
 
-  const RoomView::Seat& member = view_->seats[seat_index];
   const MemberSession& session = *seat.session;
-  session.prefetch_header();
-  deadline_controller_.prefetch_seat(seat_index);
-  prefetch_object(session.sent_mixes[next_tick_ % session.sent_mixes.size()]);
-  prefetch_object(session.sent_mixes[(next_tick_ - 1) % session.sent_mixes.size()]);
+  // These loads overlap with the engine's work.
+  if (session.requests_repeats) {
+    const auto& previous = session.sent_mixes[(next_tick_ - 1) % session.sent_mixes.size()];
+    context_.payloads.prefetch_payload(previous.payload);
+  }
+  deadline_controller_.prefetch_update(seat_index);
   const MemberSession::LiveFrame& frame = session.get_live_frame(next_tick_);
-  prefetch_object(session.get_live_frame(next_tick_ + 1));
   job.channel = *seat.channel;
-  job.gain = member.gain;
+  job.gain = seat.gain;
   job.input = {};
   job.input_state = engine::InputState::kAbsent;
   seat.is_frame_refused = false;
-  if (!member.may_sing || member.is_muted) return true;
+  if (!audible_seats_.contains(seat_index)) return true;
   if (frame.tick == next_tick_ && frame.stamp == stamp)
     job.input = context_.payloads.get_payload(frame.payload);
   if (frame.tick == next_tick_ && frame.stamp.segment > get_timeline_sequence())

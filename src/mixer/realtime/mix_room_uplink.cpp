@@ -136,7 +136,7 @@ void MixRoom::buffer_frame(Time arrival_time, MemberSession& session,
   slot.stamp = frame.stamp;
   slot.payload =
       context_.payloads.append_payload(lateness < kMaxMixableLateness ? frame.payload : ByteSpan());
-  if (frame.tick == next_tick_) awaited_seats_ &= ~(1U << session.seat_index);
+  if (frame.tick == next_tick_) awaited_seats_.erase(session.seat_index);
   if (!is_mixing_ || (frame.is_retransmission && lateness + lead > kMaxRepairDelay)) return;
   // A stall of the host delays arrivals and mixes alike, and members already allow for late mixes.
   if (context_.overload.get_stall(arrival_time) == Duration())

@@ -132,6 +132,7 @@ void MixThread::prefetch_receivers(std::span<const ByteSpan> datagrams) {
   const auto sessions = std::span(found_sessions).first(session_count);
   for (const MemberSession* session : sessions) {
     session->prefetch_next_frame();
+    session->room->prefetch_header();
     session->room->prefetch_seat(session->seat_index);
   }
   for (const MemberSession* session : sessions) session->room->prefetch_view(session->seat_index);
@@ -222,11 +223,15 @@ void MixThread::send_heartbeats(Time now) {
 void MixThread::mix_due_rooms(Time now) {
   due_indices_.clear();
   for (uint32_t index = 0; index < due_times_.size(); ++index) {
-    if (due_times_[index] <= now) due_indices_.push_back(index);
+    if (due_times_[index] > now) continue;
+    due_indices_.push_back(index);
+    rooms_[index]->prefetch_header();
   }
   const auto batch = std::span(due_indices_).first(std::min(due_indices_.size(), kMaxRoomsPerPoll));
   std::ranges::partial_sort(due_indices_, due_indices_.begin() + std::ssize(batch), {},
                             [this](uint32_t index) { return rooms_[index]->get_deadline_time(); });
+  for (const uint32_t index : batch) rooms_[index]->prefetch_occupied_seats();
+  for (const uint32_t index : batch) rooms_[index]->prefetch_sessions();
   const auto oldest =
       std::ranges::find_if(batch, [this](uint32_t index) { return rooms_[index]->is_mixing(); });
   if (oldest != batch.end()) {

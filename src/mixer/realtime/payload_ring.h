@@ -62,6 +62,11 @@ class PayloadRing {
     return {&bytes_[reference.position % capacity_], reference.size};
   }
 
+  void prefetch_payload(Reference reference) const {
+    const ByteSpan payload = get_payload(reference);
+    if (!payload.empty()) prefetch_object(payload.front(), payload.size());
+  }
+
  private:
   static constexpr size_t kPrefetchDistance = 512;
 

@@ -32,15 +32,15 @@ struct RoomView {
 
   uint32_t sequence = 0;
   protocol::Epoch epoch = 0;
+  /// No segment of an open take, continued in real time, is further ahead of the room clock.
+  Duration max_position_lead = Duration::min();
+  Timeline timeline;
   std::array<Seat, kMaxSeats> seats;
   /// The room's price covers senders outside the standard codec profile.
   bool accepts_any_codec = false;
 
   std::vector<Mixer> mixers;
   protocol::AnnouncementLog announcements;
-  Timeline timeline;
-  /// No segment of an open take, continued in real time, is further ahead of the room clock.
-  Duration max_position_lead = Duration::min();
 };
 
 /// A client that is alive sends to each of its mixers well within this time.
