@@ -5,5 +5,9 @@ target_compile_definitions(cuckoo_celt PUBLIC
 if(NOT CUCKOO_SANITIZERS)
   target_compile_options(cuckoo_celt PRIVATE -O3 -fno-math-errno -fno-trapping-math)
 endif()
+# Otherwise GCC 12 builds each integer vector constant with three instructions instead of loading it.
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  target_compile_options(cuckoo_celt PRIVATE -mtune-ctrl=^inter_unit_moves_to_vec)
+endif()
 # Highway compiles each kernel file once per target by including it again.
 set_target_properties(cuckoo_celt PROPERTIES UNITY_BUILD OFF)

@@ -2,7 +2,14 @@
 
 #include "audio/celt/tables.h"
 
-namespace cuckoo::celt {
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "audio/celt/frame_header.cpp"
+#include <hwy/foreach_target.h>
+
+#include "audio/celt/lanes-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace cuckoo::celt::HWY_NAMESPACE {
 namespace {
 
 constexpr float kSilenceEnergy = -28;
@@ -31,13 +38,20 @@ int read_energy_symbol(RangeDecoder& decoder, const EnergyDistribution& distribu
     if (remaining_bits >= 2) return decoder.read_symbol(kTernaryDistribution);
     return remaining_bits < 1 || decoder.read_flag(1);
   }
-  const uint32_t value = decoder.peek_symbol(EnergyDistribution::kTotal);
-  // Unlike a lookup by value, these loads can miss the cache before the value is known.
-  int symbol = 0;
-  for (int i = 1; i <= 6; ++i) symbol += distribution.cumulative[i] <= value;
-  while (distribution.cumulative[symbol + 1] <= value) ++symbol;
-  decoder.consume_symbol(distribution.cumulative[symbol], distribution.cumulative[symbol + 1]);
-  return symbol;
+  // Comparing the likely symbols at once avoids a division and an unpredictable branch.
+  constexpr int kComparedSymbolCount = 16;
+  const Ints step =
+      hn::Set(kInts, static_cast<int>(decoder.divide_range(EnergyDistribution::kTotal)));
+  const Ints value = hn::Set(kInts, static_cast<int>(decoder.get_state().value));
+  const hn::Rebind<uint16_t, FloatTag> frequencies;
+  size_t symbol = 0;
+  for (int first = 0; first < kComparedSymbolCount; first += kLanes) {
+    const Ints high =
+        hn::PromoteTo(kInts, hn::LoadU(frequencies, &distribution.cumulative[first + 1]));
+    const IntLanes above = (int{EnergyDistribution::kTotal} - as_ints(high)) * as_ints(step);
+    symbol += hn::CountTrue(kInts, hn::Gt(to_highway(above), value));
+  }
+  return decoder.finish_symbol(distribution.cumulative, symbol);
 }
 
 bool read_coarse_energies(RangeDecoder& decoder, const PerBand<float>& previous_energies,
@@ -61,14 +75,14 @@ bool read_coarse_energies(RangeDecoder& decoder, const PerBand<float>& previous_
 
 float estimate_log_level(const OpenedFrame& frame) {
   const PerBand<float>& offsets = get_tables().log_level_offsets;
-  float level = frame.coarse_energies[0] + offsets[0];
-  for (int band = 1; band < kBandCount; ++band) {
-    level = std::max(level, frame.coarse_energies[band] + offsets[band]);
+  FloatLanes levels = load_floats(&frame.coarse_energies[0]) + load_floats(&offsets[0]);
+  for (int first = kLanes; first < kBandCount; first += kLanes) {
+    const int band = std::min(first, kBandCount - kLanes);
+    levels =
+        get_max(levels, load_floats(&frame.coarse_energies[band]) + load_floats(&offsets[band]));
   }
-  return level;
+  return hn::GetLane(hn::MaxOfLanes(kFloats, to_highway(levels)));
 }
-
-}  // namespace
 
 [[gnu::flatten]] bool open_frame(ByteSpan payload, const PerBand<float>& previous_energies,
                                  OpenedFrame& frame) {
@@ -92,4 +106,17 @@ float estimate_log_level(const OpenedFrame& frame) {
   return true;
 }
 
+}  // namespace
+}  // namespace cuckoo::celt::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace cuckoo::celt {
+
+HWY_EXPORT(open_frame);
+bool open_frame(ByteSpan payload, const PerBand<float>& previous_energies, OpenedFrame& frame) {
+  return HWY_DYNAMIC_DISPATCH(open_frame)(payload, previous_energies, frame);
+}
+
 }  // namespace cuckoo::celt
+#endif

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <endian.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstring>
 
 #include "base/bytes.h"
 
@@ -33,13 +36,13 @@ class RangeDecoder {
            std::countl_zero(state_.range);
   }
 
-  /// Returns a value in the next symbol's interval among `total`. consume_symbol must follow.
-  uint32_t peek_symbol(uint32_t total) {
+  /// Sets the number of equally likely values of the next symbol, and returns the range of one.
+  uint32_t divide_range(uint32_t total) {
     total_ = total;
-    step_ = state_.range / total;
-    return total - 1 - std::min(state_.value / step_, total - 1);
+    return step_ = state_.range / total;
   }
 
+  /// Requires divide_range().
   void consume_symbol(uint32_t low, uint32_t high) {
     const uint32_t above = step_ * (total_ - high);
     state_.value -= above;
@@ -59,11 +62,18 @@ class RangeDecoder {
     return is_set;
   }
 
+  /// Continues the search for the next symbol after `symbol`. Requires divide_range().
+  template <typename Frequency, size_t kSize>
+  int finish_symbol(const std::array<Frequency, kSize>& cumulative, size_t symbol) {
+    while (step_ * (total_ - cumulative[symbol + 1]) > state_.value) ++symbol;
+    consume_symbol(cumulative[symbol], cumulative[symbol + 1]);
+    return static_cast<int>(symbol);
+  }
+
   template <size_t kSize>
   int read_symbol(const std::array<uint8_t, kSize>& cumulative) {
-    const auto* high = std::ranges::upper_bound(cumulative, peek_symbol(cumulative.back()));
-    consume_symbol(high[-1], high[0]);
-    return high - cumulative.data() - 1;
+    divide_range(cumulative.back());
+    return finish_symbol(cumulative, 0);
   }
 
   uint32_t read_raw_bits(int bit_count) {
@@ -80,15 +90,25 @@ class RangeDecoder {
     return index < payload_.size() ? payload_[index] : 0;
   }
 
-  void normalize_range() {
-    while (state_.range <= 1U << 23) {
-      // The value has 31 bits, so its next byte starts at the last bit of a payload byte.
-      const size_t index = (state_.shifted_bits + 24) >> 3;
-      const uint32_t next_bits = get_byte(index) << 7 | get_byte(index + 1) >> 1;
-      state_.value = state_.value << 8 | (~next_bits & 0xFF);
-      state_.range <<= 8;
-      state_.shifted_bits += 8;
+  /// Returns four bytes in big-endian order.
+  [[nodiscard]] uint32_t get_word(size_t index) const {
+    uint32_t word = 0;
+    if (index + sizeof word <= payload_.size()) [[likely]] {
+      std::memcpy(&word, &payload_[index], sizeof word);
+      return be32toh(word);
     }
+    for (size_t i = 0; i < sizeof word; ++i) word = word << 8 | get_byte(index + i);
+    return word;
+  }
+
+  /// Shifts the range by whole bytes until it exceeds 2^23.
+  void normalize_range() {
+    // The value has 31 bits, so its next byte starts at the last bit of a payload byte.
+    const uint32_t next_bits = ~get_word((state_.shifted_bits + 24) >> 3) << 7;
+    const int shift = (std::countl_zero(state_.range - 1) - 1) & 24;
+    state_.value = (uint64_t{state_.value} << 32 | next_bits) << shift >> 32;
+    state_.range <<= shift;
+    state_.shifted_bits += shift;
   }
 
   ByteSpan payload_;
