@@ -14,7 +14,8 @@ namespace cuckoo::celt::HWY_NAMESPACE {
 // The rows of codeword counts U(n, k), as defined at CountRow. Each kind of row provides
 //   UintLanes get_count(IntLanes k);       // U(n, k)
 //   UintLanes get_next_count(IntLanes k);  // U(n, k + 1)
-//   IntLanes find_pulses(UintLanes index); // The largest k with U(n, k) <= index.
+//   // For each of several vectors of indices, the largest k with U(n, k) <= index.
+//   void find_pulses(const UintLanes (&indices)[], IntLanes (&k)[]);
 
 template <int kPulseLimit>
 struct TabulatedCounts {
@@ -26,19 +27,23 @@ struct TabulatedCounts {
   [[nodiscard]] HWY_INLINE UintLanes get_next_count(IntLanes pulses) const {
     return as_uints(look_up_entries<kPulseLimit>(&row.counts[1], pulses));
   }
-  [[nodiscard]] HWY_INLINE IntLanes find_pulses(UintLanes index) const {
-    return descend_tree<1>(as_ints(index ^ kSignBit), kZeroLanes);
+  template <int kCount>
+  HWY_INLINE void find_pulses(const UintLanes (&indices)[kCount],
+                              IntLanes (&pulses)[kCount]) const {
+    for (IntLanes& nodes : pulses) nodes = kZeroLanes;
+    descend_tree<1>(indices, pulses);
   }
 
   /// `nodes` index the tree's level of kNodeCount nodes.
-  template <int kNodeCount>
-  [[nodiscard]] HWY_INLINE IntLanes descend_tree(IntLanes biased_index, IntLanes nodes) const {
-    if constexpr (kNodeCount == kPulseLimit) {
-      return nodes;
-    } else {
-      const IntLanes limits = look_up_entries<kNodeCount>(&row.search_tree[kNodeCount - 1], nodes);
-      return descend_tree<2 * kNodeCount>(biased_index, nodes + nodes - (biased_index > limits));
+  template <int kNodeCount, int kCount>
+  HWY_INLINE void descend_tree(const UintLanes (&indices)[kCount],
+                               IntLanes (&nodes)[kCount]) const {
+    for (int i = 0; i < kCount; ++i) {
+      const IntLanes limits =
+          look_up_entries<kNodeCount>(&row.search_tree[kNodeCount - 1], nodes[i]);
+      nodes[i] = nodes[i] + nodes[i] - (as_ints(indices[i] ^ kSignBit) > limits);
     }
+    if constexpr (2 * kNodeCount < kPulseLimit) descend_tree<2 * kNodeCount>(indices, nodes);
   }
 };
 
@@ -55,12 +60,16 @@ struct PolynomialCounts {
     if constexpr (kDimension == 2) return as_uints(pulses + pulses + 1);
     return as_uints(2 * pulses * (pulses + 1) + 1);
   }
-  /// The last element takes all pulses that are left.
-  [[nodiscard]] HWY_INLINE IntLanes find_pulses(UintLanes index) const {
-    if constexpr (kDimension == 1) return kZeroLanes;
-    if constexpr (kDimension == 2) return (as_ints(index) + 1) >> 1;
-    // 2 U(3, k) = (2k - 1)^2 + 1
-    return (to_ints(compute_square_root(to_floats(as_ints(index + index)))) + 1) >> 1;
+  template <int kCount>
+  HWY_INLINE void find_pulses(const UintLanes (&indices)[kCount],
+                              IntLanes (&pulses)[kCount]) const {
+    for (int i = 0; i < kCount; ++i) {
+      // U(2, k) = 2k - 1, and 2 U(3, k) = (2k - 1)^2 + 1. The last element leaves no pulses.
+      const IntLanes index = as_ints(indices[i]);
+      const IntLanes odd =
+          kDimension == 2 ? index : to_ints(compute_square_root(to_floats(index + index)));
+      pulses[i] = kDimension == 1 ? kZeroLanes : (odd + 1) >> 1;
+    }
   }
 };
 inline constexpr int kMaxPolynomialDimension = 3;

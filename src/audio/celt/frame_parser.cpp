@@ -156,6 +156,7 @@ class LaneParser {
         frame_keys_(VectorKey<IntLanes>::pack_frame_index(get_lane_indices() +
                                                           static_cast<int>(first_frame_index))) {
     const LaneMask has_short_blocks = load_frames();
+    decoders_.load_input();
     read_block_counts(decoders_, has_short_blocks, block_counts_);
     spread_factors_ = read_spread_factors(decoders_);
     AllocationParameters parameters;

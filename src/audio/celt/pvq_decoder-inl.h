@@ -13,35 +13,6 @@
 HWY_BEFORE_NAMESPACE();
 namespace cuckoo::celt::HWY_NAMESPACE {
 
-/// Extracts the elements of integer vectors from their codeword indices, first to last.
-struct IndexExpander {
-  UintLanes index;
-  IntLanes pulses;
-  FloatLanes squared_norm;
-
-  /// `counts` is the row for the number of elements left.
-  template <typename Counts>
-  HWY_INLINE FloatLanes extract_element(const Counts& counts) {
-    // Codewords are ordered by the sign of this element, then by the pulses left after it.
-    const UintLanes from_first_negative = index - counts.get_next_count(pulses);
-    index = get_min(index, from_first_negative);
-    const UintLanes sign_bit = as_uints(index == from_first_negative) << 31;
-    const IntLanes pulses_left = counts.find_pulses(index);
-    index -= counts.get_count(pulses_left);
-
-    const FloatLanes magnitude = to_floats(pulses - pulses_left);
-    squared_norm += magnitude * magnitude;
-    pulses = pulses_left;
-    return as_floats(as_ints(magnitude) | as_ints(sign_bit));
-  }
-
-  /// An index past the end of its codebook saturates, as in libopus.
-  template <typename Counts>
-  HWY_INLINE void limit_index(const Counts& counts) {
-    index = get_min(index, counts.get_count(pulses) + counts.get_next_count(pulses) - 1);
-  }
-};
-
 struct Rotation {
   FloatLanes cosine;
   FloatLanes sine;
@@ -78,24 +49,28 @@ class GroupDecoder {
 
   /// Converts the codeword indices to integer vectors.
   HWY_INLINE void expand_indices(const Tables& tables) {
-    for (int group = 0; group < kGroupCount; ++group)
-      expanders_[group] = {as_uints(indices_[group]), get_pulses(group), FloatLanes{}};
-    select_count_rows(tables,
-                      get_max_lane(to_highway(get_max(get_pulses(0), get_pulses(kGroupCount - 1)))),
-                      *this);
+    IntLanes max_pulses{};
+    for (int group = 0; group < kGroupCount; ++group) {
+      pulses_left_[group] = get_pulses(group);
+      max_pulses = get_max(max_pulses, pulses_left_[group]);
+    }
+    select_count_rows(tables, get_max_lane(to_highway(max_pulses)), *this);
     if (dimension_ >= 3) extract_row(PolynomialCounts<3>(), dimension_ - 3);
     extract_row(PolynomialCounts<2>(), dimension_ - 2);
     extract_row(PolynomialCounts<1>(), dimension_ - 1);
-    for (int group = 0; group < kGroupCount; ++group)
-      scales_[group] =
-          as_floats(norms_[group]) / compute_square_root(expanders_[group].squared_norm);
   }
 
   /// Extracts all but the last kMaxPolynomialDimension elements.
   template <int kPulseLimit>
   HWY_INLINE void visit_counts(const CountRow<kPulseLimit>* count_rows) {
     using Counts = TabulatedCounts<kPulseLimit>;
-    for (IndexExpander& expander : expanders_) expander.limit_index(Counts{count_rows[dimension_]});
+    // An index past the end of its codebook saturates, as in libopus.
+    const Counts counts{count_rows[dimension_]};
+    for (int group = 0; group < kGroupCount; ++group) {
+      const IntLanes pulses = pulses_left_[group];
+      suffix_indices_[group] = get_min(
+          as_uints(indices_[group]), counts.get_count(pulses) + counts.get_next_count(pulses) - 1);
+    }
     for (int left = dimension_; left > kMaxPolynomialDimension; --left)
       extract_row(Counts{count_rows[left]}, dimension_ - left);
   }
@@ -103,10 +78,12 @@ class GroupDecoder {
   /// Applies the spreading rotation to the lanes that have one.
   HWY_INLINE void spread_pulses() {
     IntLanes block_counts[kGroupCount];
-    for (int group = 0; group < kGroupCount; ++group)
-      block_counts[group] =
+    IntLanes all_counts{};
+    for (int group = 0; group < kGroupCount; ++group) {
+      all_counts |= block_counts[group] =
           layouts_[group] & 0xFF & (2 * get_pulses(group) < dimension_) & (layouts_[group] > 0xFF);
-    unsigned pending_counts = combine_bits(block_counts[0] | block_counts[kGroupCount - 1]);
+    }
+    unsigned pending_counts = combine_bits(all_counts);
     if (pending_counts == 0) return;
 
     Rotations rotations;
@@ -129,7 +106,9 @@ class GroupDecoder {
 
   /// Scales the first vector_count vectors and writes them to their spectra.
   HWY_INLINE void store_vectors(const ParseJob* jobs, int vector_count) const {
-    const FloatLanes scales[] = {scales_[0], scales_[kGroupCount - 1]};
+    Row scales;
+    for (int group = 0; group < kGroupCount; ++group)
+      scales[group] = as_floats(norms_[group]) / compute_square_root(squared_norms_[group]);
 #pragma GCC unroll 1
     for (int group = 0; group < kGroupCount; ++group, vector_count -= kLanes) {
       float discarded[kMaxBandWidth];
@@ -166,11 +145,26 @@ class GroupDecoder {
     return get_max(VectorKey<IntLanes>{keys_[group]}.get_pulse_count(), 1);
   }
 
+  /// Codewords are ordered by the sign of their first element, then by the pulses left after it.
+  /// `counts` is the row for the number of elements from row_index on.
   template <typename Counts>
   HWY_INLINE void extract_row(const Counts& counts, int row_index) {
-#pragma GCC unroll 2
-    for (int group = 0; group < kGroupCount; ++group)
-      rows_[row_index][group] = expanders_[group].extract_element(counts);
+    UintLanes sign_bits[kGroupCount];
+    for (int group = 0; group < kGroupCount; ++group) {
+      UintLanes& index = suffix_indices_[group];
+      const UintLanes from_first_negative = index - counts.get_next_count(pulses_left_[group]);
+      index = get_min(index, from_first_negative);
+      sign_bits[group] = as_uints(index == from_first_negative) << 31;
+    }
+    IntLanes pulses_left[kGroupCount];
+    counts.find_pulses(suffix_indices_, pulses_left);
+    for (int group = 0; group < kGroupCount; ++group) {
+      suffix_indices_[group] -= counts.get_count(pulses_left[group]);
+      const FloatLanes magnitude = to_floats(pulses_left_[group] - pulses_left[group]);
+      squared_norms_[group] += magnitude * magnitude;
+      pulses_left_[group] = pulses_left[group];
+      rows_[row_index][group] = as_floats(as_ints(magnitude) | as_ints(sign_bits[group]));
+    }
   }
 
   HWY_INLINE void spread_blocks(int log_block_count, const Rotations& adjacent,
@@ -223,8 +217,10 @@ class GroupDecoder {
   /// The number of time blocks in the low byte, and above it f_r, which is 0 for no spreading.
   const IntLanes* layouts_;
   const IntLanes* norms_;
-  IndexExpander expanders_[kGroupCount];
-  Row scales_;
+  /// The codeword of the elements that are not extracted yet.
+  UintLanes suffix_indices_[kGroupCount];
+  IntLanes pulses_left_[kGroupCount];
+  Row squared_norms_{};
   /// Separate storage lets the compiler keep the other members in registers.
   Row* rows_;
 };

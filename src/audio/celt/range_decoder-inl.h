@@ -53,6 +53,7 @@ class RangeDecoders {
     const IntLanes word =
         load_words(get_max(sizes_ - 7 - (positions_.shifted_bits >> 3), -kPaddingBytes));
     input_ = as_uints(~word & 0x1FFFFFF);
+    input_end_ = positions_.shifted_bits + kMaxBufferedBits;
   }
 
   /// Requires load_input().
@@ -63,15 +64,15 @@ class RangeDecoders {
   }
 
   /// Reads a flag that is set with probability 2^-log_probability. Inactive lanes return unset.
+  /// Requires an earlier load_input(), and a log_probability of at most 7.
   HWY_INLINE LaneMask read_flag(IntLanes log_probability, LaneMask active) {
     const UintLanes set_width = positions_.range >> as_uints(log_probability) & as_uints(active);
     const LaneMask is_set = values_ < set_width;
     values_ = is_set ? values_ : values_ - set_width;
     positions_.range = is_set ? set_width : positions_.range - set_width;
-    if (positions_.needs_normalization()) {
-      load_input();
-      normalize_range();
-    }
+    // A flag shifts by at most 8 bits. Few do, so the input lasts for many.
+    if (is_any_set(positions_.shifted_bits == input_end_)) load_input();
+    normalize_range();
     return is_set;
   }
 
@@ -119,6 +120,8 @@ class RangeDecoders {
   UintLanes values_{};
   /// The inverted next bits, from bit 24 down.
   UintLanes input_{};
+  /// The shifted_bits at which input_ is exhausted.
+  IntLanes input_end_{};
   IntLanes raw_word_{};
   IntLanes sizes_{};
   IntLanes total_{};

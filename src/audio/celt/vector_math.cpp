@@ -8,9 +8,6 @@
 #define HWY_TARGET_INCLUDE "audio/celt/vector_math.cpp"
 #include <hwy/foreach_target.h>
 
-// These must follow foreach_target.h.
-#include <hwy/contrib/math/math-inl.h>
-
 #include "audio/celt/lanes-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -139,6 +136,16 @@ float find_output_peak(FoldedSamples samples) {
   return hn::GetLane(hn::MaxOfLanes(kFloats, peak));
 }
 
+/// `exponent` is within +-126. The relative error is under 3e-7.
+HWY_INLINE FloatLanes compute_power_of_2(FloatLanes exponent) {
+  const IntLanes whole = to_ints(exponent + 127.5F);
+  const FloatLanes fraction = (exponent - to_floats(whole - 127)) * std::numbers::ln2_v<float>;
+  FloatLanes series = FloatLanes{} + 1.0F / 720;
+  for (const float factorial : {120.0F, 24.0F, 6.0F, 2.0F, 1.0F, 1.0F})
+    series = series * fraction + 1 / factorial;
+  return series * as_floats(whole << 23);
+}
+
 PerBand<float> compute_band_norms(const PerBand<float>& energies) {
   PerBand<float> norms;
 #pragma GCC unroll 3
@@ -147,8 +154,7 @@ PerBand<float> compute_band_norms(const PerBand<float>& energies) {
     // The limits keep squares of coefficients finite and normal.
     const FloatLanes exponent = get_min(
         get_max(load_floats(&energies[band]) + load_floats(&kEnergyOffset[band]), -40.0F), 17.0F);
-    hn::StoreU(hn::Exp(kFloats, to_highway(exponent * std::numbers::ln2_v<float>)), kFloats,
-               &norms[band]);
+    store_floats(compute_power_of_2(exponent), &norms[band]);
   }
   return norms;
 }

@@ -68,7 +68,7 @@ class VectorQueues {
   /// Adds the lanes that have pulses. `fields` must stay valid until finish_batch().
   HWY_INLINE void add_vectors(const Fields& fields) {
     const VectorKey<IntLanes> keys{fields[0]};
-    dimension_masks_[round_count_] =
+    used_dimension_mask_ |= dimension_masks_[round_count_] =
         combine_bits(1 << keys.get_dimension_index() & (keys.get_pulse_count() > 0));
     rounds_[round_count_] = &fields;
     if (++round_count_ == kMaxRoundCount) finish_batch();
@@ -76,7 +76,8 @@ class VectorQueues {
 
   HWY_NOINLINE void finish_batch() {
     std::fill_n(&dimension_masks_[round_count_], kLanes, 0);
-    for (int index = 0; index < kDimensionCount; ++index) process_dimension(index);
+    for (; used_dimension_mask_ != 0; used_dimension_mask_ &= used_dimension_mask_ - 1)
+      process_dimension(std::countr_zero(used_dimension_mask_));
     round_count_ = 0;
   }
 
@@ -127,6 +128,7 @@ class VectorQueues {
   const Tables& tables_;
   Processor processor_;
   int round_count_ = 0;
+  unsigned used_dimension_mask_ = 0;
 };
 
 }  // namespace cuckoo::celt::HWY_NAMESPACE

@@ -15,6 +15,8 @@ namespace cuckoo::engine {
 namespace {
 
 constexpr size_t kMaxBatchMembers = celt::FrameEncoder::kMaxBatchSize;
+/// A room's members are all accessed before the first is opened.
+constexpr size_t kPrefetchDistance = kMaxSeats;
 
 /// A single voice fitted its sender's full scale. It is limited only beyond that and its coding
 /// noise, so that its level is the same whether it is forwarded or encoded.
@@ -88,7 +90,7 @@ class MdctEngine final : public MixEngine {
     while (!rooms.empty()) {
       std::array<BatchRoom, kMaxRoomsPerCall> batch;
       size_t room_count = 0;
-      BatchRoom unused = members_;
+      BatchRoom unused = std::span(members_).first(kMaxBatchMembers);
       while (room_count < std::min(rooms.size(), batch.size()) &&
              rooms[room_count].members.size() <= unused.size()) {
         const size_t size = rooms[room_count].members.size();
@@ -113,13 +115,11 @@ class MdctEngine final : public MixEngine {
       room[i] = {.job = &job.members[i],
                  .channel = channels_.get_slot<MdctChannel>(job.members[i].channel),
                  .spectra = &spectra_[&room[i] - members_.data()]};
-      prefetch_object(*room[i].channel, sizeof(MdctChannel) - sizeof(celt::Waveform));
-      const ByteSpan input = job.members[i].input;
-      if (!input.empty()) prefetch_object(input[0], std::min(input.size(), kMaxPayloadBytes));
     }
   }
 
   void mix_batch(std::span<RoomJob> jobs, std::span<const BatchRoom> rooms) {
+    for (size_t i = 0; i < kPrefetchDistance; ++i) prefetch_input(&members_[i]);
     for (size_t i = 0; i < rooms.size(); ++i) accept_inputs(jobs[i], rooms[i]);
     for (const BatchRoom room : rooms) plan_outputs(room);
     decoder_.finish_batch();
@@ -134,12 +134,20 @@ class MdctEngine final : public MixEngine {
     }
   }
 
-  static void accept_inputs(RoomJob& job, BatchRoom room) {
+  void prefetch_input(const BatchMember* member) const {
+    if (member >= batch_end_) return;
+    prefetch_object(*member->channel, sizeof(MdctChannel) - sizeof(celt::Waveform));
+    const ByteSpan input = member->job->input;
+    if (!input.empty()) prefetch_object(input[0], std::min(input.size(), kMaxPayloadBytes));
+  }
+
+  void accept_inputs(RoomJob& job, BatchRoom room) const {
     job.mixed_mask = job.concealed_mask = 0;
     size_t fallback_count = 0;
     for (const BatchMember& member : room)
       fallback_count += member.channel->input.has_fallback_decoder();
     for (size_t i = 0; i < room.size(); ++i) {
+      prefetch_input(&room[i] + kPrefetchDistance);
       VoiceInput& input = room[i].channel->input;
       fallback_count -= input.has_fallback_decoder();
       if (input.accept_input(*room[i].job, fallback_count)) {
@@ -266,7 +274,7 @@ class MdctEngine final : public MixEngine {
   /// A member can need its previous frame as well as its current one.
   celt::FrameDecoder decoder_{2 * kMaxBatchMembers};
   celt::FrameEncoder encoder_;
-  std::array<BatchMember, kMaxBatchMembers> members_;
+  std::array<BatchMember, kMaxBatchMembers + kPrefetchDistance> members_;
   const BatchMember* batch_end_ = nullptr;
   /// Whether room_samples_ is the transform of room_sum_.
   bool has_room_samples_ = false;
