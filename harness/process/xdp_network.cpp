@@ -1,21 +1,32 @@
 #include "harness/process/xdp_network.h"
 
+#include <bpf/libbpf.h>
 #include <fmt/format.h>
+#include <net/if.h>
 
 #include <algorithm>
 #include <fstream>
 
 #include "base/random.h"
 #include "platform/server/scheduling.h"
+#include "platform/xdp/bpf_object.h"
+
+CUCKOO_DEFINE_BPF_OBJECT(get_steering_object)
 
 namespace cuckoo::process {
 namespace {
 
 /// Above the mix threads and the clients, which would otherwise starve a NAPI thread.
 constexpr int kNapiPriority = 2;
-/// While packets flow, an end is polled at this interval, as by a card's interrupt moderation.
-constexpr Duration kMixerPollInterval = 500us;
-constexpr Duration kHubPollInterval = 250us;
+
+/// Interrupt moderation: an end is polled at `interval` until `idle_poll_count` polls find nothing.
+struct Moderation {
+  Duration interval;
+  int idle_poll_count;
+};
+/// Longer than the wake-up interval of a busy mix thread, which then does all polling itself.
+constexpr Moderation kMixerModeration{2ms, 2};
+constexpr Moderation kHubModeration{250us, 8};
 
 constexpr std::string_view kHubScript = R"(
 ip link set lo up
@@ -52,16 +63,18 @@ constexpr std::string_view kEndScript = R"(
 ip address add {ip}/30 dev {name}
 ethtool -K {name} tx off gro on
 ip link set {name} txqueuelen 8192 up
-tc qdisc replace dev {name} root {qdisc}
+tc qdisc replace dev {name} root pfifo_fast
 cd /sys/class/net/{name}
 echo {interval_ns} >gro_flush_timeout
-echo 100 >napi_defer_hard_irqs
+echo {idle_poll_count} >napi_defer_hard_irqs
 echo 1 >threaded
 )";
 
-std::string format_end_script(const std::string& name, const std::string& ip, Duration interval) {
+std::string format_end_script(const std::string& name, const std::string& ip,
+                              const Moderation& moderation) {
   return fmt::format(kEndScript, fmt::arg("name", name), fmt::arg("ip", ip),
-                     fmt::arg("qdisc", "pfifo_fast"), fmt::arg("interval_ns", interval.count()));
+                     fmt::arg("interval_ns", moderation.interval.count()),
+                     fmt::arg("idle_poll_count", moderation.idle_poll_count));
 }
 
 /// Gives the NAPI threads of `interface_name` their priority, and returns them in queue order.
@@ -86,6 +99,24 @@ Result<std::vector<pid_t>> prioritize_napi_threads(const std::string& interface_
   if (!thread_ids.empty()) return thread_ids;
   return Error{ErrorCode::kUnavailable,
                "/proc shows no NAPI thread of " + interface_name + "; is this a PID namespace?"};
+}
+
+/// Attaches steer_queue.bpf.c to an interface of the calling thread's namespace, for its lifetime.
+Status attach_steering_program(const std::string& interface_name, uint32_t first_port) {
+  const Result<platform::BpfObject> object = platform::open_bpf_object(get_steering_object());
+  if (!object) return object.error();
+  bpf_tc_hook hook{.sz = sizeof(hook),
+                   .ifindex = static_cast<int>(if_nametoindex(interface_name.c_str())),
+                   .attach_point = BPF_TC_EGRESS};
+  if (bpf_map__set_initial_value(bpf_object__find_map_by_name(object->get(), ".rodata"),
+                                 &first_port, sizeof(first_port)) == 0 &&
+      bpf_object__load(object->get()) == 0 && bpf_tc_hook_create(&hook) == 0) {
+    bpf_tc_opts options{
+        .sz = sizeof(options),
+        .prog_fd = bpf_program__fd(bpf_object__next_program(object->get(), nullptr))};
+    if (bpf_tc_attach(&hook, &options) == 0) return {};
+  }
+  return platform::make_errno_error("attach the queue steering program to " + interface_name);
 }
 
 void replace_ip(std::string& address, const std::string& ip) {
@@ -134,11 +165,15 @@ Status XdpNetwork::add_mixer(local_cluster::LocalCluster::Node& mixer,
       fmt::format(kPairScript, fmt::arg("index", index), fmt::arg("control_ip", control_ip),
                   fmt::arg("namespace", network_namespace.get_path()), fmt::arg("hub_end", hub_end),
                   fmt::arg("mixer_end", mixer_end), fmt::arg("queue_count", config.threads)) +
-      format_end_script(hub_end, hub_ip, kHubPollInterval));
+      format_end_script(hub_end, hub_ip, kHubModeration));
   if (!status) return status;
   status = network_namespace.run_script(
-      format_end_script(mixer_end, media_ip, kMixerPollInterval) +
+      format_end_script(mixer_end, media_ip, kMixerModeration) +
       fmt::format(kMixerScript, fmt::arg("control_ip", control_ip), fmt::arg("hub_ip", hub_ip)));
+  if (status) {
+    status =
+        attach_steering_program(hub_end, parse_socket_address(config.media_listen.front())->port);
+  }
   if (!status) return status;
 
   const Result<std::vector<pid_t>> hub_threads = prioritize_napi_threads(hub_end);

@@ -1,1 +1,1 @@
-cuckoo_add_module(platform_server DEPENDS cuckoo_cluster cuckoo_platform cuckoo_xdp)
+cuckoo_add_module(platform_server DEPENDS cuckoo_cluster cuckoo_platform cuckoo_xdp PkgConfig::libxdp)

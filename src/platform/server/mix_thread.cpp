@@ -26,9 +26,9 @@ Result<SocketAddress> MixThread::listen(const SocketAddress& address) {
 }
 
 Status MixThread::enable_xdp(XdpProgram& program, uint32_t queue_index) {
-  std::vector<XdpSocket::UdpSocket> udp_sockets;
+  std::vector<MediaSocket*> udp_sockets;
   for (const std::unique_ptr<MediaSocket>& socket : sockets_) {
-    if (socket) udp_sockets.push_back({socket->get_descriptor(), socket->get_address()});
+    if (socket) udp_sockets.push_back(socket.get());
   }
   Result<std::unique_ptr<XdpSocket>> socket = XdpSocket::open(program, queue_index, udp_sockets);
   if (!socket) return socket.error();
@@ -58,7 +58,7 @@ Time MixThread::receive_datagrams(mixer::MixLoop& mix_loop) {
     for (const std::unique_ptr<MediaSocket>& socket : sockets_) {
       if (socket) has_more |= socket->receive_batch(mix_loop);
     }
-    if (xdp_socket_) has_more |= xdp_socket_->receive_batch(mix_loop);
+    if (xdp_socket_) has_more |= xdp_socket_->receive_batch(mix_loop, now);
     const Time batch_start = std::exchange(now, platform::read_monotonic_clock());
     has_more |= now - batch_start > kMaxReceiveAge;
   }
@@ -68,15 +68,15 @@ Time MixThread::receive_datagrams(mixer::MixLoop& mix_loop) {
 Time MixThread::run_iteration(mixer::MixLoop& mix_loop) {
   const Time now = receive_datagrams(mix_loop);
   const Time next_poll_time = std::min(mix_loop.poll(now), now + kMaxSleep);
+  if (xdp_socket_) xdp_socket_->flush(now);
   for (const std::unique_ptr<MediaSocket>& socket : sockets_) {
     if (socket) socket->flush();
   }
-  if (xdp_socket_) xdp_socket_->flush(now);
   return next_poll_time;
 }
 
 void MixThread::send_datagram(const SocketAddress& destination, ByteSpan datagram) {
-  if (xdp_socket_ && xdp_socket_->queue_datagram(destination, datagram)) return;
+  if (xdp_socket_) return xdp_socket_->queue_datagram(destination, datagram);
   if (const auto& socket = sockets_[get_family_index(destination)]) {
     socket->queue_datagram(destination, datagram);
   }

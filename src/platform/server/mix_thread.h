@@ -5,7 +5,7 @@
 #include "base/metrics.h"
 #include "mixer/realtime/mix_loop.h"
 #include "platform/server/media_socket.h"
-#include "platform/xdp/xdp_socket.h"
+#include "platform/server/xdp_socket.h"
 
 namespace cuckoo::platform {
 

@@ -4,11 +4,10 @@
 #include <bit>
 #include <cstring>
 
+#include "base/prefetch.h"
+
 namespace cuckoo::platform {
 namespace {
-
-constexpr int kIndexBits = 13;
-constexpr size_t kCandidateCount = 8;
 
 bool is_same_address(const SocketAddress& left, const SocketAddress& right) {
   return left.port == right.port &&
@@ -16,8 +15,6 @@ bool is_same_address(const SocketAddress& left, const SocketAddress& right) {
 }
 
 }  // namespace
-
-NextHopCache::NextHopCache() : entries_((1 << kIndexBits) + kCandidateCount) {}
 
 std::span<NextHopCache::Entry> NextHopCache::get_candidates(const SocketAddress& destination) {
   constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
@@ -27,6 +24,10 @@ std::span<NextHopCache::Entry> NextHopCache::get_candidates(const SocketAddress&
     hash ^= hash >> 32;
   }
   return std::span(entries_).subspan(hash * kMultiplier >> (64 - kIndexBits), kCandidateCount);
+}
+
+void NextHopCache::prefetch_entry(const SocketAddress& destination) {
+  prefetch_object(get_candidates(destination).front());
 }
 
 const NextHop* NextHopCache::find_next_hop(const SocketAddress& destination, Time now) {

@@ -1,13 +1,11 @@
 #pragma once
 
-#include <vector>
-
 #include "base/time.h"
 #include "platform/xdp/udp_frame.h"
 
 namespace cuckoo::platform {
 
-/// The next hops that the kernel chose for recent destinations. Allocates only when constructed.
+/// The next hops that the kernel chose for recent destinations.
 ///
 /// A datagram for which find_next_hop() returns null must be sent through the kernel, and the
 /// kernel's choice recorded. Those datagrams also keep the kernel's neighbour entries verified.
@@ -18,8 +16,7 @@ class NextHopCache {
   /// before its entries expire.
   static constexpr Duration kProbeInterval = 20ms;
 
-  NextHopCache();
-
+  void prefetch_entry(const SocketAddress& destination);
   const NextHop* find_next_hop(const SocketAddress& destination, Time now);
   /// `next_hop` is empty if the datagram left through another interface. If it differs from the
   /// cached one, every entry with the cached one expires.
@@ -27,7 +24,10 @@ class NextHopCache {
                        Time now);
 
  private:
-  struct Entry {
+  static constexpr int kIndexBits = 13;
+  static constexpr size_t kCandidateCount = 8;
+
+  struct alignas(64) Entry {
     Time expiry_time;
     SocketAddress destination;
     NextHop next_hop;
@@ -36,7 +36,7 @@ class NextHopCache {
   /// Returns the entries in which `destination` can be.
   std::span<Entry> get_candidates(const SocketAddress& destination);
 
-  std::vector<Entry> entries_;
+  std::array<Entry, (1 << kIndexBits) + kCandidateCount> entries_;
   Time next_probe_time_;
 };
 

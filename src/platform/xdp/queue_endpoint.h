@@ -11,4 +11,7 @@ struct QueueEndpoint {
   __u32 ip[4];  // NOLINT(modernize-avoid-c-arrays): C includes this file.
   /// 0 if the thread does not listen in this family.
   __u32 port;
+  /// How many more datagrams go to the thread's UDP socket, which learns from them which queue to
+  /// busy-poll. An AF_XDP socket does not learn that from every driver.
+  __u32 kernel_datagram_count;
 };

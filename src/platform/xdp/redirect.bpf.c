@@ -27,26 +27,29 @@ struct {
   __type(value, __u32);
 } sockets SEC(".maps");
 
-static __always_inline int matches_ipv4(const struct iphdr* ip, const void* end, __u32 key) {
+// Both return the endpoint at `key` if the packet is addressed to it, or else null.
+static __always_inline struct QueueEndpoint* match_ipv4(const struct iphdr* ip, const void* end,
+                                                        __u32 key) {
   const __u16 kFragmentMask = 0x3fff;
   const struct udphdr* udp = (const void*)(ip + 1);
   if ((const void*)(udp + 1) > end || ip->protocol != IPPROTO_UDP || ip->ihl != sizeof(*ip) / 4 ||
       (ip->frag_off & bpf_htons(kFragmentMask)) != 0) {
     return 0;
   }
-  const struct QueueEndpoint* endpoint = bpf_map_lookup_elem(&endpoints, &key);
-  return endpoint && endpoint->port != 0 && endpoint->port == udp->dest &&
-         endpoint->ip[3] == ip->daddr;
+  struct QueueEndpoint* endpoint = bpf_map_lookup_elem(&endpoints, &key);
+  return endpoint && endpoint->port == udp->dest && endpoint->ip[3] == ip->daddr ? endpoint : 0;
 }
 
-static __always_inline int matches_ipv6(const struct ipv6hdr* ip, const void* end, __u32 key) {
+static __always_inline struct QueueEndpoint* match_ipv6(const struct ipv6hdr* ip, const void* end,
+                                                        __u32 key) {
   const struct udphdr* udp = (const void*)(ip + 1);
   if ((const void*)(udp + 1) > end || ip->nexthdr != IPPROTO_UDP) return 0;
-  const struct QueueEndpoint* endpoint = bpf_map_lookup_elem(&endpoints, &key);
+  struct QueueEndpoint* endpoint = bpf_map_lookup_elem(&endpoints, &key);
   const __u32* words = ip->daddr.in6_u.u6_addr32;
-  return endpoint && endpoint->port != 0 && endpoint->port == udp->dest &&
-         endpoint->ip[0] == words[0] && endpoint->ip[1] == words[1] &&
-         endpoint->ip[2] == words[2] && endpoint->ip[3] == words[3];
+  const int is_match = endpoint && endpoint->port == udp->dest && endpoint->ip[0] == words[0] &&
+                       endpoint->ip[1] == words[1] && endpoint->ip[2] == words[2] &&
+                       endpoint->ip[3] == words[3];
+  return is_match ? endpoint : 0;
 }
 
 SEC("xdp")
@@ -56,13 +59,16 @@ int redirect_media(struct xdp_md* context) {
   const void* ip = ethernet + 1;
   const __u32 queue_index = context->rx_queue_index;
   if (ip > end) return XDP_PASS;
-  const int is_media = ethernet->h_proto == bpf_htons(ETH_P_IP)
-                           ? matches_ipv4(ip, end, 2 * queue_index)
-                           : ethernet->h_proto == bpf_htons(ETH_P_IPV6) &&
-                                 matches_ipv6(ip, end, 2 * queue_index + 1);
-  if (!is_media || bpf_redirect_map(&sockets, queue_index, XDP_PASS) != XDP_REDIRECT) {
+  struct QueueEndpoint* endpoint = 0;
+  if (ethernet->h_proto == bpf_htons(ETH_P_IP)) endpoint = match_ipv4(ip, end, 2 * queue_index);
+  if (ethernet->h_proto == bpf_htons(ETH_P_IPV6))
+    endpoint = match_ipv6(ip, end, 2 * queue_index + 1);
+  if (!endpoint || endpoint->port == 0) return XDP_PASS;
+  if (endpoint->kernel_datagram_count > 0) {
+    --endpoint->kernel_datagram_count;
     return XDP_PASS;
   }
+  if (bpf_redirect_map(&sockets, queue_index, XDP_PASS) != XDP_REDIRECT) return XDP_PASS;
   // The arrival time replaces the MAC addresses, because not every driver has room for metadata.
   const __u64 arrival_time_ns = bpf_ktime_get_ns();
   __builtin_memcpy(ethernet, &arrival_time_ns, sizeof(arrival_time_ns));

@@ -5,9 +5,6 @@
 #include <netinet/ip6.h>
 #include <netinet/udp.h>
 
-#include <algorithm>
-
-#include "base/check.h"
 #include "platform/native_address.h"
 
 namespace cuckoo::platform {
@@ -24,15 +21,19 @@ Value load_unaligned(const uint8_t* bytes) {
   return value;
 }
 
+template <typename... Fields>
+void store_fields(uint8_t* output, const Fields&... fields) {
+  ((std::memcpy(output, &fields, sizeof(fields)), output += sizeof(fields)), ...);
+}
+
 /// The Internet checksum's sum (RFC 1071), in network byte order and before folding.
-uint64_t sum_words(ByteSpan bytes) {
-  uint64_t sum = 0;
-  uint64_t carry_count = 0;
+inline uint64_t sum_words(ByteSpan bytes) {
+  __uint128_t wide_sum = 0;
   size_t offset = 0;
-  for (; offset + sizeof(sum) <= bytes.size(); offset += sizeof(sum)) {
-    carry_count += __builtin_add_overflow(sum, load_unaligned<uint64_t>(&bytes[offset]), &sum);
-  }
-  sum = (sum >> 32) + (sum & UINT32_MAX) + carry_count;
+  for (; offset + 8 <= bytes.size(); offset += 8)
+    wide_sum += load_unaligned<uint64_t>(&bytes[offset]);
+  const auto low_sum = static_cast<uint64_t>(wide_sum);
+  uint64_t sum = (low_sum >> 32) + (low_sum & UINT32_MAX) + static_cast<uint64_t>(wide_sum >> 64);
   for (; offset + 2 <= bytes.size(); offset += 2) sum += load_unaligned<uint16_t>(&bytes[offset]);
   return offset < bytes.size() ? sum + htons(bytes[offset] << 8) : sum;
 }
@@ -90,32 +91,21 @@ ByteSpan parse_ipv6_packet(ByteSpan packet, UdpFrame& frame) {
   return packet.subspan(sizeof(ip6_hdr), payload_size);
 }
 
-/// Both return the header's size.
-size_t write_ipv4_header(const UdpFrame& frame, size_t payload_size, uint8_t* output) {
-  iphdr header{};
-  header.version = IPVERSION;
-  header.ihl = sizeof(header) / 4;
-  header.tot_len = htons(sizeof(header) + payload_size);
-  header.frag_off = htons(IP_DF);
-  header.ttl = frame.next_hop.hop_limit;
-  header.protocol = IPPROTO_UDP;
-  header.saddr = load_unaligned<uint32_t>(&frame.source.ip[kMappedIpv4Offset]);
-  header.daddr = load_unaligned<uint32_t>(&frame.destination.ip[kMappedIpv4Offset]);
-  header.check = ~fold_sum(sum_words({reinterpret_cast<const uint8_t*>(&header), sizeof(header)}));
-  std::memcpy(output, &header, sizeof(header));
-  return sizeof(header);
+void write_ipv4_header(const UdpFrame& frame, size_t payload_size, uint8_t* output) {
+  const uint16_t version_word = htons((IPVERSION << 4 | sizeof(iphdr) / 4) << 8);
+  const uint16_t length = htons(sizeof(iphdr) + payload_size);
+  const uint16_t protocol_word = htons(frame.next_hop.hop_limit << 8 | IPPROTO_UDP);
+  const auto source = load_unaligned<uint32_t>(&frame.source.ip[kMappedIpv4Offset]);
+  const auto destination = load_unaligned<uint32_t>(&frame.destination.ip[kMappedIpv4Offset]);
+  const uint16_t checksum = ~fold_sum(uint64_t{source} + destination + version_word + length +
+                                      htons(IP_DF) + protocol_word);
+  store_fields(output, version_word, length, uint16_t{0}, htons(IP_DF), protocol_word, checksum,
+               source, destination);
 }
 
-size_t write_ipv6_header(const UdpFrame& frame, size_t payload_size, uint8_t* output) {
-  ip6_hdr header{};
-  header.ip6_flow = htonl(6U << 28);
-  header.ip6_plen = htons(payload_size);
-  header.ip6_nxt = IPPROTO_UDP;
-  header.ip6_hlim = frame.next_hop.hop_limit;
-  header.ip6_src = load_unaligned<in6_addr>(frame.source.ip.data());
-  header.ip6_dst = load_unaligned<in6_addr>(frame.destination.ip.data());
-  std::memcpy(output, &header, sizeof(header));
-  return sizeof(header);
+void write_ipv6_header(const UdpFrame& frame, size_t payload_size, uint8_t* output) {
+  store_fields(output, htonl(6U << 28), htons(payload_size), uint8_t{IPPROTO_UDP},
+               frame.next_hop.hop_limit, frame.source.ip, frame.destination.ip);
 }
 
 }  // namespace
@@ -148,27 +138,24 @@ std::optional<UdpFrame> parse_udp_frame(ByteSpan bytes) {
   return frame;
 }
 
-size_t write_udp_frame(const UdpFrame& frame, MutableByteSpan output) {
-  CUCKOO_CHECK(output.size() >= kMaxFrameHeaderBytes + frame.payload.size());
+ByteSpan write_frame_headers(const UdpFrame& frame, uint8_t* buffer) {
   const bool is_ipv4 = frame.destination.is_ipv4();
-  const uint16_t ether_type = htons(is_ipv4 ? ETHERTYPE_IP : ETHERTYPE_IPV6);
-  std::memcpy(output.data(), frame.next_hop.mac_addresses.data(), kEtherTypeOffset);
-  std::memcpy(&output[kEtherTypeOffset], &ether_type, sizeof(ether_type));
+  uint8_t* const udp_header = buffer + kMaxFrameHeaderBytes - sizeof(udphdr);
+  uint8_t* const ip_header = udp_header - (is_ipv4 ? sizeof(iphdr) : sizeof(ip6_hdr));
+  uint8_t* const ethernet_header = ip_header - sizeof(ether_header);
   const size_t size = sizeof(udphdr) + frame.payload.size();
-  size_t offset = sizeof(ether_header);
-  offset += is_ipv4 ? write_ipv4_header(frame, size, &output[offset])
-                    : write_ipv6_header(frame, size, &output[offset]);
-  udphdr header{};
-  header.source = htons(frame.source.port);
-  header.dest = htons(frame.destination.port);
-  header.len = htons(size);
-  header.check = ~fold_sum(sum_pseudo_header(frame, header.len) + header.source + header.dest +
-                           header.len + sum_words(frame.payload));
+  const uint16_t source_port = htons(frame.source.port);
+  const uint16_t destination_port = htons(frame.destination.port);
+  const uint16_t length = htons(size);
+  const uint16_t checksum = ~fold_sum(sum_pseudo_header(frame, length) + source_port +
+                                      destination_port + length + sum_words(frame.payload));
+  store_fields(ethernet_header, frame.next_hop.mac_addresses,
+               htons(is_ipv4 ? ETHERTYPE_IP : ETHERTYPE_IPV6));
+  (is_ipv4 ? write_ipv4_header : write_ipv6_header)(frame, size, ip_header);
   // 0 would mean that there is no checksum.
-  if (header.check == 0) header.check = UINT16_MAX;
-  std::memcpy(&output[offset], &header, sizeof(header));
-  std::ranges::copy(frame.payload, output.data() + offset + sizeof(header));
-  return offset + size;
+  store_fields(udp_header, source_port, destination_port, length,
+               checksum == 0 ? kValidSum : checksum);
+  return {ethernet_header, udp_header + size};
 }
 
 }  // namespace cuckoo::platform

@@ -32,8 +32,8 @@ struct UdpFrame {
 /// cannot be a remote host's. The payload points into `bytes`.
 std::optional<UdpFrame> parse_udp_frame(ByteSpan bytes);
 
-/// Returns the frame's size. Both addresses must have one family, and `output` must have room for
-/// kMaxFrameHeaderBytes and the payload.
-size_t write_udp_frame(const UdpFrame& frame, MutableByteSpan output);
+/// Writes the headers in front of the payload, which is in `buffer` from kMaxFrameHeaderBytes on,
+/// and returns the frame. Both addresses must have one family.
+ByteSpan write_frame_headers(const UdpFrame& frame, uint8_t* buffer);
 
 }  // namespace cuckoo::platform

@@ -45,7 +45,8 @@ Status XdpProgram::add_socket(uint32_t queue_index, std::span<const SocketAddres
   };
   bool is_updated = update_map("sockets", queue_index, descriptor);
   for (const SocketAddress& address : addresses) {
-    QueueEndpoint endpoint{.port = htons(address.port)};
+    QueueEndpoint endpoint{.port = htons(address.port),
+                           .kernel_datagram_count = kKernelDatagramCount};
     std::memcpy(&endpoint.ip, address.ip.data(), sizeof(endpoint.ip));
     is_updated = is_updated &&
                  update_map("endpoints", 2 * queue_index + (address.is_ipv4() ? 0 : 1), endpoint);

@@ -9,6 +9,9 @@ namespace cuckoo::platform {
 /// redirect.bpf.c, attached to an interface until this object is destroyed or the process ends.
 class XdpProgram {
  public:
+  /// This many of an address's first datagrams are not redirected.
+  static constexpr uint32_t kKernelDatagramCount = 8;
+
   /// `queue_count` queues, from queue 0, can then be given a socket.
   static Result<std::unique_ptr<XdpProgram>> attach(const std::string& interface_name,
                                                     uint32_t queue_count);

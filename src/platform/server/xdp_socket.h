@@ -1,8 +1,9 @@
 #pragma once
 
 #include <atomic>
+#include <vector>
 
-#include "mixer/realtime/mix_loop.h"
+#include "platform/server/media_socket.h"
 #include "platform/xdp/next_hop_observer.h"
 #include "platform/xdp/xdp_program.h"
 
@@ -17,23 +18,19 @@ namespace cuckoo::platform {
 /// frozen mixer would stop the host's other traffic on that queue.
 class XdpSocket {
  public:
-  struct UdpSocket {
-    int descriptor;
-    /// Not a wildcard.
-    SocketAddress address;
-  };
-
-  /// `udp_sockets` has at most one socket per family. They must outlive the result.
+  /// `udp_sockets` has at most one socket per family, none on a wildcard address. They must outlive
+  /// the result.
   static Result<std::unique_ptr<XdpSocket>> open(XdpProgram& program, uint32_t queue_index,
-                                                 std::span<const UdpSocket> udp_sockets);
+                                                 std::span<MediaSocket* const> udp_sockets);
   XdpSocket();
   ~XdpSocket();
 
-  /// Passes one batch of datagrams to `mix_loop`. Returns whether more may be waiting.
-  bool receive_batch(mixer::MixLoop& mix_loop);
-  /// Returns false if the caller must send `datagram` through its UDP socket.
-  bool queue_datagram(const SocketAddress& destination, ByteSpan datagram);
-  /// Call after flushing the UDP sockets.
+  /// Passes one batch of datagrams to `mix_loop`. Returns whether more may be waiting. Call after
+  /// reading the UDP sockets, which began at `poll_time` and polls the queue.
+  bool receive_batch(mixer::MixLoop& mix_loop, Time poll_time);
+  /// Copies `datagram` into the batch, and sends the batch if it is then full.
+  void queue_datagram(const SocketAddress& destination, ByteSpan datagram);
+  /// Also flushes the UDP sockets.
   void flush(Time now);
 
   // These are callable from any thread.
@@ -45,22 +42,44 @@ class XdpSocket {
  private:
   struct Rings;
   struct Family {
+    void send_through_kernel(const SocketAddress& destination, ByteSpan datagram) {
+      udp_socket->queue_datagram(destination, datagram);
+      ++missed_count;
+    }
+
+    MediaSocket* udp_socket;
     SocketAddress address;
     NextHopObserver observer;
     /// Datagrams left to the UDP socket since the last flush.
     size_t missed_count = 0;
   };
 
+  struct QueuedDatagram {
+    SocketAddress destination;
+    uint16_t size = 0;
+    uint64_t buffer_offset = 0;
+  };
+
+  /// The kernel sends at most this many frames per system call.
+  static constexpr size_t kSendBatchSize = 32;
+
   Status bind_queue(const std::string& interface_name, uint32_t queue_index);
+  std::optional<Family>& get_family(const SocketAddress& address) {
+    return families_[address.is_ipv4() ? 0 : 1];
+  }
+  void submit_batch();
   void transmit_frames();
 
   std::unique_ptr<Rings> rings_;
   /// IPv4, then IPv6.
   std::array<std::optional<Family>, 2> families_;
-  NextHopCache next_hops_;
+  /// In the memory of `rings_`.
+  NextHopCache* next_hops_ = nullptr;
   /// A stack, so that the same few buffers stay in the CPU's cache.
   std::vector<uint64_t> free_send_offsets_;
-  uint32_t queued_count_ = 0;
+  std::array<QueuedDatagram, kSendBatchSize> batch_;
+  size_t batch_size_ = 0;
+  Time poll_time_;
   Time flush_time_;
   std::atomic<uint64_t> send_drop_count_ = 0;
   std::atomic<uint64_t> received_count_ = 0;

@@ -1,10 +1,11 @@
-#include "platform/xdp/xdp_socket.h"
+#include "platform/server/xdp_socket.h"
 
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <xdp/xsk.h>
 
+#include <algorithm>
 #include <cstring>
 #include <thread>
 
@@ -19,13 +20,29 @@ namespace {
 constexpr uint32_t kBufferBytes = 2048;
 /// 80 ms of 1,000 singers.
 constexpr uint32_t kReceiveBufferCount = 4096;
-constexpr uint32_t kSendBufferCount = 2048;
+constexpr uint32_t kSendBufferCount = 1024;
 constexpr size_t kAreaBytes = size_t{kReceiveBufferCount + kSendBufferCount} * kBufferBytes;
+/// The next-hop cache shares the buffers' huge pages, because a lookup would otherwise miss the
+/// TLB.
+constexpr size_t kMappingBytes = 12 << 20;
+static_assert(kAreaBytes + sizeof(NextHopCache) <= kMappingBytes);
 constexpr uint32_t kReceiveBatchSize = 64;
-/// The kernel sends at most this many frames per system call.
-constexpr uint32_t kSendBatchSize = 32;
+/// Bounds how much too early a datagram can be dated.
+constexpr Duration kMaxMeanWait = 1ms;
 /// The kernel releases the queue of a process that has just ended in the background.
 constexpr Duration kQueueReleaseTimeout = 5s;
+
+/// Makes each read of the empty UDP socket `descriptor` poll its receive queue once. If the
+/// interface defers its interrupts, the mix thread is then the only one to run the driver.
+Status enable_busy_polling(int descriptor) {
+  for (const auto& [name, value] : {std::pair(SO_BUSY_POLL, 1),
+                                    {SO_PREFER_BUSY_POLL, 1},
+                                    {SO_BUSY_POLL_BUDGET, kReceiveBatchSize}}) {
+    if (setsockopt(descriptor, SOL_SOCKET, name, &value, sizeof(value)) != 0)
+      return make_errno_error("enable busy polling");
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -33,11 +50,11 @@ struct XdpSocket::Rings {
   ~Rings() {
     xsk_socket__delete(socket);
     xsk_umem__delete(memory);
-    munmap(area, kAreaBytes);
+    munmap(area, kMappingBytes);
   }
 
   uint8_t* area = static_cast<uint8_t*>(
-      mmap(nullptr, kAreaBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+      mmap(nullptr, kMappingBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
   xsk_umem* memory = nullptr;
   xsk_socket* socket = nullptr;
   int descriptor = -1;
@@ -51,7 +68,7 @@ XdpSocket::XdpSocket() = default;
 XdpSocket::~XdpSocket() = default;
 
 Result<std::unique_ptr<XdpSocket>> XdpSocket::open(XdpProgram& program, uint32_t queue_index,
-                                                   std::span<const UdpSocket> udp_sockets) {
+                                                   std::span<MediaSocket* const> udp_sockets) {
   auto socket = std::make_unique<XdpSocket>();
   Status status = socket->bind_queue(program.get_interface_name(), queue_index);
   constexpr Duration kRetryInterval = 20ms;
@@ -62,12 +79,15 @@ Result<std::unique_ptr<XdpSocket>> XdpSocket::open(XdpProgram& program, uint32_t
   }
   if (!status) return status.error();
   std::vector<SocketAddress> addresses;
-  for (const auto& [descriptor, address] : udp_sockets) {
-    socket->families_[address.is_ipv4() ? 0 : 1] =
-        Family{address, NextHopObserver(descriptor, address, program.get_interface_index())};
+  for (MediaSocket* udp_socket : udp_sockets) {
+    const SocketAddress address = udp_socket->get_address();
+    socket->get_family(address) = Family{
+        udp_socket, address,
+        NextHopObserver(udp_socket->get_descriptor(), address, program.get_interface_index())};
+    if (status) status = enable_busy_polling(udp_socket->get_descriptor());
     addresses.push_back(address);
   }
-  status = program.add_socket(queue_index, addresses, socket->rings_->descriptor);
+  if (status) status = program.add_socket(queue_index, addresses, socket->rings_->descriptor);
   if (!status) return status.error();
   return socket;
 }
@@ -76,7 +96,8 @@ Status XdpSocket::bind_queue(const std::string& interface_name, uint32_t queue_i
   rings_ = std::make_unique<Rings>();
   Rings& rings = *rings_;
   if (rings.area == MAP_FAILED) return make_errno_error("allocate AF_XDP buffers");
-  madvise(rings.area, kAreaBytes, MADV_HUGEPAGE);
+  madvise(rings.area, kMappingBytes, MADV_HUGEPAGE);
+  next_hops_ = new (rings.area + kAreaBytes) NextHopCache;
   const xsk_umem_config memory_config{.fill_size = 2 * kReceiveBufferCount,
                                       .comp_size = kSendBufferCount,
                                       .frame_size = kBufferBytes};
@@ -112,7 +133,11 @@ Status XdpSocket::bind_queue(const std::string& interface_name, uint32_t queue_i
   return {};
 }
 
-bool XdpSocket::receive_batch(mixer::MixLoop& mix_loop) {
+bool XdpSocket::receive_batch(mixer::MixLoop& mix_loop, Time poll_time) {
+  // A frame that busy polling found is stamped only then, but arrived at any time since the
+  // previous poll. Its stamp would add half the wake-up interval to its room's deadline.
+  const Duration mean_wait =
+      std::min((poll_time - std::exchange(poll_time_, poll_time)) / 2, kMaxMeanWait);
   Rings& rings = *rings_;
   uint32_t first_index = 0;
   const uint32_t count = xsk_ring_cons__peek(&rings.receive, kReceiveBatchSize, &first_index);
@@ -121,6 +146,10 @@ bool XdpSocket::receive_batch(mixer::MixLoop& mix_loop) {
     const xdp_desc* descriptor = xsk_ring_cons__rx_desc(&rings.receive, first_index + index);
     return ByteSpan(rings.area + descriptor->addr, descriptor->len);
   };
+  for (uint32_t index = 0; index < count; ++index) {
+    const ByteSpan bytes = get_bytes(index);
+    prefetch_range(bytes.data(), bytes.data() + bytes.size());
+  }
   std::array<ByteSpan, kReceiveBatchSize> datagrams;
   std::array<SocketAddress, kReceiveBatchSize> sources;
   std::array<int64_t, kReceiveBatchSize> arrival_times_ns;
@@ -136,7 +165,8 @@ bool XdpSocket::receive_batch(mixer::MixLoop& mix_loop) {
   }
   mix_loop.prefetch_receivers(std::span(datagrams).first(datagram_count));
   for (size_t index = 0; index < datagram_count; ++index) {
-    mix_loop.receive_datagram(Time(arrival_times_ns[index] * 1ns), sources[index],
+    const Time time(arrival_times_ns[index] * 1ns);
+    mix_loop.receive_datagram(time < poll_time ? time : poll_time - mean_wait, sources[index],
                               datagrams[index]);
   }
   uint32_t fill_index = 0;
@@ -153,29 +183,47 @@ bool XdpSocket::receive_batch(mixer::MixLoop& mix_loop) {
   return count == kReceiveBatchSize || xsk_cons_nb_avail(&rings.receive, 1) != 0;
 }
 
-bool XdpSocket::queue_datagram(const SocketAddress& destination, ByteSpan datagram) {
-  std::optional<Family>& family = families_[destination.is_ipv4() ? 0 : 1];
-  if (!family) return false;
-  const NextHop* next_hop = next_hops_.find_next_hop(destination, flush_time_);
-  uint32_t index = 0;
-  if (next_hop == nullptr || free_send_offsets_.empty() ||
-      xsk_ring_prod__reserve(&rings_->transmit, 1, &index) != 1) {
-    ++family->missed_count;
-    return false;
-  }
+void XdpSocket::queue_datagram(const SocketAddress& destination, ByteSpan datagram) {
+  CUCKOO_CHECK(datagram.size() <= kMaxDatagramBytes);
+  std::optional<Family>& family = get_family(destination);
+  if (!family) return;
+  if (free_send_offsets_.empty()) return family->send_through_kernel(destination, datagram);
+  next_hops_->prefetch_entry(destination);
   const uint64_t offset = free_send_offsets_.back();
   free_send_offsets_.pop_back();
-  const uint32_t size = write_udp_frame({*next_hop, family->address, destination, datagram},
-                                        {rings_->area + offset, kBufferBytes});
-  *xsk_ring_prod__tx_desc(&rings_->transmit, index) = {.addr = offset, .len = size};
-  if (++queued_count_ == kSendBatchSize) transmit_frames();
-  return true;
+  std::copy_n(datagram.data(), datagram.size(), rings_->area + offset + kMaxFrameHeaderBytes);
+  batch_[batch_size_++] = {destination, static_cast<uint16_t>(datagram.size()), offset};
+  if (batch_size_ == kSendBatchSize) transmit_frames();
+}
+
+void XdpSocket::submit_batch() {
+  uint32_t frame_count = 0;
+  for (const auto& [destination, size, offset] :
+       std::span(batch_).first(std::exchange(batch_size_, 0))) {
+    Family& family = *get_family(destination);
+    uint8_t* const buffer = rings_->area + offset;
+    const ByteSpan payload(buffer + kMaxFrameHeaderBytes, size);
+    const NextHop* next_hop = next_hops_->find_next_hop(destination, flush_time_);
+    uint32_t index = 0;
+    if (next_hop == nullptr || xsk_ring_prod__reserve(&rings_->transmit, 1, &index) != 1) {
+      family.send_through_kernel(destination, payload);
+      free_send_offsets_.push_back(offset);
+      continue;
+    }
+    const ByteSpan frame =
+        write_frame_headers({*next_hop, family.address, destination, payload}, buffer);
+    *xsk_ring_prod__tx_desc(&rings_->transmit, index) = {
+        .addr = static_cast<uint64_t>(frame.data() - rings_->area),
+        .len = static_cast<uint32_t>(frame.size())};
+    ++frame_count;
+  }
+  xsk_ring_prod__submit(&rings_->transmit, frame_count);
+  sent_count_.fetch_add(frame_count, std::memory_order_relaxed);
 }
 
 void XdpSocket::transmit_frames() {
+  submit_batch();
   Rings& rings = *rings_;
-  xsk_ring_prod__submit(&rings.transmit, queued_count_);
-  sent_count_.fetch_add(std::exchange(queued_count_, 0), std::memory_order_relaxed);
   const auto count_unsent = [&] {
     return kSendBufferCount - xsk_prod_nb_free(&rings.transmit, kSendBufferCount);
   };
@@ -190,7 +238,8 @@ void XdpSocket::transmit_frames() {
   uint32_t first_index = 0;
   const uint32_t count = xsk_ring_cons__peek(&rings.completion, kSendBufferCount, &first_index);
   for (uint32_t index = 0; index < count; ++index) {
-    free_send_offsets_.push_back(*xsk_ring_cons__comp_addr(&rings.completion, first_index + index));
+    const uint64_t frame_offset = *xsk_ring_cons__comp_addr(&rings.completion, first_index + index);
+    free_send_offsets_.push_back(frame_offset - frame_offset % kBufferBytes);
   }
   xsk_ring_cons__release(&rings.completion, count);
 }
@@ -200,10 +249,11 @@ void XdpSocket::flush(Time now) {
   transmit_frames();
   for (std::optional<Family>& family : families_) {
     if (!family) continue;
+    family->udp_socket->flush();
     // Stacked devices and the resolution of a neighbour can leave more frames than datagrams.
     constexpr size_t kMaxFramesPerDatagram = 4;
     family->observer.read_frames(kMaxFramesPerDatagram * std::exchange(family->missed_count, 0),
-                                 next_hops_, now);
+                                 *next_hops_, now);
   }
 }
 
