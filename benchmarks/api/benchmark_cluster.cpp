@@ -19,6 +19,7 @@ BenchmarkCluster::BenchmarkCluster(const std::filesystem::path& data_directory, 
   // As in deploy/config/etcd.env.
   setenv("GOGC", "2000", 0);
   setenv("GOMEMLIMIT", "4GiB", 0);
+  setenv("GOMAXPROCS", "4", 0);
   platform::raise_open_file_limit();
   get_or_throw(processes.plan_nodes());
   for (local_cluster::LocalCluster::Node& node : processes.get_nodes()) {

@@ -8,16 +8,15 @@ namespace cuckoo::cluster {
 /// Makes this node commit the writes of other nodes' RelayingStores.
 void serve_relayed_commits(Environment environment, const NodeDirectory& directory);
 
-/// In a large and busy cluster, sends compare-and-swaps through one of a few coordinators, whose
-/// group commit then spans nodes. etcd's cost is mostly per request, and one of hundreds of nodes
-/// writes too rarely to fill a batch (journal/control-plane-load.md). After any failure of the
-/// relay, and for every other call, it uses `environment.key_value_store`.
+/// In a busy cluster, sends conditional writes through one of a few coordinators, whose group
+/// commit then spans nodes. etcd's cost is mostly per request, and a single node writes too rarely
+/// to fill a batch (journal/control-plane-cost.md). After any failure of the relay, and for every
+/// other call, it uses `environment.key_value_store`.
 class RelayingStore final : public KeyValueStore {
  public:
-  /// Fewer nodes batch well enough by themselves.
-  static constexpr size_t kMinNodeCount = 32;
-  /// In writes per second, estimated as this node's rate times the node count.
-  static constexpr size_t kMinClusterWriteRate = 1000;
+  /// In writes per second, estimated as this node's rate times the node count. Below it, the
+  /// relay's batches would hold about one write.
+  static constexpr double kMinClusterWriteRate = 100;
   static constexpr Duration kDirectPeriodAfterFailure = 5s;
 
   RelayingStore(Environment environment, const NodeDirectory& directory)
@@ -40,19 +39,20 @@ class RelayingStore final : public KeyValueStore {
  private:
   using Outcome = Promise<Result<Revision>>;
 
-  void record_write();
-  Detached send_commit(std::string address, const pb::RelayedCommit& request, Outcome outcome);
-  /// Fails `outcome` if the relay goes silent, which a slow etcd does not cause.
-  Detached monitor_relay(std::string address, Outcome outcome);
-  void finish_commit(const Outcome& outcome, Result<Revision> revision);
+  /// Returns the cluster's estimated writes per second before this one.
+  double record_write();
+  Detached commit_through_relay(std::string address, Transaction transaction, Outcome outcome);
+  Future<Result<Revision>> call_relay(const std::string& address, const Transaction& transaction);
+  /// Fails `reply` if the relay goes silent, which a slow etcd does not cause.
+  Detached monitor_relay(std::string address, Outcome reply);
 
   Environment environment_;
   KeyValueStore& store_ = environment_.key_value_store;
   const NodeDirectory& directory_;
   CoordinatorRoles roles_;
-  Time window_start_time_ = environment_.scheduler.now();
-  size_t window_write_count_ = 0;
-  bool is_cluster_busy_ = false;
+  /// This node's writes per second, as an exponential moving average at `last_write_time_`.
+  double write_rate_ = 0;
+  Time last_write_time_ = environment_.scheduler.now();
   Time direct_until_ = Time::min();
   Time last_reply_time_ = Time::min();
 };

@@ -9,14 +9,14 @@
 namespace cuckoo::cluster {
 namespace {
 
-/// One relay and the fewest other nodes with which it is used.
+/// A cluster of ten nodes, with one relay.
 class CommitRelayTest : public testing::Test {
  public:
   CommitRelayTest() {
     serve_relayed_commits(
         {relay.node.process, relay.node.random, relay.node.transport, relay_store},
         relay.directory);
-    while (other_nodes.size() + 2 < RelayingStore::kMinNodeCount)
+    while (other_nodes.size() < 8)
       other_nodes.emplace_back(simulation, "mixer-" + std::to_string(other_nodes.size()),
                                pb::NODE_ROLE_MIXER);
     world.run_for(2s);
@@ -65,9 +65,32 @@ TEST_F(CommitRelayTest, BusyClusterSwapsAndDeletesThroughTheRelay) {
   EXPECT_FALSE(swap_value("a creation is not relayed", 0));
 }
 
+TEST_F(CommitRelayTest, RelaysACreationWithALeasedKeyIfThatIsSafeWhenLate) {
+  write_for_five_seconds(20ms);
+  const LeaseId lease_id = *world.wait_for(store.grant_lease(3s));
+  partition_writer_from_etcd();
+  EXPECT_TRUE(world.wait_for(store.commit({.conditions = {{"claim", 0}, {"room", 0}},
+                                           .puts = {{"claim", "c", lease_id}, {"room", "r"}},
+                                           .is_late_creation_safe = true})));
+  EXPECT_EQ(world.wait_for(relay.node.key_value_store.get("claim"))->value, "c");
+  world.run_for(5s);
+  EXPECT_EQ(world.wait_for(relay.node.key_value_store.get("claim"))->revision, 0);
+  EXPECT_EQ(world.wait_for(relay.node.key_value_store.get("room"))->value, "r");
+}
+
+TEST_F(CommitRelayTest, WriteWhoseReplyIsLostIsNotReportedAsAConflict) {
+  write_for_five_seconds(20ms);
+  simulation.etcd.set_commit_delay(20ms);
+  auto outcome = store.commit({.conditions = {{"key", revision}}, .puts = {{"key", "new"}}});
+  world.run_for(10ms);
+  relay.node.process.pause();
+  EXPECT_EQ(world.wait_for(outcome).error().code, ErrorCode::kUnknownOutcome);
+  EXPECT_EQ(world.wait_for(store.get("key"))->value, "new");
+}
+
 TEST_F(CommitRelayTest, QuietClusterDoesNotDependOnTheRelay) {
   write_for_five_seconds(20ms);
-  write_for_five_seconds(100ms);
+  write_for_five_seconds(500ms);
   relay.node.process.pause();
   EXPECT_TRUE(swap_value("new", revision, 20ms));
 }
@@ -75,7 +98,7 @@ TEST_F(CommitRelayTest, QuietClusterDoesNotDependOnTheRelay) {
 TEST_F(CommitRelayTest, PausedRelayIsBypassedAndItsLateWriteHasNoEffect) {
   write_for_five_seconds(20ms);
   relay.node.process.pause();
-  EXPECT_EQ(swap_value("late", revision, 310ms).error().code, ErrorCode::kUnknownOutcome);
+  revision = *swap_value("late", revision, 320ms);
   EXPECT_TRUE(swap_value("new", revision, 20ms));
   relay.node.process.resume();
   world.run_for(3s);

@@ -5,11 +5,13 @@
 
 namespace cuckoo::cluster {
 
-/// Returns an empty transaction for an empty claim.
+/// Returns an empty transaction for an empty claim. A late copy fails once the claim is in use:
+/// its key then exists until its lease expires.
 inline Transaction make_claim_transaction(const pb::KeyClaim& claim) {
   if (claim.key().empty()) return {};
   return {.conditions = {{claim.key(), 0}},
-          .puts = {{claim.key(), claim.value(), claim.lease_id()}}};
+          .puts = {{claim.key(), claim.value(), claim.lease_id()}},
+          .is_late_creation_safe = true};
 }
 
 }  // namespace cuckoo::cluster

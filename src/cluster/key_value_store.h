@@ -32,6 +32,9 @@ struct Transaction {
   std::vector<Condition> conditions;
   std::vector<Put> puts;
   std::vector<std::string> deletes;
+  /// Set if a key that must not exist may be created long after this call, even once it has been
+  /// created and deleted by later ones. A commit relay then accepts the transaction.
+  bool is_late_creation_safe = false;
 };
 
 struct RangeRequest {

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/text.h"
+#include "cluster/aligned_delay.h"
 #include "cluster/keys.h"
 #include "cluster/member_selector.h"
 #include "cluster/node_directory.pb.h"
@@ -99,17 +100,9 @@ void NodeDirectory::remove_unregistered_nodes() {
   });
 }
 
-// Groups of nodes renew at the same wall time, because waking etcd costs more than a renewal does.
 Duration NodeDirectory::get_renewal_delay() const {
-  constexpr int64_t kGroupSize = 32;
-  const Duration interval = get_renewal_interval(nodes_.size());
-  const int64_t group_count = 1 + std::ssize(nodes_) / kGroupSize;
-  const auto group_index = static_cast<int64_t>(self_.incarnation() % group_count);
-  const Duration phase = environment_.scheduler.get_wall_time().time_since_epoch() +
-                         interval * group_index / group_count;
-  // A timer that fires just before the wall clock's boundary must not cause two renewals.
-  constexpr Duration kMinDelay = 10ms;
-  return kMinDelay + interval - (phase + kMinDelay) % interval;
+  return get_aligned_delay(environment_.scheduler, get_renewal_interval(nodes_.size()),
+                           self_.incarnation(), nodes_.size());
 }
 
 Future<Status> NodeDirectory::refresh_lease() {

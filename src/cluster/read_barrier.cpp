@@ -2,9 +2,9 @@
 
 namespace cuckoo::cluster {
 
-Future<Status> ReadBarrier::run_read(Sender send_read) {
+Future<Status> ReadBarrier::run_read(Sender send_read, Duration timeout) {
   const Time start_time = scheduler_.now();
-  const Time deadline = start_time + KeyValueStore::kTimeout;
+  const Time deadline = start_time + timeout;
   for (bool needs_barrier = start_time >= send_time_ + kValidity;; needs_barrier = true) {
     // A barrier that was sent before this read began serves only while it is valid.
     while (needs_barrier) {

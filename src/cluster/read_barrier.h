@@ -25,8 +25,8 @@ class ReadBarrier {
   ReadBarrier(Scheduler& scheduler, Sender send_barrier)
       : scheduler_(scheduler), send_barrier_(std::move(send_barrier)) {}
 
-  /// Calls `send_read` until its last response cannot be stale, or KeyValueStore::kTimeout ends.
-  Future<Status> run_read(Sender send_read);
+  /// Calls `send_read` until its last response cannot be stale, or `timeout` ends.
+  Future<Status> run_read(Sender send_read, Duration timeout = KeyValueStore::kTimeout);
 
  private:
   Future<Status> wait_for_barrier(Time deadline);

@@ -22,8 +22,11 @@ std::string format_url(const SocketAddress& address) {
 std::vector<std::string> make_go_environment(size_t mix_thread_count) {
   constexpr size_t kMinMemoryMib = 128;
   constexpr size_t kMemoryMibPerMixThread = 24;
+  // Go wakes an idle thread for each goroutine that becomes runnable, so spare threads cost CPU
+  // (journal/control-plane-cost.md).
+  constexpr size_t kMixThreadsPerGoThread = 100;
   // GOGC bounds an etcd built with Go before 1.19, which ignores GOMEMLIMIT.
-  return {"GOGC=1000",
+  return {fmt::format("GOMAXPROCS={}", 1 + mix_thread_count / kMixThreadsPerGoThread), "GOGC=1000",
           fmt::format("GOMEMLIMIT={}MiB",
                       std::max(kMinMemoryMib, kMemoryMibPerMixThread * mix_thread_count))};
 }

@@ -148,8 +148,8 @@ Status run_node(const NodeConfig& config, Platform& platform) {
   etcd::Client etcd_client(loop, platform.create_connector(), *etcd_tls, endpoints);
   etcd_client.maintain_connections();
   etcd::EtcdStore etcd_store(etcd_client, config.role == config::Role::kCoordinator
-                                              ? etcd::CommitBatcher::kMaxRelayBatchDelay
-                                              : etcd::CommitBatcher::kMaxBatchDelay);
+                                              ? etcd::EtcdStore::kCoordinatorLinger
+                                              : Duration());
   cluster::EncryptingStore encrypting_store(etcd_store, random, *secrets,
                                             {cluster::kRoomPrefix, store::kSealPrefix});
   const Environment environment{platform.get_scheduler(), random, transport,

@@ -1,5 +1,7 @@
 #include "coordinator/rooms/mixer_monitor.h"
 
+#include "cluster/aligned_delay.h"
+
 namespace cuckoo::coordinator {
 namespace {
 constexpr Duration kDirectoryInterval = 100ms;
@@ -73,8 +75,8 @@ Detached MixerMonitor::poll_mixer(std::shared_ptr<Mixer> mixer) {
       suspended_polls_[mixer->node.id()] = std::move(trigger);
     } else {
       environment_.scheduler.schedule_after(
-          from_seconds(to_seconds(get_poll_interval()) *
-                       (0.75 + environment_.random.draw_fraction() / 2)),
+          cluster::get_aligned_delay(environment_.scheduler, get_poll_interval(),
+                                     mixer->node.incarnation(), mixers_.size()),
           [trigger = std::move(trigger)] { trigger->resolve({}); });
     }
     co_await next_poll;

@@ -32,64 +32,84 @@ wire::TxnRequest encode_transaction(const cluster::Transaction& transaction) {
   return request;
 }
 
-/// Returns nothing if `transaction` could fail a whole request, by a duplicate key or a lost lease.
-std::optional<std::string> get_batchable_key(const cluster::Transaction& transaction) {
-  if (transaction.puts.size() + transaction.deletes.size() != 1) return std::nullopt;
-  if (transaction.puts.empty()) return transaction.deletes[0];
-  return transaction.puts[0].lease_id == 0 ? std::optional(transaction.puts[0].key) : std::nullopt;
+std::set<std::string> collect_keys(const cluster::Transaction& transaction) {
+  std::set<std::string> keys(transaction.deletes.begin(), transaction.deletes.end());
+  for (const auto& condition : transaction.conditions) keys.insert(condition.key);
+  for (const auto& put : transaction.puts) keys.insert(put.key);
+  return keys;
 }
 
 }  // namespace
 
+void CommitBatcher::Batch::add_transaction(wire::TxnRequest transaction,
+                                           Promise<Result<cluster::Revision>> promise) {
+  // etcd applies its quota alarm only to puts at the top level. This branch never runs, because the
+  // batch itself has no condition.
+  if (request.failure_operations().empty() &&
+      std::ranges::any_of(transaction.operations(), &wire::TxnRequest::Operation::has_put))
+    request.add_failure_operations()->mutable_put()->set_key("quota");
+  *request.add_operations()->mutable_transaction() = std::move(transaction);
+  promises.push_back(std::move(promise));
+}
+
 Future<Result<cluster::Revision>> CommitBatcher::commit(const cluster::Transaction& transaction) {
   wire::TxnRequest request = encode_transaction(transaction);
   const size_t byte_count = request.ByteSizeLong();
-  const std::optional<std::string> key = get_batchable_key(transaction);
+  std::set<std::string> keys = collect_keys(transaction);
   // etcd evaluates all conditions before any write, so none may name another transaction's key.
-  const bool is_batchable =
-      key && std::ranges::all_of(transaction.conditions,
-                                 [&](const auto& condition) { return condition.key == *key; });
-  if (!is_batchable || std::ranges::count(next_batch_.keys, *key) != 0 ||
-      next_batch_.keys.size() == kMaxBatchSize ||
+  const bool has_shared_key = std::ranges::any_of(
+      keys, [this](const std::string& key) { return next_batch_.keys.contains(key); });
+  if (has_shared_key || next_batch_.promises.size() == kMaxBatchSize ||
       next_batch_.byte_count + byte_count > kMaxBatchBytes) {
-    send_batch();
+    send_next_batch();
   }
-  // etcd applies its quota alarm only to puts at the top level. This branch never runs, because the
-  // batch itself has no condition.
-  if (!transaction.puts.empty() && next_batch_.request.failure_operations().empty())
-    next_batch_.request.add_failure_operations()->mutable_put()->set_key("quota");
-  *next_batch_.request.add_operations()->mutable_transaction() = std::move(request);
-  next_batch_.keys.push_back(key.value_or(""));
+  const Promise<Result<cluster::Revision>> outcome;
+  next_batch_.add_transaction(std::move(request), outcome);
+  next_batch_.keys.merge(keys);
   next_batch_.byte_count += byte_count;
-  auto outcome = next_batch_.promises.emplace_back().get_future();
   const Time now = client_.get_scheduler().now();
   const Duration reply_wait =
       is_last_batch_pending_ ? std::clamp<Duration>(last_latency_ / 3, 1us, kMaxReplyWait) : 0s;
   const Time send_time = std::max(earliest_send_time_, now + reply_wait);
-  if (!is_batchable || send_time == now) {
-    send_batch();
-  } else if (next_batch_.keys.size() == 1) {
+  if (send_time == now) {
+    send_next_batch();
+  } else if (next_batch_.promises.size() == 1) {
     client_.get_scheduler().schedule_at(send_time, [this, count = sent_batch_count_] {
-      if (count == sent_batch_count_) send_batch();
+      if (count == sent_batch_count_) send_next_batch();
     });
   }
-  return outcome;
+  return outcome.get_future();
 }
 
-Detached CommitBatcher::send_batch() {
-  if (next_batch_.keys.empty()) co_return;
-  const Batch batch = std::exchange(next_batch_, {});
+void CommitBatcher::send_next_batch() {
+  if (next_batch_.promises.empty()) return;
+  const Time now = client_.get_scheduler().now();
+  Duration interval = std::min<Duration>(
+      kClusterRequestInterval * client_.get_selector().get_node_count(), kMaxBatchDelay);
+  if (linger_ != 0s)
+    interval = next_batch_.promises.size() > 1 ? linger_ : std::min(interval, linger_ / 2);
+  // After a pause, two requests can follow each other at once.
+  earliest_send_time_ = std::clamp(earliest_send_time_ + interval, now, now + interval);
+  send_batch(std::exchange(next_batch_, {}),
+             now + cluster::KeyValueStore::kTimeout - kMaxBatchDelay);
+}
+
+Detached CommitBatcher::send_batch(Batch batch, Time deadline) {
   const uint64_t batch_number = ++sent_batch_count_;
   is_last_batch_pending_ = true;
   const Time start_time = client_.get_scheduler().now();
-  const Duration interval = std::min<Duration>(
-      kClusterRequestInterval * client_.get_selector().get_node_count(), max_delay_);
-  // After a pause, two requests can follow each other at once.
-  earliest_send_time_ =
-      std::clamp(earliest_send_time_ + interval, start_time, start_time + interval);
   Result<wire::TxnResponse> response = co_await client_.call<wire::TxnResponse>(
-      "KV/Txn", batch.request, Client::Idempotency::kAtMostOnce,
-      cluster::KeyValueStore::kTimeout - kMaxBatchDelay);
+      "KV/Txn", batch.request, Client::Idempotency::kAtMostOnce, deadline - start_time);
+  // One transaction's expired lease or invalid argument fails the request before any write.
+  if (batch.promises.size() > 1 && (response.has_error(ErrorCode::kNotFound) ||
+                                    response.has_error(ErrorCode::kInvalidArgument))) {
+    for (int index = 0; const auto& promise : batch.promises) {
+      Batch single;
+      single.add_transaction(batch.request.operations(index++).transaction(), promise);
+      send_batch(std::move(single), deadline);
+    }
+    co_return send_next_batch();
+  }
   last_latency_ = client_.get_scheduler().now() - start_time;
   if (response && response->results_size() != batch.request.operations_size()) {
     response = Error{ErrorCode::kUnknownOutcome, "etcd did not answer every transaction"};
@@ -105,7 +125,7 @@ Detached CommitBatcher::send_batch() {
   }
   if (batch_number != sent_batch_count_) co_return;
   is_last_batch_pending_ = false;
-  if (client_.get_scheduler().now() >= earliest_send_time_) send_batch();
+  if (client_.get_scheduler().now() >= earliest_send_time_) send_next_batch();
 }
 
 }  // namespace cuckoo::etcd

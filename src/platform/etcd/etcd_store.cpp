@@ -28,10 +28,11 @@ void select_range(std::string prefix, const std::string& first_key, auto& reques
 
 }  // namespace
 
-Future<Result<wire::RangeResponse>> EtcdStore::read_range(wire::RangeRequest request) {
+Future<Result<wire::RangeResponse>> EtcdStore::read_range(wire::RangeRequest request,
+                                                          Duration timeout) {
   wire::RangeResponse response;
-  Future<Status> outcome =
-      barrier_.run_read([&](Duration timeout) { return send_range(request, response, timeout); });
+  Future<Status> outcome = barrier_.run_read(
+      [&](Duration remaining) { return send_range(request, response, remaining); }, timeout);
   const Status status = co_await outcome;
   if (!status) co_return status.error();
   co_return std::move(response);
@@ -58,9 +59,13 @@ Future<Result<EtcdStore::Header>> EtcdStore::send_barrier(Duration timeout) {
 }
 
 Future<Result<KeyValue>> EtcdStore::get(std::string key) {
+  return coalescer_.read_key(std::move(key));
+}
+
+Future<Result<KeyValue>> EtcdStore::read_key(std::string key, Duration timeout) {
   wire::RangeRequest request;
   request.set_key(key);
-  auto response = co_await read_range(request);
+  auto response = co_await read_range(request, timeout);
   if (!response) co_return response.error();
   if (response->entries().empty()) co_return KeyValue{key};
   co_return release_entry(*response->mutable_entries(0));
@@ -71,7 +76,7 @@ Future<Result<RangePage>> EtcdStore::get_range(RangeRequest request) {
   select_range(request.prefix, request.start_after + '\0', range);
   range.set_limit(static_cast<int64_t>(request.limit));
   range.set_revision(request.revision);
-  auto response = co_await read_range(range);
+  auto response = co_await read_range(range, kTimeout);
   if (!response) co_return response.error();
   // The header holds the newest revision, even if an older one was read.
   RangePage page{

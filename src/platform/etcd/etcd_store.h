@@ -2,6 +2,7 @@
 
 #include "cluster/key_value_store.h"
 #include "cluster/read_barrier.h"
+#include "cluster/read_coalescer.h"
 #include "platform/etcd/commit_batcher.h"
 
 namespace cuckoo::etcd {
@@ -9,9 +10,14 @@ namespace cuckoo::etcd {
 /// The KeyValueStore of a real etcd cluster, version 3.4 or later.
 class EtcdStore final : public cluster::KeyValueStore {
  public:
-  explicit EtcdStore(Client& client, Duration max_batch_delay = CommitBatcher::kMaxBatchDelay)
+  /// For a coordinator, which reads for many clients and may be a commit relay.
+  static constexpr Duration kCoordinatorLinger = 20ms;
+
+  /// Concurrent reads, and concurrent writes, wait for up to `linger` to be sent together.
+  explicit EtcdStore(Client& client, Duration linger = {})
       : client_(client),
-        batcher_(client, max_batch_delay),
+        batcher_(client, linger),
+        coalescer_(client.get_scheduler(), linger, std::bind_front(&EtcdStore::read_key, this)),
         barrier_(client.get_scheduler(), std::bind_front(&EtcdStore::send_barrier, this)) {}
 
   Future<Result<cluster::KeyValue>> get(std::string key) override;
@@ -25,13 +31,15 @@ class EtcdStore final : public cluster::KeyValueStore {
  private:
   using Header = cluster::ReadBarrier::Header;
 
-  Future<Result<wire::RangeResponse>> read_range(wire::RangeRequest request);
+  Future<Result<cluster::KeyValue>> read_key(std::string key, Duration timeout);
+  Future<Result<wire::RangeResponse>> read_range(wire::RangeRequest request, Duration timeout);
   Future<Result<Header>> send_range(const wire::RangeRequest& request,
                                     wire::RangeResponse& response, Duration timeout);
   Future<Result<Header>> send_barrier(Duration timeout);
 
   Client& client_;
   CommitBatcher batcher_;
+  cluster::ReadCoalescer coalescer_;
   cluster::ReadBarrier barrier_;
 };
 

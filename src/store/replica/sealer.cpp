@@ -99,7 +99,9 @@ Future<Status> Sealer::commit_state(cluster::KeyValue seal_key, pb::TakeState st
 }
 
 Future<Result<cluster::KeyValue>> Sealer::open_seal_key(std::string key) {
-  const cluster::Transaction creation{.conditions = {{key, 0}}, .puts = {{key, ""}}};
+  // The sweep of stale seals deletes a key that is created late.
+  const cluster::Transaction creation{
+      .conditions = {{key, 0}}, .puts = {{key, ""}}, .is_late_creation_safe = true};
   const auto revision = co_await replica_.environment.key_value_store.commit(creation);
   if (revision) co_return cluster::KeyValue{key, "", *revision};
   if (!revision.has_error(ErrorCode::kConflict)) co_return revision.error();
