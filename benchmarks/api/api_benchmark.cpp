@@ -54,7 +54,7 @@ class TakeRecorder {
   explicit TakeRecorder(Environment environment)
       : environment_(environment),
         writer_(store::create_take_writer(environment_, [this](auto receipts) {
-          unsaved_count_ -= receipts.size();
+          for (const ReceiptRange& range : receipts) unsaved_count_ -= range.count;
           if (unsaved_count_ != 0) return;
           environment_.scheduler.schedule_after(0s, [saved = all_saved_] { saved.resolve({}); });
         })) {

@@ -88,7 +88,8 @@ class FaultyWriter final : public store::TakeWriter {
                     uint64_t receipt) override {
     static constexpr std::array<uint8_t, 3> kSilence = {0xF8, 0xFF, 0xFE};
     const bool is_hit = ++frame_count_ % 100 == 0;
-    if (is_hit && bug_ == WriterBug::kAcknowledgesUnwritten) return saved_handler_({&receipt, 1});
+    if (is_hit && bug_ == WriterBug::kAcknowledgesUnwritten)
+      return saved_handler_({{{receipt, 1}}});
     if (is_hit && bug_ == WriterBug::kStoresSilence) payload = kSilence;
     writer_->append_frame(room_id, member_id, stamp, payload, receipt);
   }

@@ -11,6 +11,8 @@ namespace cuckoo::mixer {
 namespace {
 
 constexpr Duration kExchangeInterval = 10ms;
+/// Frames are collected less often, so that several of a room's share its cache misses.
+constexpr size_t kExchangesPerFrameCollection = 4;
 constexpr Duration kCounterInterval = 1s;
 /// A thread that is overloaded for this many heartbeats of one counter interval offers its peers no
 /// seats during kOverloadQuarantine. Otherwise the rooms that it has shed would return at once.
@@ -23,7 +25,7 @@ class MixerNode final : public Mixer {
       : environment_(environment),
         options_(std::move(options)),
         take_writer_(options_.create_take_writer(
-            environment, [this](std::span<const uint64_t> receipts) { confirm_saved(receipts); })),
+            environment, [this](auto receipts) { confirm_saved(receipts); })),
         peers_(environment, directory, options_.threads.size() * options_.thread_seat_limit),
         planner_(peers_, environment.random, options_.threads.size(),
                  static_cast<int>(options_.thread_seat_limit)),
@@ -135,24 +137,28 @@ class MixerNode final : public Mixer {
 
   Detached exchange_messages(ThreadHandle& thread) {
     ThreadContext& queues = thread.get_thread().get_context();
-    while (true) {
+    for (size_t exchange_count = 0;; ++exchange_count) {
       if (thread.is_idle()) co_await thread.wait_for_task();
       const Time now = environment_.scheduler.now();
       co_await environment_.scheduler.sleep_for(align_wakeup(now, kExchangeInterval) - now);
-      for (; const FrameToSave* frame = queues.frames_to_save.get_front();
-           queues.frames_to_save.pop()) {
-        if (frame->releases_earlier_frames) take_writer_->release_room(frame->room_id);
-        if (protocol::is_declaration(frame->stamp)) {
-          save_declaration(*frame);
-        } else {
-          take_writer_->append_frame(frame->room_id, frame->member_id, frame->stamp,
-                                     frame->payload.get_bytes(), frame->receipt);
-        }
-      }
+      if (exchange_count % kExchangesPerFrameCollection == 0 || !thread.has_rooms())
+        collect_frames(queues.frames_to_save);
       for (; const Notice* notice = queues.notices.get_front(); queues.notices.pop()) {
         if (RoomController* room = rooms_.find_room(notice->room_id)) room->receive_notice(*notice);
       }
       thread.exchange_tasks();
+    }
+  }
+
+  void collect_frames(SpscQueue<FrameToSave>& frames) {
+    for (; const FrameToSave* frame = frames.get_front(); frames.pop()) {
+      if (frame->releases_earlier_frames) take_writer_->release_room(frame->room_id);
+      if (protocol::is_declaration(frame->stamp)) {
+        save_declaration(*frame);
+      } else {
+        take_writer_->append_frame(frame->room_id, frame->member_id, frame->stamp,
+                                   frame->payload.get_bytes(), frame->receipt);
+      }
     }
   }
 
@@ -167,9 +173,9 @@ class MixerNode final : public Mixer {
                                      *declaration, frame.receipt);
   }
 
-  void confirm_saved(std::span<const uint64_t> receipts) {
-    for (const uint64_t receipt : receipts)
-      threads_[ThreadHandle::get_thread_index(receipt >> 32)].post_saved_receipt(receipt);
+  void confirm_saved(std::span<const ReceiptRange> receipts) {
+    for (const ReceiptRange& range : receipts)
+      threads_[ThreadHandle::get_thread_index(range.first >> 32)].post_saved_receipts(range);
   }
 
   Detached copy_counters(size_t thread_index) {

@@ -39,8 +39,8 @@ Future<> ThreadHandle::post_task(MixThread::Task task) {
   return tasks_.back().completion.get_future();
 }
 
-void ThreadHandle::post_saved_receipt(uint64_t receipt) {
-  if (!thread_.get_receipt_queue().try_push(receipt)) waiting_receipts_.push_back(receipt);
+void ThreadHandle::post_saved_receipts(ReceiptRange receipts) {
+  if (!thread_.get_receipt_queue().try_push(receipts)) waiting_receipts_.push_back(receipts);
 }
 
 void ThreadHandle::fill_queues() {

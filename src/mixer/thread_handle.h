@@ -17,11 +17,12 @@ class ThreadHandle {
   /// Runs `task` on the mix thread, in order. It is destroyed on the control thread afterwards, so
   /// what it captures is never freed on the mix thread.
   Future<> post_task(MixThread::Task task);
-  void post_saved_receipt(uint64_t receipt);
+  void post_saved_receipts(ReceiptRange receipts);
   /// Passes on what did not fit in the queues, and completes the tasks that have run.
   void exchange_tasks();
+  [[nodiscard]] bool has_rooms() const { return seat_count_ != 0; }
   /// True if the thread has no room and no task, so that there is nothing to exchange.
-  [[nodiscard]] bool is_idle() const { return seat_count_ == 0 && tasks_.empty(); }
+  [[nodiscard]] bool is_idle() const { return !has_rooms() && tasks_.empty(); }
   /// Resolves at the next post_task().
   Future<> wait_for_task() { return (task_posted_ = {}).get_future(); }
 
@@ -69,7 +70,7 @@ class ThreadHandle {
   size_t queued_task_count_ = 0;
   size_t completed_task_count_ = 0;
   size_t stalled_exchange_count_ = 0;
-  std::deque<uint64_t> waiting_receipts_;
+  std::deque<ReceiptRange> waiting_receipts_;
 };
 
 }  // namespace cuckoo::mixer

@@ -18,13 +18,13 @@ class FakeTakeWriter final : public store::TakeWriter {
                     uint64_t receipt) override {
     scheduler_.schedule_after(200ms, [=, this] {
       cluster_.saved_stamps[member_id].insert(stamp);
-      saved_handler_({&receipt, 1});
+      saved_handler_({{{receipt, 1}}});
     });
   }
   void append_declaration(TakeId /*take_id*/, MemberId /*member_id*/,
                           const pb::CaptureDeclaration& /*declaration*/,
                           uint64_t receipt) override {
-    scheduler_.schedule_after(200ms, [=, this] { saved_handler_({&receipt, 1}); });
+    scheduler_.schedule_after(200ms, [=, this] { saved_handler_({{{receipt, 1}}}); });
   }
   void save_description(const pb::TakeDescription& /*description*/) override {}
   void release_room(RoomId /*room_id*/) override {}

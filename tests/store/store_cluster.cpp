@@ -34,10 +34,12 @@ StoreCluster::StoreCluster(size_t store_count, uint64_t seed, StoreOptions optio
     : simulation(seed), options(options) {
   while (stores.size() < store_count)
     add_store(fmt::format("rack-{}", stores.size() / stores_per_rack));
-  const auto record_saved = [this](std::span<const uint64_t> receipts) {
-    for (const uint64_t receipt : receipts) {
-      const auto& [frame, time] = appends_.at(receipt);
-      saved_frames.try_emplace(frame, simulation.world.get_true_time() - time);
+  const auto record_saved = [this](std::span<const ReceiptRange> receipts) {
+    for (const ReceiptRange& range : receipts) {
+      for (uint64_t receipt = range.first; receipt < range.get_end(); ++receipt) {
+        const auto& [frame, time] = appends_.at(receipt);
+        saved_frames.try_emplace(frame, simulation.world.get_true_time() - time);
+      }
     }
   };
   for (const char* host : {"mixer-0", "mixer-1"}) {

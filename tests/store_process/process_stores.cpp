@@ -39,12 +39,12 @@ ProcessStores::ProcessStores(const std::filesystem::path& directory)
   etcd_client_.emplace(loop_, connector, require_success(create_etcd_tls_context(config)),
                        config.etcd_endpoints);
   const Environment environment{loop_, random_, *transport_, etcd_store_.emplace(*etcd_client_)};
-  // A receipt is the time of the append, or 0 for frames whose latency is not recorded.
-  writer_ = create_take_writer(environment, [this](std::span<const uint64_t> receipts) {
-    const Duration now = loop_.now().time_since_epoch();
-    saved_count_ += receipts.size();
-    for (const uint64_t receipt : receipts) {
-      if (receipt != 0) latencies_.push_back(now - Duration(receipt));
+  writer_ = create_take_writer(environment, [this](std::span<const ReceiptRange> receipts) {
+    for (const ReceiptRange& range : receipts) {
+      saved_count_ += range.count;
+      if (range.first >> 32 != 1) continue;
+      for (uint64_t receipt = range.first; receipt < range.get_end(); ++receipt)
+        latencies_.push_back(loop_.now() - tick_times_.at(static_cast<uint32_t>(receipt)));
     }
   });
   client_ = create_store_client(environment);
@@ -103,10 +103,11 @@ std::vector<Duration> ProcessStores::record_takes(size_t take_count, uint32_t ti
   for (uint32_t tick = 0; tick < tick_count; ++tick) {
     const Time tick_time = start_time + tick * kFrameDuration;
     loop_.run_until_ready(loop_.sleep_for(tick_time - loop_.now()));
+    tick_times_.push_back(tick_time);
     for (const RoomId room_id : room_ids) {
       for (MemberId member_id = 1; member_id <= kSingerCount; ++member_id) {
         writer_->append_frame(room_id, member_id, {1, tick, 1}, make_frame_payload(member_id, tick),
-                              member_id == 1 ? tick_time.time_since_epoch().count() : 0);
+                              uint64_t{member_id} << 32 | (tick_times_.size() - 1));
       }
     }
   }

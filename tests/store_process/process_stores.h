@@ -53,6 +53,8 @@ class ProcessStores {
   std::unique_ptr<StoreClient> client_;
   size_t take_count_ = 0;
   size_t saved_count_ = 0;
+  /// A receipt is (member id << 32) | an index into these. Only member 1 has `latencies_`.
+  std::vector<Time> tick_times_;
   std::vector<Duration> latencies_;
 };
 

@@ -198,9 +198,10 @@ void MixThread::run_tasks(Time now) {
     tasks_.pop();
     completed_task_count_.fetch_add(1, std::memory_order_release);
   }
-  for (; const uint64_t* receipt = saved_receipts_.get_front(); saved_receipts_.pop()) {
-    MemberSession* session = find_session(static_cast<uint32_t>(*receipt >> 32));
-    if (session != nullptr) session->room->confirm_saved(*session, static_cast<uint32_t>(*receipt));
+  for (; const ReceiptRange* range = saved_receipts_.get_front(); saved_receipts_.pop()) {
+    MemberSession* session = find_session(static_cast<uint32_t>(range->first >> 32));
+    for (uint32_t offset = 0; session != nullptr && offset < range->count; ++offset)
+      session->room->confirm_saved(*session, static_cast<uint32_t>(range->first + offset));
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/receipt_range.h"
 #include "mixer/realtime/mix_loop.h"
 #include "mixer/realtime/mix_room.h"
 
@@ -26,7 +27,7 @@ class MixThread final : public MixLoop {
 
   ThreadContext& get_context() { return context_; }
   SpscQueue<Task*>& get_task_queue() { return tasks_; }
-  SpscQueue<uint64_t>& get_receipt_queue() { return saved_receipts_; }
+  SpscQueue<ReceiptRange>& get_receipt_queue() { return saved_receipts_; }
   [[nodiscard]] size_t get_completed_task_count() const {
     return completed_task_count_.load(std::memory_order_acquire);
   }
@@ -63,7 +64,7 @@ class MixThread final : public MixLoop {
 
   ThreadContext context_;
   SpscQueue<Task*> tasks_;
-  SpscQueue<uint64_t> saved_receipts_;
+  SpscQueue<ReceiptRange> saved_receipts_;
   std::atomic<size_t> completed_task_count_ = 0;
   std::atomic<bool> is_short_of_cpu_ = false;
 

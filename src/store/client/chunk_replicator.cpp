@@ -9,8 +9,9 @@ namespace {
 
 /// A window grows by half per round trip while answers take less than this.
 constexpr Duration kMaxGrowthLatency = kAppendTimeout / 3;
-/// Larger requests make malloc fetch fresh pages from the kernel for each.
-constexpr size_t kMaxBatchBytes = 96 << 10;
+/// A request is copied several times, which is cheap while all copies fit in the CPU's cache.
+constexpr size_t kMaxBatchBytes = 256 << 10;
+constexpr size_t kMinWindowBytes = 96 << 10;
 constexpr Duration kProbeInterval = 350ms;
 /// A store that has answered nothing this long after a probe is sent probes only.
 constexpr Duration kProbeTimeout = 750ms;
@@ -163,7 +164,7 @@ Detached ChunkReplicator::send_batch(std::shared_ptr<StoreLink> link, Batch batc
 
   const Duration latency = environment_.scheduler.now() - send_time;
   if (reply.has_error(ErrorCode::kUnknownOutcome)) {
-    link->window_limit = kMaxBatchBytes;
+    link->window_limit = kMinWindowBytes;
   } else if (reply && latency < kMaxGrowthLatency) {
     link->window_limit = std::min(link->window_limit + sent_batch->byte_count / 2, kMaxWindowBytes);
   }
@@ -183,13 +184,8 @@ Detached ChunkReplicator::send_batch(std::shared_ptr<StoreLink> link, Batch batc
     apply_outcome(chunks[index], is_answered ? response.outcomes(index) : pb::APPEND_UNCOUNTED,
                   saved_receipts);
   }
-  std::vector<uint64_t> receipts;
-  for (const ReceiptRange& range : saved_receipts) {
-    for (uint32_t offset = 0; offset < range.count; ++offset)
-      receipts.push_back(range.first + offset);
-  }
-  saved_frame_count_ += receipts.size();
-  if (!receipts.empty()) saved_handler_(receipts);
+  for (const ReceiptRange& range : saved_receipts) saved_frame_count_ += range.count;
+  if (!saved_receipts.empty()) saved_handler_(saved_receipts);
 }
 
 void ChunkReplicator::update_health(StoreLink& link, const pb::AppendResponse& response) {

@@ -83,7 +83,7 @@ class ChunkReplicator {
     std::list<Batch> sent_batches;
     /// Bytes of next_batch and sent_batches.
     size_t window_bytes = 0;
-    /// One batch after a timeout, and then grows with prompt answers. A full window would queue at
+    /// Small after a timeout, and then grows with prompt answers. A full window would queue at
     /// a slow disk until it timed out again.
     size_t window_limit = kMaxWindowBytes;
     Time accepting_until = Time::min();

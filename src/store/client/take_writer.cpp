@@ -71,7 +71,7 @@ class ChunkingTakeWriter final : public TakeWriter {
       add_users(room_id, stream);
     }
     ReceiptRange& range = member->receipts;
-    if (range.first + range.count != receipt) {
+    if (range.get_end() != receipt) {
       if (range.count != 0) stream.earlier_receipts.push_back(range);
       range = {receipt};
     }

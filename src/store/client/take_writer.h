@@ -7,22 +7,17 @@
 #include "base/frame.h"
 #include "base/ids.h"
 #include "base/metrics.h"
+#include "base/receipt_range.h"
 #include "cluster/environment.h"
 #include "protocol/records.pb.h"
 
 namespace cuckoo::store {
 
-/// Consecutive receipts. A member's frames should have consecutive ones, which then share a range.
-struct ReceiptRange {
-  uint64_t first = 0;
-  uint32_t count = 0;
-};
-
 /// The mixer's side of the take store: packs frames into chunks, replicates them and seals takes.
 class TakeWriter {
  public:
   /// Receives the receipts of frames that are now synced on two replicas.
-  using SavedHandler = std::function<void(std::span<const uint64_t> receipts)>;
+  using SavedHandler = std::function<void(std::span<const ReceiptRange> receipts)>;
   /// Returns the user id of a room's member, or an empty string if it is unknown.
   using UserIdResolver = std::function<std::string(RoomId, MemberId)>;
 
