@@ -16,7 +16,7 @@ inline constexpr Duration kMaxGap = 300ms;
 inline constexpr Duration kBackupTimeout = kHeartbeatInterval * 7 / 3;
 /// While heartbeats continue, it does once an alarm and its round trip add up to this. The rest of
 /// kMaxGap is for the client's alarm timeout, the wait for a tick, and lost packets.
-inline constexpr Duration kBackupAlarmTimeout = kMaxGap / 2 - kFrameDuration;
+inline constexpr Duration kBackupAlarmTimeout = kMaxGap / 2 - 2 * kFrameDuration;
 /// A mixer that is silent for this long has failed.
 inline constexpr Duration kOwnershipTimeout = kMaxStall + 2 * kHeartbeatInterval;
 /// A client that streams sends at least one packet in this time, if only a probe.

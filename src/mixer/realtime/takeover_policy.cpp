@@ -27,15 +27,19 @@ class Evidence {
 
   [[nodiscard]] bool needs_backup() const {
     if (standby_.is_overloaded && standby_.primary_silence < kBackupAlarmTimeout) return false;
-    const bool is_eager =
-        standby_.is_next_in_rank && !standby_.is_saturated &&
-        (standby_.primary_silence > kBackupTimeout || standby_.is_primary_overloaded);
-    // Only the members of a failing primary get mixes without streaming.
-    const size_t min_count = standby_.is_primary_failing() ? 1 : 2;
-    return count_streaming([&](const ClientEvidence& client) {
-             return is_eager ||
-                    has_lasted(client, client.alarm_start, kBackupAlarmTimeout - client.round_trip);
-           }) >= min_count;
+    const bool is_eager = standby_.is_next_in_rank && !standby_.is_saturated &&
+                          (standby_.is_primary_failing() || standby_.is_primary_overloaded);
+    const auto requests_backup = [&](const ClientEvidence& client) {
+      return is_eager ||
+             has_lasted(client, client.alarm_start, kBackupAlarmTimeout - client.round_trip);
+    };
+    const auto is_confirmed = [&](const ClientEvidence& client) {
+      return requests_backup(client) &&
+             has_lasted(client, client.confirmation_start, 2 * kFrameDuration);
+    };
+    // One member alone usually streams because of its own link.
+    return count_streaming(requests_backup) >= (standby_.is_primary_failing() ? 1 : 2) ||
+           count_streaming(is_confirmed) > 0;
   }
 
   [[nodiscard]] bool has_primary_failed() const {

@@ -39,8 +39,9 @@ class StandbyPolicyTest : public testing::Test {
   StandbyStatus standby_{.member_count = 3, .epoch_age = 1min};
 };
 
-TEST_F(StandbyPolicyTest, SilenceAloneAndOneMembersAlarmAloneChangeNothing) {
-  EXPECT_EQ(choose_after(1, kConfirmedAlarm, 30s), kWatch);
+TEST_F(StandbyPolicyTest, SilenceAloneAndOneMembersAlarmAloneChangeNoOwner) {
+  EXPECT_EQ(choose_after(1, kAlarm, 30s), kWatch);
+  EXPECT_EQ(choose_after(1, kConfirmedAlarm, 30s), kBackUp);
   standby_.primary_silence = 400ms;
   EXPECT_EQ(choose_after(0, kAlarm, 1s), kIdle);
 }
@@ -58,8 +59,9 @@ TEST_F(StandbyPolicyTest, BacksUpASilentPrimaryAtOnceButOwnsOnlyAfterTheLongestS
 
 TEST_F(StandbyPolicyTest, AnOldSilenceNeedsOneLastingConfirmedAlarm) {
   standby_.primary_silence = 10s;
+  EXPECT_EQ(choose_after(3, {.is_streaming = true}, 5s), kWatch);
   EXPECT_EQ(choose_after(3, kAlarm, 5s), kBackUp);
-  EXPECT_EQ(choose_after(1, kConfirmedAlarm, 200ms), kWatch);
+  EXPECT_EQ(choose_after(1, kConfirmedAlarm, 200ms), kBackUp);
   EXPECT_EQ(choose_after(1, kConfirmedAlarm, 400ms), kTakeOver);
 }
 
