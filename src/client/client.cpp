@@ -10,6 +10,8 @@ namespace {
 
 constexpr int kMinDownlinkSampleCount = 3;
 constexpr Tick kBudgetIntervalTicks = 8;
+/// Covers the difference between the deadlines of two mixers, and a lost mix.
+constexpr Tick kBackupLingerTicks = 6;
 /// A larger change of the clock estimate invalidates the delays measured against it.
 constexpr Duration kMaxClockCorrection = 10ms;
 /// A lead is fixed for a whole song, so it must not follow a delay spike just before the play.
@@ -82,7 +84,11 @@ void Client::on_clock_sample(const session::ClockSample& sample) {
 
 void Client::on_mix_frame(const session::MixFrame& frame) {
   const Time now = scheduler_.now();
-  if (clock_.is_synchronized() && mark_tick_received(frame.tick)) {
+  if (frame.is_backup) backup_end_tick_ = frame.tick + kBackupLingerTicks;
+  // A primary that hears nobody keeps an old deadline, and only the backup's mixes are played.
+  const bool sets_timing =
+      frame.is_backup || frame.mixed_seats != 0 || frame.tick >= backup_end_tick_;
+  if (sets_timing && clock_.is_synchronized() && mark_tick_received(frame.tick)) {
     // Any mix can leave as late as its deadline, so the playout delay must not rely on earliness.
     Duration delay = timing_.to_room_time(now) - get_tick_end(frame.tick) - frame.deadline +
                      std::max(Duration(), frame.earliness);

@@ -62,6 +62,7 @@ class Client final : private session::SessionObserver {
   Timing timing_;
   song_clock::ClockEstimator clock_;
   Tick newest_tick_ = 0;
+  Tick backup_end_tick_ = 0;
   /// Bit i is newest_tick_ - i.
   uint64_t received_ticks_ = 0;
   song_clock::DelayPolicy policy_;

@@ -210,7 +210,8 @@ void MediaChannel::receive_datagram(Time now, const SocketAddress& source, ByteS
       if (reception->clock_sample || now < first_acknowledgement_due_) record_acknowledgement(now);
       record_mix_arrival(now, packet.room_time);
       request_repairs(now, link, packet);
-    } else if (packet.mix_count > 0 && packet.epoch == epoch_) {
+    } else if (packet.mix_count > 0 && packet.epoch == epoch_ && reception->clock_sample) {
+      // Without a new acknowledgement, the standby may hear this member no better than the primary.
       record_backup_mix(now, link);
     }
     if (link.has_pending_path_token() && now - link.get_last_sent() > kFrameDuration / 4)
