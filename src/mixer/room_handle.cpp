@@ -91,8 +91,8 @@ void RoomHandle::raise_epoch(protocol::Epoch epoch) {
 }
 
 void RoomHandle::record_waiting_command(Time timeout_time) {
-  thread_.post_task([room = room_, timeout_time](MixThread&, Time) {
-    room->get_ownership().record_waiting_command(timeout_time);
+  thread_.post_task([room = room_, timeout_time](MixThread&, Time now) {
+    room->get_ownership().record_waiting_command(now, timeout_time);
   });
 }
 

@@ -97,7 +97,8 @@ std::optional<StandbyStatus> RoomOwnership::get_standby_status(Time now,
       .is_saturated = context_.overload.is_saturated(is_mixing()),
       .is_overloaded = context_.overload.is_overloaded(),
       .is_primary_overloaded = context_.peers.is_overloaded(primary_id),
-      .has_waiting_command = now < command_timeout_time_,
+      .command_wait =
+          now < command_timeout_time_ ? std::optional(now - command_wait_start_) : std::nullopt,
       .member_count = kMaxSeats - std::ranges::count(view.seats, 0, &RoomView::Seat::member_id),
       // Clients do not follow a primary that a newer placement has dropped.
       .primary_silence = has_mixer(view, primary_id) ? context_.peers.get_silence(now, primary_id)

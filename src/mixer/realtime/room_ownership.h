@@ -58,7 +58,8 @@ class RoomOwnership {
   void correct_clock(Time clock_origin);
   /// Called by the primary.
   void set_empty_room_health(protocol::HealthRank health) { empty_room_health_ = health; }
-  void record_waiting_command(Time timeout_time) {
+  void record_waiting_command(Time now, Time timeout_time) {
+    if (now >= command_timeout_time_) command_wait_start_ = now;
     command_timeout_time_ = std::max(command_timeout_time_, timeout_time);
   }
   /// Called by the primary every tick.
@@ -98,6 +99,7 @@ class RoomOwnership {
   uint32_t first_sequence_ = 0;
   Time first_view_time_;
   std::optional<Time> last_beacon_;
+  Time command_wait_start_;
   Time command_timeout_time_ = Time::min();
   /// When the rules last asked for a backup.
   Time backup_request_time_;

@@ -90,7 +90,8 @@ class Evidence {
     // The first standby may wait kOwnershipTimeout for its last member.
     const Duration delay =
         kWarmUpTime + (standby_.is_next_in_rank ? Duration() : kOwnershipTimeout + kRankDelay);
-    const bool is_urgent = standby_.has_waiting_command && !standby_.is_primary_overloaded;
+    const bool is_urgent =
+        standby_.command_wait >= get_rank_delay() && !standby_.is_primary_overloaded;
     if (is_urgent || !protocol::is_transient(client.primary_rank)) return delay;
     return delay + from_seconds(to_seconds(kSlowTransferTimeout) * (1 + standby_.transfer_order));
   }
@@ -116,7 +117,9 @@ void ClientEvidence::record_packet(Time arrival_time, const protocol::UplinkPack
   }
   last_heard = arrival_time;
   is_streaming = packet.is_streaming;
-  primary_rank = packet.primary_health_rank;
+  // Both standbys would otherwise be due at once when a slow transfer turns into a quick one.
+  if (std::exchange(primary_rank, packet.primary_health_rank) != packet.primary_health_rank)
+    transfer_start.reset();
   if (packet.report) round_trip = packet.report->round_trip;
   update_period(alarm_start, packet.alarm_time.has_value(), arrival_time);
   update_period(confirmation_start, packet.is_alarm_confirmed, arrival_time);

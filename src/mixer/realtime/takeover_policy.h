@@ -39,7 +39,8 @@ struct StandbyStatus {
   /// This thread is behind now.
   bool is_overloaded = false;
   bool is_primary_overloaded = false;
-  bool has_waiting_command = false;
+  /// For how long commands have waited for the primary, if any does.
+  std::optional<Duration> command_wait;
   size_t member_count = 0;
   Duration primary_silence{};
   /// Since this standby learned of the current primary.

@@ -94,13 +94,16 @@ TEST_F(StandbyPolicyTest, ALossOfEtcdMovesTheRoomSlowlyUnlessACommandWaits) {
       make_report(protocol::Health{.has_lost_etcd = true}.get_rank());
   EXPECT_EQ(choose_after(3, report, 1s), kWatch);
   EXPECT_EQ(choose_after(3, report, 1400ms), kHandOver);
-  standby_.has_waiting_command = true;
+  standby_.command_wait = 0ms;
   EXPECT_EQ(choose_after(3, report, 120ms), kHandOver);
+  standby_.is_next_in_rank = false;
+  EXPECT_EQ(choose_after(3, report, 1s), kWatch) << "the first standby is due at this moment";
 }
 
 TEST_F(StandbyPolicyTest, RoomsOfAnOverloadedPrimaryAreBackedUpAtOnceAndMoveInTurn) {
   const protocol::UplinkPacket report = make_report(HealthRank::kOverloaded);
-  standby_.is_primary_overloaded = standby_.has_waiting_command = true;
+  standby_.is_primary_overloaded = true;
+  standby_.command_wait = 1s;
   EXPECT_EQ(choose_after(3, report, 0ms), kBackUp);
   EXPECT_EQ(choose_after(3, report, 1400ms), kHandOver);
   standby_.transfer_order = 0.5;
