@@ -87,7 +87,7 @@ bool has_valid_payloads(const auto& frames, size_t count) {
 }
 
 /// Returns a reader of the body; it has no bytes if `datagram` is not an authentic `type` packet.
-WireReader decrypt_body(PacketType type, ByteSpan datagram, PacketCipher& cipher,
+WireReader decrypt_body(PacketType type, ByteSpan datagram, Cipher& cipher,
                         DatagramBuffer& buffer) {
   if (get_packet_type(datagram) != type) return WireReader(ByteSpan());
   return WireReader(cipher.decrypt(datagram, kHeaderBytes, buffer).value_or(ByteSpan()));
@@ -103,7 +103,7 @@ std::optional<MediaHeader> read_media_header(ByteSpan datagram) {
   return reader.is_valid() ? std::optional(header) : std::nullopt;
 }
 
-ByteSpan write_uplink(MediaHeader header, const UplinkPacket& packet, PacketCipher& cipher,
+ByteSpan write_uplink(MediaHeader header, const UplinkPacket& packet, Cipher& cipher,
                       DatagramBuffer& buffer) {
   WireWriter writer(buffer);
   writer.transfer(PacketType::kUplink, header.session_id, header.counter);
@@ -112,7 +112,7 @@ ByteSpan write_uplink(MediaHeader header, const UplinkPacket& packet, PacketCiph
   return cipher.encrypt(buffer, kHeaderBytes, writer.get_written().size());
 }
 
-ByteSpan write_downlink(MediaHeader header, const DownlinkPacket& packet, PacketCipher& cipher,
+ByteSpan write_downlink(MediaHeader header, const DownlinkPacket& packet, Cipher& cipher,
                         DatagramBuffer& buffer) {
   WireWriter writer(buffer);
   writer.transfer(PacketType::kDownlink, header.session_id, header.counter);
@@ -120,8 +120,7 @@ ByteSpan write_downlink(MediaHeader header, const DownlinkPacket& packet, Packet
   return cipher.encrypt(buffer, kHeaderBytes, writer.get_written().size());
 }
 
-std::optional<UplinkPacket> read_uplink(ByteSpan datagram, PacketCipher& cipher,
-                                        DatagramBuffer& buffer) {
+std::optional<UplinkPacket> read_uplink(ByteSpan datagram, Cipher& cipher, DatagramBuffer& buffer) {
   WireReader reader = decrypt_body(PacketType::kUplink, datagram, cipher, buffer);
   std::optional<UplinkPacket> packet(std::in_place);
   transfer_uplink(reader, *packet);
@@ -130,7 +129,7 @@ std::optional<UplinkPacket> read_uplink(ByteSpan datagram, PacketCipher& cipher,
   return packet;
 }
 
-std::optional<DownlinkPacket> read_downlink(ByteSpan datagram, PacketCipher& cipher,
+std::optional<DownlinkPacket> read_downlink(ByteSpan datagram, Cipher& cipher,
                                             DatagramBuffer& buffer) {
   WireReader reader = decrypt_body(PacketType::kDownlink, datagram, cipher, buffer);
   std::optional<DownlinkPacket> packet(std::in_place);

@@ -123,15 +123,14 @@ struct DownlinkPacket {
 /// Reads the cleartext header, which is authentic only once the packet has been decrypted.
 std::optional<MediaHeader> read_media_header(ByteSpan datagram);
 
-ByteSpan write_uplink(MediaHeader header, const UplinkPacket& packet, PacketCipher& cipher,
+ByteSpan write_uplink(MediaHeader header, const UplinkPacket& packet, Cipher& cipher,
                       DatagramBuffer& buffer);
-ByteSpan write_downlink(MediaHeader header, const DownlinkPacket& packet, PacketCipher& cipher,
+ByteSpan write_downlink(MediaHeader header, const DownlinkPacket& packet, Cipher& cipher,
                         DatagramBuffer& buffer);
 
 /// Both return nothing if `datagram` is malformed or not authentic. Spans point into `buffer`.
-std::optional<UplinkPacket> read_uplink(ByteSpan datagram, PacketCipher& cipher,
-                                        DatagramBuffer& buffer);
-std::optional<DownlinkPacket> read_downlink(ByteSpan datagram, PacketCipher& cipher,
+std::optional<UplinkPacket> read_uplink(ByteSpan datagram, Cipher& cipher, DatagramBuffer& buffer);
+std::optional<DownlinkPacket> read_downlink(ByteSpan datagram, Cipher& cipher,
                                             DatagramBuffer& buffer);
 
 /// Accepts each packet counter once, allowing reordering by up to 63 packets.

@@ -9,43 +9,42 @@
 #include "base/check.h"
 
 namespace cuckoo::protocol {
-namespace {
 
-void start_packet(gcm_aes128_ctx& context, const aes128_ctx& round_keys, ByteSpan header) {
-  std::array<uint8_t, PacketCipher::kMaxHeaderBytes> nonce{};
-  CUCKOO_CHECK(header.size() <= nonce.size());
-  std::ranges::copy(header, nonce.begin());
-  context.cipher = round_keys;
-  gcm_set_key(&context.key, &context.cipher, nettle_aes128.encrypt);
-  gcm_aes128_set_iv(&context, nonce.size(), nonce.data());
-}
-
-}  // namespace
-
-PacketCipher::PacketCipher(const Key& key) { aes128_set_encrypt_key(&round_keys_, key.data()); }
-
-ByteSpan PacketCipher::encrypt(MutableByteSpan buffer, size_t header_size, size_t size) {
-  CUCKOO_CHECK(size + kTagBytes <= buffer.size());
-  gcm_aes128_ctx context;
-  start_packet(context, round_keys_, buffer.first(header_size));
-  gcm_aes128_encrypt(&context, size - header_size, &buffer[header_size], &buffer[header_size]);
-  gcm_aes128_digest(&context, kTagBytes, &buffer[size]);
+ByteSpan Cipher::encrypt(MutableByteSpan buffer, size_t header_size, size_t size) {
+  CUCKOO_CHECK(header_size <= kMaxHeaderBytes && size + kTagBytes <= buffer.size());
+  Nonce nonce{};
+  std::copy_n(buffer.begin(), header_size, nonce.begin());
+  const MutableByteSpan body = buffer.subspan(header_size, size - header_size);
+  transform_body(Direction::kEncrypt, nonce, body, body.data(), &buffer[size]);
   return buffer.first(size + kTagBytes);
 }
 
-std::optional<ByteSpan> PacketCipher::decrypt(ByteSpan datagram, size_t header_size,
-                                              MutableByteSpan buffer) {
+std::optional<ByteSpan> Cipher::decrypt(ByteSpan datagram, size_t header_size,
+                                        MutableByteSpan buffer) {
+  CUCKOO_CHECK(header_size <= kMaxHeaderBytes);
   if (datagram.size() <= header_size + kTagBytes || datagram.size() > buffer.size()) {
     return std::nullopt;
   }
-  const size_t body_size = datagram.size() - header_size - kTagBytes;
-  gcm_aes128_ctx context;
-  start_packet(context, round_keys_, datagram.first(header_size));
-  gcm_aes128_decrypt(&context, body_size, buffer.data(), &datagram[header_size]);
+  Nonce nonce{};
+  std::copy_n(datagram.begin(), header_size, nonce.begin());
+  const ByteSpan body = datagram.subspan(header_size, datagram.size() - header_size - kTagBytes);
   std::array<uint8_t, kTagBytes> tag;
-  gcm_aes128_digest(&context, tag.size(), tag.data());
+  transform_body(Direction::kDecrypt, nonce, body, buffer.data(), tag.data());
   if (memeql_sec(tag.data(), datagram.last(kTagBytes).data(), kTagBytes) == 0) return std::nullopt;
-  return buffer.first(body_size);
+  return buffer.first(body.size());
+}
+
+PacketCipher::PacketCipher(const Key& key) { aes128_set_encrypt_key(&round_keys_, key.data()); }
+
+void PacketCipher::transform_body(Direction direction, const Nonce& nonce, ByteSpan input,
+                                  uint8_t* output, uint8_t* tag) const {
+  gcm_aes128_ctx context;
+  context.cipher = round_keys_;
+  gcm_set_key(&context.key, &context.cipher, nettle_aes128.encrypt);
+  gcm_aes128_set_iv(&context, nonce.size(), nonce.data());
+  const auto transform = direction == Direction::kEncrypt ? gcm_aes128_encrypt : gcm_aes128_decrypt;
+  transform(&context, input.size(), output, input.data());
+  gcm_aes128_digest(&context, kTagBytes, tag);
 }
 
 }  // namespace cuckoo::protocol

@@ -1,1 +1,5 @@
 cuckoo_add_module(mixer_realtime DEPENDS cuckoo_protocol cuckoo_mixer_engine cuckoo_song_clock)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  find_library(CUCKOO_IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
+  target_link_libraries(cuckoo_mixer_realtime PUBLIC ${CUCKOO_IPSEC_MB_LIBRARY})
+endif()

@@ -7,10 +7,10 @@ namespace cuckoo::mixer {
 MemberLink::MemberLink(uint32_t session_id, const protocol::Key& session_key,
                        const SocketAddress& address, const protocol::Key& path_token_key)
     : session_id_(session_id),
-      cipher_(session_key),
       address_(address),
       validated_address_(address),
-      path_token_key_(path_token_key) {}
+      path_token_key_(path_token_key),
+      cipher_(session_key) {}
 
 std::optional<protocol::UplinkPacket> MemberLink::receive_uplink(Time arrival_time,
                                                                  const SocketAddress& source,

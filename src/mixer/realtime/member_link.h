@@ -2,6 +2,7 @@
 
 #include "base/token_bucket.h"
 #include "mixer/realtime/save_window.h"
+#include "mixer/realtime/session_cipher.h"
 #include "protocol/media_packets.h"
 
 namespace cuckoo::mixer {
@@ -27,13 +28,17 @@ class MemberLink {
     return replay_window_.get_highest_counter();
   }
 
+  void prefetch_state() const {
+    prefetch_range(this, &unvalidated_byte_budget_);
+    prefetch_object(cipher_, SessionCipher::get_used_size());
+  }
+
  private:
   void follow_address(const SocketAddress& source, size_t datagram_size,
                       std::optional<uint64_t> path_token);
 
   const uint32_t session_id_;
   uint32_t send_counter_ = 0;
-  protocol::PacketCipher cipher_;
   protocol::ReplayWindow replay_window_;
   /// The burst admits what a stalled link releases at once.
   TokenBucket packet_limit_{200, 500};
@@ -47,6 +52,7 @@ class MemberLink {
   uint32_t address_change_count_ = 0;
   /// Generates path tokens. The client does not know it.
   protocol::Key path_token_key_;
+  SessionCipher cipher_;
 };
 
 }  // namespace cuckoo::mixer

@@ -36,9 +36,10 @@ struct MemberSession {
     }
   }
 
-  /// Loads the fields that every packet uses: those up to the start of `save_window`.
+  /// Loads what every packet uses: `link`, and the fields up to the start of `save_window`.
   void prefetch_header() const {
-    prefetch_range(this, reinterpret_cast<const char*>(&save_window) + 24);
+    link.prefetch_state();
+    prefetch_range(&room, reinterpret_cast<const char*>(&save_window) + 24);
   }
   /// Reads the header, and loads what the next frame in sequence uses.
   void prefetch_next_frame() const {
@@ -53,10 +54,10 @@ struct MemberSession {
     prefetch_object(sent_mixes[(tick - 1) % sent_mixes.size()]);
   }
 
+  MemberLink link;
   /// Set while the session has a seat.
   MixRoom* room = nullptr;
   size_t seat_index = 0;
-  MemberLink link;
   /// Another run of the app has the seat: nothing more is received or sent.
   bool is_revoked = false;
 
