@@ -1,22 +1,8 @@
 #include "harness/real_testbed/timer_wheel.h"
 
-#include <cstring>
 #include <utility>
 
 namespace cuckoo::load {
-namespace {
-
-/// A std::function starts with its captures if they fit in two words, and otherwise with their
-/// address. Prefetching a word that is not an address has no effect.
-void prefetch_captures(const std::function<void()>& callback) {
-  std::array<const void*, 2> words{};
-  std::memcpy(static_cast<void*>(&words), static_cast<const void*>(&callback), sizeof words);
-  if (words[0] != nullptr) prefetch_bytes(words[0], 64);
-  // For a timer of an emulated link, this is the packet.
-  if (words[1] != nullptr) prefetch_bytes(words[1], 320);
-}
-
-}  // namespace
 
 void TimerWheel::add_timer(Time time, Timer timer) {
   const int64_t index = std::max((time - 1ns).time_since_epoch() / kSlotDuration, slot_) + 1;

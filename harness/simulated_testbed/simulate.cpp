@@ -25,6 +25,11 @@ class SimulatedHost final : public load::ClientHost, private http::Client {
         });
   }
 
+  void schedule_client_timer(TimerKind /*kind*/, Time time, std::function<void()> callback,
+                             const WorkingSet& working_set) override {
+    process_.schedule_at_true_time(time, std::move(callback), &working_set);
+  }
+
  private:
   Future<Result<http::Response>> send_request(std::string origin, http::Request request,
                                               Duration timeout) override {

@@ -32,7 +32,8 @@ void Process::schedule_at(Time time, std::function<void()> callback) {
   schedule_at_true_time(true_time, std::move(callback));
 }
 
-void Process::schedule_at_true_time(Time true_time, std::function<void()> callback) {
+void Process::schedule_at_true_time(Time true_time, std::function<void()> callback,
+                                    const WorkingSet* working_set) {
   if (!is_alive_) return;
   if (free_slots_.empty()) {
     free_slots_.push_back(callbacks_.size());
@@ -41,7 +42,7 @@ void Process::schedule_at_true_time(Time true_time, std::function<void()> callba
   const uint32_t slot = free_slots_.back();
   free_slots_.pop_back();
   callbacks_[slot].swap(callback);
-  world_.push_event(std::max(true_time, world_.get_true_time()), *this, slot);
+  world_.push_event(std::max(true_time, world_.get_true_time()), *this, slot, working_set);
 }
 
 void Process::run_callback(uint32_t slot) {
@@ -100,19 +101,31 @@ void World::kill_all() {
   for (Process& process : processes_) process.kill();
 }
 
-void World::push_event(Time time, Process& process, uint32_t slot) {
-  events_.push({time, event_count_++, &process, slot});
+void World::push_event(Time time, Process& process, uint32_t slot, const WorkingSet* working_set) {
+  events_.push_event({time, event_count_++, &process, slot, working_set});
+}
+
+void World::prefetch_events() const {
+  // A run with so few events in a bucket fits in the caches.
+  constexpr size_t kMinEventCount = 8;
+  if (events_.peek_event(kMinEventCount) == nullptr) return;
+  prefetch_object(*events_.peek_event(5)->process);
+  if (const Event& event = *events_.peek_event(3); event.process->is_alive_) {
+    prefetch_object(event.process->callbacks_[event.slot]);
+    if (event.working_set != nullptr) event.working_set->prefetch_list();
+  }
+  if (const Event& event = *events_.peek_event(1); event.process->is_alive_) {
+    prefetch_captures(event.process->callbacks_[event.slot]);
+    if (event.working_set != nullptr) event.working_set->prefetch_ranges();
+  }
 }
 
 bool World::run_next_event(Time end_time) {
-  if (events_.empty() || events_.top().time > end_time) {
-    true_time_ = end_time;
-    return false;
-  }
-  const Event event = events_.top();
-  events_.pop();
-  true_time_ = std::max(true_time_, event.time);
-  event.process->run_callback(event.slot);
+  const std::optional<Event> event = events_.pop_event(end_time);
+  true_time_ = event ? std::max(true_time_, event->time) : end_time;
+  if (!event) return false;
+  prefetch_events();
+  event->process->run_callback(event->slot);
   return true;
 }
 

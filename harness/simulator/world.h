@@ -4,13 +4,13 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <queue>
 #include <string>
 #include <vector>
 
 #include "base/check.h"
 #include "base/random.h"
 #include "base/scheduler.h"
+#include "harness/simulator/event_queue.h"
 
 namespace cuckoo::simulator {
 
@@ -29,7 +29,9 @@ class Process final : public Scheduler {
   [[nodiscard]] Time now() const override;
   [[nodiscard]] WallTime get_wall_time() const override;
   void schedule_at(Time time, std::function<void()> callback) override;
-  void schedule_at_true_time(Time true_time, std::function<void()> callback);
+  /// `working_set` is what `callback` will touch, and must live as long as the world runs.
+  void schedule_at_true_time(Time true_time, std::function<void()> callback,
+                             const WorkingSet* working_set = nullptr);
 
   /// Destroys all pending callbacks, and with them the coroutines that wait on them. Peers see only
   /// silence. Destroy the program's objects afterwards. Not callable from its own callbacks.
@@ -105,16 +107,10 @@ class World {
 
  private:
   friend class Process;
-  struct Event {
-    Time time;
-    uint64_t sequence;
-    Process* process;
-    uint32_t slot;
-    bool operator>(const Event& other) const {
-      return time != other.time ? time > other.time : sequence > other.sequence;
-    }
-  };
-  void push_event(Time time, Process& process, uint32_t slot);
+  void push_event(Time time, Process& process, uint32_t slot,
+                  const WorkingSet* working_set = nullptr);
+  /// Loads what the next events touch, in stages, while the current one runs.
+  void prefetch_events() const;
   bool run_next_event(Time end_time);
 
   const uint64_t seed_;
@@ -122,7 +118,7 @@ class World {
   std::map<std::string, uint64_t> stream_counts_;
   Time true_time_{};
   uint64_t event_count_ = 0;
-  std::priority_queue<Event, std::vector<Event>, std::greater<>> events_;
+  EventQueue events_;
   std::deque<Process> processes_;
 };
 

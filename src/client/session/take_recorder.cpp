@@ -139,7 +139,7 @@ size_t TakeRecorder::get_unsaved_count() const {
 void TakeRecorder::list_working_set(WorkingSet& working_set) const {
   if (takes_.empty()) return;
   working_set.add_object(takes_.back());
-  working_set.add_object(*takes_.back());
+  takes_.back()->list_working_set(working_set);
 }
 
 spool::SpooledTake* TakeRecorder::find_take(uint32_t take_number) const {

@@ -214,6 +214,16 @@ void SpooledTake::write_checkpoint(WallTime now) {
   if (is_finished()) std::exchange(log_, nullptr)->remove_files();
 }
 
+void SpooledTake::list_working_set(WorkingSet& working_set) const {
+  working_set.add_object(*this);
+  const protocol::FrameRanges& ranges = checkpoint_.declaration().ranges();
+  if (ranges.empty() || frames_.empty()) return;
+  working_set.add_object(checkpoint_.declaration());
+  working_set.add_object(ranges.data()[ranges.size() - 1]);
+  working_set.add_object(*ranges.rbegin());
+  working_set.add_bytes(&frames_.back(), 2 * sizeof(PendingFrame));
+}
+
 PendingFrame* SpooledTake::find_unsaved_frame(Stamp stamp) {
   if (frames_.empty()) return nullptr;
   const auto frame = frames_.front().stamp == stamp

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/ids.h"
+#include "base/working_set.h"
 #include "client/spool/frame_observer.h"
 #include "client/spool/take_log.h"
 
@@ -69,6 +70,8 @@ class SpooledTake {
 
   /// Does nothing if the log is up to date. Removes the log of a finished take.
   void write_checkpoint(WallTime now);
+  /// Adds what the next frame will touch.
+  void list_working_set(WorkingSet& working_set) const;
 
  private:
   /// Without a declaration the stem stays incomplete.
