@@ -12,6 +12,13 @@ void merge_value(T& total, const T& other) {
     merge_value(total.schedule_accuracy, other.schedule_accuracy);
     merge_value(total.cpu_seconds, other.cpu_seconds);
     merge_value(total.mixer_memory, other.mixer_memory);
+    for (const history::CpuProbeRecord& probe : other.cpu_probes) {
+      // With taps, every shard has every probe.
+      const bool is_known = std::ranges::any_of(total.cpu_probes, [&](const auto& known) {
+        return known.node_id == probe.node_id && known.media_port == probe.media_port;
+      });
+      if (!is_known) total.cpu_probes.push_back(probe);
+    }
     merge_value(total.harness_errors, other.harness_errors);
     merge_value(total.node_crashes, other.node_crashes);
   } else if constexpr (requires { total.merge_from(other); }) {

@@ -24,6 +24,8 @@ struct Arguments {
   bool keeps_data = false;
   std::optional<uint64_t> seed;
   std::filesystem::path config_path;
+  std::vector<std::string> hosts;
+  std::filesystem::path secrets_directory;
   size_t shard_index = 0;
   size_t shard_count = 1;
   std::optional<double> start_unix_s;

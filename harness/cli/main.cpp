@@ -27,6 +27,17 @@ class CommandLine {
         ->check(CLI::Range(1, 100'000))
         ->needs(start);
     run.add_option("--shard-index", arguments_.shard_index, "This process's share, from 0");
+    CLI::Option* hosts = run.add_option("--hosts", arguments_.hosts,
+                                        "IPv4 addresses of the machines that share the cluster and "
+                                        "the load, separated by commas")
+                             ->delimiter(',')
+                             ->allow_extra_args(false)
+                             ->check(CLI::ValidIPV4)
+                             ->excludes(config, "--simulate");
+    hosts->needs(run.add_option("--secrets-dir", arguments_.secrets_directory,
+                                "From `cuckoo secrets generate`, and the same on all hosts")
+                     ->check(CLI::ExistingDirectory)
+                     ->needs(hosts));
 
     CLI::App& capacity = add_command(
         "capacity", "Find the most singers for which every check passes", find_capacity);

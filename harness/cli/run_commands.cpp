@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "app/config/client_config.h"
+#include "app/config/secret_file.h"
 #include "harness/cli/commands.h"
 #include "harness/history/history_file.h"
 #include "harness/process/process_cluster.h"
@@ -51,6 +52,39 @@ Result<workload::Workload> load_workload(const Arguments& arguments) {
   return workload;
 }
 
+/// Runs this host's part of the cluster and of the load.
+Result<history::History> run_host_share(const Arguments& arguments,
+                                        const workload::Workload& workload,
+                                        load::RunOptions options, const fs::path& nodes_directory) {
+  if (const Status status = process::validate_hosts(workload, arguments.hosts.size()); !status)
+    return status.error();
+  process::HostShare share{.own_index = arguments.shard_index,
+                           .secrets_directory = arguments.secrets_directory};
+  for (const std::string& host : arguments.hosts) {
+    const auto address =
+        parse_socket_address(fmt::format("{}:{}", host, process::HostShare::kShardPort));
+    if (!address) return address.error();
+    share.addresses.push_back(*address);
+  }
+  const auto api_keys = config::load_secrets(
+      "--secrets-dir", local_cluster::CredentialFiles(share.secrets_directory).api_key);
+  if (!api_keys) return api_keys.error();
+  // After a failover, a room's packets cross the network.
+  options.records_packet_ids = true;
+  if (options.shard_index + 1 < options.shard_count) options.take_path.clear();
+  const auto cluster = process::create_process_cluster(
+      workload, nodes_directory, platform::get_program_path().parent_path(), share);
+  return load::run_host_shard(workload, *cluster, options, share.addresses, api_keys->front());
+}
+
+Result<history::History> run_local_cluster(const workload::Workload& workload,
+                                           const load::RunOptions& options,
+                                           const fs::path& nodes_directory) {
+  const auto cluster = process::create_process_cluster(workload, nodes_directory,
+                                                       platform::get_program_path().parent_path());
+  return load::run_real_workload(workload, *cluster, options);
+}
+
 Result<history::History> run_own_cluster(const Arguments& arguments,
                                          const workload::Workload& workload,
                                          const load::RunOptions& options,
@@ -59,10 +93,9 @@ Result<history::History> run_own_cluster(const Arguments& arguments,
   const fs::path nodes_directory =
       directory / fmt::format("nodes-{}", to_unix_ms(std::chrono::system_clock::now()));
   fs::create_directory(nodes_directory);
-  auto cluster = process::create_process_cluster(workload, nodes_directory,
-                                                 platform::get_program_path().parent_path());
-  Result<history::History> history = load::run_real_workload(workload, *cluster, options);
-  cluster.reset();
+  Result<history::History> history =
+      arguments.hosts.empty() ? run_local_cluster(workload, options, nodes_directory)
+                              : run_host_share(arguments, workload, options, nodes_directory);
   for (const fs::directory_entry& node : fs::directory_iterator(nodes_directory)) {
     if (arguments.keeps_data || !node.is_directory()) continue;
     for (const fs::directory_entry& entry : fs::directory_iterator(node)) {
@@ -148,13 +181,15 @@ Result<Trial> run_trial(const Arguments& arguments, workload::Workload workload,
 }  // namespace
 
 Result<int> run_workload(const Arguments& arguments) {
-  if (arguments.shard_index >= arguments.shard_count) {
-    return Error{ErrorCode::kInvalidArgument, "--shard-index must be below --shard-count"};
+  const size_t shard_count =
+      arguments.hosts.empty() ? arguments.shard_count : arguments.hosts.size();
+  if (arguments.shard_index >= shard_count) {
+    return Error{ErrorCode::kInvalidArgument,
+                 "--shard-index must be below --shard-count, or the number of --hosts"};
   }
   const Result<workload::Workload> workload = load_workload(arguments);
   if (!workload) return workload.error();
-  load::RunOptions options{.shard_index = arguments.shard_index,
-                           .shard_count = arguments.shard_count};
+  load::RunOptions options{.shard_index = arguments.shard_index, .shard_count = shard_count};
   if (arguments.start_unix_s) options.start_time = WallTime(from_seconds(*arguments.start_unix_s));
   return print_verdict(run_and_check(arguments, *workload, options, arguments.output_directory));
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/log.h"
+#include "harness/load/shard_group.h"
 
 namespace cuckoo::load {
 namespace {
@@ -12,6 +13,13 @@ using workload::FaultAction;
 
 constexpr Duration kLeaderPollInterval = 100ms;
 constexpr int kLeaderRetryCount = 5;
+constexpr Duration kVoteTimeout = 30s;
+
+struct ShardFaults {
+  std::vector<history::FaultRecord> faults;
+  std::vector<history::Interval> leaderless_intervals;
+  CUCKOO_FIELDS(faults, leaderless_intervals)
+};
 
 /// A mixer under such a fault can still be listed as a primary, but carries no room.
 bool stops_mixing(FaultAction action) {
@@ -97,6 +105,37 @@ Status record_external_faults(const workload::Workload& workload, history::RunHi
   return {};
 }
 
+Future<Status> merge_shard_faults(ShardGroup& shards, history::RunHistory& history,
+                                  Duration timeout) {
+  using history::FaultRecord;
+  ShardFaults own{history.faults, history.leaderless_intervals};
+  // Simultaneous faults can be recorded in a different order on each shard.
+  const auto get_identity = [](const FaultRecord& fault) {
+    return std::tie(fault.action, fault.target, fault.node_ids);
+  };
+  std::ranges::stable_sort(own.faults, {}, get_identity);
+  auto reply = shards.gather_values("faults recorded", own, timeout);
+  Result<std::vector<ShardFaults>> all = co_await reply;
+  if (!all) co_return all.error();
+  ShardFaults merged = all->front();
+  for (const ShardFaults& shard : *all) {
+    if (!std::ranges::equal(merged.faults, shard.faults, {}, get_identity, get_identity))
+      co_return Error{ErrorCode::kConflict, "the shards injected different faults"};
+    for (size_t index = 0; index < shard.faults.size(); ++index) {
+      FaultRecord& fault = merged.faults[index];
+      const FaultRecord& other = shard.faults[index];
+      fault.interval = {std::min(fault.interval.start, other.interval.start),
+                        std::max(fault.interval.end, other.interval.end)};
+      fault.has_fired = fault.has_fired && other.has_fired;
+    }
+  }
+  std::ranges::stable_sort(merged.faults, {},
+                           [](const auto& fault) { return fault.interval.start; });
+  history.faults = std::move(merged.faults);
+  history.leaderless_intervals = std::move(merged.leaderless_intervals);
+  co_return Status();
+}
+
 FaultInjector::FaultInjector(RunContext& run, Scheduler& scheduler, Cluster& cluster,
                              history::RunHistory& history)
     : run_(run), scheduler_(scheduler), cluster_(cluster), history_(history) {
@@ -106,16 +145,26 @@ FaultInjector::FaultInjector(RunContext& run, Scheduler& scheduler, Cluster& clu
   }
 }
 
-std::string FaultInjector::find_busiest_mixer() const {
-  std::map<std::string, size_t> seat_counts;
+bool FaultInjector::is_first_shard() const {
+  return run_.shards == nullptr || run_.shards->get_own_index() == 0;
+}
+
+FaultInjector::Votes FaultInjector::find_etcd_leader() {
+  for (int attempt = 0; attempt <= kLeaderRetryCount && is_first_shard(); ++attempt) {
+    if (const Result<size_t> index = cluster_.find_etcd_leader())
+      return {{NodeRef{Role::kCoordinator, *index}.get_id(), 1}};
+  }
+  return {};
+}
+
+FaultInjector::Votes FaultInjector::count_primary_seats() const {
+  Votes seat_counts;
   for (const PlacementTable::Entry& room : run_.placements.get_entries()) {
     const auto mixer_id = std::ranges::find_if(
         room.mixer_ids, [&](const std::string& id) { return !stopped_node_ids_.contains(id); });
     if (mixer_id != room.mixer_ids.end()) seat_counts[*mixer_id] += room.seat_count;
   }
-  if (seat_counts.empty()) return "";
-  return std::ranges::max_element(seat_counts, {}, &decltype(seat_counts)::value_type::second)
-      ->first;
+  return seat_counts;
 }
 
 std::set<std::string> FaultInjector::find_room_mixers(const std::string& selector) const {
@@ -129,26 +178,31 @@ std::set<std::string> FaultInjector::find_room_mixers(const std::string& selecto
   return {};
 }
 
-std::vector<NodeRef> FaultInjector::resolve_target(const Fault& fault) {
+Future<std::vector<NodeRef>> FaultInjector::resolve_target(const Fault& fault) {
   const workload::ClusterSpec& spec = run_.workload.cluster;
   const std::string kind = fault.get_target_kind();
   const std::string selector = fault.get_target_selector();
-  if (kind == "room") return select_nodes(spec, find_room_mixers(selector));
-  if (selector == "leader") {
-    Result<size_t> index = cluster_.find_etcd_leader();
-    for (int retry = 0; retry < kLeaderRetryCount && !index; ++retry)
-      index = cluster_.find_etcd_leader();
-    if (index) return {{Role::kCoordinator, *index}};
-  } else if (selector == "busiest") {
-    std::vector<NodeRef> mixers = select_nodes(spec, {find_busiest_mixer()});
-    if (kind == "mixer" || mixers.empty()) return mixers;
-    return select_nodes(spec, {mixers.front().get_rack(spec)});
+  if (kind == "room") co_return select_nodes(spec, find_room_mixers(selector));
+  if (selector != "leader" && selector != "busiest") co_return resolve_fixed_target(spec, fault);
+  Votes votes = selector == "leader" ? find_etcd_leader() : count_primary_seats();
+  if (run_.shards != nullptr) {
+    auto reply =
+        run_.shards->gather_values(fmt::format("faults[{}]", &fault - run_.workload.faults.data()),
+                                   std::exchange(votes, {}), kVoteTimeout);
+    const Result<std::vector<Votes>> shard_votes = co_await reply;
+    for (size_t index = 0; shard_votes && index < shard_votes->size(); ++index) {
+      for (const auto& [node_id, weight] : (*shard_votes)[index]) votes[node_id] += weight;
+    }
   }
-  return resolve_fixed_target(spec, fault);
+  if (votes.empty()) co_return std::vector<NodeRef>();
+  const std::vector<NodeRef> nodes =
+      select_nodes(spec, {std::ranges::max_element(votes, {}, &Votes::value_type::second)->first});
+  if (kind != "rack" || nodes.empty()) co_return nodes;
+  co_return select_nodes(spec, {nodes.front().get_rack(spec)});
 }
 
 Detached FaultInjector::run_fault(const Fault& fault) {
-  const std::vector<NodeRef> nodes = resolve_target(fault);
+  const std::vector<NodeRef> nodes = co_await resolve_target(fault);
   if (fault.stagger_s == 0 || nodes.empty()) {
     inject_fault(fault, nodes);
   } else {
@@ -201,11 +255,12 @@ Detached FaultInjector::inject_fault(const Fault& fault, std::vector<NodeRef> no
 }
 
 Detached FaultInjector::watch_etcd_leader(Time start_time) {
-  if (std::exchange(is_watching_leader_, true)) co_return;
+  if (!is_first_shard() || std::exchange(is_watching_leader_, true)) co_return;
   std::vector<history::Interval>& intervals = history_.leaderless_intervals;
   history::Timestamp last_leader_time = history::to_timestamp(run_.to_run_time(start_time));
   for (bool had_leader = true;;) {
     co_await scheduler_.sleep_for(kLeaderPollInterval);
+    if (is_stopped_) co_return;
     const bool has_leader = etcd_isolation_count_ == 0 && cluster_.find_etcd_leader();
     if (had_leader && !has_leader) intervals.push_back({last_leader_time});
     if (has_leader) last_leader_time = get_timestamp();

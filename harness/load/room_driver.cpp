@@ -27,6 +27,21 @@ bool is_relaunch(const workload::ClientEvent& event) {
 }
 }  // namespace
 
+Future<std::string> create_planned_room(const RunContext& run, Scheduler& scheduler,
+                                        api_client::ApiClient& api, const RoomPlan& plan,
+                                        history::RoomHistory& history) {
+  co_await scheduler.sleep_for(plan.start_time - run.to_run_time(scheduler.now()));
+  api::NewRoom request;
+  request.set_seat_count(plan.seat_count);
+  request.set_preset(plan.group->preset);
+  request.set_codec_profile(plan.group->codec_profile);
+  const Duration send_time = run.to_run_time(scheduler.now());
+  const Result<api::Room> room = co_await api.create_room(request);
+  history::record_admission(history, send_time, run.to_run_time(scheduler.now()),
+                            room ? Result<RoomId>(room->room_id()) : room.error());
+  co_return room ? room->primary() : std::string();
+}
+
 RoomDriver::RoomDriver(RunContext& run, ClientHost& host, RoomPlan plan,
                        history::RoomHistory& history)
     : plan_(std::move(plan)),
@@ -296,16 +311,9 @@ Future<> RoomDriver::run_room() {
     scheduler_.schedule_at(room_.run.get_time_at(event.at_s),
                            [this, &event] { apply_client_event(event); });
   }
-  co_await sleep_until(plan_.start_time);
-  api::NewRoom request;
-  request.set_seat_count(plan_.seat_count);
-  request.set_preset(room_.group.preset);
-  request.set_codec_profile(room_.group.codec_profile);
-  const Duration send_time = get_run_time();
-  const Result<api::Room> room = co_await api_.create_room(request);
-  history::record_admission(room_.history, send_time, get_run_time(),
-                            room ? Result<RoomId>(room->room_id()) : room.error());
-  if (!room) co_return Unit();
+  if (room_.history.admission.interval.end == history::kNever)
+    co_await create_planned_room(room_.run, scheduler_, api_, plan_, room_.history);
+  if (room_.history.room_id == 0) co_return Unit();
 
   Future<> watching = revisions_.watch_takes();
   for (size_t index = 0; index < plan_.singer_count + plan_.listener_count; ++index) {

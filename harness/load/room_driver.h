@@ -9,6 +9,12 @@
 
 namespace cuckoo::load {
 
+/// Asks for the room at its planned time and records the outcome. Returns the node id of its
+/// primary, or an empty string.
+Future<std::string> create_planned_room(const RunContext& run, Scheduler& scheduler,
+                                        api_client::ApiClient& api, const RoomPlan& plan,
+                                        history::RoomHistory& history);
+
 /// Plays the app's backend and the members of one room. After construction it is used only on
 /// `host`, and must live for as long as that runs.
 class RoomDriver {
@@ -16,7 +22,8 @@ class RoomDriver {
   RoomDriver(RunContext& run, ClientHost& host, RoomPlan plan, history::RoomHistory& history);
 
   /// Resolves when the room is refused, or is closed with its takes finished and its members'
-  /// uploads in them, or when the time allowed for that has passed.
+  /// uploads in them, or when the time allowed for that has passed. Creates the room, unless the
+  /// history has its admission already.
   Future<> run_room();
   /// Reads each take's revisions. Failures that may pass are retried until `retry_deadline`.
   Future<> read_takes(Time retry_deadline);

@@ -1,10 +1,12 @@
 #include "harness/load/run.h"
 
 #include <atomic>
+#include <cmath>
 #include <fstream>
 
 #include "base/log.h"
 #include "harness/load/fault_injector.h"
+#include "harness/load/room_distributor.h"
 #include "harness/load/room_driver.h"
 #include "harness/load/take_reader.h"
 #include "mixer/mixer.h"
@@ -18,10 +20,17 @@ constexpr Duration kReadyPollInterval = 250ms;
 /// Advertised capacity depends on the peers that each mixer has found, so it has to settle.
 constexpr int kStablePollCount = 4;
 constexpr Duration kStartDelay = 200ms;
+/// Every shard has learned of the start by then.
+constexpr Duration kGroupStartDelay = 2s;
+/// How long a shard waits for the others, before the load and after it.
+constexpr Duration kShardStartTimeout = 5min;
+constexpr Duration kShardEndTimeout = 30min;
 constexpr Duration kReadRetryTimeout = 15s;
 /// Concurrent reads of takes: enough to keep three coordinators busy, and some on every host.
 constexpr size_t kMinReaderCount = 32;
 constexpr size_t kMinReadersPerHost = 6;
+/// In a run on several machines, most of which have no coordinator.
+constexpr size_t kGroupReadersPerHost = 2;
 constexpr size_t kRealAudioRoomCount = 10;
 constexpr size_t kSimulatedAudioRoomCount = 4;
 
@@ -42,6 +51,12 @@ std::string find_readiness_failure(const Result<api::ClusterStatus>& status, siz
                      refusal);
 }
 
+size_t get_room_weight(const RoomPlan& plan) {
+  // A client with the audio path costs about as much as this many without.
+  constexpr size_t kAudioPathWeight = 30;
+  return plan.seat_count * (plan.has_audio_path ? kAudioPathWeight : 1);
+}
+
 class Run {
  public:
   Run(const workload::Workload& workload, Testbed& testbed, const RunOptions& options)
@@ -53,61 +68,115 @@ class Run {
         random_(workload.seed + options.shard_index) {}
 
   Result<history::History> execute_phases() {
-    const Result<ClusterAccess> access = testbed_.get_cluster().start_nodes();
-    if (!access) return access.error();
-    access_ = *access;
-    const Result<api::ClusterStatus> status = wait_until_ready();
-    if (!status) return status.error();
-    if (options_.load_fraction) {
-      workload_ = scale_workload(workload_, status->seat_capacity(), *options_.load_fraction);
-    }
-    describe_run(*status);
+    const Result<api::ClusterStatus> cluster_status = start_cluster();
+    if (!cluster_status) return report_failure(cluster_status.error());
+    const size_t seat_capacity = cluster_status->seat_capacity();
+    if (options_.load_fraction)
+      workload_ = scale_workload(workload_, seat_capacity, *options_.load_fraction);
+    describe_run(*cluster_status);
 
-    std::vector<RoomPlan> plans =
-        plan_rooms(workload_, status->seat_capacity(), get_audio_room_count());
+    std::vector<RoomPlan> plans = plan_rooms(workload_, seat_capacity, get_audio_room_count());
     VoiceLibrary own_voices(workload_.seed,
                             plans.back().first_member_index + plans.back().member_count);
-    RunContext context{workload_, options_.voices != nullptr ? *options_.voices : own_voices,
-                       access_, options_.request_random, options_.records_packet_ids};
+    RunContext context{workload_,
+                       options_.voices != nullptr ? *options_.voices : own_voices,
+                       access_,
+                       options_.request_random,
+                       options_.records_packet_ids,
+                       options_.shards};
     context.request_playback = [this](TakeId take_id) {
       ++pending_count_;
       control_host_.post_callback([this, take_id] { play_take(take_id); });
     };
-    std::erase_if(plans, [&](const RoomPlan& plan) {
-      return plan.room_index % options_.shard_count != options_.shard_index;
-    });
-    encode_voices(plans, context.voices);
-    std::deque<RoomDriver> rooms = create_rooms(std::move(plans), context);
-
-    const Duration start_delay =
-        options_.start_time ? *options_.start_time - scheduler_.get_wall_time() : kStartDelay;
-    context.start_time = scheduler_.now() + start_delay;
-    if (start_delay >= 0s) {
-      const FaultInjector faults(context, scheduler_, testbed_.get_cluster(), history_.run);
-      testbed_.get_cluster().start_cpu_probes();
-      const bool have_rooms_ended = drive_rooms(rooms, faults);
-      history_.run.cpu_probes = testbed_.get_cluster().stop_cpu_probes(context.start_time);
-      const bool is_complete = have_rooms_ended && read_takes(rooms);
-      if (is_complete && !options_.take_path.empty()) save_take();
+    if (options_.shards == nullptr) {
+      prepare_own_rooms(std::move(plans), context);
+    } else {
+      prepare_local_rooms(std::move(plans), context);
     }
+    const Status status = choose_start_time(context);
+    if (status) run_load(context);
     std::ranges::move(testbed_.stop_client_hosts(),
                       std::back_inserter(history_.run.harness_errors));
-    if (start_delay < 0s) {
-      return Error{ErrorCode::kUnavailable,
-                   fmt::format("the start time passed {:.1f} s before the shard was ready",
-                               -to_seconds(start_delay))};
-    }
-    for (const RoomDriver& room : rooms)
+    for (const RoomDriver& room : rooms_)
       history_.run.schedule_accuracy.merge_from(room.get_schedule_accuracy());
-    rooms.clear();
+    rooms_.clear();
+    if (!status) return report_failure(status.error());
     return std::move(history_);
   }
 
  private:
   template <typename T>
   T wait_for(Future<T> future) {
-    testbed_.run_until([&] { return future.is_ready(); });
+    // A shard whose clients have given up still serves the other shards.
+    while (!testbed_.run_until([&] { return future.is_ready(); })) {
+    }
     return future.take_value();
+  }
+
+  Status wait_for_shards(const std::string& key, Duration timeout) {
+    if (options_.shards == nullptr) return {};
+    return wait_for(options_.shards->wait_for_shards(key, timeout));
+  }
+
+  /// Lets the first shard's last answers leave before its server stops.
+  void flush_shard_answers() {
+    if (options_.shard_index == 0) wait_for(scheduler_.sleep_for(1s));
+  }
+
+  /// Tells the other shards, so that they do not wait for this one.
+  Error report_failure(const Error& error) {
+    if (options_.shards == nullptr) return error;
+    const Status status = wait_for(options_.shards->abort_run(error.message));
+    if (!status) log_warning("{}", status.error().message);
+    flush_shard_answers();
+    return error;
+  }
+
+  void record_status(const Status& status) {
+    if (!status) history_.run.harness_errors.push_back(status.error().message);
+  }
+
+  Result<api::ClusterStatus> start_cluster() {
+    if (const Status status = wait_for_shards("launched", kShardStartTimeout); !status)
+      return status.error();
+    const Result<ClusterAccess> access = testbed_.get_cluster().start_nodes();
+    if (!access) return access.error();
+    access_ = *access;
+    if (options_.shards == nullptr) return wait_until_ready();
+    // All shards plan the rooms from the first one's status.
+    Result<api::ClusterStatus> status = api::ClusterStatus();
+    if (options_.shard_index == 0) status = wait_until_ready();
+    if (!status) return status;
+    const auto statuses = wait_for(options_.shards->gather_values(
+        "cluster ready", status->SerializeAsString(), kShardStartTimeout));
+    if (!statuses) return statuses.error();
+    status->ParseFromString(statuses->front());
+    return status;
+  }
+
+  Status choose_start_time(RunContext& context) {
+    if (Status status = wait_for_shards("load ready", kShardStartTimeout); !status) return status;
+    Duration start_delay = distributor_ ? kGroupStartDelay : kStartDelay;
+    if (options_.start_time) start_delay = *options_.start_time - scheduler_.get_wall_time();
+    context.start_time = scheduler_.now() + start_delay;
+    if (start_delay >= 0s) return {};
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("the start time passed {:.1f} s before the shard was ready",
+                             -to_seconds(start_delay))};
+  }
+
+  void run_load(RunContext& context) {
+    FaultInjector faults(context, scheduler_, testbed_.get_cluster(), history_.run);
+    testbed_.get_cluster().start_cpu_probes();
+    const bool have_rooms_ended = drive_rooms(faults);
+    history_.run.cpu_probes = testbed_.get_cluster().stop_cpu_probes(context.start_time);
+    const bool is_complete = have_rooms_ended && read_takes();
+    if (is_complete && !options_.take_path.empty()) save_take();
+    if (options_.shards == nullptr) return;
+    faults.stop_recording();
+    // Until then, other shards read from this host's nodes.
+    record_status(wait_for(merge_shard_faults(*options_.shards, history_.run, kShardEndTimeout)));
+    flush_shard_answers();
   }
 
   api_client::ApiClient create_api_client(std::vector<std::string> origins) {
@@ -189,45 +258,76 @@ class Run {
     }
   }
 
-  /// Spreads the rooms over the hosts by their cost.
-  std::deque<RoomDriver> create_rooms(std::vector<RoomPlan> plans, RunContext& context) {
-    // A client with the audio path costs about as much as this many without.
-    constexpr size_t kAudioPathWeight = 30;
-    const auto get_weight = [](const RoomPlan& plan) {
-      return plan.seat_count * (plan.has_audio_path ? kAudioPathWeight : 1);
-    };
-    size_t total_weight = 0;
-    size_t frame_count = 0;
+  /// Starts the hosts for `share` of the rooms of `plans`.
+  void start_hosts(const std::vector<RoomPlan>& plans, double share) {
+    double total_weight = 0;
+    double frame_count = 0;
     for (const RoomPlan& plan : plans) {
-      total_weight += get_weight(plan);
-      frame_count += estimate_frame_count(plan);
+      total_weight += share * static_cast<double>(get_room_weight(plan));
+      frame_count += share * static_cast<double>(estimate_frame_count(plan));
     }
-    hosts_ = testbed_.start_client_hosts(total_weight, frame_count);
-    std::vector<size_t> host_weights(hosts_.size());
+    hosts_ = testbed_.start_client_hosts(std::lround(total_weight), std::lround(frame_count));
+    host_weights_.resize(hosts_.size());
+  }
+
+  /// Gives the room to the host with the least work.
+  RoomDriver& add_room(RoomPlan plan, RunContext& context, history::RoomHistory& history) {
+    const size_t host_index = std::ranges::min_element(host_weights_) - host_weights_.begin();
+    host_weights_[host_index] += get_room_weight(plan);
+    return rooms_.emplace_back(context, *hosts_[host_index], std::move(plan), history);
+  }
+
+  void start_room(RoomDriver& room) {
+    ++pending_count_;
+    room.get_host().post_callback(
+        [this, &room] { room.run_room().then([this](Unit) { --pending_count_; }); });
+  }
+
+  /// Takes the rooms whose index belongs to this shard.
+  void prepare_own_rooms(std::vector<RoomPlan> plans, RunContext& context) {
+    std::erase_if(plans, [&](const RoomPlan& plan) {
+      return plan.room_index % options_.shard_count != options_.shard_index;
+    });
+    encode_voices(plans, context.voices);
+    start_hosts(plans, 1);
     history_.rooms.resize(plans.size());
-    std::ranges::stable_sort(plans, std::greater(), get_weight);
-    std::deque<RoomDriver> rooms;
+    std::ranges::stable_sort(plans, std::greater(), get_room_weight);
     for (RoomPlan& plan : plans) {
       history::RoomHistory& history = history_.rooms[plan.room_index / options_.shard_count];
-      const size_t host_index = std::ranges::min_element(host_weights) - host_weights.begin();
-      host_weights[host_index] += get_weight(plan);
-      rooms.emplace_back(context, *hosts_[host_index], std::move(plan), history);
+      add_room(std::move(plan), context, history);
     }
-    return rooms;
+  }
+
+  /// Takes the rooms that this machine's mixers will admit.
+  void prepare_local_rooms(std::vector<RoomPlan> plans, RunContext& context) {
+    const HostLayout layout{workload_.cluster, options_.shard_count};
+    const size_t mixer_count = layout.count_mixers(options_.shard_index);
+    if (mixer_count > 0) encode_voices(plans, context.voices);
+    start_hosts(plans, static_cast<double>(mixer_count) / static_cast<double>(layout.spec.mixers));
+    distributor_.emplace(context, layout, std::move(plans), control_host_, *hosts_.front(),
+                         [this, &context](const RoomPlan& plan, const CreatedRoom& room) {
+                           history::RoomHistory& history = history_.rooms.emplace_back();
+                           history.room_id = room.room_id;
+                           history.admission = room.admission;
+                           start_room(add_room(plan, context, history));
+                         });
   }
 
   /// Returns false if the load generator gave up, as does read_takes().
-  bool drive_rooms(std::deque<RoomDriver>& rooms, const FaultInjector& faults) {
-    log_info("starting {} rooms for {} s; the cluster advertises {} seats", rooms.size(),
-             workload_.duration_s, history_.run.advertised_seats);
+  bool drive_rooms(const FaultInjector& faults) {
     const std::vector<NodeUsage> usage_at_start = testbed_.get_cluster().measure_usage();
-    pending_count_ += rooms.size();
-    for (RoomDriver& room : rooms) {
-      room.get_host().post_callback(
-          [this, &room] { room.run_room().then([this](Unit) { --pending_count_; }); });
+    if (distributor_) {
+      log_info("starting this host's rooms for {} s; the cluster advertises {} seats",
+               workload_.duration_s, history_.run.advertised_seats);
+      record_status(wait_for(distributor_->distribute_rooms()));
+    } else {
+      log_info("starting {} rooms for {} s; the cluster advertises {} seats", rooms_.size(),
+               workload_.duration_s, history_.run.advertised_seats);
+      for (RoomDriver& room : rooms_) start_room(room);
     }
     const bool is_complete =
         testbed_.run_until([&] { return pending_count_ == 0 && faults.is_finished(); });
+    record_status(wait_for_shards("rooms ended", kShardEndTimeout));
 
     // Saving and sealing count as the servers' work. Start-up and reading the takes back do not.
     for (const NodeUsage& usage : testbed_.get_cluster().measure_usage()) {
@@ -272,14 +372,14 @@ class Run {
   }
 
   [[nodiscard]] size_t get_readers_per_host() const {
+    if (distributor_) return kGroupReadersPerHost;
     return std::max(kMinReadersPerHost, kMinReaderCount / hosts_.size() / options_.shard_count);
   }
 
   /// Reads the takes of this reader's share of the rooms of `host`.
-  Detached run_reader(std::deque<RoomDriver>& rooms, const ClientHost* host, size_t reader_index,
-                      Time retry_deadline) {
+  Detached run_reader(const ClientHost* host, size_t reader_index, Time retry_deadline) {
     size_t room_count = 0;
-    for (RoomDriver& room : rooms) {
+    for (RoomDriver& room : rooms_) {
       if (&room.get_host() != host || room_count++ % get_readers_per_host() != reader_index)
         continue;
       co_await room.read_takes(retry_deadline);
@@ -287,14 +387,14 @@ class Run {
     --pending_count_;
   }
 
-  bool read_takes(std::deque<RoomDriver>& rooms) {
+  bool read_takes() {
     log_info("reading the takes back");
     testbed_.get_cluster().release_mixer_cores();
     const Time retry_deadline = scheduler_.now() + kReadRetryTimeout;
     for (ClientHost* host : hosts_) {
       for (size_t index = 0; index < get_readers_per_host(); ++index) {
         ++pending_count_;
-        host->post_callback([=, this, &rooms] { run_reader(rooms, host, index, retry_deadline); });
+        host->post_callback([=, this] { run_reader(host, index, retry_deadline); });
       }
     }
     return testbed_.run_until([&] { return pending_count_ == 0; });
@@ -327,9 +427,12 @@ class Run {
   ClusterAccess access_;
   std::map<std::string, uint64_t> memory_caps_;
   std::vector<ClientHost*> hosts_;
+  std::vector<size_t> host_weights_;
+  std::optional<RoomDistributor> distributor_;
   /// Rooms, playbacks and readers that have not finished.
   std::atomic<size_t> pending_count_ = 0;
   history::History history_;
+  std::deque<RoomDriver> rooms_;
 };
 
 }  // namespace

@@ -9,10 +9,15 @@
 
 namespace cuckoo::load {
 
+class ShardGroup;
+
 struct RunOptions {
   /// This process drives the rooms whose index modulo `shard_count` is `shard_index`.
   size_t shard_index = 0;
   size_t shard_count = 1;
+  /// If set, each shard has a host with part of the cluster. The shards then agree on the start and
+  /// on the faults' targets, and each only creates the above rooms: it drives those of its mixers.
+  ShardGroup* shards = nullptr;
   /// When the load starts, which all shards share. Empty: as soon as the cluster is ready.
   std::optional<WallTime> start_time;
   /// If set, the room counts are scaled to this share of the advertised capacity.

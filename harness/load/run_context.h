@@ -9,6 +9,8 @@
 
 namespace cuckoo::load {
 
+class ShardGroup;
+
 /// Where each open room is mixed, as its members were told. Faults choose their targets from it,
 /// which works with the coordinators down. Thread-safe.
 class PlacementTable {
@@ -44,6 +46,7 @@ struct RunContext {
   ClusterAccess access;
   Random* request_random = nullptr;  ///< See RunOptions.
   bool records_packet_ids = false;
+  ShardGroup* shards = nullptr;
   Time start_time;
   PlacementTable placements;
   /// Called, on a room's thread, for each take that is to be played back.

@@ -27,14 +27,19 @@ void pin_all_threads(const std::vector<int>& cores, const std::string& process_i
 
 class ProcessCluster final : public load::Cluster {
  public:
-  ProcessCluster(const workload::Workload& workload, const local_cluster::ClusterOptions& options)
+  ProcessCluster(const workload::Workload& workload, const local_cluster::ClusterOptions& options,
+                 std::optional<HostShare> share)
       : workload_(workload),
+        share_(std::move(share)),
+        host_layout_{workload.cluster, share_ ? share_->addresses.size() : 0},
         directory_(options.data_directory),
         cluster_(options),
         injector_(cluster_, workload.seed) {
     std::ifstream interrupts("/proc/interrupts");
     layout_ = plan_core_layout(allowed_cores_,
-                               workload.cluster.mixers * workload.cluster.mixer_cores, interrupts);
+                               std::ranges::count(list_nodes(), Role::kMixer, &NodeRef::role) *
+                                   workload.cluster.mixer_cores,
+                               interrupts);
     pin_all_threads(layout_.shared_cores);
   }
 
@@ -50,39 +55,47 @@ class ProcessCluster final : public load::Cluster {
       if (!network) return network.error();
       xdp_network_ = std::move(*network);
     }
+    if (share_) copy(share_->secrets_directory, directory_ / "secrets");
     Status status = cluster_.plan_nodes();
-    if (status) configure_nodes();
+    if (!status) return status.error();
+    const config::ClientConfig& config = cluster_.get_client_config();
+    const load::ClusterAccess access{
+        share_ ? keep_own_nodes(cluster_, host_layout_, *share_) : config.coordinators,
+        config.api_key};
+    configure_nodes();
     for (local_cluster::LocalCluster::Node& node : cluster_.get_nodes()) {
       if (status && xdp_network_ && node.config.role == config::Role::kMixer)
         status = xdp_network_->add_mixer(node, layout_.shared_cores);
     }
     if (status) status = injector_.prepare_faults(workload_.faults);
-    if (status) status = cluster_.start_nodes();
+    if (status) status = share_ ? injector_.restart_nodes(list_nodes()) : cluster_.start_nodes();
     injector_.record_etcd_pids();
-    if (status) status = cluster_.wait_until_ready();
+    if (status && !share_) status = cluster_.wait_until_ready();
     if (!status) return status.error();
     const config::NodeConfig etcd_config = cluster_.get_etcd().create_node_config();
     etcd_endpoints_ = etcd_config.etcd_endpoints;
     etcd_client_ = std::make_unique<etcd::Client>(loop_, create_tcp_connector(loop_),
                                                   *create_etcd_tls_context(etcd_config),
                                                   etcd_config.etcd_endpoints);
-    const config::ClientConfig& config = cluster_.get_client_config();
-    return load::ClusterAccess{config.coordinators, config.api_key};
+    return access;
   }
 
   [[nodiscard]] std::optional<load::ClientNetworkPrefix> get_client_network() const override {
+    if (share_) return {};
     return xdp_network_ ? load::ClientNetworkPrefix{198, 19} : load::ClientNetworkPrefix{127, 64};
   }
 
   Status apply_fault(const workload::Fault& fault, const std::vector<NodeRef>& nodes) override {
-    // The peak memory of a node that exits by itself can no longer be read afterwards.
-    for (const NodeRef& node : nodes) get_process(node).measure_usage();
     has_faulted_coordinator_ |= std::ranges::count(nodes, Role::kCoordinator, &NodeRef::role) != 0;
-    return injector_.apply_fault(fault, nodes);
+    const std::vector<NodeRef> own_nodes = select_own_nodes(nodes);
+    // The peak memory of a node that exits by itself can no longer be read afterwards.
+    for (const NodeRef& node : own_nodes) get_process(node).measure_usage();
+    return own_nodes.empty() ? Status() : injector_.apply_fault(fault, own_nodes);
   }
 
   Status undo_fault(const workload::Fault& fault, const std::vector<NodeRef>& nodes) override {
-    return injector_.undo_fault(fault, nodes);
+    const std::vector<NodeRef> own_nodes = select_own_nodes(nodes);
+    return own_nodes.empty() ? Status() : injector_.undo_fault(fault, own_nodes);
   }
 
   Result<size_t> find_etcd_leader() override {
@@ -141,12 +154,20 @@ class ProcessCluster final : public load::Cluster {
   [[nodiscard]] std::vector<NodeRef> list_nodes() const {
     const workload::ClusterSpec& spec = workload_.cluster;
     std::vector<NodeRef> nodes;
-    for (const auto& [role, count] : {std::pair(Role::kMixer, spec.mixers),
-                                      {Role::kStore, spec.stores},
-                                      {Role::kCoordinator, spec.coordinators},
-                                      {Role::kEtcd, spec.coordinators}}) {
+    for (const auto& [role, count] :
+         {std::pair(Role::kMixer, spec.mixers),
+          {Role::kStore, spec.stores},
+          {Role::kCoordinator, spec.coordinators},
+          {Role::kEtcd, share_ ? host_layout_.get_etcd_member_count() : spec.coordinators}}) {
       for (size_t index = 0; index < count; ++index) nodes.push_back({role, index});
     }
+    return select_own_nodes(nodes);
+  }
+
+  [[nodiscard]] std::vector<NodeRef> select_own_nodes(std::vector<NodeRef> nodes) const {
+    std::erase_if(nodes, [this](const NodeRef& node) {
+      return share_ && host_layout_.get_host_index(node) != share_->own_index;
+    });
     return nodes;
   }
 
@@ -176,6 +197,8 @@ class ProcessCluster final : public load::Cluster {
   }
 
   workload::Workload workload_;
+  std::optional<HostShare> share_;
+  load::HostLayout host_layout_;
   std::filesystem::path directory_;
   std::vector<int> allowed_cores_ = platform::get_allowed_cores();
   CoreLayout layout_;
@@ -193,7 +216,7 @@ class ProcessCluster final : public load::Cluster {
 
 std::unique_ptr<load::Cluster> create_process_cluster(
     const workload::Workload& workload, const std::filesystem::path& data_directory,
-    const std::filesystem::path& program_directory) {
+    const std::filesystem::path& program_directory, const std::optional<HostShare>& share) {
   const bool needs_fault_node =
       std::ranges::any_of(workload.faults, ProcessFaults::needs_fault_node);
   return std::make_unique<ProcessCluster>(
@@ -204,7 +227,9 @@ std::unique_ptr<load::Cluster> create_process_cluster(
           .mixer_count = workload.cluster.mixers,
           .store_count = workload.cluster.stores,
           .coordinator_count = workload.cluster.coordinators,
-          .mixer_thread_count = workload.cluster.mixer_cores});
+          .mixer_thread_count = workload.cluster.mixer_cores,
+          .base_port = static_cast<uint16_t>(share ? HostShare::kShardPort + 1 : 0)},
+      share);
 }
 
 }  // namespace cuckoo::process

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "harness/load/cluster.h"
+#include "harness/process/host_share.h"
 
 namespace cuckoo::process {
 
@@ -15,8 +15,10 @@ namespace cuckoo::process {
 /// cores from the cluster's creation to its destruction. With packet_io = "xdp", the thread that
 /// starts the nodes moves to another network namespace until it destroys the cluster, and must be
 /// the one that starts the clients.
+///
+/// With a `share`, it is only this host's part: faults on the other nodes succeed without effect.
 std::unique_ptr<load::Cluster> create_process_cluster(
     const workload::Workload& workload, const std::filesystem::path& data_directory,
-    const std::filesystem::path& program_directory);
+    const std::filesystem::path& program_directory, const std::optional<HostShare>& share = {});
 
 }  // namespace cuckoo::process

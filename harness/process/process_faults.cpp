@@ -104,11 +104,16 @@ void ProcessFaults::record_etcd_pids() {
   }
 }
 
+bool ProcessFaults::has_etcd_member(const load::NodeRef& node) const {
+  return node.role == load::Role::kCoordinator &&
+         node.index < cluster_.get_etcd().get_members().size();
+}
+
 std::vector<ProcessFaults::Peer*> ProcessFaults::find_peers(const Nodes& nodes) {
   std::vector<Peer*> peers;
   for (const load::NodeRef& node : nodes) {
     peers.push_back(&peers_.at(node.get_id()));
-    if (node.role != load::Role::kCoordinator) continue;
+    if (!has_etcd_member(node)) continue;
     peers.push_back(&peers_.at(load::NodeRef{load::Role::kEtcd, node.index}.get_id()));
   }
   return peers;
@@ -217,9 +222,10 @@ Status ProcessFaults::restart_nodes(const Nodes& nodes) {
   local_cluster::LocalEtcd& etcd = cluster_.get_etcd();
   std::vector<local_cluster::LocalEtcd::Member*> members;
   for (const load::NodeRef& node : nodes) {
+    if (node.role == load::Role::kEtcd) continue;
     if (Status status = cluster_.start_node(cluster_.get_node(node.get_id())); !status)
       return status;
-    if (node.role == load::Role::kCoordinator) members.push_back(&etcd.get_members()[node.index]);
+    if (has_etcd_member(node)) members.push_back(&etcd.get_members()[node.index]);
   }
   Status status = etcd.start_members(members);
   record_etcd_pids();

@@ -27,6 +27,9 @@ class ProcessFaults {
 
   Status apply_fault(const workload::Fault& fault, const Nodes& nodes);
   Status undo_fault(const workload::Fault& fault, const Nodes& nodes);
+  /// Starts `nodes` and the etcd members of the coordinators among them, in place of any earlier
+  /// run.
+  Status restart_nodes(const Nodes& nodes);
   /// Describes the last exit of the node that no fault caused. Empty if there was none.
   std::string describe_crash(const load::NodeRef& node);
 
@@ -61,6 +64,7 @@ class ProcessFaults {
   Status change_without_stallers(const Nodes& nodes, const std::function<Status()>& change);
   Status start_fault(const workload::Fault& fault, const Nodes& nodes);
   Status end_fault(const workload::Fault& fault, const Nodes& nodes);
+  [[nodiscard]] bool has_etcd_member(const load::NodeRef& node) const;
   /// A coordinator yields its etcd member too.
   std::vector<Peer*> find_peers(const Nodes& nodes);
   /// Handles the faults that FaultSwitches carry, and returns false for the others.
@@ -68,7 +72,6 @@ class ProcessFaults {
   [[nodiscard]] bool is_blocked(const Peer& sender, const Peer& receiver) const;
   void publish_partitions();
   Status damage_disk(workload::FaultAction action, const Peer& peer);
-  Status restart_nodes(const Nodes& nodes);
 
   local_cluster::LocalCluster& cluster_;
   SeededRandom random_;

@@ -27,6 +27,8 @@ class PollingHost final : public ClientHost, private Scheduler {
   [[nodiscard]] const Status& get_status() const { return status_; }
   [[nodiscard]] int64_t get_sent_count() const { return sockets_.get_sent_count(); }
 
+  platform::EventLoop& get_loop() { return loop_; }
+
   Scheduler& get_scheduler() override { return *this; }
   http::Client& get_http_client() override { return *http_client_; }
   std::unique_ptr<DatagramSender> open_socket(const WorkingSet& working_set,

@@ -9,8 +9,10 @@
 #include <thread>
 
 #include "base/log.h"
+#include "harness/load/shard_group.h"
 #include "harness/real_testbed/heap.h"
 #include "harness/real_testbed/polling_host.h"
+#include "platform/server/http_server.h"
 #include "platform/server/scheduling.h"
 
 namespace cuckoo::load {
@@ -100,8 +102,10 @@ class RealTestbed final : public Testbed {
   PollingHost& get_control_host() override { return control_host_; }
 
   bool run_until(const std::function<bool()>& condition) override {
-    while (!condition() && std::ranges::none_of(client_threads_, &ClientThread::is_overloaded))
+    while (!condition()) {
       std::this_thread::sleep_until(control_host_.run_pass());
+      if (std::ranges::any_of(client_threads_, &ClientThread::is_overloaded)) break;
+    }
     return condition();
   }
 
@@ -164,6 +168,27 @@ Result<history::History> run_real_workload(const workload::Workload& workload, C
                       options.shard_count > 1 ? kClientsPerShardThread : kClientsPerThread);
   const Status& status = testbed.get_control_host().get_status();
   if (!status) return status.error();
+  return run_workload(workload, testbed, options);
+}
+
+Result<history::History> run_host_shard(const workload::Workload& workload, Cluster& cluster,
+                                        RunOptions options,
+                                        const std::vector<SocketAddress>& addresses,
+                                        const std::string& token) {
+  RealTestbed testbed(cluster, "", kClientsPerThread);
+  PollingHost& host = testbed.get_control_host();
+  if (!host.get_status()) return host.get_status().error();
+  std::vector<std::string> origins;
+  origins.reserve(addresses.size());
+  for (const SocketAddress& address : addresses)
+    origins.push_back("http://" + format_socket_address(address));
+  ShardGroup shards(host.get_scheduler(), host.get_http_client(), std::move(origins),
+                    options.shard_index, token);
+  const auto server = platform::start_http_server(
+      host.get_loop(), {.address = addresses[options.shard_index], .max_body_bytes = 1 << 20},
+      std::bind_front(&ShardGroup::handle_request, &shards));
+  if (!server) return server.error();
+  options.shards = &shards;
   return run_workload(workload, testbed, options);
 }
 

@@ -10,4 +10,11 @@ Result<history::History> run_real_workload(const workload::Workload& workload, C
                                            const RunOptions& options,
                                            const std::string& ca_file = "");
 
+/// Runs one shard of `workload` together with those at `addresses`, which include its own and share
+/// the secret `token`. `cluster` is this host's part.
+Result<history::History> run_host_shard(const workload::Workload& workload, Cluster& cluster,
+                                        RunOptions options,
+                                        const std::vector<SocketAddress>& addresses,
+                                        const std::string& token);
+
 }  // namespace cuckoo::load
