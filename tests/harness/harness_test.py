@@ -93,6 +93,33 @@ class HarnessTest(unittest.TestCase):
         self.assert_takes_are_intact()
         self.assertIn("only 1 of 2 shards", self.run_harness("check", "0").stdout)
 
+    def test_hosts_drive_their_own_mixers_rooms_through_a_crash(self) -> None:
+        script = Path(__file__).parents[2] / "scripts/rehearse-hosts"
+        subprocess.run([str(script), str(Path(os.environ["CUCKOO_PROGRAM"]).parent), "3", "hosts",
+                        "workload.toml", "--set", "cluster.coordinators=1", "--set",
+                        "cluster.mixers=4", "--set", f"faults=[{MIXER_KILL}]"],
+                       cwd=self.directory, timeout=180)
+        (self.directory / "hosts/merged").rename(self.directory / "output")
+        self.assert_takes_are_intact()
+        self.assertGreater(self.read_report()["checks"]["failover_gap"]["cases"], 0)
+        for index, own_mixers in enumerate([(), ("mixer-0", "mixer-1"), ("mixer-2", "mixer-3")]):
+            dump = self.run_harness("dump", f"hosts/shard-{index}").stdout
+            records = [json.loads(line) for line in dump.splitlines()]
+            for room in (record for record in records if record["type"] == "room"):
+                placement = next(record for record in records if record["type"] == "placements"
+                                 and record["room"] == room["room"])
+                self.assertIn(dict(room["mixer_nodes"])[placement["mixer_ids"][0]], own_mixers)
+
+    def test_hosts_refuse_what_they_cannot_run(self) -> None:
+        hosts = ("--secrets-dir", ".", "--hosts", "127.0.0.1,127.0.0.2")
+        partition = "faults=[{at_s=1, action='partition', target='mixer:0', from=['clients']}]"
+        for options, cause in (((), "more hosts"),
+                               (("--set", "cluster.coordinators=1", "--set", partition),
+                                "cannot inject partition")):
+            result = self.run_workload(*hosts, *options)
+            self.assertEqual(result.returncode, 2)
+            self.assertIn(cause, result.stderr)
+
     def test_added_faults_are_checked(self) -> None:
         self.run_workload("--simulate")
         self.assertEqual(self.read_report()["checks"]["store_isolation"]["cases"], 0)
