@@ -1,4 +1,5 @@
-cuckoo_add_module(process DEPENDS cuckoo_cpu_probe cuckoo_disk_faults cuckoo_local_cluster cuckoo_workload)
+cuckoo_add_module(process DEPENDS cuckoo_cpu_probe cuckoo_disk_faults cuckoo_local_cluster cuckoo_workload
+                  TEST_DEPENDS cuckoo_tap)
 
 add_executable(cuckoo-fault-node fault_node/main.cpp)
 target_link_libraries(cuckoo-fault-node PRIVATE cuckoo_node cuckoo_process)

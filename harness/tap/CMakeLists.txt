@@ -1,2 +1,2 @@
-cuckoo_add_module(tap DEPENDS cuckoo_cpu_probe PkgConfig::libpcap
+cuckoo_add_module(tap DEPENDS cuckoo_cpu_probe cuckoo_xdp PkgConfig::libpcap
                       TEST_DEPENDS cuckoo_checker cuckoo_simulated_testbed)

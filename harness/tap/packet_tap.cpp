@@ -12,6 +12,7 @@
 #include "harness/history/codec.h"
 #include "harness/history/recorder.h"
 #include "platform/native_address.h"
+#include "platform/xdp/xdp_program.h"
 
 namespace cuckoo::tap {
 namespace {
@@ -83,6 +84,7 @@ Result<PacketTap> PacketTap::open_tap(const TapOptions& options) {
   } else if (pcap_datalink(handle) != DLT_RAW) {
     return tap.make_error("it is neither Ethernet nor an IP tunnel");
   }
+  if (const Status status = tap.check_no_xdp_program(); !status) return status.error();
   if (options.mixer_pid == 0) return tap;
   cpu_probe::start_probes(*tap.probes_, options.mixer_pid, "", first_port);
   if (tap.probes_->empty()) {
@@ -109,7 +111,12 @@ Status PacketTap::read_packets() {
   if (counts.ps_drop > 0) {
     return make_error(fmt::format("the tap fell behind and missed {} packets", counts.ps_drop));
   }
-  return {};
+  return check_no_xdp_program();
+}
+
+Status PacketTap::check_no_xdp_program() const {
+  if (!platform::has_xdp_program(options_.interface_name)) return {};
+  return make_error("its XDP program hides packets; tap the link's other end or a mirror port");
 }
 
 void PacketTap::add_packet(WallTime time, ByteSpan packet) {

@@ -48,6 +48,7 @@ class PacketTap {
 
  private:
   PacketTap(pcap* handle, TapOptions options);
+  [[nodiscard]] Status check_no_xdp_program() const;
   void add_packet(WallTime time, ByteSpan packet);
   [[nodiscard]] Error make_error(std::string_view cause) const;
 

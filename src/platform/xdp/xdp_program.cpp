@@ -14,6 +14,12 @@ CUCKOO_DEFINE_BPF_OBJECT(get_redirect_object)
 
 namespace cuckoo::platform {
 
+bool has_xdp_program(const std::string& interface_name) {
+  bpf_xdp_query_opts query{.sz = sizeof(query)};
+  return bpf_xdp_query(static_cast<int>(if_nametoindex(interface_name.c_str())), 0, &query) == 0 &&
+         query.attach_mode != 0;
+}
+
 Result<std::unique_ptr<XdpProgram>> XdpProgram::attach(const std::string& interface_name,
                                                        uint32_t queue_count) {
   const int interface_index = static_cast<int>(if_nametoindex(interface_name.c_str()));

@@ -6,6 +6,8 @@
 
 namespace cuckoo::platform {
 
+bool has_xdp_program(const std::string& interface_name);
+
 /// redirect.bpf.c, attached to an interface until this object is destroyed or the process ends.
 class XdpProgram {
  public:
