@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "mixer/commands/room_record.h"
+#include "mixer/realtime/room_view.h"
 #include "protocol/room_state.h"
 #include "tests/allocation_counter/allocation_counter.h"
 #include "tests/mixer/mixer_fixture.h"
@@ -110,6 +111,33 @@ class SingingRoom : public testing::Test {
   TestSinger* first = nullptr;
   TestSinger* second = nullptr;
 };
+
+TEST_F(SingingRoom, QuietRoomSkipsRoundsUntilAMemberFallsSilent) {
+  const auto get_link_status = [&] {
+    pb::RoomStatusRequest request;
+    request.set_room_id(kRoom);
+    return cluster.simulation.world
+        .wait_for(cluster.call_primary<pb::RoomStatus>(cluster.get_backend(), request))
+        ->members(1);
+  };
+  cluster.run_for(2s);
+  // Each round takes a snapshot with a new count.
+  std::set<uint32_t> mixed_frame_counts;
+  for (int step = 0; step < 100; ++step, cluster.run_for(50ms))
+    mixed_frame_counts.insert(get_link_status().link().mixed_frames());
+  EXPECT_GE(mixed_frame_counts.size(), 5);
+  EXPECT_LE(mixed_frame_counts.size(), 7);
+
+  // The offsets cover all phases of the skipped rounds.
+  for (Duration offset = 0ms; offset < 1s; offset += 250ms) {
+    cluster.run_for(2s + offset);
+    ASSERT_TRUE(get_link_status().is_connected());
+    second->node.process.pause();
+    cluster.run_for(mixer::kConnectionTimeout + 300ms);
+    EXPECT_FALSE(get_link_status().is_connected());
+    second->node.process.resume();
+  }
+}
 
 TEST_F(SingingRoom, MixesEveryTickAndSealsACompleteTake) {
   stop_and_expect_whole_take();

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "store/client/blob_format.h"
 #include "tests/store/store_cluster.h"
 
@@ -82,6 +84,22 @@ TEST(Take, LongTakeReadsBackInPagesAndLeavesNothingInEtcd) {
   cluster.run_for(1s);
   EXPECT_TRUE(cluster.has_three_copies());
   EXPECT_EQ(count_keys(), initial_key_count + 2);  // The two room records.
+}
+
+TEST(Take, BusyWriterSavesWithin420MsAndADeclarationEndsTheWait) {
+  StoreCluster cluster;
+  std::vector<TakeId> take_ids(100);
+  std::ranges::generate(take_ids, [&] { return cluster.draw_take_id(); });
+  for (uint32_t frame_index = 0; frame_index < 100; ++frame_index) {
+    for (const TakeId take_id : take_ids)
+      cluster.append_range(take_id, frame_index, frame_index + 1);
+    cluster.run_for(kFrameDuration);
+  }
+  const auto latencies = std::views::values(cluster.saved_frames);
+  EXPECT_GT(std::ranges::max(latencies), 350ms);
+  for (const TakeId take_id : take_ids) cluster.get_writer().append_declaration(take_id, 1, {}, 0);
+  EXPECT_TRUE(cluster.wait_until_saved(70ms));
+  EXPECT_LT(std::ranges::max(latencies), 420ms);
 }
 
 TEST(Take, DuplicatesCollapseAndBothPassesAndHolesAreListed) {
