@@ -119,8 +119,8 @@ class FaultyPlatform final : public node::Platform {
   explicit FaultyPlatform(const FaultSwitches& switches) : switches_(switches) {}
 
   Scheduler& get_scheduler() override { return add_decorator<JumpingScheduler>(get_loop()); }
-  std::shared_ptr<platform::Connector> create_connector() override {
-    return create_partitioned_connector(get_loop(), switches_);
+  std::shared_ptr<platform::Connector> create_loop_connector(platform::EventLoop& loop) override {
+    return create_partitioned_connector(loop, switches_);
   }
   KeyValueStore& wrap_key_value_store(KeyValueStore& store) override {
     return add_decorator<SlowKeyValueStore>(store, get_loop());

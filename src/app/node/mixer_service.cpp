@@ -13,12 +13,15 @@
 #include "platform/server/heap.h"
 #include "platform/server/mix_thread.h"
 #include "platform/server/scheduling.h"
+#include "platform/server/threaded_transport.h"
 
 namespace cuckoo::node {
 namespace {
 
 using config::make_setting_error;
 
+/// With fewer mix threads, the control thread itself sends to the stores.
+constexpr size_t kMixThreadsPerSendThread = 4;
 constexpr uint32_t kMaxThreadCount = 256;
 constexpr uint32_t kMaxThreadSeatLimit = 20000;
 /// What the sessions and rooms of a seat and its two standby seats take.
@@ -156,6 +159,8 @@ class MixerService final : public Service {
       return make_setting_error("xdp_interface", status.error().message);
     }
 
+    if (thread_count >= kMixThreadsPerSendThread) add_send_threads(context, *options);
+
     platform::allocate_in_huge_pages(
         kHeapBytesPerSeat * options->thread_seat_limit * thread_count, [&] {
           mixer_ = mixer::create_mixer(context.environment, context.directory, std::move(*options));
@@ -179,6 +184,18 @@ class MixerService final : public Service {
   }
 
  private:
+  void add_send_threads(const ServiceContext& context, mixer::MixerOptions& options) {
+    Transport& transport = store_transport_.emplace(
+        context.platform.get_loop(), threads_.size() / kMixThreadsPerSendThread,
+        std::bind_front(&Platform::create_loop_connector, &context.platform),
+        context.cluster_secrets);
+    options.create_take_writer = [&transport](Environment environment, auto saved_handler) {
+      return store::create_take_writer(
+          {environment.scheduler, environment.random, transport, environment.key_value_store},
+          std::move(saved_handler));
+    };
+  }
+
   /// Opens the next thread's sockets, and returns their advertised addresses.
   Result<std::vector<SocketAddress>> add_thread(std::vector<MediaAddresses> families) {
     const size_t port_offset = threads_.size();
@@ -207,6 +224,7 @@ class MixerService final : public Service {
   }
 
   std::unique_ptr<platform::XdpProgram> xdp_program_;
+  std::optional<platform::ThreadedTransport> store_transport_;
   std::unique_ptr<mixer::Mixer> mixer_;
   std::deque<platform::MixThread> threads_;
 };

@@ -19,8 +19,9 @@ class Platform {
   platform::EventLoop& get_loop() { return loop_; }
 
   virtual Scheduler& get_scheduler() { return loop_; }
-  virtual std::shared_ptr<platform::Connector> create_connector() {
-    return platform::create_tcp_connector(loop_);
+  std::shared_ptr<platform::Connector> create_connector() { return create_loop_connector(loop_); }
+  virtual std::shared_ptr<platform::Connector> create_loop_connector(platform::EventLoop& loop) {
+    return platform::create_tcp_connector(loop);
   }
   virtual cluster::KeyValueStore& wrap_key_value_store(cluster::KeyValueStore& store) {
     return store;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "platform/server/threaded_transport.h"
+
 namespace cuckoo::platform {
 namespace {
 
@@ -54,6 +56,38 @@ class TlsTransportTest : public testing::Test {
   std::string address = server->node.address;
   bool is_frozen = false;
 };
+
+TEST_F(TlsTransportTest, ThreadsKeepEachAddressInOrderAndReturnErrors) {
+  EchoNode second_server(loop, {kOldSecret});
+  ThreadedTransport transport(loop, 2, create_tcp_connector, {kOldSecret});
+  std::vector<std::string> requests;
+  std::vector<Transport::Reply> replies;
+  for (size_t index = 0; index < 100; ++index) {
+    requests.push_back(std::string(index * 1000, 'x') + std::to_string(index));
+    for (const std::string& destination : {address, second_server.address})
+      replies.push_back(transport.call_method(destination, "echo", requests.back(), 60s));
+  }
+  for (size_t index = 0; index < replies.size(); ++index)
+    EXPECT_EQ(*wait_for(replies[index]), requests[index / 2]);
+  EXPECT_EQ(server->node.requests, requests);
+  EXPECT_EQ(second_server.requests, requests);
+
+  is_frozen = true;
+  EXPECT_FALSE(wait_for(transport.call_method(address, "echo", "", 20ms)));
+  // The destructor does not wait for this reply.
+  transport.call_method(address, "echo", "", 1h);
+}
+
+TEST_F(TlsTransportTest, EachCallTimesOutAtItsOwnDeadline) {
+  ASSERT_TRUE(wait_for(call_echo("connect", 20s)));
+  is_frozen = true;
+  Transport::Reply slow_call = call_echo("slow");
+  Transport::Reply medium_call = call_echo("medium", 30ms);
+  EXPECT_FALSE(wait_for(call_echo("fast", 10ms)));
+  EXPECT_FALSE(wait_for(medium_call));
+  is_frozen = false;
+  EXPECT_TRUE(wait_for(slow_call));
+}
 
 TEST_F(TlsTransportTest, DeliversCallsInOrder) {
   std::vector<std::string> requests;
