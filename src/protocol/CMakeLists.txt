@@ -1,1 +1,2 @@
-cuckoo_add_module(protocol DEPENDS cuckoo_base protobuf::libprotobuf PkgConfig::nettle)
+cuckoo_add_module(protocol DEPENDS cuckoo_base protobuf::libprotobuf PkgConfig::nettle
+                  PkgConfig::xxhash)

@@ -1,9 +1,7 @@
 #include "protocol/capture.h"
 
 #include <fmt/core.h>
-#include <nettle/sha2.h>
-
-#include <array>
+#include <xxhash.h>
 
 namespace cuckoo::protocol {
 namespace {
@@ -97,18 +95,8 @@ Result<Message> parse_checked(ByteSpan bytes, Status (*check_message)(const Mess
 }  // namespace
 
 uint64_t hash_frame(uint32_t segment, uint32_t frame_index, ByteSpan payload) {
-  const uint64_t position = uint64_t{segment} << 32 | frame_index;
-  std::array<uint8_t, sizeof(uint64_t)> bytes{};
-  for (size_t index = 0; index < bytes.size(); ++index)
-    bytes[index] = static_cast<uint8_t>(position >> (56 - 8 * index));
-  sha256_ctx context;
-  sha256_init(&context);
-  sha256_update(&context, bytes.size(), bytes.data());
-  sha256_update(&context, payload.size(), payload.data());
-  sha256_digest(&context, bytes.size(), bytes.data());
-  uint64_t hash = 0;
-  for (const uint8_t byte : bytes) hash = hash << 8 | byte;
-  return hash;
+  return XXH3_64bits_withSeed(payload.data(), payload.size(),
+                              uint64_t{segment} << 32 | frame_index);
 }
 
 void append_position(FrameRanges& ranges, uint32_t segment, uint32_t frame_index) {

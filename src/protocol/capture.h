@@ -32,8 +32,8 @@ inline constexpr Tick kMuteGraceTicks = 50;
 constexpr Stamp make_declaration_stamp(uint32_t take_number) { return {0, 0, take_number}; }
 constexpr bool is_declaration(Stamp stamp) { return stamp.segment == 0 && stamp.is_recorded(); }
 
-/// The first 8 bytes, big-endian, of the SHA-256 of segment and frame index (4 bytes each,
-/// big-endian) and `payload`. Sums of these can be extended and reduced in any order.
+/// The 64-bit XXH3 of `payload`, with the seed (segment << 32) | frame_index. Sums of these can be
+/// extended and reduced in any order.
 uint64_t hash_frame(uint32_t segment, uint32_t frame_index, ByteSpan payload);
 
 /// The position must follow every position of `ranges`.

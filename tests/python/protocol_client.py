@@ -4,7 +4,6 @@ It has no audio: the caller supplies each frame's Opus packet and receives the m
 """
 
 import base64
-import hashlib
 import hmac
 import importlib
 import json
@@ -19,6 +18,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
+import xxhash
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
@@ -80,8 +80,7 @@ def make_declaration(instance_id: str, frames: list[Frame]) -> Any:
             declaration.ranges.add(segment=segment, first_frame_index=frame_index)
         declaration.ranges[-1].frame_count += 1
         next_position = (segment, frame_index + 1)
-        digest = hashlib.sha256(struct.pack(">II", segment, frame_index) + frame.packet).digest()
-        frame_hash = int.from_bytes(digest[:8], "big")
+        frame_hash = xxhash.xxh3_64_intdigest(frame.packet, seed=segment << 32 | frame_index)
         declaration.frame_hash_sum = (declaration.frame_hash_sum + frame_hash) % 2**64
     return declaration
 
