@@ -12,9 +12,11 @@ namespace cuckoo::mixer {
 /// back through their argument, so that the control thread frees it.
 class MixRoom {
  public:
-  /// A tick whose frames have all arrived is mixed up to this long before its deadline, so that a
+  /// A tick whose frames have all arrived is due this long before its deadline, so that a
   /// stall of the thread or a burst of due rooms does not make it late.
-  static constexpr Duration kMaxMixEarliness = 4ms;
+  static constexpr Duration kDueEarliness = 4ms;
+  /// Such a tick may be mixed from this long before its deadline, to fill another room's batch.
+  static constexpr Duration kMaxMixEarliness = 5ms;
 
   MixRoom(ThreadContext& context, RoomId room_id, Time clock_origin,
           const song_clock::DeadlineController& deadline_controller);
@@ -51,9 +53,13 @@ class MixRoom {
   [[nodiscard]] Time get_deadline_time() const {
     return ownership_.to_local_time(get_tick_end(next_tick_) + deadline_);
   }
+  [[nodiscard]] size_t get_member_count() const { return occupied_seats_.size(); }
+  [[nodiscard]] bool is_mixable(Time now) const {
+    return is_mixing_ && now >= get_mix_time(kMaxMixEarliness);
+  }
   /// When prepare_mix() must be called next.
   [[nodiscard]] Time get_due_time() const;
-  /// Fills one of `jobs` per connected member if a tick is due, and returns how many. If any, the
+  /// Fills one of `jobs` per connected member if is_mixable(), and returns how many. If any, the
   /// caller mixes them and calls finish_mix().
   size_t prepare_mix(Time now, std::span<engine::MemberJob, kMaxSeats> jobs);
   void finish_mix(Time now, const engine::RoomJob& job);
@@ -114,7 +120,8 @@ class MixRoom {
   /// Sends every member a downlink without a mix.
   void send_status(Time now);
   void send_downlink(Time now, MemberSession& session, protocol::DownlinkPacket& packet);
-  [[nodiscard]] Time get_mix_time() const;
+  /// The deadline, less `earliness` if the tick is complete.
+  [[nodiscard]] Time get_mix_time(Duration earliness) const;
   void find_awaited_seats();
 
   ThreadContext& context_;

@@ -60,7 +60,7 @@ TEST_F(MixRoomTest, MixesACompleteTickBeforeItsDeadline) {
   receive_frame(0, kTick);
   receive_frame(1, kTick);
   const Time earliest_time = deadline_time - MixRoom::kMaxMixEarliness;
-  EXPECT_EQ(room.get_due_time(), earliest_time);
+  EXPECT_EQ(room.get_due_time(), deadline_time - MixRoom::kDueEarliness);
   EXPECT_EQ(room.prepare_mix(earliest_time - 1us, jobs), 0);
   EXPECT_EQ(room.prepare_mix(earliest_time, jobs), 2);
 }

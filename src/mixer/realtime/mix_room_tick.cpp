@@ -20,11 +20,11 @@ constexpr Duration kMaxMixLateness = 100ms;
 Time MixRoom::get_due_time() const {
   if (is_mixing_ != ownership_.is_mixing()) return Time::min();
   return std::min(next_evaluation_time_.value_or(Time::max()),
-                  is_mixing_ ? get_mix_time() : Time::max());
+                  is_mixing_ ? get_mix_time(kDueEarliness) : Time::max());
 }
 
-Time MixRoom::get_mix_time() const {
-  return get_deadline_time() - (awaited_seats_.empty() ? kMaxMixEarliness : Duration());
+Time MixRoom::get_mix_time(Duration earliness) const {
+  return get_deadline_time() - (awaited_seats_.empty() ? earliness : Duration());
 }
 
 void MixRoom::find_awaited_seats() {
@@ -46,7 +46,7 @@ protocol::Health MixRoom::get_health() const {
 }
 
 void MixRoom::update_mixing_state(Time now) {
-  const bool is_tick_due = is_mixing_ && now >= get_mix_time();
+  const bool is_tick_due = is_mixable(now);
   if (next_evaluation_time_ && (is_tick_due || now >= *next_evaluation_time_)) {
     const bool continues = !ownership_.is_primary() &&
                            ownership_.evaluate_standby(now, is_tick_due, *view_, evidence_);
@@ -73,7 +73,7 @@ void MixRoom::update_mixing_state(Time now) {
 
 size_t MixRoom::prepare_mix(Time now, std::span<engine::MemberJob, kMaxSeats> jobs) {
   update_mixing_state(now);
-  if (!is_mixing_ || now < get_mix_time()) return 0;
+  if (!is_mixable(now)) return 0;
   const Duration lateness = now - get_deadline_time();
   const auto backlog_tick_count = static_cast<Tick>(lateness / kFrameDuration);
   if (context_.overload.is_overloaded()) {

@@ -18,9 +18,6 @@ constexpr size_t kNoticeCapacity = 1024;
 constexpr size_t kTaskCapacity = 4096;
 constexpr size_t kMaxTasksPerPoll = 128;
 constexpr size_t kMaxPrefetchedSessions = 64;
-/// Mixes leave when their batch ends, so a batch must be short.
-constexpr size_t kMaxRoomsPerPoll = 16;
-constexpr size_t kFullBatchMemberCount = 32;
 /// Rooms that fall due within one step share a wake-up.
 constexpr Duration kWakeUpStep = 1ms;
 /// Bounds how long a datagram or task waits.
@@ -59,7 +56,7 @@ MixThread::MixThread(uint32_t own_id, std::span<const protocol::Key> secrets, ui
       tasks_(kTaskCapacity),
       saved_receipts_(session_capacity),
       sessions_(session_capacity),
-      member_jobs_(kMaxRoomsPerPoll) {
+      member_jobs_(MixBatch::kMaxRoomCount) {
   room_index_.reserve(session_capacity);
   rooms_.reserve(session_capacity);
   due_times_.reserve(session_capacity);
@@ -221,41 +218,56 @@ void MixThread::send_heartbeats(Time now) {
   context_.counters.heartbeat_peers = context_.peers.get_peer_count();
 }
 
-void MixThread::mix_due_rooms(Time now) {
+void MixThread::find_due_rooms(Time earliest, Time latest) {
   due_indices_.clear();
   for (uint32_t index = 0; index < due_times_.size(); ++index) {
-    if (due_times_[index] > now) continue;
+    if (due_times_[index] > latest || due_times_[index] < earliest) continue;
     due_indices_.push_back(index);
     rooms_[index]->prefetch_header();
   }
-  const auto batch = std::span(due_indices_).first(std::min(due_indices_.size(), kMaxRoomsPerPoll));
-  std::ranges::partial_sort(due_indices_, due_indices_.begin() + std::ssize(batch), {},
+}
+
+MixBatch MixThread::select_batch(Time now) {
+  find_due_rooms(Time::min(), now);
+  const auto urgent =
+      std::span(due_indices_).first(std::min(due_indices_.size(), MixBatch::kMaxRoomCount));
+  std::ranges::partial_sort(due_indices_, due_indices_.begin() + std::ssize(urgent), {},
                             [this](uint32_t index) { return rooms_[index]->get_deadline_time(); });
-  for (const uint32_t index : batch) rooms_[index]->prefetch_occupied_seats();
-  for (const uint32_t index : batch) rooms_[index]->prefetch_sessions();
   const auto oldest =
-      std::ranges::find_if(batch, [this](uint32_t index) { return rooms_[index]->is_mixing(); });
-  if (oldest != batch.end()) {
+      std::ranges::find_if(urgent, [this](uint32_t index) { return rooms_[index]->is_mixing(); });
+  if (oldest != urgent.end()) {
     context_.overload.record_work(now, rooms_[*oldest]->get_deadline_time());
-  } else if (batch.size() == due_indices_.size()) {
+  } else if (urgent.size() == due_indices_.size()) {
     context_.overload.record_work(now, now);
   }
 
-  std::array<engine::RoomJob, kMaxRoomsPerPoll> jobs;
-  std::array<MixRoom*, kMaxRoomsPerPoll> job_rooms{};
+  MixBatch batch;
+  for (const uint32_t index : urgent) batch.try_add_room(*rooms_[index], now);
+  if (batch.get_rooms().size() < due_indices_.size() || !batch.is_partly_filled()) return batch;
+  // Spare lanes cost as much as used ones.
+  find_due_rooms(now + 1ns, now + (MixRoom::kMaxMixEarliness - MixRoom::kDueEarliness));
+  for (const uint32_t index : due_indices_) {
+    if (rooms_[index]->is_mixable(now)) batch.try_add_room(*rooms_[index], now);
+  }
+  return batch;
+}
+
+void MixThread::mix_due_rooms(Time now) {
+  const MixBatch batch = select_batch(now);
+  for (const MixRoom* room : batch.get_rooms()) room->prefetch_occupied_seats();
+  for (const MixRoom* room : batch.get_rooms()) room->prefetch_sessions();
+  std::array<engine::RoomJob, MixBatch::kMaxRoomCount> jobs;
+  std::array<MixRoom*, MixBatch::kMaxRoomCount> job_rooms{};
   size_t job_count = 0;
-  size_t batch_member_count = 0;
-  for (const uint32_t index : batch) {
-    const size_t member_count = rooms_[index]->prepare_mix(now, member_jobs_[job_count]);
+  for (MixRoom* room : batch.get_rooms()) {
+    const size_t member_count = room->prepare_mix(now, member_jobs_[job_count]);
     if (member_count == 0) continue;
     jobs[job_count].members = std::span(member_jobs_[job_count]).first(member_count);
-    job_rooms[job_count++] = rooms_[index];
-    batch_member_count += member_count;
-    if (batch_member_count >= kFullBatchMemberCount) break;
+    job_rooms[job_count++] = room;
   }
   if (job_count > 0) context_.engine->mix_rooms(std::span(jobs).first(job_count));
   for (size_t index = 0; index < job_count; ++index) job_rooms[index]->finish_mix(now, jobs[index]);
-  for (const uint32_t index : batch) reschedule_room(*rooms_[index]);
+  for (const MixRoom* room : batch.get_rooms()) reschedule_room(*room);
 }
 
 Time MixThread::poll(Time now) {
@@ -284,8 +296,8 @@ Time MixThread::run_due_work(Time now) {
   for (const Time due_time : due_times_) next_due = std::min(next_due, due_time);
   if (next_due <= now || tasks_.get_front() != nullptr) return now;
   // The arrival of a room's last frame advances its due time, but does not wake the thread.
-  return std::clamp(std::min(next_due - MixRoom::kMaxMixEarliness, next_heartbeat_),
-                    now + kWakeUpStep, now + kMaxSleep);
+  return std::clamp(std::min(next_due - MixRoom::kDueEarliness, next_heartbeat_), now + kWakeUpStep,
+                    now + kMaxSleep);
 }
 
 }  // namespace cuckoo::mixer

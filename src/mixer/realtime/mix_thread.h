@@ -3,8 +3,8 @@
 #include <functional>
 
 #include "base/receipt_range.h"
+#include "mixer/realtime/mix_batch.h"
 #include "mixer/realtime/mix_loop.h"
-#include "mixer/realtime/mix_room.h"
 
 namespace cuckoo::mixer {
 
@@ -58,6 +58,10 @@ class MixThread final : public MixLoop {
   void unregister_session(const MemberSession* session);
   void run_tasks(Time now);
   void send_heartbeats(Time now);
+  /// Sets due_indices_ to the rooms with a due time in this closed interval.
+  void find_due_rooms(Time earliest, Time latest);
+  /// The most urgent due rooms, and then rooms that are nearly due.
+  MixBatch select_batch(Time now);
   void mix_due_rooms(Time now);
   /// Returns when to poll next.
   Time run_due_work(Time now);

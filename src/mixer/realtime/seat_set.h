@@ -20,6 +20,7 @@ class SeatSet {
   void insert(size_t index) { mask_ |= 1U << index; }
   void erase(size_t index) { mask_ &= ~(1U << index); }
   [[nodiscard]] bool contains(size_t index) const { return (mask_ >> index & 1) != 0; }
+  [[nodiscard]] size_t size() const { return std::popcount(mask_); }
   [[nodiscard]] bool empty() const { return mask_ == 0; }
   [[nodiscard]] Iterator begin() const { return {mask_}; }
   [[nodiscard]] static Iterator end() { return {0}; }
