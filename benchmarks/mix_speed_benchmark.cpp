@@ -1,7 +1,9 @@
 // Measures a mix engine's CPU time per member-frame with about 1,000 members on one thread.
 
 #include <fmt/format.h>
+#include <hwy/targets.h>
 
+#include <CLI/CLI.hpp>
 #include <algorithm>
 #include <ctime>
 #include <random>
@@ -25,6 +27,8 @@ struct Case {
 
 constexpr std::array kCases = {
     Case{.name = "reference"},
+    // As in a mixer under workloads/reference.toml, where most mixes need their peak measured.
+    Case{.name = "reference-in-mixer", .members_per_call = 36, .loss_rate = 0.005, .peak = 0.7F},
     Case{.name = "reference-4-rooms-per-call", .members_per_call = 16},
     Case{.name = "reference-1-room-per-call", .members_per_call = 4},
     Case{.name = "2", .room_size = 2},
@@ -86,20 +90,24 @@ void run_case(const Case& test_case, EngineKind kind, std::vector<float> voice) 
 
 int main(int argc, char** argv) {
   using namespace cuckoo;
-  const auto kind = engine::parse_engine_kind(argc > 2 ? argv[2] : "");
-  const auto is_selected = [&](const engine::Case& test_case) {
-    return argc == 3 || test_case.name == argv[3];
-  };
-  if (!kind || argc > 4 || std::ranges::none_of(engine::kCases, is_selected)) {
-    fmt::print(stderr, "usage: {} VOICE_FILE mdct|libopus [CASE]\n", argv[0]);
-    return 2;
-  }
-  const auto voice = audio::read_audio_file(argv[1]);
+  CLI::App app("Measures a mix engine's CPU time per member-frame");
+  std::string voice_path;
+  std::string engine_name;
+  std::string case_name;
+  std::vector<std::string> case_names;
+  for (const engine::Case& test_case : engine::kCases) case_names.emplace_back(test_case.name);
+  app.add_option("voice", voice_path, "An audio file")->required();
+  app.add_option("engine", engine_name)->required()->check(CLI::IsMember({"mdct", "libopus"}));
+  app.add_option("case", case_name, "By default, all")->check(CLI::IsMember(case_names));
+  app.add_flag_callback("--no-avx512", [] { hwy::DisableTargets(HWY_AVX3 | HWY_AVX3_DL); });
+  CLI11_PARSE(app, argc, argv);
+  const auto voice = audio::read_audio_file(voice_path);
   if (!voice || voice->size() < kSampleRate) {
-    fmt::print(stderr, "{}\n", voice ? "VOICE_FILE must last 1 s" : voice.error().message);
+    fmt::print(stderr, "{}\n", voice ? voice_path + " must last 1 s" : voice.error().message);
     return 2;
   }
   for (const engine::Case& test_case : engine::kCases) {
-    if (is_selected(test_case)) engine::run_case(test_case, *kind, *voice);
+    if (case_name.empty() || test_case.name == case_name)
+      engine::run_case(test_case, engine::parse_engine_kind(engine_name).value(), *voice);
   }
 }

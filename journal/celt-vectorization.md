@@ -147,3 +147,48 @@ Wrong guesses:
 
 The traversals are now 19% of the calibration with 32 members per call, codewords 26% and transforms 14%. By estimate, coarse
 energies in lanes would gain 3%.
+
+## AVX2: the union of the trees
+
+In a mixer the engine took 8.8 us per singer-frame, against 4.5 to 5.3 alone, and AVX2 took 1.65 times as long as AVX-512.
+We blamed cold caches. A paired run that evicted the whole L2 cache before each call cost only 0.5% more with 32 members a
+call, and 2% with 16. The causes are others. The same binary takes 7 or 11 us from one second to the next, probably with the load on
+the core's other hardware thread. The reference voices fail the limiter's cheap bound, so most mixes need a transform. And a
+wake-up's last batch is partly empty. Instruction count was therefore the target, and Callgrind counts it exactly for AVX2.
+
+Each build was a shared library for one instruction set, and one process alternated between them in every call: 750 members in
+the reference room sizes, 34 a call, 0.5% loss, and 768 kB of other data written before each call. A figure is the median ratio of 150
+frames in one run on Zen 5; identical builds differed by up to 0.5%. "Harness" is the load generator's voice, "Recording" is vocadito.
+
+| Change | AVX2, harness | AVX2, recording | AVX-512, harness |
+|---|---|---|---|
+| Walk the union of the lanes' partition trees (4290abe) | -13.8% | -17.9% | -7.3% |
+| Count tables of fixed sizes with search trees; search two groups, two pulses a pass (863da47) | -13.6% | -12.5% | -2.0% |
+| Split angles on demand; tabulated allocation; peak from unaligned loads; unrolled sums (9078316) | -5.3% | -5.6% | -4.7% |
+| Coarse energies by vector comparison, without division | -1.4% | -0.1% | -0.8% |
+| `-mtune-ctrl=^inter_unit_moves_to_vec`, so that GCC 12 loads vector constants | -2.3% | | |
+| Keep the flag decoder's input loaded; a short `exp2`; prefetch member by member (5e2921c) | -1.1% | -0.9% | -2.1% |
+| Store the flag encoder's output only when its buffer is full | -0.6% | -0.8% | -1.1% |
+| Full batches, against Poisson arrivals of 37 members a wake-up (simulated arrivals, 250 frames) | -5.1% | | -10.5% |
+| Rejected: Clang 19, before and after the first two rows | -1.1%, -2.1% | | +7% before |
+| Rejected: `-mtune=znver3` | -0.5% | | |
+| Rejected: expand four groups at a time, or parse four vectors | +0.4%, +0.6% | | -1.1%, +0.2% |
+| Rejected: 48 coded members a batch instead of 32 | -0.5% | | +1.3% |
+
+**The traversal.** Lanes used to be in different bands and at different depths, so each round did everything: an angle, a
+codeword and a band's start, with a stack of blends and eight table lookups of four permutations each. Now all lanes visit the same node. Voices
+have similar trees: the union of eight has 61 leaves and 41 splits, where one frame has 48 leaves. The stack and tables are scalars.
+
+**Batches.** A complete tick was due 4 ms before its deadline. Holding a small batch back for 1 ms would have cost stall tolerance, so
+instead a batch takes complete ticks up to 1 ms before they are due, until it has 32 coded members. Duets count as none.
+
+With the noise generator frozen, all packets were identical to the old engine's up to the short `exp2`, which differs by under 3e-7.
+
+Wrong guesses and options left:
+
+- The first union traversal lost a codeword when the plan was wrong in two lanes of one round. The packets stayed valid and every test
+  passed; only the comparison of packets showed it. `EncodesAFrameAloneAsInABatch` covers it now.
+- Expansion waits on its dependency chain, yet four groups gained nothing. They spill registers, and the largest pulse count selects the table.
+- Not built: sharing an allocation between a room's mixes. Both allocations together are 3% of the engine, and each mix's boosts are what meets the
+  quality gates.
+- Not built, by estimate: the limiter's transform in lanes (5%), coarse energies in lanes (2%), replaying the plan band by band (2%).
