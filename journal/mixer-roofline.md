@@ -177,7 +177,6 @@ third was invalid and also failed `lag` and `command_order`. The current version
 
 ## What is left
 
-- AF_XDP, for the kernel's 11 us. It needs privileges and a real network card, and was not tried. Without
-  it, 1,000 singers a core are out of reach.
+- AF_XDP, for the kernel's 11 us. It was [built later](af-xdp.md).
 - Pricing seats by a declared codec profile; see [the seat price](seat-price.md).
 - A writer per group of mix threads. The one control thread limits a process to 6,400 seats.

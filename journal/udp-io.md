@@ -112,5 +112,5 @@ Linux 6.12. Older kernels, Debian 12's among them, ignore it and were not measur
 ## What is left
 
 Kernel I/O stays at about 8 us on this loaded host, twice the hot-loop figure and two thirds of the
-12 us goal. Only bypassing the stack, with AF_XDP, would remove most of it. That needs privileges and
-a real network card, and was not tried.
+12 us goal. Only bypassing the stack, with AF_XDP, would remove most of it. The belief that
+this needs a real network card was wrong; see [AF_XDP](af-xdp.md).

@@ -82,6 +82,15 @@ class HarnessTest(unittest.TestCase):
         with wave.open(str(self.directory / "output/take.wav")) as take:
             self.assertGreater(take.getnframes(), 48_000)
 
+    @unittest.skipUnless(os.geteuid() == 0, "creates network namespaces")
+    def test_real_run_on_xdp_survives_a_crash_and_a_restart(self) -> None:
+        fault = MIXER_KILL.replace("at_s = 4", "at_s = 3, duration_s = 1")
+        self.run_workload("--set", f"faults=[{fault}]", "--set", "cluster.packet_io=xdp")
+        self.assert_takes_are_intact()
+        report = self.read_report()
+        self.assertGreater(report["checks"]["failover_gap"]["cases"], 0)
+        self.assertEqual(report["node_crashes"], [])
+
     def test_shards_merge_into_one_run(self) -> None:
         with start_cluster() as cluster, ThreadPoolExecutor() as executor:
             options = ("--config", str(cluster.directory / "client.toml"), "--shard-count", "2",

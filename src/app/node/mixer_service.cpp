@@ -69,7 +69,8 @@ Result<std::vector<MediaAddresses>> parse_media_addresses(const config::NodeConf
     family->advertise = *address;
   }
   for (const MediaAddresses& family : families) {
-    if (!config.xdp_interface.empty() && config::is_wildcard(family.listen)) {
+    if (!config.xdp_interface.empty() &&
+        (config::is_wildcard(family.listen) || config::is_loopback(family.listen))) {
       return make_setting_error("media_listen",
                                 "must give the interface's address with "
                                 "xdp_interface, not " +

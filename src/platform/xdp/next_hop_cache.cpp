@@ -51,14 +51,13 @@ void NextHopCache::record_next_hop(const SocketAddress& destination,
     entry = std::ranges::min_element(candidates, {}, [&](const Entry& candidate) {
       return std::max(candidate.expiry_time, now);
     });
-  } else if (now < entry->expiry_time && entry->next_hop != next_hop) {
+  } else if (entry->expiry_time != Time() && entry->next_hop != next_hop) {
     for (Entry& other : entries_) {
       if (other.next_hop == entry->next_hop) other.expiry_time = {};
     }
   }
   if (!next_hop) return;
   *entry = {now + kLifetime, destination, *next_hop};
-  next_probe_time_ = now + kProbeInterval;
 }
 
 }  // namespace cuckoo::platform

@@ -12,7 +12,7 @@ namespace cuckoo::platform {
 class NextHopCache {
  public:
   static constexpr Duration kLifetime = 5s;
-  /// At least this often, one lookup misses on purpose. A changed gateway is then noticed long
+  /// This often, one lookup misses on purpose. A changed gateway is then noticed long
   /// before its entries expire.
   static constexpr Duration kProbeInterval = 20ms;
 
@@ -28,6 +28,7 @@ class NextHopCache {
   static constexpr size_t kCandidateCount = 8;
 
   struct alignas(64) Entry {
+    /// Time() if the entry is unused, or a change has expired it.
     Time expiry_time;
     SocketAddress destination;
     NextHop next_hop;

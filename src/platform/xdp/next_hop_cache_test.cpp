@@ -12,7 +12,9 @@ class NextHopCacheTest : public testing::Test {
     return *parse_socket_address(fmt::format("198.51.{}.{}:40000", index / 256, index % 256));
   }
 
+  /// Looks up twice, because the first lookup can be a probe.
   std::optional<NextHop> find_next_hop(size_t index) {
+    cache->find_next_hop(get_client(index), now);
     const NextHop* next_hop = cache->find_next_hop(get_client(index), now);
     return next_hop != nullptr ? std::optional(*next_hop) : std::nullopt;
   }
@@ -38,9 +40,20 @@ TEST_F(NextHopCacheTest, AnEntryExpiresAndIsForOnePort) {
 
 TEST_F(NextHopCacheTest, OneLookupPerProbeIntervalMisses) {
   record_next_hop(0, gateway);
-  now += NextHopCache::kProbeInterval;
-  EXPECT_FALSE(find_next_hop(0));
-  EXPECT_EQ(find_next_hop(0), gateway);
+  size_t miss_count = 0;
+  for (const Time end_time = now + 10 * NextHopCache::kProbeInterval; now < end_time; now += 1ms) {
+    record_next_hop(1, gateway);
+    miss_count += cache->find_next_hop(get_client(0), now) == nullptr;
+  }
+  EXPECT_EQ(miss_count, 10);
+}
+
+TEST_F(NextHopCacheTest, RefreshingAnExpiredEntryRevealsAChangeToo) {
+  record_next_hop(0, gateway);
+  now += NextHopCache::kLifetime;
+  record_next_hop(1, gateway);
+  record_next_hop(0, other_gateway);
+  EXPECT_FALSE(find_next_hop(1));
 }
 
 TEST_F(NextHopCacheTest, AChangeExpiresOnlyTheEntriesWithTheOldNextHop) {
