@@ -33,6 +33,8 @@ class NodeDirectory {
   /// True if the nodes are loaded and the lease was renewed within the last 650 ms, or up to 2 s in
   /// a large cluster. `margin` shortens that time.
   [[nodiscard]] bool is_connected(Duration margin = {}) const;
+  /// When is_connected() becomes false, unless the lease is renewed.
+  [[nodiscard]] Time get_connection_deadline() const { return connected_until_; }
   /// Publishes is_draining.
   void mark_draining();
 

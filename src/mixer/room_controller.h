@@ -92,6 +92,8 @@ class RoomController final : public RoomLog::Owner,
 
   // Periodic work, in room_maintenance.cpp.
   Detached run_maintenance();
+  /// Does not wait for the next round if etcd counts as lost earlier, because a command is waiting.
+  Detached report_etcd_loss();
   Future<QuietRooms::Round> wait_for_round(Time due_time);
   /// True if rounds would change nothing for `duration`, unless QuietRooms detects a change.
   [[nodiscard]] bool is_quiet(Duration duration) const;

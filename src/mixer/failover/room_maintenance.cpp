@@ -52,6 +52,8 @@ Detached RoomController::run_maintenance() {
         context_.take_writer.is_writable(get_state().room_id()),
         !context_.directory.is_connected(kMaintenanceInterval)};
     health_.record_observation(observation);
+    if (observation.is_etcd_reachable && observation.is_renewal_overdue && !log_->is_idle())
+      report_etcd_loss();
     due_time = get_next_round_time(scheduler.now());
     const bool had_connected_member = has_connected_member();
     co_await refresh_snapshot();
@@ -72,6 +74,18 @@ Detached RoomController::run_maintenance() {
       maintain_as_primary();
     }
   }
+}
+
+Detached RoomController::report_etcd_loss() {
+  const auto self = shared_from_this();
+  Scheduler& scheduler = context_.environment.scheduler;
+  const Time due_time = context_.directory.get_connection_deadline();
+  co_await scheduler.sleep_for(due_time - scheduler.now());
+  if (is_removed_ || log_->is_idle() || context_.directory.is_connected()) co_return;
+  // The interval is minimal, because the next round accounts for this time.
+  health_.record_observation({1ns, scheduler.now() - due_time, false,
+                              context_.take_writer.is_writable(get_state().room_id()), true});
+  co_await refresh_snapshot();
 }
 
 Future<QuietRooms::Round> RoomController::wait_for_round(Time due_time) {
