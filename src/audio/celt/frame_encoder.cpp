@@ -159,7 +159,6 @@ class LaneEncoder {
     parameters.total_eighths =
         kEncodedFrameEighths - encoders_.get_positions().get_used_eighths() - 1;
     compute_allocation(parameters, KeepFlagWriter{encoders_}, allocation_);
-    encoders_.store_output();
     write_fine_energies();
   }
 
@@ -229,7 +228,7 @@ class LaneEncoder {
     for (int band = 0; band < kBandCount; ++band) {
       const IntLanes step_count = step_counts[band];
       encoders_.write_flag(step_count > 0, first_log_probability);
-      for (int step = 1; is_any_set(step_count >= step); ++step)
+      for (int step = 1; step <= get_max_boost_step_count(band); ++step)
         encoders_.write_flag(step_count > step, broadcast_int(1), step_count >= step);
       boost_eighths[band] = step_count * get_boost_step_eighths(band);
       first_log_probability = get_max(first_log_probability - ((step_count > 0) & 1), 2);

@@ -76,6 +76,10 @@ struct RangePositions {
                            : step * as_uints(symbol.width);
   }
 
+  [[nodiscard]] HWY_INLINE bool needs_normalization() const {
+    return is_any_set(range <= 1U << 23);
+  }
+
   /// Shifts the range by whole bytes until it exceeds 2^23. Returns the shift.
   HWY_INLINE IntLanes normalize_range() {
     const IntLanes shift = (is_negative(as_ints(range - ((1U << 15) + 1))) & 8) +

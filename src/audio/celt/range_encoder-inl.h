@@ -51,15 +51,16 @@ class RangeEncoders {
     store_output();
   }
 
-  /// Writes a flag that is set with probability 2^-log_probability. It must shift the range by at
-  /// most 8 bits, and leaves space for 8 more before store_output() is needed.
+  /// Writes a flag that is set with probability 2^-log_probability.
   HWY_INLINE void write_flag(LaneMask is_set, IntLanes log_probability,
                              LaneMask active = kAllLanes) {
     const UintLanes set_width = positions_.range >> as_uints(log_probability) & as_uints(active);
     low_ += (positions_.range - set_width) & as_uints(is_set & active);
     positions_.range = (is_set & active) != 0 ? set_width : positions_.range - set_width;
-    normalize_range();
-    if (is_any_set(positions_.shifted_bits - stored_position_ == kMaxBufferedBits)) store_output();
+    if (positions_.needs_normalization()) {
+      normalize_range();
+      store_output();
+    }
   }
 
   /// Writes the low bit_count bits of `value`. Requires bit_count <= 24.
