@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <fstream>
+#include <random>
 
 #include "harness/disk_faults/disk_faults.h"
 #include "platform/event_loop.h"
@@ -185,6 +186,38 @@ TEST_F(ThreadedDisk, CorruptIndexLogIsReportedButATruncatedLastRecordIsNot) {
     EXPECT_EQ(read_blob("earlier"), "first");
     EXPECT_EQ(read_blob("later"), std::nullopt);
   }
+}
+
+TEST(Database, EveryReplacedBlobIsQueuedForErasureInAnyOrderOfKeys) {
+  const auto directory = *platform::create_temporary_directory();
+  Database database(*directory / "takes", *rocksdb::Env::Default());
+  ASSERT_TRUE(database.open_files().ok());
+  std::mt19937 random(1);
+  std::set<std::string> live_keys;
+  size_t expected_count = 0;
+  const auto write_blobs = [&](DiskTransaction& transaction) {
+    const TakeId take_id{1, static_cast<uint32_t>(random() % 4)};
+    // Runs of ascending keys, which start anywhere and run into each other.
+    for (uint64_t index = 0, id = 0; index < 40; ++index, ++id) {
+      if (index % 8 == 0) id = random() % 200;
+      const std::string key = make_disk_key(take_id, {1, 0, id});
+      expected_count += live_keys.erase(key);
+      if (random() % 8 == 0) {
+        transaction.delete_blob(key);
+      } else {
+        transaction.write_blob(key, "bytes");
+        live_keys.insert(key);
+      }
+    }
+  };
+  for (int round = 0; round < 30; ++round) ASSERT_TRUE(database.run_write(write_blobs).ok());
+  size_t dead_count = 0;
+  const auto count_dead_extents = [&](DiskReader& reader) {
+    reader.scan_keys("~d", "~e", [&](auto, auto) { return ++dead_count != 0; });
+  };
+  ASSERT_TRUE(database.run_read(count_dead_extents).ok());
+  EXPECT_GT(expected_count, 100);
+  EXPECT_EQ(dead_count, expected_count);
 }
 
 TEST(IndexScan, FailsAtACorruptFirstBlockOfALaterTable) {

@@ -172,19 +172,14 @@ class Database::Transaction final : public DiskTransaction {
   }
 
   void write_blob(std::string_view key, std::string_view bytes) override {
-    if (!advance_last_blob_key(key)) delete_blob(key);
+    vacate_key(key);
     const Extent extent = database_.log_.append_blob(bytes);
     write_record(key, encode_extent(extent));
     reverse_index_.add_blob(key, extent);
     has_blobs_ = true;
   }
 
-  void delete_blob(std::string_view key) override {
-    const std::optional<Extent> extent = find_extent(key);
-    if (!extent) return;
-    write_record(make_dead_extent_key(*extent), "");
-    delete_record(key);
-  }
+  void delete_blob(std::string_view key) override { try_delete_blob(key); }
 
   [[nodiscard]] bool has_writes() const override {
     return batch_.GetDataSize() > empty_batch_size_;
@@ -216,24 +211,29 @@ class Database::Transaction final : public DiskTransaction {
     return write->Valid() && write->Entry().key.ToStringView() < end_key;
   }
 
-  /// Returns true if `key` sorts after every blob of its take.
-  bool advance_last_blob_key(std::string_view key) {
-    const auto [entry, is_new] =
-        database_.last_blob_keys_.try_emplace(std::string(key.substr(0, kTakePrefixBytes)));
-    auto& [prefix, last_key] = *entry;
-    if (is_new) {
-      const rocksdb::Slice lower_bound = prefix;
-      rocksdb::ReadOptions options = make_scan_options();
-      options.iterate_lower_bound = &lower_bound;
-      const std::unique_ptr<rocksdb::Iterator> cursor(index_.NewIterator(options));
-      cursor->SeekForPrev(get_prefix_end(prefix));
-      if (cursor->Valid()) last_key.assign(cursor->key().ToStringView().substr(prefix.size()));
-      record_status(cursor->status());
-    }
-    key.remove_prefix(prefix.size());
-    if (key <= std::string_view(last_key)) return false;
-    last_key.assign(key);
+  bool try_delete_blob(std::string_view key) {
+    const std::optional<Extent> extent = find_extent(key);
+    if (!extent) return false;
+    write_record(make_dead_extent_key(*extent), "");
+    delete_record(key);
     return true;
+  }
+
+  /// Deletes the blob that has `key`, if there is one, and takes `key` out of its take's gap.
+  void vacate_key(std::string_view key) {
+    const std::string_view prefix = key.substr(0, kTakePrefixBytes);
+    const std::string_view rest = key.substr(prefix.size());
+    KeyGap& gap = database_.key_gaps_[std::string(prefix)];
+    if (rest <= std::string_view(gap.previous) || rest >= std::string_view(gap.next)) {
+      if (try_delete_blob(key)) return;
+      const std::string end_key = get_prefix_end(prefix);
+      gap.next.assign(std::string_view(end_key).substr(prefix.size()));
+      scan_keys(key, end_key, [&](std::string_view next_key, std::string_view) {
+        gap.next.assign(next_key.substr(prefix.size()));
+        return false;
+      });
+    }
+    gap.previous.assign(rest);
   }
 
   /// Read jobs read a take's chunks in key order, so stepping a cursor beats a search for each.
@@ -324,10 +324,10 @@ rocksdb::Status Database::open_files() {
 
 rocksdb::Status Database::flush_if_due() {
   const Time now = std::chrono::steady_clock::now();
-  if (now < next_flush_time_ && last_blob_keys_.size() < kMaxCachedRecords) return {};
+  if (now < next_flush_time_ && key_gaps_.size() < kMaxCachedRecords) return {};
   next_flush_time_ = now + kFlushInterval;
   record_cache_.clear();
-  last_blob_keys_.clear();
+  key_gaps_.clear();
   rocksdb::FlushOptions options;
   options.wait = false;
   options.allow_write_stall = true;

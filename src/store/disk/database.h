@@ -39,6 +39,12 @@ class Database {
   class FailureLatch;
   class Transaction;
   using RecordCache = boost::unordered_flat_map<std::string, std::string>;
+  /// Two keys of a take, without their prefix, between which it has no blob. Unlike std::string,
+  /// the type holds those 16 bytes inline.
+  struct KeyGap {
+    boost::container::string previous;
+    boost::container::string next;
+  };
 
   rocksdb::Status open_index(rocksdb::WALRecoveryMode recovery_mode);
   /// Runs `change` while no other one runs, unless the index has failed before.
@@ -57,9 +63,8 @@ class Database {
   Compactor compactor_{log_};
   /// Records that write jobs have read: every append reads its take's state.
   RecordCache record_cache_;
-  /// By take prefix, the rest of a key after which the take has no blob. New chunks need no lookup.
-  /// Unlike std::string, the value type holds those 16 bytes inline.
-  boost::unordered_flat_map<std::string, boost::container::string> last_blob_keys_;
+  /// By take prefix, the gap after the take's newest blob. Its next chunks need no lookup.
+  boost::unordered_flat_map<std::string, KeyGap> key_gaps_;
   Time next_flush_time_;
   /// Increases before each erasure, so that a reader notices one that overtakes it.
   std::atomic<uint64_t> erasure_count_ = 0;
