@@ -171,10 +171,15 @@ TEST_F(SingingRoom, StallsOf250MsOfAnyMixerCauseNoWriteToEtcd) {
 TEST_F(SingingRoom, AnOverloadedEtcdGetsNoWrite) {
   const cluster::Revision revision = get_etcd_revision();
   Random& random = cluster.simulation.world.get_random();
-  for (int count = 0; count < 150; ++count) {
-    cluster.simulation.etcd.get_member(random.draw_index(3))
-        .stall_for(from_seconds(1.2 * random.draw_fraction()));
-    cluster.run_for(250ms);
+  simulator::Network& network = cluster.simulation.network;
+  // It keeps one client or another waiting for up to 1.2 s.
+  for (int count = 0; count < 40; ++count) {
+    const std::string& node_id =
+        cluster.mixers[random.draw_index(cluster.mixers.size())].node.process.get_host();
+    const auto partition = network.add_partition({"etcd-0", "etcd-1", "etcd-2"}, {node_id});
+    cluster.run_for(from_seconds(1.2 * random.draw_fraction()));
+    network.heal_partition(partition);
+    cluster.run_for(500ms);
   }
   cluster.run_for(3s);
   EXPECT_EQ(get_etcd_revision(), revision);
