@@ -1,5 +1,7 @@
 # When a standby takes over
 
+The takeover rules of this page were [replaced](backup-mixing.md). Its other findings still apply.
+
 ## Problem
 
 A silent death must cost at most 300 ms at a 180 ms round trip, while good mobile links stall for that
