@@ -31,7 +31,7 @@ LINK_VARIANTS = {
     **{f"cost_{cost}": [f"cluster.late_frame_cost_ms={cost}"] for cost in (6, 8, 20)},
     **{
         f"{up}_{down}": set_in_rooms(f"uplink_repair={up}", f"downlink_repair={down}")
-        for repair in ("none", "repeat", "resend")
+        for repair in ("none", "repeat")
         for up, down in ((repair, "none"), ("none", repair), (repair, repair))
     },
 }

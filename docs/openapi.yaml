@@ -716,6 +716,7 @@ components:
         id: {type: integer, format: int64}
         node_id: {type: string}
         media_addresses: {type: array, items: {type: string}}
+        tunnel_addresses: {type: array, items: {type: string}}
     TakePage:
       type: object
       required: [takes]
@@ -734,8 +735,9 @@ components:
       enum: [recording, saving, finished]
     JoinRequest:
       type: object
-      required: [instance_id]
+      required: [instance_id, protocol_version]
       properties:
+        protocol_version: {type: integer, enum: [2], description: Of the wire protocol.}
         instance_id: {$ref: "#/components/schemas/Id", description: Random per run of the app.}
         is_resumption: {type: boolean, description: This instance has joined before.}
         room_time_ns:

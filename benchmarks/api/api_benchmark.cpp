@@ -120,8 +120,8 @@ class ApiBenchmark {
       const auto ticket = time_request<api::Ticket>(
           "create_ticket", "POST", "/v1/rooms/" + room + "/tickets", R"({"user_id": "ana"})");
       const http::Headers headers{{"authorization", "Bearer " + ticket.ticket()}};
-      time_request("join_room", "POST", "/v1/member/join", R"({"instance_id": "0000000000000001"})",
-                   headers);
+      time_request("join_room", "POST", "/v1/member/join",
+                   R"({"instance_id": "0000000000000001", "protocol_version": 2})", headers);
       time_request("send_member_command", "POST", "/v1/member/commands", R"({"kind": "leave"})",
                    headers);
       time_request("send_command", "POST", "/v1/rooms/" + room + "/commands",

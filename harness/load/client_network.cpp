@@ -93,6 +93,19 @@ Future<Result<pb::RoomEvent>> ClientNetwork::send_command(pb::Command command) {
 
 Future<Result<pb::UploadResponse>> ClientNetwork::send_upload(std::string upload_token,
                                                               pb::UploadRequest request) {
+  // Like TCP, an upload fills the uplink's queue.
+  constexpr size_t kSegmentBytes = 1400;
+  constexpr size_t kRequestHeaderBytes = 500;
+  Scheduler& scheduler = host_.get_scheduler();
+  Duration queue_delay{};
+  for (size_t remaining = request.ByteSizeLong() + kRequestHeaderBytes; remaining > 0;) {
+    const size_t size = std::min(remaining, kSegmentBytes);
+    const auto delay = link_.pass_bottleneck(emulation::Direction::kUplink, scheduler.now(), size);
+    queue_delay = delay.value_or(Duration());
+    remaining -= delay ? size : 0;
+    if (!delay) co_await scheduler.sleep_for(200ms);
+  }
+  if (queue_delay > 0s) co_await scheduler.sleep_for(queue_delay);
   auto reply =
       send_request(&ControlChannel::send_upload, std::move(upload_token), std::move(request));
   Result<pb::UploadResponse> response = co_await reply;

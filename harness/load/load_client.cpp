@@ -42,6 +42,7 @@ LoadClient::LoadClient(RoomContext& room, MemberProfile profile, uint64_t seed)
                api_client::create_control_channel(host_scheduler_, room.host.get_http_client(),
                                                   room.run.access.coordinator_addresses,
                                                   profile_.ticket)) {
+  network_.get_link().set_shared_bottlenecks(room.shared_bottlenecks[profile_.link]);
   const client::ClientEnvironment environment{app_scheduler_, random_, network_.get_link(),
                                               network_,       *spool_, *this};
   const history::ClientDescription& description = profile_.description;

@@ -19,6 +19,8 @@ struct RoomContext {
   /// Called with every state of the room that a member learns.
   std::function<void(const pb::RoomState&)> state_handler;
   std::optional<Duration> last_upload_time;
+  /// By the link that the members were given.
+  std::map<const emulation::LinkProfile*, emulation::BottleneckPair> shared_bottlenecks;
 
   /// Passes `command`, whose id is set, to `send`, and records it and its outcome.
   Future<Result<pb::RoomEvent>> send_recorded_command(

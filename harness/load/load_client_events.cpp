@@ -19,6 +19,8 @@ Duration get_event_duration(const workload::ClientEvent& event) {
 }  // namespace
 
 void LoadClient::apply_event(const workload::ClientEvent& event) {
+  if (!event.on_link.empty() && profile_.link != &room_.run.workload.links.at(event.on_link))
+    return;
   std::function<void()> undo = begin_event(event);
   is_offline_for_good_ |= !event.duration_s && (event.action == ClientAction::kOutage ||
                                                 event.action == ClientAction::kSuspend);
@@ -50,6 +52,10 @@ std::function<void()> LoadClient::begin_event(const workload::ClientEvent& event
     case ClientAction::kChangeLatency:
       change_output_latency(from_milliseconds(event.latency_ms));
       return [this] { change_output_latency(0s); };
+    case ClientAction::kStall:
+      recorder_.record_client_event(ClientEventKind::kOutage, now, end_time);
+      network_.get_link().stall_until(scheduler_.now() + get_event_duration(event));
+      break;
     case ClientAction::kRebind:
       recorder_.record_client_event(ClientEventKind::kRebind, now, now);
       network_.rebind_socket();

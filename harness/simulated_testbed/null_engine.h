@@ -27,7 +27,7 @@ class NullEngine final : public engine::MixEngine {
         if (member.input_state == engine::InputState::kPresent) room.mixed_mask |= 1U << index;
         if (member.input_state == engine::InputState::kMissing) room.concealed_mask |= 1U << index;
         member.output = {kFullbandCelt20MsToc};
-        member.output_size = kNominalPayloadBytes;
+        member.output_size = std::min<size_t>(member.output_size_limit, kNominalPayloadBytes);
       }
     }
   }

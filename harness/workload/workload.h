@@ -143,12 +143,14 @@ enum class ClientAction {
   kFloodPackets,
   kFloodCommands,
   kChangeLatency,
+  kStall,
 };
 
 struct ClientEvent {
   double at_s = 0;
   ClientAction action = ClientAction::kOutage;
-  std::string rooms;  ///< Empty: every group.
+  std::string rooms;    ///< Empty: every group.
+  std::string on_link;  ///< Empty: members on every link.
   double fraction = 1;
   std::optional<double> duration_s;
   std::string link;

@@ -27,14 +27,14 @@ constexpr std::array kFaultNames{"kill"sv,
                                  "truncate_file"sv,
                                  "slow_cpu"sv,
                                  "steal_cpu"sv};
-constexpr std::array kClientActionNames{"outage"sv,         "rebind"sv,        "change_link"sv,
-                                        "crash"sv,          "suspend"sv,       "flood_packets"sv,
-                                        "flood_commands"sv, "change_latency"sv};
+constexpr std::array kClientActionNames{"outage"sv,         "rebind"sv,         "change_link"sv,
+                                        "crash"sv,          "suspend"sv,        "flood_packets"sv,
+                                        "flood_commands"sv, "change_latency"sv, "stall"sv};
 constexpr std::array kPeerGroupNames{"clients"sv, "mixers"sv, "stores"sv, "coordinators"sv};
 constexpr std::array kDistributionNames{"normal"sv, "pareto"sv};
 constexpr std::array kCodecProfileNames{"standard"sv, "any"sv};
 constexpr std::array kPresetNames{"balanced"sv, "low_latency"sv, "smooth"sv};
-constexpr std::array kRepairNames{"none"sv, "repeat"sv, "adaptive"sv, "resend"sv};
+constexpr std::array kRepairNames{"none"sv, "repeat"sv, "adaptive"sv};
 constexpr std::array kNamedTargets{
     "mixer:busiest"sv,      "mixer:all"sv,       "store:all"sv,
     "coordinator:leader"sv, "coordinator:all"sv, "rack:busiest"sv,
@@ -46,6 +46,7 @@ constexpr Range kSeconds{0, 4 * 3600};
 constexpr Range kMilliseconds{0, 600'000};
 constexpr Range kPercent{0, 100};
 constexpr Range kFraction{0, 1};
+constexpr Range kKilobitsPerSecond{1, 1e8};
 constexpr Range kSkewPpm{-1000, 1000};
 constexpr size_t kMaxNodeCount = 10'000;
 constexpr size_t kMaxRoomCount = 1'000'000;
@@ -86,6 +87,10 @@ emulation::LinkProfile read_link(TableReader& reader, const std::filesystem::pat
   reader.require_that(link.stall_every_s == 0 || link.stall_every_s >= 0.02, "stall_every_s",
                       "must be 0 or at least 0.02");
   reader.read_number("stall_ms", link.stall_ms, kMilliseconds);
+  reader.read_number("uplink_kbit_s", link.uplink_kbit_s, kKilobitsPerSecond);
+  reader.read_number("downlink_kbit_s", link.downlink_kbit_s, kKilobitsPerSecond);
+  reader.read_count("queue_bytes", link.queue_bytes, 1500, 1 << 30);
+  reader.read_flag("shared", link.is_shared);
   std::string trace_path;
   reader.read_text("trace", trace_path);
   if (trace_path.empty()) return link;
@@ -146,6 +151,7 @@ void read_members(TableReader& reader, RoomGroup& group, const Workload& workloa
   reader.read_flag("steering", group.client.steers_clock);
   reader.read_flag("lead", group.client.uses_lead);
   reader.read_flag("duplicates_uplink", group.client.session.duplicates_uplink);
+  reader.read_flag("data_saver", group.client.session.saves_data);
   reader.read_choice("uplink_repair", group.client.session.uplink_repair, kRepairNames);
   reader.read_choice("downlink_repair", group.client.session.downlink_repair, kRepairNames);
   group.client.playout = workload.cluster.get_deadline_options();
@@ -247,12 +253,14 @@ ClientEvent read_client_event(TableReader& reader, const Workload& workload) {
   reader.read_number("fraction", event.fraction, kFraction);
   reader.read_number("duration_s", event.duration_s, kSeconds);
   read_link_name(reader, "link", event.link, workload);
+  read_link_name(reader, "on_link", event.on_link, workload);
   reader.read_number("latency_ms", event.latency_ms,
                      {0, to_milliseconds(client::kMaxDeviceLatency)});
   reader.read_number("rate_per_s", event.rate_per_s, {1, 1e6});
   reader.reject_unknown_keys();
   for (const char* key : {"at_s", "action"}) reader.require_key(key);
   if (event.action == ClientAction::kChangeLink) reader.require_key("link");
+  if (event.action == ClientAction::kStall) reader.require_key("duration_s");
   reader.require_that(
       event.rooms.empty() || std::ranges::count(workload.rooms, event.rooms, &RoomGroup::name) > 0,
       "rooms", "is not the name of a [[rooms]] table");

@@ -23,6 +23,26 @@ std::vector<float> stretch_stream(std::span<const float> input, int requested_ch
   return output;
 }
 
+TEST(Encoder, ReducedFramesFitIntoTheStreamOfOriginals) {
+  constexpr size_t kFrameCount = 60;
+  const std::vector<float> voice = synthesize_voice(1, kFrameCount, 0.5F);
+  const std::vector<Packet> expected_originals = encode_stream(voice, kUplinkEncoderSettings);
+  Encoder encoder;
+  std::vector<Packet> live_packets;
+  for (size_t index = 0; index < kFrameCount; ++index) {
+    const auto samples = std::span(voice).subspan(index * kFrameSamples, kFrameSamples);
+    const ByteSpan reduced = encoder.encode_reduced_frame(samples, 60);
+    const ByteSpan original = encoder.encode_frame(samples);
+    EXPECT_EQ(reduced.size(), 60);
+    EXPECT_EQ(reduced[0], original[0]);
+    EXPECT_TRUE(std::ranges::equal(original, expected_originals[index]));
+    const ByteSpan live = index % 4 == 0 ? original : reduced;
+    live_packets.emplace_back(live.begin(), live.end());
+  }
+  const std::vector<float> decoded = decode_stream(live_packets);
+  EXPECT_GT(measure_snr_db(voice, std::span(decoded).subspan(kCodecDelaySamples)), 10);
+}
+
 TEST(OpusCodecTest, DelaysByTheStatedSampleCount) {
   const auto voice = synthesize_voice(1, 25, 0.5F);
   Decoder decoder;

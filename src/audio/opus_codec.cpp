@@ -1,5 +1,7 @@
 #include "audio/opus_codec.h"
 
+#include <cstring>
+
 #include "base/check.h"
 
 namespace cuckoo::audio {
@@ -13,11 +15,10 @@ void initialize_encoder(OpusEncoder* encoder, const EncoderSettings& settings) {
   opus_encoder_ctl(encoder, OPUS_SET_PREDICTION_DISABLED(settings.prediction_disabled));
 }
 
-size_t encode_packet(OpusEncoder* encoder, std::span<const float> samples,
-                     std::span<uint8_t, kMaxPayloadBytes> packet) {
+size_t encode_packet(OpusEncoder* encoder, std::span<const float> samples, MutableByteSpan packet) {
   CUCKOO_CHECK(samples.size() == kFrameSamples);
-  const int size =
-      opus_encode_float(encoder, samples.data(), kFrameSamples, packet.data(), kMaxPayloadBytes);
+  const int size = opus_encode_float(encoder, samples.data(), kFrameSamples, packet.data(),
+                                     static_cast<opus_int32>(packet.size()));
   CUCKOO_CHECK(size > 0);
   return size;
 }
@@ -38,10 +39,21 @@ void conceal_packet(OpusDecoder* decoder, PcmFrame& samples) {
 }
 
 Encoder::Encoder(const EncoderSettings& settings)
-    : state_(opus_encoder_create(kSampleRate, 1, settings.application, nullptr),
-             opus_encoder_destroy) {
-  CUCKOO_CHECK(state_ != nullptr);
-  initialize_encoder(state_.get(), settings);
+    : state_(create_state(settings)), scratch_state_(create_state(settings)) {}
+
+Encoder::State Encoder::create_state(const EncoderSettings& settings) {
+  State state(opus_encoder_create(kSampleRate, 1, settings.application, nullptr),
+              opus_encoder_destroy);
+  CUCKOO_CHECK(state != nullptr);
+  initialize_encoder(state.get(), settings);
+  return state;
+}
+
+ByteSpan Encoder::encode_reduced_frame(std::span<const float> samples, size_t byte_count) {
+  // libopus documents its state as contiguous and position-independent.
+  std::memcpy(scratch_state_.get(), state_.get(), opus_encoder_get_size(1));
+  const MutableByteSpan packet = std::span(reduced_packet_).first(byte_count);
+  return packet.first(encode_packet(scratch_state_.get(), samples, packet));
 }
 
 ByteSpan Encoder::encode_frame(std::span<const float> samples) {

@@ -35,9 +35,9 @@ inline constexpr EncoderSettings kUplinkEncoderSettings{.complexity = 10,
 /// Initializes a mono encoder in opus_encoder_get_size(1) bytes at `encoder`.
 void initialize_encoder(OpusEncoder* encoder, const EncoderSettings& settings);
 
-/// Encodes kFrameSamples samples into `packet`, and returns the number of bytes written.
-size_t encode_packet(OpusEncoder* encoder, std::span<const float> samples,
-                     std::span<uint8_t, kMaxPayloadBytes> packet);
+/// Encodes kFrameSamples samples into `packet`, and returns the number of bytes written. A `packet`
+/// that is too small for the encoder's bitrate lowers it.
+size_t encode_packet(OpusEncoder* encoder, std::span<const float> samples, MutableByteSpan packet);
 
 /// Initializes a mono decoder in opus_decoder_get_size(1) bytes at `decoder`.
 void initialize_decoder(OpusDecoder* decoder);
@@ -54,10 +54,18 @@ class Encoder {
   explicit Encoder(const EncoderSettings& settings = kUplinkEncoderSettings);
   /// Encodes kFrameSamples samples. The result is valid until the next call.
   ByteSpan encode_frame(std::span<const float> samples);
+  /// Returns what the next encode_frame() would if it had only `byte_count` bytes, and leaves the
+  /// stream as it is. The result is valid until the next call.
+  ByteSpan encode_reduced_frame(std::span<const float> samples, size_t byte_count);
 
  private:
-  std::unique_ptr<OpusEncoder, decltype(&opus_encoder_destroy)> state_;
+  using State = std::unique_ptr<OpusEncoder, decltype(&opus_encoder_destroy)>;
+  static State create_state(const EncoderSettings& settings);
+
+  State state_;
+  State scratch_state_;
   std::array<uint8_t, kMaxPayloadBytes> packet_{};
+  std::array<uint8_t, kMaxPayloadBytes> reduced_packet_{};
 };
 
 /// Allocates only when constructed.

@@ -56,6 +56,7 @@ bool AudioPath::queue_captured_frames(const Timing& timing) {
     slot->report = *report;
     slot->audio_report = audio_report;
     slot->payload.set_bytes(report->payload);
+    slot->reduced_payload.set_bytes(report->reduced_payload);
     encoded_frames_.push();
     has_captured = true;
   }
@@ -86,6 +87,7 @@ std::optional<Time> AudioPath::exchange_with(Client& client, Time now) {
     sent_report_.drift_ppm = frame->audio_report.drift_ppm;
     client.get_session().set_audio_report(sent_report_);
     frame->report.payload = frame->payload.get_bytes();
+    frame->report.reduced_payload = frame->reduced_payload.get_bytes();
     client.submit_frame(frame->report);
   }
   return std::nullopt;

@@ -46,6 +46,7 @@ class AudioPath {
     CaptureReport report;
     session::AudioReport audio_report;
     PayloadBuffer payload;
+    PayloadBuffer reduced_payload;
   };
 
   bool queue_captured_frames(const Timing& timing);

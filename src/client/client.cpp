@@ -31,9 +31,10 @@ Client::Client(const ClientEnvironment& environment, const ClientOptions& option
                                        options.session)) {}
 
 void Client::submit_frame(const CaptureReport& frame) {
-  if (session_->submit_frame({frame.tick, frame.stamp, frame.payload})) {
+  if (session_->submit_frame({frame.tick, frame.stamp, frame.payload, frame.reduced_payload})) {
     observer_.on_frame_captured(frame);
   }
+  timing_.reduced_payload_bytes = session_->get_reduced_payload_bytes();
 }
 
 void Client::report_wrong_sample_rate(double rate_hz) {

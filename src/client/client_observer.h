@@ -17,6 +17,8 @@ struct CaptureReport {
   Time ready_at;
   /// False if part of the frame is silence because the song clock jumped over it.
   bool is_complete = true;
+  /// See session::CapturedFrame.
+  ByteSpan reduced_payload;
 };
 
 /// One period of playout. Ticks and stamps strictly increase.

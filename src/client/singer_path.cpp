@@ -47,6 +47,8 @@ std::optional<CaptureReport> SingerPath::capture_frame(const Timing& timing,
   while (resample_input()) {
     frame_sample_count_ = 0;
     CaptureReport report = schedule_->finish_frame(timing, block, audio_report);
+    if (timing.reduced_payload_bytes != 0)
+      report.reduced_payload = encoder_.encode_reduced_frame(frame_, timing.reduced_payload_bytes);
     // A muted frame is encoded too, so that the encoder's overlap keeps no earlier input.
     report.payload = encoder_.encode_frame(frame_);
     // After a jump of seconds, the stamps of the frames in flight are no longer known.

@@ -17,6 +17,8 @@ struct Timing {
   Duration deadline{};
   /// From the end of a tick until its mix frame can be expected to have arrived.
   Duration playout_delay{};
+  /// If not 0, each frame is also encoded at this size, for an uplink that cannot carry it.
+  size_t reduced_payload_bytes = 0;
   Timeline timeline;
 
   [[nodiscard]] RoomTime to_room_time(Time time) const {

@@ -89,6 +89,9 @@ class PreencodedMember final : public ClockedMember {
       client::CaptureReport report = capture_->finish_frame(timing, block, audio_report_);
       report.stamp = timing.timeline.get_stamp(report.tick);
       report.payload = payload_source_(report.tick, report.stamp);
+      // A truncated frame keeps its band energies, and costs a mixer what a reduced one does.
+      report.reduced_payload =
+          report.payload.first(std::min(timing.reduced_payload_bytes, report.payload.size()));
       get_session().set_audio_report(audio_report_);
       client_.submit_frame(report);
     }

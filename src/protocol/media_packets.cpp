@@ -1,6 +1,6 @@
 #include "protocol/media_packets.h"
 
-#include "protocol/wire.h"
+#include "protocol/compact_wire.h"
 
 namespace cuckoo::protocol {
 namespace {
@@ -9,70 +9,97 @@ constexpr size_t kHeaderBytes = 9;
 /// An alarmed client may have a new address, to which a mixer sends no more than it has received.
 constexpr size_t kAlarmPaddedBytes = 400;
 
-/// A flag byte that says which of `fields` are present.
-template <typename... Values>
-void transfer_presence(WireWriter& writer, const std::optional<Values>&... fields) {
-  writer.transfer_flags(fields.has_value()...);
+/// Whether a field that may be absent follows. A reader creates the field.
+template <typename Value>
+bool is_present(bool flag, const std::optional<Value>& /*field*/) {
+  return flag;
 }
 
-template <typename... Values>
-void transfer_presence(WireReader& reader, std::optional<Values>&... fields) {
-  uint8_t byte = 0;
-  reader.transfer(byte);
-  int bit = 0;
-  ((fields = (byte >> bit++ & 1) != 0 ? std::optional(Values()) : std::nullopt), ...);
+template <typename Value>
+bool is_present(bool flag, std::optional<Value>& field) {
+  if (flag) field.emplace();
+  return flag;
+}
+
+void transfer_epoch(CompactWriter& writer, Epoch epoch) {
+  writer.transfer_varint(get_epoch_counter(epoch));
+  writer.transfer(get_primary_id(epoch));
+}
+
+void transfer_epoch(CompactReader& reader, Epoch& epoch) {
+  uint32_t counter = 0;
+  uint32_t primary_id = 0;
+  reader.transfer_varint(counter);
+  reader.transfer(primary_id);
+  epoch = make_epoch(counter, primary_id);
 }
 
 void transfer_stamp(auto& wire, auto& stamp) {
-  wire.transfer(stamp.take_number, stamp.segment, stamp.frame_index);
+  wire.transfer_varint(stamp.take_number, stamp.segment, stamp.frame_index);
 }
 
 void transfer_uplink(auto& wire, auto& packet) {
   wire.transfer_flags(packet.is_streaming, packet.is_capturing, packet.requests_repeats,
-                      packet.requests_mix_history, packet.is_alarm_confirmed);
-  wire.transfer(packet.epoch, packet.primary_health_rank, packet.applied_sequence,
-                packet.settled_sequence, packet.first_unsaved_serial);
+                      packet.is_best_effort, packet.is_alarm_confirmed);
+  transfer_epoch(wire, packet.epoch);
+  wire.transfer(packet.primary_health_rank);
+  wire.transfer_varint(packet.applied_sequence, packet.settled_sequence,
+                       packet.first_unsaved_serial);
   wire.transfer_duration(packet.lead);
-  transfer_presence(wire, packet.alarm_time, packet.report, packet.path_token, packet.resend_tick);
-  if (packet.alarm_time) wire.transfer_time(*packet.alarm_time);
-  if (packet.report) {
+  bool has_alarm_time = packet.alarm_time.has_value();
+  bool has_report = packet.report.has_value();
+  bool has_path_token = packet.path_token.has_value();
+  bool has_mix_byte_limit = packet.mix_byte_limit.has_value();
+  bool has_announcements = !packet.announcements.empty();
+  wire.transfer_flags(has_alarm_time, has_report, has_path_token, has_mix_byte_limit,
+                      has_announcements);
+  if (is_present(has_alarm_time, packet.alarm_time)) wire.transfer_time(*packet.alarm_time);
+  if (is_present(has_report, packet.report)) {
     wire.transfer_duration(packet.report->round_trip);
     wire.transfer_duration(packet.report->playout_delay);
-    wire.transfer(packet.report->drift_ppm, packet.report->concealed_frame_count);
+    wire.transfer_signed(packet.report->drift_ppm);
+    wire.transfer_varint(packet.report->concealed_frame_count);
   }
-  if (packet.path_token) wire.transfer(*packet.path_token);
-  if (packet.resend_tick) wire.transfer(*packet.resend_tick);
-  wire.transfer_bytes(packet.announcements);
+  if (is_present(has_path_token, packet.path_token)) wire.transfer(*packet.path_token);
+  if (is_present(has_mix_byte_limit, packet.mix_byte_limit))
+    wire.transfer_varint(*packet.mix_byte_limit);
+  if (has_announcements) wire.transfer_bytes(packet.announcements);
   wire.transfer_count(packet.frame_count, packet.frames.size());
   for (auto& frame : std::span(packet.frames).first(packet.frame_count)) {
-    wire.transfer_flags(frame.is_retransmission);
-    wire.transfer(frame.serial, frame.tick);
+    wire.transfer_flags(frame.is_retransmission, frame.is_reduced);
+    wire.transfer_offset(frame.serial, packet.first_unsaved_serial);
+    wire.transfer_varint(frame.tick);
     transfer_stamp(wire, frame.stamp);
     wire.transfer_bytes(frame.payload);
   }
 }
 
 void transfer_downlink(auto& wire, auto& packet) {
-  wire.transfer(packet.epoch, packet.health_rank, packet.sequence, packet.acknowledged_counter);
+  transfer_epoch(wire, packet.epoch);
+  wire.transfer(packet.health_rank);
+  wire.transfer_varint(packet.sequence, packet.acknowledged_counter);
   wire.transfer_duration(packet.hold_time);
+  wire.transfer(packet.received_byte_count);
   wire.transfer_time(packet.room_time);
   auto& progress = packet.save_progress;
-  wire.transfer(progress.saved_end, progress.accepted_end, progress.accepted_mask,
-                progress.saved_run_end, progress.saved_run_length);
+  wire.transfer_varint(progress.saved_end);
+  wire.transfer_offset(progress.accepted_end, progress.saved_end);
+  wire.transfer_varint(progress.accepted_mask);
+  wire.transfer_offset(progress.saved_run_end, progress.saved_end);
+  wire.transfer(progress.saved_run_length);
   bool has_path_token = packet.path_token.has_value();
-  wire.transfer_flags(has_path_token, packet.is_overloaded, packet.has_lost_etcd,
+  bool has_announcements = !packet.announcements.empty();
+  wire.transfer_flags(has_path_token, has_announcements, packet.is_overloaded, packet.has_lost_etcd,
                       packet.may_be_replaced);
-  if constexpr (requires { packet.path_token.emplace(); }) {
-    if (has_path_token) packet.path_token.emplace();
-  }
-  if (packet.path_token) wire.transfer(*packet.path_token);
-  wire.transfer_bytes(packet.announcements);
+  if (is_present(has_path_token, packet.path_token)) wire.transfer(*packet.path_token);
+  if (has_announcements) wire.transfer_bytes(packet.announcements);
   wire.transfer_count(packet.mix_count, packet.mixes.size());
   for (auto& mix : std::span(packet.mixes).first(packet.mix_count)) {
     wire.transfer_flags(mix.is_repair);
-    wire.transfer(mix.tick);
+    wire.transfer_varint(mix.tick);
     transfer_stamp(wire, mix.stamp);
-    wire.transfer(mix.delay_samples, mix.mixed_seats, mix.concealed_seats);
+    wire.transfer_varint(mix.delay_samples);
+    wire.transfer(mix.mixed_seats, mix.concealed_seats);
     wire.transfer_duration(mix.deadline);
     wire.transfer_duration(mix.next_deadline);
     wire.transfer_duration(mix.suggested_lead);
@@ -87,10 +114,10 @@ bool has_valid_payloads(const auto& frames, size_t count) {
 }
 
 /// Returns a reader of the body; it has no bytes if `datagram` is not an authentic `type` packet.
-WireReader decrypt_body(PacketType type, ByteSpan datagram, Cipher& cipher,
-                        DatagramBuffer& buffer) {
-  if (get_packet_type(datagram) != type) return WireReader(ByteSpan());
-  return WireReader(cipher.decrypt(datagram, kHeaderBytes, buffer).value_or(ByteSpan()));
+CompactReader decrypt_body(PacketType type, ByteSpan datagram, Cipher& cipher,
+                           DatagramBuffer& buffer) {
+  if (get_packet_type(datagram) != type) return CompactReader(ByteSpan());
+  return CompactReader(cipher.decrypt(datagram, kHeaderBytes, buffer).value_or(ByteSpan()));
 }
 
 }  // namespace
@@ -105,23 +132,24 @@ std::optional<MediaHeader> read_media_header(ByteSpan datagram) {
 
 ByteSpan write_uplink(MediaHeader header, const UplinkPacket& packet, Cipher& cipher,
                       DatagramBuffer& buffer) {
-  WireWriter writer(buffer);
+  CompactWriter writer(buffer);
   writer.transfer(PacketType::kUplink, header.session_id, header.counter);
   transfer_uplink(writer, packet);
-  if (packet.alarm_time || packet.path_token) writer.pad_to(kAlarmPaddedBytes);
+  if ((packet.alarm_time && !packet.is_best_effort) || packet.path_token)
+    writer.pad_to(kAlarmPaddedBytes);
   return cipher.encrypt(buffer, kHeaderBytes, writer.get_written().size());
 }
 
 ByteSpan write_downlink(MediaHeader header, const DownlinkPacket& packet, Cipher& cipher,
                         DatagramBuffer& buffer) {
-  WireWriter writer(buffer);
+  CompactWriter writer(buffer);
   writer.transfer(PacketType::kDownlink, header.session_id, header.counter);
   transfer_downlink(writer, packet);
   return cipher.encrypt(buffer, kHeaderBytes, writer.get_written().size());
 }
 
 std::optional<UplinkPacket> read_uplink(ByteSpan datagram, Cipher& cipher, DatagramBuffer& buffer) {
-  WireReader reader = decrypt_body(PacketType::kUplink, datagram, cipher, buffer);
+  CompactReader reader = decrypt_body(PacketType::kUplink, datagram, cipher, buffer);
   std::optional<UplinkPacket> packet(std::in_place);
   transfer_uplink(reader, *packet);
   if (!reader.is_valid() || !has_valid_payloads(packet->frames, packet->frame_count))
@@ -131,7 +159,7 @@ std::optional<UplinkPacket> read_uplink(ByteSpan datagram, Cipher& cipher, Datag
 
 std::optional<DownlinkPacket> read_downlink(ByteSpan datagram, Cipher& cipher,
                                             DatagramBuffer& buffer) {
-  WireReader reader = decrypt_body(PacketType::kDownlink, datagram, cipher, buffer);
+  CompactReader reader = decrypt_body(PacketType::kDownlink, datagram, cipher, buffer);
   std::optional<DownlinkPacket> packet(std::in_place);
   transfer_downlink(reader, *packet);
   if (!reader.is_valid() || !has_valid_payloads(packet->mixes, packet->mix_count)) packet.reset();

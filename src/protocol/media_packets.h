@@ -14,8 +14,14 @@ inline constexpr uint32_t kSaveWindowFrames = 3072;
 
 /// Upper bounds on the encoded size of a packet without its variable parts, and on what each frame
 /// or mix adds to its payload.
-inline constexpr size_t kMaxPacketOverheadBytes = 96;
-inline constexpr size_t kMaxFrameOverheadBytes = 36;
+inline constexpr size_t kMaxPacketOverheadBytes = 100;
+inline constexpr size_t kMaxFrameOverheadBytes = 44;
+/// What congestion control adds to a datagram's size: the IPv4 and UDP headers.
+inline constexpr size_t kIpHeaderBytes = 28;
+/// No live frame or mix is reduced below this size.
+inline constexpr size_t kMinReducedPayloadBytes = 32;
+/// What a repeated mix takes of UplinkPacket::mix_byte_limit.
+inline constexpr size_t kRepeatedMixBytes = 180;
 
 struct MediaHeader {
   uint32_t session_id = 0;
@@ -30,6 +36,8 @@ struct UplinkFrame {
   Tick tick = 0;
   Stamp stamp;
   ByteSpan payload;
+  /// A stand-in at a lower bitrate, which is mixed but not saved.
+  bool is_reduced = false;
 };
 
 struct ClientReport {
@@ -45,7 +53,8 @@ struct UplinkPacket {
   /// The client is sending live frames, so a missing one is to be concealed.
   bool is_capturing = false;
   bool requests_repeats = false;
-  bool requests_mix_history = false;
+  /// The link queues or retransmits, so the room's deadline is not to wait for its late frames.
+  bool is_best_effort = false;
   /// This standby has lately acknowledged a packet of the current alarm, so the client's link
   /// works.
   bool is_alarm_confirmed = false;
@@ -61,7 +70,9 @@ struct UplinkPacket {
   std::optional<RoomTime> alarm_time;
   std::optional<ClientReport> report;
   std::optional<uint64_t> path_token;
-  std::optional<Tick> resend_tick;
+  /// The mean bytes of mixes, repeated ones included, that the downlink carries per tick.
+  /// 0 asks for only every second mix, at the lowest bitrate.
+  std::optional<uint16_t> mix_byte_limit;
   /// Relayed to a mixer that is behind.
   ByteSpan announcements;
   uint8_t frame_count = 0;
@@ -111,6 +122,8 @@ struct DownlinkPacket {
   /// The highest uplink counter received, and how long ago it arrived.
   uint32_t acknowledged_counter = 0;
   Duration hold_time{};
+  /// The bytes of all uplink packets received, with kIpHeaderBytes each, modulo 2^16.
+  uint16_t received_byte_count = 0;
   RoomTime room_time;
   SaveProgress save_progress;
   /// Present until the client echoes it from its new address.

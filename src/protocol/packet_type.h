@@ -6,13 +6,16 @@
 
 namespace cuckoo::protocol {
 
-/// A datagram's first byte. The high four bits are the protocol version.
+/// Of the packets between clients and mixers.
+inline constexpr uint32_t kProtocolVersion = 2;
+
+/// A datagram's first byte. The high four bits are the version of its format.
 enum class PacketType : uint8_t {
   kInvalid = 0,
-  kHello = 0x11,
-  kWelcome = 0x12,
-  kUplink = 0x13,
-  kDownlink = 0x14,
+  kHello = 0x21,
+  kWelcome = 0x22,
+  kUplink = 0x23,
+  kDownlink = 0x24,
   kHeartbeat = 0x15,
 };
 

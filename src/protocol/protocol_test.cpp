@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/announcement_log.h"
+#include "protocol/compact_wire.h"
 #include "protocol/handshake.h"
 #include "protocol/media_packets.h"
 #include "protocol/room_state.h"
@@ -62,7 +63,7 @@ TEST(MediaPackets, UplinkRoundTripsWithinItsStatedOverhead) {
                       .alarm_time = RoomTime(1s),
                       .report = ClientReport{.drift_ppm = -100},
                       .path_token = 9,
-                      .resend_tick = 4,
+                      .mix_byte_limit = 400,
                       .frame_count = 2};
   packet.frames.fill({true, 1, 2, {3, 4, 5}, payload});
   PacketCipher cipher(kSecret);
@@ -83,12 +84,73 @@ TEST(MediaPackets, UplinkRoundTripsWithinItsStatedOverhead) {
       datagram, [&](ByteSpan bytes) { return read_uplink(bytes, cipher, buffer).has_value(); });
 }
 
+TEST(MediaPackets, ExtremeValuesRoundTripWithinTheStatedOverhead) {
+  const std::vector<uint8_t> payload(kMaxPayloadBytes, 7);
+  const size_t max_size = kMaxPacketOverheadBytes + kMaxFrameOverheadBytes + 2 * payload.size();
+  constexpr uint32_t kMax = UINT32_MAX;
+  constexpr Duration kMinDuration = INT32_MIN * 1us;
+  const RoomTime time(std::chrono::floor<std::chrono::microseconds>(kMaxWireTime));
+  PacketCipher cipher(kSecret);
+  DatagramBuffer sent;
+  DatagramBuffer received;
+
+  const UplinkPacket uplink{
+      .epoch = UINT64_MAX,
+      .applied_sequence = kMax,
+      .settled_sequence = kMax,
+      .first_unsaved_serial = kMax,
+      .lead = kMinDuration,
+      .alarm_time = time,
+      .report = ClientReport{kMinDuration, kMinDuration, INT32_MIN, kMax},
+      .path_token = 1,
+      .mix_byte_limit = UINT16_MAX,
+      .announcements = payload,
+      .frame_count = 1,
+      .frames = {{{false, kMax / 2, kMax, {kMax, kMax, kMax}, payload, true}}}};
+  const ByteSpan uplink_bytes = write_uplink({}, uplink, cipher, sent);
+  EXPECT_LE(uplink_bytes.size(), max_size);
+  const UplinkPacket read = read_uplink(uplink_bytes, cipher, received).value();
+  EXPECT_EQ(read.epoch, UINT64_MAX);
+  EXPECT_EQ(read.lead, kMinDuration);
+  EXPECT_EQ(read.alarm_time, time);
+  EXPECT_EQ(read.mix_byte_limit, UINT16_MAX);
+  EXPECT_EQ(read.frames[0].serial, kMax / 2);
+  EXPECT_TRUE(read.frames[0].is_reduced);
+
+  DownlinkPacket downlink{.epoch = UINT64_MAX,
+                          .sequence = kMax,
+                          .acknowledged_counter = kMax,
+                          .hold_time = kMinDuration,
+                          .room_time = time,
+                          .save_progress = {kMax, kMax / 2, UINT64_MAX, kMax / 2, 64},
+                          .path_token = 1,
+                          .announcements = payload,
+                          .mix_count = 1};
+  downlink.mixes[0] = {true, kMax,         {kMax, kMax, kMax}, UINT16_MAX,   1,
+                       2,    kMinDuration, kMinDuration,       kMinDuration, payload};
+  const ByteSpan downlink_bytes = write_downlink({}, downlink, cipher, sent);
+  EXPECT_LE(downlink_bytes.size(), max_size);
+  const SaveProgress progress = read_downlink(downlink_bytes, cipher, received)->save_progress;
+  EXPECT_EQ(progress.accepted_end, kMax / 2);
+  EXPECT_EQ(progress.accepted_mask, UINT64_MAX);
+}
+
+TEST(CompactReader, RejectsAVarintThatOverflowsOrIsTruncated) {
+  for (const std::vector<uint8_t>& bytes :
+       {std::vector<uint8_t>{0xFF, 0xFF, 0x04}, {0x80, 0x80, 0x80, 0x00}, {0x80}}) {
+    CompactReader reader(bytes);
+    uint16_t value = 0;
+    reader.transfer_varint(value);
+    EXPECT_FALSE(reader.is_valid());
+  }
+}
+
 TEST(MediaPackets, AnnouncementsCanFillADatagram) {
   const std::vector<uint8_t> announcements(kMaxDatagramBytes - kMaxPacketOverheadBytes, 7);
   const UplinkPacket uplink{.alarm_time = RoomTime(),
                             .report = ClientReport(),
                             .path_token = 1,
-                            .resend_tick = 1,
+                            .mix_byte_limit = 1,
                             .announcements = announcements};
   const DownlinkPacket downlink{.path_token = 1, .announcements = announcements};
   PacketCipher cipher(kSecret);

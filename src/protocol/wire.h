@@ -18,6 +18,14 @@ namespace cuckoo::protocol {
 
 static_assert(std::endian::native == std::endian::little);
 
+/// Keeps tick arithmetic in 32 bits.
+inline constexpr Duration kMaxWireTime{(int64_t{1} << 56) - 1};
+
+inline int32_t to_wire_microseconds(Duration duration) {
+  using Limits = std::numeric_limits<int32_t>;
+  return static_cast<int32_t>(std::clamp<int64_t>(duration / 1us, Limits::min(), Limits::max()));
+}
+
 class WireWriter {
  public:
   /// `buffer` must hold everything that is written.
@@ -39,11 +47,7 @@ class WireWriter {
   }
 
   /// As int32 microseconds, saturated.
-  void transfer_duration(Duration duration) {
-    using Limits = std::numeric_limits<int32_t>;
-    transfer(
-        static_cast<int32_t>(std::clamp<int64_t>(duration / 1us, Limits::min(), Limits::max())));
-  }
+  void transfer_duration(Duration duration) { transfer(to_wire_microseconds(duration)); }
   /// As int64 nanoseconds.
   void transfer_time(RoomTime time) { transfer(time.time_since_epoch().count()); }
   void transfer_count(uint8_t count, size_t /*limit*/) { transfer(count); }
@@ -59,13 +63,14 @@ class WireWriter {
   }
   [[nodiscard]] MutableByteSpan get_written() const { return buffer_.first(size_); }
 
- private:
+ protected:
   void append(const void* data, size_t size) {
     CUCKOO_CHECK(size <= buffer_.size() - size_);
     std::memcpy(buffer_.data() + size_, data, size);
     size_ += size;
   }
 
+ private:
   MutableByteSpan buffer_;
   size_t size_ = 0;
 };
@@ -95,10 +100,9 @@ class WireReader {
   }
 
   void transfer_time(RoomTime& time) {
-    constexpr int64_t kMaxNanoseconds = int64_t{1} << 56;  // Keeps tick arithmetic in 32 bits.
     int64_t nanoseconds = 0;
     transfer(nanoseconds);
-    is_valid_ &= nanoseconds >= 0 && nanoseconds < kMaxNanoseconds;
+    is_valid_ &= nanoseconds >= 0 && nanoseconds <= kMaxWireTime.count();
     time = RoomTime(Duration(nanoseconds));
   }
 
@@ -118,7 +122,9 @@ class WireReader {
   [[nodiscard]] bool is_valid() const { return is_valid_; }
   [[nodiscard]] ByteSpan get_remaining() const { return remaining_; }
 
- private:
+ protected:
+  void require_that(bool condition) { is_valid_ &= condition; }
+
   ByteSpan take_bytes(size_t size) {
     is_valid_ &= size <= remaining_.size();
     if (!is_valid_) return {};
@@ -127,6 +133,7 @@ class WireReader {
     return bytes;
   }
 
+ private:
   template <typename Value>
   void read_value(Value& value) {
     const ByteSpan bytes = take_bytes(sizeof value);

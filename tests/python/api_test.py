@@ -87,11 +87,12 @@ class ApiTest(unittest.TestCase):
         return self.call_api("create_ticket", {"user_id": "cho"}, room_id=self.room_id)["ticket"]
 
     def check_removal(self) -> None:
-        join_request, ticket = {"instance_id": "1" * 16}, self.create_ticket()
+        ticket = self.create_ticket()
+        join_request = {"instance_id": "1" * 16, "protocol_version": 2}
         self.call_api("join_room", join_request, bearer=ticket)
         self.call_api("send_member_command", {"kind": "set_gain", "gain_db": -6}, bearer=ticket)
         self.call_api("send_command", {"kind": "remove", "user_id": "cho"}, room_id=self.room_id)
-        join_request = {"instance_id": "2" * 16}  # A removed instance is refused with any ticket.
+        join_request["instance_id"] = "2" * 16  # A removed instance is refused with any ticket.
         self.assertEqual(self.cluster.call_operation("join_room", join_request, ticket).status, 403)
         self.call_api("join_room", join_request, bearer=self.create_ticket())
 

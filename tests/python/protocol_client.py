@@ -26,7 +26,7 @@ room_pb2: Any = importlib.import_module("protocol.room_pb2")  # Generated from r
 capture_pb2: Any = importlib.import_module("protocol.capture_pb2")
 
 TICK_S = 0.02
-HELLO, WELCOME, UPLINK, DOWNLINK = 0x11, 0x12, 0x13, 0x14
+HELLO, WELCOME, UPLINK, DOWNLINK = 0x21, 0x22, 0x23, 0x24
 
 
 class Stamp(NamedTuple):
@@ -49,9 +49,23 @@ class Frame:
     packet: bytes
     sent_at: float = 0
 
-    def encode(self, is_retransmission: bool) -> bytes:
-        fields = (is_retransmission, self.serial, self.tick, *self.stamp, len(self.packet))
-        return struct.pack("<BIIIIIH", *fields) + self.packet
+    def encode(self, is_retransmission: bool, first_unsaved_serial: int) -> bytes:
+        fields = (to_unsigned(self.serial - first_unsaved_serial), self.tick, *self.stamp)
+        return bytes([is_retransmission]) + encode_varints(*fields, len(self.packet)) + self.packet
+
+
+def to_unsigned(value: int) -> int:
+    return 2 * value if value >= 0 else -2 * value - 1
+
+
+def encode_varints(*values: int) -> bytes:
+    encoded = bytearray()
+    for value in values:
+        while value >= 0x80:
+            encoded.append(value & 0x7F | 0x80)
+            value >>= 7
+        encoded.append(value)
+    return bytes(encoded)
 
 
 class Reader:
@@ -63,8 +77,16 @@ class Reader:
         self.data = self.data[struct.calcsize("<" + layout):]
         return fields
 
-    def read_bytes(self) -> bytes:
-        return bytes(self.read_fields(f"{self.read_fields('H')[0]}s")[0])
+    def read_varint(self) -> int:
+        (byte,) = self.read_fields("B")
+        return int(byte if byte < 0x80 else byte & 0x7F | self.read_varint() << 7)
+
+    def read_signed(self) -> int:
+        code = self.read_varint()
+        return code >> 1 ^ -(code & 1)
+
+    def read_bytes(self, length: int | None = None) -> bytes:
+        return bytes(self.read_fields(f"{self.read_varint() if length is None else length}s")[0])
 
 
 def compute_code(key: bytes, label: bytes, data: bytes) -> bytes:
@@ -142,6 +164,7 @@ class Client:
 
     def join_room(self) -> None:
         request = {
+            "protocol_version": 2,
             "instance_id": self.instance_id,
             "is_resumption": self.join_count > 0,
             "room_time_ns": int(self.get_room_time() * 1e9),
@@ -287,26 +310,33 @@ class Client:
         return frames
 
     def send_uplink(self, link: MixerLink, is_streaming: bool, live_frames: list[Frame]) -> None:
-        frames = [frame.encode(False) for frame in live_frames]
+        frames = [frame.encode(False, self.saved_end) for frame in live_frames]
         if link is self.get_primary():
-            frames += [frame.encode(True) for frame in self.select_retransmissions(link)]
+            frames += [item.encode(True, self.saved_end)
+                       for item in self.select_retransmissions(link)]
         unsaved = self.numbered_frames[self.saved_end:]
         unsaved_segments = [frame.stamp.segment or frame.stamp.take_number for frame in unsaved]
         settled_sequence = min([self.last_stamp.segment, *self.undeclared_takes, *unsaved_segments])
         flags = is_streaming | (self.capture is not None and not self.member["is_muted"]) << 1
         if self.alarm_time_ns is not None and not self.is_alarm_unanswered(link):
             flags |= (link.send_times[link.acknowledged_counter] >= self.alarm_started_at) << 4
-        optional_fields = [self.alarm_time_ns, None, link.path_token]
-        presence = sum(1 << bit for bit, value in enumerate(optional_fields) if value is not None)
-        relayed = self.announcements.get(link.sequence + 1, b"")
+        relayed = self.announcements.get(link.sequence + 1)
+        optional_fields = [
+            None if self.alarm_time_ns is None else encode_varints(self.alarm_time_ns // 1000),
+            None,
+            None if link.path_token is None else struct.pack("<Q", link.path_token),
+            None,
+            relayed and encode_varints(len(relayed)) + relayed,
+        ]
+        presence = sum(1 << bit for bit, value in enumerate(optional_fields) if value)
 
-        body = struct.pack("<BQB", flags, self.epoch, self.get_primary().health)
-        body += struct.pack("<IIIiB", self.state["sequence"], settled_sequence, self.saved_end, 0,
-                            presence)
-        body += b"".join(struct.pack("<Q", value) for value in optional_fields if value is not None)
-        body += struct.pack("<H", len(relayed)) + relayed + bytes([len(frames)]) + b"".join(frames)
+        body = bytes([flags]) + encode_varints(self.epoch >> 32)
+        body += struct.pack("<IB", self.epoch % 2**32, self.get_primary().health)
+        body += encode_varints(self.state["sequence"], settled_sequence, self.saved_end, 0)
+        body += bytes([presence]) + b"".join(value for value in optional_fields if value)
+        body += bytes([len(frames)]) + b"".join(frames)
         header = struct.pack("<BII", UPLINK, link.session_id, len(link.send_times))
-        padded_body = body.ljust(400 if presence else 0, b"\0")
+        padded_body = body.ljust(400 if presence & 0b101 else 0, b"\0")
         sealed = AESGCM(link.session_key).encrypt(header + bytes(3), padded_body, None)
         link.send_times.append(time.monotonic())
         link.next_send_time = time.monotonic() + (1 if self.clock_samples else TICK_S)
@@ -330,8 +360,14 @@ class Client:
 
     def receive_downlink(self, link: MixerLink, body: Reader) -> None:
         link.heard_at = time.monotonic()
-        epoch, link.health, link.sequence, counter, hold_us, room_ns = body.read_fields("QBIIiq")
-        saved_end, link.accepted_end, link.accepted_mask, flags = body.read_fields("IIQ5xB")
+        epoch = body.read_varint() << 32 | body.read_fields("I")[0]
+        (link.health,) = body.read_fields("B")
+        link.sequence, counter, hold_us = body.read_varint(), body.read_varint(), body.read_signed()
+        body.read_fields("H")  # Received bytes.
+        room_us, saved_end = body.read_varint(), body.read_varint()
+        link.accepted_end, link.accepted_mask = saved_end + body.read_signed(), body.read_varint()
+        body.read_signed()  # Saved run end.
+        _, flags = body.read_fields("BB")
         link.path_token = body.read_fields("Q")[0] if flags & 1 else None
         self.saved_end = max(self.saved_end, saved_end)
         if epoch > self.epoch and epoch % 2**32 in self.links:
@@ -341,18 +377,22 @@ class Client:
             if link is self.get_primary():
                 self.record_progress()
                 round_trip = link.heard_at - link.send_times[counter] - hold_us / 1e6
-                offset = room_ns / 1e9 + round_trip / 2 - link.heard_at
+                offset = room_us / 1e6 + round_trip / 2 - link.heard_at
                 self.clock_samples.append((round_trip, offset))
-        announcements = Reader(body.read_bytes())
+        announcements = Reader(body.read_bytes() if flags & 2 else b"")
         while announcements.data:
-            entry = announcements.read_bytes()
+            entry = announcements.read_bytes(announcements.read_fields("H")[0])
             event = room_pb2.RoomEvent.FromString(entry[16:])
             if event.sequence == self.state["sequence"] + 1:
                 self.announcements[event.sequence] = struct.pack("<H", len(entry)) + entry
                 self.apply_event(event)
         for _ in range(body.read_fields("B")[0]):
-            fields = body.read_fields("BIIIIHBBiii")
-            mix = Mix(Stamp(*fields[2:5]), fields[6], body.read_bytes())
+            body.read_fields("B")  # Flags.
+            _, take_number, segment, frame_index, _ = [body.read_varint() for _ in range(5)]
+            mixed_seats, _ = body.read_fields("BB")
+            for _ in range(3):  # The deadlines and the suggested lead.
+                body.read_signed()
+            mix = Mix(Stamp(take_number, segment, frame_index), mixed_seats, body.read_bytes())
             if not self.mixes or mix.stamp[1:] > self.mixes[-1].stamp[1:]:
                 self.mixes.append(mix)
 

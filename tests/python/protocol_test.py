@@ -4,6 +4,8 @@ import base64
 import os
 import signal
 import unittest
+import urllib.error
+import urllib.request
 
 from local_cluster import start_cluster, wait_until
 from protocol_client import Client
@@ -56,6 +58,18 @@ class ProtocolTest(unittest.TestCase):
             for frame in singer.recorded_frames
         ]
         self.assertEqual(frames, expected_frames)
+
+    def test_a_client_of_version_1_is_told_to_update(self) -> None:
+        cluster = self.enterContext(start_cluster())
+        room_id = cluster.call_api("create_room")["room_id"]
+        ticket = cluster.call_api("create_ticket", {"user_id": "ana"}, room_id=room_id)["ticket"]
+        headers = {"Authorization": f"Bearer {ticket}"}
+        url = join_room(cluster, room_id, "ben").url + "/v1/member/join"
+        request = urllib.request.Request(url, b'{"instance_id": "1111111111111111"}', headers)
+        with self.assertRaises(urllib.error.HTTPError) as raised:
+            urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=10)
+        self.assertEqual(raised.exception.code, 400)
+        self.assertIn(b"wire protocol version 1", raised.exception.read())
 
 
 if __name__ == "__main__":

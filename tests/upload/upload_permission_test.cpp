@@ -2,6 +2,7 @@
 
 #include "harness/load/fault_injector.h"
 #include "protocol/capture.h"
+#include "protocol/packet_type.h"
 #include "tests/upload/upload_fixture.h"
 
 namespace cuckoo::test {
@@ -31,6 +32,7 @@ class UploadPermissionTest : public UploadFixture {
     UploadingMember member{world.get_random()(), create_ticket(user_id, 100s, role)};
     pb::JoinRequest join;
     join.set_instance_id(member.instance_id);
+    join.set_protocol_version(protocol::kProtocolVersion);
     member.upload_token =
         world
             .wait_for(post_request<pb::JoinGrant>(

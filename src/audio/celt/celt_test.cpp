@@ -176,7 +176,7 @@ TEST_P(Celt, LibopusDecodesExtremeSpectraWithTheEncodersFinalRange) {
   FrameEncoder encoder;
   std::array<MeanPowers, kBatchSize> mean_powers;
   audio::Decoder reference;
-  for (int batch = 0; batch < 100; ++batch) {
+  for (int batch = 0; batch < 200; ++batch) {
     std::vector<Spectrum> spectra(1 + batch % kBatchSize);
     std::vector<std::array<uint8_t, kNominalPayloadBytes>> packets(spectra.size());
     for (size_t i = 0; i < spectra.size(); ++i) {
@@ -187,12 +187,14 @@ TEST_P(Celt, LibopusDecodesExtremeSpectraWithTheEncodersFinalRange) {
           scale = random() % 4 == 0 ? 0 : std::exp2(draw_uniform(-30, 3));
         bin = scale * draw_uniform(-1, 1);
       }
-      encoder.add_frame(spectra[i], mean_powers[i], packets[i]);
+      const size_t size = i % 2 == 0 ? kNominalPayloadBytes : 1 + random() % kNominalPayloadBytes;
+      encoder.add_frame(spectra[i], mean_powers[i], packets[i], 1, size);
     }
     encoder.finish_batch();
     for (size_t i = 0; i < spectra.size(); ++i) {
       audio::PcmFrame samples;
-      ASSERT_TRUE(reference.decode_frame(packets[i], samples));
+      ASSERT_TRUE(
+          reference.decode_frame(std::span(packets[i]).first(encoder.get_packet_size(i)), samples));
       ASSERT_EQ(reference.get_final_range(), encoder.get_final_range(i)) << "batch " << batch;
     }
   }

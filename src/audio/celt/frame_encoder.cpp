@@ -145,14 +145,16 @@ class LaneEncoder {
     encoders_.write_flag(kZeroLanes, broadcast_int(3));   // Short blocks.
     encoders_.write_flag(kAllLanes, broadcast_int(3));    // Intra.
     write_coarse_energies();
+    const LaneMask is_shortened = shorten_frames();
     // No band changes its time-frequency resolution, and there is no spreading.
     for (int band = 0; band < kBandCount; ++band)
       encoders_.write_flag(kZeroLanes, broadcast_int(band == 0 ? 4 : 5));
     encoders_.write_symbol(kZeroLanes, kSpreadDistribution);
 
     AllocationParameters parameters;
-    const AllocationChoice choice =
+    AllocationChoice choice =
         choose_allocation(tables_, spectra_.powers, spectra_.energies, relative_powers_);
+    for (IntLanes& step_count : choice.boost_step_counts) step_count &= ~is_shortened;
     write_boosts(choice.boost_step_counts, parameters.boost_eighths);
     parameters.trim = choice.trim;
     encoders_.write_symbol(parameters.trim, kTrimDistribution);
@@ -160,6 +162,20 @@ class LaneEncoder {
         kEncodedFrameEighths - encoders_.get_positions().get_used_eighths() - 1;
     compute_allocation(parameters, KeepFlagWriter{encoders_}, allocation_);
     write_fine_energies();
+  }
+
+  /// Limits each frame to its job's packet_size. Returns which are below the nominal size.
+  LaneMask shorten_frames() {
+    // With fewer bits left, a decoder would omit some of the side information (RFC 6716, 4.3).
+    constexpr int kMinRemainingBits = 32;
+    IntLanes unused_bytes{};
+    for (int lane = 0; lane < kLanes; ++lane)
+      unused_bytes[lane] = static_cast<int>(kNominalPayloadBytes - get_job(lane).packet_size);
+    unused_bytes = get_min(unused_bytes, (encoders_.get_remaining_bits() - kMinRemainingBits) >> 3);
+    encoders_.drop_last_bytes(unused_bytes);
+    for (size_t lane = 0; lane < jobs_.size(); ++lane)
+      jobs_[lane].packet_size = kNominalPayloadBytes - unused_bytes[lane];
+    return unused_bytes > 0;
   }
 
   void write_fine_energies() {
@@ -312,9 +328,9 @@ HWY_AFTER_NAMESPACE();
 namespace cuckoo::celt {
 
 void FrameEncoder::add_frame(const Spectrum& spectrum, MeanPowers& mean_powers, PacketBuffer packet,
-                             float gain) {
-  CUCKOO_CHECK(job_count_ < jobs_.size());
-  jobs_[job_count_++] = {&spectrum, gain, &mean_powers, packet.data()};
+                             float gain, size_t packet_size) {
+  CUCKOO_CHECK(job_count_ < jobs_.size() && packet_size <= packet.size());
+  jobs_[job_count_++] = {&spectrum, gain, &mean_powers, packet.data(), packet_size};
 }
 
 HWY_EXPORT(encode_frames);

@@ -29,16 +29,19 @@ class FrameEncoder {
     float gain;
     MeanPowers* mean_powers;
     uint8_t* packet;
+    size_t packet_size;
     uint32_t final_range;
   };
 
   /// finish_batch() encodes gain * spectrum to `packet` and updates `mean_powers`. Until then
-  /// `spectrum`, which must be finite, must not change.
+  /// `spectrum`, which must be finite, must not change. A smaller `packet_size` lowers the bitrate.
   void add_frame(const Spectrum& spectrum, MeanPowers& mean_powers, PacketBuffer packet,
-                 float gain = 1);
+                 float gain = 1, size_t packet_size = kNominalPayloadBytes);
   /// Uses 0.9 MB of stack.
   void finish_batch();
 
+  /// Above the requested size if that could not hold the band energies of frame `index`.
+  [[nodiscard]] size_t get_packet_size(size_t index) const { return jobs_[index].packet_size; }
   /// What OPUS_GET_FINAL_RANGE returns after decoding frame `index` of the finished batch.
   [[nodiscard]] uint32_t get_final_range(size_t index) const { return jobs_[index].final_range; }
 

@@ -63,6 +63,9 @@ class RangeEncoders {
     }
   }
 
+  /// Makes the frames end `byte_count` bytes earlier. Must precede all raw bits.
+  HWY_INLINE void drop_last_bytes(IntLanes byte_count) { positions_.raw_bits = 8 * byte_count; }
+
   /// Writes the low bit_count bits of `value`. Requires bit_count <= 24.
   HWY_INLINE void write_raw_bits(IntLanes value, IntLanes bit_count) {
     const IntLanes bit_offset = positions_.raw_bits & 7;

@@ -2,6 +2,7 @@
 
 #include "client/api_client/coordinator_pool.h"
 #include "protocol/capture.h"
+#include "protocol/packet_type.h"
 
 namespace cuckoo::api_client {
 namespace {
@@ -14,6 +15,7 @@ class HttpControlChannel final : public session::ControlChannel {
   explicit HttpControlChannel(CoordinatorPool pool) : pool_(std::move(pool)) {}
 
   Future<Result<pb::JoinGrant>> join_room(pb::JoinRequest request) override {
+    request.set_protocol_version(protocol::kProtocolVersion);
     return pool_.call_api<pb::JoinGrant>(make_post_request("/v1/member/join", request));
   }
 

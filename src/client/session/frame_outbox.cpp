@@ -7,6 +7,8 @@
 namespace cuckoo::session {
 namespace {
 constexpr Duration kMaxCaptureInterval = 150ms;
+/// A frame that was sent longer ago says nothing about the present link.
+constexpr Duration kMaxLossAge = 1s;
 }  // namespace
 
 void FrameOutbox::add_frame(Time now, const CapturedFrame& frame) {
@@ -17,7 +19,12 @@ void FrameOutbox::add_frame(Time now, const CapturedFrame& frame) {
   stored.stamp = frame.stamp;
   stored.last_sent = now;
   stored.payload.assign(frame.payload.begin(), frame.payload.end());
+  stored.is_reduced = false;
   if (frame.stamp.is_recorded()) unsaved_.push_back(stored);
+  if (frame.reduced_payload.empty()) return;
+  if (frame.stamp.is_recorded()) unsaved_.back().last_sent = Time::min();
+  stored.is_reduced = true;
+  stored.payload.assign(frame.reduced_payload.begin(), frame.reduced_payload.end());
 }
 
 void FrameOutbox::add_declaration(uint32_t take_number, ByteSpan declaration) {
@@ -33,8 +40,8 @@ bool FrameOutbox::append_frame(const StoredFrame& frame, protocol::UplinkPacket&
   if (frame.payload.empty() || size > byte_budget || packet.frame_count == packet.frames.size())
     return false;
   byte_budget -= size;
-  packet.frames[packet.frame_count++] = {true, frame.serial, frame.tick, frame.stamp,
-                                         frame.payload};
+  packet.frames[packet.frame_count++] = {true,        frame.serial,  frame.tick,
+                                         frame.stamp, frame.payload, frame.is_reduced};
   return true;
 }
 
@@ -61,7 +68,7 @@ bool FrameOutbox::append_missing_frames(Time now, Time sent_before,
     const bool is_accepted = (progress.accepted_mask >> (serial - progress.accepted_end) & 1) != 0;
     if (is_accepted || frame.is_saved || frame.last_sent >= sent_before) continue;
     if (!append_frame(frame, packet, byte_budget)) break;
-    has_repeated |= std::exchange(frame.last_sent, now) != Time::min();
+    has_repeated |= std::exchange(frame.last_sent, now) > now - kMaxLossAge;
   }
   return has_repeated;
 }

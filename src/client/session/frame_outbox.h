@@ -26,7 +26,7 @@ class FrameOutbox {
                             size_t& byte_budget) const;
 
   /// Appends the oldest frames that `progress` lacks although they were sent before `sent_before`.
-  /// Returns true if it repeated a frame.
+  /// Returns true if it repeated a frame that was lost lately.
   bool append_missing_frames(Time now, Time sent_before, const protocol::SaveProgress& progress,
                              protocol::UplinkPacket& packet, size_t& byte_budget);
 
@@ -39,10 +39,16 @@ class FrameOutbox {
   [[nodiscard]] uint32_t get_max_settled_sequence() const { return max_settled_sequence_; }
 
   [[nodiscard]] uint32_t get_first_unsaved_serial() const { return next_serial_ - unsaved_.size(); }
+  /// True if the newest frame belongs to a take.
+  [[nodiscard]] bool is_recording() const { return recent_.front().stamp.is_recorded(); }
+  /// True if the unsaved frames are more than a live stream has in flight.
+  [[nodiscard]] bool has_backlog() const { return unsaved_.size() > kMaxLiveUnsavedFrames; }
   /// Adds what the next frame will touch outside this object.
   void list_working_set(WorkingSet& working_set) const;
 
  private:
+  static constexpr size_t kMaxLiveUnsavedFrames = 25;
+
   struct StoredFrame {
     uint32_t serial = 0;
     Tick tick = 0;
@@ -50,6 +56,7 @@ class FrameOutbox {
     Time last_sent;
     /// Reported as saved, but kept until all earlier frames are.
     bool is_saved = false;
+    bool is_reduced = false;
     std::vector<uint8_t> payload;
   };
 

@@ -32,7 +32,10 @@ constexpr Duration kMaxLiveFrameAge = 500ms;
 constexpr Duration kMinEtcdOutageForRecovery = 3s;
 /// For this long after a command has failed, the member looks for another placement.
 constexpr Duration kFailedCommandRejoinPeriod = 3s;
-constexpr Tick kMaxResendTicks = 3;
+/// A resend leaves this much time for a reordered packet.
+constexpr Duration kReorderMargin = kFrameDuration / 2;
+/// A longer run of missing mixes is an outage, which repeats do not repair.
+constexpr Tick kMaxLossBurstTicks = 3;
 
 }  // namespace
 
@@ -157,6 +160,7 @@ bool MediaChannel::is_streaming_to(Time now, const MixerLink& link) const {
 bool MediaChannel::is_probing(Time now, const MixerLink& link) const {
   if (is_primary(link)) return false;
   if (link.get_status().is_overloaded) return is_streaming_to(now, link);
+  if (alarm_time_ && traffic_.is_congested(now)) return true;
   return alarm_time_ &&
          now - std::max({alarm_start_, first_backup_end_, link.get_acknowledged_send_time()}) >
              round_trip_ + kAlarmReplyTimeout;
@@ -205,11 +209,12 @@ void MediaChannel::receive_datagram(Time now, const SocketAddress& source, ByteS
     const protocol::DownlinkPacket& packet = reception->packet;
     if (packet.epoch > epoch_) update_epoch(now);
     outbox_.confirm_saved(packet.save_progress);
+    traffic_.record_reception(now, *reception, is_primary(link));
     if (is_primary(link) && packet.epoch == epoch_) {
       if (reception->clock_sample) record_clock_sample(*reception->clock_sample);
       if (reception->clock_sample || now < first_acknowledgement_due_) record_acknowledgement(now);
       record_mix_arrival(now, packet.room_time);
-      request_repairs(now, link, packet);
+      detect_lost_mixes(now, packet);
     } else if (packet.mix_count > 0 && packet.epoch == epoch_ && reception->clock_sample) {
       // Without a new acknowledgement, the standby may hear this member no better than the primary.
       record_backup_mix(now, link);
@@ -237,9 +242,9 @@ void MediaChannel::record_clock_sample(const ClockSample& sample) {
 
 void MediaChannel::record_acknowledgement(Time now) {
   last_acknowledged_ = now;
-  alarm_deadline_ = now + kAlarmTimeout;
+  alarm_deadline_ = now + kAlarmTimeout + traffic_.get_serialization_delay();
   if (std::exchange(alarm_time_, std::nullopt)) {
-    if (now - alarm_start_ > kAlarmTimeout) extend_duplication(now);
+    if (now - alarm_start_ > kAlarmTimeout && !traffic_.is_congested(now)) extend_duplication(now);
     for (MixerLink& link : links_) {
       if (!is_primary(link) && !link.get_status().is_overloaded) send_packet(now, link, {});
     }
@@ -252,7 +257,9 @@ void MediaChannel::record_mix_arrival(Time now, RoomTime send_time) {
   mean_arrival_origin_ += deviation / (std::chrono::abs(deviation) < kAlarmTimeout ? 16 : 1);
   is_mix_overdue_ = false;
   mix_overdue_time_ = Time::max();
-  if (options_.duplicates_uplink || mean_round_trip_ < kMinEarlyDuplicationRoundTrip) return;
+  if (options_.duplicates_uplink || mean_round_trip_ < kMinEarlyDuplicationRoundTrip ||
+      !traffic_.allows_early_duplication())
+    return;
   mix_overdue_time_ =
       std::max(now, mean_arrival_origin_ + send_time.time_since_epoch() + kFrameDuration) +
       kOverdueMixMargin;
@@ -267,19 +274,11 @@ void MediaChannel::start_early_duplication(Time now) {
   }
 }
 
-void MediaChannel::request_repairs(Time now, MixerLink& link,
-                                   const protocol::DownlinkPacket& packet) {
-  if (options_.uplink_repair == LossRepair::kResend)
-    send_packet(now, link, {.requires_frames = true});
+void MediaChannel::detect_lost_mixes(Time now, const protocol::DownlinkPacket& packet) {
   if (packet.mix_count == 0) return;
   const Tick tick = packet.mixes.front().tick;
-  if (tick > last_mix_tick_ + 1 && tick - last_mix_tick_ <= kMaxResendTicks + 1) {
-    downlink_repeats_.record_loss(now);
-    for (Tick missing = last_mix_tick_ + 1;
-         options_.downlink_repair == LossRepair::kResend && missing < tick; ++missing) {
-      send_packet(now, link, {.resend_tick = missing});
-    }
-  }
+  if (tick > last_mix_tick_ + 1 && tick - last_mix_tick_ <= kMaxLossBurstTicks + 1)
+    traffic_.record_downlink_loss(now);
   last_mix_tick_ = std::max(last_mix_tick_, tick);
 }
 
@@ -342,8 +341,10 @@ bool MediaChannel::send_frame(Time now, const CapturedFrame& frame) {
   outbox_.add_frame(now, frame);
   // An app that wakes from a suspension hands over seconds of frames at once. They are too late
   // for the mix, and are saved at the resend pace.
-  if (estimate_room_time(now - kMaxLiveFrameAge) > get_tick_end(frame.tick)) return true;
-  const size_t frame_count = uplink_repeats_.is_repeating(now) ? 2 : 1;
+  if (estimate_room_time(now - kMaxLiveFrameAge) > get_tick_end(frame.tick) ||
+      !traffic_.allows_live_frame(now))
+    return true;
+  const size_t frame_count = traffic_.should_repeat_frame(now, yields_to_backlog()) ? 2 : 1;
   for (MixerLink& link : links_) {
     if (link.get_status().health_rank > get_primary_status().health_rank) extend_duplication(now);
     if ((is_streaming_to(now, link) || (now < duplication_end_ && !is_redundant(now, link))) &&
@@ -387,6 +388,8 @@ void MediaChannel::settle_idle_segments(Time now) {
 Time MediaChannel::poll(Time now, Random& random) {
   settle_idle_segments(now);
   if (!get_primary_status().has_lost_etcd) primary_etcd_time_ = now;
+  // An alarm would only add to the queue that delays the acknowledgements.
+  if (traffic_.is_congested(now)) alarm_deadline_ = std::max(alarm_deadline_, now + kFrameDuration);
   if (!alarm_time_ && now >= alarm_deadline_) raise_alarm(now);
   if (now >= mix_overdue_time_) start_early_duplication(now);
   Time next_poll = std::min(now + kAlarmTimeout, mix_overdue_time_);
@@ -407,8 +410,6 @@ void MediaChannel::send_packet(Time now, MixerLink& link, const PacketContent& c
   protocol::UplinkPacket packet{
       .is_streaming = is_streaming_to(now, link),
       .is_capturing = is_capturing(now),
-      .requests_repeats = downlink_repeats_.is_repeating(now),
-      .requests_mix_history = options_.downlink_repair == LossRepair::kResend,
       .is_alarm_confirmed = alarm_time_ && link.get_acknowledged_send_time() >= alarm_start_ &&
                             !is_probing(now, link),
       .epoch = highest_epoch_,
@@ -417,8 +418,8 @@ void MediaChannel::send_packet(Time now, MixerLink& link, const PacketContent& c
       .settled_sequence = std::min(outbox_.get_max_settled_sequence(), min_capture_stamp_.segment),
       .first_unsaved_serial = outbox_.get_first_unsaved_serial(),
       .lead = audio_report_.lead,
-      .alarm_time = alarm_time_,
-      .resend_tick = content.resend_tick};
+      .alarm_time = alarm_time_};
+  traffic_.write_requests(now, packet);
 
   size_t byte_budget = kMaxDatagramBytes - protocol::kMaxPacketOverheadBytes;
   outbox_.append_recent_frames(content.recent_frame_count, packet, byte_budget);
@@ -428,14 +429,11 @@ void MediaChannel::send_packet(Time now, MixerLink& link, const PacketContent& c
     packet.announcements = announcements_.get_after(*status.sequence, byte_budget);
   byte_budget -= packet.announcements.size();
   if (is_primary(link) && status.epoch == epoch_) {
-    // Unless a resend is meant to make the live mix, it leaves time for a reordered packet.
-    const Duration reorder_margin =
-        options_.uplink_repair == LossRepair::kResend ? Duration() : kFrameDuration / 2;
-    if (outbox_.append_missing_frames(now, link.get_acknowledged_send_time() - reorder_margin,
+    byte_budget = std::min(byte_budget, traffic_.get_backlog_budget(now, packet));
+    if (outbox_.append_missing_frames(now, link.get_acknowledged_send_time() - kReorderMargin,
                                       status.save_progress, packet, byte_budget))
-      uplink_repeats_.record_loss(now);
+      traffic_.record_uplink_loss(now);
   }
-  if (content.requires_frames && packet.frame_count == 0) return;
 
   if (last_clock_sample_ && link.take_report_turn(now)) {
     packet.report = {mean_round_trip_, audio_report_.playout_delay, audio_report_.drift_ppm,
@@ -445,7 +443,7 @@ void MediaChannel::send_packet(Time now, MixerLink& link, const PacketContent& c
     if (!protocol::is_declaration(frame.stamp))
       observer_.on_frame_sending(frame.tick, link.get_mixer_id());
   }
-  link.send_uplink(now, packet);
+  traffic_.record_sent_datagram(now, link.send_uplink(now, packet));
 }
 
 }  // namespace cuckoo::session

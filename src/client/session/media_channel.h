@@ -2,7 +2,7 @@
 
 #include "client/session/frame_outbox.h"
 #include "client/session/mixer_link.h"
-#include "client/session/repeat_policy.h"
+#include "client/session/traffic_policy.h"
 #include "protocol/announcement_log.h"
 
 namespace cuckoo::session {
@@ -32,6 +32,14 @@ class MediaChannel {
   Time poll(Time now, Random& random);
 
   void set_audio_report(const AudioReport& report) { audio_report_ = report; }
+  TrafficPolicy& get_traffic() { return traffic_; }
+  /// 0 if the uplink carries the original frames.
+  [[nodiscard]] size_t get_reduced_payload_bytes() const {
+    return traffic_.get_live_payload_limit(yields_to_backlog()).value_or(0);
+  }
+  [[nodiscard]] std::optional<double> get_upload_rate_limit(Time now) const {
+    return traffic_.get_upload_rate_limit(is_capturing(now) && outbox_.is_recording());
+  }
   FrameOutbox& get_outbox() { return outbox_; }
   [[nodiscard]] const FrameOutbox& get_outbox() const { return outbox_; }
   /// When a primary last acknowledged a new packet, a standby sent a mix, or the links were opened.
@@ -63,8 +71,6 @@ class MediaChannel {
   struct PacketContent {
     size_t recent_frame_count = 0;
     bool has_new_frame = false;
-    std::optional<Tick> resend_tick;
-    bool requires_frames = false;
   };
 
   [[nodiscard]] const MixerLink* find_link(uint32_t mixer_id) const;
@@ -81,6 +87,10 @@ class MediaChannel {
 
   [[nodiscard]] Duration get_send_interval(Time now, const MixerLink& link) const;
   [[nodiscard]] bool is_capturing(Time now) const;
+  /// Talk leaves room for a backlog, which it would otherwise hold up for good.
+  [[nodiscard]] bool yields_to_backlog() const {
+    return !outbox_.is_recording() && outbox_.has_backlog();
+  }
   [[nodiscard]] MixFrame make_mix_frame(const protocol::DownlinkMix& mix,
                                         const protocol::DownlinkPacket& packet,
                                         uint32_t sender_id) const;
@@ -91,7 +101,7 @@ class MediaChannel {
   void record_acknowledgement(Time now);
   void record_mix_arrival(Time now, RoomTime send_time);
   void start_early_duplication(Time now);
-  void request_repairs(Time now, MixerLink& link, const protocol::DownlinkPacket& packet);
+  void detect_lost_mixes(Time now, const protocol::DownlinkPacket& packet);
   void record_backup_mix(Time now, const MixerLink& sender);
   void deliver_mixes(const protocol::DownlinkPacket& packet, uint32_t sender_id);
   void settle_idle_segments(Time now);
@@ -145,8 +155,7 @@ class MediaChannel {
   protocol::Epoch mix_epoch_ = 0;
   Tick mix_epoch_first_tick_ = 0;
   Tick last_mix_tick_ = 0;
-  RepeatPolicy uplink_repeats_{options_.uplink_repair};
-  RepeatPolicy downlink_repeats_{options_.downlink_repair};
+  TrafficPolicy traffic_{options_};
 };
 
 }  // namespace cuckoo::session

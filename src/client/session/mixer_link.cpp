@@ -74,6 +74,7 @@ bool MixerLink::receive_welcome(Time now, const SocketAddress& source,
   session_id_ = welcome.session_id;
   send_counter_ = 0;
   acknowledged_counter_ = 0;
+  acknowledged_byte_count_ = 0;
   replay_window_ = {};
   path_token_.reset();
   last_received_ = now;
@@ -96,13 +97,17 @@ std::optional<MixerLink::Reception> MixerLink::receive_downlink(Time now, ByteSp
   last_received_ = now;
   // Once the cookie is returned the mixer may replace this session, so that handshake must finish.
   if (!has_returned_cookie_) is_handshaking_ = false;
-  Reception reception{*packet};
+  Reception reception{.packet = *packet,
+                      .downlink_byte_count = datagram.size() + protocol::kIpHeaderBytes};
   if (header->counter != replay_window_.get_highest_counter()) return reception;
 
   status_ = {packet->epoch,          packet->health_rank,   packet->sequence,
              packet->save_progress,  packet->is_overloaded, packet->has_lost_etcd,
              packet->may_be_replaced};
   path_token_ = packet->path_token;
+  reception.uplink_byte_count =
+      static_cast<uint16_t>(packet->received_byte_count - acknowledged_byte_count_);
+  acknowledged_byte_count_ = packet->received_byte_count;
   const uint32_t counter = packet->acknowledged_counter;
   if (counter > acknowledged_counter_ && send_counter_ - counter < send_times_.size()) {
     acknowledged_counter_ = counter;
@@ -112,12 +117,14 @@ std::optional<MixerLink::Reception> MixerLink::receive_downlink(Time now, ByteSp
   return reception;
 }
 
-void MixerLink::send_uplink(Time now, protocol::UplinkPacket& packet) {
+size_t MixerLink::send_uplink(Time now, protocol::UplinkPacket& packet) {
   packet.path_token = std::exchange(path_token_, std::nullopt);
   last_sent_ = send_times_[++send_counter_ % send_times_.size()] = now;
   protocol::DatagramBuffer buffer;
-  socket_->send_datagram(addresses_.front(), protocol::write_uplink({session_id_, send_counter_},
-                                                                    packet, *cipher_, buffer));
+  const ByteSpan datagram =
+      protocol::write_uplink({session_id_, send_counter_}, packet, *cipher_, buffer);
+  socket_->send_datagram(addresses_.front(), datagram);
+  return datagram.size();
 }
 
 bool MixerLink::take_report_turn(Time now) {

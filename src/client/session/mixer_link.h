@@ -27,6 +27,9 @@ class MixerLink {
     protocol::DownlinkPacket packet;
     /// Present if the packet acknowledges a newer uplink packet than any before it.
     std::optional<ClockSample> clock_sample;
+    /// What each direction has delivered since the previous reception, with IP headers.
+    size_t uplink_byte_count = 0;
+    size_t downlink_byte_count = 0;
   };
 
   MixerLink(DatagramSender& socket, const pb::MixerEndpoint& endpoint, bool prefers_ipv6,
@@ -42,8 +45,8 @@ class MixerLink {
   /// Returns nothing unless `datagram` is a new, authentic packet of this link.
   std::optional<Reception> receive_downlink(Time now, ByteSpan datagram,
                                             protocol::DatagramBuffer& buffer);
-  /// Requires is_open().
-  void send_uplink(Time now, protocol::UplinkPacket& packet);
+  /// Requires is_open(). Returns the size of the datagram.
+  size_t send_uplink(Time now, protocol::UplinkPacket& packet);
   /// Returns true about once a second.
   bool take_report_turn(Time now);
 
@@ -82,6 +85,7 @@ class MixerLink {
   uint32_t session_id_ = 0;
   uint32_t send_counter_ = 0;
   uint32_t acknowledged_counter_ = 0;
+  uint16_t acknowledged_byte_count_ = 0;
   protocol::ReplayWindow replay_window_;
   std::optional<uint64_t> path_token_;
   MixerStatus status_;
@@ -89,8 +93,8 @@ class MixerLink {
   Time last_received_;
   Time next_report_;
   Time acknowledged_send_time_;
-  /// Indexed by counter modulo the size.
-  std::array<Time, 128> send_times_{};
+  /// Indexed by counter modulo the size. Covers full queues of several seconds in both directions.
+  std::array<Time, 512> send_times_{};
 };
 
 }  // namespace cuckoo::session

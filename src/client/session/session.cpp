@@ -78,6 +78,10 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
   }
 
   void set_audio_report(const AudioReport& report) override { media_.set_audio_report(report); }
+  void set_data_saver(bool is_enabled) override { media_.get_traffic().set_data_saver(is_enabled); }
+  [[nodiscard]] size_t get_reduced_payload_bytes() const override {
+    return media_.get_reduced_payload_bytes();
+  }
 
   Future<Result<pb::RoomEvent>> send_command(pb::Command command) override {
     const std::weak_ptr<RoomSession> session = weak_from_this();
@@ -286,6 +290,8 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
         media_.is_last_frame_mixed(scheduler_.now())) {
       send_leave();
     }
+    if (get_primary_silence() < kRejoinTimeout)
+      spool_.pace_uploads(media_.get_upload_rate_limit(scheduler_.now()));
     if (!is_joining_ && needs_rejoin()) join_room();
     // The room's members are apart until this one has followed.
     if (media_.take_replacement_report()) Promise(backoff_end_).resolve(Unit());

@@ -20,14 +20,11 @@ namespace cuckoo::session {
 inline constexpr Duration kMaxLead = 200ms;
 
 /// How a lost frame can still make the live mix. The default, kAdaptive, conceals about as little
-/// as kRepeat and spares clean links the doubled payload. kNone suits metered links. kResend adds
-/// no bandwidth, but gains only where a lossy link has a short round trip; it gains nothing on the
-/// reference links. See journal/loss-repair.md.
+/// as kRepeat and spares clean links the doubled payload. See journal/loss-repair.md.
 enum class LossRepair {
   kNone,
   kRepeat,    ///< Every packet also carries the previous frame.
   kAdaptive,  ///< kRepeat while the link loses packets.
-  kResend,    ///< The receiver asks for a missing frame.
 };
 
 struct SessionOptions {
@@ -35,6 +32,9 @@ struct SessionOptions {
   /// Sends every live frame to the first standby too, which halves the median failover gap, to
   /// 40 ms. Off because it doubles the uplink. It suits unmetered links. See journal/failover.md.
   bool duplicates_uplink = false;
+  /// Sends and requests no repeats, which saves a third of the traffic on a lossy link and about
+  /// doubles its concealment. It suits metered links. See journal/loss-repair.md.
+  bool saves_data = false;
   LossRepair uplink_repair = LossRepair::kAdaptive;
   LossRepair downlink_repair = LossRepair::kAdaptive;
 };
@@ -44,6 +44,8 @@ struct CapturedFrame {
   Tick tick = 0;
   Stamp stamp;
   ByteSpan payload;
+  /// If not empty, the same samples in fewer bytes. It is sent live, and `payload` is saved later.
+  ByteSpan reduced_payload;
 };
 
 /// What the audio path tells the mixer about itself.
@@ -83,7 +85,7 @@ struct MixFrame {
   Duration suggested_lead{};
   /// The low 32 bits are the id of the pb::MixerEndpoint that made the frame.
   uint64_t epoch = 0;
-  /// A repeated or resent frame, whose arrival says nothing about the link's delay.
+  /// A repeated frame, whose arrival says nothing about the link's delay.
   bool is_repair = false;
   /// Made by a standby, from the frames of only those members who stream to it.
   bool is_backup = false;
@@ -125,7 +127,11 @@ class Session {
   /// the frame, unless its tick and stamp are above all earlier ones (of earlier runs of the app
   /// too) and the member is an unmuted singer who is not leaving.
   virtual bool submit_frame(const CapturedFrame& frame) = 0;
+  /// The size of the CapturedFrame::reduced_payload that the uplink needs now; 0 for none.
+  [[nodiscard]] virtual size_t get_reduced_payload_bytes() const = 0;
   virtual void set_audio_report(const AudioReport& report) = 0;
+  /// Replaces SessionOptions::saves_data.
+  virtual void set_data_saver(bool is_enabled) = 0;
 
   /// Assigns command.id if it is 0, and retries. Any error but kUnknownOutcome is a rejection.
   virtual Future<Result<pb::RoomEvent>> send_command(pb::Command command) = 0;

@@ -10,6 +10,8 @@ constexpr Duration kUploadInterval = 120ms;
 constexpr Duration kMinUploadBackoff = 250ms;
 constexpr Duration kMaxUploadBackoff = 4s;
 constexpr size_t kMinUploadFrames = 10;
+constexpr Duration kPacingPeriod = 1s;
+constexpr double kUploadHeaderBytes = 600;
 /// A log without a checkpoint and below this size was torn in its first append, before any frame.
 constexpr size_t kMaxEmptyLogBytes = 512;
 
@@ -75,6 +77,12 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
   void release_take(SpooledTake& take) override {
     take.release_for_upload();
     upload_takes();
+  }
+
+  void pace_uploads(std::optional<double> bytes_per_second) override {
+    upload_rate_limit_ = bytes_per_second;
+    pacing_end_ = scheduler_.now() + kPacingPeriod;
+    if (bytes_per_second || !is_uploading_) upload_frame_count_ = kMinUploadFrames;
   }
 
   void write_checkpoints() override {
@@ -174,6 +182,8 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
       if (!needs_upload) break;
       if (!take) continue;
       const pb::UploadRequest request = take->make_upload(upload_frame_count_);
+      if (!is_upload_due(request)) continue;
+      last_upload_time_ = scheduler_.now();
       const Result<pb::UploadResponse> response =
           co_await channel_.send_upload(take->get_checkpoint().upload_token(), request);
       if (spool.expired()) co_return;
@@ -182,6 +192,13 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
       if (response && request.lists_undeclared_takes()) declare_unknown_takes(*take, *response);
     }
     is_uploading_ = false;
+  }
+
+  [[nodiscard]] bool is_upload_due(const pb::UploadRequest& request) const {
+    const Time now = scheduler_.now();
+    if (now >= pacing_end_ || !upload_rate_limit_ || request.runs().empty()) return true;
+    return *upload_rate_limit_ * to_seconds(now - last_upload_time_) >=
+           static_cast<double>(request.ByteSizeLong()) + kUploadHeaderBytes;
   }
 
   void apply_response(Entry& entry, const pb::UploadRequest& request,
@@ -226,6 +243,9 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
   /// The recovered entries for unknown takes, until the next join.
   std::vector<std::shared_ptr<SpooledTake>> ended_runs_;
   size_t upload_frame_count_ = protocol::kMaxUploadFrames;
+  std::optional<double> upload_rate_limit_;
+  Time pacing_end_ = Time::min();
+  Time last_upload_time_ = scheduler_.now();
   Status upload_status_;
   bool is_checkpoint_scheduled_ = false;
   bool is_uploading_ = false;

@@ -51,6 +51,9 @@ class Spool {
                                                           const std::string& upload_token) = 0;
   /// Calls SpooledTake::release_for_upload(), and starts uploading.
   virtual void release_take(SpooledTake& take) = 0;
+  /// For the next second, uploads share the uplink with live audio: they start with small requests,
+  /// and keep to `bytes_per_second` if it is given.
+  virtual void pace_uploads(std::optional<double> bytes_per_second) = 0;
   /// Passes everything to the storage now. Call it before an orderly exit.
   virtual void write_checkpoints() = 0;
   [[nodiscard]] virtual SpoolStatus get_status() const = 0;

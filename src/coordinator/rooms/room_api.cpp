@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "coordinator/http/api_views.h"
+#include "protocol/packet_type.h"
 #include "protocol/room_state.h"
 
 namespace cuckoo::coordinator {
@@ -180,6 +181,13 @@ ApiReply RoomApi::join_room(ApiRequest request) {
   if (!body) co_return body.error();
   if (body->instance_id() == 0) {
     co_return Error{ErrorCode::kInvalidArgument, "body.instance_id is required and must not be 0"};
+  }
+  if (body->protocol_version() != protocol::kProtocolVersion) {
+    co_return Error{
+        ErrorCode::kInvalidArgument,
+        fmt::format("the client speaks wire protocol version {}, but this cluster "
+                    "needs body.protocol_version {}; update the app",
+                    std::max(body->protocol_version(), 1U), protocol::kProtocolVersion)};
   }
   const Result<int64_t> room_time_ns =
       check_range("room_time_ns", body->room_time_ns(), 0,

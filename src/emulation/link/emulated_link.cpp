@@ -4,8 +4,12 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/frame.h"
 
 namespace cuckoo::emulation {
+namespace {
+constexpr size_t kUdpHeaderBytes = 28;
+}
 
 EmulatedLink::EmulatedLink(Scheduler& scheduler, DatagramSender& socket, Receiver receiver,
                            LinkProfile profile, uint64_t seed)
@@ -25,11 +29,36 @@ void EmulatedLink::receive_datagram(Time arrival_time, const SocketAddress& sour
   forward_datagram(Direction::kDownlink, arrival_time, source, datagram);
 }
 
+std::optional<Duration> EmulatedLink::pass_bottleneck(Direction direction, Time entry_time,
+                                                      size_t byte_count) {
+  const bool is_uplink = direction == Direction::kUplink;
+  const double kbit_s = is_uplink ? profile_.uplink_kbit_s : profile_.downlink_kbit_s;
+  if (kbit_s == 0) return Duration();
+  BottleneckPair& bottlenecks = profile_.is_shared ? *shared_bottlenecks_ : own_bottlenecks_;
+  Bottleneck& bottleneck = is_uplink ? bottlenecks.uplink : bottlenecks.downlink;
+  const Duration stall = uplink_.get_remaining_stall(profile_, entry_time);
+  bottleneck.stall_until(entry_time, entry_time + stall);
+  const auto delay =
+      bottleneck.enqueue_packet(entry_time, byte_count, kbit_s, profile_.queue_bytes);
+  // The link model adds the stall.
+  return delay ? std::optional(*delay - stall) : std::nullopt;
+}
+
+PacketOutcome EmulatedLink::draw_outcome(Direction direction, Time entry_time,
+                                         size_t datagram_size) {
+  LinkModel& model = direction == Direction::kUplink ? uplink_ : downlink_;
+  PacketOutcome outcome = model.draw_outcome(profile_, entry_time);
+  const auto queue_delay = pass_bottleneck(direction, entry_time, datagram_size + kUdpHeaderBytes);
+  outcome.is_lost |= !queue_delay;
+  outcome.is_held |= queue_delay > 2 * kFrameDuration;
+  outcome.delay += queue_delay.value_or(Duration());
+  return outcome;
+}
+
 void EmulatedLink::forward_datagram(Direction direction, Time entry_time, const SocketAddress& peer,
                                     ByteSpan datagram) {
-  LinkModel& model = direction == Direction::kUplink ? uplink_ : downlink_;
   const Transit transit{direction, ++transit_count_, entry_time,
-                        model.draw_outcome(profile_, entry_time)};
+                        draw_outcome(direction, entry_time, datagram.size())};
   const PacketOutcome& outcome = transit.outcome;
   if (observer_) observer_(transit, datagram);
   if (outcome.is_lost) return;

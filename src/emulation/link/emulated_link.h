@@ -5,6 +5,7 @@
 #include "base/datagram.h"
 #include "base/scheduler.h"
 #include "base/working_set.h"
+#include "emulation/link/bottleneck.h"
 #include "emulation/link/link_model.h"
 
 namespace cuckoo::emulation {
@@ -38,6 +39,14 @@ class EmulatedLink final : public DatagramSender {
 
   [[nodiscard]] const LinkProfile& get_profile() const { return profile_; }
   void set_profile(LinkProfile profile) { profile_ = std::move(profile); }
+  void stall_until(Time end) {
+    uplink_.stall_until(end);
+    downlink_.stall_until(end);
+  }
+  /// The queues for profiles with `is_shared`. They must outlive the link.
+  void set_shared_bottlenecks(BottleneckPair& bottlenecks) { shared_bottlenecks_ = &bottlenecks; }
+  /// Queues other traffic than datagrams. Returns its delay, or nothing if the queue is full.
+  std::optional<Duration> pass_bottleneck(Direction direction, Time entry_time, size_t byte_count);
   /// Describes the datagram that is being passed to the socket or the receiver.
   [[nodiscard]] const Transit& get_current_transit() const { return current_transit_; }
   void set_observer(Observer observer) { observer_ = std::move(observer); }
@@ -54,6 +63,7 @@ class EmulatedLink final : public DatagramSender {
     std::array<uint8_t, kMaxDatagramBytes> bytes{};
   };
 
+  PacketOutcome draw_outcome(Direction direction, Time entry_time, size_t datagram_size);
   Packet& acquire_packet();
   void deliver_packet(Packet& packet);
   void forward_datagram(Direction direction, Time entry_time, const SocketAddress& peer,
@@ -69,6 +79,8 @@ class EmulatedLink final : public DatagramSender {
   LinkProfile profile_;
   LinkModel uplink_;
   LinkModel downlink_;
+  BottleneckPair own_bottlenecks_;
+  BottleneckPair* shared_bottlenecks_ = &own_bottlenecks_;
   uint64_t transit_count_ = 0;
   std::vector<std::unique_ptr<Packet>> packets_;
 };

@@ -101,17 +101,19 @@ PacketOutcome LinkModel::draw_outcome(const LinkProfile& profile, Time send_time
   }
   outcome.delay = from_milliseconds(std::max(delay_ms, 0.0));
   if (outcome.is_held) outcome.delay += kFrameDuration;
-  if (profile.stall_every_s > 0) {
-    const Duration phase = from_seconds(profile.stall_every_s * stall_phase_);
-    const Duration remaining =
-        from_milliseconds(profile.stall_ms) -
-        (send_time.time_since_epoch() + phase) % from_seconds(profile.stall_every_s);
-    if (remaining > 0s) {
-      outcome.delay += remaining;
-      outcome.is_held = true;
-    }
+  if (const Duration stall = get_remaining_stall(profile, send_time); stall > 0s) {
+    outcome.delay += stall;
+    outcome.is_held = true;
   }
   return outcome;
+}
+
+Duration LinkModel::get_remaining_stall(const LinkProfile& profile, Time now) const {
+  if (now < stall_end_) return stall_end_ - now;
+  if (profile.stall_every_s == 0) return {};
+  const Duration phase = from_seconds(profile.stall_every_s * stall_phase_);
+  const Duration elapsed = (now.time_since_epoch() + phase) % from_seconds(profile.stall_every_s);
+  return std::max(from_milliseconds(profile.stall_ms) - elapsed, Duration());
 }
 
 }  // namespace cuckoo::emulation

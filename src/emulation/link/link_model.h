@@ -34,6 +34,12 @@ struct LinkProfile {
   double duplicate_percent = 0;
   double stall_every_s = 0;  ///< 0: never. Both directions stall together.
   double stall_ms = 0;
+  /// With IP and UDP headers. 0: unlimited.
+  double uplink_kbit_s = 0;
+  double downlink_kbit_s = 0;
+  size_t queue_bytes = 16'000;
+  /// A room's members on this link are behind the same queues.
+  bool is_shared = false;
   /// Added to the other delays, and looped from a random offset.
   std::shared_ptr<const DelayTrace> trace;
 };
@@ -58,7 +64,12 @@ class LinkModel {
   /// Pass the same `seed` for both directions of a link.
   LinkModel(Direction direction, uint64_t seed);
 
+  /// Leaves out the profile's bottleneck.
   PacketOutcome draw_outcome(const LinkProfile& profile, Time send_time);
+  /// Adds one stall to the profile's.
+  void stall_until(Time end) { stall_end_ = end; }
+  /// Returns zero outside a stall.
+  [[nodiscard]] Duration get_remaining_stall(const LinkProfile& profile, Time now) const;
 
  private:
   bool draw_event(double percent);
@@ -68,6 +79,7 @@ class LinkModel {
   Direction direction_;
   SeededRandom random_;
   double stall_phase_;
+  Time stall_end_ = Time::min();
   uint64_t direction_seed_ = 0;
   Duration period_offset_{};
   int64_t last_period_index_ = 0;

@@ -94,7 +94,8 @@ class LibopusEngine final : public MixEngine {
       for (size_t i = 0; i < mix.size(); ++i) mix[i] += inputs_[source][i];
     }
     channel.limiter.limit_frame(mix);
-    member.output_size = audio::encode_packet(encoder, mix, member.output);
+    member.output_size = audio::encode_packet(
+        encoder, mix, std::span(member.output).first(member.output_size_limit));
     if (channel.intra_frames_left > 0) {
       --channel.intra_frames_left;
       opus_encoder_ctl(encoder, OPUS_SET_PREDICTION_DISABLED(channel.intra_frames_left > 0));

@@ -125,6 +125,9 @@ class MdctEngine final : public MixEngine {
     decoder_.finish_batch();
     for (const BatchRoom room : rooms) queue_mixes(room);
     encoder_.finish_batch();
+    for (size_t i = 0; i < encoded_count_; ++i)
+      encoded_jobs_[i]->output_size = encoder_.get_packet_size(i);
+    encoded_count_ = 0;
     for (const BatchRoom room : rooms) {
       for (const BatchMember& member : room) {
         if (!member.output_source) continue;
@@ -178,7 +181,8 @@ class MdctEngine final : public MixEngine {
     }
     if (!std::has_single_bit(heard_mask) || member.channel->limiter.is_attenuating()) return false;
     const BatchMember& singer = room[std::countr_zero(heard_mask)];
-    if (!singer.channel->input.is_forwardable() || singer.job->gain != 1 || singer.is_ramping())
+    if (!singer.channel->input.is_forwardable() || singer.job->gain != 1 || singer.is_ramping() ||
+        singer.job->input.size() > member.job->output_size_limit)
       return false;
     set_output(*member.job, singer.job->input);
     return true;
@@ -228,12 +232,13 @@ class MdctEngine final : public MixEngine {
       BatchMember& member = room[i];
       if (member.voice_mask == 0) continue;
       const bool is_listener = (summed_mask >> i & 1) == 0;
-      if (is_listener && first_listener && member.channel->limiter == first_listener_limiter) {
+      const bool can_share = is_listener && member.job->output_size_limit >= kNominalPayloadBytes;
+      if (can_share && first_listener && member.channel->limiter == first_listener_limiter) {
         member.channel->limiter = first_listener->channel->limiter;
         member.output_source = first_listener->job;
         continue;
       }
-      if (is_listener) {
+      if (can_share) {
         first_listener = &member;
         first_listener_limiter = member.channel->limiter;
       }
@@ -250,8 +255,9 @@ class MdctEngine final : public MixEngine {
         is_single_voice ? kSingleVoiceCeiling : audio::kPeakCeiling, mix,
         [&] { return measure_mix_peak(member, is_listener); });
     encoder_.add_frame(mix, member.channel->mean_mix_powers,
-                       std::span(member.job->output).first<kNominalPayloadBytes>(), gain);
-    member.job->output_size = kNominalPayloadBytes;
+                       std::span(member.job->output).first<kNominalPayloadBytes>(), gain,
+                       std::min<size_t>(member.job->output_size_limit, kNominalPayloadBytes));
+    encoded_jobs_[encoded_count_++] = member.job;
   }
 
   /// Singers whose samples exist already share one transform of the room's sum.
@@ -275,6 +281,9 @@ class MdctEngine final : public MixEngine {
   celt::FrameDecoder decoder_{2 * kMaxBatchMembers};
   celt::FrameEncoder encoder_;
   std::array<BatchMember, kMaxBatchMembers + kPrefetchDistance> members_;
+  /// In the order of the encoder's batch.
+  std::array<MemberJob*, kMaxBatchMembers> encoded_jobs_{};
+  size_t encoded_count_ = 0;
   const BatchMember* batch_end_ = nullptr;
   /// Whether room_samples_ is the transform of room_sum_.
   bool has_room_samples_ = false;

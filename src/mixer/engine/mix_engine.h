@@ -31,6 +31,8 @@ struct MemberJob {
   ByteSpan input;
   /// The linear gain of `input` in the other members' mixes. A change is ramped over one frame.
   float gain = 1;
+  /// Below kNominalPayloadBytes, the size to which `output` is reduced for a slow downlink.
+  uint16_t output_size_limit = kMaxPayloadBytes;
   /// Result: one Opus packet with the mix of all other members.
   std::array<uint8_t, kMaxPayloadBytes> output;
   uint16_t output_size = 0;

@@ -42,6 +42,17 @@ TEST_P(MixEngineTest, EachMemberHearsExactlyTheOthersAligned) {
   }
 }
 
+TEST_P(MixEngineTest, OutputSizeLimitReducesOnlyThatMembersMix) {
+  for (const size_t size : {2, 3}) {
+    TestRoom room(GetParam(), synthesize_voices(size));
+    room.get_member(0).output_size_limit = 48;
+    room.mix_until(kTestFrames);
+    for (const audio::Packet& packet : room.get_downlink(0)) EXPECT_LE(packet.size(), 48);
+    EXPECT_GT(room.measure_snr_db(0), 6) << size;
+    EXPECT_GT(room.measure_snr_db(1), 17) << size;
+  }
+}
+
 TEST_P(MixEngineTest, SoleMemberHearsSilence) {
   TestRoom room(GetParam(), synthesize_voices(1));
   EXPECT_EQ(room.mix_until(10).mixed_mask, 1);

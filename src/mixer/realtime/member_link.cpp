@@ -21,7 +21,10 @@ std::optional<protocol::UplinkPacket> MemberLink::receive_uplink(Time arrival_ti
   if (!packet || !replay_window_.accept_counter(counter) ||
       !packet_limit_.try_consume(arrival_time)) {
     packet.reset();
-  } else if (counter == get_highest_counter()) {
+    return packet;
+  }
+  received_byte_count_ += datagram.size() + protocol::kIpHeaderBytes;
+  if (counter == get_highest_counter()) {
     newest_arrival_ = arrival_time;
     follow_address(source, datagram.size(), packet->path_token);
   }
@@ -48,6 +51,7 @@ void MemberLink::follow_address(const SocketAddress& source, size_t datagram_siz
 void MemberLink::send_downlink(Time now, protocol::DownlinkPacket& packet, DatagramSender& socket) {
   packet.acknowledged_counter = get_highest_counter();
   packet.hold_time = now - newest_arrival_;
+  packet.received_byte_count = received_byte_count_;
   protocol::DatagramBuffer buffer;
   const auto write_packet = [&](std::optional<uint64_t> path_token) {
     packet.path_token = path_token;

@@ -39,6 +39,7 @@ class MemberLink {
 
   const uint32_t session_id_;
   uint32_t send_counter_ = 0;
+  uint16_t received_byte_count_ = 0;
   protocol::ReplayWindow replay_window_;
   /// The burst admits what a stalled link releases at once.
   TokenBucket packet_limit_{200, 500};

@@ -36,6 +36,27 @@ struct MemberSession {
     }
   }
 
+  [[nodiscard]] uint16_t get_mix_size_limit() const {
+    if (mix_byte_limit >= kNominalPayloadBytes) return kMaxPayloadBytes;
+    return std::max<uint16_t>(mix_byte_limit, protocol::kMinReducedPayloadBytes);
+  }
+
+  /// Spreads as many repeats over the ticks as `mix_byte_limit` has space for.
+  [[nodiscard]] bool has_space_for_repeat(Tick tick) const {
+    if (mix_byte_limit <= kNominalPayloadBytes) return false;
+    const uint64_t spare_bytes = mix_byte_limit - kNominalPayloadBytes;
+    return spare_bytes >= protocol::kRepeatedMixBytes ||
+           tick * spare_bytes % protocol::kRepeatedMixBytes < spare_bytes;
+  }
+
+  /// True if a best-effort uplink held the frame up, so that the room must not wait for its like.
+  bool detect_held_frame(Duration delay) {
+    constexpr Duration kBaseGrowthPerFrame = 200us;
+    constexpr Duration kMaxJitter = 25ms;
+    base_delay = std::min(delay, base_delay + kBaseGrowthPerFrame);
+    return delay > base_delay + kMaxJitter;
+  }
+
   /// Loads what every packet uses: `link`, and the fields up to the start of `save_window`.
   void prefetch_header() const {
     link.prefetch_state();
@@ -64,7 +85,8 @@ struct MemberSession {
   // From the client's newest packet.
   bool is_capturing = false;
   bool requests_repeats = false;
-  bool requests_mix_history = false;
+  bool is_best_effort = false;
+  uint16_t mix_byte_limit = UINT16_MAX;
   uint32_t applied_sequence = 0;
   /// The highest in `live_frames`.
   Tick newest_tick = 0;
@@ -74,7 +96,9 @@ struct MemberSession {
   SaveWindow save_window;
   /// Both are indexed by tick modulo their size. 640 ms covers the largest lead plus deadline.
   std::array<LiveFrame, 32> live_frames;
-  std::array<SentMix, 8> sent_mixes;
+  std::array<SentMix, 2> sent_mixes;
+  /// While `is_best_effort`: the uplink's delay without its queue and retransmissions.
+  Duration base_delay = 1h;
 };
 
 }  // namespace cuckoo::mixer

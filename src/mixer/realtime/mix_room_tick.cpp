@@ -122,6 +122,7 @@ bool MixRoom::prepare_member(Time now, size_t seat_index, Stamp stamp, engine::M
   const MemberSession::LiveFrame& frame = session.get_live_frame(next_tick_);
   job.channel = *seat.channel;
   job.gain = seat.gain;
+  job.output_size_limit = session.get_mix_size_limit();
   job.input = {};
   job.input_state = engine::InputState::kAbsent;
   seat.is_frame_refused = false;
@@ -209,13 +210,15 @@ void MixRoom::count_frame(Seat& seat, bool is_mixed, bool is_concealed) {
 }
 
 void MixRoom::send_mix(Time now, MemberSession& session, const protocol::DownlinkMix& mix) {
+  if (session.mix_byte_limit == 0 && mix.tick % 2 != 0) return;
   protocol::DownlinkPacket packet;
   packet.mixes[packet.mix_count++] = mix;
-  if (session.requests_repeats && session.applied_sequence >= view_->sequence)
+  if (session.requests_repeats && session.applied_sequence >= view_->sequence &&
+      session.has_space_for_repeat(mix.tick))
     append_sent_mix(session, mix.tick - 1, packet);
   send_downlink(now, session, packet);
   ++context_.counters.sent_mixes;
-  if (session.requests_repeats || session.requests_mix_history) {
+  if (session.requests_repeats) {
     MemberSession::SentMix& sent = session.sent_mixes[mix.tick % session.sent_mixes.size()];
     sent.mix = mix;
     sent.payload = context_.payloads.append_payload(std::exchange(sent.mix.payload, {}));

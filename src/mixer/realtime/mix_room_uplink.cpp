@@ -32,7 +32,7 @@ void MixRoom::receive_uplink(Time arrival_time, MemberSession& session,
   if (is_newest) record_client_state(arrival_time, session, packet);
   for (const protocol::UplinkFrame& frame : std::span(packet.frames).first(packet.frame_count)) {
     if (!view_->seats[session.seat_index].may_sing) break;
-    if (frame.stamp.is_recorded() && ownership_.is_primary())
+    if (frame.stamp.is_recorded() && !frame.is_reduced && ownership_.is_primary())
       save_frame(arrival_time, session, frame);
     buffer_frame(arrival_time, session, frame, packet.lead);
   }
@@ -47,10 +47,6 @@ void MixRoom::receive_uplink(Time arrival_time, MemberSession& session,
       protocol::DownlinkPacket reply;
       send_downlink(arrival_time, session, reply);
     }
-  } else if (packet.resend_tick) {
-    protocol::DownlinkPacket reply;
-    append_sent_mix(session, *packet.resend_tick, reply);
-    send_downlink(arrival_time, session, reply);
   }
 }
 
@@ -58,7 +54,8 @@ void MixRoom::record_client_state(Time arrival_time, MemberSession& session,
                                   const protocol::UplinkPacket& packet) {
   session.is_capturing = packet.is_capturing;
   session.requests_repeats = packet.requests_repeats;
-  session.requests_mix_history = packet.requests_mix_history;
+  session.is_best_effort = packet.is_best_effort;
+  session.mix_byte_limit = packet.mix_byte_limit.value_or(UINT16_MAX);
   session.applied_sequence = packet.applied_sequence;
   orphaned_frame_count_ += session.save_window.skip_to(packet.first_unsaved_serial);
 
@@ -139,7 +136,8 @@ void MixRoom::buffer_frame(Time arrival_time, MemberSession& session,
   if (frame.tick == next_tick_) awaited_seats_.erase(session.seat_index);
   if (!is_mixing_ || (frame.is_retransmission && lateness + lead > kMaxRepairDelay)) return;
   // A stall of the host delays arrivals and mixes alike, and members already allow for late mixes.
-  if (context_.overload.get_stall(arrival_time) == Duration())
+  if (context_.overload.get_stall(arrival_time) == Duration() &&
+      (!session.is_best_effort || !session.detect_held_frame(lateness + lead)))
     deadline_controller_.record_arrival(session.seat_index, lateness, lead);
   // A repair that misses the deadline replaces a frame that was lost.
   if (frame.tick < next_tick_ && !frame.is_retransmission)

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "client/session/congestion_controller.h"
+#include "client/session/mixer_link.h"
+#include "client/session/repeat_policy.h"
+
+namespace cuckoo::session {
+
+/// Divides what the client's link carries in each direction: live frames first, then repeats, then
+/// the backlog.
+class TrafficPolicy {
+ public:
+  explicit TrafficPolicy(const SessionOptions& options);
+
+  void record_reception(Time now, const MixerLink::Reception& reception, bool is_from_primary);
+  void record_sent_datagram(Time now, size_t byte_count);
+  void record_uplink_loss(Time now);
+  void record_downlink_loss(Time now);
+  void set_data_saver(bool is_enabled) { saves_data_ = is_enabled; }
+
+  /// The size to which live frames must be reduced, if the uplink cannot carry the originals.
+  /// `yields_to_backlog` leaves half of that for unsaved frames.
+  [[nodiscard]] std::optional<size_t> get_live_payload_limit(bool yields_to_backlog) const;
+  /// False if the next frame is to be left out, so that a long queue drains.
+  [[nodiscard]] bool allows_live_frame(Time now) const;
+  /// True if the next live packet is to carry the previous frame too.
+  bool should_repeat_frame(Time now, bool yields_to_backlog);
+  /// How many bytes of unsaved frames may follow the frames of `packet`.
+  [[nodiscard]] size_t get_backlog_budget(Time now, const protocol::UplinkPacket& packet) const;
+  /// Sets the fields of `packet` that tell the mixer how to treat this link.
+  void write_requests(Time now, protocol::UplinkPacket& packet);
+
+  /// Bytes per second for HTTP uploads, whose bursts a limited uplink cannot afford during a song.
+  [[nodiscard]] std::optional<double> get_upload_rate_limit(bool is_singing) const;
+  /// True if a queue on the client's own link explains why acknowledgements are late.
+  [[nodiscard]] bool is_congested(Time now) const {
+    return uplink_.is_congested(now) || downlink_.is_congested(now);
+  }
+  /// False if the link cannot afford frames for a standby on mere suspicion.
+  [[nodiscard]] bool allows_early_duplication() const {
+    return !saves_data_ && !uplink_.get_rate_limit();
+  }
+  /// How long a large packet in each direction can hold up an acknowledgement.
+  [[nodiscard]] Duration get_serialization_delay() const;
+
+ private:
+  [[nodiscard]] double get_credit(Time now) const;
+
+  CongestionController uplink_;
+  CongestionController downlink_;
+  RepeatPolicy uplink_repeats_;
+  RepeatPolicy downlink_repeats_;
+  bool saves_data_;
+  /// The bytes that the uplink's rate limit allowed at `credit_time_`.
+  double credit_ = 0;
+  Time credit_time_;
+  Time last_congestion_time_ = Time::min();
+};
+
+}  // namespace cuckoo::session
