@@ -16,8 +16,10 @@ CUCKOO_DEFINE_BPF_OBJECT(get_steering_object)
 namespace cuckoo::process {
 namespace {
 
-/// Above the mix threads and the clients, which would otherwise starve a NAPI thread.
-constexpr int kNapiPriority = 2;
+/// Above the mix thread, which would otherwise starve the NAPI thread on its core.
+constexpr int kMixerNapiPriority = 2;
+/// That of the clients, so that it wakes on a core without them instead of displacing them.
+constexpr int kHubNapiPriority = 1;
 
 /// Interrupt moderation: an end is polled at `interval` until `idle_poll_count` polls find nothing.
 struct Moderation {
@@ -78,7 +80,8 @@ std::string format_end_script(const std::string& name, const std::string& ip,
 }
 
 /// Gives the NAPI threads of `interface_name` their priority, and returns them in queue order.
-Result<std::vector<pid_t>> prioritize_napi_threads(const std::string& interface_name) {
+Result<std::vector<pid_t>> prioritize_napi_threads(const std::string& interface_name,
+                                                   int priority) {
   const std::string prefix = "napi/" + interface_name + "-";
   std::map<uint64_t, pid_t> threads_by_napi_id;
   for (const auto& process : std::filesystem::directory_iterator("/proc")) {
@@ -90,7 +93,7 @@ Result<std::vector<pid_t>> prioritize_napi_threads(const std::string& interface_
   }
   std::vector<pid_t> thread_ids;
   for (const auto& [napi_id, thread_id] : threads_by_napi_id) {
-    const sched_param parameters{.sched_priority = kNapiPriority};
+    const sched_param parameters{.sched_priority = priority};
     if (sched_setscheduler(thread_id, SCHED_FIFO, &parameters) != 0) {
       return platform::make_errno_error("give a NAPI thread real-time priority");
     }
@@ -176,10 +179,11 @@ Status XdpNetwork::add_mixer(local_cluster::LocalCluster::Node& mixer,
   }
   if (!status) return status;
 
-  const Result<std::vector<pid_t>> hub_threads = prioritize_napi_threads(hub_end);
+  const Result<std::vector<pid_t>> hub_threads = prioritize_napi_threads(hub_end, kHubNapiPriority);
   if (!hub_threads) return hub_threads.error();
   for (const pid_t thread_id : *hub_threads) platform::pin_thread(hub_cores, thread_id);
-  const Result<std::vector<pid_t>> mixer_threads = prioritize_napi_threads(mixer_end);
+  const Result<std::vector<pid_t>> mixer_threads =
+      prioritize_napi_threads(mixer_end, kMixerNapiPriority);
   if (!mixer_threads) return mixer_threads.error();
   std::vector<int> cores = mixer.process.cores;
   std::ranges::sort(cores);

@@ -3,8 +3,6 @@
 #include <cmath>
 #include <numbers>
 
-#include "audio/signal.h"
-
 namespace cuckoo::audio {
 namespace {
 
@@ -34,9 +32,19 @@ Interpolator::Interpolator() {
 
 float Interpolator::interpolate_sample(const float* sample, double fraction) const {
   const auto phase = static_cast<int>(fraction * kPhaseCount);
-  const std::span taps(sample + 1 - kRadius, kTapCount);
-  const float lower = compute_dot_product(taps, kernels_[phase]);
-  const float upper = compute_dot_product(taps, kernels_[phase + 1]);
+  const float* taps = sample + 1 - kRadius;
+  // Two dot products in one loop, so that their additions overlap.
+  std::array<float, 4> lower_sums{};
+  std::array<float, 4> upper_sums{};
+#pragma GCC unroll 8
+  for (size_t tap = 0; tap < kTapCount; tap += lower_sums.size()) {
+    for (size_t lane = 0; lane < lower_sums.size(); ++lane) {
+      lower_sums[lane] += taps[tap + lane] * kernels_[phase][tap + lane];
+      upper_sums[lane] += taps[tap + lane] * kernels_[phase + 1][tap + lane];
+    }
+  }
+  const float lower = (lower_sums[0] + lower_sums[2]) + (lower_sums[1] + lower_sums[3]);
+  const float upper = (upper_sums[0] + upper_sums[2]) + (upper_sums[1] + upper_sums[3]);
   return lower + (upper - lower) * static_cast<float>(fraction * kPhaseCount - phase);
 }
 
