@@ -20,6 +20,15 @@ MemberSelector::MemberSelector(Scheduler& scheduler, size_t member_count, size_t
       member_index_(first_member_index),
       send_probe_(std::move(send_probe)) {}
 
+bool MemberSelector::select_member(size_t index) {
+  if (probe_) return false;
+  if (std::exchange(member_index_, index) == index) return true;
+  for (const uint64_t operation_id : std::exchange(lasting_operation_ids_, {})) {
+    if (const auto entry = abort_functions_.extract(operation_id)) entry.mapped()();
+  }
+  return true;
+}
+
 void MemberSelector::monitor_next_operation() {
   scheduler_.schedule_after(get_threshold(), [this, operation_id = operation_count_ + 1] {
     if (abort_functions_.contains(operation_id)) probe_members();

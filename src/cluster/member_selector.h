@@ -103,6 +103,10 @@ class MemberSelector {
 
   [[nodiscard]] size_t get_member_index() const { return member_index_; }
 
+  /// Moves to the member at `index`, or returns false while members are being probed. Calls finish
+  /// on the previous member, and watches end.
+  bool select_member(size_t index);
+
   /// `count_nodes` returns the number of nodes that share etcd. The default is 1.
   void set_node_counter(std::function<size_t()> count_nodes) {
     count_nodes_ = std::move(count_nodes);

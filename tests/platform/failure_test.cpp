@@ -55,6 +55,32 @@ TEST(RealProcessEtcdTest, CommitsThatWaitForARequestShareTheNext) {
   EXPECT_EQ(*etcd.wait_for(second), revision);
 }
 
+TEST(RealProcessEtcdTest, TransactionsWithSeveralKeysOrALeaseShareARequest) {
+  RealEtcd etcd;
+  const cluster::LeaseId lease_id = *etcd.wait_for(etcd.store.grant_lease(60s));
+  etcd.store.commit({.puts = {{"first"}}});
+  const auto leased = etcd.store.commit({{{"a", 0}, {"b", 0}}, {{"a", "", lease_id}, {"b"}}});
+  const cluster::Revision revision = *etcd.wait_for(etcd.store.commit({.puts = {{"c"}, {"d"}}}));
+  EXPECT_EQ(*etcd.wait_for(leased), revision);
+}
+
+TEST(RealProcessEtcdTest, ClientMovesToTheLeaderAndEndsItsWatches) {
+  RealEtcd etcd(3);
+  const std::vector<std::string> endpoints = etcd.cluster.create_node_config().etcd_endpoints;
+  cluster::MemberSelector& selector = etcd.client.get_selector();
+  const auto uses_leader = [&] {
+    const auto status =
+        etcd.wait_for(etcd.client.get_member_status(endpoints[selector.get_member_index()]));
+    return status && status->leader_id() == status->header().member_id();
+  };
+  while (uses_leader()) selector.select_member((selector.get_member_index() + 1) % 3);
+  const auto watch = etcd.store.watch("a", 0, [](const auto&) {});
+  etcd.client.follow_leader();
+  EXPECT_EQ(etcd.wait_for(watch).code, ErrorCode::kUnavailable);
+  EXPECT_TRUE(uses_leader());
+  EXPECT_TRUE(etcd.wait_for(etcd.store.commit({.puts = {{"a"}}})));
+}
+
 TEST(RealProcessEtcdTest, NodeOfALargeClusterSendsTenRequestsASecond) {
   RealEtcd etcd;
   etcd.client.get_selector().set_node_counter([] { return 1000; });

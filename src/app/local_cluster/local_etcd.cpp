@@ -12,6 +12,8 @@ namespace {
 
 constexpr const char* kPeersFile = "etcd-peers.toml";
 constexpr const char* kPeersKey = "peer_addresses";
+/// While any goroutine runs, Go's monitor thread otherwise wakes every 70 us.
+constexpr Duration kTimerSlack = 1ms;
 
 std::string format_url(const SocketAddress& address) {
   return "https://" + format_socket_address(address);
@@ -71,6 +73,7 @@ Status LocalEtcd::plan_members(size_t member_count, PortAllocator& ports, size_t
     member.process.id = fmt::format("etcd-{}", peers.size());
     member.process.directory = directory_ / member.process.id;
     member.process.default_environment = make_go_environment(mix_thread_count);
+    member.process.timer_slack = kTimerSlack;
     for (SocketAddress* address : {&member.peer_address, &member.client_address}) {
       const Result<SocketAddress> assigned =
           address->port == 0 ? ports.allocate_ports(1) : *address;
@@ -118,12 +121,12 @@ Status LocalEtcd::start_members(const std::vector<Member*>& members) {
 Status LocalEtcd::rejoin_member(Member& member) {
   ManagedProcess& process = member.process;
   if (Status status = platform::create_directories(process.directory); !status) return status;
-  auto child = rejoin_etcd_member(
-      create_node_config(),
-      {process.id,
-       format_url(member.peer_address),
-       process.get_data_directory(),
-       {get_command(member), process.get_log_file(), process.cores, process.default_environment}});
+  auto child = rejoin_etcd_member(create_node_config(),
+                                  {process.id,
+                                   format_url(member.peer_address),
+                                   process.get_data_directory(),
+                                   {get_command(member), process.get_log_file(), process.cores,
+                                    process.default_environment, process.timer_slack}});
   if (!child) return child.error();
   process.child = std::move(*child);
   return {};
@@ -163,6 +166,7 @@ std::vector<std::string> LocalEtcd::get_command(const Member& member) const {
       "--quota-backend-bytes=8000000000",
       "--snapshot-count=2000",
       "--backend-batch-limit=1000",
+      "--backend-batch-interval=1s",
       "--logger=zap",
       "--log-level=warn",
   };

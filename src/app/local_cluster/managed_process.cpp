@@ -13,7 +13,7 @@ Status ManagedProcess::start(std::vector<std::string> command) {
   if (Status status = platform::create_directories(directory); !status) return status;
   command.insert(command.begin(), command_prefix.begin(), command_prefix.end());
   auto started = platform::ChildProcess::start(
-      {std::move(command), get_log_file(), cores, default_environment});
+      {std::move(command), get_log_file(), cores, default_environment, timer_slack});
   if (!started) return started.error();
   child = std::move(*started);
   return {};

@@ -25,6 +25,7 @@ struct ManagedProcess {
   /// Empty: the affinity mask of the thread that starts it.
   std::vector<int> cores;
   std::vector<std::string> default_environment;
+  Duration timer_slack{};
   /// A program and its arguments, such as nsenter, that executes each command.
   std::vector<std::string> command_prefix;
   std::unique_ptr<platform::ChildProcess> child;

@@ -147,6 +147,7 @@ Status run_node(const NodeConfig& config, Platform& platform) {
   std::ranges::shuffle(endpoints, random);
   etcd::Client etcd_client(loop, platform.create_connector(), *etcd_tls, endpoints);
   etcd_client.maintain_connections();
+  etcd_client.follow_leader();
   etcd::EtcdStore etcd_store(etcd_client, config.role == config::Role::kCoordinator
                                               ? etcd::EtcdStore::kCoordinatorLinger
                                               : Duration());

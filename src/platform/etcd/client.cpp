@@ -2,6 +2,8 @@
 
 #include <openssl/ssl.h>
 
+#include "cluster/aligned_delay.h"
+
 namespace cuckoo::etcd {
 namespace {
 
@@ -88,6 +90,27 @@ Detached Client::maintain_connections() {
     co_await scheduler_.sleep_for(kReconnectInterval);
     for (const std::string& endpoint : endpoints_) {
       if (connections_[{endpoint, Traffic::kInteractive}].expired()) get_member_status(endpoint);
+    }
+  }
+}
+
+Detached Client::follow_leader() {
+  constexpr size_t kMaxNodeCount = 32;
+  constexpr Duration kCheckInterval = 5s;
+  // Once per term, so that a node does not keep returning to a leader that it reaches badly.
+  for (uint64_t followed_term = 0;;) {
+    co_await scheduler_.sleep_for(followed_term == 0
+                                      ? kCheckInterval / 10
+                                      : cluster::get_aligned_delay(scheduler_, kCheckInterval));
+    if (selector_.get_node_count() > kMaxNodeCount) continue;
+    for (size_t offset = 0; offset < endpoints_.size(); ++offset) {
+      const size_t index = (selector_.get_member_index() + offset) % endpoints_.size();
+      const auto status = co_await get_member_status(endpoints_[index]);
+      if (status && status->raft_term() == followed_term) break;
+      if (!status || status->leader_id() != status->header().member_id()) continue;
+      const Status probe = co_await send_probe(index, kCallTimeout);
+      if (probe && selector_.select_member(index)) followed_term = status->raft_term();
+      break;
     }
   }
 }

@@ -50,6 +50,10 @@ class Client {
   /// a member's connection count does not depend on past faults. Call at most once.
   Detached maintain_connections();
 
+  /// In a small cluster, moves to each new leader once, which spares etcd the forwarding of every
+  /// write, read and lease renewal. A large one spreads its calls. Call at most once.
+  Detached follow_leader();
+
   Scheduler& get_scheduler() { return scheduler_; }
   cluster::MemberSelector& get_selector() { return selector_; }
 

@@ -50,6 +50,7 @@ Result<pid_t> spawn_process(const ProcessOptions& options) {
   if (pid < 0) return platform::make_errno_error(action);
   if (pid == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
+    prctl(PR_SET_TIMERSLACK, options.timer_slack / 1ns);
     setpgid(0, 0);  // A terminal's Ctrl-C then reaches only the parent.
     dup2(input.get(), STDIN_FILENO);
     dup2(log.get(), STDOUT_FILENO);

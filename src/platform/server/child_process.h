@@ -34,6 +34,8 @@ struct ProcessOptions {
   std::vector<int> cores;
   /// NAME=VALUE entries. This process's environment takes precedence.
   std::vector<std::string> default_environment;
+  /// How late the kernel may wake its threads from a timed wait. 0: the default.
+  Duration timer_slack{};
 };
 
 /// A process that is killed when this object is destroyed or this process ends. It is reaped only
