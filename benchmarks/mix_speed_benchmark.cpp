@@ -95,6 +95,7 @@ int main(int argc, char** argv) {
   std::string engine_name;
   std::string case_name;
   std::vector<std::string> case_names;
+  case_names.reserve(engine::kCases.size());
   for (const engine::Case& test_case : engine::kCases) case_names.emplace_back(test_case.name);
   app.add_option("voice", voice_path, "An audio file")->required();
   app.add_option("engine", engine_name)->required()->check(CLI::IsMember({"mdct", "libopus"}));

@@ -168,12 +168,19 @@ frames in one run on Zen 5; identical builds differed by up to 0.5%. "Harness" i
 | Coarse energies by vector comparison, without division | -1.4% | -0.1% | -0.8% |
 | `-mtune-ctrl=^inter_unit_moves_to_vec`, so that GCC 12 loads vector constants | -2.3% | | |
 | Keep the flag decoder's input loaded; a short `exp2`; prefetch member by member (5e2921c) | -1.1% | -0.9% | -2.1% |
-| Store the flag encoder's output only when its buffer is full | -0.6% | -0.8% | -1.1% |
 | Full batches, against Poisson arrivals of 37 members a wake-up (simulated arrivals, 250 frames) | -5.1% | | -10.5% |
 | Rejected: Clang 19, before and after the first two rows | -1.1%, -2.1% | | +7% before |
+| Rejected (1d049a6): store the flag encoder's output only when its buffer is full | -0.6% | -0.8% | -1.1% |
 | Rejected: `-mtune=znver3` | -0.5% | | |
 | Rejected: expand four groups at a time, or parse four vectors | +0.4%, +0.6% | | -1.1%, +0.2% |
 | Rejected: 48 coded members a batch instead of 32 | -0.5% | | +1.3% |
+
+In total, without full batches and with the row that 1d049a6 removed: -34%, -36% and -20%. AVX2 took 57,000 instructions
+per member-frame after the first row, and 43,000 after the third.
+
+In two real mixers with 590 singers each on a busy Zen 5 host, from 5 s of `perf`, in us per singer-frame, 2b7a972 against 1d049a6:
+10.9 and 9.5 against 7.4 with AVX2, and 7.2 against 5.9 with AVX-512. Another new AVX2 run admitted only half the singers and took 8.9. It and both
+old AVX2 runs failed checks, `command_order` among them; we did not look for the cause. Lag p99 was 145 to 147 ms in all, and lateness p99 0.9 ms in those that passed.
 
 **The traversal.** Lanes used to be in different bands and at different depths, so each round did everything: an angle, a
 codeword and a band's start, with a stack of blends and eight table lookups of four permutations each. Now all lanes visit the same node. Voices
@@ -183,11 +190,15 @@ have similar trees: the union of eight has 61 leaves and 41 splits, where one fr
 instead a batch takes complete ticks up to 1 ms before they are due, until it has 32 coded members. Duets count as none.
 
 With the noise generator frozen, all packets were identical to the old engine's up to the short `exp2`, which differs by under 3e-7.
+The held-out recordings were prepared again from docs/mixing.md's description, without the synthetic voice and with other seeds and
+onsets. Of these 168 cases, 139 met every gate before and 140 after. None went from pass to fail, and no SNR moved by over 0.01 dB.
 
 Wrong guesses and options left:
 
 - The first union traversal lost a codeword when the plan was wrong in two lanes of one round. The packets stayed valid and every test
   passed; only the comparison of packets showed it. `EncodesAFrameAloneAsInABatch` covers it now.
+- The flag encoder's change broke the scalar target with GCC 12 at `-O2`. It passed with `-fwrapv`, with Clang and under UBSan, so we
+  suspect the compiler's one-lane vectors again, but did not prove it.
 - Expansion waits on its dependency chain, yet four groups gained nothing. They spill registers, and the largest pulse count selects the table.
 - Not built: sharing an allocation between a room's mixes. Both allocations together are 3% of the engine, and each mix's boosts are what meets the
   quality gates.

@@ -39,6 +39,7 @@ class MixBatchTest : public testing::Test, public DatagramSender {
     while (thread.poll(now) == now) {
     }
     std::vector<bool> has_mixed;
+    has_mixed.reserve(rooms.size());
     for (const MixRoom& room : rooms)
       has_mixed.push_back(room.get_deadline_time() > deadline_time + 10ms);
     return has_mixed;
