@@ -69,7 +69,7 @@ links' windows are full. Ten in one second raise the lag by 14 ms for 15 s, beca
 a slower uplink (7.5 ms), and the clients take the late mixes for a slower downlink (7 ms). Both windows are 15 s long.
 
 The mixer now leaves out arrivals during its own stall. A client subtracts the lateness that each mix states, and allows for it apart, with a memory of 3 s.
-The same ten stalls now add 9 ms for 3 s. After 10 s of stolen CPU, the median lag was 19 ms too high 6 s later, and is now 3 ms too high.
+The same ten stalls now add 9 ms for 3 s. After 10 s of stolen CPU, the median lag was 18 ms too high 6 s later, and is now 3 ms too high.
 
 | Tried | Result |
 |---|---|
