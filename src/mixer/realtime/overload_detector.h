@@ -24,10 +24,10 @@ class OverloadDetector {
 
   /// Call at the end of each poll, with the time at which it began.
   void record_poll(Time now, Time next_poll_time);
-  /// How long the thread has been kept from running at `time`, or 0 if that is negligible.
+  /// How long the thread has been kept from running at `time`. It is 0 up to kLateMixThreshold,
+  /// which the thread's own work between two polls can take.
   [[nodiscard]] Duration get_stall(Time time) const {
-    constexpr Duration kMinStall = 2ms;
-    return time - kMinStall > planned_poll_time_ ? time - planned_poll_time_ : Duration();
+    return time - kLateMixThreshold > planned_poll_time_ ? time - planned_poll_time_ : Duration();
   }
 
   /// True while stalls keep taking over a tenth of the thread's time, as on an oversold host.

@@ -48,6 +48,8 @@ TEST_F(OverloadDetectorTest, RecurringStallsButNotOneLongStallMakeAThreadShortOf
   };
   EXPECT_FALSE(run_and_stall(1s, 250ms));
   for (int count = 0; count < 100; ++count) ASSERT_FALSE(run_and_stall(190ms, 10ms));
+  for (int count = 0; count < 1000; ++count)
+    ASSERT_FALSE(run_and_stall(0ms, 4ms)) << "its own work";
   for (int count = 0; count < 6; ++count) run_and_stall(60ms, 20ms);
   EXPECT_TRUE(detector_.is_short_of_cpu());
   for (int count = 0; count < 100; ++count) run_and_stall(60ms, 20ms);

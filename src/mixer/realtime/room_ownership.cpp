@@ -139,7 +139,8 @@ bool RoomOwnership::evaluate_standby(Time now, bool is_tick_due, const RoomView&
         return is_live_standby(now, mixer.id);
       }))
     action = StandbyAction::kWatch;
-  is_primary_failing_ = status && status->is_primary_failing();
+  // A member who has only just joined is not alarmed yet, and keeps its backup.
+  serves_all_members_ = is_backing_up_all() || (status && status->is_primary_failing());
   // Between two ticks, a primary with a later deadline would stop before it has sent the first.
   if (action == StandbyAction::kHandOver && is_mixing() && !is_tick_due) return true;
   if (action == StandbyAction::kTakeOver || action == StandbyAction::kHandOver) {

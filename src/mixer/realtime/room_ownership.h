@@ -21,7 +21,7 @@ class RoomOwnership {
     return is_primary() ? !is_abandoned_ : is_backing_up() || action_ == StandbyAction::kWarmUp;
   }
   /// True for a standby that sends mixes, to all members or to those who stream to it.
-  [[nodiscard]] bool is_backing_up_all() const { return is_backing_up() && is_primary_failing_; }
+  [[nodiscard]] bool is_backing_up_all() const { return is_backing_up() && serves_all_members_; }
   [[nodiscard]] bool is_backing_up() const { return action_ == StandbyAction::kBackUp; }
 
   [[nodiscard]] RoomTime to_room_time(Time time) const { return RoomTime(time - clock_origin_); }
@@ -91,7 +91,7 @@ class RoomOwnership {
   bool is_abandoned_ = false;
   bool is_fenced_ = false;
   bool is_beacon_urgent_ = false;
-  bool is_primary_failing_ = false;
+  bool serves_all_members_ = false;
   protocol::HealthRank empty_room_health_ = protocol::HealthRank::kFull;
   StandbyAction action_ = StandbyAction::kIdle;
   Time clock_origin_;
