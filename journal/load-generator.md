@@ -85,6 +85,37 @@ rest of the machine busy, runs of about 2,000 singers went from 43 to 46 us with
   each socket right after its send without `epoll` (9.8) were within the noise of 9.3 to 10.8. `io_uring` was not tried: it
   would save only the system call entries.
 
+## The second round: aiming at 12 us
+
+With faster mixers the generator became the largest user of the machine. **The aim was missed.** All figures are from 1,000
+pre-encoded clients on two threads of a Zen 5 machine with a load average of 15 to 60. One binary measured 18 to 31 us there, so
+the shares of one profile are the better guide.
+
+| Change | Measured |
+|---|---|
+| An IP address per client, and a socket per 170 clients, read with `recvmmsg` and without `epoll` | 26.4 to 22.5 us, one run each |
+| The hub's NAPI threads at the clients' priority (AF_XDP only) | Migrations in 4 s: 26,100 to 3,053. Task switches: 10.7% to 5.0% of the profile |
+| A client's timers and arrivals of up to 20 ms run at once (`BatchingHost`) | 23.7 to 21.7 us, one run each; prefetching 15.2% to 8.7%. Lag p99 148.6 and 148.0 ms, concealed 0.54% and 0.55% |
+| Prefetching the spool's declaration, and 8-byte ranges in the working set | `append_position` (2.0%) left the profile |
+| One loop for the interpolator's two dot products | 12.4 to 9.7 ns a sample, with identical results. It was 18% of an audio client |
+
+Shared sockets also spare a mixer's `sendmmsg` on loopback the `epoll` callback of each client's socket. That was not measured alone.
+
+What remains:
+
+- **The kernel takes 40%,** about 9 us, of which `sendmsg` is two thirds. Its profile is flat, and looks like cache misses on buffers
+  that another core frees. System call entry is about 2%, so `sendmmsg` was not built: it would also blur each datagram's send time.
+  Only rings of the generator's own, such as AF_XDP on the hub, would remove most of it.
+- **An audio client costs about 400 us a frame,** so the ten audio rooms add 3 us to each datagram of a 5,000-singer run. A third is libopus.
+- **Allocation takes 7%.** The outbox and the spool each copy every frame, and free them in bursts once they are cold. Preloading
+  mimalloc into the simulator gained nothing beyond the noise (7.3 and 8.3 s against 7.7 and 7.3 s), so it was not tried here.
+
+### The simulator
+
+A large run is bound by cache misses too, and its event heap alone took a tenth. Events now wait in buckets of 262 us, which also
+tells what to prefetch. On 30 mixers for 6 s, with identical histories, three pairs of runs took 22.6, 19.9 and 28.4 CPU seconds
+before, and 21.1, 17.1 and 21.3 after. The rest is the production code, with no function above 3% but `malloc`.
+
 ## Start-up and read-back
 
 A 24 s run of 2,050 singers took 52 s on 13 cores: 8 to start, 4 to close, 14 to read every take twice and 2 to check.

@@ -175,6 +175,20 @@ from 81% to 29% above.
 - **The probe before a run predicts little.** In the fourth run, its rank correlation with the later stalls of the machines that it kept
   was 0.11 for mixers and 0.27 for load machines. It finds only hosts that are already overloaded.
 
+## One command on every host
+
+The runs above lost shards to a fixed start time, delayed a fault that was injected by hand, and paid the tunnels for every packet.
+
+| Option for running a room's clients beside its primary | Outcome |
+|---|---|
+| Let a request name its mixer | Not built: it would bypass the placement that is being measured |
+| Every shard lists all rooms and takes its own | Not built: 200 shards would each read 40,000 rooms |
+| Barriers and handovers through etcd | Not built: its leader is killed during the run |
+| The creator sends the room's id to the shard on the primary's host | Kept. The same links carry the barriers, so clocks need not agree |
+
+A shell script would have had to repeat the fault mechanisms and the CPU accounting, so each host runs its part of the harness's own
+process cluster instead. In six network namespaces, `peak.toml` with 55 rooms and all six faults passed every check that it exercised (one run).
+
 ## Open
 
 - **Alarms can congest a shared link.** An alarmed client streams to three mixers. In the first 1/10 run, four

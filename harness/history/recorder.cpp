@@ -232,6 +232,12 @@ void ClientRecorder::list_socket_working_set(WorkingSet& working_set) const {
 void ClientRecorder::list_working_set(WorkingSet& working_set) const {
   working_set.add_object(client_.description.has_audio_path);
   working_set.add_range(client_.captures, client_.saves);
+  // record_round_trip() searches these.
+  constexpr ptrdiff_t kRecentUplinkCount = 5;
+  if (std::ssize(client_.uplinks) >= kRecentUplinkCount) {
+    working_set.add_bytes(&*(client_.uplinks.end() - kRecentUplinkCount),
+                          kRecentUplinkCount * sizeof(UplinkRecord));
+  }
   add_table_end(working_set, client_.captures);
   add_table_end(working_set, client_.mixes);
   add_table_end(working_set, client_.playouts);

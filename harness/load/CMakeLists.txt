@@ -1,1 +1,2 @@
-cuckoo_add_module(load DEPENDS cuckoo_api_client cuckoo_emulation cuckoo_history cuckoo_workload)
+cuckoo_add_module(load DEPENDS cuckoo_api_client cuckoo_emulation cuckoo_history cuckoo_workload
+                  TEST_DEPENDS cuckoo_simulator)

@@ -19,6 +19,15 @@ bool has_suspension(const workload::Workload& workload) {
                             &workload::ClientEvent::action) > 0;
 }
 
+std::optional<BatchingHost::Window> plan_batch_window(const RoomContext& room,
+                                                      const MemberProfile& profile) {
+  // Client events change the link, and happen on the host's clock.
+  if (!room.host.prefers_batches() || profile.description.has_audio_path ||
+      !room.run.workload.client_events.empty())
+    return std::nullopt;
+  return BatchingHost::plan_window(*profile.link);
+}
+
 }  // namespace
 
 Future<Result<pb::RoomEvent>> RoomContext::send_recorded_command(
@@ -33,12 +42,13 @@ Future<Result<pb::RoomEvent>> RoomContext::send_recorded_command(
 LoadClient::LoadClient(RoomContext& room, MemberProfile profile, uint64_t seed)
     : room_(room),
       host_scheduler_(room.host.get_scheduler()),
+      host_(room.host, plan_batch_window(room, profile)),
       profile_(std::move(profile)),
       random_(seed),
       app_scheduler_(scheduler_, from_seconds(1e3 + 1e5 * random_.draw_fraction()),
                      has_suspension(room.run.workload)),
       recorder_(room.history, profile_.description, get_run_time()),
-      network_(room.host, scheduler_, socket_set_, *this, *profile_.link, random_(),
+      network_(host_, scheduler_, socket_set_, *this, *profile_.link, random_(),
                api_client::create_control_channel(host_scheduler_, room.host.get_http_client(),
                                                   room.run.access.coordinator_addresses,
                                                   profile_.ticket)) {
@@ -141,7 +151,8 @@ void LoadClient::on_frame_captured(const client::CaptureReport& report) {
 void LoadClient::update_working_sets(uint32_t frame_index) {
   for (WorkingSet* working_set : {&internal_set_, &socket_set_}) {
     working_set->clear();
-    working_set->add_range(*this, internal_set_);
+    working_set->add_range(*this, host_);
+    host_.list_working_set(*working_set, working_set == &socket_set_);
     working_set->add_object(room_);
     working_set->add_bytes(
         pending_uplinks_.data(),
@@ -149,6 +160,9 @@ void LoadClient::update_working_sets(uint32_t frame_index) {
     network_.get_link().list_working_set(*working_set);
     recorder_.list_socket_working_set(*working_set);
   }
+  internal_set_.add_range(scheduler_, internal_set_);
+  socket_set_.add_object(scheduler_);
+  socket_set_.add_range(recorder_, clock_sample_);
   if (const DatagramSender* socket = network_.get_socket()) socket_set_.add_bytes(socket, 64);
   recorder_.list_working_set(internal_set_);
   member_->list_working_set(internal_set_);

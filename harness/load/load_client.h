@@ -3,6 +3,7 @@
 #include "harness/history/recorder.h"
 #include "harness/load/app_scheduler.h"
 #include "harness/load/app_spool.h"
+#include "harness/load/batching_host.h"
 #include "harness/load/client_network.h"
 #include "harness/load/marked_performer.h"
 #include "harness/load/run_context.h"
@@ -112,7 +113,8 @@ class LoadClient final : private client::ClientObserver, private ClientNetwork::
   RoomContext& room_;
   /// Has the true clock.
   Scheduler& host_scheduler_;
-  ClientScheduler scheduler_{room_.host, ClientHost::TimerKind::kInternal, internal_set_};
+  BatchingHost host_;
+  ClientScheduler scheduler_{host_, ClientHost::TimerKind::kInternal, internal_set_};
   MemberProfile profile_;
   SeededRandom random_;
   AppScheduler app_scheduler_;

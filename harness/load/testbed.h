@@ -31,6 +31,9 @@ class ClientHost {
   /// Runs `callback` on this host. The only function that other threads may call.
   virtual void post_callback(std::function<void()> callback) = 0;
 
+  /// True if it pays to give its clients a BatchingHost.
+  [[nodiscard]] virtual bool prefers_batches() const { return false; }
+
   /// The client clock. During a client's internal timer it shows when that timer was due, even if
   /// the host runs it later. It never goes back, and is never ahead of the true clock.
   virtual Time get_client_time() { return get_scheduler().now(); }

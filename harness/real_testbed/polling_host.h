@@ -36,6 +36,7 @@ class PollingHost final : public ClientHost, private Scheduler {
   void post_callback(std::function<void()> callback) override {
     loop_.post_callback(std::move(callback));
   }
+  [[nodiscard]] bool prefers_batches() const override { return true; }
   Time get_client_time() override { return timers_.get_time(); }
   void schedule_client_timer(TimerKind kind, Time time, std::function<void()> callback,
                              const WorkingSet& working_set) override;
