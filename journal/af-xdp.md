@@ -40,6 +40,18 @@ differences below 0.5 us mean nothing. Each figure is one run. No real card was 
   of user code): the prefetch stalled on a TLB miss, and GCC 12 had compiled `std::ranges::copy` to
   a byte loop. With both fixed, the user code takes 0.8 to 1.0 us.
 
+The finished path, alternating with sockets in one build (load average about 50):
+
+| | Sockets | AF_XDP |
+|---|---|---|
+| Packet I/O | 9.13, 8.98, 8.92 | 5.41, 5.35, 4.84 |
+| The rest of the mix thread | 8.96, 8.70, 8.41 | 8.68, 8.93, 8.02 |
+| Lag p50, ms | 106.39, 106.55, 106.39 | 106.07, 106.07, 106.71 |
+| Lag p99, ms | 146.23, 146.39, 146.23 | 146.55, 146.23, 146.71 |
+
+Only the third pair passed every check. The others missed the command latency limit on both paths,
+three of them the save latency limit too, and one AF_XDP run `timeliness`.
+
 ## Arrival times
 
 The XDP program stamps each frame, but under busy polling it runs up to a wake-up interval after the
@@ -75,12 +87,12 @@ traffic on that queue. It was not built, and veth cannot measure it.
 Mixers keep loopback addresses for everything but media, routed over a second veth pair with
 `route_localnet`, so certificates, proxies and fault switches work unchanged. A veth ring holds only 256
 frames, 6 ms of a full mixer. With a queueing discipline on both ends, a 40 ms stall of a mixer's core
-dropped nothing. The clients' end costs the shared cores 7 to 9 us per singer-frame, which on loopback
+dropped nothing. The clients' end costs the shared cores 5 to 9 us per singer-frame, which on loopback
 is partly the mixer's.
 
 ## What is left
 
-5.3 to 6.0 us against the budget of 4.0. By one profile's shares: 2.0 to receive, half of it veth's
+4.8 to 5.4 us against the budget of 4.0. By one profile's shares: 2.0 to receive, half of it veth's
 copy of a packet that another core wrote; 1.6 to allocate, send and free socket buffers, which another
 core reads; 0.6 to sleep and wake; 0.8 in user code. A card needs neither that copy nor the other core.
 Redirecting raw XDP frames into the mixer's end would avoid the copy, but loses frames when the ring
