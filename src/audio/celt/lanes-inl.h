@@ -117,11 +117,13 @@ HWY_INLINE IntLanes look_up_entries(const uint32_t* table, IntLanes indices) {
                                         to_highway(indices).raw));
 #endif
   } else if constexpr (kEntryCount <= kLanes) {
-    // From AVX2 on, the instruction ignores the high bits of an index.
-    constexpr bool kIgnoresHighBits = HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2;
-    const IntLanes lanes = kIgnoresHighBits ? indices : indices & (kLanes - 1);
-    return as_ints(hn::TableLookupLanes(hn::LoadU(kInts, entries),
-                                        hn::IndicesFromVec(kInts, to_highway(lanes))));
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
+    // The instruction ignores the high bits of an index, which IndicesFromVec would reject.
+    const decltype(hn::IndicesFromVec(kInts, Ints())) lanes{to_highway(indices).raw};
+#else
+    const auto lanes = hn::IndicesFromVec(kInts, to_highway(indices & (kLanes - 1)));
+#endif
+    return as_ints(hn::TableLookupLanes(hn::LoadU(kInts, entries), lanes));
   } else if constexpr (kEntryCount <= 4 * kLanes) {
     constexpr int kHalf = kEntryCount / 2;
     const IntLanes upper = look_up_entries<kHalf>(table + kHalf, indices);
