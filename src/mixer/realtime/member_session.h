@@ -60,7 +60,8 @@ struct MemberSession {
   /// Loads what every packet uses: `link`, and the fields up to the start of `save_window`.
   void prefetch_header() const {
     link.prefetch_state();
-    prefetch_range(&room, reinterpret_cast<const char*>(&save_window) + 24);
+    prefetch_range(static_cast<const void*>(&room),
+                   reinterpret_cast<const char*>(&save_window) + 24);
   }
   /// Reads the header, and loads what the next frame in sequence uses.
   void prefetch_next_frame() const {

@@ -40,6 +40,7 @@ class MixRoom {
   /// The same for prepare_mix() and finish_mix().
   void prefetch_occupied_seats() const;
   void prefetch_sessions() const;
+  void prefetch_payloads() const;
 
   /// `is_newest` is false for a reordered packet, of which only the frames count.
   void receive_uplink(Time arrival_time, MemberSession& session,

@@ -27,6 +27,11 @@ void MixRoom::prefetch_occupied_seats() const {
   constexpr size_t kViewHeaderBytes = 128;
   prefetch_object(*view_, kViewHeaderBytes);
   for (const size_t index : occupied_seats_) prefetch_seat(index);
+  if (!next_evaluation_time_) return;
+  // A standby's rules read every seat.
+  prefetch_object(evidence_);
+  for (const RoomView::Seat& seat : view_->seats) prefetch_object(seat.member_id);
+  prefetch_object(view_->mixers);
 }
 
 void MixRoom::prefetch_sessions() const {
@@ -36,6 +41,18 @@ void MixRoom::prefetch_sessions() const {
       session->prefetch_header();
       session->prefetch_tick(next_tick_);
     }
+  }
+}
+
+void MixRoom::prefetch_payloads() const {
+  if (!is_mixing_) return;
+  for (const size_t index : occupied_seats_) {
+    const MemberSession* session = seats_[index].session.get();
+    if (session == nullptr) continue;
+    context_.payloads.prefetch_payload(session->get_live_frame(next_tick_).payload);
+    const auto& previous_mix = session->sent_mixes[(next_tick_ - 1) % session->sent_mixes.size()];
+    if (session->requests_repeats) context_.payloads.prefetch_payload(previous_mix.payload);
+    deadline_controller_.prefetch_update(index);
   }
 }
 

@@ -113,12 +113,6 @@ bool MixRoom::prepare_member(Time now, size_t seat_index, Stamp stamp, engine::M
   }
 
   const MemberSession& session = *seat.session;
-  // These loads overlap with the engine's work.
-  if (session.requests_repeats) {
-    const auto& previous = session.sent_mixes[(next_tick_ - 1) % session.sent_mixes.size()];
-    context_.payloads.prefetch_payload(previous.payload);
-  }
-  deadline_controller_.prefetch_update(seat_index);
   const MemberSession::LiveFrame& frame = session.get_live_frame(next_tick_);
   job.channel = *seat.channel;
   job.gain = seat.gain;

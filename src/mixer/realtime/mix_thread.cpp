@@ -256,6 +256,7 @@ void MixThread::mix_due_rooms(Time now) {
   const MixBatch batch = select_batch(now);
   for (const MixRoom* room : batch.get_rooms()) room->prefetch_occupied_seats();
   for (const MixRoom* room : batch.get_rooms()) room->prefetch_sessions();
+  for (const MixRoom* room : batch.get_rooms()) room->prefetch_payloads();
   std::array<engine::RoomJob, MixBatch::kMaxRoomCount> jobs;
   std::array<MixRoom*, MixBatch::kMaxRoomCount> job_rooms{};
   size_t job_count = 0;

@@ -34,10 +34,10 @@ struct RoomView {
   protocol::Epoch epoch = 0;
   /// No segment of an open take, continued in real time, is further ahead of the room clock.
   Duration max_position_lead = Duration::min();
-  Timeline timeline;
-  std::array<Seat, kMaxSeats> seats;
   /// The room's price covers senders outside the standard codec profile.
   bool accepts_any_codec = false;
+  Timeline timeline;
+  std::array<Seat, kMaxSeats> seats;
 
   std::vector<Mixer> mixers;
   protocol::AnnouncementLog announcements;
