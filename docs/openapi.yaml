@@ -752,6 +752,7 @@ components:
         member: {$ref: "#/components/schemas/Member"}
         member_key: {type: string, contentEncoding: base64}
         upload_token: {type: string}
+        tick: {type: integer, description: The room clock when the mixer answered.}
         recent_events: {type: array, items: {$ref: "#/components/schemas/RoomEvent"}}
     UploadResponse:
       type: object

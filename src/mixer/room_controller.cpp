@@ -81,6 +81,7 @@ Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest re
   pb::JoinGrant grant;
   *grant.mutable_state() = get_state();
   *grant.mutable_member() = *member;
+  grant.set_tick(get_tick_at(get_room_time()));
   if (request.join().is_resumption())
     *grant.mutable_recent_events() = log_->get_record().recent_events();
   const protocol::Key member_key = protocol::derive_member_key(

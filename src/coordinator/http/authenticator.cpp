@@ -46,11 +46,12 @@ std::string Authenticator::issue_link(TakeId take_id, int64_t expires_unix_ms) c
 }
 
 std::string Authenticator::issue_upload_token(const pb::TicketClaims& ticket,
-                                              uint64_t instance_id) const {
+                                              uint64_t instance_id, WallTime clock_origin) const {
   pb::UploadClaims claims;
   claims.set_room_id(ticket.room_id());
   claims.set_user_id(ticket.user_id());
   claims.set_instance_id(instance_id);
+  claims.set_clock_origin_unix_ms(to_unix_ms(clock_origin));
   return protocol::sign_token(secrets_.front(), kUploadLabel, claims.SerializeAsString());
 }
 

@@ -201,7 +201,9 @@ ApiReply RoomApi::join_room(ApiRequest request) {
   *join.mutable_join() = *body;
   Result<pb::JoinGrant> grant = co_await room_router_.join_room(join);
   if (!grant) co_return grant.error();
-  grant->set_upload_token(authenticator_.issue_upload_token(join.claims(), body->instance_id()));
+  const WallTime clock_origin =
+      environment_.scheduler.get_wall_time() - get_tick_start(grant->tick()).time_since_epoch();
+  grant->set_upload_token(authenticator_.issue_upload_token(join.claims(), body->instance_id(), clock_origin));
   co_return api::make_json_response(*grant);
 }
 

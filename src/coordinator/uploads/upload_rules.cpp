@@ -7,7 +7,7 @@
 namespace cuckoo::coordinator {
 namespace {
 
-/// How far this coordinator's wall clock may be behind that of the mixer which created the room.
+/// How far this coordinator's wall clock may be behind both that dated the room.
 constexpr Duration kMaxWallClockLag = 10s;
 /// How long after the stores have recovered a take a mixer may still supply its description.
 constexpr Duration kDescriptionTimeout = 2min;
@@ -85,16 +85,18 @@ Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& cl
   }
   const int64_t first_tick = description.segments(0).start_tick();
   const int64_t last_segment_tick = description.segments().rbegin()->start_tick();
-  const int64_t current_tick =
-      first_tick + (to_unix_ms(now) - description.started_unix_ms()) * 1ms / kFrameDuration;
+  // The room's age by the mixer's wall clock and by a coordinator's. Either may have been wrong.
+  const auto [min_current_tick, max_current_tick] = std::minmax(
+      {first_tick + (to_unix_ms(now) - description.started_unix_ms()) * 1ms / kFrameDuration,
+       (to_unix_ms(now) - claims.clock_origin_unix_ms()) * 1ms / kFrameDuration});
   if (take.state() == api::TAKE_STATE_FINISHED &&
-      current_tick > last_segment_tick + protocol::kUploadPeriod / kFrameDuration) {
+      min_current_tick > last_segment_tick + protocol::kUploadPeriod / kFrameDuration) {
     // Not a denial, because this clock can be wrong. The client gives up once its own agrees.
     return Error{ErrorCode::kNotFound,
                  fmt::format("take {} accepted uploads for {} days after its end", take.take_id(),
                              protocol::kUploadPeriod / 24h)};
   }
-  const int64_t end_tick = current_tick + kMaxWallClockLag / kFrameDuration;
+  const int64_t end_tick = max_current_tick + kMaxWallClockLag / kFrameDuration;
 
   UploadPlan plan{.addition = {.take_id = {description.room_id(), description.number()}}};
   plan.addition.participant.set_member_id(participant->member_id());

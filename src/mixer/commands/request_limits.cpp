@@ -1,5 +1,7 @@
 #include "mixer/commands/request_limits.h"
 
+#include <algorithm>
+
 #include "mixer/commands/command_rules.h"
 #include "protocol/room_state.h"
 
@@ -38,7 +40,12 @@ Result<pb::RoomEvent> RequestLimits::limit_decision(Time now, const pb::RoomStat
   SharedLimit& limit = kind <= pb::COMMAND_STOP   ? playback_limit_
                        : kind == pb::COMMAND_JOIN ? join_limit_
                                                   : setting_limit_;
-  if (limit.try_consume(now, state, issuer)) return decision;
+  const uint64_t command_id = decision->command().id();
+  if (command_id != 0 && std::ranges::count(paid_command_ids_, command_id) > 0) return decision;
+  if (limit.try_consume(now, state, issuer)) {
+    paid_command_ids_[paid_count_++ % paid_command_ids_.size()] = command_id;
+    return decision;
+  }
   return Error{ErrorCode::kRateLimited,
                "each second a room accepts 3 playback commands, 2 others and 2 joins"};
 }

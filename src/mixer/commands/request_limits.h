@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "base/result.h"
@@ -34,11 +35,14 @@ class RequestLimits {
                                        Result<pb::RoomEvent> decision);
 
  private:
-  SharedLimit playback_limit_{3, 10, 1};
+  /// A command is decided again after each failed write, but pays only once.
+  std::array<uint64_t, 16> paid_command_ids_{};
+  size_t paid_count_ = 0;
+  SharedLimit playback_limit_{3, 12, 1};
   SharedLimit setting_limit_{2, 24, 4};
-  SharedLimit join_limit_{2, 16, 2};
+  SharedLimit join_limit_{2, 20, 2};
   /// A rejection costs a write to etcd too.
-  SharedLimit rejection_limit_{2, 16, 2};
+  SharedLimit rejection_limit_{2, 20, 2};
 };
 
 }  // namespace cuckoo::mixer
