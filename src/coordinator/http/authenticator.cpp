@@ -45,8 +45,8 @@ std::string Authenticator::issue_link(TakeId take_id, int64_t expires_unix_ms) c
   return protocol::sign_token(secrets_.front(), kLinkLabel, claims.SerializeAsString());
 }
 
-std::string Authenticator::issue_upload_token(const pb::TicketClaims& ticket,
-                                              uint64_t instance_id, WallTime clock_origin) const {
+std::string Authenticator::issue_upload_token(const pb::TicketClaims& ticket, uint64_t instance_id,
+                                              WallTime clock_origin) const {
   pb::UploadClaims claims;
   claims.set_room_id(ticket.room_id());
   claims.set_user_id(ticket.user_id());

@@ -16,8 +16,8 @@ class Authenticator {
   [[nodiscard]] std::string issue_ticket(const pb::TicketClaims& claims) const;
   [[nodiscard]] std::string issue_link(TakeId take_id, int64_t expires_unix_ms) const;
   /// The token does not expire: each take limits the stamps and the period that it covers.
-  [[nodiscard]] std::string issue_upload_token(const pb::TicketClaims& ticket,
-                                               uint64_t instance_id, WallTime clock_origin) const;
+  [[nodiscard]] std::string issue_upload_token(const pb::TicketClaims& ticket, uint64_t instance_id,
+                                               WallTime clock_origin) const;
 
   Status verify_api_key(const http::Headers& headers) const;
   Result<pb::TicketClaims> verify_ticket(const http::Headers& headers) const;

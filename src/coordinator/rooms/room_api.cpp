@@ -203,7 +203,8 @@ ApiReply RoomApi::join_room(ApiRequest request) {
   if (!grant) co_return grant.error();
   const WallTime clock_origin =
       environment_.scheduler.get_wall_time() - get_tick_start(grant->tick()).time_since_epoch();
-  grant->set_upload_token(authenticator_.issue_upload_token(join.claims(), body->instance_id(), clock_origin));
+  grant->set_upload_token(
+      authenticator_.issue_upload_token(join.claims(), body->instance_id(), clock_origin));
   co_return api::make_json_response(*grant);
 }
 
