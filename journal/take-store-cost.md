@@ -109,6 +109,38 @@ No single cost is that large. Not tried, with the most that each could save: ins
 sorted batches, recovered from the reverse index after a crash (15%); one sync per commit (7%); parsing
 appends in place (5%).
 
+## Longer chunks, a cheaper hash, and a lookup that came back
+
+`store_benchmark DIR load 750`, both versions at the same time on six shared cores, us per frame on three stores:
+
+| Version | Append | Seal | Save latency p99, ms |
+|---|---|---|---|
+| Before | 2.13, 2.45, 2.44 | 1.17, 1.23, 1.39 | 251 to 255 |
+| All of the changes below | 1.93, 2.06, 2.28 | 0.85, 0.87, 0.94 | 445 to 461 |
+
+With 1,034 singers of `reference`, alternating, the stores went from 4.52, 4.51 and 4.61 us to 3.82, 3.95 and 4.02 while singing.
+
+| Change | Its own effect |
+|---|---|
+| Chunks of 400 ms in a busy mixer, and requests of 256 KiB instead of 96 | One pair of runs: append 1.73 to 1.55 us, seal 1.08 to 1.00. The guess had been a third: most of the cost is per byte or per commit |
+| XXH3 instead of SHA-256 for a declaration's frame hashes | Removed 8.7% of a store's samples. The stem's SHA-256, which users check, remains at 6% |
+| The gap after a take's newest blob is remembered, instead of its last key | Removed 7% of a store's samples with real singers. Participant entries sort after all chunks, so every append had needed a lookup again. The benchmark writes no such entries and did not show it |
+| Writing the segment log every 192 kB, while the buffer is in the cache (dropped) | `store_disk_benchmark`: 0.517, 0.511, 0.503 us before, and 0.515, 0.495, 0.510 after |
+
+Before the last two, a store of 1,488 real singers spent its time like this:
+
+| Share while singing, % | Work |
+|---|---|
+| 20 | Receiving: decryption 9, framing and parsing 6 |
+| 15 | Writing and syncing the segment log |
+| 14 | Building the index batch, half of it that lookup |
+| 13 | Writing and syncing the index |
+| 13 | Hashing blocks ahead of the seal, of which reading them again is 7 |
+
+Sealing takes of 30 s added 30% to that. Not built, with the most that each could save: hashing from memory instead of reading
+blocks again (7%, for 2 s of every take's frames in memory); `O_DIRECT` for the segment log (12%, but seals and fresh downloads would
+then read the device); one sync per commit (7%). The budget of 2.0 us needs all of those and a cheaper seal.
+
 ## Memory
 
 The audit's workload of about 110 singers and a fault every 20 s, without coordinator restarts. Private
