@@ -109,6 +109,7 @@ What remains:
 - **An audio client costs about 400 us a frame,** so the ten audio rooms add 3 us to each datagram of a 5,000-singer run. A third is libopus.
 - **Allocation takes 7%.** The outbox and the spool each copy every frame, and free them in bursts once they are cold. Preloading
   mimalloc into the simulator gained nothing beyond the noise (7.3 and 8.3 s against 7.7 and 7.3 s), so it was not tried here.
+  Raising glibc's `tcache_count` to 2,000 took the C library from 10.8% to 9.0%, and needs an environment variable.
 
 ### The simulator
 

@@ -83,7 +83,8 @@ TEST(BatchingHost, ChangesNoTimeThatTheClientOrTheMixerSees) {
         .jitter_distribution = emulation::JitterDistribution::kPareto,
         .loss_percent = 2};
     const EchoRun expected(profile, std::nullopt);
-    const EchoRun batched(profile, BatchingHost::plan_window(profile).value());
+    const EchoRun batched(profile, BatchingHost::plan_window(profile));
+    EXPECT_TRUE(BatchingHost::plan_window(profile));
     EXPECT_GT(expected.deliveries.size(), 180);
     EXPECT_EQ(batched.deliveries, expected.deliveries);
     EXPECT_EQ(batched.departures, expected.departures);

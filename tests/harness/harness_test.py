@@ -45,6 +45,12 @@ class HarnessTest(unittest.TestCase):
                      output_directory: str = "output") -> subprocess.CompletedProcess[str]:
         return self.run_harness("run", "workload.toml", "--output-dir", output_directory, *options)
 
+    def rehearse_hosts(self, programs: Path, host_count: int, *options: str) -> None:
+        script = Path(__file__).resolve().parents[2] / "scripts/rehearse-hosts"
+        subprocess.run([str(script), str(programs), str(host_count), "hosts", "workload.toml",
+                        "--set", "cluster.coordinators=1", *options],
+                       cwd=self.directory, timeout=180)
+
     def read_report(self) -> Any:
         return json.loads((self.directory / "output/report.json").read_text())
 
@@ -103,11 +109,8 @@ class HarnessTest(unittest.TestCase):
         self.assertIn("only 1 of 2 shards", self.run_harness("check", "0").stdout)
 
     def test_hosts_drive_their_own_mixers_rooms_through_a_crash(self) -> None:
-        script = Path(__file__).parents[2] / "scripts/rehearse-hosts"
-        subprocess.run([str(script), str(Path(os.environ["CUCKOO_PROGRAM"]).parent), "3", "hosts",
-                        "workload.toml", "--set", "cluster.coordinators=1", "--set",
-                        "cluster.mixers=4", "--set", f"faults=[{MIXER_KILL}]"],
-                       cwd=self.directory, timeout=180)
+        self.rehearse_hosts(Path(os.environ["CUCKOO_PROGRAM"]).parent, 3,
+                            "--set", "cluster.mixers=4", "--set", f"faults=[{MIXER_KILL}]")
         (self.directory / "hosts/merged").rename(self.directory / "output")
         self.assert_takes_are_intact()
         self.assertGreater(self.read_report()["checks"]["failover_gap"]["cases"], 0)
@@ -118,6 +121,16 @@ class HarnessTest(unittest.TestCase):
                 placement = next(record for record in records if record["type"] == "placements"
                                  and record["room"] == room["room"])
                 self.assertIn(dict(room["mixer_nodes"])[placement["mixer_ids"][0]], own_mixers)
+
+    def test_a_host_that_cannot_start_stops_the_others(self) -> None:
+        programs = Path(os.environ["CUCKOO_PROGRAM"]).parent
+        # Without a PATH, the first host finds no etcd.
+        wrapper = self.directory / "cuckoo-harness"
+        wrapper.write_text(f'#!/bin/sh\nPATH=/absent exec {programs}/cuckoo-harness "$@"\n')
+        wrapper.chmod(0o755)
+        (self.directory / "cuckoo").symlink_to(programs / "cuckoo")
+        self.rehearse_hosts(self.directory, 2)
+        self.assertRegex((self.directory / "hosts/host-1.log").read_text(), "shard 0: .*etcd")
 
     def test_hosts_refuse_what_they_cannot_run(self) -> None:
         hosts = ("--secrets-dir", ".", "--hosts", "127.0.0.1,127.0.0.2")

@@ -219,7 +219,7 @@ void SpooledTake::list_working_set(WorkingSet& working_set) const {
   const protocol::FrameRanges& ranges = checkpoint_.declaration().ranges();
   if (ranges.empty() || frames_.empty()) return;
   working_set.add_object(checkpoint_.declaration());
-  working_set.add_object(ranges.data()[ranges.size() - 1]);
+  working_set.add_bytes(static_cast<const void*>(&ranges.data()[ranges.size() - 1]), sizeof(void*));
   working_set.add_object(*ranges.rbegin());
   working_set.add_bytes(&frames_.back(), 2 * sizeof(PendingFrame));
 }
