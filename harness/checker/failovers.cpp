@@ -35,6 +35,8 @@ std::vector<PrimaryTerm> find_primary_terms(const history::RoomHistory& room) {
     }
     terms.back().period.end = history::kNever;
   }
+  // A freeze can hold up the room's very first mix.
+  if (!terms.empty()) terms.front().period.start -= kMaxGap;
   return terms;
 }
 
@@ -75,6 +77,25 @@ bool are_all_mixers_down(const history::RoomHistory& room, const history::RunHis
 bool stops_media(const history::FaultRecord& fault) {
   return fault.is_cut_from_clients || fault.action == "kill" || fault.action == "wipe" ||
          fault.action == "pause" || fault.action == "hang_thread";
+}
+
+/// A fault on a standby that is mixing in place of the primary starts a failover too.
+void add_backup_failures(const history::RoomHistory& room, const history::RunHistory& run,
+                         std::vector<Failover>& failovers) {
+  for (uint32_t index = 0; index < run.faults.size(); ++index) {
+    const history::FaultRecord& fault = run.faults[index];
+    const Period before(fault.interval.start - 2 * kFrameDuration, fault.interval.start);
+    const auto is_hit = [&](const history::MixRecord& mix) {
+      return mix.is_backup && before.contains(mix.departure_time) &&
+             disrupts_node(fault, get_node_id(room, mix.mixer_id));
+    };
+    const auto has_hit_mix = [&](const history::ClientHistory& client) {
+      return std::ranges::any_of(client.mixes, is_hit);
+    };
+    if (stops_media(fault) && std::ranges::any_of(room.clients, has_hit_mix))
+      failovers.push_back(
+          {.fault_index = index, .start = before.end, .end = before.end, .stops_media = true});
+  }
 }
 
 }  // namespace
@@ -124,6 +145,7 @@ std::vector<Failover> find_failovers(const history::RoomHistory& room,
           {.start = term.period.end, .takeover_time = term.period.end, .end = term.period.end});
     }
   }
+  add_backup_failures(room, run, failovers);
   return failovers;
 }
 

@@ -286,7 +286,10 @@ void check_mixes(RoomView& room) {
   for (const ClientView& client : room.clients) {
     if (has_frame_to_conceal(room, client)) room.require_cases(Check::kConcealment);
     if (!room.clock.has_samples()) {
-      if (client.presence.start + 2 * kSessionSetupTime < client.presence.end) {
+      const Period first(client.presence.start, client.presence.start + 2 * kSessionSetupTime);
+      const Period last(client.presence.end - 2 * kSessionSetupTime, client.presence.end);
+      if (first.end < last.end &&
+          !(client.is_disconnected(first) && client.is_disconnected(last))) {
         room.add_violation(Check::kTimeliness, client.presence.start, &client,
                            "joined, but no mixer ever answered");
       }
