@@ -56,11 +56,23 @@ round trip plus the time to notice. A fifth of `reference`'s singers have 72 ms.
 | A 380 ms gap (636) | A primary that heard nobody sent empty mixes earlier than the backup, and they set the playout delay | They set nothing during a backup |
 | A 300.1 ms gap (1124) | A standby that heard nobody kept the member from the other one | Only a mix that acknowledges a packet does that |
 | Mixes never sent (821, 934) | A backup needed two members | Or one confirmed alarm |
+| A tick that nobody sent (20005510) | The successor had missed a change of the deadline, and was two ticks ahead | It sends during its warm-up, which is no state of its own any more |
+| A joiner's mixes stopped (21) | It was not alarmed yet when the silence stopped being fresh | A backup for all members stays one |
+| Admission closed on a host that stole 3% (suspected; not reproduced) | 2 ms between two polls counted as a stall, which a busy thread's own work can take | 5 ms |
 | Both standbys took the room | A slow transfer turned urgent, and both had waited long enough | The wait restarts |
 | Mixes of a song that had ended 30 s before (7100086, 7100811; also before this design) | A member returned to an isolated mixer that had been dropped | Such a mixer is fenced once its members have left |
 
 Seeds 1 to 1,750 guided these changes. Of seeds 2,001 to 4,000 at cf127f8, four fail. Three miss `all_saved` at 863da47 too.
 In 3070 a singer's route grows by 30 ms at the moment of a double crash, and the gap is 320 ms.
+
+Of 8,000 fresh seeds at c4c8d5e, twelve failures concerned failover. One was the tick above. Eight were the checker's: it saw no failover in a freeze
+just before a room's first mix or in the death of a standby that was backing up, and expected an answer for members whose link was down from their join on.
+Three remain:
+
+| Seed | Effect | Cause |
+|---|---|---|
+| 20005524, 20004894 | Gaps of 380 and 301 ms | A member returns from an outage of over 20 s to a room that a drain has moved, and must first reach its new mixers |
+| 20005060 | `survivors`: median lag of 163 ms against 113 | No room's lag rises. Probably the median falls between two groups of pairs |
 
 ## Lag steps after host stalls
 

@@ -21,7 +21,7 @@ inline constexpr Duration kBackupAlarmTimeout = kMaxGap / 2 - 2 * kFrameDuration
 inline constexpr Duration kOwnershipTimeout = kMaxStall + 2 * kHeartbeatInterval;
 /// A client that streams sends at least one packet in this time, if only a probe.
 inline constexpr Duration kStreamTimeout = 6 * kFrameDuration;
-/// A mixer that is given a room mixes it for this long beforehand, to warm its codecs.
+/// A mixer that is given a room backs it up for this long beforehand, to warm its codecs.
 inline constexpr Duration kWarmUpTime = 6 * kFrameDuration;
 /// The time in which a second standby hears that the first has taken a room.
 inline constexpr Duration kRankDelay = 6 * kHeartbeatInterval;

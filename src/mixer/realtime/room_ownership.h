@@ -18,7 +18,7 @@ class RoomOwnership {
   }
   [[nodiscard]] bool is_mixing() const {
     if (is_fenced_) return false;
-    return is_primary() ? !is_abandoned_ : is_backing_up() || action_ == StandbyAction::kWarmUp;
+    return is_primary() ? !is_abandoned_ : is_backing_up();
   }
   /// True for a standby that sends mixes, to all members or to those who stream to it.
   [[nodiscard]] bool is_backing_up_all() const { return is_backing_up() && serves_all_members_; }

@@ -139,8 +139,9 @@ StandbyAction choose_standby_action(Time now, const StandbyStatus& standby,
   if (evidence.count_transfers({}) >= std::max<size_t>(standby.member_count, 1) ||
       evidence.count_transfers(standby.is_next_in_rank ? -kOwnershipTimeout : Duration()) > 0)
     return StandbyAction::kHandOver;
-  if (evidence.needs_backup()) return StandbyAction::kBackUp;
-  return evidence.count_transfers(kWarmUpTime) > 0 ? StandbyAction::kWarmUp : StandbyAction::kWatch;
+  // A successor's deadline can be ticks ahead of the primary's, so it sends before it owns.
+  const bool is_warming_up = evidence.count_transfers(kWarmUpTime) > 0;
+  return is_warming_up || evidence.needs_backup() ? StandbyAction::kBackUp : StandbyAction::kWatch;
 }
 
 }  // namespace cuckoo::mixer

@@ -53,7 +53,6 @@ struct StandbyStatus {
 enum class StandbyAction {
   kIdle,      ///< No client streams to this standby.
   kWatch,     ///< Decide again in a few milliseconds.
-  kWarmUp,    ///< Mix, but send nothing.
   kBackUp,    ///< Mix and send. The primary still owns the room.
   kTakeOver,  ///< The primary has failed.
   kHandOver,  ///< The primary still mixes, but is less healthy.

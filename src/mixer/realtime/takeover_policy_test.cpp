@@ -83,9 +83,9 @@ TEST_F(StandbyPolicyTest, AnOverloadedStandbyBacksUpOnlyAPrimaryThatStaysSilent)
 
 TEST_F(StandbyPolicyTest, ADrainWarmsUpAndWaitsALimitedTimeForTheLastMember) {
   const protocol::UplinkPacket report = make_report(HealthRank::kDraining);
-  EXPECT_EQ(choose_after(3, report, 100ms), kWarmUp);
+  EXPECT_EQ(choose_after(3, report, 100ms), kBackUp);
   EXPECT_EQ(choose_after(3, report, 120ms), kHandOver);
-  EXPECT_EQ(choose_after(2, report, 380ms), kWarmUp);
+  EXPECT_EQ(choose_after(2, report, 380ms), kBackUp);
   EXPECT_EQ(choose_after(2, report, 400ms), kHandOver);
 }
 
