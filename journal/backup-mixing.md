@@ -35,6 +35,10 @@ Changes of primary include the moves that rebalance the mixers.
 With stolen CPU, the full cluster misses `reference`'s 1% of concealment either way. A room still leaves a primary without etcd at once if a command waits for it.
 In `NetworkStallTest` with stalls of up to 250 ms, changes besides the crash fell from 50, 39 and 16 to 4, 1 and 1.
 
+Measured at c2038aa on a busy 32-vCPU machine: three full mixers with 1,166 and 1,229 singers lost a quarter of their time for 8 s, in two runs. No room moved, the longest
+gap was 60 ms, and lag was normal 4 s afterwards. The second run passed. The first failed `command_order` once, and its report was not kept; in the second,
+commands took up to 0.8 s while the rooms arrived, before the fault.
+
 **The cost is command latency.** A successor starts its claim about 200 ms later, so the 2 s limit holds for commits of about
 500 ms instead of 550 (extrapolated). Two regression seeds failed on that:
 
