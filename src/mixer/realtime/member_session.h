@@ -57,9 +57,13 @@ struct MemberSession {
     return delay > base_delay + kMaxJitter;
   }
 
-  /// Loads what every packet uses: `link`, and the fields up to the start of `save_window`.
+  /// Loads what every packet uses.
   void prefetch_header() const {
     link.prefetch_state();
+    prefetch_client_state();
+  }
+  /// Loads the fields from `room` to the start of `save_window`.
+  void prefetch_client_state() const {
     prefetch_range(static_cast<const void*>(&room),
                    reinterpret_cast<const char*>(&save_window) + 24);
   }

@@ -37,10 +37,12 @@ class MixRoom {
   void prefetch_seat(size_t seat_index) const;
   void prefetch_view(size_t seat_index) const;
   void prefetch_takes(size_t seat_index) const;
-  /// The same for prepare_mix() and finish_mix().
+  /// The same for prepare_mix().
   void prefetch_occupied_seats() const;
   void prefetch_sessions() const;
   void prefetch_payloads() const;
+  /// Loads what finish_mix() uses. The engine has since displaced much of what was loaded.
+  void prefetch_outputs() const;
 
   /// `is_newest` is false for a reordered packet, of which only the frames count.
   void receive_uplink(Time arrival_time, MemberSession& session,

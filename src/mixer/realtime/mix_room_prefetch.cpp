@@ -38,7 +38,7 @@ void MixRoom::prefetch_sessions() const {
   if (!is_mixing_) return;
   for (const size_t index : occupied_seats_) {
     if (const MemberSession* session = seats_[index].session.get()) {
-      session->prefetch_header();
+      session->prefetch_client_state();
       session->prefetch_tick(next_tick_);
     }
   }
@@ -47,9 +47,18 @@ void MixRoom::prefetch_sessions() const {
 void MixRoom::prefetch_payloads() const {
   if (!is_mixing_) return;
   for (const size_t index : occupied_seats_) {
+    if (const MemberSession* session = seats_[index].session.get())
+      context_.payloads.prefetch_payload(session->get_live_frame(next_tick_).payload);
+  }
+}
+
+void MixRoom::prefetch_outputs() const {
+  for (const size_t index : occupied_seats_) {
     const MemberSession* session = seats_[index].session.get();
     if (session == nullptr) continue;
-    context_.payloads.prefetch_payload(session->get_live_frame(next_tick_).payload);
+    session->prefetch_header();
+    session->prefetch_tick(next_tick_);
+    deadline_controller_.prefetch_seat(index);
     const auto& previous_mix = session->sent_mixes[(next_tick_ - 1) % session->sent_mixes.size()];
     if (session->requests_repeats) context_.payloads.prefetch_payload(previous_mix.payload);
     deadline_controller_.prefetch_update(index);

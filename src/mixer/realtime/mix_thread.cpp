@@ -267,7 +267,11 @@ void MixThread::mix_due_rooms(Time now) {
     job_rooms[job_count++] = room;
   }
   if (job_count > 0) context_.engine->mix_rooms(std::span(jobs).first(job_count));
-  for (size_t index = 0; index < job_count; ++index) job_rooms[index]->finish_mix(now, jobs[index]);
+  if (job_count > 0) job_rooms[0]->prefetch_outputs();
+  for (size_t index = 0; index < job_count; ++index) {
+    if (index + 1 < job_count) job_rooms[index + 1]->prefetch_outputs();
+    job_rooms[index]->finish_mix(now, jobs[index]);
+  }
   for (const MixRoom* room : batch.get_rooms()) reschedule_room(*room);
 }
 
