@@ -39,3 +39,21 @@ loss it does not wait. At 10% it waits 20 ms, and conceals 1.1%.
   losses from the sender, which then stopped repeating.
 - Reordering still counts as loss. On the road trace, which loses nothing, repeats are on most of the
   time.
+
+## Wire version 2
+
+Resending lost the comparison above, and is removed. Commit 2b7a972 has it.
+
+Varints shrink a frame's packet from 266 to about 243 bytes and a mix's from 302 to about 258, with IPv4
+headers. Simulated on `reference` without its fault, seeds 1 to 3; the rates are UDP payload, and IP adds 12:
+
+| Version | Lag p99 (ms) | Concealed (%) | Up (kbit/s) | Down (kbit/s) |
+|---|---|---|---|---|
+| 1 | 141.4 to 141.8 | 0.51 to 0.52 | 155 to 156 | 175 to 177 |
+| 2 | 141.1 to 142.1 | 0.52 | 139 to 141 | 150 to 152 |
+
+The goal of 120 kbit/s with IP headers is missed. Repeats are the rest, and on 70% of these links they
+pay: without them concealment is above the limit of 1%. The data saver makes that trade, and stays below
+110 kbit/s. Repeats are now left out only where they cannot help: behind a queue, on TLS, and after the
+resends of an outage. Repeating at a lower bitrate would reach the goal upward, but would put less than
+64 kbit/s into mixes on links that can carry it, and downward it would double the mixer's encoding.

@@ -15,7 +15,9 @@ ClientNetwork::ClientNetwork(ClientHost& host, Scheduler& scheduler, const Worki
             observer.on_datagram_received(source, datagram);
           },
           profile, seed),
-      coordinators_(std::move(coordinators)) {
+      coordinators_(std::move(coordinators)),
+      further_sockets_(host.get_scheduler(),
+                       [this](const Path& path) { return open_further_socket(path); }) {
   link_.set_uplink_scheduler(departure_scheduler_);
   link_.set_observer([&observer](const emulation::Transit& transit, ByteSpan datagram) {
     observer.on_datagram_entered(transit, datagram);
@@ -39,12 +41,13 @@ void ClientNetwork::change_profile(const emulation::LinkProfile& profile) {
 }
 
 void ClientNetwork::rebind_socket() {
+  further_sockets_.close_sockets();
   previous_socket_ = std::move(socket_);
   socket_ = host_.open_socket(
       socket_set_, [this, socket_number = ++socket_count_](
-                       Time arrival_time, const SocketAddress& source, ByteSpan datagram) {
+                       Time arrival_time, const SocketAddress& /*source*/, ByteSpan datagram) {
         if (socket_number == socket_count_)
-          return link_.receive_datagram(arrival_time, source, datagram);
+          return link_.receive_datagram(arrival_time, socket_path_, datagram);
         observer_.on_datagram_entered({.direction = emulation::Direction::kDownlink,
                                        .entry_time = arrival_time,
                                        .outcome = {.is_lost = true}},
@@ -52,20 +55,40 @@ void ClientNetwork::rebind_socket() {
       });
 }
 
+std::unique_ptr<DatagramSender> ClientNetwork::open_further_socket(const Path& path) {
+  unbroken_socket_ids_.push_back(path.socket_id);
+  return host_.open_socket(
+      socket_set_,
+      [this, path](Time arrival_time, const SocketAddress& /*source*/, ByteSpan datagram) {
+        link_.receive_datagram(arrival_time, path, datagram);
+      });
+}
+
+void ClientNetwork::break_sockets() {
+  for (const uint64_t socket_id : std::exchange(unbroken_socket_ids_, {}))
+    link_.break_socket(socket_id);
+}
+
 void ClientNetwork::close_sockets() {
+  further_sockets_.close_sockets();
   socket_.reset();
   previous_socket_.reset();
 }
 
-void ClientNetwork::send_datagram(const SocketAddress& destination, ByteSpan datagram) {
+void ClientNetwork::send_on_path(const Path& path, ByteSpan datagram) {
   if (!socket_) return;
-  socket_->send_datagram(destination, datagram);
+  if (path.socket_id == 0) {
+    socket_path_ = path;
+    socket_->send_datagram(path.address, datagram);
+  } else {
+    further_sockets_.send_on_path(path, datagram);
+  }
   observer_.on_datagram_sent(link_.get_current_transit());
   if (pending_replay_count_ == 0) return;
   std::vector<uint8_t> replay(datagram.begin(), datagram.end());
   for (; pending_replay_count_ > 0; --pending_replay_count_) {
     replay.back() ^= 1;
-    socket_->send_datagram(destination, replay);
+    socket_->send_datagram(path.address, replay);
   }
 }
 

@@ -8,7 +8,7 @@ namespace cuckoo::load {
 
 /// One client's way to the servers: its socket, its emulated link, and its control requests, which
 /// pay the link's base delay and fail during an outage. It must live for as long as the host runs.
-class ClientNetwork final : public session::ControlChannel, private DatagramSender {
+class ClientNetwork final : public session::ControlChannel, private PathSender {
  public:
   class Observer {
    public:
@@ -42,6 +42,8 @@ class ClientNetwork final : public session::ControlChannel, private DatagramSend
   void change_profile(const emulation::LinkProfile& profile);
   /// Moves to a new address. What is still sent to the previous one is reported as lost.
   void rebind_socket();
+  /// Nothing passes any more on the sockets opened so far, as when a NAT loses their mappings.
+  void break_sockets();
   void close_sockets();
   /// Sends the next datagram `count` more times, half of them corrupted, past the link.
   void replay_datagram(size_t count) { pending_replay_count_ += count; }
@@ -52,7 +54,9 @@ class ClientNetwork final : public session::ControlChannel, private DatagramSend
                                                  pb::UploadRequest request) override;
 
  private:
-  void send_datagram(const SocketAddress& destination, ByteSpan datagram) override;
+  void send_on_path(const Path& path, ByteSpan datagram) override;
+  /// A tunnel is a UDP socket too; the link emulates TCP.
+  std::unique_ptr<DatagramSender> open_further_socket(const Path& path);
   template <typename Response, typename Channel, typename... Arguments>
   Future<Result<Response>> send_request(Future<Result<Response>> (Channel::*send)(Arguments...),
                                         Arguments... arguments);
@@ -64,8 +68,12 @@ class ClientNetwork final : public session::ControlChannel, private DatagramSend
   const emulation::LinkProfile* profile_;
   emulation::EmulatedLink link_;
   std::unique_ptr<ControlChannel> coordinators_;
+  /// The one with id 0, and its last path.
   std::unique_ptr<DatagramSender> socket_;
+  Path socket_path_;
   std::unique_ptr<DatagramSender> previous_socket_;
+  SocketTable further_sockets_;
+  std::vector<uint64_t> unbroken_socket_ids_{0};
   size_t socket_count_ = 0;
   int outage_count_ = 0;
   size_t pending_replay_count_ = 0;

@@ -9,6 +9,7 @@ using history::ClientEventKind;
 using workload::ClientAction;
 
 constexpr Duration kLatencyReportDelay = 200ms;
+constexpr Duration kMaxPathRecoveryTime = 3s;
 /// Each pending command holds a TCP connection.
 constexpr size_t kMaxPendingFloodCommands = 32;
 
@@ -55,6 +56,10 @@ std::function<void()> LoadClient::begin_event(const workload::ClientEvent& event
     case ClientAction::kStall:
       recorder_.record_client_event(ClientEventKind::kOutage, now, end_time);
       network_.get_link().stall_until(scheduler_.now() + get_event_duration(event));
+      break;
+    case ClientAction::kBreakSockets:
+      recorder_.record_client_event(ClientEventKind::kOutage, now, now + kMaxPathRecoveryTime);
+      network_.break_sockets();
       break;
     case ClientAction::kRebind:
       recorder_.record_client_event(ClientEventKind::kRebind, now, now);

@@ -196,5 +196,81 @@ TEST_F(ClientLinkTest, TheDataSaverKeepsALossyLinkBelow110Kilobits) {
   expect_complete_take();
 }
 
+/// The keys of a link that a singer changes to in mid-song, or has from the start.
+class BrokenPathTest : public ClientLinkTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(BrokenPathTest, AudioIsBackWithinThreeSeconds) {
+  for (const bool prefers_ipv6 : {false, true}) {
+    simulate_scenario(
+        {.more = fmt::format(
+             "prefers_ipv6 = {}\n{}[links.broken]\ndelay_ms = 15\njitter_ms = 1\n{}", prefers_ipv6,
+             make_event("change_link", 10, "link = 'broken'"), GetParam()),
+         .duration_s = 20});
+    for (const int index : {0, 1}) {
+      EXPECT_LT(measure_hearing(index, 1 - index, 9s, 14s).longest_gap_s, 3);
+      EXPECT_LE(measure_hearing(index, 1 - index, 13s, 19s).concealed_percent, 1);
+    }
+    expect_complete_take();
+  }
+}
+
+TEST_P(BrokenPathTest, AMemberJoinsAndSurvivesAMixersCrash) {
+  simulate_scenario({.own_link = GetParam(),
+                     .more = "[[faults]]\nat_s = 15\naction = 'kill'\ntarget = 'room:primary'",
+                     .duration_s = 25});
+  ASSERT_FALSE(get_singer(0).mixes.empty());
+  EXPECT_LT(get_singer(0).mixes.front().departure_time - get_singer(0).joins.front().time, 3s);
+  for (const int index : {0, 1})
+    EXPECT_LE(measure_hearing(index, 1 - index, 5s, 24s).longest_gap_s, 0.3);
+  expect_complete_take();
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, BrokenPathTest,
+                         testing::Values("blocks_ipv4 = true", "blocks_ipv6 = true",
+                                         "blocks_udp = true",
+                                         "blocks_udp = true\nblocks_ipv4 = true",
+                                         "max_udp_bytes = 69"));
+
+TEST_F(ClientLinkTest, ANewSocketReplacesABrokenOneWithinThreeSeconds) {
+  for (const char* own_link : {"blocks_ipv6 = true", "blocks_udp = true"}) {
+    simulate_scenario(
+        {own_link, make_event("break_sockets", 10) + make_event("break_sockets", 30)});
+    for (const int index : {0, 1}) {
+      const Hearing hearing = measure_hearing(index, 1 - index, 5s, 39s);
+      EXPECT_GT(hearing.longest_gap_s, 0.5);
+      EXPECT_LT(hearing.longest_gap_s, 3);
+    }
+    expect_complete_take();
+  }
+}
+
+TEST_F(ClientLinkTest, AMemberReturnsToUdpWithoutAGap) {
+  // On this link only TCP holds packets back, and only UDP drops them.
+  simulate_scenario({"blocks_udp = true\nloss_percent = 1",
+                     make_event("change_link", 15, "link = 'open'") +
+                         "[links.open]\ndelay_ms = 15\njitter_ms = 1\nloss_percent = 1"});
+  const auto count_mixes = [&](history::DeliveryStatus status, Duration start, Duration end) {
+    return std::ranges::count_if(get_singer(0).mixes, [=](const auto& mix) {
+      return mix.delivery == status && mix.departure_time >= start && mix.departure_time < end;
+    });
+  };
+  EXPECT_GT(count_mixes(history::DeliveryStatus::kHeld, 3s, 15s), 0);
+  EXPECT_EQ(count_mixes(history::DeliveryStatus::kHeld, 18s, 39s), 0);
+  EXPECT_GT(count_mixes(history::DeliveryStatus::kDropped, 18s, 39s), 0);
+  EXPECT_LE(measure_hearing(0, 1, 15s, 19s).longest_gap_s, 0.1);
+}
+
+TEST_F(ClientLinkTest, ASingerOnLossyTcpDoesNotDelayTheOthers) {
+  LinkScenario scenario{.room = "singers = { 3 = 1 }\nlinks = { clean = 1 }\naudio_fraction = 0"};
+  simulate_scenario(scenario);
+  const Hearing baseline = measure_hearing(1, 2, 10s, 39s);
+  scenario.own_link = "blocks_udp = true\nloss_percent = 5";
+  simulate_scenario(scenario);
+  const Hearing hearing = measure_hearing(1, 2, 10s, 39s);
+  EXPECT_LE(hearing.median_lag_ms, baseline.median_lag_ms + 5);
+  EXPECT_LE(hearing.concealed_percent, baseline.concealed_percent + 0.2);
+  EXPECT_LE(measure_hearing(0, 1, 10s, 39s).concealed_percent, 25);
+}
+
 }  // namespace
 }  // namespace cuckoo::random_faults

@@ -119,8 +119,13 @@ void SimulatedCluster::start_mixer(Server& server) {
   };
   for (size_t index = 0; index < spec_.mixer_cores; ++index) {
     MixThread& thread = server.mix_threads.emplace_back(simulation_, server.node.process);
-    options.threads.push_back({&thread, {thread.socket.get_address()}});
+    // The network routes by the last three bytes, so the socket has an IPv6 address too.
+    SocketAddress ipv6_address = thread.socket.get_address();
+    ipv6_address.ip[0] = 0xfd;
+    options.threads.push_back({&thread, {thread.socket.get_address(), ipv6_address}});
   }
+  // The clients' links emulate the tunnels.
+  options.tunnel_addresses = options.threads.front().advertised_addresses;
   if (hooks_.adjust_mixer) hooks_.adjust_mixer(server.node.process, options);
   server.mixer = mixer::create_mixer(server.node.get_environment(), server.directory, options);
   for (size_t index = 0; index < spec_.mixer_cores; ++index) {

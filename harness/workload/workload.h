@@ -144,6 +144,7 @@ enum class ClientAction {
   kFloodCommands,
   kChangeLatency,
   kStall,
+  kBreakSockets,
 };
 
 struct ClientEvent {

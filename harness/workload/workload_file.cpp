@@ -27,9 +27,9 @@ constexpr std::array kFaultNames{"kill"sv,
                                  "truncate_file"sv,
                                  "slow_cpu"sv,
                                  "steal_cpu"sv};
-constexpr std::array kClientActionNames{"outage"sv,         "rebind"sv,         "change_link"sv,
-                                        "crash"sv,          "suspend"sv,        "flood_packets"sv,
-                                        "flood_commands"sv, "change_latency"sv, "stall"sv};
+constexpr std::array kClientActionNames{
+    "outage"sv,        "rebind"sv,         "change_link"sv,    "crash"sv, "suspend"sv,
+    "flood_packets"sv, "flood_commands"sv, "change_latency"sv, "stall"sv, "break_sockets"sv};
 constexpr std::array kPeerGroupNames{"clients"sv, "mixers"sv, "stores"sv, "coordinators"sv};
 constexpr std::array kDistributionNames{"normal"sv, "pareto"sv};
 constexpr std::array kCodecProfileNames{"standard"sv, "any"sv};
@@ -91,6 +91,10 @@ emulation::LinkProfile read_link(TableReader& reader, const std::filesystem::pat
   reader.read_number("downlink_kbit_s", link.downlink_kbit_s, kKilobitsPerSecond);
   reader.read_count("queue_bytes", link.queue_bytes, 1500, 1 << 30);
   reader.read_flag("shared", link.is_shared);
+  reader.read_flag("blocks_udp", link.blocks_udp);
+  reader.read_flag("blocks_ipv4", link.blocks_ipv4);
+  reader.read_flag("blocks_ipv6", link.blocks_ipv6);
+  reader.read_count("max_udp_bytes", link.max_udp_bytes, 0, kMaxDatagramBytes);
   std::string trace_path;
   reader.read_text("trace", trace_path);
   if (trace_path.empty()) return link;
@@ -151,6 +155,7 @@ void read_members(TableReader& reader, RoomGroup& group, const Workload& workloa
   reader.read_flag("steering", group.client.steers_clock);
   reader.read_flag("lead", group.client.uses_lead);
   reader.read_flag("duplicates_uplink", group.client.session.duplicates_uplink);
+  reader.read_flag("prefers_ipv6", group.client.session.prefers_ipv6);
   reader.read_flag("data_saver", group.client.session.saves_data);
   reader.read_choice("uplink_repair", group.client.session.uplink_repair, kRepairNames);
   reader.read_choice("downlink_repair", group.client.session.downlink_repair, kRepairNames);

@@ -185,6 +185,11 @@ typedef struct CuckooStatus {
 } CuckooStatus;
 
 void cuckoo_get_status(CuckooClient* client, CuckooStatus* status);
+/* Returns "udp", or "tls" while UDP does not reach the mixer. The string is static. */
+const char* cuckoo_get_transport(const CuckooClient* client);
+/* For metered links: sends and receives each frame once, at about 100 kbit/s each way. On a lossy
+ * link that saves a third of the traffic, and about doubles the concealment. Off by default. */
+void cuckoo_set_data_saver(CuckooClient* client, bool is_enabled);
 
 /* NOLINTEND(modernize-use-using) */
 

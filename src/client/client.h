@@ -15,7 +15,7 @@ namespace cuckoo::client {
 struct ClientEnvironment {
   Scheduler& scheduler;
   Random& random;
-  DatagramSender& socket;
+  PathSender& socket;
   session::ControlChannel& control_channel;
   spool::Spool& spool;
   ClientObserver& observer;

@@ -33,6 +33,8 @@ struct MixerOptions {
   /// Further secrets under which other nodes may sign, during a rotation.
   std::vector<protocol::Key> accepted_secrets;
   std::vector<MixThreadOptions> threads;
+  /// Where clients reach any of the threads through TLS; at most one per address family.
+  std::vector<SocketAddress> tunnel_addresses;
   /// Seats that one mix thread can serve on time, failover reserve included.
   uint32_t thread_seat_limit = 0;
   /// Builds each thread's engine, given its channel capacity.

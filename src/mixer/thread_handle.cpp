@@ -7,13 +7,15 @@
 namespace cuckoo::mixer {
 namespace {
 
-pb::MixerEndpoint make_endpoint(const MixThreadOptions& options, const std::string& node_id,
-                                Random& random) {
+pb::MixerEndpoint make_endpoint(const MixerOptions& options, size_t index,
+                                const std::string& node_id, Random& random) {
   pb::MixerEndpoint endpoint;
   endpoint.set_id(1 + random.draw_index(std::numeric_limits<uint32_t>::max()));
   endpoint.set_node_id(node_id);
-  for (const SocketAddress& address : options.advertised_addresses)
+  for (const SocketAddress& address : options.threads[index].advertised_addresses)
     endpoint.add_media_addresses(format_socket_address(address));
+  for (const SocketAddress& address : options.tunnel_addresses)
+    endpoint.add_tunnel_addresses(format_socket_address(address));
   return endpoint;
 }
 
@@ -24,7 +26,7 @@ ThreadHandle::ThreadHandle(const MixerOptions& options, size_t index, const std:
     : index_(index),
       // A thread is a standby of about twice as many seats as it serves.
       session_capacity_(std::bit_ceil(size_t{4} * options.thread_seat_limit + kMaxSeats)),
-      endpoint_(make_endpoint(options.threads[index], node_id, random)),
+      endpoint_(make_endpoint(options, index, node_id, random)),
       thread_(endpoint_.id(), options.list_secrets(), random(), *options.threads[index].socket,
               options.create_engine(session_capacity_), options.thread_seat_limit,
               session_capacity_) {

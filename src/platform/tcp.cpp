@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ip/v6_only.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
 
@@ -20,6 +20,7 @@ using asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr Duration kHandshakeTimeout = 5s;
+constexpr Duration kConnectionAttemptDelay = 250ms;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
 /// Doubles whenever a read fills it, and halves after many small reads.
@@ -83,9 +84,9 @@ class TcpStream final : public Stream {
     }
   }
 
-  Future<Status> connect(const std::vector<tcp::endpoint>& endpoints) {
+  Future<Status> connect(const tcp::endpoint& endpoint) {
     const Completion completion = make_completion();
-    asio::async_connect(socket_, endpoints, completion);
+    socket_.async_connect(endpoint, completion);
     return completion.promise.get_future();
   }
 
@@ -194,7 +195,7 @@ class TcpStream final : public Stream {
   ReadBuffer read_buffer_;
 };
 
-using Endpoints = Result<std::vector<tcp::endpoint>>;
+using Endpoints = Result<std::vector<SocketAddress>>;
 
 /// Returns the host of "HOST:PORT", without the brackets of an IPv6 address.
 std::string get_host(const std::string& address) {
@@ -205,7 +206,7 @@ std::string get_host(const std::string& address) {
 Future<Endpoints> resolve_address(EventLoop& loop, const std::string& address, Time deadline) {
   const Promise<Endpoints> promise;
   if (const Result<SocketAddress> literal = parse_socket_address(address)) {
-    promise.resolve(std::vector{to_endpoint<tcp::endpoint>(*literal)});
+    promise.resolve(std::vector{*literal});
     return promise.get_future();
   }
   const auto resolver = std::make_shared<tcp::resolver>(loop.get_io_context());
@@ -213,7 +214,9 @@ Future<Endpoints> resolve_address(EventLoop& loop, const std::string& address, T
       get_host(address), address.substr(address.rfind(':') + 1), tcp::resolver::numeric_service,
       [resolver, promise](error_code error, const tcp::resolver::results_type& results) {
         if (error) return promise.resolve(Error{ErrorCode::kUnavailable, error.message()});
-        promise.resolve(std::vector<tcp::endpoint>(results.begin(), results.end()));
+        std::vector<SocketAddress> addresses;
+        for (const auto& result : results) addresses.push_back(from_endpoint(result.endpoint()));
+        promise.resolve(std::move(addresses));
       });
   loop.schedule_at(deadline, [promise] {
     promise.resolve(Error{ErrorCode::kUnavailable, "name resolution timed out"});
@@ -221,20 +224,81 @@ Future<Endpoints> resolve_address(EventLoop& loop, const std::string& address, T
   return promise.get_future();
 }
 
+/// Starts an attempt whenever the previous one fails or is slow, as in RFC 8305.
+class ConnectionRace : public std::enable_shared_from_this<ConnectionRace> {
+ public:
+  ConnectionRace(EventLoop& loop, std::vector<SocketAddress> addresses, Time deadline)
+      : loop_(loop), addresses_(std::move(addresses)), deadline_(deadline) {
+    // The address families alternate.
+    for (auto next = addresses_.begin() + 1; next < addresses_.end(); ++next) {
+      const auto other = std::find_if(next, addresses_.end(), [&](const SocketAddress& address) {
+        return address.is_ipv4() != (next - 1)->is_ipv4();
+      });
+      if (other != addresses_.end()) std::rotate(next, other, other + 1);
+    }
+  }
+
+  /// Resolves with the first stream that connects, or else the last failure.
+  Future<Result<StreamPointer>> run() {
+    start_attempt();
+    return promise_.get_future();
+  }
+
+ private:
+  void start_attempt() {
+    const size_t index = streams_.size();
+    if (has_winner_ || index == addresses_.size()) return;
+    const auto stream = streams_.emplace_back(std::make_shared<TcpStream>(loop_));
+    const auto self = shared_from_this();
+    stream->set_deadline(deadline_);
+    stream->connect(to_endpoint<tcp::endpoint>(addresses_[index]))
+        .then([self, stream](const Status& status) { self->finish_attempt(stream, status); });
+    if (index + 1 == addresses_.size()) return;
+    loop_.schedule_after(kConnectionAttemptDelay, [self, index] {
+      if (self->streams_.size() == index + 1) self->start_attempt();
+    });
+  }
+
+  void finish_attempt(const std::shared_ptr<TcpStream>& stream, const Status& status) {
+    if (has_winner_) return;
+    if (!status) {
+      if (++failure_count_ == addresses_.size()) promise_.resolve(status.error());
+      return start_attempt();
+    }
+    has_winner_ = true;
+    for (const std::shared_ptr<TcpStream>& other : std::exchange(streams_, {})) {
+      if (other != stream) other->close();
+    }
+    stream->set_deadline(Time::max());
+    promise_.resolve(StreamPointer(stream));
+  }
+
+  EventLoop& loop_;
+  std::vector<SocketAddress> addresses_;
+  const Time deadline_;
+  std::vector<std::shared_ptr<TcpStream>> streams_;
+  size_t failure_count_ = 0;
+  bool has_winner_ = false;
+  Promise<Result<StreamPointer>> promise_;
+};
+
 class TcpConnector final : public Connector {
  public:
   explicit TcpConnector(EventLoop& loop) : loop_(loop) {}
 
   Future<Result<StreamPointer>> connect(std::string address, TlsContext tls,
                                         Time deadline) override {
-    const auto stream = std::make_shared<TcpStream>(loop_);
     const Endpoints endpoints = co_await resolve_address(loop_, address, deadline);
-    Status status = endpoints ? Status() : endpoints.error();
-    stream->set_deadline(deadline);
-    if (status) status = co_await stream->connect(*endpoints);
-    if (status) status = co_await stream->perform_handshake(tls, get_host(address));
-    stream->set_deadline(Time::max());
-    if (status) co_return StreamPointer(stream);
+    Result<StreamPointer> stream = endpoints ? Result<StreamPointer>(nullptr) : endpoints.error();
+    if (stream) stream = co_await connect_to_any(loop_, *endpoints, deadline);
+    Status status = stream ? Status() : stream.error();
+    if (status) {
+      auto& tcp_stream = static_cast<TcpStream&>(**stream);
+      tcp_stream.set_deadline(deadline);
+      status = co_await tcp_stream.perform_handshake(tls, get_host(address));
+      tcp_stream.set_deadline(Time::max());
+      if (status) co_return stream;
+    }
     co_return Error{ErrorCode::kUnavailable,
                     fmt::format("cannot connect to {}: {}", address, status.error().message)};
   }
@@ -296,11 +360,22 @@ std::shared_ptr<Connector> create_tcp_connector(EventLoop& loop) {
   return std::make_shared<TcpConnector>(loop);
 }
 
+Future<Result<StreamPointer>> connect_to_any(EventLoop& loop, std::vector<SocketAddress> addresses,
+                                             Time deadline) {
+  return std::make_shared<ConnectionRace>(loop, std::move(addresses), deadline)->run();
+}
+
 Result<std::unique_ptr<Listener>> listen_tcp(EventLoop& loop, const SocketAddress& address,
-                                             TlsContext tls, StreamHandler handler) {
+                                             TlsContext tls, StreamHandler handler,
+                                             bool is_ipv6_only) {
   const auto acceptor = std::make_shared<Acceptor>(loop, std::move(tls), std::move(handler));
   try {
-    acceptor->socket = tcp::acceptor(loop.get_io_context(), to_endpoint<tcp::endpoint>(address));
+    const auto endpoint = to_endpoint<tcp::endpoint>(address);
+    acceptor->socket.open(endpoint.protocol());
+    acceptor->socket.set_option(tcp::acceptor::reuse_address(true));
+    if (is_ipv6_only) acceptor->socket.set_option(asio::ip::v6_only(true));
+    acceptor->socket.bind(endpoint);
+    acceptor->socket.listen();
   } catch (const boost::system::system_error& error) {
     return Error{ErrorCode::kUnavailable,
                  fmt::format("cannot listen on TCP {}: {}", format_socket_address(address),

@@ -6,7 +6,12 @@
 
 namespace cuckoo::platform {
 
-/// Resolves host names and tries each address in turn.
+/// Returns the first plain connection to any of `addresses`, which is not empty. The address
+/// families alternate, and each attempt has a start of 250 ms over the next.
+Future<Result<StreamPointer>> connect_to_any(EventLoop& loop, std::vector<SocketAddress> addresses,
+                                             Time deadline);
+
+/// Resolves host names, and connects like connect_to_any().
 std::shared_ptr<Connector> create_tcp_connector(EventLoop& loop);
 
 /// Stops accepting when destroyed. Accepted streams stay open.
@@ -19,8 +24,9 @@ class Listener {
 using StreamHandler = std::function<void(StreamPointer)>;
 
 /// Calls `handler` for each connection, after its handshake unless `tls` is null. Port 0 selects a
-/// free port.
+/// free port. Unless `is_ipv6_only`, [::] accepts IPv4 too where the system does that.
 Result<std::unique_ptr<Listener>> listen_tcp(EventLoop& loop, const SocketAddress& address,
-                                             TlsContext tls, StreamHandler handler);
+                                             TlsContext tls, StreamHandler handler,
+                                             bool is_ipv6_only = false);
 
 }  // namespace cuckoo::platform

@@ -95,7 +95,7 @@ TestSinger::TestSinger(MixerCluster& cluster, pb::TicketClaims claims)
     : node(cluster.simulation, claims.user_id()),
       control_channel_(cluster, node, std::move(claims)),
       socket_(cluster.simulation.network, node.process) {
-  session = session::create_session(node.process, node.random, socket_, control_channel_, *spool_,
+  session = session::create_session(node.process, node.random, *this, control_channel_, *spool_,
                                     *this, {});
   socket_.set_handler([this](const SocketAddress& source, ByteSpan datagram) {
     session->receive_datagram(source, datagram);

@@ -48,7 +48,7 @@ class DirectControlChannel final : public session::ControlChannel {
 };
 
 /// A singer who submits one frame per tick.
-class TestSinger final : public session::SessionObserver {
+class TestSinger final : public session::SessionObserver, private PathSender {
  public:
   TestSinger(MixerCluster& cluster, pb::TicketClaims claims);
 
@@ -68,6 +68,9 @@ class TestSinger final : public session::SessionObserver {
   void on_mix_frame(const session::MixFrame& frame) override;
   void on_frame_saved(Stamp stamp) override { saved_stamps.insert(stamp); }
   void on_ended(const Status& status) override { end_status = status; }
+  void send_on_path(const Path& path, ByteSpan datagram) override {
+    socket_.send_datagram(path.address, datagram);
+  }
   Detached capture_frames();
 
   DirectControlChannel control_channel_;

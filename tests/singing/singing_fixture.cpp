@@ -33,7 +33,7 @@ RecordingMember::RecordingMember(MixerCluster& cluster, const pb::TicketClaims& 
 void RecordingMember::use_socket(simulator::Socket& socket) {
   socket_ = &socket;
   socket.set_handler([this](const SocketAddress& source, ByteSpan datagram) {
-    link.receive_datagram(process.now(), source, datagram);
+    link.receive_datagram(process.now(), {source}, datagram);
   });
 }
 

@@ -18,7 +18,7 @@ struct MemberSetup {
 };
 
 /// A client on an emulated link that keeps what it captured and played. Its clock is the true one.
-class RecordingMember final : public client::ClientObserver, private DatagramSender {
+class RecordingMember final : public client::ClientObserver, private PathSender {
  public:
   RecordingMember(MixerCluster& cluster, const pb::TicketClaims& claims, const MemberSetup& setup);
   void use_socket(simulator::Socket& socket);
@@ -50,8 +50,8 @@ class RecordingMember final : public client::ClientObserver, private DatagramSen
   void on_frame_saved(Stamp /*stamp*/) override { ++saved_frame_count; }
   void on_device_error(const Error& error) override { device_errors.push_back(error); }
   void on_ended(const Status& status) override { end_status = status; }
-  void send_datagram(const SocketAddress& destination, ByteSpan datagram) override {
-    socket_->send_datagram(destination, datagram);
+  void send_on_path(const Path& path, ByteSpan datagram) override {
+    socket_->send_datagram(path.address, datagram);
   }
 
   simulator::Socket* socket_ = nullptr;

@@ -34,12 +34,13 @@ Status perform_and_print(const Context& context, PerformanceOptions options) {
   if (!summary) return summary.error();
   const char* format =
       context.is_json()
-          ? R"({{"take_id":"{}","frames_saved":{},"frames_played":{},"frames_concealed":{}}})"
+          ? R"({{"take_id":"{}","frames_saved":{},"frames_played":{},"frames_concealed":{},)"
+            R"("transport":"{}"}})"
           : "take {}: {} frames saved, {} played, {} of them with concealment";
   if (!context.is_json() && summary->take_id.empty())
     format = "the room closed before a take began";
   fmt::print(fmt::runtime(format), summary->take_id, summary->saved_frame_count,
-             summary->played_frame_count, summary->concealed_frame_count);
+             summary->played_frame_count, summary->concealed_frame_count, summary->transport);
   fmt::print("\n");
   return {};
 }
@@ -66,6 +67,7 @@ void add_performance_options(CLI::App& command, Context& context, bool is_singer
                   "WAV file for the mix and backing track that were heard, by song position")
       ->required(!is_singer);
   command.add_flag("--overwrite", options->overwrites_output, "Replace an existing --output file");
+  command.add_flag("--data-saver", options->saves_data, "Send and receive each frame only once");
 
   emulation::LinkProfile& link = options->link;
   add_link_option(command, "--delay-ms", link.delay_ms, 0, 800, "Delay each way");

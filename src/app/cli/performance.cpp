@@ -13,8 +13,8 @@
 #include "coordinator/export/export.h"
 #include "emulation/link/emulated_link.h"
 #include "emulation/recorded_performer.h"
+#include "platform/client_sockets.h"
 #include "platform/http_client.h"
-#include "platform/udp_socket.h"
 
 namespace cuckoo::cli {
 namespace {
@@ -77,6 +77,9 @@ class TakeFollower final : public client::ClientObserver {
 
   void on_frame_played(const client::PlayoutReport& report) override {
     if (end_tick_ && report.tick > *end_tick_) return session_->leave_room();
+    const std::string_view transport = session_->get_transport_name();
+    if (std::exchange(summary_.transport, transport) != transport)
+      log_info("the transport is now {}", transport);
     if (records_mix_) recording_.add_frame(report);
     if (!report.stamp.is_recorded()) return;
     ++summary_.played_frame_count;
@@ -185,18 +188,20 @@ Result<PerformanceSummary> run_performance(const config::ClientConfig& config,
       spool::create_spool(loop, random, *control_channel, {.storage = storage->get()});
 
   TakeFollower follower(loop, *room_id, !options.output_path.empty());
-  std::unique_ptr<DatagramSender> socket;
+  std::unique_ptr<PathSender> socket;
   std::optional<emulation::EmulatedLink> link;
   std::shared_ptr<emulation::VirtualMember> member;
-  socket = platform::create_udp_socket(loop, [&](const SocketAddress& source, ByteSpan datagram) {
-    link->receive_datagram(loop.now(), source, datagram);
-  });
+  socket =
+      platform::create_client_sockets(loop, [&](const SocketAddress& source, ByteSpan datagram) {
+        link->receive_datagram(loop.now(), {source}, datagram);
+      });
   const auto deliver_datagram = [&](const SocketAddress& source, ByteSpan datagram) {
     member->get_session().receive_datagram(source, datagram);
   };
   link.emplace(loop, *socket, deliver_datagram, options.link, options.seed);
   member = emulation::create_audio_member({loop, random, *link, *control_channel, *spool, follower},
-                                          {}, options.sound_card, performer);
+                                          {.session = {.saves_data = options.saves_data}},
+                                          options.sound_card, performer);
   loop.set_termination_handler([&](int /*signal_number*/) { follower.handle_signal(); });
   const Status status = loop.run_until_ready(follower.follow_session(member->get_session()));
   spool->write_checkpoints();

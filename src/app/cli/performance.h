@@ -19,6 +19,7 @@ struct PerformanceOptions {
   /// Empty: the default, and without that unsaved frames are kept only in memory.
   std::string spool_directory;
   std::string default_spool_directory;
+  bool saves_data = false;
   emulation::LinkProfile link;
   emulation::SoundCardOptions sound_card;
   uint64_t seed = 1;
@@ -31,6 +32,8 @@ struct PerformanceSummary {
   int64_t played_frame_count = 0;
   /// Played frames in which the whole mix, or any singer, was concealed.
   int64_t concealed_frame_count = 0;
+  /// At the last played frame.
+  std::string_view transport = "udp";
 };
 
 /// Joins a room with a virtual sound card, follows one take until it is saved, and leaves.

@@ -33,6 +33,11 @@ std::vector<Setting> bind_role_settings(NodeConfig& config) {
          "IP:PORT that clients send to, per address family. Default: media_listen"},
         {"xdp_interface", &config.xdp_interface,
          "Interface on which mix thread N uses AF_XDP, on queue N. Default: UDP sockets only"},
+        {"tunnel_listen", &config.tunnel_listen,
+         "TCP IP:PORT for clients without UDP, per address family. Default: media_listen"},
+        {"tunnel_advertise", &config.tunnel_advertise,
+         "IP:PORT that those clients connect to. Default: the advertised media IP, with the port "
+         "of tunnel_listen if that is set"},
         {"threads", &config.threads, "Mix threads. 0: one per core in the affinity mask"},
         {"engine", &config.engine, "Mix engine. Default: the fastest"},
         {"thread_seat_limit", &config.thread_seat_limit,

@@ -29,6 +29,8 @@ struct NodeConfig {
 
   std::vector<std::string> media_listen{"127.0.0.1:7500"};
   std::vector<std::string> media_advertise;
+  std::vector<std::string> tunnel_listen;
+  std::vector<std::string> tunnel_advertise;
   std::string xdp_interface;
   uint32_t threads = 0;
   std::string engine;

@@ -4,6 +4,7 @@
 
 #include "app/config/addresses.h"
 #include "app/node/service.h"
+#include "app/node/tunnel_listeners.h"
 #include "base/log.h"
 #include "base/random.h"
 #include "base/text.h"
@@ -159,6 +160,10 @@ class MixerService final : public Service {
     if (const Status status = enable_xdp(context.config.xdp_interface); !status) {
       return make_setting_error("xdp_interface", status.error().message);
     }
+    const auto tunnel_addresses = open_tunnel_listeners(context.config, tunnel_relay_);
+    if (!tunnel_addresses) return tunnel_addresses.error();
+    options->tunnel_addresses = *tunnel_addresses;
+    tunnel_relay_.start(std::move(tunnel_targets_));
 
     if (thread_count >= kMixThreadsPerSendThread) add_send_threads(context, *options);
 
@@ -182,6 +187,8 @@ class MixerService final : public Service {
   void collect_metrics(Metrics& metrics) const override {
     mixer_->collect_metrics(metrics);
     for (const platform::MixThread& thread : threads_) thread.collect_metrics(metrics);
+    metrics.push_back({"cuckoo_tunnels", "Open TLS connections of clients that cannot use UDP",
+                       static_cast<double>(tunnel_relay_.get_tunnel_count())});
   }
 
  private:
@@ -208,6 +215,8 @@ class MixerService final : public Service {
       const Result<SocketAddress> bound_address = thread.listen(listen);
       if (!bound_address) return bound_address.error();
       advertised_addresses.push_back(advertise.value_or(*bound_address));
+      if (advertised_addresses.size() == 1)
+        tunnel_targets_[advertised_addresses.front().port] = get_local_address(*bound_address);
     }
     return advertised_addresses;
   }
@@ -228,6 +237,9 @@ class MixerService final : public Service {
   std::optional<platform::ThreadedTransport> store_transport_;
   std::unique_ptr<mixer::Mixer> mixer_;
   std::deque<platform::MixThread> threads_;
+  /// By the port of each thread's first advertised address.
+  std::map<uint16_t, SocketAddress> tunnel_targets_;
+  platform::TunnelRelay tunnel_relay_;
 };
 
 }  // namespace

@@ -163,6 +163,14 @@ bool cuckoo_wait_for_event(CuckooClient* client, CuckooEvent* event, int timeout
   return true;
 }
 
+const char* cuckoo_get_transport(const CuckooClient* client) {
+  return client->get_transport_name();
+}
+
+void cuckoo_set_data_saver(CuckooClient* client, bool is_enabled) {
+  client->set_data_saver(is_enabled);
+}
+
 void cuckoo_get_status(CuckooClient* client, CuckooStatus* status) {
   *status = client->get_status();
 }

@@ -5,8 +5,8 @@
 #include "base/log.h"
 #include "client/api_client/control_channel.h"
 #include "client/spool_directory/spool_directory.h"
+#include "platform/client_sockets.h"
 #include "platform/http_client.h"
-#include "platform/udp_socket.h"
 
 namespace cuckoo::capi {
 namespace {
@@ -47,8 +47,8 @@ Status ThreadedClient::start_joining(const CuckooConfig& config, const char* spo
   }
   spool_ =
       spool::create_spool(loop_, random_, *control_channel_, {.storage = spool_storage_.get()});
-  socket_ =
-      platform::create_udp_socket(loop_, [this](const SocketAddress& source, ByteSpan datagram) {
+  socket_ = platform::create_client_sockets(
+      loop_, [this](const SocketAddress& source, ByteSpan datagram) {
         client_->get_session().receive_datagram(source, datagram);
         audio_path_.exchange_with(*client_, loop_.now());
       });
@@ -70,6 +70,7 @@ void ThreadedClient::submit_captured_frames() {
 
 void ThreadedClient::exchange_periodically() {
   audio_path_.exchange_with(*client_, loop_.now());
+  transport_name_ = client_->get_session().get_transport_name();
   loop_.schedule_after(100ms, [this] { exchange_periodically(); });
 }
 
@@ -101,6 +102,10 @@ CuckooStatus ThreadedClient::get_status() {
                                           audio_path_.get_audio_report(), loop_.now()));
   });
   return future.get();
+}
+
+void ThreadedClient::set_data_saver(bool is_enabled) {
+  loop_.post_callback([this, is_enabled] { client_->get_session().set_data_saver(is_enabled); });
 }
 
 void ThreadedClient::process_audio(std::span<const float> input, std::span<float> output) {

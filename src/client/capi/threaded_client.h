@@ -21,6 +21,8 @@ class ThreadedClient : private client::BackingTrack {
   void leave_room();
   Status send_command(const pb::Command& command);
   CuckooStatus get_status();
+  [[nodiscard]] const char* get_transport_name() const { return transport_name_; }
+  void set_data_saver(bool is_enabled);
   EventQueue& get_events() { return events_; }
 
   void process_audio(std::span<const float> input, std::span<float> output);
@@ -48,6 +50,7 @@ class ThreadedClient : private client::BackingTrack {
   void* user_data_;
   std::atomic<Latency> latency_{};
   std::atomic<int64_t> backing_position_ = -1;
+  std::atomic<const char*> transport_name_ = nullptr;
   client::CallbackClock callback_clock_;
 
   platform::EventLoop loop_;
@@ -57,7 +60,7 @@ class ThreadedClient : private client::BackingTrack {
   std::unique_ptr<session::ControlChannel> control_channel_;
   std::unique_ptr<spool::SpoolStorage> spool_storage_;
   std::shared_ptr<spool::Spool> spool_;
-  std::unique_ptr<DatagramSender> socket_;
+  std::unique_ptr<PathSender> socket_;
   std::optional<client::Client> client_;
   std::thread thread_;
 };

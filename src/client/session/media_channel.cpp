@@ -39,7 +39,7 @@ constexpr Tick kMaxLossBurstTicks = 3;
 
 }  // namespace
 
-MediaChannel::MediaChannel(DatagramSender& socket, SessionObserver& observer,
+MediaChannel::MediaChannel(PathSender& socket, SessionObserver& observer,
                            const SessionOptions& options, const pb::RoomState& state,
                            const protocol::AnnouncementLog& announcements)
     : socket_(socket),
@@ -93,6 +93,11 @@ const MixerLink* MediaChannel::find_link(uint32_t mixer_id) const {
 
 bool MediaChannel::is_primary(const MixerLink& link) const {
   return link.get_mixer_id() == protocol::get_primary_id(epoch_);
+}
+
+bool MediaChannel::uses_tunnel() const {
+  const MixerLink* primary = find_link(protocol::get_primary_id(epoch_));
+  return primary != nullptr && primary->uses_tunnel();
 }
 
 void MediaChannel::update_epoch(Time now) {
@@ -192,11 +197,11 @@ std::optional<RoomTime> MediaChannel::estimate_room_time(Time now) const {
          (now - last_clock_sample_->reply_received);
 }
 
-void MediaChannel::receive_datagram(Time now, const SocketAddress& source, ByteSpan datagram,
+void MediaChannel::receive_datagram(Time now, ByteSpan datagram,
                                     const AnnouncementHandler& announcement_handler) {
   if (const auto welcome = protocol::read_welcome(datagram, member_key_)) {
     for (MixerLink& link : links_) {
-      if (!link.receive_welcome(now, source, *welcome)) continue;
+      if (!link.receive_welcome(now, *welcome)) continue;
       alarm_deadline_ = std::min(alarm_deadline_, now + kOpenSessionAlarmTimeout);
       send_packet(now, link, {});
     }
@@ -397,6 +402,8 @@ Time MediaChannel::poll(Time now, Random& random) {
   if (now < first_backup_end_) next_poll = std::min(next_poll, first_backup_end_);
   for (MixerLink& link : links_) {
     link.advance_handshake(now, random);
+    link.maintain_path(now, is_primary(link));
+    if (is_primary(link)) traffic_.set_reliable_transport(link.uses_tunnel());
     if (!link.is_open()) continue;
     const Duration interval = get_send_interval(now, link);
     if (now >= link.get_last_sent() + interval) send_packet(now, link, {});

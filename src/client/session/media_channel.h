@@ -7,7 +7,7 @@
 
 namespace cuckoo::session {
 
-/// A client's UDP traffic with its room's mixers: which of them is primary, when to alarm the
+/// A client's media traffic with its room's mixers: which of them is primary, when to alarm the
 /// standbys, and what goes into each packet.
 class MediaChannel {
  public:
@@ -15,7 +15,7 @@ class MediaChannel {
   using AnnouncementHandler = std::function<void(ByteSpan)>;
 
   /// `state` and `announcements` are the session's, and are read whenever a packet is built.
-  MediaChannel(DatagramSender& socket, SessionObserver& observer, const SessionOptions& options,
+  MediaChannel(PathSender& socket, SessionObserver& observer, const SessionOptions& options,
                const pb::RoomState& state, const protocol::AnnouncementLog& announcements);
 
   /// Closes all links; update_placement() opens new ones as `member`.
@@ -23,7 +23,7 @@ class MediaChannel {
   /// Makes the links match the state's placement.
   void update_placement(Time now, Random& random);
 
-  void receive_datagram(Time now, const SocketAddress& source, ByteSpan datagram,
+  void receive_datagram(Time now, ByteSpan datagram,
                         const AnnouncementHandler& announcement_handler);
   std::optional<MixFrame> peek_mix_frame(ByteSpan datagram);
   /// Returns false if `frame` does not follow the earlier ones.
@@ -33,6 +33,8 @@ class MediaChannel {
 
   void set_audio_report(const AudioReport& report) { audio_report_ = report; }
   TrafficPolicy& get_traffic() { return traffic_; }
+  /// True if the primary is reached through TLS.
+  [[nodiscard]] bool uses_tunnel() const;
   /// 0 if the uplink carries the original frames.
   [[nodiscard]] size_t get_reduced_payload_bytes() const {
     return traffic_.get_live_payload_limit(yields_to_backlog()).value_or(0);
@@ -107,7 +109,7 @@ class MediaChannel {
   void settle_idle_segments(Time now);
   void send_packet(Time now, MixerLink& link, const PacketContent& content);
 
-  DatagramSender& socket_;
+  PathSender& socket_;
   SessionObserver& observer_;
   const SessionOptions options_;
   const pb::RoomState& state_;

@@ -6,16 +6,19 @@ namespace cuckoo::session {
 namespace {
 
 constexpr Duration kHelloInterval = 150ms;
-/// Unanswered first-round Hellos after which the other address family is tried.
-constexpr int kHellosPerAddress = 3;
+/// Without an answer for this long, other paths are probed.
+constexpr Duration kHandshakePathTimeout = 250ms;
+constexpr Duration kPrimaryPathTimeout = 500ms;
+constexpr Duration kStandbyPathTimeout = 1s;
 constexpr Duration kSessionTimeout = 2500ms;
 constexpr Duration kReportInterval = 900ms;
 
 }  // namespace
 
-MixerLink::MixerLink(DatagramSender& socket, const pb::MixerEndpoint& endpoint, bool prefers_ipv6,
+MixerLink::MixerLink(PathSender& socket, const pb::MixerEndpoint& endpoint, bool prefers_ipv6,
                      const protocol::Hello& identity, const protocol::Key& member_key, Time now)
     : socket_(&socket),
+      paths_(endpoint, prefers_ipv6),
       member_key_(member_key),
       hello_(identity),
       last_sent_(now),
@@ -23,12 +26,6 @@ MixerLink::MixerLink(DatagramSender& socket, const pb::MixerEndpoint& endpoint, 
       next_report_(now),
       acknowledged_send_time_(now - 1h) {
   hello_.mixer_id = endpoint.id();
-  for (const std::string& text : endpoint.media_addresses()) {
-    const auto address = parse_socket_address(text);
-    if (!address) continue;
-    addresses_.insert(address->is_ipv4() != prefers_ipv6 ? addresses_.begin() : addresses_.end(),
-                      *address);
-  }
 }
 
 bool MixerLink::is_silent(Time now) const { return now - last_received_ >= kSessionTimeout; }
@@ -36,12 +33,8 @@ bool MixerLink::is_silent(Time now) const { return now - last_received_ >= kSess
 void MixerLink::advance_handshake(Time now, Random& random) {
   if (is_handshaking_) {
     if (now - last_hello_sent_ < kHelloInterval) return;
-    if (!is_open() && hello_.cookie == protocol::Nonce() &&
-        ++hello_count_ % kHellosPerAddress == 0) {
-      std::ranges::rotate(addresses_, addresses_.begin() + 1);
-    }
   } else {
-    if (addresses_.empty() || (is_open() && !is_silent(now))) return;
+    if (!paths_.has_path() || (is_open() && !is_silent(now))) return;
     is_handshaking_ = true;
     hello_.client_nonce = {random(), random()};
     hello_.cookie = {};
@@ -49,26 +42,50 @@ void MixerLink::advance_handshake(Time now, Random& random) {
   send_hello(now);
 }
 
+void MixerLink::maintain_path(Time now, bool is_primary) {
+  const Duration open_timeout = is_primary ? kPrimaryPathTimeout : kStandbyPathTimeout;
+  const bool has_changed = paths_.poll(now, is_open() ? open_timeout : kHandshakePathTimeout,
+                                       [this](const Path& path) { send_probe(path); });
+  if (!has_changed) return;
+  // A session follows its packets to the new path, but a cookie is bound to the old one.
+  if (is_handshaking_) send_hello(now);
+  last_sent_ = std::min(last_sent_, now - kSessionTimeout);
+}
+
+// A mixer answers a Hello without a cookie whatever its state, and the nonce names the socket.
+void MixerLink::send_probe(const Path& path) {
+  protocol::Hello probe = hello_;
+  probe.client_nonce[1] += path.socket_id;
+  probe.cookie = {};
+  protocol::DatagramBuffer buffer;
+  socket_->send_on_path(path, protocol::write_hello(probe, member_key_, buffer));
+}
+
 void MixerLink::send_hello(Time now) {
   protocol::DatagramBuffer buffer;
-  socket_->send_datagram(addresses_.front(), protocol::write_hello(hello_, member_key_, buffer));
+  socket_->send_on_path(paths_.get_path(), protocol::write_hello(hello_, member_key_, buffer));
+  paths_.record_request(now);
   last_hello_sent_ = now;
   has_returned_cookie_ = hello_.cookie != protocol::Nonce();
 }
 
-bool MixerLink::receive_welcome(Time now, const SocketAddress& source,
-                                const protocol::Welcome& welcome) {
-  if (!is_handshaking_ || welcome.client_nonce != hello_.client_nonce) return false;
-  const auto answering_address = std::ranges::find(addresses_, source);
-  if (answering_address != addresses_.end()) std::iter_swap(addresses_.begin(), answering_address);
+bool MixerLink::receive_welcome(Time now, const protocol::Welcome& welcome) {
+  if (welcome.client_nonce[0] != hello_.client_nonce[0]) return false;
+  if (const uint64_t socket_id = welcome.client_nonce[1] - hello_.client_nonce[1]) {
+    paths_.record_probe_answer(now, socket_id);
+    return false;
+  }
+  if (!is_handshaking_) return false;
   if (welcome.session_id == 0) {
     if (std::exchange(hello_.cookie, welcome.cookie) == welcome.cookie) return false;
     // The path works again. An open session gets one interval to prove that it does too.
+    paths_.record_answer(last_hello_sent_);
     last_hello_sent_ = now;
     if (!is_open()) send_hello(now);
     return false;
   }
   if (welcome.cookie != hello_.cookie) return false;
+  paths_.record_answer(last_hello_sent_);
   is_handshaking_ = false;
   cipher_.emplace(protocol::derive_session_key(member_key_, welcome));
   session_id_ = welcome.session_id;
@@ -112,6 +129,7 @@ std::optional<MixerLink::Reception> MixerLink::receive_downlink(Time now, ByteSp
   if (counter > acknowledged_counter_ && send_counter_ - counter < send_times_.size()) {
     acknowledged_counter_ = counter;
     acknowledged_send_time_ = send_times_[counter % send_times_.size()];
+    paths_.record_answer(acknowledged_send_time_);
     reception.clock_sample = {acknowledged_send_time_, packet->hold_time, packet->room_time, now};
   }
   return reception;
@@ -119,11 +137,16 @@ std::optional<MixerLink::Reception> MixerLink::receive_downlink(Time now, ByteSp
 
 size_t MixerLink::send_uplink(Time now, protocol::UplinkPacket& packet) {
   packet.path_token = std::exchange(path_token_, std::nullopt);
+  packet.is_best_effort |= uses_tunnel();
+  // A standby answers a stream only at an alarm or a report.
+  if (!packet.is_streaming || packet.alarm_time || packet.report ||
+      protocol::get_primary_id(packet.epoch) == get_mixer_id())
+    paths_.record_request(now);
   last_sent_ = send_times_[++send_counter_ % send_times_.size()] = now;
   protocol::DatagramBuffer buffer;
   const ByteSpan datagram =
       protocol::write_uplink({session_id_, send_counter_}, packet, *cipher_, buffer);
-  socket_->send_datagram(addresses_.front(), datagram);
+  socket_->send_on_path(paths_.get_path(), datagram);
   return datagram.size();
 }
 

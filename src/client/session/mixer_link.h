@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/random.h"
+#include "client/session/path_selector.h"
 #include "client/session/session.h"
 #include "protocol/handshake.h"
 #include "protocol/media_packets.h"
@@ -32,13 +33,15 @@ class MixerLink {
     size_t downlink_byte_count = 0;
   };
 
-  MixerLink(DatagramSender& socket, const pb::MixerEndpoint& endpoint, bool prefers_ipv6,
+  MixerLink(PathSender& socket, const pb::MixerEndpoint& endpoint, bool prefers_ipv6,
             const protocol::Hello& identity, const protocol::Key& member_key, Time now);
 
   /// Opens the session, and opens another if the mixer has long stopped answering.
   void advance_handshake(Time now, Random& random);
+  /// Looks for another path if the one in use is not answered. A standby can wait longer for that.
+  void maintain_path(Time now, bool is_primary);
   /// Returns true if `welcome` opened a session on this link.
-  bool receive_welcome(Time now, const SocketAddress& source, const protocol::Welcome& welcome);
+  bool receive_welcome(Time now, const protocol::Welcome& welcome);
 
   std::optional<protocol::DownlinkPacket> decrypt_downlink(ByteSpan datagram,
                                                            protocol::DatagramBuffer& buffer);
@@ -52,6 +55,7 @@ class MixerLink {
 
   [[nodiscard]] uint32_t get_mixer_id() const { return hello_.mixer_id; }
   [[nodiscard]] bool is_open() const { return cipher_.has_value(); }
+  [[nodiscard]] bool uses_tunnel() const { return paths_.get_path().tunnel.has_value(); }
   [[nodiscard]] const MixerStatus& get_status() const { return status_; }
   [[nodiscard]] bool has_pending_path_token() const { return path_token_.has_value(); }
   /// True if the newest uplink packet is not acknowledged yet.
@@ -70,15 +74,14 @@ class MixerLink {
 
  private:
   void send_hello(Time now);
+  void send_probe(const Path& path);
 
-  DatagramSender* socket_;
-  /// The address in use is first.
-  std::vector<SocketAddress> addresses_;
+  PathSender* socket_;
+  PathSelector paths_;
   protocol::Key member_key_;
   protocol::Hello hello_;
   bool is_handshaking_ = false;
   bool has_returned_cookie_ = false;
-  int hello_count_ = 0;
   Time last_hello_sent_;
 
   std::optional<protocol::PacketCipher> cipher_;

@@ -19,7 +19,7 @@ constexpr Duration kMaxJoinBackoffWithoutEtcd = 8s;
 /// A first join is given up after this long. A resumption never is.
 constexpr Duration kFirstJoinTimeout = 15s;
 /// A member that a coordinator can still admit this long after its first join, but that has never
-/// heard from a mixer, has no UDP connectivity.
+/// heard from a mixer, has no path to one.
 constexpr Duration kFirstDatagramTimeout = 10s;
 /// Within this time the room still remembers a command's id.
 constexpr Duration kCommandRetryTimeout = 3s;
@@ -32,16 +32,16 @@ bool is_transient(const Error& error) {
   return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kUnknownOutcome;
 }
 
-Error make_blocked_udp_error() {
+Error make_no_path_error() {
   return {ErrorCode::kUnavailable,
-          "no UDP datagram has arrived from the room's mixers, although the HTTP API answers; "
-          "a firewall or NAT may block UDP, or the mixers' media addresses are unreachable"};
+          "nothing has arrived from the room's mixers over UDP or TLS, although the HTTP API "
+          "answers; a firewall may block both, or the mixers' addresses are unreachable"};
 }
 
 /// Membership and the room's state. MediaChannel and TakeRecorder do the rest.
 class RoomSession final : public Session, public std::enable_shared_from_this<RoomSession> {
  public:
-  RoomSession(Scheduler& scheduler, Random& random, DatagramSender& socket,
+  RoomSession(Scheduler& scheduler, Random& random, PathSender& socket,
               ControlChannel& control_channel, spool::Spool& spool, SessionObserver& observer,
               const SessionOptions& options)
       : scheduler_(scheduler),
@@ -54,9 +54,9 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
         media_(socket, observer, options, state_, announcements_),
         recorder_(scheduler, spool, media_.get_outbox(), observer, instance_id_) {}
 
-  void receive_datagram(const SocketAddress& source, ByteSpan datagram) override {
+  void receive_datagram(const SocketAddress& /*source*/, ByteSpan datagram) override {
     if (!is_active()) return;
-    media_.receive_datagram(scheduler_.now(), source, datagram,
+    media_.receive_datagram(scheduler_.now(), datagram,
                             [this](ByteSpan bytes) { apply_announcements(bytes); });
   }
 
@@ -107,6 +107,9 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
 
   [[nodiscard]] const pb::RoomState& get_room_state() const override { return state_; }
   [[nodiscard]] const pb::Member& get_member() const override { return member_; }
+  [[nodiscard]] const char* get_transport_name() const override {
+    return media_.uses_tunnel() ? "tls" : "udp";
+  }
   [[nodiscard]] size_t get_unsaved_frame_count() const override {
     return recorder_.get_unsaved_count();
   }
@@ -143,7 +146,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
       if (session.expired() || has_ended_) co_return;
       if (grant) {
         apply_grant(*grant);
-        if (has_never_heard_mixer(kFirstDatagramTimeout)) end_session(make_blocked_udp_error());
+        if (has_never_heard_mixer(kFirstDatagramTimeout)) end_session(make_no_path_error());
       } else if (!should_retry_join(grant.error())) {
         // A closed room is deleted once its takes are finished.
         const bool has_closed =
@@ -315,7 +318,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     if (std::exchange(has_ended_, true)) return;
     recorder_.end_run(state_.is_closed() || (has_sent_leave_ && !has_lost_room()));
     const bool was_cut_off = status && has_never_heard_mixer(2 * kRejoinTimeout);
-    report_end_after_uploads(was_cut_off ? make_blocked_udp_error() : status);
+    report_end_after_uploads(was_cut_off ? make_no_path_error() : status);
   }
 
   Detached report_end_after_uploads(Status status) {
@@ -357,10 +360,9 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
 
 }  // namespace
 
-std::shared_ptr<Session> create_session(Scheduler& scheduler, Random& random,
-                                        DatagramSender& socket, ControlChannel& control_channel,
-                                        spool::Spool& spool, SessionObserver& observer,
-                                        const SessionOptions& options) {
+std::shared_ptr<Session> create_session(Scheduler& scheduler, Random& random, PathSender& socket,
+                                        ControlChannel& control_channel, spool::Spool& spool,
+                                        SessionObserver& observer, const SessionOptions& options) {
   auto session = std::make_shared<RoomSession>(scheduler, random, socket, control_channel, spool,
                                                observer, options);
   session->join_room();

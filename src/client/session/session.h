@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "base/datagram.h"
 #include "base/frame.h"
+#include "base/path_sender.h"
 #include "base/random.h"
 #include "base/scheduler.h"
 #include "base/working_set.h"
@@ -141,6 +141,8 @@ class Session {
   /// Both are empty until on_joined().
   [[nodiscard]] virtual const pb::RoomState& get_room_state() const = 0;
   [[nodiscard]] virtual const pb::Member& get_member() const = 0;
+  /// "udp" or "tls": how the primary is reached.
+  [[nodiscard]] virtual const char* get_transport_name() const = 0;
   [[nodiscard]] virtual size_t get_unsaved_frame_count() const = 0;
 
   /// Adds what sending and receiving the next frame will touch.
@@ -148,9 +150,8 @@ class Session {
 };
 
 /// Starts joining at once. The references must outlive the session.
-std::shared_ptr<Session> create_session(Scheduler& scheduler, Random& random,
-                                        DatagramSender& socket, ControlChannel& control_channel,
-                                        spool::Spool& spool, SessionObserver& observer,
-                                        const SessionOptions& options);
+std::shared_ptr<Session> create_session(Scheduler& scheduler, Random& random, PathSender& socket,
+                                        ControlChannel& control_channel, spool::Spool& spool,
+                                        SessionObserver& observer, const SessionOptions& options);
 
 }  // namespace cuckoo::session

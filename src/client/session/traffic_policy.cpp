@@ -88,7 +88,7 @@ bool TrafficPolicy::allows_live_frame(Time now) const {
 }
 
 bool TrafficPolicy::should_repeat_frame(Time now, bool yields_to_backlog) {
-  if (!uplink_repeats_.is_repeating(now) || is_congested(now) || saves_data_) return false;
+  if (!uplink_repeats_.is_repeating(now) || is_congested(now) || !allows_repeats()) return false;
   if (!uplink_.get_rate_limit()) return true;
   return !yields_to_backlog && !get_live_payload_limit(false) &&
          get_credit(now) >= kUplinkOverheadBytes + kNominalPayloadBytes + kExtraFrameBytes;
@@ -108,7 +108,7 @@ size_t TrafficPolicy::get_backlog_budget(Time now, const protocol::UplinkPacket&
 
 void TrafficPolicy::write_requests(Time now, protocol::UplinkPacket& packet) {
   packet.requests_repeats =
-      downlink_repeats_.is_repeating(now) && !is_congested(now) && !saves_data_;
+      downlink_repeats_.is_repeating(now) && !is_congested(now) && allows_repeats();
   packet.is_best_effort = uplink_.get_rate_limit() || is_congested(now);
   if (const std::optional<double> rate = downlink_.get_rate_limit()) {
     packet.mix_byte_limit =

@@ -17,6 +17,8 @@ class TrafficPolicy {
   void record_uplink_loss(Time now);
   void record_downlink_loss(Time now);
   void set_data_saver(bool is_enabled) { saves_data_ = is_enabled; }
+  /// A transport that retransmits has no use for repeats.
+  void set_reliable_transport(bool is_reliable) { is_transport_reliable_ = is_reliable; }
 
   /// The size to which live frames must be reduced, if the uplink cannot carry the originals.
   /// `yields_to_backlog` leaves half of that for unsaved frames.
@@ -44,6 +46,7 @@ class TrafficPolicy {
   [[nodiscard]] Duration get_serialization_delay() const;
 
  private:
+  [[nodiscard]] bool allows_repeats() const { return !saves_data_ && !is_transport_reliable_; }
   [[nodiscard]] double get_credit(Time now) const;
 
   CongestionController uplink_;
@@ -51,6 +54,7 @@ class TrafficPolicy {
   RepeatPolicy uplink_repeats_;
   RepeatPolicy downlink_repeats_;
   bool saves_data_;
+  bool is_transport_reliable_ = false;
   /// The bytes that the uplink's rate limit allowed at `credit_time_`.
   double credit_ = 0;
   Time credit_time_;

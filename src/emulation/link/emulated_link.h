@@ -1,8 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
-#include "base/datagram.h"
+#include "base/path_sender.h"
 #include "base/scheduler.h"
 #include "base/working_set.h"
 #include "emulation/link/bottleneck.h"
@@ -21,21 +22,21 @@ struct Transit {
 
 /// Sits between a client and its socket, and delays, drops and duplicates datagrams in both
 /// directions. It must live for as long as `scheduler` runs.
-class EmulatedLink final : public DatagramSender {
+class EmulatedLink final : public PathSender {
  public:
   using Receiver = std::function<void(const SocketAddress& source, ByteSpan datagram)>;
   /// Told of each datagram as it enters the link, before any delay.
   using Observer = std::function<void(const Transit& transit, ByteSpan datagram)>;
 
-  EmulatedLink(Scheduler& scheduler, DatagramSender& socket, Receiver receiver, LinkProfile profile,
+  EmulatedLink(Scheduler& scheduler, PathSender& socket, Receiver receiver, LinkProfile profile,
                uint64_t seed);
   /// Gives the uplink's timers to `scheduler`, whose clock must be that of the link's.
   void set_uplink_scheduler(Scheduler& scheduler) { uplink_scheduler_ = &scheduler; }
 
   /// Uplink: passes `datagram` to the socket after the link's delay.
-  void send_datagram(const SocketAddress& destination, ByteSpan datagram) override;
+  void send_on_path(const Path& path, ByteSpan datagram) override;
   /// Downlink: passes `datagram` to the receiver at `arrival_time` plus the link's delay.
-  void receive_datagram(Time arrival_time, const SocketAddress& source, ByteSpan datagram);
+  void receive_datagram(Time arrival_time, const Path& path, ByteSpan datagram);
 
   [[nodiscard]] const LinkProfile& get_profile() const { return profile_; }
   void set_profile(LinkProfile profile) { profile_ = std::move(profile); }
@@ -43,6 +44,8 @@ class EmulatedLink final : public DatagramSender {
     uplink_.stall_until(end);
     downlink_.stall_until(end);
   }
+  /// From now on, nothing passes to or from that socket.
+  void break_socket(uint64_t socket_id) { broken_socket_ids_.insert(socket_id); }
   /// The queues for profiles with `is_shared`. They must outlive the link.
   void set_shared_bottlenecks(BottleneckPair& bottlenecks) { shared_bottlenecks_ = &bottlenecks; }
   /// Queues other traffic than datagrams. Returns its delay, or nothing if the queue is full.
@@ -58,20 +61,23 @@ class EmulatedLink final : public DatagramSender {
   struct Packet {
     Packet* next_free = nullptr;
     Transit transit;
-    SocketAddress peer;
+    Path path;
     uint16_t size = 0;
     std::array<uint8_t, kMaxDatagramBytes> bytes{};
   };
 
-  PacketOutcome draw_outcome(Direction direction, Time entry_time, size_t datagram_size);
+  PacketOutcome draw_outcome(Direction direction, Time entry_time, const Path& path,
+                             size_t datagram_size);
+  [[nodiscard]] bool is_blocked(const Path& path, size_t datagram_size) const;
+  /// Turns a loss into a retransmission, behind which later datagrams wait.
+  void apply_tcp(Direction direction, Time entry_time, uint64_t socket_id, PacketOutcome& outcome);
   Packet& acquire_packet();
   void deliver_packet(Packet& packet);
-  void forward_datagram(Direction direction, Time entry_time, const SocketAddress& peer,
-                        ByteSpan datagram);
+  void forward_datagram(Direction direction, Time entry_time, const Path& path, ByteSpan datagram);
 
   Scheduler& scheduler_;
   Scheduler* uplink_scheduler_ = &scheduler_;
-  DatagramSender& socket_;
+  PathSender& socket_;
   Packet* first_free_packet_ = nullptr;
   Transit current_transit_;
   Receiver receiver_;
@@ -81,6 +87,9 @@ class EmulatedLink final : public DatagramSender {
   LinkModel downlink_;
   BottleneckPair own_bottlenecks_;
   BottleneckPair* shared_bottlenecks_ = &own_bottlenecks_;
+  std::set<uint64_t> broken_socket_ids_;
+  /// When each direction of each tunnel can next deliver.
+  std::map<std::pair<uint64_t, Direction>, Time> tunnel_delivery_times_;
   uint64_t transit_count_ = 0;
   std::vector<std::unique_ptr<Packet>> packets_;
 };

@@ -40,6 +40,11 @@ struct LinkProfile {
   size_t queue_bytes = 16'000;
   /// A room's members on this link are behind the same queues.
   bool is_shared = false;
+  bool blocks_udp = false;
+  bool blocks_ipv4 = false;
+  bool blocks_ipv6 = false;
+  /// If not 0, larger UDP datagrams are dropped, as by a firewall that lets only handshakes pass.
+  size_t max_udp_bytes = 0;
   /// Added to the other delays, and looped from a random offset.
   std::shared_ptr<const DelayTrace> trace;
 };

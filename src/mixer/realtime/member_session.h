@@ -54,7 +54,10 @@ struct MemberSession {
     constexpr Duration kBaseGrowthPerFrame = 200us;
     constexpr Duration kMaxJitter = 25ms;
     base_delay = std::min(delay, base_delay + kBaseGrowthPerFrame);
-    return delay > base_delay + kMaxJitter;
+    // The frames behind a held one arrive with it, each 20 ms less late.
+    const bool is_held = delay > base_delay + kMaxJitter || delay < held_delay - kFrameDuration / 2;
+    held_delay = is_held ? delay : -1h;
+    return is_held;
   }
 
   /// Loads what every packet uses.
@@ -104,6 +107,8 @@ struct MemberSession {
   std::array<SentMix, 2> sent_mixes;
   /// While `is_best_effort`: the uplink's delay without its queue and retransmissions.
   Duration base_delay = 1h;
+  /// Of the previous frame, if that was held.
+  Duration held_delay = -1h;
 };
 
 }  // namespace cuckoo::mixer
