@@ -174,6 +174,13 @@ TEST_F(ClientLinkTest, ALongerRouteIsNotTakenForCongestion) {
   EXPECT_LE(measure_hearing(0, 1, 17s, 39s).concealed_percent, 1);
 }
 
+TEST_F(ClientLinkTest, AShallowQueueThatOverflowsLowersTheBitrate) {
+  simulate_scenario(
+      {"uplink_kbit_s = 80\nqueue_bytes = 1500", "song_s = 25", LinkScenario().room, 150});
+  EXPECT_LE(measure_hearing(0, 1, 8s, 25s).concealed_percent, 5);
+  expect_complete_take();
+}
+
 TEST_F(ClientLinkTest, TheFullBitrateReturnsWithTheCapacity) {
   simulate_scenario(
       {.more = make_event("change_link", 5, "link = 'slow'\nduration_s = 10") +
@@ -220,8 +227,10 @@ TEST_P(BrokenPathTest, AMemberJoinsAndSurvivesAMixersCrash) {
                      .duration_s = 25});
   ASSERT_FALSE(get_singer(0).mixes.empty());
   EXPECT_LT(get_singer(0).mixes.front().departure_time - get_singer(0).joins.front().time, 3s);
+  // A standby's keepalives pass a size limit, so its path breaks only with the first frames.
+  const double max_gap_s = std::string_view(GetParam()).starts_with("max_udp_bytes") ? 3 : 0.3;
   for (const int index : {0, 1})
-    EXPECT_LE(measure_hearing(index, 1 - index, 5s, 24s).longest_gap_s, 0.3);
+    EXPECT_LE(measure_hearing(index, 1 - index, 5s, 24s).longest_gap_s, max_gap_s);
   expect_complete_take();
 }
 

@@ -1,6 +1,7 @@
 #include "client/session/congestion_controller.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace cuckoo::session {
 namespace {
@@ -20,6 +21,17 @@ constexpr Duration kLongQueueDelay = 200ms;
 constexpr Duration kConstantDelayTolerance = 10ms;
 /// From a backoff to the first smaller packet, with a margin.
 constexpr Duration kBackoffLatency = 100ms;
+
+/// Besides a quarter of the jitter, the least change per interval that makes a trend.
+constexpr Duration kMinTrendStep = 3ms;
+/// A longer silence is a failure of the path or the mixer, whatever preceded it.
+constexpr Duration kMaxSilence = 120ms;
+constexpr Duration kMaxSilenceBehindLongQueue = 500ms;
+/// Three intervals that take longer include an outage.
+constexpr Duration kMaxMeasurementSpan = 800ms;
+constexpr Duration kProvenSlowPeriod = 15s;
+constexpr Duration kRouteChangeMemory = 10s;
+constexpr int kMaxRecentRouteChanges = 3;
 
 constexpr double kBackoffFactor = 0.85;
 constexpr double kDrainFactor = 0.5;
@@ -44,7 +56,7 @@ void CongestionController::record_transit(Time now, Duration send_time, Duration
   min_delay_ = std::min(min_delay_, delay);
   if (++sample_count_ < 2 || now - intervals_.front().end < kIntervalLength) return;
   std::shift_right(intervals_.begin(), intervals_.end(), 1);
-  intervals_.front() = {now, arrival_time, min_delay_, delivered_bytes_};
+  intervals_.front() = {now, arrival_time, min_delay_, delivered_bytes_, lost_bytes_};
   min_delay_ = Duration::max();
   sample_count_ = 0;
   evaluate_interval(now);
@@ -62,52 +74,87 @@ void CongestionController::evaluate_interval(Time now) {
     backoff_count_ = 0;
     return increase_rate(now);
   }
-  if (++standing_count_ == 1) unlimited_delivery_rate_.reset();
+  if (++standing_count_ == 1) is_limit_tentative_ = !rate_;
   if (standing_count_ == 1 && rate_ && now >= backoff_effect_time_) {
     // The increase has just passed the capacity.
-    back_off(now, kBackoffFactor * *rate_);
+    back_off(now, kBackoffFactor * *rate_, false);
   } else if (standing_count_ >= intervals_.size() &&
              intervals_.back().end >= backoff_effect_time_) {
-    respond_to_standing_queue(now, queue_delay);
+    respond_to_standing_queue(now);
   }
 }
 
+bool CongestionController::has_trend(int sign, size_t step_count) const {
+  for (size_t index = 0; index < step_count; ++index) {
+    const Duration step = intervals_[index].min_delay - intervals_[index + 1].min_delay;
+    if (sign * step <= kMinTrendStep + jitter_ / 4) return false;
+  }
+  return true;
+}
+
+bool CongestionController::has_steady_loss() const {
+  return std::ranges::adjacent_find(intervals_, [](const Interval& newer, const Interval& older) {
+           return 10 * (newer.lost_bytes - older.lost_bytes) <=
+                  newer.delivered_bytes - older.delivered_bytes;
+         }) == intervals_.end();
+}
+
+bool CongestionController::has_long_queue() const {
+  return standing_count_ > 0 && intervals_.front().min_delay - *base_delay_ > kLongQueueDelay;
+}
+
+bool CongestionController::is_delayed(Time now) const {
+  return standing_count_ >= 2 &&
+         now - last_transit_time_ < (has_long_queue() ? kMaxSilenceBehindLongQueue : kMaxSilence);
+}
+
+bool CongestionController::is_congested(Time now) const {
+  return is_delayed(now) && (has_long_queue() || now < proven_slow_end_ || has_trend(1, 2));
+}
+
 // While a queue stands the link is busy, so what it delivers is this client's share of it.
-void CongestionController::respond_to_standing_queue(Time now, Duration queue_delay) {
+void CongestionController::respond_to_standing_queue(Time now) {
   const Interval& first = intervals_.back();
   const Interval& last = intervals_.front();
   const Duration span = std::max(last.arrival_time - first.arrival_time, kIntervalLength);
+  const bool is_long = has_long_queue();
+  if (span > kMaxMeasurementSpan && !is_long) return;
   const double delivered_rate =
       static_cast<double>(last.delivered_bytes - first.delivered_bytes) / to_seconds(span);
   const Duration growth = last.min_delay - first.min_delay;
   const Duration tolerance = kConstantDelayTolerance + jitter_ / 2;
-  const bool is_long = queue_delay > kLongQueueDelay;
-  const bool is_draining = growth < -tolerance;
-  if (is_draining && backoff_count_ > 0 && (!is_long || *rate_ < drained_rate_)) return;
-  const bool is_constant = !is_draining && growth <= tolerance;
-  if (is_constant && backoff_count_ >= (unlimited_delivery_rate_ && !is_long ? 1 : 2) &&
-      kMeasurementTolerance * delivered_rate <= std::max(*rate_, min_stream_rate_)) {
-    // Sending less changed nothing: the route is longer, or other traffic keeps the queue.
-    base_delay_ = last.min_delay;
-    standing_count_ = 0;
-    backoff_count_ = 0;
-    if (unlimited_delivery_rate_) {
-      rate_ = drained_rate_ = std::max(*unlimited_delivery_rate_, *rate_);
-      fast_increase_time_ = now;
-    }
-    return;
-  }
-  if (!rate_) unlimited_delivery_rate_ = delivered_rate;
-  double rate = kBackoffFactor * delivered_rate;
-  if (backoff_count_ == 0 && growth <= tolerance &&
-      delivered_rate >= kMeasurementTolerance * single_copy_rate_)
-    rate = std::max(rate, single_copy_rate_);
-  back_off(now, rate);
-  if (is_long) rate_ = std::max(kDrainFactor * delivered_rate, kMinRate);
+  if (growth < -tolerance && backoff_count_ > 0 && (!is_long || *rate_ < drained_rate_)) return;
+  // A longer route is one step of the delay, and loses nothing.
+  const size_t step_count = intervals_.size() - 1;
+  const bool is_proven =
+      has_trend(1, step_count) || (is_long && has_trend(-1, step_count)) || has_steady_loss();
+  const bool is_creeping = recent_route_change_count_ >= kMaxRecentRouteChanges &&
+                           now - last_route_change_time_ < kRouteChangeMemory;
+  if (!is_proven && std::chrono::abs(growth) <= tolerance &&
+      backoff_count_ >= (is_limit_tentative_ ? 1 : 2) &&
+      kMeasurementTolerance * delivered_rate <= std::max(*rate_, min_stream_rate_))
+    return accept_longer_route(now);
+  is_limit_tentative_ = is_limit_tentative_ && !is_proven && !is_creeping;
+  back_off(now, kBackoffFactor * delivered_rate, is_proven || is_creeping);
+  if (is_long && (is_proven || now < proven_slow_end_))
+    rate_ = std::max(kDrainFactor * delivered_rate, kMinRate);
 }
 
-void CongestionController::back_off(Time now, double rate) {
-  rate_ = drained_rate_ = std::max(rate, kMinRate);
+// Sending less changed nothing: the route is longer, or other traffic keeps the queue.
+void CongestionController::accept_longer_route(Time now) {
+  if (now - std::exchange(last_route_change_time_, now) > kRouteChangeMemory)
+    recent_route_change_count_ = 0;
+  ++recent_route_change_count_;
+  base_delay_ = intervals_.front().min_delay;
+  standing_count_ = 0;
+  backoff_count_ = 0;
+  if (is_limit_tentative_) rate_.reset();
+}
+
+void CongestionController::back_off(Time now, double rate, bool is_proven_slow) {
+  const bool may_reduce = is_proven_slow || now < proven_slow_end_;
+  rate_ = drained_rate_ = std::max(rate, may_reduce ? kMinRate : single_copy_rate_);
+  if (*rate_ < single_copy_rate_) proven_slow_end_ = now + kProvenSlowPeriod;
   ++backoff_count_;
   backoff_effect_time_ = now + round_trip_ + kBackoffLatency;
   fast_increase_time_ = now + kAdditivePeriod;

@@ -17,7 +17,11 @@ class CongestionController {
   CongestionController(double single_copy_rate, double min_stream_rate)
       : single_copy_rate_(single_copy_rate), min_stream_rate_(min_stream_rate) {}
 
-  void record_delivery(size_t byte_count) { delivered_bytes_ += byte_count; }
+  /// `lost_byte_count` is negative if it corrects an earlier one.
+  void record_delivery(size_t byte_count, int lost_byte_count) {
+    delivered_bytes_ += static_cast<int64_t>(byte_count);
+    lost_bytes_ += lost_byte_count;
+  }
   /// With the queues of both directions.
   void record_round_trip(Duration round_trip) { round_trip_ = round_trip; }
   /// One packet's times, as readings of the sender's and of the receiver's clock.
@@ -29,15 +33,12 @@ class CongestionController {
   [[nodiscard]] bool requires_skipping() const {
     return rate_ && *rate_ < drained_rate_ && *rate_ < min_stream_rate_;
   }
-  /// True while packets keep arriving from behind a standing queue.
-  [[nodiscard]] bool is_congested(Time now) const {
-    return standing_count_ >= 2 && now - last_transit_time_ < kMaxCongestedSilence;
-  }
+  /// True while packets keep arriving late, from behind a queue or over a longer route.
+  [[nodiscard]] bool is_delayed(Time now) const;
+  /// True if that delay is certainly a queue.
+  [[nodiscard]] bool is_congested(Time now) const;
 
  private:
-  /// A longer silence is a failure of the path or the mixer, whatever preceded it.
-  static constexpr Duration kMaxCongestedSilence = 500ms;
-
   /// At least 100 ms of packets.
   struct Interval {
     Time end;
@@ -45,17 +46,25 @@ class CongestionController {
     Duration arrival_time{};
     Duration min_delay = Duration::max();
     /// Since the start.
-    uint64_t delivered_bytes = 0;
+    int64_t delivered_bytes = 0;
+    int64_t lost_bytes = 0;
   };
 
   void evaluate_interval(Time now);
-  void respond_to_standing_queue(Time now, Duration queue_delay);
-  void back_off(Time now, double rate);
+  void respond_to_standing_queue(Time now);
+  /// True if the delay has moved in the direction of `sign` in each of the last `step_count` steps.
+  [[nodiscard]] bool has_trend(int sign, size_t step_count) const;
+  [[nodiscard]] bool has_steady_loss() const;
+  [[nodiscard]] bool has_long_queue() const;
+  void accept_longer_route(Time now);
+  /// Stays at one copy or above, unless the link `is_proven_slow` or lately was.
+  void back_off(Time now, double rate, bool is_proven_slow);
   void increase_rate(Time now);
 
   const double single_copy_rate_;
   const double min_stream_rate_;
-  uint64_t delivered_bytes_ = 0;
+  int64_t delivered_bytes_ = 0;
+  int64_t lost_bytes_ = 0;
   Duration round_trip_{};
   Time last_transit_time_;
   std::optional<Duration> last_delay_;
@@ -74,8 +83,13 @@ class CongestionController {
   /// Consecutive intervals with a queue, and the backoffs during them.
   size_t standing_count_ = 0;
   int backoff_count_ = 0;
-  /// If the queue began while there was no limit: what was delivered before the first backoff.
-  std::optional<double> unlimited_delivery_rate_;
+  /// The queue began without a limit, and has not been proven to be one.
+  bool is_limit_tentative_ = false;
+  /// A queue that grows very slowly looks like a series of longer routes.
+  int recent_route_change_count_ = 0;
+  Time last_route_change_time_;
+  /// Until then the link is known not to carry one copy.
+  Time proven_slow_end_ = Time::min();
   /// Packets that arrive before this time were sent before the last backoff.
   Time backoff_effect_time_ = Time::min();
   Time fast_increase_time_;

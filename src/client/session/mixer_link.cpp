@@ -91,7 +91,7 @@ bool MixerLink::receive_welcome(Time now, const protocol::Welcome& welcome) {
   session_id_ = welcome.session_id;
   send_counter_ = 0;
   acknowledged_counter_ = 0;
-  acknowledged_byte_count_ = 0;
+  sent_byte_count_ = acknowledged_byte_count_ = lost_byte_count_ = 0;
   replay_window_ = {};
   path_token_.reset();
   last_received_ = now;
@@ -109,6 +109,7 @@ std::optional<MixerLink::Reception> MixerLink::receive_downlink(Time now, ByteSp
                                                                 protocol::DatagramBuffer& buffer) {
   const auto header = protocol::read_media_header(datagram);
   const auto packet = decrypt_downlink(datagram, buffer);
+  const uint32_t previous_counter = replay_window_.get_highest_counter();
   if (!packet || !replay_window_.accept_counter(header->counter)) return std::nullopt;
 
   last_received_ = now;
@@ -116,7 +117,12 @@ std::optional<MixerLink::Reception> MixerLink::receive_downlink(Time now, ByteSp
   if (!has_returned_cookie_) is_handshaking_ = false;
   Reception reception{.packet = *packet,
                       .downlink_byte_count = datagram.size() + protocol::kIpHeaderBytes};
-  if (header->counter != replay_window_.get_highest_counter()) return reception;
+  const bool is_newest = header->counter > previous_counter;
+  // A reordered packet was counted as lost.
+  const int lost_count =
+      is_newest ? static_cast<int>(std::min(header->counter - previous_counter - 1, 1000U)) : -1;
+  reception.lost_downlink_byte_count = lost_count * static_cast<int>(reception.downlink_byte_count);
+  if (!is_newest) return reception;
 
   status_ = {packet->epoch,          packet->health_rank,   packet->sequence,
              packet->save_progress,  packet->is_overloaded, packet->has_lost_etcd,
@@ -126,9 +132,13 @@ std::optional<MixerLink::Reception> MixerLink::receive_downlink(Time now, ByteSp
       static_cast<uint16_t>(packet->received_byte_count - acknowledged_byte_count_);
   acknowledged_byte_count_ = packet->received_byte_count;
   const uint32_t counter = packet->acknowledged_counter;
-  if (counter > acknowledged_counter_ && send_counter_ - counter < send_times_.size()) {
+  if (counter > acknowledged_counter_ && send_counter_ - counter < sent_packets_.size()) {
     acknowledged_counter_ = counter;
-    acknowledged_send_time_ = send_times_[counter % send_times_.size()];
+    const SentPacket& sent = sent_packets_[counter % sent_packets_.size()];
+    acknowledged_send_time_ = sent.time;
+    const auto lost_byte_count = static_cast<uint16_t>(sent.byte_count - acknowledged_byte_count_);
+    reception.lost_uplink_byte_count =
+        static_cast<int16_t>(lost_byte_count - std::exchange(lost_byte_count_, lost_byte_count));
     paths_.record_answer(acknowledged_send_time_);
     reception.clock_sample = {acknowledged_send_time_, packet->hold_time, packet->room_time, now};
   }
@@ -142,10 +152,13 @@ size_t MixerLink::send_uplink(Time now, protocol::UplinkPacket& packet) {
   if (!packet.is_streaming || packet.alarm_time || packet.report ||
       protocol::get_primary_id(packet.epoch) == get_mixer_id())
     paths_.record_request(now);
-  last_sent_ = send_times_[++send_counter_ % send_times_.size()] = now;
+  last_sent_ = now;
+  ++send_counter_;
   protocol::DatagramBuffer buffer;
   const ByteSpan datagram =
       protocol::write_uplink({session_id_, send_counter_}, packet, *cipher_, buffer);
+  sent_byte_count_ += datagram.size() + protocol::kIpHeaderBytes;
+  sent_packets_[send_counter_ % sent_packets_.size()] = {now, sent_byte_count_};
   socket_->send_on_path(paths_.get_path(), datagram);
   return datagram.size();
 }

@@ -31,6 +31,8 @@ class MixerLink {
     /// What each direction has delivered since the previous reception, with IP headers.
     size_t uplink_byte_count = 0;
     size_t downlink_byte_count = 0;
+    int lost_uplink_byte_count = 0;
+    int lost_downlink_byte_count = 0;
   };
 
   MixerLink(PathSender& socket, const pb::MixerEndpoint& endpoint, bool prefers_ipv6,
@@ -68,11 +70,17 @@ class MixerLink {
   /// When the newest acknowledged packet was sent.
   [[nodiscard]] Time get_acknowledged_send_time() const { return acknowledged_send_time_; }
   void list_working_set(WorkingSet& working_set, bool is_streaming) const {
-    working_set.add_range(*this, send_times_);
-    if (is_streaming) working_set.add_object(send_times_[send_counter_ % send_times_.size()]);
+    working_set.add_range(*this, sent_packets_);
+    if (is_streaming) working_set.add_object(sent_packets_[send_counter_ % sent_packets_.size()]);
   }
 
  private:
+  struct SentPacket {
+    Time time;
+    /// Of the session up to this packet, counted like DownlinkPacket::received_byte_count.
+    uint16_t byte_count = 0;
+  };
+
   void send_hello(Time now);
   void send_probe(const Path& path);
 
@@ -88,7 +96,9 @@ class MixerLink {
   uint32_t session_id_ = 0;
   uint32_t send_counter_ = 0;
   uint32_t acknowledged_counter_ = 0;
+  uint16_t sent_byte_count_ = 0;
   uint16_t acknowledged_byte_count_ = 0;
+  uint16_t lost_byte_count_ = 0;
   protocol::ReplayWindow replay_window_;
   std::optional<uint64_t> path_token_;
   MixerStatus status_;
@@ -97,7 +107,7 @@ class MixerLink {
   Time next_report_;
   Time acknowledged_send_time_;
   /// Indexed by counter modulo the size. Covers full queues of several seconds in both directions.
-  std::array<Time, 512> send_times_{};
+  std::array<SentPacket, 512> sent_packets_{};
 };
 
 }  // namespace cuckoo::session

@@ -39,8 +39,8 @@ TrafficPolicy::TrafficPolicy(const SessionOptions& options)
 
 void TrafficPolicy::record_reception(Time now, const MixerLink::Reception& reception,
                                      bool is_from_primary) {
-  uplink_.record_delivery(reception.uplink_byte_count);
-  downlink_.record_delivery(reception.downlink_byte_count);
+  uplink_.record_delivery(reception.uplink_byte_count, reception.lost_uplink_byte_count);
+  downlink_.record_delivery(reception.downlink_byte_count, reception.lost_downlink_byte_count);
   // An overloaded mixer's own queue is no property of the link.
   if (!is_from_primary || reception.packet.is_overloaded) return;
   const Duration send_time = reception.packet.room_time.time_since_epoch();
@@ -52,7 +52,7 @@ void TrafficPolicy::record_reception(Time now, const MixerLink::Reception& recep
     uplink_.record_transit(now, sample->request_sent.time_since_epoch(),
                            send_time - sample->hold_time);
   }
-  if (is_congested(now)) last_congestion_time_ = now;
+  if (is_delayed(now)) last_congestion_time_ = now;
 }
 
 void TrafficPolicy::record_sent_datagram(Time now, size_t byte_count) {
@@ -88,14 +88,14 @@ bool TrafficPolicy::allows_live_frame(Time now) const {
 }
 
 bool TrafficPolicy::should_repeat_frame(Time now, bool yields_to_backlog) {
-  if (!uplink_repeats_.is_repeating(now) || is_congested(now) || !allows_repeats()) return false;
+  if (!uplink_repeats_.is_repeating(now) || is_delayed(now) || !allows_repeats()) return false;
   if (!uplink_.get_rate_limit()) return true;
   return !yields_to_backlog && !get_live_payload_limit(false) &&
          get_credit(now) >= kUplinkOverheadBytes + kNominalPayloadBytes + kExtraFrameBytes;
 }
 
 size_t TrafficPolicy::get_backlog_budget(Time now, const protocol::UplinkPacket& packet) const {
-  if (is_congested(now)) return 0;
+  if (is_delayed(now)) return 0;
   if (!uplink_.get_rate_limit()) return kMaxDatagramBytes;
   double budget = get_credit(now) - kUplinkOverheadBytes;
   for (const protocol::UplinkFrame& frame : std::span(packet.frames).first(packet.frame_count)) {
@@ -108,8 +108,8 @@ size_t TrafficPolicy::get_backlog_budget(Time now, const protocol::UplinkPacket&
 
 void TrafficPolicy::write_requests(Time now, protocol::UplinkPacket& packet) {
   packet.requests_repeats =
-      downlink_repeats_.is_repeating(now) && !is_congested(now) && allows_repeats();
-  packet.is_best_effort = uplink_.get_rate_limit() || is_congested(now);
+      downlink_repeats_.is_repeating(now) && !is_delayed(now) && allows_repeats();
+  packet.is_best_effort = uplink_.get_rate_limit() || is_delayed(now);
   if (const std::optional<double> rate = downlink_.get_rate_limit()) {
     packet.mix_byte_limit =
         downlink_.requires_skipping()

@@ -46,6 +46,9 @@ class TrafficPolicy {
   [[nodiscard]] Duration get_serialization_delay() const;
 
  private:
+  [[nodiscard]] bool is_delayed(Time now) const {
+    return uplink_.is_delayed(now) || downlink_.is_delayed(now);
+  }
   [[nodiscard]] bool allows_repeats() const { return !saves_data_ && !is_transport_reliable_; }
   [[nodiscard]] double get_credit(Time now) const;
 
