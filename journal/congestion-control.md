@@ -45,6 +45,9 @@ nothing is. Two singers behind 150 kbit/s send 0.87 to 1.01 times as much as eac
   every second mix meanwhile.
 - With one threshold for all, the singer with less jitter always yielded, and got 0.72 of the other's share.
   The threshold now falls as the rate rises.
+- Of a batch of random seeds, four lowered the mix's bitrate on a link without a bottleneck, and one had a failover
+  gap of 500 ms. A route change was followed by another, or by an outage within the measurement. Going below
+  one copy, and holding back alarms, now need a delay that moves the same way in every interval, or steady loss.
 
 ## Not done
 
