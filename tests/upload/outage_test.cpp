@@ -12,7 +12,7 @@ namespace cuckoo::test {
 namespace {
 
 /// A singer's app, with the production client and a spool on `storage`, or in memory.
-class Phone final : public client::ClientObserver {
+class Phone final : public client::ClientObserver, private PathSender {
  public:
   Phone(simulator::Simulation& simulation, simulator::SimulatedCluster& cluster,
         const load::ClusterAccess& access, const std::string& user_id, const std::string& ticket,
@@ -25,7 +25,7 @@ class Phone final : public client::ClientObserver {
                                                     access.coordinator_addresses, ticket)),
         spool_(spool::create_spool(node.process, node.random, *channel_, {.storage = storage})) {
     member_ = emulation::create_preencoded_member(
-        {node.process, node.random, socket_, *channel_, *spool_, *this}, {}, {},
+        {node.process, node.random, *this, *channel_, *spool_, *this}, {}, {},
         [this](Tick tick, Stamp) {
           payload_ = fmt::format("\xf8{} {}", node.process.get_host(), tick);
           return as_byte_span(payload_);
@@ -53,6 +53,9 @@ class Phone final : public client::ClientObserver {
       captured_payloads[report.stamp] = as_string_view(report.payload);
   }
   void on_ended(const Status& status) override { end_status = status; }
+  void send_on_path(const Path& path, ByteSpan datagram) override {
+    if (!path.tunnel) socket_.send_datagram(path.address, datagram);
+  }
 
   simulator::Network& network_;
   simulator::Network::PartitionId partition_id_ = 0;
