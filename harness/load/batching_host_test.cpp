@@ -10,13 +10,16 @@ namespace cuckoo::load {
 namespace {
 
 /// A client that answers each datagram and sends a frame every 20 ms, with a mixer that logs them.
-class EchoRun final : private ClientHost {
+class EchoRun final : private ClientHost, private PathSender {
  public:
   EchoRun(const emulation::LinkProfile& profile, std::optional<BatchingHost::Window> window)
       : host_(*this, window),
         socket_(host_.open_socket(
-            working_set_, std::bind_front(&emulation::EmulatedLink::receive_datagram, &link_))),
-        link_(scheduler_, *socket_, std::bind_front(&EchoRun::answer_datagram, this), profile, 1) {
+            working_set_,
+            [this](Time arrival_time, const SocketAddress& source, ByteSpan datagram) {
+              link_.receive_datagram(arrival_time, {source}, datagram);
+            })),
+        link_(scheduler_, *this, std::bind_front(&EchoRun::answer_datagram, this), profile, 1) {
     link_.set_uplink_scheduler(departure_scheduler_);
     scheduler_.schedule_after(1ms, [this] { send_frame(); });
     for (uint8_t index = 0; index < 200; ++index) {
@@ -55,12 +58,15 @@ class EchoRun final : private ClientHost {
     process_.schedule_at(time, std::move(callback));
   }
 
+  void send_on_path(const Path& path, ByteSpan datagram) override {
+    socket_->send_datagram(path.address, datagram);
+  }
   void answer_datagram(const SocketAddress& source, ByteSpan bytes) {
     deliveries.emplace_back(scheduler_.now(), std::vector(bytes.begin(), bytes.end()));
-    link_.send_datagram(source, bytes);
+    link_.send_on_path({source}, bytes);
   }
   void send_frame() {
-    link_.send_datagram({}, as_byte_span("frame"));
+    link_.send_on_path({}, as_byte_span("frame"));
     scheduler_.schedule_after(20ms, [this] { send_frame(); });
   }
 
