@@ -12,7 +12,7 @@ namespace cuckoo {
 
 /// Starts loading `size` bytes, at least one. `address` need not be valid.
 inline void prefetch_bytes(const void* address, size_t size) {
-  prefetch_range(address, static_cast<const char*>(address) + size);
+  if (address != nullptr) prefetch_range(address, static_cast<const char*>(address) + size);
 }
 
 /// A std::function starts with its captures if they fit in two words, and otherwise with their
@@ -20,9 +20,9 @@ inline void prefetch_bytes(const void* address, size_t size) {
 inline void prefetch_captures(const std::function<void()>& callback) {
   std::array<const void*, 2> words{};
   std::memcpy(static_cast<void*>(&words), static_cast<const void*>(&callback), sizeof words);
-  if (words[0] != nullptr) prefetch_bytes(words[0], 64);
+  prefetch_bytes(words[0], 64);
   // For a timer of an emulated link, this is the packet.
-  if (words[1] != nullptr) prefetch_bytes(words[1], 320);
+  prefetch_bytes(words[1], 320);
 }
 
 /// The memory that a recurring callback is expected to touch. A thread that serves hundreds of
