@@ -42,7 +42,7 @@ class RequestLimits {
   SharedLimit setting_limit_{2, 24, 4};
   SharedLimit join_limit_{2, 20, 2};
   /// A rejection costs a write to etcd too.
-  SharedLimit rejection_limit_{2, 20, 2};
+  SharedLimit rejection_limit_{2, 16, 2};
 };
 
 }  // namespace cuckoo::mixer
