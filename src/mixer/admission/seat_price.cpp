@@ -7,10 +7,10 @@
 namespace cuckoo::mixer {
 
 uint32_t compute_thread_seat_limit(const SeatCosts& costs) {
-  // Measured with workloads/worst-case*.toml; see journal/seat-price.md. The overhead is kernel
+  // Measured with workloads/worst-case.toml; see journal/seat-price.md. The overhead is kernel
   // I/O, encryption, protocol and the control thread's share.
   constexpr Duration kSocketOverheadPerMember = 20us;
-  constexpr Duration kXdpOverheadPerMember = 14us;
+  constexpr Duration kXdpOverheadPerMember = 13us;
   constexpr Duration kControlCostPerMember = 2500ns;
   constexpr Duration kBudgetPerCore = kFrameDuration * 80 / 100;
   // The engine is this much slower while the core's other hardware thread is busy.
