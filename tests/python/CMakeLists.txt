@@ -7,8 +7,9 @@ add_custom_command(
 add_custom_target(python_room_schema ALL DEPENDS protocol/room_pb2.py)
 
 set(test_environment CUCKOO_PROGRAM=$<TARGET_FILE:cuckoo> PYTHONDONTWRITEBYTECODE=1
+                     LIBCUCKOO_BUILD_DIRECTORY=${PROJECT_BINARY_DIR}/src/client/capi
                      PYTHONPATH=${CMAKE_CURRENT_BINARY_DIR})
-foreach(name api cli protocol upgrade)
+foreach(name api cli protocol tutorial upgrade)
   # Debian's python3-* packages are visible only to Debian's interpreter.
   add_test(NAME python.RealProcess.${name}
            COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py)
