@@ -2,7 +2,7 @@
 
 The harness's checker was written beside the system, and could share its mistakes. So a second checker
 (`tests/audit`) was written from the promises and the history format, before its author read the first.
-[docs/promises.md](../docs/promises.md) has the results. No run lost, repeated or reordered a saved frame
+[The results](#results-of-release-010) are below. No run lost, repeated or reordered a saved frame
 or a command.
 
 ## Faults found
@@ -150,3 +150,128 @@ Each was reviewed by someone other than its author.
 | Frames captured in the 250 ms before all mixers die belong to that outage (d091c61). They had failed `store_isolation` in a power cut | Justified: they were due to play during the outage |
 | `timeliness` leaves out the first second of a `slow_cpu` fault, on that mixer (1873f0a). A rehearsal had counted 282 late mixes in the first 0.7 s | Accepted: the promise excludes failovers, and gaps still count |
 | The planted late mix is 5.1 ms after its deadline, instead of 6 ms after its departure (1873f0a) | Stricter |
+
+## Test changes after release 0.1.0
+
+A model that wrote none of the changes reviewed the modified and deleted tests, workloads and checks from d307e96 to 4fc56a4. It tried
+strict forms on the simulated scenarios, the regressions and seeds 1 to 250. It ran nothing on real processes, and only read the store
+tests and the audit. The restorations below are its own, and have had no second review.
+
+| Change | Verdict |
+|---|---|
+| `SlowRecoveryTest` judged five checks, and no pooled limit | **Looser.** It now judges everything but command latency across the cut, whose p99 is 3.6 s against 2 s at 120 seeks a minute |
+| No mix is due for up to 3 s before and 1 s after the rejoin of a member who lost its seat | **Looser;** no promise bounds a rejoin. Without it, `client-long-absences` misses `timeliness` with 1.2% |
+| A damaged store is in no quorum until the peer that it must compare with returns | **Looser** than the 30 s of `all_saved`, because a store must catch up before it votes. No frame is excused |
+| `admission` has no time limit while every coordinator is down | **Looser than the promise,** but narrower than before, when any time without an etcd leader was exempt |
+| `max_slow_etcd_command_ms` | **Looser than the promise,** as before. Each regression states what the former formula gave. `etcd-commit-timeouts` had no limit, and other workloads had 2 s |
+| `max_gap_ms` of 0.5, 8 and 9 s for rooms that lose all mixers | **Looser than the promise,** but they had no limit |
+| 8 more concealed frames per seed | **Looser than the promise,** and unchanged. Pools keep the promised limit |
+| `excludes_client_outages` | **Looser than `lag`,** which pools all frames, but it replaces limits of 100% and 1,000 ms |
+| No answer is due to a member who is offline in both its first and last 2 s (082a7fa) | **Slightly looser:** the member can have been online in between |
+| `room-mixers-cut-off-during-seeks` was deleted | Looser. Restored unchanged, and passes |
+| A stall now causes a backup, not a false takeover, so no gap was judged around it | Looser. `failover_gap` now judges every backup |
+| The damaged store's rule was raised from 5 to 6 s after a seed failed | Looser. Restored. A store waits 5.05 s and a poll, so a rare `--store-outages` seed can report that miss |
+| A seed's lag rise of over 20 ms passed if a run without the fault had it too | Looser. Restored, so a rise that a play or a seek causes fails a seed again |
+| The room driver gave up on any command after 17 s, which hid one that is never answered | Looser. Now only if its issuer is suspended |
+| The mixer fixture counted uploads as saved, which could hide a frame that a mixer lost | Looser. It now stores none |
+| `timeliness` skips 300 ms after a kill, freeze or cut, also before the first mix or on a backup (082a7fa) | As strict: the promise excludes failovers. Before, any fault or false takeover was exempt |
+| A client's outage inside a gap is subtracted | Stricter: jitter and other losses inside a gap no longer are, and the audit had skipped such gaps |
+| `is_backup`: a tick may have two copies, and `timeliness` judges the earlier | As strict: the first was judged before, and the contents of both are. A late primary behind a timely backup goes unseen |
+| Lowered bitrates | The checker has no exemption |
+| Finish deadlines wait for a store or etcd quorum | Unchanged, and an absent member's saves no longer extend them |
+| `saved_durable`, `survivors` and `drift` count cases only under their promised conditions | As strict: the same frames are judged |
+| `FramesAfterTheSealAreNotAcknowledged`; two fence tests; an erasure keeps the revision number; exports render past a segment's end | Justified: late frames now go into a new revision, which `revision_test.cpp` and both fence tests verify |
+| `OperatorCanRebuildFromTheLastReplica` and a removal test use `accepts_data_loss`; `quorum_test.cpp` | Justified: a quorum needs more trust than before |
+| Store random-fault and disk tests; upload permission and spool tests; `NetworkStallTest`; the audit's stall rules | As strict or stricter |
+| `worst-case.toml` and `MixRoomTest` accept any codec | Justified by codec profiles: the same audio is sent, and a new test covers a standard room |
+| `SwitchingBetweenForwardingAndEncodingIsSeamless` | As strict: the same frames are forwarded and encoded, under the same assertions |
+| Takeover policy and overload unit tests; a partition of 500 ms, not 100, in `AReplacedPrimaryDoesNotAnnounce...`; `CommitRelayTest` | They follow changed designs. No promise's limit moved |
+
+### Open failures
+
+Thirty failures among 8,000 seeds from 20000001, and five other failing seeds, were simulated again at 07f14ec. Twelve still fail.
+Of the first 750 seeds of that batch, the restored checks fail no other; the rest were not run again.
+
+| Seed | Effect |
+|---|---|
+| 20005524, 20004894, 20005060 | Gaps of 380 and 301 ms, and a rise of median lag; see [backup mixing](backup-mixing.md) |
+| 20000951, 3142 | Takes finish after 32.8 and 30.6 s. Both have long client absences; every frame is saved |
+| 20000062, 20007585 | Lag p99 of 258 and 254 ms |
+| 20007562, 4698 | 3.3 and 3.1% concealed |
+| 20001232 | A command takes 1.4 s against 1 s, with commits of 161 ms |
+| 20000547 | A command is rate limited without a cause that the checker sees, as clients are cut from all coordinators for 9 s |
+| 20007354 | `failover_gap` has no case |
+
+## Results of release 0.1.0
+
+These runs predate the [stricter checks](strict-checks.md) and [backup mixing](backup-mixing.md).
+The room of `cuckoo sing` passed all its checks, with files 0 samples off and a longest gap of 200 ms.
+
+### Runs
+
+All are measured on real processes on shared virtual machines: the short run at 6128677, and the others at 297c4aa,
+which differs only in the replica on which a failed seal is retried. All are valid: the load generator sent under 0.1% of its frames late.
+One more short run, at 8430024 with seed 7311, passed every check that it exercises.
+
+| Run | Machines | Load | Faults | Late frames |
+|---|---|---|---|---|
+| Short | One of 11 vCPUs | 140 s, 51 rooms | 18, one of each kind that the audit draws | 0.016% |
+| Long | One of 8 vCPUs | 30 minutes, 473 rooms, up to 121 singers | 90 | 0.03% |
+| Partitions | Three servers and a client, 8 vCPUs each, with [taps](../docs/checks.md#taps). Three of six coordinators are indexers | 150 s, 53 rooms | 6 partitions of 8 s: from everything, from servers, from clients, and one-way | 0.006% |
+| Power cuts | The same | 150 s, 53 rooms | One of each server, and two of all | 0.0002% |
+
+In a power cut, the server's processes freeze while its tap writes its file. Within 2 s they are killed, and their unsynced
+writes are dropped.
+
+### Results
+
+A number is a count of cases, none of them a violation.
+
+| Promise | Audit check | Short | Long | Partitions | Power cuts |
+|---|---|---|---|---|---|
+| A saved frame survives | `saved_durable` | 463,154 | 8,081,183 | 576,664 | 496,817 |
+| It is in the take once, at its position | `exactly_once` | 463,461 | 8,084,801 | 576,845 | 497,147 |
+| Late and lost frames are saved, and takes finish | `all_saved` | 392,474 | 5,996,739 | 539,000 | 465,334 |
+| Played positions never repeat or go back | `monotonic` | 511,322 | 8,789,637 | 638,877 | 555,258 |
+| Commands have one order | `command_order` | 4,576 | 65,021 | 6,421 | 4,322 |
+| Commands apply within 1 s at p99, and all within 2 s | `command_latency` | 689, 787 ms | 461, 844 ms | 522, 550 ms | 202, 484 ms |
+| A seek switches at its announced position | `seek_position` | 1,009,754 | 17,412,002 | 1,265,403 | 1,097,506 |
+| A frame plays only at its own position | `mix_position` | 2,083,564 | 30,790,991 | 2,899,815 | 1,912,932 |
+| No fault ends a member's session | `session_survives` | 219 | 2,219 | 238 | 207 |
+| A room is admitted or refused within 1 s | `admission` | 51 | 473 | 53 | 53 |
+| Voices are within 10 ms | `alignment` | 0.16 ms | 0.18 ms | 0.18 ms | 0.18 ms |
+| A frame that arrives in time is mixed | `mix_complete` | 1,763,462 | 26,794,877 | 2,482,347 | 1,781,687 |
+| A late frame is concealed | `concealment` | 4,449 | 62,236 | 5,854 | 4,160 |
+| A gap is at most 300 ms | `failover_gap` | 240 ms | 240 ms | 220 ms | 125 ms |
+| Lag p99 under 250 ms, under 3% concealed | `lag` | 160 ms, 0.67% | 161 ms, 0.52% | 165 ms, 0.71% | 163 ms, 0.58% |
+| 99.9% of a mixer's mixes leave within 5 ms, per 10 s | `timeliness` | **1 of 58 missed** | **12 of 692 missed** | **1 of 44 missed** | **2 of 39 missed** |
+| Rooms that did not move are unharmed | `survivors` | Holds, not full | Holds, not full | Holds, not full | Holds, not full |
+| Stores never delay the mix | `store_isolation` | Holds | Holds | Holds | Holds |
+| Lag creeps by at most 10 ms in a song | `drift` | | 5 ms in the worst take | | |
+| Lag stays flat over a run | `flat_lag` | +1 ms | -6 ms | -2 ms | +2 ms |
+| Memory and descriptors grow by at most 20% | `flat_usage` | | Holds | | |
+
+From the second quarter of a process's life to the last, memory grew by at most 9% in mixers (13 MB), 11% in
+stores (8 MB) and 18% in coordinators (8 MB). The coordinators' was still rising, probably because their event feed was
+far from its 500,000 entries. etcd's grew by 8% (111 MB) within its [fixed budget](../docs/etcd.md#memory), and its live heap by 10% (32 MB).
+Descriptors grew by at most 3%, and by 15% in etcd.
+
+These runs were judged with two exemptions that the audit no longer makes:
+
+- While all servers are down, and for 15 s afterwards, gaps, lag, concealment, late mixes and command latency did not count.
+  Audio resumed within 8.8 s of those cuts, which lasted 6.4 and 7.3 s. Including them, 11.5% of that run was concealed.
+- The first second of a [slow mixer](../docs/failover.md#slow-mixers) counted as its failover, so `timeliness` left
+  out its late mixes. Gaps and lag counted.
+
+### Misses
+
+No run lost, repeated or reordered a saved frame or a command.
+
+In the four runs above, each of which exits with 1 because of `timeliness`:
+
+- **`timeliness` is missed when the host stalls.** On separate machines, the mixer's machine stalled for 8 to 14 ms in
+  each missed window. There, 5 of 4,498, 38 of 20,947 and 3 of 214 mixes were late. Stalls explain 6 windows of the long run.
+- **A slow mixer misses `timeliness`** after its first second too. That accounts for the short run's window and the long run's
+  other 6, in which up to 9.6% of its mixes were late. Gaps stayed within the limit.
+- **The harness's `concealment` check fails the long run:** 254 mixes that lacked a frame were late, against a limit of 240, which is
+  twice the rate of other mixes. The likely cause is that only complete mixes leave up to 4 ms early, and so absorb a stall.

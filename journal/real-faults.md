@@ -103,9 +103,87 @@ Fourteen rehearsals ran on changing code, after the [fixes for slow and unequal 
 `timeliness`, at 2.7 to 8.5% steal time: `mixer-slow`, `mixer-second-kill` and `overload`. In that `overload` run, no request was answered for about 0.3 s,
 and the slowest answer took 1.25 s. The cause was not found.
 
-[The full run](../docs/harness.md#results-on-real-processes) passed 40 of 44. Only each run's total steal time was recorded, so no measured stall explains its two misses.
+[The full run](#results-of-release-010) passed 40 of 44. Only each run's total steal time was recorded, so no measured stall explains its two misses.
 
 | Scenario | Latest mix | Evidence |
 |---|---|---|
 | `client-stalls` | 15.4 ms | One mixer in one window. Its mixes at 11.27 s were late together, as after a single stall. 1.5% steal time |
 | `mixer-cut-from-clients` | 17.5 ms | At least three mixers in the first 10 s, before the fault, which points to the host. 7.2% steal time |
+
+## Results of release 0.1.0
+
+These runs predate the [stricter checks](strict-checks.md) and [backup mixing](backup-mixing.md).
+
+Measured at commit `297c4aa`, one run each, on 13 cores of a shared AMD EPYC virtual machine whose other
+cores were busy. Mixers use their calibrated seat limit. **40 of 44 scenarios passed.** One more,
+`etcd-commit-timeouts`, misses only the command latency that its 2.5 s commits rule out.
+
+| Scenario | Singers | Rooms hit | Longest gap, ms | Late mixes, worst 10 s | Save p99, ms | Steal time | Result |
+|---|---|---|---|---|---|---|---|
+| `admission-resumes` | 1,079 | 0 | 0 | 0.000% | 330 | 0.52% | Passed |
+| `client-device-changes` | 308 | 0 | 0 | 0.000% | 338 | 3.12% | Passed |
+| `client-floods` | 2,044 | 0 | 0 | 0.000% | 329 | 4.09% | Invalid |
+| `client-relaunch` | 2,021 | 0 | 0 | 0.003% | 350 | 7.34% | Passed |
+| `client-stalls` | 2,048 | 0 | 0 | 0.116% | 2,447 | 1.47% | Failed `timeliness`, `admission` |
+| `client-suspend` | 2,173 | 0 | 0 | 0.074% | 4,628 | 1.06% | Passed |
+| `clients-vanish` | 1,734 | 0 | 0 | 0.000% | 329 | 0.61% | Passed |
+| `etcd-commit-timeouts` | 1,044 | 0 | 0 | 0.083% | 332 | 7.42% | Passed, apart from the expected command latency |
+| `etcd-elections` | 1,030 | 0 | 0 | 0.000% | 325 | 0.44% | Passed |
+| `etcd-member-wipe` | 1,028 | 0 | 0 | 0.000% | 326 | 0.37% | Passed |
+| `etcd-slow-commits` | 1,046 | 0 | 0 | 0.010% | 328 | 2.31% | Passed |
+| `mixer-and-etcd-leader-kill` | 2,017 | 149 | 90 | 0.000% | 330 | 1.99% | Passed |
+| `mixer-and-standby-kill` | 2,107 | 290 | 90 | 0.003% | 336 | 6.72% | Passed |
+| `mixer-cut-from-clients` | 2,125 | 150 | 160 | 0.180% | 335 | 7.17% | Failed `timeliness`, `admission` |
+| `mixer-cut-from-etcd` | 2,134 | 152 | 10 | 0.089% | 349 | 14.17% | Passed |
+| `mixer-cut-from-servers` | 2,113 | 146 | 20 | 0.002% | 748 | 2.98% | Passed |
+| `mixer-cut-from-stores` | 2,134 | 147 | 10 | 0.000% | 1,935 | 3.48% | Passed |
+| `mixer-cut-one-way` | 2,180 | 144 | 180 | 0.011% | 344 | 7.56% | Passed |
+| `mixer-false-takeover` | 2,057 | 145 | 90 | 0.000% | 330 | 4.45% | Passed |
+| `mixer-freeze` | 2,215 | 160 | 90 | 0.000% | 331 | 0.71% | Passed |
+| `mixer-kill` | 2,114 | 138 | 90 | 0.000% | 330 | 0.16% | Passed |
+| `mixer-kill-during-seeks` | 2,142 | 145 | 90 | 0.000% | 334 | 0.30% | Passed |
+| `mixer-kill-with-clock-jumps` | 2,037 | 142 | 90 | 0.000% | 331 | 0.52% | Passed |
+| `mixer-kill-with-rebind` | 2,206 | 153 | 95 | 0.004% | 333 | 2.95% | Passed |
+| `mixer-kill-without-etcd` | 2,224 | 154 | 90 | 0.000% | 332 | 1.78% | Passed |
+| `mixer-second-kill` | 2,147 | 178 | 95 | 0.000% | 346 | 3.88% | Passed |
+| `mixer-slow` | 2,129 | 150 | 150 | 0.050% | 332 | 2.54% | Passed |
+| `mixer-thread-hang` | 2,048 | 296 | 90 | 0.036% | 334 | 0.83% | Passed |
+| `overload` | 2,138 | 133 | 95 | 0.000% | 332 | 0.67% | Passed |
+| `power-loss` | 548 | 218 | 6,920 | 0.000% | 6,492 | 3.91% | Passed |
+| `rack-loss` | 2,083 | 266 | 90 | 0.000% | 352 | 0.93% | Passed |
+| `rolling-restart` | 1,607 | 138 | 20 | 0.072% | 332 | 4.88% | Passed |
+| `room-loses-all-mixers` | 841 | 169 | 6,687 | 0.000% | 2,995 | 4.47% | Passed |
+| `store-corruption` | 509 | 0 | 0 | 0.000% | 327 | 0.32% | Passed |
+| `store-fault-during-failover` | 503 | 71 | 90 | 0.000% | 329 | 0.32% | Passed |
+| `store-fault-during-move` | 524 | 0 | 0 | 0.003% | 333 | 4.52% | Passed |
+| `store-fault-during-repair` | 548 | 0 | 0 | 0.014% | 334 | 2.80% | Passed |
+| `store-old-disk` | 518 | 0 | 0 | 0.000% | 330 | 0.25% | Passed |
+| `store-slow` | 548 | 0 | 0 | 0.000% | 6,533 | 0.26% | Passed |
+| `store-unreachable` | 499 | 0 | 0 | 0.000% | 329 | 0.52% | Passed |
+| `store-wipe-then-kill` | 483 | 0 | 0 | 0.095% | 330 | 6.54% | Passed |
+| `stores-down` | 445 | 61 | 90 | 0.025% | 119,603 | 4.61% | Passed |
+| `stores-full` | 539 | 74 | 90 | 0.010% | 119,439 | 4.54% | Passed |
+| `stores-slow` | 395 | 52 | 90 | 0.050% | 120,586 | 4.35% | Passed |
+
+Gaps of seconds are those of rooms that lost all their mixers. On a full cluster, any failure also fails `admission`.
+No run failed a check on gaps, saved frames or the order of stamps.
+
+- **`timeliness`** allows 0.1%, which one stall of about 20 ms exceeds. Host stalls were not measured in these runs, so the
+  cause of the two misses is not established. [The section above](#the-second-full-run) has both.
+- **`client-floods`** failed no check, but the load generator sent 0.2% of its frames late. It was repeated once, and passed.
+- **`rolling-restart`** had 763 handovers, with a median gap of 0.01 ms and a p99 of 10 ms.
+- **`overload`** filled 2,138 of 2,142 seats and refused 859 rooms. The slowest answer took 981 ms, against a limit of 1 s.
+- **`room-mixers-cut-off`**, the 45th scenario, passed at commit `8430024` with 854 singers. Rooms that were placed again had
+  gaps of up to 485 ms.
+
+One run each at commit `688bfb3`, on 13 cores:
+
+| Workload | Figures | Result |
+|---|---|---|
+| `wired` | Lag p99 59 ms, 0.05% concealed, alignment within 0.31 ms, save p99 288 ms | Passed |
+| `lossy` | Lag p99 164 ms, 3.1% concealed, save p99 344 ms | Passed |
+
+With `steering = false`, on an earlier build, the median lag of `wired` rose by up to 30 ms over the song. With
+steering it fell by 2 to 4 ms.
+
+`steady` and `reference` are under [performance](../docs/performance.md).

@@ -4,8 +4,6 @@
 
 namespace cuckoo::checker {
 
-inline constexpr double kMaxLagRiseMs = 10;
-
 /// Checks the rooms of one shard on `thread_count` threads. The result does not depend on
 /// `thread_count`.
 Summary summarize_history(const history::History& history, size_t thread_count);

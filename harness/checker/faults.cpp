@@ -5,8 +5,8 @@
 namespace cuckoo::checker {
 namespace {
 
-/// A restarted store waits out the 5 s in which an append can be acknowledged, and then polls.
-constexpr Duration kStoreComparisonTime = 6s;
+/// A restarted store waits out the 5 s in which an append can be acknowledged.
+constexpr Duration kStoreComparisonTime = 5s;
 
 bool damages_disk(const history::FaultRecord& fault) {
   constexpr std::array kDamagingActions{"wipe", "restore_old_disk", "flip_bits", "truncate_file"};

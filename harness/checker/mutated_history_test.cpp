@@ -94,6 +94,15 @@ TEST_F(MutatedHistory, FailsTheLimitsOnTakeoversAndReconnects) {
   EXPECT_TRUE(is_caught(Check::kFailoverGap, "takeover 1 exceeds"));
 }
 
+TEST_F(MutatedHistory, LimitsTheGapAroundABackupWithoutAFault) {
+  const Tick first_tick = get_singer().mixes.at(200).tick;
+  get_singer().mixes.at(200).is_backup = true;
+  for (history::PlayoutRecord& playout : get_singer().playouts) {
+    if (playout.tick - first_tick < 20) playout.is_concealed = true;
+  }
+  EXPECT_TRUE(is_caught(Check::kFailoverGap, "no real audio"));
+}
+
 TEST_F(MutatedHistory, SubtractsOnlyLinkLossesAtTheEdgesOfAGap) {
   // The singer is lost for 20 ticks. Its link drops `dropped`, and jitter delays the others.
   const auto has_gap = [this](std::set<Tick> dropped) {

@@ -46,11 +46,12 @@ class PairChecker {
         presence_(std::max(singer.presence.start, listener.presence.start),
                   std::min(singer.presence.end, listener.presence.end)) {}
 
-  void check_pair(Quality& room_quality) {
+  void check_pair(Quality& room_quality, const std::vector<Failover>& false_backups) {
     collect_deliveries();
     add_to_totals(room_quality);
     compare_drift_periods();
     for (const Failover& failover : room_.failovers) check_gap(failover);
+    for (const Failover& backup : false_backups) check_gap(backup);
     for (uint32_t index = 0; index < room_.run.faults.size(); ++index) compare_fault_periods(index);
   }
 
@@ -240,7 +241,8 @@ class PairChecker {
   void check_gap(const Failover& failover) {
     if (!presence_.contains(failover.start)) return;
     // A pair whose scripted outage outlasts its presence has no audio after the failover.
-    if (failover.start > presence_.start + 1s && !ends_disconnected())
+    if ((failover.fault_index || failover.takeover_time) && failover.start > presence_.start + 1s &&
+        !ends_disconnected())
       room_.require_cases(Check::kFailoverGap);
     const std::optional<Gap> gap = find_longest_gap(failover.get_period());
     if (!gap) return;
@@ -271,15 +273,38 @@ class PairChecker {
   std::vector<Delivery> deliveries_;
 };
 
+/// Returns the periods in which a standby mixed outside any failover. They exempt nothing.
+std::vector<Failover> find_false_backups(const RoomView& room) {
+  std::vector<Duration> times;
+  for (const ClientView& client : room.clients) {
+    for (const history::MixRecord& mix : client.records.mixes) {
+      const auto has_mix = [&](const Failover& failover) {
+        return failover.get_period().contains(mix.departure_time);
+      };
+      if (mix.is_backup && std::ranges::none_of(room.failovers, has_mix))
+        times.push_back(mix.departure_time);
+    }
+  }
+  std::ranges::sort(times);
+  std::vector<Failover> backups;
+  for (const Duration time : times) {
+    if (backups.empty() || !backups.back().get_period().contains(time))
+      backups.push_back({.start = time});
+    backups.back().end = time;
+  }
+  return backups;
+}
+
 }  // namespace
 
 Quality check_playout_quality(RoomView& room) {
   Quality quality;
+  const std::vector<Failover> false_backups = find_false_backups(room);
   for (const ClientView& singer : room.clients) {
     for (const ClientView& listener : room.clients) {
       if (&singer != &listener && singer.records.description.is_singer &&
           singer.presence.overlaps(listener.presence)) {
-        PairChecker(room, singer, listener).check_pair(quality);
+        PairChecker(room, singer, listener).check_pair(quality, false_backups);
       }
     }
   }

@@ -7,6 +7,7 @@ namespace cuckoo::checker {
 namespace {
 
 constexpr double kMaxUntimelyPercent = 0.1;
+constexpr double kMaxLagRiseMs = 10;
 constexpr double kMaxConcealmentRise = 0.2;
 constexpr Duration kMaxAdmissionLatency = 1s;
 constexpr Duration kSeatReleaseTime = 5s;

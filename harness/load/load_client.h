@@ -46,6 +46,7 @@ class LoadClient final : private client::ClientObserver, private ClientNetwork::
 
   [[nodiscard]] const MemberProfile& get_profile() const { return profile_; }
   [[nodiscard]] bool is_running() const { return member_ != nullptr; }
+  [[nodiscard]] bool is_suspended() const { return app_scheduler_.is_suspended(); }
   [[nodiscard]] bool is_joining() const { return !has_joined_ && !is_ending_; }
   [[nodiscard]] bool is_seated() const { return has_joined_ && !is_ending_; }
   [[nodiscard]] bool is_online() const { return is_seated() && network_.is_online(); }

@@ -205,8 +205,9 @@ Future<Result<pb::RoomEvent>> RoomDriver::send_command(LoadClient* issuer, pb::C
   const Promise<Result<pb::RoomEvent>> first_outcome;
   reply.then(
       [first_outcome](Result<pb::RoomEvent> result) { first_outcome.resolve(std::move(result)); });
-  scheduler_.schedule_after(kIssuerTimeout, [first_outcome] {
-    first_outcome.resolve(Error{ErrorCode::kUnknownOutcome, "the issuer is suspended"});
+  scheduler_.schedule_after(kIssuerTimeout, [first_outcome, issuer] {
+    if (issuer != nullptr && issuer->is_suspended())
+      first_outcome.resolve(Error{ErrorCode::kUnknownOutcome, "the issuer is suspended"});
   });
   Result<pb::RoomEvent> outcome = co_await first_outcome.get_future();
   if (outcome && outcome->segment().take_number() != 0)

@@ -124,30 +124,15 @@ std::map<uint32_t, checker::Comparison> correct_baselines(Summary& summary,
   return comparisons;
 }
 
-Summary summarize_steady_rooms(history::History history) {
-  std::erase_if(history.rooms, has_scripted_lag_change);
-  return checker::summarize_history(history, 1);
-}
-
-/// A play or a seek raises lag too. So a rise fails unless the same period without the fault is
-/// within the promised limit of it.
-std::string judge_steady_lag(const Summary& summary, const workload::Workload& workload,
-                             load::VoiceLibrary& voices) {
+std::string judge_steady_lag(const Summary& summary) {
   std::string failures;
   for (const auto& [fault_index, figures] : summary.faults) {
     const auto& [before, after] = figures.comparison;
-    const double lag_ms = after.lag.get_percentile_ms(0.99);
-    if (before.lag.count == 0 ||
-        lag_ms - before.lag.get_percentile_ms(0.99) <= kMaxSingleRunLagRiseMs)
-      continue;
-    Summary control =
-        summarize_steady_rooms(simulate_without_fault(workload, summary.run, fault_index, voices));
-    const double control_ms =
-        control.faults[fault_index].comparison.after.lag.get_percentile_ms(0.99);
-    if (lag_ms <= control_ms + checker::kMaxLagRiseMs) continue;
+    const double rise_ms = after.lag.get_percentile_ms(0.99) - before.lag.get_percentile_ms(0.99);
+    if (before.lag.count == 0 || rise_ms <= kMaxSingleRunLagRiseMs) continue;
     const history::FaultRecord& fault = summary.run.faults.at(fault_index);
-    failures += fmt::format("  {} {}: lag p99 is {:.1f} ms, and {:.1f} ms without the fault\n",
-                            fault.action, fault.target, lag_ms, control_ms);
+    failures += fmt::format("  {} {}: lag p99 rose by {:.1f} ms, above the limit of {}\n",
+                            fault.action, fault.target, rise_ms, kMaxSingleRunLagRiseMs);
   }
   return failures;
 }
@@ -182,8 +167,8 @@ std::string SeedBatch::add_run(size_t run_index, const Result<workload::Workload
   if (!history) return describe_failures(history.error());
   Result<Summary> summary = checker::summarize_history(*history, 1);
   const auto comparisons = correct_baselines(*summary, *workload, *history, voices_);
-  const Summary steady_summary = summarize_steady_rooms(std::move(*history));
-  const std::string lag_failures = judge_steady_lag(steady_summary, *workload, voices_);
+  std::erase_if(history->rooms, has_scripted_lag_change);
+  const Summary steady_summary = checker::summarize_history(*history, 1);
   const std::lock_guard lock(mutex_);
   slow_etcd_command_latency_.merge_from(summary->slow_etcd_command_latency);
   add_to_pool(pools_.at(run_index * pools_.size() / run_count_), *summary);
@@ -191,7 +176,7 @@ std::string SeedBatch::add_run(size_t run_index, const Result<workload::Workload
   for (auto& [fault_index, figures] : summary->faults)
     figures.comparison = comparisons.at(fault_index);
   for (const Check check : kPooledChecks) summary->get_check(check).is_required = false;
-  return lag_failures + describe_failures(summary);
+  return judge_steady_lag(steady_summary) + describe_failures(summary);
 }
 
 std::string SeedBatch::find_pooled_failures() {

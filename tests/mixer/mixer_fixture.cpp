@@ -112,15 +112,9 @@ Future<Result<pb::JoinGrant>> DirectControlChannel::join_room(pb::JoinRequest jo
   co_return grant;
 }
 
-Future<Result<pb::UploadResponse>> DirectControlChannel::send_upload(std::string /*upload_token*/,
-                                                                     pb::UploadRequest request) {
+Future<Result<pb::UploadResponse>> DirectControlChannel::send_upload(
+    std::string /*upload_token*/, pb::UploadRequest /*request*/) {
   if (member_id_ == 0) co_return Error{ErrorCode::kPermissionDenied, "the run has no seat"};
-  for (const pb::UploadRequest::Run& run : request.runs()) {
-    for (int offset = 0; offset < run.payloads_size(); ++offset) {
-      cluster_.saved_stamps[member_id_].insert(
-          {run.segment(), run.first_frame_index() + offset, request.take_number()});
-    }
-  }
   co_return pb::UploadResponse();
 }
 

@@ -36,7 +36,8 @@ class DirectControlChannel final : public session::ControlChannel {
 
   Future<Result<pb::JoinGrant>> join_room(pb::JoinRequest join) override;
   Future<Result<pb::RoomEvent>> send_command(pb::Command command) override;
-  /// Adds the frames to MixerCluster::saved_stamps, unless the run was replaced or removed.
+  /// Refuses a replaced or removed run. Stores nothing, so that it hides no frame that a mixer
+  /// lost.
   Future<Result<pb::UploadResponse>> send_upload(std::string upload_token,
                                                  pb::UploadRequest request) override;
 
