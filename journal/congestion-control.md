@@ -21,7 +21,7 @@ The client controls both directions. The mixer only counts received bytes and ob
 | The reduced frame comes from a copy of the encoder's state | Transcoding the original | That adds 2.5 ms, so the voice would jump at each switch |
 | The MDCT encoder shortens a frame by starting its raw bits earlier | libopus for such members | 12 times the CPU, at any client's request |
 | A constant delay after a backoff is a longer route | A base delay that only ages | A route 75 ms longer would count as a queue for half a minute |
-| The deadline ignores a best-effort member's frames that are 25 ms behind its base delay | Ignoring the member | A longer route would then never be followed |
+| The deadline ignores a best-effort member's frames that are 8 to 25 ms behind its base delay | Ignoring the member | A longer route would then never be followed |
 
 The last three rejections are by reasoning; only the chosen designs were built.
 

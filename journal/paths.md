@@ -40,10 +40,11 @@ Measured with real processes behind a proxy that drops UDP: 431 frames sung, hea
 - Distrusting only the address family that failed took 3.7 s, because the other family answered probes too.
 - A failed return to UDP went through the whole search again. The tunnel is now kept, and is resumed after
   a round trip and 100 ms.
-- The deadline ignored frames that TCP had held for more than 25 ms, but not the ends of those bursts.
+- The deadline ignored frames that TCP had held for more than 25 ms, but not the ends of those bursts. With
+  those ignored too, 5% loss on one member's TCP still took the room's median lag from 66 ms to 65-79 ms over
+  four seeds. With a margin that follows the link's jitter, it is 65-67 ms. The same loss on UDP gives 85 ms.
 
 ## Not done
 
-With 5% loss on one member's TCP, the other members' median lag still rises, by up to 9 ms over three seeds.
-The same loss on UDP costs the room 19 ms. Behind a size limit a standby's keepalives pass, so a failover then
+Behind a size limit a standby's keepalives pass, so a failover then
 takes as long as a broken path. The simulator emulates TCP in the link, without its congestion window.

@@ -276,7 +276,7 @@ TEST_F(ClientLinkTest, ASingerOnLossyTcpDoesNotDelayTheOthers) {
   scenario.own_link = "blocks_udp = true\nloss_percent = 5";
   simulate_scenario(scenario);
   const Hearing hearing = measure_hearing(1, 2, 10s, 39s);
-  EXPECT_LE(hearing.median_lag_ms, baseline.median_lag_ms + 5);
+  EXPECT_LE(hearing.median_lag_ms, baseline.median_lag_ms + 3);
   EXPECT_LE(hearing.concealed_percent, baseline.concealed_percent + 0.2);
   EXPECT_LE(measure_hearing(0, 1, 10s, 39s).concealed_percent, 25);
 }

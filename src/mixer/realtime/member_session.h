@@ -55,7 +55,9 @@ struct MemberSession {
     constexpr Duration kMaxJitter = 25ms;
     base_delay = std::min(delay, base_delay + kBaseGrowthPerFrame);
     // The frames behind a held one arrive with it, each 20 ms less late.
-    const bool is_held = delay > base_delay + kMaxJitter || delay < held_delay - kFrameDuration / 2;
+    const bool is_held = delay > base_delay + std::min(kMaxJitter, 8ms + 3 * mean_jitter) ||
+                         delay < held_delay - kFrameDuration / 2;
+    if (!is_held) mean_jitter += (delay - base_delay - mean_jitter) / 32;
     held_delay = is_held ? delay : -1h;
     return is_held;
   }
@@ -107,6 +109,8 @@ struct MemberSession {
   std::array<SentMix, 2> sent_mixes;
   /// While `is_best_effort`: the uplink's delay without its queue and retransmissions.
   Duration base_delay = 1h;
+  /// Above `base_delay`, of the frames that were not held.
+  Duration mean_jitter = 6ms;
   /// Of the previous frame, if that was held.
   Duration held_delay = -1h;
 };
