@@ -80,6 +80,11 @@ Result<history::History> run_host_share(const Arguments& arguments,
 Result<history::History> run_local_cluster(const workload::Workload& workload,
                                            const load::RunOptions& options,
                                            const fs::path& nodes_directory) {
+  constexpr size_t kMaxEtcdMemberCount = 9;
+  if (workload.cluster.coordinators > kMaxEtcdMemberCount) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("cluster.coordinators above {} needs --hosts", kMaxEtcdMemberCount)};
+  }
   const auto cluster = process::create_process_cluster(workload, nodes_directory,
                                                        platform::get_program_path().parent_path());
   return load::run_real_workload(workload, *cluster, options);

@@ -29,8 +29,8 @@ constexpr Duration kReadRetryTimeout = 15s;
 /// Concurrent reads of takes: enough to keep three coordinators busy, and some on every host.
 constexpr size_t kMinReaderCount = 32;
 constexpr size_t kMinReadersPerHost = 6;
-/// In a run on several machines, most of which have no coordinator.
-constexpr size_t kGroupReadersPerHost = 2;
+/// On several machines, each page of a take costs round trips over the network.
+constexpr size_t kGroupReadersPerHost = 10;
 constexpr size_t kRealAudioRoomCount = 10;
 constexpr size_t kSimulatedAudioRoomCount = 4;
 
