@@ -174,6 +174,7 @@ class Run {
     if (is_complete && !options_.take_path.empty()) save_take();
     if (options_.shards == nullptr) return;
     faults.stop_recording();
+    record_status(wait_for(options_.send_taps()));
     // Until then, other shards read from this host's nodes.
     record_status(wait_for(merge_shard_faults(*options_.shards, history_.run, kShardEndTimeout)));
     flush_shard_answers();

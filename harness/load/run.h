@@ -18,6 +18,8 @@ struct RunOptions {
   /// If set, each shard has a host with part of the cluster. The shards then agree on the start and
   /// on the faults' targets, and each only creates the above rooms: it drives those of its mixers.
   ShardGroup* shards = nullptr;
+  /// With `shards`: called after the load. Every shard's has resolved when the run returns.
+  std::function<Future<Status>()> send_taps;
   /// When the load starts, which all shards share. Empty: as soon as the cluster is ready.
   std::optional<WallTime> start_time;
   /// If set, the room counts are scaled to this share of the advertised capacity.

@@ -20,6 +20,12 @@ struct GatheredValue {
   CUCKOO_FIELDS(key, shard_index, timeout_ms, value)
 };
 
+struct TapMessage {
+  uint32_t shard_index = 0;
+  std::string bytes;
+  CUCKOO_FIELDS(shard_index, bytes)
+};
+
 Future<http::Response> make_response(int status, std::string body = {}) {
   return make_ready_future(http::Response{.status = status, .body = std::move(body)});
 }
@@ -47,6 +53,10 @@ Future<http::Response> ShardGroup::handle_request(http::Request request) {
   if (request.target == "/v1/gather") return add_value(request.body);
   if (request.target == "/v1/abort") {
     fail_gatherings(request.body);
+    return make_response(200);
+  }
+  if (TapMessage tap; request.target == "/v1/tap" && history::decode_value(request.body, tap)) {
+    tap_files_[tap.shard_index] = std::move(tap.bytes);
     return make_response(200);
   }
   CreatedRoom room;
@@ -140,6 +150,14 @@ Future<Status> ShardGroup::abort_run(std::string reason) {
 
 Future<Status> ShardGroup::send_room(size_t shard_index, CreatedRoom room) {
   auto reply = send_message(shard_index, "/v1/room", history::encode_value(room), kMessageTimeout);
+  const Result<std::string> body = co_await reply;
+  co_return body ? Status() : body.error();
+}
+
+Future<Status> ShardGroup::send_tap_file(size_t shard_index, std::string bytes) {
+  constexpr Duration kTimeout = 2min;
+  const TapMessage message{static_cast<uint32_t>(own_index_), std::move(bytes)};
+  auto reply = send_message(shard_index, "/v1/tap", history::encode_value(message), kTimeout);
   const Result<std::string> body = co_await reply;
   co_return body ? Status() : body.error();
 }

@@ -52,6 +52,10 @@ class ShardGroup {
   }
   Future<Status> send_room(size_t shard_index, CreatedRoom room);
 
+  Future<Status> send_tap_file(size_t shard_index, std::string bytes);
+  /// Returns what the other shards have sent with send_tap_file(), by sender.
+  std::map<uint32_t, std::string> take_tap_files() { return std::exchange(tap_files_, {}); }
+
  private:
   /// Shard 0 keeps these.
   struct Gathering {
@@ -75,6 +79,7 @@ class ShardGroup {
   std::string token_;
   std::function<void(const CreatedRoom&)> room_handler_;
   std::map<std::string, Gathering> gatherings_;
+  std::map<uint32_t, std::string> tap_files_;
   std::optional<std::string> failure_;
   bool has_reached_shard_ = false;
 };

@@ -1,1 +1,1 @@
-cuckoo_add_module(real_testbed DEPENDS cuckoo_load cuckoo_platform_server)
+cuckoo_add_module(real_testbed DEPENDS cuckoo_load cuckoo_platform_server cuckoo_tap)

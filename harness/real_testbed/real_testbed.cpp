@@ -11,6 +11,7 @@
 #include "base/log.h"
 #include "harness/load/shard_group.h"
 #include "harness/real_testbed/heap.h"
+#include "harness/real_testbed/host_tap.h"
 #include "harness/real_testbed/polling_host.h"
 #include "platform/server/http_server.h"
 #include "platform/server/scheduling.h"
@@ -185,11 +186,19 @@ Result<history::History> run_host_shard(const workload::Workload& workload, Clus
   ShardGroup shards(host.get_scheduler(), host.get_http_client(), std::move(origins),
                     options.shard_index, token);
   const auto server = platform::start_http_server(
-      host.get_loop(), {.address = addresses[options.shard_index], .max_body_bytes = 1 << 20},
+      host.get_loop(), {.address = addresses[options.shard_index], .max_body_bytes = 256 << 20},
       std::bind_front(&ShardGroup::handle_request, &shards));
   if (!server) return server.error();
+  const Result<std::unique_ptr<HostTap>> tap = HostTap::start_tap(addresses, shards);
+  if (!tap) return tap.error();
   options.shards = &shards;
-  return run_workload(workload, testbed, options);
+  options.send_taps = [&] { return (*tap)->send_packets(); };
+  Result<history::History> history = run_workload(workload, testbed, options);
+  if (!history) return history;
+  const Status status =
+      (*tap)->merge_packets({workload.cluster, addresses.size()}, *history, options.thread_count);
+  if (!status) history->run.harness_errors.push_back(status.error().message);
+  return history;
 }
 
 }  // namespace cuckoo::load

@@ -43,6 +43,10 @@ class PacketTap {
 
   /// Never blocks. Fails once the kernel has dropped a packet, which would pass for network loss.
   Status read_packets();
+  /// Removes and returns the packets of the clients with the IP address of `client`.
+  PacketTable take_packets(const SocketAddress& client) {
+    return std::exchange(packets_[{client.ip}], {});
+  }
   /// Stops the probes, and writes ADDRESS.tap for each IP address of clients.
   Status write_files(const std::filesystem::path& output_directory);
 

@@ -68,19 +68,34 @@ class PacketIndex {
   std::vector<std::string> node_ids_;
 };
 
+std::set<uint32_t> find_local_mixers(const history::RoomHistory& room,
+                                     const std::set<std::string>& local_node_ids) {
+  std::set<uint32_t> mixer_ids;
+  for (const auto& [mixer_id, node_id] : room.mixer_nodes) {
+    if (local_node_ids.contains(node_id)) mixer_ids.insert(mixer_id);
+  }
+  return mixer_ids;
+}
+
 /// Returns the number of lost uplinks.
-size_t replace_times(const PacketIndex& index, history::RoomHistory& room) {
+size_t replace_times(const PacketIndex& index, history::RoomHistory& room,
+                     const std::set<uint32_t>& local_ids) {
   size_t lost_count = 0;
-  room.network_round_trips_us.clear();
+  std::erase_if(room.network_round_trips_us,
+                [&](const auto& entry) { return !local_ids.contains(entry.first); });
   for (history::ClockRecord& sample : room.clock_samples) {
+    if (local_ids.contains(sample.mixer_id)) continue;
     sample.departure_time = index.get_time(sample.packet_id, sample.departure_time);
   }
   for (history::ClientHistory& client : room.clients) {
     for (history::MixRecord& mix : client.mixes) {
+      if (local_ids.contains(mix.mixer_id)) continue;
       mix.departure_time = index.get_time(mix.packet_id, mix.departure_time);
     }
     for (history::UplinkRecord& uplink : client.uplinks) {
-      if (uplink.delivery == history::DeliveryStatus::kDropped) continue;
+      if (uplink.delivery == history::DeliveryStatus::kDropped ||
+          local_ids.contains(uplink.mixer_id))
+        continue;
       uplink.arrival_time = index.get_time(uplink.packet_id, uplink.arrival_time);
       if (uplink.arrival_time == history::kNever) ++lost_count;
     }
@@ -90,12 +105,14 @@ size_t replace_times(const PacketIndex& index, history::RoomHistory& room) {
 
 }  // namespace
 
-Result<size_t> merge_taps(std::vector<TapFile> taps, history::History& history,
-                          size_t thread_count) {
+Result<size_t> merge_taps(std::vector<TapFile> taps, history::History& history, size_t thread_count,
+                          const std::set<std::string>& local_node_ids) {
   PacketIndex index(taps);
   for (history::RoomHistory& room : history.rooms) {
+    const std::set<uint32_t> local_ids = find_local_mixers(room, local_node_ids);
     for (const history::ClientHistory& client : room.clients) {
       for (const history::MixRecord& mix : client.mixes) {
+        if (local_ids.contains(mix.mixer_id)) continue;
         if (mix.packet_id == 0) {
           return Error{ErrorCode::kInvalidArgument,
                        "the history has no packet ids; only a run with --config records them"};
@@ -108,13 +125,15 @@ Result<size_t> merge_taps(std::vector<TapFile> taps, history::History& history,
       }
     }
   }
-  history.run.cpu_probes.clear();
+  std::erase_if(history.run.cpu_probes,
+                [&](const auto& probe) { return !local_node_ids.contains(probe.node_id); });
   for (size_t tap_index = 0; tap_index < taps.size(); ++tap_index) {
     index.add_probes(taps[tap_index], tap_index, history.run);
   }
   std::atomic<size_t> lost_count = 0;
   platform::run_in_parallel(history.rooms.size(), thread_count, [&](size_t room_index, size_t) {
-    lost_count += replace_times(index, history.rooms[room_index]);
+    history::RoomHistory& room = history.rooms[room_index];
+    lost_count += replace_times(index, room, find_local_mixers(room, local_node_ids));
   });
   return lost_count.load();
 }
