@@ -131,7 +131,7 @@ class RealProcessXdpPathTest : public testing::TestWithParam<XdpTestFamily> {
       auto program = platform::XdpProgram::attach("media", 1);
       ASSERT_TRUE(program) << program.error().message;
       server->program = std::move(*program);
-      const Status status = server->thread.enable_xdp(*server->program, 0);
+      const Status status = server->thread.enable_xdp(*server->program, 0, /*seat_limit=*/700);
       ASSERT_TRUE(status) << status.error().message;
       server->thread.start(server->loop, 0, {});
     });

@@ -11,7 +11,9 @@
 #include "mixer/admission/seat_price.h"
 #include "mixer/engine/calibration.h"
 #include "mixer/mixer.h"
+#include "mixer/realtime/session_cipher.h"
 #include "platform/server/heap.h"
+#include "platform/server/library_pages.h"
 #include "platform/server/mix_thread.h"
 #include "platform/server/scheduling.h"
 #include "platform/server/threaded_transport.h"
@@ -157,7 +159,8 @@ class MixerService final : public Service {
       options->threads.push_back(
           {&context.platform.wrap_media_socket(threads_.back()), *addresses});
     }
-    if (const Status status = enable_xdp(context.config.xdp_interface); !status) {
+    if (const Status status = enable_xdp(context.config.xdp_interface, options->thread_seat_limit);
+        !status) {
       return make_setting_error("xdp_interface", status.error().message);
     }
     const auto tunnel_addresses = open_tunnel_listeners(context.config, tunnel_relay_);
@@ -167,6 +170,9 @@ class MixerService final : public Service {
 
     if (thread_count >= kMixThreadsPerSendThread) add_send_threads(context, *options);
 
+    // The first cipher initializes its library, which reads 3 MB of code that no session uses.
+    std::ignore = mixer::SessionCipher({});
+    platform::release_library_pages();
     platform::allocate_in_huge_pages(
         kHeapBytesPerSeat * options->thread_seat_limit * thread_count, [&] {
           mixer_ = mixer::create_mixer(context.environment, context.directory, std::move(*options));
@@ -222,13 +228,14 @@ class MixerService final : public Service {
   }
 
   /// Does nothing if `interface_name` is empty.
-  Status enable_xdp(const std::string& interface_name) {
+  Status enable_xdp(const std::string& interface_name, size_t seat_limit) {
     if (interface_name.empty()) return {};
     auto program = platform::XdpProgram::attach(interface_name, threads_.size());
     if (!program) return program.error();
     xdp_program_ = std::move(*program);
     for (size_t index = 0; index < threads_.size(); ++index) {
-      if (Status status = threads_[index].enable_xdp(*xdp_program_, index); !status) return status;
+      if (Status status = threads_[index].enable_xdp(*xdp_program_, index, seat_limit); !status)
+        return status;
     }
     return {};
   }

@@ -25,12 +25,13 @@ Result<SocketAddress> MixThread::listen(const SocketAddress& address) {
   return (sockets_[get_family_index(address)] = std::move(*socket))->get_address();
 }
 
-Status MixThread::enable_xdp(XdpProgram& program, uint32_t queue_index) {
+Status MixThread::enable_xdp(XdpProgram& program, uint32_t queue_index, size_t seat_limit) {
   std::vector<MediaSocket*> udp_sockets;
   for (const std::unique_ptr<MediaSocket>& socket : sockets_) {
     if (socket) udp_sockets.push_back(socket.get());
   }
-  Result<std::unique_ptr<XdpSocket>> socket = XdpSocket::open(program, queue_index, udp_sockets);
+  Result<std::unique_ptr<XdpSocket>> socket =
+      XdpSocket::open(program, queue_index, udp_sockets, seat_limit);
   if (!socket) return socket.error();
   xdp_socket_ = std::move(*socket);
   return {};

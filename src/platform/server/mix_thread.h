@@ -15,7 +15,7 @@ class MixThread final : public DatagramSender {
   /// Opens the socket of `address`'s family, and returns the bound address. Call before start().
   Result<SocketAddress> listen(const SocketAddress& address);
   /// Moves the traffic of the open sockets to AF_XDP on one queue. Call before start().
-  Status enable_xdp(XdpProgram& program, uint32_t queue_index);
+  Status enable_xdp(XdpProgram& program, uint32_t queue_index, size_t seat_limit);
 
   /// Runs `mix_loop` on `cores` (empty: on any) until this object is destroyed.
   void start(mixer::MixLoop& mix_loop, size_t thread_index, std::vector<int> cores);

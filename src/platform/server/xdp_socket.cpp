@@ -18,19 +18,34 @@ namespace {
 
 /// The smallest size that the kernel accepts.
 constexpr uint32_t kBufferBytes = 2048;
-/// 80 ms of 1,000 singers.
-constexpr uint32_t kReceiveBufferCount = 4096;
+/// 80 ms of frames.
+constexpr size_t kReceiveBuffersPerSeat = 4;
+constexpr uint32_t kMaxReceiveBufferCount = 4096;
 constexpr uint32_t kSendBufferCount = 1024;
-constexpr size_t kAreaBytes = size_t{kReceiveBufferCount + kSendBufferCount} * kBufferBytes;
 /// The next-hop cache shares the buffers' huge pages, because a lookup would otherwise miss the
 /// TLB.
-constexpr size_t kMappingBytes = 12 << 20;
-static_assert(kAreaBytes + sizeof(NextHopCache) <= kMappingBytes);
+constexpr size_t kFixedBytes = size_t{kSendBufferCount} * kBufferBytes + sizeof(NextHopCache);
+constexpr size_t kHugePageBytes = 2 << 20;
 constexpr uint32_t kReceiveBatchSize = 64;
 /// Bounds how much too early a datagram can be dated.
 constexpr Duration kMaxMeanWait = 1ms;
 /// The kernel releases the queue of a process that has just ended in the background.
 constexpr Duration kQueueReleaseTimeout = 5s;
+
+size_t compute_mapping_bytes(size_t seat_limit) {
+  const size_t buffer_count =
+      std::min<size_t>(kReceiveBuffersPerSeat * seat_limit, kMaxReceiveBufferCount);
+  const size_t needed_bytes = buffer_count * kBufferBytes + kFixedBytes;
+  return (needed_bytes + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
+}
+
+/// Receive buffers also fill the rest of the last huge page. The buffers must end on a page
+/// boundary.
+uint32_t count_receive_buffers(size_t mapping_bytes) {
+  constexpr size_t kMaxPageBytes = 64 << 10;
+  const size_t free_bytes = (mapping_bytes - kFixedBytes) / kMaxPageBytes * kMaxPageBytes;
+  return std::min<size_t>(free_bytes / kBufferBytes, kMaxReceiveBufferCount);
+}
 
 /// Makes each read of the empty UDP socket `descriptor` poll its receive queue once. If the
 /// interface defers its interrupts, the mix thread is then the only one to run the driver.
@@ -47,14 +62,16 @@ Status enable_busy_polling(int descriptor) {
 }  // namespace
 
 struct XdpSocket::Rings {
+  explicit Rings(size_t size) : mapping_bytes(size) {}
   ~Rings() {
     xsk_socket__delete(socket);
     xsk_umem__delete(memory);
-    munmap(area, kMappingBytes);
+    munmap(area, mapping_bytes);
   }
 
+  size_t mapping_bytes;
   uint8_t* area = static_cast<uint8_t*>(
-      mmap(nullptr, kMappingBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+      mmap(nullptr, mapping_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
   xsk_umem* memory = nullptr;
   xsk_socket* socket = nullptr;
   int descriptor = -1;
@@ -68,14 +85,15 @@ XdpSocket::XdpSocket() = default;
 XdpSocket::~XdpSocket() = default;
 
 Result<std::unique_ptr<XdpSocket>> XdpSocket::open(XdpProgram& program, uint32_t queue_index,
-                                                   std::span<MediaSocket* const> udp_sockets) {
+                                                   std::span<MediaSocket* const> udp_sockets,
+                                                   size_t seat_limit) {
   auto socket = std::make_unique<XdpSocket>();
-  Status status = socket->bind_queue(program.get_interface_name(), queue_index);
+  Status status = socket->bind_queue(program.get_interface_name(), queue_index, seat_limit);
   constexpr Duration kRetryInterval = 20ms;
   for (Duration elapsed{}; status.has_error(ErrorCode::kConflict) && elapsed < kQueueReleaseTimeout;
        elapsed += kRetryInterval) {
     std::this_thread::sleep_for(kRetryInterval);
-    status = socket->bind_queue(program.get_interface_name(), queue_index);
+    status = socket->bind_queue(program.get_interface_name(), queue_index, seat_limit);
   }
   if (!status) return status.error();
   std::vector<SocketAddress> addresses;
@@ -92,23 +110,26 @@ Result<std::unique_ptr<XdpSocket>> XdpSocket::open(XdpProgram& program, uint32_t
   return socket;
 }
 
-Status XdpSocket::bind_queue(const std::string& interface_name, uint32_t queue_index) {
-  rings_ = std::make_unique<Rings>();
+Status XdpSocket::bind_queue(const std::string& interface_name, uint32_t queue_index,
+                             size_t seat_limit) {
+  rings_ = std::make_unique<Rings>(compute_mapping_bytes(seat_limit));
   Rings& rings = *rings_;
+  const uint32_t receive_buffer_count = count_receive_buffers(rings.mapping_bytes);
+  const size_t area_bytes = size_t{receive_buffer_count + kSendBufferCount} * kBufferBytes;
   if (rings.area == MAP_FAILED) return make_errno_error("allocate AF_XDP buffers");
-  madvise(rings.area, kMappingBytes, MADV_HUGEPAGE);
-  next_hops_ = new (rings.area + kAreaBytes) NextHopCache;
-  const xsk_umem_config memory_config{.fill_size = 2 * kReceiveBufferCount,
+  madvise(rings.area, rings.mapping_bytes, MADV_HUGEPAGE);
+  next_hops_ = new (rings.area + area_bytes) NextHopCache;
+  const xsk_umem_config memory_config{.fill_size = 2 * kMaxReceiveBufferCount,
                                       .comp_size = kSendBufferCount,
                                       .frame_size = kBufferBytes};
-  errno = -xsk_umem__create(&rings.memory, rings.area, kAreaBytes, &rings.fill, &rings.completion,
+  errno = -xsk_umem__create(&rings.memory, rings.area, area_bytes, &rings.fill, &rings.completion,
                             &memory_config);
   if (errno != 0) {
     return make_errno_error(fmt::format(
         "open an AF_XDP socket, which needs CAP_NET_RAW and {} MiB of RLIMIT_MEMLOCK per thread",
-        kAreaBytes >> 20));
+        rings.mapping_bytes >> 20));
   }
-  const xsk_socket_config config{.rx_size = kReceiveBufferCount,
+  const xsk_socket_config config{.rx_size = kMaxReceiveBufferCount,
                                  .tx_size = kSendBufferCount,
                                  .libxdp_flags = XSK_LIBXDP_FLAGS__INHIBIT_PROG_LOAD,
                                  .bind_flags = XDP_COPY};
@@ -122,13 +143,13 @@ Status XdpSocket::bind_queue(const std::string& interface_name, uint32_t queue_i
   }
   rings.descriptor = xsk_socket__fd(rings.socket);
   uint32_t fill_index = 0;
-  xsk_ring_prod__reserve(&rings.fill, kReceiveBufferCount, &fill_index);
-  for (uint64_t index = 0; index < kReceiveBufferCount; ++index) {
+  xsk_ring_prod__reserve(&rings.fill, receive_buffer_count, &fill_index);
+  for (uint64_t index = 0; index < receive_buffer_count; ++index) {
     *xsk_ring_prod__fill_addr(&rings.fill, fill_index++) = index * kBufferBytes;
   }
-  xsk_ring_prod__submit(&rings.fill, kReceiveBufferCount);
+  xsk_ring_prod__submit(&rings.fill, receive_buffer_count);
   for (uint64_t index = 0; index < kSendBufferCount; ++index) {
-    free_send_offsets_.push_back((kReceiveBufferCount + index) * kBufferBytes);
+    free_send_offsets_.push_back((receive_buffer_count + index) * kBufferBytes);
   }
   return {};
 }

@@ -19,9 +19,10 @@ namespace cuckoo::platform {
 class XdpSocket {
  public:
   /// `udp_sockets` has at most one socket per family, none on a wildcard address. They must outlive
-  /// the result.
+  /// the result. `seat_limit` determines the number of receive buffers.
   static Result<std::unique_ptr<XdpSocket>> open(XdpProgram& program, uint32_t queue_index,
-                                                 std::span<MediaSocket* const> udp_sockets);
+                                                 std::span<MediaSocket* const> udp_sockets,
+                                                 size_t seat_limit);
   XdpSocket();
   ~XdpSocket();
 
@@ -63,7 +64,7 @@ class XdpSocket {
   /// The kernel sends at most this many frames per system call.
   static constexpr size_t kSendBatchSize = 32;
 
-  Status bind_queue(const std::string& interface_name, uint32_t queue_index);
+  Status bind_queue(const std::string& interface_name, uint32_t queue_index, size_t seat_limit);
   std::optional<Family>& get_family(const SocketAddress& address) {
     return families_[address.is_ipv4() ? 0 : 1];
   }
