@@ -1,9 +1,9 @@
 /* libcuckoo: one member of a Cuckoo Stage room. docs/libcuckoo.md is the guide.
  *
  * A client runs its own network thread. Any thread may call any function at any time, except that
- * cuckoo_process_audio() must not run concurrently with itself, nor any function with
- * cuckoo_destroy_client(). Audio is 48 kHz mono float, and song positions count its samples.
- * Pointers must not be NULL unless stated. */
+ * no two calls that process one object's audio may run concurrently, nor any function with the
+ * object's destruction. Audio is 48 kHz mono float, and pointers must not be NULL, unless stated.
+ * Song positions count samples at 48 kHz. */
 #ifndef CUCKOO_CUCKOO_H
 #define CUCKOO_CUCKOO_H
 
@@ -85,7 +85,7 @@ typedef struct CuckooUploadStatus {
 CuckooResult cuckoo_upload_spool(const CuckooConfig* config, const char* spool_directory,
                                  int timeout_ms, CuckooUploadStatus* status);
 
-/* The next four functions are safe in an audio callback: they do not allocate, lock or block, and
+/* The next six functions are safe in an audio callback: they do not allocate, lock or block, and
  * so set no error message either. */
 
 /* Captures `input` and plays the backing track and the room's mix into `output`. Call it from each
@@ -93,6 +93,15 @@ CuckooResult cuckoo_upload_spool(const CuckooConfig* config, const char* spool_d
  * NULL for silence, or equal to `output`. */
 CuckooResult cuckoo_process_audio(CuckooClient* client, const float* input, float* output,
                                   size_t sample_count);
+/* The same for a device at 44100 or 48000 Hz with 1 or 2 output channels. `input` is mono. `output`
+ * takes `sample_count` samples per channel, interleaved. The format may change between calls. */
+CuckooResult cuckoo_process_device_audio(CuckooClient* client, int sample_rate_hz,
+                                         int output_channel_count, const float* input,
+                                         float* output, size_t sample_count);
+/* Replaces `config.read_backing` by a reader that writes `sample_count` interleaved pairs (left,
+ * right) at 48 kHz. It gets `config.user_data`, and may be asked for a range twice. NULL undoes it.
+ */
+void cuckoo_set_stereo_backing(CuckooClient* client, CuckooBackingReader read_backing);
 /* Call before the first block and whenever the audio route changes. `input_ms` runs from a block's
  * first sample at the microphone to its callback, and `output_ms` from the callback to its first
  * sample at the speaker. Each is in [0, 500]. An error in their sum shifts this singer's voice. */
@@ -109,7 +118,7 @@ typedef enum CuckooCommand {
   CUCKOO_COMMAND_SEEK = 3, /* `argument` is the position, which is rounded down to 20 ms. */
   CUCKOO_COMMAND_STOP = 4,
   CUCKOO_COMMAND_SET_READY = 10, /* `argument` is 1 if this member has the song's track, else 0. */
-  /* These appear only in events. */
+  /* cuckoo_send_command() refuses these. */
   CUCKOO_COMMAND_NONE = 0,
   CUCKOO_COMMAND_JOIN = 5,
   CUCKOO_COMMAND_LEAVE = 6,
@@ -122,6 +131,18 @@ typedef enum CuckooCommand {
 
 /* Blocks until the room has applied or rejected the command, or for several seconds. */
 CuckooResult cuckoo_send_command(CuckooClient* client, CuckooCommand command, int64_t argument);
+/* The next four functions send a command in the same way. */
+
+/* Only while the room is stopped. The take ends after `sample_count` samples, rounded up to 20 ms;
+ * with 0 it ends only by CUCKOO_COMMAND_STOP. */
+CuckooResult cuckoo_set_song(CuckooClient* client, const char* song_id, const char* track_hash,
+                             int64_t sample_count);
+/* `user_id` is NULL for this member; naming another requires a host. `gain_db` is in [-40, 12]. */
+CuckooResult cuckoo_set_member_gain(CuckooClient* client, const char* user_id, float gain_db);
+/* Unlike cuckoo_set_muted(), every member sees it. `user_id` is as above. */
+CuckooResult cuckoo_set_member_muted(CuckooClient* client, const char* user_id, bool is_muted);
+/* Requires a host. Frees the user's seat and revokes the user's tickets. */
+CuckooResult cuckoo_remove_member(CuckooClient* client, const char* user_id);
 
 typedef enum CuckooEventType {
   /* The room's state was replaced: at the first join, and after events were missed. */
@@ -190,6 +211,26 @@ const char* cuckoo_get_transport(const CuckooClient* client);
 /* For metered links: sends and receives each frame once, at about 100 kbit/s each way. On a lossy
  * link that saves a third of the traffic, and about doubles the concealment. Off by default. */
 void cuckoo_set_data_saver(CuckooClient* client, bool is_enabled);
+
+/* Measures the sum of a device's two latencies, by playing three chirps within 3.3 s and finding
+ * them in the input. It needs no client. */
+typedef struct CuckooCalibration CuckooCalibration;
+
+/* The format is that of cuckoo_process_device_audio(). */
+CuckooResult cuckoo_create_calibration(int sample_rate_hz, int output_channel_count,
+                                       CuckooCalibration** calibration);
+/* Call it from each callback, with blocks of any size. It does not allocate, lock or block. `input`
+ * may equal `output`. Returns true once the recording is complete, and plays silence from then on.
+ */
+bool cuckoo_process_calibration_audio(CuckooCalibration* calibration, const float* input,
+                                      float* output, size_t sample_count);
+/* Analyzes the recording, so not for the audio callback. Returns CUCKOO_UNAVAILABLE until that is
+ * complete, CUCKOO_NOT_FOUND if a chirp is not in it within 1000 ms, and CUCKOO_CONFLICT if the
+ * chirps' latencies differ by more than 1 ms. */
+CuckooResult cuckoo_get_calibrated_latency(const CuckooCalibration* calibration,
+                                           double* round_trip_ms);
+/* `calibration` may be NULL. */
+void cuckoo_destroy_calibration(CuckooCalibration* calibration);
 
 /* NOLINTEND(modernize-use-using) */
 

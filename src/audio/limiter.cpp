@@ -44,16 +44,17 @@ void Limiter::limit_frame(std::span<float> samples) {
   gain_ = target;
 }
 
-void OutputLimiter::limit_block(std::span<float> samples) {
+void OutputLimiter::limit_block(std::span<float> samples, int channel_count) {
   constexpr float kLevelAfterAttack = 0.85F;
   constexpr float kMaxLevelForRelease = 0.7F;
   constexpr int kHoldSamples = kSampleRate / 4;
   const float peak = find_peak_magnitude(samples);
+  const size_t sample_count = samples.size() / channel_count;
   remaining_hold_samples_ =
       gain_ * peak > kMaxLevelForRelease
           ? kHoldSamples
-          : std::max(0, remaining_hold_samples_ - static_cast<int>(samples.size()));
-  float target = remaining_hold_samples_ > 0 ? gain_ : release_gain(gain_, samples.size());
+          : std::max(0, remaining_hold_samples_ - static_cast<int>(sample_count));
+  float target = remaining_hold_samples_ > 0 ? gain_ : release_gain(gain_, sample_count);
   if (gain_ * peak > kCeiling) target = kLevelAfterAttack / peak;
   apply_gain_ramp(gain_, target, kCeiling, samples);
   gain_ = target;

@@ -30,7 +30,8 @@ class OutputLimiter {
  public:
   static constexpr float kCeiling = 0.98F;
 
-  void limit_block(std::span<float> samples);
+  /// The channels are interleaved, and share one gain.
+  void limit_block(std::span<float> samples, int channel_count = 1);
 
  private:
   float gain_ = 1;

@@ -8,6 +8,7 @@ namespace cuckoo::audio {
 namespace {
 
 constexpr int kCrossfadeSamples = kFrameSamples - TimeStretcher::kMaxChangeSamples;
+constexpr int kMinPeriodSamples = TimeStretcher::kMaxChangeSamples / 2;
 /// One period at 1 kHz.
 constexpr int kMinChangeSamples = 48;
 /// Mean square of silence: -54 dBFS.
@@ -25,9 +26,23 @@ float compute_similarity(std::span<const float> first, std::span<const float> se
 
 std::span<const float> TimeStretcher::stretch_frame(std::span<const float, kFrameSamples> frame,
                                                     int requested_change) {
+  append_frame(frame);
+  return apply_change(requested_change == 0 ? 0 : choose_change(requested_change));
+}
+
+std::span<const float> TimeStretcher::splice_frame(std::span<const float, kFrameSamples> frame,
+                                                   int change) {
+  append_frame(frame);
+  return apply_change(change);
+}
+
+void TimeStretcher::append_frame(std::span<const float, kFrameSamples> frame) {
   std::copy(input_.end() - kMaxChangeSamples, input_.end(), input_.begin());
   std::ranges::copy(frame, input_.begin() + kMaxChangeSamples);
-  const int change = requested_change == 0 ? 0 : choose_change(requested_change);
+}
+
+std::span<const float> TimeStretcher::apply_change(int change) {
+  const auto frame = std::span<const float>(input_).last(kFrameSamples);
   const auto shifted = std::span<const float>(input_).last(kFrameSamples + change);
   if (change == 0) return shifted;
 
@@ -40,7 +55,6 @@ std::span<const float> TimeStretcher::stretch_frame(std::span<const float, kFram
 }
 
 std::span<const float> TimeStretcher::repeat_period() {
-  constexpr int kMinPeriodSamples = kMaxChangeSamples / 2;
   const auto get_tail = [&](int shift) { return get_window(shift - kMaxChangeSamples); };
   int period = 0;
   float best_similarity = -2;
@@ -50,6 +64,10 @@ std::span<const float> TimeStretcher::repeat_period() {
     best_similarity = similarity;
     period = shift;
   }
+  return repeat_samples(period);
+}
+
+std::span<const float> TimeStretcher::repeat_samples(int period) {
   std::ranges::copy(std::span(input_).last(period), output_.begin());
 
   // Nothing unplayed is left to cross-fade with. Instead the mismatch before the splice is

@@ -24,7 +24,13 @@ class TimeStretcher {
   /// Returns the last pitch period once more, to be played before the next frame.
   std::span<const float> repeat_period();
 
+  /// As the two above, with the exact length that another channel's stretcher has chosen.
+  std::span<const float> splice_frame(std::span<const float, kFrameSamples> frame, int change);
+  std::span<const float> repeat_samples(int period);
+
  private:
+  void append_frame(std::span<const float, kFrameSamples> frame);
+  std::span<const float> apply_change(int change);
   [[nodiscard]] std::span<const float> get_window(int change) const;
   [[nodiscard]] int choose_change(int requested_change) const;
 

@@ -1,1 +1,2 @@
-cuckoo_add_module(client DEPENDS cuckoo_audio cuckoo_session cuckoo_song_clock)
+cuckoo_add_module(client DEPENDS cuckoo_audio cuckoo_session cuckoo_song_clock
+  TEST_DEPENDS cuckoo_allocation_counter)

@@ -10,6 +10,16 @@ namespace cuckoo::client {
 /// The most that each of a device's two latencies can be.
 inline constexpr Duration kMaxDeviceLatency = 500ms;
 inline constexpr int kMaxBlockSamples = 4096;
+/// The one device rate other than kSampleRate.
+inline constexpr int kConvertedSampleRate = 44100;
+/// The longest block once it is converted to kSampleRate.
+inline constexpr int kMaxConvertedBlockSamples =
+    kMaxBlockSamples * kSampleRate / kConvertedSampleRate + 1;
+
+constexpr bool is_supported_format(int sample_rate_hz, int output_channel_count) {
+  return (sample_rate_hz == kSampleRate || sample_rate_hz == kConvertedSampleRate) &&
+         (output_channel_count == 1 || output_channel_count == 2);
+}
 
 struct DeviceLatency {
   /// From a block's first input sample at the microphone to its callback.
@@ -46,12 +56,14 @@ struct SongPosition {
   [[nodiscard]] bool is_in_song() const { return is_valid() && take_number != 0; }
 };
 
-/// 48 kHz mono. Read on the audio thread.
+/// 48 kHz mono, or the mid channel (left + right) / 2 of a stereo track. Read on the audio thread.
 class BackingTrack {
  public:
   virtual ~BackingTrack() = default;
   /// Writes the track from song position `position` (not negative) over `samples`, which is zeroed.
   virtual void read_backing(int64_t /*position*/, std::span<float> /*samples*/) {}
+  /// The side channel (left - right) / 2, or null for a mono track. The result must not change.
+  virtual BackingTrack* get_side_channel() { return nullptr; }
 };
 
 }  // namespace cuckoo::client

@@ -3,6 +3,18 @@
 #include "base/check.h"
 
 namespace cuckoo::client {
+namespace {
+
+/// Replaces the mid channel in the first half of `output` by interleaved left and right samples.
+void decode_mid_side(std::span<const float> side, std::span<float> output) {
+  for (size_t i = side.size(); i-- > 0;) {
+    const float mid = output[i];
+    output[2 * i] = mid + side[i];
+    output[2 * i + 1] = mid - side[i];
+  }
+}
+
+}  // namespace
 
 AudioPath::AudioPath(const ClientOptions& options, BackingTrack& backing_track,
                      ClientObserver& observer)
@@ -11,7 +23,10 @@ AudioPath::AudioPath(const ClientOptions& options, BackingTrack& backing_track,
 bool AudioPath::process_block(Time callback_time, DeviceLatency latency,
                               std::span<const float> input, std::span<float> output,
                               std::span<SongPosition> positions) {
-  CUCKOO_CHECK(input.size() == output.size() && input.size() <= kMaxBlockSamples);
+  const int channel_count = output.size() > input.size() ? 2 : 1;
+  CUCKOO_CHECK(output.size() == channel_count * input.size() && input.size() <= side_.size());
+  const std::span<float> mid = output.first(input.size());
+  const std::span<float> side = std::span(side_).first(output.size() - input.size());
   const Timing& timing = timing_.read_value();
   for (; ReceivedFrame* received = received_frames_.get_front(); received_frames_.pop()) {
     received->frame.payload = received->payload.get_bytes();
@@ -26,20 +41,24 @@ bool AudioPath::process_block(Time callback_time, DeviceLatency latency,
 
   singer_.append_input(input);
   std::ranges::fill(output, 0.0F);
+  std::ranges::fill(side, 0.0F);
   std::ranges::fill(positions, SongPosition());
   if (remaining_fade_samples_ <= 0) return false;
   bool has_captured = false;
   if (timing.is_running && timing.is_singer) {
-    singer_.render_block(timing, block_, output, positions);
+    singer_.render_block(timing, block_, mid, side, positions);
     has_captured = queue_captured_frames(timing);
   }
-  player_.render_block(timing, block_, output, positions);
-  limiter_.limit_block(output);
+  player_.render_block(timing, block_, mid, side, positions);
+  decode_mid_side(side, output);
+  limiter_.limit_block(output, channel_count);
   if (timing.has_ended) {
-    for (float& sample : output) {
-      sample *= audio::get_fade_gain(static_cast<double>(remaining_fade_samples_--) /
-                                     song_clock::kFadeSamples);
+    for (int i = 0; i < std::ssize(output); ++i) {
+      const int remaining_samples = remaining_fade_samples_ - i / channel_count;
+      output[i] *=
+          audio::get_fade_gain(static_cast<double>(remaining_samples) / song_clock::kFadeSamples);
     }
+    remaining_fade_samples_ -= static_cast<int>(input.size());
   }
   concealed_count_.store(player_.get_concealed_count(), std::memory_order_relaxed);
   block_.index += std::ssize(input);

@@ -19,8 +19,9 @@ class AudioPath {
   /// The references must outlive it.
   AudioPath(const ClientOptions& options, BackingTrack& backing_track, ClientObserver& observer);
 
-  /// Audio thread: handles one callback of at most kMaxBlockSamples samples each way, without
-  /// allocating, locking or blocking. `positions` receives the backing position of as many leading
+  /// Audio thread: handles one callback of at most kMaxConvertedBlockSamples samples, without
+  /// allocating, locking or blocking. `output` is as long as `input`, or twice as long for
+  /// interleaved stereo. `positions` receives the backing position of as many leading
   /// output samples as it can hold. Returns whether a frame now waits for exchange_with().
   bool process_block(Time callback_time, DeviceLatency latency, std::span<const float> input,
                      std::span<float> output, std::span<SongPosition> positions);
@@ -67,6 +68,7 @@ class AudioPath {
   SampleRateMonitor rate_monitor_;
   /// Counts down once the session has ended.
   int remaining_fade_samples_ = song_clock::kFadeSamples;
+  std::array<float, kMaxConvertedBlockSamples> side_{};
   SingerPath singer_;
   MixPlayer player_;
   audio::OutputLimiter limiter_;

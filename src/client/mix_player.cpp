@@ -18,13 +18,15 @@ void MixPlayer::store_frame(const session::MixFrame& frame, Time received_at) {
 }
 
 void MixPlayer::render_block(const Timing& timing, const DeviceBlock& block,
-                             std::span<float> output, std::span<SongPosition> positions) {
+                             std::span<float> output, std::span<float> side,
+                             std::span<SongPosition> positions) {
   for (int i = 0; i < std::ssize(output); ++i) {
     while (read_index_ >= ring_.get_readable_end()) {
       const double buffered_samples = newest_period_.ring_end_index - read_index_;
       append_period(timing, block, static_cast<double>(block.index + i) + buffered_samples);
     }
     output[i] += ring_.read_sample(read_index_);
+    if (!timing.is_singer && !side.empty()) side[i] = side_ring_.read_sample(read_index_);
     if (!timing.is_singer && i < std::ssize(positions)) positions[i] = get_song_position();
     read_index_ += rate_;
   }
@@ -37,11 +39,16 @@ void MixPlayer::append_period(const Timing& timing, const DeviceBlock& block, do
   if (period.report) {
     append_frame(timing, *period.report, period.length_change);
   } else if (period.is_extension && previous_period_.end_position) {
-    ring_.append_samples(stretcher_.repeat_period());
+    const std::span<const float> repeated = stretcher_.repeat_period();
+    ring_.append_samples(repeated);
+    if (side_track_ != nullptr)
+      side_ring_.append_samples(side_stretcher_.repeat_samples(static_cast<int>(repeated.size())));
     newest_period_.end_position = previous_period_.end_position;
   } else {
     const audio::PcmFrame silence{};
-    ring_.append_samples(std::span(silence).first(kFrameSamples + period.length_change));
+    const auto samples = std::span(silence).first(kFrameSamples + period.length_change);
+    ring_.append_samples(samples);
+    if (side_track_ != nullptr) side_ring_.append_samples(samples);
   }
   newest_period_.ring_end_index = static_cast<double>(ring_.get_end_index());
 }
@@ -66,8 +73,16 @@ void MixPlayer::append_frame(const Timing& timing, PlayoutReport report, int len
   newest_period_.end_position = position + kFrameSamples;
 
   report.stretch_samples = static_cast<int>(stretched.size()) - kFrameSamples;
+  if (side_track_ != nullptr) append_side_frame(timing, position, report.stretch_samples);
   report.samples = mix;
   observer_.on_frame_played(report);
+}
+
+void MixPlayer::append_side_frame(const Timing& timing, int64_t position, int length_change) {
+  audio::PcmFrame samples{};
+  if (!timing.is_singer) played_timeline_.read_backing(*side_track_, position, samples);
+  if (!previous_period_.end_position) fade_in(samples);
+  side_ring_.append_samples(side_stretcher_.splice_frame(samples, length_change));
 }
 
 // libopus settles on noise at the signal's quietest recent level, which for a held note is loud.

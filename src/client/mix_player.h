@@ -14,12 +14,15 @@ namespace cuckoo::client {
 class MixPlayer {
  public:
   MixPlayer(BackingTrack& backing_track, ClientObserver& observer)
-      : backing_track_(backing_track), observer_(observer) {}
+      : backing_track_(backing_track),
+        side_track_(backing_track.get_side_channel()),
+        observer_(observer) {}
 
   void store_frame(const session::MixFrame& frame, Time received_at);
-  /// Adds the block's samples to `output`. For a listener, also writes `positions`.
+  /// Adds the block's samples to `output`. For a listener, also writes `positions`, and the
+  /// backing track's side channel to `side` unless that is empty.
   void render_block(const Timing& timing, const DeviceBlock& block, std::span<float> output,
-                    std::span<SongPosition> positions);
+                    std::span<float> side, std::span<SongPosition> positions);
 
   [[nodiscard]] uint32_t get_concealed_count() const { return schedule_.get_concealed_count(); }
 
@@ -32,10 +35,12 @@ class MixPlayer {
 
   void append_period(const Timing& timing, const DeviceBlock& block, double start_index);
   void append_frame(const Timing& timing, PlayoutReport report, int length_change);
+  void append_side_frame(const Timing& timing, int64_t position, int length_change);
   void fade_long_concealment(bool is_concealed, audio::PcmFrame& mix);
   [[nodiscard]] SongPosition get_song_position() const;
 
   BackingTrack& backing_track_;
+  BackingTrack* side_track_;
   ClientObserver& observer_;
   PlayoutSchedule schedule_;
   std::array<PayloadBuffer, PlayoutSchedule::kSlotCount> payloads_{};
@@ -44,6 +49,9 @@ class MixPlayer {
   int consecutive_concealed_count_ = 0;
   audio::TimeStretcher stretcher_;
   audio::SampleRing ring_{2048};
+  /// With a `side_track_`, these get the same splices and indices as the two above.
+  audio::TimeStretcher side_stretcher_;
+  audio::SampleRing side_ring_{2048};
   double read_index_ = 0;
   double rate_ = 1;
   BufferedPeriod previous_period_;

@@ -11,13 +11,14 @@ void SingerPath::append_input(std::span<const float> input) {
 }
 
 void SingerPath::render_block(const Timing& timing, const DeviceBlock& block,
-                              std::span<float> output, std::span<SongPosition> positions) {
+                              std::span<float> output, std::span<float> side,
+                              std::span<SongPosition> positions) {
   if (!schedule_) schedule_.emplace(timing, block, steers_clock_);
   schedule_->begin_block(timing, block);
   const song_clock::PositionMap& map = schedule_->get_output_map();
   const double end_position =
       map.get_position(static_cast<double>(block.index + std::ssize(output)));
-  const auto lookahead = static_cast<double>(backing_.size() + song_clock::kFadeSamples);
+  const auto lookahead = static_cast<double>(mid_.samples.size() + song_clock::kFadeSamples);
   played_timeline_.extend_to(song_clock::get_position_tick(end_position + lookahead),
                              timing.timeline);
 
@@ -25,19 +26,21 @@ void SingerPath::render_block(const Timing& timing, const DeviceBlock& block,
     const double position = map.get_position(static_cast<double>(block.index + i));
     const float gain = map.get_gain(position);
     if (gain == 0) continue;
-    output[i] = gain * read_backing_sample(position);
+    output[i] = gain * read_backing_sample(mid_, position);
+    if (!side.empty() && side_.track != nullptr)
+      side[i] = gain * read_backing_sample(side_, position);
     if (i < std::ssize(positions)) positions[i] = played_timeline_.get_song_position(position);
   }
 }
 
-float SingerPath::read_backing_sample(double position) {
+float SingerPath::read_backing_sample(BackingWindow& window, double position) {
   const auto whole = static_cast<int64_t>(std::floor(position));
-  if (whole + audio::Interpolator::kRadius >= backing_end_position_) {
+  if (whole + audio::Interpolator::kRadius >= window.end_position) {
     const int64_t start = whole - audio::Interpolator::kRadius;
-    played_timeline_.read_backing(backing_track_, start, backing_);
-    backing_end_position_ = start + std::ssize(backing_);
+    played_timeline_.read_backing(*window.track, start, window.samples);
+    window.end_position = start + std::ssize(window.samples);
   }
-  const float* sample = &backing_[backing_.size() - (backing_end_position_ - whole)];
+  const float* sample = &window.samples[window.samples.size() - (window.end_position - whole)];
   return interpolator_.interpolate_sample(sample, position - static_cast<double>(whole));
 }
 

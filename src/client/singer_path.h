@@ -14,13 +14,16 @@ namespace cuckoo::client {
 class SingerPath {
  public:
   SingerPath(BackingTrack& backing_track, bool steers_clock)
-      : backing_track_(backing_track), steers_clock_(steers_clock) {}
+      : mid_{&backing_track},
+        side_{backing_track.get_side_channel()},
+        steers_clock_(steers_clock) {}
 
   /// Call for every block of the device, also before the client runs.
   void append_input(std::span<const float> input);
-  /// Writes the backing track to `output`, and its song positions to `positions`.
+  /// Writes the backing track to `output`, its side channel to `side` unless that is empty, and its
+  /// song positions to `positions`.
   void render_block(const Timing& timing, const DeviceBlock& block, std::span<float> output,
-                    std::span<SongPosition> positions);
+                    std::span<float> side, std::span<SongPosition> positions);
   /// Call after render_block() until it returns nullopt. The payload is valid until the next call.
   std::optional<CaptureReport> capture_frame(const Timing& timing, const DeviceBlock& block,
                                              session::AudioReport& audio_report);
@@ -28,19 +31,25 @@ class SingerPath {
   void set_muted(bool is_muted) { is_muted_ = is_muted; }
 
  private:
-  float read_backing_sample(double position);
+  /// The buffered samples of one channel of the backing track.
+  struct BackingWindow {
+    BackingTrack* track = nullptr;
+    int64_t end_position = std::numeric_limits<int64_t>::min();
+    std::array<float, 256> samples{};
+  };
+
+  float read_backing_sample(BackingWindow& window, double position);
   /// Returns whether the frame is complete.
   bool resample_input();
 
-  BackingTrack& backing_track_;
+  BackingWindow mid_;
+  BackingWindow side_;
   bool steers_clock_;
   bool is_muted_ = false;
   std::optional<CaptureSchedule> schedule_;
   PlayedTimeline played_timeline_;
 
   const audio::Interpolator& interpolator_ = audio::Interpolator::get_instance();
-  int64_t backing_end_position_ = std::numeric_limits<int64_t>::min();
-  std::array<float, 256> backing_{};
 
   audio::SampleRing microphone_{2 * kMaxBlockSamples};
   audio::Encoder encoder_;

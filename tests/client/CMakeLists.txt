@@ -1,2 +1,3 @@
-cuckoo_add_module(apps DEPENDS cuckoo_commands TEST_DEPENDS cuckoo_audio_file cuckoo_capi)
+cuckoo_add_module(apps DEPENDS cuckoo_commands
+  TEST_DEPENDS cuckoo_allocation_counter cuckoo_audio_file cuckoo_capi)
 add_dependencies(apps_test cuckoo sing_tone)

@@ -1,6 +1,9 @@
 #include <cuckoo/cuckoo.h>
 #include <gmock/gmock.h>
 
+#include <numbers>
+
+#include "tests/allocation_counter/allocation_counter.h"
 #include "tests/client/room_fixture.h"
 
 namespace cuckoo {
@@ -13,11 +16,19 @@ class RealProcessLibraryTest : public RealProcessRoomTest {
     cuckoo_destroy_client(client);
   }
 
-  void start_client(const std::string& ticket) {
+  std::string create_role_ticket(const std::string& user_id, const std::string& role) {
+    return run_json_command({"room", "ticket", room_id, user_id, "--role", role}).at("ticket");
+  }
+
+  void create_client(const std::string& ticket) {
     const char* origin = cluster.get_client_config().coordinators[0].c_str();
     const CuckooConfig config{
         .coordinators = &origin, .coordinator_count = 1, .ticket = ticket.c_str()};
     ASSERT_EQ(cuckoo_create_client(&config, &client), CUCKOO_OK);
+  }
+
+  void start_client(const std::string& ticket) {
+    ASSERT_NO_FATAL_FAILURE(create_client(ticket));
     device = std::jthread([this](const std::stop_token& stop) {
       for (auto time = std::chrono::steady_clock::now(); !stop.stop_requested(); time += 10ms) {
         std::this_thread::sleep_until(time);
@@ -74,6 +85,79 @@ TEST_F(RealProcessLibraryTest, FollowsCommandsAndSavesNothingWhileMuted) {
   EXPECT_EQ(wait_for_event(CUCKOO_EVENT_ENDED).result, CUCKOO_OK);
   EXPECT_EQ(get_status().abandoned_frame_count, 0);
 }
+
+TEST_F(RealProcessLibraryTest, SendsSongAndMemberCommands) {
+  start_client(create_ticket("ben"));
+  wait_for_event(CUCKOO_EVENT_JOINED);
+  EXPECT_EQ(cuckoo_set_member_gain(client, nullptr, -6), CUCKOO_OK);
+  wait_for_event(CUCKOO_EVENT_COMMAND, CUCKOO_COMMAND_SET_GAIN);
+  EXPECT_EQ(get_status().members[0].gain_db, -6);
+  EXPECT_EQ(cuckoo_remove_member(client, "ana"), CUCKOO_PERMISSION_DENIED);
+  device = {};
+  const std::unique_ptr<CuckooClient, decltype(&cuckoo_destroy_client)> singer(
+      std::exchange(client, nullptr), cuckoo_destroy_client);
+
+  start_client(create_role_ticket("ana", "host"));
+  wait_for_event(CUCKOO_EVENT_JOINED);
+  EXPECT_EQ(cuckoo_set_song(client, "song", "hash", -1), CUCKOO_INVALID_ARGUMENT);
+  EXPECT_EQ(cuckoo_set_song(client, "\xff", "hash", 0), CUCKOO_INVALID_ARGUMENT);
+  EXPECT_EQ(cuckoo_set_member_gain(client, "ben", 13), CUCKOO_INVALID_ARGUMENT);
+  EXPECT_EQ(cuckoo_set_member_gain(client, "ben", NAN), CUCKOO_INVALID_ARGUMENT);
+  EXPECT_EQ(cuckoo_remove_member(client, ""), CUCKOO_INVALID_ARGUMENT);
+  EXPECT_EQ(cuckoo_remove_member(client, "\xff"), CUCKOO_INVALID_ARGUMENT);
+  ASSERT_EQ(cuckoo_set_song(client, "song", "hash", 1), CUCKOO_OK);
+  ASSERT_EQ(cuckoo_set_member_muted(client, "ben", true), CUCKOO_OK);
+  EXPECT_STREQ(wait_for_event(CUCKOO_EVENT_COMMAND, CUCKOO_COMMAND_SET_MUTED).user_id, "ben");
+  const CuckooStatus status = get_status();
+  EXPECT_STREQ(status.song_id, "song");
+  EXPECT_STREQ(status.track_hash, "hash");
+  EXPECT_TRUE(status.members[0].is_muted);
+
+  ASSERT_EQ(cuckoo_remove_member(client, "ben"), CUCKOO_OK);
+  EXPECT_STREQ(wait_for_event(CUCKOO_EVENT_COMMAND, CUCKOO_COMMAND_REMOVE).user_id, "ben");
+  EXPECT_EQ(get_status().member_count, 1);
+  // The song's length of one frame stops the take.
+  ASSERT_EQ(cuckoo_send_command(client, CUCKOO_COMMAND_PLAY, 0), CUCKOO_OK);
+  wait_for_event(CUCKOO_EVENT_COMMAND, CUCKOO_COMMAND_STOP);
+}
+
+void read_left_tone(void* /*user_data*/, int64_t position, float* samples, size_t sample_count) {
+  for (size_t i = 0; i < sample_count; ++i, ++position) {
+    const double seconds = static_cast<double>(position) / CUCKOO_SAMPLE_RATE;
+    samples[2 * i] = static_cast<float>(0.5 * std::sin(2 * std::numbers::pi * 440 * seconds));
+  }
+}
+
+class RealProcessStereoTest : public RealProcessLibraryTest,
+                              public testing::WithParamInterface<const char*> {};
+
+// The right channel is silent only if the mid and side channels stay aligned to the sample.
+TEST_P(RealProcessStereoTest, PlaysALeftOnlyTrackAt44100HzWithoutAllocating) {
+  create_client(create_role_ticket("ana", GetParam()));
+  cuckoo_set_stereo_backing(client, read_left_tone);
+  wait_for_event(CUCKOO_EVENT_JOINED);
+  run_json_command({"room", "play", room_id});
+  std::array<float, 882> output{};
+  EXPECT_EQ(cuckoo_process_device_audio(client, 44100, 3, nullptr, output.data(), 1),
+            CUCKOO_INVALID_ARGUMENT);
+  std::array<float, 2> peaks{};
+  const size_t allocation_count = test::get_allocation_count();
+  auto time = std::chrono::steady_clock::now();
+  const auto deadline = time + 60s;
+  for (; cuckoo_get_backing_position(client) < CUCKOO_SAMPLE_RATE && time < deadline;
+       time += 10ms) {
+    std::this_thread::sleep_until(time);
+    cuckoo_process_device_audio(client, 44100, 2, nullptr, output.data(), output.size() / 2);
+    for (size_t i = 0; i < output.size(); ++i)
+      peaks[i % 2] = std::max(peaks[i % 2], std::abs(output[i]));
+  }
+  EXPECT_EQ(test::get_allocation_count(), allocation_count);
+  EXPECT_GT(peaks[0], 0.45);
+  EXPECT_LT(peaks[1], 0.001);
+}
+
+INSTANTIATE_TEST_SUITE_P(RealProcessRoles, RealProcessStereoTest,
+                         testing::Values("singer", "listener"));
 
 TEST_F(RealProcessLibraryTest, ReportsAnInvalidTicket) {
   start_client("invalid");

@@ -1,11 +1,17 @@
 #include <fmt/core.h>
 
+#include "base/text.h"
 #include "client/capi/threaded_client.h"
+#include "client/loopback_calibration.h"
 #include "client/spool_directory/spool_upload.h"
 #include "protocol/room_state.h"
 
 struct CuckooClient final : cuckoo::capi::ThreadedClient {
   using ThreadedClient::ThreadedClient;
+};
+
+struct CuckooCalibration final : cuckoo::client::LoopbackCalibration {
+  using LoopbackCalibration::LoopbackCalibration;
 };
 
 namespace {
@@ -73,6 +79,18 @@ bool is_valid_latency(double milliseconds) {
   return milliseconds >= 0 && milliseconds <= to_milliseconds(client::kMaxDeviceLatency);
 }
 
+CuckooResult send_member_command(CuckooClient* client, pb::CommandKind kind, const char* user_id,
+                                 pb::Command request) {
+  // The room reads an empty user_id as the sender's.
+  if (user_id != nullptr ? *user_id == '\0' : kind == pb::COMMAND_REMOVE)
+    return report_status(make_argument_error("user_id is empty"));
+  if (user_id != nullptr && !is_valid_utf8(user_id))
+    return report_status(make_argument_error("user_id is not valid UTF-8"));
+  request.set_kind(kind);
+  if (user_id != nullptr) request.set_user_id(user_id);
+  return report_status(client->send_command(request));
+}
+
 }  // namespace
 
 const char* cuckoo_get_error_message() { return error_message.c_str(); }
@@ -115,12 +133,24 @@ void cuckoo_destroy_client(CuckooClient* client) { delete client; }
 
 CuckooResult cuckoo_process_audio(CuckooClient* client, const float* input, float* output,
                                   size_t sample_count) {
+  return cuckoo_process_device_audio(client, kSampleRate, 1, input, output, sample_count);
+}
+
+CuckooResult cuckoo_process_device_audio(CuckooClient* client, int sample_rate_hz,
+                                         int output_channel_count, const float* input,
+                                         float* output, size_t sample_count) {
   static constexpr std::array<float, CUCKOO_MAX_BLOCK_SAMPLES> kSilence{};
+  if (!client::is_supported_format(sample_rate_hz, output_channel_count))
+    return CUCKOO_INVALID_ARGUMENT;
   if (sample_count > kSilence.size() || output == nullptr) return CUCKOO_INVALID_ARGUMENT;
   if (sample_count == 0) return CUCKOO_OK;
-  client->process_audio({input != nullptr ? input : kSilence.data(), sample_count},
-                        {output, sample_count});
+  client->process_audio(sample_rate_hz, {input != nullptr ? input : kSilence.data(), sample_count},
+                        {output, sample_count * output_channel_count});
   return CUCKOO_OK;
+}
+
+void cuckoo_set_stereo_backing(CuckooClient* client, CuckooBackingReader read_backing) {
+  client->set_stereo_backing(read_backing);
 }
 
 CuckooResult cuckoo_set_device_latency(CuckooClient* client, double input_ms, double output_ms) {
@@ -146,11 +176,46 @@ CuckooResult cuckoo_send_command(CuckooClient* client, CuckooCommand command, in
   } else if (command == CUCKOO_COMMAND_SET_READY) {
     request.set_flag(argument != 0);
   } else if (command < CUCKOO_COMMAND_PLAY || command > CUCKOO_COMMAND_STOP) {
-    return report_status(make_argument_error(
-        fmt::format("command {} cannot be sent by a client", static_cast<int>(command))));
+    return report_status(make_argument_error(fmt::format(
+        "command {} cannot be sent by cuckoo_send_command", static_cast<int>(command))));
   }
   request.set_kind(static_cast<pb::CommandKind>(command));
   return report_status(client->send_command(request));
+}
+
+CuckooResult cuckoo_set_song(CuckooClient* client, const char* song_id, const char* track_hash,
+                             int64_t sample_count) {
+  if (sample_count < 0 || sample_count > int64_t{protocol::kMaxFrameIndex} * kFrameSamples) {
+    return report_status(make_argument_error(
+        fmt::format("sample_count {} is not within 0 to 4 hours", sample_count)));
+  }
+  if (!is_valid_utf8(song_id) || !is_valid_utf8(track_hash))
+    return report_status(make_argument_error("song_id or track_hash is not valid UTF-8"));
+  pb::Command request;
+  request.set_kind(pb::COMMAND_SET_SONG);
+  request.mutable_song()->set_id(song_id);
+  request.mutable_song()->set_track_hash(track_hash);
+  request.mutable_song()->set_frame_count((sample_count + kFrameSamples - 1) / kFrameSamples);
+  return report_status(client->send_command(request));
+}
+
+CuckooResult cuckoo_set_member_gain(CuckooClient* client, const char* user_id, float gain_db) {
+  // The room checks the range, but JSON has no representation of NaN or infinity.
+  if (!std::isfinite(gain_db))
+    return report_status(make_argument_error(fmt::format("gain_db is {}", gain_db)));
+  pb::Command request;
+  request.set_gain_db(gain_db);
+  return send_member_command(client, pb::COMMAND_SET_GAIN, user_id, request);
+}
+
+CuckooResult cuckoo_set_member_muted(CuckooClient* client, const char* user_id, bool is_muted) {
+  pb::Command request;
+  request.set_flag(is_muted);
+  return send_member_command(client, pb::COMMAND_SET_MUTED, user_id, request);
+}
+
+CuckooResult cuckoo_remove_member(CuckooClient* client, const char* user_id) {
+  return send_member_command(client, pb::COMMAND_REMOVE, user_id, {});
 }
 
 bool cuckoo_wait_for_event(CuckooClient* client, CuckooEvent* event, int timeout_ms) {
@@ -174,3 +239,32 @@ void cuckoo_set_data_saver(CuckooClient* client, bool is_enabled) {
 void cuckoo_get_status(CuckooClient* client, CuckooStatus* status) {
   *status = client->get_status();
 }
+
+CuckooResult cuckoo_create_calibration(int sample_rate_hz, int output_channel_count,
+                                       CuckooCalibration** calibration) try {
+  *calibration = nullptr;
+  if (!client::is_supported_format(sample_rate_hz, output_channel_count)) {
+    return report_status(make_argument_error(fmt::format(
+        "sample_rate_hz ({}) must be 44100 or 48000, and output_channel_count ({}) 1 or 2",
+        sample_rate_hz, output_channel_count)));
+  }
+  *calibration = new CuckooCalibration(sample_rate_hz, output_channel_count);
+  return CUCKOO_OK;
+} catch (const std::exception& error) {
+  return report_status(Error{ErrorCode::kInternal, error.what()});
+}
+
+bool cuckoo_process_calibration_audio(CuckooCalibration* calibration, const float* input,
+                                      float* output, size_t sample_count) {
+  return calibration->process_block({input, sample_count}, output);
+}
+
+CuckooResult cuckoo_get_calibrated_latency(const CuckooCalibration* calibration,
+                                           double* round_trip_ms) {
+  const Result<Duration> latency = calibration->measure_latency();
+  if (!latency) return report_status(latency.error());
+  *round_trip_ms = to_milliseconds(*latency);
+  return CUCKOO_OK;
+}
+
+void cuckoo_destroy_calibration(CuckooCalibration* calibration) { delete calibration; }

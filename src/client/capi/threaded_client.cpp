@@ -14,9 +14,8 @@ constexpr Duration kDestructionTimeout = 3s;
 }
 
 ThreadedClient::ThreadedClient(const CuckooConfig& config)
-    : audio_path_({}, *this, events_),
-      backing_reader_(config.read_backing),
-      user_data_(config.user_data),
+    : backing_track_(config.read_backing, config.user_data),
+      audio_path_({}, backing_track_, events_),
       wakeup_pipe_(loop_, [this] { submit_captured_frames(); }) {}
 
 ThreadedClient::~ThreadedClient() {
@@ -108,20 +107,23 @@ void ThreadedClient::set_data_saver(bool is_enabled) {
   loop_.post_callback([this, is_enabled] { client_->get_session().set_data_saver(is_enabled); });
 }
 
-void ThreadedClient::process_audio(std::span<const float> input, std::span<float> output) {
-  const Latency latency = latency_;
-  std::array<client::SongPosition, 1> positions;
-  const bool has_captured = audio_path_.process_block(
-      callback_clock_.filter_time(loop_.now(), output.size()),
-      {from_milliseconds(latency.input_ms), from_milliseconds(latency.output_ms)}, input, output,
-      positions);
-  backing_position_ = positions[0].is_in_song() ? static_cast<int64_t>(positions[0].samples) : -1;
-  if (has_captured) wakeup_pipe_.wake_loop();
+void ThreadedClient::process_audio(int sample_rate_hz, std::span<const float> input,
+                                   std::span<float> output) {
+  const Latency declared = latency_;
+  const client::DeviceLatency latency{from_milliseconds(declared.input_ms),
+                                      from_milliseconds(declared.output_ms)};
+  if (sample_rate_hz == kSampleRate) return process_block(latency, input, output);
+  rate_converter_.convert_block(latency, input, output,
+                                std::bind_front(&ThreadedClient::process_block, this));
 }
 
-void ThreadedClient::read_backing(int64_t position, std::span<float> samples) {
-  if (backing_reader_ != nullptr)
-    backing_reader_(user_data_, position, samples.data(), samples.size());
+void ThreadedClient::process_block(client::DeviceLatency latency, std::span<const float> input,
+                                   std::span<float> output) {
+  std::array<client::SongPosition, 1> positions;
+  const bool has_captured = audio_path_.process_block(
+      callback_clock_.filter_time(loop_.now(), input.size()), latency, input, output, positions);
+  backing_position_ = positions[0].is_in_song() ? static_cast<int64_t>(positions[0].samples) : -1;
+  if (has_captured) wakeup_pipe_.wake_loop();
 }
 
 }  // namespace cuckoo::capi

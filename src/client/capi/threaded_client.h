@@ -5,16 +5,18 @@
 #include "base/http/http.h"
 #include "client/audio_path.h"
 #include "client/callback_clock.h"
+#include "client/capi/app_backing_track.h"
 #include "client/capi/event_queue.h"
 #include "client/capi/wakeup_pipe.h"
+#include "client/rate_converter.h"
 
 namespace cuckoo::capi {
 
 /// A client on real sockets and its own network thread. include/cuckoo/cuckoo.h has the contracts.
-class ThreadedClient : private client::BackingTrack {
+class ThreadedClient {
  public:
   explicit ThreadedClient(const CuckooConfig& config);
-  ~ThreadedClient() override;
+  ~ThreadedClient();
 
   /// Must succeed before any other call. `spool_directory` may be null.
   Status start_joining(const CuckooConfig& config, const char* spool_directory);
@@ -25,7 +27,9 @@ class ThreadedClient : private client::BackingTrack {
   void set_data_saver(bool is_enabled);
   EventQueue& get_events() { return events_; }
 
-  void process_audio(std::span<const float> input, std::span<float> output);
+  /// `output` holds one or two interleaved channels of the length of `input`.
+  void process_audio(int sample_rate_hz, std::span<const float> input, std::span<float> output);
+  void set_stereo_backing(CuckooBackingReader reader) { backing_track_.set_stereo_reader(reader); }
   void set_device_latency(float input_ms, float output_ms) {
     latency_ = Latency{input_ms, output_ms};
   }
@@ -39,15 +43,16 @@ class ThreadedClient : private client::BackingTrack {
   };
   static_assert(std::atomic<Latency>::is_always_lock_free);
 
-  void read_backing(int64_t position, std::span<float> samples) override;
+  void process_block(client::DeviceLatency latency, std::span<const float> input,
+                     std::span<float> output);
   void submit_captured_frames();
   /// Tells the audio thread of changes that no datagram causes, such as the session's end.
   void exchange_periodically();
 
   EventQueue events_;
+  AppBackingTrack backing_track_;
   client::AudioPath audio_path_;
-  CuckooBackingReader backing_reader_;
-  void* user_data_;
+  client::RateConverter rate_converter_;
   std::atomic<Latency> latency_{};
   std::atomic<int64_t> backing_position_ = -1;
   std::atomic<const char*> transport_name_ = nullptr;
