@@ -756,9 +756,13 @@ components:
         recent_events: {type: array, items: {$ref: "#/components/schemas/RoomEvent"}}
     UploadResponse:
       type: object
-      required: [refused_ranges]
+      required: [refused_ranges, undeclared_take_numbers]
       properties:
         refused_ranges: {type: array, items: {$ref: "#/components/schemas/FrameRun"}}
+        undeclared_take_numbers:
+          type: array
+          items: {type: integer}
+          description: The next few takes for which the client instance owes a declaration, ascending.
     RoomState:
       type: object
       required: [room_id, sequence, members, segments, playback, take_number, resume_frame_index,

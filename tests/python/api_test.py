@@ -102,7 +102,8 @@ class ApiTest(unittest.TestCase):
         refused_range = {"segment": self.segment + 99, "first_frame_index": 0, "frame_count": 400}
         response = self.call_api("upload_frames", upload.SerializeToString(),
                                  bearer=self.upload_token)
-        self.assertEqual(response, {"refused_ranges": [refused_range]})
+        self.assertEqual(response,
+                         {"refused_ranges": [refused_range], "undeclared_take_numbers": []})
         response = self.cluster.call_operation("upload_frames", bytes(1 << 20), self.upload_token)
         self.assertIn("at most 262144 bytes", response.body["error"]["message"])
 
