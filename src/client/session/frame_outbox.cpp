@@ -94,6 +94,11 @@ void FrameOutbox::drop_unwritable(const pb::RoomState& state) {
   }
 }
 
+void FrameOutbox::drop_take(uint32_t take_number) {
+  while (!unsaved_.empty() && unsaved_.front().stamp.take_number == take_number)
+    unsaved_.pop_front();
+}
+
 void FrameOutbox::list_working_set(WorkingSet& working_set) const {
   working_set.add_bytes(recent_.back().payload.data(), recent_.back().payload.size());
   if (unsaved_.empty()) return;

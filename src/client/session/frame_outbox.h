@@ -33,6 +33,8 @@ class FrameOutbox {
   void confirm_saved(const protocol::SaveProgress& progress);
   /// Drops the oldest frames as long as `state` does not list their take as writable.
   void drop_unwritable(const pb::RoomState& state);
+  /// Drops the oldest frames as long as they belong to the take with `take_number`.
+  void drop_take(uint32_t take_number);
 
   /// Keeps the mixers from sealing the take with the number `sequence`, and later ones.
   void set_max_settled_sequence(uint32_t sequence) { max_settled_sequence_ = sequence; }

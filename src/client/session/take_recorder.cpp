@@ -113,8 +113,11 @@ void TakeRecorder::declare_take(spool::SpooledTake& take) {
   take.close_take();
   const std::string declaration = take.get_checkpoint().declaration().SerializeAsString();
   // An upload can refuse frames, which changes the declaration.
-  if (take.has_released_frames() || declaration.size() > kMaxPayloadBytes)
+  if (take.has_released_frames() || declaration.size() > kMaxPayloadBytes) {
+    // The outbox does not learn of an upload's acknowledgement, and would send the frames again.
+    outbox_.drop_take(take.get_id().number);
     return spool_.release_take(take);
+  }
   outbox_.add_declaration(take.get_id().number, as_byte_span(declaration));
 }
 
