@@ -354,9 +354,12 @@ Future<Result<cluster::Revision>> RoomLog::commit_draft(pb::RoomRecord& draft, b
   if (!is_claimed())
     write.conflict_poll_delay = has_new_positions ? kLikelyConflictPollDelay : kConflictPollDelay;
   write.attachment = std::exchange(attachment_, {});
+  const Time start_time = environment_.scheduler.now();
   auto commit = commit_record(environment_, std::move(write));
   const CommitOutcome outcome = co_await commit;
-  if (!outcome.revision.has_error(ErrorCode::kConflict))
+  // A commit that started later and has already succeeded shows the present latency better.
+  const bool is_outdated = commit_estimate_.success_time > start_time + commit_estimate_.latency;
+  if (!is_outdated && !outcome.revision.has_error(ErrorCode::kConflict))
     commit_estimate_ = {outcome.latency,
                         outcome.revision ? environment_.scheduler.now() : Time::min()};
   co_return outcome.revision;
