@@ -137,6 +137,24 @@ because six random retries of its seal went to a store that was cut off from the
 | 309245 | Lag p99 rises 10.02 ms | Not traced |
 | 300457, 305402 | 10 and 8 late mixes | The mixer froze just before a room's first mix. The checker counts a fault as a room's failover only after that mix |
 
+At 12d25c8, 20 of 10,000 seeds from 30000001 failed. So did six `--store-outages` seeds from 31000001, among 200 finished runs and two
+batches of 100 that timed out. In the eleven `all_saved` and `saved_durable` seeds, no acknowledged frame is missing and no take has a wrong frame.
+Ten have every captured frame. 31000014 lacks the 160 unacknowledged frames of an app that was killed during a store outage and never relaunched.
+
+| Seeds | Effect | Cause |
+|---|---|---|
+| 31000243 (fixed) | 52 saved frames are sent again | A take with a backlog is uploaded whole at its end, but its last frames stayed in the outbox, which resent them to a new primary. The outbox now drops them |
+| 30005995 (fixed) | A command takes 8.1 s, and the next 3.8 s, on a healthy etcd | Older writes timed out after newer ones had taken 2 ms, and raised the mixer's commit estimate to 5 s. A position was scheduled that far ahead. The estimate now ignores such writes |
+| 30009059 | A 6.3 s gap, and over 4% concealed | A slow commit made the room's creation be retried on several mixers. A standby refuses the room while its own attempt is pending, and the other two mixers were killed in that time. The room was placed again, as after the loss of all three |
+| 31000014, 31000087, 31000189, 31000276, 31000345 | Takes finish up to 21 s after a silent store returns, which is up to 50 minutes after their end | One store was wiped or rolled back, and a peer was silent. The seal then [needs the third store](../docs/take-store.md#trust-and-quorums). Probably the damaged store had not finished comparing, for which the checker allows 5 s; its trust was not traced |
+| 30001545, 30007692, 30007948 | Takes finish after 30.6 to 31.8 s | A singer returns from an outage before the seal, and its backlog takes 8 to 12 s. The take finishes within 0.4 s of the last save, but the checker does not count the backlog of a member who was away |
+| 30007943, 30009110 | Takes finish after 30.7 and up to 39.1 s | Outages and relaunches. The takes finish 10 and 19 s after the last save, probably because a brief return restarts the 20 s grace period |
+| 30000160, 30001076, 30001153, 30003121, 30007035, 30008356 | Lag p99 of 256 to 274 ms | Not traced |
+| 30004218 | 3.3% concealed | Not traced |
+| 30001708, 30003518, 30008382 | 0.25 to 0.89% of one mixer's mixes are late in 10 s | Not traced |
+| 30009249, 30009446 | Gaps of 363 and 306 ms | Not traced |
+| 30001252 | Commands take 4.9 s against 4.5, with a slow etcd disk | Not traced |
+
 ## False takeovers on overloaded machines
 
 A run on 60 mixers changed primary 6,320 times without a fault. The simulator now holds the traffic of each host and
