@@ -1,6 +1,6 @@
 # Towards the peak on separate machines
 
-Every figure is measured, in one run, on the kind of machines in docs/peak.md. No limit, seed or fault schedule
+Every figure is measured, in one run, on the kind of machines in docs/peak.md. Up to "One command on every host", the workload is `peak-tenth.toml`, with separate load machines. No limit, seed or fault schedule
 was changed between the runs of one size, but the last run's slow disks began 27 s late. Machines changed along with the fixes, and each run had other hosts,
 so no fix is measured alone.
 
@@ -175,6 +175,31 @@ from 81% to 29% above.
 - **The probe before a run predicts little.** In the fourth run, its rank correlation with the later stalls of the machines that it kept
   was 0.11 for mixers and 0.27 for load machines. It finds only hosts that are already overloaded.
 
+### The last two runs with separate load machines
+
+The tenth was invalid, because 4 of its 60 shards missed the start.
+
+| | 1/50 | 1/10 |
+|---|---|---|
+| Rooms admitted; refused at capacity | 811; 149 | 4,141; 339 |
+| Frames captured, all saved and read back | 36,295,720 | 186,607,190 |
+| Takes finished, a tenth of them played back; failed playbacks | 1,737; 0 | 8,524; 0 |
+| Largest alignment error | 0.27 ms | 0.28 ms |
+| Longest gap: busiest mixer killed; mixer frozen; rack lost | 105; 100; 120 ms | 165; 120; 145 ms |
+| Changes of primary without a fault, rebalancing included | 144 | 175 |
+| Lag p50; p99 (limit 170) | 107; 146 ms | 110; 152 ms |
+| Concealed share (limit 1%) | 0.81% | 0.87% |
+| Worst 1% of rooms: mean lag p99; mean concealed share | 159 ms; 2.1% | 222 ms; 2.2% |
+| Command p99; admission p99 | 136; 49 ms | 157; 76 ms |
+| Frames that the load generator sent late (limit 0.1%) | 0.014% | 0.048% |
+| `timeliness`: windows that failed; mixes over 5 ms late | **15 of 318**; 0.016% | **52 of 1,590**; 0.012% |
+| `store_isolation` | Passed | **Lag p99 rose from 156 to 208 ms at the store's wipe** |
+| `admission` | **Failed,** only because a full cluster failed another check | **Failed,** likewise |
+| The other thirteen checks | Passed | No violation |
+
+That rise in lag began 2 to 4 s before the wipe, while one load machine's echoes were up to 127 ms slow. All ten of the
+rooms with the highest lag ran on that machine.
+
 ## One command on every host
 
 The runs above lost shards to a fixed start time, delayed a fault that was injected by hand, and paid the tunnels for every packet.
@@ -188,6 +213,33 @@ The runs above lost shards to a fixed start time, delayed a fault that was injec
 
 A shell script would have had to repeat the fault mechanisms and the CPU accounting, so each host runs its part of the harness's own
 process cluster instead. In six network namespaces, `peak.toml` with 55 rooms and all six faults passed every check that it exercised (one run).
+
+### Three runs of `peak.toml`
+
+They took 92 core-hours. The whole was estimated at 330, and 550 GB of disk. docs/peak.md has the figures of the first two.
+
+| Run | Build | Taps | Valid | Frames saved | Failed |
+|---|---|---|---|---|---|
+| 1/50 | 11499d9 | No | Yes | All | `mix_complete`, `timeliness` |
+| 1/5 | 01d28ec, with more readers | No | Yes | All | Those, `failover_gap`, `command_order`, `admission` |
+| 1/10, 15,398 singers, etcd on 8 vCPUs, 23 coordinators | 12d25c8 | Yes | **No** | All but 99 of 127,354,036 | Those, `alignment`, `seek_position`, `saved_durable`, `exactly_once`, `all_saved` |
+
+The second was meant to be 1/10: its counts were doubled by mistake.
+
+- **Late mixes rise with each fault,** as rooms move onto the tunnels. Of the windows that failed and that host stalls do not cover, none at
+  1/50 and 35 of 419 at 1/5 began before the first fault. Each host now taps the packets between machines. That passed in network
+  namespaces, but has not produced a valid run on machines.
+- **The workload's end overloads etcd.** `rack-1` includes `etcd-1`, so two members remain when all rooms stop within a moment. At 1/5, calls timed out,
+  closes were rejected as rate-limited, and the last take finished after 20 s.
+- **At 1/10 that lasted for minutes.** The host of one remaining member lost 1 to 2 cores to steal time, and both logged over 5,000 slow
+  requests. Seals timed out and were retried. There were 102 violations of `all_saved`, and 170,510 acknowledged frames are in takes that
+  the harness never read. The disks were not examined, so those frames are neither known to be lost nor to be intact.
+- **Rooms that were never closed made that run invalid.** They still sent mixes at 423 s, after other hosts had stopped their taps, so 16 of 20 shards could not
+  merge them. The taps should stop only once every shard has stopped its clients.
+- **One shard had all of that run's `alignment` and `seek_position` violations.** The rack took all three mixers of its host, so its 770 clients moved
+  onto its tunnel at once, and its load generator was up to 637 ms late. The mixes of the one room examined had shrunk to 32 bytes. We guess that
+  the markers do not survive that bitrate.
+- **Reading back takes longer than the run:** 125, 250 and 160 s. Five times the readers did not raise a coordinator above about 35 MB/s. The cause is unknown.
 
 ## Open
 
