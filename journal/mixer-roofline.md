@@ -180,3 +180,44 @@ third was invalid and also failed `lag` and `command_order`. The current version
 - AF_XDP, for the kernel's 11 us. It was [built later](af-xdp.md).
 - Pricing seats by a declared codec profile; see [the seat price](seat-price.md).
 - A writer per group of mix threads. The one control thread limits a process to 6,400 seats.
+
+## After the redesign
+
+Measured on one 32-vCPU Zen 3 machine, alternating in this order: `reference` for 60 s, full. Each part's own gain is in
+[AF_XDP](af-xdp.md), [the codec](celt-vectorization.md), [the hot path](mixer-hot-path.md), [the control thread](control-thread.md),
+[the control plane](control-plane-cost.md) and [the seat price](seat-price.md#codec-profiles).
+
+| Version | Singers per mixer core | Per server core | Server CPU, us | Steal, % | Save p99, ms | Result |
+|---|---|---|---|---|---|---|
+| `2b7a972` | 347 | 289 | 38.6 | 1.8 | 350 | Passed |
+| `9278b33`, sockets | 420 | 359 | 31.4 | 1.4 | 566 | Passed |
+| `9278b33`, AF_XDP | 546 | 413 | 29.8 | 1.3 | 7,148 | Failed `timeliness` (0.115%), `command_order` |
+| `2b7a972` | 337 | 277 | 43.1 | 0.2 | 352 | Passed |
+| Sockets | 428 | 369 | 30.4 | 0.2 | 563 | Passed |
+| AF_XDP | 571 | 451 | 27.8 | 1.2 | 1,106 | Failed `command_order` |
+| `2b7a972` | 345 | 283 | 41.9 | 0.1 | 351 | Passed |
+| Sockets | 435 | 374 | 30.5 | 0.2 | 563 | Passed |
+| AF_XDP | 565 | 450 | 27.7 | 2.3 | 1,370 | Passed |
+
+Each `command_order` failure is a single violation. Its text was not kept; the latency limit is the likely one. The baseline
+`70bce18` was not run again: against its earlier 170 to 182 on Zen 3, the totals are about 2.4 times with sockets.
+
+Earlier runs on such machines, three each of 35 s, which overstates the cost of opening and closing rooms:
+
+| Commit, path | Singers per mixer core | Mixer, us | Stores | etcd | Results |
+|---|---|---|---|---|---|
+| `0d676b3`, sockets | 412 to 414 | 29.7 to 34.8 | 5.1 to 6.0 | 6.6 to 7.0 | Invalid, passed, passed |
+| `0d676b3`, AF_XDP | 508 to 511 | 31.0 to 35.4 | 6.7 to 8.0 | 6.7 to 7.7 | Invalid, passed, failed `command_order` |
+| `0071ff2`, sockets | 436 to 443 | 26.1 to 31.9 | 4.2 to 4.9 | 2.1 to 2.5 | Failed `timeliness` twice, passed |
+| `0071ff2`, AF_XDP | 464 to 554 | 23.8 to 25.7 | 5.2 to 5.4 | 2.4 to 3.0 | Failed twice (`command_order`; once `timeliness` and 270 refusals), passed |
+
+At `48de040`, one 60 s run each passed: sockets with 431 and 369 singers a core, and AF_XDP, priced 1 us higher, with 549 and 436.
+
+**Wrong guess: the parts' gains add up.** Measured apart on Zen 5 they sum to about 16 us. Together on Zen 3 a mixer takes 23,
+and the stores cost more per frame with AF_XDP although their code is the same. The likely cause is that the 32 vCPUs are
+16 cores, and the load generator, at 29 us a datagram, keeps every sibling thread busy. The next measurement needs the clients
+on another machine.
+
+Two mixers of eight cores with AF_XDP at `c9410f5`: one run failed at 23% steal time, one was invalid at 16%, and one timed out.
+Both that finished also had `mix_complete` violations, of frames that arrived up to 7.9 ms early. Runs of one-core mixers
+between them had under 1% steal time, so the load itself may cause it. Not traced.

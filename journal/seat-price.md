@@ -76,5 +76,27 @@ Three instrumented runs at the old price with early mixing, on 13 cores of an ot
 
 On Zen 3, about one mixer in ten still calibrates up to 65% too slow when several start together, and offers fewer seats.
 
-The client never uses the post-filter, and reference rooms cost about a fifth less than the worst case. A
-ticket that declares its codec profile would let a mixer charge less for them.
+## Codec profiles
+
+The engine alone, in us per member-frame on Zen 5 before the codec's last speed-up (measured, medians):
+
+| Rooms | Cost |
+|---|---|
+| 2 members; with 30% loss | 0.5; 2.4 |
+| 3; 8 members | 4.3; 4.5 |
+| 8, loud; with 30% loss | 4.8; 6.4 |
+| 8, loud, predicted, 80 kbit/s, 10% loss | 6.6 |
+
+**A price by room size** was not built. Only duets are cheaper, they hold 16% of the reference seats, and one change of gain
+ends their saving. By calculation it is worth under 5%.
+
+**A price by profile** was. On Zen 3 the probe fell from about 12 us, inferred from 420 seats, to 7.9, which with sockets raised
+the singers per core from 347 to 412 (`0d676b3`, which also has one codec change). The first idea was to conceal off-profile frames
+when the thread falls behind, but a concealed frame costs more than a decoded one for 0.5 s, so that would feed the overload.
+A thread instead counts such senders against its unused seats, and fades out those beyond.
+
+**Calibration** now prepares its packets once and takes the fastest 3 ms frame of 1.5 s. In six starts of twelve mixers on Zen 3,
+all 72 results lay between 7.86 and 8.08 us. It can still be wrong: one mixer of a later run measured 9.7 against 6.7.
+
+**The overhead with AF_XDP** began as a guess of 14 us. The worst case then used 65 to 76% of the survivors' cores, passing once
+and missing `timeliness` once, so it became 13. With sockets it stays at 20.
