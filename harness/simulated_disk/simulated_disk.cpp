@@ -10,7 +10,6 @@ namespace {
 constexpr Duration kReadLatency = 100us;
 constexpr Duration kSyncLatency = 2ms;
 constexpr Duration kPlantedSyncInterval = 5s;
-constexpr uint64_t kCapacityBytes = uint64_t{1} << 40;
 constexpr size_t kScrubStepBytes = 64 << 10;
 
 using Image = SimulatedDisk::Image;
@@ -131,7 +130,7 @@ class SimulatedDisk::OpenDisk final : public store::ChunkStore {
   }
 
   [[nodiscard]] store::DiskState get_state() const override {
-    return {disk_.is_full_ ? 0 : kCapacityBytes, kCapacityBytes, disk_.reset_count_,
+    return {disk_.is_full_ ? 0 : disk_.free_bytes_, disk_.capacity_bytes_, disk_.reset_count_,
             disk_.has_quarantined_files_};
   }
 

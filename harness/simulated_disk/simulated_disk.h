@@ -15,6 +15,8 @@ namespace cuckoo::harness {
 /// A store's disk in virtual time. It outlives the runs of its store process.
 class SimulatedDisk {
  public:
+  static constexpr uint64_t kCapacityBytes = uint64_t{1} << 40;
+
   struct Entry {
     std::string bytes;
     /// Position of a blob in write order, from 1. 0 for a record.
@@ -31,6 +33,11 @@ class SimulatedDisk {
   void set_sync_delay(Duration delay) { sync_delay_ = delay; }
   /// A full disk reports no free space and fails every write.
   void set_full(bool is_full) { is_full_ = is_full; }
+  /// Sets the sizes that the disk reports. Writes do not change them.
+  void set_space(uint64_t free_bytes, uint64_t capacity_bytes = kCapacityBytes) {
+    free_bytes_ = free_bytes;
+    capacity_bytes_ = capacity_bytes;
+  }
   /// Plants the bug of acknowledging writes 5 s before they are synced.
   void plant_early_acknowledgement() { acknowledges_early_ = true; }
 
@@ -58,6 +65,8 @@ class SimulatedDisk {
   Image image_;
   uint64_t blob_count_ = 0;
   uint64_t reset_count_ = 0;
+  uint64_t free_bytes_ = kCapacityBytes;
+  uint64_t capacity_bytes_ = kCapacityBytes;
   Duration sync_delay_{};
   bool is_full_ = false;
   bool has_quarantined_files_ = false;
