@@ -5,7 +5,8 @@
 
 #include <boost/asio/post.hpp>
 #include <latch>
-#include <thread>
+
+#include "platform/parallel.h"
 
 namespace cuckoo::node {
 namespace {
@@ -70,9 +71,10 @@ void RenderThreads::trim_worker_arenas() {
     latch->arrive_and_wait();
   };
   for (size_t index = 0; index < worker_count_; ++index) {
-    boost::asio::post(workers_, [trim_own_arena] {
+    boost::asio::post(workers_, [trim_own_arena, latch] {
       // Reuses the arena of a thread that a task started.
-      const std::jthread thread(trim_own_arena);
+      const std::jthread thread = platform::try_start_thread(trim_own_arena);
+      if (!thread.joinable()) latch->count_down();
       trim_own_arena();
     });
   }

@@ -5,6 +5,8 @@
 
 #include <thread>
 
+#include "platform/parallel.h"
+
 namespace cuckoo::node {
 namespace {
 
@@ -33,6 +35,46 @@ TEST(RenderThreads, ReturnsTheHeapOfTasksAndTheirThreadsOnceIdle) {
     loop.run_until_ready(loop.sleep_for(10ms));
   EXPECT_GT(busy_bytes, 2 * kBufferBytes);
   EXPECT_TRUE(is_trimmed()) << mallinfo2().arena << " bytes remain";
+}
+
+/// While it lives, no thread can be created, because the default stack exceeds the address space.
+class ThreadRefusal {
+ public:
+  ThreadRefusal() {
+    pthread_getattr_default_np(&attributes_);
+    pthread_attr_getstacksize(&attributes_, &initial_stack_bytes_);
+    set_stack_size(size_t{1} << 60);
+  }
+  ~ThreadRefusal() {
+    set_stack_size(initial_stack_bytes_);
+    pthread_attr_destroy(&attributes_);
+  }
+
+ private:
+  void set_stack_size(size_t byte_count) {
+    pthread_attr_setstacksize(&attributes_, byte_count);
+    pthread_setattr_default_np(&attributes_);
+  }
+
+  pthread_attr_t attributes_{};
+  size_t initial_stack_bytes_ = 0;
+};
+
+TEST(RenderThreads, RunsTasksAndTrimsWhileThreadsAreRefused) {
+  platform::EventLoop loop;
+  std::atomic<size_t> item_count = 0;
+  RenderThreads threads(loop, 2, 5ms);
+  const ThreadRefusal refusal;
+  ASSERT_THROW(std::jthread([] {}), std::system_error);
+  for (const size_t expected_count : {8, 16}) {
+    threads.get_workers().post_to_worker(
+        [&] { platform::run_in_parallel(8, 4, [&](size_t, size_t) { ++item_count; }); });
+    for (const Time deadline = loop.now() + 60s;
+         item_count < expected_count && loop.now() < deadline;)
+      loop.run_until_ready(loop.sleep_for(10ms));
+    ASSERT_EQ(item_count, expected_count);
+    for (int interval = 0; interval < 30; ++interval) loop.run_until_ready(loop.sleep_for(5ms));
+  }
 }
 
 }  // namespace
