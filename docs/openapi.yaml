@@ -443,7 +443,7 @@ components:
       name: first_frame_index
       in: query
       required: true
-      schema: {type: integer, minimum: 0, maximum: 720000}
+      schema: {type: integer, minimum: 0, maximum: 2160000}
     FrameCount:
       name: frame_count
       in: query

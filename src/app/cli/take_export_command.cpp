@@ -176,9 +176,7 @@ Status run_take_export(const ApiConnection& connection, TakeId take_id,
   manifest.close();
   if (!manifest) return platform::make_errno_error("write " + paths->back().string());
   // The caller may delete the take next, which leaves these files as its only copy.
-  for (const std::filesystem::path& path : *paths) {
-    if (Status status = platform::sync_path(path); !status) return status;
-  }
+  if (Status status = platform::sync_path(manifest_path); !status) return status;
   if (Status status = platform::sync_path(arguments.output_directory); !status) return status;
 
   api::TakeExport result;

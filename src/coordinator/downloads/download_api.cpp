@@ -77,8 +77,11 @@ http::Headers make_audio_headers(const std::string& name, exporting::AudioFormat
 
 /// Returns a hash of everything that the bytes of a rendering depend on.
 std::string get_rendering_key(const api::Take& take, const ApiRequest& request, bool is_stem) {
-  std::string text = fmt::format("{} {} {} {} {}", take.take_id(), take.revision(),
-                                 take.manifest_revision(), is_stem, request.member_id);
+  // Raise it with any change to the bytes, or If-Range joins ranges from two releases.
+  constexpr int kRendererVersion = 2;
+  std::string text =
+      fmt::format("{} {} {} {} {} {}", kRendererVersion, take.take_id(), take.revision(),
+                  take.manifest_revision(), is_stem, request.member_id);
   for (const auto& [name, value] : request.query) {
     if (name != "token" && name != "revision")
       text += fmt::format("&{}={}", name, api::percent_encode(value));
@@ -104,7 +107,7 @@ Result<std::string> render_peaks(const exporting::Take& take, size_t bucket_coun
 DownloadApi::DownloadApi(Scheduler& scheduler, TakeReader& reader, RenderWorkers workers)
     : reader_(reader),
       queue_(scheduler, reader, std::move(workers)),
-      files_(scheduler, [](const File& file) { return file->get_size(); }),
+      files_(scheduler, [](const File& file) { return file->get_retained_bytes(); }),
       peaks_(scheduler, [](const std::string& body) { return body.size(); }) {}
 
 void DownloadApi::add_routes(ApiRouter& router) {
@@ -133,7 +136,8 @@ void DownloadApi::add_routes(ApiRouter& router) {
 
 Future<Result<api::Take>> DownloadApi::admit_download(const ApiRequest& request) {
   // Read for every request, so that the cache never serves a deleted take or an erased stem.
-  Result<api::Take> take = co_await reader_.get_finished_take(request.take_id, request.revision);
+  Result<api::Take> take = co_await reader_.get_finished_take(request.take_id, request.revision,
+                                                              RangeListing::kComplete);
   const Status capacity = queue_.check_capacity();
   if (take && !capacity) co_return capacity.error();
   co_return std::move(take);

@@ -82,6 +82,7 @@ class RenderCache {
 
   void insert_entry(const std::string& key, const T& value) {
     uint64_t total_bytes = get_size_(value);
+    if (total_bytes > kMaxTotalBytes) return;
     for (const auto& [other_key, entry] : entries_) total_bytes += get_size_(entry.value);
     while (entries_.size() >= kMaxEntryCount ||
            (total_bytes > kMaxTotalBytes && !entries_.empty())) {

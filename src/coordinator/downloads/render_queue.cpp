@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kMaxQueuedTasksPerWorker = 64;
 /// They inherit the worker's low priority.
 constexpr unsigned kThreadsPerTask = 4;
+
+Error make_stopping_error() { return {ErrorCode::kUnavailable, "the coordinator is stopping"}; }
 }  // namespace
 
 RenderQueue::RenderQueue(Scheduler& scheduler, TakeReader& reader, RenderWorkers workers)
@@ -37,14 +39,15 @@ exporting::Take RenderQueue::make_take(const api::Take& take, exporting::PassSel
       });
     });
     while (reply.wait_for(100ms) == std::future_status::timeout) {
-      if (*is_closed) return Error{ErrorCode::kUnavailable, "the coordinator is stopping"};
+      if (*is_closed) return make_stopping_error();
     }
     return api::extract_packets<exporting::StoredPacket>(parse_frame_page(reply.get()));
   };
   // A worker does not wait for the answer, and sees it at a later block.
-  const auto check_cancelled = [is_abandoned = std::move(is_abandoned),
+  const auto check_cancelled = [is_abandoned = std::move(is_abandoned), is_closed = is_closed_,
                                 is_cancelled = std::make_shared<std::atomic<bool>>(),
                                 post_to_loop = workers_.post_to_loop]() -> Status {
+    if (*is_closed) return make_stopping_error();
     if (*is_cancelled) return Error{ErrorCode::kUnavailable, "the download was abandoned"};
     post_to_loop([=] { *is_cancelled = is_abandoned(); });
     return {};

@@ -14,7 +14,7 @@ namespace cuckoo::coordinator {
 class RenderQueue {
  public:
   RenderQueue(Scheduler& scheduler, TakeReader& reader, RenderWorkers workers);
-  /// Fails the reads that workers are waiting for.
+  /// Fails the renderings that are running.
   ~RenderQueue();
 
   /// Returns a take that only tasks of run_task() may render. Rendering fails once `is_abandoned`

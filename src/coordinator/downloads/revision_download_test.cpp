@@ -1,6 +1,7 @@
 #include <mutex>
 #include <thread>
 
+#include "coordinator/downloads/render_queue.h"
 #include "coordinator/test_cluster.h"
 #include "tests/store/store_cluster.h"
 
@@ -74,6 +75,31 @@ TEST_F(RevisionDownloadTest, EachRevisionHasItsOwnBytesAndEtag) {
 
   cluster_.run_for(10min);  // The cache drops both files.
   EXPECT_EQ(download_stem("&revision=1"), first);
+}
+
+TEST_F(RevisionDownloadTest, AFragmentedStemIsRenderedToItsEnd) {
+  constexpr uint32_t kEndIndex = 20'200;
+  for (uint32_t first_index = 0; first_index < kEndIndex; first_index += 200) {
+    store::TakeAddition addition{kTakeId, store::make_description(kTakeId, 0).participants(0)};
+    for (uint32_t index = first_index; index < first_index + 200; index += 2)
+      addition.frames.push_back({{kTakeId.number, index}, "\xf8"});
+    ASSERT_TRUE(cluster_.wait_for(cluster_.get_client().add_to_take(addition)));
+  }
+  add_packet(kEndIndex, "last packet");
+  cluster_.wait_for(cluster_.start_seal(store::make_description(kTakeId, kEndIndex + 1)));
+  EXPECT_NE(download_stem("").second.find("last packet"), std::string::npos);
+}
+
+TEST_F(RevisionDownloadTest, ARenderingIsCancelledWhenItsQueueIsDestroyed) {
+  TakeReader reader(coordinator_.node.process, coordinator_.node.key_value_store,
+                    cluster_.get_client());
+  std::optional<RenderQueue> queue(std::in_place, coordinator_.node.process, reader,
+                                   make_workers());
+  const exporting::Take take = queue->make_take({}, {}, [] { return false; });
+  EXPECT_TRUE(exporting::open_rendered_file(take, std::nullopt, exporting::AudioFormat::kOggOpus));
+  queue.reset();
+  EXPECT_TRUE(exporting::open_rendered_file(take, std::nullopt, exporting::AudioFormat::kOggOpus)
+                  .has_error(ErrorCode::kUnavailable));
 }
 
 }  // namespace

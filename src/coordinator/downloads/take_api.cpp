@@ -107,7 +107,8 @@ ApiReply TakeApi::list_user_takes(ApiRequest request) {
 }
 
 ApiReply TakeApi::get_take(ApiRequest request) {
-  Result<api::Take> take = co_await reader_.get_take(request.take_id, request.revision);
+  Result<api::Take> take =
+      co_await reader_.get_take(request.take_id, request.revision, RangeListing::kComplete);
   if (!take) co_return take.error();
   if (request.query.contains("token")) redact_for_link(*take->mutable_description());
   co_return api::make_json_response(*take);
@@ -135,7 +136,7 @@ ApiReply TakeApi::list_frames(ApiRequest request) {
 ApiReply TakeApi::read_frames(ApiRequest request) {
   const auto segment = request.get_integer("segment", 0, std::numeric_limits<uint32_t>::max());
   if (!segment) co_return segment.error();
-  const auto first_index = request.get_integer("first_frame_index", 0, protocol::kMaxFrameIndex);
+  const auto first_index = request.get_integer("first_frame_index", 0, exporting::kMaxTakeFrames);
   if (!first_index) co_return first_index.error();
   const auto frame_count = request.get_integer("frame_count", 1, kMaxFramesPerRead);
   if (!frame_count) co_return frame_count.error();

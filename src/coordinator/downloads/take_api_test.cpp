@@ -1,4 +1,5 @@
 #include "coordinator/test_cluster.h"
+#include "protocol/capture.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::coordinator {
@@ -89,6 +90,43 @@ TEST_F(TakeApiTest, FramePagesHoldEveryFrameOnce) {
       "GET", get_take_path(1) + "/stems/2/frames?segment=1&first_frame_index=7&frame_count=2400");
   ASSERT_EQ(range->frames_size(), 2400);
   EXPECT_EQ(range->frames(2399).frame_index(), 2406);
+}
+
+TEST_F(TakeApiTest, FramesAreReadableAtEveryPositionThatAnUploadCanHave) {
+  constexpr uint32_t kEndIndex = protocol::kMaxCapturedFrameIndex;
+  cluster.append_range({kRoomId, 1}, kEndIndex - 1, kEndIndex);
+  finish_take(1);
+  const auto page = call_api<api::FramePage>(
+      "GET", get_take_path(1) + "/stems/2/frames?segment=1&frame_count=250&first_frame_index=" +
+                 std::to_string(kEndIndex - 1));
+  ASSERT_TRUE(page) << page.error().message;
+  EXPECT_EQ(page->frames_size(), 1);
+}
+
+TEST_F(TakeApiTest, AFragmentedStemListsEveryRange) {
+  constexpr uint32_t kRangeCount = 13'000;
+  pb::TakeDescription description = store::make_description({kRoomId, 1}, 2 * kRangeCount + 50);
+  pb::CaptureDeclaration& declaration = *description.mutable_participants(0)->add_declarations();
+  declaration.set_version(1);
+  for (uint32_t index = 0; index < 2 * kRangeCount; ++index) {
+    protocol::append_position(*declaration.mutable_ranges(), 1, index);
+    if (index % 2 == 0) cluster.append_frame({{kRoomId, 1}, 1, 1, index});
+  }
+  description.mutable_participants(0)->add_declarations()->set_instance_id(2);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  cluster.wait_for(cluster.start_seal(description));
+  set_open_takes({});
+
+  const api::Stem stem = call_api<api::Take>("GET", get_take_path(1))->stems(0);
+  ASSERT_EQ(stem.ranges_size(), kRangeCount);
+  ASSERT_EQ(stem.holes_size(), kRangeCount);
+  ASSERT_EQ(stem.missing_ranges_size(), kRangeCount);
+  for (uint32_t index = 0; index < kRangeCount; ++index) {
+    ASSERT_EQ(stem.ranges(index).first_frame_index(), 2 * index);
+    ASSERT_EQ(stem.holes(index).first_frame_index(), 2 * index + 1);
+    ASSERT_EQ(stem.missing_ranges(index).first_frame_index(), 2 * index + 1);
+  }
+  EXPECT_EQ(stem.undeclared_from().frame_index(), 2 * kRangeCount);
 }
 
 TEST_F(TakeApiTest, RevisionIsAnnouncedOnceAndEarlierOnesStayReadable) {

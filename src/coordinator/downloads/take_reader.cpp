@@ -7,6 +7,7 @@
 #include "coordinator/http/api_views.h"
 #include "coordinator/rooms/room_index.h"
 #include "coordinator/timeout.h"
+#include "store/client/stem_ranges.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -62,7 +63,47 @@ Result<api::FramePage> parse_frame_page(const Result<std::string>& bytes) {
   return page;
 }
 
-Future<Result<api::Take>> TakeReader::get_take(TakeId take_id, uint32_t revision) {
+TakeReader::TakeReader(Scheduler& scheduler, cluster::KeyValueStore& key_value_store,
+                       store::StoreClient& store)
+    : scheduler_(scheduler),
+      key_value_store_(key_value_store),
+      store_(store),
+      scanned_stems_(scheduler, [](const std::string& bytes) { return bytes.size(); }) {}
+
+Future<Result<std::string>> TakeReader::scan_stem(TakeId take_id, uint32_t revision,
+                                                  MemberId member_id) {
+  pb::Stem stem;
+  for (Stamp stamp;;) {
+    const Result<pb::StemPage> page =
+        co_await store_.read_stem(take_id, member_id, stamp, store::kMaxFramesPerPage, revision);
+    if (!page) co_return page.error();
+    for (const store::StemFrame& frame : store::list_stem_frames(*page))
+      protocol::append_position(*stem.mutable_ranges(), frame.stamp.segment,
+                                frame.stamp.frame_index);
+    if (!page->has_more()) co_return stem.SerializeAsString();
+    stamp = store::get_next_stamp(*page);
+  }
+}
+
+Future<Status> TakeReader::restore_truncated_stems(TakeId take_id, pb::Manifest* manifest) {
+  for (pb::Stem& stem : *manifest->mutable_stems()) {
+    if (!stem.are_ranges_truncated()) continue;
+    Future<Result<std::string>> pending_scan = scanned_stems_.get_or_render(
+        stem.sha256(), [] { return false; },
+        [&](const AbandonmentCheck&) {
+          return scan_stem(take_id, manifest->revision(), stem.member_id());
+        });
+    const Result<std::string> bytes = co_await pending_scan;
+    if (!bytes) co_return bytes.error();
+    pb::Stem scanned;
+    CUCKOO_CHECK(scanned.ParseFromString(*bytes));
+    store::restore_stem_ranges(manifest->description(), std::move(*scanned.mutable_ranges()), stem);
+  }
+  co_return Status();
+}
+
+Future<Result<api::Take>> TakeReader::get_take(TakeId take_id, uint32_t revision,
+                                               RangeListing listing) {
   // The record decides: while a seal has reached only one replica, quorum reads disagree about it.
   auto pending_room =
       limit_duration(scheduler_, read_room_record(key_value_store_, take_id.room_id),
@@ -73,15 +114,20 @@ Future<Result<api::Take>> TakeReader::get_take(TakeId take_id, uint32_t revision
       if (description.number() == take_id.number) co_return make_open_take_view(description);
     }
   }
-  const Result<pb::Manifest> manifest = co_await store_.get_manifest(take_id, revision);
+  Result<pb::Manifest> manifest = co_await store_.get_manifest(take_id, revision);
+  if (manifest && listing == RangeListing::kComplete) {
+    const Status status = co_await restore_truncated_stems(take_id, &*manifest);
+    if (!status) co_return status.error();
+  }
   if (manifest) co_return make_finished_take_view(*manifest);
   const bool may_be_open = !room && !room.has_error(ErrorCode::kNotFound);
   co_return may_be_open&& manifest.has_error(ErrorCode::kNotFound) ? room.error()
                                                                    : manifest.error();
 }
 
-Future<Result<api::Take>> TakeReader::get_finished_take(TakeId take_id, uint32_t revision) {
-  Result<api::Take> take = co_await get_take(take_id, revision);
+Future<Result<api::Take>> TakeReader::get_finished_take(TakeId take_id, uint32_t revision,
+                                                        RangeListing listing) {
+  Result<api::Take> take = co_await get_take(take_id, revision, listing);
   if (!take || take->state() == api::TAKE_STATE_FINISHED) co_return std::move(take);
   co_return Error{ErrorCode::kConflict,
                   fmt::format("take {} is not finished: its state is {}", take->take_id(),

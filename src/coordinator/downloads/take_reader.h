@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/downloads/render_cache.h"
 #include "coordinator/export/export.h"
 #include "protocol/api/api.pb.h"
 #include "store/client/store_client.h"
@@ -8,17 +9,22 @@ namespace cuckoo::coordinator {
 
 Result<api::FramePage> parse_frame_page(const Result<std::string>& bytes);
 
+/// A manifest lists only the first ranges of a very fragmented stem. kComplete reads the frames of
+/// such a stem to list them all.
+enum class RangeListing { kAsStored, kComplete };
+
 /// Reads takes: finished ones from the stores, and open ones from their room's record.
 class TakeReader {
  public:
   TakeReader(Scheduler& scheduler, cluster::KeyValueStore& key_value_store,
-             store::StoreClient& store)
-      : scheduler_(scheduler), key_value_store_(key_value_store), store_(store) {}
+             store::StoreClient& store);
 
-  Future<Result<api::Take>> get_take(TakeId take_id, uint32_t revision = store::kNewestRevision);
+  Future<Result<api::Take>> get_take(TakeId take_id, uint32_t revision = store::kNewestRevision,
+                                     RangeListing listing = RangeListing::kAsStored);
   /// Fails with kConflict if the take is open.
   Future<Result<api::Take>> get_finished_take(TakeId take_id,
-                                              uint32_t revision = store::kNewestRevision);
+                                              uint32_t revision = store::kNewestRevision,
+                                              RangeListing listing = RangeListing::kAsStored);
 
   /// Oldest first. Open takes do not count toward `limit`.
   Future<Result<api::TakePage>> list_room_takes(RoomId room_id, std::string page_token,
@@ -32,9 +38,15 @@ class TakeReader {
                                           uint32_t revision);
 
  private:
+  Future<Status> restore_truncated_stems(TakeId take_id, pb::Manifest* manifest);
+  /// Returns a serialized pb::Stem with only `ranges`.
+  Future<Result<std::string>> scan_stem(TakeId take_id, uint32_t revision, MemberId member_id);
+
   Scheduler& scheduler_;
   cluster::KeyValueStore& key_value_store_;
   store::StoreClient& store_;
+  /// Results of scan_stem(), by the stem's hash.
+  RenderCache<std::string> scanned_stems_;
 };
 
 }  // namespace cuckoo::coordinator

@@ -44,11 +44,6 @@ BlockRenderer::BlockRenderer(Take take)
 Result<BlockRenderer> BlockRenderer::create(Take take, std::optional<MemberId> member_id,
                                             const MixOptions& options) {
   BlockRenderer renderer(std::move(take));
-  if (renderer.frame_count_ > kMaxTakeFrames) {
-    return Error{ErrorCode::kInvalidArgument,
-                 fmt::format("the take reaches song position {} s; the limit is 12 hours",
-                             renderer.frame_count_ * kFrameDuration / 1s)};
-  }
   for (const pb::Participant& participant : renderer.take_.description.participants()) {
     if (!member_id || member_id == participant.member_id()) {
       renderer.stems_.try_emplace(participant.member_id());
@@ -83,6 +78,7 @@ Result<BlockRenderer> BlockRenderer::create(Take take, std::optional<MemberId> m
 }
 
 Status BlockRenderer::load_blocks(uint32_t first_block, uint32_t end_block) {
+  if (Status status = take_.check_cancelled(); !status) return status;
   if (renders_mix_) {
     first_block -= first_block > 0;
     end_block += end_block < get_block_count();

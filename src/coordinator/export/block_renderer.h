@@ -29,6 +29,7 @@ class BlockRenderer {
                                                 uint32_t block) const;
 
   [[nodiscard]] const Take& get_take() const { return take_; }
+  [[nodiscard]] size_t get_stem_count() const { return stems_.size(); }
   [[nodiscard]] uint32_t get_block_count() const { return (frame_count_ - 1) / kBlockFrames + 1; }
   [[nodiscard]] uint64_t get_sample_count() const { return uint64_t{frame_count_} * kFrameSamples; }
   [[nodiscard]] uint32_t get_end_frame_index(uint32_t block) const {

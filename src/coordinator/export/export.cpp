@@ -135,6 +135,10 @@ Result<std::vector<std::filesystem::path>> export_take(
     encoders.push_back(create_file_encoder(format, {*renderer, member_id, *file}));
   }
   Status status = run_encoders(*renderer, encoders, options);
+  // Some file systems report a failed write only here.
+  for (const auto& file : files) {
+    if (status) status = file->sync_content();
+  }
   for (size_t index = 0; index < files.size() && status; ++index) {
     // The file may have appeared meanwhile, or be an earlier stem on a case-folding file system.
     status = check_output_file(paths[index], options.overwrites);

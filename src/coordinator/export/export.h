@@ -103,6 +103,8 @@ class RenderedFile {
  public:
   virtual ~RenderedFile() = default;
   [[nodiscard]] virtual uint64_t get_size() const = 0;
+  /// An upper bound on the memory or disk space that this object holds between reads.
+  [[nodiscard]] virtual uint64_t get_retained_bytes() const { return get_size(); }
   /// Returns `size` bytes, or fewer at the end of the file.
   virtual Result<std::string> read_range(uint64_t offset, size_t size) = 0;
 };
@@ -117,6 +119,7 @@ Result<std::shared_ptr<RenderedFile>> open_rendered_file(Take take,
                                                          const MixOptions& options = {});
 
 /// The length of every rendered file: the furthest song position that the room or a singer reached.
+/// The room's position ends with the song, so only stored frames make a file longer than that.
 uint32_t get_frame_count(const pb::TakeDescription& description, std::span<const Pass> passes);
 
 /// For each singer, the largest sample magnitude (0 to 1, four decimals) in each of `bucket_count`
@@ -142,7 +145,7 @@ struct ExportOptions {
 Status check_output_file(const std::filesystem::path& path, bool overwrites);
 
 /// Writes every stem and the mix into `output_directory`, which is created if needed, and returns
-/// their paths. Files get their names only once all are complete.
+/// their paths. Files get their names only once all are complete and synced.
 Result<std::vector<std::filesystem::path>> export_take(
     const Take& take, const std::filesystem::path& output_directory, const ExportOptions& options);
 

@@ -4,10 +4,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <malloc.h>
+#include <sys/resource.h>
 #include <sndfile.hh>
 
 #include <atomic>
 #include <cmath>
+#include <csignal>
 #include <fstream>
 #include <numbers>
 #include <sstream>
@@ -375,17 +377,27 @@ TEST_F(ExportTest, WavRangeOfALongTakeReadsOnlyNearbyFrames) {
   EXPECT_LT(requested_frame_count, 1200);
 }
 
+size_t get_heap_bytes() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
+
 // Sanitizers replace the allocator that mallinfo2 reports on.
 using SlowExportTest = ExportTest;
 TEST_F(SlowExportTest, MemoryDoesNotGrowWithTheTake) {
   record_duet(5min / kFrameDuration);
-  const auto get_heap_bytes = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
   const size_t initial_bytes = get_heap_bytes();
   size_t peak_bytes = 0;
   run_export(
       {.report_progress = [&](double) { peak_bytes = std::max(peak_bytes, get_heap_bytes()); }});
   EXPECT_GT(peak_bytes, initial_bytes);
   EXPECT_LT(peak_bytes, initial_bytes + 13'000'000);  // The decoded take is 115 MB.
+}
+
+TEST_F(SlowExportTest, AWavFileReportsTheMemoryThatItRetains) {
+  record_duet(1000);
+  const size_t initial_bytes = get_heap_bytes();
+  const auto file = *open_rendered_file(take, std::nullopt, AudioFormat::kWav);
+  ASSERT_TRUE(file->read_range(file->get_size() / 3, 1));
+  EXPECT_GT(get_heap_bytes() - initial_bytes, file->get_size());
+  EXPECT_LE(get_heap_bytes() - initial_bytes, file->get_retained_bytes());
 }
 
 TEST_F(ThreadedExportTest, PeaksFollowEachStem) {
@@ -425,8 +437,72 @@ TEST_F(ExportTest, BadRequestsNameTheCause) {
   EXPECT_THAT(get_message({.adjustments = {{9, {}}}}), HasSubstr("member id 9"));
   EXPECT_THAT(get_message({.backing_path = "missing.wav"}), HasSubstr("missing.wav"));
   EXPECT_TRUE(open_rendered_file(take, 9, AudioFormat::kWav).has_error(ErrorCode::kNotFound));
-  add_segment(12h / kFrameDuration, 12h / kFrameDuration + 1);
-  EXPECT_THAT(get_message({}), HasSubstr("12 hours"));
+}
+
+TEST_F(ExportTest, ALateStopDoesNotLengthenTheFilesPastTheSong) {
+  record_tone(add_singer("ann"), add_segment(0, 13h / kFrameDuration), 0, 100, kLowTone);
+  take.description.mutable_song()->set_frame_count(500);
+  run_export();
+  const Samples stem = read_samples("ann.wav");
+  ASSERT_EQ(stem.size(), 500 * kFrameSamples);
+  EXPECT_GT(compute_snr_db(stem, 1, 100, kLowTone), kAlignedSnrDb);
+
+  record_tone(1, 1, 490, 520, kHighTone);
+  run_export();
+  EXPECT_GT(compute_snr_db(read_samples("ann.wav"), 500, 520, kHighTone), kAlignedSnrDb);
+}
+
+TEST_F(ExportTest, ATakeWithoutASongEndsAtThePositionLimit) {
+  add_singer("ann");
+  add_segment(2000, 2001);
+  // The second tick makes the position overflow 32 bits.
+  for (const Tick stop_tick : {Tick{13h / kFrameDuration}, Tick{UINT32_MAX}}) {
+    take.description.mutable_segments(1)->set_start_tick(stop_tick);
+    EXPECT_EQ(get_frame_count(take.description, {}), 4h / kFrameDuration);
+    EXPECT_TRUE(open_rendered_file(take, 1, AudioFormat::kWav));
+  }
+}
+
+TEST_F(ExportTest, ALaterChoiceWinsOnlyWhereItsPassHasFrames) {
+  const MemberId ann = add_singer("ann");
+  constexpr Tone kLastTone = {997};
+  record_tone(ann, add_segment(0, 150), 0, 150, kLowTone);
+  record_tone(ann, add_segment(100, 300), 100, 300, kHighTone);
+  record_tone(ann, add_segment(0, 400), 0, 400, kLastTone);
+  for (const bool is_first_pass_last : {false, true}) {
+    take.passes.chosen.clear();
+    ASSERT_TRUE(choose_pass(take.passes, ann, is_first_pass_last ? "2" : "1"));
+    ASSERT_TRUE(choose_pass(take.passes, ann, is_first_pass_last ? "1" : "2"));
+    run_export();
+    const Samples stem = read_samples("ann.wav");
+    EXPECT_GT(compute_snr_db(stem, 1, 100, kLowTone), kAlignedSnrDb);
+    EXPECT_GT(compute_snr_db(stem, 110, 150, is_first_pass_last ? kLowTone : kHighTone),
+              kAlignedSnrDb);
+    EXPECT_GT(compute_snr_db(stem, 160, 300, kHighTone), kAlignedSnrDb);
+    EXPECT_GT(compute_snr_db(stem, 310, 400, kLastTone), kAlignedSnrDb);
+  }
+}
+
+TEST_F(ExportTest, AFailedWriteOfTheLastBytesLeavesNoFile) {
+  record_duet(30);
+  rlimit initial_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &initial_limit), 0);
+  const auto initial_handler = std::signal(SIGXFSZ, SIG_IGN);
+  for (const AudioFormat format : {AudioFormat::kWav, AudioFormat::kFlac, AudioFormat::kOggOpus}) {
+    const ExportOptions options{.stem_format = format, .mix_format = format};
+    const auto paths = export_take(take, directory, options);
+    rlimit limit{0, initial_limit.rlim_max};
+    for (const fs::path& path : *paths)
+      limit.rlim_cur = std::max<rlim_t>(limit.rlim_cur, fs::file_size(path) - 1);
+    fs::remove_all(directory);
+    setrlimit(RLIMIT_FSIZE, &limit);
+    const auto result = export_take(take, directory, options);
+    setrlimit(RLIMIT_FSIZE, &initial_limit);
+    ASSERT_FALSE(result) << get_extension(format);
+    EXPECT_THAT(result.error().message, HasSubstr("File too large"));
+    EXPECT_TRUE(fs::is_empty(directory));
+  }
+  std::signal(SIGXFSZ, initial_handler);
 }
 
 TEST_F(ExportTest, AnyMemberNameGivesADistinctFileInTheOutputDirectory) {

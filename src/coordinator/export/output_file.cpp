@@ -59,6 +59,11 @@ Status OutputFile::append_bytes(std::string_view bytes) {
   return {};
 }
 
+Status OutputFile::sync_content() {
+  if (::fsync(descriptor_) != 0) return make_errno_error("write", path_);
+  return {};
+}
+
 Status OutputFile::publish_as(const std::filesystem::path& path) {
   if (::rename(path_.c_str(), path.c_str()) != 0) return make_errno_error("write", path);
   return {};

@@ -18,6 +18,12 @@ class LazyWavFile final : public RenderedFile {
     return header_.size() + renderer_.get_sample_count() * kWavBytesPerSample;
   }
 
+  [[nodiscard]] uint64_t get_retained_bytes() const override {
+    // Up to four decoded blocks per stem, and the heap fragmentation that decoding leaves.
+    constexpr uint64_t kBytesPerStem = 6 * kBlockSamples * sizeof(float);
+    return std::max<size_t>(renderer_.get_stem_count(), 1) * kBytesPerStem;
+  }
+
   Result<std::string> read_range(uint64_t offset, size_t size) override {
     constexpr uint64_t kBlockBytes = kBlockSamples * kWavBytesPerSample;
     const std::scoped_lock lock(mutex_);

@@ -51,14 +51,15 @@ void overlay_pass(const PacketRow& later, PacketRow& earlier) {
   }
 }
 
-/// Returns the segment that the last choice for this position names, or 0.
-uint32_t find_chosen_segment(const Take& take, MemberId member_id, uint32_t frame_index) {
-  uint32_t segment = 0;
-  for (const Pass& choice : take.passes.chosen) {
-    if (choice.member_id == member_id && choice.overlaps_range(frame_index, frame_index + 1))
-      segment = choice.segment;
+/// Returns the 1-based index of the last choice of `pass` that covers `frame_index`, or 0.
+size_t get_choice_priority(const Take& take, const Pass& pass, uint32_t frame_index) {
+  for (size_t priority = take.passes.chosen.size(); priority > 0; --priority) {
+    const Pass& choice = take.passes.chosen[priority - 1];
+    if (choice.member_id == pass.member_id && choice.segment == pass.segment &&
+        choice.overlaps_range(frame_index, frame_index + 1))
+      return priority;
   }
-  return segment;
+  return 0;
 }
 
 }  // namespace
@@ -80,14 +81,18 @@ Result<std::vector<std::string>> read_stem_packets(const Take& take, MemberId me
 
   PacketRow sung(row_end - row_start);
   PacketRow packets(end_frame_index - first_frame_index);
+  std::vector<size_t> priorities(packets.size());
   for (const Pass& pass : take.passes.stored) {
     if (!is_within(row_start, row_end)(pass)) continue;
     const Result<PacketRow> row = read_pass(take, pass, row_start, row_end);
     if (!row) return row.error();
     overlay_pass(*row, sung);
     for (uint32_t index = first_frame_index; index < end_frame_index; ++index) {
-      if (find_chosen_segment(take, member_id, index) == pass.segment)
-        packets[index - first_frame_index] = (*row)[index - row_start];
+      const std::string& packet = (*row)[index - row_start];
+      const size_t priority = get_choice_priority(take, pass, index);
+      if (packet.empty() || priority <= priorities[index - first_frame_index]) continue;
+      priorities[index - first_frame_index] = priority;
+      packets[index - first_frame_index] = packet;
     }
   }
   for (uint32_t index = first_frame_index; index < end_frame_index; ++index) {

@@ -3,24 +3,6 @@
 #include "protocol/capture.h"
 
 namespace cuckoo::store {
-namespace {
-
-using PositionSet = CompletenessCheck::PositionSet;
-
-constexpr uint64_t to_position(uint32_t segment, uint32_t frame_index) {
-  return uint64_t{segment} << 32 | frame_index;
-}
-
-PositionSet to_position_set(const protocol::FrameRanges& ranges) {
-  PositionSet positions;
-  for (const pb::FrameRange& range : ranges) {
-    const uint64_t first = to_position(range.segment(), range.first_frame_index());
-    positions += PositionSet::interval_type::right_open(first, first + range.frame_count());
-  }
-  return positions;
-}
-
-}  // namespace
 
 CompletenessCheck::CompletenessCheck(pb::Participant& participant, pb::Stem& stem,
                                      uint64_t frame_hash_sum)
@@ -53,12 +35,7 @@ void CompletenessCheck::add_block(uint32_t segment, const Block& block) {
 }
 
 void CompletenessCheck::write_result(const protocol::FrameRanges& lost_ranges) {
-  for (const auto& interval : missing_positions_) {
-    pb::FrameRange& range = *stem_.add_missing_ranges();
-    range.set_segment(boost::icl::first(interval) >> 32);
-    range.set_first_frame_index(static_cast<uint32_t>(boost::icl::first(interval)));
-    range.set_frame_count(boost::icl::length(interval));
-  }
+  *stem_.mutable_missing_ranges() = to_frame_ranges(missing_positions_);
   const PositionSet holes = to_position_set(stem_.holes());
   const auto& declarations = participant_.declarations();
   bool is_declared = participant_.is_complete();
@@ -70,12 +47,7 @@ void CompletenessCheck::write_result(const protocol::FrameRanges& lost_ranges) {
     participant_.set_is_complete(is_declared && missing_positions_.empty() &&
                                  stored_hash_sum_ == declared_hash_sum_);
   }
-  if (is_declared) return;
-  const PositionSet undeclared = to_position_set(stem_.ranges()) + holes - declared_positions_;
-  uint64_t position = declared_positions_.empty() ? 0 : boost::icl::last(declared_positions_) + 1;
-  if (!undeclared.empty()) position = boost::icl::first(undeclared);
-  stem_.mutable_undeclared_from()->set_segment(position >> 32);
-  stem_.mutable_undeclared_from()->set_frame_index(static_cast<uint32_t>(position));
+  if (!is_declared) set_undeclared_from(declared_positions_, stem_);
 }
 
 }  // namespace cuckoo::store

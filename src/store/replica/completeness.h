@@ -1,7 +1,6 @@
 #pragma once
 
-#include <boost/icl/interval_set.hpp>
-
+#include "store/client/stem_ranges.h"
 #include "store/replica/block_reader.h"
 
 namespace cuckoo::store {
@@ -19,9 +18,6 @@ class CompletenessCheck {
   /// Sets is_complete, missing_ranges and undeclared_from. A participant without declarations stays
   /// complete unless one of the stem's holes is in `lost_ranges`.
   void write_result(const google::protobuf::RepeatedPtrField<pb::FrameRange>& lost_ranges);
-
-  /// Of `segment << 32 | frame_index`.
-  using PositionSet = boost::icl::interval_set<uint64_t>;
 
  private:
   pb::Participant& participant_;

@@ -5,42 +5,15 @@
 
 #include "base/check.h"
 #include "protocol/capture.h"
+#include "store/client/stem_ranges.h"
 
 namespace cuckoo::store {
 namespace {
 
 /// A client that sends every other frame must not make a manifest too large to replicate.
+/// Readers restore the omitted ranges from the frames.
 constexpr int kMaxRangesPerStem = 10'000;
 constexpr size_t kMaxRangesPerTake = 100'000;
-
-uint32_t get_range_end(const pb::FrameRange& range) {
-  return range.first_frame_index() + range.frame_count();
-}
-
-void set_range(pb::FrameRange& range, uint32_t segment, uint32_t first_index, uint32_t end_index) {
-  range.set_segment(segment);
-  range.set_first_frame_index(first_index);
-  range.set_frame_count(end_index - first_index);
-}
-
-void list_holes(const pb::TakeDescription& description, pb::Stem& stem) {
-  auto range = stem.ranges().begin();
-  for (int index = 0; index + 1 < description.segments_size(); ++index) {
-    const pb::Segment& segment = description.segments(index);
-    if (segment.take_number() != description.number()) continue;
-    uint32_t position = segment.start_frame_index();
-    const uint32_t end =
-        position + (description.segments(index + 1).start_tick() - segment.start_tick());
-    for (; range != stem.ranges().end() && range->segment() <= segment.sequence(); ++range) {
-      if (range->segment() != segment.sequence()) continue;
-      const uint32_t hole_end = std::min(range->first_frame_index(), end);
-      if (position < hole_end) set_range(*stem.add_holes(), segment.sequence(), position, hole_end);
-      position = std::max(position, get_range_end(*range));
-    }
-    if (range == stem.ranges().end() && stem.are_ranges_truncated()) return;
-    if (position < end) set_range(*stem.add_holes(), segment.sequence(), position, end);
-  }
-}
 
 }  // namespace
 
@@ -80,12 +53,12 @@ void ManifestBuilder::add_block(uint32_t segment, const Block& block) {
 
       pb::FrameRange* last = stem.ranges().empty() ? nullptr : &*stem.mutable_ranges()->rbegin();
       if (last != nullptr && last->segment() == segment &&
-          get_range_end(*last) == frame->frame_index) {
+          last->first_frame_index() + last->frame_count() == frame->frame_index) {
         last->set_frame_count(last->frame_count() + 1);
       } else if (stem.ranges_size() == kMaxRangesPerStem || range_count_ == kMaxRangesPerTake) {
         stem.set_are_ranges_truncated(true);
       } else {
-        set_range(*stem.add_ranges(), segment, frame->frame_index, frame->frame_index + 1);
+        protocol::append_position(*stem.mutable_ranges(), segment, frame->frame_index);
         ++range_count_;
       }
     }
