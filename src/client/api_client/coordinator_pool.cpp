@@ -2,7 +2,22 @@
 
 #include <fmt/core.h>
 
+#include <nlohmann/json.hpp>
+
 namespace cuckoo::api_client {
+namespace {
+
+/// Any JSON object, such as a proxy's status page, parses as a message of default values. But a
+/// coordinator writes every field without presence, and every release has the first of those.
+bool is_json_of_type(std::string_view text, const google::protobuf::Descriptor& type) {
+  const auto json = nlohmann::json::parse(text, nullptr, false);
+  for (int index = 0; index < type.field_count(); ++index) {
+    if (!type.field(index)->has_presence()) return json.contains(type.field(index)->name());
+  }
+  return json.empty() == (type.field_count() == 0);
+}
+
+}  // namespace
 
 struct CoordinatorPool::State {
   Scheduler& scheduler;
@@ -15,10 +30,12 @@ struct CoordinatorPool::State {
 /// One request, sent to each coordinator at most once.
 class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
  public:
-  Call(std::shared_ptr<State> pool, http::Request request, RetryPolicy policy)
+  Call(std::shared_ptr<State> pool, http::Request request, RetryPolicy policy,
+       ResponseValidator validate_response)
       : pool_(std::move(pool)),
         request_(std::move(request)),
         policy_(policy),
+        validate_response_(std::move(validate_response)),
         start_time_(pool_->scheduler.now()),
         first_index_(pool_->preferred_index) {}
 
@@ -55,8 +72,12 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
   void finish_attempt(size_t origin_index, Result<http::Response> response) {
     --pending_count_;
     if (response && response->status / 100 == 2) {
-      mark_answered(origin_index);
-      return promise_.resolve(std::move(response));
+      const Status validity = validate_response_ ? validate_response_(*response) : Status();
+      if (validity) {
+        mark_answered(origin_index);
+        return promise_.resolve(std::move(response));
+      }
+      response = validity.error();
     }
     Error error = response ? api::parse_error_response(*response) : response.error();
     if (policy_.retries_conflict && error.code == ErrorCode::kConflict)
@@ -94,6 +115,7 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
   std::shared_ptr<State> pool_;
   http::Request request_;
   RetryPolicy policy_;
+  ResponseValidator validate_response_;
   Time start_time_;
   size_t first_index_;
   size_t started_count_ = 0;
@@ -112,14 +134,15 @@ CoordinatorPool::CoordinatorPool(Scheduler& scheduler, http::Client& http_client
   if (!state_->origins.empty()) state_->preferred_index = first_index % state_->origins.size();
 }
 
-Future<Result<http::Response>> CoordinatorPool::send_request(http::Request request,
-                                                             RetryPolicy policy) const {
+Future<Result<http::Response>> CoordinatorPool::send_request(
+    http::Request request, RetryPolicy policy, ResponseValidator validate_response) const {
   if (state_->origins.empty()) {
     return make_ready_future<Result<http::Response>>(
         Error{ErrorCode::kInvalidArgument, "the list of coordinators is empty"});
   }
   request.headers.try_emplace("authorization", state_->authorization);
-  return std::make_shared<Call>(state_, std::move(request), policy)->start_call();
+  return std::make_shared<Call>(state_, std::move(request), policy, std::move(validate_response))
+      ->start_call();
 }
 
 Status CoordinatorPool::parse_response(const http::Response& response,
@@ -127,7 +150,8 @@ Status CoordinatorPool::parse_response(const http::Response& response,
   const bool is_parsed =
       http::get_header(response.headers, "content-type") == api::kProtobufContentType
           ? body.ParseFromString(response.body)
-          : static_cast<bool>(api::parse_json(response.body, api::UnknownFields::kIgnore, body));
+          : api::parse_json(response.body, api::UnknownFields::kIgnore, body) &&
+                is_json_of_type(response.body, *body.GetDescriptor());
   if (is_parsed) return {};
   return Error{ErrorCode::kUnknownOutcome, "the response is not a valid " + body.GetTypeName()};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -32,14 +33,24 @@ class CoordinatorPool {
   CoordinatorPool(Scheduler& scheduler, http::Client& http_client, std::vector<std::string> origins,
                   const std::string& bearer_token, uint64_t first_index);
 
+  /// An error makes a response with a 2xx status count as an unanswered attempt.
+  using ResponseValidator = std::function<Status(const http::Response&)>;
+
   /// Returns a response with a 2xx status, or the error that the API reported. An
   /// authorization header in `request` replaces the bearer token.
-  [[nodiscard]] Future<Result<http::Response>> send_request(http::Request request,
-                                                            RetryPolicy policy) const;
+  [[nodiscard]] Future<Result<http::Response>> send_request(
+      http::Request request, RetryPolicy policy, ResponseValidator validate_response = {}) const;
 
   template <typename Body>
   Future<Result<Body>> call_api(http::Request request, RetryPolicy policy = {}) const {
-    return parse_body<Body>(send_request(std::move(request), policy));
+    const auto body = std::make_shared<Body>();
+    return wait_for_body(
+        body, send_request(std::move(request), policy, [body](const http::Response& response) {
+          Body parsed;
+          Status status = parse_response(response, parsed);
+          if (status) *body = std::move(parsed);
+          return status;
+        }));
   }
 
  private:
@@ -47,13 +58,11 @@ class CoordinatorPool {
   class Call;
 
   template <typename Body>
-  static Future<Result<Body>> parse_body(Future<Result<http::Response>> reply) {
+  static Future<Result<Body>> wait_for_body(std::shared_ptr<Body> body,
+                                            Future<Result<http::Response>> reply) {
     const Result<http::Response> response = co_await reply;
     if (!response) co_return response.error();
-    Body body;
-    const Status status = parse_response(*response, body);
-    if (!status) co_return status.error();
-    co_return body;
+    co_return std::move(*body);
   }
   static Status parse_response(const http::Response& response, google::protobuf::Message& body);
 

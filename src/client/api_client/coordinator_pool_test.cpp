@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "harness/simulator/world.h"
+#include "protocol/capture.pb.h"
+#include "protocol/room.pb.h"
 
 namespace cuckoo::api_client {
 namespace {
@@ -85,6 +87,28 @@ TEST_F(CoordinatorPoolTest, TimeoutAfterASuccessIsIgnored) {
 TEST_F(CoordinatorPoolTest, ReadDoesNotWaitForASilentCoordinator) {
   replies["b"] = {1ms, rejection};
   EXPECT_EQ(world.wait_for(pool.send_request({}, {}), 500ms).error().code, ErrorCode::kConflict);
+}
+
+TEST_F(CoordinatorPoolTest, SuccessStatusWithAForeignBodyIsAnUnknownOutcome) {
+  for (const char* body : {R"({"status": "maintenance"})", "{}", "<html></html>"}) {
+    SCOPED_TRACE(body);
+    for (const char* origin : {"a", "b", "c"})
+      replies[origin] = {1ms, http::Response{.body = body}};
+    EXPECT_TRUE(world.wait_for(pool.call_api<pb::UploadResponse>({}))
+                    .has_error(ErrorCode::kUnknownOutcome));
+    EXPECT_TRUE(
+        world.wait_for(pool.call_api<pb::RoomEvent>({})).has_error(ErrorCode::kUnknownOutcome));
+    EXPECT_TRUE(
+        world.wait_for(pool.call_api<pb::JoinGrant>({})).has_error(ErrorCode::kUnknownOutcome));
+  }
+}
+
+TEST_F(CoordinatorPoolTest, MovesPastAnOriginThatAnswersWithAForeignBody) {
+  pb::RoomEvent event;
+  event.set_sequence(7);
+  replies = {{"a", {1ms, http::Response{.body = "{}"}}},
+             {"b", {1ms, api::make_json_response(event)}}};
+  EXPECT_EQ(world.wait_for(pool.call_api<pb::RoomEvent>({}))->sequence(), 7);
 }
 
 TEST_F(CoordinatorPoolTest, ErrorNamesTheUnreachableOrigin) {
