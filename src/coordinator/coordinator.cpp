@@ -39,7 +39,7 @@ class CoordinatorService final : public Coordinator {
         room_api_(environment, authenticator_, admission_, room_router_, index_, monitor_, feed_),
         take_api_(environment.scheduler, directory, authenticator_, index_, *store_, take_reader_),
         download_api_(environment.scheduler, take_reader_, std::move(options.render_workers)),
-        upload_api_(environment.scheduler, take_reader_, *store_),
+        upload_api_(environment.scheduler, environment.key_value_store, take_reader_, *store_),
         api_router_(environment.scheduler, authenticator_) {
     cluster_api_.add_routes(api_router_);
     room_api_.add_routes(api_router_);

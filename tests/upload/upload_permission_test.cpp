@@ -29,8 +29,12 @@ class UploadPermissionTest : public UploadFixture {
   }
 
   UploadingMember join_room(const std::string& user_id, pb::Role role = pb::ROLE_SINGER) {
-    UploadingMember member{world.get_random()(), create_ticket(user_id, 100s, role)};
+    return send_join({world.get_random()(), create_ticket(user_id, 100s, role)}, false);
+  }
+
+  UploadingMember send_join(UploadingMember member, bool is_resumption) {
     pb::JoinRequest join;
+    join.set_is_resumption(is_resumption);
     join.set_instance_id(member.instance_id);
     join.set_protocol_version(protocol::kProtocolVersion);
     member.upload_token =
@@ -88,6 +92,14 @@ class UploadPermissionTest : public UploadFixture {
                           range.first_frame_index() + range.frame_count());
     }
     return text;
+  }
+
+  pb::UploadResponse list_undeclared_takes(const UploadingMember& member, uint32_t after_number) {
+    pb::UploadRequest request;
+    request.set_take_number(after_number);
+    request.set_lists_undeclared_takes(true);
+    return *world.wait_for(
+        post_request<pb::UploadResponse>(member.upload_token, make_upload_request(request)));
   }
 
   uint32_t get_frame_index(Tick tick) const { return tick - segment.start_tick(); }
@@ -192,6 +204,35 @@ TEST_F(UploadPermissionTest, EachRunOfAnAppUploadsAndDeclaresOnlyItsOwnPeriod) {
   EXPECT_FALSE(get_participant(read_finished_take(), "ana").is_complete());
   EXPECT_EQ(send_upload(relaunched, make_declaration(relaunched, 0)), "");
   EXPECT_TRUE(get_participant(read_finished_take(), "ana").is_complete());
+}
+
+TEST_F(UploadPermissionTest, FramesAtPositionsThatAnotherRunSavedAreRefused) {
+  world.run_for(4s);
+  const UploadingMember tablet = join_room("ana");
+  const uint32_t first_index =
+      get_frame_index(get_participant(finish_take_after(6s), "ana").windows(1).first_tick());
+  ASSERT_EQ(send_upload(tablet, make_upload(first_index, 450, "tablet")), "");
+  read_finished_take();
+  EXPECT_EQ(send_upload(ana, make_upload(0, 450)), fmt::format("{}-450", first_index));
+}
+
+TEST_F(UploadPermissionTest, ListsAnOwedTakeAfterTakesWithoutASeat) {
+  const uint32_t first_number = take_id.number;
+  apply_command(pb::COMMAND_STOP);
+  EXPECT_TRUE(list_undeclared_takes(ana, first_number).has_seat());
+  world.run_for(protocol::kMemberTimeout + 5s);
+  EXPECT_FALSE(list_undeclared_takes(ana, first_number).has_seat());
+  for (int count = 0; count < 40; ++count) {
+    start_take();
+    apply_command(pb::COMMAND_STOP);
+    world.run_for(2s);
+  }
+  send_join({ana.instance_id, create_ticket("ana")}, true);
+  start_take();
+  const uint32_t last_listed = list_undeclared_takes(ana, first_number).last_listed_take_number();
+  ASSERT_GT(last_listed, first_number);
+  EXPECT_THAT(list_undeclared_takes(ana, last_listed).undeclared_take_numbers(),
+              testing::ElementsAre(take_id.number));
 }
 
 TEST_F(UploadPermissionTest, SealDoesNotWaitForARelaunchedSingerWhoHasLeft) {

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "coordinator/rooms/room_index.h"
 #include "coordinator/uploads/upload_rules.h"
 
 namespace cuckoo::coordinator {
@@ -10,8 +11,10 @@ namespace {
 // Per coordinator, room and user. The rate is 100 times that at which frames are captured.
 constexpr int kUploadsPerSecond = 10;
 constexpr int kMaxActiveUploads = 4;
-/// Each costs a read of its take.
 constexpr int kMaxListedTakes = 4;
+constexpr int kMaxTakeReadsPerListing = 32;
+/// How long after the stores have recovered a take a mixer may still supply its description.
+constexpr Duration kDescriptionTimeout = 2min;
 
 Future<Result<pb::UploadRequest>> read_upload(http::Request request) {
   if (http::get_header(request.headers, "content-type") != protocol::kUploadContentType) {
@@ -43,8 +46,10 @@ Error make_deleted_take_error(TakeId take_id) {
 
 }  // namespace
 
-UploadApi::UploadApi(const Scheduler& scheduler, TakeReader& take_reader, store::StoreClient& store)
+UploadApi::UploadApi(const Scheduler& scheduler, cluster::KeyValueStore& key_value_store,
+                     TakeReader& take_reader, store::StoreClient& store)
     : scheduler_(scheduler),
+      key_value_store_(key_value_store),
       take_reader_(take_reader),
       store_(store),
       rate_limiter_(kUploadsPerSecond, 2 * kUploadsPerSecond) {}
@@ -85,6 +90,8 @@ ApiReply UploadApi::receive_upload(ApiRequest request) {
   if (!take) co_return take.error();
   const Result<UploadPlan> plan =
       plan_upload(*take, *request.upload_claims, *upload, scheduler_.get_wall_time());
+  if (has_derived_description(*take) && has_description_timed_out(take_id))
+    co_return Error{ErrorCode::kPermissionDenied, plan.error().message};
   if (!plan) co_return plan.error();
   if (!plan->addition.frames.empty() || !plan->addition.participant.declarations().empty()) {
     const Status status = co_await store_.add_to_take(plan->addition);
@@ -94,8 +101,21 @@ ApiReply UploadApi::receive_upload(ApiRequest request) {
   co_return api::make_json_response(plan->response);
 }
 
+bool UploadApi::has_description_timed_out(TakeId take_id) {
+  const Time now = scheduler_.now();
+  return now > description_deadlines_.try_emplace(take_id, now + kDescriptionTimeout).first->second;
+}
+
 ApiReply UploadApi::list_undeclared_takes(pb::UploadClaims claims, uint32_t after_number) {
+  // The seat is read first: if it is gone, every take that the instance owes has begun.
+  const auto room = co_await read_room_record(key_value_store_, claims.room_id());
+  if (!room && !room.has_error(ErrorCode::kNotFound)) co_return room.error();
+  const pb::Member* member =
+      room ? protocol::find_member(room->record.state(), claims.user_id()) : nullptr;
   pb::UploadResponse response;
+  response.set_has_seat(member != nullptr && member->instance_id() == claims.instance_id() &&
+                        !room->record.state().is_closed());
+  int read_count = 0;
   for (std::string page_token;;) {
     const Result<api::TakePage> page = co_await take_reader_.list_room_takes(
         claims.room_id(), page_token, store::kMaxTakesPerPage);
@@ -105,11 +125,13 @@ ApiReply UploadApi::list_undeclared_takes(pb::UploadClaims claims, uint32_t afte
       if (take_id.number <= after_number) continue;
       const Result<api::Take> take = co_await take_reader_.get_take(take_id);
       if (!take) co_return take.error();
-      // The first take that the instance does not owe began after it had lost its seat.
-      const bool is_owed = owes_declaration(take->description(), claims);
-      if (is_owed) response.add_undeclared_take_numbers(take_id.number);
-      if (!is_owed || response.undeclared_take_numbers_size() == kMaxListedTakes)
+      if (owes_declaration(take->description(), claims))
+        response.add_undeclared_take_numbers(take_id.number);
+      if (++read_count == kMaxTakeReadsPerListing ||
+          response.undeclared_take_numbers_size() == kMaxListedTakes) {
+        response.set_last_listed_take_number(take_id.number);
         co_return api::make_json_response(response);
+      }
     }
     if (!page->has_next_page_token()) co_return api::make_json_response(response);
     page_token = page->next_page_token();

@@ -11,7 +11,8 @@ namespace cuckoo::coordinator {
 /// The route by which a client adds the frames that no mixer saved, and its declaration, to a take.
 class UploadApi {
  public:
-  UploadApi(const Scheduler& scheduler, TakeReader& take_reader, store::StoreClient& store);
+  UploadApi(const Scheduler& scheduler, cluster::KeyValueStore& key_value_store,
+            TakeReader& take_reader, store::StoreClient& store);
 
   void add_routes(ApiRouter& router);
 
@@ -22,13 +23,18 @@ class UploadApi {
   /// Fails with kPermissionDenied if the take is deleted, so that a client can tell it from a take
   /// that may still turn up.
   Future<Result<api::Take>> read_take(TakeId take_id);
+  /// For a take with a derived description. The first call starts the timeout.
+  bool has_description_timed_out(TakeId take_id);
 
   const Scheduler& scheduler_;
+  cluster::KeyValueStore& key_value_store_;
   TakeReader& take_reader_;
   store::StoreClient& store_;
   RateLimiter rate_limiter_;
   /// By room and user.
   std::map<std::string, int> active_request_counts_;
+  /// On the monotonic clock, because the refusal that follows makes clients delete their frames.
+  std::map<TakeId, Time> description_deadlines_;
 };
 
 }  // namespace cuckoo::coordinator

@@ -9,19 +9,9 @@ namespace {
 
 /// How far this coordinator's wall clock may be behind both that dated the room.
 constexpr Duration kMaxWallClockLag = 10s;
-/// How long after the stores have recovered a take a mixer may still supply its description.
-constexpr Duration kDescriptionTimeout = 2min;
 
 Error make_upload_denial(std::string message) {
   return {ErrorCode::kPermissionDenied, std::move(message)};
-}
-
-/// A recovered take's started_unix_ms is the time of its recovery.
-Error make_recovered_take_error(const api::Take& take, WallTime now) {
-  const bool is_final =
-      take.description().started_unix_ms() < to_unix_ms(now - kDescriptionTimeout);
-  return {is_final ? ErrorCode::kPermissionDenied : ErrorCode::kConflict,
-          fmt::format("the capture windows of take {} were lost with etcd's data", take.take_id())};
 }
 
 /// A client that missed the segment's end counts on, so the tick can lie in a later segment.
@@ -75,8 +65,11 @@ Status plan_declaration(const pb::Participant& participant, const pb::UploadClai
 Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& claims,
                                const pb::UploadRequest& upload, WallTime now) {
   const pb::TakeDescription& description = take.description();
-  // Only a description that the stores derived from the frames lacks this field.
-  if (!description.has_song()) return make_recovered_take_error(take, now);
+  if (has_derived_description(take)) {
+    return Error{
+        ErrorCode::kConflict,
+        fmt::format("the capture windows of take {} were lost with etcd's data", take.take_id())};
+  }
   const auto participant =
       std::ranges::find(description.participants(), claims.user_id(), &pb::Participant::user_id);
   if (participant == description.participants().end() || description.segments().empty()) {
@@ -109,10 +102,12 @@ Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& cl
   for (const pb::UploadRequest::Run& run : upload.runs()) {
     for (int index = 0; index < run.payloads_size(); ++index) {
       const Stamp stamp{run.segment(), run.first_frame_index() + index};
-      if (has_frame(stem, stamp)) continue;
       const std::optional<int64_t> tick = find_capture_tick(description, stamp);
-      if (!tick || is_stem_full_at(last_segment_tick + protocol::kMaxCapturedFrameIndex) ||
-          !was_allowed_to_sing(*participant, claims.instance_id(), *tick)) {
+      const bool is_allowed =
+          tick && was_allowed_to_sing(*participant, claims.instance_id(), *tick);
+      // Outside this run's windows, a stored frame can be another run's.
+      if (has_frame(stem, stamp) && (is_allowed || participant->declarations_size() <= 1)) continue;
+      if (!is_allowed || is_stem_full_at(last_segment_tick + protocol::kMaxCapturedFrameIndex)) {
         protocol::append_position(*plan.response.mutable_refused_ranges(), stamp.segment,
                                   stamp.frame_index);
       } else if (*tick < end_tick && !is_stem_full_at(end_tick)) {

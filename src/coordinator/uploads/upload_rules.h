@@ -13,9 +13,14 @@ struct UploadPlan {
   pb::UploadResponse response;
 };
 
+/// True if the stores derived the description from the frames, so that it has no capture windows.
+inline bool has_derived_description(const api::Take& take) {
+  return !take.description().has_song();
+}
+
 /// Decides what `upload` adds to `take`. Fails with kPermissionDenied if it never can add anything,
 /// with kNotFound after the upload period, and with kConflict if it has a frame whose tick has not
-/// come yet, or if a mixer may yet describe the take.
+/// come yet, or if has_derived_description().
 Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& claims,
                                const pb::UploadRequest& upload, WallTime now);
 
