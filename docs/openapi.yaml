@@ -674,6 +674,8 @@ components:
         placement: {$ref: "#/components/schemas/Placement"}
         tick: {type: integer, description: When the event was decided.}
         is_imposed: {type: boolean, description: A host or the backend set this mute or gain.}
+        is_from_member: {type: boolean, description: A member sent the command.}
+        unsettled_participant_mask: {$ref: "#/components/schemas/Id"}
     Segment:
       type: object
       required: [sequence, start_tick, take_number, start_frame_index, left_frame_index]
@@ -829,6 +831,10 @@ components:
         is_interrupted:
           type: boolean
           description: The take was stopped because no member was reachable, or because etcd lost the room.
+        stop_tick: {type: integer, description: When a paused take was stopped.}
+        abandoned_tick:
+          type: integer
+          description: The room lost its mixers and members after this tick. Only saved frames extend the take past it.
     Participant:
       type: object
       required: [member_id, user_id, name, is_complete]

@@ -26,6 +26,7 @@ class RoomController final : public RoomLog::Owner,
   /// Holds commands until the members have arrived, or have had to leave the room's former mixers.
   void await_member_leases() {
     member_lease_end_ = get_room_time() + protocol::kMemberLeaseDuration;
+    timeouts_.record_recovery(log_->get_record());
   }
   /// Starts with `epoch`, provided that the record's revision is still `revision` (0: absent).
   Future<Result<pb::RoomState>> start_as_primary(protocol::Epoch epoch, cluster::Revision revision,

@@ -4,32 +4,15 @@
 
 #include "cluster/key_claim.h"
 #include "cluster/keys.h"
+#include "mixer/recovered_clock.h"
 
 namespace cuckoo::mixer {
 namespace {
 
-/// Room clocks start here, so that leads and negative deadlines never reach below zero.
-constexpr Duration kInitialRoomTime = 10s;
-constexpr Duration kMaxRoomAge = 365 * 24h;
 /// A recovered room's epoch passes takeovers that its clients saw but etcd did not.
 constexpr uint32_t kRecoveryEpochStep = 16;
 /// An outage that expired this mixer's lease may have expired those of the room's mixers too.
 constexpr Duration kMinLeaseAgeForRecovery = 1500ms;
-
-/// The wall clock is precise but may have jumped. A member's estimate, 0 if there is none, cannot
-/// have jumped but is as old as its request.
-RoomTime recover_room_time(const pb::RoomRecord& record, Duration member_estimate, WallTime now) {
-  constexpr Duration kMaxEstimateError = 100ms;
-  constexpr Duration kMaxEstimateAge = 5s;
-  Duration room_age = now - WallTime(record.clock_origin_unix_ms() * 1ms);
-  if (member_estimate > 0s && member_estimate < kMaxRoomAge &&
-      (room_age < member_estimate - kMaxEstimateError ||
-       room_age > member_estimate + kMaxEstimateAge)) {
-    room_age = member_estimate;
-  }
-  return std::max(RoomTime(std::clamp(room_age, kInitialRoomTime, kMaxRoomAge)),
-                  get_tick_start(record.state().segments().rbegin()->start_tick()) - 1s);
-}
 
 }  // namespace
 
@@ -107,11 +90,12 @@ Future<Result<pb::RoomState>> RoomTable::create_room(pb::CreateRoomRequest reque
   const Duration room_age =
       kInitialRoomTime +
       (context_.environment.scheduler.now().time_since_epoch() + next_phase_) % kFrameDuration;
-  const auto room =
-      add_room(thread_index,
-               make_room_record(request.room_id(), request.settings(), placement,
-                                context_.environment.scheduler.get_wall_time() - room_age),
-               RoomTime(room_age));
+  pb::RoomRecord record =
+      make_room_record(request.room_id(), request.settings(), placement,
+                       context_.environment.scheduler.get_wall_time() - room_age);
+  if (request.coordinator_unix_ms() != 0)
+    record.set_coordinator_clock_origin_unix_ms(request.coordinator_unix_ms() - room_age / 1ms);
+  const auto room = add_room(thread_index, record, RoomTime(room_age));
   if (!room) co_return room.error();
   auto start = (*room)->start_as_primary(placement.epoch(), 0,
                                          cluster::make_claim_transaction(request.key_claim()));
@@ -135,8 +119,8 @@ Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest req
   if (state.placement().epoch() != request.lost_epoch())
     co_return Error{ErrorCode::kConflict, "the room has a new primary already"};
 
-  const RoomTime room_time = recover_room_time(record, Duration(request.room_time_ns()),
-                                               context_.environment.scheduler.get_wall_time());
+  const RoomTime room_time =
+      recover_room_time(record, request, context_.environment.scheduler.get_wall_time());
   const auto thread_index =
       context_.planner.choose_recovery_thread(protocol::get_seat_price(state.settings()));
   const auto room = add_room(thread_index, record, room_time);

@@ -42,6 +42,11 @@ int get_seat_price(const pb::RoomSettings& settings);
 const pb::Member* find_member(const pb::RoomState& state, std::string_view user_id);
 const pb::Member* find_member(const pb::RoomState& state, MemberId member_id);
 
+/// The position at which a take of `song` ends at the latest.
+inline uint32_t get_song_end(const pb::Song& song) {
+  return song.frame_count() != 0 ? song.frame_count() : kMaxFrameIndex;
+}
+
 bool is_take_writable(const pb::RoomState& state, uint32_t take_number);
 
 Timeline make_timeline(const pb::RoomState& state);

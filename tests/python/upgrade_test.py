@@ -1,11 +1,13 @@
 """Starts a real cluster on the stores' directories and the etcd snapshot of each release."""
 
+import io
 import json
 import socket
 import subprocess
 import tarfile
 import tempfile
 import unittest
+import wave
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +15,7 @@ from local_cluster import Cluster, run_cluster, wait_until
 from singing import join_room, run_clients
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
+FRAME_SAMPLES = 960
 
 
 def restore_etcd_snapshot(directory: Path) -> None:
@@ -60,25 +63,37 @@ class UpgradeTest(unittest.TestCase):
 
     def check_open_room(self, cluster: Cluster, room_id: str, take_id: str,
                         saved_frame_counts: dict[str, int]) -> None:
-        def call_until_success(operation_id: str, body: Any = None, **arguments: Any) -> None:
-            wait_until(
-                lambda: cluster.call_operation(operation_id, body, **arguments).status == 200)
-
-        call_until_success("get_room", room_id=room_id)
+        wait_until(lambda: cluster.call_operation("get_room", room_id=room_id).status == 200)
         members = cluster.call_api("get_room", room_id=room_id)["members"]
         self.assertEqual([member["user_id"] for member in members], list(saved_frame_counts))
-        call_until_success("send_command", {"kind": "stop"}, room_id=room_id)
+        # Once the fixture is 4 hours old, the room's own stop at the position limit can come first.
+        wait_until(lambda: cluster.call_operation("send_command", {"kind": "stop"},
+                                                  room_id=room_id).status in (200, 409))
+        self.assertEqual(cluster.call_api("get_room", room_id=room_id)["playback"], "stopped")
         wait_until(lambda: cluster.call_api("get_take", take_id=take_id)["state"] == "finished")
         stems = cluster.call_api("get_take", take_id=take_id)["stems"]
         frame_counts = {stem["member_id"]: stem["frame_count"] for stem in stems}
         for member in members:
             self.assertGreaterEqual(frame_counts[member["id"]],
                                     saved_frame_counts[member["user_id"]])
+        self.check_downloads(cluster, take_id)
 
         singer = join_room(cluster, room_id, "dev")
         with run_clients(singer):
             singer.send_command("play")
             wait_until(lambda: singer.saved_end > 0)
+
+    def check_downloads(self, cluster: Cluster, take_id: str) -> None:
+        """The files end with the last saved frame, whatever the fixture's age."""
+        stems = cluster.call_api("get_take", take_id=take_id)["stems"]
+        end_index = max(run["first_frame_index"] + run["frame_count"]
+                        for stem in stems for run in stem["ranges"])
+        files = [cluster.call_api("get_stem", take_id=take_id, member_id=stem["member_id"])
+                 for stem in stems]
+        for content in (*files, cluster.call_api("get_mix", take_id=take_id)):
+            with wave.open(io.BytesIO(content)) as audio:
+                self.assertEqual(audio.getnframes(), end_index * FRAME_SAMPLES)
+                self.assertTrue(any(audio.readframes(audio.getnframes())))
 
 
 if __name__ == "__main__":

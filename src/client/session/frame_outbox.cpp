@@ -14,15 +14,16 @@ constexpr Duration kMaxLossAge = 1s;
 void FrameOutbox::add_frame(Time now, const CapturedFrame& frame) {
   std::ranges::rotate(recent_, recent_.end() - 1);
   StoredFrame& stored = recent_.front();
-  stored.serial = frame.stamp.is_recorded() ? next_serial_++ : 0;
+  const bool is_kept = frame.stamp.is_recorded() && !frame.payload.empty();
+  stored.serial = is_kept ? next_serial_++ : 0;
   stored.tick = frame.tick;
   stored.stamp = frame.stamp;
   stored.last_sent = now;
   stored.payload.assign(frame.payload.begin(), frame.payload.end());
   stored.is_reduced = false;
-  if (frame.stamp.is_recorded()) unsaved_.push_back(stored);
+  if (is_kept) unsaved_.push_back(stored);
   if (frame.reduced_payload.empty()) return;
-  if (frame.stamp.is_recorded()) unsaved_.back().last_sent = Time::min();
+  if (is_kept) unsaved_.back().last_sent = Time::min();
   stored.is_reduced = true;
   stored.payload.assign(frame.reduced_payload.begin(), frame.reduced_payload.end());
 }

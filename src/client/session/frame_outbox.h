@@ -17,6 +17,7 @@ class FrameOutbox {
   /// `handler` is called once for each frame or declaration that a mixer has saved.
   void set_save_handler(std::function<void(Stamp)> handler) { save_handler_ = std::move(handler); }
 
+  /// A frame that has only a reduced payload is never saved.
   void add_frame(Time now, const CapturedFrame& frame);
   /// It is sent and saved like a frame that the mixer lacks.
   void add_declaration(uint32_t take_number, ByteSpan declaration);

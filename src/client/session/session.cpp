@@ -1,6 +1,7 @@
 #include "client/session/session.h"
 
 #include <algorithm>
+#include <map>
 
 #include "client/session/media_channel.h"
 #include "client/session/take_recorder.h"
@@ -24,8 +25,6 @@ constexpr Duration kFirstDatagramTimeout = 10s;
 /// Within this time the room still remembers a command's id.
 constexpr Duration kCommandRetryTimeout = 3s;
 constexpr Duration kCommandRetryInterval = 200ms;
-/// A client that has heard its primary within this time knows of the stop at the song's end.
-constexpr Duration kStopNoticeTimeout = 500ms;
 constexpr Duration kEndPollInterval = 50ms;
 
 bool is_transient(const Error& error) {
@@ -69,9 +68,14 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
         is_active() && !is_leaving_ && member_.role() != pb::ROLE_LISTENER && !member_.is_muted();
     const bool is_valid = !frame.payload.empty() && frame.payload.size() <= kMaxPayloadBytes &&
                           frame.stamp.segment != 0;
-    if (!may_sing || !is_valid || !recorder_.accepts_stamp(frame.stamp) ||
-        is_past_missed_stop(frame.stamp) || !media_.send_frame(scheduler_.now(), frame))
+    if (!may_sing || !is_valid || !recorder_.accepts_stamp(frame.stamp)) return false;
+    if (is_past_song_end(frame.stamp)) {
+      const ByteSpan payload =
+          frame.reduced_payload.empty() ? frame.payload : frame.reduced_payload;
+      media_.send_frame(scheduler_.now(), {frame.tick, frame.stamp, {}, payload});
       return false;
+    }
+    if (!media_.send_frame(scheduler_.now(), frame)) return false;
     recorder_.add_frame(frame);
     last_captured_tick_ = frame.tick;
     return true;
@@ -175,11 +179,18 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     return scheduler_.now() - media_.get_last_acknowledged();
   }
 
-  /// A client that is offline stops recording at the song's end by itself.
-  [[nodiscard]] bool is_past_missed_stop(Stamp stamp) const {
-    const uint32_t frame_count = state_.song().frame_count();
-    return stamp.is_recorded() && frame_count != 0 && stamp.frame_index >= frame_count &&
-           get_primary_silence() > kStopNoticeTimeout;
+  /// The stop at a song's end can be late or be missed. What follows the end is talk.
+  [[nodiscard]] bool is_past_song_end(Stamp stamp) const {
+    const auto end = song_ends_.find(stamp.take_number);
+    return end != song_ends_.end() && stamp.frame_index >= end->second;
+  }
+
+  void record_song_end() {
+    std::erase_if(song_ends_, [this](const auto& entry) {
+      return !recorder_.accepts_stamp({.take_number = entry.first});
+    });
+    if (state_.take_number() != 0)
+      song_ends_[state_.take_number()] = protocol::get_song_end(state_.song());
   }
 
   [[nodiscard]] bool needs_rejoin() const {
@@ -229,6 +240,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     member_ = grant.member();
     // It keeps this run's frames apart from another run's, and this run has not stopped capturing.
     if (was_joined) member_.set_first_tick(0);
+    record_song_end();
     recorder_.follow_state(state_, member_.id());
     if (!has_same_key) media_.set_identity(member_, member_key);
     media_.update_placement(scheduler_.now(), random_);
@@ -280,6 +292,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
         recorder_.release_takes();
       member_ = *member;
     }
+    record_song_end();
     recorder_.follow_state(state_, member_.id());
     observer_.on_room_event(event, state_);
   }
@@ -347,6 +360,8 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
   pb::RoomState state_;
   pb::Member member_;
   Tick last_captured_tick_ = 0;
+  /// By take number, because the room can choose its next song before a take's last frame.
+  std::map<uint32_t, uint32_t> song_ends_;
   protocol::Key member_key_{};
   protocol::AnnouncementLog announcements_;
   MediaChannel media_;

@@ -125,7 +125,8 @@ class Session {
 
   /// Sends the frame before returning, and keeps it until it is saved. Returns false, and ignores
   /// the frame, unless its tick and stamp are above all earlier ones (of earlier runs of the app
-  /// too) and the member is an unmuted singer who is not leaving.
+  /// too) and the member is an unmuted singer who is not leaving. A frame past its song's end is
+  /// only mixed, and gives false too.
   virtual bool submit_frame(const CapturedFrame& frame) = 0;
   /// The size of the CapturedFrame::reduced_payload that the uplink needs now; 0 for none.
   [[nodiscard]] virtual size_t get_reduced_payload_bytes() const = 0;

@@ -5,7 +5,7 @@
 
 #include "coordinator/export/export.h"
 #include "protocol/api/target.h"
-#include "protocol/room_state.h"
+#include "protocol/take_timeline.h"
 
 namespace cuckoo::exporting {
 namespace {
@@ -54,17 +54,12 @@ std::vector<Pass> list_passes(const api::Take& take) {
 }
 
 uint32_t get_frame_count(const pb::TakeDescription& description, std::span<const Pass> passes) {
-  // A take ends with its song, however late an outage makes the stop command.
-  const uint32_t song_frame_count = description.song().frame_count();
-  const uint32_t song_end = song_frame_count != 0 ? song_frame_count : protocol::kMaxFrameIndex;
   uint32_t frame_count = 1;  // Players reject a file without samples.
   for (int index = 0; index + 1 < description.segments_size(); ++index) {
     const pb::Segment& segment = description.segments(index);
-    const Tick end_tick = description.segments(index + 1).start_tick();
-    if (segment.take_number() == 0 || end_tick <= segment.start_tick()) continue;
-    frame_count = std::clamp<uint64_t>(
-        uint64_t{segment.start_frame_index()} + (end_tick - segment.start_tick()), frame_count,
-        song_end);
+    const uint32_t end_index = protocol::get_played_end(description, index);
+    if (segment.take_number() != 0 && end_index > segment.start_frame_index())
+      frame_count = std::max(frame_count, end_index);
   }
   for (const Pass& pass : passes) frame_count = std::max(frame_count, pass.end_frame_index);
   return frame_count;

@@ -223,6 +223,7 @@ Future<Result<pb::RoomState>> RoomPlacer::create_room(const pb::RoomSettings& se
   const auto send_offer = [this, request](const std::string& address, RoomId room_id) mutable {
     request.set_room_id(room_id);
     CreationKeys::set_claim_value(room_id, request.settings(), *request.mutable_key_claim());
+    request.set_coordinator_unix_ms(to_unix_ms(environment_.scheduler.get_wall_time()));
     return environment_.transport.call<pb::RoomState>(address, request, kOfferTimeout);
   };
   return std::make_shared<Search>(*this, 0, protocol::get_seat_price(settings), true, send_offer)
@@ -239,6 +240,7 @@ Future<Result<pb::RoomState>> RoomPlacer::recover_room(const pb::RoomState& stat
       request.set_room_time_ns(estimate.room_time_ns +
                                (environment_.scheduler.now() - estimate.received_at).count());
     }
+    request.set_coordinator_unix_ms(to_unix_ms(environment_.scheduler.get_wall_time()));
     return environment_.transport.call<pb::RoomState>(address, request, kOfferTimeout);
   };
   return std::make_shared<Search>(*this, state.room_id(),

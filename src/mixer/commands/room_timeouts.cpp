@@ -4,6 +4,7 @@
 
 #include "mixer/commands/capture_windows.h"
 #include "mixer/commands/command_rules.h"
+#include "mixer/recovered_clock.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -41,6 +42,9 @@ void RoomTimeouts::record_observation(const pb::RoomRecord& record, const RoomSn
     if (seat.is_connected() || timer.join_sequence != seat.join_sequence)
       timer = {seat.join_sequence};
     if (seat.is_connected()) idle_time_ = {};
+    if (seat.is_connected() && seat.join_sequence <= abandoned_take_.sequence &&
+        record.state().take_number() == abandoned_take_.number)
+      abandoned_take_ = {};
   }
   std::erase_if(stopped_takes_,
                 [&](const auto& entry) { return find_open_take(record, entry.first) == nullptr; });
@@ -48,6 +52,12 @@ void RoomTimeouts::record_observation(const pb::RoomRecord& record, const RoomSn
     if (take.stop_sequence() == 0 || take.is_sealing()) continue;
     observe_stopped_take(record.state(), take, snapshot, observation);
   }
+}
+
+void RoomTimeouts::record_recovery(const pb::RoomRecord& record) {
+  const pb::RoomState& state = record.state();
+  if (state.playback() == pb::PLAYBACK_PLAYING && !is_playing_to_end(state))
+    abandoned_take_ = {state.take_number(), state.sequence(), get_last_event_tick(record)};
 }
 
 void RoomTimeouts::observe_stopped_take(const pb::RoomState& state, const pb::TakeDescription& take,
@@ -129,13 +139,13 @@ std::optional<pb::RoomEvent> RoomTimeouts::get_due_stop(const pb::RoomRecord& re
   const pb::TakeDescription* take = find_open_take(record, state.take_number());
   if (take == nullptr) return std::nullopt;
   pb::RoomEvent event = make_mixer_event(pb::COMMAND_STOP);
+  event.mutable_command()->set_flag(take->number() == abandoned_take_.number);
   if (current_tick > take->segments(0).start_tick() + kMaxTakeTicks) return event;
   if (may_time_out() && idle_time_ >= timeouts_.abandoned_song && !is_playing_to_end(state)) {
     event.mutable_command()->set_flag(true);
     return event;
   }
-  const uint32_t frame_count =
-      state.song().frame_count() != 0 ? state.song().frame_count() : protocol::kMaxFrameIndex;
+  const uint32_t frame_count = protocol::get_song_end(state.song());
   if (state.playback() != pb::PLAYBACK_PLAYING ||
       current_tick + kSongEndNoticeTicks < get_tick_of_frame(state, frame_count))
     return std::nullopt;
@@ -177,6 +187,7 @@ pb::TakeDescription RoomTimeouts::describe_take(pb::TakeDescription take) const 
     if (tail.is_awaited && !tail.saved_tick) participant.set_is_complete(false);
     if (tail.saved_tick) end_capture(participant, *tail.saved_tick);
   }
+  if (take.number() == abandoned_take_.number) take.set_abandoned_tick(abandoned_take_.tick);
   return take;
 }
 

@@ -26,6 +26,9 @@ class RoomTimeouts {
   void record_observation(const pb::RoomRecord& record, const RoomSnapshot& snapshot,
                           const Observation& observation);
 
+  /// The room had lost all its mixers, for an unknown time after the last event of `record`.
+  void record_recovery(const pb::RoomRecord& record);
+
   /// True if no event falls due until `end_tick`, provided that every member stays connected.
   [[nodiscard]] bool is_quiet(const pb::RoomRecord& record, Tick end_tick, bool is_primary) const;
   /// Stands for the observations of a quiet room whose stores were writable.
@@ -57,6 +60,13 @@ class RoomTimeouts {
     Duration writable_time{};
     std::map<MemberId, Tail> tails;
   };
+  /// A take without a song length that no member has been seen to continue since a recovery.
+  struct AbandonedTake {
+    uint32_t number = 0;
+    /// Of the last event before the recovery.
+    uint32_t sequence = 0;
+    Tick tick = 0;
+  };
 
   void observe_stopped_take(const pb::RoomState& state, const pb::TakeDescription& take,
                             const RoomSnapshot& snapshot, const Observation& observation);
@@ -74,6 +84,7 @@ class RoomTimeouts {
   uint32_t observed_sequence_ = 0;
   std::array<SeatTimer, kMaxSeats> seat_timers_;
   std::map<uint32_t, StoppedTake> stopped_takes_;
+  AbandonedTake abandoned_take_;
 };
 
 }  // namespace cuckoo::mixer

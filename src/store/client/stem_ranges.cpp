@@ -1,5 +1,7 @@
 #include "store/client/stem_ranges.h"
 
+#include "protocol/take_timeline.h"
+
 namespace cuckoo::store {
 namespace {
 
@@ -42,8 +44,7 @@ void list_holes(const pb::TakeDescription& description, pb::Stem& stem) {
     const pb::Segment& segment = description.segments(index);
     if (segment.take_number() != description.number()) continue;
     uint32_t position = segment.start_frame_index();
-    const uint32_t end =
-        position + (description.segments(index + 1).start_tick() - segment.start_tick());
+    const uint32_t end = protocol::get_played_end(description, index);
     for (; range != stem.ranges().end() && range->segment() <= segment.sequence(); ++range) {
       if (range->segment() != segment.sequence()) continue;
       const uint32_t hole_end = std::min(range->first_frame_index(), end);

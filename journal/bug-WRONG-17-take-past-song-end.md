@@ -1,0 +1,22 @@
+# WRONG-17: the talk after a song was saved while its stop was late
+
+**Found by.** Independent testers: request history, mixers and rooms, and HTTP API
+
+**Symptom.** With etcd down over the end of a song of 400 frames, the take had about 1,300. A seek to just before the
+end added up to 11.
+
+**Cause.** The end of a song is a committed event with a notice period. A client stopped recording by itself only while
+it did not hear its primary.
+
+**Fix.** The client sends every frame past the end of its take's song as `is_reduced`, which is mixed and never saved,
+and does not spool it. It remembers that end for each take, because the room can have chosen the next song before the
+take's last frame. The take's length is limited as in LOSS-4.
+
+**Cost.** None on the wire. An app on an earlier libcuckoo still saves that talk.
+
+**Tests.** `TakeEndTest.TalkAfterTheSongIsHeardAndNotSavedWhileEtcdDelaysTheStop`,
+`TakeEndTest.ShorterNextSongCutsNothingFromAStoppingTake`, `tests/repro/history/take_runs_past_song_end.py`,
+`tests/repro/mixer/song_end_missed_without_etcd.py`, `tests/repro/api/take_longer_than_song.py`.
+
+**Rejected and remaining.** A refusal by the mixer would stall earlier clients, and make them report a loss after a good
+take. Dropping the frames in the client would silence the room for the whole outage.

@@ -1,0 +1,101 @@
+#include <gtest/gtest.h>
+
+#include "protocol/room_state.h"
+#include "protocol/take_timeline.h"
+#include "tests/mixer/mixer_fixture.h"
+
+namespace cuckoo::test {
+namespace {
+
+class TakeEndTest : public testing::Test {
+ protected:
+  static constexpr RoomId kRoom = 1;
+
+  void SetUp() override {
+    ASSERT_TRUE(cluster.create_room(kRoom, 2));
+    first = &cluster.add_singer(kRoom, "first");
+    second = &cluster.add_singer(kRoom, "second");
+  }
+
+  pb::RoomEvent apply_command(pb::CommandKind kind, uint32_t frame_index = 0) {
+    return *cluster.apply_command(kRoom, make_command(kind, frame_index));
+  }
+
+  void set_song_length(uint32_t frame_count) {
+    pb::Command command = make_command(pb::COMMAND_SET_SONG);
+    command.mutable_song()->set_frame_count(frame_count);
+    ASSERT_TRUE(cluster.apply_command(kRoom, command));
+  }
+
+  void kill_singers() {
+    for (TestSinger* singer : {first, second}) singer->node.process.kill();
+  }
+
+  /// Kills the room's mixers, and places the room on the remaining one after `outage`.
+  void recover_room_after(Duration outage) {
+    pb::RecoverRoomRequest request;
+    request.set_room_id(kRoom);
+    request.set_lost_epoch(cluster.read_record(kRoom).state().placement().epoch());
+    std::vector<MixerHost*> hosts;
+    for (const int rank : {0, 1, 2}) hosts.push_back(&cluster.get_placed_mixer(kRoom, rank));
+    for (MixerHost* host : hosts) host->node.process.kill();
+    cluster.run_for(outage);
+    for (MixerHost& host : cluster.mixers) {
+      if (std::ranges::count(hosts, &host) != 0) continue;
+      ASSERT_TRUE(
+          cluster.simulation.world.wait_for(cluster.get_backend().transport.call<pb::RoomState>(
+              host.node.process.get_host(), request, 1s)));
+    }
+  }
+
+  MixerCluster cluster;
+  TestSinger* first = nullptr;
+  TestSinger* second = nullptr;
+};
+
+TEST_F(TakeEndTest, TalkAfterTheSongIsHeardAndNotSavedWhileEtcdDelaysTheStop) {
+  set_song_length(200);
+  apply_command(pb::COMMAND_PLAY);
+  cluster.run_for(2s);
+  simulator::Network& network = cluster.simulation.network;
+  const auto partition = network.add_partition({"etcd-0", "etcd-1", "etcd-2"},
+                                               {"mixer-0", "mixer-1", "mixer-2", "mixer-3"});
+  cluster.run_for(10s);
+  EXPECT_GT(first->heard_stamps.rbegin()->second.frame_index, 500);
+  network.heal_partition(partition);
+  cluster.run_for(15s);
+  EXPECT_FALSE(cluster.sealed_takes.empty());
+  EXPECT_EQ(cluster.saved_stamps[first->session->get_member().id()].size(), 200);
+}
+
+TEST_F(TakeEndTest, ShorterNextSongCutsNothingFromAStoppingTake) {
+  apply_command(pb::COMMAND_PLAY);
+  cluster.run_for(3s);
+  const pb::RoomEvent stop = apply_command(pb::COMMAND_STOP);
+  set_song_length(10);
+  cluster.run_for(3s);
+  EXPECT_EQ(first->saved_stamps.size(), stop.segment().left_frame_index());
+}
+
+TEST_F(TakeEndTest, TakeWithoutASongLengthDoesNotGrowWhileNobodyPlaysIt) {
+  apply_command(pb::COMMAND_PLAY);
+  cluster.run_for(3s);
+  kill_singers();
+  recover_room_after(2min);
+  cluster.run_for(1min);
+  EXPECT_LE(protocol::get_played_end(cluster.sealed_takes.at(0), 0), 150);
+  EXPECT_TRUE(cluster.sealed_takes.at(0).is_interrupted());
+}
+
+TEST_F(TakeEndTest, TakeIncludesAnOutageThatItsSingersOutlast) {
+  apply_command(pb::COMMAND_PLAY);
+  cluster.run_for(3s);
+  recover_room_after(8s);
+  const pb::RoomEvent stop = apply_command(pb::COMMAND_STOP);
+  cluster.run_for(10s);
+  EXPECT_EQ(protocol::get_played_end(cluster.sealed_takes.at(0), 0),
+            stop.segment().left_frame_index());
+}
+
+}  // namespace
+}  // namespace cuckoo::test
