@@ -28,5 +28,14 @@ inline std::string get_revision_key(TakeId take_id, uint32_t revision) {
   return kRevisionPrefix + format_take_id(take_id) + "/" + std::to_string(revision);
 }
 inline std::string get_room_key(RoomId room_id) { return kRoomPrefix + format_room_id(room_id); }
+/// An empty value, under the lease that every write of the room's creation names.
+inline std::string get_room_id_key(RoomId room_id) {
+  return kKeyPrefix + "room-ids/" + format_room_id(room_id);
+}
+/// A pb::RoomRecord with only the last commands of a deleted room, without user ids. It has a
+/// lease.
+inline std::string get_closed_room_key(RoomId room_id) {
+  return kKeyPrefix + "closed-rooms/" + format_room_id(room_id);
+}
 
 }  // namespace cuckoo::cluster

@@ -58,7 +58,8 @@ class TestMixer : public TestNode {
       co_return Error{ErrorCode::kConflict, "the epoch has changed"};
     }
     recovered_room_time = Duration(request.room_time_ns());
-    co_return co_await claim_room(*room, pb::KeyClaim::default_instance());
+    const cluster::Transaction no_claims;
+    co_return co_await claim_room(*room, no_claims);
   }
 
   uint32_t seat_capacity;
@@ -69,6 +70,8 @@ class TestMixer : public TestNode {
   /// If set, every command fails with it.
   std::optional<Error> command_error;
   std::vector<pb::RoomCommandRequest> received_commands;
+  /// A test can commit one again, as the network can deliver a copy late.
+  std::vector<cluster::Transaction> sent_writes;
 
  private:
   Future<Result<pb::RoomState>> create_room(const pb::CreateRoomRequest& request) {
@@ -79,10 +82,10 @@ class TestMixer : public TestNode {
     room.record.mutable_state()->set_room_id(request.room_id());
     room.record.mutable_state()->add_segments();
     *room.record.mutable_state()->mutable_settings() = request.settings();
-    return claim_room(room, request.key_claim());
+    return claim_room(room, cluster::make_claim_transaction(request));
   }
 
-  Future<Result<pb::RoomState>> claim_room(VersionedRecord room, pb::KeyClaim key_claim) {
+  Future<Result<pb::RoomState>> claim_room(VersionedRecord room, cluster::Transaction claims) {
     pb::RoomState& state = *room.record.mutable_state();
     state.mutable_placement()->set_epoch(state.placement().epoch() + 1);
     state.mutable_placement()->clear_mixers();
@@ -90,20 +93,20 @@ class TestMixer : public TestNode {
     endpoint.set_id(directory.get_self().incarnation());
     endpoint.set_node_id(directory.get_self().id());
     room_seats[state.room_id()] = state.settings().seat_count();
-    const auto revision = co_await write_record(room, key_claim);
+    const auto revision = co_await write_record(room, claims);
     if (revision) co_return state;
     room_seats.erase(state.room_id());
     co_return revision.error();
   }
 
-  Future<Result<cluster::Revision>> write_record(
-      const VersionedRecord& room,
-      const pb::KeyClaim& key_claim = pb::KeyClaim::default_instance()) {
+  Future<Result<cluster::Revision>> write_record(const VersionedRecord& room,
+                                                 const cluster::Transaction& claims) {
     const std::string key = cluster::get_room_key(room.record.state().room_id());
     if (room.record.state().is_closed()) return node.key_value_store.commit({.deletes = {key}});
-    cluster::Transaction transaction = cluster::make_claim_transaction(key_claim);
+    cluster::Transaction transaction = claims;
     transaction.conditions.push_back({key, room.revision});
     transaction.puts.push_back({key, room.record.SerializeAsString()});
+    sent_writes.push_back(transaction);
     return node.key_value_store.commit(transaction);
   }
 
@@ -133,7 +136,8 @@ class TestMixer : public TestNode {
     event.set_sequence(room->record.state().sequence() + 1);
     *event.mutable_command() = request.command();
     protocol::apply_event(*room->record.mutable_state(), event);
-    const auto revision = co_await write_record(*room);
+    const cluster::Transaction no_claims;
+    const auto revision = co_await write_record(*room, no_claims);
     if (!revision) co_return revision.error();
     if (room->record.state().is_closed()) room_seats.erase(request.room_id());
     co_return event;

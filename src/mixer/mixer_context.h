@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/relay.h"
+#include "cluster/shared_lease.h"
 #include "mixer/admission/capacity_planner.h"
 #include "mixer/commands/record_commit.h"
 #include "mixer/failover/quiet_rooms.h"
@@ -29,6 +30,7 @@ struct MixerContext {
   std::function<void(RoomId)> erase_room;
   CommitEstimate commit_estimate;
   cluster::RelayTransport relay{environment, directory};
+  cluster::SharedLease closed_room_lease{environment};
   QuietRooms quiet_rooms{*this};
 };
 

@@ -97,8 +97,8 @@ Future<Result<pb::RoomState>> RoomTable::create_room(pb::CreateRoomRequest reque
     record.set_coordinator_clock_origin_unix_ms(request.coordinator_unix_ms() - room_age / 1ms);
   const auto room = add_room(thread_index, record, RoomTime(room_age));
   if (!room) co_return room.error();
-  auto start = (*room)->start_as_primary(placement.epoch(), 0,
-                                         cluster::make_claim_transaction(request.key_claim()));
+  auto start =
+      (*room)->start_as_primary(placement.epoch(), 0, cluster::make_claim_transaction(request));
   co_return co_await start;
 }
 

@@ -208,5 +208,103 @@ TEST_F(AdmissionTest, KeyIsBoundToItsBodyAndItsRoomUntilItExpires) {
   EXPECT_FALSE(mixers["mixer-0"]->room_seats.contains(room_id));
 }
 
+TEST_F(AdmissionTest, LateCopyOfACreationDoesNotReopenTheRoom) {
+  start_mixers({80});
+  TestMixer& mixer = *mixers["mixer-0"];
+  ASSERT_EQ(call_api("POST", "/v1/rooms").status, 201);
+  const RoomId room_id = mixer.room_seats.begin()->first;
+  ASSERT_TRUE(world.wait_for(client.send_command(room_id, make_command(pb::COMMAND_CLOSE))));
+  // The second room is refused, which releases its Idempotency-Key.
+  mixer.node.process.pause();
+  ASSERT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 503);
+  mixer.node.process.resume();
+  for (const Duration delay : {1s, 900s}) {
+    world.run_for(delay);
+    ASSERT_EQ(mixer.sent_writes.size(), 2);
+    for (const cluster::Transaction& creation : mixer.sent_writes)
+      EXPECT_FALSE(simulation.etcd.get_key_space().commit(creation));
+  }
+}
+
+TEST_F(AdmissionTest, FirstRoomAfterTheLossOfEtcdIsAdmitted) {
+  start_mixers({80});
+  ASSERT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 201);
+  for (const http::Headers& headers : {make_key_header(), http::Headers()}) {
+    simulation.etcd.lose_all_data();
+    world.run_for(4s);
+    EXPECT_EQ(call_api("POST", "/v1/rooms", "", headers).status, 201);
+  }
+}
+
+TEST_F(AdmissionTest, ClosingARefusedRoomIsRetried) {
+  start_mixers({80});
+  TestMixer& mixer = *mixers["mixer-0"];
+  mixer.command_error = {ErrorCode::kUnavailable, "etcd is slow"};
+  mixer.node.process.pause();
+  ASSERT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 503);
+  mixer.node.process.resume();
+  world.run_for(20s);
+  ASSERT_EQ(count_reserved_seats(), 8);
+  mixer.command_error.reset();
+  world.run_for(5s);
+  EXPECT_EQ(count_reserved_seats(), 0);
+}
+
+TEST_F(AdmissionTest, OfferDeliveredLongAfterTheRefusalCreatesNoRoom) {
+  start_mixers({80});
+  mixers["mixer-0"]->node.process.pause();
+  ASSERT_EQ(call_api("POST", "/v1/rooms").status, 503);
+  world.run_for(12s);
+  mixers["mixer-0"]->node.process.resume();
+  world.run_for(1s);
+  EXPECT_EQ(mixers["mixer-0"]->sent_writes.size(), 1);
+  EXPECT_EQ(count_reserved_seats(), 0);
+}
+
+TEST_F(AdmissionTest, HedgedAttemptIsAdmittedAndALateOneReturnsItsRoom) {
+  start_mixers({80});
+  http::Headers headers = make_key_header();
+  headers["elapsed-ms"] = "800";
+  const http::Response first = call_api("POST", "/v1/rooms", "", headers);
+  ASSERT_EQ(first.status, 201);
+  for (const char* elapsed_ms : {"5000", "900", "500"}) {
+    headers["elapsed-ms"] = elapsed_ms;
+    EXPECT_EQ(call_api("POST", "/v1/rooms", "", headers).body, first.body) << elapsed_ms;
+  }
+}
+
+TEST_F(AdmissionTest, RetryWithASlowEtcdIsNotRefusedWhileItsRoomExists) {
+  start_mixers({80});
+  for (const auto& [commit_delay, status] : {std::pair(500ms, 201), std::pair(900ms, 504)}) {
+    const http::Headers headers = {{"idempotency-key", std::to_string(status)}};
+    simulation.etcd.set_commit_delay(0s);
+    const http::Response first = call_api("POST", "/v1/rooms", "", headers);
+    simulation.etcd.set_commit_delay(commit_delay);
+    EXPECT_EQ(call_api("POST", "/v1/rooms", "", headers).status, status);
+    world.run_for(1s);
+    EXPECT_EQ(call_api("POST", "/v1/rooms", "", headers).body, first.body);
+  }
+}
+
+TEST_F(AdmissionTest, FirstRoomAfterAnIdlePeriodTakesOneCommit) {
+  start_mixers({80});
+  ASSERT_EQ(call_api("POST", "/v1/rooms").status, 201);
+  simulation.etcd.set_commit_delay(450ms);
+  world.run_for(70s);
+  EXPECT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 201);
+}
+
+TEST_F(AdmissionTest, KeyOfAClosedRoomThatStillSavesIsAConflict) {
+  start_mixers({80});
+  ASSERT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 201);
+  const std::string key = cluster::get_room_key(mixers["mixer-0"]->room_seats.begin()->first);
+  simulator::KeySpace& key_space = simulation.etcd.get_key_space();
+  pb::RoomRecord record;
+  ASSERT_TRUE(record.ParseFromString(key_space.get_entry(key).value));
+  record.mutable_state()->set_is_closed(true);
+  ASSERT_TRUE(key_space.commit({.puts = {{key, record.SerializeAsString()}}}));
+  EXPECT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 409);
+}
+
 }  // namespace
 }  // namespace cuckoo::coordinator

@@ -1,7 +1,8 @@
 #pragma once
 
 #include "base/ids.h"
-#include "cluster/environment.h"
+#include "cluster/shared_lease.h"
+#include "coordinator/coordinator.pb.h"
 #include "protocol/mixer_rpc.pb.h"
 
 namespace cuckoo::coordinator {
@@ -15,30 +16,35 @@ namespace cuckoo::coordinator {
 /// compare-and-swap lets only one of the two succeed.
 class CreationKeys {
  public:
+  struct Entry {
+    std::string key;
+    pb::RoomCreation creation;
+    cluster::Revision revision = 0;
+  };
+
   explicit CreationKeys(Environment environment) : environment_(environment) {}
 
-  /// Returns a claim without its value.
-  Future<Result<pb::KeyClaim>> prepare_claim(std::string idempotency_key);
-  static void set_claim_value(RoomId room_id, const pb::RoomSettings& settings,
-                              pb::KeyClaim& claim);
+  /// For the claims of keys and of room ids. The first call starts refresh_lease().
+  cluster::SharedLease& get_shared_lease();
 
-  /// Returns the room that `key` created. Fails with kNotFound if the key is unused.
-  Future<Result<pb::RoomState>> confirm_key(std::string key, pb::RoomSettings settings);
+  static std::string get_etcd_key(const std::string& idempotency_key);
+  /// Completes `request.key_claim`, which has its key, from the other fields of `request`.
+  static void set_claim_value(pb::CreateRoomRequest& request);
+
+  /// Fails with kNotFound if the key is unused.
+  Future<Result<Entry>> read_key(std::string key);
+  /// Returns the room that the key created. Fails with kNotFound if the key has been released.
+  Future<Result<pb::RoomState>> confirm_key(Entry entry, pb::RoomSettings settings);
   /// Resolves with true if confirm_key() has not returned `room_id`, and now never will.
-  Future<bool> release_key(std::string key, RoomId room_id, Time claim_time);
-
-  /// Call when etcd does not know the lease of a claim, as after its replacement.
-  void invalidate_lease() { lease_grant_time_.reset(); }
+  Future<Result<bool>> release_key(std::string key, RoomId room_id, Time claim_time);
 
  private:
-  Future<Result<cluster::LeaseId>> get_lease();
+  /// Spares the first admission after an idle period the commit of a lease.
+  Detached refresh_lease();
 
   Environment environment_;
-  /// Shared by the keys that are claimed within a few seconds.
-  cluster::LeaseId lease_id_ = 0;
-  std::optional<Time> lease_grant_time_;
-  std::vector<Promise<Result<cluster::LeaseId>>> lease_waiters_;
-  bool is_granting_ = false;
+  cluster::SharedLease shared_lease_{environment_};
+  bool is_refreshing_ = false;
 };
 
 }  // namespace cuckoo::coordinator

@@ -1,11 +1,9 @@
 #include "coordinator/rooms/room_admission.h"
 
-#include "coordinator/timeout.h"
-
 namespace cuckoo::coordinator {
 namespace {
 
-/// A request that has waited longer would probably time out after doing its writes.
+/// A queued request whose first attempt is older would probably time out after doing its writes.
 constexpr Duration kMaxQueueDelay = 500ms;
 constexpr Duration kPlacementTimeout = 750ms;
 constexpr Duration kAdmissionTimeout = 850ms;
@@ -16,42 +14,76 @@ constexpr Duration kHedgedAdmissionTimeout = 930ms;
 constexpr Duration kMaxRetriableDelay = 100ms;
 /// A failure that takes this long is a timeout, and not a full cluster.
 constexpr Duration kCongestionDelay = 350ms;
+/// From then on, the key is read beside the offer, whose conflict would take a whole commit.
+constexpr Duration kKeyLookupDelay = 150ms;
+
+Error make_used_key_error() {
+  return {ErrorCode::kUnknownOutcome,
+          "the Idempotency-Key has created a room, but etcd did not return it in time"};
+}
 
 }  // namespace
+
+struct RoomAdmission::Request {
+  /// Of the caller's first attempt.
+  Time arrival_time;
+  Time answer_deadline;
+  std::shared_ptr<pb::CreateRoomRequest> offer = std::make_shared<pb::CreateRoomRequest>();
+  /// Another request's room holds the key, so a refusal would be untrue.
+  bool is_key_used = false;
+  Promise<Result<pb::RoomState>> answer;
+};
 
 Future<Result<pb::RoomState>> RoomAdmission::admit_room(const pb::RoomSettings& settings,
                                                         const std::string& idempotency_key,
                                                         Duration elapsed) {
-  const Time arrival_time = environment_.scheduler.now() - elapsed;
-  return limit_duration(environment_.scheduler,
-                        run_admission(settings, idempotency_key, arrival_time),
-                        std::min(kAdmissionTimeout, kHedgedAdmissionTimeout - elapsed),
-                        {ErrorCode::kNoCapacity, "etcd did not answer in time to admit the room"});
+  const Time now = environment_.scheduler.now();
+  // An attempt that starts after the caller's second creates no room, but returns an existing one.
+  const Duration timeout = elapsed < kHedgedAdmissionTimeout
+                               ? std::min(kAdmissionTimeout, kHedgedAdmissionTimeout - elapsed)
+                               : kAdmissionTimeout;
+  const auto request = std::make_shared<Request>(Request{now - elapsed, now + timeout});
+  *request->offer->mutable_settings() = settings;
+  if (!idempotency_key.empty())
+    request->offer->mutable_key_claim()->set_key(CreationKeys::get_etcd_key(idempotency_key));
+  environment_.scheduler.schedule_at(request->answer_deadline, [request] {
+    if (request->is_key_used) return request->answer.resolve(make_used_key_error());
+    request->answer.resolve(
+        Error{ErrorCode::kNoCapacity, "etcd did not answer in time to admit the room"});
+  });
+  run_admission(request);
+  return request->answer.get_future();
 }
 
-Future<Result<pb::RoomState>> RoomAdmission::run_admission(pb::RoomSettings settings,
-                                                           std::string idempotency_key,
-                                                           Time arrival_time) {
-  const Time deadline = std::min(environment_.scheduler.now() + kPlacementTimeout,
-                                 arrival_time + kHedgedPlacementTimeout);
-  co_await permits_.acquire_permit();
+Detached RoomAdmission::run_admission(std::shared_ptr<Request> request) {
+  Scheduler& scheduler = environment_.scheduler;
+  const Time deadline = std::min(scheduler.now() + kPlacementTimeout,
+                                 request->arrival_time + kHedgedPlacementTimeout);
+  Future<bool> permit = permits_.acquire_permit();
+  const bool is_queued = !permit.is_ready();
+  co_await permit;
   Result<pb::RoomState> state =
       Error{ErrorCode::kNoCapacity, "the request waited too long to be admitted within a second"};
-  if (environment_.scheduler.now() - arrival_time < kMaxQueueDelay) {
-    auto creation = idempotency_key.empty() ? placer_.create_room(settings, {}, deadline)
-                                            : create_room_once(settings, idempotency_key, deadline);
-    const Time start_time = environment_.scheduler.now();
-    state = co_await creation;
-    if (state || environment_.scheduler.now() - start_time > kCongestionDelay)
-      adjust_concurrency(static_cast<bool>(state));
+  const Time start_time = scheduler.now();
+  const bool is_shed = is_queued && start_time - request->arrival_time >= kMaxQueueDelay;
+  if (!is_shed && start_time >= deadline) {
+    co_await return_earlier_room(request);
+  } else if (!is_shed) {
+    scheduler.schedule_after(std::min(kKeyLookupDelay, (deadline - start_time) / 2),
+                             [this, request] { return_earlier_room(request); });
+    state = co_await place_room(request, deadline);
+    // A full cluster refuses a retry before any mixer has looked at its key.
+    if (!state && scheduler.now() < deadline) co_await return_earlier_room(request);
+    if (state || scheduler.now() - start_time > kCongestionDelay)
+      adjust_concurrency(state || request->is_key_used);
   }
   permits_.release_permit();
+  if (!state && request->is_key_used) co_return;
   const bool is_retriable =
       state.has_error(ErrorCode::kUnavailable) || state.has_error(ErrorCode::kUnknownOutcome);
-  if (is_retriable && environment_.scheduler.now() - arrival_time > kMaxRetriableDelay) {
-    co_return Error{ErrorCode::kNoCapacity, state.error().message};
-  }
-  co_return state;
+  if (is_retriable && scheduler.now() - request->arrival_time > kMaxRetriableDelay)
+    state = Error{ErrorCode::kNoCapacity, state.error().message};
+  request->answer.resolve(std::move(state));
 }
 
 // An admission that times out still costs several offers, and then the closing of its room. Without
@@ -62,19 +94,46 @@ void RoomAdmission::adjust_concurrency(bool is_admitted) {
                                        kMinConcurrentAdmissions, kMaxConcurrentAdmissions));
 }
 
-Future<Result<pb::RoomState>> RoomAdmission::create_room_once(pb::RoomSettings settings,
-                                                              std::string idempotency_key,
-                                                              Time deadline) {
-  const Result<pb::KeyClaim> claim = co_await keys_.prepare_claim(idempotency_key);
-  if (!claim) co_return claim.error();
-  Result<pb::RoomState> state = co_await placer_.create_room(settings, *claim, deadline);
-  if (state || environment_.scheduler.now() >= deadline) co_return state;
-  // A full cluster refuses a retry before any mixer has looked at its key.
-  Result<pb::RoomState> earlier_state = co_await keys_.confirm_key(claim->key(), settings);
-  if (!earlier_state.has_error(ErrorCode::kNotFound)) co_return earlier_state;
-  if (!state.has_error(ErrorCode::kNotFound)) co_return state;
-  keys_.invalidate_lease();
-  co_return Error{ErrorCode::kUnavailable, "the Idempotency-Key could not be claimed"};
+Future<Result<pb::RoomState>> RoomAdmission::place_room(std::shared_ptr<Request> request,
+                                                        Time deadline) {
+  cluster::SharedLease& shared_lease = keys_.get_shared_lease();
+  for (int attempt = 0; attempt < 2 && !request->is_key_used; ++attempt) {
+    const Result<cluster::LeaseId> lease_id = co_await shared_lease.get_lease();
+    if (!lease_id) co_return Error{ErrorCode::kUnavailable, lease_id.error().message};
+    if (environment_.scheduler.now() >= deadline) break;
+    request->offer->set_id_lease_id(*lease_id);
+    Result<pb::RoomState> state = co_await placer_.create_room(request->offer, deadline);
+    if (!state.has_error(ErrorCode::kNotFound)) co_return state;
+    // Either the key is used, or etcd does not know the lease.
+    co_await return_earlier_room(request);
+    if (!request->is_key_used) shared_lease.invalidate_lease(*lease_id);
+  }
+  co_return Error{ErrorCode::kUnavailable, "the room's id or Idempotency-Key could not be claimed"};
+}
+
+Future<> RoomAdmission::return_earlier_room(std::shared_ptr<Request> request) {
+  const pb::CreateRoomRequest& offer = *request->offer;
+  const auto is_decided = [&] {
+    return request->is_key_used || request->answer.get_future().is_ready();
+  };
+  if (!offer.has_key_claim() || is_decided()) co_return Unit();
+  const Time read_time = environment_.scheduler.now();
+  const Result<CreationKeys::Entry> entry = co_await keys_.read_key(offer.key_claim().key());
+  if (!entry || entry->creation.room_id() == offer.room_id() || is_decided()) co_return Unit();
+  request->is_key_used = true;
+  // A confirmation that commits after the answer would keep open a room that nobody has received.
+  const Time now = environment_.scheduler.now();
+  if (!entry->creation.is_confirmed() && now + (now - read_time) > request->answer_deadline)
+    co_return Unit();
+  Result<pb::RoomState> state = co_await keys_.confirm_key(*entry, offer.settings());
+  if (state.has_error(ErrorCode::kNotFound)) {
+    request->is_key_used = false;
+  } else if (state.has_error(ErrorCode::kUnavailable)) {
+    request->answer.resolve(make_used_key_error());
+  } else {
+    request->answer.resolve(std::move(state));
+  }
+  co_return Unit();
 }
 
 }  // namespace cuckoo::coordinator

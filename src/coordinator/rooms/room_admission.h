@@ -24,11 +24,13 @@ class RoomAdmission {
   static constexpr size_t kMaxConcurrentAdmissions = 64;
   static constexpr size_t kMinConcurrentAdmissions = 4;
 
+  struct Request;
+
   void adjust_concurrency(bool is_admitted);
-  Future<Result<pb::RoomState>> run_admission(pb::RoomSettings settings,
-                                              std::string idempotency_key, Time arrival_time);
-  Future<Result<pb::RoomState>> create_room_once(pb::RoomSettings settings,
-                                                 std::string idempotency_key, Time deadline);
+  Detached run_admission(std::shared_ptr<Request> request);
+  Future<Result<pb::RoomState>> place_room(std::shared_ptr<Request> request, Time deadline);
+  /// Answers `request` if another request has created a room with its key.
+  Future<> return_earlier_room(std::shared_ptr<Request> request);
 
   Environment environment_;
   CreationKeys& keys_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "cluster/key_claim.h"
 #include "coordinator/rooms/room_index.h"
 #include "protocol/room_state.h"
 
@@ -17,6 +18,7 @@ using MixerPointer = std::shared_ptr<MixerMonitor::Mixer>;
 constexpr Duration kOfferHedgeDelay = 150ms;
 constexpr Duration kOfferTimeout = 5s;
 constexpr Duration kRecoveryTimeout = 2s;
+constexpr Duration kDiscardRetryDelay = 2s;
 /// Offers to mixers that look full, in case seats were freed since the last poll.
 constexpr int kNewRoomOffersToFullMixers = 2;
 /// A recovered room may use the failover reserve, which loads do not show.
@@ -95,8 +97,8 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
         full_mixer_offer_limit_(is_new ? kNewRoomOffersToFullMixers : kRecoveryOffersToFullMixers) {
   }
 
-  Future<Result<pb::RoomState>> start_search(Time deadline, std::string claimed_key = "") {
-    claimed_key_ = std::move(claimed_key);
+  Future<Result<pb::RoomState>> start_search(Time deadline, Claims claims) {
+    claims_ = std::move(claims);
     environment_.scheduler.schedule_at(deadline, [weak_search = weak_from_this()] {
       if (const auto search = weak_search.lock()) {
         search->finish_search(Error{ErrorCode::kNoCapacity, "no mixer admitted the room in time"});
@@ -155,8 +157,9 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
       // Another offer succeeded, and its reply may never arrive; or the key is taken.
       read_room_record(environment_.key_value_store, room_id_)
           .then([search = shared_from_this()](const Result<VersionedRecord>& room) {
-            if (!room) return search->finish_search(room.error());
-            search->finish_search(room->record.state());
+            if (room) return search->finish_search(room->record.state());
+            search->finish_search(room.error());
+            if (!room.has_error(ErrorCode::kNotFound)) search->discard_if_refused();
           });
       return;
     }
@@ -166,8 +169,11 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
         state.has_error(ErrorCode::kInvalidArgument)) {
       return finish_search(std::move(state));
     }
-    if (is_new_ && state.has_error(ErrorCode::kUnknownOutcome))
-      discard_if_refused(shared_from_this());
+    if (is_new_ && state.has_error(ErrorCode::kUnknownOutcome)) {
+      // The offer can still create the room. The delay outlasts the search, and spares a slow etcd.
+      environment_.scheduler.schedule_after(
+          kOfferTimeout, [search = shared_from_this()] { search->discard_if_refused(); });
+    }
     if (state.has_error(ErrorCode::kNoCapacity)) ++refusal_count_;
     mixer.refused_seat_count = std::min(mixer.refused_seat_count, seat_count_);
     if (error_.code != ErrorCode::kNoCapacity) {
@@ -179,18 +185,13 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
     offer_room();
   }
 
-  /// Follows an offer whose outcome is unknown: it can still create the room.
-  static Detached discard_if_refused(std::shared_ptr<Search> search) {
-    co_await search->environment_.scheduler.sleep_for(kOfferTimeout);
-    if (!search->is_refused_) co_return;
-    const auto room =
-        co_await read_room_record(search->environment_.key_value_store, search->room_id_);
-    if (room)
-      search->placer_.discard_room(room->record.state(), search->claimed_key_, search->start_time_);
+  void discard_if_refused() {
+    if (is_new_ && is_refused_ && !std::exchange(is_discarded_, true))
+      placer_.discard_room(room_id_, claims_);
   }
 
   void finish_search(Result<pb::RoomState> state) {
-    if (state && is_new_ && is_refused_) placer_.discard_room(*state, claimed_key_, start_time_);
+    if (state) discard_if_refused();
     if (std::exchange(is_finished_, true)) return;
     is_refused_ = !state;
     promise_.resolve(std::move(state));
@@ -202,32 +203,30 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
   uint32_t seat_count_;
   bool is_new_;
   SendOffer send_offer_;
-  std::string claimed_key_;
-  Time start_time_ = environment_.scheduler.now();
+  Claims claims_;
   int full_mixer_offer_limit_;
   std::vector<MixerPointer> offered_mixers_;
   int pending_count_ = 0;
   size_t refusal_count_ = 0;
   bool is_finished_ = false;
   bool is_refused_ = false;
+  bool is_discarded_ = false;
   Error error_{ErrorCode::kUnavailable, "no mixer is reachable"};
   Promise<Result<pb::RoomState>> promise_;
 };
 
-Future<Result<pb::RoomState>> RoomPlacer::create_room(const pb::RoomSettings& settings,
-                                                      const pb::KeyClaim& key_claim,
-                                                      Time deadline) {
-  pb::CreateRoomRequest request;
-  *request.mutable_settings() = settings;
-  *request.mutable_key_claim() = key_claim;
-  const auto send_offer = [this, request](const std::string& address, RoomId room_id) mutable {
-    request.set_room_id(room_id);
-    CreationKeys::set_claim_value(room_id, request.settings(), *request.mutable_key_claim());
-    request.set_coordinator_unix_ms(to_unix_ms(environment_.scheduler.get_wall_time()));
-    return environment_.transport.call<pb::RoomState>(address, request, kOfferTimeout);
+Future<Result<pb::RoomState>> RoomPlacer::create_room(
+    const std::shared_ptr<pb::CreateRoomRequest>& offer, Time deadline) {
+  const auto send_offer = [this, offer](const std::string& address, RoomId room_id) {
+    offer->set_room_id(room_id);
+    offer->set_coordinator_unix_ms(to_unix_ms(environment_.scheduler.get_wall_time()));
+    if (offer->has_key_claim()) CreationKeys::set_claim_value(*offer);
+    return environment_.transport.call<pb::RoomState>(address, *offer, kOfferTimeout);
   };
-  return std::make_shared<Search>(*this, 0, protocol::get_seat_price(settings), true, send_offer)
-      ->start_search(deadline, key_claim.key());
+  return std::make_shared<Search>(*this, 0, protocol::get_seat_price(offer->settings()), true,
+                                  send_offer)
+      ->start_search(
+          deadline, {offer->id_lease_id(), offer->key_claim().key(), environment_.scheduler.now()});
 }
 
 Future<Result<pb::RoomState>> RoomPlacer::recover_room(const pb::RoomState& state,
@@ -245,21 +244,50 @@ Future<Result<pb::RoomState>> RoomPlacer::recover_room(const pb::RoomState& stat
   };
   return std::make_shared<Search>(*this, state.room_id(),
                                   protocol::get_seat_price(state.settings()), false, send_offer)
-      ->start_search(environment_.scheduler.now() + kRecoveryTimeout);
+      ->start_search(environment_.scheduler.now() + kRecoveryTimeout, {});
 }
 
-Detached RoomPlacer::discard_room(pb::RoomState state, std::string claimed_key, Time claim_time) {
-  if (!claimed_key.empty()) {
-    const bool is_released = co_await keys_.release_key(claimed_key, state.room_id(), claim_time);
-    if (!is_released) co_return;
+Detached RoomPlacer::discard_room(RoomId room_id, Claims claims) {
+  for (;;) {
+    const Status status = co_await try_discard_room(room_id, claims);
+    if (status ||
+        environment_.scheduler.now() > claims.claim_time + cluster::SharedLease::kTimeToLive)
+      co_return;
+    co_await environment_.scheduler.sleep_for(kDiscardRetryDelay);
+  }
+}
+
+Future<Status> RoomPlacer::try_discard_room(RoomId room_id, Claims claims) {
+  cluster::KeyValueStore& store = environment_.key_value_store;
+  auto room = co_await read_room_record(store, room_id);
+  if (room.has_error(ErrorCode::kNotFound)) {
+    const cluster::Transaction fence = cluster::make_room_id_claim(room_id, claims.lease_id);
+    const Result<cluster::Revision> revision = co_await store.commit(fence);
+    if (revision) co_return Status();
+    if (!revision.has_error(ErrorCode::kConflict) && !revision.has_error(ErrorCode::kNotFound))
+      co_return revision.error();
+    room = co_await read_room_record(store, room_id);
+    if (room.has_error(ErrorCode::kNotFound)) co_return Status();
+  }
+  if (!room) co_return room.error();
+  const pb::RoomState& state = room->record.state();
+  if (state.is_closed()) co_return Status();
+  if (!claims.key.empty()) {
+    const Result<bool> is_released =
+        co_await keys_.release_key(claims.key, room_id, claims.claim_time);
+    if (!is_released) co_return is_released.error();
+    if (!*is_released) co_return Status();
   }
   const MixerPointer mixer = monitor_.find_mixer(state.placement().mixers(0).node_id());
-  if (!mixer) co_return;
+  if (!mixer) co_return Error{ErrorCode::kUnavailable, "the room's primary is not registered"};
   pb::RoomCommandRequest request;
-  request.set_room_id(state.room_id());
+  request.set_room_id(room_id);
   request.mutable_command()->set_id(environment_.random() | 1);
   request.mutable_command()->set_kind(pb::COMMAND_CLOSE);
-  environment_.transport.call<pb::RoomEvent>(mixer->node.rpc_address(), request, kOfferTimeout);
+  const auto event = co_await environment_.transport.call<pb::RoomEvent>(mixer->node.rpc_address(),
+                                                                         request, kOfferTimeout);
+  if (!event) co_return event.error();
+  co_return Status();
 }
 
 }  // namespace cuckoo::coordinator

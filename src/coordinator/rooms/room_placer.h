@@ -19,9 +19,10 @@ class RoomPlacer {
       : environment_(environment), monitor_(monitor), keys_(keys) {}
 
   /// Resolves by `deadline`. A room that a mixer admits after that is closed again.
-  /// `key_claim` is empty or from CreationKeys::prepare_claim().
-  Future<Result<pb::RoomState>> create_room(const pb::RoomSettings& settings,
-                                            const pb::KeyClaim& key_claim, Time deadline);
+  /// `offer` has the settings, the lease, and the key to claim, if any. The placer keeps the id
+  /// that it currently offers in `offer->room_id`.
+  Future<Result<pb::RoomState>> create_room(const std::shared_ptr<pb::CreateRoomRequest>& offer,
+                                            Time deadline);
 
   /// Gives a new primary to a room whose mixers have all gone, unless another caller already has.
   Future<Result<pb::RoomState>> recover_room(const pb::RoomState& state, RoomTimeEstimate estimate);
@@ -29,9 +30,18 @@ class RoomPlacer {
  private:
   class Search;
 
-  /// Frees the seats of a room whose request was refused, unless a retry with its `claimed_key` has
-  /// returned it. If this fails, the room expires unjoined.
-  Detached discard_room(pb::RoomState state, std::string claimed_key, Time claim_time);
+  /// What a creation writes beside the room's record.
+  struct Claims {
+    cluster::LeaseId lease_id = 0;
+    /// Empty for a request without an Idempotency-Key.
+    std::string key;
+    Time claim_time;
+  };
+
+  /// Closes the room of a refused request, unless a retry with its key has returned it, or prevents
+  /// its creation. If this process ends first, the room expires unjoined.
+  Detached discard_room(RoomId room_id, Claims claims);
+  Future<Status> try_discard_room(RoomId room_id, Claims claims);
 
   Environment environment_;
   MixerMonitor& monitor_;

@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include "cluster/closed_room.h"
+#include "coordinator/timeout.h"
+
 namespace cuckoo::coordinator {
 namespace {
 constexpr Duration kRetryInterval = 50ms;
@@ -198,8 +201,17 @@ Future<Result<Response>> RoomRouter::deliver_with_permit(RoomId room_id, Request
   co_return std::move(response);
 }
 
-Future<Result<pb::RoomEvent>> RoomRouter::send_command(const pb::RoomCommandRequest& request) {
-  return deliver_with_permit<pb::RoomEvent>(request.room_id(), request, std::nullopt);
+Future<Result<pb::RoomEvent>> RoomRouter::send_command(pb::RoomCommandRequest request) {
+  const Time deadline = environment_.scheduler.now() + kTimeout;
+  auto delivery = deliver_with_permit<pb::RoomEvent>(request.room_id(), request, std::nullopt);
+  Result<pb::RoomEvent> event = co_await delivery;
+  if (!event.has_error(ErrorCode::kNotFound)) co_return std::move(event);
+  auto lookup = limit_duration(
+      environment_.scheduler,
+      cluster::find_closed_room_event(environment_.key_value_store, request),
+      deadline - environment_.scheduler.now(),
+      {ErrorCode::kUnavailable, "etcd did not return the closed room's commands in time"});
+  co_return co_await lookup;
 }
 
 Future<Result<pb::JoinGrant>> RoomRouter::join_room(const pb::RoomJoinRequest& request) {

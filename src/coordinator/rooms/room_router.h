@@ -19,7 +19,8 @@ class RoomRouter {
              RoomRecovery& recovery)
       : environment_(environment), monitor_(monitor), locator_(locator), recovery_(recovery) {}
 
-  Future<Result<pb::RoomEvent>> send_command(const pb::RoomCommandRequest& request);
+  /// A retry gets the first result even if the room has been deleted since.
+  Future<Result<pb::RoomEvent>> send_command(pb::RoomCommandRequest request);
   /// Recovers the room first if it is lost.
   Future<Result<pb::JoinGrant>> join_room(const pb::RoomJoinRequest& request);
   Future<Result<pb::RoomStatus>> get_room_status(RoomId room_id, Duration timeout);

@@ -1,5 +1,6 @@
 #include "mixer/commands/room_log.h"
 
+#include "cluster/closed_room.h"
 #include "cluster/keys.h"
 #include "mixer/commands/command_rules.h"
 
@@ -97,12 +98,20 @@ void RoomLog::fail_requests(const Error& error) {
   for (const Request& request : std::exchange(requests_, {})) request.fail_with(error);
 }
 
-Future<Status> RoomLog::delete_record() {
+Future<Status> RoomLog::delete_record(cluster::SharedLease& shared_lease) {
   const auto self = shared_from_this();
-  if (!revision_ || is_writing_) co_return make_not_primary_error();
-  const cluster::Transaction transaction{.conditions = {{key_, *revision_}}, .deletes = {key_}};
+  const Result<cluster::LeaseId> lease_id = co_await shared_lease.get_lease();
+  if (!lease_id) co_return lease_id.error();
+  if (!is_primary() || !revision_ || is_writing_ || std::exchange(is_deleting_, true))
+    co_return make_not_primary_error();
+  const cluster::Transaction transaction{
+      .conditions = {{key_, *revision_}},
+      .puts = {cluster::make_closed_room_put(record_, *lease_id)},
+      .deletes = {key_}};
   const auto result = co_await environment_.key_value_store.commit(transaction);
+  is_deleting_ = false;
   if (result) co_return Status();
+  if (result.has_error(ErrorCode::kNotFound)) shared_lease.invalidate_lease(*lease_id);
   reclaim_record();
   co_return result.error();
 }

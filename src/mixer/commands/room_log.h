@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "cluster/environment.h"
+#include "cluster/shared_lease.h"
 #include "mixer/commands/record_commit.h"
 #include "mixer/commands/room_record.h"
 #include "protocol/packet_type.h"
@@ -73,7 +73,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   Future<Result<pb::RoomEvent>> propose_event(Proposal proposal, uint64_t command_id = 0);
   /// On the primary: reads the record again and claims it.
   void reclaim_record();
-  Future<Status> delete_record();
+  /// The record's commands remain under a lease of `shared_lease`, for their retries.
+  Future<Status> delete_record(cluster::SharedLease& shared_lease);
   /// Takes over a record that has been announced elsewhere, if it is newer.
   void adopt_record(pb::RoomRecord record);
   /// This mixer will not move the positions in `revision` of the record.
@@ -159,6 +160,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   /// False from establish_record() until a write is known to have committed.
   bool is_established_ = true;
   bool is_writing_ = false;
+  bool is_deleting_ = false;
   cluster::Revision consented_revision_ = 0;
   WrittenEvents resignation_;
   /// What the current claim has fixed because its writer may have announced it.

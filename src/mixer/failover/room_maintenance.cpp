@@ -370,7 +370,7 @@ Detached RoomController::seal_take(pb::TakeDescription take) {
 
 Detached RoomController::delete_room() {
   const auto self = shared_from_this();
-  const Status status = co_await log_->delete_record();
+  const Status status = co_await log_->delete_record(context_.closed_room_lease);
   if (!status) co_return;
   pb::SyncRoomRequest request = make_sync_request();
   request.set_is_deleted(true);
