@@ -159,11 +159,16 @@ TEST(Fault, LossOfEtcdKeepsFinishedTakesAndRecoversOpenOnes) {
   const TakeId open_id = cluster.draw_take_id();
   cluster.append_range(open_id, 100, 150);
   ASSERT_TRUE(cluster.wait_until_saved());
-  const std::string expected_map = cluster.get_map()->DebugString();
+  pb::PlacementMap expected_map = *cluster.get_map();
   cluster.simulation.etcd.lose_all_data();
   for (size_t index = 0; index < 5; ++index) cluster.start_store(index);
   cluster.run_for(70s);
-  EXPECT_EQ(cluster.get_map()->DebugString(), expected_map);
+  // The confirmation of the restored map adds one branch and one version, and nothing else.
+  pb::MapBranch& branch = *expected_map.add_branches();
+  branch.set_id(cluster.get_map()->branches().rbegin()->id());
+  branch.set_parent_version(expected_map.version());
+  expected_map.set_version(cluster.get_map()->version());
+  EXPECT_EQ(cluster.get_map()->DebugString(), expected_map.DebugString());
   EXPECT_TRUE(cluster.verify_takes(take_ids));
   ASSERT_TRUE(cluster.verify_take(open_id));
   const auto manifest = cluster.wait_for(cluster.get_client().get_manifest(open_id));

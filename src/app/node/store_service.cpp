@@ -1,5 +1,7 @@
 #include <malloc.h>
 
+#include <boost/endian/conversion.hpp>
+
 #include "app/node/service.h"
 #include "store/replica/store_node.h"
 
@@ -49,6 +51,10 @@ class StoreService final : public Service {
     if (!chunk_store) return chunk_store.error();
     chunk_store_ = std::move(*chunk_store);
     store::StoreOptions options = choose_store_options(config);
+    // Not random, so that a map which is created anew after a loss of etcd accepts the old disks.
+    const protocol::Key digest =
+        protocol::compute_hmac(context.cluster_secrets.front(), "cluster id");
+    options.cluster_id = boost::endian::load_big_u64(digest.data()) | 1;
     // A file instead of a setting: it applies to one start, and a missed mount lacks it.
     std::error_code error;
     options.accepts_data_loss =

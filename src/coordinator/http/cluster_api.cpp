@@ -43,11 +43,17 @@ api::NodeState convert_store_state(pb::StoreState state) {
     case pb::STORE_STATE_DRAINING:
       return api::NODE_STATE_DRAINING;
     case pb::STORE_STATE_DRAINED:
-    case pb::STORE_STATE_LOST:
       return api::NODE_STATE_DRAINED;
     default:
       return api::NODE_STATE_UNREACHABLE;
   }
+}
+
+/// True if the cluster no longer waits for the store's data.
+bool is_store_released(const std::vector<pb::StoreStatus>& statuses, const std::string& node_id) {
+  const auto status = std::ranges::find(statuses, node_id, &pb::StoreStatus::node_id);
+  return status == statuses.end() || status->state() == pb::STORE_STATE_DRAINED ||
+         status->state() == pb::STORE_STATE_LOST;
 }
 
 api::Node make_store_view(const pb::NodeRecord& record,
@@ -160,8 +166,7 @@ ApiReply ClusterApi::retire_node(ApiRequest request) {
   if (node.role() == pb::NODE_ROLE_STORE) {
     const auto statuses = co_await store_.get_store_statuses();
     if (!statuses) co_return statuses.error();
-    const auto store = std::ranges::find(*statuses, node_id, &pb::StoreStatus::node_id);
-    if (store != statuses->end() && convert_store_state(store->state()) != api::NODE_STATE_DRAINED)
+    if (!is_store_released(*statuses, node_id))
       co_return Error{ErrorCode::kConflict, node_id + " may still hold takes: drain it first"};
   }
   const Status status = co_await roster_.retire_node(node_id);
@@ -199,7 +204,8 @@ ApiReply ClusterApi::drain_mixer(pb::NodeRecord record) {
 }
 
 ApiReply ClusterApi::drain_store(pb::NodeRecord record) {
-  const Status started = co_await store_.drain_store(record.id());
+  const bool is_down = directory_.is_connected() && directory_.find_node(record.id()) == nullptr;
+  const Status started = co_await store_.drain_store(record.id(), is_down);
   if (started.has_error(ErrorCode::kNotFound)) {
     co_return Error{ErrorCode::kNotFound,
                     "no mixer or store has the id " + api::percent_encode(record.id())};
@@ -207,7 +213,9 @@ ApiReply ClusterApi::drain_store(pb::NodeRecord record) {
   if (!started) co_return started.error();
   const auto statuses = co_await store_.get_store_statuses();
   if (!statuses) co_return Error{ErrorCode::kUnknownOutcome, statuses.error().message};
-  co_return api::make_json_response(make_store_view(record, *statuses));
+  api::Node node = make_store_view(record, *statuses);
+  if (is_store_released(*statuses, record.id())) node.set_state(api::NODE_STATE_DRAINED);
+  co_return api::make_json_response(node);
 }
 
 }  // namespace cuckoo::coordinator

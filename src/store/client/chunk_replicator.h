@@ -5,7 +5,7 @@
 #include <list>
 
 #include "store/client/blob_format.h"
-#include "store/client/placement_map.h"
+#include "store/client/placement_cache.h"
 #include "store/client/replica.pb.h"
 #include "store/client/take_writer.h"
 

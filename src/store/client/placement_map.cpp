@@ -112,27 +112,6 @@ Future<Result<PlacementSnapshot>> read_placement_snapshot(cluster::KeyValueStore
   co_return snapshot;
 }
 
-PlacementCache::PlacementCache(Environment environment, std::function<void()> change_handler)
-    : transport_(environment.transport),
-      change_handler_(std::move(change_handler)),
-      mirror_(environment, kPlacementKey, [this](const std::vector<cluster::WatchEvent>& events) {
-        if (!events.empty()) adopt_map(events.back().entry.value);
-      }) {}
-
-void PlacementCache::adopt_map(const std::string& bytes) {
-  MapPointer map = parse_placement_map(bytes);
-  if (!map || map->version() <= get_version()) return;
-  map_ = std::move(map);
-  if (change_handler_) change_handler_();
-}
-
-Future<> PlacementCache::fetch_map(std::string address) {
-  const std::string method = pb::PlacementMapRequest().GetTypeName();
-  const auto bytes = co_await transport_.call_method(address, method, "", 1s);
-  if (bytes) adopt_map(*bytes);
-  co_return {};
-}
-
 Error make_no_map_error() {
   return {ErrorCode::kUnavailable,
           "the take store has no placement map yet: it needs etcd and three running stores"};

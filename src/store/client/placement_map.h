@@ -102,27 +102,6 @@ struct PlacementSnapshot {
 
 Future<Result<PlacementSnapshot>> read_placement_snapshot(cluster::KeyValueStore& key_value_store);
 
-/// Holds the newest map that etcd or any store has shown to this node.
-class PlacementCache {
- public:
-  explicit PlacementCache(Environment environment, std::function<void()> change_handler = nullptr);
-
-  /// Null until a map is known.
-  [[nodiscard]] const MapPointer& get_map() const { return map_; }
-  [[nodiscard]] uint64_t get_version() const { return map_ ? map_->version() : 0; }
-
-  /// Ignores a malformed or older map.
-  void adopt_map(const std::string& bytes);
-  /// Adopts the map of the store at `address`, which works while etcd is unreachable.
-  Future<> fetch_map(std::string address);
-
- private:
-  Transport& transport_;
-  std::function<void()> change_handler_;
-  MapPointer map_;
-  cluster::PrefixMirror mirror_;
-};
-
 Error make_no_map_error();
 
 }  // namespace cuckoo::store

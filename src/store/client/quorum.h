@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "protocol/mixer_rpc.pb.h"
-#include "store/client/placement_map.h"
+#include "store/client/placement_cache.h"
 #include "store/client/replica.pb.h"
 
 namespace cuckoo::store {

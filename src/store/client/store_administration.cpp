@@ -19,15 +19,17 @@ pb::StoreState get_store_state(const pb::PlacedStore& store, const pb::StoreRepo
     return is_empty ? pb::STORE_STATE_DRAINED : pb::STORE_STATE_DRAINING;
   }
   const bool is_current = report.trust() == pb::TRUST_VERIFIED && !is_in_changing_group &&
-                          report.incomplete_take_count() == 0;
+                          report.incomplete_take_count() == 0 && store.joining_version() == 0;
   return is_current ? pb::STORE_STATE_ACTIVE : pb::STORE_STATE_CATCHING_UP;
 }
 
-Status mark_draining(pb::PlacementMap& map, const std::string& node_id) {
+Status mark_draining(pb::PlacementMap& map, const std::string& node_id, bool is_down,
+                     uint64_t disk_id) {
   const std::optional<StoreIndex> index = find_store(map, node_id);
   if (!index) return Error{ErrorCode::kNotFound, "no store has this node id"};
   pb::PlacedStore& store = *map.mutable_stores(*index);
-  if (!is_present(store)) {
+  // A drain is polled by repeating it, which must not write off a store that is only restarting.
+  if (!is_present(store) || (is_down && !store.is_draining())) {
     if (const pb::PlacedStore* partner = find_lost_partner(map, *index)) {
       return Error{ErrorCode::kConflict,
                    fmt::format("{} is already lost, and it and {} may hold the only copies of "
@@ -38,6 +40,7 @@ Status mark_draining(pb::PlacementMap& map, const std::string& node_id) {
     return {};
   }
   store.set_is_draining(true);
+  store.set_drained_disk_id(disk_id);
   const auto remaining_count =
       std::count_if(map.stores().begin(), map.stores().end(), accepts_groups);
   if (std::cmp_greater_equal(remaining_count, kReplicaCount)) return {};
@@ -48,15 +51,16 @@ Status mark_draining(pb::PlacementMap& map, const std::string& node_id) {
 
 }  // namespace
 
-Future<Status> drain_store(Environment environment, std::string node_id) {
+Future<Status> drain_store(Environment environment, std::string node_id, bool is_down) {
   while (true) {
-    const auto snapshot = co_await read_placement_snapshot(environment.key_value_store);
+    auto snapshot = co_await read_placement_snapshot(environment.key_value_store);
     if (!snapshot) co_return snapshot.error();
     if (!snapshot->map) co_return make_no_map_error();
     pb::PlacementMap map = *snapshot->map;
-    const Status status = mark_draining(map, node_id);
+    const Status status =
+        mark_draining(map, node_id, is_down, snapshot->reports[node_id].disk_id());
     if (!status) co_return status;
-    advance_version(map, environment.scheduler.get_wall_time());
+    if (!map.is_unconfirmed()) advance_version(map, environment.scheduler.get_wall_time());
     const cluster::Transaction update = make_map_update(map, snapshot->map_revision);
     const auto revision = co_await environment.key_value_store.commit(update);
     if (revision) co_return Status();

@@ -7,7 +7,7 @@
 
 namespace cuckoo::store {
 
-Future<Status> drain_store(Environment environment, std::string node_id);
+Future<Status> drain_store(Environment environment, std::string node_id, bool is_down);
 Future<Result<std::vector<pb::StoreStatus>>> get_store_statuses(Environment environment);
 
 }  // namespace cuckoo::store

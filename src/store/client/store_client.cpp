@@ -70,8 +70,8 @@ class QuorumStoreClient final : public StoreClient {
     return store::erase_user(catalog_, std::move(user_id));
   }
 
-  Future<Status> drain_store(std::string node_id) override {
-    return store::drain_store(catalog_.get_environment(), std::move(node_id));
+  Future<Status> drain_store(std::string node_id, bool is_down) override {
+    return store::drain_store(catalog_.get_environment(), std::move(node_id), is_down);
   }
 
   Future<Result<std::vector<pb::StoreStatus>>> get_store_statuses() override {

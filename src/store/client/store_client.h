@@ -83,9 +83,10 @@ class StoreClient {
   /// Removes the user's audio, name and id from every finished take.
   virtual Future<Result<UserErasure>> erase_user(std::string user_id) = 0;
 
-  /// Starts moving everything off a store; it is done at STORE_STATE_DRAINED. Declares an absent
-  /// store lost. Fails with kConflict if fewer than three stores would remain.
-  virtual Future<Status> drain_store(std::string node_id) = 0;
+  /// Starts moving everything off a store; it is done at STORE_STATE_DRAINED. Declares it lost
+  /// instead if it is absent, or if it `is_down` (unregistered) and not draining yet. Fails with
+  /// kConflict if fewer than three stores would remain.
+  virtual Future<Status> drain_store(std::string node_id, bool is_down = false) = 0;
 
   /// Empty until three stores have started and the placement map exists.
   virtual Future<Result<std::vector<pb::StoreStatus>>> get_store_statuses() = 0;

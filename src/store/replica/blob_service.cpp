@@ -4,7 +4,6 @@ namespace cuckoo::store {
 namespace {
 
 constexpr size_t kMaxQueuedAppendBytes = 256 << 20;
-constexpr uint64_t kLowSpaceFactor = 4;
 
 }  // namespace
 
@@ -65,7 +64,7 @@ Future<Result<pb::AppendResponse>> BlobService::append_chunks(pb::AppendRequest 
   *response.mutable_write_mark() = replica_.get_write_mark();
   response.set_is_slow(replica_.is_slow());
   response.set_is_low_on_space(replica_.get_disk_state().free_bytes <
-                               kLowSpaceFactor * replica_.options.reserved_bytes);
+                               replica_.options.get_low_space_bytes());
   co_return make_response(status, std::move(response));
 }
 

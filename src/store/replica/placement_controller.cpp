@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "store/client/map_lineage.h"
 #include "store/client/store_transport.h"
 #include "store/replica/placement_planner.h"
 
@@ -17,37 +18,75 @@ constexpr Duration kMaxObservationGap = 4s;
 /// is registered, because a store that receives nothing can still renew its lease. A dead store's
 /// lease expires sooner.
 constexpr Duration kLeaderTimeout = 7s;
+/// Running nodes reconnect to a new etcd and restore their map within this time.
+constexpr Duration kFirstMapDelay = 1500ms;
+/// Likewise if etcd has only just begun to answer, so that their watches may have yet to time out.
+constexpr Duration kFirstMapDelayAfterOutage = 6s;
+constexpr Duration kMinOutageDuration = 500ms;
 
-/// Drops the earlier replica sets of groups whose replicas have all synchronized. Returns the
-/// groups that are not yet complete on all three.
-GroupSet finish_moves(pb::PlacementMap& map, const PlacementSnapshot& snapshot) {
+/// Drops the earlier replica sets of groups whose replicas have synchronized, and fills
+/// `conditions`. Returns the groups that wait for a replica to become complete.
+GroupSet finish_moves(pb::PlacementMap& map, const PlacementSnapshot& snapshot,
+                      const StoreOptions& options, std::vector<StoreCondition>& conditions) {
   struct Progress {
     uint64_t map_version = 0;
     GroupSet unsynchronized_groups;
     GroupSet incomplete_groups;
   };
   std::vector<Progress> progress(map.stores_size());
+  conditions.resize(map.stores_size());
   for (const auto& [node_id, report] : snapshot.reports) {
     const StoreIndex index = find_store(map, node_id).value();
     if (!is_present(map.stores(index))) continue;
     progress[index] = {report.map_version(), to_group_set(report.unsynchronized_groups()),
                        to_group_set(report.incomplete_groups())};
     if (report.trust() != pb::TRUST_VERIFIED) progress[index].incomplete_groups.set();
+    conditions[index] = {report.free_bytes() < options.reserved_bytes,
+                         report.free_bytes() < options.get_low_space_bytes()};
   }
   GroupSet busy_groups;
   for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
     pb::PlacementGroup& group = *map.mutable_groups(group_index);
-    bool is_synchronized = true;
+    bool is_moved = true;
     for (const StoreIndex index : get_replicas(group)) {
-      is_synchronized &= progress[index].map_version >= group.epoch() &&
-                         !progress[index].unsynchronized_groups[group_index];
-      if (!is_synchronized || progress[index].incomplete_groups[group_index]) {
-        busy_groups.set(group_index);
-      }
+      StoreCondition& condition = conditions[index];
+      // A full store cannot copy open takes. If it is in every replica set, it need not: the new
+      // replicas copy them from a quorum, so each saved chunk keeps two copies.
+      const bool is_in_all_sets =
+          std::cmp_equal(std::ranges::count(group.store_indexes(), index) * kReplicaCount,
+                         group.store_indexes_size());
+      const bool is_synchronized = progress[index].map_version >= group.epoch() &&
+                                   (!progress[index].unsynchronized_groups[group_index] ||
+                                    (condition.is_full && is_in_all_sets));
+      is_moved &= is_synchronized;
+      if (is_synchronized && !progress[index].incomplete_groups[group_index]) continue;
+      const bool is_stalled = condition.is_full || map.stores(index).is_draining();
+      (is_stalled ? condition.stalled_groups : busy_groups).set(group_index);
     }
-    if (is_synchronized) group.mutable_store_indexes()->Truncate(kReplicaCount);
+    if (is_moved) group.mutable_store_indexes()->Truncate(kReplicaCount);
   }
   return busy_groups;
+}
+
+/// True if a quorum of each replica set reports the snapshot's map. A later map can have moved no
+/// data then. `map` is the snapshot's with the stores' current presence.
+bool can_confirm(const pb::PlacementMap& map, const PlacementSnapshot& snapshot) {
+  std::vector<Vote> votes;
+  for (const auto& [node_id, report] : snapshot.reports) {
+    if (report.map_version() != snapshot.map->version()) continue;
+    votes.push_back({find_store(map, node_id).value(), report.trust()});
+  }
+  return std::ranges::all_of(map.groups(), [&](const pb::PlacementGroup& group) {
+    return has_read_quorum(map, group, votes, pb::TRUST_UNCHECKED);
+  });
+}
+
+void log_presence_changes(const pb::PlacementMap& previous_map, const pb::PlacementMap& map) {
+  for (int index = 0; index < previous_map.stores_size(); ++index) {
+    const pb::PlacedStore& store = map.stores(index);
+    if (store.presence() == previous_map.stores(index).presence()) continue;
+    log_warning("store {} is now {}", store.node_id(), pb::Presence_Name(store.presence()));
+  }
 }
 
 }  // namespace
@@ -83,16 +122,27 @@ bool PlacementController::update_leadership() {
 }
 
 Detached PlacementController::control_placement() {
+  std::optional<Time> creation_time;
   for (bool has_map = false;;) {
     co_await environment_.scheduler.sleep_for(has_map ? kControlInterval : kBootstrapInterval);
     if (!update_leadership()) continue;
+    const Time read_time = environment_.scheduler.now();
     const auto snapshot = co_await read_placement_snapshot(environment_.key_value_store);
+    const Time now = environment_.scheduler.now();
+    if (!snapshot || snapshot->map) {
+      creation_time = now + kFirstMapDelayAfterOutage;
+    } else if (!creation_time) {
+      creation_time =
+          now + (now - read_time > kMinOutageDuration ? kFirstMapDelayAfterOutage : kFirstMapDelay);
+    }
     if (!snapshot) continue;
     const bool has_new_store = observe_reports(*snapshot);
     has_map = snapshot->map != nullptr;
-    // A store that knows a map writes it back itself. Otherwise the first map waits a moment for
+    const MapPointer& own_map = replica_.get_placement().get_map();
+    if (has_map && own_map && supersedes(*own_map, *snapshot->map)) continue;
+    // A node that knows a map writes it back itself. Otherwise the first map waits a moment for
     // stores that start together.
-    const bool can_create_map = !has_new_store && snapshot->reports.size() >= kReplicaCount &&
+    const bool can_create_map = now >= *creation_time && !has_new_store &&
                                 std::ranges::all_of(snapshot->reports, [](const auto& entry) {
                                   return entry.second.map_version() == 0;
                                 });
@@ -100,17 +150,26 @@ Detached PlacementController::control_placement() {
   }
 }
 
-bool PlacementController::is_cut_off(const std::string& address,
-                                     const PlacementSnapshot& snapshot) const {
+std::optional<bool> PlacementController::check_reachability(
+    const pb::PlacedStore& store, const PlacementSnapshot& snapshot) const {
+  if (!snapshot.map) return std::nullopt;
   const Time earliest_time = environment_.scheduler.now() - kMaxObservationGap;
-  int majority = 0;
-  for (const auto& [node_id, report] : snapshot.reports) {
-    const auto known = observations_.find(node_id);
-    if (known == observations_.end() || known->second.report_time < earliest_time) continue;
-    const auto& addresses = report.unresponsive_addresses();
-    majority += std::find(addresses.begin(), addresses.end(), address) != addresses.end() ? 1 : -1;
+  size_t voter_count = 0;
+  size_t reached_count = 0;
+  for (const pb::PlacedStore& voter : snapshot.map->stores()) {
+    const auto report = snapshot.reports.find(voter.node_id());
+    const auto known = observations_.find(voter.node_id());
+    if (report == snapshot.reports.end() || known == observations_.end() ||
+        known->second.report_time < earliest_time || voter.joining_version() != 0) {
+      continue;
+    }
+    ++voter_count;
+    reached_count +=
+        report->second.map_version() >= store.joining_version() &&
+        std::ranges::count(report->second.unresponsive_addresses(), store.address()) == 0;
   }
-  return majority > 0;
+  if (voter_count == 0) return std::nullopt;
+  return 2 * reached_count >= voter_count;
 }
 
 bool PlacementController::observe_reports(const PlacementSnapshot& snapshot) {
@@ -118,12 +177,19 @@ bool PlacementController::observe_reports(const PlacementSnapshot& snapshot) {
   if (now > std::exchange(last_observation_time_, now) + kMaxObservationGap) observations_.clear();
   const size_t initial_count = observations_.size();
   for (const auto& [node_id, report] : snapshot.reports) {
-    const Observation current{report.disk_id(), report.generation(), now, now};
+    Observation current{report.disk_id(), report.generation(), now, now};
+    // A dead leader has been silent since before its successor first looked.
+    if (directory_.is_connected() && directory_.find_node(node_id) == nullptr) {
+      current.healthy_time = synchronizer_.find_last_answer_time(node_id).value_or(now);
+    }
     Observation& known = observations_.try_emplace(node_id, current).first->second;
     if (known.disk_id == current.disk_id && known.generation == current.generation) continue;
-    const bool is_healthy = !is_cut_off(report.store().address(), snapshot);
-    known = {current.disk_id, current.generation, now, is_healthy ? now : known.healthy_time,
-             is_healthy || known.was_healthy};
+    known.disk_id = current.disk_id;
+    known.generation = current.generation;
+    known.report_time = now;
+    if (!check_reachability(report.store(), snapshot).value_or(true)) continue;
+    known.healthy_time = now;
+    known.was_healthy = true;
   }
   discount_common_stall();
   return observations_.size() != initial_count;
@@ -144,24 +210,37 @@ void PlacementController::discount_common_stall() {
   }
 }
 
-void PlacementController::update_stores(pb::PlacementMap& map, const PlacementSnapshot& snapshot) {
+void PlacementController::apply_reports(pb::PlacementMap& map, const PlacementSnapshot& snapshot) {
   for (const auto& [node_id, report] : snapshot.reports) {
     const std::optional<StoreIndex> index = find_store(map, node_id);
     pb::PlacedStore& store = index ? *map.mutable_stores(*index) : *map.add_stores();
     if (!index) store.set_first_incarnation(report.incarnation());
+    if (!index && snapshot.map) store.set_joining_version(map.version());
     store.set_node_id(node_id);
     store.set_address(report.store().address());
     store.set_rack(report.store().rack());
     store.set_weight(std::max(report.store().weight(), 1U));
+    if (store.drained_disk_id() != 0 && store.drained_disk_id() != report.disk_id()) {
+      store.clear_is_draining();
+    }
+    store.set_drained_disk_id(store.is_draining() ? report.disk_id() : 0);
+    if (store.joining_version() != 0 && check_reachability(store, snapshot).value_or(false)) {
+      store.clear_joining_version();
+    }
   }
+}
+
+void PlacementController::update_stores(pb::PlacementMap& map) {
   const Time now = environment_.scheduler.now();
   const size_t present_count = std::count_if(map.stores().begin(), map.stores().end(), is_present);
   for (int index = 0; index < map.stores_size(); ++index) {
     pb::PlacedStore& store = *map.mutable_stores(index);
-    const Observation& observation =
+    Observation& observation =
         observations_.try_emplace(store.node_id(), Observation{0, 0, now, now}).first->second;
     const Duration silence = now - observation.report_time;
     pb::Presence presence = store.presence();
+    const bool is_lost = presence == pb::PRESENCE_LOST;
+    if (!std::exchange(observation.is_lost, is_lost) && is_lost) observation.was_healthy = false;
     if (now - observation.healthy_time < options_.absent_timeout) {
       if (observation.was_healthy) presence = pb::PRESENCE_PRESENT;
     } else if (silence >= options_.lost_timeout && present_count >= kWriteQuorum &&
@@ -170,8 +249,6 @@ void PlacementController::update_stores(pb::PlacementMap& map, const PlacementSn
     } else {
       presence = std::max(presence, pb::PRESENCE_ABSENT);
     }
-    if (presence == store.presence()) continue;
-    log_warning("store {} is now {}", store.node_id(), pb::Presence_Name(presence));
     store.set_presence(presence);
   }
 }
@@ -180,11 +257,24 @@ Future<> PlacementController::update_map(PlacementSnapshot snapshot) {
   pb::PlacementMap map = snapshot.map ? *snapshot.map : pb::PlacementMap();
   advance_version(map, environment_.scheduler.get_wall_time());
   const std::string unchanged_bytes = map.SerializeAsString();
-  update_stores(map, snapshot);
+  apply_reports(map, snapshot);
+  update_stores(map);
+  if (map.is_unconfirmed() && !can_confirm(map, snapshot)) co_return {};
   if (snapshot.map) {
-    move_replicas(map, finish_moves(map, snapshot));
+    log_presence_changes(*snapshot.map, map);
+    std::vector<StoreCondition> conditions;
+    const GroupSet busy_groups = finish_moves(map, snapshot, options_, conditions);
+    move_replicas(map, busy_groups, std::move(conditions));
   } else {
+    if (std::cmp_less(std::ranges::count_if(map.stores(), is_present), kReplicaCount)) co_return {};
     assign_groups(map);
+  }
+  if (map.cluster_id() == 0) map.set_cluster_id(options_.cluster_id);
+  if (map.is_unconfirmed() || map.branches().empty()) {
+    map.clear_is_unconfirmed();
+    pb::MapBranch& branch = *map.add_branches();
+    branch.set_id(environment_.random());
+    branch.set_parent_version(snapshot.map ? snapshot.map->version() : 0);
   }
   const std::vector<std::string> removed_ids = remove_retired_stores(map);
   cluster::Transaction update = make_map_update(map, snapshot.map_revision);

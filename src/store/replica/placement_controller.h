@@ -22,7 +22,9 @@ class PlacementController {
     Time report_time;
     /// Likewise, but only counting changes while most stores could reach this one.
     Time healthy_time;
+    /// A change has been seen since the store was first seen, or declared lost.
     bool was_healthy = false;
+    bool is_lost = false;
   };
 
   Detached control_placement();
@@ -33,9 +35,12 @@ class PlacementController {
   /// While most disks are stalled, restarts the absence timeout of each store that is still
   /// registered. Moving groups between equally slow disks only delays their backlog.
   void discount_common_stall();
-  [[nodiscard]] bool is_cut_off(const std::string& address,
-                                const PlacementSnapshot& snapshot) const;
-  void update_stores(pb::PlacementMap& map, const PlacementSnapshot& snapshot);
+  /// Returns whether at least half of the stores that have joined and still report have reached
+  /// `store`, or nothing if there are none.
+  [[nodiscard]] std::optional<bool> check_reachability(const pb::PlacedStore& store,
+                                                       const PlacementSnapshot& snapshot) const;
+  void apply_reports(pb::PlacementMap& map, const PlacementSnapshot& snapshot);
+  void update_stores(pb::PlacementMap& map);
   Future<> update_map(PlacementSnapshot snapshot);
 
   Environment environment_;

@@ -13,12 +13,15 @@ using ReplicaSet = std::vector<StoreIndex>;
 
 class Planner {
  public:
-  explicit Planner(pb::PlacementMap& map) : map_(map), group_counts_(count_groups_per_store(map)) {}
+  explicit Planner(pb::PlacementMap& map, std::vector<StoreCondition> conditions = {})
+      : map_(map), group_counts_(count_groups_per_store(map)), conditions_(std::move(conditions)) {
+    conditions_.resize(map.stores_size());
+  }
 
   void add_group() {
     ReplicaSet replicas;
     while (replicas.size() < kReplicaCount) {
-      replicas.push_back(choose_store(map_.groups_size(), replicas).value());
+      replicas.push_back(choose_store(map_.groups_size(), replicas, true).value());
       ++group_counts_[replicas.back()];
     }
     set_replicas(*map_.add_groups(), replicas);
@@ -31,12 +34,19 @@ class Planner {
     std::ranges::sort(replicas, std::greater(), [&](StoreIndex index) {
       return std::pair(!accepts_groups(map_.stores(index)), get_load(index, 0));
     });
+    const auto is_stalled = [&](StoreIndex index) {
+      return conditions_[index].stalled_groups.test(group_index);
+    };
     for (const StoreIndex source : replicas) {
       if (is_urgent_only && is_present(map_.stores(source))) continue;
+      // A complete replica stays until the stalled ones are replaced.
+      if (!is_urgent_only && !is_stalled(source) && std::ranges::any_of(replicas, is_stalled))
+        continue;
       ReplicaSet others = replicas;
       std::erase(others, source);
-      const std::optional<StoreIndex> target = choose_store(group_index, others);
-      if (!target || !is_improvement(source, *target, others)) continue;
+      const bool is_required = is_stalled(source) || !accepts_groups(map_.stores(source));
+      const std::optional<StoreIndex> target = choose_store(group_index, others, is_required);
+      if (!target || !(is_required || is_improvement(source, *target, others))) continue;
       --group_counts_[source];
       ++group_counts_[*target];
       others.push_back(*target);
@@ -60,13 +70,19 @@ class Planner {
   }
 
   /// Returns the best store to join `others`. Ties are broken pseudo-randomly, so that a store
-  /// shares its groups with many peers and is rebuilt from all of them.
+  /// shares its groups with many peers and is rebuilt from all of them. A store that is low on
+  /// space gets only moves that are required, or groups would return as soon as leaving it freed
+  /// space.
   [[nodiscard]] std::optional<StoreIndex> choose_store(uint32_t group_index,
-                                                       const ReplicaSet& others) const {
+                                                       const ReplicaSet& others,
+                                                       bool is_required) const {
     SeededRandom random(group_index);
     std::vector<std::tuple<size_t, double, uint64_t, StoreIndex>> ranks;
     for (StoreIndex index = 0; index < group_counts_.size(); ++index) {
       if (!accepts_groups(map_.stores(index)) || std::ranges::count(others, index) != 0) continue;
+      const StoreCondition& condition = conditions_[index];
+      if (is_required ? condition.is_full : condition.is_low_on_space) continue;
+      if (map_.stores(index).joining_version() != 0) continue;
       ranks.emplace_back(count_same_rack(index, others), get_load(index, 1), random(), index);
     }
     if (ranks.empty()) return std::nullopt;
@@ -75,9 +91,8 @@ class Planner {
 
   [[nodiscard]] bool is_improvement(StoreIndex source, StoreIndex target,
                                     const ReplicaSet& others) const {
-    return !accepts_groups(map_.stores(source)) ||
-           std::pair(count_same_rack(target, others), get_load(target, 1)) <
-               std::pair(count_same_rack(source, others), get_load(source, 0));
+    return std::pair(count_same_rack(target, others), get_load(target, 1)) <
+           std::pair(count_same_rack(source, others), get_load(source, 0));
   }
 
   /// Puts `replicas` first, and keeps the group's other sets behind it.
@@ -95,6 +110,7 @@ class Planner {
 
   pb::PlacementMap& map_;
   std::vector<uint32_t> group_counts_;
+  std::vector<StoreCondition> conditions_;
 };
 
 }  // namespace
@@ -104,8 +120,9 @@ void assign_groups(pb::PlacementMap& map) {
   while (map.groups_size() != kGroupCount) planner.add_group();
 }
 
-void move_replicas(pb::PlacementMap& map, const GroupSet& busy_groups) {
-  Planner planner(map);
+void move_replicas(pb::PlacementMap& map, const GroupSet& busy_groups,
+                   std::vector<StoreCondition> conditions) {
+  Planner planner(map, std::move(conditions));
   GroupSet moving_groups = busy_groups;
   for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
     while (planner.move_replica(group_index, true)) moving_groups.set(group_index);

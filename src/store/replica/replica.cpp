@@ -22,7 +22,7 @@ Replica::Replica(Environment environment, std::string node_id, ChunkStore& chunk
       incarnation_(environment.random()),
       incarnation_start_(environment.scheduler.now()),
       last_fast_write_time_(incarnation_start_),
-      placement_(environment, [this] { apply_map(); }) {
+      placement_(environment, [this] { apply_map(); }, true) {
   maintain_metadata();
 }
 
@@ -262,6 +262,7 @@ Future<Status> Replica::load_metadata() {
   Status status = co_await run_read(read_metadata);
   if (status) status = check_incarnation(incarnation);
   if (!status || is_metadata_current_) co_return status;
+  if (map_bytes && !identity_) placement_.load_map(*map_bytes);
   is_metadata_current_ = true;
   write_marks_.stored = std::move(write_numbers);
   if (!identity_bytes || !identity_.emplace().ParseFromString(*identity_bytes)) {
@@ -270,7 +271,6 @@ Future<Status> Replica::load_metadata() {
   }
   if (accepts_data_loss_) log_warning("store {} accepts the loss of what its disk lacks", node_id);
   assess_disk();
-  if (map_bytes) placement_.adopt_map(*map_bytes);
   apply_map();
   co_return status;
 }

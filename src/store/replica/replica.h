@@ -49,10 +49,13 @@ class Replica {
     chunk_store_.delete_quarantined_files(reset_count);
   }
 
-  /// True once the disk's metadata is read and a placement map is known.
-  [[nodiscard]] bool is_loaded() const { return identity_ && placement_.get_map(); }
+  /// True once the disk's metadata is read and a placement map of its cluster is known.
+  [[nodiscard]] bool is_loaded() const {
+    return identity_ && placement_.get_map() && !placement_.is_foreign();
+  }
   [[nodiscard]] bool is_ready() const;
   PlacementCache& get_placement() { return placement_; }
+  [[nodiscard]] const PlacementCache& get_placement() const { return placement_; }
   QuorumCaller make_caller() { return {environment.transport, placement_}; }
   /// Fails with kConflict unless the room's group has `group_epoch`.
   [[nodiscard]] Status check_epoch(RoomId room_id, uint64_t group_epoch) const;

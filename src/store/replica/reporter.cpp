@@ -8,7 +8,6 @@ namespace {
 
 constexpr Duration kReportInterval = 1s;
 constexpr Duration kFirstReportInterval = 50ms;
-constexpr Duration kMapCheckInterval = 3s;
 /// Bounds the cost of a report while a large store is rebuilt.
 constexpr size_t kMaxCountedTakesPerGroup = 100;
 
@@ -46,7 +45,6 @@ Detached Reporter::report_periodically() {
   Scheduler& scheduler = replica_.environment.scheduler;
   cluster::KeyValueStore& key_value_store = replica_.environment.key_value_store;
   const std::string key = kStoreReportPrefix + replica_.node_id;
-  Time next_map_check_time = Time::min();
   bool is_last_report_checked = false;
   for (Duration interval = kFirstReportInterval;;
        interval = std::min(2 * interval, kReportInterval)) {
@@ -67,28 +65,12 @@ Detached Reporter::report_periodically() {
     }
     // The generation advances only while the disk syncs, so a failing disk makes the store absent.
     if (replica_.get_synced_identity().generation() == 0) continue;
-    Status status = co_await update_report();
-    if (status && scheduler.now() >= next_map_check_time) {
-      status = co_await restore_placement_map();
-      if (status) next_map_check_time = scheduler.now() + kMapCheckInterval;
-    }
+    const PlacementCache& placement = replica_.get_placement();
+    if (!placement.has_read_etcd() || placement.is_foreign()) continue;
+    const Status status = co_await update_report();
     const cluster::Transaction update{.puts = {{key, report_.SerializeAsString()}}};
     if (status) std::ignore = co_await key_value_store.commit(update);
   }
-}
-
-Future<Status> Reporter::restore_placement_map() {
-  const MapPointer own_map = replica_.get_placement().get_map();
-  if (!own_map) co_return Status();
-  const auto entry = co_await replica_.environment.key_value_store.get(kPlacementKey);
-  if (!entry) co_return entry.error();
-  const MapPointer stored_map = parse_placement_map(entry->value);
-  if (stored_map && stored_map->version() >= own_map->version()) co_return Status();
-  log_warning("etcd lacks placement map {}: store {} restores it", own_map->version(),
-              replica_.node_id);
-  const cluster::Transaction update = make_map_update(*own_map, entry->revision);
-  const auto revision = co_await replica_.environment.key_value_store.commit(update);
-  co_return revision ? Status() : revision.error();
 }
 
 Future<Status> Reporter::update_report() {
@@ -107,6 +89,13 @@ Future<Status> Reporter::update_report() {
   report.set_repaired_bytes(repairer_.get_copied_bytes());
   const std::set<std::string>& addresses = replica_.get_unresponsive_addresses();
   report.mutable_unresponsive_addresses()->Assign(addresses.begin(), addresses.end());
+  if (const MapPointer& map = replica_.get_placement().get_map()) {
+    for (const pb::PlacedStore& store : map->stores()) {
+      if (store.joining_version() != 0 && !synchronizer_.find_last_answer_time(store.node_id())) {
+        report.add_unresponsive_addresses(store.address());
+      }
+    }
+  }
   // Taken before the count, which then covers every take that the synchronization marked.
   *report.mutable_unsynchronized_groups() = to_group_indexes(replica_.get_unsynchronized_groups());
   const auto count = [&](DiskReader& reader) { count_takes(reader, report); };

@@ -4,8 +4,7 @@
 
 namespace cuckoo::store {
 
-/// Publishes this store's pb::StoreReport, and writes its placement map back to an etcd that has
-/// lost it.
+/// Publishes this store's pb::StoreReport.
 class Reporter {
  public:
   Reporter(Replica& replica, const Repairer& repairer, const Synchronizer& synchronizer,
@@ -15,7 +14,6 @@ class Reporter {
 
  private:
   Detached report_periodically();
-  Future<Status> restore_placement_map();
   Future<Status> update_report();
 
   Replica& replica_;

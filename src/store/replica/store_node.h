@@ -25,6 +25,10 @@ struct StoreOptions {
   uint64_t reserved_bytes = uint64_t{256} << 20;
   /// The operator declares that whatever the disk lacks at this start is gone for good.
   bool accepts_data_loss = false;
+  /// Not 0. Given to a placement map that has no cluster id, which keeps it from then on.
+  uint64_t cluster_id = 1;
+
+  [[nodiscard]] uint64_t get_low_space_bytes() const { return 4 * reserved_bytes; }
 };
 
 /// One replica of the take store. The stores also maintain the placement map among themselves.

@@ -42,6 +42,12 @@ bool Synchronizer::is_peer_disconnected_from_etcd(const std::string& node_id) co
   return peer != peers_.end() && peer->second.last_poll.is_disconnected_from_etcd();
 }
 
+std::optional<Time> Synchronizer::find_last_answer_time(const std::string& node_id) const {
+  const auto peer = peers_.find(node_id);
+  if (peer == peers_.end() || peer->second.intact_end_time == Time::min()) return std::nullopt;
+  return peer->second.intact_end_time;
+}
+
 Detached Synchronizer::follow_peers() {
   for (uint64_t round = 1;; ++round) {
     co_await replica_.environment.scheduler.sleep_for(kRoundInterval);

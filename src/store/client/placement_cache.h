@@ -1,0 +1,50 @@
+#pragma once
+
+#include "store/client/placement_map.h"
+
+namespace cuckoo::store {
+
+/// Holds the current map, as far as etcd or a store has shown it to this node, and writes it back
+/// to an etcd that lacks it.
+class PlacementCache {
+ public:
+  /// With `is_store`, the node's data belongs to the cluster of its first map, so it never follows
+  /// etcd to another cluster.
+  explicit PlacementCache(Environment environment, std::function<void()> change_handler = nullptr,
+                          bool is_store = false);
+
+  /// Null until a map is known.
+  [[nodiscard]] const MapPointer& get_map() const { return map_; }
+  [[nodiscard]] uint64_t get_version() const { return map_ ? map_->version() : 0; }
+  /// True once etcd has shown that this store's data belongs to another cluster.
+  [[nodiscard]] bool is_foreign() const { return is_foreign_; }
+  /// True once is_foreign() has been decided against etcd's map.
+  [[nodiscard]] bool has_read_etcd() const { return mirror_.is_loaded(); }
+
+  /// Starts from the map on a store's disk. Ignores malformed `bytes`.
+  void load_map(const std::string& bytes);
+  /// Adopts the map of the store at `address` if it descends from this node's. Works while etcd is
+  /// unreachable.
+  Future<> fetch_map(std::string address);
+
+ private:
+  void apply_events(const std::vector<cluster::WatchEvent>& events);
+  void reconcile_with_etcd();
+  void set_map(MapPointer map);
+  [[nodiscard]] bool should_restore() const;
+  Detached restore_map();
+
+  Environment environment_;
+  std::function<void()> change_handler_;
+  bool is_store_;
+  bool is_foreign_ = false;
+  bool is_restoring_ = false;
+  MapPointer map_;
+  /// What etcd holds, at which revision, and since when.
+  MapPointer stored_map_;
+  cluster::Revision stored_revision_ = 0;
+  Time stored_time_;
+  cluster::PrefixMirror mirror_;
+};
+
+}  // namespace cuckoo::store

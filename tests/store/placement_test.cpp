@@ -1,0 +1,264 @@
+#include "tests/store/store_cluster.h"
+
+namespace cuckoo::store {
+namespace {
+
+constexpr uint64_t kBytesUnderReserve = uint64_t{250} << 20;
+
+/// Returns a disk of another cluster, whose map has a later version than `cluster`'s.
+harness::SimulatedDisk::Image create_foreign_image(StoreCluster& cluster) {
+  StoreCluster foreign(3, 2, {.cluster_id = cluster.options.cluster_id + 1});
+  foreign.record_takes(3);
+  foreign.run_for(3min);
+  foreign.add_store("rack-3");
+  CUCKOO_CHECK(foreign.wait_until_settled());
+  CUCKOO_CHECK(foreign.get_map()->version() > cluster.get_map()->version());
+  return foreign.stores[0].disk.copy_image();
+}
+
+void kill_all_stores(StoreCluster& cluster) {
+  for (size_t index = 0; index < cluster.stores.size(); ++index) cluster.kill_store(index);
+}
+
+/// Keeps the writers and the client from restoring the map, as if they had restarted.
+simulator::Network::PartitionId cut_callers_from_etcd(StoreCluster& cluster) {
+  return cluster.simulation.network.add_partition({"mixer-0", "mixer-1", "client"},
+                                                  {"etcd-0", "etcd-1", "etcd-2"}, false);
+}
+
+Status start_drain(StoreCluster& cluster, size_t index) {
+  const StoreCluster::Store& store = cluster.stores.at(index);
+  return cluster.wait_for(cluster.get_client().drain_store(store.id, !store.node));
+}
+
+uint32_t get_group_count(StoreCluster& cluster, size_t index) {
+  const MapPointer map = cluster.get_map();
+  const std::optional<StoreIndex> store_index = find_store(*map, cluster.stores.at(index).id);
+  return store_index ? count_groups_per_store(*map)[*store_index] : 0;
+}
+
+TEST(Placement, DiskOfAnotherClusterIsRefusedAndKeepsItsTakes) {
+  for (const bool loses_etcd : {false, true}) {
+    StoreCluster cluster;
+    const std::vector<TakeId> take_ids = cluster.record_takes(5);
+    cluster.add_store("rack-3");
+    cluster.stores[3].disk.restore_image(create_foreign_image(cluster));
+    const auto expected_copies = cluster.count_copies();
+    const auto partition_id = cut_callers_from_etcd(cluster);
+    if (loses_etcd) {
+      kill_all_stores(cluster);
+      cluster.simulation.etcd.lose_all_data();
+    }
+    cluster.start_store(3);
+    cluster.run_for(20s);
+    for (size_t index = 0; loses_etcd && index < 3; ++index) cluster.start_store(index);
+    cluster.simulation.network.heal_partition(partition_id);
+    cluster.run_for(30s);
+    EXPECT_TRUE(cluster.verify_takes(take_ids)) << "loses_etcd " << loses_etcd;
+    EXPECT_EQ(cluster.get_writer().get_refusal_reason(), "");
+    EXPECT_FALSE(cluster.stores[3].service->is_ready());
+    EXPECT_EQ(get_group_count(cluster, 3), 0);
+    EXPECT_TRUE(cluster.count_copies() == expected_copies);
+  }
+}
+
+TEST(Placement, OldMapOfARestoredDiskDoesNotOutrankTheCurrentOne) {
+  StoreCluster cluster;
+  const std::vector<TakeId> take_ids = cluster.record_takes(5);
+  const harness::SimulatedDisk::Image backup = cluster.stores[0].disk.copy_image();
+  for (const size_t index : {1, 2}) {
+    cluster.add_store(cluster.stores[index].rack);
+    ASSERT_TRUE(cluster.wait_until_settled());
+    ASSERT_TRUE(start_drain(cluster, index));
+    ASSERT_TRUE(cluster.wait_until_settled());
+    cluster.kill_store(index);
+  }
+  kill_all_stores(cluster);
+  const auto partition_id = cut_callers_from_etcd(cluster);
+  cluster.simulation.etcd.lose_all_data();
+  cluster.stores[0].disk.restore_image(backup);
+  cluster.start_store(0);
+  cluster.run_for(30s);
+  cluster.start_store(3);
+  cluster.start_store(4);
+  cluster.simulation.network.heal_partition(partition_id);
+  cluster.run_for(30s);
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+  EXPECT_EQ(cluster.get_writer().get_refusal_reason(), "");
+}
+
+TEST(Placement, EmptyStoresCreateNoMapWhileARunningNodeKnowsOne) {
+  StoreCluster cluster;
+  const std::vector<TakeId> take_ids = cluster.record_takes(5);
+  kill_all_stores(cluster);
+  cluster.simulation.etcd.lose_all_data();
+  for (const char* rack : {"rack-3", "rack-4", "rack-5"}) cluster.add_store(rack);
+  cluster.run_for(30s);
+  EXPECT_TRUE(cluster.read_take(take_ids[0]).has_error(ErrorCode::kUnavailable));
+  EXPECT_FALSE(cluster.wait_for(cluster.get_client().erase_user("user-1")));
+  for (size_t index = 0; index < 3; ++index) cluster.start_store(index);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+}
+
+TEST(Placement, IntactStoresHandTheirTakesToAMapThatEmptyOnesCreated) {
+  StoreCluster cluster;
+  const std::vector<TakeId> take_ids = cluster.record_takes(5);
+  kill_all_stores(cluster);
+  const auto partition_id = cut_callers_from_etcd(cluster);
+  cluster.simulation.etcd.lose_all_data();
+  for (const char* rack : {"rack-3", "rack-4", "rack-5"}) cluster.add_store(rack);
+  cluster.run_for(10s);
+  ASSERT_TRUE(cluster.get_map());
+  cluster.simulation.network.heal_partition(partition_id);
+  for (size_t index = 0; index < 3; ++index) cluster.start_store(index);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+}
+
+TEST(Placement, EarlierMapInEtcdIsReplacedByTheCurrentOne) {
+  StoreCluster cluster(4);
+  const std::vector<TakeId> take_ids = cluster.record_takes(10);
+  const std::string earlier_bytes = cluster.get_map()->SerializeAsString();
+  ASSERT_TRUE(start_drain(cluster, 3));
+  ASSERT_TRUE(cluster.wait_until_settled());
+  ASSERT_TRUE(
+      cluster.simulation.etcd.get_key_space().commit({.puts = {{kPlacementKey, earlier_bytes}}}));
+  ASSERT_TRUE(cluster.wait_until_settled());
+  EXPECT_EQ(cluster.get_store_state(3), pb::STORE_STATE_DRAINED);
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+}
+
+TEST(Placement, FirstMapWaitsForThreePresentStores) {
+  StoreCluster cluster(2);
+  cluster.kill_store(1);
+  cluster.run_for(20s);
+  cluster.add_store("rack-2");
+  cluster.run_for(5s);
+  EXPECT_FALSE(cluster.get_map());
+  cluster.start_store(1);
+  cluster.run_for(5s);
+  EXPECT_TRUE(cluster.verify_takes(cluster.record_takes(3)));
+}
+
+TEST(Placement, NewStoresGetNoGroupsUntilTheOthersReachThem) {
+  StoreCluster cluster;
+  const std::vector<TakeId> take_ids = cluster.record_takes(20);
+  const auto partition_id = cluster.simulation.network.add_partition(
+      {"mixer-0", "mixer-1", "client", "store-0", "store-1", "store-2"},
+      {"store-3", "store-4", "store-5", "store-6"}, false);
+  for (const char* rack : {"rack-3", "rack-4", "rack-5", "rack-6"}) cluster.add_store(rack);
+  cluster.run_for(1min);
+  for (size_t index = 0; index < 3; ++index) {
+    EXPECT_EQ(cluster.get_store_state(index), pb::STORE_STATE_ACTIVE);
+  }
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+  EXPECT_EQ(cluster.get_writer().get_refusal_reason(), "");
+  cluster.simulation.network.heal_partition(partition_id);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  EXPECT_GT(get_group_count(cluster, 3), 100);
+}
+
+TEST(Placement, StoresThatAreAddedToAFullClusterTakeOverItsGroups) {
+  StoreCluster cluster;
+  std::vector<TakeId> take_ids(100);
+  for (TakeId& take_id : take_ids) take_id = cluster.draw_take_id();
+  for (uint32_t index = 0; index < 3; ++index) {
+    cluster.stores[index].disk.set_space(kBytesUnderReserve);
+    for (const TakeId take_id : take_ids) cluster.append_range(take_id, index, index + 1);
+    cluster.run_for(2s);
+  }
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.add_store(cluster.stores[index].rack);
+    constexpr uint64_t kLargeBytes = 1000 * harness::SimulatedDisk::kCapacityBytes;
+    cluster.stores.back().disk.set_space(kLargeBytes, kLargeBytes);
+  }
+  ASSERT_TRUE(cluster.wait_until_saved(90s));
+  for (const TakeId take_id : take_ids) {
+    cluster.wait_for(cluster.start_seal(make_description(take_id, 3)));
+  }
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+}
+
+TEST(Placement, FullStoreThatLacksTakesCanBeDrained) {
+  StoreCluster cluster(4);
+  cluster.stores[3].disk.set_space(kBytesUnderReserve);
+  cluster.kill_store(3);
+  const std::vector<TakeId> take_ids = cluster.record_takes(10);
+  cluster.start_store(3);
+  cluster.run_for(1s);
+  ASSERT_TRUE(start_drain(cluster, 3));
+  ASSERT_TRUE(cluster.wait_until_settled());
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+  EXPECT_TRUE(cluster.has_three_copies());
+}
+
+TEST(Placement, StoreThatKeepsReopeningItsFilesCanBeDrained) {
+  StoreCluster cluster(4);
+  const std::vector<TakeId> take_ids = cluster.record_takes(10);
+  harness::SimulatedDisk& disk = cluster.stores[3].disk;
+  for (int round = 0; round < 20; ++round) {
+    disk.restore_image(disk.copy_image());
+    cluster.run_for(3s);
+    ASSERT_TRUE(start_drain(cluster, 3));
+  }
+  EXPECT_EQ(get_group_count(cluster, 3), 0);
+  cluster.kill_store(3);
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+  EXPECT_TRUE(cluster.has_three_copies());
+}
+
+TEST(Placement, GroupsOfADeadStoreRegainThreeCopiesBesideAFullStore) {
+  for (const bool fills_during_move : {false, true}) {
+    StoreCluster cluster(5);
+    cluster.record_takes(60);
+    if (!fills_during_move) cluster.stores[4].disk.set_space(kBytesUnderReserve);
+    cluster.kill_store(3);
+    ASSERT_TRUE(
+        cluster.simulation.world.run_until([&] { return get_group_count(cluster, 3) == 0; }, 20s));
+    cluster.stores[4].disk.set_space(kBytesUnderReserve);
+    cluster.run_for(1min);
+    EXPECT_TRUE(cluster.has_three_copies()) << "fills_during_move " << fills_during_move;
+  }
+}
+
+TEST(Placement, DrainOfAStoreThatIsDownDeclaresItLostUntilItReturns) {
+  StoreCluster cluster;
+  cluster.kill_store(2);
+  cluster.run_for(6s);
+  ASSERT_TRUE(start_drain(cluster, 2));
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_store_state(2), pb::STORE_STATE_LOST);
+  cluster.start_store(2);
+  EXPECT_TRUE(cluster.wait_until_settled());
+}
+
+TEST(Placement, NewDiskEndsADrainButARestartDoesNot) {
+  StoreCluster cluster(4);
+  ASSERT_TRUE(start_drain(cluster, 3));
+  cluster.kill_store(3);
+  cluster.run_for(6s);
+  ASSERT_TRUE(start_drain(cluster, 3));
+  EXPECT_NE(cluster.get_store_state(3), pb::STORE_STATE_LOST);
+  cluster.start_store(3);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  EXPECT_EQ(cluster.get_store_state(3), pb::STORE_STATE_DRAINED);
+  cluster.kill_store(3);
+  cluster.stores[3].disk.wipe_contents();
+  cluster.start_store(3);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  EXPECT_EQ(get_group_count(cluster, 3), 192);
+}
+
+TEST(Placement, DeadLeaderIsAbsentAfterTheAbsentTimeout) {
+  StoreCluster cluster;
+  cluster.run_for(5s);
+  cluster.kill_store(0);
+  cluster.run_for(cluster.options.absent_timeout - 1s);
+  EXPECT_NE(cluster.get_store_state(0), pb::STORE_STATE_ABSENT);
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.get_store_state(0), pb::STORE_STATE_ABSENT);
+}
+
+}  // namespace
+}  // namespace cuckoo::store
