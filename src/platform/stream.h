@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/datagram.h"
@@ -29,6 +30,8 @@ class Stream : public std::enable_shared_from_this<Stream> {
 
   /// Closes the stream at `deadline`, unless another call replaces the deadline first.
   void set_deadline(Time deadline);
+  /// Like set_deadline(), but `timeout` starts again whenever the peer acknowledges sent bytes.
+  void set_idle_timeout(Duration timeout);
   /// Bounds the memory that an untrusted peer can make the stream's read buffer take.
   void set_max_read_bytes(size_t byte_count) { max_read_bytes_ = byte_count; }
 
@@ -37,11 +40,25 @@ class Stream : public std::enable_shared_from_this<Stream> {
   [[nodiscard]] bool has_timed_out() const { return has_timed_out_; }
 
  private:
+  /// The bytes that were written and that the peer has not acknowledged.
+  virtual size_t get_send_queue_bytes() { return 0; }
+  void schedule_check(Time deadline);
   void check_deadline(Time timer_time);
+  /// Returns false once the idle timeout has expired.
+  bool sample_send_queue();
+
+  /// A write's completion does not show progress: Linux wakes a writer only after a third of a
+  /// send buffer of several megabytes has drained.
+  struct IdleTimer {
+    Duration sample_interval;
+    int remaining_sample_count = 0;
+    std::optional<size_t> send_queue_bytes;
+  };
 
   Scheduler& scheduler_;
   Time deadline_ = Time::max();
   Time timer_time_ = Time::max();
+  std::optional<IdleTimer> idle_timer_;
   bool has_timed_out_ = false;
   size_t max_read_bytes_ = 1 << 20;
 };

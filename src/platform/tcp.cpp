@@ -1,6 +1,8 @@
 #include "platform/tcp.h"
 
 #include <fmt/format.h>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
@@ -9,6 +11,7 @@
 #include <boost/asio/write.hpp>
 
 #include "base/log.h"
+#include "platform/name_resolution.h"
 #include "platform/native_address.h"
 #include "platform/tls_session.h"
 
@@ -130,6 +133,12 @@ class TcpStream final : public Stream {
     Promise<Status> promise;
   };
 
+  size_t get_send_queue_bytes() override {
+    int byte_count = 0;
+    ioctl(socket_.native_handle(), SIOCOUTQ, &byte_count);
+    return byte_count;
+  }
+
   [[nodiscard]] bool has_unread_tls_input() const {
     return tls_ && (tls_->has_input() || tls_->get_end_status().has_value());
   }
@@ -203,25 +212,17 @@ std::string get_host(const std::string& address) {
   return host.starts_with('[') && host.size() > 2 ? host.substr(1, host.size() - 2) : host;
 }
 
-Future<Endpoints> resolve_address(EventLoop& loop, const std::string& address, Time deadline) {
-  const Promise<Endpoints> promise;
-  if (const Result<SocketAddress> literal = parse_socket_address(address)) {
-    promise.resolve(std::vector{*literal});
-    return promise.get_future();
-  }
-  const auto resolver = std::make_shared<tcp::resolver>(loop.get_io_context());
-  resolver->async_resolve(
-      get_host(address), address.substr(address.rfind(':') + 1), tcp::resolver::numeric_service,
-      [resolver, promise](error_code error, const tcp::resolver::results_type& results) {
-        if (error) return promise.resolve(Error{ErrorCode::kUnavailable, error.message()});
-        std::vector<SocketAddress> addresses;
-        for (const auto& result : results) addresses.push_back(from_endpoint(result.endpoint()));
-        promise.resolve(std::move(addresses));
-      });
-  loop.schedule_at(deadline, [promise] {
-    promise.resolve(Error{ErrorCode::kUnavailable, "name resolution timed out"});
-  });
-  return promise.get_future();
+Future<Endpoints> resolve_address(EventLoop& loop, std::string address, Time deadline) {
+  if (const Result<SocketAddress> literal = parse_socket_address(address))
+    co_return std::vector(1, *literal);
+  const Result<SocketAddress> wildcard =
+      parse_socket_address("0.0.0.0:" + address.substr(address.rfind(':') + 1));
+  if (!wildcard) co_return Error{ErrorCode::kInvalidArgument, "the port is not from 0 to 65535"};
+  Future<Endpoints> pending_endpoints = resolve_host(loop, get_host(address), deadline);
+  Endpoints endpoints = co_await pending_endpoints;
+  if (!endpoints) co_return endpoints;
+  for (SocketAddress& endpoint : *endpoints) endpoint.port = wildcard->port;
+  co_return endpoints;
 }
 
 /// Starts an attempt whenever the previous one fails or is slow, as in RFC 8305.

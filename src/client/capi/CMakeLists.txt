@@ -11,8 +11,9 @@ set_target_properties(libcuckoo PROPERTIES
   VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
 target_include_directories(libcuckoo INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(libcuckoo PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,cuckoo_capi>)
+# nodelete: the thread of a host name lookup can outlive dlclose().
 target_link_options(libcuckoo PRIVATE
-  LINKER:--as-needed,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+  LINKER:--as-needed,-z,nodelete,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/Cuckoo)
 file(RELATIVE_PATH include_from_library ${CMAKE_INSTALL_FULL_LIBDIR} ${CMAKE_INSTALL_FULL_INCLUDEDIR})

@@ -81,9 +81,7 @@ class HttpConnection {
                                     error.message, server_.options.max_body_bytes));
   }
 
-  void start_timeout() {
-    stream_.set_deadline(server_.scheduler.now() + server_.options.io_timeout);
-  }
+  void start_timeout() { stream_.set_idle_timeout(server_.options.io_timeout); }
 
   [[nodiscard]] bool has_audio_body() const {
     return http::get_header(message_.headers, "content-type").starts_with("audio/");

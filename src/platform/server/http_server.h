@@ -15,7 +15,8 @@ struct HttpServerOptions {
   /// A further connection replaces one of the client that has the most, or is answered with 503 if
   /// it is from that client.
   size_t max_connections = 20000;
-  /// Limits the wait for a request's headers, the reading of its body, and each write.
+  /// Limits the wait for a request's headers, the reading of its body, and each write. It starts
+  /// again whenever the client acknowledges bytes of a response.
   Duration io_timeout = 30s;
 };
 

@@ -172,6 +172,28 @@ TEST_P(HttpTest, ClosesAStalledRequest) {
   EXPECT_EQ(exchange_bytes("GET / HT", "HTTP"), "");
 }
 
+TEST_P(HttpTest, ClosesADownloadOnlyIfItsClientStopsReading) {
+  constexpr size_t kBodyBytes = 32 << 20;
+  options.io_timeout = 1s;
+  start_server();
+  set_response({.body = std::string(kBodyBytes, 'x')});
+  // At the shorter interval, the socket does not become writable within io_timeout.
+  for (const Duration read_interval : {Duration(20ms), Duration(5s)}) {
+    const StreamPointer stream = *loop.run_until_ready(create_tcp_connector(loop)->connect(
+        format_socket_address(options.address), nullptr, Time::max()));
+    stream->set_max_read_bytes(8 << 10);
+    ASSERT_TRUE(loop.run_until_ready(stream->write_all("GET / HTTP/1.0\r\n\r\n")));
+    size_t byte_count = 0;
+    for (Duration slept{};; slept += read_interval) {
+      const Result<std::string_view> part = loop.run_until_ready(stream->read_some());
+      if (!part || part->empty()) break;
+      byte_count += part->size();
+      if (slept < 2s) loop.run_until_ready(loop.sleep_for(read_interval));
+    }
+    EXPECT_EQ(byte_count > kBodyBytes, read_interval < options.io_timeout) << byte_count;
+  }
+}
+
 TEST_P(HttpTest, ReportsATruncatedStreamedBody) {
   set_response({.body_reader = create_part_reader({{"ab"}, {"c"}, {""}})});
   EXPECT_EQ(send_request({})->body, "abc");
