@@ -215,6 +215,20 @@ TEST_F(TakeApiTest, ErasureIsIncompleteWhileTheUserIsInAnOpenTake) {
   EXPECT_EQ(merge_pages<api::TakePage>("/v1/users/user-2/takes?").takes_size(), 1);
 }
 
+TEST_F(TakeApiTest, OnlyTheApiKeyGetsTheCauseOfAServerError) {
+  finish_take(1);
+  const std::string query =
+      "?token=" + call_api<api::Link>("POST", get_take_path(1) + "/links")->token();
+  for (size_t index = 0; index < 2; ++index) cluster.kill_store(index);
+  EXPECT_THAT(call_api<api::Take>("GET", get_take_path(1)).error().message,
+              testing::HasSubstr("store-"));
+  for (const char* route : {"", "/mix", "/peaks", "/stems/1"}) {
+    const Error error = call_api<pb::Empty>("GET", get_take_path(1) + route + query, "").error();
+    EXPECT_EQ(error.code, ErrorCode::kUnavailable);
+    EXPECT_EQ(error.message, "the service is temporarily unavailable; try again later");
+  }
+}
+
 TEST_F(TakeApiTest, LinkHidesANameThatDefaultedToTheUserId) {
   cluster.append_range({kRoomId, 1}, 0, 10);
   ASSERT_TRUE(cluster.wait_until_saved());

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "coordinator/http/preconditions.h"
 #include "protocol/room_state.h"
 
@@ -51,6 +52,29 @@ Status check_query_names(const Route& route, const ApiRequest& request) {
                              api::percent_encode(name), fmt::join(route.query_names, ", "))};
   }
   return {};
+}
+
+/// Returns a replacement for the message of a server error, which can name nodes, their addresses
+/// and their files. Returns null for the errors that describe the request.
+const char* get_public_message(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kInvalidArgument:
+    case ErrorCode::kUnauthenticated:
+    case ErrorCode::kPermissionDenied:
+    case ErrorCode::kNotFound:
+    case ErrorCode::kConflict:
+    case ErrorCode::kRateLimited:
+      return nullptr;
+    case ErrorCode::kNoCapacity:
+    case ErrorCode::kUnavailable:
+      return "the service is temporarily unavailable; try again later";
+    case ErrorCode::kUnknownOutcome:
+      return "the request was not confirmed and may still take effect; try again later";
+    case ErrorCode::kDataLoss:
+      return "part of the take is unreadable";
+    default:
+      return "internal server error";
+  }
 }
 
 }  // namespace
@@ -117,11 +141,14 @@ Future<http::Response> ApiRouter::run_handler(Entry& entry, Result<ApiRequest> r
              auto refusal = preconditions.check_request()) {
     result = std::move(*refusal);
   } else {
+    const bool has_api_key =
+        !request->ticket && !request->upload_claims && !request->query.contains("token");
     const auto forwarded =
         entry.route.needs_index && forwarder_ ? forwarder_(request->http) : std::nullopt;
     ApiReply reply = forwarded ? *forwarded : entry.route.handler(std::move(*request));
     result = co_await reply;
     if (result) result = preconditions.check_response(std::move(*result));
+    if (!result && !has_api_key) result = redact_error(entry, result.error());
   }
   http::Response response = result ? std::move(*result) : api::make_error_response(result.error());
   const Duration latency = scheduler_.now() - start_time;
@@ -131,6 +158,17 @@ Future<http::Response> ApiRouter::run_handler(Entry& entry, Result<ApiRequest> r
     if (latency <= kLatencyBounds[index]) ++entry.latency_counts[index];
   }
   co_return std::move(response);
+}
+
+Error ApiRouter::redact_error(Entry& entry, const Error& error) const {
+  constexpr Duration kLogInterval = 10s;
+  const char* message = get_public_message(error.code);
+  if (message == nullptr) return error;
+  if (scheduler_.now() >= entry.next_log_time) {
+    entry.next_log_time = scheduler_.now() + kLogInterval;
+    log_warning("{} {} failed: {}", entry.route.method, entry.route.path, error.message);
+  }
+  return {error.code, message};
 }
 
 Result<ApiRequest> ApiRouter::prepare_request(const Entry& entry, http::Request request,

@@ -99,9 +99,12 @@ class ApiRouter {
     std::map<int, uint64_t> status_counts;
     std::array<uint64_t, kLatencyBounds.size()> latency_counts{};
     Duration latency_sum{};
+    Time next_log_time = Time::min();
   };
 
   Future<http::Response> run_handler(Entry& entry, Result<ApiRequest> request);
+  /// Moves the cause of a server error to the log, for a caller without the API key.
+  Error redact_error(Entry& entry, const Error& error) const;
   Result<ApiRequest> prepare_request(const Entry& entry, http::Request request,
                                      api::Target target) const;
   Status authenticate_request(Access access, ApiRequest& request) const;
