@@ -1,3 +1,4 @@
+import assert from "node:assert/strict";
 import fs from "node:fs";
 import { test } from "node:test";
 
@@ -21,4 +22,10 @@ test("the Debian package records and exports a take without root or the checkout
   await cluster.start();
   const takeId = await cluster.finishTake(await cluster.startTake({ Zoë: [], "../x": [] }));
   await cluster.checkExport(takeId, ["Zoë", "_._x"]);
+});
+
+test("the packaged unit lets a node bind port 443, and nothing more", () => {
+  const unit = fs.readFileSync("deploy/systemd/cuckoo@.service", "utf8");
+  assert.match(unit, /^AmbientCapabilities=CAP_NET_BIND_SERVICE$/m);
+  assert.match(unit, /^CapabilityBoundingSet=CAP_NET_BIND_SERVICE$/m);
 });
