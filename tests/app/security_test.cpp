@@ -28,10 +28,14 @@ TEST_F(RealProcessCommandTest, NodesRefuseUnsafeAndMalformedSettings) {
       "listen = '127.0.0.1:0'\ncluster_secret_file = 'secrets/cluster-secret'\n"
       "etcd_endpoints = 'http://" +
           format_socket_address(*ports.allocate_ports(1)) + "'"));
+  const std::filesystem::path ambiguous_file = *directory / "ambiguous";
+  ASSERT_TRUE(platform::write_private_file(
+      ambiguous_file, "#" + std::string(32, 'a') + "\n" + std::string(32, 'b')));
 
   const std::vector<std::pair<std::vector<std::string>, std::string>> cases{
       {{"store"}, "data_dir (--data-dir): is required"},
       {{"store", "--cluster-secret-file", ""}, "cluster_secret_file"},
+      {{"store", "--cluster-secret-file", ambiguous_file}, "ambiguous:1: this line could be"},
       {{"store", "--listen=7410"}, "listen (--listen)"},
       {{"store", "--advertise=0.0.0.0:1"}, "advertise (--advertise)"},
       {{"store", "--id=a/b"}, "id (--id)"},

@@ -68,6 +68,52 @@ TEST_F(RealProcessUpTest, OutlivesAKilledNodeAndRestartsWithItsRooms) {
   stop_cluster(SIGINT);
 }
 
+TEST_F(RealProcessUpTest, KeepsItsNodeCountsWhenDirectoriesAreLost) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster({"--stores", "5", "--coordinators", "1"}));
+  stop_cluster(SIGINT);
+  for (const char* node_id : {"store-1", "mixer-2"}) remove_all(data_directory / node_id);
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  EXPECT_THAT(*platform::read_file(up.get_log_file()), HasSubstr("starting 10 processes"));
+  stop_cluster(SIGINT);
+}
+
+TEST_F(RealProcessUpTest, KeepsALoweredNodeCount) {
+  for (const std::vector<std::string>& flags : std::vector<std::vector<std::string>>{
+           {"--coordinators=1", "--mixers=4"}, {"--mixers=3"}, {}}) {
+    ASSERT_NO_FATAL_FAILURE(start_cluster(flags));
+    stop_cluster(SIGINT);
+  }
+  EXPECT_THAT(*platform::read_file(up.get_log_file()), HasSubstr("starting 8 processes"));
+}
+
+TEST_F(RealProcessUpTest, ReplacesAndRemovesOnlyItsOwnClientFile) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster({"--coordinators", "1"}));
+  const std::string own_text = *platform::read_file(client_file);
+  const std::string edited_text = own_text + "# Edited.\n";
+  ASSERT_TRUE(platform::write_private_file(client_file, edited_text));
+  up.send_signal(SIGINT);
+  EXPECT_EQ(wait_for_outcome(up).exit_status, 0);
+  ASSERT_TRUE(exists(client_file));
+
+  const std::vector<std::string> failing_start{"up", "--base-port=0", "--engine=x", "--data-dir",
+                                               data_directory};
+  EXPECT_THAT(run_command(failing_start).output, HasSubstr("was not written by `cuckoo up`"));
+  EXPECT_EQ(*platform::read_file(client_file), edited_text);
+  // A killed `cuckoo up` leaves its file.
+  ASSERT_TRUE(platform::write_private_file(client_file, own_text));
+  EXPECT_THAT(run_command(failing_start).output, HasSubstr("unknown engine"));
+  EXPECT_FALSE(exists(client_file));
+}
+
+TEST_F(RealProcessUpTest, IntegerFlagsWithLeadingZerosAreDecimal) {
+  for (int index = 0; index < 11; ++index)
+    create_directories(data_directory / ("store-" + std::to_string(index)));
+  EXPECT_THAT(run_command({"up", "--data-dir", data_directory, "--stores", "010"}).output,
+              HasSubstr("--stores is 10,"));
+  for (const char* flag : {"--retention-days=090", "--retention-days=0", "--retention-days=00"})
+    EXPECT_THAT(run_command({"store", flag}).output, HasSubstr("cluster_secret_file")) << flag;
+}
+
 TEST_F(RealProcessUpTest, ReportsWhyItCannotStart) {
   local_cluster::PortAllocator ports(*parse_socket_address("127.0.0.1:0"));
   const std::string port = std::to_string(ports.allocate_ports(1)->port);

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "app/cli/commands.h"
+#include "app/cli/decimal_flags.h"
 
 namespace {
 constexpr int kFailureStatus = 1;
@@ -24,6 +25,7 @@ int main(int argument_count, char** arguments) {
   cli::register_server_commands(app, context);
   cli::register_audio_commands(app, context);
   app.require_subcommand(1);
+  cli::make_integer_flags_decimal(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "app/cli/commands.h"
+#include "app/config/secret_file.h"
 #include "app/local_cluster/local_cluster.h"
 #include "base/log.h"
 #include "platform/event_loop.h"
@@ -11,6 +12,10 @@ namespace cuckoo::cli {
 namespace {
 
 using local_cluster::LocalCluster;
+
+constexpr int kMaxMixerCount = 1000;
+constexpr int kMaxStoreCount = 100;
+constexpr int kMaxCoordinatorCount = 9;
 
 struct UpOptions {
   local_cluster::ClusterOptions cluster{.base_port = 7400};
@@ -28,29 +33,77 @@ void reap_processes(LocalCluster& cluster) {
   }
 }
 
-size_t count_node_directories(const std::filesystem::path& data_directory, std::string_view role) {
-  size_t count = 0;
-  while (std::filesystem::exists(data_directory / fmt::format("{}-{}", role, count))) ++count;
+/// Counts up to the highest index, because a lost directory leaves a gap.
+uint32_t count_node_directories(const std::filesystem::path& data_directory, std::string_view role,
+                                uint32_t max_count) {
+  std::error_code ignored;
+  uint32_t count = max_count;
+  while (count > 0 && !exists(data_directory / fmt::format("{}-{}", role, count - 1), ignored))
+    --count;
   return count;
+}
+
+/// Of the last start. Their directories remain when a count is lowered, and can be lost.
+struct StatelessNodeCounts {
+  static std::filesystem::path get_path(const UpOptions& options) {
+    return std::filesystem::path(options.data_directory) / "node-counts.toml";
+  }
+
+  std::vector<config::Setting> bind_settings() {
+    return {{"mixers", &mixer_count}, {"coordinators", &coordinator_count}};
+  }
+
+  uint32_t mixer_count = 0;
+  uint32_t coordinator_count = 0;
+};
+
+Status save_node_counts(const UpOptions& options) {
+  StatelessNodeCounts counts{static_cast<uint32_t>(options.cluster.mixer_count),
+                             static_cast<uint32_t>(options.cluster.coordinator_count)};
+  return config::save_settings(StatelessNodeCounts::get_path(options), counts.bind_settings());
 }
 
 /// A restarted cluster keeps the node counts that `command` does not give, and all its stores.
 Status restore_node_counts(const CLI::App& command, UpOptions& options) {
   local_cluster::ClusterOptions& cluster = options.cluster;
-  for (const auto& [role, count] : {std::pair("mixer", &cluster.mixer_count),
-                                    {"store", &cluster.store_count},
-                                    {"coordinator", &cluster.coordinator_count}}) {
-    const size_t earlier_count = count_node_directories(options.data_directory, role);
-    if (command.count(fmt::format("--{}s", role)) == 0 && earlier_count != 0)
-      *count = count == &cluster.store_count ? std::max(*count, earlier_count) : earlier_count;
+  StatelessNodeCounts earlier{
+      count_node_directories(options.data_directory, "mixer", kMaxMixerCount),
+      count_node_directories(options.data_directory, "coordinator", kMaxCoordinatorCount)};
+  const std::filesystem::path counts_file = StatelessNodeCounts::get_path(options);
+  if (std::error_code ignored; exists(counts_file, ignored)) {
+    if (Status status = config::load_settings(counts_file, earlier.bind_settings()); !status)
+      return status;
   }
-  const size_t store_count = count_node_directories(options.data_directory, "store");
+  if (command.count("--mixers") == 0 && earlier.mixer_count != 0)
+    cluster.mixer_count = earlier.mixer_count;
+  if (command.count("--coordinators") == 0 && earlier.coordinator_count != 0)
+    cluster.coordinator_count = earlier.coordinator_count;
+  const size_t store_count =
+      count_node_directories(options.data_directory, "store", kMaxStoreCount);
+  if (command.count("--stores") == 0)
+    cluster.store_count = std::max(cluster.store_count, store_count);
   if (cluster.store_count >= store_count) return {};
   return Error{
       ErrorCode::kInvalidArgument,
       fmt::format("--stores is {}, but {} holds the takes of {} stores; omit the option, or "
                   "drain the last stores and delete their directories",
                   cluster.store_count, options.data_directory, store_count)};
+}
+
+/// True if `client_file` is, byte for byte, what `up` writes for this directory's cluster on some
+/// loopback ports. A killed `up` leaves such a file.
+bool is_own_client_file(const std::filesystem::path& client_file) {
+  const Result<std::string> text = platform::read_file(client_file);
+  const Result<config::ClientConfig> client = config::load_client_config(client_file);
+  const auto api_keys = config::load_secrets(
+      "api_key_file",
+      local_cluster::CredentialFiles(client_file.parent_path() / "secrets").api_key);
+  const auto is_local = [](const std::string& url) {
+    return url.starts_with("http://127.0.0.1:") || url.starts_with("http://[::1]:");
+  };
+  return text && client && api_keys && std::ranges::count(*api_keys, client->api_key) != 0 &&
+         std::ranges::all_of(client->coordinators, is_local) &&
+         *text == config::format_client_config({client->coordinators, client->api_key});
 }
 
 Status run_local_cluster(UpOptions options) {
@@ -67,11 +120,10 @@ Status run_local_cluster(UpOptions options) {
   // The file's presence tells scripts that the cluster is ready.
   const std::filesystem::path client_file = options.cluster.data_directory / "client.toml";
   std::error_code ignored;
-  if (exists(client_file, ignored) &&
-      !exists(options.cluster.data_directory / "store-0", ignored)) {
-    return Error{
-        ErrorCode::kInvalidArgument,
-        client_file.string() + " was not written by `cuckoo up`; choose another --data-dir"};
+  if (exists(client_file, ignored) && !is_own_client_file(client_file)) {
+    return Error{ErrorCode::kInvalidArgument,
+                 client_file.string() +
+                     " was not written by `cuckoo up`; move it, or choose another --data-dir"};
   }
   LocalCluster cluster(options.cluster);
   Status status = cluster.plan_nodes();
@@ -90,13 +142,16 @@ Status run_local_cluster(UpOptions options) {
   status = cluster.start_nodes();
   if (status) status = cluster.wait_until_ready([&] { return wait_for_signal(1ms); });
   if (is_stopping) return {};
+  if (status) status = save_node_counts(options);
   if (status) status = config::save_client_config(client_file, cluster.get_client_config());
   if (!status) return status;
 
   log_info("ready at {}; Ctrl-C stops the cluster. In another terminal: export CUCKOO_CONFIG={}",
            cluster.get_client_config().coordinators.front(), absolute(client_file).string());
   while (!wait_for_signal(100ms)) reap_processes(cluster);
-  std::filesystem::remove(client_file);
+  const Result<std::string> client_text = platform::read_file(client_file);
+  if (client_text && *client_text == config::format_client_config(cluster.get_client_config()))
+    std::filesystem::remove(client_file);
   return {};
 }
 
@@ -109,10 +164,12 @@ void register_up_command(CLI::App& app, Context& context) {
   command.option_defaults()->always_capture_default();
   command.add_option("--data-dir", options->data_directory, "Directory for data, secrets and logs")
       ->required();
-  command.add_option("--mixers", cluster.mixer_count, "Mixer nodes")->check(CLI::Range(1, 1000));
-  command.add_option("--stores", cluster.store_count, "Store nodes")->check(CLI::Range(3, 100));
+  command.add_option("--mixers", cluster.mixer_count, "Mixer nodes")
+      ->check(CLI::Range(1, kMaxMixerCount));
+  command.add_option("--stores", cluster.store_count, "Store nodes")
+      ->check(CLI::Range(3, kMaxStoreCount));
   command.add_option("--coordinators", cluster.coordinator_count, "Coordinators, and etcd members")
-      ->check(CLI::Range(1, 9));
+      ->check(CLI::Range(1, kMaxCoordinatorCount));
   command.add_option("--base-port", cluster.base_port, "First port, which serves the API. 0: any")
       ->check(CLI::Range(0, 65535));
   command.add_flag("--ipv6", cluster.uses_ipv6, "Listen on [::1] instead of 127.0.0.1");

@@ -30,6 +30,10 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
   return config;
 }
 
+std::string format_client_config(ClientConfig config) {
+  return format_settings(bind_settings(config));
+}
+
 Status save_client_config(const std::filesystem::path& path, ClientConfig config) {
   return save_settings(path, bind_settings(config));
 }

@@ -18,5 +18,7 @@ struct ClientConfig {
 
 Result<ClientConfig> load_client_config(const std::filesystem::path& path);
 Status save_client_config(const std::filesystem::path& path, ClientConfig config);
+/// The text that save_client_config() writes.
+std::string format_client_config(ClientConfig config);
 
 }  // namespace cuckoo::config

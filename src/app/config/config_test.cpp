@@ -83,5 +83,19 @@ TEST_F(ConfigTest, LoadsOnlyLongSecretsFromPrivateFiles) {
   EXPECT_THAT(load_secrets("key", write_file("\n")).error().message, HasSubstr("is empty"));
 }
 
+TEST_F(ConfigTest, ACommentOrSeparatorIsNoSecret) {
+  const std::string secret(32, 'a');
+  for (const std::string& comment :
+       {"#" + std::string(40, '-'), "#" + std::string(32, 'b'), std::string("  # Clé de test")}) {
+    const auto secrets = load_secrets("key", write_file(comment + "\r\n" + secret));
+    ASSERT_TRUE(secrets) << comment;
+    EXPECT_THAT(*secrets, ElementsAre(secret));
+    EXPECT_FALSE(load_secrets("key", write_file(comment)));
+  }
+  const auto secrets = load_secrets("key", write_file(secret + "\n\n" + std::string(40, '=')));
+  ASSERT_FALSE(secrets);
+  EXPECT_THAT(secrets.error().message, HasSubstr("file:3: "));
+}
+
 }  // namespace
 }  // namespace cuckoo::config

@@ -115,14 +115,18 @@ Status load_settings(const std::filesystem::path& path, std::span<const Setting>
   return parse_settings(*text, path, settings);
 }
 
-Status save_settings(const std::filesystem::path& path, std::span<const Setting> settings) {
+std::string format_settings(std::span<const Setting> settings) {
   toml::table table;
   for (const Setting& setting : settings) {
     std::visit(ValueWriter{table, setting.key}, setting.variable);
   }
   std::ostringstream text;
   text << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << '\n';
-  return platform::write_private_file(path, text.str());
+  return text.str();
+}
+
+Status save_settings(const std::filesystem::path& path, std::span<const Setting> settings) {
+  return platform::write_private_file(path, format_settings(settings));
 }
 
 }  // namespace cuckoo::config

@@ -25,7 +25,10 @@ Status parse_settings(std::string_view text, const std::filesystem::path& path,
 /// Applies parse_settings() to the content of `path`.
 Status load_settings(const std::filesystem::path& path, std::span<const Setting> settings);
 
-/// Writes the settings whose values are not empty to a file that only its owner can read.
+/// Returns the settings whose values are not empty, as TOML.
+std::string format_settings(std::span<const Setting> settings);
+
+/// Writes format_settings() to a file that only its owner can read.
 Status save_settings(const std::filesystem::path& path, std::span<const Setting> settings);
 
 }  // namespace cuckoo::config

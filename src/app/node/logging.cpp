@@ -1,12 +1,17 @@
 #include "app/node/logging.h"
 
+#include <fcntl.h>
+#include <poll.h>
 #include <spdlog/pattern_formatter.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
 #include "app/config/node_config.h"
+#include "app/node/log_queue.h"
+#include "platform/files.h"
 
 namespace cuckoo::node {
 namespace {
@@ -25,7 +30,36 @@ class JsonMessageFlag final : public spdlog::custom_flag_formatter {
   }
 };
 
+class QueueSink final : public spdlog::sinks::base_sink<std::mutex> {
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    if (dropped_count_ != 0) {
+      const std::string text =
+          fmt::format("{} log messages were dropped: standard error was blocked", dropped_count_);
+      if (push_message({message.logger_name, spdlog::level::warn, text})) dropped_count_ = 0;
+    }
+    if (!push_message(message)) ++dropped_count_;
+  }
+
+  void flush_() override {}
+
+  bool push_message(const spdlog::details::log_msg& message) {
+    spdlog::memory_buf_t line;
+    formatter_->format(message, line);
+    return queue_.push_line(fmt::to_string(line));
+  }
+
+  LogQueue& queue_ = LogQueue::get_instance();
+  uint64_t dropped_count_ = 0;
+};
+
 }  // namespace
+
+void flush_log_before_exit() {
+  constexpr Duration kFlushTimeout = 1s;
+  pollfd request{.fd = STDERR_FILENO, .events = POLLOUT};
+  if (LogQueue::get_instance().wait_until_empty(kFlushTimeout) || poll(&request, 1, 0) != 0) return;
+  dup2(platform::FileDescriptor(open("/dev/null", O_WRONLY | O_CLOEXEC)).get(), STDERR_FILENO);
+}
 
 Status configure_logging(const std::string& format, const std::string& node_id) {
   if (format != "json" && format != "text") {
@@ -36,8 +70,9 @@ Status configure_logging(const std::string& format, const std::string& node_id) 
       format == "json" ? R"({"time":"%Y-%m-%dT%T.%eZ","level":"%l","node":"%n","message":%J})"
                        : "%Y-%m-%dT%T.%eZ %l %n: %v");
   spdlog::set_default_logger(
-      std::make_shared<spdlog::logger>(node_id, std::make_shared<spdlog::sinks::stderr_sink_mt>()));
+      std::make_shared<spdlog::logger>(node_id, std::make_shared<QueueSink>()));
   spdlog::set_formatter(std::move(formatter));
+  std::ignore = std::atexit(flush_log_before_exit);
   return {};
 }
 

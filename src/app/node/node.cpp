@@ -43,7 +43,9 @@ const RoleDefinition& get_role_definition(config::Role role) {
 }
 
 Result<std::vector<protocol::Key>> load_cluster_secrets(const NodeConfig& config) {
-  const auto lines = config::load_secrets("cluster_secret_file", config.cluster_secret_file);
+  // Ignoring a real secret would make the data that it encrypts unreadable.
+  const auto lines = config::load_secrets("cluster_secret_file", config.cluster_secret_file,
+                                          config::AmbiguousComment::kRefuse);
   if (!lines) return lines.error();
   std::vector<protocol::Key> secrets;
   for (const std::string& line : *lines) {
@@ -120,7 +122,9 @@ Status run_service(const ServiceContext& context, const platform::TlsTransport& 
 
 Status run_node(const NodeConfig& config) {
   Platform platform;
-  return run_node(config, platform);
+  Status status = run_node(config, platform);
+  flush_log_before_exit();
+  return status;
 }
 
 Status run_node(const NodeConfig& config, Platform& platform) {

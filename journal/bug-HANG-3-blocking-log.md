@@ -1,0 +1,37 @@
+# HANG-3: a full log pipe blocked a node's event loop
+
+## Found by
+
+Independent tester, platform.
+
+## Symptom
+
+A mixer whose standard error was a full pipe took a room over and then hung: 9 of 9 commands failed, and 3,780 frames
+stayed unsaved. Script: `tests/repro/platform/blocked_log_pipe_stalls_room.py`.
+
+## Cause
+
+Nodes wrote each log message synchronously. That the room then did not move is a separate defect, in the mixer's health
+reports.
+
+## Fix
+
+Messages go through a queue of 1 MiB to a writer thread. While it is full they are dropped, and a later message gives
+their number. An exiting node waits up to 1 s for the queue.
+
+## Cost
+
+One thread per node. A crash can lose messages that are still queued.
+
+## Test
+
+`LoggingDeathTest`.
+
+## Attempts and wrong guesses
+
+spdlog's asynchronous logger was not used: its destructor joins the blocked thread, which also holds the lock of
+`stderr`.
+
+## Still open
+
+libcuckoo still writes its few warnings, about a failing spool, synchronously.
