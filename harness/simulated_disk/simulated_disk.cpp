@@ -17,7 +17,8 @@ using Image = SimulatedDisk::Image;
 /// The synced image with unsynced writes on top.
 class OverlayTransaction final : public store::DiskTransaction {
  public:
-  OverlayTransaction(Image& image, uint64_t& blob_count) : image_(image), blob_count_(blob_count) {}
+  OverlayTransaction(Image& image, uint64_t& blob_count, const bool& has_read_errors)
+      : image_(image), blob_count_(blob_count), has_read_errors_(has_read_errors) {}
 
   std::optional<std::string> read_record(std::string_view key) override {
     if (const auto write = writes_.find(key); write != writes_.end()) {
@@ -29,9 +30,15 @@ class OverlayTransaction final : public store::DiskTransaction {
 
   bool read_blob_into(std::string_view key, std::string& output) override {
     const std::optional<std::string> bytes = read_record(key);
+    if (bytes && has_read_errors_) {
+      ++read_error_count_;
+      return false;
+    }
     if (bytes) output += *bytes;
     return bytes.has_value();
   }
+
+  [[nodiscard]] size_t get_read_error_count() const override { return read_error_count_; }
 
   void scan_keys(std::string_view first_key, std::string_view end_key,
                  const Visitor& visitor) override {
@@ -69,6 +76,14 @@ class OverlayTransaction final : public store::DiskTransaction {
     return step;
   }
 
+  store::ScrubStep find_truncated_blobs(std::string_view) override {
+    store::ScrubStep step;
+    for (const auto& [key, entry] : image_) {
+      if (entry.is_truncated) step.damaged_keys.push_back(key);
+    }
+    return step;
+  }
+
   void write_record(std::string_view key, std::string_view value) override {
     writes_[std::string(key)] = SimulatedDisk::Entry{std::string(value)};
   }
@@ -95,6 +110,8 @@ class OverlayTransaction final : public store::DiskTransaction {
  private:
   Image& image_;
   uint64_t& blob_count_;
+  const bool& has_read_errors_;
+  size_t read_error_count_ = 0;
   std::map<std::string, std::optional<SimulatedDisk::Entry>, std::less<>> writes_;
 };
 
@@ -113,7 +130,9 @@ std::vector<SimulatedDisk::Entry*> list_blob_entries(Image& image) {
 class SimulatedDisk::OpenDisk final : public store::ChunkStore {
  public:
   OpenDisk(SimulatedDisk& disk, Scheduler& scheduler)
-      : disk_(disk), scheduler_(scheduler), transaction_(disk.image_, disk.blob_count_) {}
+      : disk_(disk),
+        scheduler_(scheduler),
+        transaction_(disk.image_, disk.blob_count_, disk.has_read_errors_) {}
 
   Future<Status> run_write(WriteJob job) override {
     const Promise<Status> promise;
@@ -124,7 +143,7 @@ class SimulatedDisk::OpenDisk final : public store::ChunkStore {
 
   Future<Status> run_read(ReadJob job) override {
     co_await scheduler_.sleep_for(kReadLatency);
-    OverlayTransaction synced_view(disk_.image_, disk_.blob_count_);
+    OverlayTransaction synced_view(disk_.image_, disk_.blob_count_, disk_.has_read_errors_);
     job(disk_.acknowledges_early_ ? transaction_ : synced_view);
     co_return Status();
   }
@@ -205,6 +224,7 @@ bool SimulatedDisk::truncate_blobs(size_t byte_count) {
   for (Entry* blob : blobs) {
     const size_t cut_bytes = std::min(byte_count, blob->bytes.size());
     blob->bytes.resize(blob->bytes.size() - cut_bytes);
+    blob->is_truncated |= cut_bytes != 0;
     byte_count -= cut_bytes;
   }
   return !blobs.empty();

@@ -21,6 +21,7 @@ class SimulatedDisk {
     std::string bytes;
     /// Position of a blob in write order, from 1. 0 for a record.
     uint64_t blob_sequence = 0;
+    bool is_truncated = false;
   };
   using Image = std::map<std::string, Entry, std::less<>>;
   using FrameVisitor = std::function<void(RoomId, MemberId, Stamp, ByteSpan payload)>;
@@ -38,6 +39,8 @@ class SimulatedDisk {
     free_bytes_ = free_bytes;
     capacity_bytes_ = capacity_bytes;
   }
+  /// Reads of blobs fail with an I/O error, and their bytes stay intact.
+  void set_read_errors(bool has_read_errors) { has_read_errors_ = has_read_errors; }
   /// Plants the bug of acknowledging writes 5 s before they are synced.
   void plant_early_acknowledgement() { acknowledges_early_ = true; }
 
@@ -69,6 +72,7 @@ class SimulatedDisk {
   uint64_t capacity_bytes_ = kCapacityBytes;
   Duration sync_delay_{};
   bool is_full_ = false;
+  bool has_read_errors_ = false;
   bool has_quarantined_files_ = false;
   bool acknowledges_early_ = false;
 };

@@ -411,6 +411,40 @@ TEST_F(ClosedSegment, ScrubFindsCorruptAndTruncatedBlobsButNotDeletedOnes) {
   EXPECT_EQ(scrub_blobs().damaged_keys.size(), kBlobCount - 1);
 }
 
+TEST_F(ClosedSegment, FileSizesRevealMissingBlobsButNotDeletedOnes) {
+  const auto list_truncated_keys = [&] {
+    std::vector<std::string> keys;
+    run_write([&](DiskReader& reader) {
+      ScrubStep step;
+      do {
+        step = reader.find_truncated_blobs(step.next_cursor);
+        std::ranges::copy(step.damaged_keys, std::back_inserter(keys));
+      } while (!step.next_cursor.empty());
+    });
+    return keys;
+  };
+  write_blobs(kBlobCount, kBlobCount + 2);
+  EXPECT_THAT(list_truncated_keys(), testing::IsEmpty());
+  run_write(remove_first_take);
+  fs::resize_file(segment_path, fs::file_size(segment_path) - 2 * kInterleavedBlobBytes - 1);
+  EXPECT_THAT(list_truncated_keys(), testing::ElementsAre(make_interleaved_key(kBlobCount - 3),
+                                                          make_interleaved_key(kBlobCount - 1)));
+  fs::remove(segment_path);
+  EXPECT_EQ(list_truncated_keys().size(), kBlobCount / 2);
+}
+
+TEST_F(ClosedSegment, FailedReadCountsAsAnErrorButAMissingFileDoesNot) {
+  fs::remove(segment_path);
+  for (const size_t expected_count : {0, 1}) {
+    // Reading a directory fails with EISDIR.
+    if (expected_count == 1) fs::create_directory(segment_path);
+    run_write([&](DiskReader& reader) {
+      EXPECT_EQ(reader.read_blob(make_interleaved_key(0)), std::nullopt);
+      EXPECT_EQ(reader.get_read_error_count(), expected_count);
+    });
+  }
+}
+
 TEST_F(ClosedSegment, ScrubLeavesOutLaterBlobs) {
   uint32_t next_index = kBlobCount;
   const ScrubStep pass = scrub_blobs([&] {

@@ -185,5 +185,27 @@ TEST(Removal, OneStoreWithAWrongClockOrRetentionDeletesNothing) {
   EXPECT_TRUE(cluster.verify_take(take_id));
 }
 
+TEST(Removal, WrongClockOfTheMixerAndTheSealingStoreDoesNotShortenTheRetention) {
+  StoreCluster cluster(3, 1, {.retention = 100s});
+  const TakeId take_id = cluster.draw_take_id();
+  cluster.append_range(take_id, 0, 20);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  const MapPointer map = cluster.get_map();
+  const StoreIndex sealer_index =
+      *find_store(*map, get_preferred_sealer(*map, take_id.room_id).node_id());
+  auto& sealer_process = cluster.stores[sealer_index].node->process;
+  sealer_process.jump_wall_clock(-72h);
+  pb::TakeDescription description = make_description(take_id, 30);
+  description.set_started_unix_ms(to_unix_ms(sealer_process.get_wall_time()));
+  ASSERT_TRUE(cluster.wait_for(cluster.get_writer().seal_take(description)));
+  cluster.run_for(50s);
+  cluster.append_range(take_id, 20, 30);
+  cluster.run_for(40s);
+  EXPECT_TRUE(cluster.verify_take(take_id));
+  // The second revision has not restarted the period.
+  cluster.run_for(25s);
+  EXPECT_FALSE(is_on_any_disk(cluster, format_take_id(take_id)));
+}
+
 }  // namespace
 }  // namespace cuckoo::store

@@ -30,6 +30,7 @@ pb::TakeState merge_states(const pb::TakeState& left, const pb::TakeState& right
   };
   pb::TakeState merged = get_rank(left) >= get_rank(right) ? left : right;
   merged.set_is_fenced(left.is_fenced() || right.is_fenced() || is_readable(merged));
+  merged.set_sealed_unix_ms(std::max(left.sealed_unix_ms(), right.sealed_unix_ms()));
   add_missing_users(left, merged);
   add_missing_users(right, merged);
   std::ranges::sort(*merged.mutable_users(), {}, &pb::TakeState::User::member_id);

@@ -141,6 +141,10 @@ class Database::Transaction final : public DiskTransaction {
     }
   }
 
+  [[nodiscard]] size_t get_read_error_count() const override {
+    return log_reader_.get_error_count();
+  }
+
   void scan_keys(std::string_view first_key, std::string_view end_key,
                  const Visitor& visitor) override {
     const rocksdb::Slice upper_bound = end_key;
@@ -160,6 +164,24 @@ class Database::Transaction final : public DiskTransaction {
   ScrubStep scrub_blobs(std::string_view cursor, const Visitor& is_intact) override {
     return scrub_log(*this, database_.log_, read_log_tail(*this).value_or(Extent()), cursor,
                      is_intact);
+  }
+
+  /// A step covers one segment, and a cursor is the position after it.
+  ScrubStep find_truncated_blobs(std::string_view cursor) override {
+    const std::unique_ptr<rocksdb::Iterator> entry(index_.NewIterator(make_scan_options()));
+    const auto get_extent = [&] {
+      record_status(entry->status());
+      return entry->Valid() ? parse_reverse_index_key(entry->key().ToStringView()) : std::nullopt;
+    };
+    entry->Seek(make_reverse_index_key(parse_extent(cursor).value_or(Extent())));
+    const std::optional<Extent> first = get_extent();
+    if (!first) return {};
+    const uint64_t segment_id = first->segment_id;
+    const uint32_t file_size = database_.log_.get_file_size(segment_id);
+    entry->SeekForPrev(make_reverse_index_key({segment_id, file_size}));
+    const std::optional<Extent> last = get_extent();
+    const uint32_t offset = last && last->segment_id == segment_id ? last->offset : 0;
+    return list_truncated_blobs(*this, database_.log_, {segment_id, offset});
   }
 
   void write_record(std::string_view key, std::string_view value) override {
@@ -372,6 +394,8 @@ Result<bool> Database::erase_dead_extents(uint64_t free_bytes) {
   if (!erasure) return erasure.error();
   rocksdb::WriteBatch batch;
   for (const Extent& extent : plan->dead_extents) batch.Delete(make_dead_extent_key(extent));
+  // Otherwise find_truncated_blobs() would look up every blob of each deleted file.
+  for (const std::string& key : plan->obsolete_keys) batch.Delete(key);
   status = run_read([&](DiskReader& reader) { record_fragmentation(reader, *erasure, batch); });
   if (status.ok()) status = change_index([&] { return index_->Write({}, &batch); });
   if (!status.ok()) return to_error(status);

@@ -15,15 +15,17 @@ constexpr uint32_t kMinDeadBytesToCompact = kSegmentBytes / 4;
 
 /// Returns the indexed part of the segment if it has no live blob. The file can be longer by a
 /// commit in progress.
-std::optional<Extent> find_dead_segment(DiskReader& reader, uint64_t segment_id) {
+std::optional<LogRange> find_dead_segment(DiskReader& reader, uint64_t segment_id) {
   const auto is_live = [&](const LoggedBlob& blob) { return blob.is_live(reader); };
-  std::optional<Extent> extent;
+  LogRange segment;
   for (auto range = find_segment_range(reader, {segment_id}); range;
        range = find_segment_range(reader, range->get_next_position())) {
     if (std::ranges::any_of(range->blobs, is_live)) return std::nullopt;
-    extent = {segment_id, 0, range->extent.get_end()};
+    segment.extent = {segment_id, 0, range->extent.get_end()};
+    std::ranges::move(range->record_keys, std::back_inserter(segment.record_keys));
   }
-  return extent;
+  if (segment.record_keys.empty()) return std::nullopt;
+  return segment;
 }
 
 }  // namespace
@@ -46,7 +48,10 @@ std::optional<ErasurePlan> plan_erasure(DiskReader& reader, Extent first,
   if (plan.dead_extents.empty()) return std::nullopt;
 
   const uint64_t segment_id = plan.dead_extents[0].segment_id;
-  if (const auto segment = find_dead_segment(reader, segment_id)) plan.holes.push_back(*segment);
+  if (std::optional<LogRange> segment = find_dead_segment(reader, segment_id)) {
+    plan.holes.push_back(segment->extent);
+    plan.obsolete_keys = std::move(segment->record_keys);
+  }
   size_t dead_bytes = 0;
   size_t covered_count = 0;
   for (const Extent& extent : plan.dead_extents) {

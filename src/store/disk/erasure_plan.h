@@ -16,6 +16,8 @@ struct ErasurePlan {
   std::vector<Extent> holes;
   /// The segment is closed, and moving its live blobs is faster than punching all its holes.
   bool prefers_compaction = false;
+  /// The segment's records in the reverse index, if it has no live blob.
+  std::vector<std::string> obsolete_keys;
 };
 
 /// Returns nothing if no dead extent sorts at or after `first`.

@@ -29,4 +29,18 @@ ScrubStep scrub_log(DiskReader& reader, const SegmentLog& log, Extent tail, std:
   return step;
 }
 
+ScrubStep list_truncated_blobs(DiskReader& reader, const SegmentLog& log, Extent first) {
+  ScrubStep step{encode_extent({first.segment_id + 1})};
+  for (auto range = find_segment_range(reader, first); range;
+       range = find_segment_range(reader, range->get_next_position())) {
+    // The active segment grows, so the size is read after the records.
+    const uint32_t file_size = log.get_file_size(first.segment_id);
+    for (const LoggedBlob& blob : range->blobs) {
+      if (blob.extent.get_end() > file_size && blob.is_live(reader))
+        step.damaged_keys.push_back(blob.key);
+    }
+  }
+  return step;
+}
+
 }  // namespace cuckoo::store

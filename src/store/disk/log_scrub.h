@@ -9,4 +9,7 @@ namespace cuckoo::store {
 ScrubStep scrub_log(DiskReader& reader, const SegmentLog& log, Extent tail, std::string_view cursor,
                     const DiskReader::Visitor& is_intact);
 
+/// Lists the live blobs from position `first` on that end after the file of its segment.
+ScrubStep list_truncated_blobs(DiskReader& reader, const SegmentLog& log, Extent first);
+
 }  // namespace cuckoo::store

@@ -23,6 +23,15 @@ void parse_entries(std::string_view entries, LogRange& range) {
 
 }  // namespace
 
+std::string make_reverse_index_key(Extent extent) {
+  return kReverseIndexPrefix + encode_extent(extent);
+}
+
+std::optional<Extent> parse_reverse_index_key(std::string_view key) {
+  if (!key.starts_with(kReverseIndexPrefix)) return std::nullopt;
+  return parse_extent(key.substr(kReverseIndexPrefix.size()));
+}
+
 void ReverseIndexWriter::add_blob(std::string_view key, Extent extent) {
   if (entries_.empty()) extent_ = {extent.segment_id, extent.offset};
   extent_.size += extent.size;
@@ -33,8 +42,7 @@ void ReverseIndexWriter::add_blob(std::string_view key, Extent extent) {
 }
 
 void ReverseIndexWriter::flush_record() {
-  if (extent_.size != 0)
-    transaction_.write_record(kReverseIndexPrefix + encode_extent(extent_), entries_);
+  if (extent_.size != 0) transaction_.write_record(make_reverse_index_key(extent_), entries_);
   extent_ = {};
   entries_.clear();
 }
@@ -42,7 +50,7 @@ void ReverseIndexWriter::flush_record() {
 std::optional<LogRange> find_log_range(DiskReader& reader, Extent first, Extent end) {
   std::optional<LogRange> range;
   const auto add_record = [&](std::string_view key, std::string_view entries) {
-    Extent position = parse_extent(key.substr(kReverseIndexPrefix.size())).value();
+    Extent position = parse_reverse_index_key(key).value();
     position.size = 0;
     if (!range) range = LogRange{position};
     if (position != range->get_next_position()) return false;
@@ -50,8 +58,7 @@ std::optional<LogRange> find_log_range(DiskReader& reader, Extent first, Extent 
     parse_entries(entries, *range);
     return range->extent.size < kLogRangeBytes;
   };
-  reader.scan_keys(kReverseIndexPrefix + encode_extent(first),
-                   kReverseIndexPrefix + encode_extent(end), add_record);
+  reader.scan_keys(make_reverse_index_key(first), make_reverse_index_key(end), add_record);
   return range;
 }
 

@@ -8,6 +8,11 @@
 
 namespace cuckoo::store {
 
+/// The key of the record whose blobs fill `extent`.
+std::string make_reverse_index_key(Extent extent);
+/// Returns nothing for the key of any other record.
+std::optional<Extent> parse_reverse_index_key(std::string_view key);
+
 /// Builds the records of one commit.
 class ReverseIndexWriter {
  public:

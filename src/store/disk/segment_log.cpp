@@ -62,8 +62,9 @@ rocksdb::Status SegmentLog::Reader::read_extent(Extent extent, std::string& outp
   }
   const size_t initial_size = output.size();
   output.resize(initial_size + extent.size);
-  if (pread(file_.get(), &output[initial_size], extent.size, extent.offset) != extent.size)
-    output.resize(initial_size);
+  const ssize_t read_count = pread(file_.get(), &output[initial_size], extent.size, extent.offset);
+  if (read_count != extent.size) output.resize(initial_size);
+  if (read_count < 0) ++error_count_;
   return {};
 }
 
@@ -90,6 +91,11 @@ SegmentLog::SegmentLog(std::filesystem::path directory, rocksdb::Env& environmen
 
 std::filesystem::path SegmentLog::get_path(uint64_t segment_id) const {
   return directory_ / fmt::format("{:016x}.segment", segment_id);
+}
+
+uint32_t SegmentLog::get_file_size(uint64_t segment_id) const {
+  uint64_t size = 0;
+  return environment_.GetFileSize(get_path(segment_id), &size).ok() ? size : 0;
 }
 
 rocksdb::Status SegmentLog::recover_log(std::optional<Extent> tail) {

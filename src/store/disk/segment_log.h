@@ -48,11 +48,14 @@ class SegmentLog {
     explicit Reader(const SegmentLog& log) : log_(log) {}
     /// Appends to `output`, unless the file is missing, too short or has a bad sector.
     rocksdb::Status read_extent(Extent extent, std::string& output);
+    /// The number of reads that the device has failed.
+    [[nodiscard]] size_t get_error_count() const { return error_count_; }
 
    private:
     const SegmentLog& log_;
     uint64_t segment_id_ = 0;
     platform::FileDescriptor file_;
+    size_t error_count_ = 0;
   };
 
   /// One large read from the device itself, which neither uses nor fills the page cache.
@@ -75,6 +78,8 @@ class SegmentLog {
   rocksdb::Status recover_log(std::optional<Extent> tail);
 
   [[nodiscard]] uint64_t get_active_segment_id() const { return active_segment_id_; }
+  /// 0 if the file is missing or inaccessible.
+  [[nodiscard]] uint32_t get_file_size(uint64_t segment_id) const;
 
   // For the write thread.
 

@@ -77,6 +77,8 @@ Future<Result<pb::TakeStateResponse>> BlobService::fence_take(pb::FenceRequest r
   if (!status) co_return status.error();
   auto listing = list_take_blobs(make_take_message<pb::ListBlobsRequest>(take_id));
   Result<pb::TakeStateResponse> response = co_await listing;
+  if (response)
+    response->set_wall_time_unix_ms(to_unix_ms(replica_.environment.scheduler.get_wall_time()));
   status = replica_.check_unchanged(incarnation, take_id.room_id, request.group_epoch());
   co_return status ? std::move(response) : status.error();
 }
@@ -101,9 +103,11 @@ Future<Result<pb::FetchBlobsResponse>> BlobService::fetch_blobs(pb::FetchBlobsRe
   if (!keys) co_return keys.error();
   pb::FetchBlobsResponse response;
   const auto read_blobs = [&](DiskReader& reader) {
+    const size_t error_count = reader.get_read_error_count();
     for (const BlobKey& key : *keys) {
       response.add_blobs(read_intact_blob(reader, take_id, key).value_or(""));
     }
+    response.set_has_read_errors(reader.get_read_error_count() != error_count);
     // Read last, so that it lists every member who was erased from the blobs.
     *response.mutable_state() = read_state(reader, take_id);
   };

@@ -12,7 +12,7 @@ class ChangeFeed {
 
   /// Merges `state` on the disk and publishes the result.
   Future<Status> publish_state(pb::TakeState state);
-  /// Takes that started before this time have expired by this store's options and clock, or 0.
+  /// Takes that finished before this time have expired by this store's options and clock, or 0.
   [[nodiscard]] int64_t get_retention_cutoff_unix_ms() const;
 
  private:

@@ -38,12 +38,16 @@ class DiskReader {
     if (!read_blob_into(key, bytes)) return std::nullopt;
     return bytes;
   }
+  /// Increases with each read_blob_into() that failed with an I/O error, which can be transient.
+  [[nodiscard]] virtual size_t get_read_error_count() const = 0;
   /// Visits the keys in [first_key, end_key) in order. `visitor` must not write.
   virtual void scan_keys(std::string_view first_key, std::string_view end_key,
                          const Visitor& visitor) = 0;
   /// Passes the next blobs, up to about 2 MiB, to `is_intact`, in the order that is cheapest to
   /// read. An empty `cursor` starts a pass, which covers the blobs written before it.
   virtual ScrubStep scrub_blobs(std::string_view cursor, const Visitor& is_intact) = 0;
+  /// Like scrub_blobs(), but reads no blob: finds only those whose file is missing or too short.
+  virtual ScrubStep find_truncated_blobs(std::string_view cursor) = 0;
 };
 
 /// Reads see the transaction's own writes.

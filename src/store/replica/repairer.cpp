@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kRepairInterval = 500ms;
 constexpr Duration kFailedRepairDelay = 3s;
 constexpr Duration kBusyTakePollInterval = 20ms;
+/// An offer that is repeated within this time is confirmed without another verification.
+constexpr Duration kOfferVerificationLifetime = 10min;
 
 Error make_lost_blob_error(TakeId take_id, BlobKey key) {
   const std::string part = key.is_manifest()
@@ -26,6 +28,7 @@ Error make_lost_blob_error(TakeId take_id, BlobKey key) {
 Repairer::Repairer(Replica& replica) : replica_(replica) {
   replica.add_handler(*this, &Repairer::accept_offer);
   repair_incomplete_takes();
+  check_files();
 }
 
 Future<> Repairer::charge_bytes(size_t byte_count) {
@@ -35,8 +38,30 @@ Future<> Repairer::charge_bytes(size_t byte_count) {
   return replica_.environment.scheduler.sleep_for(idle_time_ - now);
 }
 
-/// Removes the copied keys from `keys`, and returns their size in bytes.
-Future<Result<size_t>> Repairer::copy_page(TakeId take_id, BlobKeys& keys, std::string address) {
+std::vector<std::string> Repairer::list_other_addresses(RoomId room_id, bool is_responsive) {
+  const pb::PlacementMap& map = *replica_.get_placement().get_map();
+  std::vector<std::string> addresses;
+  for (int index = 0; index < map.stores_size(); ++index) {
+    const pb::PlacedStore& store = map.stores(index);
+    if (store.node_id() != replica_.node_id &&
+        std::ranges::count(get_group(map, room_id).store_indexes(), index) == 0 &&
+        replica_.get_unresponsive_addresses().contains(store.address()) != is_responsive) {
+      addresses.push_back(store.address());
+    }
+  }
+  return addresses;
+}
+
+std::vector<std::string> Repairer::list_source_addresses(RoomId room_id) {
+  std::vector<std::string> addresses = replica_.get_peer_addresses(room_id);
+  std::ranges::move(list_other_addresses(room_id, true), std::back_inserter(addresses));
+  return addresses;
+}
+
+/// Removes the copied keys from `missing`, and returns their size in bytes.
+Future<Result<size_t>> Repairer::copy_page(TakeId take_id, MissingBlobs& missing,
+                                           std::string address) {
+  const BlobKeys& keys = missing.keys;
   auto request = make_take_message<pb::FetchBlobsRequest>(take_id);
   *request.mutable_blobs() = encode_blob_runs(keys);
   const auto response = co_await replica_.environment.transport.call<pb::FetchBlobsResponse>(
@@ -45,6 +70,9 @@ Future<Result<size_t>> Repairer::copy_page(TakeId take_id, BlobKeys& keys, std::
   if (response->blobs_size() != std::ssize(keys)) {
     co_return Error{ErrorCode::kInternal, "a store returned the wrong number of blobs"};
   }
+  missing.has_read_errors |= response->has_read_errors();
+  if (is_open(response->state()) && std::ranges::all_of(response->blobs(), &std::string::empty))
+    co_return size_t{0};
   BlobKeys missing_keys;
   size_t byte_count = 0;
   const auto write_blobs = [&](DiskTransaction& transaction) {
@@ -61,72 +89,105 @@ Future<Result<size_t>> Repairer::copy_page(TakeId take_id, BlobKeys& keys, std::
   };
   const Status status = co_await replica_.run_write(write_blobs);
   if (!status) co_return status.error();
-  keys = std::move(missing_keys);
+  missing.keys = std::move(missing_keys);
   copied_bytes_ += byte_count;
   co_return byte_count;
 }
 
-Future<Result<BlobKeys>> Repairer::copy_pages(TakeId take_id, BlobKeys keys,
-                                              std::vector<std::string> addresses,
-                                              bool is_throttled) {
-  BlobKeys lost_keys;
-  for (BlobKeys& page : split_into_pages(keys)) {
+Future<Result<Repairer::MissingBlobs>> Repairer::copy_pages(TakeId take_id, BlobKeys keys,
+                                                            std::vector<std::string> addresses,
+                                                            bool is_throttled) {
+  MissingBlobs missing;
+  for (BlobKeys& page_keys : split_into_pages(keys)) {
+    MissingBlobs page{std::move(page_keys)};
     Status status = is_throttled ? replica_.check_writable() : Status();
     if (!status) co_return status.error();
-    const std::vector<std::string> page_addresses = addresses;
+    std::vector<std::string> page_addresses = addresses;
+    std::ranges::stable_partition(page_addresses, [&](const std::string& address) {
+      return !replica_.get_unresponsive_addresses().contains(address);
+    });
     for (const std::string& address : page_addresses) {
-      if (page.empty()) break;
+      if (page.keys.empty()) break;
       const Result<size_t> byte_count = co_await copy_page(take_id, page, address);
       if (!byte_count) {
         status = byte_count.error();
         std::erase(addresses, address);
         addresses.push_back(address);
-      } else if (is_throttled) {
+      } else if (is_throttled && *byte_count != 0) {
         co_await charge_bytes(*byte_count);
       }
     }
-    if (!page.empty() && !status) co_return status.error();
-    lost_keys.insert(lost_keys.end(), page.begin(), page.end());
+    if (page.keys.empty()) continue;
+    if (!status) co_return status.error();
+    missing.keys.insert(missing.keys.end(), page.keys.begin(), page.keys.end());
+    missing.has_read_errors |= page.has_read_errors;
   }
-  co_return lost_keys;
+  co_return missing;
 }
 
-Future<Result<BlobKeys>> Repairer::copy_from_peers(TakeId take_id, BlobKeys keys) {
+Future<Result<Repairer::MissingBlobs>> Repairer::copy_from_peers(TakeId take_id, BlobKeys keys) {
   return copy_pages(take_id, std::move(keys), replica_.get_peer_addresses(take_id.room_id), false);
 }
 
 Future<Result<BlobKeys>> Repairer::copy_blobs(TakeId take_id, BlobKeys keys, Time listing_time) {
-  Result<BlobKeys> lost_keys = co_await copy_from_peers(take_id, keys);
-  if (!lost_keys || lost_keys->empty()) co_return lost_keys;
+  Result<MissingBlobs> missing = co_await copy_from_peers(take_id, keys);
+  if (!missing || missing->keys.empty()) co_return confirm_loss(take_id, missing);
   // A chunk that is corrupt on one replica can still be saved by a second, slower one.
   Scheduler& scheduler = replica_.environment.scheduler;
   co_await scheduler.sleep_for(listing_time + kAppendSettleTime - scheduler.now());
-  lost_keys = co_await copy_from_peers(take_id, *lost_keys);
-  if (!lost_keys) co_return lost_keys;
-  // Nothing waits for a store that is written off, but it may be answering again.
-  const MapPointer map = replica_.get_placement().get_map();
-  for (const StoreIndex index : get_holders(get_group(*map, take_id.room_id))) {
-    if (map->stores(index).presence() != pb::PRESENCE_LOST) continue;
-    const std::vector<std::string> addresses(1, map->stores(index).address());
-    std::ignore = co_await copy_pages(take_id, *lost_keys, addresses, false);
-  }
+  missing = co_await copy_from_peers(take_id, missing->keys);
+  if (!missing) co_return missing.error();
+  // A seal does not wait for a store outside the group, but takes a copy from one that answers.
+  const std::vector<std::string> addresses = list_other_addresses(take_id.room_id, true);
+  std::ignore = co_await copy_pages(take_id, missing->keys, addresses, false);
   const auto exclude_own_blobs = [&](DiskReader& reader) {
-    std::erase_if(*lost_keys, [&](const BlobKey& key) {
+    const size_t error_count = reader.get_read_error_count();
+    std::erase_if(missing->keys, [&](const BlobKey& key) {
       return read_intact_blob(reader, take_id, key).has_value();
     });
+    missing->has_read_errors |= reader.get_read_error_count() != error_count;
   };
   const Status status = co_await replica_.run_read(exclude_own_blobs);
-  co_return make_response(status, std::move(*lost_keys));
+  if (!status) co_return status.error();
+  co_return confirm_loss(take_id, missing);
 }
 
 Future<Status> Repairer::restore_blobs(TakeId take_id, BlobKeys keys) {
-  return require_all_blobs(take_id, copy_from_peers(take_id, std::move(keys)));
+  if (keys.empty()) co_return Status();
+  auto copy = copy_pages(take_id, std::move(keys), list_source_addresses(take_id.room_id), false);
+  const Result<MissingBlobs> missing = co_await copy;
+  co_return qualify_loss(take_id, require_all_blobs(take_id, missing));
 }
 
-Future<Status> Repairer::require_all_blobs(TakeId take_id, Future<Result<BlobKeys>> copy) {
-  const Result<BlobKeys> lost_keys = co_await copy;
-  if (!lost_keys) co_return lost_keys.error();
-  co_return lost_keys->empty() ? Status() : make_lost_blob_error(take_id, lost_keys->front());
+Result<BlobKeys> Repairer::confirm_loss(TakeId take_id, const Result<MissingBlobs>& missing) {
+  if (!missing) return missing.error();
+  if (missing->keys.empty() || !missing->has_read_errors) return missing->keys;
+  const Time now = replica_.environment.scheduler.now();
+  const Duration timeout = replica_.options.lost_timeout;
+  std::erase_if(read_error_periods_,
+                [&](const auto& entry) { return now - entry.second.last_time > timeout + 1min; });
+  ReadErrorPeriod& period =
+      read_error_periods_.try_emplace(take_id, ReadErrorPeriod{now}).first->second;
+  period.last_time = now;
+  if (now - period.first_time >= timeout) return missing->keys;
+  return Error{
+      ErrorCode::kUnavailable,
+      fmt::format("reading a blob of take {} fails with an I/O error", format_take_id(take_id))};
+}
+
+Status Repairer::require_all_blobs(TakeId take_id, const Result<MissingBlobs>& missing) {
+  const Result<BlobKeys> lost_keys = confirm_loss(take_id, missing);
+  if (!lost_keys) return lost_keys.error();
+  return lost_keys->empty() ? Status() : make_lost_blob_error(take_id, lost_keys->front());
+}
+
+Status Repairer::qualify_loss(TakeId take_id, const Status& status) {
+  if (!status.has_error(ErrorCode::kDataLoss) ||
+      list_other_addresses(take_id.room_id, false).empty())
+    return status;
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("a silent store may have the only intact copy of a blob of take {}",
+                           format_take_id(take_id))};
 }
 
 Future<Status> Repairer::run_exclusively(TakeId take_id, std::function<Future<Status>()> task) {
@@ -161,10 +222,11 @@ Future<Status> Repairer::pull_take(TakeId take_id, std::string address) {
     const Status status = co_await replica_.run_write(select_keys);
     if (!status) co_return status;
     const std::vector<std::string> addresses(1, address);
-    auto lost_keys = co_await copy_pages(take_id, *keys, addresses, true);
+    const auto missing = co_await copy_pages(take_id, *keys, addresses, true);
+    if (!missing) co_return missing.error();
     // A chunk that is corrupt at the source may be saved, so the other holders must be asked.
-    if (lost_keys)
-      lost_keys = co_await copy_blobs(take_id, *lost_keys, replica_.environment.scheduler.now());
+    const auto lost_keys =
+        co_await copy_blobs(take_id, missing->keys, replica_.environment.scheduler.now());
     co_return lost_keys ? Status() : lost_keys.error();
   };
   co_return co_await run_exclusively(take_id, copy_missing_blobs);
@@ -182,14 +244,16 @@ Future<Result<Repairer::Inventory>> Repairer::read_inventory(TakeId take_id) {
   co_return make_response(status, std::move(inventory));
 }
 
-Future<Status> Repairer::repair_page(pb::TakeState state, BlobKeys keys,
-                                     std::vector<std::string> addresses) {
+Future<Result<Repairer::MissingBlobs>> Repairer::repair_page(pb::TakeState state, BlobKeys keys,
+                                                             std::vector<std::string> addresses) {
   const TakeId take_id = to_take_id(state.take());
   BlobKeys missing_keys;
   BlobKeys unerased_keys;
   size_t byte_count = 0;
   size_t corrupt_count = 0;
+  bool has_read_errors = false;
   const auto verify_blobs = [&](DiskReader& reader) {
+    const size_t error_count = reader.get_read_error_count();
     for (const BlobKey& key : keys) {
       const std::string blob = reader.read_blob(make_disk_key(take_id, key)).value_or("");
       byte_count += blob.size();
@@ -200,32 +264,40 @@ Future<Status> Repairer::repair_page(pb::TakeState state, BlobKeys keys,
         unerased_keys.push_back(key);
       }
     }
+    has_read_errors = reader.get_read_error_count() != error_count;
   };
+  bool is_erased = true;
   const auto rewrite_blobs = [&](DiskTransaction& transaction) {
     const pb::TakeState current_state = read_state(transaction, take_id);
     for (const BlobKey& key : unerased_keys) {
       const std::optional<std::string> blob = read_intact_blob(transaction, take_id, key);
       if (blob) write_take_blob(transaction, current_state, key, *blob);
+      is_erased &= blob.has_value();
     }
   };
   Status status = co_await replica_.run_read(verify_blobs);
   if (status && !unerased_keys.empty()) status = co_await replica_.run_write(rewrite_blobs);
   corrupt_blob_count_ += corrupt_count;
   co_await charge_bytes(byte_count);
-  if (!status) co_return status;
+  if (!status) co_return status.error();
+  if (!is_erased)
+    co_return Error{ErrorCode::kUnavailable, "a blob became unreadable during its erasure"};
   auto copy = copy_pages(take_id, std::move(missing_keys), std::move(addresses), true);
-  co_return co_await require_all_blobs(take_id, copy);
+  Result<MissingBlobs> missing = co_await copy;
+  if (missing) missing->has_read_errors |= has_read_errors;
+  co_return missing;
 }
 
 /// A blob that is corrupt everywhere is kept, unless it may hold the data of an erased member.
 Future<Status> Repairer::repair_unreferenced_page(pb::TakeState state, BlobKeys keys,
                                                   std::vector<std::string> addresses) {
-  const Status status = co_await repair_page(state, keys, std::move(addresses));
-  if (!status.has_error(ErrorCode::kDataLoss)) co_return status;
-  if (state.erased_member_ids().empty()) co_return Status();
   const TakeId take_id = to_take_id(state.take());
+  const Result<MissingBlobs> missing = co_await repair_page(state, keys, addresses);
+  const Result<BlobKeys> lost_keys = confirm_loss(take_id, missing);
+  if (!lost_keys) co_return lost_keys.error();
+  if (lost_keys->empty() || state.erased_member_ids().empty()) co_return Status();
   const auto delete_corrupt_blobs = [&](DiskTransaction& transaction) {
-    for (const BlobKey& key : keys) {
+    for (const BlobKey& key : *lost_keys) {
       if (!read_intact_blob(transaction, take_id, key))
         transaction.delete_blob(make_disk_key(take_id, key));
     }
@@ -239,18 +311,28 @@ Future<Status> Repairer::repair_blobs(TakeId take_id, std::vector<std::string> a
   if (inventory && !inventory->needed_keys) {
     const BlobKey key = make_manifest_key(inventory->state.manifest_id());
     auto copy = copy_pages(take_id, {key}, addresses, true);
-    outcome = co_await require_all_blobs(take_id, copy);
+    const Result<MissingBlobs> missing = co_await copy;
+    outcome = require_all_blobs(take_id, missing);
     inventory = co_await read_inventory(take_id);
   }
   if (!inventory) co_return inventory.error();
   const BlobKeys needed_keys = inventory->needed_keys.value_or(BlobKeys());
   for (const BlobKeys& page : split_into_pages(needed_keys)) {
-    const Status status = co_await repair_page(inventory->state, page, addresses);
+    const Result<MissingBlobs> missing = co_await repair_page(inventory->state, page, addresses);
+    const Status status = require_all_blobs(take_id, missing);
     if (!status) outcome = status;
     // The rest of a take is worth copying even if one chunk is permanently lost.
     if (!status && !status.has_error(ErrorCode::kDataLoss)) break;
   }
-  if (is_open(inventory->state)) co_return outcome;
+  if (is_open(inventory->state)) {
+    if (!outcome && !outcome.has_error(ErrorCode::kDataLoss)) co_return outcome;
+    // The seal lists a lost chunk, so no further repair is due.
+    const auto clear_mark = [&](DiskTransaction& transaction) {
+      if (is_open(read_state(transaction, take_id))) set_incomplete(transaction, take_id, false);
+    };
+    const Status status = co_await replica_.run_write(clear_mark);
+    co_return status ? outcome : status;
+  }
   for (const BlobKeys& page :
        split_into_pages(subtract_keys(inventory->stored_keys, needed_keys))) {
     const Status status = co_await repair_unreferenced_page(inventory->state, page, addresses);
@@ -273,29 +355,73 @@ Future<Status> Repairer::repair_blobs(TakeId take_id, std::vector<std::string> a
 }
 
 Future<Status> Repairer::repair_take(TakeId take_id, std::optional<std::string> extra_address) {
-  std::vector<std::string> addresses = replica_.get_peer_addresses(take_id.room_id);
-  if (extra_address) addresses.insert(addresses.begin(), std::move(*extra_address));
-  return run_exclusively(take_id,
-                         [this, take_id, addresses] { return repair_blobs(take_id, addresses); });
+  std::vector<std::string> addresses = list_source_addresses(take_id.room_id);
+  if (extra_address) {
+    std::erase(addresses, *extra_address);
+    addresses.insert(addresses.begin(), std::move(*extra_address));
+  }
+  const auto repair = [&] { return repair_blobs(take_id, addresses); };
+  const Status status = co_await run_exclusively(take_id, repair);
+  co_return qualify_loss(take_id, status);
 }
 
 Future<Result<pb::Empty>> Repairer::accept_offer(pb::OfferTakeRequest request) {
   const TakeId take_id = to_take_id(request.take());
-  // A long copy outlasts the call. It runs on, and a later offer finds the take complete.
+  // A long copy or verification outlasts the call. It runs on, and a later offer finds its result.
   if (busy_takes_.contains(take_id)) {
-    co_return Error{ErrorCode::kUnavailable, "the take is being copied"};
+    co_return Error{ErrorCode::kRateLimited, "the take is being copied"};
+  }
+  const Scheduler& scheduler = replica_.environment.scheduler;
+  while (!verification_times_.empty() &&
+         scheduler.now() - verification_times_.front().first > kOfferVerificationLifetime) {
+    verified_offers_.erase(verification_times_.front().second);
+    verification_times_.pop_front();
   }
   const uint64_t incarnation = replica_.get_incarnation();
+  const std::string offer = std::to_string(incarnation) + request.SerializeAsString();
   Status status = replica_.check_epoch(take_id.room_id, request.group_epoch());
   if (status) status = co_await pull_take(take_id, request.source_address());
-  bool needs_repair = false;
-  const auto read_mark = [&](DiskReader& reader) { needs_repair = is_incomplete(reader, take_id); };
+  bool needs_repair = !verified_offers_.contains(offer);
+  const auto read_mark = [&](DiskReader& reader) {
+    needs_repair |= is_incomplete(reader, take_id);
+  };
   if (status) status = co_await replica_.run_read(read_mark);
   const std::optional<std::string> source = request.source_address();
   if (status && needs_repair) status = co_await repair_take(take_id, source);
   if (status)
     status = replica_.check_unchanged(incarnation, take_id.room_id, request.group_epoch());
+  if (status && verified_offers_.insert(offer).second)
+    verification_times_.emplace_back(scheduler.now(), offer);
   co_return make_response<pb::Empty>(status);
+}
+
+Future<Status> Repairer::mark_truncated_takes() {
+  ScrubStep step;
+  const auto run_step = [&](DiskReader& reader) {
+    step = reader.find_truncated_blobs(step.next_cursor);
+  };
+  const auto mark_takes = [&](DiskTransaction& transaction) {
+    for (const std::string& disk_key : step.damaged_keys) {
+      const auto name = parse_disk_key(disk_key);
+      if (name) set_incomplete(transaction, name->first, true);
+    }
+  };
+  Status status;
+  do {
+    status = co_await replica_.run_read(run_step);
+    if (status && !step.damaged_keys.empty()) status = co_await replica_.run_write(mark_takes);
+  } while (status && !step.next_cursor.empty());
+  co_return status;
+}
+
+Detached Repairer::check_files() {
+  while (true) {
+    co_await replica_.environment.scheduler.sleep_for(kRepairInterval);
+    if (has_checked_files()) continue;
+    const uint64_t incarnation = replica_.get_incarnation();
+    const Status status = co_await mark_truncated_takes();
+    if (status) checked_incarnation_ = incarnation;
+  }
 }
 
 Detached Repairer::repair_incomplete_takes() {

@@ -157,8 +157,10 @@ Future<Result<pb::TakeState>> Sealer::choose_manifest(TakeId take_id, cluster::K
   Result<SealedTake> sealed = co_await assembly;
   if (!sealed) co_return sealed.error();
   auto proposal = propose_manifest(previous, std::move(*sealed));
-  const Result<pb::TakeState> state = co_await proposal;
+  Result<pb::TakeState> state = co_await proposal;
   if (!state) co_return state;
+  state->set_sealed_unix_ms(is_readable(previous) ? previous.sealed_unix_ms()
+                                                  : fenced->wall_time_unix_ms);
   cluster::Transaction decision{.conditions = {{seal_key.key, seal_key.revision}},
                                 .puts = {{seal_key.key, state->SerializeAsString()}}};
   if (state->revision() > get_revision(previous))
@@ -193,6 +195,7 @@ Future<Result<Sealer::FencedTake>> Sealer::fence_replicas(TakeId take_id) {
     if (!keys) co_return keys.error();
     fenced.state = merge_states(fenced.state, response.state());
     fenced.keys = unite_keys(fenced.keys, *keys);
+    fenced.wall_time_unix_ms = std::max(fenced.wall_time_unix_ms, response.wall_time_unix_ms());
   }
   co_return fenced;
 }

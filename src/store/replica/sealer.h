@@ -25,6 +25,8 @@ class Sealer {
   struct FencedTake {
     pb::TakeState state;
     BlobKeys keys;
+    /// The latest wall clock of the replicas that answered.
+    int64_t wall_time_unix_ms = 0;
   };
 
   Future<Result<pb::Empty>> handle_seal_request(pb::SealRequest request);

@@ -17,21 +17,42 @@ constexpr Duration kMaxRetentionSweepInterval = 10min;
 /// Removing a four-minute take from the index delays its commit, and so live saves, by about 10 ms.
 constexpr size_t kRetentionConcurrency = 1;
 
-Future<Status> hand_off_take(Replica& replica, std::string own_address, TakeId take_id) {
-  const QuorumCaller caller = replica.make_caller();
-  const pb::PlacementGroup& group = get_group(caller.get_map(), take_id.room_id);
+/// Returns true once all three replicas have confirmed the same round of offers. Waits for those
+/// that are still verifying the take, so that their work on other takes does not accumulate.
+Future<bool> offer_take(Replica& replica, std::string own_address, TakeId take_id) {
+  const MapPointer map = replica.get_placement().get_map();
+  const pb::PlacementGroup& group = get_group(*map, take_id.room_id);
   auto request = make_take_message<pb::OfferTakeRequest>(take_id);
   request.set_group_epoch(group.epoch());
   request.set_source_address(std::move(own_address));
-  const auto is_sufficient = [](const pb::PlacementMap&, const Answers<pb::Empty>& answers) {
-    return answers.size() == kReplicaCount;
-  };
+  for (bool is_first_round = true;; is_first_round = false) {
+    std::vector<Future<Result<pb::Empty>>> calls;
+    for (const StoreIndex index : get_replicas(group)) {
+      calls.push_back(replica.environment.transport.call<pb::Empty>(map->stores(index).address(),
+                                                                    request, kStoreCallTimeout));
+    }
+    size_t confirmed_count = 0;
+    size_t pending_count = 0;
+    for (Future<Result<pb::Empty>>& call : calls) {
+      const Result<pb::Empty> answer = co_await call;
+      if (answer) ++confirmed_count;
+      if (answer.has_error(is_first_round ? ErrorCode::kUnknownOutcome : ErrorCode::kRateLimited))
+        ++pending_count;
+    }
+    if (confirmed_count + pending_count < kReplicaCount) co_return false;
+    if (pending_count == 0) co_return true;
+    co_await replica.environment.scheduler.sleep_for(kHandOffInterval);
+  }
+}
+
+Future<Status> hand_off_take(Replica& replica, std::string own_address, TakeId take_id) {
   const auto is_held = [&] { return replica.get_held_groups()[get_group_index(take_id.room_id)]; };
   if (is_held()) co_return Status();
-  const auto answers =
-      co_await caller.call_stores<pb::Empty>(get_replicas(group), request, is_sufficient);
+  const uint64_t epoch = get_group(*replica.get_placement().get_map(), take_id.room_id).epoch();
+  const bool is_confirmed = co_await offer_take(replica, own_address, take_id);
   // A refused offer is repeated in the next pass, and does not hold up the other takes.
-  if (!answers || is_held()) co_return Status();
+  if (!is_confirmed || !replica.check_epoch(take_id.room_id, epoch) || is_held())
+    co_return Status();
   const auto remove = [take_id](DiskTransaction& transaction) {
     remove_take(transaction, take_id);
   };
@@ -168,7 +189,9 @@ Detached delete_expired_takes(Replica& replica, ChangeFeed& change_feed,
     const auto read_page = [&](DiskReader& reader) { states = list_states(reader, query); };
     const auto delete_if_expired = [&](size_t index) {
       pb::TakeState& state = states[index];
-      if (!is_readable(state) || state.started_unix_ms() >= cutoff_unix_ms) {
+      // started_unix_ms is from one mixer's clock, and sealed_unix_ms from those of two stores.
+      if (!is_readable(state) ||
+          std::max(state.started_unix_ms(), state.sealed_unix_ms()) >= cutoff_unix_ms) {
         return make_ready_future(Status());
       }
       state.set_is_deleted(true);

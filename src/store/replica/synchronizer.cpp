@@ -247,7 +247,7 @@ void Synchronizer::update_trust() {
     }
     has_compared_all &= has_scanned_quorum(group_index, get_settle_time(), lowest_trust);
   }
-  if (!is_verified && has_compared_all) replica_.mark_verified();
+  if (!is_verified && has_compared_all && repairer_.has_checked_files()) replica_.mark_verified();
 }
 
 }  // namespace cuckoo::store

@@ -245,8 +245,12 @@ bool reconcile_blobs(DiskTransaction& transaction, const pb::TakeState& state) {
   for (const BlobKey& key : select_unreferenced_keys(transaction, state, *sealed, stored_keys)) {
     if (!key.is_manifest()) {
       has_late_chunk = true;
-    } else if (const auto candidate = read_manifest(transaction, take_id, key.id);
-               !candidate || candidate->manifest_index <= state.manifest_index()) {
+      continue;
+    }
+    const size_t error_count = transaction.get_read_error_count();
+    const auto candidate = read_manifest(transaction, take_id, key.id);
+    if (candidate ? candidate->manifest_index <= state.manifest_index()
+                  : transaction.get_read_error_count() == error_count) {
       transaction.delete_blob(make_disk_key(take_id, key));
     }
   }

@@ -1,0 +1,104 @@
+// When a copy may be deleted, confirmed or declared lost.
+
+#include "tests/store/store_cluster.h"
+
+namespace cuckoo::store {
+namespace {
+
+/// Returns a finished take whose only intact copy is on store 0, which is down and no longer one of
+/// its replicas.
+TakeId leave_last_copy_on_former_replica(StoreCluster& cluster) {
+  const TakeId take_id = cluster.record_takes(1, 1500)[0];
+  cluster.run_for(2s);
+  cluster.kill_store(0);
+  cluster.add_store("");
+  cluster.run_for(20s);
+  EXPECT_TRUE(cluster.wait_until_settled());
+  for (const size_t index : {1, 2, 3})
+    cluster.stores[index].disk.flip_bits(cluster.get_random(), 100);
+  return take_id;
+}
+
+TEST(LastCopy, FormerReplicaHandsBackWhatNoScrubberHasFoundCorrupt) {
+  // At the lower rate, the verification outlasts an offer.
+  for (const double repair_bytes_per_second : {100e6, 20e3}) {
+    StoreCluster cluster(3, 1, {.repair_bytes_per_second = repair_bytes_per_second});
+    const TakeId take_id = leave_last_copy_on_former_replica(cluster);
+    cluster.start_store(0);
+    cluster.run_for(3s);
+    ASSERT_TRUE(cluster.wait_for(cluster.get_client().drain_store("store-0")));
+    EXPECT_TRUE(cluster.wait_until_settled());
+    EXPECT_TRUE(cluster.has_three_copies());
+    EXPECT_TRUE(cluster.verify_take(take_id));
+  }
+}
+
+TEST(LastCopy, ReadAsksAFormerReplicaAndIsUnavailableWhileThatIsSilent) {
+  StoreCluster cluster;
+  const TakeId take_id = leave_last_copy_on_former_replica(cluster);
+  EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kUnavailable));
+  cluster.start_store(0);
+  cluster.run_for(2s);
+  EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
+TEST(LastCopy, TakesAreReadableWhileAllTheirCopiesAreOnFormerReplicas) {
+  StoreCluster cluster(3, 1, {.repair_bytes_per_second = 1e3});
+  const std::vector<TakeId> take_ids = cluster.record_takes(200, 100);
+  cluster.run_for(2s);
+  for (size_t index = 0; index < 3; ++index) cluster.kill_store(index);
+  for (size_t index = 0; index < 3; ++index) cluster.add_store("");
+  cluster.run_for(40s);
+  for (size_t index = 0; index < 3; ++index) cluster.start_store(index);
+  cluster.run_for(12s);
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+}
+
+TEST(LastCopy, SealWaitsForTheEndOfReadErrors) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.draw_take_id();
+  cluster.append_range(take_id, 0, 20);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  for (StoreCluster::Store& store : cluster.stores) store.disk.set_read_errors(true);
+  const Future<> seal = cluster.start_seal(make_description(take_id, 20));
+  cluster.run_for(1min);
+  for (StoreCluster::Store& store : cluster.stores) store.disk.set_read_errors(false);
+  cluster.wait_for(seal);
+  const auto manifest = cluster.wait_for(cluster.get_client().get_manifest(take_id, 1));
+  EXPECT_EQ(manifest->stems(0).frame_count(), 20);
+}
+
+TEST(LastCopy, ChunkThatStaysUnreadableIsSealedAsLostAfterTheLostTimeout) {
+  StoreCluster cluster(3, 1, {.lost_timeout = 1min});
+  const TakeId take_id = cluster.draw_take_id();
+  cluster.append_range(take_id, 0, 20);
+  cluster.run_for(1s);
+  cluster.stores[0].disk.set_read_errors(true);
+  for (const size_t index : {1, 2}) ASSERT_TRUE(cluster.stores[index].disk.truncate_blobs(1));
+  const Future<> seal = cluster.start_seal(make_description(take_id, 20));
+  cluster.run_for(55s);
+  EXPECT_FALSE(seal.is_ready());
+  cluster.run_for(25s);
+  ASSERT_TRUE(seal.is_ready());
+  EXPECT_EQ(cluster.wait_for(cluster.get_client().get_manifest(take_id))->lost_ranges_size(), 1);
+}
+
+TEST(LastCopy, StoreWhoseIndexIsNewerThanItsFilesIsActiveOnlyOnceItIsRepaired) {
+  StoreCluster cluster(3, 1, {.scrub_bytes_per_second = 100});
+  cluster.record_takes(20, 600);
+  // The scrubber reaches these takes last. The second stays open.
+  cluster.append_range({UINT64_MAX - 1, 1}, 0, 600);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  cluster.wait_for(cluster.start_seal(make_description({UINT64_MAX - 1, 1}, 600)));
+  cluster.append_range({UINT64_MAX, 1}, 0, 20);
+  cluster.run_for(1s);
+  cluster.kill_store(0);
+  cluster.stores[0].disk.truncate_blobs(10'000);
+  cluster.start_store(0);
+  cluster.run_for(2s);
+  ASSERT_TRUE(cluster.wait_until_settled(20s));
+  EXPECT_TRUE(cluster.has_three_copies());
+}
+
+}  // namespace
+}  // namespace cuckoo::store
