@@ -188,6 +188,59 @@ TEST_F(ThreadedDisk, CorruptIndexLogIsReportedButATruncatedLastRecordIsNot) {
   }
 }
 
+TEST_F(ThreadedDisk, BackupUnpackedOverNewerFilesOpensAsThatBackup) {
+  for (const bool is_backup_log_empty : {false, true}) {
+    const auto backup = *platform::create_temporary_directory();
+    ASSERT_TRUE(write_blob("in the backup", "first"));
+    // Each start moves the log's writes to a table, and deletes the log.
+    if (is_backup_log_empty) {
+      ASSERT_TRUE(open_store());
+    }
+    store.reset();
+    fs::copy(*directory, *backup, fs::copy_options::recursive);
+    for (const char* key : {"in a deleted log", "in the newest log"}) {
+      ASSERT_TRUE(open_store());
+      EXPECT_FALSE(store->get_state().has_lost_writes);
+      ASSERT_TRUE(write_blob(key, "second"));
+    }
+    store.reset();
+    fs::copy(*backup, *directory,
+             fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+    ASSERT_TRUE(open_store());
+    EXPECT_TRUE(store->get_state().has_lost_writes);
+    EXPECT_EQ(read_blob("in the backup"), "first");
+    EXPECT_EQ(read_blob("in the newest log"), std::nullopt);
+  }
+}
+
+TEST_F(ThreadedDisk, HashOfAnErasedOrDeletedUserLeavesEveryFile) {
+  const auto is_in_a_file = [&](const std::string& text) {
+    for (const auto& entry : fs::directory_iterator(*directory / "takes-v1/index")) {
+      const Result<std::string> bytes = platform::read_file(entry.path());
+      // A file that has vanished may have been compacted into one that was not listed.
+      if (!bytes || bytes->find(text) != std::string::npos) return true;
+    }
+    return false;
+  };
+  for (const uint32_t take_number : {1, 2}) {
+    auto state = make_take_message<pb::TakeState>({1, take_number});
+    const std::string user_hash = hash_user_id(std::to_string(take_number));
+    state.add_users()->set_user_hash(user_hash);
+    const auto write_state = [&](DiskTransaction& transaction) { apply_state(transaction, state); };
+    ASSERT_TRUE(run_write(write_state));
+    ASSERT_TRUE(open_store());
+    state.set_manifest_id(1);
+    ASSERT_TRUE(run_write(write_state));
+    ASSERT_TRUE(is_in_a_file(user_hash));
+    take_number == 1 ? state.add_erased_member_ids(0) : state.set_is_deleted(true);
+    ASSERT_TRUE(run_write(write_state));
+    if (take_number == 2) {
+      ASSERT_TRUE(open_store());
+    }
+    ASSERT_TRUE(wait_until([&] { return !is_in_a_file(user_hash); }));
+  }
+}
+
 TEST(Database, EveryReplacedBlobIsQueuedForErasureInAnyOrderOfKeys) {
   const auto directory = *platform::create_temporary_directory();
   Database database(*directory / "takes", *rocksdb::Env::Default());
@@ -220,16 +273,16 @@ TEST(Database, EveryReplacedBlobIsQueuedForErasureInAnyOrderOfKeys) {
   EXPECT_EQ(dead_count, expected_count);
 }
 
-TEST(IndexScan, FailsAtACorruptFirstBlockOfALaterTable) {
-  const platform::TemporaryDirectory directory = *platform::create_temporary_directory();
+/// Creates an index of three tables on one level, and corrupts the second one's first block.
+void create_corrupt_index(const fs::path& directory, const std::array<const char*, 3>& keys) {
   std::string second_table_path;
   {
     rocksdb::Options options;
     options.create_if_missing = true;
     rocksdb::DB* opened = nullptr;
-    ASSERT_TRUE(rocksdb::DB::Open(options, *directory / "index", &opened).ok());
+    ASSERT_TRUE(rocksdb::DB::Open(options, directory / "index", &opened).ok());
     const std::unique_ptr<rocksdb::DB> index(opened);
-    for (const char* key : {"a", "b", "c"}) {
+    for (const char* key : keys) {
       ASSERT_TRUE(index->Put({}, key, "value").ok() && index->Flush({}).ok());
     }
     ASSERT_TRUE(index->CompactRange({}, nullptr, nullptr).ok());
@@ -240,12 +293,36 @@ TEST(IndexScan, FailsAtACorruptFirstBlockOfALaterTable) {
     second_table_path = tables[1].db_path + tables[1].name;
   }
   std::fstream(second_table_path, std::ios::in | std::ios::out) << "garbage";
+}
+
+TEST(IndexScan, FailsAtACorruptFirstBlockOfALaterTable) {
+  const platform::TemporaryDirectory directory = *platform::create_temporary_directory();
+  create_corrupt_index(*directory, {"a", "b", "c"});
   Database database(*directory, *rocksdb::Env::Default());
   ASSERT_TRUE(database.open_files().ok());
   const auto scan = [](DiskReader& reader) {
     reader.scan_keys("a", "z", [](std::string_view, std::string_view) { return true; });
   };
   EXPECT_TRUE(database.run_read(scan).IsCorruption());
+}
+
+TEST(IndexCompaction, FailsAtACorruptFirstBlockOfALaterTableAndDropsNoRecord) {
+  const platform::TemporaryDirectory directory = *platform::create_temporary_directory();
+  create_corrupt_index(*directory, {"t1", "t2", "t3"});
+  Database database(*directory, *rocksdb::Env::Default());
+  ASSERT_TRUE(database.open_files().ok());
+  const auto write_overlapping_keys = [](DiskTransaction& transaction) {
+    for (const char* key : {"t0", "t4"}) transaction.write_record(key, "value");
+    transaction.purge_user_records();
+  };
+  ASSERT_TRUE(database.run_write(write_overlapping_keys).ok());
+  std::atomic<bool> is_canceled = false;
+  EXPECT_TRUE(database.purge_user_records(UINT64_MAX, is_canceled).IsCorruption());
+  const auto read_records = [](DiskReader& reader) {
+    EXPECT_EQ(reader.read_record("t3"), "value");
+    reader.read_record("t2");
+  };
+  EXPECT_TRUE(database.run_read(read_records).IsCorruption());
 }
 
 TEST_F(ThreadedDisk, FreeBytesExcludeTheBlocksReservedForRoot) {
@@ -520,6 +597,12 @@ TEST_F(SlowDiskDamage, StoreWorksAfterDamageToAnyFile) {
     wait_until_writable();
     EXPECT_EQ(read_blob("probe"), "bytes");
   }
+}
+
+TEST_F(ThreadedDisk, DirectoryHasAnEntryThatVersionsWithoutRevisionsRefuse) {
+  // Version 0.1.0 refuses every name that starts with "takes-v", except "takes-v1".
+  EXPECT_TRUE(fs::exists(*directory / "takes-v1.revisions"));
+  EXPECT_TRUE(open_store());
 }
 
 TEST_F(ThreadedDisk, SecondOpenAndUnknownFormatAreRefused) {

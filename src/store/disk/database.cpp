@@ -20,6 +20,13 @@ namespace {
 
 /// The extent of the newest commit in the segment log.
 constexpr std::string_view kLogTailKey = "~t";
+/// Exists from a purge_user_records() until its compaction. Each commit gives it another value.
+constexpr std::string_view kPurgeKey = "~p";
+/// The range of the take states and the user indexes.
+constexpr std::string_view kFirstUserRecordKey = "t";
+constexpr std::string_view kEndUserRecordKey = "w";
+/// What a purge needs besides a copy of that range: the tables that overlap its ends, and a flush.
+constexpr uint64_t kPurgeSlackBytes = 256 << 20;
 constexpr size_t kMaxCachedRecords = 65'536;
 constexpr Duration kFlushInterval = 30s;
 
@@ -59,6 +66,8 @@ rocksdb::Options make_index_options(rocksdb::Env& environment) {
   options.level_compaction_dynamic_level_bytes = true;
   options.max_open_files = 256;
   options.allow_fallocate = false;
+  // The manifest quotes the first and last key of each table, so it must not keep deleted ones.
+  options.max_manifest_file_size = 0;
   options.info_log = std::make_shared<IndexLogger>();
   return options;
 }
@@ -193,6 +202,10 @@ class Database::Transaction final : public DiskTransaction {
     record_status(batch_.Delete(key));
   }
 
+  void purge_user_records() override {
+    write_record(kPurgeKey, std::to_string(index_.GetLatestSequenceNumber()));
+  }
+
   void write_blob(std::string_view key, std::string_view bytes) override {
     vacate_key(key);
     const Extent extent = database_.log_.append_blob(bytes);
@@ -304,6 +317,8 @@ rocksdb::Status Database::open_index(rocksdb::WALRecoveryMode recovery_mode) {
   options.wal_recovery_mode = recovery_mode;
   failure_latch_ = std::make_shared<FailureLatch>();
   options.listeners.push_back(failure_latch_);
+  log_gap_filter_.prepare_replay(options, directory_ / "index");
+  options.wal_filter = &log_gap_filter_;
   rocksdb::DB* index = nullptr;
   const rocksdb::Status status = rocksdb::DB::Open(options, directory_ / "index", &index);
   index_.reset(index);
@@ -314,6 +329,8 @@ rocksdb::Status Database::open_files_read_only() {
   rocksdb::Options options = make_index_options(environment_);
   options.create_if_missing = false;
   options.wal_recovery_mode = rocksdb::WALRecoveryMode::kTolerateCorruptedTailRecords;
+  log_gap_filter_.prepare_replay(options, directory_ / "index");
+  options.wal_filter = &log_gap_filter_;
   rocksdb::DB* index = nullptr;
   const rocksdb::Status status =
       rocksdb::DB::OpenForReadOnly(options, directory_ / "index", &index);
@@ -335,6 +352,7 @@ rocksdb::Status Database::open_files() {
   if (status.ok()) status = open_index(rocksdb::WALRecoveryMode::kTolerateCorruptedTailRecords);
   has_lost_writes_ = status.IsCorruption();
   if (has_lost_writes_) status = open_index(rocksdb::WALRecoveryMode::kPointInTimeRecovery);
+  has_lost_writes_ |= log_gap_filter_.has_gap();
   std::optional<Extent> tail;
   const auto read_tail = [&](DiskReader& reader) { tail = read_log_tail(reader); };
   if (status.ok()) status = run_read(read_tail);
@@ -400,6 +418,34 @@ Result<bool> Database::erase_dead_extents(uint64_t free_bytes) {
   if (status.ok()) status = change_index([&] { return index_->Write({}, &batch); });
   if (!status.ok()) return to_error(status);
   return true;
+}
+
+rocksdb::Status Database::purge_user_records(uint64_t free_bytes, std::atomic<bool>& is_canceled) {
+  std::string request;
+  rocksdb::Status status = index_->Get({}, kPurgeKey, &request);
+  if (!status.ok()) return status.IsNotFound() ? rocksdb::Status() : status;
+  const rocksdb::Range range(kFirstUserRecordKey, kEndUserRecordKey);
+  uint64_t range_bytes = 0;
+  status = index_->GetApproximateSizes(&range, 1, &range_bytes);
+  if (!status.ok() || free_bytes < range_bytes + kPurgeSlackBytes) return status;
+  rocksdb::CompactRangeOptions options;
+  options.exclusive_manual_compaction = false;
+  options.allow_write_stall = true;
+  options.canceled = &is_canceled;
+  // A table that only moves to the last level keeps the keys of its deleted records.
+  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
+  // This also deletes the write-ahead logs, which CompactRange() may leave.
+  status = index_->Flush({});
+  if (status.ok()) status = index_->CompactRange(options, &range.start, &range.limit);
+  if (!status.ok()) return status;
+  status = change_index([&] {
+    std::string newest_request;
+    const rocksdb::Status read_status = index_->Get({}, kPurgeKey, &newest_request);
+    return read_status.ok() && newest_request == request ? index_->Delete({}, kPurgeKey)
+                                                         : read_status;
+  });
+  // The index's manifest lists the compaction's input tables until the next change.
+  return status.ok() ? index_->Flush({}) : status;
 }
 
 ChunkStore::WriteJob Database::plan_compaction_step(uint64_t free_bytes) {

@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "store/disk/compactor.h"
+#include "store/disk/log_gap_filter.h"
 
 namespace cuckoo::store {
 
@@ -23,7 +24,7 @@ class Database {
   rocksdb::Status open_files();
   /// Needs no free space. Only run_read() may follow.
   rocksdb::Status open_files_read_only();
-  /// True if open_files() dropped the writes from a corrupt log record on.
+  /// True if open_files() dropped the writes from a corrupt or missing log record on.
   [[nodiscard]] bool has_lost_writes() const { return has_lost_writes_; }
 
   rocksdb::Status run_write(const ChunkStore::WriteJob& job);
@@ -32,6 +33,9 @@ class Database {
   /// Erases some of the bytes of deleted blobs. Returns false if there are none, or if a
   /// compaction is to run first.
   Result<bool> erase_dead_extents(uint64_t free_bytes);
+  /// For the thread that erases. Carries out DiskTransaction::purge_user_records(), if that is due
+  /// and the disk has the space. Setting `is_canceled` makes it fail early.
+  rocksdb::Status purge_user_records(uint64_t free_bytes, std::atomic<bool>& is_canceled);
   /// For the thread that erases. See Compactor::plan_step().
   ChunkStore::WriteJob plan_compaction_step(uint64_t free_bytes);
 
@@ -57,6 +61,7 @@ class Database {
   rocksdb::Env& environment_;
   std::shared_ptr<FailureLatch> failure_latch_;
   std::mutex change_mutex_;
+  LogGapFilter log_gap_filter_;
   std::unique_ptr<rocksdb::DB> index_;
   bool has_lost_writes_ = false;
   SegmentLog log_;

@@ -19,6 +19,9 @@ namespace {
 /// The directory's name carries the version of the format of everything in it.
 constexpr std::string_view kDirectoryPrefix = "takes-v";
 constexpr std::string_view kDirectoryName = "takes-v1";
+/// An empty file. Version 0.1.0, which would delete the chunks of later revisions, refuses its
+/// name.
+constexpr std::string_view kRevisionsMarkerName = "takes-v1.revisions";
 constexpr std::string_view kQuarantinePrefix = "damaged-";
 /// A file that is deleted once the disk is full, so that the index can still record deletions.
 constexpr std::string_view kReserveName = "reserved-space";
@@ -31,6 +34,9 @@ constexpr Duration kCommitInterval = 50ms;
 constexpr Duration kErasureInterval = 500ms;
 constexpr Duration kCompactionPollInterval = 10ms;
 constexpr Duration kErasureRetryDelay = 10s;
+/// Purges of the index are this far apart, plus kPurgePauseFactor times the last one's duration.
+constexpr Duration kPurgeInterval = 3s;
+constexpr int kPurgePauseFactor = 20;
 constexpr Duration kReopenInterval = 1s;
 constexpr Duration kSpaceCheckInterval = 200ms;
 
@@ -62,6 +68,7 @@ class DiskChunkStore final : public ChunkStore {
     measure_space();
     threads_.emplace_back([this](const std::stop_token& token) { serve_writes(token); });
     threads_.emplace_back([this](const std::stop_token& token) { reclaim_space(token); });
+    threads_.emplace_back([this](const std::stop_token& token) { purge_index(token); });
     for (size_t index = 0; index < kReadThreadCount; ++index) {
       threads_.emplace_back([this](const std::stop_token& token) { serve_reads(token); });
     }
@@ -156,6 +163,19 @@ class DiskChunkStore final : public ChunkStore {
     }
   }
 
+  void purge_index(const std::stop_token& stop_token) {
+    const std::stop_callback cancel_purge(stop_token, [this] { is_purge_canceled_ = true; });
+    for (Duration pause = kPurgeInterval; sleep_unless_stopped(stop_token, pause);) {
+      const std::shared_lock lock = lock_database_for_reading();
+      if (!failure_.ok()) continue;
+      const Time start_time = std::chrono::steady_clock::now();
+      const rocksdb::Status status = database_->purge_user_records(free_bytes_, is_purge_canceled_);
+      if (!status.ok() && !is_purge_canceled_)
+        log_error("erased users are not purged from the index yet: {}", status.ToString());
+      pause = kPurgeInterval + kPurgePauseFactor * (std::chrono::steady_clock::now() - start_time);
+    }
+  }
+
   bool start_compaction_step() {
     WriteJob job = database_->plan_compaction_step(free_bytes_);
     if (!job) return false;
@@ -181,16 +201,14 @@ class DiskChunkStore final : public ChunkStore {
   /// A failed sync is never repeated: the database serves only reads until it is opened again.
   void handle_failure(const rocksdb::Status& status) {
     log_error("{}", to_error(status).message);
-    const std::lock_guard turnstile_lock(turnstile_);
-    const std::lock_guard lock(database_mutex_);
+    const std::unique_lock lock = lock_database_for_writing();
     failure_ = status;
     if (is_damage(status)) quarantine_files();
     if (status.IsNoSpace()) release_reserve();
   }
 
   void open_database() {
-    const std::lock_guard turnstile_lock(turnstile_);
-    const std::lock_guard lock(database_mutex_);
+    const std::unique_lock lock = lock_database_for_writing();
     next_open_time_ = std::chrono::steady_clock::now() + kReopenInterval;
     if (database_) {
       ++reset_count_;
@@ -203,7 +221,9 @@ class DiskChunkStore final : public ChunkStore {
       return database_.emplace(data_directory_ / kDirectoryName, *environment_);
     };
     const auto open_files = [&] {
-      failure_ = create_database().open_files();
+      failure_ = create_revisions_marker();
+      Database& database = create_database();
+      if (failure_.ok()) failure_ = database.open_files();
       if (database_->has_lost_writes()) has_lost_writes_ = true;
     };
     open_files();
@@ -213,6 +233,13 @@ class DiskChunkStore final : public ChunkStore {
       open_files();
     }
     if (!failure_.ok() && !create_database().open_files_read_only().ok()) database_.reset();
+  }
+
+  /// Database::open_files() syncs the directory.
+  rocksdb::Status create_revisions_marker() {
+    const std::filesystem::path path = data_directory_ / kRevisionsMarkerName;
+    if (environment_->FileExists(path).ok()) return {};
+    return rocksdb::WriteStringToFile(environment_.get(), "", path);
   }
 
   bool release_reserve() {
@@ -243,6 +270,14 @@ class DiskChunkStore final : public ChunkStore {
   std::shared_lock<std::shared_mutex> lock_database_for_reading() {
     const std::lock_guard turnstile_lock(turnstile_);
     return std::shared_lock(database_mutex_);
+  }
+
+  std::unique_lock<std::shared_mutex> lock_database_for_writing() {
+    const std::lock_guard turnstile_lock(turnstile_);
+    is_purge_canceled_ = true;
+    std::unique_lock lock(database_mutex_);
+    is_purge_canceled_ = false;
+    return lock;
   }
 
   void measure_space() {
@@ -285,6 +320,7 @@ class DiskChunkStore final : public ChunkStore {
   std::filesystem::path quarantine_directory_;
 
   std::atomic<bool> is_compaction_step_pending_ = false;
+  std::atomic<bool> is_purge_canceled_ = false;
   std::atomic<bool> has_read_damage_ = false;
   std::atomic<uint64_t> free_bytes_ = 0;
   std::atomic<uint64_t> capacity_bytes_ = 0;
@@ -300,7 +336,9 @@ Status prepare_data_directory(const std::filesystem::path& data_directory) try {
   std::filesystem::permissions(data_directory, std::filesystem::perms::owner_all);
   for (const auto& entry : std::filesystem::directory_iterator(data_directory)) {
     const std::string name = entry.path().filename();
-    if (!name.starts_with(kDirectoryPrefix) || name == kDirectoryName) continue;
+    if (!name.starts_with(kDirectoryPrefix) || name == kDirectoryName ||
+        name == kRevisionsMarkerName)
+      continue;
     return Error{ErrorCode::kInvalidArgument,
                  fmt::format("{} has a format that this version cannot read; expected {}",
                              entry.path().string(), kDirectoryName)};

@@ -55,6 +55,9 @@ class DiskTransaction : public DiskReader {
  public:
   virtual void write_record(std::string_view key, std::string_view value) = 0;
   virtual void delete_record(std::string_view key) = 0;
+  /// Has the earlier versions of take states, and the deleted keys of the user indexes, removed
+  /// from the disk soon afterwards.
+  virtual void purge_user_records() = 0;
   /// The bytes of a replaced or deleted blob are removed from the disk soon afterwards.
   virtual void write_blob(std::string_view key, std::string_view bytes) = 0;
   virtual void delete_blob(std::string_view key) = 0;
@@ -69,7 +72,7 @@ struct DiskState {
   uint64_t reset_count = 0;
   /// Files from before a reset remain, which deletions and erasures do not reach.
   bool has_quarantined_files = false;
-  /// The files were opened without the writes from a corrupt log record on.
+  /// The files were opened without the writes from a corrupt or missing log record on.
   bool has_lost_writes = false;
 };
 

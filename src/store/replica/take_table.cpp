@@ -191,6 +191,9 @@ pb::TakeState apply_state(DiskTransaction& transaction, const pb::TakeState& sta
   transaction.write_record(state_key, merged_bytes);
   for (const auto& user : stored.users()) transaction.delete_record(make_user_key(stored, user));
   for (const auto& user : merged.users()) transaction.write_record(make_user_key(merged, user), "");
+  if (std::ranges::any_of(stored.users(),
+                          [&](const auto& user) { return !has_user(merged, user.member_id()); }))
+    transaction.purge_user_records();
   const std::string open_key = make_take_key(TakeIndex::kOpen, take_id);
   if (is_open(merged)) {
     transaction.write_record(open_key, "");
@@ -226,6 +229,7 @@ void set_incomplete(DiskTransaction& transaction, TakeId take_id, bool needs_rep
 void remove_take(DiskTransaction& transaction, TakeId take_id) {
   const pb::TakeState state = read_state(transaction, take_id);
   for (const auto& user : state.users()) transaction.delete_record(make_user_key(state, user));
+  if (!state.users().empty()) transaction.purge_user_records();
   delete_blobs(transaction, take_id);
   if (is_open(state)) transaction.delete_record(make_take_key(TakeIndex::kOpen, take_id));
   set_incomplete(transaction, take_id, false);
