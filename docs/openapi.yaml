@@ -141,6 +141,10 @@ paths:
       security: [Ticket: []]
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - name: Instance-Id
+          in: header
+          description: The instance_id of the join. The command is rejected if another instance has the seat.
+          schema: {$ref: "#/components/schemas/Id"}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Command"}}}

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "mixer/commands/command_rules.h"
 #include "mixer/link_report.h"
+#include "protocol/take_timeline.h"
 
 namespace cuckoo::mixer {
 
@@ -122,8 +123,7 @@ Result<pb::RoomStatus> RoomController::get_status() const {
 Duration RoomController::get_unfinished_take_age() const {
   const auto& takes = log_->get_record().open_takes();
   if (takes.empty() || takes[0].stop_sequence() == 0) return {};
-  return std::max(Duration(),
-                  get_room_time() - get_tick_start(takes[0].segments().rbegin()->start_tick()));
+  return std::max(Duration(), get_room_time() - get_tick_start(protocol::get_stop_tick(takes[0])));
 }
 
 void RoomController::receive_sync(const pb::SyncRoomRequest& request) {

@@ -24,6 +24,8 @@ inline constexpr int kMaxDeclaredRanges = 4096;
 inline constexpr size_t kMaxUploadBytes = 256 << 10;
 /// A take accepts uploads for this long after the last stamp that its room played.
 inline constexpr Duration kUploadPeriod = 7 * 24h;
+/// The frame that a client is capturing lies within this many ticks of the room clock.
+inline constexpr Tick kCaptureSkewTicks = 15;
 /// A mixer saves a muted member's frames for at least this long after the mute's tick. A client
 /// that has captured later ones must upload them, which tells it those that are refused.
 inline constexpr Tick kMuteGraceTicks = 50;

@@ -11,7 +11,7 @@ namespace cuckoo::protocol {
 /// must have a successor. An outage can delay that successor for any time past the song's end.
 uint32_t get_played_end(const pb::TakeDescription& take, int index);
 
-/// Requires a stopped take.
+/// For a take that is not stopped, returns the start of its last segment.
 Tick get_stop_tick(const pb::TakeDescription& take);
 
 }  // namespace cuckoo::protocol

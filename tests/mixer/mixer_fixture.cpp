@@ -105,6 +105,7 @@ TestSinger::TestSinger(MixerCluster& cluster, pb::TicketClaims claims)
 Future<Result<pb::JoinGrant>> DirectControlChannel::join_room(pb::JoinRequest join) {
   pb::RoomJoinRequest request;
   *request.mutable_claims() = claims_;
+  instance_id_ = join.instance_id();
   *request.mutable_join() = std::move(join);
   Result<pb::JoinGrant> grant = co_await cluster_.call_primary<pb::JoinGrant>(node_, request);
   if (grant) member_id_ = grant->member().id();
@@ -122,6 +123,7 @@ Future<Result<pb::RoomEvent>> DirectControlChannel::send_command(pb::Command com
   pb::RoomCommandRequest request;
   request.set_room_id(claims_.room_id());
   *request.mutable_issuer() = claims_;
+  request.set_instance_id(instance_id_);
   *request.mutable_command() = std::move(command);
   return cluster_.call_primary<pb::RoomEvent>(node_, request);
 }

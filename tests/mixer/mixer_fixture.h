@@ -46,6 +46,7 @@ class DirectControlChannel final : public session::ControlChannel {
   simulator::Node& node_;
   const pb::TicketClaims claims_;
   MemberId member_id_ = 0;
+  uint64_t instance_id_ = 0;
 };
 
 /// A singer who submits one frame per tick.

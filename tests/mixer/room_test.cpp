@@ -583,7 +583,10 @@ TEST_F(SingingRoom, AnAbandonedRoomSealsItsTakeAndFreesItsMixers) {
   second->node.process.kill();
   cluster.run_for(protocol::kAbandonedSongTimeout + 30s);
   EXPECT_FALSE(cluster.sealed_takes.at(0).participants(0).is_complete());
-  cluster.run_for(protocol::kEmptyRoomTimeout - protocol::kAbandonedSongTimeout);
+  // The timeout counts from the stop, which followed the kills by 32.5 s.
+  cluster.run_for(protocol::kEmptyRoomTimeout - 30s);
+  EXPECT_TRUE(cluster.read_record(kRoom).has_state());
+  cluster.run_for(mixer::kConnectionTimeout + 1s);
   EXPECT_FALSE(cluster.read_record(kRoom).has_state());
   for (const MixerHost& host : cluster.mixers) EXPECT_TRUE(host.mixer->drain().is_ready());
 }

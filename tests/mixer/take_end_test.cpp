@@ -97,5 +97,42 @@ TEST_F(TakeEndTest, TakeIncludesAnOutageThatItsSingersOutlast) {
             stop.segment().left_frame_index());
 }
 
+TEST_F(TakeEndTest, EmptyRoomStaysOpenForTwoMinutesAfterItsTake) {
+  set_song_length(130s / kFrameDuration);
+  apply_command(pb::COMMAND_PLAY);
+  kill_singers();
+  cluster.run_for(130s + protocol::kEmptyRoomTimeout - 2s);
+  EXPECT_TRUE(cluster.read_record(kRoom).has_state());
+  cluster.run_for(4s);
+  EXPECT_FALSE(cluster.read_record(kRoom).has_state());
+}
+
+TEST_F(TakeEndTest, GracePeriodOfAPausedTakeCountsFromItsStop) {
+  apply_command(pb::COMMAND_PLAY);
+  first->node.process.kill();
+  apply_command(pb::COMMAND_PAUSE);
+  cluster.run_for(25s);
+  apply_command(pb::COMMAND_STOP);
+  cluster.run_for(protocol::kSealGracePeriod - 1s);
+  EXPECT_TRUE(cluster.sealed_takes.empty());
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.sealed_takes.size(), 1);
+}
+
+TEST_F(TakeEndTest, FrameFromBeforeAnUnmuteIsNotRecorded) {
+  apply_command(pb::COMMAND_PLAY);
+  pb::Command command = make_command(pb::COMMAND_SET_MUTED);
+  command.set_user_id("first");
+  command.set_flag(true);
+  const Tick tick = cluster.apply_command(kRoom, command)->tick() + 100;
+  cluster.run_for(4s);
+  command.set_flag(false);
+  cluster.send_command(kRoom, command);
+  session::Session& session = *first->session;
+  ASSERT_TRUE(cluster.simulation.world.run_until([&] { return !session.get_member().is_muted(); }));
+  const Stamp stamp = protocol::make_timeline(session.get_room_state()).get_stamp(tick);
+  EXPECT_FALSE(session.submit_frame({tick, stamp, as_byte_span(std::string_view("voice"))}));
+}
+
 }  // namespace
 }  // namespace cuckoo::test

@@ -167,6 +167,27 @@ TEST_F(OutageTest, MemberWhoLeavesMidSongStaysCompleteThroughAFailover) {
   EXPECT_EQ(take.revision(), 1);
 }
 
+TEST_F(OutageTest, LeaveOfAReplacedAppDoesNotUnseatItsSuccessor) {
+  ana.go_offline();
+  const Phone& tablet =
+      phones.emplace_back(simulation, cluster, access, "tablet", create_ticket("ana"), nullptr);
+  world.run_for(300ms);
+  ana.go_online();
+  ana.leave_room();
+  world.run_for(5s);
+  EXPECT_TRUE(ana.end_status);
+  EXPECT_FALSE(tablet.end_status);
+}
+
+TEST_F(OutageTest, SingerWhoIsRemovedWhileOnlineGivesUpNoFrame) {
+  sing_for(3s);
+  apply_command(pb::COMMAND_REMOVE, "ana");
+  world.run_for(5s);
+  apply_command(pb::COMMAND_STOP);
+  EXPECT_TRUE(std::exchange(ana.end_status, {}).value().has_error(ErrorCode::kPermissionDenied));
+  expect_whole_stem(read_finished_take(), ana, 2s);
+}
+
 TEST_F(OutageTest, SingerIsOfflineOverTheStop) {
   sing_for(5s);
   ana.go_offline();
@@ -255,6 +276,8 @@ TEST_F(OutageTest, EmptyRoomClosesOnlyAfterItsSong) {
   sing_for(5s);
   for (Phone* phone : {&ana, &ben}) phone->go_offline();
   world.run_for(200s);
+  EXPECT_TRUE(world.wait_for(backend.get_room(take_id.room_id)));
+  world.run_for(70s);
   EXPECT_TRUE(world.wait_for(backend.get_room(take_id.room_id)).has_error(ErrorCode::kNotFound));
   for (Phone* phone : {&ana, &ben}) phone->go_online();
   world.run_for(30s);

@@ -1,5 +1,7 @@
 #include "client/api_client/control_channel.h"
 
+#include <fmt/core.h>
+
 #include "client/api_client/coordinator_pool.h"
 #include "protocol/capture.h"
 #include "protocol/packet_type.h"
@@ -15,13 +17,15 @@ class HttpControlChannel final : public session::ControlChannel {
   explicit HttpControlChannel(CoordinatorPool pool) : pool_(std::move(pool)) {}
 
   Future<Result<pb::JoinGrant>> join_room(pb::JoinRequest request) override {
+    instance_id_ = request.instance_id();
     request.set_protocol_version(protocol::kProtocolVersion);
     return pool_.call_api<pb::JoinGrant>(make_post_request("/v1/member/join", request));
   }
 
   Future<Result<pb::RoomEvent>> send_command(pb::Command command) override {
-    return pool_.call_api<pb::RoomEvent>(make_post_request("/v1/member/commands", command),
-                                         {.requires_certain_rejection = true});
+    http::Request request = make_post_request("/v1/member/commands", command);
+    request.headers["instance-id"] = fmt::format("{:016x}", instance_id_);
+    return pool_.call_api<pb::RoomEvent>(std::move(request), {.requires_certain_rejection = true});
   }
 
   Future<Result<pb::UploadResponse>> send_upload(std::string upload_token,
@@ -40,6 +44,8 @@ class HttpControlChannel final : public session::ControlChannel {
 
  private:
   CoordinatorPool pool_;
+  /// Of the last join request.
+  uint64_t instance_id_ = 0;
 };
 
 }  // namespace

@@ -64,8 +64,8 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
   }
 
   bool submit_frame(const CapturedFrame& frame) override {
-    const bool may_sing =
-        is_active() && !is_leaving_ && member_.role() != pb::ROLE_LISTENER && !member_.is_muted();
+    const bool may_sing = is_active() && !is_leaving_ && member_.role() != pb::ROLE_LISTENER &&
+                          !member_.is_muted() && frame.tick >= min_capture_tick_;
     const bool is_valid = !frame.payload.empty() && frame.payload.size() <= kMaxPayloadBytes &&
                           frame.stamp.segment != 0;
     if (!may_sing || !is_valid || !recorder_.accepts_stamp(frame.stamp)) return false;
@@ -236,6 +236,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     }
     // Only an upload can settle the frames of a muted period.
     if (was_joined && may_have_missed_mute(grant)) recorder_.release_takes();
+    if (member_.is_muted()) min_capture_tick_ = std::max(min_capture_tick_, grant.tick());
     state_ = grant.state();
     member_ = grant.member();
     // It keeps this run's frames apart from another run's, and this run has not stopped capturing.
@@ -282,15 +283,26 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     if (state_.sequence() != previous_sequence) media_.update_placement(scheduler_.now(), random_);
   }
 
+  /// For an event about this user. A run whose seat timed out sings on, and resumes.
+  [[nodiscard]] bool is_end_of_run(const pb::RoomEvent& event) const {
+    const pb::Command& command = event.command();
+    return command.kind() == pb::COMMAND_REMOVE ||
+           (command.kind() == pb::COMMAND_LEAVE && command.id() != 0) ||
+           (event.has_member() && event.member().instance_id() != instance_id_);
+  }
+
   void apply_event(const pb::RoomEvent& event) {
     if (has_ended_ || event.sequence() != state_.sequence() + 1) return;
     protocol::apply_event(state_, event);
     const pb::Member* member = protocol::find_member(state_, member_.id());
     if (member != nullptr && member->join_sequence() == member_.join_sequence()) {
       if (member->is_muted() && !member_.is_muted() &&
-          last_captured_tick_ >= event.tick() + protocol::kMuteGraceTicks)
+          last_captured_tick_ >= event.tick() + protocol::kCaptureSkewTicks)
         recorder_.release_takes();
+      if (member_.is_muted()) min_capture_tick_ = event.tick();
       member_ = *member;
+    } else if (event.command().user_id() == member_.user_id() && is_end_of_run(event)) {
+      min_capture_tick_ = std::numeric_limits<Tick>::max();
     }
     record_song_end();
     recorder_.follow_state(state_, member_.id());
@@ -360,6 +372,9 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
   pb::RoomState state_;
   pb::Member member_;
   Tick last_captured_tick_ = 0;
+  /// A device that restarts can deliver frames from before an unmute. The maximum once the run has
+  /// ended.
+  Tick min_capture_tick_ = 0;
   /// By take number, because the room can choose its next song before a take's last frame.
   std::map<uint32_t, uint32_t> song_ends_;
   protocol::Key member_key_{};

@@ -99,8 +99,8 @@ size_t TrafficPolicy::get_backlog_budget(Time now, const protocol::UplinkPacket&
   if (!uplink_.get_rate_limit()) return kMaxDatagramBytes;
   double budget = get_credit(now) - kUplinkOverheadBytes;
   for (const protocol::UplinkFrame& frame : std::span(packet.frames).first(packet.frame_count)) {
-    // The song's bitrate comes first.
-    if (frame.is_reduced && frame.stamp.is_recorded()) return 0;
+    // The song's bitrate comes first. Talk has serial 0.
+    if (frame.is_reduced && frame.serial != 0) return 0;
     budget -= static_cast<double>(frame.payload.size());
   }
   return static_cast<size_t>(std::max(budget, 0.0));

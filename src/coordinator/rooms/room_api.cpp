@@ -35,6 +35,15 @@ uint64_t derive_command_id(const ApiRequest& request) {
   return id;
 }
 
+/// Returns 0 if the request has no Instance-Id header.
+Result<uint64_t> read_instance_id(const ApiRequest& request) {
+  const std::string text = http::get_header(request.http.headers, "instance-id");
+  // Room and instance ids have the same format.
+  Result<uint64_t> instance_id = text.empty() ? 0 : parse_room_id(text);
+  if (instance_id) return instance_id;
+  return Error{ErrorCode::kInvalidArgument, "Instance-Id must be 16 hexadecimal digits"};
+}
+
 Status check_command_kind(pb::CommandKind kind) {
   switch (kind) {
     case pb::COMMAND_UNSPECIFIED:
@@ -225,6 +234,8 @@ Status RoomApi::limit_command_rate(const ApiRequest& request) {
 ApiReply RoomApi::send_command(ApiRequest request) {
   auto command = request.parse_body<pb::Command>();
   if (!command) co_return command.error();
+  const Result<uint64_t> instance_id = read_instance_id(request);
+  if (!instance_id) co_return instance_id.error();
   Status status = check_command_kind(command->kind());
   if (status) status = limit_command_rate(request);
   if (!status) co_return status.error();
@@ -234,6 +245,7 @@ ApiReply RoomApi::send_command(ApiRequest request) {
   }
   pb::RoomCommandRequest mixer_request;
   mixer_request.set_room_id(request.room_id);
+  mixer_request.set_instance_id(*instance_id);
   *mixer_request.mutable_command() = std::move(*command);
   if (request.ticket) *mixer_request.mutable_issuer() = *request.ticket;
   const Result<pb::RoomEvent> event = co_await room_router_.send_command(mixer_request);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/take_timeline.h"
+
 namespace cuckoo::coordinator {
 namespace {
 
@@ -77,13 +79,13 @@ Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& cl
         fmt::format("the user did not sing in take {}, or was erased from it", take.take_id()));
   }
   const int64_t first_tick = description.segments(0).start_tick();
-  const int64_t last_segment_tick = description.segments().rbegin()->start_tick();
+  const int64_t stop_tick = protocol::get_stop_tick(description);
   // The room's age by the mixer's wall clock and by a coordinator's. Either may have been wrong.
   const auto [min_current_tick, max_current_tick] = std::minmax(
       {first_tick + (to_unix_ms(now) - description.started_unix_ms()) * 1ms / kFrameDuration,
        (to_unix_ms(now) - claims.clock_origin_unix_ms()) * 1ms / kFrameDuration});
   if (take.state() == api::TAKE_STATE_FINISHED &&
-      min_current_tick > last_segment_tick + protocol::kUploadPeriod / kFrameDuration) {
+      min_current_tick > stop_tick + protocol::kUploadPeriod / kFrameDuration) {
     // Not a denial, because this clock can be wrong. The client gives up once its own agrees.
     return Error{ErrorCode::kNotFound,
                  fmt::format("take {} accepted uploads for {} days after its end", take.take_id(),
@@ -107,7 +109,7 @@ Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& cl
           tick && was_allowed_to_sing(*participant, claims.instance_id(), *tick);
       // Outside this run's windows, a stored frame can be another run's.
       if (has_frame(stem, stamp) && (is_allowed || participant->declarations_size() <= 1)) continue;
-      if (!is_allowed || is_stem_full_at(last_segment_tick + protocol::kMaxCapturedFrameIndex)) {
+      if (!is_allowed || is_stem_full_at(stop_tick + protocol::kMaxCapturedFrameIndex)) {
         protocol::append_position(*plan.response.mutable_refused_ranges(), stamp.segment,
                                   stamp.frame_index);
       } else if (*tick < end_tick && !is_stem_full_at(end_tick)) {

@@ -8,11 +8,10 @@
 namespace cuckoo::mixer {
 namespace {
 
-/// The frame that a client is capturing lies within this many ticks of the room clock.
-constexpr Tick kCaptureSkewTicks = 15;
-/// These bound the room's record. Further windows are merged; further runs share one entry.
+using protocol::kCaptureSkewTicks;
+
+/// Bounds the room's record. Further windows are merged.
 constexpr int kMaxWindows = 64;
-constexpr int kMaxDeclarations = 32;
 
 pb::CaptureWindow* find_open_window(pb::Participant& participant) {
   return may_be_capturing(participant) ? &*participant.mutable_windows()->rbegin() : nullptr;
@@ -51,11 +50,6 @@ void open_window(pb::Participant& participant, uint64_t instance_id, Tick first_
   window.set_first_tick(first_tick);
 }
 
-bool has_declaration(const pb::Participant& participant, uint64_t instance_id) {
-  return std::ranges::count(participant.declarations(), instance_id,
-                            &pb::CaptureDeclaration::instance_id) > 0;
-}
-
 Tick subtract_skew(Tick tick) { return tick - std::min(tick, kCaptureSkewTicks); }
 
 void apply_join(pb::Participant& participant, const pb::RoomEvent& event, bool is_recording) {
@@ -71,19 +65,22 @@ void apply_join(pb::Participant& participant, const pb::RoomEvent& event, bool i
 
 }  // namespace
 
+bool has_declaration(const pb::Participant& participant, uint64_t instance_id) {
+  return std::ranges::count(participant.declarations(), instance_id,
+                            &pb::CaptureDeclaration::instance_id) > 0;
+}
+
 void start_capture(pb::Participant& participant, const pb::Member& member, Tick first_tick) {
-  // No client can declare for instance 0, so past the limit the stem stays incomplete.
-  const uint64_t instance_id =
-      participant.declarations_size() < kMaxDeclarations ? member.instance_id() : 0;
-  if (!has_declaration(participant, member.instance_id()) &&
-      !has_declaration(participant, instance_id)) {
-    participant.add_declarations()->set_instance_id(instance_id);
-  }
+  // A run of release 0.1.0 left frames unsaved. No client can declare for instance 0.
+  if (participant.declarations().empty() && !participant.is_complete())
+    participant.add_declarations();
+  if (!has_declaration(participant, member.instance_id()))
+    participant.add_declarations()->set_instance_id(member.instance_id());
   if (!member.is_muted()) open_window(participant, member.instance_id(), first_tick);
 }
 
-void update_capture(pb::Participant& participant, const pb::RoomState& state,
-                    const pb::RoomEvent& event, bool is_recording) {
+void update_capture(pb::Participant& participant, uint64_t instance_id, const pb::RoomEvent& event,
+                    bool is_recording) {
   const pb::Command& command = event.command();
   switch (command.kind()) {
     case pb::COMMAND_JOIN:
@@ -96,11 +93,8 @@ void update_capture(pb::Participant& participant, const pb::RoomState& state,
       return end_capture(participant, event.tick());
     case pb::COMMAND_SET_MUTED: {
       if (command.flag()) return end_capture(participant, event.tick());
-      const pb::Member* member = protocol::find_member(state, command.user_id());
-      if (member != nullptr && member->role() != pb::ROLE_LISTENER &&
-          has_declaration(participant, member->instance_id())) {
-        open_window(participant, member->instance_id(), subtract_skew(event.tick()));
-      }
+      if (has_declaration(participant, instance_id))
+        open_window(participant, instance_id, subtract_skew(event.tick()));
       return;
     }
     default:

@@ -9,12 +9,15 @@
 
 namespace cuckoo::mixer {
 
+/// True if the run has had a singer's seat in the take.
+bool has_declaration(const pb::Participant& participant, uint64_t instance_id);
+
 /// Requires that `member` is `participant`, and has a singer's seat from `first_tick` on.
 void start_capture(pb::Participant& participant, const pb::Member& member, Tick first_tick);
 
-/// Applies a join, leave, removal or mute of `participant`'s user.
-void update_capture(pb::Participant& participant, const pb::RoomState& state,
-                    const pb::RoomEvent& event, bool is_recording);
+/// Applies a join, leave, removal or mute of `participant`'s user, whose run has `instance_id`.
+void update_capture(pb::Participant& participant, uint64_t instance_id, const pb::RoomEvent& event,
+                    bool is_recording);
 
 /// False once the participant has left, was removed, or is muted.
 bool may_be_capturing(const pb::Participant& participant);

@@ -5,7 +5,7 @@
 namespace cuckoo::mixer {
 namespace {
 
-TEST(CaptureWindowsTest, EndlessRelaunchesKeepTheRecordBoundedAndTheStemIncomplete) {
+TEST(CaptureWindowsTest, EndlessRelaunchesKeepTheWindowsBounded) {
   pb::Participant participant;
   pb::RoomEvent event;
   event.mutable_command()->set_kind(pb::COMMAND_JOIN);
@@ -15,8 +15,7 @@ TEST(CaptureWindowsTest, EndlessRelaunchesKeepTheRecordBoundedAndTheStemIncomple
     event.mutable_member()->set_instance_id(instance_id);
     update_capture(participant, {}, event, true);
   }
-  EXPECT_LT(participant.ByteSizeLong(), 2000);
-  EXPECT_EQ(participant.declarations().rbegin()->instance_id(), 0);
+  EXPECT_EQ(participant.windows_size(), 64);
   EXPECT_EQ(participant.windows(0).first_tick(), 85);
   EXPECT_EQ(participant.windows(0).instance_id(), 0);
   EXPECT_EQ(participant.windows().rbegin()->instance_id(), 1000);
@@ -38,7 +37,7 @@ TEST(CaptureWindowsTest, MutedStampsBeginAfterTheGraceAndOutlastTheMute) {
     event.mutable_command()->set_kind(pb::COMMAND_SET_MUTED);
     event.mutable_command()->set_flag(is_muted);
     event.set_tick(tick);
-    update_capture(participant, record.state(), event, true);
+    update_capture(participant, 0, event, true);
     member.set_is_muted(is_muted);
   };
   const auto is_refused = [&](uint32_t frame_index) {

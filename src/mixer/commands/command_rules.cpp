@@ -6,6 +6,8 @@
 #include <bit>
 
 #include "base/text.h"
+#include "mixer/commands/capture_windows.h"
+#include "mixer/commands/former_instances.h"
 #include "mixer/commands/restrictions.h"
 #include "mixer/commands/room_record.h"
 
@@ -15,7 +17,9 @@ namespace {
 constexpr int kMaxOpenTakes = 8;
 constexpr int kMaxTakeSegments = 2000;
 constexpr int kMaxTakeParticipants = 64;
+constexpr int kMaxRunsPerParticipant = 256;
 constexpr int kMaxRevocations = 256;
+constexpr char kReplacedMessage[] = "the same user has joined the room from another app instance";
 
 Error make_conflict(std::string message) { return {ErrorCode::kConflict, std::move(message)}; }
 Error make_denial(std::string message) {
@@ -35,13 +39,19 @@ Status check_ticket(const pb::RoomRecord& record, const pb::TicketClaims& claims
   return {};
 }
 
-Status check_permission(const pb::RoomRecord& record, const pb::TicketClaims& issuer,
+Status check_permission(const pb::RoomRecord& record, const pb::RoomCommandRequest& request,
                         const pb::Command& command) {
+  const pb::TicketClaims& issuer = request.issuer();
   if (Status status = check_ticket(record, issuer); !status) return status;
   // A repeated leave is a conflict.
   const bool is_own_leave =
       command.kind() == pb::COMMAND_LEAVE && command.user_id() == issuer.user_id();
-  if (!is_own_leave && protocol::find_member(record.state(), issuer.user_id()) == nullptr)
+  const pb::Member* member = protocol::find_member(record.state(), issuer.user_id());
+  if (member != nullptr && request.instance_id() != 0 &&
+      request.instance_id() != member->instance_id()) {
+    return is_own_leave ? make_conflict(kReplacedMessage) : make_denial(kReplacedMessage);
+  }
+  if (!is_own_leave && member == nullptr)
     return make_denial("the ticket's user has no seat in the room; join it first");
   if (issuer.role() == pb::ROLE_HOST) return {};
   switch (command.kind()) {
@@ -156,11 +166,18 @@ Status check_state(const pb::RoomRecord& record, const pb::Command& command) {
     case pb::COMMAND_CLOSE:
       return {};
     case pb::COMMAND_REMOVE:
-      if (record.revocations_size() < kMaxRevocations) return {};
+      if (record.revocations_size() < kMaxRevocations ||
+          std::ranges::count(record.revocations(), command.user_id(),
+                             &pb::RoomRecord::Revocation::user_id) > 0)
+        return {};
       return make_conflict(
           fmt::format("at most {} users can be removed from one room", kMaxRevocations));
     default:
       if (protocol::find_member(state, command.user_id()) != nullptr) return {};
+      // A singer whose seat has timed out may be singing on.
+      if (command.kind() == pb::COMMAND_SET_MUTED &&
+          find_timed_out_instance(record, command.user_id()) != nullptr)
+        return {};
       return make_conflict(
           fmt::format("user {} is not in the room", quote_text(command.user_id())));
   }
@@ -186,11 +203,37 @@ bool was_unseated_by_command(const pb::RoomRecord& record, const std::string& us
   return is_by_command;
 }
 
-bool has_joined_before(const pb::RoomRecord& record, const pb::RoomJoinRequest& request) {
-  return std::ranges::any_of(record.recent_events(), [&](const pb::RoomEvent& event) {
-    return event.has_member() && event.member().user_id() == request.claims().user_id() &&
-           event.member().instance_id() == request.join().instance_id();
-  });
+/// Decides whether a run that does not have the user's seat may take it.
+Status check_instance(const pb::RoomRecord& record, const std::string& user_id,
+                      const pb::JoinRequest& join) {
+  const uint64_t current_id = get_current_instance_id(record, user_id);
+  const bool has_timed_out = current_id == join.instance_id();
+  const bool has_ended = has_instance_ended(record, user_id, join.instance_id());
+  if (!join.is_resumption() && (has_ended || has_timed_out))
+    return make_denial("this app instance has joined before, and has left or been replaced");
+  if (has_timed_out) return {};
+  if (join.is_resumption() && current_id != 0) return make_denial(kReplacedMessage);
+  // A run that the record does not list may have lost its seat under an earlier release.
+  if (join.is_resumption() && (has_ended || was_unseated_by_command(record, user_id)))
+    return make_denial("the member has left the room");
+  return record.state().is_closed() ? make_conflict("the room is closed") : Status();
+}
+
+Status check_singer_limits(const pb::RoomRecord& record, const pb::RoomJoinRequest& request) {
+  const pb::TakeDescription* take = find_open_take(record, record.state().take_number());
+  if (take == nullptr || request.claims().role() == pb::ROLE_LISTENER) return {};
+  const auto participant = std::ranges::find(take->participants(), request.claims().user_id(),
+                                             &pb::Participant::user_id);
+  if (participant == take->participants().end()) {
+    if (take->participants_size() < kMaxTakeParticipants) return {};
+    return make_conflict(
+        fmt::format("a take has at most {} singers; join after it", kMaxTakeParticipants));
+  }
+  if (participant->declarations_size() < kMaxRunsPerParticipant ||
+      has_declaration(*participant, request.join().instance_id()))
+    return {};
+  return make_conflict(fmt::format(
+      "a take has at most {} app instances of one singer; join after it", kMaxRunsPerParticipant));
 }
 
 Result<pb::Member> assign_seat(const pb::RoomRecord& record, const std::string& user_id) {
@@ -207,12 +250,7 @@ Result<pb::Member> assign_seat(const pb::RoomRecord& record, const std::string& 
   for (const pb::TakeDescription& take : record.open_takes()) {
     const auto participant =
         std::ranges::find(take.participants(), user_id, &pb::Participant::user_id);
-    if (participant != take.participants().end()) {
-      member.set_id(participant->member_id());
-    } else if (take.stop_sequence() == 0 && take.participants_size() >= kMaxTakeParticipants) {
-      return make_conflict(
-          fmt::format("a take has at most {} singers; join after it", kMaxTakeParticipants));
-    }
+    if (participant != take.participants().end()) member.set_id(participant->member_id());
   }
   if (member.id() == 0) member.set_id(state.sequence() + 1);
   return member;
@@ -236,7 +274,7 @@ Result<pb::RoomEvent> decide_command(const pb::RoomRecord& record,
     return make_conflict("the command's id was used for a different command");
   }
   if (request.has_issuer()) {
-    if (const Status status = check_permission(record, request.issuer(), *command); !status)
+    if (const Status status = check_permission(record, request, *command); !status)
       return status.error();
   }
   if (const Status status = check_state(record, *command); !status) return status.error();
@@ -267,20 +305,18 @@ Result<pb::RoomEvent> decide_join(const pb::RoomRecord& record,
     event.set_sequence(seated->join_sequence());
     return event;
   }
-  if (request.join().is_resumption()) {
-    if (seated != nullptr)
-      return make_denial("the same user has joined the room from another app instance");
-    if (was_unseated_by_command(record, claims.user_id()))
-      return make_denial("the member has left the room");
-  } else if (has_joined_before(record, request)) {
-    return make_denial("this app instance has joined before, and has left or been replaced");
-  } else if (record.state().is_closed()) {
-    return make_conflict("the room is closed");
-  }
+  if (const Status status = check_instance(record, claims.user_id(), request.join()); !status)
+    return status.error();
+  if (const Status status = check_singer_limits(record, request); !status) return status.error();
 
   Result<pb::Member> member =
       seated != nullptr ? Result<pb::Member>(*seated) : assign_seat(record, claims.user_id());
   if (!member) return member.error();
+  const auto* timed_out = find_timed_out_instance(record, claims.user_id());
+  if (timed_out != nullptr && request.join().is_resumption()) {
+    member->set_is_muted(member->is_muted() || timed_out->is_muted());
+    member->set_gain_db(timed_out->gain_db());
+  }
   member->set_user_id(claims.user_id());
   member->set_name(claims.name());
   member->set_is_name_public(claims.is_name_public());

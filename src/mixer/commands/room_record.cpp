@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "mixer/commands/capture_windows.h"
+#include "mixer/commands/former_instances.h"
 #include "mixer/commands/restrictions.h"
 
 namespace cuckoo::mixer {
@@ -34,10 +35,11 @@ void mark_incomplete(pb::RoomRecord& record, const std::string& user_id) {
 }
 
 void update_captures(pb::RoomRecord& record, const pb::RoomEvent& event) {
+  const uint64_t instance_id = get_current_instance_id(record, event.command().user_id());
   for (pb::TakeDescription& take : *record.mutable_open_takes()) {
     for (pb::Participant& participant : *take.mutable_participants()) {
       if (participant.user_id() == event.command().user_id() && !take.is_sealing())
-        update_capture(participant, record.state(), event, take.stop_sequence() == 0);
+        update_capture(participant, instance_id, event, take.stop_sequence() == 0);
     }
   }
 }
@@ -60,6 +62,7 @@ void update_recording_take(pb::TakeDescription& take, const pb::RoomEvent& event
   const pb::CommandKind kind = event.command().kind();
   if (kind == pb::COMMAND_STOP || kind == pb::COMMAND_CLOSE)
     take.set_stop_sequence(event.sequence());
+  if (take.stop_sequence() != 0 && !event.has_segment()) take.set_stop_tick(event.tick());
   if (kind == pb::COMMAND_STOP)
     take.set_is_interrupted(event.command().flag() &&
                             std::ranges::any_of(take.participants(), may_be_capturing));
@@ -160,6 +163,7 @@ void append_event(pb::RoomRecord& record, const pb::RoomEvent& event) {
   if (take != takes.end() && kind == pb::COMMAND_SEAL_TAKE) take->set_is_sealing(true);
   if (take != takes.end() && kind == pb::COMMAND_FINISH_TAKE) takes.erase(take);
 
+  update_former_instances(record, event);
   protocol::apply_event(*record.mutable_state(), event);
   auto& events = *record.mutable_recent_events();
   *events.Add() = event;

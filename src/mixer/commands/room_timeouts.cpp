@@ -5,13 +5,14 @@
 #include "mixer/commands/capture_windows.h"
 #include "mixer/commands/command_rules.h"
 #include "mixer/recovered_clock.h"
+#include "protocol/take_timeline.h"
 
 namespace cuckoo::mixer {
 namespace {
 
 /// A new primary may have been cut off from members who are alive; it lets them reach it first.
 constexpr Duration kMinPrimaryTime = 3s;
-/// How long a take waits, while the stores are writable, for a member who stays connected.
+/// How long a take waits, while the stores are writable, for a member who has a backlog.
 constexpr Duration kMaxTailTime = 15min;
 constexpr Tick kMaxTakeTicks = 8h / kFrameDuration;
 /// The stop at a song's end is proposed early enough to be announced in time.
@@ -32,7 +33,9 @@ void RoomTimeouts::record_observation(const pb::RoomRecord& record, const RoomSn
   idle_time_ += observation.elapsed;
   for (auto event = record.recent_events().rbegin();
        event != record.recent_events().rend() && event->sequence() > observed_sequence_; ++event) {
-    if (event->command().id() != 0 || event->has_member()) idle_time_ = {};
+    if (event->command().id() != 0 || event->has_member() ||
+        event->command().kind() == pb::COMMAND_STOP)
+      idle_time_ = {};
   }
   observed_sequence_ = record.state().sequence();
   for (size_t index = 0; index < kMaxSeats; ++index) {
@@ -65,27 +68,29 @@ void RoomTimeouts::observe_stopped_take(const pb::RoomState& state, const pb::Ta
                                         const Observation& observation) {
   const Duration writable_time = observation.is_store_writable ? observation.elapsed : Duration();
   // A mixer can learn of the stop late, after a partition or as a new standby.
-  const Duration missed_time =
-      std::clamp<Duration>(observation.room_time - observation.elapsed -
-                               get_tick_start(take.segments().rbegin()->start_tick()),
-                           {}, store_writable_time_);
+  const Duration missed_time = std::clamp<Duration>(
+      observation.room_time - observation.elapsed - get_tick_start(protocol::get_stop_tick(take)),
+      {}, store_writable_time_);
   StoppedTake& stopped = stopped_takes_[take.number()];
   stopped.writable_time += writable_time;
   for (const pb::Participant& participant : take.participants()) {
     const pb::Member* member = protocol::find_member(state, participant.member_id());
     const Duration silence =
         member == nullptr ? missed_time : seat_timers_.at(member->seat_index()).silence;
-    const Tail new_tail{.unreachable_time = std::min(missed_time, silence)};
+    const Tail new_tail{.stalled_time = std::min(missed_time, silence)};
     Tail& tail = stopped.tails.try_emplace(participant.member_id(), new_tail).first->second;
-    tail.unreachable_time += writable_time;
+    tail.stalled_time += writable_time;
     // A member who lost the seat to a timeout can still return with frames.
     tail.is_awaited = member != nullptr || may_be_capturing(participant);
     if (member == nullptr) continue;
     const RoomSnapshot::Seat& seat = snapshot.seats.at(member->seat_index());
     if (seat.join_sequence != member->join_sequence()) continue;
+    // A member who returns late in the grace period needs time to start resending.
+    if (seat.is_connected() && !std::exchange(tail.has_connected, true)) tail.stalled_time = {};
     if (!tail.saved_tick && seat.settled_sequence >= take.segments().rbegin()->sequence())
       tail.saved_tick = get_tick_at(observation.room_time);
-    if (seat.is_connected() || seat.pending_frame_count > 0) tail.unreachable_time = {};
+    const bool is_saving = seat.saving_take_number && seat.saving_take_number <= take.number();
+    if (is_saving || (seat.is_connected() && seat.is_congested)) tail.stalled_time = {};
   }
 }
 
@@ -129,7 +134,7 @@ bool RoomTimeouts::is_seal_due(const pb::TakeDescription& take, Tick current_tic
          std::ranges::all_of(stopped->second.tails, [&](const auto& entry) {
            const Tail& tail = entry.second;
            return tail.saved_tick || !tail.is_awaited ||
-                  (may_time_out() && tail.unreachable_time >= protocol::kSealGracePeriod);
+                  (may_time_out() && tail.stalled_time >= protocol::kSealGracePeriod);
          });
 }
 

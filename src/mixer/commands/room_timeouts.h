@@ -54,7 +54,9 @@ class RoomTimeouts {
     /// When the member was first seen to have all frames saved.
     std::optional<Tick> saved_tick;
     bool is_awaited = true;
-    Duration unreachable_time{};
+    bool has_connected = false;
+    /// Since the member last showed a backlog of this take, or congestion that could hold one up.
+    Duration stalled_time{};
   };
   struct StoppedTake {
     Duration writable_time{};
@@ -79,7 +81,7 @@ class RoomTimeouts {
   Duration primary_time_{};
   /// Since the stores were last unwritable.
   Duration store_writable_time_{};
-  /// Since a member was last connected, or a user's command was applied.
+  /// Since a member was last connected, a user's command was applied, or a take stopped.
   Duration idle_time_{};
   uint32_t observed_sequence_ = 0;
   std::array<SeatTimer, kMaxSeats> seat_timers_;

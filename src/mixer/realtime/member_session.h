@@ -2,6 +2,7 @@
 
 #include "base/prefetch.h"
 #include "mixer/realtime/member_link.h"
+#include "mixer/realtime/room_view.h"
 #include "mixer/realtime/thread_context.h"
 
 namespace cuckoo::mixer {
@@ -62,6 +63,17 @@ struct MemberSession {
     return is_held;
   }
 
+  [[nodiscard]] bool is_saving(Time now) const {
+    return saving_time > now - kConnectionTimeout || save_window.is_pending(saving_serial);
+  }
+
+  void record_frame_to_save(Time now, uint32_t take_number, uint32_t serial) {
+    if (take_number > saving_take_number && is_saving(now)) return;
+    saving_take_number = take_number;
+    saving_serial = serial;
+    saving_time = now;
+  }
+
   /// Loads what every packet uses.
   void prefetch_header() const {
     link.prefetch_state();
@@ -101,6 +113,10 @@ struct MemberSession {
   /// The highest in `live_frames`.
   Tick newest_tick = 0;
 
+  /// The last frame received of the oldest take that is_saving().
+  uint32_t saving_take_number = 0;
+  uint32_t saving_serial = 0;
+  Time saving_time = Time::min();
   /// Lets a client clear its backlog at five times real time.
   TokenBucket save_limit{300, 600};
   SaveWindow save_window;

@@ -16,8 +16,12 @@ void MixRoom::swap_view(Time now, std::shared_ptr<const RoomView>& view,
   for (const RoomView::Mixer& mixer : view->mixers)
     context_.peers.acquire_peer(now, mixer.id, mixer.address);
   for (const RoomView::Mixer& mixer : view_->mixers) context_.peers.release_peer(mixer.id);
+  view_.swap(view);
   for (size_t index = 0; index < kMaxSeats; ++index) {
     if (view->seats[index].join_sequence == view_->seats[index].join_sequence) continue;
+    // The client stops capturing when it gets the event that ends its seat.
+    if (protocol::DownlinkPacket packet; seats_[index].session && view_->sequence > view->sequence)
+      send_downlink(now, *seats_[index].session, packet);
     if (view->seats[index].member_id == view_->seats[index].member_id) {
       // A relaunch. The frames that the previous run has sent are still mixed.
       if (seats_[index].session) seats_[index].session->is_revoked = true;
@@ -30,7 +34,6 @@ void MixRoom::swap_view(Time now, std::shared_ptr<const RoomView>& view,
     evidence_[index] = {};
     deadline_controller_.reset_seat(index);
   }
-  view_.swap(view);
   copy_view_seats();
   find_awaited_seats();
   ownership_.record_claim(now, *view_);
@@ -105,7 +108,8 @@ RoomSnapshot MixRoom::take_snapshot(Time now) const {
     if (!seat.session || !evidence_[index].last_heard) continue;
     result.silence = now - *evidence_[index].last_heard;
     result.settled_sequence = seat.settled_sequence;
-    result.pending_frame_count = seat.session->save_window.get_pending_count();
+    if (seat.session->is_saving(now)) result.saving_take_number = seat.session->saving_take_number;
+    result.is_congested = seat.session->is_best_effort;
     result.uplink_delay = deadline_controller_.get_suggested_lead(index);
     result.report = seat.report;
     result.statistics = seat.statistics;

@@ -97,6 +97,7 @@ void MixRoom::save_frame(Time arrival_time, MemberSession& session,
                         std::ranges::count(member.writable_take_numbers, stamp.take_number) > 0 &&
                         !member.muted_stamps.contains_stamp(stamp);
   if (!is_valid || !session.save_window.can_accept(frame.serial)) return;
+  session.record_frame_to_save(arrival_time, stamp.take_number, frame.serial);
   FrameToSave* slot = context_.frames_to_save.get_free_slot();
   if (slot == nullptr || !session.save_limit.try_consume(arrival_time)) {
     ++context_.counters.shed_frames;

@@ -61,7 +61,9 @@ struct RoomSnapshot {
     /// Absent if this instance of the member was never heard.
     std::optional<Duration> silence;
     uint32_t settled_sequence = 0;
-    uint32_t pending_frame_count = 0;
+    /// The oldest take of which the member has lately sent a frame, or has one that is being saved.
+    std::optional<uint32_t> saving_take_number;
+    bool is_congested = false;
     Duration uplink_delay{};
     protocol::ClientReport report;
     SeatStatistics statistics;

@@ -18,6 +18,9 @@ class SaveWindow {
   [[nodiscard]] bool can_accept(uint32_t serial) const {
     return contains(serial) && !accepted_[serial % kSize];
   }
+  [[nodiscard]] bool is_pending(uint32_t serial) const {
+    return contains(serial) && accepted_[serial % kSize] && !saved_[serial % kSize];
+  }
   void mark_accepted(uint32_t serial);
   void mark_saved(uint32_t serial);
   /// Makes the client resend the frames that are accepted but not saved.
@@ -37,9 +40,6 @@ class SaveWindow {
 
   [[nodiscard]] bool contains(uint32_t serial) const {
     return serial >= saved_end_ && serial - saved_end_ < kSize;
-  }
-  [[nodiscard]] bool is_pending(uint32_t serial) const {
-    return accepted_[serial % kSize] && !saved_[serial % kSize];
   }
   void advance_ends();
 

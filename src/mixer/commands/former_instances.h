@@ -1,0 +1,23 @@
+#pragma once
+
+#include "protocol/records.pb.h"
+
+// What a room remembers of the runs of its users' apps that no longer have a seat.
+
+namespace cuckoo::mixer {
+
+/// Call before `event` is applied to the record's state.
+void update_former_instances(pb::RoomRecord& record, const pb::RoomEvent& event);
+
+/// Returns the user's newest run if it lost its seat to silence, and otherwise null.
+const pb::RoomRecord::TimedOutInstance* find_timed_out_instance(const pb::RoomRecord& record,
+                                                                const std::string& user_id);
+
+/// True if the run has left, or was replaced or removed.
+bool has_instance_ended(const pb::RoomRecord& record, const std::string& user_id,
+                        uint64_t instance_id);
+
+/// Returns the id of the user's run that has a seat or may resume, or 0.
+uint64_t get_current_instance_id(const pb::RoomRecord& record, const std::string& user_id);
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,42 @@
+#include "mixer/commands/room_timeouts.h"
+
+#include "mixer/commands/test_record.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+/// A stopped take whose only singer stays connected and never settles.
+class UnsettledSingerTest : public RecordTest {
+ protected:
+  void SetUp() override {
+    seat = {.join_sequence = join_room("ana", 1)->sequence(), .silence = 0s};
+    take_number = send_command(pb::COMMAND_PLAY)->sequence();
+    ASSERT_TRUE(send_command(pb::COMMAND_STOP));
+  }
+
+  int measure_seal_delay_s() {
+    RoomTimeouts timeouts{{}};
+    int delay_s = 0;
+    for (; timeouts.list_due_events(record, tick).empty(); ++delay_s, tick += 1s / kFrameDuration)
+      timeouts.record_observation(record, snapshot, {1s, true, true, get_tick_start(tick)});
+    return delay_s;
+  }
+
+  RoomSnapshot snapshot;
+  RoomSnapshot::Seat& seat = snapshot.seats[0];
+  uint32_t take_number = 0;
+};
+
+TEST_F(UnsettledSingerTest, DelaysTheSealOnlyWhileItMayHaveABacklogOfThatTake) {
+  EXPECT_EQ(measure_seal_delay_s(), 21);
+  seat.saving_take_number = take_number + 2;
+  EXPECT_EQ(measure_seal_delay_s(), 21);
+  seat.saving_take_number = take_number;
+  EXPECT_EQ(measure_seal_delay_s(), 901);
+  seat.saving_take_number.reset();
+  seat.is_congested = true;
+  EXPECT_EQ(measure_seal_delay_s(), 901);
+}
+
+}  // namespace
+}  // namespace cuckoo::mixer
