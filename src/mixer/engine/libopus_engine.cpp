@@ -13,12 +13,22 @@ namespace {
 // A member's decoder may hold band energies from another mixer's stream. Predicting from a new
 // encoder's zeroed energies would then decode up to 30 dB too loud.
 constexpr int kInitialIntraFrames = 3;
+// libopus's concealment decays only to its estimate of the background noise, which rises during a
+// long note. So it is faded out between these numbers of consecutive concealed frames.
+constexpr int kConcealmentFadeStartFrames = 5;
+constexpr int kConcealmentFadeEndFrames = 20;
 
 struct Channel {
+  [[nodiscard]] float get_concealment_gain() const {
+    return std::min(1.0F, static_cast<float>(kConcealmentFadeEndFrames - concealed_frame_count) /
+                              (kConcealmentFadeEndFrames - kConcealmentFadeStartFrames));
+  }
+
   audio::Limiter limiter;
   /// The gain at the end of the last frame. Empty before the first, which may continue a stream.
   std::optional<float> input_gain;
   bool is_contributing = false;
+  int concealed_frame_count = 0;
   int intra_frames_left = kInitialIntraFrames;
 };
 
@@ -67,17 +77,19 @@ class LibopusEngine final : public MixEngine {
         audio::decode_packet(decoder, member.input, samples)) {
       room.mixed_mask |= 1U << member_index;
       channel.is_contributing = true;
+      channel.concealed_frame_count = 0;
     } else {
       if (!is_absent) room.concealed_mask |= 1U << member_index;
       samples.fill(0);
       if (is_absent && !channel.is_contributing) channel.input_gain = 0;
       if (!channel.is_contributing) return;
       audio::conceal_packet(decoder, samples);
+      ++channel.concealed_frame_count;
     }
-    const float gain = is_absent ? 0 : member.gain;
+    const float gain = is_absent ? 0 : member.gain * channel.get_concealment_gain();
     apply_input_gain(channel.input_gain.value_or(gain), gain, samples);
     channel.input_gain = gain;
-    if (is_absent) {
+    if (is_absent || channel.concealed_frame_count == kConcealmentFadeEndFrames) {
       opus_decoder_ctl(decoder, OPUS_RESET_STATE);
       channel.is_contributing = false;
     }

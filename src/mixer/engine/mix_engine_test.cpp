@@ -141,6 +141,24 @@ TEST_P(MixEngineTest, LongLossDecaysToSilence) {
   EXPECT_LT(measure_rms(get_frames(heard, 50, 5)), level / 4);
 }
 
+TEST_P(MixEngineTest, ConcealmentOfALongNoteIsSilentWithinHalfASecond) {
+  // libopus takes a level that lasts for seconds as background noise, which it continues.
+  constexpr size_t kLossStart = 500;
+  constexpr size_t kLossEnd = kLossStart + 50;
+  const Samples tone = audio::synthesize_tone(443, (kLossEnd + 30) * kFrameSamples, kToneAmplitude);
+  for (const auto& settings :
+       {audio::kUplinkEncoderSettings, audio::EncoderSettings{.complexity = 10}}) {
+    TestRoom room(GetParam(), {Samples(tone.size()), tone}, settings);
+    for (size_t frame = kLossStart; frame < kLossEnd; ++frame) room.get_uplink(1)[frame].clear();
+    EXPECT_EQ(room.mix_until(kLossEnd).concealed_mask, 0b10);
+    room.mix_until(kLossEnd + 25);
+    const Samples heard = room.decode_output(0);
+    EXPECT_GT(measure_rms(get_frames(heard, kLossStart + 1, 2)), kToneAmplitude / 10);
+    EXPECT_LT(measure_rms(get_frames(heard, kLossStart + 25, 20)), 0.001);
+    EXPECT_GT(room.measure_snr_db(0, kLossEnd + 15, 5), 20);
+  }
+}
+
 TEST_P(MixEngineTest, MutedSingerFadesOutAndReturnsWithoutClicks) {
   TestRoom room(GetParam(), synthesize_tones(2));
   room.mix_until(10);
