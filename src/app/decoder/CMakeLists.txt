@@ -1,10 +1,11 @@
-foreach(package libavformat libavcodec libavutil libswresample)
+foreach(package flac libavformat libavcodec libavutil libswresample)
   pkg_check_modules(${package} REQUIRED IMPORTED_TARGET ${package})
 endforeach()
-add_executable(cuckoo-decode file_decoder.cpp main.cpp mono_writer.cpp truncation.cpp)
+add_executable(cuckoo-decode file_decoder.cpp flac_decoder.cpp input_file.cpp main.cpp
+                             mono_writer.cpp truncation.cpp wav_decoder.cpp)
 target_link_libraries(cuckoo-decode PRIVATE cuckoo_base PkgConfig::libavformat PkgConfig::libavcodec
                                             PkgConfig::libavutil PkgConfig::libswresample
-                                            PkgConfig::ogg)
+                                            PkgConfig::flac PkgConfig::ogg)
 if(CUCKOO_SANITIZERS)
   target_compile_definitions(cuckoo-decode PRIVATE CUCKOO_HAS_SHADOW_MEMORY)
 endif()

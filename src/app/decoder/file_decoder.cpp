@@ -2,11 +2,15 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <cmath>
 #include <optional>
 
+#include "app/decoder/flac_decoder.h"
+#include "app/decoder/input_file.h"
 #include "app/decoder/mono_writer.h"
 #include "app/decoder/truncation.h"
+#include "app/decoder/wav_decoder.h"
 
 namespace cuckoo::decoder {
 namespace {
@@ -18,17 +22,11 @@ constexpr const char* kContainerNames =
 /// Covers a codec's delay and padding, and the rounding of timestamps.
 constexpr double kTimestampToleranceS = 0.15;
 constexpr double kMaxGapS = 3600;
-
-int read_input(void* /*context*/, uint8_t* buffer, int size) {
-  const ssize_t count = read(STDIN_FILENO, buffer, size);
-  if (count < 0) return AVERROR(errno);
-  return count == 0 ? AVERROR_EOF : static_cast<int>(count);
-}
-
-int64_t seek_input(void* /*context*/, int64_t offset, int whence) {
-  if (whence == AVSEEK_SIZE) return get_input_size();
-  return lseek(STDIN_FILENO, offset, whence & ~AVSEEK_FORCE);
-}
+/// How far audio may run ahead of its timestamps before silence is inserted. It exceeds their
+/// rounding, and the error that the block sizes of Vorbis cause.
+constexpr double kMaxLeadS = 0.024;
+/// A file whose tracks all start later was cut from a stream, and has its time 0 at that start.
+constexpr double kMaxStartTimeS = 60;
 
 void free_input(AVIOContext** input) {
   av_free((*input)->buffer);
@@ -37,12 +35,14 @@ void free_input(AVIOContext** input) {
 
 class FileDecoder {
  public:
-  Status open_stream() {
+  explicit FileDecoder(MonoWriter& writer) : writer_(writer) {}
+
+  Status open_stream(InputFile& file) {
     constexpr int kBufferBytes = 1 << 16;
     const bool is_seekable = lseek(STDIN_FILENO, 0, SEEK_CUR) >= 0;
     input_.reset(avio_alloc_context(static_cast<uint8_t*>(av_malloc(kBufferBytes)), kBufferBytes, 0,
-                                    nullptr, read_input, nullptr,
-                                    is_seekable ? seek_input : nullptr));
+                                    &file, InputFile::read_bytes, nullptr,
+                                    is_seekable ? InputFile::seek_to : nullptr));
     AVFormatContext* container = avformat_alloc_context();
     container->pb = input_.get();
     container->format_whitelist = av_strdup(kContainerNames);
@@ -51,6 +51,10 @@ class FileDecoder {
     container->codec_whitelist = av_strdup(list_audio_decoders().c_str());
     int code = avformat_open_input(&container, "", nullptr, nullptr);
     container_.reset(container);
+    if (code >= 0 && (is_container("matroska") || is_container("asf"))) {
+      container->opaque = this;
+      av_log_set_callback(record_demuxer_error);
+    }
     if (code >= 0) code = avformat_find_stream_info(container, nullptr);
     if (code < 0) {
       return make_libav_error("its format is not recognized, or it is truncated or corrupt", code);
@@ -70,7 +74,10 @@ class FileDecoder {
     for (bool is_first = true; (code = av_read_frame(container_.get(), packet.get())) >= 0;
          av_packet_unref(packet.get())) {
       if (packet->stream_index != stream_->index) continue;
-      if (std::exchange(is_first, false)) writer_.skip_leading_samples(get_unstated_delay(*packet));
+      if (shows_damage(*packet)) return make_corruption_error(AVERROR_INVALIDDATA);
+      if (std::exchange(is_first, false))
+        has_stated_delay_ =
+            av_packet_get_side_data(packet.get(), AV_PKT_DATA_SKIP_SAMPLES, nullptr) != nullptr;
       if (Status status = decode_packet(packet.get()); !status) return status;
     }
     // Tags after the last frame make the demuxers of bare streams fail.
@@ -83,6 +90,18 @@ class FileDecoder {
   }
 
  private:
+  /// These demuxers skip damaged bytes, and report that only in their log.
+  static void record_demuxer_error(void* context, int level, const char* /*format*/,
+                                   va_list /*arguments*/) {
+    if (level > AV_LOG_ERROR || context == nullptr ||
+        *static_cast<const AVClass**>(context) != avformat_get_class())
+      return;
+    const auto& container = *static_cast<AVFormatContext*>(context);
+    auto* decoder = static_cast<FileDecoder*>(container.opaque);
+    if (decoder != nullptr && !decoder->demuxer_error_offset_)
+      decoder->demuxer_error_offset_ = avio_tell(container.pb);
+  }
+
   static std::string list_audio_decoders() {
     std::string names;
     void* iterator = nullptr;
@@ -100,12 +119,17 @@ class FileDecoder {
     return static_cast<double>(timestamp) * av_q2d(stream_->time_base);
   }
 
-  [[nodiscard]] double get_written_s() const {
-    return static_cast<double>(writer_.get_written_count()) / kSampleRate;
+  [[nodiscard]] Error make_corruption_error(int code) const {
+    return make_libav_error(fmt::format("it is corrupt at {:.1f} s", writer_.get_written_s()),
+                            code);
   }
 
-  [[nodiscard]] Error make_corruption_error(int code) const {
-    return make_libav_error(fmt::format("it is corrupt at {:.1f} s", get_written_s()), code);
+  [[nodiscard]] bool shows_damage(const AVPacket& packet) const {
+    if (demuxer_error_offset_ && packet.pos > *demuxer_error_offset_) return true;
+    // Any bytes decode as Opus, but no encoder writes a long packet of zeros.
+    constexpr int kMinZeroedBytes = 16;
+    return codec_->codec_id == AV_CODEC_ID_OPUS && packet.size >= kMinZeroedBytes &&
+           std::count(packet.data, packet.data + packet.size, 0) == packet.size;
   }
 
   Status open_codec() {
@@ -117,6 +141,7 @@ class FileDecoder {
     // Other codecs' checksums are optional, and some encoders get them wrong.
     if (parameters.codec_id == AV_CODEC_ID_FLAC)
       codec_->err_recognition = AV_EF_CRCCHECK | AV_EF_EXPLODE;
+    if (has_one_frame_wma_delay()) codec_->flags2 |= AV_CODEC_FLAG2_SKIP_MANUAL;
     if (code >= 0) code = avcodec_open2(codec_.get(), codec, nullptr);
     if (code >= 0) return {};
     return make_libav_error(fmt::format("{} with {} channels at {} Hz is not supported",
@@ -125,19 +150,63 @@ class FileDecoder {
                             code);
   }
 
+  /// libavcodec removes the two frames by which Microsoft's WMA encoder delays. FFmpeg's own
+  /// encoder, which has a fixed configuration, delays by one.
+  [[nodiscard]] bool has_one_frame_wma_delay() const {
+    const std::string_view configuration(reinterpret_cast<const char*>(codec_->extradata),
+                                         codec_->extradata_size);
+    if (codec_->codec_id == AV_CODEC_ID_WMAV1)
+      return configuration == std::string_view("\0\0\1\0", 4);
+    return codec_->codec_id == AV_CODEC_ID_WMAV2 &&
+           configuration == std::string_view("\0\0\0\0\1\0\0\0\0\0", 10);
+  }
+
   /// libavcodec removes the delay that a file states. Where it states none, this returns that of
-  /// the usual encoder, in output samples.
-  [[nodiscard]] int64_t get_unstated_delay(const AVPacket& first_packet) const {
+  /// the usual encoder. `frame_` is the first frame.
+  [[nodiscard]] double get_unstated_delay_s() const {
     constexpr int kLameDelay = 1105;
     constexpr int kAppleAacDelay = 2112;
     constexpr int kMinAacDelay = 1024;
-    if (av_packet_get_side_data(&first_packet, AV_PKT_DATA_SKIP_SAMPLES, nullptr) != nullptr)
-      return 0;
-    int delay = 0;
+    // HE-AAC runs AAC at half the sample rate, and its decoder's filter bank adds 962 samples.
+    constexpr int kHeAacFrameSamples = 2048;
+    constexpr int kHeAacDelay = 2 * kAppleAacDelay + 962;
+    if (has_stated_delay_) return 0;
+    double delay = has_one_frame_wma_delay() ? frame_->nb_samples : 0;
     if (codec_->codec_id == AV_CODEC_ID_MP3) delay = kLameDelay;
-    if (codec_->codec_id == AV_CODEC_ID_AAC)
+    if (codec_->codec_id == AV_CODEC_ID_AAC) {
       delay = is_container("caf") ? kAppleAacDelay : kMinAacDelay;
-    return av_rescale(delay, kSampleRate, std::max(codec_->sample_rate, 1));
+      if (frame_->nb_samples == kHeAacFrameSamples) delay = kHeAacDelay;
+    }
+    return delay / std::max(frame_->sample_rate, 1);
+  }
+
+  /// Whether each packet has its own timestamp, on a timeline that begins at 0.
+  [[nodiscard]] bool has_timeline() const {
+    return is_container("matroska") || is_container("mov");
+  }
+
+  [[nodiscard]] double get_origin_s() const {
+    const double start_s =
+        static_cast<double>(std::max<int64_t>(container_->start_time, 0)) / AV_TIME_BASE;
+    return has_timeline() && start_s <= kMaxStartTimeS ? 0 : start_s;
+  }
+
+  /// Removes the encoder's delay, or writes the silence before a track that starts late.
+  Status align_first_frame() {
+    const double delay_s = get_unstated_delay_s();
+    const double start_s =
+        frame_->pts == AV_NOPTS_VALUE ? 0 : convert_to_seconds(frame_->pts) - get_origin_s();
+    const double packet_start_s = convert_to_seconds(stream_->start_time) - get_origin_s();
+    // A muxer puts the delay before the track's start wherever the timeline has space for it.
+    if (packet_start_s > (has_timeline() ? kMaxLeadS : kTimestampToleranceS))
+      return write_gap(start_s);
+    writer_.skip_leading_samples(std::llround(delay_s * kSampleRate));
+    return {};
+  }
+
+  Status write_gap(double gap_s) {
+    return gap_s > kMaxGapS ? make_corruption_error(AVERROR_INVALIDDATA)
+                            : writer_.write_silence(gap_s);
   }
 
   /// A null `packet` drains the codec.
@@ -145,7 +214,8 @@ class FileDecoder {
     int code = avcodec_send_packet(codec_.get(), packet);
     while (code >= 0 && (code = avcodec_receive_frame(codec_.get(), frame_.get())) >= 0) {
       if (interior_error_code_) return make_corruption_error(*interior_error_code_);
-      Status status = fill_gap();
+      Status status = std::exchange(is_first_frame_, false) ? align_first_frame() : Status();
+      if (status) status = fill_gap();
       if (status) status = writer_.write_frame(*frame_);
       if (!status) return status;
     }
@@ -161,10 +231,17 @@ class FileDecoder {
     if (frame_->pts == AV_NOPTS_VALUE) return {};
     const double time_s = convert_to_seconds(frame_->pts);
     const double gap_s = time_s - next_time_s_.value_or(time_s);
-    next_time_s_ = time_s + static_cast<double>(frame_->nb_samples) / frame_->sample_rate;
-    if (gap_s < kTimestampToleranceS) return {};
-    if (gap_s > kMaxGapS || is_container("ogg")) return make_corruption_error(AVERROR_INVALIDDATA);
-    return writer_.write_silence(gap_s);
+    const bool is_gap = gap_s > (has_timeline() ? kMaxLeadS : kTimestampToleranceS);
+    // Short gaps add up. A large step back is a new timeline, as in concatenated files.
+    const bool is_carried = has_timeline() && !is_gap && gap_s > -kTimestampToleranceS;
+    const double frame_s = static_cast<double>(frame_->nb_samples) / frame_->sample_rate;
+    next_time_s_ = time_s - (is_carried ? gap_s : 0) + frame_s;
+    if (!is_gap) return {};
+    if (is_container("ogg")) return make_corruption_error(AVERROR_INVALIDDATA);
+    // Timestamps are rounded, and a gap is usually a whole number of frames.
+    const double rounding_error_s = std::remainder(gap_s, frame_s);
+    return write_gap(std::abs(rounding_error_s) <= convert_to_seconds(1) ? gap_s - rounding_error_s
+                                                                         : gap_s);
   }
 
   /// Returns 0 if the file does not state it.
@@ -176,20 +253,19 @@ class FileDecoder {
     if (!is_container("matroska"))
       return convert_to_seconds(std::max<int64_t>(stream_->duration, 0));
     // Matroska states only the duration of its longest track.
-    if (container_->nb_streams > 1) return 0;
+    if (container_->nb_streams > 1 && !demuxer_error_offset_) return 0;
     return static_cast<double>(std::max<int64_t>(container_->duration, 0)) / AV_TIME_BASE;
   }
 
   [[nodiscard]] Status check_length() const {
-    if (writer_.get_written_count() == 0) return make_file_error("it contains no samples");
     const double stated_s = get_stated_duration_s();
-    const double start_s = convert_to_seconds(std::max<int64_t>(stream_->start_time, 0));
     // At a low sample rate, the delay and padding of three frames exceed the tolerance.
     const double padding_s = 3.0 * codec_->frame_size / std::max(codec_->sample_rate, 1);
-    if (start_s + get_written_s() >= stated_s - std::max(kTimestampToleranceS, padding_s))
+    if (get_origin_s() + writer_.get_written_s() >=
+        stated_s - std::max(kTimestampToleranceS, padding_s))
       return {};
     return make_file_error(fmt::format("it is truncated or corrupt: it has {:.1f} of {:.1f} s",
-                                       get_written_s(), stated_s));
+                                       writer_.get_written_s(), stated_s));
   }
 
   LibavPointer<AVIOContext, free_input> input_;
@@ -200,17 +276,32 @@ class FileDecoder {
   /// An error that counts only if more audio follows it.
   std::optional<int> interior_error_code_;
   std::optional<double> next_time_s_;
-  MonoWriter writer_;
+  std::optional<int64_t> demuxer_error_offset_;
+  bool has_stated_delay_ = false;
+  bool is_first_frame_ = true;
+  MonoWriter& writer_;
 };
+
+Status decode_file(InputFile& file, MonoWriter& writer) {
+  if (Status status = check_truncation(file.get_bytes()); !status) return status;
+  for (const auto decode : {decode_uncommon_wav, decode_32_bit_flac}) {
+    if (const std::optional<Status> status = decode(file.get_bytes(), writer))
+      return *status ? writer.flush_samples() : *status;
+  }
+  FileDecoder decoder(writer);
+  const Status status = decoder.open_stream(file);
+  return status ? decoder.decode_packets() : status;
+}
 
 }  // namespace
 
 Status decode_standard_input() {
   av_log_set_level(AV_LOG_QUIET);
-  FileDecoder decoder;
-  Status status = check_truncation();
-  if (status) status = decoder.open_stream();
-  return status ? decoder.decode_packets() : status;
+  InputFile file;
+  MonoWriter writer;
+  const Status status = decode_file(file, writer);
+  return status && writer.get_written_count() == 0 ? make_file_error("it contains no samples")
+                                                   : status;
 }
 
 }  // namespace cuckoo::decoder

@@ -15,12 +15,25 @@ constexpr int kMaxChannelCount = 64;
 }  // namespace
 
 Status MonoWriter::write_frame(const AVFrame& frame) {
-  const InputFormat format{frame.format, frame.sample_rate, frame.ch_layout.nb_channels};
+  return write_planes({frame.format, frame.sample_rate, frame.ch_layout.nb_channels},
+                      const_cast<const uint8_t**>(frame.extended_data), frame.nb_samples);
+}
+
+Status MonoWriter::write_interleaved(std::span<const float> samples, int sample_rate,
+                                     int channel_count) {
+  const auto* plane = reinterpret_cast<const uint8_t*>(samples.data());
+  return write_planes({AV_SAMPLE_FMT_FLT, sample_rate, channel_count}, &plane,
+                      static_cast<int>(samples.size()) / channel_count);
+}
+
+Status MonoWriter::write_planes(const InputFormat& format, const uint8_t** planes,
+                                int sample_count) {
   if (!resampler_ || format != format_) {
     if (Status status = flush_samples(); !status) return status;
     if (Status status = open_resampler(format); !status) return status;
   }
-  return convert_samples(const_cast<const uint8_t**>(frame.extended_data), frame.nb_samples);
+  input_count_ += sample_count;
+  return convert_samples(planes, sample_count);
 }
 
 Status MonoWriter::write_silence(double duration_s) {
@@ -35,7 +48,14 @@ Status MonoWriter::write_silence(double duration_s) {
 
 Status MonoWriter::flush_samples() {
   if (!resampler_) return {};
-  Status status = convert_samples(nullptr, 0);
+  int64_t max_output_count = INT_MAX;
+  if (!has_resampler_output_) {
+    // libswresample drops an input that is shorter than its filter.
+    constexpr int kPaddingSamples = 1024;
+    swr_inject_silence(resampler_.get(), kPaddingSamples);
+    max_output_count = av_rescale_rnd(input_count_, kSampleRate, format_.sample_rate, AV_ROUND_UP);
+  }
+  Status status = convert_samples(nullptr, 0, max_output_count);
   resampler_.reset();
   return status;
 }
@@ -46,6 +66,8 @@ Status MonoWriter::open_resampler(const InputFormat& format) {
                                        format.sample_rate, kMinSampleRate, kMaxSampleRate));
   }
   format_ = format;
+  input_count_ = 0;
+  has_resampler_output_ = false;
   AVChannelLayout mono{};
   av_channel_layout_default(&mono, 1);
   AVChannelLayout layout{.order = AV_CHANNEL_ORDER_UNSPEC, .nb_channels = format.channel_count};
@@ -67,12 +89,15 @@ Status MonoWriter::open_resampler(const InputFormat& format) {
                           code);
 }
 
-Status MonoWriter::convert_samples(const uint8_t** planes, int sample_count) {
-  converted_.resize(std::max(swr_get_out_samples(resampler_.get(), sample_count), 1));
+Status MonoWriter::convert_samples(const uint8_t** planes, int sample_count,
+                                   int64_t max_output_count) {
+  converted_.resize(std::max<int64_t>(
+      std::min<int64_t>(swr_get_out_samples(resampler_.get(), sample_count), max_output_count), 1));
   auto* output = reinterpret_cast<uint8_t*>(converted_.data());
   const int count = swr_convert(resampler_.get(), &output, static_cast<int>(converted_.size()),
                                 planes, sample_count);
   if (count < 0) return make_libav_error("it cannot be resampled", count);
+  has_resampler_output_ |= count > 0;
   const int64_t skip_count = std::min<int64_t>(count, remaining_skip_count_);
   remaining_skip_count_ -= skip_count;
   return write_samples(std::span(converted_).first(count).subspan(skip_count));

@@ -15,11 +15,15 @@ class MonoWriter {
   /// Call before the first frame.
   void skip_leading_samples(int64_t sample_count) { remaining_skip_count_ = sample_count; }
   Status write_frame(const AVFrame& frame);
+  Status write_interleaved(std::span<const float> samples, int sample_rate, int channel_count);
   Status write_silence(double duration_s);
   /// Writes what the resampler still holds.
   Status flush_samples();
 
   [[nodiscard]] int64_t get_written_count() const { return written_count_; }
+  [[nodiscard]] double get_written_s() const {
+    return static_cast<double>(written_count_) / kSampleRate;
+  }
 
  private:
   struct InputFormat {
@@ -31,12 +35,17 @@ class MonoWriter {
   };
 
   Status open_resampler(const InputFormat& format);
-  Status convert_samples(const uint8_t** planes, int sample_count);
+  Status write_planes(const InputFormat& format, const uint8_t** planes, int sample_count);
+  Status convert_samples(const uint8_t** planes, int sample_count,
+                         int64_t max_output_count = INT_MAX);
   Status write_samples(std::span<const float> samples);
 
   InputFormat format_;
   LibavPointer<SwrContext, swr_free> resampler_;
   std::vector<float> converted_;
+  /// Since the resampler was opened.
+  int64_t input_count_ = 0;
+  bool has_resampler_output_ = false;
   int64_t remaining_skip_count_ = 0;
   int64_t written_count_ = 0;
 };

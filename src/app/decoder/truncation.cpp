@@ -1,63 +1,113 @@
 #include "app/decoder/truncation.h"
 
 #include <ogg/ogg.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
 
+#include "app/decoder/input_file.h"
 #include "app/decoder/libav.h"
 
 namespace cuckoo::decoder {
 namespace {
 
+using std::endian;
+
 constexpr std::string_view kOggTag = "OggS";
 
-Status check_riff_size(int64_t stated_size) {
-  // The header of a streamed file states no real size.
-  constexpr int64_t kMinPlaceholderSize = 0x7FFF'0000;
-  // Some writers count the header in the size.
-  constexpr int64_t kToleranceBytes = 64;
-  if (stated_size >= kMinPlaceholderSize || stated_size <= get_input_size() + kToleranceBytes)
-    return {};
-  return make_file_error(
-      fmt::format("it is truncated: it has {} of {} bytes", get_input_size(), stated_size));
+Error make_structure_error(size_t offset) {
+  return make_file_error(fmt::format("it is corrupt at byte {}", offset));
 }
 
-Status check_last_ogg_page() {
-  constexpr int64_t kMaxPageBytes = 65'307;
-  const int64_t size = std::min(get_input_size(), kMaxPageBytes);
+Status check_stated_size(std::string_view bytes, uint64_t stated_size) {
+  // The header of a streamed file states no real size.
+  constexpr uint64_t kMinPlaceholderSize = 0x7FFF'0000;
+  // Some writers count the header in the size.
+  constexpr uint64_t kToleranceBytes = 64;
+  if (stated_size >= kMinPlaceholderSize || stated_size <= bytes.size() + kToleranceBytes)
+    return {};
+  return make_file_error(
+      fmt::format("it is truncated: it has {} of {} bytes", bytes.size(), stated_size));
+}
+
+Status check_last_ogg_page(std::string_view bytes) {
+  constexpr size_t kMaxPageBytes = 65'307;
+  std::string_view unparsed = bytes.substr(bytes.size() - std::min(bytes.size(), kMaxPageBytes));
   ogg_sync_state state{};
   ogg_sync_init(&state);
-  char* tail = ogg_sync_buffer(&state, size);
-  const ssize_t count =
-      std::max<ssize_t>(pread(STDIN_FILENO, tail, size, get_input_size() - size), 0);
-  ogg_sync_wrote(&state, count);
-  std::string_view unparsed(tail, count);
+  std::ranges::copy(unparsed, ogg_sync_buffer(&state, std::ssize(unparsed)));
+  ogg_sync_wrote(&state, std::ssize(unparsed));
   ogg_page page{};
   while (const long length = ogg_sync_pageseek(&state, &page))
     unparsed.remove_prefix(std::abs(length));
-  const bool is_truncated = unparsed.starts_with(kOggTag);
   ogg_sync_clear(&state);
-  return is_truncated ? make_file_error("it is truncated within its last page") : Status();
+  return unparsed.starts_with(kOggTag) ? make_file_error("it is truncated within its last page")
+                                       : Status();
+}
+
+Status check_caf_chunks(std::string_view bytes) {
+  constexpr size_t kChunkHeaderBytes = 12;
+  for (size_t offset = 8; offset + kChunkHeaderBytes <= bytes.size();) {
+    const bool is_data = bytes.substr(offset, 4) == "data";
+    offset += kChunkHeaderBytes +
+              std::min<uint64_t>(read_integer(bytes, offset + 4, 8, endian::big), UINT32_MAX);
+    if (is_data) return check_stated_size(bytes, offset);
+  }
+  return {};
+}
+
+/// libavformat takes an invalid box for the end of the file, even if fragments follow it.
+Status check_mp4_fragments(std::string_view bytes) {
+  constexpr std::string_view kFragmentStart("moof\0\0\0\x10mfhd", 12);
+  for (size_t offset = 0; offset + 8 <= bytes.size();) {
+    uint64_t size = read_integer(bytes, offset, 4, endian::big);
+    if (size == 1) size = read_integer(bytes, offset + 8, 8, endian::big);
+    if (size < 8 || size > bytes.size() - offset) {
+      const size_t search_offset = size < 8 ? offset : offset + 8;
+      return bytes.find(kFragmentStart, search_offset) == std::string_view::npos
+                 ? Status()
+                 : make_structure_error(offset);
+    }
+    offset += size;
+  }
+  return {};
+}
+
+/// ASF packets have one size. libavformat silently skips those that lack their first marker.
+Status check_asf_packets(std::string_view bytes) {
+  constexpr size_t kDataHeaderBytes = 50;
+  constexpr std::string_view kPacketMarker("\x82\0\0", 3);
+  const std::string_view header = bytes.substr(0, read_integer(bytes, 16, 8, endian::little));
+  const size_t properties_offset = header.find("\xA1\xDC\xAB\x8C\x47\xA9\xCF\x11");
+  if (properties_offset == std::string_view::npos) return {};
+  const std::string_view properties = header.substr(properties_offset);
+  const uint64_t packet_size = read_integer(properties, 96, 4, endian::little);
+  std::optional<size_t> invalid_offset;
+  for (size_t offset = header.size() + kDataHeaderBytes; packet_size != 0 && offset < bytes.size();
+       offset += packet_size) {
+    if (!bytes.substr(offset).starts_with(kPacketMarker)) {
+      invalid_offset = invalid_offset.value_or(offset);
+    } else if (invalid_offset) {
+      return make_structure_error(*invalid_offset);
+    }
+  }
+  const bool is_streamed = (read_integer(properties, 88, 4, endian::little) & 1) != 0;
+  return is_streamed ? Status()
+                     : check_stated_size(bytes, read_integer(properties, 40, 8, endian::little));
 }
 
 }  // namespace
 
-int64_t get_input_size() {
-  struct stat attributes = {};
-  return fstat(STDIN_FILENO, &attributes) == 0 ? attributes.st_size : -1;
-}
-
-Status check_truncation() {
-  struct {
-    std::array<char, 4> tag;
-    uint32_t size;
-  } header{};
-  if (pread(STDIN_FILENO, &header, sizeof(header), 0) != sizeof(header)) return {};
-  const std::string_view tag(header.tag.data(), header.tag.size());
-  if (tag == "RIFF") return check_riff_size(int64_t{header.size} + int64_t{sizeof(header)});
-  return tag == kOggTag ? check_last_ogg_page() : Status();
+Status check_truncation(std::string_view bytes) {
+  if (bytes.starts_with("RIFF"))
+    return check_stated_size(bytes, 8 + read_integer(bytes, 4, 4, endian::little));
+  if (bytes.starts_with("RIFX"))
+    return check_stated_size(bytes, 8 + read_integer(bytes, 4, 4, endian::big));
+  if (bytes.starts_with("riff"))
+    return check_stated_size(bytes, read_integer(bytes, 16, 8, endian::little));
+  if (bytes.starts_with("caff")) return check_caf_chunks(bytes);
+  if (bytes.starts_with("\x30\x26\xB2\x75\x8E\x66\xCF\x11")) return check_asf_packets(bytes);
+  if (bytes.substr(0, 8).ends_with("ftyp")) return check_mp4_fragments(bytes);
+  return bytes.starts_with(kOggTag) ? check_last_ogg_page(bytes) : Status();
 }
 
 }  // namespace cuckoo::decoder

@@ -1,13 +1,13 @@
 #pragma once
 
+#include <string_view>
+
 #include "base/result.h"
 
 namespace cuckoo::decoder {
 
-int64_t get_input_size();
-
-/// Fails if standard input is a truncated WAV or Ogg file, which libavformat reads without an
-/// error.
-Status check_truncation();
+/// Fails if the file `bytes` is truncated, or has a broken structure, in a way that libavformat
+/// does not report.
+Status check_truncation(std::string_view bytes);
 
 }  // namespace cuckoo::decoder

@@ -1,5 +1,6 @@
 #include "audio/file/audio_file.h"
 
+#include <FLAC/stream_encoder.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <unistd.h>
@@ -11,6 +12,7 @@
 #include "audio/analysis.h"
 #include "audio/synthetic_voice.h"
 #include "base/frame.h"
+#include "platform/files.h"
 
 namespace cuckoo::audio {
 namespace {
@@ -29,6 +31,19 @@ class AudioFileTest : public testing::Test {
     const std::string command = fmt::format("ffmpeg -nostdin -y -v error -i {} {} {}{}",
                                             source_path, arguments, uses_pipe ? "- >" : "", path);
     ASSERT_EQ(std::system(command.c_str()), 0) << command;
+  }
+
+  [[nodiscard]] std::string read_content() const { return *platform::read_file(path, 1 << 24); }
+  void write_content(const std::string& content) const { std::ofstream(path) << content; }
+
+  /// Returns how late the file has the voice's position 3 s.
+  [[nodiscard]] double measure_delay_ms(int expected_ms = 0) const {
+    const auto samples = read_audio_file(path);
+    if (!samples) return NAN;
+    const Match match =
+        find_best_match(std::span(voice).subspan(3 * kSampleRate, kSampleRate / 4),
+                        std::span(*samples).subspan((3000 + expected_ms) * 48), 4000);
+    return match.correlation > 0.9 ? expected_ms + match.offset_samples / 48.0 : NAN;
   }
 
   void expect_voice() const {
@@ -86,6 +101,7 @@ INSTANTIATE_TEST_SUITE_P(
         {"StreamedFlac", "-f flac", true},
         {"Caf", "-f caf"},
         {"Aiff", "-c:a pcm_s24be -f aiff"},
+        {"StreamedAiff", "-f aiff", true},
         {"StreamedWav", "-f wav", true},
         {"Rf64", "-rf64 always -c:a pcm_f64le -f wav"},
         {"SurroundWav", "-af 'pan=5.1|c0=c0|c1=c0|c2=c0|c3=c0|c4=c0|c5=c0' -f wav"},
@@ -110,8 +126,10 @@ TEST_F(AudioFileTest, AGapInAWebmRecordingShiftsNothing) {
 }
 
 TEST_F(AudioFileTest, RefusesATruncatedFile) {
-  for (const char* arguments : {"-f wav", "-f aiff", "-f flac", "-f mp3", "-f ipod", "-f webm",
-                                "-f caf", "-f ogg", "-movflags faststart -f ipod"}) {
+  for (const char* arguments :
+       {"-f wav", "-f aiff", "-f flac", "-f mp3", "-f ipod", "-f webm", "-f caf", "-f ogg",
+        "-movflags faststart -f ipod", "-f w64", "-c:a adpcm_ima_qt -f caf",
+        "-f lavfi -i color=s=16x16:d=4 -c:v libvpx -f webm", "-ar 32000 -c:a wmav2 -f asf"}) {
     encode_voice(arguments);
     std::filesystem::resize_file(path, std::filesystem::file_size(path) / 2);
     EXPECT_THAT(get_failure(), HasSubstr("truncated")) << arguments;
@@ -125,6 +143,125 @@ TEST_F(AudioFileTest, RefusesACorruptFile) {
     file.seekp(static_cast<int64_t>(std::filesystem::file_size(path) / 2));
     file << std::string(2000, 'U') << std::flush;
     EXPECT_THAT(get_failure(), HasSubstr("corrupt")) << arguments;
+  }
+}
+
+TEST_F(AudioFileTest, RefusesADamagedContainer) {
+  for (const char* arguments :
+       {"-cluster_time_limit 500 -f webm", "-cluster_time_limit 500 -live 1 -f webm",
+        "-c:a wmav2 -f asf", "-movflags empty_moov -frag_duration 500000 -f mp4",
+        "-c:a libopus -f mp4"}) {
+    encode_voice(arguments);
+    EXPECT_EQ(get_failure(), "") << arguments;
+    std::string content = read_content();
+    const size_t fragment_offset = content.find("moof", content.size() / 3);
+    const size_t offset = std::min(fragment_offset, content.size() / 2) - 100;
+    write_content(content.replace(offset, 4096, 4096, '\0'));
+    EXPECT_THAT(get_failure(), HasSubstr("corrupt")) << arguments;
+  }
+}
+
+TEST_F(AudioFileTest, ShortGapsInAWebmRecordingDoNotAddUp) {
+  for (const int gap_packet_count : {1, 5}) {
+    for (const bool uses_pipe : {false, true}) {
+      encode_voice(
+          fmt::format(
+              R"(-c:a libopus -bsf:a 'noise=drop=between(n\,20\,130)*lt(mod(n\,20)\,{})' -f webm)",
+              gap_packet_count),
+          uses_pipe);
+      EXPECT_NEAR(measure_delay_ms(), 0, 1) << gap_packet_count;
+    }
+  }
+}
+
+TEST_F(AudioFileTest, WmaIsAlignedAtEveryFrameSize) {
+  for (const char* arguments : {"wmav2 -ar 16000", "wmav2 -ar 22050", "wmav2 -ar 44100", "wmav1"}) {
+    encode_voice(fmt::format("-c:a {} -f asf", arguments));
+    EXPECT_NEAR(measure_delay_ms(), 0, 0.1) << arguments;
+  }
+}
+
+TEST_F(AudioFileTest, ATrackThatStartsLateKeepsItsPosition) {
+  for (const std::string video : {"", "-f lavfi -i color=s=16x16:d=6 -c:v mpeg4 "}) {
+    for (const char* arguments : {"-f mp4", "-c:a libopus -f matroska"}) {
+      encode_voice(video + "-af asetpts=PTS+0.5/TB " + arguments);
+      EXPECT_NEAR(measure_delay_ms(500), 500, 7) << video << arguments;
+    }
+  }
+  encode_voice("-output_ts_offset 1000 -f webm", true);
+  EXPECT_NEAR(measure_delay_ms(), 0, 7) << "an excerpt of a stream starts at its first packet";
+}
+
+TEST_F(AudioFileTest, RemovesTheUnstatedDelayOfHeAac) {
+  // FFmpeg cannot encode HE-AAC. This is its core at half the rate, with a delay of 2,112 samples.
+  encode_voice("-af aresample=24000,adelay=1088S -c:a aac -f matroska");
+  std::string content = read_content();
+  const size_t offset = content.find("\x13\x08\x56\xE5");
+  ASSERT_NE(offset, std::string::npos);
+  content[offset + 4] = '\x98';  // Spectral band replication to 48 kHz.
+  write_content(content);
+  EXPECT_NEAR(measure_delay_ms(), 0, 0.1);
+}
+
+TEST_F(AudioFileTest, SkipsATagWithALargeCover) {
+  const std::string tag = std::string("ID3\3\0\0\1\0\0\0", 10) + std::string(1 << 21, '\0');
+  for (const char* arguments : {"-f adts", "-f flac", "-f mp3"}) {
+    SCOPED_TRACE(arguments);
+    encode_voice(arguments);
+    write_content(tag + read_content());
+    expect_voice();
+  }
+}
+
+TEST_F(AudioFileTest, Reads32BitFlacOnlyIfItIsIntact) {
+  std::vector<int32_t> samples;
+  for (const float sample : voice)
+    samples.insert(samples.end(), 2, static_cast<int32_t>(sample * 0x1p30F));
+  FLAC__StreamEncoder* encoder = FLAC__stream_encoder_new();
+  FLAC__stream_encoder_set_bits_per_sample(encoder, 32);
+  FLAC__stream_encoder_set_sample_rate(encoder, kSampleRate);
+  ASSERT_EQ(FLAC__stream_encoder_init_file(encoder, path.c_str(), nullptr, nullptr), 0);
+  EXPECT_TRUE(FLAC__stream_encoder_process_interleaved(encoder, samples.data(), voice.size()));
+  EXPECT_TRUE(FLAC__stream_encoder_finish(encoder));
+  FLAC__stream_encoder_delete(encoder);
+  std::string content = read_content();
+  write_content(content + "TAG" + std::string(125, ' '));
+  expect_voice();
+  write_content(content.substr(0, content.size() / 2));
+  EXPECT_THAT(get_failure(), HasSubstr("truncated"));
+  write_content(content.replace(content.size() / 2, 8, "corrupt!"));
+  EXPECT_THAT(get_failure(), HasSubstr("corrupt"));
+}
+
+TEST_F(AudioFileTest, ReadsBigEndianAndWideWav) {
+  for (const int format : {SF_FORMAT_PCM_U8, SF_FORMAT_PCM_16, SF_FORMAT_PCM_24, SF_FORMAT_FLOAT}) {
+    SCOPED_TRACE(format);
+    write_file(SF_FORMAT_WAV | SF_ENDIAN_BIG | format, 2, kSampleRate, voice);
+    expect_voice();
+  }
+  write_file(SF_FORMAT_WAV | SF_ENDIAN_BIG | SF_FORMAT_PCM_32, 1, kSampleRate, voice);
+  std::string content = read_content();
+  content.replace(19, 3, "\x28\xFF\xFE");
+  write_content(
+      content.insert(36, "\0\x16\0\x20\0\0\0\4\0\0\0\1\0\0\0\x10\x80\0\0\xAA\0\x38\x9B\x71", 24));
+  expect_voice();
+
+  // Two channels of 24 bits become one of 45 bits, whose high bytes are the second channel.
+  write_file(SF_FORMAT_WAV | SF_FORMAT_PCM_24, 2, kSampleRate, voice);
+  content = read_content();
+  content[22] = 1;
+  content[34] = 45;
+  write_content(content);
+  expect_voice();
+}
+
+TEST_F(AudioFileTest, ReadsAFileThatIsShorterThanTheResamplingFilter) {
+  for (const int rate : {8000, 96000}) {
+    write_file(SF_FORMAT_WAV | SF_FORMAT_PCM_16, 1, rate, std::vector(10, 0.5F));
+    const auto samples = read_audio_file(path);
+    ASSERT_TRUE(samples) << samples.error().message;
+    ASSERT_EQ(samples->size(), 10 * kSampleRate / rate);
+    EXPECT_NEAR((*samples)[samples->size() / 2], 0.5, 0.05);
   }
 }
 

@@ -1,0 +1,88 @@
+#include "app/decoder/input_file.h"
+
+#include <endian.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstring>
+
+#include "app/decoder/libav.h"
+
+namespace cuckoo::decoder {
+
+uint64_t read_integer(std::string_view bytes, size_t offset, size_t size, std::endian byte_order) {
+  uint64_t value = 0;
+  for (size_t step = 0; step < size; ++step) {
+    const size_t index = offset + (byte_order == std::endian::big ? step : size - 1 - step);
+    value = value << 8 | (index < bytes.size() ? static_cast<uint8_t>(bytes[index]) : 0);
+  }
+  return value;
+}
+
+std::optional<size_t> find_chunk(std::string_view bytes, std::string_view tag,
+                                 std::endian byte_order) {
+  for (size_t offset = 12; offset + 8 <= bytes.size();) {
+    if (bytes.substr(offset, 4) == tag) return offset;
+    const uint64_t size = read_integer(bytes, offset + 4, 4, byte_order);
+    offset += 8 + size + size % 2;
+  }
+  return std::nullopt;
+}
+
+InputFile::InputFile() {
+  struct stat attributes = {};
+  if (fstat(STDIN_FILENO, &attributes) != 0) return;
+  const void* mapping = mmap(nullptr, attributes.st_size, PROT_READ, MAP_SHARED, STDIN_FILENO, 0);
+  if (mapping == MAP_FAILED) return;
+  bytes_ = std::string_view(static_cast<const char*>(mapping), attributes.st_size);
+  skip_id3_tags();
+  complete_aiff_header();
+  lseek(STDIN_FILENO, start_offset_, SEEK_SET);
+}
+
+void InputFile::skip_id3_tags() {
+  constexpr size_t kHeaderBytes = 10;
+  while (bytes_.starts_with("ID3") && bytes_.size() > kHeaderBytes) {
+    size_t size = 0;
+    for (const char byte : bytes_.substr(6, 4)) size = size << 7 | (byte & 0x7F);
+    const bool has_footer = (bytes_[5] & 0x10) != 0;
+    size = std::min(size + (has_footer ? 2 : 1) * kHeaderBytes, bytes_.size());
+    bytes_.remove_prefix(size);
+    start_offset_ += static_cast<int64_t>(size);
+  }
+}
+
+void InputFile::complete_aiff_header() {
+  if (!bytes_.starts_with(std::string_view("FORM\0\0\0\0AIF", 11))) return;
+  const std::optional<size_t> sound_offset = find_chunk(bytes_, "SSND", std::endian::big);
+  if (!sound_offset) return;
+  header_ = bytes_.substr(0, *sound_offset + 8);
+  for (const size_t offset : {size_t{0}, *sound_offset}) {
+    const uint32_t size = htobe32(static_cast<uint32_t>(bytes_.size() - offset - 8));
+    std::memcpy(&header_[offset + 4], &size, sizeof size);
+  }
+}
+
+int InputFile::read_bytes(void* input, uint8_t* buffer, int size) {
+  InputFile& file = *static_cast<InputFile*>(input);
+  const ssize_t count = read(STDIN_FILENO, buffer, size);
+  if (count <= 0) return count == 0 ? AVERROR_EOF : AVERROR(errno);
+  if (file.position_ < std::ssize(file.header_))
+    file.header_.copy(reinterpret_cast<char*>(buffer), count, file.position_);
+  file.position_ += count;
+  return static_cast<int>(count);
+}
+
+int64_t InputFile::seek_to(void* input, int64_t offset, int whence) {
+  InputFile& file = *static_cast<InputFile*>(input);
+  // libavformat then seeks to the end.
+  if (whence == AVSEEK_SIZE) return -1;
+  whence &= ~AVSEEK_FORCE;
+  const uint64_t base_offset = whence == SEEK_SET ? file.start_offset_ : 0;
+  const off_t position = lseek(STDIN_FILENO, static_cast<off_t>(base_offset + offset), whence);
+  if (position < 0) return AVERROR(errno);
+  return file.position_ = std::max<int64_t>(position - file.start_offset_, 0);
+}
+
+}  // namespace cuckoo::decoder

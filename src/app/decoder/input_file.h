@@ -1,0 +1,42 @@
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace cuckoo::decoder {
+
+/// Reads `size` bytes, at most 8, at `offset`. Bytes past the end count as 0.
+uint64_t read_integer(std::string_view bytes, size_t offset, size_t size, std::endian byte_order);
+
+/// Returns the offset of the first chunk `tag` in a RIFF, RIFX or AIFF file.
+std::optional<size_t> find_chunk(std::string_view bytes, std::string_view tag,
+                                 std::endian byte_order);
+
+/// Standard input, without what keeps libavformat from recognizing a valid file: a leading ID3v2
+/// tag, which can exceed the 1 MiB that it probes, and the zero sizes of a streamed AIFF file.
+class InputFile {
+ public:
+  InputFile();
+
+  /// The content after the tags. Empty unless the input is a regular file.
+  [[nodiscard]] std::string_view get_bytes() const { return bytes_; }
+
+  /// The callbacks of an AVIOContext whose opaque pointer is an InputFile.
+  static int read_bytes(void* input, uint8_t* buffer, int size);
+  static int64_t seek_to(void* input, int64_t offset, int whence);
+
+ private:
+  void skip_id3_tags();
+  void complete_aiff_header();
+
+  std::string_view bytes_;
+  /// Replaces the first bytes.
+  std::string header_;
+  int64_t start_offset_ = 0;
+  int64_t position_ = 0;
+};
+
+}  // namespace cuckoo::decoder
