@@ -91,7 +91,12 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
         if (start_attempt()) return;
       }
     } else {
-      mark_answered(origin_index);
+      // These can come from one coordinator's clock, configuration or fault.
+      const bool may_be_local =
+          error.code == ErrorCode::kUnauthenticated || error.code == ErrorCode::kInternal ||
+          (policy_.retries_conflict && error.code != ErrorCode::kPermissionDenied &&
+           error.code != ErrorCode::kRateLimited);
+      mark_answered((origin_index + (may_be_local ? 1 : 0)) % pool_->origins.size());
       error_ = std::move(error);
       if (!policy_.requires_certain_rejection) return report_rejection(*error_);
     }
@@ -108,8 +113,8 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
                                  [promise = promise_, error] { promise.resolve(error); });
   }
 
-  void mark_answered(size_t origin_index) {
-    if (!std::exchange(is_answered_, true)) pool_->preferred_index = origin_index;
+  void mark_answered(size_t preferred_index) {
+    if (!std::exchange(is_answered_, true)) pool_->preferred_index = preferred_index;
   }
 
   std::shared_ptr<State> pool_;

@@ -20,7 +20,9 @@ struct RetryPolicy {
   bool requires_certain_rejection = false;
   /// Until this time into the call, a rejection waits for other attempts, which can still succeed.
   Duration rejection_delay{};
-  /// Treats kConflict like kUnavailable, for a conflict that depends on a coordinator's clock.
+  /// For a request whose answer depends on a coordinator's clock: treats kConflict like
+  /// kUnavailable, and after another refusal that is not final, starts the next call at the next
+  /// coordinator.
   bool retries_conflict = false;
 };
 

@@ -111,6 +111,18 @@ TEST_F(CoordinatorPoolTest, MovesPastAnOriginThatAnswersWithAForeignBody) {
   EXPECT_EQ(world.wait_for(pool.call_api<pb::RoomEvent>({}))->sequence(), 7);
 }
 
+TEST_F(CoordinatorPoolTest, RetryLeavesACoordinatorWhoseRefusalCanBeItsOwn) {
+  for (const ErrorCode code :
+       {ErrorCode::kNotFound, ErrorCode::kUnauthenticated, ErrorCode::kInternal}) {
+    const CoordinatorPool new_pool(process, *this, {"a", "b"}, "key", 0);
+    replies = {{"a", {1ms, api::make_error_response({code, "refused"})}},
+               {"b", {1ms, http::Response()}}};
+    EXPECT_TRUE(
+        world.wait_for(new_pool.send_request({}, {.retries_conflict = true})).has_error(code));
+    EXPECT_TRUE(world.wait_for(new_pool.send_request({}, {.retries_conflict = true})));
+  }
+}
+
 TEST_F(CoordinatorPoolTest, ErrorNamesTheUnreachableOrigin) {
   for (const char* origin : {"a", "b", "c"}) replies[origin] = {1ms, refused_connection};
   const Error error = send_command(10ms).error();
