@@ -69,11 +69,14 @@ TEST_F(RealProcessSpoolTest, TheUploadCommandSavesWhatAKilledSingerLeft) {
   EXPECT_THAT(unsaved.output, HasSubstr("still in the spool"));
   signal_stores(SIGCONT);
   EXPECT_GE(run_json_command({"upload"}).at("frames_saved"), 100);
-  EXPECT_EQ(count_spooled_bytes(), 0);
 
   // The take is complete only if both runs have declared, and it has what they declared.
   const nlohmann::json take = run_json_command({"take", "show", finish_take()});
   EXPECT_EQ(take["description"]["participants"][0]["is_complete"], true) << take;
+
+  // The killed run's log without frames stays until that run has lost its seat.
+  EXPECT_EQ(run_json_command({"upload"}).at("frames_saved"), 0);
+  EXPECT_EQ(count_spooled_bytes(), 0);
 }
 
 TEST_F(RealProcessSpoolTest, TheLibraryReportsTheFramesOfADeletedTakeAsLost) {

@@ -9,11 +9,10 @@ namespace {
 constexpr Duration kUploadInterval = 120ms;
 constexpr Duration kMinUploadBackoff = 250ms;
 constexpr Duration kMaxUploadBackoff = 4s;
+constexpr Duration kSeatPollInterval = 2s;
 constexpr size_t kMinUploadFrames = 10;
 constexpr Duration kPacingPeriod = 1s;
 constexpr double kUploadHeaderBytes = 600;
-/// A log without a checkpoint and below this size was torn in its first append, before any frame.
-constexpr size_t kMaxEmptyLogBytes = 512;
 
 pb::SpoolCheckpoint make_checkpoint(TakeId take_id, uint64_t instance_id,
                                     const std::string& upload_token) {
@@ -33,25 +32,21 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
 
   void recover_takes(const SpoolOptions& options) {
     space_.emplace(LogSpace{*options.storage, options.max_bytes});
-    for (auto& [log_id, recovered] : parse_logs(options.storage->take_recovered_files())) {
-      const size_t used_bytes = space_->used_bytes;
-      auto log = std::make_shared<TakeLog>(*space_, log_id, recovered);
-      if (!recovered.checkpoint) {
-        if (!recovered.payloads.empty() || space_->used_bytes - used_bytes > kMaxEmptyLogBytes)
-          totals_.record_loss(recovered.payloads.size(), "a spool log has no intact checkpoint");
-        log->remove_files();
-        continue;
-      }
-      if (!recovered.has_marker && !recovered.checkpoint->is_final())
-        recovered.checkpoint->set_is_end_unknown(true);
-      SpooledTake& take = *add_take(*recovered.checkpoint, std::move(log));
-      if (recovered.checkpoint->is_for_unknown_takes()) ended_runs_.push_back(entries_.back().take);
-      if (options.find_recovery_observer) {
-        take.set_observer(
+    const std::vector<SpoolFile> files = options.storage->take_recovered_files();
+    for (const SpoolFile& file : files) {
+      if (file.name.empty()) recovery_status_ = file.read_status;
+    }
+    for (auto& [log_id, recovered] : parse_logs(files)) {
+      const bool may_be_readable_later =
+          !recovered.read_status && !(recovered.checkpoint && has_expired(*recovered.checkpoint));
+      const auto take = may_be_readable_later ? recover_readable_frames(recovered)
+                                              : recover_log(log_id, recovered);
+      if (take && options.find_recovery_observer) {
+        take->set_observer(
             options.find_recovery_observer(recovered.checkpoint->declaration().instance_id()));
       }
-      take.recover_frames(std::move(recovered.payloads));
     }
+    write_checkpoints();
     upload_takes();
   }
 
@@ -62,16 +57,18 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
 
   std::shared_ptr<SpooledTake> open_unknown_takes(TakeId after, uint64_t instance_id,
                                                   const std::string& upload_token) override {
-    // Only this join has freed the seats of earlier runs for certain.
-    for (const auto& ended : std::exchange(ended_runs_, {})) {
-      if (ended->get_id().room_id != after.room_id) continue;
-      pb::SpoolCheckpoint checkpoint = ended->get_checkpoint();
-      checkpoint.set_is_declared(false);
-      declare_without_frames(add_take(std::move(checkpoint), nullptr), ended->get_observer());
-    }
     pb::SpoolCheckpoint checkpoint = make_checkpoint(after, instance_id, upload_token);
     checkpoint.set_is_for_unknown_takes(true);
     return start_log(std::move(checkpoint));
+  }
+
+  std::shared_ptr<SpooledTake> declare_missed_takes(TakeId after, uint32_t end_number,
+                                                    uint64_t instance_id,
+                                                    const std::string& upload_token) override {
+    pb::SpoolCheckpoint checkpoint = make_checkpoint(after, instance_id, upload_token);
+    checkpoint.set_is_for_unknown_takes(true);
+    checkpoint.set_end_take_number(end_number);
+    return start_frameless_log(std::move(checkpoint));
   }
 
   void release_take(SpooledTake& take) override {
@@ -91,12 +88,13 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
   }
 
   [[nodiscard]] SpoolStatus get_status() const override {
-    SpoolStatus status{.totals = totals_, .upload_status = upload_status_};
+    SpoolStatus status{
+        .totals = totals_, .upload_status = upload_status_, .recovery_status = recovery_status_};
     if (space_) status.storage_status = space_->status;
     for (const Entry& entry : entries_) {
       status.unsaved_count += entry.take->get_unsaved_count();
-      const bool is_placeholder =
-          entry.take->get_checkpoint().is_for_unknown_takes() && !entry.take->is_closed();
+      const bool is_placeholder = entry.take->get_checkpoint().is_for_unknown_takes() &&
+                                  (!entry.take->is_closed() || entry.take->is_awaiting_seat_loss());
       status.pending_take_count += entry.take->is_finished() || is_placeholder ? 0 : 1;
     }
     return status;
@@ -117,27 +115,61 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     return entries_.back().take;
   }
 
+  /// Returns null if nothing can be uploaded.
+  std::shared_ptr<SpooledTake> recover_log(uint64_t log_id, RecoveredLog& recovered) {
+    auto log = std::make_shared<TakeLog>(*space_, log_id, &recovered);
+    if (!recovered.checkpoint) {
+      // Otherwise the run was killed while it created or removed the log.
+      if (!recovered.payloads.empty() || !recovered.is_end_known())
+        totals_.record_loss(recovered.payloads.size(), "a spool log has no intact checkpoint");
+      log->remove_files();
+      return nullptr;
+    }
+    auto take = add_take(*recovered.checkpoint, std::move(log));
+    take->recover_frames(std::move(recovered.payloads), recovered.is_end_known());
+    return take;
+  }
+
+  /// The result neither changes the log, nor reports a loss, nor declares. It can be null.
+  std::shared_ptr<SpooledTake> recover_readable_frames(RecoveredLog& recovered) {
+    recovery_status_ = recovered.read_status;
+    if (!recovered.checkpoint || recovered.payloads.empty()) return nullptr;
+    recovered.checkpoint->mutable_declaration()->clear_ranges();
+    recovered.checkpoint->set_is_end_unknown(true);
+    auto take = add_take(*recovered.checkpoint, nullptr);
+    take->recover_frames(std::move(recovered.payloads), false);
+    return take;
+  }
+
   std::shared_ptr<SpooledTake> start_log(pb::SpoolCheckpoint checkpoint) {
     // An instance is in one room, and its id is random, so this is unique.
-    const uint64_t log_id = checkpoint.declaration().instance_id() +
-                            (checkpoint.is_for_unknown_takes() ? 0 : checkpoint.take_number());
+    const uint64_t instance_id = checkpoint.declaration().instance_id();
+    const uint64_t log_id = checkpoint.is_for_unknown_takes()
+                                ? instance_id - checkpoint.end_take_number()
+                                : instance_id + checkpoint.take_number();
     auto take = add_take(std::move(checkpoint),
                          space_ ? std::make_shared<TakeLog>(*space_, log_id) : nullptr);
     take->write_checkpoint(scheduler_.get_wall_time());
     return take;
   }
 
-  void declare_without_frames(const std::shared_ptr<SpooledTake>& take, FrameObserver* observer) {
-    take->set_observer(observer);
+  std::shared_ptr<SpooledTake> start_frameless_log(pb::SpoolCheckpoint checkpoint) {
+    checkpoint.set_is_final(true);
+    auto take = start_log(std::move(checkpoint));
     take->close_take();
     release_take(*take);
+    return take;
   }
 
   void declare_unknown_takes(SpooledTake& run, const pb::UploadResponse& response) {
     const uint64_t instance_id = run.get_checkpoint().declaration().instance_id();
+    const uint32_t end_number = run.get_checkpoint().end_take_number();
+    uint32_t last_listed_number = response.last_listed_take_number();
     for (const uint32_t take_number : response.undeclared_take_numbers()) {
+      last_listed_number = std::max(last_listed_number, take_number);
+      if (end_number != 0 && take_number >= end_number) break;
       const TakeId take_id{run.get_id().room_id, take_number};
-      // The run's own log can be ahead of `run` after a failed write, and a recheck can overlap.
+      // The run's own log can be ahead of `run` after a failed write.
       const bool has_log = std::ranges::any_of(entries_, [&](const Entry& entry) {
         const pb::SpoolCheckpoint& checkpoint = entry.take->get_checkpoint();
         return !checkpoint.is_for_unknown_takes() && entry.take->get_id() == take_id &&
@@ -147,11 +179,12 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
         // The run may have sung in the take and failed to create its log.
         totals_.record_unknown_loss(take_id);
       } else if (!has_log) {
-        declare_without_frames(open_take(take_id, instance_id, run.get_checkpoint().upload_token()),
-                               run.get_observer());
+        run.add_missed_take(start_frameless_log(
+            make_checkpoint(take_id, instance_id, run.get_checkpoint().upload_token())));
       }
-      run.exclude_known_takes(take_number, scheduler_.get_wall_time());
     }
+    if (last_listed_number != 0)
+      run.exclude_known_takes(last_listed_number, scheduler_.get_wall_time());
   }
 
   void schedule_checkpoints() {
@@ -165,21 +198,34 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     });
   }
 
-  /// Sends one request at a time, for the newest take that is not backing off.
+  /// Prefers the newest take without a failure, then the longest overdue retry, so that takes that
+  /// keep failing starve no other. Returns null if all are backing off.
+  [[nodiscard]] std::shared_ptr<SpooledTake> choose_take() const {
+    const Time now = scheduler_.now();
+    const auto get_rank = [&](const Entry& entry) {
+      const bool is_paced =
+          now < pacing_end_ && upload_rate_limit_ && entry.take->has_released_frames();
+      return std::tuple(is_paced, entry.retry_time,
+                        -entry.take->get_checkpoint().captured_unix_ms());
+    };
+    const Entry* chosen = nullptr;
+    for (const Entry& entry : entries_) {
+      if (entry.take->needs_upload() && entry.retry_time <= now &&
+          (chosen == nullptr || get_rank(entry) <= get_rank(*chosen)))
+        chosen = &entry;
+    }
+    return chosen != nullptr ? chosen->take : nullptr;
+  }
+
+  /// Sends one request at a time.
   Detached upload_takes() {
     if (std::exchange(is_uploading_, true)) co_return;
     const std::weak_ptr<UploadingSpool> spool = weak_from_this();
     while (true) {
       co_await scheduler_.sleep_for(kUploadInterval);
       if (spool.expired()) co_return;
-      bool needs_upload = false;
-      std::shared_ptr<SpooledTake> take;
-      for (const Entry& entry : entries_) {
-        if (!entry.take->needs_upload()) continue;
-        needs_upload = true;
-        if (entry.retry_time <= scheduler_.now()) take = entry.take;
-      }
-      if (!needs_upload) break;
+      if (std::ranges::none_of(entries_, &SpooledTake::needs_upload, &Entry::take)) break;
+      const std::shared_ptr<SpooledTake> take = choose_take();
       if (!take) continue;
       const pb::UploadRequest request = take->make_upload(upload_frame_count_);
       if (!is_upload_due(request)) continue;
@@ -187,9 +233,9 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
       const Result<pb::UploadResponse> response =
           co_await channel_.send_upload(take->get_checkpoint().upload_token(), request);
       if (spool.expired()) co_return;
+      if (response && request.lists_undeclared_takes()) declare_unknown_takes(*take, *response);
       const auto entry = std::ranges::find(entries_, take, &Entry::take);
       if (entry != entries_.end()) apply_response(*entry, request, response);
-      if (response && request.lists_undeclared_takes()) declare_unknown_takes(*take, *response);
     }
     is_uploading_ = false;
   }
@@ -206,8 +252,12 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     upload_status_ = {};
     if (response) {
       entry.backoff = {};
-      upload_frame_count_ = std::min(upload_frame_count_ * 2, protocol::kMaxUploadFrames);
-      return entry.take->finish_upload(request, *response);
+      if (!request.runs().empty())
+        upload_frame_count_ = std::min(upload_frame_count_ * 2, protocol::kMaxUploadFrames);
+      entry.take->finish_upload(request, *response);
+      if (entry.take->is_awaiting_seat_loss())
+        entry.retry_time = scheduler_.now() + kSeatPollInterval;
+      return;
     }
     if (is_final(*entry.take, request, response.error().code))
       return entry.take->abandon_upload(request, response.error().message);
@@ -227,10 +277,13 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     if (code == ErrorCode::kPermissionDenied) return true;
     if (code == ErrorCode::kInvalidArgument)
       return !protocol::parse_upload(as_byte_span(request.SerializeAsString()));
-    const int64_t expiry_unix_ms =
-        to_unix_ms(scheduler_.get_wall_time() - protocol::kUploadPeriod - 24h);
     return (code == ErrorCode::kUnauthenticated || code == ErrorCode::kNotFound) &&
-           take.get_checkpoint().captured_unix_ms() < expiry_unix_ms;
+           has_expired(take.get_checkpoint());
+  }
+
+  [[nodiscard]] bool has_expired(const pb::SpoolCheckpoint& checkpoint) const {
+    return checkpoint.captured_unix_ms() <
+           to_unix_ms(scheduler_.get_wall_time() - protocol::kUploadPeriod - 24h);
   }
 
   Scheduler& scheduler_;
@@ -240,13 +293,13 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
   FrameTotals totals_;
   /// In the order in which they were recovered or opened.
   std::vector<Entry> entries_;
-  /// The recovered entries for unknown takes, until the next join.
-  std::vector<std::shared_ptr<SpooledTake>> ended_runs_;
-  size_t upload_frame_count_ = protocol::kMaxUploadFrames;
+  /// Starts small, so that a short-lived spool makes progress on a slow link.
+  size_t upload_frame_count_ = kMinUploadFrames;
   std::optional<double> upload_rate_limit_;
   Time pacing_end_ = Time::min();
   Time last_upload_time_ = scheduler_.now();
   Status upload_status_;
+  Status recovery_status_;
   bool is_checkpoint_scheduled_ = false;
   bool is_uploading_ = false;
 };

@@ -32,6 +32,8 @@ struct SpoolStatus {
   Status upload_status;
   /// An error while some unsaved frames are only in memory although there is a storage.
   Status storage_status;
+  /// An error if files of an earlier run could not be read. They stay for a later attempt.
+  Status recovery_status;
 };
 
 /// Holds a device's recorded frames until the servers have saved them, copies them to a storage,
@@ -46,9 +48,15 @@ class Spool {
                                                  const std::string& upload_token) = 0;
   /// A run that is killed or offline keeps its seat, and so owes an empty declaration for each take
   /// that begins meanwhile. Returns an entry for the takes above `after.number`. Once that is
-  /// closed and released, or recovered, the spool asks the coordinators for them and declares them.
+  /// closed and released, or recovered, the spool asks the coordinators for them and declares them,
+  /// until the run has lost its seat.
   virtual std::shared_ptr<SpooledTake> open_unknown_takes(TakeId after, uint64_t instance_id,
                                                           const std::string& upload_token) = 0;
+  /// The same, at once, for the takes above `after.number` and below `end_number`, in which the run
+  /// captured nothing because it missed their events.
+  virtual std::shared_ptr<SpooledTake> declare_missed_takes(TakeId after, uint32_t end_number,
+                                                            uint64_t instance_id,
+                                                            const std::string& upload_token) = 0;
   /// Calls SpooledTake::release_for_upload(), and starts uploading.
   virtual void release_take(SpooledTake& take) = 0;
   /// For the next second, uploads share the uplink with live audio: they start with small requests,

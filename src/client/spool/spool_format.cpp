@@ -39,7 +39,7 @@ void append_record(uint64_t log_id, uint8_t type, ByteSpan body, std::string& by
       .append(as_string_view(body));
 }
 
-void parse_frame_body(ByteSpan body, RecoveredLog& log) {
+void parse_frame_body(ByteSpan body, RecoveredLog& log, RecoveredCopy& copy) {
   protocol::WireReader reader(body);
   Stamp stamp;
   reader.transfer(stamp.segment, stamp.frame_index);
@@ -47,11 +47,15 @@ void parse_frame_body(ByteSpan body, RecoveredLog& log) {
   if (!reader.is_valid() || payload.empty() || payload.size() > kMaxPayloadBytes ||
       stamp.segment == 0 || stamp.frame_index >= protocol::kMaxCapturedFrameIndex)
     return;
-  log.payloads.try_emplace(stamp, as_string_view(payload));
-  log.files.back().last_stamp = std::max(log.files.back().last_stamp, stamp);
+  if (log.payloads.try_emplace(stamp, as_string_view(payload)).second &&
+      &copy == &log.volatile_copy)
+    log.first_volatile_stamp = std::min(log.first_volatile_stamp.value_or(stamp), stamp);
+  copy.files.back().last_stamp = std::max(copy.files.back().last_stamp, stamp);
 }
 
-void parse_records(uint64_t log_id, std::string_view content, RecoveredLog& log) {
+void parse_records(uint64_t log_id, std::string_view content, RecoveredLog& log,
+                   RecoveredCopy& copy) {
+  copy.has_damaged_tail = !content.empty();
   for (size_t offset = 0; (offset = content.find(kRecordMarker, offset)) != std::string::npos;) {
     protocol::WireReader reader(as_byte_span(content.substr(offset + kRecordMarker.size())));
     uint32_t checksum = 0;
@@ -65,26 +69,43 @@ void parse_records(uint64_t log_id, std::string_view content, RecoveredLog& log)
       continue;
     }
     offset += kRecordHeaderBytes + size;
-    if (type == kFrameRecord) parse_frame_body(rest.first(size), log);
+    copy.has_damaged_tail = offset != content.size();
+    if (type == kFrameRecord) parse_frame_body(rest.first(size), log, copy);
     pb::SpoolCheckpoint checkpoint;
-    if (type == kCheckpointRecord && checkpoint.ParseFromArray(rest.data(), static_cast<int>(size)))
+    if (type == kCheckpointRecord &&
+        checkpoint.ParseFromArray(rest.data(), static_cast<int>(size)) &&
+        (!log.checkpoint || checkpoint.sequence() >= log.checkpoint->sequence()))
       log.checkpoint = std::move(checkpoint);
   }
 }
 
-std::optional<std::pair<uint64_t, uint32_t>> parse_file_name(std::string_view name) {
+struct FileKey {
+  auto operator<=>(const FileKey&) const = default;
+
+  uint64_t log_id = 0;
+  bool is_volatile = false;
+  uint32_t index = 0;
+};
+
+std::optional<FileKey> parse_file_name(std::string_view name) {
   if (name.size() <= kLogIdDigits) return std::nullopt;
-  std::pair<uint64_t, uint32_t> key;
+  FileKey key{.is_volatile = name.ends_with(kVolatileSuffix)};
   const char* const begin = &name.front();
-  std::from_chars(begin, begin + kLogIdDigits, key.first, 16);
-  std::from_chars(begin + kLogIdDigits + 1, begin + name.size(), key.second, 16);
-  return format_file_name(key.first, key.second) == name ? std::optional(key) : std::nullopt;
+  std::from_chars(begin, begin + kLogIdDigits, key.log_id, 16);
+  std::from_chars(begin + kLogIdDigits + 1, begin + name.size(), key.index, 16);
+  if (format_file_name(key.log_id, key.index, key.is_volatile) != name) return std::nullopt;
+  return key;
 }
 
 }  // namespace
 
-std::string format_file_name(uint64_t log_id, uint32_t file_index) {
-  return fmt::format("{:016x}-{:08x}", log_id, file_index);
+std::string format_file_name(uint64_t log_id, uint32_t file_index, bool is_volatile) {
+  return fmt::format("{:016x}-{:08x}{}", log_id, file_index, is_volatile ? kVolatileSuffix : "");
+}
+
+bool is_marker_name(std::string_view name) {
+  const auto key = parse_file_name(name);
+  return key && key->index == kMarkerFileIndex;
 }
 
 void append_frame_record(uint64_t log_id, Stamp stamp, ByteSpan payload, std::string& bytes) {
@@ -103,19 +124,21 @@ void append_checkpoint_record(uint64_t log_id, const pb::SpoolCheckpoint& checkp
 }
 
 std::map<uint64_t, RecoveredLog> parse_logs(const std::vector<SpoolFile>& files) {
-  std::map<std::pair<uint64_t, uint32_t>, std::string_view> contents;
+  std::map<FileKey, const SpoolFile*> sorted_files;
   for (const SpoolFile& file : files) {
-    if (const auto key = parse_file_name(file.name)) contents[*key] = file.content;
+    if (const auto key = parse_file_name(file.name)) sorted_files[*key] = &file;
   }
   std::map<uint64_t, RecoveredLog> logs;
-  for (const auto& [key, content] : contents) {
-    RecoveredLog& log = logs[key.first];
-    if (key.second == kMarkerFileIndex) {
-      log.has_marker = true;
+  for (const auto& [key, file] : sorted_files) {
+    RecoveredLog& log = logs[key.log_id];
+    RecoveredCopy& copy = key.is_volatile ? log.volatile_copy : log.disk_copy;
+    if (key.index == kMarkerFileIndex) {
+      copy.has_marker = true;
       continue;
     }
-    log.files.push_back({key.second, content.size()});
-    parse_records(key.first, content, log);
+    if (!file->read_status) log.read_status = file->read_status;
+    copy.files.push_back({key.index, file->content.size()});
+    parse_records(key.log_id, file->content, log, copy);
   }
   return logs;
 }

@@ -19,16 +19,21 @@
 // pb::SpoolCheckpoint, which replaces all earlier ones. A reader skips from a damaged record to the
 // next "CKS1", so damage costs only the records that it touches.
 //
-// The empty file with index ffffffff is the log's marker. It exists only while the log's writes
-// succeed, because a disk without space for a record of the failure can still remove a file.
+// A log has two copies. The volatile one has the newest checkpoints, and every frame that the disk
+// has not synced. A disk that stops accepting writes holds the same bytes as after a kill, so only
+// that copy can show where an unfinished capture ended.
+//
+// The empty file with index ffffffff is the marker. It exists only while its copy has every record.
+// Only the volatile copy gets one. A marker on disk is from a release that had no volatile copy.
 
 namespace cuckoo::spool {
 
-/// No file that the spool writes is larger.
-inline constexpr size_t kMaxFileBytes = 4 << 20;
+/// Earlier releases let a file grow far past its usual size while syncs failed.
+inline constexpr size_t kMaxFileBytes = 256 << 20;
 inline constexpr uint32_t kMarkerFileIndex = UINT32_MAX;
 
-std::string format_file_name(uint64_t log_id, uint32_t file_index);
+std::string format_file_name(uint64_t log_id, uint32_t file_index, bool is_volatile = false);
+bool is_marker_name(std::string_view name);
 
 void append_frame_record(uint64_t log_id, Stamp stamp, ByteSpan payload, std::string& bytes);
 void append_checkpoint_record(uint64_t log_id, const pb::SpoolCheckpoint& checkpoint,
@@ -41,10 +46,27 @@ struct LogFile {
   Stamp last_stamp;
 };
 
-struct RecoveredLog {
+struct RecoveredCopy {
   /// By index, without the marker.
   std::vector<LogFile> files;
   bool has_marker = false;
+  /// The newest file does not end with an intact record.
+  bool has_damaged_tail = false;
+};
+
+struct RecoveredLog {
+  /// True if the run captured nothing after the log's last record.
+  [[nodiscard]] bool is_end_known() const {
+    return (checkpoint && checkpoint->is_final()) || volatile_copy.has_marker ||
+           (disk_copy.has_marker && !disk_copy.has_damaged_tail);
+  }
+
+  RecoveredCopy disk_copy;
+  RecoveredCopy volatile_copy;
+  /// The first frame that only the volatile copy has.
+  std::optional<Stamp> first_volatile_stamp;
+  /// An error if a file could not be read.
+  Status read_status;
   /// The newest intact one.
   std::optional<pb::SpoolCheckpoint> checkpoint;
   /// The stamps have no take number.

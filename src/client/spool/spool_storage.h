@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/future.h"
@@ -10,7 +11,13 @@ namespace cuckoo::spool {
 struct SpoolFile {
   std::string name;
   std::string content;
+  /// An error if the file could not be read. With an empty name: a directory could not be.
+  Status read_status;
 };
+
+/// A file with this suffix is kept apart from the disk, and does not survive a power loss. An
+/// append to it survives a kill as soon as the call has returned.
+inline constexpr std::string_view kVolatileSuffix = ".volatile";
 
 /// The files of one running app's spool. No call blocks, and calls take effect in order.
 class SpoolStorage {
@@ -23,6 +30,10 @@ class SpoolStorage {
   /// once the whole file survives a power loss. A failure can leave a prefix of `bytes`.
   virtual Future<Status> append_to_file(const std::string& name, std::string bytes,
                                         bool requires_sync) = 0;
+  /// Creates a volatile file in the background. Append to it only once this has resolved.
+  virtual Future<Status> prepare_file(const std::string& name) {
+    return append_to_file(name, "", false);
+  }
   virtual void remove_file(const std::string& name) = 0;
 };
 

@@ -16,14 +16,35 @@ std::string make_payload(uint32_t frame_index) {
   return std::string(kNominalPayloadBytes - 8, 'x') + "CKS1" + std::to_string(frame_index);
 }
 
+bool is_volatile(const std::string& name) { return name.ends_with(".volatile"); }
+
 /// Writes a prefix of each append and then fails, while `is_full` is set.
 class FillingStorage final : public MemoryStorage {
  public:
+  enum class DiskFault { kNone, kFull, kHung, kFailedSync };
+
   Future<Status> append_to_file(const std::string& name, std::string bytes,
                                 bool requires_sync) override {
-    if (!is_full) return MemoryStorage::append_to_file(name, std::move(bytes), requires_sync);
-    files[name] += bytes.substr(0, 100);
+    const DiskFault fault = is_volatile(name) ? DiskFault::kNone : disk_fault;
+    if (fault == DiskFault::kHung) return Promise<Status>().get_future();
+    if (!is_full && fault == DiskFault::kNone)
+      return MemoryStorage::append_to_file(name, std::move(bytes), requires_sync);
+    files[name] += fault == DiskFault::kFailedSync ? bytes : bytes.substr(0, is_full ? 100 : 0);
     return make_ready_future<Status>(Error{ErrorCode::kUnavailable, "no space left on device"});
+  }
+  std::vector<SpoolFile> take_recovered_files() override {
+    std::vector<SpoolFile> recovered = MemoryStorage::take_recovered_files();
+    for (SpoolFile& file : recovered) {
+      if (file.name == unreadable_name)
+        file = {file.name, "", Error{ErrorCode::kUnavailable, "EIO"}};
+    }
+    return recovered;
+  }
+  void remove_file(const std::string& name) override {
+    if (disk_fault != DiskFault::kHung) MemoryStorage::remove_file(name);
+  }
+  void remove_volatile_files() {
+    std::erase_if(files, [](const auto& file) { return is_volatile(file.first); });
   }
   [[nodiscard]] size_t get_byte_count() const {
     size_t count = 0;
@@ -32,6 +53,8 @@ class FillingStorage final : public MemoryStorage {
   }
 
   bool is_full = false;
+  DiskFault disk_fault = DiskFault::kNone;
+  std::string unreadable_name;
 };
 
 class SpoolTest : public testing::Test, private UploadChannel {
@@ -190,6 +213,9 @@ TEST_F(SpoolTest, DamageLosesOnlyTheRecordsThatItTouchesAndIsReported) {
   begin_take();
   capture_frames(1000);
   spool->write_checkpoints();
+  std::erase_if(storage.files, [](const auto& file) {
+    return file.second.empty() && !is_marker_name(file.first);
+  });
   const auto intact_files = storage.files;
   const size_t record_file_count = intact_files.size() - 1;  // The last file is the empty marker.
   ASSERT_GT(record_file_count, 2);
@@ -293,6 +319,167 @@ TEST_F(SpoolTest, AKillAfterFailedWritesIsAnErrorAndDeclaresNothing) {
   EXPECT_FALSE(is_stem_complete());
 }
 
+TEST_F(SpoolTest, AKillWithAFullOrHungDiskLosesNothing) {
+  for (const auto fault : {FillingStorage::DiskFault::kFull, FillingStorage::DiskFault::kHung}) {
+    for (const bool precedes_take : {false, true}) {
+      frame_count = 0;
+      stem.clear();
+      declaration.Clear();
+      if (precedes_take) storage.disk_fault = fault;
+      begin_take();
+      capture_frames(100);
+      storage.disk_fault = fault;
+      capture_frames(3007);
+      storage.disk_fault = {};
+      // An offline relaunch moves everything to the disk, so a reboot afterwards is harmless.
+      fail_uploads(ErrorCode::kUnavailable);
+      launch_app();
+      world.run_for(5s);
+      storage.remove_volatile_files();
+      fail_uploads(std::nullopt);
+      launch_app();
+      EXPECT_TRUE(wait_for_uploads().totals.loss);
+      EXPECT_EQ(stem.size(), frame_count);
+      EXPECT_TRUE(is_stem_complete());
+    }
+  }
+}
+
+TEST_F(SpoolTest, FailedSyncsDoNotGrowTheLog) {
+  begin_take();
+  capture_frames(100);
+  storage.disk_fault = FillingStorage::DiskFault::kFailedSync;
+  capture_frames(3000);
+  EXPECT_LT(storage.get_byte_count(), 1 << 20);
+  storage.disk_fault = {};
+  world.run_for(5 * kCheckpointInterval);
+  take->close_take();
+  spool->write_checkpoints();
+  storage.remove_volatile_files();
+  launch_app();
+  EXPECT_TRUE(wait_for_uploads().totals.loss);
+  EXPECT_EQ(stem.size(), 3100);
+}
+
+TEST_F(SpoolTest, APowerLossDuringATakeIsAnErrorAndDeclaresNothing) {
+  begin_take();
+  capture_frames(100);
+  spool->write_checkpoints();
+  const auto synced_files = storage.files;
+  capture_frames(15);
+  storage.files = synced_files;
+  storage.remove_volatile_files();
+  launch_app();
+  EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kDataLoss));
+  EXPECT_EQ(stem.size(), 100);
+  EXPECT_FALSE(is_stem_complete());
+}
+
+TEST_F(SpoolTest, ARebootAfterATakeOnAFullDiskIsAnError) {
+  storage.disk_fault = FillingStorage::DiskFault::kFull;
+  begin_take();
+  capture_frames(100);
+  storage.disk_fault = {};
+  storage.remove_volatile_files();
+  launch_app();
+  EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kDataLoss));
+}
+
+TEST_F(SpoolTest, DamageToTheEndOfTheNewestFileIsAnError) {
+  for (const bool has_marker_on_disk : {false, true}) {
+    frame_count = 0;
+    stem.clear();
+    declaration.Clear();
+    begin_take();
+    capture_frames(250);
+    take->close_take();
+    spool->write_checkpoints();
+    std::string& content = storage.files.at(format_file_name(99 + kTakeId.number, 0));
+    std::fill(content.end() - (32 << 10), content.end(), 0);
+    if (has_marker_on_disk) {
+      storage.remove_volatile_files();
+      storage.files[format_file_name(99 + kTakeId.number, kMarkerFileIndex)] = "";
+    }
+    launch_app();
+    EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kDataLoss));
+    EXPECT_FALSE(is_stem_complete());
+  }
+}
+
+TEST_F(SpoolTest, DeclaresAKilledRunWhoseMarkerIsOnDisk) {
+  begin_take();
+  capture_frames(107);
+  storage.remove_volatile_files();
+  storage.files[format_file_name(99 + kTakeId.number, kMarkerFileIndex)] = "";
+  launch_app();
+  EXPECT_TRUE(wait_for_uploads().totals.loss);
+  EXPECT_EQ(stem.size(), 107);
+  EXPECT_TRUE(is_stem_complete());
+}
+
+TEST_F(SpoolTest, AReadErrorLeavesTheLogUndeclaredForALaterLaunch) {
+  begin_take();
+  capture_frames(700);
+  const auto files = storage.files;
+  storage.unreadable_name = format_file_name(99 + kTakeId.number, 1);
+  launch_app();
+  world.run_for(10s);
+  EXPECT_FALSE(spool->get_status().recovery_status);
+  EXPECT_TRUE(spool->get_status().totals.loss);
+  EXPECT_GT(stem.size(), 250);
+  EXPECT_EQ(declaration.version(), 0);
+  EXPECT_TRUE(storage.files == files);
+  storage.unreadable_name.clear();
+  launch_app();
+  EXPECT_TRUE(wait_for_uploads().totals.loss);
+  EXPECT_EQ(stem.size(), 700);
+  EXPECT_TRUE(is_stem_complete());
+}
+
+TEST_F(SpoolTest, EachLostFrameIsCountedByOneLaunch) {
+  begin_take();
+  capture_frames(1000);
+  storage.files.begin()->second.replace(30'000, 4000, 4000, '\0');
+  uint64_t abandoned_count = 0;
+  for (int launch_count = 0; !storage.files.empty(); ++launch_count) {
+    ASSERT_LT(launch_count, 100);
+    fail_uploads(launch_count % 3 == 2 ? std::nullopt : std::optional(ErrorCode::kUnavailable));
+    launch_app();
+    world.run_for(400ms);
+    spool->write_checkpoints();
+    abandoned_count += spool->get_status().totals.abandoned_count;
+  }
+  EXPECT_GT(abandoned_count, 0);
+  EXPECT_EQ(abandoned_count, 1000 - stem.size());
+}
+
+TEST_F(SpoolTest, TheFirstRequestOfALaunchFitsASlowLink) {
+  begin_take();
+  capture_frames(600);
+  std::vector<size_t> request_sizes;
+  choose_error = [&](const pb::UploadRequest& request) {
+    request_sizes.push_back(request.ByteSizeLong());
+    return std::nullopt;
+  };
+  launch_app();
+  EXPECT_EQ(wait_for_uploads().totals.saved_count, 600);
+  EXPECT_LT(request_sizes.at(0), 2000);
+  EXPECT_LT(request_sizes.size(), 10);
+}
+
+TEST_F(SpoolTest, ManyRefusedRequestsLeaveAValidDeclaration) {
+  begin_take();
+  capture_frames(2000);
+  is_refused = [](uint32_t frame_index) { return frame_index >= 100; };
+  release_whole_take();
+  for (int step = 0; step < 1000; ++step) {
+    spool->pace_uploads(1e6);
+    world.run_for(50ms);
+  }
+  EXPECT_EQ(wait_for_uploads().totals.abandoned_count, 1900);
+  EXPECT_TRUE(is_stem_complete());
+}
+
 TEST_F(SpoolTest, RefusedFramesAreAnErrorAndLeaveTheDeclaration) {
   begin_take();
   capture_frames(700);
@@ -324,6 +511,19 @@ TEST_F(SpoolTest, ADeletedTakeIsAnError) {
   const FrameTotals totals = wait_for_uploads().totals;
   EXPECT_EQ(totals.abandoned_count, 700);
   EXPECT_THAT(totals.loss.error().message, testing::HasSubstr("refused by the test"));
+}
+
+TEST_F(SpoolTest, TakesThatKeepFailingStarveNoOther) {
+  begin_take();
+  capture_frames(100);
+  for (uint32_t number = 100; number < 180; ++number) spool->open_take({7, number}, 99, "token");
+  choose_error = [](const pb::UploadRequest& request) {
+    return request.take_number() >= 100 ? std::optional(ErrorCode::kNotFound) : std::nullopt;
+  };
+  launch_app();
+  world.run_for(15s);
+  EXPECT_EQ(stem.size(), 100);
+  EXPECT_TRUE(is_stem_complete());
 }
 
 TEST_F(SpoolTest, GivesUpOnlyOnAnAnswerAfterTheUploadPeriod) {

@@ -45,8 +45,8 @@ void FrameTotals::record_loss(uint64_t frame_count, std::string_view cause) {
 
 void FrameTotals::record_unknown_loss(TakeId take_id) {
   loss = Error{ErrorCode::kDataLoss,
-               fmt::format("an unknown number of frames could not be saved: take {}: the spool was "
-                           "unwritable when the app ended",
+               fmt::format("an unknown number of frames may be lost: take {}: the spool "
+                           "lacks the end of the capture, after a reboot, damage or failed writes",
                            format_take_id(take_id))};
 }
 
@@ -57,7 +57,8 @@ SpooledTake::SpooledTake(FrameTotals& totals, pb::SpoolCheckpoint checkpoint,
       checkpoint_(std::move(checkpoint)),
       log_(std::move(log)) {}
 
-void SpooledTake::recover_frames(std::map<Stamp, std::string> payloads) {
+void SpooledTake::recover_frames(std::map<Stamp, std::string> payloads, bool is_end_known) {
+  is_recovered_ = true;
   const protocol::FrameRanges declared = checkpoint_.declaration().ranges();
   uint64_t missing_count = count_frames_from(declared, end_stamp_);
   Stamp declared_end;
@@ -77,11 +78,18 @@ void SpooledTake::recover_frames(std::map<Stamp, std::string> payloads) {
     }
   }
   end_stamp_ = std::max(end_stamp_, declared_end);
-  if (missing_count > 0) record_loss(missing_count, "the spool was full, unwritable or damaged");
-  if (is_undeclarable()) totals_.record_unknown_loss(get_id());
+  missing_count -= std::min(missing_count, checkpoint_.lost_pending_frame_count());
+  checkpoint_.set_lost_frame_count(checkpoint_.lost_frame_count() + missing_count);
+  if (!checkpoint_.is_end_unknown())
+    is_end_known ? checkpoint_.set_is_final(true) : checkpoint_.set_is_end_unknown(true);
+  remove_settled_frames();
   is_closed_ = true;
   release_for_upload();
-  has_changed_ = false;
+}
+
+void SpooledTake::set_observer(FrameObserver* observer) {
+  observer_ = observer;
+  for (const auto& take : missed_takes_) take->observer_ = observer;
 }
 
 void SpooledTake::set_upload_token(const std::string& upload_token) {
@@ -100,6 +108,16 @@ void SpooledTake::exclude_all_takes() {
   checkpoint_.set_is_declared(true);
 }
 
+void SpooledTake::add_missed_take(std::shared_ptr<SpooledTake> take) {
+  take->observer_ = observer_;
+  missed_takes_.push_back(std::move(take));
+}
+
+bool SpooledTake::are_missed_takes_declared() const {
+  return (is_finished() || is_awaiting_seat_loss_) &&
+         std::ranges::all_of(missed_takes_, &SpooledTake::is_finished);
+}
+
 void SpooledTake::add_frame(Stamp stamp, ByteSpan payload) {
   // One range past the limit, so that the servers refuse the declaration as a whole.
   if (checkpoint_.declaration().ranges_size() <= protocol::kMaxDeclaredRanges)
@@ -109,7 +127,7 @@ void SpooledTake::add_frame(Stamp stamp, ByteSpan payload) {
   ++unsaved_count_;
   end_stamp_ = {stamp.segment, stamp.frame_index + 1};
   has_changed_ = true;
-  if (log_ && !log_->is_behind()) log_->append_records(frames_, nullptr);
+  if (log_ && !is_recovered_) log_->append_frames(frames_);
 }
 
 void SpooledTake::close_take() {
@@ -170,14 +188,27 @@ void SpooledTake::finish_upload(const pb::UploadRequest& request,
     settle_frame(*frame, !is_refused);
   }
   if (refused_count > 0) {
-    // Also outranks a final declaration that a mixer saved after this log's last checkpoint.
-    declaration.set_version(declaration.version() + 2);
+    // Once is enough, because a declaration is uploaded only after the last frame.
+    if (is_closed_ && !checkpoint_.is_version_raised()) {
+      // Also outranks a final declaration that a mixer saved after this log's last checkpoint.
+      declaration.set_version(declaration.version() + 2);
+      checkpoint_.set_is_version_raised(true);
+    }
     checkpoint_.set_is_declared(false);
     record_loss(refused_count, "the singer was muted, had left or was removed at their positions");
   }
   remove_settled_frames();
   if (request.has_declaration()) mark_declared();
-  if (request.lists_undeclared_takes() && response.undeclared_take_numbers().empty())
+  if (request.lists_undeclared_takes()) finish_listing(response);
+}
+
+void SpooledTake::finish_listing(const pb::UploadResponse& response) {
+  const bool is_exhausted =
+      response.undeclared_take_numbers().empty() && response.last_listed_take_number() == 0;
+  const uint32_t end_number = checkpoint_.end_take_number();
+  is_awaiting_seat_loss_ = is_exhausted && end_number == 0 && response.has_seat();
+  if (is_exhausted ? !is_awaiting_seat_loss_
+                   : end_number != 0 && checkpoint_.take_number() + 1 >= end_number)
     exclude_all_takes();
 }
 
@@ -204,13 +235,18 @@ void SpooledTake::abandon_upload(const pb::UploadRequest& request, std::string_v
 void SpooledTake::write_checkpoint(WallTime now) {
   if (!is_closed_) checkpoint_.set_captured_unix_ms(to_unix_ms(now));
   if (!log_) return;
-  if (std::exchange(has_changed_, false) || log_->is_behind()) {
+  if (has_changed_) {
     const Stamp pending = frames_.empty() ? end_stamp_ : frames_.front().stamp;
     checkpoint_.set_pending_segment(pending.segment);
     checkpoint_.set_pending_frame_index(pending.frame_index);
-    // For a finished take too: after a kill between two removals, the rest must show no loss.
-    log_->append_records(frames_, &checkpoint_);
+    checkpoint_.set_sequence(checkpoint_.sequence() + 1);
+    if (is_recovered_) {
+      const uint64_t count = count_frames_from(checkpoint_.declaration().ranges(), pending);
+      checkpoint_.set_lost_pending_frame_count(count - std::min<uint64_t>(count, frames_.size()));
+    }
   }
+  // For a finished take too: after a kill between two removals, the rest must show no loss.
+  log_->append_checkpoint(frames_, checkpoint_, std::exchange(has_changed_, false));
   if (is_finished()) std::exchange(log_, nullptr)->remove_files();
 }
 
@@ -244,6 +280,12 @@ void SpooledTake::settle_frame(PendingFrame& frame, bool is_saved) {
 void SpooledTake::remove_settled_frames() {
   while (!frames_.empty() && frames_.front().is_settled) frames_.pop_front();
   has_changed_ = true;
+  if (!is_recovered_ || !frames_.empty() || !log_) return;
+  // Only now, so that one launch reports it, and an app that stops at a loss has uploaded the rest.
+  if (is_undeclarable()) totals_.record_unknown_loss(get_id());
+  if (const uint64_t count = checkpoint_.lost_frame_count(); count > 0)
+    record_loss(count, "the spool was full, unwritable or damaged");
+  checkpoint_.clear_lost_frame_count();
 }
 
 void SpooledTake::mark_declared() {
@@ -253,6 +295,7 @@ void SpooledTake::mark_declared() {
 }
 
 void SpooledTake::record_loss(uint64_t frame_count, std::string_view cause) {
+  totals_.has_own_loss |= !is_recovered_;
   totals_.record_loss(frame_count, fmt::format("take {}: {}", format_take_id(get_id()), cause));
 }
 

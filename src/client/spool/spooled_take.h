@@ -13,6 +13,8 @@ struct FrameTotals {
   uint64_t abandoned_count = 0;
   /// kDataLoss once a frame has been given up.
   Status loss;
+  /// False if only earlier runs of the app lost frames.
+  bool has_own_loss = false;
 
   void record_loss(uint64_t frame_count, std::string_view cause);
   void record_unknown_loss(TakeId take_id);
@@ -26,17 +28,20 @@ class SpooledTake {
   SpooledTake(FrameTotals& totals, pb::SpoolCheckpoint checkpoint, std::shared_ptr<TakeLog> log);
 
   /// Adds the frames of a log, counts the declared ones that it lacks as lost, and releases all.
-  void recover_frames(std::map<Stamp, std::string> payloads);
+  /// Unless `is_end_known`, the take is never declared.
+  void recover_frames(std::map<Stamp, std::string> payloads, bool is_end_known = true);
 
-  void set_observer(FrameObserver* observer) { observer_ = observer; }
+  /// Also applies to the takes of add_missed_take().
+  void set_observer(FrameObserver* observer);
   void set_upload_token(const std::string& upload_token);
-
-  [[nodiscard]] FrameObserver* get_observer() const { return observer_; }
 
   /// These two are for the entry of Spool::open_unknown_takes(). The run knows every take up to
   /// `take_number`; the run has ended, and knows every take.
   void exclude_known_takes(uint32_t take_number, WallTime now);
   void exclude_all_takes();
+  /// `take` is one of those that this entry stands for.
+  void add_missed_take(std::shared_ptr<SpooledTake> take);
+  [[nodiscard]] bool are_missed_takes_declared() const;
 
   /// Requires !is_closed(), and a stamp above all earlier ones.
   void add_frame(Stamp stamp, ByteSpan payload);
@@ -57,6 +62,8 @@ class SpooledTake {
   [[nodiscard]] bool is_finished() const {
     return is_closed_ && frames_.empty() && (checkpoint_.is_declared() || is_undeclarable());
   }
+  /// The ended run owes nothing now, but still has its seat.
+  [[nodiscard]] bool is_awaiting_seat_loss() const { return is_awaiting_seat_loss_; }
   [[nodiscard]] size_t get_unsaved_count() const { return unsaved_count_; }
 
   [[nodiscard]] bool needs_upload() const {
@@ -78,6 +85,7 @@ class SpooledTake {
   [[nodiscard]] bool is_undeclarable() const {
     return checkpoint_.is_end_unknown() && !checkpoint_.is_for_unknown_takes();
   }
+  void finish_listing(const pb::UploadResponse& response);
   PendingFrame* find_unsaved_frame(Stamp stamp);
   void settle_frame(PendingFrame& frame, bool is_saved);
   void remove_settled_frames();
@@ -95,8 +103,11 @@ class SpooledTake {
   bool is_closed_ = false;
   bool is_released_ = false;
   bool has_changed_ = true;
+  bool is_recovered_ = false;
+  bool is_awaiting_seat_loss_ = false;
   pb::SpoolCheckpoint checkpoint_;
   std::shared_ptr<TakeLog> log_;
+  std::vector<std::shared_ptr<SpooledTake>> missed_takes_;
 };
 
 }  // namespace cuckoo::spool

@@ -5,123 +5,224 @@
 namespace cuckoo::spool {
 namespace {
 /// A file of this size ends at its next checkpoint.
-constexpr size_t kFullFileBytes = 64 << 10;
+constexpr size_t kFullFileBytes = 48 << 10;
+constexpr size_t kFullVolatileFileBytes = 4 << 10;
 constexpr size_t kMaxFrameBytesPerAppend = 256 << 10;
 /// Frames leave this much of the space to checkpoints, without which no file can be removed.
-constexpr size_t kCheckpointReserveBytes = 2 * kFullFileBytes;
+constexpr size_t kCheckpointReserveBytes = 128 << 10;
 
 Stamp get_next_stamp(Stamp stamp) { return {stamp.segment, stamp.frame_index + 1}; }
 }  // namespace
 
-TakeLog::TakeLog(LogSpace& space, uint64_t id) : space_(space), id_(id) {}
-
-TakeLog::TakeLog(LogSpace& space, uint64_t id, const RecoveredLog& recovered)
-    : space_(space),
-      id_(id),
-      files_(recovered.files),
-      has_marker_(recovered.has_marker),
-      is_recovered_(true) {
-  for (const LogFile& file : files_) {
-    space_.used_bytes += file.byte_count;
-    unwritten_stamp_ = std::max(unwritten_stamp_, get_next_stamp(file.last_stamp));
+/// A log's files on disk, or its volatile files.
+class LogCopy : public std::enable_shared_from_this<LogCopy> {
+ public:
+  LogCopy(LogSpace& space, uint64_t id, bool is_volatile, const RecoveredLog* recovered)
+      : space_(space), id_(id), is_volatile_(is_volatile), is_recovered_(recovered != nullptr) {
+    if (recovered == nullptr) return;
+    const RecoveredCopy& copy = is_volatile ? recovered->volatile_copy : recovered->disk_copy;
+    files_ = copy.files;
+    has_marker_ = copy.has_marker;
+    for (const LogFile& file : files_) {
+      space_.used_bytes += file.byte_count;
+      synced_end_ = std::max(synced_end_, get_next_stamp(file.last_stamp));
+    }
+    if (!is_volatile) synced_end_ = recovered->first_volatile_stamp.value_or(synced_end_);
+    unwritten_stamp_ = synced_end_;
+    // Launches that upload nothing must not accumulate files.
+    if (files_.empty()) return;
+    needs_new_file_ = !is_volatile_ && files_.back().byte_count >= kFullFileBytes;
+    last_checkpoint_append_.file_index = files_.back().index;
+    next_index_ = files_.back().index + 1;
   }
-}
 
-void TakeLog::append_records(const std::deque<PendingFrame>& frames,
+  /// `checkpoint` may be null.
+  void append_records(const std::deque<PendingFrame>& frames,
+                      const pb::SpoolCheckpoint* checkpoint);
+  /// This copy need not keep the frames that `other` has synced.
+  void skip_synced_frames(const LogCopy& other) { skipped_end_ = other.synced_end_; }
+  /// True if the last append failed or left frames out.
+  [[nodiscard]] bool is_behind() const { return is_behind_; }
+  void remove_files();
+
+ private:
+  struct Append {
+    uint32_t file_index = 0;
+    Stamp end_stamp;                     ///< Follows the frames of this and all earlier appends.
+    std::optional<Stamp> pending_stamp;  ///< That of the checkpoint, if there is one.
+    uint64_t earlier_failure_count = 0;
+  };
+
+  void finish_append(const Append& append, const Status& status);
+  void handle_failure(const Status& status);
+  void prepare_next_file();
+  void create_marker();
+  void remove_marker();
+  void set_space_status(Status status);
+  void remove_file(const LogFile& file);
+
+  LogSpace& space_;
+  const uint64_t id_;
+  const bool is_volatile_;
+  /// The marker of a recovered log describes the ended run, so later writes do not change it.
+  const bool is_recovered_;
+  std::vector<LogFile> files_;
+  std::optional<LogFile> prepared_file_;
+  uint32_t next_index_ = 0;
+  /// The files from this index on follow a failure, and none of them has been synced.
+  std::optional<uint32_t> first_retry_index_;
+  /// Every pending frame before these is passed to the storage, synced, and not needed.
+  Stamp unwritten_stamp_;
+  Stamp synced_end_;
+  Stamp skipped_end_;
+  uint64_t failure_count_ = 0;
+  bool is_behind_ = false;
+  bool has_marker_ = false;
+  /// True if the newest file, if any, is full and ends with a checkpoint.
+  bool needs_new_file_ = true;
+  Append last_checkpoint_append_{.pending_stamp = Stamp()};
+};
+
+void LogCopy::append_records(const std::deque<PendingFrame>& frames,
                              const pb::SpoolCheckpoint* checkpoint) {
-  if (files_.empty() && !is_recovered_) create_marker();
-  if (std::exchange(needs_new_file_, false))
-    files_.push_back({.index = files_.empty() ? 0 : files_.back().index + 1});
+  if (files_.empty()) create_marker();
+  if (std::exchange(needs_new_file_, false)) files_.push_back({.index = next_index_++});
   LogFile& file = files_.back();
-  Append append{.file_index = file.index,
-                .first_stamp = unwritten_stamp_,
-                .follows_marker_removal = !has_marker_ && !is_recovered_};
 
   std::string bytes;
   const auto has_space = [&] {
     return space_.used_bytes + bytes.size() + kCheckpointReserveBytes < space_.max_bytes;
   };
-  auto frame = std::ranges::lower_bound(frames, unwritten_stamp_, {}, &PendingFrame::stamp);
+  auto frame = std::ranges::lower_bound(frames, std::max(unwritten_stamp_, skipped_end_), {},
+                                        &PendingFrame::stamp);
   for (; frame != frames.end() && bytes.size() < kMaxFrameBytesPerAppend && has_space(); ++frame) {
     append_frame_record(id_, frame->stamp, as_byte_span(frame->payload), bytes);
     file.last_stamp = std::max(file.last_stamp, frame->stamp);
     unwritten_stamp_ = get_next_stamp(frame->stamp);
   }
   is_behind_ = frame != frames.end();
+  if (is_behind_ && !is_recovered_) remove_marker();
   if (is_behind_ && !has_space()) {
     set_space_status(Error{ErrorCode::kNoCapacity,
                            fmt::format("the spool is at its limit of {} bytes", space_.max_bytes)});
   }
+  Append append{.file_index = file.index,
+                .end_stamp = unwritten_stamp_,
+                .earlier_failure_count = failure_count_};
   if (checkpoint != nullptr) {
     append_checkpoint_record(id_, *checkpoint, bytes);
     append.pending_stamp = {checkpoint->pending_segment(), checkpoint->pending_frame_index()};
-    needs_new_file_ = file.byte_count + bytes.size() >= kFullFileBytes;
+    needs_new_file_ = !is_volatile_ && file.byte_count + bytes.size() >= kFullFileBytes;
   }
   if (bytes.empty()) return;
 
-  append.byte_count = bytes.size();
   file.byte_count += bytes.size();
   space_.used_bytes += bytes.size();
   space_.storage
-      .append_to_file(format_file_name(id_, file.index), std::move(bytes), checkpoint != nullptr)
-      .then([weak_log = weak_from_this(), append](const Status& status) {
-        if (const auto log = weak_log.lock()) log->finish_append(append, status);
+      .append_to_file(format_file_name(id_, file.index, is_volatile_), std::move(bytes),
+                      checkpoint != nullptr)
+      .then([weak_copy = weak_from_this(), append](const Status& status) {
+        if (const auto copy = weak_copy.lock()) copy->finish_append(append, status);
       });
 }
 
-void TakeLog::finish_append(const Append& append, const Status& status) {
-  if (!status) {
-    if (!is_recovered_) remove_marker();
-    const auto file = std::ranges::find(files_, append.file_index, &LogFile::index);
-    if (file == files_.end()) return;
-    file->byte_count -= append.byte_count;
-    space_.used_bytes -= append.byte_count;
-    unwritten_stamp_ = std::min(unwritten_stamp_, append.first_stamp);
-    is_behind_ = true;
-    needs_new_file_ = files_.back().byte_count >= kFullFileBytes;
-    return set_space_status(status);
-  }
+void LogCopy::finish_append(const Append& append, const Status& status) {
+  if (append.earlier_failure_count != failure_count_ || files_.empty()) return;
+  if (!status) return handle_failure(status);
   if (!append.pending_stamp) return;
-  // The checkpoint declares the frames of the failed appends too.
-  if (append.follows_marker_removal && !files_.empty()) create_marker();
+  first_retry_index_.reset();
+  synced_end_ = append.end_stamp;
+  if (!is_behind_) create_marker();
   if (!is_behind_) set_space_status({});
   // By the previous checkpoint, to which a reader falls back if this one is damaged.
   const Append previous = std::exchange(last_checkpoint_append_, append);
+  const Stamp first_needed = std::max({*previous.pending_stamp, skipped_end_, get_next_stamp({})});
   std::erase_if(files_, [&](const LogFile& file) {
-    const bool is_obsolete =
-        file.index < previous.file_index && file.last_stamp < *previous.pending_stamp;
+    const bool is_obsolete = file.index < previous.file_index && file.last_stamp < first_needed;
     if (is_obsolete) remove_file(file);
     return is_obsolete;
   });
+  if (is_volatile_ && files_.back().byte_count >= kFullVolatileFileBytes) prepare_next_file();
 }
 
-void TakeLog::create_marker() {
-  if (std::exchange(has_marker_, true)) return;
-  space_.storage.append_to_file(format_file_name(id_, kMarkerFileIndex), "", true)
-      .then([weak_log = weak_from_this()](const Status& status) {
-        if (const auto log = weak_log.lock(); log && !status) log->remove_marker();
+// Any part of the appends since the last sync may be in the files. They are repeated in a new
+// file, which replaces that of the previous attempt.
+void LogCopy::handle_failure(const Status& status) {
+  ++failure_count_;
+  if (!is_recovered_) remove_marker();
+  for (; first_retry_index_ && files_.back().index >= *first_retry_index_; files_.pop_back())
+    remove_file(files_.back());
+  if (prepared_file_) remove_file(*std::exchange(prepared_file_, std::nullopt));
+  first_retry_index_ = next_index_;
+  unwritten_stamp_ = synced_end_;
+  is_behind_ = needs_new_file_ = true;
+  set_space_status(status);
+}
+
+void LogCopy::prepare_next_file() {
+  if (prepared_file_) return;
+  prepared_file_ = {.index = next_index_++};
+  space_.storage.prepare_file(format_file_name(id_, prepared_file_->index, true))
+      .then([weak_copy = weak_from_this(), index = next_index_ - 1](const Status& status) {
+        const auto copy = weak_copy.lock();
+        if (!copy || !copy->prepared_file_ || copy->prepared_file_->index != index) return;
+        const LogFile file = *std::exchange(copy->prepared_file_, std::nullopt);
+        status ? copy->files_.push_back(file) : copy->remove_file(file);
       });
 }
 
-void TakeLog::remove_marker() {
-  if (std::exchange(has_marker_, false))
-    space_.storage.remove_file(format_file_name(id_, kMarkerFileIndex));
+void LogCopy::create_marker() {
+  if (!is_volatile_ || is_recovered_ || std::exchange(has_marker_, true)) return;
+  space_.storage.append_to_file(format_file_name(id_, kMarkerFileIndex, true), "", true)
+      .then([weak_copy = weak_from_this()](const Status& status) {
+        if (const auto copy = weak_copy.lock(); copy && !status) copy->remove_marker();
+      });
 }
 
-void TakeLog::set_space_status(Status status) {
+void LogCopy::remove_marker() {
+  if (std::exchange(has_marker_, false))
+    space_.storage.remove_file(format_file_name(id_, kMarkerFileIndex, is_volatile_));
+}
+
+void LogCopy::set_space_status(Status status) {
+  if (is_volatile_) return;
   if (space_.status && !status)
     log_warning("{}; new unsaved frames are only in memory", status.error().message);
   space_.status = std::move(status);
 }
 
-void TakeLog::remove_files() {
+void LogCopy::remove_files() {
+  if (prepared_file_) remove_file(*std::exchange(prepared_file_, std::nullopt));
   for (const LogFile& file : std::exchange(files_, {})) remove_file(file);
   remove_marker();
 }
 
-void TakeLog::remove_file(const LogFile& file) {
+void LogCopy::remove_file(const LogFile& file) {
   space_.used_bytes -= file.byte_count;
-  space_.storage.remove_file(format_file_name(id_, file.index));
+  space_.storage.remove_file(format_file_name(id_, file.index, is_volatile_));
+}
+
+TakeLog::TakeLog(LogSpace& space, uint64_t id, const RecoveredLog* recovered)
+    : disk_copy_(std::make_shared<LogCopy>(space, id, false, recovered)),
+      volatile_copy_(std::make_shared<LogCopy>(space, id, true, recovered)) {}
+
+void TakeLog::append_frames(const std::deque<PendingFrame>& frames) {
+  for (LogCopy* copy : {volatile_copy_.get(), disk_copy_.get()}) {
+    if (!copy->is_behind()) copy->append_records(frames, nullptr);
+  }
+}
+
+void TakeLog::append_checkpoint(const std::deque<PendingFrame>& frames,
+                                const pb::SpoolCheckpoint& checkpoint, bool has_changed) {
+  volatile_copy_->skip_synced_frames(*disk_copy_);
+  for (LogCopy* copy : {volatile_copy_.get(), disk_copy_.get()}) {
+    if (has_changed || copy->is_behind()) copy->append_records(frames, &checkpoint);
+  }
+}
+
+void TakeLog::remove_files() {
+  disk_copy_->remove_files();
+  volatile_copy_->remove_files();
 }
 
 }  // namespace cuckoo::spool

@@ -1,17 +1,14 @@
 #include "client/spool_directory/spool_directory.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <unistd.h>
 
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
-#include <deque>
+#include <map>
 
-#include "base/log.h"
 #include "base/text.h"
 #include "client/spool/spool_format.h"
-#include "platform/files.h"
+#include "client/spool_directory/disk_queue.h"
+#include "client/spool_directory/spool_subdirectory.h"
 
 namespace cuckoo::spool {
 namespace {
@@ -22,117 +19,142 @@ using platform::FileDescriptor;
 /// Has the format's version, so that no version touches another's files.
 constexpr std::string_view kSubdirectoryPrefix = "spool-v1-";
 
-/// The lock ends with the descriptor, and so with a killed process.
-Result<FileDescriptor> lock_directory(const fs::path& path, int flags) {
-  FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (directory && flock(directory.get(), LOCK_EX | flags) == 0) return directory;
-  return platform::make_errno_error("lock " + quote_text(path.string()),
-                                    ErrorCode::kInvalidArgument);
+std::string get_log_name(const std::string& file_name) {
+  return file_name.substr(0, file_name.find('-'));
 }
 
-std::vector<fs::path> list_entries(const fs::path& directory) {
-  std::error_code error;
-  std::vector<fs::path> entries;
-  for (fs::directory_iterator entry(directory, error); entry != fs::directory_iterator();
-       entry.increment(error)) {
-    entries.push_back(entry->path());
-  }
-  return entries;
+struct OpenFile {
+  fs::path path;
+  FileDescriptor descriptor;
+};
+
+OpenFile open_file(const fs::path& path) {
+  return {path,
+          FileDescriptor(open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600))};
 }
 
 class DirectoryStorage final : public SpoolStorage {
  public:
-  DirectoryStorage(platform::EventLoop& loop, fs::path path, FileDescriptor lock)
-      : loop_(loop), path_(std::move(path)), lock_(std::move(lock)) {}
+  explicit DirectoryStorage(platform::EventLoop& loop) : queue_(loop) {}
 
   ~DirectoryStorage() override {
-    write_thread_.join();
-    sync_thread_.join();
-    rmdir(path_.c_str());  // Fails unless everything has been uploaded.
+    // The locks must outlast the queued operations.
+    queue_.queue_task([subdirectories = std::move(subdirectories_)] {});
   }
 
-  /// Requires the lock of the parent directory.
-  void recover_files() {
-    for (const fs::path& subdirectory : list_entries(path_.parent_path())) {
-      if (!subdirectory.filename().string().starts_with(kSubdirectoryPrefix)) continue;
-      const Result<FileDescriptor> lock = lock_directory(subdirectory, LOCK_NB);
-      if (!lock) continue;
-      for (const fs::path& file : list_entries(subdirectory)) {
-        if (const Status status = recover_file(file); !status)
-          log_warning("{}", status.error().message);
-      }
-      rmdir(subdirectory.c_str());
+  /// The files stay where they are, because a move needs space.
+  Status open_subdirectories(const fs::path& directory) {
+    const auto paths = list_directory(directory);
+    if (!paths) return paths.error();
+    for (const fs::path& path : *paths) {
+      if (!path.filename().string().starts_with(kSubdirectoryPrefix)) continue;
+      if (Status status = recover_subdirectory(path); !status)
+        recovered_files_.push_back({.read_status = std::move(status)});
     }
+    return subdirectories_.empty() ? create_subdirectory(directory) : Status();
   }
 
   std::vector<SpoolFile> take_recovered_files() override { return std::move(recovered_files_); }
 
   Future<Status> append_to_file(const std::string& name, std::string bytes,
                                 bool requires_sync) override {
-    boost::asio::post(write_thread_,
-                      [this, path = path_ / name, bytes = std::move(bytes), requires_sync] {
-                        const Status written = write_bytes(path, bytes);
-                        // On its own thread, because a write survives a kill and must not wait for
-                        // a slow sync.
-                        boost::asio::post(sync_thread_, [this, path, written, requires_sync] {
-                          report_append(written && requires_sync ? sync_file(path) : written);
-                        });
-                      });
-    return pending_appends_->emplace_back().get_future();
+    if (name.ends_with(kVolatileSuffix))
+      return make_ready_future(append_to_volatile_file(name, bytes));
+    const fs::path path = get_file_path(name);
+    return queue_.queue_write(
+        [path, bytes = std::move(bytes)] { return write_bytes(open_file(path), bytes); },
+        requires_sync ? path : fs::path());
+  }
+
+  Future<Status> prepare_file(const std::string& name) override {
+    const auto file = volatile_files_[name] = std::make_shared<OpenFile>();
+    const auto create_file = [file, path = get_file_path(name)] {
+      *file = open_file(path);
+      return write_bytes(*file, "");
+    };
+    return queue_.queue_write(create_file, {});
   }
 
   void remove_file(const std::string& name) override {
-    // Through both threads, so that it follows the write and the sync of every earlier append.
-    boost::asio::post(write_thread_, [this, path = path_ / name] {
-      boost::asio::post(sync_thread_, [path] { unlink(path.c_str()); });
-    });
+    volatile_files_.erase(name);
+    if (name.ends_with(kVolatileSuffix) && is_marker_name(name)) {
+      // It must be gone before the next frame is captured, even if the disk hangs.
+      unlink(get_file_path(name).c_str());
+      return;
+    }
+    queue_.queue_task([path = get_file_path(name)] { unlink(path.c_str()); });
   }
 
  private:
-  Status recover_file(const fs::path& file) {
-    Result<std::string> content = platform::read_file(file, kMaxFileBytes);
-    if (!content) return content.error();
-    if (rename(file.c_str(), (path_ / file.filename()).c_str()) != 0)
-      return platform::make_errno_error("move " + quote_text(file.string()));
-    recovered_files_.push_back({file.filename(), std::move(*content)});
+  Status recover_subdirectory(const fs::path& path) {
+    FileDescriptor lock = lock_directory(path);
+    if (!lock) {
+      // It belongs to a running app, or to one that has just ended.
+      if (errno == EWOULDBLOCK || errno == ENOENT || errno == ENOTDIR) return {};
+      return platform::make_errno_error("lock " + quote_text(path.string()));
+    }
+    auto subdirectory = std::make_unique<SpoolSubdirectory>(path, std::move(lock));
+    Result<std::vector<SpoolFile>> files = subdirectory->read_files();
+    if (!files) return files.error();
+    for (SpoolFile& file : *files) {
+      subdirectories_by_name_[file.name] = subdirectory.get();
+      subdirectories_by_name_[get_log_name(file.name)] = subdirectory.get();
+      recovered_files_.push_back(std::move(file));
+    }
+    subdirectories_.push_back(std::move(subdirectory));
     return {};
   }
 
-  static Status write_bytes(const fs::path& path, std::string_view bytes) {
-    const FileDescriptor file(open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600));
+  Status create_subdirectory(const fs::path& directory) {
+    while (true) {
+      std::string path = (directory / kSubdirectoryPrefix).string() + "XXXXXX";
+      if (mkdtemp(path.data()) == nullptr) break;
+      if (FileDescriptor lock = lock_directory(path)) {
+        subdirectories_.push_back(std::make_unique<SpoolSubdirectory>(path, std::move(lock)));
+        return platform::sync_path(directory);
+      }
+      // These mean that another app has taken it over first.
+      if (errno != EWOULDBLOCK && errno != ENOENT) break;
+    }
+    const bool is_full = errno == ENOSPC || errno == EDQUOT;
+    return platform::make_errno_error(
+        "create a directory in " + quote_text(directory.string()),
+        is_full ? ErrorCode::kNoCapacity : ErrorCode::kInvalidArgument);
+  }
+
+  /// A new file of a recovered log goes beside the log's other files.
+  [[nodiscard]] fs::path get_file_path(const std::string& name) const {
+    auto entry = subdirectories_by_name_.find(name);
+    if (entry == subdirectories_by_name_.end())
+      entry = subdirectories_by_name_.find(get_log_name(name));
+    return entry == subdirectories_by_name_.end() ? subdirectories_.front()->get_file_path(name)
+                                                  : entry->second->get_file_path(name);
+  }
+
+  Status append_to_volatile_file(const std::string& name, std::string_view bytes) {
+    if (bytes.empty()) return write_bytes(open_file(get_file_path(name)), bytes);
+    const auto [entry, is_new] = volatile_files_.try_emplace(name);
+    if (is_new || !entry->second->descriptor)
+      entry->second = std::make_shared<OpenFile>(open_file(get_file_path(name)));
+    volatile_files_.erase(volatile_files_.lower_bound(get_log_name(name)), entry);
+    return write_bytes(*entry->second, bytes);
+  }
+
+  static Status write_bytes(const OpenFile& opened, std::string_view bytes) {
+    const auto& [path, file] = opened;
     if (file) errno = ENOSPC;  // A short write sets no errno.
     if (file && write(file.get(), bytes.data(), bytes.size()) == std::ssize(bytes)) return {};
     return platform::make_errno_error("write " + quote_text(path.string()));
   }
 
-  Status sync_file(const fs::path& path) {
-    Status status = platform::sync_path(path);
-    if (status && path != last_synced_path_) status = platform::sync_path(path_);
-    if (status) last_synced_path_ = path;
-    return status;
-  }
-
-  void report_append(const Status& status) {
-    loop_.post_callback([weak_appends = std::weak_ptr(pending_appends_), status] {
-      const auto appends = weak_appends.lock();
-      if (!appends) return;
-      const Promise<Status> promise = appends->front();
-      appends->pop_front();
-      promise.resolve(status);
-    });
-  }
-
-  platform::EventLoop& loop_;
-  const fs::path path_;
-  const FileDescriptor lock_;
+  /// New logs go into the first.
+  std::vector<std::shared_ptr<SpoolSubdirectory>> subdirectories_;
+  /// By the name of a recovered file or log.
+  std::map<std::string, const SpoolSubdirectory*> subdirectories_by_name_;
   std::vector<SpoolFile> recovered_files_;
-  /// Oldest first. Only the loop's thread uses the promises.
-  const std::shared_ptr<std::deque<Promise<Status>>> pending_appends_ =
-      std::make_shared<std::deque<Promise<Status>>>();
-  /// A file whose directory entry is synced.
-  fs::path last_synced_path_;
-  boost::asio::thread_pool write_thread_{1};
-  boost::asio::thread_pool sync_thread_{1};
+  /// By name, the current and the prepared file of each log.
+  std::map<std::string, std::shared_ptr<OpenFile>> volatile_files_;
+  DiskQueue queue_;
 };
 
 }  // namespace
@@ -141,19 +163,9 @@ Result<std::unique_ptr<SpoolStorage>> open_spool_directory(platform::EventLoop& 
                                                            const fs::path& directory) {
   if (const Status status = platform::create_directories(directory); !status)
     return Error{ErrorCode::kInvalidArgument, status.error().message};
-  // Keeps another app from recovering the new subdirectory before it is locked.
-  const Result<FileDescriptor> parent_lock = lock_directory(directory, 0);
-  if (!parent_lock) return parent_lock.error();
-  std::string path = (absolute(directory) / kSubdirectoryPrefix).string() + "XXXXXX";
-  if (mkdtemp(path.data()) == nullptr) {
-    return platform::make_errno_error("create a directory in " + quote_text(directory.string()),
-                                      ErrorCode::kInvalidArgument);
-  }
-  Result<FileDescriptor> lock = lock_directory(path, LOCK_NB);
-  if (!lock) return lock.error();
-  auto storage = std::make_unique<DirectoryStorage>(loop, path, std::move(*lock));
-  if (const Status status = platform::sync_path(directory); !status) return status.error();
-  storage->recover_files();
+  auto storage = std::make_unique<DirectoryStorage>(loop);
+  if (const Status status = storage->open_subdirectories(absolute(directory)); !status)
+    return status.error();
   return std::unique_ptr<SpoolStorage>(std::move(storage));
 }
 

@@ -8,9 +8,10 @@
 
 namespace cuckoo::spool {
 
-/// Returns storage in a new private subdirectory of `directory`, which is created if needed. It
-/// takes over the files of every subdirectory that no running app has locked, so apps can share
-/// `directory`. Blocks while it reads them. The destructor waits for pending writes.
+/// Returns storage in `directory`, which is created if needed. It takes over every subdirectory
+/// that no running app has locked, so apps can share `directory`, and creates one only if there is
+/// none. Blocks while it reads their files. The destructor waits up to 3 s for pending writes.
+/// Fails with kNoCapacity only if there is nothing to take over and the disk is full.
 Result<std::unique_ptr<SpoolStorage>> open_spool_directory(platform::EventLoop& loop,
                                                            const std::filesystem::path& directory);
 

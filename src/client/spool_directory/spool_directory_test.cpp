@@ -1,7 +1,13 @@
 #include "client/spool_directory/spool_directory.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/file.h>
 
+#include <future>
+#include <set>
+
+#include "client/spool_directory/spool_upload.h"
 #include "platform/files.h"
 
 namespace cuckoo::spool {
@@ -30,13 +36,56 @@ TEST_F(ThreadedSpoolDirectoryTest, RecoversOnlyTheFilesOfEndedApps) {
 
   auto second = open_storage();
   EXPECT_THAT(second->take_recovered_files(),
-              testing::ElementsAre(testing::FieldsAre("kept", "one two")));
+              testing::ElementsAre(testing::FieldsAre("kept", "one two", testing::IsTrue())));
   EXPECT_THAT(open_storage()->take_recovered_files(), testing::IsEmpty());
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(*directory / "spool"))
     EXPECT_EQ(entry.status().permissions() & ~fs::perms::owner_all, fs::perms::none);
   second->remove_file("kept");
   second.reset();
   EXPECT_TRUE(fs::is_empty(*directory / "spool"));
+}
+
+TEST_F(ThreadedSpoolDirectoryTest, RecoveryCreatesAndMovesNothing) {
+  const auto list_paths = [&] {
+    return std::set<fs::path>(fs::recursive_directory_iterator(*directory), {});
+  };
+  {
+    const auto first = open_storage();
+    const auto second = open_storage();
+    first->append_to_file("a-0", "one", false);
+    second->append_to_file("b-0.volatile", "two", false);
+  }
+  const std::set<fs::path> paths = list_paths();
+  auto storage = open_storage();
+  EXPECT_EQ(list_paths(), paths);
+  EXPECT_THAT(storage->take_recovered_files(),
+              testing::UnorderedElementsAre(testing::Field(&SpoolFile::content, "one"),
+                                            testing::Field(&SpoolFile::content, "two")));
+  storage->remove_file("a-0");
+  storage->remove_file("b-0.volatile");
+  storage.reset();
+  EXPECT_TRUE(fs::is_empty(*directory / "spool"));
+}
+
+TEST_F(ThreadedSpoolDirectoryTest, AnUnreadableFileMakesTheUploadUnavailable) {
+  fs::create_directories(*directory / "spool-v1-abcdef" / "0000000000000001-00000000");
+  const Result<SpoolStatus> status = upload_spool_directory({.directory = *directory});
+  EXPECT_TRUE(get_upload_outcome(*status).has_error(ErrorCode::kUnavailable));
+}
+
+TEST_F(ThreadedSpoolDirectoryTest, OpensWhileASuspendedAppHoldsTheDirectoryLock) {
+  fs::create_directory(*directory / "spool");
+  platform::FileDescriptor lock(open((*directory / "spool").c_str(), O_RDONLY | O_CLOEXEC));
+  ASSERT_EQ(flock(lock.get(), LOCK_EX), 0);
+  const auto opening = std::async(std::launch::async, [this] { open_storage(); });
+  EXPECT_EQ(opening.wait_for(30s), std::future_status::ready);
+  lock = platform::FileDescriptor();
+}
+
+TEST_F(ThreadedSpoolDirectoryTest, ASubdirectoryThatCannotBeOpenedMakesTheUploadUnavailable) {
+  fs::create_symlink("spool-v1-abcdef", *directory / "spool-v1-abcdef");
+  const Result<SpoolStatus> status = upload_spool_directory({.directory = *directory});
+  EXPECT_TRUE(get_upload_outcome(*status).has_error(ErrorCode::kUnavailable));
 }
 
 TEST_F(ThreadedSpoolDirectoryTest, ReportsFailures) {

@@ -17,6 +17,7 @@ Result<SpoolStatus> upload_spool_directory(const UploadOptions& options) {
   const auto channel =
       api_client::create_control_channel(loop, **http_client, options.coordinators, "");
   const auto storage = open_spool_directory(loop, options.directory);
+  if (storage.has_error(ErrorCode::kNoCapacity)) return SpoolStatus();
   if (!storage) return storage.error();
   SecureRandom random;
   const auto spool = create_spool(loop, random, *channel, {.storage = storage->get()});
@@ -27,7 +28,10 @@ Result<SpoolStatus> upload_spool_directory(const UploadOptions& options) {
 }
 
 Status get_upload_outcome(const SpoolStatus& status) {
-  if (!status.totals.loss || status.pending_take_count == 0) return status.totals.loss;
+  if (!status.totals.loss) return status.totals.loss;
+  if (!status.recovery_status)
+    return Error{ErrorCode::kUnavailable, status.recovery_status.error().message};
+  if (status.pending_take_count == 0) return {};
   return Error{ErrorCode::kUnavailable,
                fmt::format("{} frames of {} takes are still in the spool: {}", status.unsaved_count,
                            status.pending_take_count,

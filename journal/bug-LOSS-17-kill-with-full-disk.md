@@ -1,0 +1,26 @@
+# LOSS-17: a kill with a full spool disk lost the whole backlog
+
+**Found by.** Known from reading; shown by an independent tester, known bugs
+
+**Symptom.** The disk filled while the singer was offline for 6 s. After a kill those frames were gone, and
+`abandoned_frame_count` was 0.
+
+**Cause.** Frames that the disk refused waited in the process's memory only.
+
+**Fix.** A log now has a second, volatile copy in `/dev/shm`, in the same record format. It is written synchronously,
+and holds the newest checkpoints and every frame that the disk has not synced. Recovery merges both copies and writes
+the result to the disk.
+
+**Cost.** One `write` on tmpfs per recorded frame, on the network thread after the frame is sent;
+not measured. While the disk works, the copy holds about 2 s of audio per pending take. It stays until a reboot if the
+spool directory is deleted first. Disk files now end at 48 KiB, so that both copies together stay under the previous 80
+kB. Checkpoints have new fields, and older spools are read as before.
+
+**Tests.** `SpoolTest.AKillWithAFullOrHungDiskLosesNothing`, `tests/repro/known/kill_with_full_spool_disk.py`.
+
+**Rejected and remaining.** A reserve file on the disk covers only its own size, and neither a read-only nor a hung
+disk. A kill still loses the frames past the spool's 128 MiB, or when shared memory is full too; any finite space can
+fill. That loss is reported, and the stem stays incomplete.
+
+The first version opened the volatile file for every frame. `failed_spool_disk_gives_complete_stem.py` delays every
+`openat`, and so froze the network thread. The file now stays open, and the disk's thread creates its successor.

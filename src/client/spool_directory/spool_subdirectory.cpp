@@ -1,0 +1,80 @@
+#include "client/spool_directory/spool_subdirectory.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/log.h"
+#include "base/text.h"
+#include "client/spool/spool_format.h"
+
+namespace cuckoo::spool {
+
+namespace fs = std::filesystem;
+using platform::FileDescriptor;
+
+FileDescriptor lock_directory(const fs::path& path) {
+  FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  // The previous holder can have removed it since it was opened.
+  if (directory && flock(directory.get(), LOCK_EX | LOCK_NB) == 0 &&
+      access(path.c_str(), F_OK) == 0)
+    return directory;
+  return FileDescriptor();
+}
+
+Result<std::vector<fs::path>> list_directory(const fs::path& path) {
+  std::error_code error;
+  std::vector<fs::path> entries;
+  for (fs::directory_iterator entry(path, error); entry != fs::directory_iterator();
+       entry.increment(error)) {
+    entries.push_back(entry->path());
+  }
+  if (!error) return entries;
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("cannot list {}: {}", quote_text(path.string()), error.message())};
+}
+
+SpoolSubdirectory::SpoolSubdirectory(fs::path path, FileDescriptor lock)
+    : path_(std::move(path)), lock_(std::move(lock)) {
+  const fs::path volatile_path = "/dev/shm/cuckoo-" + path_.filename().string();
+  mkdir(volatile_path.c_str(), 0700);
+  // Every user can create entries in /dev/shm.
+  struct stat status{};
+  struct stat disk_status{};
+  if (lstat(volatile_path.c_str(), &status) == 0 && S_ISDIR(status.st_mode) &&
+      fstat(lock_.get(), &disk_status) == 0 &&
+      (status.st_uid == geteuid() || status.st_uid == disk_status.st_uid)) {
+    volatile_path_ = volatile_path;
+  } else {
+    log_warning("cannot create {}; a take during which the app is killed will stay incomplete",
+                volatile_path.string());
+  }
+}
+
+SpoolSubdirectory::~SpoolSubdirectory() {
+  // The name of `path_` is the only reference to the volatile files.
+  if (rmdir(volatile_path_.c_str()) == 0 || errno == ENOENT) rmdir(path_.c_str());
+}
+
+Result<std::vector<SpoolFile>> SpoolSubdirectory::read_files() const {
+  std::vector<SpoolFile> files;
+  for (const fs::path& directory : {path_, volatile_path_}) {
+    if (directory.empty()) continue;
+    const auto paths = list_directory(directory);
+    if (!paths) return paths.error();
+    for (const fs::path& path : *paths) {
+      Result<std::string> content = platform::read_file(path, kMaxFileBytes);
+      files.push_back(content ? SpoolFile{path.filename(), std::move(*content)}
+                              : SpoolFile{path.filename(), "", content.error()});
+    }
+  }
+  return files;
+}
+
+fs::path SpoolSubdirectory::get_file_path(const std::string& name) const {
+  if (!name.ends_with(kVolatileSuffix)) return path_ / name;
+  return volatile_path_.empty() ? fs::path() : volatile_path_ / name;
+}
+
+}  // namespace cuckoo::spool

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+
+#include "client/spool/spool_storage.h"
+#include "platform/files.h"
+
+namespace cuckoo::spool {
+
+/// Never waits. Returns an invalid descriptor, with errno set, if it fails. The lock ends with the
+/// descriptor, and so with a killed process.
+platform::FileDescriptor lock_directory(const std::filesystem::path& path);
+
+Result<std::vector<std::filesystem::path>> list_directory(const std::filesystem::path& path);
+
+/// One app's locked directory within a spool directory, and the directory of its volatile files in
+/// shared memory. The destructor removes both if they are empty.
+class SpoolSubdirectory {
+ public:
+  SpoolSubdirectory(std::filesystem::path path, platform::FileDescriptor lock);
+  ~SpoolSubdirectory();
+
+  /// Fails only if a directory cannot be listed.
+  [[nodiscard]] Result<std::vector<SpoolFile>> read_files() const;
+  /// Empty for a volatile file if shared memory is unavailable.
+  [[nodiscard]] std::filesystem::path get_file_path(const std::string& name) const;
+
+ private:
+  const std::filesystem::path path_;
+  const platform::FileDescriptor lock_;
+  std::filesystem::path volatile_path_;
+};
+
+}  // namespace cuckoo::spool
