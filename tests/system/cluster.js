@@ -62,6 +62,32 @@ export class Cluster {
     return JSON.parse((await this.runCommand(...words, "--json")).stdout);
   }
 
+  async callApi(method, path, body) {
+    const headers = { Authorization: `Bearer ${this.apiKey}` };
+    const response = await fetch(this.origin + path, {
+      method,
+      headers,
+      body: JSON.stringify(body),
+    });
+    assert.ok(response.ok, `${method} ${path}: status ${response.status}`);
+    return response.json();
+  }
+
+  /** Returns the process id of a node or etcd member that `cuckoo up` started. */
+  findChildPid(nodeId) {
+    const pids = fs.readdirSync("/proc").filter((name) => /^\d+$/.test(name));
+    const hasNodeDirectory = (pid) => {
+      try {
+        return fs
+          .readFileSync(`/proc/${pid}/cmdline`, "utf8")
+          .includes(`${this.directory}/data/${nodeId}/`);
+      } catch {
+        return false; // The process has exited.
+      }
+    };
+    return Number(pids.find(hasNodeDirectory) ?? assert.fail(`${nodeId} is not running`));
+  }
+
   /** Joins one `cuckoo sing` per entry of `linkOptionsByName`, and begins a take. */
   async startTake(linkOptionsByName) {
     const { room_id: roomId } = await this.queryJson("room", "create");

@@ -1,18 +1,13 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { chromium } from "playwright-core";
 
-import { BUILD_DIRECTORY, Cluster, runProgram, waitUntil } from "./cluster.js";
+import { launchBrowser, signIn } from "./browser.js";
+import { BUILD_DIRECTORY, Cluster, waitUntil } from "./cluster.js";
 
 const MARKUP_NAME = "<img src=x onerror=alert(1)>";
 
 function saveScreenshot(page, name) {
   return page.screenshot({ path: `${BUILD_DIRECTORY}/screenshots/${name}.png`, fullPage: true });
-}
-
-async function signIn(page, apiKey) {
-  await page.getByLabel("API key").fill(apiKey);
-  await page.keyboard.press("Enter");
 }
 
 async function checkSignIn({ page, cluster }) {
@@ -178,15 +173,8 @@ async function checkLossOfAllMixers({ page, cluster, take }) {
 
 test("the console on a real cluster", async (t) => {
   const cluster = new Cluster();
-  const executablePath = (await runProgram("which", ["chromium"])).stdout.trim();
-  const browser = await chromium.launch({
-    executablePath,
-    args: ["--disable-gpu", "--disable-quic"],
-  });
-  t.after(() => Promise.all([browser.close(), cluster.stop()]));
-  const pageErrors = [];
-  const openPage = async () =>
-    (await browser.newPage()).on("pageerror", (error) => pageErrors.push(error));
+  t.after(() => cluster.stop());
+  const { openPage, pageErrors } = await launchBrowser(t);
 
   await cluster.start();
   const take = await cluster.startTake({

@@ -2,7 +2,7 @@ const REQUEST_TIMEOUT_MS = 30_000;
 
 export class ApiError extends Error {
   /**
-   * @param {number} status The HTTP status, or 0 if there was no response.
+   * @param {number} status The HTTP status, or 0 if the coordinator gave no response.
    * @param {string} message
    */
   constructor(status, message) {
@@ -21,9 +21,13 @@ export async function fetchJson(path, options = {}) {
   const response = await fetch(path, { ...options, signal }).catch(() => {
     throw new ApiError(0, "The coordinator does not respond");
   });
-  const body = await response.json();
-  if (!response.ok) throw new ApiError(response.status, body.error.message);
-  return body;
+  const body = await response.json().catch(() => null);
+  if (response.ok && body) return body;
+  if (body?.error?.message) throw new ApiError(response.status, body.error.message);
+  throw new ApiError(
+    0,
+    `The response has HTTP status ${response.status}, and is incomplete or not from the coordinator`,
+  );
 }
 
 /**

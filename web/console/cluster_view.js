@@ -84,8 +84,9 @@ function renderNode(node) {
 
 /** @param {ClusterStatus} status */
 function renderNotices({ is_stale: isStale, unreachable_room_count: roomCount, ...status }) {
+  if (isStale)
+    return [components.renderBanner("Not up to date: the coordinator cannot reach etcd")];
   const notices = [
-    isStale && "Not up to date: the coordinator cannot reach etcd",
     roomCount > 0 && `${formatCount(roomCount, "room")} without a mixer that answers`,
     status.refusal_reason && `New rooms are refused: ${status.refusal_reason}`,
   ];
@@ -124,14 +125,22 @@ export function createClusterView() {
       renderFailureBanner(nodes),
       ...renderNotices(status),
       components.renderGrid(
-        statistics.map(([label, value, note]) => components.renderStatistic(label, value, note)),
+        statistics.map(([label, value, note]) =>
+          components.renderStatistic(
+            label,
+            status.is_stale ? "unknown" : value,
+            status.is_stale ? "" : note,
+          ),
+        ),
       ),
-      ...Object.entries(ROLE_HEADINGS).flatMap(([role, heading]) => {
+      ...Object.entries(ROLE_HEADINGS).map(([role, heading]) => {
         const cards = nodes.filter((node) => node.role === role).map(renderNode);
-        return [
-          components.renderHeading(heading, formatCount(cards.length)),
+        return createElement(
+          "div",
+          { class: status.is_stale ? "stale" : "" },
+          components.renderHeading(heading, status.is_stale ? "" : formatCount(cards.length)),
           components.renderGrid(cards),
-        ];
+        );
       }),
     ];
   };

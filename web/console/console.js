@@ -42,6 +42,9 @@ async function showCurrentRoute() {
     if (navigationIndex !== navigationCount) return;
     if (result instanceof ApiError && result.status === 401) {
       signOut(REJECTION_MESSAGE);
+    } else if (result instanceof ApiError && result.status === 400) {
+      showError(result.message);
+      return;
     } else if (result instanceof Error) {
       markStale(result.message);
     } else {

@@ -1,6 +1,8 @@
 // Pages are built only from elements and text nodes, so no string is ever parsed as markup.
 
 const SVG_TAGS = new Set(["svg", "rect", "path"]);
+/** Paragraph separators and directional controls, with which a name could reorder other text. */
+const LAYOUT_CONTROLS = /[\p{Cc}\u2028-\u202e\u2066-\u2069]/gu;
 
 /**
  * @param {string} tag
@@ -12,7 +14,8 @@ export function createElement(tag, attributes = {}, ...children) {
     ? document.createElementNS("http://www.w3.org/2000/svg", tag)
     : document.createElement(tag);
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
-  element.append(...children);
+  for (const child of children)
+    element.append(typeof child === "string" ? child.replace(LAYOUT_CONTROLS, "") : child);
   return element;
 }
 

@@ -94,15 +94,18 @@ function renderLinkCells({ link, is_connected: isConnected }, history) {
 }
 
 /**
- * @param {RoomMember[]} members
+ * @param {Room} room
  * @param {Map<number, LinkHistory>} histories By member id. Receives the members' reports.
  */
-export function renderMemberTable(members, histories) {
-  const rows = members.map((member) => {
+export function renderMemberTable(room, histories) {
+  const rows = room.members.map((member) => {
     const history = histories.get(member.id) ?? new LinkHistory();
     histories.set(member.id, history);
     const role = renderNote(member.is_muted ? `${member.role}, muted` : member.role);
     const name = createElement("span", {}, createElement("bdi", {}, member.name), role);
+    // Members stop sending when the room closes, which the mixer counts as loss.
+    if (room.is_closed)
+      return [name, renderBadge("room closed", "muted"), ...COLUMNS.slice(2).fill("")];
     return [name, ...renderLinkCells(member, history)];
   });
   return renderTable(COLUMNS, rows, "The room has no members.");

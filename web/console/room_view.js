@@ -95,7 +95,7 @@ export function createRoomView(roomId) {
           room.is_reachable ? "" : components.renderBanner(`${room.primary} does not answer.`),
           renderRoomStatistics(room),
           components.renderHeading("Members"),
-          renderMemberTable(room.members, histories),
+          renderMemberTable(room, histories),
         ]
       : [];
     return [

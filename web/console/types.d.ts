@@ -87,6 +87,7 @@ interface Participant {
 interface Take {
   state: string;
   frame_count: number;
+  manifest_revision: number;
   description: {
     song?: { id: string } | null;
     started_unix_ms: number;
