@@ -47,6 +47,8 @@ TEST_F(RealProcessCommandTest, NodesRefuseUnsafeAndMalformedSettings) {
       {{"coordinator"}, "api_key_file"},
       {{"coordinator", api_key_flag, "--api-listen=0.0.0.0:0"}, "tls_cert_file"},
       {{"coordinator", api_key_flag, "--tls-cert-file=absent"}, "No such file"},
+      {{"coordinator", api_key_flag, "--tls-cert-file=absent"}, "tls_cert_file"},
+      {{"store", "--etcd-ca-file=absent"}, "etcd_ca_file"},
   };
   for (auto [arguments, expected] : cases) {
     arguments.insert(arguments.end(), {"--config", config_file});

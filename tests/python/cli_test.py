@@ -1,6 +1,8 @@
 """Runs the commands that call the HTTP API against a real cluster."""
 
 import json
+import os
+import subprocess
 import unittest
 import wave
 from typing import Any
@@ -66,6 +68,26 @@ class CliTest(unittest.TestCase):
         self.assertIn(take_id, self.get_output("user", "takes", "Zoë"))
         self.get_output("take", "delete", take_id)
         self.assertEqual(self.get_json("take", "list", room_id), [])
+
+    def test_interrupted_export_leaves_no_file(self) -> None:
+        room_id = self.get_json("room", "create", "--seats", "2")["room_id"]
+        singer = join_room(self.cluster, room_id, "ann")
+        with run_clients(singer):
+            self.get_output("room", "seek", room_id, "14000")
+            self.get_output("room", "play", room_id)
+            wait_until(lambda: singer.saved_end >= 10)
+            self.get_output("room", "stop", room_id)
+            wait_until(lambda: self.get_json("take", "list", room_id)[0]["state"] == "finished")
+        output_directory = self.cluster.directory / "interrupted"
+        with subprocess.Popen([
+                os.environ["CUCKOO_PROGRAM"], f"--config={self.cluster.directory}/client.toml",
+                "take", "export", self.get_json("take", "list", room_id)[0]["take_id"],
+                f"--output-dir={output_directory}", "--stem-format=opus", "--mix-format=opus",
+        ]) as export:
+            wait_until(lambda: any(output_directory.glob(".*")))
+            export.terminate()
+        self.assertEqual(list(output_directory.iterdir()), [])
+        self.assertEqual(export.returncode, 1)
 
     def test_up_keeps_a_foreign_client_file(self) -> None:
         client_file = self.cluster.directory / "foreign" / "client.toml"

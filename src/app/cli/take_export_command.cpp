@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <atomic>
 #include <fstream>
 #include <future>
 #include <thread>
@@ -145,6 +146,16 @@ Result<std::vector<std::filesystem::path>> render_take_files(
         !status)
       return status.error();
   }
+  // A failed export deletes its temporary files, which the default action of a signal would not.
+  // A second signal ends one that is blocked in a read.
+  const auto is_interrupted = std::make_shared<std::atomic<bool>>();
+  connection.loop.set_termination_handler([is_interrupted](int) {
+    if (is_interrupted->exchange(true)) std::_Exit(EXIT_FAILURE);
+  });
+  source.check_cancelled = [is_interrupted]() -> Status {
+    if (*is_interrupted) return Error{ErrorCode::kUnavailable, "a signal interrupted the export"};
+    return {};
+  };
   auto paths = std::async(std::launch::async, [&] {
     auto result = exporting::export_take(source, arguments.output_directory, options);
     connection.loop.stop();

@@ -21,8 +21,11 @@ Result<platform::TlsContext> create_etcd_tls_context(const NodeConfig& config) {
   }
   const Status status = check_file_is_private("etcd_key_file", config.etcd_key_file);
   if (!status) return status.error();
-  return platform::create_client_tls_context(
+  Result<platform::TlsContext> tls = platform::create_client_tls_context(
       {config.etcd_ca_file, config.etcd_cert_file, config.etcd_key_file});
+  if (tls) return tls;
+  return Error{tls.error().code,
+               "etcd_ca_file, etcd_cert_file or etcd_key_file: " + tls.error().message};
 }
 
 }  // namespace cuckoo::config

@@ -24,7 +24,7 @@ Result<platform::HttpServerOptions> choose_api_options(const config::NodeConfig&
   if (!status) return status.error();
   const Result<platform::TlsContext> tls = platform::create_server_tls_context(
       {.certificate_file = config.tls_cert_file, .key_file = config.tls_key_file});
-  if (!tls) return tls.error();
+  if (!tls) return Error{tls.error().code, "tls_cert_file or tls_key_file: " + tls.error().message};
   return {{.address = *address, .tls = *tls}};
 }
 

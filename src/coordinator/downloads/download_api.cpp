@@ -245,6 +245,7 @@ http::Response DownloadApi::make_file_response(const http::Request& request, con
     http::Response response = api::make_error_response(
         {ErrorCode::kInvalidArgument, fmt::format("Range is outside the file's {} bytes", size)});
     response.status = 416;
+    response.headers["etag"] = headers["etag"];
     response.headers["content-range"] = fmt::format("bytes */{}", size);
     return response;
   }

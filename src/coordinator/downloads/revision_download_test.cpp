@@ -77,6 +77,24 @@ TEST_F(RevisionDownloadTest, EachRevisionHasItsOwnBytesAndEtag) {
   EXPECT_EQ(download_stem("&revision=1"), first);
 }
 
+TEST_F(RevisionDownloadTest, PreconditionsAreEvaluatedBeforeTheRange) {
+  add_packet(0, "packet");
+  cluster_.wait_for(cluster_.start_seal(store::make_description(kTakeId, 10)));
+  const std::string etag = download_stem("").first;
+  const auto get_status = [&](const std::string& name, const std::string& value) {
+    return wait_for(coordinator_.service->handle_request(
+                        {"GET",
+                         "/v1/takes/" + format_take_id(kTakeId) + "/stems/1?format=opus",
+                         {{"authorization", "Bearer " + kTestApiKey},
+                          {"range", "bytes=999999-"},
+                          {name, value}}}))
+        .status;
+  };
+  EXPECT_EQ(get_status("if-match", etag), 416);
+  EXPECT_EQ(get_status("if-match", "\"other\""), 412);
+  EXPECT_EQ(get_status("if-none-match", etag), 304);
+}
+
 TEST_F(RevisionDownloadTest, AFragmentedStemIsRenderedToItsEnd) {
   constexpr uint32_t kEndIndex = 20'200;
   for (uint32_t first_index = 0; first_index < kEndIndex; first_index += 200) {

@@ -520,7 +520,9 @@ TEST_F(ExportTest, AnyMemberNameGivesADistinctFileInTheOutputDirectory) {
       {"-rf", "_rf"},
       {"Zoë 山田 مريم", "Zoë 山田 مريم"},
       {{'a', '\xE2', '\x80', '\xAE', 'b', '\0'}, "a_b_"},
-      {long_name, long_name.substr(0, 201)}};
+      {long_name, long_name.substr(0, 201)},
+      {"Con.x", "Con_x"},
+      {"mix.x", "mix.x"}};
   std::vector<std::string> expected_names = {"mix.wav"};
   for (const auto& [member_name, stem_name] : cases) {
     add_singer(member_name);

@@ -22,6 +22,22 @@ bool is_unsafe_character(std::string_view character) {
   return is_control || is_layout_control || character.find_first_of("/\\:*?\"<>|") == 0;
 }
 
+std::string fold_case(std::string name) {
+  for (char& byte : name) {
+    if (byte >= 'A' && byte <= 'Z') byte += 'a' - 'A';
+  }
+  return name;
+}
+
+/// Windows takes these for devices, also with any extension.
+std::set<std::string> list_device_names() {
+  std::set<std::string> names = {"con", "prn", "aux", "nul"};
+  for (int digit = 0; digit < 10; ++digit) {
+    names.insert({fmt::format("com{}", digit), fmt::format("lpt{}", digit)});
+  }
+  return names;
+}
+
 /// `name` is valid UTF-8, as protobuf guarantees for a parsed string field.
 std::string sanitize_name(std::string_view name) {
   std::string sanitized;
@@ -34,29 +50,18 @@ std::string sanitize_name(std::string_view name) {
   if (sanitized.empty()) return "singer";
   // These would make a hidden file, a command-line option or a name that Windows trims.
   if (sanitized.find_first_of(".- ") == 0) sanitized[0] = '_';
+  const size_t dot_index = sanitized.find('.');
+  if (dot_index != std::string::npos &&
+      list_device_names().contains(fold_case(sanitized.substr(0, dot_index))))
+    sanitized[dot_index] = '_';
   return sanitized;
-}
-
-std::string fold_case(std::string name) {
-  for (char& byte : name) {
-    if (byte >= 'A' && byte <= 'Z') byte += 'a' - 'A';
-  }
-  return name;
-}
-
-/// "mix" and the Windows device names.
-std::set<std::string> list_reserved_names() {
-  std::set<std::string> names = {"mix", "con", "prn", "aux", "nul"};
-  for (int digit = 0; digit < 10; ++digit) {
-    names.insert({fmt::format("com{}", digit), fmt::format("lpt{}", digit)});
-  }
-  return names;
 }
 
 }  // namespace
 
 std::map<MemberId, std::string> assign_stem_names(const pb::TakeDescription& description) {
-  std::set<std::string> used_names = list_reserved_names();
+  std::set<std::string> used_names = list_device_names();
+  used_names.insert("mix");
   std::map<MemberId, std::string> names;
   // Usable names go first, so that a generated name never displaces one.
   for (const pb::Participant& participant : description.participants()) {

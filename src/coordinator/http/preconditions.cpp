@@ -33,7 +33,7 @@ std::optional<http::Response> Preconditions::check_request() const {
 }
 
 http::Response Preconditions::check_response(http::Response response) const {
-  if (!is_read_ || response.status / 100 != 2) return response;
+  if (!is_read_ || (response.status / 100 != 2 && response.status != 416)) return response;
   const std::string etag = http::get_header(response.headers, "etag");
   if (!if_match_.empty() && !is_tag_listed(if_match_, etag, false))
     return make_precondition_failure();

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/beast/http/status.hpp>
 
 #include "base/log.h"
@@ -84,7 +85,7 @@ class HttpConnection {
   void start_timeout() { stream_.set_idle_timeout(server_.options.io_timeout); }
 
   [[nodiscard]] bool has_audio_body() const {
-    return http::get_header(message_.headers, "content-type").starts_with("audio/");
+    return boost::istarts_with(http::get_header(message_.headers, "content-type"), "audio/");
   }
 
   /// Leaves an audio body to read_body_part().

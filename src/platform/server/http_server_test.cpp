@@ -85,6 +85,13 @@ TEST_P(HttpTest, CarriesRequestsOverOneConnection) {
   EXPECT_THAT(exchange_bytes("GET / HTTP/1.1\r\n\r\n", "}}"), StartsWith("HTTP/1.1 503"));
 }
 
+TEST_P(HttpTest, StreamsAnAudioBodyWhateverTheCaseOfItsType) {
+  handler = [](const http::Request& request) {
+    return make_ready_future(http::Response{.body = request.body_reader ? "streamed" : "buffered"});
+  };
+  EXPECT_EQ(send_request({"POST", "/", {{"content-type", "Audio/MPEG"}}, "x"})->body, "streamed");
+}
+
 TEST_P(HttpTest, SendsTheDate) {
   EXPECT_THAT(
       send_request({})->headers["date"],
