@@ -5,20 +5,54 @@
 #include "app/config/etcd_connection.h"
 #include "base/log.h"
 #include "platform/etcd/membership.h"
+#include "platform/files.h"
 #include "platform/tcp.h"
 
 namespace cuckoo::local_cluster {
+namespace {
+
+/// Exists while the data directory holds a learner, which nothing but a rejoin would promote.
+constexpr const char* kRejoinMarkerFile = "rejoining";
+
+bool has_rejoin_marker(const std::filesystem::path& data_directory) {
+  std::error_code error;
+  return std::filesystem::exists(data_directory / kRejoinMarkerFile, error);
+}
+
+Status prepare_learner_directory(const std::filesystem::path& data_directory) {
+  std::error_code error;
+  std::filesystem::remove_all(data_directory / "member", error);
+  if (error) {
+    return Error{ErrorCode::kInternal, fmt::format("cannot delete {}/member: {}",
+                                                   data_directory.string(), error.message())};
+  }
+  if (Status status = platform::create_directories(data_directory); !status) return status;
+  return platform::write_private_file(data_directory / kRejoinMarkerFile, "");
+}
+
+Status remove_rejoin_marker(const std::filesystem::path& data_directory) {
+  const std::filesystem::path marker = data_directory / kRejoinMarkerFile;
+  std::error_code error;
+  std::filesystem::remove(marker, error);
+  if (!error) return platform::sync_path(data_directory);
+  return Error{ErrorCode::kInternal,
+               fmt::format("cannot delete {}: {}", marker.string(), error.message())};
+}
+
+}  // namespace
 
 bool has_etcd_data(const std::filesystem::path& data_directory) {
   std::error_code error;
-  return std::filesystem::exists(data_directory / "member/wal", error);
+  return std::filesystem::exists(data_directory / "member/wal", error) &&
+         !has_rejoin_marker(data_directory);
 }
 
 Result<std::unique_ptr<platform::ChildProcess>> rejoin_etcd_member(
     const config::NodeConfig& client_config, RejoinOptions options) {
   const std::filesystem::path member_directory = options.data_directory / "member";
   std::error_code error;
-  if (std::filesystem::exists(member_directory, error) || error) {
+  if ((std::filesystem::exists(member_directory, error) || error) &&
+      !has_rejoin_marker(options.data_directory)) {
     return Error{ErrorCode::kInvalidArgument,
                  member_directory.string() + " may hold etcd data; move it away if it is damaged"};
   }
@@ -32,6 +66,9 @@ Result<std::unique_ptr<platform::ChildProcess>> rejoin_etcd_member(
   const Result<etcd::Learner> learner = loop.run_until_ready(
       etcd::replace_with_learner(loop, client, options.name, options.peer_url, deadline));
   if (!learner) return learner.error();
+  // The data of an interrupted rejoin is deleted only now that its member has been removed.
+  if (const Status status = prepare_learner_directory(options.data_directory); !status)
+    return status.error();
 
   std::vector<std::string>& command = options.etcd.command;
   command.insert(
@@ -44,14 +81,16 @@ Result<std::unique_ptr<platform::ChildProcess>> rejoin_etcd_member(
   log_info("waiting for {} to catch up", options.name);
   while (true) {
     const Status status = loop.run_until_ready(etcd::promote_learner(client, *learner));
-    if (status) return process;
+    if (status) break;
     if ((*process)->wait_for_exit(100ms) || loop.now() > deadline) {
-      return Error{
-          ErrorCode::kUnavailable,
-          fmt::format("{} was not promoted: {}; read etcd's log, then delete {} and try again",
-                      options.name, status.error().message, member_directory.string())};
+      return Error{ErrorCode::kUnavailable,
+                   fmt::format("{} was not promoted: {}; read etcd's log, then try again",
+                               options.name, status.error().message)};
     }
   }
+  if (const Status status = remove_rejoin_marker(options.data_directory); !status)
+    return status.error();
+  return process;
 }
 
 }  // namespace cuckoo::local_cluster

@@ -8,7 +8,7 @@ namespace cuckoo::local_cluster {
 struct RejoinOptions {
   std::string name;
   std::string peer_url;
-  /// Must hold no etcd data.
+  /// Must hold no etcd data, except that of an interrupted rejoin.
   std::filesystem::path data_directory;
   /// The member's usual command. The name, data directory and initial cluster are appended.
   platform::ProcessOptions etcd;
@@ -21,7 +21,7 @@ struct RejoinOptions {
 Result<std::unique_ptr<platform::ChildProcess>> rejoin_etcd_member(
     const config::NodeConfig& client_config, RejoinOptions options);
 
-/// True if `data_directory` holds a member's write-ahead log.
+/// True if `data_directory` holds the write-ahead log of a member that is not in mid-rejoin.
 bool has_etcd_data(const std::filesystem::path& data_directory);
 
 }  // namespace cuckoo::local_cluster

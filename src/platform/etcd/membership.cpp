@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/log.h"
+
 namespace cuckoo::etcd {
 namespace {
 
@@ -62,6 +64,11 @@ Future<Result<Learner>> advance_replacement(Client& client, std::string name,
   auto change = old_member_id ? change_member(client, "Cluster/MemberRemove", *old_member_id)
                               : add_learner(client, peer_url);
   const Result<wire::Empty> result = co_await change;
+  if (!result && result.error().message.ends_with("unhealthy cluster")) {
+    co_return Error{ErrorCode::kUnavailable,
+                    "etcd changes its members only once the others have been connected for 5 s; "
+                    "start them, or restart each running one with --strict-reconfig-check=false"};
+  }
   if (!result) co_return result.error();
   co_return Error{ErrorCode::kUnavailable, "the membership change is incomplete"};
 }
@@ -70,10 +77,15 @@ Future<Result<Learner>> advance_replacement(Client& client, std::string name,
 
 Future<Result<Learner>> replace_with_learner(Scheduler& scheduler, Client& client, std::string name,
                                              std::string peer_url, Time deadline) {
-  while (true) {
+  constexpr Duration kWarningInterval = 10s;
+  for (Time warning_time = scheduler.now() + kWarningInterval;;) {
     Result<Learner> learner = co_await advance_replacement(client, name, peer_url);
     if (learner || learner.has_error(ErrorCode::kConflict) || scheduler.now() > deadline) {
       co_return learner;
+    }
+    if (scheduler.now() >= warning_time) {
+      log_warning("still waiting to replace etcd member {}: {}", name, learner.error().message);
+      warning_time = scheduler.now() + kWarningInterval;
     }
     co_await scheduler.sleep_for(100ms);
   }
