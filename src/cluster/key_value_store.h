@@ -51,6 +51,9 @@ struct RangePage {
 };
 
 struct WatchEvent {
+  /// True for a notice that no watched key has changed up to `entry.revision`. It is passed alone.
+  [[nodiscard]] bool is_progress() const { return entry.key.empty(); }
+
   KeyValue entry;  ///< For a deletion: an empty value and the deletion's revision.
   bool is_deleted = false;
 };

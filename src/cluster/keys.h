@@ -21,7 +21,8 @@ inline const std::string kRoomPrefix = kKeyPrefix + "rooms/";
 /// Exists from the choice of a take's new revision until that is readable, and its deletion is the
 /// revision's event. It lies under kRoomPrefix so that one watch orders all events.
 inline const std::string kRevisionPrefix = kRoomPrefix + "revisions/";
-/// Briefly holds the id of an erased user. Its prefix orders it with the rooms' events.
+/// Briefly holds the id of an erased user. Its prefix orders it with the rooms' events. Indexers
+/// also write it without a value, to learn that their watches are current.
 inline const std::string kErasureKey = kRoomPrefix + "erasure";
 
 inline std::string get_revision_key(TakeId take_id, uint32_t revision) {

@@ -1,6 +1,7 @@
 #include "cluster/prefix_mirror.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "cluster/keys.h"
 
@@ -8,6 +9,10 @@ namespace cuckoo::cluster {
 namespace {
 
 constexpr Duration kListingRetryDelay = 150ms;
+/// A history id without it was written by a release whose event cursors have no offset.
+constexpr std::string_view kOffsetHistoryIdPrefix = "offset-";
+constexpr int kRevisionBits = 38;
+constexpr uint64_t kOffsetCount = (1 << (63 - kRevisionBits)) - 1;
 
 Future<Error> resolve_at_end(Future<Error> watch, Promise<bool> has_started) {
   Error error = co_await watch;
@@ -19,11 +24,22 @@ Future<Error> resolve_at_end(Future<Error> watch, Promise<bool> has_started) {
 
 PrefixMirror::PrefixMirror(Environment environment, std::string prefix,
                            KeyValueStore::WatchHandler handler, Resumption resumption)
-    : environment_(environment), prefix_(std::move(prefix)), handler_(std::move(handler)) {
-  follow_prefix(resumption);
+    : environment_(environment),
+      prefix_(std::move(prefix)),
+      handler_(std::move(handler)),
+      resumption_(resumption) {
+  follow_prefix();
 }
 
-Detached PrefixMirror::follow_prefix(Resumption resumption) {
+Revision PrefixMirror::get_revision_offset() const {
+  if (!history_id_.starts_with(kOffsetHistoryIdPrefix)) return 0;
+  uint64_t number = 0;
+  std::from_chars(history_id_.data() + kOffsetHistoryIdPrefix.size(),
+                  history_id_.data() + history_id_.size(), number);
+  return static_cast<Revision>((1 + number % kOffsetCount) << kRevisionBits);
+}
+
+Detached PrefixMirror::follow_prefix() {
   const KeyValueStore::WatchHandler watch_handler =
       std::bind_front(&PrefixMirror::apply_changes, this);
   for (bool can_replay = false;;) {
@@ -34,7 +50,7 @@ Detached PrefixMirror::follow_prefix(Resumption resumption) {
               ? environment_.key_value_store.watch(prefix_, revision_, watch_handler)
               : watch_and_list(*history_id);
       const Error error = co_await end;
-      can_replay = resumption == Resumption::kReplay && error.code != ErrorCode::kNotFound;
+      can_replay = resumption_ == Resumption::kReplay && error.code != ErrorCode::kNotFound;
     }
     // Jittered, because the loss of an etcd member breaks many nodes' watches at once.
     co_await environment_.scheduler.sleep_for(
@@ -53,7 +69,8 @@ Future<Error> PrefixMirror::watch_and_list(std::string history_id) {
     const Promise<bool> has_started;
     const auto handler = [this, early_events, has_started](const std::vector<WatchEvent>& events) {
       if (!*early_events) return apply_changes(events);
-      std::ranges::copy(events, std::back_inserter(**early_events));
+      std::ranges::remove_copy_if(events, std::back_inserter(**early_events),
+                                  &WatchEvent::is_progress);
       has_started.resolve(true);
     };
     end = resolve_at_end(
@@ -79,7 +96,8 @@ Future<Result<std::string>> PrefixMirror::read_history_id() {
   const Result<KeyValue> entry = co_await environment_.key_value_store.get(kHistoryIdKey);
   if (!entry) co_return entry.error();
   if (entry->revision != 0) co_return entry->value;
-  const std::string history_id = std::to_string(environment_.random());
+  const std::string history_id =
+      std::string(kOffsetHistoryIdPrefix) + std::to_string(environment_.random());
   Transaction transaction;
   transaction.conditions.push_back({kHistoryIdKey, 0});
   transaction.puts.push_back({kHistoryIdKey, history_id});
@@ -108,9 +126,11 @@ Future<Status> PrefixMirror::list_prefix(std::string history_id) {
   for (const auto& [key, revision] : unlisted_keys) {
     events.push_back({{key, "", request.revision}, true});
   }
-  history_id_ = history_id;
+  is_listing_ = true;
+  is_replacement_ = std::exchange(history_id_, history_id) != history_id && is_loaded_;
   listed_revision_ = request.revision;
   apply_events(events, request.revision);
+  is_listing_ = is_replacement_ = false;
   is_loaded_ = true;
   co_return Status();
 }
@@ -121,7 +141,8 @@ void PrefixMirror::apply_changes(const std::vector<WatchEvent>& events) {
       events, [&](const WatchEvent& event) { return event.entry.revision > listed_revision_; });
   if (first == events.end()) return;
   if (first != events.begin()) return apply_changes({first, events.end()});
-  apply_events(events, events.back().entry.revision);
+  if (!first->is_progress()) return apply_events(events, events.back().entry.revision);
+  if (resumption_ == Resumption::kReplay) apply_events({}, first->entry.revision);
 }
 
 void PrefixMirror::apply_events(const std::vector<WatchEvent>& events, Revision revision) {

@@ -13,7 +13,8 @@ namespace cuckoo::cluster {
 class PrefixMirror {
  public:
   /// What follows a broken watch. To replay changes, etcd scans the history of all keys while
-  /// writes wait, so replaying suits only a prefix that changes often.
+  /// writes wait, so replaying suits only a prefix that changes often. With kReplay, the handler is
+  /// also called without events when only the revision has advanced.
   enum class Resumption { kList, kReplay };
 
   /// Starts at once. Each call of `handler` takes the keys from one consistent state to a later
@@ -29,9 +30,15 @@ class PrefixMirror {
   [[nodiscard]] Revision get_revision() const { return revision_; }
   /// The revision of the last listing. No change after it was skipped.
   [[nodiscard]] Revision get_listed_revision() const { return listed_revision_; }
+  /// True while the handler is called with a listing.
+  [[nodiscard]] bool is_listing() const { return is_listing_; }
+  /// True while the handler is called with the first listing of an etcd that has replaced another.
+  [[nodiscard]] bool is_replacement() const { return is_replacement_; }
+  /// Added to a revision, it gives a number that another etcd cluster is unlikely to repeat.
+  [[nodiscard]] Revision get_revision_offset() const;
 
  private:
-  Detached follow_prefix(Resumption resumption);
+  Detached follow_prefix();
   Future<Result<std::string>> read_history_id();
   /// Resolves when the watch ends, with kNotFound if the listing was not complete by then.
   Future<Error> watch_and_list(std::string history_id);
@@ -42,11 +49,14 @@ class PrefixMirror {
   Environment environment_;
   std::string prefix_;
   KeyValueStore::WatchHandler handler_;
+  Resumption resumption_;
   std::unordered_map<std::string, Revision> key_revisions_;
   std::string history_id_;
   Revision revision_ = 0;
   Revision listed_revision_ = 0;
   bool is_loaded_ = false;
+  bool is_listing_ = false;
+  bool is_replacement_ = false;
 };
 
 }  // namespace cuckoo::cluster

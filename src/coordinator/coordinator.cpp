@@ -24,8 +24,10 @@ class CoordinatorService final : public Coordinator {
         directory_(directory),
         store_(store::create_store_client(environment)),
         authenticator_(environment.scheduler, options),
-        feed_(environment, directory),
-        index_(environment, feed_),
+        feed_(environment.scheduler),
+        barrier_(environment),
+        feed_service_(environment, directory, feed_, barrier_),
+        index_(environment, feed_, barrier_),
         indexers_(environment, directory, index_),
         locator_(environment.scheduler, index_, indexers_),
         monitor_(environment, directory, indexers_),
@@ -36,8 +38,9 @@ class CoordinatorService final : public Coordinator {
         room_router_(environment, monitor_, locator_, recovery_),
         take_reader_(environment.scheduler, environment.key_value_store, *store_),
         cluster_api_(environment, directory, monitor_, index_, *store_),
-        room_api_(environment, authenticator_, admission_, room_router_, index_, monitor_, feed_),
-        take_api_(environment.scheduler, directory, authenticator_, index_, *store_, take_reader_),
+        room_api_(environment, authenticator_, admission_, room_router_, index_, monitor_,
+                  feed_service_),
+        take_api_(environment.scheduler, authenticator_, index_, *store_, take_reader_),
         download_api_(environment.scheduler, take_reader_, std::move(options.render_workers)),
         upload_api_(environment.scheduler, environment.key_value_store, take_reader_, *store_),
         api_router_(environment.scheduler, authenticator_) {
@@ -68,7 +71,9 @@ class CoordinatorService final : public Coordinator {
   }
 
   [[nodiscard]] bool is_ready() const override {
-    return directory_.is_connected() && (index_.is_loaded() || indexers_.is_delegating());
+    if (!directory_.is_connected()) return false;
+    if (indexers_.is_delegating()) return indexers_.have_indexers_started();
+    return feed_service_.has_earlier_events() && !barrier_.is_behind();
   }
 
   void collect_metrics(Metrics& metrics) const override {
@@ -114,6 +119,8 @@ class CoordinatorService final : public Coordinator {
   std::unique_ptr<store::StoreClient> store_;
   Authenticator authenticator_;
   EventFeed feed_;
+  IndexBarrier barrier_;
+  FeedService feed_service_;
   RoomIndex index_;
   IndexerClient indexers_;
   RoomLocator locator_;

@@ -38,7 +38,7 @@ class Coordinator {
   virtual ~Coordinator() = default;
 
   virtual Future<http::Response> handle_request(http::Request request) = 0;
-  /// True if etcd is reachable and the rooms are loaded.
+  /// True if etcd is reachable, and the rooms and events are loaded and current.
   [[nodiscard]] virtual bool is_ready() const = 0;
   virtual void collect_metrics(Metrics& metrics) const = 0;
 };

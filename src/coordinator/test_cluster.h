@@ -53,6 +53,20 @@ class ClusterTest : public testing::Test, public http::Client {
     coordinators[origin] = std::make_unique<TestCoordinator>(simulation, origin);
   }
 
+  /// Restarts each of `origins` as soon as the previous one is ready.
+  void roll_coordinators() {
+    for (const std::string& origin : origins) {
+      restart_coordinator(origin);
+      const Coordinator& coordinator = *coordinators[origin]->service;
+      for (int step = 0; step < 2000 && !coordinator.is_ready(); ++step) world.run_for(1ms);
+      ASSERT_TRUE(coordinator.is_ready()) << origin;
+    }
+  }
+
+  auto cut_from_etcd(const std::string& origin) {
+    return simulation.network.add_partition({origin}, {"etcd-0", "etcd-1", "etcd-2"});
+  }
+
   TestMixer& restart_mixer(const std::string& node_id, uint32_t seat_capacity = 80) {
     mixers.erase(node_id);
     return *(mixers[node_id] = std::make_unique<TestMixer>(simulation, node_id, seat_capacity));

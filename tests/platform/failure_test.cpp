@@ -7,6 +7,7 @@
 #include "app/local_cluster/etcd_rejoin.h"
 #include "cluster/keys.h"
 #include "cluster/node_directory.h"
+#include "harness/simulator/simulation.h"
 #include "platform/server/tls_transport.h"
 #include "platform/tcp.h"
 #include "tests/platform/real_etcd.h"
@@ -228,6 +229,85 @@ TEST(RealProcessEtcdTest, RejoinRefusesARunningMemberButNotAnotherAtItsFormerCli
   std::swap(members[0].client_address, members[1].client_address);
   const Status status = etcd.cluster.start_members();
   EXPECT_TRUE(status) << status.error().message;
+}
+
+size_t count_voters(RealEtcd& etcd) {
+  const auto reply = etcd.wait_for(etcd.client.call<wire::MemberListResponse>(
+      "Cluster/MemberList", wire::Empty(), Client::Idempotency::kIdempotent));
+  return std::ranges::count(reply->members(), false, &wire::Member::is_learner);
+}
+
+TEST(RealProcessEtcdRejoinTest, NeedsOnlyAQuorumOfTheOtherMembers) {
+  RealEtcd etcd(5);
+  std::vector<local_cluster::LocalEtcd::Member>& members = etcd.cluster.get_members();
+  for (const std::string& endpoint : etcd.cluster.create_node_config().etcd_endpoints)
+    ASSERT_TRUE(etcd.retry_until_success([&] { return etcd.client.get_member_status(endpoint); }));
+  for (const size_t index : {0, 4}) members[index].process.kill();
+  std::filesystem::remove_all(members[0].process.get_data_directory());
+  const Status status = etcd.cluster.start_members({members.data()});
+  ASSERT_TRUE(status) << status.error().message;
+  ASSERT_TRUE(etcd.retry_until_success([&] { return etcd.store.commit({.puts = {{"a"}}}); }));
+  EXPECT_EQ(count_voters(etcd), 5);
+}
+
+TEST(RealProcessEtcdRejoinTest, InterruptedRejoinIsRepeatedAtTheNextStart) {
+  RealEtcd etcd(3);
+  const config::NodeConfig config = etcd.cluster.create_node_config();
+  for (const std::string& endpoint : config.etcd_endpoints)
+    ASSERT_TRUE(etcd.retry_until_success([&] { return etcd.client.get_member_status(endpoint); }));
+  local_cluster::LocalEtcd::Member& member = etcd.cluster.get_members()[2];
+  const std::filesystem::path directory = member.process.get_data_directory();
+  member.process.kill();
+  std::filesystem::remove_all(directory);
+  // This learner ends after it has created its log, and before its promotion.
+  ASSERT_FALSE(local_cluster::rejoin_etcd_member(
+      config, {"etcd-2",
+               "https://" + format_socket_address(member.peer_address),
+               directory,
+               {{"sh", "-c", "mkdir -p \"$0\"", directory / "member/wal"}}}));
+  ASSERT_TRUE(std::filesystem::exists(directory / "member/wal"));
+  const Status status = etcd.cluster.start_members({&member});
+  ASSERT_TRUE(status) << status.error().message;
+  ASSERT_TRUE(etcd.retry_until_success([&] { return etcd.store.commit({.puts = {{"a"}}}); }));
+  EXPECT_EQ(count_voters(etcd), 3);
+}
+
+TEST(RealProcessEtcdWatchTest, LongBacklogIsReplayedWhileTheWatchCatchesUp) {
+  constexpr size_t kWriteCount = 7000;
+  RealEtcd etcd;
+  for (size_t count = 0; count < kWriteCount;) {
+    // Writes of one key cannot share a revision.
+    std::vector<Future<Result<cluster::Revision>>> writes;
+    for (; writes.size() < 100; ++count) writes.push_back(etcd.store.commit({.puts = {{"a"}}}));
+    for (const auto& write : writes) ASSERT_TRUE(etcd.wait_for(write));
+  }
+  const Promise<std::string> end;
+  size_t event_count = 0;
+  etcd.store
+      .watch("a", 0,
+             [&](const auto& events) {
+               event_count += events.size();
+               if (event_count == kWriteCount) end.resolve("");
+             })
+      .then([end](const Error& error) { end.resolve(error.message); });
+  EXPECT_EQ(etcd.wait_for(end.get_future()), "");
+}
+
+TEST(RealProcessEtcdWatchTest, ReplayingMirrorAdvancesWithoutAChangeOfItsKeys) {
+  RealEtcd etcd;
+  simulator::Simulation simulation;
+  simulator::Node node(simulation, "host-0");
+  const cluster::PrefixMirror mirror(
+      {etcd.loop, node.random, node.transport, etcd.store}, "a", [](const auto&) {},
+      cluster::PrefixMirror::Resumption::kReplay);
+  const auto wait_until = [&](const auto& is_reached) {
+    for (int step = 0; step < 600 && !is_reached(); ++step)
+      etcd.wait_for(etcd.loop.sleep_for(100ms));
+    return is_reached();
+  };
+  ASSERT_TRUE(wait_until([&] { return mirror.is_loaded(); }));
+  const cluster::Revision revision = *etcd.wait_for(etcd.store.commit({.puts = {{"b"}}}));
+  EXPECT_TRUE(wait_until([&] { return mirror.get_revision() == revision; }));
 }
 
 }  // namespace

@@ -31,8 +31,7 @@ bool has_seat_or_open_take(const RoomIndex& index, const std::string& user_id) {
                user_id.size()) == nullptr)
       continue;
     const pb::RoomRecord record = room.parse_record();
-    if (!record.state().is_closed() && protocol::find_member(record.state(), user_id) != nullptr)
-      return true;
+    if (protocol::find_member(record.state(), user_id) != nullptr) return true;
     for (const pb::TakeDescription& take : record.open_takes()) {
       if (std::ranges::count(take.participants(), user_id, &pb::Participant::user_id) != 0) {
         return true;
@@ -44,11 +43,9 @@ bool has_seat_or_open_take(const RoomIndex& index, const std::string& user_id) {
 
 }  // namespace
 
-TakeApi::TakeApi(Scheduler& scheduler, const cluster::NodeDirectory& directory,
-                 const Authenticator& authenticator, const RoomIndex& index,
+TakeApi::TakeApi(Scheduler& scheduler, const Authenticator& authenticator, const RoomIndex& index,
                  store::StoreClient& store, TakeReader& reader)
     : scheduler_(scheduler),
-      directory_(directory),
       authenticator_(authenticator),
       index_(index),
       store_(store),
@@ -167,16 +164,17 @@ ApiReply TakeApi::create_link(ApiRequest request) {
 }
 
 ApiReply TakeApi::erase_user(ApiRequest request) {
-  if (!index_.is_loaded() || !directory_.is_connected()) {
-    co_return Error{ErrorCode::kUnavailable, "open takes are unknown while etcd is unreachable"};
-  }
+  const Status index_status =
+      co_await index_.get_barrier().await_watch(IndexBarrier::Scope::kAllWrites);
+  if (!index_status) co_return index_status.error();
   api::Erasure erasure;
   // Checked first: a take that finishes during the erasure can be missed by it.
   erasure.set_is_complete(!has_seat_or_open_take(index_, request.user_id));
-  const Status feed_status = co_await index_.erase_user_events(request.user_id);
-  if (!feed_status) co_return feed_status.error();
+  // The stores come first, because only the first step can fail without an effect.
   const Result<store::UserErasure> result = co_await store_.erase_user(request.user_id);
   if (!result) co_return result.error();
+  const Status feed_status = co_await index_.erase_user_events(request.user_id);
+  if (!feed_status) co_return Error{ErrorCode::kUnknownOutcome, feed_status.error().message};
   erasure.set_erased_take_count(result->erased_take_count);
   if (result->has_open_take || !result->damaged_store_ids.empty()) erasure.set_is_complete(false);
   for (const std::string& store_id : result->damaged_store_ids) {

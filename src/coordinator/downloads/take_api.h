@@ -10,9 +10,8 @@ namespace cuckoo::coordinator {
 /// The routes for takes, their frames and their links, and for users' data.
 class TakeApi {
  public:
-  TakeApi(Scheduler& scheduler, const cluster::NodeDirectory& directory,
-          const Authenticator& authenticator, const RoomIndex& index, store::StoreClient& store,
-          TakeReader& reader);
+  TakeApi(Scheduler& scheduler, const Authenticator& authenticator, const RoomIndex& index,
+          store::StoreClient& store, TakeReader& reader);
 
   void add_routes(ApiRouter& router);
 
@@ -27,7 +26,6 @@ class TakeApi {
   ApiReply erase_user(ApiRequest request);
 
   const Scheduler& scheduler_;
-  const cluster::NodeDirectory& directory_;
   const Authenticator& authenticator_;
   const RoomIndex& index_;
   store::StoreClient& store_;

@@ -4,10 +4,15 @@
 
 #include <algorithm>
 
+#include "coordinator/rooms/room_admission.h"
+
 namespace cuckoo::coordinator {
 namespace {
 
 constexpr Duration kStoreStatusTimeout = 200ms;
+/// The status waits longer rather than show older states of the stores, and is otherwise stale.
+constexpr Duration kMaxStoreStatusAge = 2s;
+constexpr Duration kExpiredStoreStatusTimeout = 1s;
 constexpr Duration kDrainCallTimeout = 1s;
 
 api::Node make_node_view(const pb::NodeRecord& record) {
@@ -77,7 +82,8 @@ api::Node make_store_view(const pb::NodeRecord& record,
 }
 
 /// Returns why a room of the default size would be refused, or an empty string.
-std::string find_refusal_reason(const api::ClusterStatus& status) {
+std::string find_refusal_reason(const api::ClusterStatus& status,
+                                const Result<Duration>& commit_latency) {
   std::string reason = "no mixer answers";
   std::optional<uint32_t> max_room_seats;
   for (const api::Node& node : status.nodes()) {
@@ -90,6 +96,9 @@ std::string find_refusal_reason(const api::ClusterStatus& status) {
     }
   }
   if (!max_room_seats) return reason;
+  if (!commit_latency) return "writes to etcd fail: " + commit_latency.error().message;
+  if (*commit_latency > RoomAdmission::kPlacementTimeout)
+    return fmt::format("a write to etcd takes {} ms", *commit_latency / 1ms);
   if (*max_room_seats >= kMaxSeats) return "";
   if (*max_room_seats < 2) return "the cluster is full";
   return fmt::format("the cluster is full for rooms of over {} seats", *max_room_seats);
@@ -110,30 +119,54 @@ void ClusterApi::add_routes(ApiRouter& router) {
 
 ApiReply ClusterApi::get_status() {
   const Promise<> refreshed;
-  environment_.scheduler.schedule_after(kStoreStatusTimeout,
-                                        [refreshed] { refreshed.resolve({}); });
-  store_.get_store_statuses().then([this, refreshed](Result<std::vector<pb::StoreStatus>> result) {
-    if (result) store_statuses_ = std::move(*result);
-    refreshed.resolve({});
-  });
-  return report_status(refreshed.get_future());
+  const Time now = environment_.scheduler.now();
+  const bool awaits_stores =
+      store_status_time_ < now - kMaxStoreStatusAge && directory_.is_connected();
+  environment_.scheduler.schedule_after(
+      awaits_stores ? kExpiredStoreStatusTimeout : kStoreStatusTimeout,
+      [refreshed] { refreshed.resolve({}); });
+  store_.get_store_statuses().then(
+      [this, refreshed, now](Result<std::vector<pb::StoreStatus>> result) {
+        if (result && now >= store_status_time_) {
+          store_statuses_ = std::move(*result);
+          store_status_time_ = now;
+        }
+        refreshed.resolve({});
+      });
+  return report_status(refreshed.get_future(), now - kMaxStoreStatusAge);
 }
 
-ApiReply ClusterApi::report_status(Future<> refreshed) {
+// The placement map outlives etcd, so it has the dead stores that a new roster lacks.
+std::map<std::string, pb::NodeRecord> ClusterApi::list_nodes() const {
+  std::map<std::string, pb::NodeRecord> nodes = roster_.list_nodes();
+  for (const pb::StoreStatus& store : store_statuses_) {
+    if (nodes.contains(store.node_id()) || is_store_released(store_statuses_, store.node_id()))
+      continue;
+    pb::NodeRecord& node = nodes[store.node_id()];
+    node.set_id(store.node_id());
+    node.set_role(pb::NODE_ROLE_STORE);
+    node.set_rack(store.rack());
+  }
+  return nodes;
+}
+
+ApiReply ClusterApi::report_status(Future<> refreshed, Time min_store_status_time) {
   co_await refreshed;
   api::ClusterStatus status;
-  status.set_is_stale(!directory_.is_connected() || !index_.is_loaded() || !roster_.is_loaded());
+  status.set_is_stale(!directory_.is_connected() || !index_.is_loaded() || !roster_.is_loaded() ||
+                      !takeovers_.is_loaded() || index_.get_barrier().is_behind() ||
+                      store_status_time_ < min_store_status_time);
   status.set_room_count(index_.get_rooms().size());
   status.set_unreachable_room_count(std::ranges::count_if(
       index_.get_rooms(), [&](const auto& room) { return !monitor_.is_reachable(room.second); }));
   status.set_takeover_count(takeovers_.get_count());
-  for (const auto& [node_id, record] : roster_.list_nodes()) {
+  for (const auto& [node_id, record] : list_nodes()) {
     const pb::MixerLoad& load = (*status.add_nodes() = describe_node(record)).load();
     status.set_seat_capacity(status.seat_capacity() + load.seat_capacity());
     status.set_reserved_seats(status.reserved_seats() + load.reserved_seats());
     status.set_member_count(status.member_count() + load.member_count());
   }
-  status.set_refusal_reason(find_refusal_reason(status));
+  status.set_refusal_reason(find_refusal_reason(status, index_.get_barrier().get_commit_latency()));
   co_return api::make_json_response(status);
 }
 
@@ -157,7 +190,7 @@ ApiReply ClusterApi::retire_node(ApiRequest request) {
   const std::string& node_id = request.node_id;
   if (!roster_.is_loaded())
     co_return Error{ErrorCode::kUnavailable, "the nodes are not loaded yet"};
-  const auto record = roster_.list_nodes().extract(node_id);
+  const auto record = list_nodes().extract(node_id);
   if (!record)
     co_return Error{ErrorCode::kNotFound, "no node has the id " + api::percent_encode(node_id)};
   const Error running_error{ErrorCode::kConflict, node_id + " is not down: stop it first"};

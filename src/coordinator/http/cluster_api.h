@@ -27,7 +27,8 @@ class ClusterApi {
 
  private:
   ApiReply get_status();
-  ApiReply report_status(Future<> refreshed);
+  ApiReply report_status(Future<> refreshed, Time min_store_status_time);
+  [[nodiscard]] std::map<std::string, pb::NodeRecord> list_nodes() const;
   api::Node describe_node(const pb::NodeRecord& record);
   ApiReply retire_node(ApiRequest request);
   ApiReply drain_node(const ApiRequest& request);
@@ -43,6 +44,8 @@ class ClusterApi {
   TakeoverCounter takeovers_;
   /// The last answer, which is shown while a silent store delays the next.
   std::vector<pb::StoreStatus> store_statuses_;
+  /// When that answer was requested.
+  Time store_status_time_ = Time::min();
 };
 
 }  // namespace cuckoo::coordinator

@@ -27,6 +27,14 @@ class EventFeedTest : public ClusterTest {
             .list_events(cursor, 0));
   }
   std::string get_cursor() { return read_events(origins[0], "")->cursor(); }
+
+  void expect_event_count(const std::string& cursor, int expected_count) {
+    for (const std::string& origin : origins) {
+      const Result<api::EventPage> page = read_events(origin, cursor);
+      ASSERT_TRUE(page) << origin << ": " << page.error().message;
+      EXPECT_EQ(page->events_size(), expected_count) << origin;
+    }
+  }
 };
 
 TEST_F(EventFeedTest, ReaderWaitsForTheNextEvent) {
@@ -70,7 +78,9 @@ TEST_F(EventFeedTest, ErasureRemovesOnlyThatUserIdFromEveryFeed) {
   // This coordinator misses the erasure, and another starts while it still has the id.
   const auto partition =
       simulation.network.add_partition({origins[1]}, {"etcd-0", "etcd-1", "etcd-2"});
-  call_api("DELETE", "/v1/users/ana");
+  // The last step of an erasure. The steps before it need stores, which this cluster lacks.
+  for (const char* value : {"ana", ""})
+    ASSERT_TRUE(simulation.etcd.get_key_space().commit({.puts = {{cluster::kErasureKey, value}}}));
   restart_coordinator(origins[2]);
   world.run_for(100s);
   simulation.network.heal_partition(partition);
@@ -101,17 +111,92 @@ TEST_F(EventFeedTest, LostEventsAndForeignCursorsAreErrors) {
   EXPECT_EQ(read_events(origins[0], "99999").error().code, ErrorCode::kConflict);
 }
 
+TEST_F(EventFeedTest, CursorSurvivesAnEtcdRestartAfterAQuietPeriod) {
+  const std::string cursor = get_cursor();
+  create_room();
+  start_mixers({8});
+  world.run_for(100s);
+  simulation.etcd.kill_all_members();
+  simulation.etcd.restart_all_members();
+  world.run_for(10s);
+  expect_event_count(cursor, 1);
+}
+
+TEST_F(EventFeedTest, CursorSurvivesRestartsThatWaitOnlyForReadiness) {
+  const std::string cursor = get_cursor();
+  create_room();
+  roll_coordinators();
+  world.run_for(2s);
+  expect_event_count(cursor, 1);
+}
+
+TEST_F(EventFeedTest, EventsAreNotCopiedFromAnIndexerThatIsBehind) {
+  for (Duration overlap = 0ms; overlap < 300ms; overlap += 10ms) {
+    const std::string cursor = get_cursor();
+    const auto partition = cut_from_etcd(origins[0]);
+    world.run_for(1s);
+    ASSERT_TRUE(world.wait_for(
+        client.send_command(create_room().room_id(), make_command(pb::COMMAND_CLOSE))));
+    world.run_for(500ms);
+    restart_coordinator(origins[1]);
+    world.run_for(overlap);
+    simulation.network.heal_partition(partition);
+    world.run_for(10s);
+    expect_event_count(cursor, 2);
+  }
+}
+
+TEST_F(EventFeedTest, EventsAreCopiedFromAnIndexerThatReturnsLate) {
+  const std::string cursor = get_cursor();
+  create_room();
+  world.run_for(1s);
+  coordinators[origins[2]]->node.process.pause();
+  restart_coordinator(origins[0]);
+  restart_coordinator(origins[1]);
+  world.run_for(14s);
+  coordinators[origins[2]]->node.process.resume();
+  world.run_for(10s);
+  expect_event_count(cursor, 1);
+}
+
+TEST_F(EventFeedTest, CursorAndEventsOfALostEtcdAreNotServed) {
+  for (int round = 0; round < 12; ++round) {
+    const std::string old_cursor = get_cursor();
+    simulation.etcd.lose_all_data();
+    world.run_for(5s);
+    const std::string cursor = get_cursor();
+    for (int index = 0; index < 8; ++index) create_room();
+    world.run_for(1s);
+    expect_event_count(cursor, 8);
+    EXPECT_TRUE(read_events(origins[0], old_cursor).has_error(ErrorCode::kConflict));
+  }
+}
+
+TEST_F(EventFeedTest, IndexerThatIsCutFromEtcdAnswersNothingFromItsIndex) {
+  const std::string cursor = get_cursor();
+  create_room();
+  world.run_for(1s);
+  const auto partition = cut_from_etcd(origins[0]);
+  EXPECT_EQ(call_api("GET", "/v1/events?cursor=" + cursor).status, 503);
+  EXPECT_EQ(call_api("GET", "/v1/rooms").status, 503);
+  const std::string room_id = format_room_id(create_room().room_id());
+  simulation.network.heal_partition(partition);
+  for (int step = 0; step < 100; ++step, world.run_for(20ms)) {
+    const http::Response list = call_api("GET", "/v1/rooms");
+    EXPECT_TRUE(list.body.find(room_id) != std::string::npos || (list.status == 503 && step < 50));
+  }
+}
+
 TEST_F(EventFeedTest, PagesAndEvictionKeepRevisionsWhole) {
-  TestMixer& host = *mixers["mixer-0"];
-  EventFeed feed(host.node.get_environment(), host.directory, 5);
+  EventFeed feed(app, 5);
   feed.restart_history(0, 0);
   for (const cluster::Revision revision : {1, 1, 2, 2, 2, 3}) feed.append_event(revision, {});
-  feed.publish_events(4, 0);
-  EXPECT_FALSE(feed.read_events(0, 10, 0s).take_value());
-  const Result<api::EventPage> page = feed.read_events(1, 2, 0s).take_value();
-  EXPECT_EQ(page->events_size(), 3);
-  EXPECT_EQ(page->cursor(), "2");
-  EXPECT_EQ(feed.read_events(2, 2, 0s).take_value()->cursor(), "4");
+  feed.publish_events(4);
+  EXPECT_EQ(feed.get_start_revision(), 1);
+  const api::EventPage page = feed.make_page(1, 2);
+  EXPECT_EQ(page.events_size(), 3);
+  EXPECT_EQ(page.cursor(), "2");
+  EXPECT_EQ(feed.make_page(2, 2).cursor(), "4");
 }
 
 TEST(RoomEventsTest, TranslatesBatchedCommandsAndTheDeletion) {

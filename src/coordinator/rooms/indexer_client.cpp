@@ -24,12 +24,30 @@ Detached IndexerClient::follow_role() {
   const pb::NodeRecord& self = directory_.get_self();
   while (std::ranges::count(roles_.list_indexers(), self.rpc_address()) == 0) {
     // The directory has every earlier registration once it has this one.
-    has_delegated_ |= directory_.find_registration_revision(self.id()).has_value();
+    if (directory_.find_registration_revision(self.id()) && !std::exchange(has_delegated_, true))
+      await_indexers();
     co_await environment_.scheduler.sleep_for(has_delegated_ ? kRolePollInterval
                                                              : kRegistrationPollInterval);
   }
   if (has_delegated_) log_info("this coordinator is now an indexer");
   index_.start_watch();
+}
+
+Detached IndexerClient::await_indexers() {
+  const pb::EventHistoryRequest request;
+  while (is_delegating()) {
+    std::vector<Future<Result<pb::EventHistory>>> replies;
+    for (const std::string& address : roles_.list_indexers())
+      replies.push_back(environment_.transport.call<pb::EventHistory>(address, request, 1s));
+    bool have_all_started = true;
+    for (auto& reply : replies) {
+      const Result<pb::EventHistory> history = co_await reply;
+      have_all_started &= history.has_error(ErrorCode::kNotFound);
+    }
+    have_indexers_started_ = have_all_started;
+    if (have_all_started) co_return;
+    co_await environment_.scheduler.sleep_for(kRolePollInterval);
+  }
 }
 
 }  // namespace cuckoo::coordinator

@@ -14,6 +14,9 @@ class IndexerClient {
 
   /// True if this coordinator started as no indexer, and has not loaded an index since.
   [[nodiscard]] bool is_delegating() const { return has_delegated_ && !index_.is_loaded(); }
+  /// True once every indexer has had the earlier events. This process's predecessor may have been
+  /// an indexer, whose successor must copy them before the next coordinator stops.
+  [[nodiscard]] bool have_indexers_started() const { return have_indexers_started_; }
 
   /// Calls one indexer with an idempotent request. After a failure, the next call uses another.
   template <typename Response, typename Request>
@@ -44,6 +47,7 @@ class IndexerClient {
 
  private:
   Detached follow_role();
+  Detached await_indexers();
 
   Environment environment_;
   const cluster::NodeDirectory& directory_;
@@ -51,6 +55,7 @@ class IndexerClient {
   cluster::CoordinatorRoles roles_;
   uint64_t selection_;
   bool has_delegated_ = false;
+  bool have_indexers_started_ = false;
 };
 
 }  // namespace cuckoo::coordinator

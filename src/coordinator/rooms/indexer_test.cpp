@@ -104,6 +104,16 @@ TEST_F(IndexerTest, CursorSurvivesTheReplacementOfEveryIndexer) {
   EXPECT_EQ(world.wait_for(delegating_client.list_events(cursor, 0))->events_size(), 1);
 }
 
+TEST_F(IndexerTest, RestartedIndexerIsReadyOnlyOnceItsSuccessorHasTheEvents) {
+  const std::string cursor = world.wait_for(delegating_client.list_events("", 0))->cursor();
+  create_room();
+  roll_coordinators();
+  world.run_for(2s);
+  const auto page = world.wait_for(delegating_client.list_events(cursor, 0));
+  ASSERT_TRUE(page) << page.error().message;
+  EXPECT_EQ(page->events_size(), 1);
+}
+
 TEST_F(IndexerTest, CopiedLoadsShowFreedSeats) {
   start_mixers(std::vector<uint32_t>(20, 0));
   while (world.wait_for(delegating_client.create_room({}))) world.run_for(100ms);

@@ -5,7 +5,6 @@ namespace {
 
 /// A queued request whose first attempt is older would probably time out after doing its writes.
 constexpr Duration kMaxQueueDelay = 500ms;
-constexpr Duration kPlacementTimeout = 750ms;
 constexpr Duration kAdmissionTimeout = 850ms;
 /// These count from the caller's first attempt, so that no hedge succeeds after it has given up.
 constexpr Duration kHedgedPlacementTimeout = 880ms;

@@ -8,6 +8,9 @@ namespace cuckoo::coordinator {
 /// Creates rooms, one per idempotency key.
 class RoomAdmission {
  public:
+  /// A room whose creation takes longer to commit is refused.
+  static constexpr Duration kPlacementTimeout = 750ms;
+
   RoomAdmission(Environment environment, CreationKeys& keys, RoomPlacer& placer)
       : environment_(environment),
         keys_(keys),

@@ -67,7 +67,7 @@ Error make_rate_error(std::string_view what, int per_second) {
 
 RoomApi::RoomApi(Environment environment, const Authenticator& authenticator,
                  RoomAdmission& admission, RoomRouter& room_router, const RoomIndex& index,
-                 const MixerMonitor& monitor, EventFeed& feed)
+                 const MixerMonitor& monitor, FeedService& feed)
     : environment_(environment),
       authenticator_(authenticator),
       admission_(admission),
@@ -82,12 +82,11 @@ RoomApi::RoomApi(Environment environment, const Authenticator& authenticator,
 void RoomApi::add_routes(ApiRouter& router) {
   const auto bind = [this](auto method) { return std::bind_front(method, this); };
   router.add_route({"POST", "/v1/rooms", bind(&RoomApi::create_room)});
-  router.add_route(
-      {.method = "GET",
-       .path = "/v1/rooms",
-       .handler = [this](const auto& request) { return make_ready_future(list_rooms(request)); },
-       .query_names = {"limit", "page_token", "primary"},
-       .needs_index = true});
+  router.add_route({.method = "GET",
+                    .path = "/v1/rooms",
+                    .handler = bind(&RoomApi::list_rooms),
+                    .query_names = {"limit", "page_token", "primary"},
+                    .needs_index = true});
   router.add_route({"GET", "/v1/rooms/{room_id}", bind(&RoomApi::get_room)});
   router.add_route({"POST", "/v1/rooms/{room_id}/tickets", bind(&RoomApi::create_ticket)});
   router.add_route({"POST", "/v1/rooms/{room_id}/commands", bind(&RoomApi::send_command)});
@@ -125,13 +124,14 @@ ApiReply RoomApi::create_room(ApiRequest request) {
   co_return api::make_json_response(make_room_view(*state, true), 201);
 }
 
-Result<http::Response> RoomApi::list_rooms(const ApiRequest& request) const {
+ApiReply RoomApi::list_rooms(ApiRequest request) {
   const Result<int64_t> limit = request.get_page_limit();
-  if (!limit) return limit.error();
+  if (!limit) co_return limit.error();
   const std::string page_token = request.get_text("page_token");
   const Result<RoomId> first_room_id = page_token.empty() ? 0 : parse_room_id(page_token);
-  if (!first_room_id) return make_page_token_error();
-  if (!index_.is_loaded()) return Error{ErrorCode::kUnavailable, "the rooms are not loaded yet"};
+  if (!first_room_id) co_return make_page_token_error();
+  const Status status = co_await index_.get_barrier().await_watch(IndexBarrier::Scope::kAllWrites);
+  if (!status) co_return status.error();
   const std::string primary = request.get_text("primary");
   const auto& rooms = index_.get_rooms();
   api::RoomPage page;
@@ -144,7 +144,7 @@ Result<http::Response> RoomApi::list_rooms(const ApiRequest& request) const {
     *page.add_rooms() =
         make_room_view(entry->second.parse_record().state(), monitor_.is_reachable(entry->second));
   }
-  return api::make_negotiated_response(request.http, page);
+  co_return api::make_negotiated_response(request.http, page);
 }
 
 ApiReply RoomApi::get_room(ApiRequest request) {

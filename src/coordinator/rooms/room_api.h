@@ -2,6 +2,7 @@
 
 #include "coordinator/http/api_router.h"
 #include "coordinator/http/rate_limiter.h"
+#include "coordinator/rooms/feed_service.h"
 #include "coordinator/rooms/room_admission.h"
 #include "coordinator/rooms/room_router.h"
 
@@ -12,13 +13,13 @@ class RoomApi {
  public:
   RoomApi(Environment environment, const Authenticator& authenticator, RoomAdmission& admission,
           RoomRouter& room_router, const RoomIndex& index, const MixerMonitor& monitor,
-          EventFeed& feed);
+          FeedService& feed);
 
   void add_routes(ApiRouter& router);
 
  private:
   ApiReply create_room(ApiRequest request);
-  Result<http::Response> list_rooms(const ApiRequest& request) const;
+  ApiReply list_rooms(ApiRequest request);
   ApiReply get_room(ApiRequest request);
   ApiReply create_ticket(ApiRequest request);
   ApiReply join_room(ApiRequest request);
@@ -33,7 +34,7 @@ class RoomApi {
   RoomRouter& room_router_;
   const RoomIndex& index_;
   const MixerMonitor& monitor_;
-  EventFeed& feed_;
+  FeedService& feed_;
   RateLimiter member_join_limiter_;
   RateLimiter member_command_limiter_;
   RateLimiter room_command_limiter_;

@@ -10,8 +10,6 @@ bool is_valid_state(const pb::RoomState& state) {
   return !state.placement().mixers().empty() && !state.segments().empty();
 }
 
-uint64_t hash_revision(cluster::Revision revision) { return SeededRandom(revision)(); }
-
 }  // namespace
 
 Future<Result<VersionedRecord>> read_room_record(cluster::KeyValueStore& store, RoomId room_id) {
@@ -62,8 +60,7 @@ void RoomIndex::apply_erasure(const cluster::WatchEvent& change) {
 }
 
 void RoomIndex::apply_changes(const std::vector<cluster::WatchEvent>& changes) {
-  const bool is_listing = listed_revision_ != mirror_->get_listed_revision();
-  listed_revision_ = mirror_->get_listed_revision();
+  const bool is_listing = mirror_->is_listing();
   for (const cluster::WatchEvent& change : changes) {
     if (!change.entry.key.starts_with(cluster::kRevisionPrefix)) {
       apply_change(change, is_listing);
@@ -72,13 +69,12 @@ void RoomIndex::apply_changes(const std::vector<cluster::WatchEvent>& changes) {
       feed_.append_event(change.entry.revision, *event);
     }
   }
-  // History must not be copied from a coordinator that has missed an erasure.
-  const uint64_t checksum = checksum_ + erasure_revision_;
   if (is_listing) {
-    feed_.restart_history(mirror_->get_revision(), checksum);
+    feed_.restart_history(mirror_->get_revision(), mirror_->get_revision_offset());
   } else {
-    feed_.publish_events(mirror_->get_revision(), checksum);
+    feed_.publish_events(mirror_->get_revision());
   }
+  barrier_.record_progress(mirror_->get_revision(), erasure_revision_);
 }
 
 // Most of a record is old events, which are hundreds of small messages.
@@ -107,7 +103,6 @@ void RoomIndex::apply_change(const cluster::WatchEvent& change, bool is_listing)
     log_error("ignoring the malformed room record of etcd revision {}", change.entry.revision);
     return;
   }
-  if (entry != nullptr) checksum_ -= hash_revision(entry->revision);
   if (!is_listing && (entry != nullptr || !change.is_deleted)) {
     for (const api::Event& event : change.is_deleted ? derive_deletion_events(entry->parse_record())
                                                      : derive_events(position, changed_record_)) {
@@ -118,7 +113,6 @@ void RoomIndex::apply_change(const cluster::WatchEvent& change, bool is_listing)
     rooms_.erase(*room_id);
     return;
   }
-  checksum_ += hash_revision(change.entry.revision);
   if (entry == nullptr) entry = &rooms_[*room_id];
   outline_.clear_recent_events();
   // Serializing in place would double the capacity of a string that grows.

@@ -6,6 +6,7 @@
 #include "base/ids.h"
 #include "cluster/prefix_mirror.h"
 #include "coordinator/rooms/event_feed.h"
+#include "coordinator/rooms/index_barrier.h"
 #include "coordinator/rooms/room_events.h"
 #include "protocol/records.pb.h"
 
@@ -40,7 +41,8 @@ class RoomIndex {
     std::optional<Time> lost_since;
   };
 
-  RoomIndex(Environment environment, EventFeed& feed) : environment_(environment), feed_(feed) {}
+  RoomIndex(Environment environment, EventFeed& feed, IndexBarrier& barrier)
+      : environment_(environment), feed_(feed), barrier_(barrier) {}
 
   /// Call at most once. Until then, the index is empty.
   void start_watch();
@@ -48,6 +50,8 @@ class RoomIndex {
   [[nodiscard]] bool is_loaded() const { return mirror_ && mirror_->is_loaded(); }
   [[nodiscard]] const std::map<RoomId, Entry>& get_rooms() const { return rooms_; }
   Entry* find_room(RoomId room_id);
+  /// An answer from the index or the feed must pass it first.
+  [[nodiscard]] IndexBarrier& get_barrier() const { return barrier_; }
   /// Removes the user's id from the events so far, in the feed of every indexer.
   Future<Status> erase_user_events(std::string user_id) const;
 
@@ -60,11 +64,9 @@ class RoomIndex {
 
   Environment environment_;
   EventFeed& feed_;
+  IndexBarrier& barrier_;
   std::map<RoomId, Entry> rooms_;
-  /// The sum of a hash of each entry's revision.
-  uint64_t checksum_ = 0;
   cluster::Revision erasure_revision_ = 0;
-  std::optional<cluster::Revision> listed_revision_;
   /// Reused for their memory.
   pb::RoomRecordOutline outline_;
   pb::RoomRecord changed_record_;

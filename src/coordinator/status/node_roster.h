@@ -26,6 +26,8 @@ class NodeRoster {
 
  private:
   void apply_events(const std::vector<cluster::WatchEvent>& events);
+  /// Writes a record back to an etcd that has lost it.
+  Detached restore_record(std::string node_id);
   Detached ping_nodes();
 
   Environment environment_;

@@ -115,5 +115,31 @@ TEST_F(StatusTest, TakeoverCountOutlivesMixersAndCoordinators) {
   EXPECT_EQ(read_revision(), revision);
 }
 
+TEST_F(StatusTest, DeadNodesAndTakeoverCountOutliveEtcd) {
+  mixers["mixer-0"]->takeover_count = 7;
+  world.run_for(2s);
+  mixers.erase("mixer-0");
+  simulation.etcd.lose_all_data();
+  world.run_for(10s);
+  restart_coordinators();
+  EXPECT_EQ(get_state("mixer-0"), "down");
+  EXPECT_EQ(get_status().takeover_count(), 7);
+  EXPECT_EQ(call_api("DELETE", "/v1/nodes/mixer-0").status, 200);
+  world.run_for(5s);
+  EXPECT_EQ(get_state("mixer-0"), "absent");
+}
+
+TEST_F(StatusTest, NamesEtcdWhileItsWritesFailOrAreTooSlow) {
+  for (const Duration commit_delay : {900ms, 5000ms}) {
+    simulation.etcd.set_commit_delay(commit_delay);
+    world.run_for(10s);
+    EXPECT_EQ(call_api("POST", "/v1/rooms").status, 503);
+    EXPECT_THAT(get_status().refusal_reason(), testing::HasSubstr("etcd"));
+    simulation.etcd.set_commit_delay(0s);
+    world.run_for(40s);
+    EXPECT_EQ(get_status().refusal_reason(), "");
+  }
+}
+
 }  // namespace
 }  // namespace cuckoo::coordinator

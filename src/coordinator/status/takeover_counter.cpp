@@ -18,7 +18,10 @@ TakeoverCounter::TakeoverCounter(Environment environment, const MixerMonitor& mo
       index_(index),
       mirror_(environment, cluster::kTakeoverTotalsKey, [this](const auto& events) {
         if (events.empty()) return;
-        totals_.ParseFromString(events.back().entry.value);
+        pb::TakeoverTotals stored;
+        stored.ParseFromString(events.back().entry.value);
+        stored_count_ = stored.takeover_count();
+        if (stored_count_ >= totals_.takeover_count()) totals_ = std::move(stored);
         revision_ = events.back().is_deleted ? 0 : events.back().entry.revision;
       }) {
   record_takeovers();
@@ -29,7 +32,7 @@ Detached TakeoverCounter::record_takeovers() {
     co_await environment_.scheduler.sleep_for(kTakeoverRecordInterval);
     if (!index_.is_loaded() || !mirror_.is_loaded()) continue;
     const pb::TakeoverTotals totals = compute_totals();
-    if (totals.takeover_count() == totals_.takeover_count()) continue;
+    if (totals.takeover_count() == stored_count_) continue;
     const cluster::Transaction update{
         .conditions = {{cluster::kTakeoverTotalsKey, revision_}},
         .puts = {{cluster::kTakeoverTotalsKey, totals.SerializeAsString()}}};

@@ -11,6 +11,7 @@ class TakeoverCounter {
  public:
   TakeoverCounter(Environment environment, const MixerMonitor& monitor, const RoomIndex& index);
 
+  [[nodiscard]] bool is_loaded() const { return mirror_.is_loaded(); }
   [[nodiscard]] uint64_t get_count() const { return totals_.takeover_count(); }
 
  private:
@@ -21,6 +22,8 @@ class TakeoverCounter {
   const MixerMonitor& monitor_;
   const RoomIndex& index_;
   pb::TakeoverTotals totals_;
+  /// Below the count in `totals_` after etcd has lost its data.
+  uint64_t stored_count_ = 0;
   cluster::Revision revision_ = 0;
   cluster::PrefixMirror mirror_;
 };

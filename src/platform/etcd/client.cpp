@@ -91,6 +91,9 @@ Detached Client::maintain_connections() {
     for (const std::string& endpoint : endpoints_) {
       if (connections_[{endpoint, Traffic::kInteractive}].expired()) get_member_status(endpoint);
     }
+    selector_.call_until<Unit>(scheduler_.now() + kCallTimeout,
+                               std::bind_front(&Client::send_probe, this),
+                               Idempotency::kIdempotent);
   }
 }
 

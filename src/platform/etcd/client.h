@@ -47,7 +47,8 @@ class Client {
   Future<Result<wire::StatusResponse>> get_member_status(const std::string& endpoint);
 
   /// Keeps a connection open to every member, so that a change of member needs no TLS handshake and
-  /// a member's connection count does not depend on past faults. Call at most once.
+  /// a member's connection count does not depend on past faults. It also reads from the current
+  /// member, because a leader whose log has stalled still renews leases. Call at most once.
   Detached maintain_connections();
 
   /// In a small cluster, moves to each new leader once, which spares etcd the forwarding of every

@@ -9,8 +9,8 @@ using namespace cluster;
 using enum Client::Idempotency;
 
 /// For a watch that is behind, etcd reads the whole backlog while writes wait, sends 1,000
-/// revisions of it, and repeats that after 100 ms. Under load, a watch with a longer backlog never
-/// catches up.
+/// revisions of it, and repeats that after 100 ms. Under load, a watch with a longer backlog may
+/// never catch up, so it ends once that backlog does not shrink.
 constexpr Revision kMaxWatchBacklog = 4000;
 
 KeyValue release_entry(wire::Entry& entry) {
@@ -122,6 +122,7 @@ Future<Error> EtcdStore::watch(std::string prefix, Revision after_revision, Watc
   create.set_progress_notify(true);
   const auto traffic =
       prefix == kRoomPrefix ? Client::Traffic::kBulk : Client::Traffic::kInteractive;
+  Revision previous_backlog = std::numeric_limits<Revision>::max();
   Future<Error> end =
       client_.follow_watch(request, traffic, [&](wire::WatchResponse& response) -> Status {
         if (response.compact_revision() != 0) {
@@ -137,10 +138,14 @@ Future<Error> EtcdStore::watch(std::string prefix, Revision after_revision, Watc
           events.push_back({release_entry(*event.mutable_entry()),
                             event.type() == wire::WatchResponse::Event::DELETE});
         }
-        if (!events.empty() &&
-            response.header().revision() - events.back().entry.revision > kMaxWatchBacklog) {
-          return Error{ErrorCode::kNotFound, "the watch is too far behind"};
+        if (!events.empty()) {
+          const Revision backlog = response.header().revision() - events.back().entry.revision;
+          if (backlog >= std::exchange(previous_backlog, backlog) && backlog > kMaxWatchBacklog)
+            return Error{ErrorCode::kNotFound, "the watch is too far behind"};
         }
+        if (response.events().empty() && !response.created() &&
+            response.header().revision() > after_revision)
+          events.push_back({{.revision = response.header().revision()}});
         if (!events.empty() || (response.created() && after_revision == kCurrentRevision))
           handler(events);
         return {};

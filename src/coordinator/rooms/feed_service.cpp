@@ -1,0 +1,129 @@
+#include "coordinator/rooms/feed_service.h"
+
+#include <fmt/core.h>
+
+namespace cuckoo::coordinator {
+namespace {
+
+constexpr Duration kHistoryCopyInterval = 200ms;
+/// Covers the peer's barrier.
+constexpr Duration kHistoryCallTimeout = 2s;
+
+Error make_cursor_error(int64_t cursor, std::string_view reason) {
+  return {ErrorCode::kConflict,
+          fmt::format("cursor {} {}: get a new cursor, then list the rooms", cursor, reason)};
+}
+
+}  // namespace
+
+FeedService::FeedService(Environment environment, const cluster::NodeDirectory& directory,
+                         EventFeed& feed, IndexBarrier& barrier)
+    : environment_(environment), directory_(directory), feed_(feed), barrier_(barrier) {
+  environment.transport.set_handler<pb::EventHistoryRequest>(
+      std::bind_front(&FeedService::serve_history, this));
+  copy_history();
+}
+
+Future<Result<api::EventPage>> FeedService::read_events(std::optional<int64_t> cursor, size_t limit,
+                                                        Duration wait) {
+  using enum IndexBarrier::Scope;
+  const Time deadline = environment_.scheduler.now() + wait;
+  const auto is_retained = [&] {
+    return cursor >= feed_.get_cursor_offset() + feed_.get_start_revision() &&
+           cursor <= feed_.get_cursor_offset() + feed_.get_end_revision();
+  };
+  const auto has_events = [&] {
+    return is_retained() && feed_.has_events_after(*cursor - feed_.get_cursor_offset());
+  };
+  if (!is_retained() || feed_.get_generation() == 0) {
+    const Status status = co_await barrier_.await_watch(kAllWrites);
+    if (!status) co_return status.error();
+    if (!cursor) cursor = feed_.get_cursor_offset() + feed_.get_end_revision();
+    if (!is_retained() || environment_.scheduler.now() >= deadline)
+      co_return make_page(*cursor, limit);
+  }
+  // Not waiting on a feed that is behind lets the client move to another coordinator.
+  while (is_retained() && !has_events() && !barrier_.is_behind() &&
+         environment_.scheduler.now() < deadline) {
+    co_await feed_.wait_for_change(deadline);
+  }
+  // Only an empty page or a conflict makes a statement about the newest writes.
+  const Status status = co_await barrier_.await_watch(has_events() ? kErasures : kAllWrites);
+  if (!status) co_return status.error();
+  co_return make_page(*cursor, limit);
+}
+
+Result<api::EventPage> FeedService::make_page(int64_t cursor, size_t limit) const {
+  const cluster::Revision offset = feed_.get_cursor_offset();
+  if (cursor < offset || cursor - offset > feed_.get_end_revision())
+    return make_cursor_error(cursor, "is not of this cluster");
+  if (cursor - offset >= feed_.get_start_revision()) return feed_.make_page(cursor - offset, limit);
+  if (!has_earlier_events() || !list_uncopied_peers().empty())
+    return Error{ErrorCode::kUnavailable, "earlier events are not loaded yet"};
+  return make_cursor_error(cursor, "is older than the retained events");
+}
+
+Future<Result<pb::EventHistory>> FeedService::serve_history(pb::EventHistoryRequest request) {
+  using enum IndexBarrier::Scope;
+  const cluster::Revision last_revision = request.last_revision();
+  if (last_revision == 0 && !has_earlier_events())
+    co_return Error{ErrorCode::kUnavailable, "earlier events are not loaded yet"};
+  if (feed_.get_generation() == 0 || feed_.get_start_revision() >= last_revision)
+    co_return Error{ErrorCode::kNotFound, "no events before last_revision are retained"};
+  const Status status = co_await barrier_.await_watch(
+      feed_.get_end_revision() >= last_revision ? kErasures : kAllWrites);
+  if (!status) co_return status.error();
+  if (request.cursor_offset() != feed_.get_cursor_offset() ||
+      feed_.get_start_revision() >= last_revision || feed_.get_end_revision() < last_revision)
+    co_return Error{ErrorCode::kUnavailable, "last_revision is not of this feed's history"};
+  co_return feed_.get_history(last_revision);
+}
+
+std::vector<pb::NodeRecord> FeedService::list_uncopied_peers() const {
+  std::vector<pb::NodeRecord> peers;
+  if (feed_.is_full()) return peers;
+  for (const auto& [node_id, node] : directory_.get_nodes()) {
+    if (node.role() != pb::NODE_ROLE_COORDINATOR || node_id == directory_.get_self().id()) continue;
+    const auto copied = copied_peers_.find(node_id);
+    if (copied == copied_peers_.end() ||
+        copied->second != std::pair(feed_.get_generation(), node.incarnation()))
+      peers.push_back(node);
+  }
+  return peers;
+}
+
+// It never ends, because a coordinator that has the events can register again at any time.
+Detached FeedService::copy_history() {
+  for (;;) {
+    co_await environment_.scheduler.sleep_for(kHistoryCopyInterval);
+    const uint64_t generation = feed_.get_generation();
+    if (generation == 0) continue;
+    bool is_complete = directory_.is_connected();
+    bool has_source = false;
+    for (const pb::NodeRecord& peer : list_uncopied_peers()) {
+      const cluster::Revision start_revision = feed_.get_start_revision();
+      const Status status = co_await copy_history_from(peer.rpc_address());
+      if (status) copied_peers_[peer.id()] = {generation, peer.incarnation()};
+      is_complete &= static_cast<bool>(status);
+      has_source |= status && feed_.get_start_revision() < start_revision;
+    }
+    if (is_complete || has_source) copied_generation_ = generation;
+  }
+}
+
+Future<Status> FeedService::copy_history_from(std::string address) {
+  pb::EventHistoryRequest request;
+  request.set_checksum(1);
+  while (!feed_.is_full()) {
+    request.set_last_revision(feed_.get_start_revision());
+    request.set_cursor_offset(feed_.get_cursor_offset());
+    auto copy = feed_.prepend_history(
+        environment_.transport.call<pb::EventHistory>(address, request, kHistoryCallTimeout));
+    const Status status = co_await copy;
+    if (status.has_error(ErrorCode::kNotFound)) break;
+    if (!status) co_return status;
+  }
+  co_return Status();
+}
+
+}  // namespace cuckoo::coordinator

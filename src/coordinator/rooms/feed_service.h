@@ -1,0 +1,42 @@
+#pragma once
+
+#include "cluster/node_directory.h"
+#include "coordinator/rooms/event_feed.h"
+#include "coordinator/rooms/index_barrier.h"
+
+namespace cuckoo::coordinator {
+
+/// Serves the feed to clients and to other coordinators, only while it is known to be current.
+/// Whenever the feed has restarted, it copies the earlier events from the other coordinators.
+class FeedService {
+ public:
+  FeedService(Environment environment, const cluster::NodeDirectory& directory, EventFeed& feed,
+              IndexBarrier& barrier);
+
+  /// Returns the events after `cursor` (default: now), and waits up to `wait` for the first. Fails
+  /// with kConflict if events were dropped.
+  Future<Result<api::EventPage>> read_events(std::optional<int64_t> cursor, size_t limit,
+                                             Duration wait);
+
+  /// True once another indexer can stop without the loss of an event.
+  [[nodiscard]] bool has_earlier_events() const {
+    return copied_generation_ != 0 && copied_generation_ == feed_.get_generation();
+  }
+
+ private:
+  [[nodiscard]] Result<api::EventPage> make_page(int64_t cursor, size_t limit) const;
+  Future<Result<pb::EventHistory>> serve_history(pb::EventHistoryRequest request);
+  [[nodiscard]] std::vector<pb::NodeRecord> list_uncopied_peers() const;
+  Detached copy_history();
+  Future<Status> copy_history_from(std::string address);
+
+  Environment environment_;
+  const cluster::NodeDirectory& directory_;
+  EventFeed& feed_;
+  IndexBarrier& barrier_;
+  /// By node id, the feed's generation and the peer's incarnation when it had no earlier event.
+  std::map<std::string, std::pair<uint64_t, uint64_t>> copied_peers_;
+  uint64_t copied_generation_ = 0;
+};
+
+}  // namespace cuckoo::coordinator

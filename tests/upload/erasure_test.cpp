@@ -1,0 +1,101 @@
+#include <fmt/core.h>
+
+#include "cluster/keys.h"
+#include "protocol/packet_type.h"
+#include "tests/upload/upload_fixture.h"
+
+namespace cuckoo::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+const std::string kErasedUserId = "erased-user";
+
+class ErasureTest : public UploadFixture {
+ protected:
+  http::Response call_coordinator(size_t index, http::Request request) {
+    request.headers.emplace("authorization", "Bearer " + access.api_key);
+    return *world.wait_for(
+        http_client.send_request(access.coordinator_addresses.at(index), request, 60s), 61s);
+  }
+
+  http::Response join_room(const std::string& ticket, bool is_resumption = false) {
+    const std::string body =
+        fmt::format(R"({{"instance_id": "{:016x}", "protocol_version": {}, "is_resumption": {}}})",
+                    std::hash<std::string>()(ticket), protocol::kProtocolVersion, is_resumption);
+    return call_coordinator(
+        1, {"POST", "/v1/member/join", {{"authorization", "Bearer " + ticket}}, body});
+  }
+
+  void join_and_leave() {
+    ASSERT_EQ(join_room(create_ticket(kErasedUserId)).status, 200);
+    apply_command(pb::COMMAND_LEAVE, kErasedUserId, true);
+  }
+
+  http::Response erase_user(size_t index) {
+    return call_coordinator(index, {"DELETE", "/v1/users/" + kErasedUserId});
+  }
+
+  static bool is_complete(const http::Response& response) {
+    api::Erasure erasure;
+    return api::parse_json(response.body, api::UnknownFields::kReject, erasure) &&
+           erasure.is_complete();
+  }
+
+  std::string read_feed(size_t index) {
+    return call_coordinator(index, {"GET", "/v1/events?cursor=" + cursor}).body;
+  }
+
+  auto cut_first_coordinator_from_etcd() {
+    return simulation.network.add_partition({"coordinator-0"}, {"etcd-0", "etcd-1", "etcd-2"});
+  }
+
+  const std::string cursor = world.wait_for(backend.list_events("", 0))->cursor();
+};
+
+TEST_F(ErasureTest, IsIncompleteOnAnIndexerThatHasNotYetSeenTheSeat) {
+  const std::string ticket = create_ticket(kErasedUserId);
+  const auto partition = cut_first_coordinator_from_etcd();
+  world.run_for(1s);
+  ASSERT_EQ(join_room(ticket).status, 200);
+  world.run_for(1s);
+  simulation.network.heal_partition(partition);
+  for (int step = 0; step < 200; ++step, world.run_for(10ms))
+    ASSERT_FALSE(is_complete(erase_user(0)));
+  EXPECT_EQ(erase_user(0).status, 200);
+}
+
+TEST_F(ErasureTest, IsIncompleteWithASeatInAClosedRoom) {
+  ASSERT_EQ(join_room(create_ticket(kErasedUserId, 1h, pb::ROLE_LISTENER)).status, 200);
+  ASSERT_EQ(join_room(create_ticket("offline-singer")).status, 200);
+  start_take();
+  apply_command(pb::COMMAND_CLOSE);
+  world.run_for(2s);
+  EXPECT_FALSE(is_complete(erase_user(0)));
+  world.run_for(40s);
+  EXPECT_TRUE(is_complete(erase_user(0)));
+}
+
+TEST_F(ErasureTest, IndexerThatIsCutFromEtcdDoesNotServeTheId) {
+  join_and_leave();
+  world.run_for(1s);
+  ASSERT_THAT(read_feed(0), HasSubstr(kErasedUserId));
+  const auto partition = cut_first_coordinator_from_etcd();
+  ASSERT_TRUE(is_complete(erase_user(1)));
+  EXPECT_THAT(read_feed(0), Not(HasSubstr(kErasedUserId)));
+  simulation.network.heal_partition(partition);
+  world.run_for(5s);
+  EXPECT_THAT(read_feed(0),
+              testing::AllOf(HasSubstr("member_left"), Not(HasSubstr(kErasedUserId))));
+}
+
+TEST_F(ErasureTest, UnavailableMeansNoEffect) {
+  join_and_leave();
+  simulation.network.add_partition({"coordinator-0"}, {"store-0", "store-1", "store-2"});
+  ASSERT_EQ(erase_user(0).status, 503);
+  EXPECT_THAT(read_feed(0), HasSubstr(kErasedUserId));
+}
+
+}  // namespace
+}  // namespace cuckoo::test
