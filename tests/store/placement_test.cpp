@@ -251,13 +251,17 @@ TEST(Placement, NewDiskEndsADrainButARestartDoesNot) {
 }
 
 TEST(Placement, DeadLeaderIsAbsentAfterTheAbsentTimeout) {
-  StoreCluster cluster;
-  cluster.run_for(5s);
-  cluster.kill_store(0);
-  cluster.run_for(cluster.options.absent_timeout - 1s);
-  EXPECT_NE(cluster.get_store_state(0), pb::STORE_STATE_ABSENT);
-  cluster.run_for(2s);
-  EXPECT_EQ(cluster.get_store_state(0), pb::STORE_STATE_ABSENT);
+  for (const bool restarts_successor : {false, true}) {
+    StoreCluster cluster;
+    cluster.run_for(5s);
+    cluster.kill_store(0);
+    cluster.run_for(2s);
+    if (restarts_successor) cluster.start_store(1);
+    cluster.run_for(cluster.options.absent_timeout - 3s);
+    EXPECT_NE(cluster.get_store_state(0), pb::STORE_STATE_ABSENT);
+    cluster.run_for(restarts_successor ? 3s : 2s);
+    EXPECT_EQ(cluster.get_store_state(0), pb::STORE_STATE_ABSENT);
+  }
 }
 
 }  // namespace

@@ -23,6 +23,8 @@ constexpr Duration kFirstMapDelay = 1500ms;
 /// Likewise if etcd has only just begun to answer, so that their watches may have yet to time out.
 constexpr Duration kFirstMapDelayAfterOutage = 6s;
 constexpr Duration kMinOutageDuration = 500ms;
+/// The directory lists a node for this long after its last lease renewal.
+constexpr Duration kMinUnregisteredSilence = 4500ms;
 
 /// Drops the earlier replica sets of groups whose replicas have synchronized, and fills
 /// `conditions`. Returns the groups that wait for a replica to become complete.
@@ -180,7 +182,8 @@ bool PlacementController::observe_reports(const PlacementSnapshot& snapshot) {
     Observation current{report.disk_id(), report.generation(), now, now};
     // A dead leader has been silent since before its successor first looked.
     if (directory_.is_connected() && directory_.find_node(node_id) == nullptr) {
-      current.healthy_time = synchronizer_.find_last_answer_time(node_id).value_or(now);
+      current.healthy_time =
+          synchronizer_.find_last_answer_time(node_id).value_or(now - kMinUnregisteredSilence);
     }
     Observation& known = observations_.try_emplace(node_id, current).first->second;
     if (known.disk_id == current.disk_id && known.generation == current.generation) continue;
