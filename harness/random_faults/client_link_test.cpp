@@ -21,6 +21,7 @@ struct LinkScenario {
   std::string more;
   std::string room = "singers = { 2 = 1 }\nlinks = { clean = 1 }\naudio_fraction = 0";
   int duration_s = 40;
+  int seed = 1;
 };
 
 class ClientLinkTest : public testing::Test {
@@ -28,11 +29,11 @@ class ClientLinkTest : public testing::Test {
   /// Expects every promise that does not depend on the link's speed.
   void simulate_scenario(const LinkScenario& scenario) {
     const auto workload = workload::parse_workload(fmt::format(
-        "name = 'link'\nseed = 1\nduration_s = {}\n"
+        "name = 'link'\nseed = {}\nduration_s = {}\n"
         "[links.clean]\ndelay_ms = 15\njitter_ms = 1\n"
         "[links.own]\ndelay_ms = 15\njitter_ms = 1\n{}\n"
         "[[rooms]]\ncount = 1\nstart_s = 0\nvoice_activity = 1\nfirst_singer_link = 'own'\n{}\n{}",
-        scenario.duration_s, scenario.own_link, scenario.room, scenario.more));
+        scenario.seed, scenario.duration_s, scenario.own_link, scenario.room, scenario.more));
     ASSERT_TRUE(workload) << workload.error().message;
     auto history = simulator::simulate_workload(*workload);
     ASSERT_TRUE(history) << history.error().message;
@@ -137,6 +138,35 @@ TEST_P(BottleneckTest, RepeatsDoNotFloodALossyLink) {
     EXPECT_LE(measure_hearing(singer_index, 1 - singer_index, 25500ms, 39s).concealed_percent, 5);
   }
   expect_complete_take();
+}
+
+TEST_F(ClientLinkTest, FalseAlarmsAndRepeatsBuildNoLastingQueueOnALossyLink) {
+  constexpr int kSeedCount = 12;
+  for (const int kbit_s : {130, 200}) {
+    double concealed_percent = 0;
+    for (int seed = 1; seed <= kSeedCount; ++seed) {
+      simulate_scenario(
+          {.own_link =
+               fmt::format("uplink_kbit_s = {0}\ndownlink_kbit_s = {0}\nloss_percent = 1", kbit_s),
+           .duration_s = 21,
+           .seed = seed});
+      concealed_percent += measure_hearing(0, 1, 8s, 19s).concealed_percent / kSeedCount;
+    }
+    EXPECT_LE(concealed_percent, 3) << kbit_s << " kbit/s";
+  }
+}
+
+TEST_P(BottleneckTest, ALinkThatCarriesOneCopyKeepsTheFullBitrate) {
+  for (const int seed : {1, 2, 3}) {
+    simulate_scenario(
+        {.own_link = fmt::format("uplink_kbit_s = {0}\ndownlink_kbit_s = {0}", GetParam()),
+         .more = make_event("stall", 10, "duration_s = 0.2"),
+         .room = "singers = { 2 = 1 }\nlinks = { clean = 1 }\naudio_fraction = 1",
+         .duration_s = 16,
+         .seed = seed});
+    const checker::CheckResult& result = summary_.get_check(Check::kAdmission);
+    EXPECT_EQ(result.violation_count, 0) << result.examples.front().second;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(KilobitsPerSecond, BottleneckTest, testing::Values(130, 160, 200, 400));

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kIntervalLength = 100ms;
 /// Exceeds any clock's drift.
 constexpr Duration kBaseGrowthPerInterval = 200us;
+/// Under a rate limit the queue is seldom empty, and would become part of a base that grew faster.
+constexpr Duration kLimitedBaseGrowthPerInterval = 30us;
 constexpr Duration kMaxJitterSample = 40ms;
 /// Besides twice the jitter, the delay that counts as a queue, without and with a rate limit.
 constexpr Duration kFirstQueueThreshold = 40ms;
@@ -64,7 +66,8 @@ void CongestionController::record_transit(Time now, Duration send_time, Duration
 
 void CongestionController::evaluate_interval(Time now) {
   const Duration delay = intervals_.front().min_delay;
-  base_delay_ = std::min(delay, base_delay_.value_or(delay) + kBaseGrowthPerInterval);
+  base_delay_ = std::min(delay, base_delay_.value_or(delay) + (rate_ ? kLimitedBaseGrowthPerInterval
+                                                                     : kBaseGrowthPerInterval));
   const Duration queue_delay = delay - *base_delay_;
   const Duration threshold =
       rate_ ? kQueueThreshold + from_seconds(kQueueThresholdBytes / std::max(*rate_, drained_rate_))
@@ -135,9 +138,13 @@ void CongestionController::respond_to_standing_queue(Time now) {
       kMeasurementTolerance * delivered_rate <= std::max(*rate_, min_stream_rate_))
     return accept_longer_route(now);
   is_limit_tentative_ = is_limit_tentative_ && !is_proven && !is_creeping;
-  back_off(now, kBackoffFactor * delivered_rate, is_proven || is_creeping);
-  if (is_long && (is_proven || now < proven_slow_end_))
-    rate_ = std::max(kDrainFactor * delivered_rate, kMinRate);
+  back_off(now, kBackoffFactor * delivered_rate,
+           (is_proven || is_creeping) && delivered_rate < single_copy_rate_);
+  if (is_long && (is_proven || now < proven_slow_end_)) {
+    // A link that carries one copy drains without a lower bitrate.
+    const bool keeps_bitrate = *rate_ >= single_copy_rate_;
+    rate_ = std::max(kDrainFactor * delivered_rate, keeps_bitrate ? single_copy_rate_ : kMinRate);
+  }
 }
 
 // Sending less changed nothing: the route is longer, or other traffic keeps the queue.

@@ -33,6 +33,10 @@ class CongestionController {
   [[nodiscard]] bool requires_skipping() const {
     return rate_ && *rate_ < drained_rate_ && *rate_ < min_stream_rate_;
   }
+  /// The newest packet's delay above that of an empty queue, less twice the jitter.
+  [[nodiscard]] Duration get_newest_queue_delay() const {
+    return base_delay_ ? *last_delay_ - *base_delay_ - 2 * jitter_ : Duration();
+  }
   /// True while packets keep arriving late, from behind a queue or over a longer route.
   [[nodiscard]] bool is_delayed(Time now) const;
   /// True if that delay is certainly a queue.

@@ -349,7 +349,8 @@ bool MediaChannel::send_frame(Time now, const CapturedFrame& frame) {
   if (estimate_room_time(now - kMaxLiveFrameAge) > get_tick_end(frame.tick) ||
       !traffic_.allows_live_frame(now))
     return true;
-  const size_t frame_count = traffic_.should_repeat_frame(now, yields_to_backlog()) ? 2 : 1;
+  const size_t frame_count =
+      traffic_.should_repeat_frame(now, yields_to_backlog(), alarm_time_.has_value()) ? 2 : 1;
   for (MixerLink& link : links_) {
     if (link.get_status().health_rank > get_primary_status().health_rank) extend_duplication(now);
     if ((is_streaming_to(now, link) || (now < duplication_end_ && !is_redundant(now, link))) &&
@@ -450,7 +451,11 @@ void MediaChannel::send_packet(Time now, MixerLink& link, const PacketContent& c
     if (!protocol::is_declaration(frame.stamp))
       observer_.on_frame_sending(frame.tick, link.get_mixer_id());
   }
-  traffic_.record_sent_datagram(now, link.send_uplink(now, packet));
+  const size_t byte_count = link.send_uplink(now, packet);
+  traffic_.record_sent_datagram(now, byte_count);
+  for (MixerLink& other : links_) {
+    if (&other != &link) other.record_other_uplink(byte_count);
+  }
 }
 
 }  // namespace cuckoo::session

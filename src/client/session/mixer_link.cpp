@@ -92,6 +92,7 @@ bool MixerLink::receive_welcome(Time now, const protocol::Welcome& welcome) {
   send_counter_ = 0;
   acknowledged_counter_ = 0;
   sent_byte_count_ = acknowledged_byte_count_ = lost_byte_count_ = 0;
+  other_byte_count_ = acknowledged_other_byte_count_ = 0;
   replay_window_ = {};
   path_token_.reset();
   last_received_ = now;
@@ -139,6 +140,9 @@ std::optional<MixerLink::Reception> MixerLink::receive_downlink(Time now, ByteSp
     const auto lost_byte_count = static_cast<uint16_t>(sent.byte_count - acknowledged_byte_count_);
     reception.lost_uplink_byte_count =
         static_cast<int16_t>(lost_byte_count - std::exchange(lost_byte_count_, lost_byte_count));
+    reception.other_uplink_byte_count =
+        static_cast<uint16_t>(sent.other_byte_count -
+                              std::exchange(acknowledged_other_byte_count_, sent.other_byte_count));
     paths_.record_answer(acknowledged_send_time_);
     reception.clock_sample = {acknowledged_send_time_, packet->hold_time, packet->room_time, now};
   }
@@ -158,7 +162,7 @@ size_t MixerLink::send_uplink(Time now, protocol::UplinkPacket& packet) {
   const ByteSpan datagram =
       protocol::write_uplink({session_id_, send_counter_}, packet, *cipher_, buffer);
   sent_byte_count_ += datagram.size() + protocol::kIpHeaderBytes;
-  sent_packets_[send_counter_ % sent_packets_.size()] = {now, sent_byte_count_};
+  sent_packets_[send_counter_ % sent_packets_.size()] = {now, sent_byte_count_, other_byte_count_};
   socket_->send_on_path(paths_.get_path(), datagram);
   return datagram.size();
 }

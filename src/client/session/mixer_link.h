@@ -33,6 +33,9 @@ class MixerLink {
     size_t downlink_byte_count = 0;
     int lost_uplink_byte_count = 0;
     int lost_downlink_byte_count = 0;
+    /// Sent to other mixers between the packet that this acknowledges and the one acknowledged
+    /// before it.
+    size_t other_uplink_byte_count = 0;
   };
 
   MixerLink(PathSender& socket, const pb::MixerEndpoint& endpoint, bool prefers_ipv6,
@@ -52,6 +55,10 @@ class MixerLink {
                                             protocol::DatagramBuffer& buffer);
   /// Requires is_open(). Returns the size of the datagram.
   size_t send_uplink(Time now, protocol::UplinkPacket& packet);
+  /// Counts a datagram to another mixer, which shares the client's uplink.
+  void record_other_uplink(size_t byte_count) {
+    other_byte_count_ += byte_count + protocol::kIpHeaderBytes;
+  }
   /// Returns true about once a second.
   bool take_report_turn(Time now);
 
@@ -79,6 +86,7 @@ class MixerLink {
     Time time;
     /// Of the session up to this packet, counted like DownlinkPacket::received_byte_count.
     uint16_t byte_count = 0;
+    uint16_t other_byte_count = 0;
   };
 
   void send_hello(Time now);
@@ -97,6 +105,8 @@ class MixerLink {
   uint32_t send_counter_ = 0;
   uint32_t acknowledged_counter_ = 0;
   uint16_t sent_byte_count_ = 0;
+  uint16_t other_byte_count_ = 0;
+  uint16_t acknowledged_other_byte_count_ = 0;
   uint16_t acknowledged_byte_count_ = 0;
   uint16_t lost_byte_count_ = 0;
   protocol::ReplayWindow replay_window_;

@@ -17,6 +17,17 @@ constexpr double kMinCreditBytes = -600;
 constexpr double kUploadShare = 0.25;
 /// Losses this soon after a queue are its overflow, which repeats would worsen.
 constexpr Duration kCongestionLossPeriod = 2s;
+/// Packets with frames to two standbys exceed this.
+constexpr size_t kMinBurstBytes = 1000;
+constexpr Duration kBurstDrainPeriod = 500ms;
+constexpr Duration kMinQueueDelay = 25ms;
+/// A rate limit grows while it is unused, so repeats that it allows can still build a queue.
+constexpr Duration kRepeatPause = 10s;
+/// After an alarm has built a queue, further alarms come a tick later and carry no repeats for this
+/// long.
+constexpr Duration kAlarmRepeatPause = 30s;
+/// The time for an alarm's packets at 200 kbit/s.
+constexpr Duration kBurstSerializationDelay = 50ms;
 
 CongestionController make_controller(double overhead_bytes) {
   return {(kNominalPayloadBytes + overhead_bytes) * kTicksPerSecond,
@@ -39,7 +50,14 @@ TrafficPolicy::TrafficPolicy(const SessionOptions& options)
 
 void TrafficPolicy::record_reception(Time now, const MixerLink::Reception& reception,
                                      bool is_from_primary) {
-  uplink_.record_delivery(reception.uplink_byte_count, reception.lost_uplink_byte_count);
+  // A standby acknowledges about once a second, too late for a measurement. Its packets passed the
+  // same queue between the primary's, and count as delivered unless some of those were lost.
+  if (is_from_primary) {
+    const bool has_loss = reception.lost_uplink_byte_count > 0;
+    uplink_.record_delivery(
+        reception.uplink_byte_count + (has_loss ? 0 : reception.other_uplink_byte_count),
+        reception.lost_uplink_byte_count);
+  }
   downlink_.record_delivery(reception.downlink_byte_count, reception.lost_downlink_byte_count);
   // An overloaded mixer's own queue is no property of the link.
   if (!is_from_primary || reception.packet.is_overloaded) return;
@@ -51,6 +69,10 @@ void TrafficPolicy::record_reception(Time now, const MixerLink::Reception& recep
     downlink_.record_round_trip(round_trip);
     uplink_.record_transit(now, sample->request_sent.time_since_epoch(),
                            send_time - sample->hold_time);
+    const bool has_queue = uplink_.get_newest_queue_delay() > kMinQueueDelay;
+    is_draining_burst_ = has_queue && now < last_burst_time_ + kBurstDrainPeriod;
+    if (is_draining_burst_) alarm_repeat_time_ = now + kAlarmRepeatPause;
+    if (has_queue && uplink_.get_rate_limit()) repeat_time_ = now + kRepeatPause;
   }
   if (is_delayed(now)) last_congestion_time_ = now;
 }
@@ -58,7 +80,8 @@ void TrafficPolicy::record_reception(Time now, const MixerLink::Reception& recep
 void TrafficPolicy::record_sent_datagram(Time now, size_t byte_count) {
   credit_ = std::max(get_credit(now) - static_cast<double>(byte_count + protocol::kIpHeaderBytes),
                      kMinCreditBytes);
-  credit_time_ = now;
+  burst_bytes_ = byte_count + (std::exchange(credit_time_, now) == now ? burst_bytes_ : 0);
+  if (burst_bytes_ >= kMinBurstBytes) last_burst_time_ = now;
 }
 
 void TrafficPolicy::record_uplink_loss(Time now) {
@@ -87,10 +110,13 @@ bool TrafficPolicy::allows_live_frame(Time now) const {
   return !uplink_.requires_skipping() || get_credit(now) >= kMinPacketBytes;
 }
 
-bool TrafficPolicy::should_repeat_frame(Time now, bool yields_to_backlog) {
-  if (!uplink_repeats_.is_repeating(now) || is_delayed(now) || !allows_repeats()) return false;
+bool TrafficPolicy::should_repeat_frame(Time now, bool yields_to_backlog, bool is_alarmed) {
+  if (!uplink_repeats_.is_repeating(now) || is_delayed(now) || is_draining_burst_ ||
+      !allows_repeats())
+    return false;
+  if (is_alarmed && now < alarm_repeat_time_) return false;
   if (!uplink_.get_rate_limit()) return true;
-  return !yields_to_backlog && !get_live_payload_limit(false) &&
+  return now >= repeat_time_ && !yields_to_backlog && !get_live_payload_limit(false) &&
          get_credit(now) >= kUplinkOverheadBytes + kNominalPayloadBytes + kExtraFrameBytes;
 }
 
@@ -126,6 +152,9 @@ std::optional<double> TrafficPolicy::get_upload_rate_limit(bool is_singing) cons
 
 Duration TrafficPolicy::get_serialization_delay() const {
   Duration delay{};
+  if (credit_time_ < alarm_repeat_time_) {
+    delay = is_draining_burst_ ? kBurstSerializationDelay : kFrameDuration;
+  }
   for (const std::optional<double> rate : {uplink_.get_rate_limit(), downlink_.get_rate_limit()}) {
     if (rate) delay += from_seconds(kLargePacketBytes / *rate);
   }

@@ -26,7 +26,7 @@ class TrafficPolicy {
   /// False if the next frame is to be left out, so that a long queue drains.
   [[nodiscard]] bool allows_live_frame(Time now) const;
   /// True if the next live packet is to carry the previous frame too.
-  bool should_repeat_frame(Time now, bool yields_to_backlog);
+  bool should_repeat_frame(Time now, bool yields_to_backlog, bool is_alarmed);
   /// How many bytes of unsaved frames may follow the frames of `packet`.
   [[nodiscard]] size_t get_backlog_budget(Time now, const protocol::UplinkPacket& packet) const;
   /// Sets the fields of `packet` that tell the mixer how to treat this link.
@@ -40,7 +40,7 @@ class TrafficPolicy {
   }
   /// False if the link cannot afford frames for a standby on mere suspicion.
   [[nodiscard]] bool allows_early_duplication() const {
-    return !saves_data_ && !uplink_.get_rate_limit();
+    return !saves_data_ && !uplink_.get_rate_limit() && !is_draining_burst_;
   }
   /// How long a large packet in each direction can hold up an acknowledgement.
   [[nodiscard]] Duration get_serialization_delay() const;
@@ -62,6 +62,15 @@ class TrafficPolicy {
   double credit_ = 0;
   Time credit_time_;
   Time last_congestion_time_ = Time::min();
+  /// The bytes sent at `credit_time_`, and when that last made a burst.
+  size_t burst_bytes_ = 0;
+  Time last_burst_time_ = Time::min();
+  /// The uplink queues soon after a burst. A standing queue would take longer to detect than the
+  /// burst takes to raise the next alarm, which is a burst too.
+  bool is_draining_burst_ = false;
+  /// When repeats may resume under a rate limit, and during an alarm.
+  Time repeat_time_ = Time::min();
+  Time alarm_repeat_time_ = Time::min();
 };
 
 }  // namespace cuckoo::session
