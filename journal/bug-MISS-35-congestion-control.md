@@ -19,6 +19,7 @@ at f00763d it failed 25 of 160 runs, all at 130 or 200 kbit/s, with up to 16% co
 | An unused rate limit grew to 212 kbit/s on a link of 130, and three backoffs in a row each let repeats build a queue | Under a limit, 25 ms of queue pause repeats for 10 s | 6 |
 | Each false alarm still cost about 15 frames | For 30 s after an alarm has built a queue, alarms wait one more tick and carry no repeats | 2 |
 | The base delay rose by 2 ms a second while a queue stood, so the controller accepted more delay than the mixer | Under a limit it rises by 0.3 ms a second | 1 |
+| After a long alarm, frames went on to all three mixers although the acknowledgement showed a queue | That duplication is skipped then | Not rerun |
 
 ## Cost
 

@@ -249,7 +249,9 @@ void MediaChannel::record_acknowledgement(Time now) {
   last_acknowledged_ = now;
   alarm_deadline_ = now + kAlarmTimeout + traffic_.get_serialization_delay();
   if (std::exchange(alarm_time_, std::nullopt)) {
-    if (now - alarm_start_ > kAlarmTimeout && !traffic_.is_congested(now)) extend_duplication(now);
+    if (now - alarm_start_ > kAlarmTimeout && !traffic_.is_congested(now) &&
+        !traffic_.is_draining_burst())
+      extend_duplication(now);
     for (MixerLink& link : links_) {
       if (!is_primary(link) && !link.get_status().is_overloaded) send_packet(now, link, {});
     }

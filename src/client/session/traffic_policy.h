@@ -38,6 +38,8 @@ class TrafficPolicy {
   [[nodiscard]] bool is_congested(Time now) const {
     return uplink_.is_congested(now) || downlink_.is_congested(now);
   }
+  /// True while an alarm's own packets are queued on the uplink.
+  [[nodiscard]] bool is_draining_burst() const { return is_draining_burst_; }
   /// False if the link cannot afford frames for a standby on mere suspicion.
   [[nodiscard]] bool allows_early_duplication() const {
     return !saves_data_ && !uplink_.get_rate_limit() && !is_draining_burst_;
