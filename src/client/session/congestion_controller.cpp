@@ -9,8 +9,6 @@ namespace {
 constexpr Duration kIntervalLength = 100ms;
 /// Exceeds any clock's drift.
 constexpr Duration kBaseGrowthPerInterval = 200us;
-/// Under a rate limit the queue is seldom empty, and would become part of a base that grew faster.
-constexpr Duration kLimitedBaseGrowthPerInterval = 30us;
 constexpr Duration kMaxJitterSample = 40ms;
 /// Besides twice the jitter, the delay that counts as a queue, without and with a rate limit.
 constexpr Duration kFirstQueueThreshold = 40ms;
@@ -66,8 +64,9 @@ void CongestionController::record_transit(Time now, Duration send_time, Duration
 
 void CongestionController::evaluate_interval(Time now) {
   const Duration delay = intervals_.front().min_delay;
-  base_delay_ = std::min(delay, base_delay_.value_or(delay) + (rate_ ? kLimitedBaseGrowthPerInterval
-                                                                     : kBaseGrowthPerInterval));
+  // A queue that stands for seconds must not become part of the base.
+  const Duration base_growth = standing_count_ == 0 ? kBaseGrowthPerInterval : Duration();
+  base_delay_ = std::min(delay, base_delay_.value_or(delay) + base_growth);
   const Duration queue_delay = delay - *base_delay_;
   const Duration threshold =
       rate_ ? kQueueThreshold + from_seconds(kQueueThresholdBytes / std::max(*rate_, drained_rate_))
@@ -138,8 +137,7 @@ void CongestionController::respond_to_standing_queue(Time now) {
       kMeasurementTolerance * delivered_rate <= std::max(*rate_, min_stream_rate_))
     return accept_longer_route(now);
   is_limit_tentative_ = is_limit_tentative_ && !is_proven && !is_creeping;
-  back_off(now, kBackoffFactor * delivered_rate,
-           (is_proven || is_creeping) && delivered_rate < single_copy_rate_);
+  back_off(now, kBackoffFactor * delivered_rate, is_proven || is_creeping);
   if (is_long && (is_proven || now < proven_slow_end_)) {
     // A link that carries one copy drains without a lower bitrate.
     const bool keeps_bitrate = *rate_ >= single_copy_rate_;

@@ -28,6 +28,9 @@ constexpr Duration kRepeatPause = 10s;
 constexpr Duration kAlarmRepeatPause = 30s;
 /// The time for an alarm's packets at 200 kbit/s.
 constexpr Duration kBurstSerializationDelay = 50ms;
+/// On a longer round trip, the limit on a failover's gap leaves no time to wait for those on
+/// suspicion.
+constexpr Duration kMaxBurstWaitRoundTrip = 100ms;
 
 CongestionController make_controller(double overhead_bytes) {
   return {(kNominalPayloadBytes + overhead_bytes) * kTicksPerSecond,
@@ -71,6 +74,8 @@ void TrafficPolicy::record_reception(Time now, const MixerLink::Reception& recep
                            send_time - sample->hold_time);
     const bool has_queue = uplink_.get_newest_queue_delay() > kMinQueueDelay;
     is_draining_burst_ = has_queue && now < last_burst_time_ + kBurstDrainPeriod;
+    is_burst_unacknowledged_ =
+        sample->request_sent <= last_burst_time_ && round_trip < kMaxBurstWaitRoundTrip;
     if (is_draining_burst_) alarm_repeat_time_ = now + kAlarmRepeatPause;
     if (has_queue && uplink_.get_rate_limit()) repeat_time_ = now + kRepeatPause;
   }
@@ -152,9 +157,8 @@ std::optional<double> TrafficPolicy::get_upload_rate_limit(bool is_singing) cons
 
 Duration TrafficPolicy::get_serialization_delay() const {
   Duration delay{};
-  if (credit_time_ < alarm_repeat_time_) {
-    delay = is_draining_burst_ ? kBurstSerializationDelay : kFrameDuration;
-  }
+  if (credit_time_ < alarm_repeat_time_) delay = kFrameDuration;
+  if (is_draining_burst_ || is_burst_unacknowledged_) delay = kBurstSerializationDelay;
   for (const std::optional<double> rate : {uplink_.get_rate_limit(), downlink_.get_rate_limit()}) {
     if (rate) delay += from_seconds(kLargePacketBytes / *rate);
   }

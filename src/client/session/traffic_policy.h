@@ -70,6 +70,8 @@ class TrafficPolicy {
   /// The uplink queues soon after a burst. A standing queue would take longer to detect than the
   /// burst takes to raise the next alarm, which is a burst too.
   bool is_draining_burst_ = false;
+  /// The next acknowledgement is of a packet that was sent behind a burst.
+  bool is_burst_unacknowledged_ = false;
   /// When repeats may resume under a rate limit, and during an alarm.
   Time repeat_time_ = Time::min();
   Time alarm_repeat_time_ = Time::min();
