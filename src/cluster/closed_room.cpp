@@ -30,6 +30,7 @@ Future<Result<pb::RoomEvent>> find_closed_room_event(KeyValueStore& store,
   for (pb::RoomEvent& event : *remains.mutable_recent_events()) {
     pb::Command& command = *event.mutable_command();
     if (command.id() != retry.id() || command.kind() != retry.kind()) continue;
+    if (event.is_from_member() && !request.has_issuer()) continue;
     if (!command.user_id().empty())
       command.set_user_id(retry.user_id().empty() ? request.issuer().user_id() : retry.user_id());
     co_return std::move(event);

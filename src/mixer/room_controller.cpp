@@ -53,13 +53,16 @@ Future<Result<pb::RoomEvent>> RoomController::apply_command(pb::RoomCommandReque
     return make_ready_future<Result<pb::RoomEvent>>(
         Error{ErrorCode::kUnavailable, "the room was placed again, and waits for its members"});
   }
+  if (const Status status = check_command_fields(request); !status)
+    return make_ready_future<Result<pb::RoomEvent>>(status.error());
   const uint64_t command_id = request.command().id();
+  const bool is_from_member = request.has_issuer();
   auto proposal = [this, request = std::move(request)](const pb::RoomRecord& record) {
-    return limits_.limit_decision(context_.environment.scheduler.now(), record.state(),
+    return limits_.limit_decision(context_.environment.scheduler.now(),
                                   request.has_issuer() ? &request.issuer() : nullptr,
                                   decide_command(record, request));
   };
-  return log_->propose_event(std::move(proposal), command_id);
+  return log_->propose_event(std::move(proposal), command_id, is_from_member);
 }
 
 Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest request) {
@@ -68,8 +71,8 @@ Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest re
   if (awaits_first_standby())
     co_return Error{ErrorCode::kUnavailable, "no standby holds the room yet"};
   auto proposal = [this, request](const pb::RoomRecord& record) {
-    return limits_.limit_decision(context_.environment.scheduler.now(), record.state(),
-                                  &request.claims(), decide_join(record, request));
+    return limits_.limit_decision(context_.environment.scheduler.now(), &request.claims(),
+                                  decide_join(record, request));
   };
   const Result<pb::RoomEvent> event = co_await log_->propose_event(std::move(proposal));
   if (!event) co_return event.error();

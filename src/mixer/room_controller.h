@@ -9,6 +9,7 @@
 #include "mixer/failover/standby_sync.h"
 #include "mixer/room_handle.h"
 #include "mixer/take_links.h"
+#include "mixer/window_saver.h"
 #include "protocol/mixer_rpc.pb.h"
 
 namespace cuckoo::mixer {
@@ -116,7 +117,8 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] bool is_suspect(const pb::MixerEndpoint& standby) const;
   pb::Placement plan_placement();
   Detached update_placement();
-  void propose_events(const std::vector<pb::RoomEvent>& events);
+  void propose_due_events();
+  void propose_placement(const pb::RoomEvent& event);
   void start_seals();
   Detached seal_take(pb::TakeDescription take);
   Detached delete_room();
@@ -129,6 +131,7 @@ class RoomController final : public RoomLog::Owner,
   RoomHandle room_;
   const std::shared_ptr<RoomLog> log_;
   const std::shared_ptr<StandbySync> standby_sync_;
+  const std::shared_ptr<WindowSaver> window_saver_ = std::make_shared<WindowSaver>(context_);
   RoomTimeouts timeouts_{context_.options.silence_timeouts};
   TakeLinks take_links_{context_.environment.random()};
 
@@ -146,6 +149,9 @@ class RoomController final : public RoomLog::Owner,
 
   RequestLimits limits_;
 
+  /// Proposals of timers that the log has not answered yet.
+  size_t pending_event_count_ = 0;
+  bool is_placement_pending_ = false;
   std::set<uint32_t> sealing_take_numbers_;
   RoomHealth health_;
   /// To the mix thread, with the last request for a snapshot.
@@ -158,6 +164,7 @@ class RoomController final : public RoomLog::Owner,
   Duration closed_time_{};
   /// These are counted in maintenance rounds, so that this mixer's own pauses add nothing.
   Duration placement_age_{};
+  Duration busy_log_time_{};
   Duration primary_silence_{};
   Duration healthier_time_{};
   Duration remaining_fence_time_{};

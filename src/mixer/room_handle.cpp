@@ -2,34 +2,22 @@
 
 #include <cmath>
 
-#include "mixer/commands/capture_windows.h"
 #include "protocol/room_state.h"
 
 namespace cuckoo::mixer {
 
 namespace {
 
-std::vector<uint32_t> list_writable_takes(const pb::RoomRecord& record, MemberId member_id) {
-  std::vector<uint32_t> numbers;
+std::vector<protocol::CapturePermit> list_permits(const pb::RoomRecord& record,
+                                                  const pb::Member& member) {
+  std::vector<protocol::CapturePermit> permits;
   for (const pb::TakeDescription& take : record.open_takes()) {
-    if (!take.is_sealing() &&
-        std::ranges::count(take.participants(), member_id, &pb::Participant::member_id) > 0) {
-      numbers.push_back(take.number());
-    }
+    const auto participant =
+        std::ranges::find(take.participants(), member.id(), &pb::Participant::member_id);
+    if (!take.is_sealing() && participant != take.participants().end())
+      permits.emplace_back(take, *participant, member.instance_id());
   }
-  return numbers;
-}
-
-Duration find_max_position_lead(const pb::RoomRecord& record) {
-  Duration lead = Duration::min();
-  for (const pb::TakeDescription& take : record.open_takes()) {
-    for (const pb::Segment& segment : take.segments()) {
-      if (segment.take_number() == 0) continue;
-      lead = std::max(
-          lead, kFrameDuration * (int64_t{segment.start_frame_index()} - segment.start_tick()));
-    }
-  }
-  return lead;
+  return permits;
 }
 
 }  // namespace
@@ -61,15 +49,13 @@ void RoomHandle::publish_record(const pb::RoomRecord& record) {
   view->accepts_any_codec = state.settings().codec_profile() == pb::CODEC_PROFILE_ANY;
   view->announcements = announcements_;
   view->timeline = protocol::make_timeline(state);
-  view->max_position_lead = find_max_position_lead(record);
   for (const pb::Member& member : state.members()) {
     view->seats.at(member.seat_index()) = {member.id(),
                                            member.join_sequence(),
                                            member.role() != pb::ROLE_LISTENER,
                                            member.is_muted(),
                                            std::pow(10.0F, member.gain_db() / 20),
-                                           list_writable_takes(record, member.id()),
-                                           find_muted_stamps(record, member)};
+                                           list_permits(record, member)};
   }
   for (const pb::MixerEndpoint& endpoint : state.placement().mixers()) {
     view->mixers.push_back({endpoint.id(), *parse_socket_address(endpoint.media_addresses(0))});

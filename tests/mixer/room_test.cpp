@@ -511,6 +511,27 @@ TEST_F(SingingRoom, ARejectedCommandStaysRejectedAcrossAFailover) {
   EXPECT_TRUE(cluster.apply_command(kRoom, play).has_error(ErrorCode::kConflict));
 }
 
+TEST_F(SingingRoom, ASeekPastTheEndStaysRejectedAfterManyRejectionsAndALongerSong) {
+  ASSERT_TRUE(apply_command(pb::COMMAND_STOP));
+  pb::Command set_song = make_command(pb::COMMAND_SET_SONG);
+  set_song.mutable_song()->set_frame_count(100);
+  ASSERT_TRUE(cluster.apply_command(kRoom, set_song));
+  pb::Command seek = make_command(pb::COMMAND_SEEK, 200);
+  seek.set_id(7);
+  ASSERT_TRUE(cluster.apply_command(kRoom, seek).has_error(ErrorCode::kInvalidArgument));
+  for (int count = 0; count < 40; ++count, cluster.run_for(500ms))
+    ASSERT_TRUE(apply_command(pb::COMMAND_PAUSE).has_error(ErrorCode::kConflict));
+  ASSERT_TRUE(apply_command(pb::COMMAND_SET_SONG));
+  EXPECT_TRUE(cluster.apply_command(kRoom, seek).has_error(ErrorCode::kInvalidArgument));
+}
+
+TEST_F(SingingRoom, AMembersRejectedCommandDoesNotUseUpAnIdOfTheBackend) {
+  pb::Command close = make_command(pb::COMMAND_CLOSE);
+  close.set_id(7);
+  ASSERT_FALSE(cluster.simulation.world.wait_for(first->session->send_command(close)));
+  EXPECT_TRUE(cluster.apply_command(kRoom, close));
+}
+
 TEST_F(SingingRoom, ARelaunchedAppKeepsItsMemberIdAndRepeatsNoStamp) {
   const TestSinger& relaunched = cluster.add_singer(kRoom, "second");
   cluster.run_for(3s);

@@ -134,5 +134,43 @@ TEST_F(TakeEndTest, FrameFromBeforeAnUnmuteIsNotRecorded) {
   EXPECT_FALSE(session.submit_frame({tick, stamp, as_byte_span(std::string_view("voice"))}));
 }
 
+TEST_F(TakeEndTest, WindowEndsWithTheAnnouncementOfADelayedMute) {
+  apply_command(pb::COMMAND_PLAY);
+  pb::Command command = make_command(pb::COMMAND_SET_MUTED);
+  command.set_user_id("first");
+  for (const Duration slow_time : {Duration(100ms), Duration(5s)}) {
+    cluster.run_for(3s);
+    cluster.simulation.etcd.set_commit_delay(900ms);
+    command.set_flag(true);
+    cluster.send_command(kRoom, command);
+    cluster.run_for(slow_time);
+    cluster.simulation.etcd.set_commit_delay({});
+    cluster.run_for(3s);
+    const pb::TakeDescription take = cluster.read_record(kRoom).open_takes(0);
+    const Tick last_tick =
+        take.segments(0).start_tick() + first->recorded_stamps.rbegin()->frame_index;
+    EXPECT_NEAR(take.participants(0).windows().rbegin()->end_tick(), last_tick + 14, 3);
+    command.set_flag(false);
+    ASSERT_TRUE(cluster.apply_command(kRoom, command));
+  }
+}
+
+TEST_F(TakeEndTest, RoomWhoseLogIsNeverIdleFinishesItsTakeAndReplacesItsStandby) {
+  apply_command(pb::COMMAND_PLAY);
+  MixerHost& standby = cluster.get_placed_mixer(kRoom, 2);
+  cluster.simulation.etcd.set_commit_delay(280ms);
+  pb::Command command = make_command(pb::COMMAND_SET_READY);
+  command.set_user_id("first");
+  for (int step = 0; step < 100; ++step, cluster.run_for(250ms)) {
+    cluster.send_command(kRoom, step % 2 == 0 ? command : make_command(pb::COMMAND_SEEK));
+    if (step != 4) continue;
+    cluster.send_command(kRoom, make_command(pb::COMMAND_STOP));
+    standby.node.process.kill();
+  }
+  const pb::RoomRecord record = cluster.read_record(kRoom);
+  EXPECT_TRUE(record.open_takes().empty());
+  EXPECT_NE(record.state().placement().mixers(2).node_id(), standby.node.process.get_host());
+}
+
 }  // namespace
 }  // namespace cuckoo::test

@@ -158,6 +158,56 @@ TEST_F(UploadPermissionTest, FramesOfAMutedPeriodAreRefused) {
   EXPECT_EQ(read_stem("ana").size(), 450 - (unmute_index - mute_index - 2 * kSkewFrames));
 }
 
+TEST_F(UploadPermissionTest, MuteAndUnmuteAfterTheSealApplyAtOnceAndOutlastTheRoom) {
+  finish_take_after(1s);
+  const uint32_t mute_index =
+      get_frame_index(apply_command(pb::COMMAND_SET_MUTED, "ana", true).tick());
+  EXPECT_EQ(send_upload(ana, make_upload(mute_index, mute_index + 20)),
+            fmt::format("{}-{}", mute_index + kSkewFrames, mute_index + 20));
+  world.run_for(2s);
+  const uint32_t unmute_index = get_frame_index(apply_command(pb::COMMAND_SET_MUTED, "ana").tick());
+  world.run_for(2s);
+  const uint32_t removal_index = get_frame_index(apply_command(pb::COMMAND_REMOVE, "ana").tick());
+  apply_command(pb::COMMAND_CLOSE);
+  world.run_for(10s);
+  ASSERT_TRUE(world.wait_for(backend.get_room(take_id.room_id)).has_error(ErrorCode::kNotFound));
+  EXPECT_EQ(send_upload(ana, make_upload(mute_index, mute_index + 400)),
+            fmt::format("{}-{} {}-{}", mute_index + kSkewFrames, unmute_index - kSkewFrames,
+                        removal_index + kSkewFrames, mute_index + 400));
+}
+
+TEST_F(UploadPermissionTest, FramesUploadedAheadDoNotOutlastARemoval) {
+  world.run_for(2s);
+  auto response =
+      post_request<pb::UploadResponse>(ana.upload_token, make_upload_request(make_upload(0, 150)));
+  world.run_for(100ms);
+  const uint32_t removal_index = get_frame_index(apply_command(pb::COMMAND_REMOVE, "ana").tick());
+  EXPECT_TRUE(world.wait_for(response));
+  finish_take_after(5s);
+  EXPECT_EQ(read_stem("ana").size(), removal_index + kSkewFrames);
+}
+
+TEST_F(UploadPermissionTest, TakeThatTheStoresRecoveredAcceptsASegmentThatTheyMissed) {
+  join_room("ben");
+  const UploadingMember muted = join_room("cy");
+  apply_command(pb::COMMAND_SET_MUTED, "cy", true);
+  world.run_for(3s);
+  for (const load::NodeRef& node : load::list_nodes({})) {
+    if (node.role != load::Role::kMixer) continue;
+    ASSERT_TRUE(cluster.apply_fault({}, {node}));
+  }
+  simulation.etcd.lose_all_data();
+  world.run_for(90s);
+  for (const uint32_t first_index : {1100, 1000}) {
+    pb::UploadRequest upload = make_upload(first_index, first_index + 100);
+    upload.mutable_runs(0)->set_segment(segment.sequence() + 4);
+    EXPECT_EQ(send_upload(ana, upload), "");
+    EXPECT_EQ(send_upload(muted, upload), fmt::format("{}-{}", first_index, first_index + 100));
+    read_finished_take();
+  }
+  EXPECT_EQ(read_stem("ana").size(), 200);
+}
+
 TEST_F(UploadPermissionTest, ManyMutesRefuseNoSungFrameAndKeepTheLongestMute) {
   world.run_for(1s);
   const uint32_t mute_index =

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "coordinator/rooms/room_index.h"
-#include "coordinator/uploads/upload_rules.h"
+#include "coordinator/timeout.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -15,6 +15,8 @@ constexpr int kMaxListedTakes = 4;
 constexpr int kMaxTakeReadsPerListing = 32;
 /// How long after the stores have recovered a take a mixer may still supply its description.
 constexpr Duration kDescriptionTimeout = 2min;
+/// Without etcd, an upload to a finished take relies on the stores' copy of the capture windows.
+constexpr Duration kWindowReadTimeout = 500ms;
 
 Future<Result<pb::UploadRequest>> read_upload(http::Request request) {
   if (http::get_header(request.headers, "content-type") != protocol::kUploadContentType) {
@@ -46,7 +48,7 @@ Error make_deleted_take_error(TakeId take_id) {
 
 }  // namespace
 
-UploadApi::UploadApi(const Scheduler& scheduler, cluster::KeyValueStore& key_value_store,
+UploadApi::UploadApi(Scheduler& scheduler, cluster::KeyValueStore& key_value_store,
                      TakeReader& take_reader, store::StoreClient& store)
     : scheduler_(scheduler),
       key_value_store_(key_value_store),
@@ -86,12 +88,11 @@ ApiReply UploadApi::receive_upload(ApiRequest request) {
   if (upload->lists_undeclared_takes())
     co_return co_await list_undeclared_takes(*request.upload_claims, upload->take_number());
   const TakeId take_id{request.upload_claims->room_id(), upload->take_number()};
-  const Result<api::Take> take = co_await read_take(take_id);
-  if (!take) co_return take.error();
-  const Result<UploadPlan> plan =
-      plan_upload(*take, *request.upload_claims, *upload, scheduler_.get_wall_time());
-  if (has_derived_description(*take) && has_description_timed_out(take_id))
-    co_return Error{ErrorCode::kPermissionDenied, plan.error().message};
+  Result<UploadPlan> plan = co_await make_plan(*request.upload_claims, *upload);
+  while (plan && plan->delay > Duration()) {
+    co_await scheduler_.sleep_for(plan->delay);
+    plan = co_await make_plan(*request.upload_claims, *upload);
+  }
   if (!plan) co_return plan.error();
   if (!plan->addition.frames.empty() || !plan->addition.participant.declarations().empty()) {
     const Status status = co_await store_.add_to_take(plan->addition);
@@ -99,6 +100,24 @@ ApiReply UploadApi::receive_upload(ApiRequest request) {
     if (!status) co_return status.error();
   }
   co_return api::make_json_response(plan->response);
+}
+
+Future<Result<UploadPlan>> UploadApi::make_plan(const pb::UploadClaims& claims,
+                                                const pb::UploadRequest& upload) {
+  const TakeId take_id{claims.room_id(), upload.take_number()};
+  const WallTime now = scheduler_.get_wall_time();
+  // The record is read first: it is deleted only once the take has its windows.
+  auto pending_room =
+      limit_duration(scheduler_, read_room_record(key_value_store_, take_id.room_id),
+                     kWindowReadTimeout, {ErrorCode::kUnavailable, "etcd did not answer in time"});
+  const Result<VersionedRecord> room = co_await pending_room;
+  Result<api::Take> take = co_await read_take(take_id);
+  if (!take) co_return take.error();
+  if (room) apply_unsettled_captures(room->record, *take);
+  Result<UploadPlan> plan = plan_upload(*take, claims, upload, now);
+  if (has_derived_description(*take) && has_description_timed_out(take_id))
+    co_return Error{ErrorCode::kPermissionDenied, plan.error().message};
+  co_return std::move(plan);
 }
 
 bool UploadApi::has_description_timed_out(TakeId take_id) {

@@ -5,20 +5,24 @@
 #include "coordinator/downloads/take_reader.h"
 #include "coordinator/http/api_router.h"
 #include "coordinator/http/rate_limiter.h"
+#include "coordinator/uploads/upload_rules.h"
 
 namespace cuckoo::coordinator {
 
 /// The route by which a client adds the frames that no mixer saved, and its declaration, to a take.
 class UploadApi {
  public:
-  UploadApi(const Scheduler& scheduler, cluster::KeyValueStore& key_value_store,
-            TakeReader& take_reader, store::StoreClient& store);
+  UploadApi(Scheduler& scheduler, cluster::KeyValueStore& key_value_store, TakeReader& take_reader,
+            store::StoreClient& store);
 
   void add_routes(ApiRouter& router);
 
  private:
   ApiReply admit_upload(ApiRequest request);
   ApiReply receive_upload(ApiRequest request);
+  /// The arguments must outlive the call.
+  Future<Result<UploadPlan>> make_plan(const pb::UploadClaims& claims,
+                                       const pb::UploadRequest& upload);
   ApiReply list_undeclared_takes(pb::UploadClaims claims, uint32_t after_number);
   /// Fails with kPermissionDenied if the take is deleted, so that a client can tell it from a take
   /// that may still turn up.
@@ -26,7 +30,7 @@ class UploadApi {
   /// For a take with a derived description. The first call starts the timeout.
   bool has_description_timed_out(TakeId take_id);
 
-  const Scheduler& scheduler_;
+  Scheduler& scheduler_;
   cluster::KeyValueStore& key_value_store_;
   TakeReader& take_reader_;
   store::StoreClient& store_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/capture_permit.h"
 #include "protocol/take_timeline.h"
 
 namespace cuckoo::coordinator {
@@ -16,24 +17,20 @@ Error make_upload_denial(std::string message) {
   return {ErrorCode::kPermissionDenied, std::move(message)};
 }
 
-/// A client that missed the segment's end counts on, so the tick can lie in a later segment.
-std::optional<int64_t> find_capture_tick(const pb::TakeDescription& description, Stamp stamp) {
-  const auto segment =
-      std::ranges::lower_bound(description.segments(), stamp.segment, {}, &pb::Segment::sequence);
-  if (segment == description.segments().end() || segment->sequence() != stamp.segment ||
-      segment->take_number() != description.number() ||
-      stamp.frame_index < segment->start_frame_index()) {
-    return std::nullopt;
-  }
-  return int64_t{segment->start_tick()} + stamp.frame_index - segment->start_frame_index();
+/// A take that was finished without its room's record can lack the last segments that its singers
+/// heard of, or have one only from its first saved frame on.
+bool may_be_in_lost_segment(const api::Take& take, Stamp stamp) {
+  const pb::TakeDescription& description = take.description();
+  return take.state() == api::TAKE_STATE_FINISHED && !description.is_sealing() &&
+         stamp.segment > description.number() &&
+         stamp.frame_index < protocol::get_song_end(description.song());
 }
 
-bool was_allowed_to_sing(const pb::Participant& participant, uint64_t instance_id, int64_t tick) {
-  return std::ranges::any_of(participant.windows(), [&](const pb::CaptureWindow& window) {
-    // A window that was merged from several runs has instance 0.
-    return (window.instance_id() == instance_id || window.instance_id() == 0) &&
-           tick >= window.first_tick() && (!window.has_end_tick() || tick < window.end_tick());
-  });
+/// Returns the tick from which the participant's permission to sing no longer changes.
+int64_t get_last_window_tick(const pb::Participant& participant) {
+  if (participant.windows().empty()) return 0;
+  const pb::CaptureWindow& window = *participant.windows().rbegin();
+  return std::max(window.first_tick(), window.end_tick());
 }
 
 bool has_frame(const api::Stem& stem, Stamp stamp) {
@@ -63,6 +60,16 @@ Status plan_declaration(const pb::Participant& participant, const pb::UploadClai
 }
 
 }  // namespace
+
+void apply_unsettled_captures(const pb::RoomRecord& record, api::Take& take) {
+  for (const auto& capture : record.unsettled_captures()) {
+    if (capture.take_number() != take.description().number()) continue;
+    for (pb::Participant& participant : *take.mutable_description()->mutable_participants()) {
+      if (participant.member_id() == capture.member_id())
+        *participant.mutable_windows() = capture.windows();
+    }
+  }
+}
 
 Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& claims,
                                const pb::UploadRequest& upload, WallTime now) {
@@ -96,6 +103,7 @@ Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& cl
   UploadPlan plan{.addition = {.take_id = {description.room_id(), description.number()}}};
   plan.addition.participant.set_member_id(participant->member_id());
   plan.addition.participant.set_user_id(participant->user_id());
+  const protocol::CapturePermit permit(description, *participant, claims.instance_id());
   const api::Stem& stem = get_stem(take, participant->member_id());
   // An honest stem has one frame per tick at most, although each segment offers every later tick.
   const auto is_stem_full_at = [&](int64_t tick) {
@@ -104,9 +112,10 @@ Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& cl
   for (const pb::UploadRequest::Run& run : upload.runs()) {
     for (int index = 0; index < run.payloads_size(); ++index) {
       const Stamp stamp{run.segment(), run.first_frame_index() + index};
-      const std::optional<int64_t> tick = find_capture_tick(description, stamp);
-      const bool is_allowed =
-          tick && was_allowed_to_sing(*participant, claims.instance_id(), *tick);
+      std::optional<int64_t> tick = permit.find_capture_tick(stamp);
+      if (!tick && may_be_in_lost_segment(take, stamp))
+        tick = std::max(stop_tick, get_last_window_tick(*participant));
+      const bool is_allowed = tick && permit.allows_tick(*tick);
       // Outside this run's windows, a stored frame can be another run's.
       if (has_frame(stem, stamp) && (is_allowed || participant->declarations_size() <= 1)) continue;
       if (!is_allowed || is_stem_full_at(stop_tick + protocol::kMaxCapturedFrameIndex)) {
@@ -114,6 +123,9 @@ Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& cl
                                   stamp.frame_index);
       } else if (*tick < end_tick && !is_stem_full_at(end_tick)) {
         plan.addition.frames.push_back({stamp, run.payloads(index)});
+        plan.delay = std::max<Duration>(
+            plan.delay,
+            (*tick + 1 - protocol::kCaptureSkewTicks - max_current_tick) * kFrameDuration);
       } else {
         // Not a refusal, which is final, because this coordinator's clock may be wrong.
         return Error{ErrorCode::kConflict,

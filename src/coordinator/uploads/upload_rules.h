@@ -11,12 +11,18 @@ struct UploadPlan {
   /// What the take lacks and the uploader may add. The frames point into the request.
   store::TakeAddition addition;
   pb::UploadResponse response;
+  /// Until the tick of the newest frame comes. A mute or removal can precede it, so a plan with a
+  /// delay must be made again afterwards.
+  Duration delay{};
 };
 
 /// True if the stores derived the description from the frames, so that it has no capture windows.
 inline bool has_derived_description(const api::Take& take) {
   return !take.description().has_song();
 }
+
+/// Gives `take` the capture windows that its room has changed since the seal.
+void apply_unsettled_captures(const pb::RoomRecord& record, api::Take& take);
 
 /// Decides what `upload` adds to `take`. Fails with kPermissionDenied if it never can add anything,
 /// with kNotFound after the upload period, and with kConflict if it has a frame whose tick has not

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "protocol/capture.h"
-#include "protocol/room_state.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -108,31 +107,6 @@ bool may_be_capturing(const pb::Participant& participant) {
 
 void end_capture(pb::Participant& participant, Tick tick) {
   close_window(participant, tick + kCaptureSkewTicks);
-}
-
-MutedStamps find_muted_stamps(const pb::RoomRecord& record, const pb::Member& member) {
-  constexpr int64_t kNever = std::numeric_limits<int64_t>::max();
-  MutedStamps stamps;
-  for (const pb::TakeDescription& take : record.open_takes()) {
-    const auto participant =
-        std::ranges::find(take.participants(), member.id(), &pb::Participant::member_id);
-    // A take of release 0.1.0 has neither declarations nor windows.
-    if (participant == take.participants().end() || participant->declarations().empty()) continue;
-    const size_t earlier_count = stamps.periods.size();
-    int64_t first_tick = participant->windows().empty() ? 0 : kNever;
-    for (const pb::CaptureWindow& window : participant->windows()) {
-      if (first_tick < window.first_tick())
-        stamps.periods.push_back({take.number(), first_tick, window.first_tick()});
-      first_tick = window.has_end_tick() ? window.end_tick() + protocol::kMuteGraceTicks : kNever;
-    }
-    if (member.is_muted()) stamps.periods.push_back({take.number(), first_tick, kNever});
-    if (stamps.periods.size() == earlier_count) continue;
-    for (const pb::Segment& segment : take.segments()) {
-      stamps.segments.push_back(
-          {segment.sequence(), int64_t{segment.start_tick()} - segment.start_frame_index()});
-    }
-  }
-  return stamps;
 }
 
 }  // namespace cuckoo::mixer

@@ -1,11 +1,10 @@
 #pragma once
 
 #include "base/frame.h"
-#include "mixer/realtime/muted_stamps.h"
 #include "protocol/records.pb.h"
 
 // Records in a take which runs of a member's app owe a declaration, and at which ticks each was
-// allowed to sing. Coordinators check late uploads against that.
+// allowed to sing. protocol::CapturePermit checks frames against that.
 
 namespace cuckoo::mixer {
 
@@ -24,8 +23,5 @@ bool may_be_capturing(const pb::Participant& participant);
 
 /// The participant may upload no frame that was captured after `tick`.
 void end_capture(pb::Participant& participant, Tick tick);
-
-/// Returns the gaps between the member's windows, and after the last if the member is muted.
-MutedStamps find_muted_stamps(const pb::RoomRecord& record, const pb::Member& member);
 
 }  // namespace cuckoo::mixer

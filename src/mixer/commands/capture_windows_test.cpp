@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/capture_permit.h"
+
 namespace cuckoo::mixer {
 namespace {
 
@@ -22,34 +24,30 @@ TEST(CaptureWindowsTest, EndlessRelaunchesKeepTheWindowsBounded) {
   EXPECT_EQ(participant.windows().rbegin()->first_tick(), 100'000);
 }
 
-TEST(CaptureWindowsTest, MutedStampsBeginAfterTheGraceAndOutlastTheMute) {
-  pb::RoomRecord record;
-  pb::Member& member = *record.mutable_state()->add_members();
-  member.set_role(pb::ROLE_SINGER);
-  pb::TakeDescription& take = *record.add_open_takes();
-  take.set_number(5);
-  take.add_segments()->set_sequence(5);
-  take.mutable_segments(0)->set_start_tick(1000);
-  pb::Participant& participant = *take.add_participants();
-  start_capture(participant, member, 1000);
+TEST(CaptureWindowsTest, PermitExcludesEveryMutedPeriodExceptItsSkew) {
+  pb::Member member;
+  member.set_instance_id(1);
+  member.set_is_muted(true);
+  pb::Participant participant;
+  start_capture(participant, member, 0);
   const auto set_muted = [&](bool is_muted, Tick tick) {
     pb::RoomEvent event;
     event.mutable_command()->set_kind(pb::COMMAND_SET_MUTED);
     event.mutable_command()->set_flag(is_muted);
     event.set_tick(tick);
-    update_capture(participant, 0, event, true);
-    member.set_is_muted(is_muted);
+    update_capture(participant, 1, event, true);
   };
-  const auto is_refused = [&](uint32_t frame_index) {
-    return find_muted_stamps(record, member).contains_stamp({5, frame_index, 5});
+  const auto is_refused = [&](Tick tick) {
+    return !protocol::CapturePermit({}, participant, 1).allows_tick(tick);
   };
-  EXPECT_TRUE(find_muted_stamps(record, member).periods.empty());
+  set_muted(false, 1000);
+  EXPECT_TRUE(is_refused(984));
   set_muted(true, 1100);
-  EXPECT_FALSE(is_refused(150));
-  EXPECT_TRUE(is_refused(170) && is_refused(900));
+  EXPECT_FALSE(is_refused(985) || is_refused(1114));
+  EXPECT_TRUE(is_refused(1115) && is_refused(1900));
   set_muted(false, 1500);
-  EXPECT_TRUE(is_refused(170) && is_refused(480));
-  EXPECT_FALSE(is_refused(490) || is_refused(900));
+  EXPECT_TRUE(is_refused(1115) && is_refused(1484));
+  EXPECT_FALSE(is_refused(1485) || is_refused(1900));
 }
 
 }  // namespace

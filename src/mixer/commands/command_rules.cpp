@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "mixer/commands/capture_windows.h"
+#include "mixer/commands/command_history.h"
 #include "mixer/commands/former_instances.h"
 #include "mixer/commands/restrictions.h"
 #include "mixer/commands/room_record.h"
@@ -264,30 +265,29 @@ pb::RoomEvent make_mixer_event(pb::CommandKind kind) {
   return event;
 }
 
+Status check_command_fields(const pb::RoomCommandRequest& request) {
+  const Result<pb::Command> command = read_command(request);
+  return command ? Status() : command.error();
+}
+
 Result<pb::RoomEvent> decide_command(const pb::RoomRecord& record,
                                      const pb::RoomCommandRequest& request) {
   const Result<pb::Command> command = read_command(request);
   if (!command) return command.error();
-  for (const pb::RoomEvent& event : record.recent_events()) {
-    if (event.command().id() != command->id()) continue;
-    if (event.command().SerializeAsString() == command->SerializeAsString()) return event;
-    return make_conflict("the command's id was used for a different command");
-  }
-  if (request.has_issuer()) {
-    if (const Status status = check_permission(record, request, *command); !status)
-      return status.error();
-  }
-  if (const Status status = check_state(record, *command); !status) return status.error();
-  if (was_rejected(record, command->id())) {
-    return make_conflict("an earlier attempt of this command was rejected");
-  }
+  const bool is_from_member = request.has_issuer();
+  if (auto event = find_applied_event(record, *command, is_from_member)) return std::move(*event);
+  Status status = is_from_member ? check_permission(record, request, *command) : Status();
+  if (status) status = check_state(record, *command);
+  const std::optional<ErrorCode> rejection = find_rejection(record, command->id(), is_from_member);
+  if (rejection && !status.has_error(*rejection))
+    return Error{*rejection, "an earlier attempt of this command was rejected"};
+  if (!status) return status.error();
   pb::RoomEvent event;
   *event.mutable_command() = *command;
+  if (is_from_member) event.set_is_from_member(true);
   event.set_is_imposed(is_imposed(record, request, *command));
-  if (event.is_imposed()) {
-    if (const Status status = check_restriction_count(record, *command); !status)
-      return status.error();
-  }
+  if (event.is_imposed()) status = check_restriction_count(record, *command);
+  if (!status) return status.error();
   return event;
 }
 

@@ -8,14 +8,19 @@
 
 namespace cuckoo::mixer {
 
+/// Fails if no state of a room would accept the command.
+Status check_command_fields(const pb::RoomCommandRequest& request);
+
 Result<pb::RoomEvent> decide_command(const pb::RoomRecord& record,
                                      const pb::RoomCommandRequest& request);
 
 Result<pb::RoomEvent> decide_join(const pb::RoomRecord& record, const pb::RoomJoinRequest& request);
 
 /// True for a rejection that depends on the record, which a write must therefore confirm.
+/// Requires that check_command_fields() has passed.
 inline bool is_rejected_by_state(const Result<pb::RoomEvent>& decision) {
   return decision.has_error(ErrorCode::kConflict) ||
+         decision.has_error(ErrorCode::kInvalidArgument) ||
          decision.has_error(ErrorCode::kPermissionDenied);
 }
 

@@ -28,8 +28,8 @@ class CommandRulesTest : public testing::Test {
   Result<pb::RoomEvent> commit_decision(const std::string& issuer_id,
                                         Result<pb::RoomEvent> decision) {
     const pb::TicketClaims issuer = make_claims(issuer_id);
-    decision = limits.limit_decision(now, record.state(), issuer_id.empty() ? nullptr : &issuer,
-                                     std::move(decision));
+    decision =
+        limits.limit_decision(now, issuer_id.empty() ? nullptr : &issuer, std::move(decision));
     if (decision) {
       schedule_event(record.state(), 1, *decision);
       append_event(record, *decision);
@@ -127,6 +127,21 @@ TEST_F(CommandRulesTest, FloodingMemberLeavesTheLimitsToOthers) {
     }
   }
   EXPECT_GT(limited_count, 600);
+}
+
+TEST_F(CommandRulesTest, QuietMembersAllSendAtOnceBesideAFlood) {
+  record.mutable_state()->mutable_settings()->set_seat_count(kMaxSeats);
+  const std::vector<std::string> user_ids{"1", "2", "3", "4", "5", "6"};
+  for (int step = 0; step < 100; ++step) {
+    now += 100ms;
+    static_cast<void>(send_command("guest", pb::COMMAND_LEAVE));
+    static_cast<void>(join_user("guest"));
+    static_cast<void>(send_command("guest", pb::COMMAND_SET_GAIN));
+  }
+  for (const std::string& user_id : user_ids) {
+    EXPECT_TRUE(join_user(user_id));
+    EXPECT_TRUE(send_command(user_id, pb::COMMAND_SET_READY, 1, user_id));
+  }
 }
 
 }  // namespace

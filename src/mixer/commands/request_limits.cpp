@@ -2,8 +2,9 @@
 
 #include <algorithm>
 
+#include "base/frame.h"
+#include "base/ids.h"
 #include "mixer/commands/command_rules.h"
-#include "protocol/room_state.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -11,26 +12,27 @@ constexpr size_t kShareCount = kMaxSeats + 1;
 constexpr int kShareBurst = 4;
 }  // namespace
 
-SharedLimit::SharedLimit(double tokens_per_second, int burst, int reserve)
+SharedLimit::SharedLimit(double tokens_per_second, int burst, int reserve, int extra_burst)
     : total_(tokens_per_second, burst),
-      shares_(kShareCount, TokenBucket(tokens_per_second / kShareCount, kShareBurst)),
+      extra_(tokens_per_second, extra_burst),
+      full_share_(tokens_per_second / kShareCount, kShareBurst),
       reserve_(reserve) {}
 
-bool SharedLimit::try_consume(Time now, const pb::RoomState& state,
-                              const pb::TicketClaims* issuer) {
-  int required_count = 1;
-  if (issuer != nullptr) {
-    const pb::Member* member = protocol::find_member(state, issuer->user_id());
-    TokenBucket& share = member != nullptr ? shares_.at(member->seat_index()) : shares_.back();
-    required_count += share.try_consume(now) ? reserve_ : 2 * reserve_;
-  }
-  return TokenBucket(total_).try_consume(now, required_count) && total_.try_consume(now);
+bool SharedLimit::try_consume(Time now, const pb::TicketClaims* issuer) {
+  if (issuer == nullptr) return total_.try_consume(now);
+  std::erase_if(shares_, [now](const auto& entry) {
+    return TokenBucket(entry.second).try_consume(now, kShareBurst);
+  });
+  const bool is_within_share =
+      shares_.try_emplace(issuer->user_id(), full_share_).first->second.try_consume(now);
+  if (TokenBucket(total_).try_consume(now, 1 + (is_within_share ? reserve_ : 2 * reserve_)))
+    return total_.try_consume(now);
+  return is_within_share && extra_.try_consume(now);
 }
 
-Result<pb::RoomEvent> RequestLimits::limit_decision(Time now, const pb::RoomState& state,
-                                                    const pb::TicketClaims* issuer,
+Result<pb::RoomEvent> RequestLimits::limit_decision(Time now, const pb::TicketClaims* issuer,
                                                     Result<pb::RoomEvent> decision) {
-  if (is_rejected_by_state(decision) && !rejection_limit_.try_consume(now, state, issuer)) {
+  if (is_rejected_by_state(decision) && !rejection_limit_.try_consume(now, issuer)) {
     return Error{ErrorCode::kRateLimited,
                  "the room has rejected more than 2 requests a second; the last because " +
                      decision.error().message};
@@ -42,7 +44,7 @@ Result<pb::RoomEvent> RequestLimits::limit_decision(Time now, const pb::RoomStat
                                                   : setting_limit_;
   const uint64_t command_id = decision->command().id();
   if (command_id != 0 && std::ranges::count(paid_command_ids_, command_id) > 0) return decision;
-  if (limit.try_consume(now, state, issuer)) {
+  if (limit.try_consume(now, issuer)) {
     paid_command_ids_[paid_count_++ % paid_command_ids_.size()] = command_id;
     return decision;
   }

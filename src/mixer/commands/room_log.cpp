@@ -2,6 +2,7 @@
 
 #include "cluster/closed_room.h"
 #include "cluster/keys.h"
+#include "mixer/commands/command_history.h"
 #include "mixer/commands/command_rules.h"
 
 namespace cuckoo::mixer {
@@ -13,6 +14,11 @@ constexpr Duration kMinNoticePeriod = 450ms;
 constexpr Duration kMaxNoticePeriod = 700ms;
 /// An inherited position that is this far ahead is not worth another commit.
 constexpr Duration kMinInheritedNoticePeriod = 200ms;
+/// A mute or removal is announced at most this long after its tick. The rest of the capture skew is
+/// for the singer's round trip.
+constexpr Duration kMaxInterruptionDelay = 100ms;
+/// Bounds the delay of a mute while the commit latency varies.
+constexpr int kMaxInterruptionRewrites = 2;
 constexpr size_t kMaxBatchSize = 8;
 constexpr size_t kMaxQueuedRequests = 64;
 constexpr Duration kSlowCommitThreshold = 300ms;
@@ -67,12 +73,13 @@ Future<Status> RoomLog::establish_record(cluster::Revision revision,
   co_return status;
 }
 
-Future<Result<pb::RoomEvent>> RoomLog::propose_event(Proposal proposal, uint64_t command_id) {
+Future<Result<pb::RoomEvent>> RoomLog::propose_event(Proposal proposal, uint64_t command_id,
+                                                     bool is_from_member) {
   const Promise<Result<pb::RoomEvent>> promise;
   if (requests_.size() >= kMaxQueuedRequests) {
     promise.resolve(Error{ErrorCode::kRateLimited, "too many commands are waiting in this room"});
   } else {
-    requests_.push_back({std::move(proposal), command_id, promise});
+    requests_.push_back({std::move(proposal), command_id, is_from_member, promise});
     run_writer();
   }
   return promise.get_future();
@@ -120,8 +127,24 @@ Tick RoomLog::get_earliest_tick() const {
   return get_tick_at(owner_->get_room_time() + commit_estimate_.latency + kNoticePeriod);
 }
 
+Tick RoomLog::get_announcement_tick() const {
+  return get_tick_at(owner_->get_room_time() +
+                     (is_estimate_recent() ? commit_estimate_.latency : Duration()));
+}
+
+std::optional<Duration> RoomLog::get_time_to_interruption(const pb::RoomRecord& draft) const {
+  for (const pb::RoomEvent& event : draft.recent_events()) {
+    if (event.sequence() > std::max(record_.state().sequence(), draft.fixed_sequence()) &&
+        interrupts_capture(record_, event.command()))
+      return get_tick_start(event.tick()) - owner_->get_room_time();
+  }
+  return std::nullopt;
+}
+
 void RoomLog::append_to_draft(pb::RoomRecord& draft, pb::RoomEvent& event) const {
-  event.set_tick(get_tick_at(owner_->get_room_time()));
+  event.set_tick(interrupts_capture(record_, event.command())
+                     ? get_announcement_tick()
+                     : get_tick_at(owner_->get_room_time()));
   schedule_event(draft.state(), get_earliest_tick(), event);
   append_event(draft, event);
 }
@@ -134,13 +157,15 @@ void RoomLog::append_claim(pb::RoomRecord& draft) {
 }
 
 pb::RoomRecord RoomLog::reschedule_events(const pb::RoomRecord& draft) const {
-  if (!get_notice_period(draft)) return draft;
+  if (!get_notice_period(draft) && !get_time_to_interruption(draft)) return draft;
   pb::RoomRecord rescheduled = record_;
   rescheduled.set_fixed_sequence(draft.fixed_sequence());
   *rescheduled.mutable_rejected_command_ids() = draft.rejected_command_ids();
+  *rescheduled.mutable_rejected_commands() = draft.rejected_commands();
   for (pb::RoomEvent event : draft.recent_events()) {
     if (event.sequence() <= record_.state().sequence()) continue;
     if (event.sequence() > draft.fixed_sequence()) {
+      if (interrupts_capture(record_, event.command())) event.set_tick(get_announcement_tick());
       schedule_event(rescheduled.state(), get_earliest_tick(), event);
     }
     append_event(rescheduled, event);
@@ -278,7 +303,14 @@ void RoomLog::fill_batch(pb::RoomRecord& draft) {
        requests_.pop_front()) {
     Request& request = batch_.emplace_back(std::move(requests_.front()));
     request.decision = request.proposal(draft);
-    if (is_rejected_by_state(request.decision)) record_rejection(draft, request.command_id);
+    if (is_rejected_by_state(request.decision)) {
+      pb::RoomRecord::PastCommand rejection;
+      rejection.set_id(request.command_id);
+      rejection.set_tick(get_tick_at(owner_->get_room_time()));
+      rejection.set_is_from_member(request.is_from_member);
+      rejection.set_error_code(static_cast<uint32_t>(request.decision.error().code));
+      record_rejection(draft, rejection);
+    }
     if (request.decision && request.decision->sequence() == 0)
       append_to_draft(draft, *request.decision);
   }
@@ -390,6 +422,7 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
     return owner_ == nullptr || record_.state().sequence() > draft.fixed_sequence();
   };
   int remaining_advance_count = 2;
+  int interruption_rewrite_count = 0;
   for (bool has_committed = false;; has_committed = true) {
     if (has_committed) fill_batch(draft);
     const Result<cluster::Revision> revision = co_await commit_draft(draft, has_committed);
@@ -405,6 +438,16 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
     if (apply_late_resignation(draft)) {
       draft = reschedule_events(draft);
       continue;
+    }
+    if (const std::optional<Duration> wait = get_time_to_interruption(draft)) {
+      const bool is_misdated = *wait < -kMaxInterruptionDelay ||
+                               *wait > commit_estimate_.latency + kMaxInterruptionDelay;
+      if (is_misdated && interruption_rewrite_count++ < kMaxInterruptionRewrites) {
+        draft = reschedule_events(draft);
+        continue;
+      }
+      if (*wait > Duration()) co_await environment_.scheduler.sleep_for(*wait);
+      if (is_superseded()) break;
     }
     if (const std::optional<Duration> notice_period = get_notice_period(draft)) {
       // After slow commits, writing an earlier position is quicker than waiting for this one.
@@ -430,7 +473,7 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
       co_await environment_.scheduler.sleep_for(*fixed_notice_period - kMaxNoticePeriod);
       if (is_superseded()) break;
     }
-    *record_.mutable_rejected_command_ids() = draft.rejected_command_ids();
+    *record_.mutable_rejected_commands() = draft.rejected_commands();
     unannounced_epoch_.reset();
     adopt_record(std::move(draft));
     co_return Status();

@@ -70,7 +70,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   /// `attachment` is part of that commit.
   Future<Status> establish_record(cluster::Revision revision, cluster::Transaction attachment);
   /// A rejection is recorded under `command_id`, unless that is 0.
-  Future<Result<pb::RoomEvent>> propose_event(Proposal proposal, uint64_t command_id = 0);
+  Future<Result<pb::RoomEvent>> propose_event(Proposal proposal, uint64_t command_id = 0,
+                                              bool is_from_member = false);
   /// On the primary: reads the record again and claims it.
   void reclaim_record();
   /// The record's commands remain under a lease of `shared_lease`, for their retries.
@@ -105,6 +106,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
 
     Proposal proposal;
     uint64_t command_id = 0;
+    bool is_from_member = false;
     Promise<Result<pb::RoomEvent>> promise;
     Result<pb::RoomEvent> decision;
     /// It was part of a claim that may have committed just before another mixer's write.
@@ -125,6 +127,10 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
     return record_.state().placement().epoch() == owner_->get_primary_epoch();
   }
   [[nodiscard]] Tick get_earliest_tick() const;
+  /// When a write that starts now is expected to be announced.
+  [[nodiscard]] Tick get_announcement_tick() const;
+  /// Returns the time until the tick of the first unannounced event that interrupts a capture.
+  [[nodiscard]] std::optional<Duration> get_time_to_interruption(const pb::RoomRecord& draft) const;
   [[nodiscard]] std::optional<Duration> get_notice_period(const pb::RoomRecord& draft) const;
   [[nodiscard]] std::optional<Duration> get_notice_period_after(const pb::RoomRecord& draft,
                                                                 uint32_t sequence) const;

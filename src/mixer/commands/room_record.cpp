@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "mixer/commands/capture_windows.h"
+#include "mixer/commands/command_history.h"
 #include "mixer/commands/former_instances.h"
 #include "mixer/commands/restrictions.h"
+#include "mixer/commands/unsettled_captures.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -163,24 +165,22 @@ void append_event(pb::RoomRecord& record, const pb::RoomEvent& event) {
   if (take != takes.end() && kind == pb::COMMAND_SEAL_TAKE) take->set_is_sealing(true);
   if (take != takes.end() && kind == pb::COMMAND_FINISH_TAKE) takes.erase(take);
 
+  update_unsettled_captures(record, event);
   update_former_instances(record, event);
   protocol::apply_event(*record.mutable_state(), event);
-  auto& events = *record.mutable_recent_events();
-  *events.Add() = event;
-  if (events.size() > protocol::kRecentEventCount) events.erase(events.begin());
+  record_event(record, event);
 }
 
-void record_rejection(pb::RoomRecord& record, uint64_t command_id) {
-  constexpr int kMaxRejectedCommands = 32;
-  if (command_id == 0 || was_rejected(record, command_id)) return;
-  auto& ids = *record.mutable_rejected_command_ids();
-  if (ids.size() == kMaxRejectedCommands) ids.erase(ids.begin());
-  ids.Add(command_id);
-}
-
-bool was_rejected(const pb::RoomRecord& record, uint64_t command_id) {
-  const auto& ids = record.rejected_command_ids();
-  return std::find(ids.begin(), ids.end(), command_id) != ids.end();
+bool interrupts_capture(const pb::RoomRecord& record, const pb::Command& command) {
+  const bool is_interruption =
+      command.kind() == pb::COMMAND_REMOVE ||
+      (command.kind() == pb::COMMAND_SET_MUTED && command.flag()) ||
+      (command.kind() == pb::COMMAND_LEAVE && command.id() != 0 && !command.flag());
+  return is_interruption && std::ranges::any_of(record.open_takes(), [&](const auto& take) {
+           const auto participant =
+               std::ranges::find(take.participants(), command.user_id(), &pb::Participant::user_id);
+           return participant != take.participants().end() && may_be_capturing(*participant);
+         });
 }
 
 bool has_endpoint(const pb::Placement& placement, uint32_t endpoint_id) {

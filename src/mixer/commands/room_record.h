@@ -21,8 +21,8 @@ inline bool is_rejoin(const pb::RoomEvent& event) {
 /// Applies a scheduled event to the state, the open takes and the log.
 void append_event(pb::RoomRecord& record, const pb::RoomEvent& event);
 
-void record_rejection(pb::RoomRecord& record, uint64_t command_id);
-bool was_rejected(const pb::RoomRecord& record, uint64_t command_id);
+/// True if `command` ends the capture window of a singer who sings on until it is announced.
+bool interrupts_capture(const pb::RoomRecord& record, const pb::Command& command);
 
 bool has_endpoint(const pb::Placement& placement, uint32_t endpoint_id);
 const pb::RoomEvent* find_recent_event(const pb::RoomRecord& record, uint32_t sequence);

@@ -25,18 +25,22 @@ bool is_playing_to_end(const pb::RoomState& state) {
 
 }  // namespace
 
+bool RoomTimeouts::has_unobserved_activity(const pb::RoomRecord& record) const {
+  for (auto event = record.recent_events().rbegin();
+       event != record.recent_events().rend() && event->sequence() > observed_sequence_; ++event) {
+    if (event->command().id() != 0 || event->has_member() ||
+        event->command().kind() == pb::COMMAND_STOP)
+      return true;
+  }
+  return false;
+}
+
 void RoomTimeouts::record_observation(const pb::RoomRecord& record, const RoomSnapshot& snapshot,
                                       const Observation& observation) {
   primary_time_ = observation.is_primary ? primary_time_ + observation.elapsed : Duration();
   store_writable_time_ =
       observation.is_store_writable ? store_writable_time_ + observation.elapsed : Duration();
-  idle_time_ += observation.elapsed;
-  for (auto event = record.recent_events().rbegin();
-       event != record.recent_events().rend() && event->sequence() > observed_sequence_; ++event) {
-    if (event->command().id() != 0 || event->has_member() ||
-        event->command().kind() == pb::COMMAND_STOP)
-      idle_time_ = {};
-  }
+  idle_time_ = has_unobserved_activity(record) ? Duration() : idle_time_ + observation.elapsed;
   observed_sequence_ = record.state().sequence();
   for (size_t index = 0; index < kMaxSeats; ++index) {
     const RoomSnapshot::Seat& seat = snapshot.seats[index];
@@ -138,6 +142,18 @@ bool RoomTimeouts::is_seal_due(const pb::TakeDescription& take, Tick current_tic
          });
 }
 
+pb::RoomEvent RoomTimeouts::make_seal_event(const pb::TakeDescription& take) const {
+  pb::RoomEvent event = make_mixer_event(pb::COMMAND_SEAL_TAKE);
+  event.mutable_command()->set_take_number(take.number());
+  uint64_t bit = 1;
+  for (const pb::Participant& participant : take.participants()) {
+    if (!stopped_takes_.at(take.number()).tails.at(participant.member_id()).saved_tick)
+      event.set_unsettled_participant_mask(event.unsettled_participant_mask() | bit);
+    bit <<= 1;
+  }
+  return event;
+}
+
 std::optional<pb::RoomEvent> RoomTimeouts::get_due_stop(const pb::RoomRecord& record,
                                                         Tick current_tick) const {
   const pb::RoomState& state = record.state();
@@ -146,7 +162,8 @@ std::optional<pb::RoomEvent> RoomTimeouts::get_due_stop(const pb::RoomRecord& re
   pb::RoomEvent event = make_mixer_event(pb::COMMAND_STOP);
   event.mutable_command()->set_flag(take->number() == abandoned_take_.number);
   if (current_tick > take->segments(0).start_tick() + kMaxTakeTicks) return event;
-  if (may_time_out() && idle_time_ >= timeouts_.abandoned_song && !is_playing_to_end(state)) {
+  if (may_time_out() && idle_time_ >= timeouts_.abandoned_song &&
+      !has_unobserved_activity(record) && !is_playing_to_end(state)) {
     event.mutable_command()->set_flag(true);
     return event;
   }
@@ -164,9 +181,7 @@ std::vector<pb::RoomEvent> RoomTimeouts::list_due_events(const pb::RoomRecord& r
   if (auto stop = get_due_stop(record, current_tick)) events.push_back(std::move(*stop));
   for (const pb::TakeDescription& take : record.open_takes()) {
     if (!is_seal_due(take, current_tick)) continue;
-    events.emplace_back(make_mixer_event(pb::COMMAND_SEAL_TAKE))
-        .mutable_command()
-        ->set_take_number(take.number());
+    events.push_back(make_seal_event(take));
   }
   if (!may_time_out() || record.state().is_closed()) return events;
   for (const pb::Member& member : record.state().members()) {
@@ -177,7 +192,7 @@ std::vector<pb::RoomEvent> RoomTimeouts::list_due_events(const pb::RoomRecord& r
         ->set_user_id(member.user_id());
   }
   if (record.state().members().empty() && idle_time_ >= protocol::kEmptyRoomTimeout &&
-      record.state().take_number() == 0) {
+      !has_unobserved_activity(record) && record.state().take_number() == 0) {
     events.push_back(make_mixer_event(pb::COMMAND_CLOSE));
   }
   return events;

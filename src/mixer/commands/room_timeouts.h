@@ -37,7 +37,8 @@ class RoomTimeouts {
   [[nodiscard]] pb::RoomTimers export_timers() const;
   void import_timers(const pb::RoomTimers& timers);
 
-  /// Returns the events that are due. They are valid together, after `record`.
+  /// Returns the events that are due. They are valid together, after `record`, which may be newer
+  /// than the last observation.
   [[nodiscard]] std::vector<pb::RoomEvent> list_due_events(const pb::RoomRecord& record,
                                                            Tick current_tick) const;
 
@@ -75,6 +76,8 @@ class RoomTimeouts {
   [[nodiscard]] bool is_seal_due(const pb::TakeDescription& take, Tick current_tick) const;
   [[nodiscard]] std::optional<pb::RoomEvent> get_due_stop(const pb::RoomRecord& record,
                                                           Tick current_tick) const;
+  [[nodiscard]] pb::RoomEvent make_seal_event(const pb::TakeDescription& take) const;
+  [[nodiscard]] bool has_unobserved_activity(const pb::RoomRecord& record) const;
   [[nodiscard]] bool may_time_out() const;
 
   SilenceTimeouts timeouts_;

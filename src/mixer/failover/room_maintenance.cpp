@@ -27,6 +27,8 @@ constexpr Duration kMaxOutage = 10s;
 /// The silences of a member that may have just begun to follow another mixer.
 constexpr Duration kMinSwitchSilence = 50ms;
 constexpr Duration kMaxSwitchSilence = 500ms;
+/// A change of placement waits at most this long for a pause between commands.
+constexpr Duration kMaxPlacementDeferral = 5s;
 constexpr Duration kFirstStandbyTimeout = 3s;
 /// Time for the members of a closed room to receive its last events.
 constexpr Duration kCloseLinger = 1500ms;
@@ -200,20 +202,22 @@ void RoomController::maintain_as_primary() {
     drain_time_ = placement_age_ = {};
     update_reservation(get_state().placement());
   }
-  if (!log_->is_idle()) return;
+  busy_log_time_ = log_->is_idle() ? Duration() : busy_log_time_ + kMaintenanceInterval;
   const pb::RoomRecord& record = log_->get_record();
-  sync_standbys();
+  if (!is_established() || record.state().placement().epoch() != epoch_) return;
+  if (log_->is_idle()) sync_standbys();
   start_seals();
-  if (record.state().is_closed() && record.open_takes().empty()) {
+  const bool are_windows_saved = window_saver_->save_windows(record);
+  if (record.state().is_closed() && record.open_takes().empty() && are_windows_saved) {
     closed_time_ += kMaintenanceInterval;
-    if (closed_time_ >= kCloseLinger || !has_connected_member()) delete_room();
+    if (log_->is_idle() && (closed_time_ >= kCloseLinger || !has_connected_member())) delete_room();
     return;
   }
   if (!awaits_members()) member_lease_end_ = {};
-  if (member_lease_end_ == RoomTime())
-    propose_events(timeouts_.list_due_events(record, get_tick_at(get_room_time())));
+  if (member_lease_end_ == RoomTime()) propose_due_events();
   // Without etcd the directory is stale, and a new placement could not be committed anyway.
-  if (log_->is_idle() && context_.directory.is_connected() && is_settled()) {
+  if ((log_->is_idle() || busy_log_time_ >= kMaxPlacementDeferral) && !is_placement_pending_ &&
+      context_.directory.is_connected() && is_settled()) {
     start_move_if_overloaded();
     update_placement();
   }
@@ -248,20 +252,40 @@ void RoomController::start_move_if_overloaded() {
   update_reservation(get_state().placement());
 }
 
-void RoomController::propose_events(const std::vector<pb::RoomEvent>& events) {
-  uint32_t sequence = get_state().sequence();
-  for (const pb::RoomEvent& event : events) {
-    auto outcome = log_->propose_event([event, expected_sequence = sequence++](
-                                           const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
-      if (record.state().sequence() == expected_sequence) return event;
-      return Error{ErrorCode::kConflict, "the room has changed since the event was decided"};
-    });
-    if (event.command().kind() != pb::COMMAND_SEAL_TAKE) continue;
-    outcome.then([weak_room = weak_from_this()](const Result<pb::RoomEvent>&) {
-      const auto room = weak_room.lock();
-      if (room && !room->is_removed_ && room->is_primary()) room->start_seals();
-    });
+void RoomController::propose_due_events() {
+  const auto list_events = [this](const pb::RoomRecord& record) {
+    return timeouts_.list_due_events(record, get_tick_at(get_room_time()));
+  };
+  // Each event is decided in its turn, because commands can be waiting before it.
+  const auto proposal = [list_events](const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
+    const std::vector<pb::RoomEvent> events = list_events(record);
+    if (events.empty()) return Error{ErrorCode::kNotFound, "no event is due any more"};
+    return events.front();
+  };
+  const size_t due_count = list_events(log_->get_record()).size();
+  for (size_t index = pending_event_count_; index < due_count; ++index) {
+    ++pending_event_count_;
+    log_->propose_event(proposal).then(
+        [weak_room = weak_from_this()](const Result<pb::RoomEvent>&) {
+          const auto room = weak_room.lock();
+          if (!room) return;
+          --room->pending_event_count_;
+          if (!room->is_removed_ && room->is_primary()) room->start_seals();
+        });
   }
+}
+
+void RoomController::propose_placement(const pb::RoomEvent& event) {
+  is_placement_pending_ = true;
+  auto proposal = [event, expected = get_state().placement().SerializeAsString()](
+                      const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
+    if (record.state().placement().SerializeAsString() == expected) return event;
+    return Error{ErrorCode::kConflict, "the placement has changed since the event was decided"};
+  };
+  log_->propose_event(std::move(proposal))
+      .then([weak_room = weak_from_this()](const Result<pb::RoomEvent>&) {
+        if (const auto room = weak_room.lock()) room->is_placement_pending_ = false;
+      });
 }
 
 void RoomController::start_seals() {
@@ -340,8 +364,9 @@ Detached RoomController::update_placement() {
   }
   is_probing_new_standbys_ = false;
   if (are_new_standbys_reachable && !is_removed_ && epoch_ == placement.epoch() &&
-      get_state().sequence() == initial_state.sequence()) {
-    propose_events({event});
+      get_state().placement().SerializeAsString() ==
+          initial_state.placement().SerializeAsString()) {
+    propose_placement(event);
   }
 }
 

@@ -96,7 +96,10 @@ class MixRoom {
 
   void record_client_state(Time arrival_time, MemberSession& session,
                            const protocol::UplinkPacket& packet);
-  void save_frame(Time arrival_time, MemberSession& session, const protocol::UplinkFrame& frame);
+  [[nodiscard]] bool may_save_stamp(Tick current_tick, const MemberSession& session,
+                                    Stamp stamp) const;
+  void save_frame(Time arrival_time, MemberSession& session, const protocol::UplinkFrame& frame,
+                  uint32_t applied_sequence);
   void buffer_frame(Time arrival_time, MemberSession& session, const protocol::UplinkFrame& frame,
                     Duration lead);
   void follow_announcements(ByteSpan announcements);

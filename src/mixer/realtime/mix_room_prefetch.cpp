@@ -19,8 +19,8 @@ void MixRoom::prefetch_view(size_t seat_index) const {
 }
 
 void MixRoom::prefetch_takes(size_t seat_index) const {
-  const std::vector<uint32_t>& numbers = view_->seats[seat_index].writable_take_numbers;
-  if (!numbers.empty()) prefetch_object(numbers.front());
+  const auto& permits = view_->seats[seat_index].permits;
+  if (!permits.empty()) prefetch_object(permits.front());
 }
 
 void MixRoom::prefetch_occupied_seats() const {

@@ -104,9 +104,16 @@ TEST_F(MixRoomTest, WaitsForASingerOnlyWhileUnmuted) {
 }
 
 TEST_F(MixRoomTest, SavesADeclarationButNoFutureOrMutedPosition) {
-  view.sequence = 5;
-  view.seats[0].writable_take_numbers = {5};
-  view.max_position_lead = 10s;
+  view.sequence = 6;
+  pb::TakeDescription take;
+  take.set_number(5);
+  pb::Segment& segment = *take.add_segments();
+  segment.set_sequence(5);
+  segment.set_take_number(5);
+  segment.set_start_frame_index(500);
+  pb::Participant participant;
+  participant.add_windows()->set_first_tick(30);
+  view.seats[0].permits.emplace_back(take, participant, 1);
   post_view();
   auto& frames_to_save = thread.get_context().frames_to_save;
   protocol::UplinkPacket packet{.frame_count = 1};
@@ -117,12 +124,16 @@ TEST_F(MixRoomTest, SavesADeclarationButNoFutureOrMutedPosition) {
     frames_to_save.pop();
     return true;
   };
-  EXPECT_TRUE(is_queued({5, kTick + 550, 5}));
-  EXPECT_FALSE(is_queued({5, kTick + 650, 5}));
-  view.seats[0].muted_stamps = {.periods = {{5, 20, 30}}, .segments = {{5, 10}}};
+  EXPECT_TRUE(is_queued({5, kTick + 514, 5}));
+  EXPECT_FALSE(is_queued({5, kTick + 515, 5}));
+  EXPECT_FALSE(is_queued({5, 529, 5}));
+  EXPECT_TRUE(is_queued({5, 530, 5}));
+  EXPECT_FALSE(is_queued({6, 530, 5})) << "no segment has this sequence";
+  view.seats[0].is_muted = true;
   post_view();
-  EXPECT_FALSE(is_queued({5, 19, 5}));
-  EXPECT_TRUE(is_queued({5, 20, 5}));
+  EXPECT_TRUE(is_queued({5, kTick + 501, 5}));
+  packet.applied_sequence = view.sequence;
+  EXPECT_FALSE(is_queued({5, kTick + 502, 5})) << "the client knows of its mute";
   EXPECT_TRUE(is_queued(protocol::make_declaration_stamp(5)));
   EXPECT_FALSE(is_queued(protocol::make_declaration_stamp(4)));
 }

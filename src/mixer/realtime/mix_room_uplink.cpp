@@ -11,8 +11,6 @@ namespace {
 constexpr Duration kMaxRepairDelay = 150ms;
 /// A frame further ahead of the room clock than this would overwrite one that is still due.
 constexpr Duration kMaxFrameAdvance = 300ms;
-/// A frame further ahead than this is not saved until the client resends it.
-constexpr Duration kMaxSavedFrameAdvance = 2s;
 /// Exceeds every deadline. A backlog of older frames must not displace live payloads.
 constexpr Duration kMaxMixableLateness = 500ms;
 
@@ -33,7 +31,7 @@ void MixRoom::receive_uplink(Time arrival_time, MemberSession& session,
   for (const protocol::UplinkFrame& frame : std::span(packet.frames).first(packet.frame_count)) {
     if (!view_->seats[session.seat_index].may_sing) break;
     if (frame.stamp.is_recorded() && !frame.is_reduced && ownership_.is_primary())
-      save_frame(arrival_time, session, frame);
+      save_frame(arrival_time, session, frame, packet.applied_sequence);
     buffer_frame(arrival_time, session, frame, packet.lead);
   }
   if (!is_newest) return;
@@ -83,20 +81,32 @@ void MixRoom::follow_announcements(ByteSpan announcements) {
                                                 context_.secrets, room_id_, announcements);
 }
 
-void MixRoom::save_frame(Time arrival_time, MemberSession& session,
-                         const protocol::UplinkFrame& frame) {
-  const Stamp stamp = frame.stamp;
-  // Every saved frame is rendered, so one from the future would lengthen the take.
-  const Duration position_lead =
-      get_tick_start(stamp.frame_index) - ownership_.to_room_time(arrival_time);
-  const bool is_captured = stamp.segment >= stamp.take_number && stamp.segment <= view_->sequence &&
-                           stamp.frame_index < protocol::kMaxCapturedFrameIndex &&
-                           position_lead - kMaxSavedFrameAdvance < view_->max_position_lead;
+bool MixRoom::may_save_stamp(Tick current_tick, const MemberSession& session, Stamp stamp) const {
   const RoomView::Seat& member = view_->seats[session.seat_index];
-  const bool is_valid = (is_captured || protocol::is_declaration(stamp)) &&
-                        std::ranges::count(member.writable_take_numbers, stamp.take_number) > 0 &&
-                        !member.muted_stamps.contains_stamp(stamp);
-  if (!is_valid || !session.save_window.can_accept(frame.serial)) return;
+  const auto permit = std::ranges::find(member.permits, stamp.take_number,
+                                        &protocol::CapturePermit::get_take_number);
+  if (permit == member.permits.end()) return false;
+  if (protocol::is_declaration(stamp)) return true;
+  // A frame from the future could outlast a mute, so it waits until the client resends it.
+  int64_t end_tick = current_tick + protocol::kCaptureSkewTicks;
+  if (member.is_muted) end_tick = std::min<int64_t>(end_tick, session.ignored_mute_tick);
+  const std::optional<int64_t> tick = permit->find_capture_tick(stamp);
+  return tick && *tick < end_tick && permit->allows_tick(*tick);
+}
+
+void MixRoom::save_frame(Time arrival_time, MemberSession& session,
+                         const protocol::UplinkFrame& frame, uint32_t applied_sequence) {
+  const Stamp stamp = frame.stamp;
+  const RoomView::Seat& member = view_->seats[session.seat_index];
+  const Tick current_tick = get_tick_at(ownership_.to_room_time(arrival_time));
+  if (!member.is_muted) {
+    session.ignored_mute_tick = UINT32_MAX;
+  } else if (!frame.is_retransmission && applied_sequence == view_->sequence) {
+    session.ignored_mute_tick = std::min(session.ignored_mute_tick, current_tick);
+  }
+  if (!session.save_window.can_accept(frame.serial) ||
+      !may_save_stamp(current_tick, session, stamp))
+    return;
   session.record_frame_to_save(arrival_time, stamp.take_number, frame.serial);
   FrameToSave* slot = context_.frames_to_save.get_free_slot();
   if (slot == nullptr || !session.save_limit.try_consume(arrival_time)) {

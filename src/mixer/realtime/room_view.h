@@ -5,8 +5,8 @@
 #include "base/datagram.h"
 #include "base/ids.h"
 #include "base/timeline.h"
-#include "mixer/realtime/muted_stamps.h"
 #include "protocol/announcement_log.h"
+#include "protocol/capture_permit.h"
 #include "protocol/media_packets.h"
 
 // What the control thread and a mix thread tell each other about a room.
@@ -21,9 +21,8 @@ struct RoomView {
     bool may_sing = false;
     bool is_muted = false;
     float gain = 1;
-    /// The takes that accept frames and list this member as a participant.
-    std::vector<uint32_t> writable_take_numbers;
-    MutedStamps muted_stamps;
+    /// For the takes that accept frames and list this member as a participant.
+    std::vector<protocol::CapturePermit> permits;
   };
   struct Mixer {
     uint32_t id = 0;
@@ -32,8 +31,6 @@ struct RoomView {
 
   uint32_t sequence = 0;
   protocol::Epoch epoch = 0;
-  /// No segment of an open take, continued in real time, is further ahead of the room clock.
-  Duration max_position_lead = Duration::min();
   /// The room's price covers senders outside the standard codec profile.
   bool accepts_any_codec = false;
   Timeline timeline;

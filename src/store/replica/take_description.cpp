@@ -25,7 +25,8 @@ void merge_participant(pb::TakeDescription& description, const pb::Participant& 
   }
   if (entry->user_id().empty()) entry->set_user_id(participant.user_id());
   if (entry->name().empty()) entry->set_name(participant.name());
-  if (entry->windows().empty()) *entry->mutable_windows() = participant.windows();
+  if (rank_windows(participant) > rank_windows(*entry))
+    *entry->mutable_windows() = participant.windows();
   auto& declarations = *entry->mutable_declarations();
   for (const pb::CaptureDeclaration& declaration : participant.declarations()) {
     const auto known = std::ranges::find(declarations, declaration.instance_id(),
@@ -43,8 +44,6 @@ void merge_recovered_participant(pb::TakeDescription& description,
   merge_participant(description, participant);
   pb::Participant& entry = *std::ranges::find(*description.mutable_participants(),
                                               participant.member_id(), &pb::Participant::member_id);
-  if (rank_windows(participant) > rank_windows(entry))
-    *entry.mutable_windows() = participant.windows();
   if (participant.name().empty()) return;
   entry.set_name(participant.name());
   entry.set_is_name_public(participant.is_name_public());

@@ -1,0 +1,22 @@
+# SEC-15: a member could use up the backend's command ids, or lengthen a take
+
+**Found by.** Independent tester, guards, from reading
+
+**Symptom.** A member who guessed the backend's id or idempotency key could send it first, so that the backend's removal
+got 409. A singer who pretended to be offline could upload frames for as long as time had passed since the stop.
+
+**Cause.** All senders shared one space of ids. An open capture window had no limit on positions, and mixers had one
+position bound for all open takes.
+
+**Fix.** Events and rejections record whether a member sent the command, and the backend's commands ignore those.
+`CapturePermit` bounds positions per segment, and ends a song with a length 1 s after that length or its stop.
+
+**Cost.** 3 bytes per event of a member.
+
+**Tests.** `CommandHistoryTest.MemberCannotUseUpAnIdOfTheBackend`,
+`SingingRoom.AMembersRejectedCommandDoesNotUseUpAnIdOfTheBackend`,
+`CapturePermitTest.MissedStopDoesNotExtendASongWithALength`.
+
+**Rejected and remaining.** Keying the derived id with the cluster secret would break retries across a rotation, and
+leave explicit ids guessable. For a song without a length, a singer who pretends to be offline sends the same requests
+as one who is, so no fix keeps the latter's frames.

@@ -1,0 +1,23 @@
+# SEC-7: audio from after a mute or removal was saved
+
+**Found by.** Independent tester, guards; also known from reading
+
+**Symptom.** 9 s stayed in the take if they were uploaded ahead of time, and 1.3 s if they were streamed.
+
+**Cause.** Uploads could be 10 s ahead of the room's clock and streams 2 s. Mixers added a grace of 1 s to the window's
+300 ms.
+
+**Fix.** Nothing over 300 ms ahead is acknowledged. A coordinator holds such an upload until its ticks have come, and
+reads the take again. A mixer waits for the resend. The grace is gone. A client that sends new frames after reporting
+its mute as applied has none saved from then on.
+
+**Cost.** An earlier libcuckoo that hears of its mute 0.3 to 1 s late keeps resending the refused frames, and uploads
+its remaining ones only after the seal, which waits 20 s for it. A coordinator whose clock is behind delays the upload
+of recent frames by as much.
+
+**Tests.** `UploadPermissionTest.FramesUploadedAheadDoNotOutlastARemoval`,
+`MixRoomTest.SavesADeclarationButNoFutureOrMutedPosition`, `tests/repro/privacy/upload_ahead_outlasts_removal.py`,
+`tests/repro/known/audio_saved_just_after_mute.py`.
+
+**Rejected and remaining.** Filtering at the seal would drop acknowledged frames. An offline singer keeps the documented
+300 ms at each edge of a mute, because its capture can be that far from the room's clock.

@@ -1,0 +1,107 @@
+#include "mixer/commands/command_history.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "protocol/room_state.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+using PastCommand = pb::RoomRecord::PastCommand;
+using PastCommands = google::protobuf::RepeatedPtrField<PastCommand>;
+
+constexpr Tick kRetryPeriodTicks = 10min / kFrameDuration;
+/// Each list keeps this many entries of any age.
+constexpr int kMinPastCommands = 32;
+/// Bounds what members can add to each list, and so to every write of the record.
+constexpr int kMaxPastMemberCommands = 256;
+
+/// Leaves out the user id, which an erasure could not remove from the hash.
+uint32_t hash_command(pb::Command command) {
+  command.clear_user_id();
+  const std::string bytes = command.SerializeAsString();
+  return static_cast<uint32_t>(XXH3_64bits(bytes.data(), bytes.size()));
+}
+
+void append_past_command(PastCommands& commands, const PastCommand& command, Tick current_tick) {
+  *commands.Add() = command;
+  while (commands.size() > kMinPastCommands &&
+         commands[0].tick() + kRetryPeriodTicks < current_tick)
+    commands.erase(commands.begin());
+  if (std::ranges::count(commands, true, &PastCommand::is_from_member) > kMaxPastMemberCommands)
+    commands.erase(std::ranges::find(commands, true, &PastCommand::is_from_member));
+}
+
+const PastCommand* find_past_command(const PastCommands& commands, uint64_t id,
+                                     bool is_from_member) {
+  const auto found = std::ranges::find_if(commands, [&](const PastCommand& command) {
+    return command.id() == id && (is_from_member || !command.is_from_member());
+  });
+  return found == commands.end() ? nullptr : &*found;
+}
+
+Error make_reused_id_error() {
+  return {ErrorCode::kConflict, "the command's id was used for a different command"};
+}
+
+}  // namespace
+
+void record_event(pb::RoomRecord& record, const pb::RoomEvent& event) {
+  auto& events = *record.mutable_recent_events();
+  *events.Add() = event;
+  if (events.size() <= protocol::kRecentEventCount) return;
+  if (const pb::RoomEvent& oldest = events[0]; oldest.command().id() != 0) {
+    PastCommand command;
+    command.set_id(oldest.command().id());
+    command.set_tick(oldest.tick());
+    command.set_is_from_member(oldest.is_from_member());
+    command.set_command_hash(hash_command(oldest.command()));
+    command.set_sequence(oldest.sequence());
+    if (oldest.has_segment()) *command.mutable_segment() = oldest.segment();
+    command.set_is_imposed(oldest.is_imposed());
+    append_past_command(*record.mutable_applied_commands(), command, event.tick());
+  }
+  events.erase(events.begin());
+}
+
+void record_rejection(pb::RoomRecord& record, const PastCommand& rejection) {
+  if (rejection.id() != 0 && !find_rejection(record, rejection.id(), rejection.is_from_member()))
+    append_past_command(*record.mutable_rejected_commands(), rejection, rejection.tick());
+}
+
+std::optional<Result<pb::RoomEvent>> find_applied_event(const pb::RoomRecord& record,
+                                                        const pb::Command& command,
+                                                        bool is_from_member) {
+  for (const pb::RoomEvent& event : record.recent_events()) {
+    if (event.command().id() != command.id() || (event.is_from_member() && !is_from_member))
+      continue;
+    if (event.command().SerializeAsString() == command.SerializeAsString()) return event;
+    return make_reused_id_error();
+  }
+  const PastCommand* past =
+      find_past_command(record.applied_commands(), command.id(), is_from_member);
+  if (past == nullptr) return std::nullopt;
+  if (past->command_hash() != hash_command(command)) return make_reused_id_error();
+  pb::RoomEvent event;
+  event.set_sequence(past->sequence());
+  *event.mutable_command() = command;
+  if (past->has_segment()) *event.mutable_segment() = past->segment();
+  event.set_tick(past->tick());
+  event.set_is_imposed(past->is_imposed());
+  if (past->is_from_member()) event.set_is_from_member(true);
+  return event;
+}
+
+std::optional<ErrorCode> find_rejection(const pb::RoomRecord& record, uint64_t command_id,
+                                        bool is_from_member) {
+  if (const PastCommand* past =
+          find_past_command(record.rejected_commands(), command_id, is_from_member))
+    return static_cast<ErrorCode>(past->error_code());
+  const auto& ids = record.rejected_command_ids();
+  if (std::count(ids.begin(), ids.end(), command_id) > 0) return ErrorCode::kConflict;
+  return std::nullopt;
+}
+
+}  // namespace cuckoo::mixer

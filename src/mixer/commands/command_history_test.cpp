@@ -1,0 +1,32 @@
+#include "mixer/commands/test_record.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+using CommandHistoryTest = RecordTest;
+
+TEST_F(CommandHistoryTest, RetryWithinTenMinutesReturnsTheFirstEvent) {
+  ASSERT_TRUE(join_room("ana", 1) && send_command(pb::COMMAND_PLAY));
+  pb::RoomCommandRequest request = make_request(pb::COMMAND_SEEK);
+  const pb::RoomEvent expected = *apply_decision(decide_command(record, request));
+  for (int count = 0; count < 1000; ++count, tick += 30) {
+    ASSERT_TRUE(send_command(pb::COMMAND_SET_READY, "ana"));
+    ASSERT_TRUE(send_command(pb::COMMAND_SET_READY, "ana", true, 1));
+  }
+  EXPECT_EQ(decide_command(record, request)->DebugString(), expected.DebugString());
+  request.mutable_command()->set_frame_index(1);
+  EXPECT_TRUE(decide_command(record, request).has_error(ErrorCode::kConflict));
+  EXPECT_LT(record.applied_commands_size(), 1300);
+  tick += 11min / kFrameDuration;
+  ASSERT_TRUE(send_command(pb::COMMAND_STOP));
+  EXPECT_EQ(record.applied_commands_size(), 32);
+}
+
+TEST_F(CommandHistoryTest, MemberCannotUseUpAnIdOfTheBackend) {
+  ASSERT_TRUE(join_room("ana", 1) && send_command(pb::COMMAND_SET_READY, "ana", true, 1));
+  --last_command_id;
+  EXPECT_TRUE(send_command(pb::COMMAND_REMOVE, "ana"));
+}
+
+}  // namespace
+}  // namespace cuckoo::mixer

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/frame.h"
+#include "protocol/records.pb.h"
+
+namespace cuckoo::protocol {
+
+/// The frames that one run of a singer's app may add to one take, by a mixer or by an upload.
+class CapturePermit {
+ public:
+  CapturePermit(const pb::TakeDescription& take, const pb::Participant& participant,
+                uint64_t instance_id);
+
+  [[nodiscard]] uint32_t get_take_number() const { return take_number_; }
+
+  /// Returns the tick at which `stamp` is captured, if the take has that position. A client that
+  /// missed a segment's end counts on, so the tick can lie in a later segment.
+  [[nodiscard]] std::optional<int64_t> find_capture_tick(Stamp stamp) const;
+
+  /// True if the run had a singer's seat at `tick`, unmuted.
+  [[nodiscard]] bool allows_tick(int64_t tick) const;
+
+ private:
+  struct Segment {
+    uint32_t sequence = 0;
+    int64_t first_frame_index = 0;
+    int64_t end_frame_index = 0;
+    /// A frame's tick minus its frame index.
+    int64_t tick_offset = 0;
+  };
+  struct Window {
+    int64_t first_tick = 0;
+    int64_t end_tick = 0;
+  };
+
+  uint32_t take_number_;
+  std::vector<Segment> segments_;
+  std::vector<Window> windows_;
+};
+
+}  // namespace cuckoo::protocol
