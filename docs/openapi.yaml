@@ -769,6 +769,8 @@ components:
           type: array
           items: {type: integer}
           description: The next few takes for which the client instance owes a declaration, ascending.
+        has_seat: {type: boolean, description: The instance still has its seat and can come to owe later takes.}
+        last_listed_take_number: {type: integer, description: "If not 0, the list covers only the takes up to this number."}
     RoomState:
       type: object
       required: [room_id, sequence, members, segments, playback, take_number, resume_frame_index,

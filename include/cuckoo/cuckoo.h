@@ -65,7 +65,7 @@ CuckooResult cuckoo_create_spooled_client(const CuckooConfig* config, const char
 /* The same for a device without storage: unsaved frames are kept only in memory. */
 CuckooResult cuckoo_create_client(const CuckooConfig* config, CuckooClient** client);
 /* Stops capturing, waits in the background until every frame is saved, and frees the seat.
- * CUCKOO_EVENT_ENDED follows. */
+ * CUCKOO_EVENT_ENDED follows, with an error if the seat could not be freed. */
 void cuckoo_leave_room(CuckooClient* client);
 /* Unless the session has ended, first leaves the room, and waits up to 3 s for that. Frames that
  * are still unsaved then stay in the spool directory; without one they are lost. `client` may be

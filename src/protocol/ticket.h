@@ -14,6 +14,10 @@ std::string sign_token(const Key& secret, std::string_view label, std::string_vi
 std::optional<std::string> open_token(const Key& secret, std::string_view label,
                                       std::string_view token);
 
+/// Clients tell a revoked ticket from other errors with kPermissionDenied by this message.
+inline constexpr std::string_view kRevokedTicketMessage =
+    "the ticket was revoked when its member was removed from the room";
+
 std::string issue_ticket(const Key& secret, const pb::TicketClaims& claims);
 
 /// Fails with kUnauthenticated if `ticket` is forged or expired. The primary checks revocation.

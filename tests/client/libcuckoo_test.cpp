@@ -165,6 +165,28 @@ TEST_F(RealProcessLibraryTest, ReportsAnInvalidTicket) {
   EXPECT_THAT(cuckoo_get_error_message(), testing::HasSubstr("ticket"));
 }
 
+TEST_F(RealProcessLibraryTest, ReportsARevokedTicket) {
+  const std::string ticket = create_ticket("ben");
+  create_client(create_role_ticket("ana", "host"));
+  wait_for_event(CUCKOO_EVENT_JOINED);
+  ASSERT_EQ(cuckoo_remove_member(client, "ben"), CUCKOO_OK);
+  cuckoo_destroy_client(client);
+  create_client(ticket);
+  EXPECT_EQ(wait_for_event(CUCKOO_EVENT_ENDED).result, CUCKOO_UNAUTHENTICATED);
+  EXPECT_EQ(cuckoo_send_command(client, CUCKOO_COMMAND_PLAY, 0), CUCKOO_UNAUTHENTICATED);
+}
+
+TEST_F(RealProcessLibraryTest, DestructionDuringTheJoinFreesTheSeat) {
+  for (const int delay_us : {250, 500, 1000, 2000, 4000, 8000}) {
+    create_client(create_ticket("user-" + std::to_string(delay_us)));
+    std::this_thread::sleep_for(delay_us * 1us);
+    cuckoo_destroy_client(std::exchange(client, nullptr));
+  }
+  create_client(create_ticket("ana"));
+  wait_for_event(CUCKOO_EVENT_JOINED);
+  EXPECT_EQ(get_status().member_count, 1);
+}
+
 TEST_F(RealProcessLibraryTest, TheExampleRecordsATake) {
   local_cluster::ManagedProcess example{"sing_tone", *directory / "example"};
   ASSERT_TRUE(

@@ -53,8 +53,12 @@ class RealProcessSpoolTest : public RealProcessRoomTest {
 
   [[nodiscard]] size_t count_spooled_bytes() const {
     size_t byte_count = 0;
-    for (const auto& entry : std::filesystem::recursive_directory_iterator(state_directory))
-      byte_count += entry.is_regular_file() ? entry.file_size() : 0;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(state_directory)) {
+      // It fails for a directory, and for a file that a running singer has just removed.
+      std::error_code error;
+      const size_t size = entry.file_size(error);
+      byte_count += error ? 0 : size;
+    }
     return byte_count;
   }
 
@@ -77,6 +81,18 @@ TEST_F(RealProcessSpoolTest, TheUploadCommandSavesWhatAKilledSingerLeft) {
   // The killed run's log without frames stays until that run has lost its seat.
   EXPECT_EQ(run_json_command({"upload"}).at("frames_saved"), 0);
   EXPECT_EQ(count_spooled_bytes(), 0);
+}
+
+TEST_F(RealProcessSpoolTest, SingSucceedsAlthoughAnEarlierRunsTakeIsDeleted) {
+  ASSERT_NO_FATAL_FAILURE(kill_singer_with_backlog());
+  signal_stores(SIGCONT);
+  run_json_command({"take", "delete", finish_take()});
+  const local_cluster::ManagedProcess singer = start_singer();
+  ASSERT_TRUE(wait_until([&] { return count_spooled_bytes() < 10'000; }));
+  for (const char* command : {"play", "stop"}) run_json_command({"room", command, room_id});
+  const Outcome outcome = wait_for_outcome(singer);
+  EXPECT_EQ(outcome.exit_status, 0);
+  EXPECT_THAT(outcome.output, HasSubstr("frames could not be saved"));
 }
 
 TEST_F(RealProcessSpoolTest, TheLibraryReportsTheFramesOfADeletedTakeAsLost) {

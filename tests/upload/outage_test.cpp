@@ -31,13 +31,15 @@ class Phone final : public client::ClientObserver, private PathSender {
           return as_byte_span(payload_);
         });
     socket_.set_handler([this](const SocketAddress& source, ByteSpan datagram) {
-      member_->get_session().receive_datagram(source, datagram);
+      if (!drops_downlink) member_->get_session().receive_datagram(source, datagram);
     });
   }
 
-  void go_offline() {
+  void go_offline(std::optional<load::Role> role = {}) {
     simulator::Network::HostSet servers;
-    for (const load::NodeRef& server : load::list_nodes({})) servers.insert(server.get_id());
+    for (const load::NodeRef& server : load::list_nodes({})) {
+      if (server.role == role.value_or(server.role)) servers.insert(server.get_id());
+    }
     partition_id_ = network_.add_partition({node.process.get_host()}, servers);
   }
   void leave_room() { member_->get_session().leave_room(); }
@@ -46,6 +48,7 @@ class Phone final : public client::ClientObserver, private PathSender {
   simulator::Node node;
   std::map<Stamp, std::string> captured_payloads;
   std::optional<Status> end_status;
+  bool drops_downlink = false;
 
  private:
   void on_frame_captured(const client::CaptureReport& report) override {
@@ -421,6 +424,91 @@ TEST_F(OutageTest, RelaunchedAppDeclaresTheTakesThatBeganWhileItsSeatWasHeld) {
   expect_whole_stem(read_finished_take(), relaunched, 4s);
   for (const TakeId missed : missed_take_ids)
     EXPECT_TRUE(get_participant(*world.wait_for(backend.get_take(missed)), "cy").is_complete());
+}
+
+TEST_F(OutageTest, UploadAtLaunchKeepsTheLogOfAKilledRunThatHasItsSeat) {
+  for (const std::string& ticket : {create_ticket("cy"), std::string("expired")}) {
+    Phone& phone = phones.emplace_back(simulation, cluster, access, "cy", ticket, &device_storage);
+    world.run_for(3s);
+    phone.node.process.kill();
+  }
+  sing_for(2s);
+  const Phone& relaunched = add_phone("cy", 1h, &device_storage);
+  world.run_for(6s);
+  apply_command(pb::COMMAND_STOP);
+  expect_whole_stem(read_finished_take(), relaunched, 4s);
+}
+
+TEST_F(OutageTest, SingerWhoMissesATakeAndMoreThanTheRecentEventsDeclaresIt) {
+  ana.go_offline();
+  sing_for(2s);
+  const TakeId missed_take_id = take_id;
+  apply_command(pb::COMMAND_STOP);
+  for (int index = 0; index < protocol::kRecentEventCount; ++index) {
+    seek_to(0);
+    world.run_for(500ms);
+  }
+  sing_for(1s);
+  ana.go_online();
+  world.run_for(15s);
+  apply_command(pb::COMMAND_STOP);
+  expect_whole_stem(read_finished_take(), ana, 5s);
+  take_id = missed_take_id;
+  expect_whole_stem(read_finished_take(), ana, 0s);
+}
+
+TEST_F(OutageTest, LeaveThatOvertakesAPlayDeclaresTheTakeBeforeTheSessionEnds) {
+  ana.drops_downlink = true;
+  start_take();
+  ana.leave_room();
+  ASSERT_TRUE(world.run_until([&] { return ana.end_status.has_value(); }, 5s));
+  ana.node.process.kill();
+  apply_command(pb::COMMAND_STOP);
+  expect_whole_stem(read_finished_take(), ana, 0s);
+}
+
+TEST_F(OutageTest, LeaveIsRetriedThroughAnOutageOfTheApi) {
+  ana.go_offline(load::Role::kCoordinator);
+  ana.leave_room();
+  world.run_for(6s);
+  ana.go_online();
+  ASSERT_TRUE(world.run_until([&] { return ana.end_status.has_value(); }, 10s));
+  EXPECT_TRUE(*ana.end_status);
+  EXPECT_EQ(world.wait_for(backend.get_room(take_id.room_id))->members_size(), 1);
+}
+
+TEST_F(OutageTest, FailedLeaveIsAnErrorAndTheNextTakeIsDeclared) {
+  Phone& cy = add_phone("cy", 5s);
+  world.run_for(10s);
+  cy.leave_room();
+  world.run_for(5s);
+  EXPECT_TRUE(cy.end_status.value().has_error(ErrorCode::kUnauthenticated));
+  sing_for(2s);
+  apply_command(pb::COMMAND_STOP);
+  EXPECT_TRUE(read_finished_take().is_complete());
+}
+
+TEST_F(OutageTest, SessionEndsIfTheDeviceGoesOfflineBeforeAMixerHasAnswered) {
+  Phone& cy = add_phone("cy");
+  cy.drops_downlink = true;
+  world.run_for(500ms);
+  cy.go_offline();
+  world.run_for(9s);
+  EXPECT_FALSE(cy.end_status);
+  world.run_for(1s);
+  EXPECT_TRUE(cy.end_status.value().has_error(ErrorCode::kUnavailable));
+}
+
+TEST_F(OutageTest, SuspensionBeforeAMixerHasAnsweredDoesNotEndTheSession) {
+  Phone& cy = add_phone("cy");
+  cy.drops_downlink = true;
+  world.run_for(500ms);
+  cy.node.process.pause();
+  world.run_for(20s);
+  cy.node.process.resume();
+  cy.drops_downlink = false;
+  world.run_for(20s);
+  EXPECT_FALSE(cy.end_status);
 }
 
 TEST_F(OutageTest, SingerWhoIsOfflineForAWholeTakeAndTheClosingDeclaresIt) {

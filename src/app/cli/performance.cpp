@@ -199,9 +199,10 @@ Result<PerformanceSummary> run_performance(const config::ClientConfig& config,
     member->get_session().receive_datagram(source, datagram);
   };
   link.emplace(loop, *socket, deliver_datagram, options.link, options.seed);
-  member = emulation::create_audio_member({loop, random, *link, *control_channel, *spool, follower},
-                                          {.session = {.saves_data = options.saves_data}},
-                                          options.sound_card, performer);
+  member = emulation::create_audio_member(
+      {loop, random, *link, *control_channel, *spool, follower},
+      {.session = {.saves_data = options.saves_data, .reports_only_own_frames = true}},
+      options.sound_card, performer);
   loop.set_termination_handler([&](int /*signal_number*/) { follower.handle_signal(); });
   const Status status = loop.run_until_ready(follower.follow_session(member->get_session()));
   spool->write_checkpoints();

@@ -1,6 +1,7 @@
 #include "client/capi/event_queue.h"
 
 #include "protocol/room_state.h"
+#include "protocol/ticket.h"
 
 namespace cuckoo::capi {
 namespace {
@@ -39,6 +40,9 @@ void describe_room(const pb::RoomState& state, CuckooStatus& status) {
 }  // namespace
 
 CuckooResult get_result_code(const Status& status) {
+  if (status.has_error(ErrorCode::kPermissionDenied) &&
+      status.error().message.starts_with(protocol::kRevokedTicketMessage))
+    return CUCKOO_UNAUTHENTICATED;
   return status ? CUCKOO_OK
                 : static_cast<CuckooResult>(std::min(status.error().code, ErrorCode::kInternal));
 }
@@ -82,10 +86,13 @@ CuckooStatus EventQueue::make_status(const session::Session& session,
 }
 
 void EventQueue::on_joined(const pb::RoomState& state, const pb::Member& /*self*/) {
+  resume_frame_index_ = state.resume_frame_index();
   push_event({.type = CUCKOO_EVENT_JOINED, .sequence = state.sequence()});
 }
 
 void EventQueue::on_room_event(const pb::RoomEvent& event, const pb::RoomState& state) {
+  const uint32_t previous_frame_index =
+      std::exchange(resume_frame_index_, state.resume_frame_index());
   // The later kinds are the mixers' own bookkeeping.
   if (event.command().kind() > pb::COMMAND_SET_GAIN) return;
   CuckooEvent result{.type = CUCKOO_EVENT_COMMAND,
@@ -95,7 +102,14 @@ void EventQueue::on_room_event(const pb::RoomEvent& event, const pb::RoomState& 
   const uint32_t entered_frame_index = state.playback() == pb::PLAYBACK_PLAYING
                                            ? segment.start_frame_index()
                                            : state.resume_frame_index();
-  result.position_left = int64_t{segment.left_frame_index()} * kFrameSamples;
+  // While no song plays, these start no segment.
+  const bool leaves_resume_position =
+      !event.has_segment() &&
+      (result.command == CUCKOO_COMMAND_SEEK || result.command == CUCKOO_COMMAND_STOP ||
+       result.command == CUCKOO_COMMAND_CLOSE);
+  result.position_left =
+      int64_t{leaves_resume_position ? previous_frame_index : segment.left_frame_index()} *
+      kFrameSamples;
   result.position_entered = int64_t{entered_frame_index} * kFrameSamples;
   copy_text(event.has_member() ? event.member().user_id() : event.command().user_id(),
             result.user_id);
@@ -115,7 +129,8 @@ void EventQueue::on_ended(const Status& status) {
     const std::lock_guard lock(mutex_);
     end_status_ = status;
   }
-  push_event({.type = CUCKOO_EVENT_ENDED, .result = get_result_code(status)});
+  push_event({.type = CUCKOO_EVENT_ENDED,
+              .result = has_abandoned_frame_ ? CUCKOO_DATA_LOSS : get_result_code(status)});
 }
 
 void EventQueue::push_event(const CuckooEvent& event) {

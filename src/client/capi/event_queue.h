@@ -32,12 +32,16 @@ class EventQueue final : public client::ClientObserver {
   void on_joined(const pb::RoomState& state, const pb::Member& self) override;
   void on_room_event(const pb::RoomEvent& event, const pb::RoomState& state) override;
   void on_clock_sample(const session::ClockSample& sample) override { clock_sample_ = sample; }
+  void on_frame_abandoned(Stamp /*stamp*/) override { has_abandoned_frame_ = true; }
   void on_device_error(const Error& error) override;
   void on_ended(const Status& status) override;
 
   void push_event(const CuckooEvent& event);
 
   std::optional<session::ClockSample> clock_sample_;
+  /// Of the state before the next event.
+  uint32_t resume_frame_index_ = 0;
+  bool has_abandoned_frame_ = false;
 
   std::mutex mutex_;
   std::condition_variable changed_;

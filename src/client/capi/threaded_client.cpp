@@ -20,10 +20,8 @@ ThreadedClient::ThreadedClient(const CuckooConfig& config)
 
 ThreadedClient::~ThreadedClient() {
   if (!thread_.joinable()) return;
-  if (get_status().member_count > 0) {
-    leave_room();
-    events_.wait_for_end(kDestructionTimeout);
-  }
+  leave_room();
+  events_.wait_for_end(kDestructionTimeout);
   loop_.stop();
   thread_.join();
   spool_->write_checkpoints();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/log.h"
 #include "client/session/media_channel.h"
 #include "client/session/take_recorder.h"
 #include "protocol/capture.h"
@@ -19,12 +20,15 @@ constexpr Duration kMaxJoinBackoff = 2s;
 constexpr Duration kMaxJoinBackoffWithoutEtcd = 8s;
 /// A first join is given up after this long. A resumption never is.
 constexpr Duration kFirstJoinTimeout = 15s;
-/// A member that a coordinator can still admit this long after its first join, but that has never
-/// heard from a mixer, has no path to one.
+/// A member that has not heard from a mixer this long after its first join has no path to one.
 constexpr Duration kFirstDatagramTimeout = 10s;
 /// Within this time the room still remembers a command's id.
 constexpr Duration kCommandRetryTimeout = 3s;
 constexpr Duration kCommandRetryInterval = 200ms;
+constexpr Duration kLeaveRetryTimeout = 10s;
+constexpr Duration kLeaveRetryInterval = 500ms;
+/// How long the end of a session waits for the empty declarations of takes that it missed.
+constexpr Duration kMissedTakeTimeout = 3s;
 constexpr Duration kEndPollInterval = 50ms;
 
 bool is_transient(const Error& error) {
@@ -33,8 +37,14 @@ bool is_transient(const Error& error) {
 
 Error make_no_path_error() {
   return {ErrorCode::kUnavailable,
-          "nothing has arrived from the room's mixers over UDP or TLS, although the HTTP API "
-          "answers; a firewall may block both, or the mixers' addresses are unreachable"};
+          "nothing has arrived from the room's mixers over UDP or TLS since the join; the device "
+          "is offline, a firewall blocks both, or the mixers' addresses are unreachable"};
+}
+
+/// For the error of a leave.
+bool implies_no_seat(const Error& error) {
+  return error.code == ErrorCode::kConflict || error.code == ErrorCode::kNotFound ||
+         error.code == ErrorCode::kPermissionDenied;
 }
 
 /// Membership and the room's state. MediaChannel and TakeRecorder do the rest.
@@ -48,6 +58,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
         control_channel_(control_channel),
         spool_(spool),
         observer_(observer),
+        options_(options),
         instance_id_(random()),
         created_at_(scheduler.now()),
         media_(socket, observer, options, state_, announcements_),
@@ -107,7 +118,9 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     }
   }
 
-  void leave_room() override { is_leaving_ = true; }
+  void leave_room() override {
+    if (!std::exchange(is_leaving_, true) && !has_joined()) Promise(backoff_end_).resolve(Unit());
+  }
 
   [[nodiscard]] const pb::RoomState& get_room_state() const override { return state_; }
   [[nodiscard]] const pb::Member& get_member() const override { return member_; }
@@ -139,6 +152,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
       co_await backoff_end_.get_future();
       if (session.expired()) co_return;
       if (has_ended_ || (has_joined() && !needs_rejoin())) break;
+      if (is_leaving_ && !may_have_seat_) co_return end_session({});
       pb::JoinRequest request;
       request.set_instance_id(instance_id_);
       request.set_is_resumption(has_joined());
@@ -148,9 +162,9 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
                                    .count());
       const Result<pb::JoinGrant> grant = co_await control_channel_.join_room(request);
       if (session.expired() || has_ended_) co_return;
+      may_have_seat_ |= grant || grant.has_error(ErrorCode::kUnknownOutcome);
       if (grant) {
         apply_grant(*grant);
-        if (has_never_heard_mixer(kFirstDatagramTimeout)) end_session(make_no_path_error());
       } else if (!should_retry_join(grant.error())) {
         // A closed room is deleted once its takes are finished.
         const bool has_closed =
@@ -173,6 +187,10 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     const Time now = scheduler_.now();
     return has_joined() && now - joined_at_ > min_time_since_join &&
            !media_.estimate_room_time(now);
+  }
+
+  [[nodiscard]] bool has_seen_end_of_run() const {
+    return min_capture_tick_ == std::numeric_limits<Tick>::max();
   }
 
   [[nodiscard]] Duration get_primary_silence() const {
@@ -222,7 +240,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
       return end_session(Error{ErrorCode::kInternal, "the join grant lacks member or member_key"});
     }
     const bool was_joined = has_joined();
-    if (!was_joined) joined_at_ = scheduler_.now();
+    if (!was_joined) joined_at_ = last_poll_time_ = scheduler_.now();
     protocol::Key member_key;
     std::ranges::copy(as_byte_span(grant.member_key()), member_key.begin());
     // The key changes with the seat, and when the cluster's secret is rotated.
@@ -267,6 +285,10 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
       protocol::apply_event(state, event);
       recorder_.follow_state(state, member_.id());
     }
+    // The run can go on to sing in the take that is recording.
+    const pb::RoomState& newest = grant.state();
+    recorder_.skip_events(state.sequence(),
+                          newest.take_number() != 0 ? newest.take_number() : newest.sequence() + 1);
   }
 
   void apply_announcements(ByteSpan bytes) {
@@ -311,6 +333,10 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
 
   void poll() {
     if (has_ended_) return;
+    // No mixer could be heard while the app was suspended.
+    const Duration interval = scheduler_.now() - std::exchange(last_poll_time_, scheduler_.now());
+    if (interval > kRejoinTimeout) joined_at_ += interval;
+    if (has_never_heard_mixer(kFirstDatagramTimeout)) return end_session(make_no_path_error());
     if (is_leaving_) recorder_.close_takes();
     recorder_.advance_takes(state_, media_.get_min_capture_stamp());
     if (state_.is_closed() && state_.writable_take_numbers().empty()) return end_session({});
@@ -334,30 +360,58 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     pb::Command command;
     command.set_kind(pb::COMMAND_LEAVE);
     command.set_flag(true);
-    // Everything is saved, and the seat times out if the command fails.
-    [[maybe_unused]] const auto result = co_await send_command(command);
-    if (!session.expired()) end_session({});
+    const Time retry_end = scheduler_.now() + kLeaveRetryTimeout;
+    while (!has_ended_) {
+      const Result<pb::RoomEvent> event = co_await send_command(command);
+      if (session.expired() || has_ended_) co_return;
+      if (event) recorder_.skip_events(state_.sequence(), event->sequence());
+      has_left_ = static_cast<bool>(event);
+      if (event || implies_no_seat(event.error()) || has_seen_end_of_run() || state_.is_closed())
+        co_return end_session({});
+      const bool is_retriable =
+          is_transient(event.error()) || event.has_error(ErrorCode::kRateLimited);
+      if (!is_retriable || scheduler_.now() >= retry_end)
+        co_return end_without_leave(event.error());
+      co_await scheduler_.sleep_for(kLeaveRetryInterval);
+      if (session.expired()) co_return;
+    }
+  }
+
+  void end_without_leave(Error error) {
+    error.message =
+        "the leave failed, so the seat stays taken until it times out: " + error.message;
+    if (options_.reports_only_own_frames) log_warning("{}", error.message);
+    end_session(options_.reports_only_own_frames ? Status() : error);
   }
 
   void end_session(const Status& status) {
     if (std::exchange(has_ended_, true)) return;
-    recorder_.end_run(state_.is_closed() || (has_sent_leave_ && !has_lost_room()));
+    recorder_.end_run(state_.is_closed() || has_left_ || has_seen_end_of_run());
     const bool was_cut_off = status && has_never_heard_mixer(2 * kRejoinTimeout);
     report_end_after_uploads(was_cut_off ? make_no_path_error() : status);
   }
 
   Detached report_end_after_uploads(Status status) {
     const std::weak_ptr<RoomSession> session = weak_from_this();
-    while (!recorder_.is_finished()) {
+    const bool is_offline = !status && is_transient(status.error());
+    const Time deadline = scheduler_.now() + (is_offline ? Duration() : kMissedTakeTimeout);
+    while (!recorder_.is_finished() ||
+           (!recorder_.are_missed_takes_declared() && scheduler_.now() < deadline)) {
       co_await scheduler_.sleep_for(kEndPollInterval);
       if (session.expired()) co_return;
     }
-    if (const Status loss = spool_.get_status().totals.loss; !loss) {
-      status =
-          status ? loss.error()
-                 : Error{status.error().code, status.error().message + "; " + loss.error().message};
+    observer_.on_ended(add_frame_loss(status));
+  }
+
+  [[nodiscard]] Status add_frame_loss(const Status& status) const {
+    const spool::FrameTotals totals = spool_.get_status().totals;
+    if (totals.loss) return status;
+    if (options_.reports_only_own_frames && !totals.has_own_loss) {
+      log_warning("from an earlier run, {}", totals.loss.error().message);
+      return status;
     }
-    observer_.on_ended(status);
+    if (status) return totals.loss;
+    return Error{status.error().code, status.error().message + "; " + totals.loss.error().message};
   }
 
   Scheduler& scheduler_;
@@ -365,9 +419,11 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
   ControlChannel& control_channel_;
   spool::Spool& spool_;
   SessionObserver& observer_;
+  const SessionOptions options_;
   const uint64_t instance_id_;
   const Time created_at_;
   Time joined_at_;
+  Time last_poll_time_;
 
   pb::RoomState state_;
   pb::Member member_;
@@ -384,7 +440,9 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
   Promise<> backoff_end_;
   bool is_joining_ = false;
   bool is_leaving_ = false;
+  bool may_have_seat_ = false;
   bool has_sent_leave_ = false;
+  bool has_left_ = false;
   bool has_ended_ = false;
 };
 

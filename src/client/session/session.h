@@ -35,6 +35,9 @@ struct SessionOptions {
   /// Sends and requests no repeats, which saves a third of the traffic on a lossy link and about
   /// doubles its concealment. It suits metered links. See journal/loss-repair.md.
   bool saves_data = false;
+  /// Logs a failed leave, and frames that earlier runs of the app lost, in place of reporting them
+  /// to on_ended().
+  bool reports_only_own_frames = false;
   LossRepair uplink_repair = LossRepair::kAdaptive;
   LossRepair downlink_repair = LossRepair::kAdaptive;
 };
@@ -106,7 +109,7 @@ class SessionObserver : public spool::FrameObserver {
   /// Called just before each datagram that carries the frame of `tick` is sent.
   virtual void on_frame_sending(Tick /*tick*/, uint32_t /*mixer_id*/) {}
   /// Follows the last on_frame_saved(). Success if the member left or the room closed; an error if
-  /// refused, removed or replaced, or if the spool has given up a frame.
+  /// refused, removed or replaced, if the leave failed, or if the spool has given up a frame.
   virtual void on_ended(const Status& /*status*/) {}
 };
 

@@ -30,6 +30,7 @@ TakeRecorder::TakeRecorder(const Scheduler& scheduler, spool::Spool& spool, Fram
 
 TakeRecorder::~TakeRecorder() {
   for (const auto& take : takes_) take->set_observer(nullptr);
+  for (const auto& entry : missed_takes_) entry->set_observer(nullptr);
 }
 
 void TakeRecorder::set_upload_token(const std::string& upload_token) {
@@ -60,11 +61,20 @@ void TakeRecorder::follow_state(const pb::RoomState& state, MemberId member_id) 
   if (state.take_number() > newest_take_number_) open_take(state, state.take_number());
 }
 
+void TakeRecorder::skip_events(uint32_t sequence, uint32_t end_sequence) {
+  if (!unknown_takes_ || sequence + 1 >= end_sequence) return;
+  std::erase_if(missed_takes_,
+                [](const auto& entry) { return entry->are_missed_takes_declared(); });
+  missed_takes_.push_back(spool_.declare_missed_takes({unknown_takes_->get_id().room_id, sequence},
+                                                      end_sequence, instance_id_, upload_token_));
+  missed_takes_.back()->set_observer(&observer_);
+}
+
 void TakeRecorder::open_take(const pb::RoomState& state, uint32_t take_number) {
   newest_take_number_ = take_number;
-  unknown_takes_->exclude_known_takes(newest_take_number_, scheduler_.get_wall_time());
   takes_.push_back(spool_.open_take({state.room_id(), take_number}, instance_id_, upload_token_));
   takes_.back()->set_observer(&observer_);
+  unknown_takes_->exclude_known_takes(newest_take_number_, scheduler_.get_wall_time());
   hold_seal(state);
 }
 
@@ -105,6 +115,8 @@ void TakeRecorder::end_run(bool knows_every_take) {
   release_takes();
   if (!unknown_takes_) return;
   knows_every_take ? unknown_takes_->exclude_all_takes() : unknown_takes_->close_take();
+  unknown_takes_->set_observer(&observer_);
+  missed_takes_.push_back(unknown_takes_);
   spool_.release_take(*unknown_takes_);
 }
 
@@ -131,6 +143,10 @@ void TakeRecorder::hold_seal(const pb::RoomState& state) {
 
 bool TakeRecorder::is_finished() const {
   return std::ranges::all_of(takes_, &spool::SpooledTake::is_finished);
+}
+
+bool TakeRecorder::are_missed_takes_declared() const {
+  return std::ranges::all_of(missed_takes_, &spool::SpooledTake::are_missed_takes_declared);
 }
 
 size_t TakeRecorder::get_unsaved_count() const {

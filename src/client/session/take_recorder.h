@@ -17,6 +17,9 @@ class TakeRecorder {
   void set_upload_token(const std::string& upload_token);
   /// Call with each state of the room, to open the take that is recording.
   void follow_state(const pb::RoomState& state, MemberId member_id);
+  /// Declares the takes that began after the event `sequence` and before `end_sequence`, which the
+  /// run will never see. Call it before follow_state() with a later state.
+  void skip_events(uint32_t sequence, uint32_t end_sequence);
 
   /// True for a talk frame, and for a frame of an open take.
   [[nodiscard]] bool accepts_stamp(Stamp stamp) const;
@@ -35,6 +38,8 @@ class TakeRecorder {
   void end_run(bool knows_every_take);
 
   [[nodiscard]] bool is_finished() const;
+  /// Requires end_run().
+  [[nodiscard]] bool are_missed_takes_declared() const;
   [[nodiscard]] size_t get_unsaved_count() const;
   void list_working_set(WorkingSet& working_set) const;
 
@@ -56,6 +61,8 @@ class TakeRecorder {
   std::vector<std::shared_ptr<spool::SpooledTake>> takes_;
   /// Null for a listener. It has no frames, so is_finished() does not wait for it.
   std::shared_ptr<spool::SpooledTake> unknown_takes_;
+  /// The spool's entries for skip_events(), and after end_run() `unknown_takes_` too.
+  std::vector<std::shared_ptr<spool::SpooledTake>> missed_takes_;
 };
 
 }  // namespace cuckoo::session

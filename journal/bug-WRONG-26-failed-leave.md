@@ -1,0 +1,24 @@
+# WRONG-26: a leave that failed, or was never sent, ended with OK
+
+**Found by.** Independent tester, clients
+
+**Symptom.** After a rate limit, an expired ticket or an API outage, `ENDED` was OK while the seat stayed taken, and the
+next take stayed incomplete. Destroying a client before its grant arrived did the same.
+
+**Cause.** The leave's result was ignored, and the run's log of unknown takes was discarded. The destructor left only if
+it had a grant.
+
+**Fix.** A leave is retried for 10 s, and `ENDED` reports one that fails. The run's log then stays, and its takes are
+declared until the seat has timed out. Destruction always asks the session to leave, which waits for a join that is in
+flight or of unknown outcome.
+
+**Cost.** A session whose ticket has expired ends with `CUCKOO_UNAUTHENTICATED`; `cuckoo sing` only logs that. An
+offline leave takes up to 18 s to end. Destroying a client whose coordinators are silent takes its full 3 s.
+
+**Tests.** `OutageTest.LeaveIsRetriedThroughAnOutageOfTheApi`,
+`OutageTest.FailedLeaveIsAnErrorAndTheNextTakeIsDeclared`,
+`RealProcessLibraryTest.DestructionDuringTheJoinFreesTheSeat`, `tests/repro/client/failed_leave.py`,
+`tests/repro/client/destroy_during_join.py`.
+
+**Rejected and remaining.** A run whose join is applied and that never receives any grant has no upload token, so a take
+in its 60 s stays incomplete. An expired ticket still cannot free the seat.

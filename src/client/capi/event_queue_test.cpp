@@ -1,0 +1,41 @@
+#include "client/capi/event_queue.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/room_state.h"
+
+namespace cuckoo::capi {
+namespace {
+
+TEST(EventQueueTest, SeekAndStopWhilePausedReportThePositionLeft) {
+  EventQueue queue;
+  session::SessionObserver& observer = queue;
+  pb::RoomState state;
+  state.add_segments();
+  state.set_playback(pb::PLAYBACK_PAUSED);
+  state.set_resume_frame_index(96);
+  observer.on_joined(state, {});
+  ASSERT_TRUE(queue.wait_for_event(0s));
+  const auto apply_command = [&](pb::CommandKind kind, uint32_t frame_index) {
+    pb::RoomEvent event;
+    event.set_sequence(state.sequence() + 1);
+    event.mutable_command()->set_kind(kind);
+    event.mutable_command()->set_frame_index(frame_index);
+    protocol::apply_event(state, event);
+    observer.on_room_event(event, state);
+    return queue.wait_for_event(0s).value();
+  };
+  EXPECT_EQ(apply_command(pb::COMMAND_SEEK, 350).position_left, 96 * kFrameSamples);
+  EXPECT_EQ(apply_command(pb::COMMAND_STOP, 0).position_left, 350 * kFrameSamples);
+}
+
+TEST(EventQueueTest, EndAfterAnAbandonedFrameIsDataLoss) {
+  EventQueue queue;
+  session::SessionObserver& observer = queue;
+  observer.on_frame_abandoned({});
+  observer.on_ended(Error{ErrorCode::kPermissionDenied, "removed"});
+  EXPECT_EQ(queue.wait_for_event(0s).value().result, CUCKOO_DATA_LOSS);
+}
+
+}  // namespace
+}  // namespace cuckoo::capi
