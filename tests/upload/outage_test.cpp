@@ -74,11 +74,14 @@ class FillingStorage final : public spool::MemoryStorage {
  public:
   Future<Status> append_to_file(const std::string& name, std::string bytes,
                                 bool requires_sync) override {
+    if (append_limit && --*append_limit < 0) return Promise<Status>().get_future();
     if (!is_full) return MemoryStorage::append_to_file(name, std::move(bytes), requires_sync);
     return make_ready_future<Status>(Error{ErrorCode::kUnavailable, "no space left on device"});
   }
 
   bool is_full = false;
+  /// Later appends have no effect, as after a kill.
+  std::optional<int> append_limit;
 };
 
 class OutageTest : public UploadFixture {
@@ -424,6 +427,26 @@ TEST_F(OutageTest, RelaunchedAppDeclaresTheTakesThatBeganWhileItsSeatWasHeld) {
   expect_whole_stem(read_finished_take(), relaunched, 4s);
   for (const TakeId missed : missed_take_ids)
     EXPECT_TRUE(get_participant(*world.wait_for(backend.get_take(missed)), "cy").is_complete());
+}
+
+TEST_F(OutageTest, AppThatIsKilledAtAnyWriteOfATakesStartDeclaresIt) {
+  for (int append_count = 0; append_count <= 5; ++append_count) {
+    SCOPED_TRACE(append_count);
+    const std::string user_id = fmt::format("cy{}", append_count);
+    device_storage.files.clear();
+    Phone& killed = add_phone(user_id, 1h, &device_storage);
+    world.run_for(2s);
+    device_storage.append_limit = append_count;
+    sing_for(100ms);
+    killed.node.process.kill();
+    device_storage.append_limit.reset();
+    apply_command(pb::COMMAND_LEAVE, user_id);
+    apply_command(pb::COMMAND_STOP);
+    Phone& relaunched =
+        phones.emplace_back(simulation, cluster, access, user_id, "expired", &device_storage);
+    EXPECT_TRUE(get_participant(read_finished_take(), user_id).is_complete());
+    relaunched.node.process.kill();
+  }
 }
 
 TEST_F(OutageTest, UploadAtLaunchKeepsTheLogOfAKilledRunThatHasItsSeat) {
