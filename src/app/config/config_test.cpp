@@ -87,7 +87,8 @@ TEST_F(ConfigTest, ACommentOrSeparatorIsNoSecret) {
   const std::string secret(32, 'a');
   for (const std::string& comment :
        {"#" + std::string(40, '-'), "#" + std::string(32, 'b'), std::string("  # Clé de test")}) {
-    const auto secrets = load_secrets("key", write_file(comment + "\r\n" + secret));
+    const auto secrets =
+        load_secrets("key", write_file(std::string(comment).append("\r\n" + secret)));
     ASSERT_TRUE(secrets) << comment;
     EXPECT_THAT(*secrets, ElementsAre(secret));
     EXPECT_FALSE(load_secrets("key", write_file(comment)));

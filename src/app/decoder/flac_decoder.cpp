@@ -31,10 +31,11 @@ FLAC__StreamDecoderWriteStatus write_flac_frame(const FLAC__StreamDecoder* /*dec
                                                 const FLAC__int32* const* channels, void* context) {
   FlacState& state = *static_cast<FlacState*>(context);
   const FLAC__FrameHeader& header = frame->header;
-  std::vector<float> samples(size_t{header.blocksize} * header.channels);
-  for (size_t index = 0; index < samples.size(); ++index)
-    samples[index] =
-        static_cast<float>(channels[index % header.channels][index / header.channels]) * 0x1p-31F;
+  std::vector<float> samples;
+  for (size_t index = 0; index < header.blocksize; ++index) {
+    for (const FLAC__int32* channel : std::span(channels, header.channels))
+      samples.push_back(static_cast<float>(channel[index]) * 0x1p-31F);
+  }
   state.sample_count += header.blocksize;
   // Bytes after the last frame are tags.
   state.status =
