@@ -32,9 +32,11 @@ export function createRoomListView(route) {
   return async () => {
     /** @type {{rooms: Room[], next_page_token?: string | null}} */
     const { rooms, next_page_token: nextToken } = await callApi(`/v1/rooms?${query}`);
+    // The API lists a closed room until its takes are finished.
+    const openRooms = rooms.filter((room) => !room.is_closed);
     return [
       renderTitle(primary ? `Rooms on ${primary}` : "Rooms"),
-      renderTable(COLUMNS, rooms.map(renderRoomCells), "No rooms on this page."),
+      renderTable(COLUMNS, openRooms.map(renderRoomCells), "No rooms on this page."),
       createElement(
         "p",
         { class: "toolbar" },

@@ -156,7 +156,8 @@ ApiReply ClusterApi::report_status(Future<> refreshed, Time min_store_status_tim
   status.set_is_stale(!directory_.is_connected() || !index_.is_loaded() || !roster_.is_loaded() ||
                       !takeovers_.is_loaded() || index_.get_barrier().is_behind() ||
                       store_status_time_ < min_store_status_time);
-  status.set_room_count(index_.get_rooms().size());
+  status.set_room_count(std::ranges::count_if(
+      index_.get_rooms(), [](const auto& room) { return !room.second.position.is_closed; }));
   status.set_unreachable_room_count(std::ranges::count_if(
       index_.get_rooms(), [&](const auto& room) { return !monitor_.is_reachable(room.second); }));
   status.set_takeover_count(takeovers_.get_count());
