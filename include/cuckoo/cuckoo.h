@@ -106,7 +106,8 @@ void cuckoo_set_stereo_backing(CuckooClient* client, CuckooBackingReader read_ba
  * first sample at the microphone to its callback, and `output_ms` from the callback to its first
  * sample at the speaker. Each is in [0, 500]. An error in their sum shifts this singer's voice. */
 CuckooResult cuckoo_set_device_latency(CuckooClient* client, double input_ms, double output_ms);
-/* A muted microphone sends and saves nothing. */
+/* A muted microphone sends and saves nothing. Sending resumes with the sound that reaches it after
+ * the unmute, so `input_ms` later. */
 void cuckoo_set_muted(CuckooClient* client, bool is_muted);
 /* The backing track's position in the first sample of the newest output block, which sounds
  * `output_ms` after its callback. -1 while no song plays. */

@@ -39,6 +39,7 @@ bool AudioPath::process_block(Time callback_time, DeviceLatency latency,
   if (const auto rate_hz = rate_monitor_.record_callback(callback_time, block_.index))
     wrong_sample_rate_hz_ = *rate_hz;
 
+  singer_.set_muted(was_muted_.exchange(false) || is_muted_ || timing.is_muted, block_);
   singer_.append_input(input);
   std::ranges::fill(output, 0.0F);
   std::ranges::fill(side, 0.0F);
@@ -67,7 +68,6 @@ bool AudioPath::process_block(Time callback_time, DeviceLatency latency,
 
 bool AudioPath::queue_captured_frames(const Timing& timing) {
   bool has_captured = false;
-  singer_.set_muted(is_muted_);
   session::AudioReport audio_report;
   while (const auto report = singer_.capture_frame(timing, block_, audio_report)) {
     EncodedFrame* slot = encoded_frames_.get_free_slot();

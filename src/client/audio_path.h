@@ -35,7 +35,10 @@ class AudioPath {
   [[nodiscard]] const session::AudioReport& get_audio_report() const { return sent_report_; }
 
   /// Any thread. A muted microphone sends and saves nothing.
-  void set_muted(bool is_muted) { is_muted_ = is_muted; }
+  void set_muted(bool is_muted) {
+    if (is_muted) was_muted_ = true;
+    is_muted_ = is_muted;
+  }
 
  private:
   struct ReceivedFrame {
@@ -58,6 +61,8 @@ class AudioPath {
   /// Drops new frames when full, which takes a network thread that has not run for 20 s.
   SpscQueue<EncodedFrame> encoded_frames_{1024};
   std::atomic<bool> is_muted_ = false;
+  /// Since the last block, because a mute can begin and end between two.
+  std::atomic<bool> was_muted_ = false;
   std::atomic<uint32_t> concealed_count_ = 0;
   /// 0 while the device's rate can be followed.
   std::atomic<double> wrong_sample_rate_hz_ = 0;

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "audio/song_clock/steering.h"
+#include "client/sample_rate_monitor.h"
 #include "protocol/room_state.h"
 
 namespace cuckoo::client {
@@ -44,7 +44,7 @@ void Client::report_wrong_sample_rate(double rate_hz) {
       fmt::format(
           "the sound card's real sample rate is about {:.0f} Hz, or it misses callbacks; only "
           "{} Hz within {:.0f} ppm can be kept on the beat",
-          rate_hz, kSampleRate, song_clock::kMaxRateDeviation * 1e6)};
+          rate_hz, kSampleRate, SampleRateMonitor::kMaxDeviation * 1e6)};
   observer_.on_device_error(device_status_.error());
 }
 
@@ -61,12 +61,14 @@ void Client::on_joined(const pb::RoomState& state, const pb::Member& self) {
   policy_ = song_clock::make_delay_policy(
       options_.playout, static_cast<song_clock::Preset>(state.settings().preset()));
   timing_.is_singer = self.role() != pb::ROLE_LISTENER;
+  timing_.is_muted = self.is_muted();
   timing_.timeline = protocol::make_timeline(state);
   observer_.on_joined(state, self);
 }
 
 void Client::on_room_event(const pb::RoomEvent& event, const pb::RoomState& state) {
   if (event.has_segment()) timing_.timeline = protocol::make_timeline(state);
+  timing_.is_muted = session_->get_member().is_muted();
   observer_.on_room_event(event, state);
 }
 

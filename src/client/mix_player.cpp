@@ -27,7 +27,13 @@ void MixPlayer::render_block(const Timing& timing, const DeviceBlock& block,
     }
     output[i] += ring_.read_sample(read_index_);
     if (!timing.is_singer && !side.empty()) side[i] = side_ring_.read_sample(read_index_);
-    if (!timing.is_singer && i < std::ssize(positions)) positions[i] = get_song_position();
+    if (!timing.is_singer && i < std::ssize(positions)) {
+      // A repeated pitch period holds the position.
+      const SongPosition position = get_song_position();
+      if (position.segment != last_position_.segment || position.samples > last_position_.samples)
+        last_position_ = position;
+      positions[i] = last_position_;
+    }
     read_index_ += rate_;
   }
 }

@@ -56,6 +56,7 @@ class MixPlayer {
   double rate_ = 1;
   BufferedPeriod previous_period_;
   BufferedPeriod newest_period_;
+  SongPosition last_position_;
 };
 
 }  // namespace cuckoo::client

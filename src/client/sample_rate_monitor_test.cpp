@@ -4,6 +4,9 @@
 
 #include <functional>
 
+#include "base/random.h"
+#include "client/callback_clock.h"
+
 namespace cuckoo::client {
 namespace {
 
@@ -23,6 +26,25 @@ TEST(SampleRateMonitorTest, ReportsOnlyARateOutsideTheSteeringRange) {
     EXPECT_NEAR(run_device(rate_hz, get_jitter), rate_hz, 2);
   for (const double rate_hz : {47'976, 48'000, 48'024})
     EXPECT_EQ(run_device(rate_hz, get_jitter), 0);
+}
+
+TEST(SampleRateMonitorTest, JudgesADeviceWithLargeBlocksAndJitter) {
+  constexpr int kBlockSamples = 4096;
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    for (const double skew_ppm : {-1000, -400, 0, 400, 1000}) {
+      SeededRandom random(seed);
+      CallbackClock clock;
+      SampleRateMonitor monitor;
+      bool is_reported = false;
+      for (int index = 0; index < 25 * kSampleRate; index += kBlockSamples) {
+        const Time time(from_seconds(index / (kSampleRate * (1 + skew_ppm / 1e6)) +
+                                     0.005 * random.draw_fraction()));
+        is_reported |=
+            monitor.record_callback(clock.filter_time(time, kBlockSamples), index).has_value();
+      }
+      EXPECT_EQ(is_reported, std::abs(skew_ppm) > 700) << skew_ppm << " ppm, seed " << seed;
+    }
+  }
 }
 
 TEST(SampleRateMonitorTest, IgnoresStopsAndOccasionalMissedCallbacks) {

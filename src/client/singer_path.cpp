@@ -10,6 +10,12 @@ void SingerPath::append_input(std::span<const float> input) {
     microphone_.append_samples(std::array{audio::sanitize_sample(sample)});
 }
 
+void SingerPath::set_muted(bool is_muted, const DeviceBlock& block) {
+  if (std::exchange(is_muted_, is_muted))
+    first_unmuted_index_ =
+        static_cast<double>(block.index) + audio::to_samples(block.latency.input);
+}
+
 void SingerPath::render_block(const Timing& timing, const DeviceBlock& block,
                               std::span<float> output, std::span<float> side,
                               std::span<SongPosition> positions) {
@@ -55,7 +61,8 @@ std::optional<CaptureReport> SingerPath::capture_frame(const Timing& timing,
     // A muted frame is encoded too, so that the encoder's overlap keeps no earlier input.
     report.payload = encoder_.encode_frame(frame_);
     // After a jump of seconds, the stamps of the frames in flight are no longer known.
-    if (is_muted_ || !played_timeline_.contains_tick(report.tick)) continue;
+    if (is_muted_ || unmuted_sample_count_ == 0 || !played_timeline_.contains_tick(report.tick))
+      continue;
     report.stamp = played_timeline_.get_stamp(report.tick);
     return report;
   }
@@ -67,7 +74,9 @@ bool SingerPath::resample_input() {
     const double position = schedule_->get_frame_position() + frame_sample_count_;
     const double index = schedule_->get_input_index(position);
     if (index >= microphone_.get_readable_end()) return false;
-    unmuted_sample_count_ = is_muted_ ? 0 : std::min(unmuted_sample_count_ + 1, kFrameSamples);
+    unmuted_sample_count_ = is_muted_ || index < first_unmuted_index_
+                                ? 0
+                                : std::min(unmuted_sample_count_ + 1, kFrameSamples);
     const float unmute_gain = audio::get_fade_gain(
         (unmuted_sample_count_ - audio::Interpolator::kTapCount) / kUnmuteRampSamples);
     const float gain =

@@ -27,8 +27,9 @@ class SingerPath {
   /// Call after render_block() until it returns nullopt. The payload is valid until the next call.
   std::optional<CaptureReport> capture_frame(const Timing& timing, const DeviceBlock& block,
                                              session::AudioReport& audio_report);
-  /// While muted no frame is returned, and no later frame contains any of that input.
-  void set_muted(bool is_muted) { is_muted_ = is_muted; }
+  /// Call for every block. While muted no frame is returned, and no later frame contains sound that
+  /// reached the microphone before the first unmuted block's callback.
+  void set_muted(bool is_muted, const DeviceBlock& block);
 
  private:
   /// The buffered samples of one channel of the backing track.
@@ -53,6 +54,8 @@ class SingerPath {
 
   audio::SampleRing microphone_{2 * kMaxBlockSamples};
   audio::Encoder encoder_;
+  /// Earlier input samples reached the microphone before the last unmute.
+  double first_unmuted_index_ = 0;
   int unmuted_sample_count_ = 0;
   int frame_sample_count_ = 0;
   audio::PcmFrame frame_{};

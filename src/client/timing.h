@@ -10,6 +10,8 @@ struct Timing {
   bool is_running = false;
   bool has_ended = false;
   bool is_singer = false;
+  /// By the room.
+  bool is_muted = false;
   /// Room time minus local time.
   Duration clock_offset{};
   /// The target for AudioReport::lead.

@@ -24,8 +24,8 @@ void ControlStatistics::count_room(const pb::RoomState& state, const RoomSnapsho
   rooms_near_deadline_cap +=
       snapshot.deadline > 0.8 * song_clock::make_delay_policy({}, preset).cap;
   for (const RoomSnapshot::Seat& seat : snapshot.seats) {
-    drifting_members += seat.is_connected() &&
-                        std::abs(seat.report.drift_ppm * 1e-6) > song_clock::kMaxRateDeviation;
+    drifting_members +=
+        seat.is_connected() && std::abs(seat.report.drift_ppm * 1e-6) > song_clock::kMaxNormalSkew;
   }
 }
 
@@ -80,7 +80,7 @@ void append_mixer_metrics(const pb::MixerLoad& load, const ControlStatistics& co
              control.rooms_missing_standbys);
   add_metric("rooms_near_deadline_cap", "Rooms whose deadline is above 80% of their preset's cap",
              control.rooms_near_deadline_cap);
-  add_metric("drifting_members", "Members who report more skew than steering corrects (500 ppm)",
+  add_metric("drifting_members", "Members who report a skew of over 500 ppm",
              control.drifting_members);
   add_metric("oldest_unfinished_take_seconds", "Time since the stop of the oldest unfinished take",
              to_seconds(control.oldest_unfinished_take));

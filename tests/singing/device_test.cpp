@@ -43,6 +43,91 @@ TEST_F(DeviceTest, MutingAndUnmutingTheMicrophoneFollowARamp) {
             kAmplitude / 2);
 }
 
+/// Sings a tone that reaches the microphone while `is_singing`, and the input `delay` later.
+class DelayedSinger final : public emulation::Performer {
+ public:
+  explicit DelayedSinger(Duration delay)
+      : in_flight_(static_cast<size_t>(audio::to_samples(delay))) {}
+  void sing_block(std::span<const client::SongPosition> /*positions*/,
+                  std::span<float> microphone) override {
+    for (float& sample : microphone) {
+      in_flight_.push_back(is_singing ? tone_[sample_count_++ % tone_.size()] : 0);
+      sample = in_flight_.front();
+      in_flight_.pop_front();
+    }
+  }
+
+  bool is_singing = false;
+
+ private:
+  const Samples tone_ = audio::synthesize_tone(kToneHz, kSampleRate, 0.25F);
+  std::deque<float> in_flight_;
+  size_t sample_count_ = 0;
+};
+
+TEST_F(DeviceTest, SoundThatReachedAMutedMicrophoneIsNotSentAfterTheUnmute) {
+  const auto singer = std::make_shared<DelayedSinger>(200ms);
+  add_member({.sound_card = {.latency = {.input = 200ms}}, .performer = singer});
+  const SpeakerRecorder& speaker = add_singer({}, {});
+  start_song();
+  for (const bool is_room_mute : {false, true}) {
+    const auto set_muted = [&](bool is_muted) {
+      if (!is_room_mute) return members[0].member->set_muted(is_muted);
+      pb::Command command = make_command(pb::COMMAND_SET_MUTED);
+      command.set_user_id("member-0");
+      command.set_flag(is_muted);
+      EXPECT_TRUE(cluster.apply_command(kRoomId, command));
+    };
+    set_muted(true);
+    cluster.run_for(1s);
+    singer->is_singing = true;
+    cluster.run_for(1s);
+    singer->is_singing = false;
+    set_muted(false);
+    cluster.run_for(1s);
+    EXPECT_LT(std::ranges::max(std::span(speaker.output).last(2 * kSampleRate)), 0.01)
+        << is_room_mute;
+  }
+  singer->is_singing = true;
+  cluster.run_for(1s);
+  EXPECT_GT(std::ranges::max(std::span(speaker.output).last(kFrameSamples)), 0.2);
+}
+
+class PositionRecorder final : public emulation::RecordedPerformer {
+ public:
+  using RecordedPerformer::RecordedPerformer;
+  void hear_block(std::span<const client::SongPosition> block_positions,
+                  std::span<const float> /*speaker*/, Time /*heard_at*/) override {
+    if (block_positions.front().is_in_song()) positions.push_back(block_positions.front().samples);
+  }
+
+  std::vector<double> positions;
+};
+
+TEST_F(DeviceTest, AListenersPositionNeverDecreasesWhileThePlayoutStretches) {
+  add_singer(make_tone(0.1F), {});
+  const auto listener = std::make_shared<PositionRecorder>(Samples(), make_tone(0.3F, 130));
+  add_member({.role = pb::ROLE_LISTENER, .performer = listener});
+  start_song();
+  cluster.run_for(3s);
+  members[1].link.set_profile({.delay_ms = 60, .jitter_ms = 10});
+  cluster.run_for(10s);
+  ASSERT_GT(listener->positions.back(), 10 * kSampleRate);
+  EXPECT_TRUE(std::ranges::is_sorted(listener->positions));
+}
+
+TEST_F(DeviceTest, ACardJustWithinTheErrorLimitIsFollowed) {
+  add_member(
+      {.sound_card = {.skew_ppm = -680}, .performer = std::make_shared<emulation::Performer>()});
+  add_member({});
+  start_song();
+  cluster.run_for(20s);
+  const double initial_lag_ms = measure_pair(members[1], members[0], 5s).median_lag_ms;
+  cluster.run_for(60s);
+  EXPECT_NEAR(measure_pair(members[1], members[0], 5s).median_lag_ms, initial_lag_ms, 3);
+  EXPECT_TRUE(members[0].device_errors.empty());
+}
+
 TEST_F(DeviceTest, ALoudBackingTrackAndALoudMixAreNotClipped) {
   add_singer(make_tone(0.9F), {});
   const SpeakerRecorder& speaker = add_singer({}, make_tone(1, 100));

@@ -16,7 +16,7 @@ class MixerMetricsTest : public SingingFixture {
   }
 };
 
-TEST_F(MixerMetricsTest, CountsOnlySkewThatSteeringCannotCorrect) {
+TEST_F(MixerMetricsTest, CountsOnlyAbnormalSkew) {
   for (const double skew_ppm : {-100, 100, -700, 700}) {
     add_member({.sound_card = {.skew_ppm = skew_ppm}});
   }

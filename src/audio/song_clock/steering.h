@@ -5,8 +5,10 @@
 
 namespace cuckoo::song_clock {
 
-/// A pitch change of 0.9 cents.
-inline constexpr double kMaxRateDeviation = 500e-6;
+/// A pitch change of 1.6 cents.
+inline constexpr double kMaxRateDeviation = 900e-6;
+/// A larger skew indicates a faulty device or clock.
+inline constexpr double kMaxNormalSkew = 500e-6;
 
 /// Returns the resampling rate, within kMaxRateDeviation of 1, for a stream that is
 /// `error_samples` behind its target.
