@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/relay.pb.h"
-
 namespace cuckoo::cluster {
 namespace {
 
@@ -73,13 +71,19 @@ void serve_relay_requests(Environment environment, const NodeDirectory& director
       });
 }
 
-Transport::Reply RelayTransport::call_method(const std::string& address, const std::string& method,
-                                             std::string request, Duration timeout) {
+pb::RelayRequest make_relay_request(const std::string& node_id, const std::string& method,
+                                    std::string request, Duration timeout) {
   pb::RelayRequest relay_request;
-  relay_request.set_node_id(address);
+  relay_request.set_node_id(node_id);
   relay_request.set_method(method);
   relay_request.set_request(std::move(request));
   relay_request.set_timeout_ms(timeout / 1ms);
+  return relay_request;
+}
+
+Transport::Reply RelayTransport::call_method(const std::string& address, const std::string& method,
+                                             std::string request, Duration timeout) {
+  pb::RelayRequest relay_request = make_relay_request(address, method, std::move(request), timeout);
   Reply direct_reply = call_node(environment_, directory_, relay_request);
   if (directory_.find_node(address) == nullptr) return direct_reply;
   const auto call = std::make_shared<RelayedCall>();

@@ -2,13 +2,17 @@
 
 #include "base/token_bucket.h"
 #include "cluster/node_directory.h"
+#include "cluster/relay.pb.h"
 
-// Calls through coordinators, for two nodes that may be cut off only from each other.
+// Calls through other nodes, for two nodes that may be cut off only from each other.
 
 namespace cuckoo::cluster {
 
-/// Makes this node, a coordinator, forward the calls of RelayTransport.
+/// Makes this node forward the calls of RelayTransport, or those of a coordinator to a mixer.
 void serve_relay_requests(Environment environment, const NodeDirectory& directory);
+
+pb::RelayRequest make_relay_request(const std::string& node_id, const std::string& method,
+                                    std::string request, Duration timeout);
 
 /// Calls a node directly and, if it has not answered after kRelayDelay, through two coordinators as
 /// well. Requests can thus be repeated and reordered. Must live as long as the event loop runs.

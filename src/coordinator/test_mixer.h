@@ -2,6 +2,7 @@
 
 #include "cluster/key_claim.h"
 #include "cluster/keys.h"
+#include "cluster/relay.h"
 #include "cluster/test_node.h"
 #include "coordinator/rooms/room_index.h"
 #include "protocol/mixer_rpc.pb.h"
@@ -40,6 +41,11 @@ class TestMixer : public TestNode {
     });
     node.transport.set_handler<pb::RoomStatusRequest>(
         [this](const auto& request) { return get_state<pb::RoomStatus>(request.room_id()); });
+    node.transport.set_handler<pb::AwaitTakeoverRequest>([this](const auto&) {
+      ++takeover_wait_count;
+      return make_ready_future<Result<pb::Empty>>(Error{ErrorCode::kNotFound, "unknown room"});
+    });
+    cluster::serve_relay_requests(node.get_environment(), directory);
   }
   ~TestMixer() { node.process.kill(); }
 
@@ -65,6 +71,7 @@ class TestMixer : public TestNode {
   uint32_t seat_capacity;
   uint64_t takeover_count = 0;
   size_t load_request_count = 0;
+  size_t takeover_wait_count = 0;
   std::map<RoomId, uint32_t> room_seats;
   std::optional<Duration> recovered_room_time;
   /// If set, every command fails with it.

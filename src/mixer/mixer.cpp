@@ -43,6 +43,7 @@ class MixerNode final : public Mixer {
       return room != nullptr ? room->get_user_id(member_id) : "";
     });
     register_handlers();
+    cluster::serve_relay_requests(environment, directory);
     exchange_link_shares(context_, rooms_);
   }
 

@@ -1,16 +1,21 @@
 #include "coordinator/rooms/mixer_monitor.h"
 
 #include "cluster/aligned_delay.h"
+#include "cluster/node_directory.pb.h"
+#include "cluster/relay.h"
 
 namespace cuckoo::coordinator {
 namespace {
 constexpr Duration kDirectoryInterval = 100ms;
 constexpr Duration kPollTimeout = 1s;
+constexpr Duration kRelayProbeDelay = 300ms;
+constexpr Duration kRelayProbeTimeout = 200ms;
 constexpr Duration kMinPollInterval = 250ms;
 /// Bounds one coordinator to 500 polls a second in a large cluster.
 constexpr Duration kPollIntervalPerMixer = 2ms;
 
 void replace_load(MixerMonitor::Mixer& mixer, std::optional<pb::MixerLoad> load, Time load_time) {
+  if (load) mixer.relay_address.clear();
   mixer.load = std::move(load);
   mixer.load_time = load_time;
   mixer.admitted_seats = 0;
@@ -59,6 +64,7 @@ Detached MixerMonitor::follow_directory() {
 Detached MixerMonitor::poll_mixer(std::shared_ptr<Mixer> mixer) {
   const pb::MixerLoadRequest request;
   for (;;) {
+    find_relay(mixer);
     const Result<pb::MixerLoad> load = co_await environment_.transport.call<pb::MixerLoad>(
         mixer->node.rpc_address(), request, kPollTimeout);
     const auto entry = mixers_.find(mixer->node.id());
@@ -81,6 +87,28 @@ Detached MixerMonitor::poll_mixer(std::shared_ptr<Mixer> mixer) {
     }
     co_await next_poll;
   }
+}
+
+Detached MixerMonitor::find_relay(std::shared_ptr<Mixer> mixer) {
+  const auto has_answered = [&mixer, poll_time = environment_.scheduler.now()] {
+    return mixer->load && mixer->load_time > poll_time;
+  };
+  co_await environment_.scheduler.sleep_for(kRelayProbeDelay);
+  if (has_answered()) co_return;
+  std::string address = mixer->relay_address;
+  if (address.empty()) {
+    std::vector<const Mixer*> peers;
+    for (const auto& [node_id, peer] : mixers_) {
+      if (peer->load && peer != mixer) peers.push_back(peer.get());
+    }
+    if (peers.empty()) co_return;
+    address = peers[environment_.random.draw_index(peers.size())]->node.rpc_address();
+  }
+  const pb::RelayRequest request = cluster::make_relay_request(
+      mixer->node.id(), pb::PingRequest().GetTypeName(), "", kRelayProbeTimeout);
+  const auto reply =
+      co_await environment_.transport.call<pb::PingRequest>(address, request, kRelayProbeTimeout);
+  mixer->relay_address = reply && !has_answered() ? address : "";
 }
 
 Duration MixerMonitor::get_poll_interval() const {

@@ -22,6 +22,8 @@ class MixerMonitor {
     std::optional<pb::MixerLoad> load;
     /// When the mixer reported `load`.
     Time load_time = Time::min();
+    /// Of another mixer through which this one answers, while it does not answer directly.
+    std::string relay_address;
     /// Seats admitted through this coordinator since the last poll.
     uint32_t admitted_seats = 0;
     /// Resolving it starts the next poll at once.
@@ -47,6 +49,8 @@ class MixerMonitor {
  private:
   Detached follow_directory();
   Detached poll_mixer(std::shared_ptr<Mixer> mixer);
+  /// Updates `relay_address` if the poll that starts now is not answered soon.
+  Detached find_relay(std::shared_ptr<Mixer> mixer);
   Detached copy_loads();
   [[nodiscard]] pb::MixerLoadList list_loads() const;
   [[nodiscard]] Duration get_poll_interval() const;

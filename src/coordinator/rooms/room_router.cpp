@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "cluster/closed_room.h"
+#include "cluster/relay.h"
 #include "coordinator/timeout.h"
 
 namespace cuckoo::coordinator {
@@ -41,6 +42,9 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
   }
 
  private:
+  /// An endpoint's id, and whether the request goes through another mixer.
+  using Attempt = std::pair<uint32_t, bool>;
+
   void retry_delivery() {
     if (is_finished_) return;
     const Time now = environment_.scheduler.now();
@@ -64,12 +68,15 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
                           pb::MixerEndpoint standby) {
     const auto mixer = router_.monitor_.find_mixer(standby.node_id());
     const Duration timeout = deadline_ - environment_.scheduler.now();
-    if (is_finished_ || !mixer || timeout <= 0s) co_return;
+    if (is_finished_ || !mixer || timeout <= 0s || !awaited_endpoints_.insert(standby.id()).second)
+      co_return;
     pb::AwaitTakeoverRequest request;
     request.set_room_id(room_id_);
     request.set_timeout_ms(timeout / 1ms);
     const Result<pb::Empty> takeover = co_await environment_.transport.call<pb::Empty>(
         mixer->node.rpc_address(), request, timeout);
+    // The next read of the record starts another wait.
+    awaited_endpoints_.erase(standby.id());
     if (takeover) send_attempt(standby);
   }
 
@@ -95,15 +102,13 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
       const pb::MixerEndpoint& primary = room->record.state().placement().mixers(0);
       update_primary(room->revision, primary.id(), primary.node_id());
       for (const pb::MixerEndpoint& endpoint : room->record.state().placement().mixers()) {
-        if (awaits_takeover_ && endpoint.id() != primary_.id() &&
-            awaited_endpoints_.insert(endpoint.id()).second)
-          await_takeover(owner, endpoint);
+        if (awaits_takeover_ && endpoint.id() != primary_.id()) await_takeover(owner, endpoint);
       }
       if (estimate_ && is_primary_lost_) {
         co_await router_.recovery_.recover_if_lost(room->record.state(), *estimate_);
       }
       send_attempt(primary_);
-    } else if (room.has_error(ErrorCode::kNotFound) && pending_endpoints_.empty()) {
+    } else if (room.has_error(ErrorCode::kNotFound) && pending_attempts_.empty()) {
       fail_delivery(room.error());
     } else {
       error_ = room.error();
@@ -126,23 +131,33 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
     if (is_finished_ || revision_ == 0 || timeout <= 0s) return;
     const auto mixer = router_.monitor_.find_mixer(endpoint.node_id());
     if (!mixer && endpoint.id() == primary_.id()) is_primary_lost_ = true;
-    if (!mixer || !pending_endpoints_.insert(endpoint.id()).second) return;
-    environment_.transport.call<Response>(mixer->node.rpc_address(), request_, timeout)
-        .then([delivery = this->shared_from_this(),
-               endpoint_id = endpoint.id()](Result<Response> response) {
-          delivery->handle_reply(endpoint_id, std::move(response));
-        });
+    if (!mixer) return;
+    if (!pending_attempts_.contains({endpoint.id(), false}))
+      start_call({endpoint.id(), false}, mixer->node.rpc_address(), request_, timeout);
+    if (!mixer->relay_address.empty() && !pending_attempts_.contains({endpoint.id(), true})) {
+      start_call({endpoint.id(), true}, mixer->relay_address,
+                 cluster::make_relay_request(endpoint.node_id(), request_.GetTypeName(),
+                                             request_.SerializeAsString(), timeout),
+                 timeout);
+    }
   }
 
-  void handle_reply(uint32_t endpoint_id, Result<Response> response) {
-    pending_endpoints_.erase(endpoint_id);
+  void start_call(Attempt attempt, const std::string& address, const auto& request,
+                  Duration timeout) {
+    pending_attempts_.insert(attempt);
+    environment_.transport.call<Response>(address, request, timeout)
+        .then(std::bind_front(&Delivery::handle_reply, this->shared_from_this(), attempt));
+  }
+
+  void handle_reply(Attempt attempt, Result<Response> response) {
+    pending_attempts_.erase(attempt);
     if (response) {
       is_finished_ = true;
       return promise_.resolve(std::move(response));
     }
     switch (response.error().code) {
       case ErrorCode::kNotFound:
-        if (endpoint_id == primary_.id()) is_primary_lost_ = true;
+        if (attempt.first == primary_.id()) is_primary_lost_ = true;
         return;
       case ErrorCode::kUnknownOutcome:
         may_have_effect_ = true;
@@ -156,7 +171,7 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
   }
 
   void fail_delivery(Error error) {
-    if (may_have_effect_ || !pending_endpoints_.empty()) {
+    if (may_have_effect_ || !pending_attempts_.empty()) {
       error = {ErrorCode::kUnknownOutcome,
                fmt::format("the request may still take effect (last error: {})", error.message)};
     }
@@ -175,7 +190,7 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
   Time next_read_time_;
   cluster::Revision revision_ = 0;
   pb::MixerEndpoint primary_;
-  std::set<uint32_t> pending_endpoints_;
+  std::set<Attempt> pending_attempts_;
   std::set<uint32_t> awaited_endpoints_;
   bool is_primary_lost_ = false;
   bool awaits_takeover_ = false;

@@ -127,5 +127,31 @@ TEST_F(RoomRouterTest, MixerThatLostOnlyTheCoordinatorsKeepsItsRoom) {
   EXPECT_FALSE(world.run_until([&] { return is_recovered(); }, 60s));
 }
 
+TEST_F(RoomRouterTest, MixerThatLostOnlyTheCoordinatorsGetsRequestsThroughAnother) {
+  simulation.network.add_partition({"mixer-0"}, {origins.begin(), origins.end()});
+  const Time start_time = world.get_true_time();
+  ASSERT_TRUE(world.wait_for(send_pause()));
+  EXPECT_TRUE(world.wait_for(send_pause()));
+  EXPECT_TRUE(join_room(100s));
+  EXPECT_LT(world.get_true_time() - start_time, 1s);
+}
+
+TEST_F(RoomRouterTest, CommandAlsoWaitsAtAStandbyThatRegistersLate) {
+  simulator::KeySpace& key_space = simulation.etcd.get_key_space();
+  const std::string key = cluster::get_room_key(room_id);
+  pb::RoomRecord record;
+  ASSERT_TRUE(record.ParseFromString(key_space.get_entry(key).value));
+  pb::MixerEndpoint& standby = *record.mutable_state()->mutable_placement()->add_mixers();
+  standby.set_id(2);
+  standby.set_node_id("mixer-2");
+  ASSERT_TRUE(key_space.commit({.puts = {{key, record.SerializeAsString()}}}));
+  get_primary().node.process.pause();
+  send_pause();
+  world.run_for(1500ms);
+  const TestMixer& mixer = restart_mixer("mixer-2");
+  world.run_for(1s);
+  EXPECT_GT(mixer.takeover_wait_count, 0);
+}
+
 }  // namespace
 }  // namespace cuckoo::coordinator
