@@ -666,7 +666,7 @@ components:
     CommandKind:
       type: string
       enum: [play, pause, seek, stop, join, leave, remove, close, set_song, set_ready, set_muted,
-             set_gain, place, seal_take, finish_take]
+             set_gain, place, seal_take, finish_take, erase_user]
     RoomEvent:
       type: object
       required: [sequence]
@@ -678,8 +678,15 @@ components:
         placement: {$ref: "#/components/schemas/Placement"}
         tick: {type: integer, description: When the event was decided.}
         is_imposed: {type: boolean, description: A host or the backend set this mute or gain.}
+        erasure: {$ref: "#/components/schemas/UserErasure"}
         is_from_member: {type: boolean, description: A member sent the command.}
         unsettled_participant_mask: {$ref: "#/components/schemas/Id"}
+    UserErasure:
+      type: object
+      required: [last_sequence, member_ids]
+      properties:
+        last_sequence: {type: integer, description: The last event that has lost its user.}
+        member_ids: {type: array, items: {type: integer}, description: The members who have a seat.}
     Segment:
       type: object
       required: [sequence, start_tick, take_number, start_frame_index, left_frame_index]

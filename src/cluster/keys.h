@@ -14,6 +14,9 @@ inline const std::string kHistoryIdKey = kKeyPrefix + "history_id";
 inline const std::string kNodePrefix = kKeyPrefix + "nodes/";
 /// The last pb::NodeRecord of every node that has not been retired, by node id. It has no lease.
 inline const std::string kRosterPrefix = kKeyPrefix + "roster/";
+/// An empty value by node id: a store that had quarantined files when it left the placement map. It
+/// stays until the node is retired.
+inline const std::string kDamagedStorePrefix = kKeyPrefix + "damaged_stores/";
 /// pb::TakeoverTotals.
 inline const std::string kTakeoverTotalsKey = kKeyPrefix + "takeover_totals";
 /// pb::RoomRecord by room id.

@@ -36,11 +36,12 @@ class CoordinatorService final : public Coordinator {
         admission_(environment, creation_keys_, placer_),
         recovery_(environment, directory, monitor_, index_, placer_),
         room_router_(environment, monitor_, locator_, recovery_),
+        room_eraser_(environment, index_, room_router_),
         take_reader_(environment.scheduler, environment.key_value_store, *store_),
         cluster_api_(environment, directory, monitor_, index_, *store_),
         room_api_(environment, authenticator_, admission_, room_router_, index_, monitor_,
                   feed_service_),
-        take_api_(environment.scheduler, authenticator_, index_, *store_, take_reader_),
+        take_api_(environment.scheduler, authenticator_, room_eraser_, *store_, take_reader_),
         download_api_(environment.scheduler, take_reader_, std::move(options.render_workers)),
         upload_api_(environment.scheduler, environment.key_value_store, take_reader_, *store_),
         api_router_(environment.scheduler, authenticator_) {
@@ -130,6 +131,7 @@ class CoordinatorService final : public Coordinator {
   RoomAdmission admission_;
   RoomRecovery recovery_;
   RoomRouter room_router_;
+  RoomEraser room_eraser_;
   TakeReader take_reader_;
   ClusterApi cluster_api_;
   RoomApi room_api_;

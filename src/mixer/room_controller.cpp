@@ -2,7 +2,9 @@
 
 #include "base/log.h"
 #include "mixer/commands/command_rules.h"
+#include "mixer/commands/record_erasure.h"
 #include "mixer/link_report.h"
+#include "protocol/record_users.h"
 #include "protocol/take_timeline.h"
 
 namespace cuckoo::mixer {
@@ -53,6 +55,12 @@ Future<Result<pb::RoomEvent>> RoomController::apply_command(pb::RoomCommandReque
     return make_ready_future<Result<pb::RoomEvent>>(
         Error{ErrorCode::kUnavailable, "the room was placed again, and waits for its members"});
   }
+  if (request.command().kind() == pb::COMMAND_ERASE_USER && !request.has_issuer()) {
+    return log_->propose_event([this, user_id = request.command().user_id()](
+                                   const pb::RoomRecord& record) {
+      return decide_erasure(record, user_id, get_state().sequence(), get_tick_at(get_room_time()));
+    });
+  }
   if (const Status status = check_command_fields(request); !status)
     return make_ready_future<Result<pb::RoomEvent>>(status.error());
   const uint64_t command_id = request.command().id();
@@ -86,8 +94,11 @@ Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest re
   *grant.mutable_state() = get_state();
   *grant.mutable_member() = *member;
   grant.set_tick(get_tick_at(get_room_time()));
-  if (request.join().is_resumption())
-    *grant.mutable_recent_events() = log_->get_record().recent_events();
+  const uint32_t erased_sequence = find_last_erased_sequence(log_->get_record());
+  for (const pb::RoomEvent& recent_event : log_->get_record().recent_events()) {
+    if (request.join().is_resumption() && recent_event.sequence() > erased_sequence)
+      *grant.add_recent_events() = recent_event;
+  }
   const protocol::Key member_key = protocol::derive_member_key(
       context_.options.cluster_secret, get_state().room_id(), member->join_sequence());
   grant.set_member_key(member_key.data(), member_key.size());
@@ -170,6 +181,7 @@ void RoomController::adopt_announcements(ByteSpan bytes) {
 }
 
 void RoomController::adopt_event(const pb::RoomEvent& event) {
+  if (protocol::is_user_erased(event)) return;
   pb::RoomRecord record = log_->get_record();
   append_event(record, event);
   log_->adopt_record(std::move(record));

@@ -37,6 +37,10 @@ RoomHandle::RoomHandle(const MixerContext& context, ThreadHandle& thread,
 
 void RoomHandle::publish_record(const pb::RoomRecord& record) {
   const pb::RoomState& state = record.state();
+  const auto is_new_erasure = [this](const pb::RoomEvent& event) {
+    return event.has_erasure() && event.sequence() > announcements_.get_last_sequence();
+  };
+  if (std::ranges::any_of(record.recent_events(), is_new_erasure)) announcements_ = {};
   for (const pb::RoomEvent& event : record.recent_events()) {
     if (event.sequence() <= announcements_.get_last_sequence()) continue;
     announcements_.append(

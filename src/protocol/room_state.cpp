@@ -83,6 +83,15 @@ void apply_event(pb::RoomState& state, const pb::RoomEvent& event) {
     case pb::COMMAND_PLACE:
       *state.mutable_placement() = event.placement();
       break;
+    case pb::COMMAND_ERASE_USER: {
+      auto& members = *state.mutable_members();
+      const auto has_left = [&](const pb::Member& member) {
+        const auto& ids = event.erasure().member_ids();
+        return std::find(ids.begin(), ids.end(), member.id()) == ids.end();
+      };
+      members.erase(std::remove_if(members.begin(), members.end(), has_left), members.end());
+      break;
+    }
     case pb::COMMAND_SEAL_TAKE: {
       auto& numbers = *state.mutable_writable_take_numbers();
       numbers.erase(std::remove(numbers.begin(), numbers.end(), command.take_number()),

@@ -97,5 +97,25 @@ TEST_F(ErasureTest, UnavailableMeansNoEffect) {
   EXPECT_THAT(read_feed(0), HasSubstr(kErasedUserId));
 }
 
+TEST_F(ErasureTest, LeavesNoIdInAGrantOrInEtcdAndKeepsTheRevocationAndTheMute) {
+  const std::string revoked_ticket = create_ticket(kErasedUserId);
+  ASSERT_EQ(join_room(revoked_ticket).status, 200);
+  const pb::RoomEvent mute = apply_command(pb::COMMAND_SET_MUTED, kErasedUserId, true);
+  apply_command(pb::COMMAND_REMOVE, kErasedUserId);
+  ASSERT_TRUE(is_complete(erase_user(0)));
+
+  const auto values = simulation.etcd.get_key_space().get_range({.prefix = cluster::kKeyPrefix});
+  for (const cluster::KeyValue& entry : values->entries)
+    EXPECT_EQ(entry.value.find(kErasedUserId), std::string::npos) << entry.key;
+  const std::string other_ticket = create_ticket("other-user");
+  ASSERT_EQ(join_room(other_ticket).status, 200);
+  EXPECT_THAT(join_room(other_ticket, true).body,
+              testing::AllOf(HasSubstr("other-user"), Not(HasSubstr(kErasedUserId))));
+  EXPECT_EQ(world.wait_for(backend.send_command(take_id.room_id, mute.command()))->sequence(),
+            mute.sequence());
+  EXPECT_EQ(join_room(revoked_ticket).status, 403);
+  EXPECT_THAT(join_room(create_ticket(kErasedUserId)).body, HasSubstr(R"("is_muted":true)"));
+}
+
 }  // namespace
 }  // namespace cuckoo::test

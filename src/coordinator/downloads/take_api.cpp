@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <cstring>
-
 #include "base/log.h"
 #include "coordinator/http/api_views.h"
 #include "protocol/room_state.h"
@@ -25,29 +23,13 @@ Result<http::Response> make_frames_response(const ApiRequest& request, Result<st
                         .body = std::move(*page)};
 }
 
-bool has_seat_or_open_take(const RoomIndex& index, const std::string& user_id) {
-  for (const auto& [room_id, room] : index.get_rooms()) {
-    if (memmem(room.record_bytes.data(), room.record_bytes.size(), user_id.data(),
-               user_id.size()) == nullptr)
-      continue;
-    const pb::RoomRecord record = room.parse_record();
-    if (protocol::find_member(record.state(), user_id) != nullptr) return true;
-    for (const pb::TakeDescription& take : record.open_takes()) {
-      if (std::ranges::count(take.participants(), user_id, &pb::Participant::user_id) != 0) {
-        return true;
-      }
-    }
-  }
-  return false;
-}
-
 }  // namespace
 
-TakeApi::TakeApi(Scheduler& scheduler, const Authenticator& authenticator, const RoomIndex& index,
+TakeApi::TakeApi(Scheduler& scheduler, const Authenticator& authenticator, RoomEraser& room_eraser,
                  store::StoreClient& store, TakeReader& reader)
     : scheduler_(scheduler),
       authenticator_(authenticator),
-      index_(index),
+      room_eraser_(room_eraser),
       store_(store),
       reader_(reader),
       frame_reads_(scheduler, kMaxConcurrentFrameReads) {}
@@ -164,17 +146,17 @@ ApiReply TakeApi::create_link(ApiRequest request) {
 }
 
 ApiReply TakeApi::erase_user(ApiRequest request) {
-  const Status index_status =
-      co_await index_.get_barrier().await_watch(IndexBarrier::Scope::kAllWrites);
-  if (!index_status) co_return index_status.error();
-  api::Erasure erasure;
   // Checked first: a take that finishes during the erasure can be missed by it.
-  erasure.set_is_complete(!has_seat_or_open_take(index_, request.user_id));
+  const auto rooms = co_await room_eraser_.find_user_rooms(request.user_id);
+  if (!rooms) co_return rooms.error();
   // The stores come first, because only the first step can fail without an effect.
   const Result<store::UserErasure> result = co_await store_.erase_user(request.user_id);
   if (!result) co_return result.error();
-  const Status feed_status = co_await index_.erase_user_events(request.user_id);
-  if (!feed_status) co_return Error{ErrorCode::kUnknownOutcome, feed_status.error().message};
+  const Result<bool> are_rooms_erased =
+      co_await room_eraser_.erase_user(request.user_id, rooms->former_room_ids);
+  if (!are_rooms_erased) co_return are_rooms_erased.error();
+  api::Erasure erasure;
+  erasure.set_is_complete(!rooms->is_active && *are_rooms_erased);
   erasure.set_erased_take_count(result->erased_take_count);
   if (result->has_open_take || !result->damaged_store_ids.empty()) erasure.set_is_complete(false);
   for (const std::string& store_id : result->damaged_store_ids) {

@@ -3,14 +3,14 @@
 #include "base/semaphore.h"
 #include "coordinator/downloads/take_reader.h"
 #include "coordinator/http/api_router.h"
-#include "coordinator/rooms/room_index.h"
+#include "coordinator/rooms/room_eraser.h"
 
 namespace cuckoo::coordinator {
 
 /// The routes for takes, their frames and their links, and for users' data.
 class TakeApi {
  public:
-  TakeApi(Scheduler& scheduler, const Authenticator& authenticator, const RoomIndex& index,
+  TakeApi(Scheduler& scheduler, const Authenticator& authenticator, RoomEraser& room_eraser,
           store::StoreClient& store, TakeReader& reader);
 
   void add_routes(ApiRouter& router);
@@ -27,7 +27,7 @@ class TakeApi {
 
   const Scheduler& scheduler_;
   const Authenticator& authenticator_;
-  const RoomIndex& index_;
+  RoomEraser& room_eraser_;
   store::StoreClient& store_;
   TakeReader& reader_;
   Semaphore frame_reads_;

@@ -7,15 +7,14 @@ namespace {
 
 constexpr std::ptrdiff_t kHistoryPageSize = 10'000;
 
-void remove_user_id(auto& entries, const std::string& user_id) {
+/// Returns the hash of the user id that the entry has afterwards.
+uint32_t remove_user_ids(pb::FeedEntry& entry, const std::set<std::string>& user_ids) {
   api::Event event;
-  for (pb::FeedEntry& entry : entries) {
-    if (entry.event().find(user_id) == std::string::npos || !event.ParseFromString(entry.event()) ||
-        event.command().user_id() != user_id)
-      continue;
+  if (event.ParseFromString(entry.event()) && user_ids.contains(event.command().user_id())) {
     event.mutable_command()->clear_user_id();
     entry.set_event(event.SerializeAsString());
   }
+  return hash_event_user(event.command().user_id());
 }
 
 }  // namespace
@@ -23,6 +22,7 @@ void remove_user_id(auto& entries, const std::string& user_id) {
 void EventFeed::restart_history(cluster::Revision revision, cluster::Revision cursor_offset) {
   ++generation_;
   entries_.clear();
+  user_hashes_.clear();
   start_revision_ = revision;
   cursor_offset_ = cursor_offset;
   publish_events(revision);
@@ -30,19 +30,26 @@ void EventFeed::restart_history(cluster::Revision revision, cluster::Revision cu
 
 void EventFeed::append_event(cluster::Revision revision, const api::Event& event) {
   pb::FeedEntry& entry = entries_.emplace_back();
+  user_hashes_.push_back(hash_event_user(event.command().user_id()));
   entry.set_revision(revision);
   entry.set_event(event.SerializeAsString());
 }
 
 void EventFeed::erase_user(const std::string& user_id) {
-  remove_user_id(entries_, user_id);
-  if (pending_reply_count_ != 0) erased_user_ids_.push_back(user_id);
+  const std::set<std::string> user_ids = {user_id};
+  const uint32_t user_hash = hash_event_user(user_id);
+  const auto end = user_hashes_.end();
+  for (auto hash = std::find(user_hashes_.begin(), end, user_hash); hash != end;
+       hash = std::find(hash + 1, end, user_hash))
+    *hash = remove_user_ids(entries_[hash - user_hashes_.begin()], user_ids);
+  if (pending_reply_count_ != 0) erased_user_ids_.insert(user_id);
 }
 
 void EventFeed::publish_events(cluster::Revision revision) {
   end_revision_ = revision;
   for (; entries_.size() > capacity_; entries_.pop_front()) {
     start_revision_ = entries_.front().revision();
+    user_hashes_.pop_front();
   }
   for (const auto& [reader_id, promise] : std::exchange(waiting_readers_, {})) promise.resolve({});
 }
@@ -86,14 +93,17 @@ Future<Status> EventFeed::prepend_history(Future<Result<pb::EventHistory>> reply
   const std::pair requested_position(generation_, start_revision_);
   ++pending_reply_count_;
   Result<pb::EventHistory> history = co_await reply;
-  for (const std::string& user_id : erased_user_ids_) {
-    if (history) remove_user_id(*history->mutable_entries(), user_id);
+  std::vector<uint32_t> user_hashes;
+  if (history) {
+    for (pb::FeedEntry& entry : *history->mutable_entries())
+      user_hashes.push_back(remove_user_ids(entry, erased_user_ids_));
   }
   if (--pending_reply_count_ == 0) erased_user_ids_.clear();
   if (requested_position != std::pair(generation_, start_revision_))
     co_return Error{ErrorCode::kConflict, "the history has changed since the request"};
   if (!history) co_return history.error();
   entries_.insert(entries_.begin(), history->entries().begin(), history->entries().end());
+  user_hashes_.insert(user_hashes_.begin(), user_hashes.begin(), user_hashes.end());
   start_revision_ = history->after_revision();
   co_return Status();
 }

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "base/scheduler.h"
 #include "cluster/key_value_store.h"
@@ -9,6 +10,10 @@
 #include "protocol/api/api.pb.h"
 
 namespace cuckoo::coordinator {
+
+inline uint32_t hash_event_user(const std::string& user_id) {
+  return static_cast<uint32_t>(std::hash<std::string>()(user_id));
+}
 
 /// The recent events of all rooms, in etcd's order. It has every event after its start revision, up
 /// to its end revision. A cursor is a revision plus an offset that identifies the etcd cluster, so
@@ -58,13 +63,15 @@ class EventFeed {
   Scheduler& scheduler_;
   size_t capacity_;
   std::deque<pb::FeedEntry> entries_;
+  /// One for each entry, so that an erasure reads only the events that may name its user.
+  std::deque<uint32_t> user_hashes_;
   cluster::Revision start_revision_ = 0;
   cluster::Revision end_revision_ = 0;
   cluster::Revision cursor_offset_ = 0;
   uint64_t generation_ = 0;
   size_t pending_reply_count_ = 0;
   /// Erased while a reply is pending, which may have been made before the erasure.
-  std::vector<std::string> erased_user_ids_;
+  std::set<std::string> erased_user_ids_;
   uint64_t next_reader_id_ = 0;
   std::map<uint64_t, Promise<>> waiting_readers_;
 };

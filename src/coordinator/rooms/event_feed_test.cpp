@@ -199,6 +199,24 @@ TEST_F(EventFeedTest, PagesAndEvictionKeepRevisionsWhole) {
   EXPECT_EQ(feed.make_page(2, 2).cursor(), "4");
 }
 
+TEST_F(EventFeedTest, ErasureTakesFarLessTimeThanReadingEveryEvent) {
+  EventFeed feed(app);
+  feed.restart_history(0, 0);
+  api::Event event;
+  const std::clock_t start_time = std::clock();
+  for (size_t revision = 1; revision <= EventFeed::kDefaultCapacity; ++revision) {
+    event.mutable_command()->set_user_id("user-" + std::to_string(revision));
+    feed.append_event(static_cast<cluster::Revision>(revision), event);
+  }
+  const std::clock_t erasure_time = std::clock();
+  // As a part of every other id, the first one defeats a search of the events' bytes.
+  for (const char* user_id : {"user", "user", "user", "user-1"}) feed.erase_user(user_id);
+  EXPECT_LT(std::clock() - erasure_time, (erasure_time - start_time) / 3);
+  const api::EventPage page = feed.make_page(0, 2);
+  EXPECT_EQ(page.events(0).command().user_id(), "");
+  EXPECT_EQ(page.events(1).command().user_id(), "user-2");
+}
+
 TEST(RoomEventsTest, TranslatesBatchedCommandsAndTheDeletion) {
   pb::RoomRecord record;
   record.mutable_state()->set_room_id(7);

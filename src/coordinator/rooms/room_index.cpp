@@ -1,13 +1,24 @@
 #include "coordinator/rooms/room_index.h"
 
+#include <cstring>
+
 #include "base/log.h"
 #include "cluster/keys.h"
+#include "protocol/record_users.h"
+#include "protocol/room_state.h"
 
 namespace cuckoo::coordinator {
 namespace {
 
 bool is_valid_state(const pb::RoomState& state) {
   return !state.placement().mixers().empty() && !state.segments().empty();
+}
+
+void add_event_user(const std::string& user_id, std::vector<uint32_t>& hashes) {
+  if (user_id.empty()) return;
+  std::erase(hashes, hash_event_user(user_id));
+  if (hashes.size() == protocol::kRecentEventCount) hashes.erase(hashes.begin());
+  hashes.push_back(hash_event_user(user_id));
 }
 
 }  // namespace
@@ -30,6 +41,13 @@ pb::RoomRecord RoomIndex::Entry::parse_record() const {
   pb::RoomRecord record;
   record.ParseFromString(record_bytes);
   return record;
+}
+
+bool RoomIndex::Entry::may_have_user_id(const std::string& user_id) const {
+  if (std::ranges::count(event_user_hashes, hash_event_user(user_id)) != 0) return true;
+  return memmem(record_bytes.data(), record_bytes.size(), user_id.data(), user_id.size()) !=
+             nullptr &&
+         protocol::has_user_id(parse_record(), user_id);
 }
 
 void RoomIndex::start_watch() {
@@ -98,8 +116,8 @@ void RoomIndex::apply_change(const cluster::WatchEvent& change, bool is_listing)
   Entry* entry = room_id ? find_room(*room_id) : nullptr;
   const auto position = entry != nullptr ? std::optional(entry->position) : std::nullopt;
   const uint32_t known_sequence = position ? position->sequence : 0;
-  if (!room_id || (!change.is_deleted &&
-                   !parse_change(change.entry.value, is_listing ? UINT32_MAX : known_sequence))) {
+  if (!room_id ||
+      (!change.is_deleted && !parse_change(change.entry.value, is_listing ? 0 : known_sequence))) {
     log_error("ignoring the malformed room record of etcd revision {}", change.entry.revision);
     return;
   }
@@ -114,6 +132,8 @@ void RoomIndex::apply_change(const cluster::WatchEvent& change, bool is_listing)
     return;
   }
   if (entry == nullptr) entry = &rooms_[*room_id];
+  for (const pb::RoomEvent& event : changed_record_.recent_events())
+    add_event_user(event.command().user_id(), entry->event_user_hashes);
   outline_.clear_recent_events();
   // Serializing in place would double the capacity of a string that grows.
   outline_.SerializeAsString().swap(entry->record_bytes);

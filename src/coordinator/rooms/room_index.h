@@ -27,10 +27,14 @@ class RoomIndex {
  public:
   /// The record stays serialized: parsed, it is about 60 allocations, each a cache miss to replace.
   struct Entry {
-    /// Returns the state and the open takes.
+    /// Returns the record without its events.
     [[nodiscard]] pb::RoomRecord parse_record() const;
+    /// False only if no part of the record holds `user_id`.
+    [[nodiscard]] bool may_have_user_id(const std::string& user_id) const;
 
     std::string record_bytes;
+    /// Of the last users that events have named, the newest last.
+    std::vector<uint32_t> event_user_hashes;
     cluster::Revision revision = 0;
     FeedPosition position;
     uint32_t primary_id = 0;

@@ -25,8 +25,9 @@ std::map<std::string, pb::NodeRecord> NodeRoster::list_nodes() const {
 }
 
 Future<Status> NodeRoster::retire_node(std::string node_id) {
-  const cluster::Transaction removal{.conditions = {{cluster::kNodePrefix + node_id, 0}},
-                                     .deletes = {cluster::kRosterPrefix + node_id}};
+  const cluster::Transaction removal{
+      .conditions = {{cluster::kNodePrefix + node_id, 0}},
+      .deletes = {cluster::kRosterPrefix + node_id, cluster::kDamagedStorePrefix + node_id}};
   const Result<cluster::Revision> revision = co_await environment_.key_value_store.commit(removal);
   if (!revision) co_return revision.error();
   // The caller's next status must not depend on the watch's delay.

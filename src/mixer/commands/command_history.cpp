@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/record_users.h"
 #include "protocol/room_state.h"
 
 namespace cuckoo::mixer {
@@ -78,6 +79,8 @@ std::optional<Result<pb::RoomEvent>> find_applied_event(const pb::RoomRecord& re
     if (event.command().id() != command.id() || (event.is_from_member() && !is_from_member))
       continue;
     if (event.command().SerializeAsString() == command.SerializeAsString()) return event;
+    if (protocol::is_user_erased(event) && hash_command(event.command()) == hash_command(command))
+      return event;
     return make_reused_id_error();
   }
   const PastCommand* past =

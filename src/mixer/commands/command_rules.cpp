@@ -11,6 +11,7 @@
 #include "mixer/commands/former_instances.h"
 #include "mixer/commands/restrictions.h"
 #include "mixer/commands/room_record.h"
+#include "protocol/record_users.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -31,12 +32,9 @@ Error make_invalid(std::string message) {
 }
 
 Status check_ticket(const pb::RoomRecord& record, const pb::TicketClaims& claims) {
-  for (const auto& revocation : record.revocations()) {
-    if (revocation.user_id() == claims.user_id() &&
-        claims.issued_sequence() < revocation.sequence()) {
-      return make_denial("the ticket was revoked when its member was removed from the room");
-    }
-  }
+  const auto revocation = protocol::find_user_entry(record, record.revocations(), claims.user_id());
+  if (revocation != record.revocations().end() && claims.issued_sequence() < revocation->sequence())
+    return make_denial("the ticket was revoked when its member was removed from the room");
   return {};
 }
 
@@ -168,8 +166,8 @@ Status check_state(const pb::RoomRecord& record, const pb::Command& command) {
       return {};
     case pb::COMMAND_REMOVE:
       if (record.revocations_size() < kMaxRevocations ||
-          std::ranges::count(record.revocations(), command.user_id(),
-                             &pb::RoomRecord::Revocation::user_id) > 0)
+          protocol::find_user_entry(record, record.revocations(), command.user_id()) !=
+              record.revocations().end())
         return {};
       return make_conflict(
           fmt::format("at most {} users can be removed from one room", kMaxRevocations));

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/record_users.h"
+
 namespace cuckoo::mixer {
 namespace {
 
@@ -13,7 +15,7 @@ constexpr int kMaxRestrictions = 256;
 
 /// Returns an empty restriction if the user has none.
 const Restriction& get_restriction(const pb::RoomRecord& record, const std::string& user_id) {
-  const auto found = std::ranges::find(record.restrictions(), user_id, &Restriction::user_id);
+  const auto found = protocol::find_user_entry(record, record.restrictions(), user_id);
   return found == record.restrictions().end() ? Restriction::default_instance() : *found;
 }
 
@@ -41,7 +43,8 @@ Status check_restriction_count(const pb::RoomRecord& record, const pb::Command& 
 }
 
 bool is_restricted(const pb::RoomRecord& record, const std::string& user_id) {
-  return !get_restriction(record, user_id).user_id().empty();
+  return protocol::find_user_entry(record, record.restrictions(), user_id) !=
+         record.restrictions().end();
 }
 
 void record_restriction(pb::RoomRecord& record, const pb::RoomEvent& event) {
@@ -54,7 +57,7 @@ void record_restriction(pb::RoomRecord& record, const pb::RoomEvent& event) {
     restriction.set_max_gain_db(command.gain_db());
   }
   auto& restrictions = *record.mutable_restrictions();
-  const auto earlier = std::ranges::find(restrictions, command.user_id(), &Restriction::user_id);
+  const auto earlier = protocol::find_user_entry(record, restrictions, command.user_id());
   if (earlier != restrictions.end()) restrictions.erase(earlier);
   if (restriction.is_muted() || restriction.has_max_gain_db())
     *restrictions.Add() = std::move(restriction);

@@ -4,6 +4,7 @@
 #include "cluster/keys.h"
 #include "mixer/commands/command_history.h"
 #include "mixer/commands/command_rules.h"
+#include "mixer/commands/record_erasure.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -182,7 +183,8 @@ bool RoomLog::was_dropped(const pb::RoomRecord& record) const {
 }
 
 Future<bool> RoomLog::check_unannounced(const pb::RoomRecord& stored, cluster::Revision revision) {
-  const bool can_replay = find_recent_event(stored, record_.state().sequence() + 1) != nullptr;
+  const bool can_replay = find_recent_event(stored, record_.state().sequence() + 1) != nullptr &&
+                          find_last_erased_sequence(stored) <= record_.state().sequence();
   if (!can_replay || !get_notice_period(stored)) return make_ready_future(false);
   inherited_events_ = {stored.state().placement().epoch(), stored.fixed_sequence()};
   if (has_writer_resigned(*inherited_events_)) return make_ready_future(true);
@@ -294,6 +296,8 @@ Future<Result<pb::RoomRecord>> RoomLog::load_draft() {
 void RoomLog::fill_batch(pb::RoomRecord& draft) {
   // A new position could need a rewrite, for which an inherited one that cannot move must not wait.
   const uint32_t announced_sequence = record_.state().sequence();
+  // A rewrite would also apply the unannounced events again, which needs their users.
+  if (find_last_erased_sequence(draft) > announced_sequence) return;
   if (!is_claimed() &&
       find_tick_after(draft, announced_sequence) !=
           find_tick_after(draft, std::max(announced_sequence, draft.fixed_sequence())))

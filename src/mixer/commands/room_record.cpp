@@ -5,8 +5,10 @@
 #include "mixer/commands/capture_windows.h"
 #include "mixer/commands/command_history.h"
 #include "mixer/commands/former_instances.h"
+#include "mixer/commands/record_erasure.h"
 #include "mixer/commands/restrictions.h"
 #include "mixer/commands/unsettled_captures.h"
+#include "protocol/record_users.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -72,8 +74,7 @@ void update_recording_take(pb::TakeDescription& take, const pb::RoomEvent& event
 
 void revoke_tickets(pb::RoomRecord& record, const pb::RoomEvent& event) {
   auto& revocations = *record.mutable_revocations();
-  const auto earlier = std::ranges::find(revocations, event.command().user_id(),
-                                         &pb::RoomRecord::Revocation::user_id);
+  const auto earlier = protocol::find_user_entry(record, revocations, event.command().user_id());
   auto& revocation = earlier == revocations.end() ? *revocations.Add() : *earlier;
   revocation.set_user_id(event.command().user_id());
   revocation.set_sequence(event.sequence());
@@ -151,6 +152,7 @@ void append_event(pb::RoomRecord& record, const pb::RoomEvent& event) {
   const pb::CommandKind kind = command.kind();
   if (kind == pb::COMMAND_PLAY && record.state().take_number() == 0) open_take(record, event);
   if (kind == pb::COMMAND_REMOVE) revoke_tickets(record, event);
+  if (kind == pb::COMMAND_ERASE_USER) apply_erasure(record, event.erasure());
   if (event.is_imposed()) record_restriction(record, event);
   if (kind == pb::COMMAND_JOIN || kind == pb::COMMAND_REMOVE ||
       (kind == pb::COMMAND_LEAVE && !command.flag())) {

@@ -73,6 +73,17 @@ Future<Result<UserErasure>> erase_user(TakeCatalog& catalog, std::string user_id
       co_return Error{ErrorCode::kUnknownOutcome, store.node_id() + " has no report in etcd yet"};
     }
   }
+  const cluster::RangeRequest range{.prefix = cluster::kDamagedStorePrefix};
+  const auto removed_stores = co_await catalog.get_environment().key_value_store.get_range(range);
+  if (!removed_stores) co_return to_unknown_outcome(removed_stores.error());
+  for (const cluster::KeyValue& entry : removed_stores->entries) {
+    const std::string node_id = entry.key.substr(range.prefix.size());
+    // A store that runs again reports its files itself.
+    const auto report = snapshot->reports.find(node_id);
+    if ((report == snapshot->reports.end() || report->second.has_quarantined_files()) &&
+        std::ranges::count(erasure.damaged_store_ids, node_id) == 0)
+      erasure.damaged_store_ids.push_back(node_id);
+  }
   co_return erasure;
 }
 

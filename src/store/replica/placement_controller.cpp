@@ -284,6 +284,12 @@ Future<> PlacementController::update_map(PlacementSnapshot snapshot) {
   if (update.puts.front().value == unchanged_bytes) co_return {};
   for (const std::string& node_id : removed_ids) {
     update.deletes.push_back(kStoreReportPrefix + node_id);
+    const auto report = snapshot.reports.find(node_id);
+    if (report != snapshot.reports.end() && report->second.has_quarantined_files()) {
+      update.puts.push_back({cluster::kDamagedStorePrefix + node_id});
+    } else {
+      update.deletes.push_back(cluster::kDamagedStorePrefix + node_id);
+    }
     observations_.erase(node_id);
   }
   // After a failure, the next round starts from whatever etcd then holds.

@@ -1,0 +1,20 @@
+# WRONG-38: the status showed old store states, and forgot dead nodes
+
+**Found by.** An independent tester, operator.
+
+**How it showed.** With a round trip of 120 ms to etcd, a drained store was shown as `up` 10 s later, without `is_stale`
+(`tests/repro/operator/status_stale_with_slow_etcd.py`). After etcd was replaced, a dead store was not listed and
+`takeover_count` fell (`tests/repro/operator/status_forgets_after_etcd_loss.py`).
+
+**Cause.** After 200 ms the status used the previous request's store states, however old. The roster and the takeover
+totals existed only in etcd.
+
+**Fix.** If those states are over 2 s old, the status waits up to 1 s, and otherwise sets `is_stale`. Coordinators write
+the roster and the totals back to a new etcd. A store of the placement map is listed even if the roster lacks it.
+
+**Cost.** With a slow etcd, a status can take 1 s.
+
+**Tests.** `StatusTest.DeadNodesAndTakeoverCountOutliveEtcd` and `IsStaleWhileTheStoresStatesCannotBeRead`.
+
+**What remains.** If etcd and all coordinators are lost together, so are the totals and the dead mixers and
+coordinators.

@@ -1,0 +1,65 @@
+#include <gtest/gtest.h>
+
+#include "tests/mixer/mixer_fixture.h"
+
+namespace cuckoo::test {
+namespace {
+
+class RoomErasureTest : public testing::Test {
+ protected:
+  static constexpr RoomId kRoom = 1;
+
+  void SetUp() override {
+    ASSERT_TRUE(cluster.create_room(kRoom, 3));
+    member = &cluster.add_singer(kRoom, "member");
+    cluster.add_singer(kRoom, "erased-user");
+    cluster.run_for(1s);
+  }
+
+  void remove_and_erase_user() {
+    for (const pb::CommandKind kind : {pb::COMMAND_REMOVE, pb::COMMAND_ERASE_USER}) {
+      pb::Command command = make_command(kind);
+      command.set_user_id("erased-user");
+      ASSERT_TRUE(cluster.apply_command(kRoom, command));
+    }
+  }
+
+  MixerCluster cluster{3};
+  simulator::Network& network = cluster.simulation.network;
+  TestSinger* member = nullptr;
+};
+
+TEST_F(RoomErasureTest, MemberWhoWasBehindGetsNoIdAndFreesTheSeat) {
+  const auto partition =
+      network.add_partition({member->node.process.get_host()}, {"mixer-0", "mixer-1", "mixer-2"});
+  member->events.clear();
+  remove_and_erase_user();
+  network.heal_partition(partition);
+  cluster.run_for(2s);
+  ASSERT_EQ(member->events.size(), 2);
+  EXPECT_EQ(member->events[0].first.command().user_id(), "");
+  EXPECT_EQ(member->session->get_room_state().members_size(), 1);
+}
+
+TEST_F(RoomErasureTest, SuccessorThatWasBehindDoesNotRestoreTheUser) {
+  MixerHost& primary = cluster.get_placed_mixer(kRoom, 0);
+  const simulator::Network::HostSet standbys = {
+      cluster.get_placed_mixer(kRoom, 1).node.process.get_host(),
+      cluster.get_placed_mixer(kRoom, 2).node.process.get_host()};
+  network.add_partition(standbys, {primary.node.process.get_host()});
+  const auto partition =
+      network.add_partition(standbys, {"backend", member->node.process.get_host(), "erased-user"});
+  remove_and_erase_user();
+  member->node.process.kill();
+  primary.node.process.kill();
+  network.heal_partition(partition);
+  ASSERT_TRUE(cluster.simulation.world.wait_for(
+      cluster.send_command(kRoom, make_command(pb::COMMAND_PLAY)), 30s));
+  const pb::RoomRecord record = cluster.read_record(kRoom);
+  EXPECT_EQ(record.SerializeAsString().find("erased-user"), std::string::npos);
+  ASSERT_EQ(record.revocations_size(), 1);
+  EXPECT_NE(record.revocations(0).user_hash(), 0);
+}
+
+}  // namespace
+}  // namespace cuckoo::test
