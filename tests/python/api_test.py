@@ -103,7 +103,8 @@ class ApiTest(unittest.TestCase):
         response = self.call_api("upload_frames", upload.SerializeToString(),
                                  bearer=self.upload_token)
         self.assertEqual(response,
-                         {"refused_ranges": [refused_range], "undeclared_take_numbers": []})
+                         {"refused_ranges": [refused_range], "undeclared_take_numbers": [],
+                          "has_seat": False, "last_listed_take_number": 0})
         response = self.cluster.call_operation("upload_frames", bytes(1 << 20), self.upload_token)
         self.assertIn("at most 262144 bytes", response.body["error"]["message"])
 
