@@ -2,6 +2,7 @@
 
 import io
 import json
+import os
 import socket
 import subprocess
 import tarfile
@@ -12,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from local_cluster import Cluster, run_cluster, wait_until
+from record_upgrade_fixture import upload_spool, wait_for_frames
 from singing import join_room, run_clients
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
@@ -40,12 +42,30 @@ def select_fields(actual: Any, expected: Any) -> Any:
 class UpgradeTest(unittest.TestCase):
     maxDiff = None
 
-    def test_data_of_version_0_1_0_opens_whole(self) -> None:
+    def extract_fixture(self, version: str) -> tuple[Path, Any]:
         directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        with tarfile.open(FIXTURE_DIRECTORY / "cluster-0.1.0.tar.xz") as archive:
+        with tarfile.open(FIXTURE_DIRECTORY / f"cluster-{version}.tar.xz") as archive:
             archive.extractall(directory)
         restore_etcd_snapshot(directory)
-        expected = json.loads((directory / "expected.json").read_text())
+        return directory, json.loads((directory / "expected.json").read_text())
+
+    def test_data_of_commit_f00763d_opens_whole(self) -> None:
+        directory, expected = self.extract_fixture("f00763d")
+        subprocess.run([os.environ["CUCKOO_PROGRAM"], "secrets", "generate",
+                        "--output-dir", directory / "secrets"], check=True)
+        (directory / "cluster-secret").replace(directory / "secrets/cluster-secret")
+        with run_cluster(directory) as cluster:
+            upload_spool(cluster, expected["spooled_take_id"])
+            self.check_finished_takes(cluster, expected)
+            self.check_open_room(cluster, **expected["open_room"])
+            frames = wait_for_frames(cluster, expected["spooled_take_id"])
+            first_revision = cluster.call_api("list_frames", revision=1,
+                                              take_id=expected["takes"][0]["take_id"])
+            for name, body in (("spooled_frames", frames), ("first_revision", first_revision)):
+                self.assertEqual(select_fields(body, expected[name]), expected[name])
+
+    def test_data_of_version_0_1_0_opens_whole(self) -> None:
+        directory, expected = self.extract_fixture("0.1.0")
         with run_cluster(directory) as cluster:
             self.check_finished_takes(cluster, expected)
             self.check_open_room(cluster, **expected["open_room"])
