@@ -14,7 +14,8 @@ namespace cuckoo {
 /// selects its handler. Calls to one address are delivered in order, at most once each.
 class Transport {
  public:
-  static constexpr size_t kMaxMessageBytes = 16 << 20;
+  /// Holds the manifest of a take whose members have all used up their quotas.
+  static constexpr size_t kMaxMessageBytes = 64 << 20;
   using Reply = Future<Result<std::string>>;
   using RequestParts = std::vector<std::shared_ptr<const std::string>>;
   using Handler = std::function<Reply(std::string request)>;

@@ -156,6 +156,24 @@ TEST(Removal, QuarantinedFilesThatMayHoldTheLastCopyAreKeptAndReported) {
             std::vector<std::string>{"store-0"});
 }
 
+TEST(Removal, RestartOfAPeerKeepsQuarantinedFilesOnlyIfThatPeerWasDamaged) {
+  for (const bool is_peer_damaged : {false, true}) {
+    StoreCluster cluster;
+    cluster.run_for(1min);
+    const auto old_image = cluster.stores[1].disk.copy_image();
+    cluster.record_takes(1);
+    cluster.run_for(2s);
+    cluster.stores[0].disk.quarantine_contents();
+    cluster.run_for(1s);
+    if (is_peer_damaged) cluster.stores[1].disk.restore_image(old_image);
+    for (int restart_count = 0; restart_count < 2; ++restart_count) {
+      cluster.start_store(1);
+      cluster.run_for(20s);
+    }
+    EXPECT_EQ(cluster.stores[0].disk.has_quarantined_files(), is_peer_damaged);
+  }
+}
+
 TEST(Removal, ChangeThatReachesOneReplicaHasAnUnknownOutcome) {
   StoreCluster cluster;
   StoreClient& client = cluster.get_client();

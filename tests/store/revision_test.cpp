@@ -206,9 +206,14 @@ TEST_F(Revision, ChunkOfALosingManifestOnAReturningReplicaIsAdded) {
 TEST_F(Revision, AdditionSurvivesAWipeWhileEtcdIsDown) {
   record_and_seal(20);
   cluster_.run_for(1s);
-  cluster_.simulation.etcd.kill_all_members();
+  // For the stores, the outage begins here. The client needs etcd to confirm a write on two
+  // replicas.
+  const auto etcd_partition = cluster_.simulation.network.add_partition(
+      {"store-0", "store-1", "store-2"}, {"etcd-0", "etcd-1", "etcd-2"});
   const auto partition = cluster_.simulation.network.add_partition({"client"}, {"store-2"});
   ASSERT_TRUE(add_frames(1, 20, 40));
+  cluster_.simulation.etcd.kill_all_members();
+  cluster_.simulation.network.heal_partition(etcd_partition);
   cluster_.stores[0].disk.wipe_contents();
   cluster_.run_for(30s);
   EXPECT_GE(cluster_.get_copy_count_range().first, 2);
@@ -223,10 +228,8 @@ TEST_F(Revision, ReadThatSawARevisionOnOneReplicaIsNeverFollowedByAnOlderOne) {
   record_and_seal(20);
   cluster_.run_for(1s);  // The first seal's key is deleted meanwhile.
   ASSERT_TRUE(add_frames(1, 20, 40));
-  simulator::KeySpace& key_space = cluster_.simulation.etcd.get_key_space();
-  const std::string key = kSealPrefix + format_take_id(take_id_);
   ASSERT_TRUE(cluster_.simulation.world.run_until(
-      [&] { return !key_space.get_entry(key).value.empty(); }, kRevisionTimeout));
+      [&] { return cluster_.is_seal_decided(take_id_); }, kRevisionTimeout));
   // The winner reaches only the store that chose it.
   simulator::Network& network = cluster_.simulation.network;
   network.add_partition({"store-0"}, {"store-1", "store-2"});

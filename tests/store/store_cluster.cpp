@@ -118,6 +118,21 @@ void StoreCluster::append_range(TakeId take_id, uint32_t first_index, uint32_t e
   }
 }
 
+Status StoreCluster::upload_range(TakeId take_id, uint32_t first_index, uint32_t end_index) {
+  TakeAddition addition{take_id, make_description(take_id, 0).participants(0)};
+  std::map<FrameId, std::string> payloads;
+  for (uint32_t index = first_index; index < end_index; ++index) {
+    const FrameId frame{take_id, 1, take_id.number, index};
+    addition.frames.push_back({{frame.segment, index}, payloads[frame] = make_payload(frame)});
+    appended_frames.insert(frame);
+  }
+  const Status status = wait_for(client_->add_to_take(addition));
+  for (const auto& [frame, payload] : payloads) {
+    if (status) saved_frames.try_emplace(frame);
+  }
+  return status;
+}
+
 Future<> StoreCluster::start_seal(pb::TakeDescription description, size_t writer_index) {
   Scheduler& scheduler = caller_nodes_[writer_index].process;
   description.set_started_unix_ms(to_unix_ms(scheduler.get_wall_time()));
@@ -241,6 +256,14 @@ testing::AssertionResult StoreCluster::has_three_copies() {
   const auto [least, greatest] = get_copy_count_range();
   return testing::AssertionResult(least == kReplicaCount && greatest == kReplicaCount)
          << "saved frames have " << least << " to " << greatest << " copies";
+}
+
+bool StoreCluster::is_seal_decided(TakeId take_id) {
+  pb::TakeState state;
+  return state.ParseFromString(simulation.etcd.get_key_space()
+                                   .get_entry(kSealPrefix + format_take_id(take_id))
+                                   .value) &&
+         state.manifest_id() != 0;
 }
 
 MapPointer StoreCluster::get_map() {

@@ -85,6 +85,8 @@ class StoreCluster {
   /// Appends positions [first_index, end_index) of make_description()'s members at once.
   void append_range(TakeId take_id, uint32_t first_index, uint32_t end_index,
                     size_t writer_index = 0);
+  /// Uploads positions [first_index, end_index) of member 1, which count as saved if that succeeds.
+  Status upload_range(TakeId take_id, uint32_t first_index, uint32_t end_index);
   /// Repeats the seal, as a mixer does, until it succeeds.
   Future<> start_seal(pb::TakeDescription description, size_t writer_index = 0);
   /// Records, saves and seals takes in random rooms.
@@ -103,6 +105,8 @@ class StoreCluster {
   /// The least and the greatest of count_copies() over the saved frames.
   std::pair<size_t, size_t> get_copy_count_range();
   testing::AssertionResult has_three_copies();
+  /// The take's key in etcd has a winner.
+  bool is_seal_decided(TakeId take_id);
   MapPointer get_map();
   pb::StoreState get_store_state(size_t index);
 

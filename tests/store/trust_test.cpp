@@ -76,10 +76,14 @@ TEST(Trust, RolledBackStoreAnswersNoReadWithAPeerThatMissedTheDeletion) {
   StoreCluster cluster;
   const TakeId take_id = cluster.record_takes(1)[0];
   cluster.run_for(1s);
-  cluster.simulation.etcd.kill_all_members();
+  // For the stores, the outage begins here. The client needs etcd to confirm a write on two
+  // replicas.
+  cluster.simulation.network.add_partition({"store-0", "store-1", "store-2"},
+                                           {"etcd-0", "etcd-1", "etcd-2"});
   const auto old_image = cluster.stores[0].disk.copy_image();
   const auto partition = cluster.isolate_store(2);
   ASSERT_TRUE(cluster.wait_for(cluster.get_client().delete_take(take_id)));
+  cluster.simulation.etcd.kill_all_members();
   cluster.kill_store(1);
   cluster.kill_store(2);
   cluster.stores[0].disk.restore_image(old_image);
@@ -193,6 +197,51 @@ TEST(Trust, OperatorCanRebuildFromTheLastReplica) {
   cluster.add_store("");
   ASSERT_TRUE(cluster.wait_until_settled());
   EXPECT_TRUE(cluster.has_three_copies());
+}
+
+TEST(Trust, StoresThatAcceptALossWaitForTheLastReplica) {
+  StoreCluster cluster(3, 1, {.lost_timeout = 1min});
+  const TakeId take_id = cluster.record_takes(1)[0];
+  cluster.run_for(1s);
+  cluster.kill_store(0);
+  for (const size_t index : {1, 2}) {
+    cluster.stores[index].disk.wipe_contents();
+    start_accepting_data_loss(cluster, index);
+  }
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    cluster.run_for(90s);
+    EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kUnavailable));
+    EXPECT_TRUE(cluster.wait_for(cluster.get_client().erase_user("user-1"))
+                    .has_error(ErrorCode::kUnavailable));
+    for (const size_t index : {1, 2}) cluster.start_store(index);
+  }
+  cluster.start_store(0);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
+TEST(Trust, WipedStoreCountsInExactlyTheGroupsThatItHasCompared) {
+  StoreCluster cluster(4);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  const std::vector<TakeId> take_ids = cluster.record_takes(24);
+  const MapPointer map = cluster.get_map();
+  cluster.kill_store(3);
+  cluster.stores[0].disk.wipe_contents();
+  cluster.start_store(0);
+  cluster.run_for(5100ms);
+  cluster.kill_store(1);
+  std::vector<Future<Result<TakePage>>> reads;
+  reads.reserve(take_ids.size());
+  for (const TakeId take_id : take_ids)
+    reads.push_back(cluster.get_client().list_room_takes(take_id.room_id, "", 1));
+  size_t read_count = 0;
+  for (size_t index = 0; index < take_ids.size(); ++index) {
+    const Result<TakePage> page = cluster.wait_for(reads[index]);
+    const auto replicas = get_replicas(get_group(*map, take_ids[index].room_id));
+    EXPECT_EQ(static_cast<bool>(page), std::ranges::count(replicas, 3) == 0);
+    if (page) read_count += page->manifests.size();
+  }
+  EXPECT_GT(read_count, 0);
 }
 
 TEST(Trust, NewStoresThatRestartBeforeTheyLearnTheFirstMapNeedNoOperator) {

@@ -9,7 +9,7 @@ namespace cuckoo::platform {
 namespace {
 /// While input arrives, something is sent at least this often, however slow the handlers are.
 constexpr Duration kKeepAliveInterval = 400ms;
-constexpr size_t kMaxUnsentReplyBytes = 16 * Transport::kMaxMessageBytes;
+constexpr size_t kMaxUnsentReplyBytes = 256 << 20;
 }  // namespace
 
 struct RpcServer::Connection {

@@ -19,8 +19,13 @@ namespace cuckoo::store {
 /// A block is this many consecutive song positions of one segment. No chunk spans two blocks.
 inline constexpr uint32_t kBlockFrames = 512;
 inline constexpr size_t kMaxChunkBytes = 32 << 10;
-/// A take of eight hours at five chunks a second has 144,000.
-inline constexpr size_t kMaxBlobsPerTake = 2'000'000;
+/// How many blobs one member can add to a take by uploads, and again through a mixer besides the
+/// room's regular chunks. Uploading eight hours takes 5,800.
+inline constexpr uint32_t kMaxBlobsPerMember = 16'384;
+/// Of one member. A seal reads a whole block at once, and the largest frames fill 164 KiB of one.
+inline constexpr uint32_t kMaxUploadedBytesPerBlock = 8 << 20;
+/// A take of eight hours at five chunks a second has 144,000, and 64 members can add 2,100,000.
+inline constexpr size_t kMaxBlobsPerTake = 3'000'000;
 inline constexpr size_t kEncodedTakeIdBytes = 12;
 
 /// Names a chunk, a participant entry or a manifest within its take.

@@ -174,6 +174,7 @@ Detached ChunkReplicator::send_batch(std::shared_ptr<StoreLink> link, Batch batc
   pb::AppendResponse response;
   const bool is_answered = reply && latency <= kAppendTimeout && response.ParseFromString(*reply) &&
                            response.outcomes_size() == std::ssize(chunks);
+  link->is_full = reply.has_error(ErrorCode::kNoCapacity);
   if (is_answered) {
     update_health(*link, response);
   } else if (!reply && !reply.has_error(ErrorCode::kUnknownOutcome)) {
@@ -269,6 +270,15 @@ std::vector<std::string> ChunkReplicator::get_writable_addresses(RoomId room_id,
     const StoreLink& link = *links_[index];
     if (!link.is_writable(get_group_index(room_id), environment_.scheduler.now())) continue;
     if (!excludes_slow || !link.is_slow) addresses.push_back(link.address);
+  }
+  return addresses;
+}
+
+std::vector<std::string> ChunkReplicator::get_full_addresses(RoomId room_id) const {
+  std::vector<std::string> addresses;
+  if (!placement_.get_map()) return addresses;
+  for (const StoreIndex index : get_replicas(get_group(*placement_.get_map(), room_id))) {
+    if (links_[index]->is_full) addresses.push_back(links_[index]->address);
   }
   return addresses;
 }

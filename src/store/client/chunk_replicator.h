@@ -38,6 +38,8 @@ class ChunkReplicator {
   /// `excludes_slow`.
   [[nodiscard]] std::vector<std::string> get_writable_addresses(RoomId room_id,
                                                                 bool excludes_slow) const;
+  /// Those that refuse chunks for lack of space. They still seal takes.
+  [[nodiscard]] std::vector<std::string> get_full_addresses(RoomId room_id) const;
   /// Also has the room's replicas probed at the full rate for a while.
   [[nodiscard]] bool is_writable(RoomId room_id) const;
   [[nodiscard]] std::string get_refusal_reason() const;
@@ -95,6 +97,7 @@ class ChunkReplicator {
     GroupSet uncounted_groups;
     bool is_slow = false;
     bool is_low_on_space = false;
+    bool is_full = false;
 
     [[nodiscard]] bool is_writable(uint32_t group_index, Time now) const {
       return now < accepting_until && !uncounted_groups[group_index];

@@ -17,7 +17,7 @@ namespace cuckoo::store {
 inline const std::string kPlacementKey = cluster::kKeyPrefix + "store_placement";
 /// pb::StoreReport by node id.
 inline const std::string kStoreReportPrefix = cluster::kKeyPrefix + "store_reports/";
-/// By take id, while the take is being sealed: empty, then the winning pb::TakeState.
+/// By take id, while the take is being sealed: a seal id, then the winning pb::TakeState.
 inline const std::string kSealPrefix = cluster::kKeyPrefix + "seals/";
 
 inline constexpr size_t kReplicaCount = 3;

@@ -16,10 +16,16 @@ bool has_read_quorum(const pb::PlacementMap& map, const pb::PlacementGroup& grou
   for (auto set = indexes.begin(); set != indexes.end(); set += kReplicaCount) {
     const std::span<const StoreIndex> members(&*set, kReplicaCount);
     pb::Trust required_trust = pb::TRUST_DAMAGED;
+    size_t accepting_count = 0;
     for (const StoreIndex index : members) {
-      if (std::ranges::count(votes, index, &Vote::store_index) != 0) continue;
-      required_trust = std::max(lowest_trust, get_required_trust(map.stores(index).presence()));
+      const auto vote = std::ranges::find(votes, index, &Vote::store_index);
+      if (vote == votes.end()) {
+        required_trust = std::max(lowest_trust, get_required_trust(map.stores(index).presence()));
+      } else if (vote->accepts_data_loss && vote->trust != pb::TRUST_VERIFIED) {
+        ++accepting_count;
+      }
     }
+    if (required_trust != pb::TRUST_DAMAGED && accepting_count == kWriteQuorum) return false;
     const size_t trusted_count = std::ranges::count_if(members, [&](StoreIndex index) {
       const auto vote = std::ranges::find(votes, index, &Vote::store_index);
       return vote != votes.end() && vote->trust >= required_trust;

@@ -11,6 +11,7 @@ namespace cuckoo::store {
 struct Vote {
   StoreIndex store_index = 0;
   pb::Trust trust = pb::TRUST_DAMAGED;
+  bool accepts_data_loss = false;
 };
 
 /// True if the voters together have every write that two replicas of `group` acknowledged: in each
@@ -19,8 +20,15 @@ struct Vote {
 ///
 /// Only for a store's comparison with its peers is `lowest_trust` below TRUST_VERIFIED. Two voters
 /// then need TRUST_PRESUMED if the third store is absent, and TRUST_UNCHECKED if it is lost.
+/// Two that both accept a loss of data need the third.
 bool has_read_quorum(const pb::PlacementMap& map, const pb::PlacementGroup& group,
                      std::span<const Vote> votes, pb::Trust lowest_trust = pb::TRUST_VERIFIED);
+
+/// For a response with `trust` and `verified_groups`.
+pb::Trust get_group_trust(const auto& response, uint32_t group_index) {
+  return std::ranges::binary_search(response.verified_groups(), group_index) ? pb::TRUST_VERIFIED
+                                                                             : response.trust();
+}
 
 /// Responses in order of arrival.
 template <typename Response>

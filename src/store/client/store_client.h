@@ -44,7 +44,7 @@ struct TakeAddition {
 /// While too few replicas answer, calls fail with kUnavailable, or with kUnknownOutcome if one of
 /// them may have applied a change. Every call can be repeated.
 /// Once the placement map is loaded, only erase_user(), drain_store() and get_store_statuses() need
-/// etcd.
+/// etcd, and so does a change that one of its three replicas does not acknowledge.
 class StoreClient {
  public:
   virtual ~StoreClient() = default;
@@ -55,8 +55,9 @@ class StoreClient {
 
   /// Succeeds once two replicas have synced the addition, which then is in the take's first
   /// revision or makes a new one. The take can be in any state, even unknown. The payloads are
-  /// copied before the call returns. Fails with kNotFound if the take is deleted, and with
-  /// kPermissionDenied if the member is erased from it.
+  /// copied before the call returns. Fails with kNotFound if the take is deleted, with
+  /// kPermissionDenied if the member is erased from it, and with kRateLimited past the member's
+  /// quota.
   virtual Future<Status> add_to_take(const TakeAddition& addition) = 0;
 
   /// False for an unknown take too.

@@ -68,6 +68,7 @@ Future<Status> save_addition(TakeCatalog& catalog, TakeId take_id, MemberId memb
   if (!status) co_return status;
   for (auto chunk = chunks.begin(); status && chunk != chunks.end();) {
     pb::AppendRequest request;
+    request.set_uploading_member_id(member_id);
     for (size_t byte_count = 0; chunk != chunks.end() && byte_count < kMaxAdditionRequestBytes;) {
       byte_count += chunk->blob().size();
       *request.add_chunks() = std::move(*chunk++);
@@ -75,7 +76,9 @@ Future<Status> save_addition(TakeCatalog& catalog, TakeId take_id, MemberId memb
     auto append = catalog.append_chunks(std::move(request));
     status = co_await append;
   }
-  co_return status ? status : to_unknown_outcome(status.error());
+  co_return status || status.has_error(ErrorCode::kRateLimited)
+      ? status
+      : to_unknown_outcome(status.error());
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "store/client/take_catalog.h"
 
+#include <fmt/core.h>
+
 #include <numeric>
 #include <set>
 
@@ -40,36 +42,47 @@ Future<Result<QuorumState>> query_state(QuorumCaller caller, TakeId take_id) {
   co_return result;
 }
 
-Future<Status> append_to_quorum(QuorumCaller caller, pb::AppendRequest request) {
-  const pb::PlacementGroup& group = get_group(caller.get_map(), request.chunks(0).room_id());
-  request.mutable_group_epochs()->Resize(request.chunks_size(), group.epoch());
-  const auto is_sufficient = [chunk_count = request.chunks_size()](const pb::PlacementMap&,
-                                                                   const auto& answers) {
-    const size_t synced_count = std::ranges::count_if(answers, [&](const auto& answer) {
-      return std::ranges::count(answer.second.outcomes(), pb::APPEND_SYNCED) == chunk_count;
-    });
-    return synced_count >= kWriteQuorum;
+Future<Result<WriteReceipt::Pointer>> append_to_quorum(QuorumCaller caller,
+                                                       pb::AppendRequest request) {
+  const RoomId room_id = request.chunks(0).room_id();
+  request.mutable_group_epochs()->Resize(request.chunks_size(),
+                                         get_group(caller.get_map(), room_id).epoch());
+  const auto is_over_quota = std::make_shared<bool>(false);
+  const auto is_synced = [chunk_count = request.chunks_size(),
+                          is_over_quota](const pb::AppendResponse& response) {
+    *is_over_quota |= std::ranges::count(response.outcomes(), pb::APPEND_OVER_QUOTA) != 0;
+    return std::ranges::count(response.outcomes(), pb::APPEND_SYNCED) == chunk_count;
   };
-  const auto answers =
-      co_await caller.call_stores<pb::AppendResponse>(get_replicas(group), request, is_sufficient);
-  co_return answers ? Status() : answers.error();
+  auto write =
+      WriteReceipt::write_to_replicas<pb::AppendResponse>(caller, room_id, request, is_synced);
+  const Result<WriteReceipt::Pointer> receipt = co_await write;
+  if (receipt || !*is_over_quota) co_return receipt;
+  co_return Error{
+      ErrorCode::kRateLimited,
+      fmt::format(
+          "a member's uploads are limited to {} chunks per take, and to {} MiB per {} positions",
+          kMaxBlobsPerMember, kMaxUploadedBytesPerBlock >> 20, kBlockFrames)};
 }
 
 Future<Result<TakeIdPage>> query_take_ids(QuorumCaller caller, pb::ListTakesRequest request) {
   request.set_map_version(caller.get_map().version());
-  const pb::PlacementGroup* room_group = nullptr;
+  std::optional<uint32_t> room_group_index;
   std::vector<StoreIndex> stores(caller.get_map().stores_size());
   std::iota(stores.begin(), stores.end(), 0);
   if (request.user_hash().empty()) {
-    room_group = &get_group(caller.get_map(), request.room_id());
-    stores = get_holders(*room_group);
+    room_group_index = get_group_index(request.room_id());
+    stores = get_holders(get_group(caller.get_map(), request.room_id()));
   }
-  const auto is_sufficient = [room_group](const pb::PlacementMap& map, const auto& answers) {
-    const auto has_quorum = [&map, votes = get_votes(answers)](const pb::PlacementGroup& group) {
-      return has_read_quorum(map, group, votes);
-    };
-    if (room_group != nullptr) return has_quorum(*room_group);
-    return std::all_of(map.groups().begin(), map.groups().end(), has_quorum);
+  const auto is_sufficient = [room_group_index](const pb::PlacementMap& map, const auto& answers) {
+    for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
+      if (group_index != room_group_index.value_or(group_index)) continue;
+      std::vector<Vote> votes;
+      votes.reserve(answers.size());
+      for (const auto& [store_index, response] : answers)
+        votes.push_back({store_index, get_group_trust(response, group_index)});
+      if (!has_read_quorum(map, map.groups(group_index), votes)) return false;
+    }
+    return true;
   };
   const auto answers =
       co_await caller.call_stores<pb::ListTakesResponse>(stores, request, is_sufficient);
@@ -106,19 +119,27 @@ Future<Result<T>> TakeCatalog::retry_quorum_call(
     }
     const bool can_retry =
         environment_.scheduler.now() < deadline || placement_.get_version() != version;
-    if (result || attempt_count == kQuorumAttemptCount || !can_retry) co_return result;
+    if (result || result.has_error(ErrorCode::kRateLimited) ||
+        attempt_count == kQuorumAttemptCount || !can_retry)
+      co_return result;
     co_await environment_.scheduler.sleep_for(kQuorumRetryDelay * attempt_count);
   }
 }
 
 Future<Status> TakeCatalog::write_state(const pb::TakeState& state) {
+  return retry_quorum_call<Unit>([this, state](const QuorumCaller& caller) {
+    return witness_.confirm_write(WriteReceipt::write_state(caller, state));
+  });
+}
+
+Future<Status> TakeCatalog::write_back_state(const pb::TakeState& state) {
   return retry_quorum_call<Unit>(
       [state](const QuorumCaller& caller) { return caller.write_state(state); });
 }
 
 Future<Status> TakeCatalog::append_chunks(pb::AppendRequest request) {
-  return retry_quorum_call<Unit>([request = std::move(request)](const QuorumCaller& caller) {
-    return append_to_quorum(caller, request);
+  return retry_quorum_call<Unit>([this, request = std::move(request)](const QuorumCaller& caller) {
+    return witness_.confirm_write(append_to_quorum(caller, request));
   });
 }
 

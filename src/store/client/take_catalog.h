@@ -1,7 +1,7 @@
 #pragma once
 
-#include "store/client/quorum.h"
 #include "store/client/store_transport.h"
+#include "store/client/write_witness.h"
 
 namespace cuckoo::store {
 
@@ -35,8 +35,12 @@ class TakeCatalog {
         placement_(environment_) {}
 
   Future<Result<QuorumState>> read_state(TakeId take_id);
+  /// Succeeds once two replicas have merged `state`, and WriteWitness has confirmed that.
   Future<Status> write_state(const pb::TakeState& state);
-  /// Succeeds once two replicas have synced all of `request`'s chunks, which are of one take.
+  /// Without that confirmation, for a revision: etcd has either its decision or its write marks.
+  Future<Status> write_back_state(const pb::TakeState& state);
+  /// Like write_state(), for all of `request`'s chunks, which are of one take. Fails with
+  /// kRateLimited if they exceed the member's quota.
   Future<Status> append_chunks(pb::AppendRequest request);
   Future<Result<TakeIdPage>> list_take_ids(const pb::ListTakesRequest& request);
 
@@ -53,6 +57,7 @@ class TakeCatalog {
   StoreTransport transport_;
   Environment environment_;
   PlacementCache placement_;
+  WriteWitness witness_{environment_, placement_};
 };
 
 }  // namespace cuckoo::store

@@ -7,6 +7,24 @@
 #include "store/client/blob_format.h"
 
 namespace cuckoo::store {
+namespace {
+
+void merge_proposals(const pb::TakeState& left, const pb::TakeState& right, pb::TakeState& merged) {
+  const auto get_rank = [](const pb::TakeState& state) {
+    const pb::TakeState::Proposal& proposal = state.proposal();
+    return std::tuple(state.has_proposal(), proposal.manifest_index(), proposal.ballot(),
+                      proposal.manifest_id(), proposal.seal_id());
+  };
+  const pb::TakeState& source = get_rank(left) >= get_rank(right) ? left : right;
+  if (source.has_proposal() &&
+      (!is_readable(merged) || source.proposal().manifest_index() > merged.manifest_index())) {
+    *merged.mutable_proposal() = source.proposal();
+  } else {
+    merged.clear_proposal();
+  }
+}
+
+}  // namespace
 
 pb::TakeKey to_take_key(TakeId take_id) {
   pb::TakeKey key;
@@ -31,6 +49,7 @@ pb::TakeState merge_states(const pb::TakeState& left, const pb::TakeState& right
   pb::TakeState merged = get_rank(left) >= get_rank(right) ? left : right;
   merged.set_is_fenced(left.is_fenced() || right.is_fenced() || is_readable(merged));
   merged.set_sealed_unix_ms(std::max(left.sealed_unix_ms(), right.sealed_unix_ms()));
+  merge_proposals(left, right, merged);
   add_missing_users(left, merged);
   add_missing_users(right, merged);
   std::ranges::sort(*merged.mutable_users(), {}, &pb::TakeState::User::member_id);

@@ -22,6 +22,8 @@ constexpr size_t kMinRoomsPerSend = 32;
 /// With more rooms than that, chunks span 400 ms, which halves what they cost besides their bytes.
 constexpr size_t kSendsPerBusyCycle = 8;
 constexpr Duration kSealCallTimeout = 8s;
+/// A member fills this many chunks at once without a charge: one live, and one of late frames.
+constexpr ptrdiff_t kRegularChunkCount = 2;
 
 /// The chunks of one block, of which the newest is being filled. They get consecutive ids, which
 /// keeps the take's chunk list short.
@@ -63,7 +65,9 @@ class ChunkingTakeWriter final : public TakeWriter {
   void append_frame(RoomId room_id, MemberId member_id, Stamp stamp, ByteSpan payload,
                     uint64_t receipt) override {
     CUCKOO_CHECK(payload.size() <= kMaxPayloadBytes);
-    ChunkStream& stream = get_stream(room_id, stamp);
+    ChunkStream* const open_stream = get_stream(room_id, member_id, stamp);
+    if (open_stream == nullptr) return;
+    ChunkStream& stream = *open_stream;
     append_chunk_frame(stream.blob, {member_id, stamp.frame_index, as_string_view(payload)});
     auto member = std::ranges::find(stream.members, member_id, &ChunkStream::Member::id);
     if (member == stream.members.end()) {
@@ -81,6 +85,7 @@ class ChunkingTakeWriter final : public TakeWriter {
 
   void append_declaration(TakeId take_id, MemberId member_id,
                           const pb::CaptureDeclaration& declaration, uint64_t receipt) override {
+    if (!try_charge_blob(take_id, member_id)) return;
     pb::Participant participant;
     participant.set_member_id(member_id);
     participant.set_user_id(resolve_user_id(take_id.room_id, member_id));
@@ -100,6 +105,8 @@ class ChunkingTakeWriter final : public TakeWriter {
     description_changes_.remove_room(room_id);
     rooms_.erase(room_id);
     last_sealer_addresses_.erase(room_id);
+    charged_blob_counts_.erase(charged_blob_counts_.lower_bound({room_id, 0}),
+                               charged_blob_counts_.upper_bound({room_id, UINT32_MAX}));
     replicator_.drop_room(room_id);
   }
 
@@ -107,6 +114,7 @@ class ChunkingTakeWriter final : public TakeWriter {
     const RoomId room_id = description.room_id();
     std::vector<std::string> addresses = replicator_.get_writable_addresses(room_id, true);
     if (addresses.empty()) addresses = replicator_.get_writable_addresses(room_id, false);
+    if (addresses.empty()) addresses = replicator_.get_full_addresses(room_id);
     if (addresses.empty()) {
       co_await environment_.scheduler.sleep_for(ChunkReplicator::kSendInterval);
       co_return Error{ErrorCode::kUnavailable, "none of the take's replicas accepts writes"};
@@ -127,6 +135,7 @@ class ChunkingTakeWriter final : public TakeWriter {
         co_await environment_.transport.call<pb::Empty>(address, request, kSealCallTimeout);
     if (!response) co_return response.error();
     last_sealer_addresses_.erase(room_id);
+    charged_blob_counts_.erase(take_id);
     replicator_.forget_saved_chunks(take_id);
     co_return Status();
   }
@@ -140,14 +149,31 @@ class ChunkingTakeWriter final : public TakeWriter {
   void collect_metrics(Metrics& metrics) const override { replicator_.collect_metrics(metrics); }
 
  private:
-  ChunkStream& get_stream(RoomId room_id, Stamp stamp) {
+  bool try_charge_blob(TakeId take_id, MemberId member_id) {
+    uint32_t& blob_count = charged_blob_counts_[take_id][member_id];
+    if (blob_count == kMaxBlobsPerMember) return false;
+    ++blob_count;
+    return true;
+  }
+
+  /// Returns null if the frame needs a chunk that the member's quota does not cover.
+  ChunkStream* get_stream(RoomId room_id, MemberId member_id, Stamp stamp) {
     auto& streams = rooms_[room_id].streams;
+    const TakeId take_id{room_id, stamp.take_number};
     BlobKey key{stamp.segment, stamp.frame_index / kBlockFrames};
+    const auto has_own_frame = [&](const ChunkStream& stream) {
+      const auto member = std::ranges::find(stream.members, member_id, &ChunkStream::Member::id);
+      return member != stream.members.end() && member->receipts.count != 0;
+    };
     for (ChunkStream& stream : streams) {
-      if (stream.key.has_same_block(key) && stream.take_number == stamp.take_number) return stream;
+      if (!stream.key.has_same_block(key) || stream.take_number != stamp.take_number) continue;
+      const bool is_regular = std::ssize(streams) <= kRegularChunkCount || !stream.is_empty() ||
+                              std::ranges::count_if(streams, has_own_frame) < kRegularChunkCount;
+      return is_regular || try_charge_blob(take_id, member_id) ? &stream : nullptr;
     }
+    if (!try_charge_blob(take_id, member_id)) return nullptr;
     key.id = environment_.random() >> 1;
-    return streams.emplace_back(ChunkStream{stamp.take_number, key, start_blob()});
+    return &streams.emplace_back(ChunkStream{stamp.take_number, key, start_blob()});
   }
 
   void add_users(RoomId room_id, ChunkStream& stream) const {
@@ -228,6 +254,7 @@ class ChunkingTakeWriter final : public TakeWriter {
   ChunkReplicator replicator_;
   DescriptionChanges description_changes_;
   boost::unordered_flat_map<RoomId, RoomStreams> rooms_;
+  std::map<TakeId, std::map<MemberId, uint32_t>> charged_blob_counts_;
   /// Their chunks close at the next send.
   std::vector<RoomId> urgent_room_ids_;
   /// For rooms whose last seal is in progress or has failed.

@@ -28,7 +28,9 @@ class TakeWriter {
 
   /// Retries until the frame is saved, its take is deleted or its room is released. The caller
   /// bounds memory: it has at most 60 s of frames unsaved per singer. A frame can be appended any
-  /// number of times, here and on other mixers, in any order, and after the take's seal.
+  /// number of times, here and on other mixers, in any order, and after the take's seal. Frames and
+  /// declarations that would add more than kMaxBlobsPerMember blobs are dropped, and never
+  /// acknowledged.
   virtual void append_frame(RoomId room_id, MemberId member_id, Stamp stamp, ByteSpan payload,
                             uint64_t receipt) = 0;
 

@@ -1,5 +1,7 @@
 #include "store/replica/blob_service.h"
 
+#include "store/replica/member_quota.h"
+
 namespace cuckoo::store {
 namespace {
 
@@ -48,7 +50,11 @@ Future<Result<pb::AppendResponse>> BlobService::append_chunks(pb::AppendRequest 
   const auto write_chunks = [&](DiskTransaction& transaction) {
     for (int index = 0; index < request.chunks_size(); ++index) {
       if (response.outcomes(index) == pb::APPEND_WRONG_EPOCH) continue;
-      if (!append_chunk(transaction, request.chunks(index))) {
+      const pb::Chunk& chunk = request.chunks(index);
+      if (request.has_uploading_member_id() &&
+          !try_charge_upload(transaction, request.uploading_member_id(), chunk)) {
+        response.set_outcomes(index, pb::APPEND_OVER_QUOTA);
+      } else if (!append_chunk(transaction, chunk)) {
         response.set_outcomes(index, pb::APPEND_REFUSED);
       }
     }
@@ -86,7 +92,9 @@ Future<Result<pb::TakeStateResponse>> BlobService::fence_take(pb::FenceRequest r
 Future<Result<pb::TakeStateResponse>> BlobService::list_take_blobs(pb::ListBlobsRequest request) {
   const TakeId take_id = to_take_id(request.take());
   pb::TakeStateResponse response;
-  response.set_trust(replica_.get_trust());
+  response.set_trust(
+      replica_.get_group_trust(get_group_index(take_id.room_id), Comparison::kBlobs));
+  response.set_is_full(replica_.is_full());
   response.set_incarnation(replica_.get_incarnation());
   const auto list_keys = [&](DiskReader& reader) {
     *response.mutable_state() = read_state(reader, take_id);
@@ -118,8 +126,8 @@ Future<Result<pb::FetchBlobsResponse>> BlobService::fetch_blobs(pb::FetchBlobsRe
 std::vector<BlobKeys> split_into_pages(const BlobKeys& keys) {
   std::vector<BlobKeys> pages;
   for (const BlobKey& key : keys) {
-    const bool is_page_full = pages.empty() || pages.back().size() == BlobService::kBlobsPerPage ||
-                              pages.back().back().is_manifest();
+    const bool is_page_full =
+        pages.empty() || pages.back().size() == BlobService::kBlobsPerPage || key.is_manifest();
     if (is_page_full) pages.emplace_back();
     pages.back().push_back(key);
   }

@@ -32,10 +32,12 @@ int64_t ChangeFeed::get_retention_cutoff_unix_ms() const {
   return to_unix_ms(replica_.environment.scheduler.get_wall_time() - replica_.options.retention);
 }
 
-Future<Result<pb::Empty>> ChangeFeed::merge_state(pb::MergeStateRequest request) {
+Future<Result<pb::MergeStateResponse>> ChangeFeed::merge_state(pb::MergeStateRequest request) {
   Status status = replica_.check_epoch(request.state().take().room_id(), request.group_epoch());
   if (status) status = co_await publish_state(request.state());
-  co_return make_response<pb::Empty>(status);
+  pb::MergeStateResponse response;
+  *response.mutable_write_mark() = replica_.get_write_mark();
+  co_return make_response(status, std::move(response));
 }
 
 Future<Result<pb::PollChangesResponse>> ChangeFeed::poll_changes(pb::PollChangesRequest request) {
@@ -43,6 +45,9 @@ Future<Result<pb::PollChangesResponse>> ChangeFeed::poll_changes(pb::PollChanges
   pb::PollChangesResponse response;
   *response.mutable_write_mark() = replica_.get_write_mark();
   response.set_trust(replica_.get_trust());
+  *response.mutable_verified_groups() =
+      to_group_indexes(replica_.get_verified_groups(Comparison::kBlobs));
+  response.set_accepts_data_loss(replica_.accepts_data_loss());
   response.set_map_version(replica_.get_placement().get_version());
   response.set_incarnation(replica_.get_incarnation());
   response.set_cursor(first_cursor_ + changes_.size());

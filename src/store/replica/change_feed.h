@@ -16,7 +16,7 @@ class ChangeFeed {
   [[nodiscard]] int64_t get_retention_cutoff_unix_ms() const;
 
  private:
-  Future<Result<pb::Empty>> merge_state(pb::MergeStateRequest request);
+  Future<Result<pb::MergeStateResponse>> merge_state(pb::MergeStateRequest request);
   Future<Result<pb::PollChangesResponse>> poll_changes(pb::PollChangesRequest request);
   Future<Result<pb::ScanStatesResponse>> scan_states(pb::ScanStatesRequest request);
 

@@ -66,7 +66,8 @@ Future<Result<pb::PlacementMap>> ReadService::get_placement_map(pb::PlacementMap
 
 Future<Result<pb::TakeStateResponse>> ReadService::get_take_state(pb::TakeStateRequest request) {
   pb::TakeStateResponse response;
-  response.set_trust(replica_.get_trust());
+  response.set_trust(
+      replica_.get_group_trust(get_group_index(request.take().room_id()), Comparison::kStates));
   response.set_incarnation(replica_.get_incarnation());
   const auto read_record = [&](DiskReader& reader) {
     *response.mutable_state() = read_state(reader, to_take_id(request.take()));
@@ -81,6 +82,8 @@ Future<Result<pb::ListTakesResponse>> ReadService::list_finished_takes(
   request.set_limit(std::min<uint32_t>(request.limit(), kMaxTakesPerPage));
   pb::ListTakesResponse response;
   response.set_trust(replica_.get_trust());
+  *response.mutable_verified_groups() =
+      to_group_indexes(replica_.get_verified_groups(Comparison::kStates));
   const auto read_keys = [&](DiskReader& reader) {
     for (std::string& key : list_sort_keys(reader, request)) response.add_sort_keys(std::move(key));
   };
@@ -124,7 +127,8 @@ Future<Status> ReadService::read_with_repair(
     };
     Status status = co_await replica_.run_read(read_take);
     if (status && !is_state_current) continue;
-    if (status) status = co_await repairer_.restore_blobs(take_id, missing_keys);
+    if (status)
+      status = co_await repairer_.restore_blobs(take_id, missing_keys, CopyPurpose::kRead);
     if (!status || missing_keys.empty()) co_return status;
   }
   co_return Error{ErrorCode::kUnavailable, "the take keeps changing during the read"};

@@ -14,6 +14,15 @@ constexpr Duration kBusyTakePollInterval = 20ms;
 /// An offer that is repeated within this time is confirmed without another verification.
 constexpr Duration kOfferVerificationLifetime = 10min;
 
+Status check_space(const Replica& replica, CopyPurpose purpose) {
+  if (purpose == CopyPurpose::kRepair) return replica.check_writable();
+  // Reads leave the space that compaction needs, and seals that for deletions.
+  const uint64_t min_free_bytes =
+      replica.options.reserved_bytes / 8 * (purpose == CopyPurpose::kRead ? 6 : 1);
+  if (replica.get_disk_state().free_bytes >= min_free_bytes) return {};
+  return Error{ErrorCode::kNoCapacity, "the store's disk is full"};
+}
+
 Error make_lost_blob_error(TakeId take_id, BlobKey key) {
   const std::string part = key.is_manifest()
                                ? "the manifest"
@@ -96,11 +105,11 @@ Future<Result<size_t>> Repairer::copy_page(TakeId take_id, MissingBlobs& missing
 
 Future<Result<Repairer::MissingBlobs>> Repairer::copy_pages(TakeId take_id, BlobKeys keys,
                                                             std::vector<std::string> addresses,
-                                                            bool is_throttled) {
+                                                            CopyPurpose purpose) {
   MissingBlobs missing;
   for (BlobKeys& page_keys : split_into_pages(keys)) {
     MissingBlobs page{std::move(page_keys)};
-    Status status = is_throttled ? replica_.check_writable() : Status();
+    Status status = check_space(replica_, purpose);
     if (!status) co_return status.error();
     std::vector<std::string> page_addresses = addresses;
     std::ranges::stable_partition(page_addresses, [&](const std::string& address) {
@@ -113,7 +122,7 @@ Future<Result<Repairer::MissingBlobs>> Repairer::copy_pages(TakeId take_id, Blob
         status = byte_count.error();
         std::erase(addresses, address);
         addresses.push_back(address);
-      } else if (is_throttled && *byte_count != 0) {
+      } else if (purpose == CopyPurpose::kRepair && *byte_count != 0) {
         co_await charge_bytes(*byte_count);
       }
     }
@@ -126,7 +135,8 @@ Future<Result<Repairer::MissingBlobs>> Repairer::copy_pages(TakeId take_id, Blob
 }
 
 Future<Result<Repairer::MissingBlobs>> Repairer::copy_from_peers(TakeId take_id, BlobKeys keys) {
-  return copy_pages(take_id, std::move(keys), replica_.get_peer_addresses(take_id.room_id), false);
+  return copy_pages(take_id, std::move(keys), replica_.get_peer_addresses(take_id.room_id),
+                    CopyPurpose::kSeal);
 }
 
 Future<Result<BlobKeys>> Repairer::copy_blobs(TakeId take_id, BlobKeys keys, Time listing_time) {
@@ -139,7 +149,7 @@ Future<Result<BlobKeys>> Repairer::copy_blobs(TakeId take_id, BlobKeys keys, Tim
   if (!missing) co_return missing.error();
   // A seal does not wait for a store outside the group, but takes a copy from one that answers.
   const std::vector<std::string> addresses = list_other_addresses(take_id.room_id, true);
-  std::ignore = co_await copy_pages(take_id, missing->keys, addresses, false);
+  std::ignore = co_await copy_pages(take_id, missing->keys, addresses, CopyPurpose::kSeal);
   const auto exclude_own_blobs = [&](DiskReader& reader) {
     const size_t error_count = reader.get_read_error_count();
     std::erase_if(missing->keys, [&](const BlobKey& key) {
@@ -152,9 +162,9 @@ Future<Result<BlobKeys>> Repairer::copy_blobs(TakeId take_id, BlobKeys keys, Tim
   co_return confirm_loss(take_id, missing);
 }
 
-Future<Status> Repairer::restore_blobs(TakeId take_id, BlobKeys keys) {
+Future<Status> Repairer::restore_blobs(TakeId take_id, BlobKeys keys, CopyPurpose purpose) {
   if (keys.empty()) co_return Status();
-  auto copy = copy_pages(take_id, std::move(keys), list_source_addresses(take_id.room_id), false);
+  auto copy = copy_pages(take_id, std::move(keys), list_source_addresses(take_id.room_id), purpose);
   const Result<MissingBlobs> missing = co_await copy;
   co_return qualify_loss(take_id, require_all_blobs(take_id, missing));
 }
@@ -222,7 +232,7 @@ Future<Status> Repairer::pull_take(TakeId take_id, std::string address) {
     const Status status = co_await replica_.run_write(select_keys);
     if (!status) co_return status;
     const std::vector<std::string> addresses(1, address);
-    const auto missing = co_await copy_pages(take_id, *keys, addresses, true);
+    const auto missing = co_await copy_pages(take_id, *keys, addresses, CopyPurpose::kRepair);
     if (!missing) co_return missing.error();
     // A chunk that is corrupt at the source may be saved, so the other holders must be asked.
     const auto lost_keys =
@@ -282,7 +292,8 @@ Future<Result<Repairer::MissingBlobs>> Repairer::repair_page(pb::TakeState state
   if (!status) co_return status.error();
   if (!is_erased)
     co_return Error{ErrorCode::kUnavailable, "a blob became unreadable during its erasure"};
-  auto copy = copy_pages(take_id, std::move(missing_keys), std::move(addresses), true);
+  auto copy =
+      copy_pages(take_id, std::move(missing_keys), std::move(addresses), CopyPurpose::kRepair);
   Result<MissingBlobs> missing = co_await copy;
   if (missing) missing->has_read_errors |= has_read_errors;
   co_return missing;
@@ -310,7 +321,7 @@ Future<Status> Repairer::repair_blobs(TakeId take_id, std::vector<std::string> a
   Status outcome;
   if (inventory && !inventory->needed_keys) {
     const BlobKey key = make_manifest_key(inventory->state.manifest_id());
-    auto copy = copy_pages(take_id, {key}, addresses, true);
+    auto copy = copy_pages(take_id, {key}, addresses, CopyPurpose::kRepair);
     const Result<MissingBlobs> missing = co_await copy;
     outcome = require_all_blobs(take_id, missing);
     inventory = co_await read_inventory(take_id);
@@ -320,9 +331,12 @@ Future<Status> Repairer::repair_blobs(TakeId take_id, std::vector<std::string> a
   for (const BlobKeys& page : split_into_pages(needed_keys)) {
     const Result<MissingBlobs> missing = co_await repair_page(inventory->state, page, addresses);
     const Status status = require_all_blobs(take_id, missing);
-    if (!status) outcome = status;
+    if (!status && !addresses.empty()) outcome = status;
     // The rest of a take is worth copying even if one chunk is permanently lost.
-    if (!status && !status.has_error(ErrorCode::kDataLoss)) break;
+    if (status || status.has_error(ErrorCode::kDataLoss)) continue;
+    if (inventory->state.erased_member_ids().empty()) break;
+    // An erasure must reach the remaining pages although nothing can be copied.
+    addresses.clear();
   }
   if (is_open(inventory->state)) {
     if (!outcome && !outcome.has_error(ErrorCode::kDataLoss)) co_return outcome;
@@ -333,6 +347,7 @@ Future<Status> Repairer::repair_blobs(TakeId take_id, std::vector<std::string> a
     const Status status = co_await replica_.run_write(clear_mark);
     co_return status ? outcome : status;
   }
+  if (addresses.empty()) addresses = list_source_addresses(take_id.room_id);
   for (const BlobKeys& page :
        split_into_pages(subtract_keys(inventory->stored_keys, needed_keys))) {
     const Status status = co_await repair_unreferenced_page(inventory->state, page, addresses);

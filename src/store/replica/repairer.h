@@ -10,6 +10,10 @@ inline constexpr size_t kBackgroundConcurrency = 32;
 /// This long after a chunk was sent, every replica whose acknowledgement can count has synced it.
 inline constexpr Duration kAppendSettleTime = kAppendTimeout + kAppendTimeout / 100;
 
+/// Decides how much of StoreOptions::reserved_bytes a copy may use. A repair uses none, and is
+/// throttled.
+enum class CopyPurpose { kRepair, kRead, kSeal };
+
 /// Copies missing and corrupt blobs from other stores: for takes marked incomplete, for takes that
 /// the scrubber finds damaged, and on behalf of seals, reads and catch-up.
 class Repairer {
@@ -21,7 +25,7 @@ class Repairer {
   /// did not answer, or could not read them, might have them.
   Future<Result<BlobKeys>> copy_blobs(TakeId take_id, BlobKeys keys, Time listing_time);
   /// Like copy_blobs(), but fails with kDataLoss at once if no store at all has one of the blobs.
-  Future<Status> restore_blobs(TakeId take_id, BlobKeys keys);
+  Future<Status> restore_blobs(TakeId take_id, BlobKeys keys, CopyPurpose purpose);
   /// Merges the take's state from `address` and copies its blobs that no manifest refers to.
   Future<Status> pull_take(TakeId take_id, std::string address);
   /// Verifies every blob of the take, replaces bad ones, and applies erasures.
@@ -63,7 +67,7 @@ class Repairer {
   std::vector<std::string> list_source_addresses(RoomId room_id);
   Future<Result<size_t>> copy_page(TakeId take_id, MissingBlobs& missing, std::string address);
   Future<Result<MissingBlobs>> copy_pages(TakeId take_id, BlobKeys keys,
-                                          std::vector<std::string> addresses, bool is_throttled);
+                                          std::vector<std::string> addresses, CopyPurpose purpose);
   Future<Result<MissingBlobs>> copy_from_peers(TakeId take_id, BlobKeys keys);
   /// Fails if read errors may hide a copy, unless they have lasted for StoreOptions::lost_timeout.
   Result<BlobKeys> confirm_loss(TakeId take_id, const Result<MissingBlobs>& missing);

@@ -58,7 +58,7 @@ Future<Status> Replica::run_read(ChunkStore::ReadJob job) {
 }
 
 Status Replica::check_writable() const {
-  if (get_disk_state().free_bytes < options.reserved_bytes) {
+  if (is_full()) {
     return Error{ErrorCode::kNoCapacity, "the store's disk is full"};
   }
   if (!write_start_times_.empty() &&
@@ -85,9 +85,11 @@ Status Replica::check_epoch(RoomId room_id, uint64_t group_epoch) const {
 }
 
 GroupSet Replica::get_uncounted_groups() {
-  return filter_unknown_fences(get_trust() != pb::TRUST_VERIFIED
-                                   ? current_groups_
-                                   : joined_groups_ & unsynchronized_groups_);
+  const GroupSet unverified_groups =
+      get_trust() == pb::TRUST_VERIFIED
+          ? GroupSet()
+          : current_groups_ & ~get_verified_groups(Comparison::kBlobs);
+  return filter_unknown_fences(unverified_groups | (joined_groups_ & unsynchronized_groups_));
 }
 
 GroupSet Replica::filter_unknown_fences(GroupSet groups) const {
@@ -135,13 +137,37 @@ pb::Trust Replica::get_trust() {
   return trust_;
 }
 
+pb::Trust Replica::get_group_trust(uint32_t group_index, Comparison comparison) {
+  return get_verified_groups(comparison)[group_index] ? pb::TRUST_VERIFIED : trust_;
+}
+
+const GroupSet& Replica::get_verified_groups(Comparison comparison) {
+  observe_reset();
+  return verified_groups_[static_cast<size_t>(comparison)];
+}
+
+void Replica::mark_group_verified(uint32_t group_index, Comparison comparison,
+                                  bool has_skipped_replica) {
+  if (!is_metadata_current_ || trust_ == pb::TRUST_VERIFIED) return;
+  verified_groups_[static_cast<size_t>(comparison)].set(group_index);
+  is_presumed_intact_ |= has_skipped_replica && !identity_->is_damaged() && !accepts_data_loss();
+}
+
+void Replica::forget_comparisons() {
+  verified_groups_ = {};
+  is_presumed_intact_ = false;
+  synchronized_epochs_.fill(0);
+  fence_epochs_.fill(0);
+}
+
 Duration Replica::get_intact_duration() {
   if (get_trust() != pb::TRUST_VERIFIED) return {};
-  return environment.scheduler.now() - last_untrusted_time_;
+  return environment.scheduler.now() - last_damaged_time_;
 }
 
 void Replica::set_trust(pb::Trust trust) {
-  if (trust_ != pb::TRUST_VERIFIED) last_untrusted_time_ = environment.scheduler.now();
+  if (identity_->is_damaged() || accepts_data_loss())
+    last_damaged_time_ = environment.scheduler.now();
   trust_ = trust;
   identity_->set_is_damaged(trust < pb::TRUST_UNCHECKED);
   identity_->set_is_empty(trust == pb::TRUST_EMPTY);
@@ -150,7 +176,9 @@ void Replica::set_trust(pb::Trust trust) {
 void Replica::mark_verified() {
   if (!is_metadata_current_) return;
   set_trust(pb::TRUST_VERIFIED);
-  write_marks_ = {};
+  identity_->set_accepts_data_loss(false);
+  verified_groups_ = {};
+  write_marks_ = {.stored = std::move(write_marks_.stored)};
 }
 
 pb::WriteMark Replica::get_write_mark() {
@@ -161,25 +189,29 @@ pb::WriteMark Replica::get_write_mark() {
 }
 
 void Replica::check_write_mark(const pb::WriteMark& mark, bool is_from_mixer) {
-  if (get_trust() == pb::TRUST_VERIFIED) return;
+  if (get_trust() == pb::TRUST_VERIFIED && !is_presumed_intact_) return;
   if (mark.incarnation() == 0 || mark.incarnation() == incarnation_) return;
   write_marks_.add_witnessed_mark(mark, is_from_mixer);
+  if (trust_ == pb::TRUST_VERIFIED && write_marks_.is_rolled_back()) set_trust(pb::TRUST_UNCHECKED);
   assess_disk();
 }
 
 void Replica::assess_disk() {
   if (!is_metadata_current_ || trust_ == pb::TRUST_VERIFIED) return;
   if (accepts_data_loss_) {
-    set_trust(pb::TRUST_PRESUMED);
+    identity_->set_accepts_data_loss(true);
+    set_trust(pb::TRUST_UNCHECKED);
   } else if (identity_->is_damaged()) {
     set_trust(identity_->is_empty() ? pb::TRUST_EMPTY : pb::TRUST_DAMAGED);
   } else if (write_marks_.is_rolled_back() || get_disk_state().has_lost_writes) {
     log_warning("store {} has lost synced writes: its disk is another one or older", node_id);
     set_trust(pb::TRUST_DAMAGED);
-    fence_epochs_.fill(0);
+    forget_comparisons();
+    apply_map();
     persist_metadata();
   } else {
-    set_trust(write_marks_.has_acknowledged_mark ? pb::TRUST_PRESUMED : pb::TRUST_UNCHECKED);
+    set_trust(write_marks_.has_acknowledged_mark && !accepts_data_loss() ? pb::TRUST_PRESUMED
+                                                                         : pb::TRUST_UNCHECKED);
   }
 }
 
@@ -209,8 +241,7 @@ void Replica::observe_reset() {
   if (std::exchange(is_metadata_current_, false)) accepts_data_loss_ = false;
   synced_write_number_ = 0;
   synced_map_version_ = 0;
-  synchronized_epochs_.fill(0);
-  fence_epochs_.fill(0);
+  forget_comparisons();
   apply_map();
   load_metadata();
 }
@@ -269,6 +300,8 @@ Future<Status> Replica::load_metadata() {
     identity_.emplace().set_disk_id(environment.random());
     set_trust(pb::TRUST_EMPTY);
   }
+  last_damaged_time_ =
+      environment.scheduler.now() - std::chrono::milliseconds(identity_->intact_duration_ms());
   if (accepts_data_loss_) log_warning("store {} accepts the loss of what its disk lacks", node_id);
   assess_disk();
   apply_map();
@@ -279,6 +312,7 @@ Future<> Replica::persist_metadata() {
   observe_reset();
   if (!is_metadata_current_) co_return {};
   identity_->set_generation(identity_->generation() + 1);
+  identity_->set_intact_duration_ms((environment.scheduler.now() - last_damaged_time_) / 1ms);
   const pb::DiskIdentity identity = *identity_;
   const MapPointer map =
       placement_.get_version() == synced_map_version_ ? nullptr : placement_.get_map();

@@ -18,6 +18,12 @@ Result<Response> make_response(const Status& status, Response response = {}) {
   return response;
 }
 
+/// How much of a group a restarted store has copied from its peers.
+enum class Comparison {
+  kStates,  ///< The take states, which reads need.
+  kBlobs,   ///< Also the blobs that no manifest lists, which seals and moves need.
+};
+
 /// What the services of one store node share: its disk, its view of the placement map, and how far
 /// its contents can be trusted.
 class Replica {
@@ -43,6 +49,9 @@ class Replica {
   Future<Status> run_read(ChunkStore::ReadJob job);
   /// Fails if the disk is full, failing or stalled.
   [[nodiscard]] Status check_writable() const;
+  [[nodiscard]] bool is_full() const {
+    return get_disk_state().free_bytes < options.reserved_bytes;
+  }
   [[nodiscard]] bool is_slow() const;
   [[nodiscard]] DiskState get_disk_state() const { return chunk_store_.get_state(); }
   void delete_quarantined_files(uint64_t reset_count) {
@@ -78,8 +87,16 @@ class Replica {
   }
   void set_peer_responsive(const std::string& address, bool is_responsive);
 
+  /// The trust in every group but those of get_verified_groups().
   pb::Trust get_trust();
-  /// The time since the trust was last below TRUST_VERIFIED, as it is at start-up.
+  pb::Trust get_group_trust(uint32_t group_index, Comparison comparison);
+  /// The groups in which the store is verified already. Empty once the whole store is.
+  const GroupSet& get_verified_groups(Comparison comparison);
+  /// If the comparison `has_skipped_replica`, a write mark that arrives later can undo this.
+  void mark_group_verified(uint32_t group_index, Comparison comparison, bool has_skipped_replica);
+  /// True from a start with StoreOptions::accepts_data_loss until the store is verified.
+  [[nodiscard]] bool accepts_data_loss() const { return identity_->accepts_data_loss(); }
+  /// For how long the store has run without a known loss of writes. Zero unless it is verified.
   Duration get_intact_duration();
   void mark_verified();
   /// Random. Changes when the disk is reset.
@@ -104,6 +121,7 @@ class Replica {
   Future<> persist_metadata();
   /// Derives the trust of a store that is not verified from its disk and the marks.
   void assess_disk();
+  void forget_comparisons();
   void set_trust(pb::Trust trust);
   [[nodiscard]] GroupSet filter_unknown_fences(GroupSet groups) const;
   /// Starts a new incarnation if the disk has been reset.
@@ -116,7 +134,11 @@ class Replica {
   uint64_t incarnation_;
   Time incarnation_start_;
   pb::Trust trust_ = pb::TRUST_EMPTY;
-  Time last_untrusted_time_;
+  /// By Comparison.
+  std::array<GroupSet, 2> verified_groups_;
+  /// A group was verified on the presumption that the disk has lost nothing.
+  bool is_presumed_intact_ = false;
+  Time last_damaged_time_;
   std::optional<pb::DiskIdentity> identity_;
   pb::DiskIdentity synced_identity_;
   /// False from a reset until the metadata is read again.

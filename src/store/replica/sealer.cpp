@@ -24,6 +24,9 @@ void add_users(const pb::Manifest& manifest, const pb::TakeState& previous_state
     user.set_user_hash(hash_user_id(participant.user_id()));
   }
   add_missing_users(previous_state, state);
+}
+
+void log_stems_without_user(const pb::Manifest& manifest, const pb::TakeState& state) {
   for (const pb::Stem& stem : manifest.stems()) {
     if (has_user(state, stem.member_id())) continue;
     log_warning("member {} of take {} has no user id, so user erasure cannot find its stem",
@@ -70,61 +73,111 @@ Future<Status> Sealer::attempt_seal(TakeId take_id, WriterDeclaration declaratio
   // another has won therefore finds the winner either in the key or on the replicas.
   const std::string key = kSealPrefix + format_take_id(take_id);
   for (int round = 0; round < kMaxSealRounds; ++round) {
-    Result<cluster::KeyValue> seal_key = co_await open_seal_key(key);
+    Result<SealKey> seal_key = co_await open_seal_key(key);
     if (!seal_key) co_return seal_key.error();
-    Result<pb::TakeState> winner;
-    const bool is_decided = winner->ParseFromString(seal_key->value) && !is_open(*winner);
-    if (!is_decided) winner = co_await choose_manifest(take_id, *seal_key, declaration);
-    if (!winner) co_return winner.error();
-    const Status status = co_await commit_state(*seal_key, *winner);
-    if (!status || !is_decided) co_return status;
+    Result<Decision> decision = Decision{seal_key->state, true};
+    if (is_open(seal_key->state))
+      decision = co_await choose_manifest(take_id, *seal_key, declaration);
+    if (decision.has_error(ErrorCode::kConflict)) break;
+    if (!decision) co_return decision.error();
+    auto write = WriteReceipt::write_state(replica_.make_caller(), decision->state);
+    const Result<WriteReceipt::Pointer> receipt = co_await write;
+    if (!receipt) co_return receipt.error();
+    ++sealed_take_count_;
+    Future<> deletion = delete_seal_key(*seal_key, decision->state, *receipt);
+    if (!decision->is_inherited) co_return Status();
+    co_await deletion;
   }
   co_return make_contention_error();
 }
 
-Future<Status> Sealer::commit_state(cluster::KeyValue seal_key, pb::TakeState state) {
-  const QuorumCaller caller = replica_.make_caller();
-  const Status status = co_await caller.write_state(state);
-  if (!status) co_return status;
-  ++sealed_take_count_;
-  // The condition protects the decision of a later revision. If this fails, the next attempt or the
-  // sweep of orphaned takes repeats it.
-  cluster::Transaction deletion{.conditions = {{seal_key.key, seal_key.revision}},
-                                .deletes = {seal_key.key}};
+Future<> Sealer::delete_seal_key(SealKey seal_key, pb::TakeState state,
+                                 WriteReceipt::Pointer receipt) {
+  co_await receipt->wait_for_third_replica(replica_.environment.scheduler);
+  // The condition protects the decision of a later revision. If this fails, the next attempt or a
+  // sweep repeats it.
+  cluster::Transaction deletion{.conditions = {{seal_key.name, seal_key.revision}},
+                                .puts = receipt->list_mark_puts(),
+                                .deletes = {seal_key.name}};
   if (state.revision() > 1)
     deletion.deletes.push_back(
         cluster::get_revision_key(to_take_id(state.take()), state.revision()));
-  replica_.environment.key_value_store.commit(deletion);
-  co_return status;
+  std::ignore = co_await replica_.environment.key_value_store.commit(deletion);
+  co_return {};
 }
 
-Future<Result<cluster::KeyValue>> Sealer::open_seal_key(std::string key) {
+Future<Result<Sealer::SealKey>> Sealer::open_seal_key(std::string name) {
+  SealKey seal_key{name};
+  seal_key.state.mutable_proposal()->set_seal_id(replica_.get_incarnation() + ++opened_key_count_);
   // The sweep of stale seals deletes a key that is created late.
-  const cluster::Transaction creation{
-      .conditions = {{key, 0}}, .puts = {{key, ""}}, .is_late_creation_safe = true};
-  const auto revision = co_await replica_.environment.key_value_store.commit(creation);
-  if (revision) co_return cluster::KeyValue{key, "", *revision};
-  if (!revision.has_error(ErrorCode::kConflict)) co_return revision.error();
-  auto entry = co_await replica_.environment.key_value_store.get(key);
-  if (entry && entry->revision == 0) entry = co_await open_seal_key(key);
-  co_return entry;
+  const cluster::Transaction creation{.is_late_creation_safe = true};
+  const Status status = co_await update_seal_key(seal_key, creation);
+  if (status) co_return seal_key;
+  if (!status.has_error(ErrorCode::kConflict)) co_return status.error();
+  const auto entry = co_await replica_.environment.key_value_store.get(name);
+  if (!entry) co_return entry.error();
+  if (entry->revision == 0) co_return co_await open_seal_key(name);
+  seal_key.revision = entry->revision;
+  if (!entry->value.empty() && !seal_key.state.ParseFromString(entry->value))
+    seal_key.state.Clear();
+  co_return seal_key;
+}
+
+Future<Status> Sealer::update_seal_key(SealKey& seal_key, cluster::Transaction transaction) {
+  transaction.conditions.push_back({seal_key.name, seal_key.revision});
+  transaction.puts.insert(transaction.puts.begin(),
+                          {seal_key.name, seal_key.state.SerializeAsString()});
+  const auto revision = co_await replica_.environment.key_value_store.commit(transaction);
+  if (!revision) co_return revision.error();
+  seal_key.revision = *revision;
+  seal_key.is_owned = true;
+  co_return Status();
+}
+
+Future<Result<SealedTake>> Sealer::load_manifest(TakeId take_id, uint64_t manifest_id) {
+  std::optional<SealedTake> sealed;
+  const auto read_own_copy = [&](DiskReader& reader) {
+    sealed = read_manifest(reader, take_id, manifest_id);
+  };
+  Status status = co_await replica_.run_read(read_own_copy);
+  if (status && !sealed) {
+    const BlobKeys manifest_keys(1, make_manifest_key(manifest_id));
+    status = co_await repairer_.restore_blobs(take_id, manifest_keys, CopyPurpose::kSeal);
+    if (status) status = co_await replica_.run_read(read_own_copy);
+  }
+  if (!status) co_return status.error();
+  if (!sealed) co_return Error{ErrorCode::kUnavailable, "a copied manifest is missing"};
+  co_return std::move(*sealed);
+}
+
+Future<Result<SealedTake>> Sealer::load_proposal(pb::TakeState state) {
+  const TakeId take_id = to_take_id(state.take());
+  Result<SealedTake> sealed = co_await load_manifest(take_id, state.proposal().manifest_id());
+  if (!sealed) co_return sealed;
+  BlobKeys missing_keys;
+  const auto verify_new_chunks = [&](DiskReader& reader) {
+    for (const BlobKey& key : sealed->chunk_keys) {
+      if (get_manifest_index(sealed->late_chunks, key) == sealed->manifest_index &&
+          !read_intact_blob(reader, take_id, key))
+        missing_keys.push_back(key);
+    }
+  };
+  Status status = co_await replica_.run_read(verify_new_chunks);
+  if (status) status = co_await repairer_.restore_blobs(take_id, missing_keys, CopyPurpose::kSeal);
+  co_return make_response(status, std::move(*sealed));
 }
 
 Future<Status> Sealer::load_base(pb::TakeState state, BlobKeys acknowledged_keys,
                                  AssemblyInput& input) {
+  Result<SealedTake> base = co_await load_manifest(input.take_id, state.manifest_id());
+  if (!base) co_return base.error();
+  input.base = std::move(*base);
   BlobKeys own_keys;
-  const auto read_base = [&](DiskReader& reader) {
-    input.base = read_sealed_take(reader, state);
+  const auto list_own_keys = [&](DiskReader& reader) {
     own_keys = list_unreferenced_blobs(reader, state);
   };
-  Status status = co_await replica_.run_read(read_base);
-  if (status && !input.base) {
-    const BlobKeys manifest_keys(1, make_manifest_key(state.manifest_id()));
-    status = co_await repairer_.restore_blobs(input.take_id, manifest_keys);
-    if (status) status = co_await replica_.run_read(read_base);
-  }
+  const Status status = co_await replica_.run_read(list_own_keys);
   if (!status) co_return status;
-  if (!input.base) co_return Error{ErrorCode::kUnavailable, "a copied manifest is missing"};
   erase_members(input.base->manifest, input.erased_member_ids);
   input.base_manifest_id = state.manifest_id();
   acknowledged_keys = subtract_keys(acknowledged_keys, input.base->lost_keys);
@@ -133,12 +186,12 @@ Future<Status> Sealer::load_base(pb::TakeState state, BlobKeys acknowledged_keys
   co_return status;
 }
 
-Future<Result<pb::TakeState>> Sealer::choose_manifest(TakeId take_id, cluster::KeyValue& seal_key,
-                                                      WriterDeclaration declaration) {
+Future<Result<Sealer::Decision>> Sealer::choose_manifest(TakeId take_id, SealKey& seal_key,
+                                                         WriterDeclaration declaration) {
   Result<FencedTake> fenced = co_await fence_replicas(take_id);
   if (!fenced) co_return fenced.error();
   const pb::TakeState& previous = fenced->state;
-  if (previous.is_deleted()) co_return previous;
+  if (previous.is_deleted()) co_return Decision{previous};
   AssemblyInput input{.take_id = take_id,
                       .new_keys = std::move(fenced->keys),
                       .description = std::move(declaration.description)};
@@ -151,25 +204,76 @@ Future<Result<pb::TakeState>> Sealer::choose_manifest(TakeId take_id, cluster::K
     input.new_keys = unite_keys(input.new_keys, declaration.acknowledged_keys);
   }
   std::erase_if(input.new_keys, std::mem_fn(&BlobKey::is_manifest));
-  if (!input.has_news()) co_return previous;
+  if (!input.has_news()) co_return Decision{previous};
 
+  // A proposal under an earlier key may have won before etcd lost its data, and be on one replica
+  // that the fence has missed. The winner of a key has the highest ballot.
+  const pb::TakeState::Proposal& proposal = previous.proposal();
+  if (previous.has_proposal() && (proposal.seal_id() != seal_key.state.proposal().seal_id() ||
+                                  proposal.ballot() > seal_key.revision)) {
+    const Result<SealedTake> sealed = co_await load_proposal(previous);
+    if (sealed) {
+      const Result<pb::TakeState> state =
+          co_await decide_manifest(*fenced, *sealed, proposal, seal_key);
+      if (!state) co_return state.error();
+      co_return Decision{*state, true};
+    }
+    if (!sealed.has_error(ErrorCode::kDataLoss)) co_return sealed.error();
+  }
+  auto decision = decide_new_manifest(*fenced, std::move(input), seal_key);
+  const Result<pb::TakeState> state = co_await decision;
+  if (!state) co_return state.error();
+  co_return Decision{*state};
+}
+
+Future<Result<pb::TakeState>> Sealer::decide_new_manifest(const FencedTake& fenced,
+                                                          AssemblyInput input, SealKey& seal_key) {
+  const TakeId take_id = input.take_id;
   auto assembly = assembler_.assemble_take(std::move(input));
-  Result<SealedTake> sealed = co_await assembly;
+  const Result<SealedTake> sealed = co_await assembly;
   if (!sealed) co_return sealed.error();
-  auto proposal = propose_manifest(previous, std::move(*sealed));
-  Result<pb::TakeState> state = co_await proposal;
-  if (!state) co_return state;
-  state->set_sealed_unix_ms(is_readable(previous) ? previous.sealed_unix_ms()
-                                                  : fenced->wall_time_unix_ms);
-  cluster::Transaction decision{.conditions = {{seal_key.key, seal_key.revision}},
-                                .puts = {{seal_key.key, state->SerializeAsString()}}};
-  if (state->revision() > get_revision(previous))
-    decision.puts.push_back({cluster::get_revision_key(take_id, state->revision()), ""});
-  const auto revision = co_await replica_.environment.key_value_store.commit(decision);
-  if (revision.has_error(ErrorCode::kConflict)) co_return make_contention_error();
-  if (!revision) co_return revision.error();
-  seal_key.revision = *revision;
-  co_return state;
+  pb::TakeState::Proposal proposal;
+  proposal.set_manifest_index(sealed->manifest_index);
+  proposal.set_manifest_id(compute_content_id(encode_manifest_blob(*sealed, take_id, 0)));
+  proposal.set_seal_id(seal_key.state.proposal().seal_id());
+  if (!seal_key.is_owned) {
+    // Taking over the key defeats its owner. The chunks are copied first, so that this attempt
+    // has less left to do than the next one that could defeat it.
+    Status status = co_await propose_manifest(fenced, *sealed, proposal);
+    const cluster::Transaction takeover;
+    if (status) status = co_await update_seal_key(seal_key, takeover);
+    if (!status) co_return status.error();
+  }
+  proposal.set_ballot(seal_key.revision);
+  co_return co_await decide_manifest(fenced, *sealed, proposal, seal_key);
+}
+
+Future<Result<pb::TakeState>> Sealer::decide_manifest(const FencedTake& fenced,
+                                                      const SealedTake& sealed,
+                                                      pb::TakeState::Proposal proposal,
+                                                      SealKey& seal_key) {
+  Status status = co_await propose_manifest(fenced, sealed, proposal);
+  if (!status) co_return status.error();
+  const pb::TakeState& previous = fenced.state;
+  const TakeId take_id = to_take_id(previous.take());
+  auto state = make_take_message<pb::TakeState>(take_id);
+  state.set_manifest_id(proposal.manifest_id());
+  state.set_manifest_index(sealed.manifest_index);
+  state.set_revision(sealed.manifest.revision());
+  *state.mutable_erased_member_ids() = previous.erased_member_ids();
+  state.set_started_unix_ms(sealed.manifest.description().started_unix_ms());
+  state.set_sealed_unix_ms(is_readable(previous) ? previous.sealed_unix_ms()
+                                                 : fenced.wall_time_unix_ms);
+  state.set_is_recovered(sealed.manifest.is_recovered());
+  // No erasure reaches etcd's files, and the replicas have the users from the proposal.
+  seal_key.state = state;
+  add_users(sealed.manifest, previous, state);
+  log_stems_without_user(sealed.manifest, state);
+  cluster::Transaction decision;
+  if (state.revision() > get_revision(previous))
+    decision.puts.push_back({cluster::get_revision_key(take_id, state.revision()), ""});
+  status = co_await update_seal_key(seal_key, decision);
+  co_return make_response(status, std::move(state));
 }
 
 Future<Result<Sealer::FencedTake>> Sealer::fence_replicas(TakeId take_id) {
@@ -195,47 +299,57 @@ Future<Result<Sealer::FencedTake>> Sealer::fence_replicas(TakeId take_id) {
     if (!keys) co_return keys.error();
     fenced.state = merge_states(fenced.state, response.state());
     fenced.keys = unite_keys(fenced.keys, *keys);
+    fenced.has_full_replica |= response.is_full();
     fenced.wall_time_unix_ms = std::max(fenced.wall_time_unix_ms, response.wall_time_unix_ms());
   }
   co_return fenced;
 }
 
-Future<Result<pb::TakeState>> Sealer::propose_manifest(pb::TakeState previous_state,
-                                                       SealedTake sealed) {
-  const TakeId take_id = to_take_id(previous_state.take());
+Future<Status> Sealer::propose_manifest(const FencedTake& fenced, const SealedTake& sealed,
+                                        pb::TakeState::Proposal proposal) {
+  const TakeId take_id = to_take_id(fenced.state.take());
   auto request = make_take_message<pb::ProposeRequest>(take_id);
-  request.set_manifest_id(compute_content_id(encode_manifest_blob(sealed, take_id, 0)));
+  request.set_manifest_id(proposal.manifest_id());
   request.set_manifest_blob(encode_manifest_blob(sealed, take_id, request.manifest_id()));
+  auto state = make_take_message<pb::TakeState>(take_id);
+  if (proposal.ballot() != 0) *state.mutable_proposal() = proposal;
+  add_users(sealed.manifest, fenced.state, state);
+  *request.mutable_state() = merge_states(fenced.state, state);
+  request.set_spares_full_stores(true);
   const QuorumCaller caller = replica_.make_caller();
   const Status status = co_await caller.write_to_quorum(take_id.room_id, request);
-
-  auto state = make_take_message<pb::TakeState>(take_id);
-  state.set_manifest_id(request.manifest_id());
-  state.set_manifest_index(sealed.manifest_index);
-  state.set_revision(sealed.manifest.revision());
-  *state.mutable_erased_member_ids() = previous_state.erased_member_ids();
-  state.set_started_unix_ms(sealed.manifest.description().started_unix_ms());
-  state.set_is_recovered(sealed.manifest.is_recovered());
-  add_users(sealed.manifest, previous_state, state);
-  co_return make_response(status, std::move(state));
+  if (status || !fenced.has_full_replica) co_return status;
+  request.set_spares_full_stores(false);
+  co_return co_await caller.write_to_quorum(take_id.room_id, request);
 }
 
 Future<Result<pb::Empty>> Sealer::accept_proposal(pb::ProposeRequest request) {
   const TakeId take_id = to_take_id(request.take());
   const auto sealed = parse_manifest_blob(request.manifest_blob(), take_id, request.manifest_id());
   if (!sealed) co_return Error{ErrorCode::kInvalidArgument, "manifest_blob is malformed"};
+  *request.mutable_state()->mutable_take() = request.take();
+  const bool can_copy = !request.spares_full_stores() || !replica_.is_full();
   BlobKeys missing_keys;
+  const auto merge_state = [&](DiskTransaction& transaction) {
+    apply_state(transaction, request.state());
+  };
   const auto write_manifest = [&](DiskTransaction& transaction) {
     const pb::TakeState state = apply_fence(transaction, take_id);
-    write_take_blob(transaction, state, make_manifest_key(request.manifest_id()),
-                    request.manifest_blob());
     if (state.is_deleted()) return;
     missing_keys = subtract_keys(sealed->list_referenced_keys(), list_blobs(transaction, take_id));
+    if (!missing_keys.empty() && !can_copy) return;
+    write_take_blob(transaction, state, make_manifest_key(request.manifest_id()),
+                    request.manifest_blob());
+    if (missing_keys.empty()) merge_state(transaction);
   };
   const uint64_t incarnation = replica_.get_incarnation();
   Status status = replica_.check_epoch(take_id.room_id, request.group_epoch());
   if (status) status = co_await replica_.run_write(write_manifest);
-  if (status) status = co_await repairer_.restore_blobs(take_id, missing_keys);
+  if (status && !missing_keys.empty()) {
+    if (!can_copy) co_return Error{ErrorCode::kNoCapacity, "the store's disk is full"};
+    status = co_await repairer_.restore_blobs(take_id, missing_keys, CopyPurpose::kSeal);
+    if (status) status = co_await replica_.run_write(merge_state);
+  }
   if (status)
     status = replica_.check_unchanged(incarnation, take_id.room_id, request.group_epoch());
   co_return make_response<pb::Empty>(status);

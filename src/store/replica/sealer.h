@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/client/write_receipt.h"
 #include "store/replica/take_assembler.h"
 
 namespace cuckoo::store {
@@ -27,29 +28,60 @@ class Sealer {
     BlobKeys keys;
     /// The latest wall clock of the replicas that answered.
     int64_t wall_time_unix_ms = 0;
+    bool has_full_replica = false;
+  };
+
+  /// The take's key in etcd, as this attempt last read or wrote it.
+  struct SealKey {
+    std::string name;
+    cluster::Revision revision = 0;
+    /// The winner. Before the decision, it has only proposal.seal_id.
+    pb::TakeState state;
+    /// This attempt wrote `revision`, so no other one proposes with that ballot.
+    bool is_owned = false;
+  };
+
+  struct Decision {
+    pb::TakeState state;
+    /// An earlier attempt built the manifest, so it may not cover this one's declaration.
+    bool is_inherited = false;
   };
 
   Future<Result<pb::Empty>> handle_seal_request(pb::SealRequest request);
   Future<Result<pb::Empty>> accept_proposal(pb::ProposeRequest request);
 
   Future<Status> attempt_seal(TakeId take_id, WriterDeclaration declaration);
-  Future<Result<cluster::KeyValue>> open_seal_key(std::string key);
+  Future<Result<SealKey>> open_seal_key(std::string name);
+  /// Writes seal_key.state and `transaction` unless the key has changed.
+  Future<Status> update_seal_key(SealKey& seal_key, cluster::Transaction transaction);
   Future<Result<FencedTake>> fence_replicas(TakeId take_id);
+  Future<Result<SealedTake>> load_manifest(TakeId take_id, uint64_t manifest_id);
   /// Sets the base of `input`, and reduces its new_keys to those that the base lacks.
   Future<Status> load_base(pb::TakeState state, BlobKeys acknowledged_keys, AssemblyInput& input);
-  /// Returns the state that the take has if the proposal wins.
-  Future<Result<pb::TakeState>> propose_manifest(pb::TakeState previous_state, SealedTake sealed);
-  /// Updates `seal_key` if it writes the key.
-  Future<Result<pb::TakeState>> choose_manifest(TakeId take_id, cluster::KeyValue& seal_key,
-                                                WriterDeclaration declaration);
-  /// Has a quorum store `state`, and then starts deleting the keys.
-  Future<Status> commit_state(cluster::KeyValue seal_key, pb::TakeState state);
+  /// Fails with kDataLoss if no store has the manifest of state.proposal() or one of its new
+  /// chunks.
+  Future<Result<SealedTake>> load_proposal(pb::TakeState state);
+  /// Has two replicas store the manifest and its chunks, and record `proposal` if that has a
+  /// ballot.
+  Future<Status> propose_manifest(const FencedTake& fenced, const SealedTake& sealed,
+                                  pb::TakeState::Proposal proposal);
+  /// Proposes the manifest and writes it to the key.
+  Future<Result<pb::TakeState>> decide_manifest(const FencedTake& fenced, const SealedTake& sealed,
+                                                pb::TakeState::Proposal proposal,
+                                                SealKey& seal_key);
+  Future<Result<pb::TakeState>> decide_new_manifest(const FencedTake& fenced, AssemblyInput input,
+                                                    SealKey& seal_key);
+  Future<Result<Decision>> choose_manifest(TakeId take_id, SealKey& seal_key,
+                                           WriterDeclaration declaration);
+  /// Also records the write marks of `receipt`, which is that of writing `state`.
+  Future<> delete_seal_key(SealKey seal_key, pb::TakeState state, WriteReceipt::Pointer receipt);
 
   Replica& replica_;
   Repairer& repairer_;
   TakeAssembler assembler_{replica_, repairer_};
   std::map<TakeId, std::vector<Promise<Status>>> attempts_;
   uint64_t sealed_take_count_ = 0;
+  uint64_t opened_key_count_ = 0;
 };
 
 }  // namespace cuckoo::store

@@ -22,6 +22,7 @@ class ReplicatedStoreNode final : public StoreNode {
     hand_off_takes(replica_, reporter_.get_last_report().store().address());
     seal_orphaned_takes(replica_, blob_service_, sealer_);
     revise_takes(replica_, sealer_);
+    finish_decided_revisions(replica_, sealer_);
     delete_expired_takes(replica_, change_feed_, synchronizer_);
   }
 

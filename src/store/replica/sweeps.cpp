@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kHandOffInterval = 1s;
 constexpr Duration kOrphanSweepInterval = 30s;
 constexpr Duration kRevisionSweepInterval = 1s;
+constexpr Duration kRevisionKeySweepInterval = 5s;
 /// Collects an upload's chunks in few revisions. The other replicas wait for the preferred one.
 constexpr Duration kRevisionDelay = 2s;
 constexpr Duration kFallbackRevisionDelay = 6s;
@@ -146,6 +147,30 @@ Detached revise_takes(Replica& replica, Sealer& sealer) {
       if (busy_takes.insert(take_id).second)
         revise_after_delay(replica, sealer, take_id, busy_takes);
     }
+  }
+}
+
+Detached finish_decided_revisions(Replica& replica, Sealer& sealer) {
+  const cluster::RangeRequest request{.prefix = cluster::kRevisionPrefix};
+  for (cluster::Revision previous_revision = 0;;) {
+    co_await replica.environment.scheduler.sleep_for(kRevisionKeySweepInterval);
+    const auto page = co_await replica.environment.key_value_store.get_range(request);
+    if (!page || !replica.is_loaded()) continue;
+    std::vector<TakeId> take_ids;
+    for (const cluster::KeyValue& entry : page->entries) {
+      const std::string name = entry.key.substr(request.prefix.size());
+      const Result<TakeId> take_id = parse_take_id(name.substr(0, name.find('/')));
+      if (take_id && entry.revision <= previous_revision &&
+          replica.get_current_groups()[get_group_index(take_id->room_id)])
+        take_ids.push_back(*take_id);
+    }
+    previous_revision = page->revision;
+    const auto finish_one = [&](size_t index) -> Future<Status> {
+      auto attempt = sealer.seal_take(take_ids[index]);
+      std::ignore = co_await attempt;
+      co_return Status();
+    };
+    std::ignore = co_await run_concurrently(take_ids.size(), kBackgroundConcurrency, finish_one);
   }
 }
 

@@ -20,6 +20,9 @@ Detached seal_orphaned_takes(Replica& replica, BlobService& blob_service, Sealer
 /// Gives each finished take that has chunks outside its manifest a new manifest with them.
 Detached revise_takes(Replica& replica, Sealer& sealer);
 
+/// Commits and announces the revisions whose sealer stopped after their decision.
+Detached finish_decided_revisions(Replica& replica, Sealer& sealer);
+
 /// Deletes the finished takes that have expired according to both this store and a peer.
 Detached delete_expired_takes(Replica& replica, ChangeFeed& change_feed,
                               const Synchronizer& synchronizer);

@@ -50,7 +50,11 @@ std::optional<Time> Synchronizer::find_last_answer_time(const std::string& node_
 
 Detached Synchronizer::follow_peers() {
   for (uint64_t round = 1;; ++round) {
-    co_await replica_.environment.scheduler.sleep_for(kRoundInterval);
+    // One round starts at the earliest time at which its scans verify a restarted store.
+    const Duration settle_delay = get_settle_time() - replica_.environment.scheduler.now();
+    const bool is_settling = replica_.get_trust() != pb::TRUST_VERIFIED && settle_delay > 0s &&
+                             settle_delay < 2 * kRoundInterval;
+    co_await replica_.environment.scheduler.sleep_for(is_settling ? settle_delay : kRoundInterval);
     if (!replica_.is_loaded()) continue;
     const MapPointer map = replica_.get_placement().get_map();
     const std::set<StoreIndex> group_peers = find_group_peers();
@@ -61,7 +65,9 @@ Detached Synchronizer::follow_peers() {
       Peer& peer = peers_[map->stores(index).node_id()];
       const uint64_t round_count =
           group_peers.contains(index) ? kRoundsPerPoll : unrelated_round_count;
-      if (peer.is_busy || (peer.poll_round != 0 && round < peer.poll_round + round_count)) continue;
+      const bool is_due =
+          is_settling || peer.poll_round == 0 || round >= peer.poll_round + round_count;
+      if (peer.is_busy || !is_due) continue;
       peer.poll_round = round;
       synchronize_peer(peer, map->stores(index));
     }
@@ -138,7 +144,8 @@ GroupSet Synchronizer::select_groups(const Peer& peer, StoreIndex peer_index) co
     const pb::PlacementGroup& group = replica_.get_placement().get_map()->groups(group_index);
     const GroupScan& scan = peer.scans[group_index];
     const bool is_outdated = scan.epoch != group.epoch() || scan.start_time < earliest_start ||
-                             scan.trust != peer.last_poll.trust() || peer.stale_groups[group_index];
+                             scan.trust != get_group_trust(peer.last_poll, group_index) ||
+                             peer.stale_groups[group_index];
     if (is_outdated && std::ranges::count(group.store_indexes(), peer_index) != 0) {
       groups.set(group_index);
     }
@@ -166,6 +173,24 @@ Future<Status> Synchronizer::copy_states(const Peer& peer, pb::ScanStatesRequest
   }
 }
 
+Future<GroupSet> Synchronizer::pull_takes(const Peer& peer, std::vector<TakeId> take_ids,
+                                          MapPointer map) {
+  GroupSet failed_groups;
+  bool has_timed_out = false;
+  const auto pull_take = [&](size_t index) -> Future<Status> {
+    const uint32_t group_index = get_group_index(take_ids[index].room_id);
+    // Copying audio can take minutes, and the states of newly moved groups must not wait for it.
+    if (has_timed_out || replica_.get_placement().get_map() != map) failed_groups.set(group_index);
+    if (failed_groups[group_index]) co_return Status();
+    const Status status = co_await repairer_.pull_take(take_ids[index], peer.address);
+    if (!status) failed_groups.set(group_index);
+    has_timed_out |= status.has_error(ErrorCode::kUnknownOutcome);
+    co_return Status();
+  };
+  std::ignore = co_await run_concurrently(take_ids.size(), kBackgroundConcurrency, pull_take);
+  co_return failed_groups;
+}
+
 Future<Status> Synchronizer::scan_peer(Peer& peer, GroupSet groups) {
   if (groups.none()) co_return Status();
   const MapPointer map = replica_.get_placement().get_map();
@@ -174,8 +199,10 @@ Future<Status> Synchronizer::scan_peer(Peer& peer, GroupSet groups) {
   request.set_map_version(map->version());
   *request.mutable_groups() = to_group_indexes(groups);
   const auto record_scan = [&](GroupScans& scans) {
-    for (const uint32_t group_index : request.groups()) {
-      scans[group_index] = {map->groups(group_index).epoch(), peer.last_poll.trust(), start_time};
+    for (const uint32_t group_index : to_group_indexes(groups)) {
+      scans[group_index] = {map->groups(group_index).epoch(),
+                            get_group_trust(peer.last_poll, group_index), start_time,
+                            peer.last_poll.accepts_data_loss()};
     }
   };
   std::vector<TakeId> open_takes;
@@ -183,14 +210,9 @@ Future<Status> Synchronizer::scan_peer(Peer& peer, GroupSet groups) {
   if (!status) co_return status;
   record_scan(peer.state_scans);
   update_trust();
-
-  // Copying audio can take minutes, and the states of newly moved groups must not wait for it.
-  const auto pull_take = [&](size_t index) {
-    if (replica_.get_placement().get_map() == map)
-      return repairer_.pull_take(open_takes[index], peer.address);
-    return make_ready_future(Status(Error{ErrorCode::kConflict, "the placement map has changed"}));
-  };
-  status = co_await run_concurrently(open_takes.size(), kBackgroundConcurrency, pull_take);
+  const GroupSet failed_groups = co_await pull_takes(peer, open_takes, map);
+  groups &= ~failed_groups;
+  if (groups.none()) co_return status;
   // One more request shows that the peer kept its disk through the pulls.
   if (status) status = co_await copy_states(peer, request, open_takes);
   if (!status) co_return status;
@@ -213,41 +235,64 @@ Time Synchronizer::get_settle_time() const {
   return replica_.get_incarnation_start() + kAppendSettleTime;
 }
 
-bool Synchronizer::has_scanned_quorum(uint32_t group_index, Time earliest_start,
-                                      pb::Trust lowest_trust, GroupScans Peer::* scans) const {
+std::vector<Vote> Synchronizer::list_votes(uint32_t group_index, Comparison comparison,
+                                           Time earliest_start,
+                                           std::optional<uint64_t> epoch) const {
   const pb::PlacementMap& map = *replica_.get_placement().get_map();
-  const pb::PlacementGroup& group = map.groups(group_index);
   std::vector<Vote> votes;
-  for (const StoreIndex index : get_holders(group)) {
+  for (const StoreIndex index : get_holders(map.groups(group_index))) {
     const std::string& node_id = map.stores(index).node_id();
-    if (node_id == replica_.node_id) votes.push_back({index, replica_.get_trust()});
+    if (node_id == replica_.node_id) {
+      votes.push_back(
+          {index, replica_.get_group_trust(group_index, comparison), replica_.accepts_data_loss()});
+    }
     const auto peer = peers_.find(node_id);
     if (peer == peers_.end()) continue;
-    const GroupScan& scan = (peer->second.*scans)[group_index];
-    if (scan.epoch == group.epoch() && scan.start_time >= earliest_start) {
-      votes.push_back({index, scan.trust});
+    const GroupScan& scan = (comparison == Comparison::kStates ? peer->second.state_scans
+                                                               : peer->second.scans)[group_index];
+    if (scan.epoch == epoch.value_or(scan.epoch) && scan.start_time >= earliest_start) {
+      votes.push_back({index, scan.trust, scan.accepts_data_loss});
     }
   }
-  return has_read_quorum(map, group, votes, lowest_trust);
+  return votes;
+}
+
+void Synchronizer::update_group_trust(uint32_t group_index, Comparison comparison) {
+  if (replica_.get_group_trust(group_index, comparison) == pb::TRUST_VERIFIED) return;
+  const pb::PlacementMap& map = *replica_.get_placement().get_map();
+  // A move since the restart adds nothing to what the earlier incarnations have acknowledged.
+  const pb::PlacementGroup sets = evidence_.get_inherited_sets(group_index);
+  const std::vector<Vote> votes = list_votes(group_index, comparison, get_settle_time());
+  const bool has_quorum = has_read_quorum(map, sets, votes);
+  if (has_quorum ||
+      (evidence_.is_checked() && has_read_quorum(map, sets, votes, pb::TRUST_UNCHECKED)))
+    replica_.mark_group_verified(group_index, comparison, !has_quorum);
 }
 
 void Synchronizer::update_trust() {
-  const bool is_verified = replica_.get_trust() == pb::TRUST_VERIFIED;
+  const bool is_store_verified = replica_.get_trust() == pb::TRUST_VERIFIED;
   const GroupSet groups =
-      is_verified ? replica_.get_unsynchronized_groups() : replica_.get_held_groups();
-  const Time start_time = replica_.get_incarnation_start();
-  const pb::Trust lowest_trust = is_verified ? pb::TRUST_VERIFIED : pb::TRUST_UNCHECKED;
-  bool has_compared_all = true;
+      is_store_verified ? replica_.get_unsynchronized_groups() : replica_.get_held_groups();
+  const pb::PlacementMap& map = *replica_.get_placement().get_map();
   for (const uint32_t group_index : to_group_indexes(groups)) {
-    if (has_scanned_quorum(group_index, start_time, lowest_trust, &Peer::state_scans)) {
-      replica_.mark_fences_known(group_index);
-    }
-    if (is_verified && has_scanned_quorum(group_index, start_time, lowest_trust)) {
+    update_group_trust(group_index, Comparison::kStates);
+    update_group_trust(group_index, Comparison::kBlobs);
+    const bool is_verified =
+        replica_.get_group_trust(group_index, Comparison::kBlobs) == pb::TRUST_VERIFIED;
+    const auto has_scanned_quorum = [&](Comparison comparison) {
+      const pb::PlacementGroup& group = map.groups(group_index);
+      return has_read_quorum(
+          map, group,
+          list_votes(group_index, comparison, replica_.get_incarnation_start(), group.epoch()),
+          is_verified ? pb::TRUST_VERIFIED : pb::TRUST_UNCHECKED);
+    };
+    if (has_scanned_quorum(Comparison::kStates)) replica_.mark_fences_known(group_index);
+    if (is_verified && has_scanned_quorum(Comparison::kBlobs))
       replica_.mark_synchronized(group_index);
-    }
-    has_compared_all &= has_scanned_quorum(group_index, get_settle_time(), lowest_trust);
   }
-  if (!is_verified && has_compared_all && repairer_.has_checked_files()) replica_.mark_verified();
+  if (!is_store_verified && (groups & ~replica_.get_verified_groups(Comparison::kBlobs)).none() &&
+      repairer_.has_checked_files())
+    replica_.mark_verified();
 }
 
 }  // namespace cuckoo::store

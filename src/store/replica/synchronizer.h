@@ -1,19 +1,21 @@
 #pragma once
 
+#include "store/replica/etcd_evidence.h"
 #include "store/replica/repairer.h"
 
 namespace cuckoo::store {
 
 /// Keeps this store's take states and open takes in step with its peers: follows each peer's change
 /// feed, and scans the groups that they share after a restart, a gap or a placement change. Raises
-/// the store's trust, and marks groups synchronized, once the scanned peers form a read quorum.
+/// the store's trust in a group, and marks it synchronized, once the scanned peers form a read
+/// quorum.
 class Synchronizer {
  public:
   Synchronizer(Replica& replica, Repairer& repairer);
 
   /// The latest retention cutoff that a peer reports, or 0.
   [[nodiscard]] int64_t get_peer_retention_cutoff_unix_ms() const;
-  /// True if no peer has been damaged, restarted or removed since this incarnation started. The
+  /// True if no peer has been damaged or removed since this incarnation started. The
   /// peers then have a second copy of everything that was saved on this store before.
   [[nodiscard]] bool have_peers_stayed_intact() const;
   /// According to the peer's last answer to a poll.
@@ -27,6 +29,7 @@ class Synchronizer {
     uint64_t epoch = 0;
     pb::Trust trust = pb::TRUST_DAMAGED;
     Time start_time = Time::min();
+    bool accepts_data_loss = false;
   };
 
   using GroupScans = std::array<GroupScan, kGroupCount>;
@@ -57,16 +60,21 @@ class Synchronizer {
   [[nodiscard]] GroupSet select_groups(const Peer& peer, StoreIndex peer_index) const;
   Future<Status> copy_states(const Peer& peer, pb::ScanStatesRequest& request,
                              std::vector<TakeId>& open_takes);
+  /// Returns the groups of the takes that it could not copy.
+  Future<GroupSet> pull_takes(const Peer& peer, std::vector<TakeId> take_ids, MapPointer map);
   Future<Status> scan_peer(Peer& peer, GroupSet groups);
   Future<Status> merge_page(const google::protobuf::RepeatedPtrField<pb::TakeState>& states);
   [[nodiscard]] Time get_settle_time() const;
-  [[nodiscard]] bool has_scanned_quorum(uint32_t group_index, Time earliest_start,
-                                        pb::Trust lowest_trust,
-                                        GroupScans Peer::* scans = &Peer::scans) const;
+  /// This store's vote, and those of the scans since `earliest_start`, of `epoch` if that is given.
+  [[nodiscard]] std::vector<Vote> list_votes(uint32_t group_index, Comparison comparison,
+                                             Time earliest_start,
+                                             std::optional<uint64_t> epoch = {}) const;
+  void update_group_trust(uint32_t group_index, Comparison comparison);
   void update_trust();
 
   Replica& replica_;
   Repairer& repairer_;
+  EtcdEvidence evidence_{replica_};
   std::map<std::string, Peer> peers_;
   Time last_peer_removal_time_ = Time::min();
 };

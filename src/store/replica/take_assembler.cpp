@@ -1,6 +1,7 @@
 #include "store/replica/take_assembler.h"
 
 #include "store/replica/completeness.h"
+#include "store/replica/member_quota.h"
 #include "store/replica/take_description.h"
 
 namespace cuckoo::store {
@@ -250,6 +251,7 @@ Future<Result<SealedTake>> TakeAssembler::assemble_take(AssemblyInput input) {
     co_return Error{ErrorCode::kDataLoss,
                     "no reachable replica has an intact copy of a chunk of the previous revision"};
   }
+  limit_declared_ranges(description);
   sealed.manifest = builder.build_manifest(description);
   sealed.manifest.set_is_recovered(is_recovered(input));
   list_lost_ranges(sealed);

@@ -67,6 +67,14 @@ void delete_blobs(DiskTransaction& transaction, TakeId take_id) {
     transaction.delete_blob(make_disk_key(take_id, key));
   }
   set_mark(transaction, TakeIndex::kUnrevised, take_id, false);
+  const std::string prefix = make_take_key(TakeIndex::kQuotas, take_id);
+  std::vector<std::string> quota_keys;
+  transaction.scan_keys(prefix, get_prefix_end(prefix),
+                        [&](std::string_view key, std::string_view) {
+                          quota_keys.emplace_back(key);
+                          return true;
+                        });
+  for (const std::string& key : quota_keys) transaction.delete_record(key);
 }
 
 }  // namespace

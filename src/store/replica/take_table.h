@@ -18,6 +18,7 @@ enum class TakeIndex : char {
   kBlobs = 'b',
   kUnrevised = 'n',
   kOpen = 'o',
+  kQuotas = 'q',
   kIncomplete = 'r',
   kStates = 't'
 };
@@ -36,7 +37,7 @@ struct TakeQuery {
   size_t limit = 256;
 };
 
-/// `index` must not be kBlobs.
+/// `index` must be neither kBlobs nor kQuotas.
 std::vector<TakeId> list_takes(DiskReader& reader, TakeIndex index, const TakeQuery& query);
 std::vector<pb::TakeState> list_states(DiskReader& reader, const TakeQuery& query);
 /// Returns up to request.limit() + 1 sort keys.

@@ -1,0 +1,40 @@
+# SEC-12: An erased user's hash or audio stayed on the stores
+
+## Found by
+
+The developers, by reading the code. An independent tester of the known issues reproduced it on real processes.
+
+## Symptom
+
+The hash of an erased user's id stayed in the index files (`tests/repro/known/erased_user_hash_left_on_stores.py`). A
+`damaged-*` directory with their audio stayed for good if any peer restarted during the rebuild
+(`erased_audio_left_in_damaged_directory.py`).
+
+## Cause
+
+RocksDB keeps old values and deleted keys until a compaction happens to reach them. A peer's restart counted as damage.
+The seal key also put the hashes into etcd's files.
+
+## Fix
+
+A write that removes a user from a take sets a record, and a background thread then flushes the index and compacts the
+take states and user indexes. Each store persists how long it has run without damage, so a mere restart no longer keeps
+a peer's directory. The seal key has no users.
+
+## Cost
+
+A compaction of about 300 bytes per take (calculated) after erasures, deletions and hand-offs, for at most a twentieth
+of the time. It waits while the disk lacks the space. RocksDB writes a new manifest at each flush.
+
+## Tests
+
+`ThreadedDisk.HashOfAnErasedOrDeletedUserLeavesEveryFile`,
+`Removal.RestartOfAPeerKeepsQuarantinedFilesOnlyIfThatPeerWasDamaged` and `EtcdLoss.SealKeyHasNoUserHash`.
+
+## Rejected options and limits
+
+The first attempt left the hash on disk: a new manifest starts with the tables from before its change, and quotes their
+last keys. A second flush replaces it.
+
+The directory still stays, and erasures still report that, if the store itself restarts during the rebuild or a peer is
+damaged or removed. It may then hold the last copy.

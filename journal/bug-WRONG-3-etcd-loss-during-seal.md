@@ -1,0 +1,41 @@
+# WRONG-3: A revision changed after etcd was lost during its seal
+
+## Found by
+
+The developers, by reading the code. An independent tester of the known issues reproduced it on real processes.
+
+## Symptom
+
+A store won a seal, wrote the state to its own disk alone and failed, and etcd lost its data. The others sealed another
+revision 2, which the first replaced when it returned (`tests/repro/known/revision_changes_after_etcd_loss.py`).
+
+## Cause
+
+Only etcd remembered the decision.
+
+## Fix
+
+Two replicas record each proposal before its decision, with the seal key's id and, as its ballot, the key's revision. An
+attempt that did not create the key takes it over first, so the winner has the highest ballot. A seal that finds the
+highest proposal to be from another key publishes that manifest, and then its own as the next revision. A proposal from
+the same key cannot have won, and is ignored.
+
+A read now also writes a first revision back to a second replica, because after a loss of etcd no room record hides it.
+
+## Cost
+
+A first attempt costs one more write only on a replica that had to copy chunks. A repeated attempt costs one more etcd
+commit and round of writes. `TakeState` and `ProposeRequest` have new fields, and an undecided key is no longer empty.
+
+## Tests
+
+`EtcdLoss.RevisionThatWonBeforeTheLossKeepsItsContent`. The model no longer exempts a loss of etcd, and fails with
+`IGNORES_PROPOSALS` or `SEALERS_SHARE_BALLOT`.
+
+## Rejected options and limits
+
+Paxos with a promise at the fence: a long take's seal outlasts the mixer's timeout, so each retry would defeat the
+attempt before it.
+
+Ballots of different etcd clusters do not compare. If etcd loses its data twice before one revision is on two replicas,
+a proposal from before the first loss can still outrank the winner from between them.

@@ -1,0 +1,50 @@
+#include "store/client/write_receipt.h"
+
+#include <fmt/core.h>
+
+namespace cuckoo::store {
+namespace {
+
+/// Twice the interval at which a store syncs.
+constexpr Duration kThirdReplicaTimeout = 100ms;
+
+}  // namespace
+
+std::string get_write_mark_prefix(const std::string& node_id) {
+  return fmt::format("{}store_marks/{}/", cluster::kKeyPrefix, node_id);
+}
+
+cluster::Transaction::Put make_write_mark_put(const std::string& node_id,
+                                              const pb::WriteMark& mark) {
+  // With one key per store, a delayed writer could replace a later mark.
+  return {fmt::format("{}{:016x}-{}", get_write_mark_prefix(node_id), mark.incarnation(),
+                      mark.write_number()),
+          mark.SerializeAsString()};
+}
+
+Future<Result<WriteReceipt::Pointer>> WriteReceipt::write_state(const QuorumCaller& caller,
+                                                                const pb::TakeState& state) {
+  const RoomId room_id = state.take().room_id();
+  pb::MergeStateRequest request;
+  *request.mutable_state() = state;
+  request.set_group_epoch(get_group(caller.get_map(), room_id).epoch());
+  return write_to_replicas<pb::MergeStateResponse>(
+      caller, room_id, request, [](const pb::MergeStateResponse&) { return true; });
+}
+
+Future<> WriteReceipt::wait_for_third_replica(Scheduler& scheduler) const {
+  scheduler.schedule_at(scheduler.now() + kThirdReplicaTimeout,
+                        [promise = last_answer_] { promise.resolve({}); });
+  return last_answer_.get_future();
+}
+
+std::vector<cluster::Transaction::Put> WriteReceipt::list_mark_puts() const {
+  std::vector<cluster::Transaction::Put> puts;
+  for (const auto& [store, mark] : acknowledgements_) {
+    if (!has_all_replicas() && mark.incarnation() != 0)
+      puts.push_back(make_write_mark_put(store.node_id(), mark));
+  }
+  return puts;
+}
+
+}  // namespace cuckoo::store

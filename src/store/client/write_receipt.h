@@ -1,0 +1,64 @@
+#pragma once
+
+#include "store/client/quorum.h"
+
+namespace cuckoo::store {
+
+/// The prefix in etcd of the write marks that other nodes have recorded for a store.
+std::string get_write_mark_prefix(const std::string& node_id);
+cluster::Transaction::Put make_write_mark_put(const std::string& node_id,
+                                              const pb::WriteMark& mark);
+
+/// The replicas that have acknowledged a write so far. If only two have it, and one of them is
+/// rolled back while the other is down, nothing but its write mark reveals that.
+class WriteReceipt {
+ public:
+  struct Acknowledgement {
+    pb::PlacedStore store;
+    pb::WriteMark mark;
+  };
+  using Pointer = std::shared_ptr<WriteReceipt>;
+
+  /// Sends `request` to the room's replicas, and succeeds once two responses `is_acknowledgement`.
+  template <typename Response, typename Request, typename Predicate>
+  static Future<Result<Pointer>> write_to_replicas(const QuorumCaller& caller, RoomId room_id,
+                                                   const Request& request,
+                                                   Predicate is_acknowledgement) {
+    const auto receipt = std::make_shared<WriteReceipt>();
+    const Promise<Result<Pointer>> quorum;
+    const auto add_answer = [=](const pb::PlacementMap& map, const Answers<Response>& answers) {
+      const auto& [index, response] = answers.back();
+      if (is_acknowledgement(response))
+        receipt->acknowledgements_.push_back({map.stores(index), response.write_mark()});
+      if (receipt->acknowledgements_.size() == kWriteQuorum) quorum.resolve(receipt);
+      return receipt->has_all_replicas();
+    };
+    caller
+        .call_stores<Response>(get_replicas(get_group(caller.get_map(), room_id)), request,
+                               add_answer)
+        .then([=](const Result<Answers<Response>>& answers) {
+          if (!answers) quorum.resolve(answers.error());
+          receipt->last_answer_.resolve({});
+        });
+    return quorum.get_future();
+  }
+
+  static Future<Result<Pointer>> write_state(const QuorumCaller& caller,
+                                             const pb::TakeState& state);
+
+  [[nodiscard]] bool has_all_replicas() const { return acknowledgements_.size() == kReplicaCount; }
+  [[nodiscard]] const std::vector<Acknowledgement>& get_acknowledgements() const {
+    return acknowledgements_;
+  }
+  [[nodiscard]] Future<> wait_for_last_answer() const { return last_answer_.get_future(); }
+  /// The same, but only for as long as a healthy replica needs.
+  [[nodiscard]] Future<> wait_for_third_replica(Scheduler& scheduler) const;
+  /// Records the marks in etcd. Empty if has_all_replicas().
+  [[nodiscard]] std::vector<cluster::Transaction::Put> list_mark_puts() const;
+
+ private:
+  std::vector<Acknowledgement> acknowledgements_;
+  Promise<> last_answer_;
+};
+
+}  // namespace cuckoo::store

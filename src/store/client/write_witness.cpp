@@ -1,0 +1,52 @@
+#include "store/client/write_witness.h"
+
+namespace cuckoo::store {
+namespace {
+
+constexpr Duration kShowMarkInterval = 1s;
+constexpr Duration kShowMarkDuration = 1min;
+
+}  // namespace
+
+Future<Status> WriteWitness::confirm_write(Future<Result<WriteReceipt::Pointer>> write) {
+  Scheduler& scheduler = environment_.scheduler;
+  const Time deadline = scheduler.now() + kAppendTimeout;
+  const Result<WriteReceipt::Pointer> result = co_await write;
+  if (!result) co_return result.error();
+  const WriteReceipt& receipt = **result;
+  co_await receipt.wait_for_third_replica(scheduler);
+  const cluster::Transaction transaction{.puts = receipt.list_mark_puts()};
+  if (transaction.puts.empty()) co_return Status();
+  for (const auto& [store, mark] : receipt.get_acknowledgements()) {
+    const auto [entry, is_new] = marks_.try_emplace(store.node_id());
+    const pb::WriteMark& known = entry->second.mark;
+    if (mark.incarnation() != known.incarnation() || mark.write_number() > known.write_number())
+      entry->second = {mark, scheduler.now() + kShowMarkDuration};
+    if (is_new) show_mark(store.node_id());
+  }
+  const auto revision = co_await environment_.key_value_store.commit(transaction);
+  if (revision && scheduler.now() <= deadline) co_return Status();
+  co_await receipt.wait_for_last_answer();
+  if (receipt.has_all_replicas()) co_return Status();
+  co_return Error{ErrorCode::kUnknownOutcome,
+                  "two replicas have the write, but neither the third nor etcd has confirmed it"};
+}
+
+Detached WriteWitness::show_mark(std::string node_id) {
+  while (true) {
+    co_await environment_.scheduler.sleep_for(kShowMarkInterval);
+    const MapPointer map = placement_.get_map();
+    const std::optional<StoreIndex> index = find_store(*map, node_id);
+    if (!index) break;
+    pb::PollChangesRequest request;
+    *request.mutable_write_mark() = marks_.at(node_id).mark;
+    const auto response = co_await environment_.transport.call<pb::PollChangesResponse>(
+        map->stores(*index).address(), request, kShowMarkInterval);
+    if (response && response->trust() == pb::TRUST_VERIFIED &&
+        environment_.scheduler.now() > marks_.at(node_id).expiry_time)
+      break;
+  }
+  marks_.erase(node_id);
+}
+
+}  // namespace cuckoo::store

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "store/client/write_receipt.h"
+
+namespace cuckoo::store {
+
+/// Makes sure that a store learns of it if it loses one of this node's writes.
+class WriteWitness {
+ public:
+  /// The transport of `environment` must accept the stores' addresses.
+  WriteWitness(Environment environment, const PlacementCache& placement)
+      : environment_(environment), placement_(placement) {}
+
+  /// Succeeds once all three replicas have `write`, which has just started, or etcd has the marks
+  /// of two. That counts only within kAppendTimeout, after which a restarted store reads those
+  /// marks.
+  Future<Status> confirm_write(Future<Result<WriteReceipt::Pointer>> write);
+
+ private:
+  struct ShownMark {
+    pb::WriteMark mark;
+    Time expiry_time;
+  };
+
+  /// Sends the store its mark until its peers and mixers have later ones, in case etcd is lost.
+  Detached show_mark(std::string node_id);
+
+  Environment environment_;
+  const PlacementCache& placement_;
+  std::map<std::string, ShownMark> marks_;
+};
+
+}  // namespace cuckoo::store

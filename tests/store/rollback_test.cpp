@@ -1,0 +1,233 @@
+// Rollbacks of writes that no mixer has seen, and a loss of etcd during a seal.
+
+#include "store/client/take_state.h"
+#include "tests/store/store_cluster.h"
+
+namespace cuckoo::store {
+namespace {
+
+const simulator::Network::HostSet kEtcdHosts{"etcd-0", "etcd-1", "etcd-2"};
+
+/// Store 2 is down, and neither a mixer nor store 0's report has store 0's newest write mark.
+class HiddenRollback : public testing::Test {
+ protected:
+  HiddenRollback() {
+    cluster_.append_range(take_id_, 0, 20);
+    EXPECT_TRUE(cluster_.wait_until_saved());
+  }
+
+  void seal_take() { cluster_.wait_for(cluster_.start_seal(make_description(take_id_, 40))); }
+
+  void hide_writes() {
+    cluster_.run_for(1s);
+    cluster_.kill_store(2);
+    partition_ =
+        network_.add_partition({"store-0"}, {"mixer-0", "mixer-1", "etcd-0", "etcd-1", "etcd-2"});
+    cluster_.run_for(100ms);
+    old_image_ = cluster_.stores[0].disk.copy_image();
+  }
+
+  /// Leaves store 1, which has the only other copy, down.
+  void roll_back() {
+    for (const size_t index : {0, 1}) cluster_.kill_store(index);
+    // Outlasts the calls that the partition holds.
+    cluster_.run_for(6s);
+    network_.heal_partition(partition_);
+    cluster_.stores[0].disk.restore_image(old_image_);
+    for (const size_t index : {0, 2}) cluster_.start_store(index);
+  }
+
+  /// The client cannot show its marks until the stores have had the time to become verified.
+  void roll_back_without_client() {
+    const auto partition = network_.add_partition({"client"}, {"store-0"});
+    roll_back();
+    cluster_.run_for(40s);
+    EXPECT_FALSE(cluster_.stores[0].service->is_ready());
+    network_.heal_partition(partition);
+  }
+
+  void expect_reads_to_wait_for_other_copy() {
+    EXPECT_TRUE(cluster_.read_take(take_id_).has_error(ErrorCode::kUnavailable));
+    cluster_.start_store(1);
+    EXPECT_TRUE(cluster_.wait_until_settled());
+  }
+
+  StoreCluster cluster_;
+  StoreClient& client_ = cluster_.get_client();
+  simulator::Network& network_ = cluster_.simulation.network;
+  /// Store 1 is its preferred sealer.
+  const TakeId take_id_ = [this] {
+    TakeId take_id{3, 1};
+    while (get_preferred_sealer(*cluster_.get_map(), take_id.room_id).node_id() != "store-1")
+      ++take_id.room_id;
+    return take_id;
+  }();
+  simulator::Network::PartitionId partition_{};
+  harness::SimulatedDisk::Image old_image_;
+};
+
+TEST_F(HiddenRollback, FirstRevisionHasAnUpload) {
+  hide_writes();
+  ASSERT_TRUE(cluster_.upload_range(take_id_, 20, 40));
+  roll_back_without_client();
+  const Future<> seal = cluster_.start_seal(make_description(take_id_, 40));
+  cluster_.run_for(10s);
+  expect_reads_to_wait_for_other_copy();
+  cluster_.wait_for(seal);
+  EXPECT_EQ(cluster_.wait_for(client_.get_manifest(take_id_, 1))->stems(0).frame_count(), 40);
+}
+
+TEST_F(HiddenRollback, DeletedTakeDoesNotReturn) {
+  seal_take();
+  hide_writes();
+  ASSERT_TRUE(cluster_.wait_for(client_.delete_take(take_id_)));
+  roll_back_without_client();
+  expect_reads_to_wait_for_other_copy();
+  EXPECT_TRUE(cluster_.read_take(take_id_).has_error(ErrorCode::kNotFound));
+}
+
+TEST_F(HiddenRollback, DeletedTakeDoesNotReturnAfterALossOfEtcd) {
+  seal_take();
+  hide_writes();
+  ASSERT_TRUE(cluster_.wait_for(client_.delete_take(take_id_)));
+  cluster_.simulation.etcd.lose_all_data();
+  roll_back();
+  cluster_.run_for(1min);
+  expect_reads_to_wait_for_other_copy();
+  EXPECT_TRUE(cluster_.read_take(take_id_).has_error(ErrorCode::kNotFound));
+}
+
+TEST_F(HiddenRollback, DeletionNeedsTheThirdReplicaOrEtcd) {
+  seal_take();
+  cluster_.simulation.etcd.kill_all_members();
+  cluster_.kill_store(2);
+  EXPECT_TRUE(
+      cluster_.wait_for(client_.delete_take(take_id_)).has_error(ErrorCode::kUnknownOutcome));
+  cluster_.start_store(2);
+  cluster_.stores[2].disk.set_sync_delay(500ms);
+  cluster_.run_for(3s);
+  EXPECT_TRUE(cluster_.wait_for(client_.delete_take(take_id_)));
+}
+
+TEST_F(HiddenRollback, CommittedRevisionDoesNotGoBack) {
+  seal_take();
+  hide_writes();
+  ASSERT_TRUE(cluster_.upload_range(take_id_, 20, 40));
+  old_image_ = cluster_.stores[0].disk.copy_image();
+  cluster_.run_for(4s);
+  ASSERT_EQ(cluster_.wait_for(client_.get_manifest(take_id_))->revision(), 2);
+  roll_back_without_client();
+  expect_reads_to_wait_for_other_copy();
+  EXPECT_TRUE(cluster_.verify_take(take_id_));
+}
+
+TEST_F(HiddenRollback, RevisionThatWasReadBeforeItsSealEndedDoesNotGoBack) {
+  seal_take();
+  hide_writes();
+  ASSERT_TRUE(cluster_.upload_range(take_id_, 20, 40));
+  ASSERT_TRUE(
+      cluster_.simulation.world.run_until([&] { return cluster_.is_seal_decided(take_id_); }, 10s));
+  old_image_ = cluster_.stores[0].disk.copy_image();
+  cluster_.stores[0].disk.set_sync_delay(200ms);
+  cluster_.run_for(100ms);
+  network_.add_partition({"store-1"}, kEtcdHosts);
+  cluster_.run_for(1s);
+  ASSERT_EQ(cluster_.wait_for(client_.get_manifest(take_id_))->revision(), 2);
+  roll_back();
+  Result<pb::Manifest> manifest = Error();
+  for (int attempt = 0; !manifest && attempt < 100; ++attempt)
+    manifest = cluster_.wait_for(client_.get_manifest(take_id_));
+  EXPECT_EQ(manifest->revision(), 2);
+}
+
+TEST_F(HiddenRollback, MarkThatArrivesAfterTheComparisonWithdrawsTheTrust) {
+  cluster_.kill_store(2);
+  partition_ = network_.add_partition({"store-0"}, {"mixer-0", "etcd-0", "etcd-1", "etcd-2"});
+  cluster_.run_for(1s);
+  old_image_ = cluster_.stores[0].disk.copy_image();
+  cluster_.append_range(take_id_, 20, 40, 1);
+  ASSERT_TRUE(cluster_.wait_until_saved());
+  const auto witness_partition = network_.add_partition({"store-0"}, {"mixer-1"});
+  roll_back();
+  cluster_.run_for(40s);
+  network_.heal_partition(witness_partition);
+  cluster_.run_for(10s);
+  const Future<> seal = cluster_.start_seal(make_description(take_id_, 40));
+  cluster_.run_for(10s);
+  expect_reads_to_wait_for_other_copy();
+  cluster_.wait_for(seal);
+  EXPECT_EQ(cluster_.wait_for(client_.get_manifest(take_id_, 1))->stems(0).frame_count(), 40);
+}
+
+TEST(EtcdLoss, RevisionThatWonBeforeTheLossKeepsItsContent) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    StoreCluster cluster(3, seed);
+    const TakeId take_id = cluster.record_takes(1)[0];
+    cluster.run_for(1s);
+    const MapPointer map = cluster.get_map();
+    const std::string sealer_id = get_preferred_sealer(*map, take_id.room_id).node_id();
+    ASSERT_TRUE(cluster.upload_range(take_id, 20, 30));
+    ASSERT_TRUE(
+        cluster.simulation.world.run_until([&] { return cluster.is_seal_decided(take_id); }, 10s));
+    simulator::Network::HostSet others{"store-0", "store-1", "store-2"};
+    others.erase(sealer_id);
+    const auto partition = cluster.simulation.network.add_partition({sealer_id}, others);
+    cluster.run_for(500ms);
+    cluster.kill_store(*find_store(*map, sealer_id));
+    ASSERT_TRUE(cluster.upload_range(take_id, 30, 40));
+    cluster.simulation.etcd.lose_all_data();
+    cluster.run_for(30s);
+    const auto read_second_revision = [&] {
+      return cluster.wait_for(cluster.get_client().get_manifest(take_id, 2))
+          ->stems(0)
+          .frame_count();
+    };
+    const uint32_t expected_count = read_second_revision();
+    EXPECT_TRUE(cluster.verify_take(take_id));
+    cluster.simulation.network.heal_partition(partition);
+    cluster.start_store(*find_store(*map, sealer_id));
+    cluster.run_for(30s);
+    EXPECT_EQ(read_second_revision(), expected_count) << "seed " << seed;
+  }
+}
+
+TEST(EtcdLoss, SealKeyHasNoUserHash) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.draw_take_id();
+  const Future<> seal = cluster.start_seal(make_description(take_id, 1));
+  ASSERT_TRUE(
+      cluster.simulation.world.run_until([&] { return cluster.is_seal_decided(take_id); }, 10s));
+  const std::string value = cluster.simulation.etcd.get_key_space()
+                                .get_entry(kSealPrefix + format_take_id(take_id))
+                                .value;
+  EXPECT_EQ(value.find(hash_user_id("user-1")), std::string::npos);
+  // Another store finishes the seal from the key, and no chunk lists the user.
+  const MapPointer map = cluster.get_map();
+  cluster.kill_store(*find_store(*map, get_preferred_sealer(*map, take_id.room_id).node_id()));
+  cluster.wait_for(seal);
+  EXPECT_EQ(cluster.wait_for(cluster.get_client().erase_user("user-1"))->erased_take_count, 1);
+}
+
+TEST(SealerCrash, RevisionKeyIsDeletedWithin30SecondsOfTheUpload) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.record_takes(1)[0];
+  cluster.run_for(1s);
+  ASSERT_TRUE(cluster.upload_range(take_id, 20, 30));
+  ASSERT_TRUE(
+      cluster.simulation.world.run_until([&] { return cluster.is_seal_decided(take_id); }, 4s));
+  for (StoreCluster::Store& store : cluster.stores) store.disk.set_sync_delay(200ms);
+  cluster.run_for(100ms);
+  const MapPointer map = cluster.get_map();
+  cluster.kill_store(*find_store(*map, get_preferred_sealer(*map, take_id.room_id).node_id()));
+  const auto has_revision_key = [&] {
+    return cluster.simulation.etcd.get_key_space()
+               .get_entry(cluster::get_revision_key(take_id, 2))
+               .revision != 0;
+  };
+  ASSERT_TRUE(has_revision_key());
+  cluster.run_for(20s);
+  EXPECT_FALSE(has_revision_key());
+}
+
+}  // namespace
+}  // namespace cuckoo::store
