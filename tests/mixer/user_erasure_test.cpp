@@ -53,10 +53,25 @@ TEST_F(RoomErasureTest, SuccessorThatWasBehindDoesNotRestoreTheUser) {
   member->node.process.kill();
   primary.node.process.kill();
   network.heal_partition(partition);
-  ASSERT_TRUE(cluster.simulation.world.wait_for(
-      cluster.send_command(kRoom, make_command(pb::COMMAND_PLAY)), 30s));
+  // The play joins the claim's write, which the slow commit makes the successor repeat.
+  cluster.simulation.etcd.set_commit_delay(400ms);
+  pb::AwaitTakeoverRequest wait;
+  wait.set_room_id(kRoom);
+  wait.set_timeout_ms(20'000);
+  pb::RoomCommandRequest play;
+  play.set_room_id(kRoom);
+  *play.mutable_command() = make_command(pb::COMMAND_PLAY);
+  play.mutable_command()->set_id(1);
+  Transport& transport = cluster.get_backend().transport;
+  for (const std::string& host : standbys) {
+    transport.call<pb::Empty>(host, wait, 20s).then([&, host](const Result<pb::Empty>&) {
+      transport.call<pb::RoomEvent>(host, play, 3s);
+    });
+  }
+  cluster.run_for(25s);
   const pb::RoomRecord record = cluster.read_record(kRoom);
   EXPECT_EQ(record.SerializeAsString().find("erased-user"), std::string::npos);
+  ASSERT_EQ(record.state().playback(), pb::PLAYBACK_PLAYING);
   ASSERT_EQ(record.revocations_size(), 1);
   EXPECT_NE(record.revocations(0).user_hash(), 0);
 }
