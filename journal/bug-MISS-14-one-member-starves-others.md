@@ -17,3 +17,7 @@ every seat at once.
 
 **Rejected and remaining.** Playback commands keep a reserve of one, because the segments that are announced at one time
 must fit in a timeline of 16.
+
+Seeds 20000547 and 20826169 still fail. Their refusals come from that limit on playback commands, after a partition from
+all coordinators. Probably commands that had timed out arrive together when it heals; the checker counts each only until
+its timeout.

@@ -28,6 +28,7 @@
 // fail "has_one_position": -E -DTAKEOVER_COUNT=1 -DCONSENTS_AFTER_VETO
 // fail "has_one_position": -E -DTAKEOVER_COUNT=1 -DRESIGNS_BEFORE_WRITE_ENDS
 // fail "has_one_position": -E -DTAKEOVER_COUNT=1 -DKEEPS_SUPERSEDED_DRAFT
+// fail "has_one_position": -E -DTAKEOVER_COUNT=1 -DMOVES_WHAT_MEMBER_LACKS
 // fail "is_late_as_stated": -E -DTAKEOVER_COUNT=1 -DIGNORES_RESIGNATION
 // fail "has_one_owner": -E -DTAKEOVER_COUNT=1 -DMEMBER_RELAYS_NO_EPOCH
 // fail "is_delivered": -E -DCRASH_COUNT=1 -DANNOUNCES_ONLY_OWN_POSITIONS
@@ -158,6 +159,9 @@ inline inherit_positions() {
   inherited_epoch = draft.epoch;
   inherited_sequence = draft.fixed_sequence;
   is_granted = USES_RESIGNATION;
+#ifdef MOVES_WHAT_MEMBER_LACKS
+  is_granted = is_granted || member_sequence <= FIRST_MOVABLE;
+#endif
   if
   :: !is_granted && consented_revisions[self] < draft.revision ->
     is_granted = !HAS(draft.unasked_mixers, self);
@@ -366,7 +370,8 @@ commit_draft:
   atomic { request_consent((self + 1) % 3) }
   atomic {
     if
-    :: !is_granted -> withdraw_consent((self + 1) % 3); withdraw_consent((self + 2) % 3)
+    :: !is_granted || (HAS_MOVABLE_EVENT && HAS_PASSED(FIRST_MOVABLE)) ->
+      withdraw_consent((self + 1) % 3); withdraw_consent((self + 2) % 3)
     :: else
     fi;
     if

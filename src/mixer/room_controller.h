@@ -68,6 +68,9 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] bool may_be_replaced() const override;
   Future<bool> request_veto(const pb::RoomRecord& record, cluster::Revision revision) override;
   Future<bool> request_consent(const pb::RoomRecord& record, cluster::Revision revision) override;
+  void withdraw_consent(const pb::RoomRecord& record, cluster::Revision revision) override {
+    standby_sync_->withdraw_consent(record, revision);
+  }
   void send_resignation(protocol::Epoch epoch) override;
   [[nodiscard]] bool is_listed(const pb::Placement& placement) const override;
   [[nodiscard]] bool drops_successor(const pb::Placement& placement) const override;

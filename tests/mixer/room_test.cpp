@@ -263,6 +263,27 @@ TEST_F(SingingRoom, ASlowCommitIsAppliedOnceAndStillAnnouncedAhead) {
   }
 }
 
+/// The parameter is the time from the commit of a seek to a stall of the primary, in microseconds.
+class StallDuringConsent : public SingingRoom, public testing::WithParamInterface<int> {};
+
+TEST_P(StallDuringConsent, ASuccessorMovesAPositionThatThePrimaryWasRewriting) {
+  simulator::Process& primary = cluster.mixers[0].node.process;
+  const cluster::Revision revision = get_etcd_revision();
+  first->events.clear();
+  send_seek_to("mixer-0");
+  while (get_etcd_revision() == revision) cluster.run_for(20us);
+  cluster.run_for(GetParam() * 1us);
+  primary.stall_for(220ms);
+  cluster.run_for(200ms);
+  cluster.simulation.network.add_partition({"mixer-0"}, {"etcd-0", "etcd-1", "etcd-2"});
+  cluster.run_for(100ms);
+  primary.kill();
+  cluster.run_for(3s);
+  expect_one_timely_segment();
+}
+
+INSTANTIATE_TEST_SUITE_P(Offsets, StallDuringConsent, testing::Range(0, 1200, 100));
+
 TEST_F(SingingRoom, ASuccessorReschedulesAnUnannouncedCommand) {
   MixerHost& primary = cluster.get_placed_mixer(kRoom, 0);
   first->events.clear();
@@ -500,6 +521,16 @@ TEST_F(SingingRoom, RejectedCommandsCauseFewWritesToEtcd) {
   for (int count = 0; count < 100; ++count) ASSERT_FALSE(apply_command(pb::COMMAND_PLAY));
   EXPECT_LT(key_space.get_revision() - revision, 20);
   EXPECT_TRUE(apply_command(pb::COMMAND_PAUSE));
+}
+
+TEST_F(SingingRoom, RetriesDuringASlowCommitDoNotFillTheQueue) {
+  cluster.simulation.etcd.set_commit_delay(1500ms);
+  pb::Command pause = make_command(pb::COMMAND_PAUSE);
+  pause.set_id(7);
+  for (int attempt = 0; attempt < 100; ++attempt) cluster.send_command(kRoom, pause);
+  cluster.run_for(100ms);
+  cluster.simulation.etcd.set_commit_delay({});
+  EXPECT_TRUE(apply_command(pb::COMMAND_PLAY));
 }
 
 TEST_F(SingingRoom, ARejectedCommandStaysRejectedAcrossAFailover) {

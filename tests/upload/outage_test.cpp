@@ -174,11 +174,9 @@ TEST_F(OutageTest, MemberWhoLeavesMidSongStaysCompleteThroughAFailover) {
 }
 
 TEST_F(OutageTest, LeaveOfAReplacedAppDoesNotUnseatItsSuccessor) {
-  ana.go_offline();
   const Phone& tablet =
       phones.emplace_back(simulation, cluster, access, "tablet", create_ticket("ana"), nullptr);
   world.run_for(300ms);
-  ana.go_online();
   ana.leave_room();
   world.run_for(5s);
   EXPECT_TRUE(ana.end_status);

@@ -77,6 +77,7 @@ Future<Status> RoomLog::establish_record(cluster::Revision revision,
 Future<Result<pb::RoomEvent>> RoomLog::propose_event(Proposal proposal, uint64_t command_id,
                                                      bool is_from_member) {
   const Promise<Result<pb::RoomEvent>> promise;
+  if (requests_.size() >= kMaxQueuedRequests) drop_retried_request(command_id);
   if (requests_.size() >= kMaxQueuedRequests) {
     promise.resolve(Error{ErrorCode::kRateLimited, "too many commands are waiting in this room"});
   } else {
@@ -84,6 +85,18 @@ Future<Result<pb::RoomEvent>> RoomLog::propose_event(Proposal proposal, uint64_t
     run_writer();
   }
   return promise.get_future();
+}
+
+void RoomLog::drop_retried_request(uint64_t new_command_id) {
+  const auto retried = std::ranges::find_if(requests_, [&](const Request& request) {
+    return request.command_id != 0 &&
+           (request.command_id == new_command_id ||
+            std::ranges::count(requests_, request.command_id, &Request::command_id) > 1);
+  });
+  if (retried == requests_.end()) return;
+  const Request request = std::move(*retried);
+  requests_.erase(retried);
+  request.fail_with({ErrorCode::kUnknownOutcome, "a later attempt of the command is waiting"});
 }
 
 void RoomLog::reclaim_record() {
@@ -183,8 +196,11 @@ bool RoomLog::was_dropped(const pb::RoomRecord& record) const {
 }
 
 Future<bool> RoomLog::check_unannounced(const pb::RoomRecord& stored, cluster::Revision revision) {
-  const bool can_replay = find_recent_event(stored, record_.state().sequence() + 1) != nullptr &&
-                          find_last_erased_sequence(stored) <= record_.state().sequence();
+  // The first unknown event must still be a recent one after the claim is appended.
+  const bool can_replay =
+      find_recent_event(stored, record_.state().sequence() + 1) != nullptr &&
+      stored.state().sequence() < record_.state().sequence() + protocol::kRecentEventCount &&
+      find_last_erased_sequence(stored) <= record_.state().sequence();
   if (!can_replay || !get_notice_period(stored)) return make_ready_future(false);
   inherited_events_ = {stored.state().placement().epoch(), stored.fixed_sequence()};
   if (has_writer_resigned(*inherited_events_)) return make_ready_future(true);
@@ -404,9 +420,12 @@ Future<Result<cluster::Revision>> RoomLog::commit_draft(pb::RoomRecord& draft, b
   const CommitOutcome outcome = co_await commit;
   // A commit that started later and has already succeeded shows the present latency better.
   const bool is_outdated = commit_estimate_.success_time > start_time + commit_estimate_.latency;
-  if (!is_outdated && !outcome.revision.has_error(ErrorCode::kConflict))
-    commit_estimate_ = {outcome.latency,
-                        outcome.revision ? environment_.scheduler.now() : Time::min()};
+  if (!is_outdated && outcome.revision) {
+    commit_estimate_ = {outcome.latency, environment_.scheduler.now()};
+  } else if (!is_outdated && !outcome.revision.has_error(ErrorCode::kConflict)) {
+    // A write that failed shows only a lower bound.
+    commit_estimate_ = {std::max(commit_estimate_.latency, outcome.latency)};
+  }
   co_return outcome.revision;
 }
 
@@ -466,6 +485,8 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
       if (is_superseded()) break;
       // This mixer may have been paused while it waited.
       if (!may_announce || get_notice_period(draft).value_or(kNoticePeriod) < kMinNoticePeriod) {
+        // The consent would bind a successor to these positions until the rewrite has committed.
+        if (may_announce) owner_->withdraw_consent(draft, *revision);
         draft = reschedule_events(draft);
         continue;
       }

@@ -45,6 +45,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
     /// As StandbySync::request_consent().
     virtual Future<bool> request_consent(const pb::RoomRecord& record,
                                          cluster::Revision revision) = 0;
+    /// As StandbySync::withdraw_consent().
+    virtual void withdraw_consent(const pb::RoomRecord& record, cluster::Revision revision) = 0;
     /// As StandbySync::send_resignation().
     virtual void send_resignation(protocol::Epoch epoch) = 0;
     [[nodiscard]] virtual bool is_listed(const pb::Placement& placement) const = 0;
@@ -152,6 +154,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   /// Returns true if that has freed positions of `draft` to move.
   bool apply_late_resignation(pb::RoomRecord& draft);
   Future<Status> commit_and_announce(pb::RoomRecord draft);
+  /// Frees an entry of the queue, if it has an attempt that a later one repeats.
+  void drop_retried_request(uint64_t new_command_id);
   void fail_requests(const Error& error);
 
   Environment environment_;

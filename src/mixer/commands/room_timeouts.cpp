@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kMinPrimaryTime = 3s;
 /// How long a take waits, while the stores are writable, for a member who has a backlog.
 constexpr Duration kMaxTailTime = 15min;
+/// The grace period lasts at least this long after a member has returned or shown a backlog.
+constexpr Duration kProgressTimeout = 5s;
 constexpr Tick kMaxTakeTicks = 8h / kFrameDuration;
 /// The stop at a song's end is proposed early enough to be announced in time.
 constexpr Tick kSongEndNoticeTicks = 46;
@@ -81,20 +83,20 @@ void RoomTimeouts::observe_stopped_take(const pb::RoomState& state, const pb::Ta
     const pb::Member* member = protocol::find_member(state, participant.member_id());
     const Duration silence =
         member == nullptr ? missed_time : seat_timers_.at(member->seat_index()).silence;
-    const Tail new_tail{.stalled_time = std::min(missed_time, silence)};
+    const Tail new_tail{.grace_time = std::min(missed_time, silence)};
     Tail& tail = stopped.tails.try_emplace(participant.member_id(), new_tail).first->second;
-    tail.stalled_time += writable_time;
+    tail.grace_time += writable_time;
     // A member who lost the seat to a timeout can still return with frames.
     tail.is_awaited = member != nullptr || may_be_capturing(participant);
     if (member == nullptr) continue;
     const RoomSnapshot::Seat& seat = snapshot.seats.at(member->seat_index());
     if (seat.join_sequence != member->join_sequence()) continue;
-    // A member who returns late in the grace period needs time to start resending.
-    if (seat.is_connected() && !std::exchange(tail.has_connected, true)) tail.stalled_time = {};
     if (!tail.saved_tick && seat.settled_sequence >= take.segments().rbegin()->sequence())
       tail.saved_tick = get_tick_at(observation.room_time);
     const bool is_saving = seat.saving_take_number && seat.saving_take_number <= take.number();
-    if (is_saving || (seat.is_connected() && seat.is_congested)) tail.stalled_time = {};
+    const bool has_returned = seat.is_connected() && !std::exchange(tail.has_connected, true);
+    if (is_saving || has_returned || (seat.is_connected() && seat.is_congested))
+      tail.grace_time = std::min(tail.grace_time, protocol::kSealGracePeriod - kProgressTimeout);
   }
 }
 
@@ -138,7 +140,7 @@ bool RoomTimeouts::is_seal_due(const pb::TakeDescription& take, Tick current_tic
          std::ranges::all_of(stopped->second.tails, [&](const auto& entry) {
            const Tail& tail = entry.second;
            return tail.saved_tick || !tail.is_awaited ||
-                  (may_time_out() && tail.stalled_time >= protocol::kSealGracePeriod);
+                  (may_time_out() && tail.grace_time >= protocol::kSealGracePeriod);
          });
 }
 

@@ -56,8 +56,8 @@ class RoomTimeouts {
     std::optional<Tick> saved_tick;
     bool is_awaited = true;
     bool has_connected = false;
-    /// Since the member last showed a backlog of this take, or congestion that could hold one up.
-    Duration stalled_time{};
+    /// The part of the grace period that is used up.
+    Duration grace_time{};
   };
   struct StoppedTake {
     Duration writable_time{};

@@ -28,14 +28,24 @@ class UnsettledSingerTest : public RecordTest {
 };
 
 TEST_F(UnsettledSingerTest, DelaysTheSealOnlyWhileItMayHaveABacklogOfThatTake) {
-  EXPECT_EQ(measure_seal_delay_s(), 21);
+  EXPECT_EQ(measure_seal_delay_s(), 20);
   seat.saving_take_number = take_number + 2;
-  EXPECT_EQ(measure_seal_delay_s(), 21);
+  EXPECT_EQ(measure_seal_delay_s(), 20);
   seat.saving_take_number = take_number;
   EXPECT_EQ(measure_seal_delay_s(), 901);
   seat.saving_take_number.reset();
   seat.is_congested = true;
   EXPECT_EQ(measure_seal_delay_s(), 901);
+}
+
+TEST_F(UnsettledSingerTest, BriefReturnDoesNotRestartTheGracePeriod) {
+  RoomTimeouts timeouts{{}};
+  for (int time_s = 0; time_s < 20; ++time_s, tick += 1s / kFrameDuration) {
+    seat.silence = time_s == 14 ? 0s : 10s;
+    seat.saving_take_number = time_s == 14 ? std::optional(take_number) : std::nullopt;
+    timeouts.record_observation(record, snapshot, {1s, true, true, get_tick_start(tick)});
+  }
+  EXPECT_FALSE(timeouts.list_due_events(record, tick).empty());
 }
 
 }  // namespace

@@ -34,17 +34,23 @@ std::vector<pb::MixerEndpoint> list_asked_standbys(const pb::RoomRecord& record)
 Future<bool> StandbySync::request_consent(const pb::RoomRecord& record,
                                           cluster::Revision revision) {
   const auto self = shared_from_this();
-  pb::ConsentRequest request = make_consent_request(record.state(), revision);
+  const pb::ConsentRequest request = make_consent_request(record.state(), revision);
   const std::vector<pb::MixerEndpoint> endpoints = list_asked_standbys(record);
   for (const pb::MixerEndpoint& endpoint : endpoints) {
     const bool has_consented = co_await send_consent_request(endpoint, request);
     if (has_consented) continue;
-    request.set_is_withdrawal(true);
-    for (const pb::MixerEndpoint& standby : endpoints) send_consent_request(standby, request);
+    withdraw_consent(record, revision);
     co_return false;
   }
   for (const pb::MixerEndpoint& endpoint : endpoints) standbys_[endpoint.id()].has_consented = true;
   co_return true;
+}
+
+void StandbySync::withdraw_consent(const pb::RoomRecord& record, cluster::Revision revision) {
+  pb::ConsentRequest request = make_consent_request(record.state(), revision);
+  request.set_is_withdrawal(true);
+  for (const pb::MixerEndpoint& standby : list_asked_standbys(record))
+    send_consent_request(standby, request);
 }
 
 Future<bool> StandbySync::request_veto(const pb::RoomRecord& record, cluster::Revision revision,

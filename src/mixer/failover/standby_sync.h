@@ -14,6 +14,8 @@ class StandbySync : public std::enable_shared_from_this<StandbySync> {
   /// Resolves quickly, with true if every standby of `record` but its unasked ones consents to
   /// announcing its events.
   Future<bool> request_consent(const pb::RoomRecord& record, cluster::Revision revision);
+  /// Tells the standbys that this mixer never announces `revision`.
+  void withdraw_consent(const pb::RoomRecord& record, cluster::Revision revision);
   /// Resolves quickly, with true if a standby whose consent `record` needs will never give it.
   Future<bool> request_veto(const pb::RoomRecord& record, cluster::Revision revision,
                             protocol::Epoch epoch);

@@ -1,0 +1,26 @@
+# WRONG-25: a seek is announced after its position (partly fixed)
+
+**Found by.** Seen in a rehearsal of a power cut; shown by an independent tester, known bugs
+
+**Symptom.** If all three mixers die between a seek's commit and its announcement, members hear of it 5 s late. If only
+the primary does, after getting consent or without reaching a standby, and etcd stalls for 0.9 s, it is 0.3 s late.
+
+**Cause.** The successor keeps a position that may have been announced.
+
+**Fix.** Only one case is fixed. A primary that stalled after getting consent, and therefore rewrote the position, left
+the standbys bound to the old one. It now withdraws the consent. From reading, and without tests of their own: a failed
+write no longer lowers the estimate of the commit latency, and a successor exactly 64 events behind no longer replays
+events of which its claim displaces the first.
+
+**Cost.** Two messages after such a stall.
+
+**Tests.** `StallDuringConsent`. `tests/repro/known/seek_announced_after_position.py` and
+`tests/repro/known/seek_late_after_primary_crash.py` still fail.
+
+**Rejected and remaining.** The attempt for the other cases was to move the position if every member reports that it
+lacks the event. `MOVES_WHAT_MEMBER_LACKS` in `models/room_ownership.pml` does that, and Spin finds two positions for
+one seek: a primary that was only paused announces the old one after the members have answered. A successor cannot tell
+a paused mixer from a dead one, nor whether the backend already has a response with that position. A safe version needs
+every client to reject the old mixers' announcements before it answers, which released clients do not, and would still
+contradict that response and fail with one member offline. Members on different timelines are worse than a late seek,
+which they join at the current position.
