@@ -96,6 +96,9 @@ class FaultyWriter final : public store::TakeWriter {
   void save_description(const pb::TakeDescription& description) override {
     writer_->save_description(description);
   }
+  [[nodiscard]] bool has_unsaved_description(RoomId room_id) const override {
+    return writer_->has_unsaved_description(room_id);
+  }
   void release_room(RoomId room_id) override { writer_->release_room(room_id); }
   void append_declaration(TakeId take_id, MemberId member_id,
                           const pb::CaptureDeclaration& declaration, uint64_t receipt) override {

@@ -65,12 +65,38 @@ Future<Result<pb::RoomEvent>> RoomController::apply_command(pb::RoomCommandReque
     return make_ready_future<Result<pb::RoomEvent>>(status.error());
   const uint64_t command_id = request.command().id();
   const bool is_from_member = request.has_issuer();
+  const pb::CommandKind kind = request.command().kind();
   auto proposal = [this, request = std::move(request)](const pb::RoomRecord& record) {
     return limits_.limit_decision(context_.environment.scheduler.now(),
                                   request.has_issuer() ? &request.issuer() : nullptr,
                                   decide_command(record, request));
   };
-  return log_->propose_event(std::move(proposal), command_id, is_from_member);
+  auto outcome = log_->propose_event(std::move(proposal), command_id, is_from_member);
+  const bool may_change_window =
+      kind == pb::COMMAND_SET_MUTED || kind == pb::COMMAND_REMOVE || kind == pb::COMMAND_LEAVE;
+  if (may_change_window) return await_saved_windows(std::move(outcome));
+  return outcome;
+}
+
+Future<Result<pb::RoomEvent>> RoomController::await_saved_windows(
+    Future<Result<pb::RoomEvent>> outcome) {
+  // From the command's arrival, so that slow stores do not make it miss its time limit.
+  constexpr Duration kSaveTimeout = 700ms;
+  constexpr Duration kMinSaveTimeout = 100ms;
+  constexpr Duration kSavePollInterval = 5ms;
+  const std::weak_ptr<RoomController> room = weak_from_this();
+  Scheduler& scheduler = context_.environment.scheduler;
+  const Time start_time = scheduler.now();
+  Result<pb::RoomEvent> event = co_await outcome;
+  const Time deadline = std::max(start_time + kSaveTimeout, scheduler.now() + kMinSaveTimeout);
+  while (event && !room.expired() && scheduler.now() < deadline) {
+    const RoomId room_id = get_state().room_id();
+    const bool is_saved = window_saver_->save_windows(log_->get_record()) &&
+                          !context_.take_writer.has_unsaved_description(room_id);
+    if (is_saved || !context_.take_writer.is_writable(room_id)) break;
+    co_await scheduler.sleep_for(kSavePollInterval);
+  }
+  co_return std::move(event);
 }
 
 Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest request) {

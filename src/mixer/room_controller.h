@@ -87,6 +87,8 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] bool awaits_first_standby() const;
   /// True while a member may still be with the mixers from which the room was recovered.
   [[nodiscard]] bool awaits_members() const;
+  /// Delays `outcome` until the stores have the capture windows too, unless they are down or slow.
+  Future<Result<pb::RoomEvent>> await_saved_windows(Future<Result<pb::RoomEvent>> outcome);
   void set_epoch(protocol::Epoch epoch);
   void take_over();
   void update_reservation(const pb::Placement& placement);

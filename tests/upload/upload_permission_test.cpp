@@ -208,6 +208,25 @@ TEST_F(UploadPermissionTest, TakeThatTheStoresRecoveredAcceptsASegmentThatTheyMi
   EXPECT_EQ(read_stem("ana").size(), 200);
 }
 
+TEST_F(UploadPermissionTest, AcknowledgedMuteOutlivesEtcdTheMixersAndAPowerLossOfTheStores) {
+  world.run_for(3s);
+  std::vector<load::NodeRef> mixers;
+  std::vector<load::NodeRef> stores;
+  for (const load::NodeRef& node : load::list_nodes({})) {
+    if (node.role == load::Role::kMixer) mixers.push_back(node);
+    if (node.role == load::Role::kStore) stores.push_back(node);
+  }
+  const workload::Fault slow_disk{.action = workload::FaultAction::kSlowDisk, .fsync_delay_ms = 50};
+  ASSERT_TRUE(cluster.apply_fault(slow_disk, stores));
+  const uint32_t mute_index =
+      get_frame_index(apply_command(pb::COMMAND_SET_MUTED, "ana", true).tick());
+  ASSERT_TRUE(cluster.apply_fault({}, mixers) && cluster.apply_fault({}, stores));
+  simulation.etcd.lose_all_data();
+  ASSERT_TRUE(cluster.undo_fault({}, stores));
+  world.run_for(3min);
+  EXPECT_EQ(send_upload(ana, make_upload(0, 450)), fmt::format("{}-450", mute_index + kSkewFrames));
+}
+
 TEST_F(UploadPermissionTest, ManyMutesRefuseNoSungFrameAndKeepTheLongestMute) {
   world.run_for(1s);
   const uint32_t mute_index =

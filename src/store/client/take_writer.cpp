@@ -53,6 +53,12 @@ struct RoomStreams {
   uint64_t due_cycle = 0;
 };
 
+/// The flag expires if the replicator drops the chunk.
+bool is_chunk_pending(const std::weak_ptr<bool>& saved_flag) {
+  const std::shared_ptr<bool> is_saved = saved_flag.lock();
+  return is_saved && !*is_saved;
+}
+
 class ChunkingTakeWriter final : public TakeWriter {
  public:
   ChunkingTakeWriter(Environment environment, SavedHandler saved_handler)
@@ -97,12 +103,27 @@ class ChunkingTakeWriter final : public TakeWriter {
   void save_description(const pb::TakeDescription& description) override {
     if (description.is_sealing())
       return description_changes_.remove_take({description.room_id(), description.number()});
-    for (const pb::Chunk& chunk : description_changes_.encode_changes(description))
-      replicator_.add_chunk(chunk, {}, nullptr);
+    const std::vector<pb::Chunk> chunks = description_changes_.encode_changes(description);
+    auto& saved_flags = description_saved_flags_[description.room_id()];
+    std::erase_if(saved_flags, std::not_fn(is_chunk_pending));
+    for (const pb::Chunk& chunk : chunks) {
+      const auto saved_flag = std::make_shared<bool>(false);
+      saved_flags.push_back(saved_flag);
+      replicator_.add_chunk(chunk, {}, saved_flag);
+    }
+    // The stores hear of a take, segment or singer no later than the room's members.
+    if (!chunks.empty() && description.stop_sequence() == 0) replicator_.send_batches();
+  }
+
+  [[nodiscard]] bool has_unsaved_description(RoomId room_id) const override {
+    const auto entry = description_saved_flags_.find(room_id);
+    return entry != description_saved_flags_.end() &&
+           std::ranges::any_of(entry->second, is_chunk_pending);
   }
 
   void release_room(RoomId room_id) override {
     description_changes_.remove_room(room_id);
+    description_saved_flags_.erase(room_id);
     rooms_.erase(room_id);
     last_sealer_addresses_.erase(room_id);
     charged_blob_counts_.erase(charged_blob_counts_.lower_bound({room_id, 0}),
@@ -253,6 +274,7 @@ class ChunkingTakeWriter final : public TakeWriter {
   Environment environment_;
   ChunkReplicator replicator_;
   DescriptionChanges description_changes_;
+  std::map<RoomId, std::vector<std::weak_ptr<bool>>> description_saved_flags_;
   boost::unordered_flat_map<RoomId, RoomStreams> rooms_;
   std::map<TakeId, std::map<MemberId, uint32_t>> charged_blob_counts_;
   /// Their chunks close at the next send.

@@ -43,6 +43,9 @@ class TakeWriter {
   /// if no mixer seals it. Does nothing once the take is sealing.
   virtual void save_description(const pb::TakeDescription& description) = 0;
 
+  /// True while a change from save_description() is not synced on two replicas.
+  [[nodiscard]] virtual bool has_unsaved_description(RoomId room_id) const = 0;
+
   /// Drops the room's unsaved frames, which its clients resend to the new primary.
   virtual void release_room(RoomId room_id) = 0;
 
