@@ -10,6 +10,8 @@
 namespace cuckoo::cluster {
 namespace {
 constexpr Duration kLeaseTimeToLive = 4s;
+/// Outlasts the record of a dead predecessor whose write arrived late.
+constexpr Duration kReplacementDelay = 2 * kLeaseTimeToLive;
 constexpr Duration kRenewalRetryDelay = 62500us;
 
 Duration get_renewal_interval(size_t node_count) {
@@ -35,8 +37,10 @@ NodeDirectory::NodeDirectory(Environment environment, pb::NodeRecord self)
       mirror_(environment, kNodePrefix, std::bind_front(&NodeDirectory::apply_events, this)) {
   self_.set_incarnation(environment_.random());
   nodes_[self_.id()] = self_;
-  environment_.transport.set_handler<pb::PingRequest>(
-      [](const pb::PingRequest& request) { return make_ready_future(Result(request)); });
+  environment_.transport.set_handler<pb::PingRequest>([this](pb::PingRequest ping) {
+    ping.set_incarnation(self_.incarnation());
+    return make_ready_future(Result(ping));
+  });
   maintain_registration();
 }
 
@@ -62,6 +66,13 @@ const std::string* NodeDirectory::find_last_rpc_address(const std::string& node_
 
 bool NodeDirectory::is_connected(Duration margin) const {
   return mirror_.is_loaded() && environment_.scheduler.now() + margin < connected_until_;
+}
+
+bool NodeDirectory::is_replaced() const {
+  return is_connected() && has_registered_ && registered_record_ &&
+         registered_record_->incarnation() != self_.incarnation() &&
+         std::max({registered_record_time_, last_failure_time_, lease_grant_time_}) <
+             environment_.scheduler.now() - kReplacementDelay;
 }
 
 void NodeDirectory::mark_draining() {
@@ -155,6 +166,7 @@ void NodeDirectory::apply_events(const std::vector<WatchEvent>& events) {
         log_warning("node id {} is also registered at {}", node_id, record->rpc_address());
       }
       registered_record_ = record;
+      registered_record_time_ = environment_.scheduler.now();
     } else if (record) {
       nodes_[node_id] = *record;
       last_rpc_addresses_[node_id] = record->rpc_address();

@@ -35,6 +35,9 @@ class NodeDirectory {
   [[nodiscard]] bool is_connected(Duration margin = {}) const;
   /// When is_connected() becomes false, unless the lease is renewed.
   [[nodiscard]] Time get_connection_deadline() const { return connected_until_; }
+  [[nodiscard]] bool has_registered() const { return has_registered_; }
+  /// True if another running process has been registered under this node's id for several seconds.
+  [[nodiscard]] bool is_replaced() const;
   /// Publishes is_draining.
   void mark_draining();
 
@@ -56,6 +59,7 @@ class NodeDirectory {
   std::map<std::string, Time> deletion_times_;
   /// What etcd holds under this node's id.
   std::optional<pb::NodeRecord> registered_record_;
+  Time registered_record_time_;
   uint64_t version_ = 0;
   LeaseId lease_id_ = 0;
   Time lease_grant_time_ = environment_.scheduler.now();

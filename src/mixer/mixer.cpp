@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/log.h"
 #include "mixer/link_exchange.h"
 #include "mixer/mixer_metrics.h"
 #include "mixer/room_table.h"
@@ -43,6 +44,7 @@ class MixerNode final : public Mixer {
       return room != nullptr ? room->get_user_id(member_id) : "";
     });
     register_handlers();
+    drain_once_replaced();
     cluster::serve_relay_requests(environment, directory);
     exchange_link_shares(context_, rooms_);
   }
@@ -72,6 +74,14 @@ class MixerNode final : public Mixer {
   }
 
  private:
+  /// Coordinators find a room's primary by its node id, which then leads to the other process.
+  Detached drain_once_replaced() {
+    while (!context_.directory.is_replaced()) co_await environment_.scheduler.sleep_for(1s);
+    log_warning("draining, because another process is registered as {}",
+                context_.directory.get_self().id());
+    drain();
+  }
+
   void register_handlers() {
     Transport& transport = environment_.transport;
     transport.set_handler<pb::CreateRoomRequest>(

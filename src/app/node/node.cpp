@@ -98,8 +98,12 @@ Status run_service(const ServiceContext& context, const platform::TlsTransport& 
     transport.collect_metrics(metrics);
     service.collect_metrics(metrics);
   };
-  const auto monitoring_server = start_monitoring_server(
-      loop, context.config, {[&] { return !is_draining && service.is_ready(); }, collect_metrics});
+  // Until the node has registered, the cluster's status describes its previous run.
+  const auto is_ready = [&] {
+    return !is_draining && context.directory.has_registered() && service.is_ready();
+  };
+  const auto monitoring_server =
+      start_monitoring_server(loop, context.config, {is_ready, collect_metrics});
   if (!monitoring_server) return monitoring_server.error();
 
   Status status;

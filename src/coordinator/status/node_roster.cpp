@@ -72,7 +72,9 @@ Detached NodeRoster::ping_nodes() {
     std::set<uint64_t> silent_incarnations;
     for (auto& [incarnation, reply] : replies) {
       const Result<pb::PingRequest> response = co_await reply;
-      if (!response) silent_incarnations.insert(incarnation);
+      // A restarted node answers at the same address before it has registered.
+      if (!response || (response->incarnation() != 0 && response->incarnation() != incarnation))
+        silent_incarnations.insert(incarnation);
     }
     silent_incarnations_ = std::move(silent_incarnations);
     co_await next_round;

@@ -56,6 +56,13 @@ TEST_F(StatusTest, FrozenCoordinatorIsMarkedWithinTwoSeconds) {
   EXPECT_EQ(get_state(origins[1]), "up");
 }
 
+TEST_F(StatusTest, RestartedNodeIsNotUpOnItsPredecessorsRegistration) {
+  cut_from_etcd(origins[1]);
+  restart_coordinator(origins[1]);
+  world.run_for(2100ms);
+  EXPECT_EQ(get_state(origins[1]), "unreachable");
+}
+
 TEST_F(StatusTest, RoomWithoutMixersIsUnreachable) {
   const RoomId room_id = create_room().room_id();
   world.run_for(1s);
