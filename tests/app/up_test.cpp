@@ -125,5 +125,21 @@ TEST_F(RealProcessUpTest, ReportsWhyItCannotStart) {
   EXPECT_THAT(outcome.output, HasSubstr("unknown engine"));
 }
 
+TEST_F(RealProcessCommandTest, StoreThatFailsToStartKeepsItsAcceptDataLossFile) {
+  ASSERT_EQ(
+      run_command({"secrets", "generate", "--output-dir", *directory / "secrets"}).exit_status, 0);
+  const std::filesystem::path path = *directory / "accept-data-loss";
+  ASSERT_TRUE(platform::write_private_file(path, ""));
+  const Outcome outcome = run_command(
+      {"store", "--data-dir", *directory, "--cluster-secret-file",
+       *directory / "secrets/cluster-secret", "--listen=127.0.0.1:0",
+       "--etcd-endpoints=http://" +
+           format_socket_address(*local_cluster::PortAllocator(*parse_socket_address("127.0.0.1:0"))
+                                      .allocate_ports(1)),
+       "--metrics-listen=0.0.0.0:0"});
+  EXPECT_THAT(outcome.output, testing::HasSubstr("metrics_token_file"));
+  EXPECT_TRUE(std::filesystem::exists(path));
+}
+
 }  // namespace
 }  // namespace cuckoo

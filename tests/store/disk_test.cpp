@@ -577,6 +577,50 @@ TEST_F(ThreadedDisk, CorruptIndexIsQuarantinedAndTheStoreStartsEmpty) {
   EXPECT_FALSE(is_in_a_segment("first"));
 }
 
+TEST_F(ThreadedDisk, CorruptIndexIsQuarantinedWithoutAWrite) {
+  // This record ends the first block, which the start then does not read.
+  ASSERT_TRUE(run_write([](DiskTransaction& transaction) {
+    transaction.write_record("large", std::string(9000, 'x'));
+  }));
+  ASSERT_TRUE(write_blob("key", "first"));
+  ASSERT_TRUE(open_store());
+  store.reset();
+  std::fstream(list_files(".sst").back(), std::ios::in | std::ios::out) << "garbage";
+  ASSERT_TRUE(open_store());
+  EXPECT_EQ(read_blob("key"), std::nullopt);
+  EXPECT_TRUE(wait_until([&] {
+    return store->get_state().has_quarantined_files &&
+           loop.run_until_ready(store->run_read([](DiskReader&) {}));
+  }));
+}
+
+TEST_F(ThreadedDisk, IndexWithoutItsCurrentFileIsQuarantined) {
+  ASSERT_TRUE(write_blob("key", "first"));
+  ASSERT_TRUE(open_store());
+  store.reset();
+  fs::remove(*directory / "takes-v1/index/CURRENT");
+  ASSERT_TRUE(open_store());
+  EXPECT_TRUE(is_in_a_segment("first"));
+  EXPECT_TRUE(store->get_state().has_quarantined_files);
+}
+
+TEST_F(ThreadedDisk, ManifestWithoutItsLastFlushCountsAsLostWrites) {
+  for (const char* key : {"in the first table", "in the dropped table", "in the log"}) {
+    ASSERT_TRUE(open_store());
+    ASSERT_TRUE(write_blob(key, key));
+  }
+  store.reset();
+  for (const auto& entry : fs::directory_iterator(*directory / "takes-v1/index")) {
+    if (entry.path().filename().string().starts_with("MANIFEST"))
+      fs::resize_file(entry.path(),
+                      platform::read_file(entry.path())->find("in the dropped table"));
+  }
+  ASSERT_TRUE(open_store());
+  EXPECT_TRUE(store->get_state().has_lost_writes);
+  EXPECT_EQ(read_blob("in the log"), std::nullopt);
+  EXPECT_TRUE(store->get_state().has_quarantined_files || !is_in_a_segment("in the dropped table"));
+}
+
 using SlowDiskDamage = ThreadedDisk;
 
 TEST_F(SlowDiskDamage, StoreWorksAfterDamageToAnyFile) {

@@ -91,8 +91,7 @@ TEST(LowSpace, ErasureReachesTheChunksAfterOneThatTheStoreCannotCopy) {
   cluster.wait_for(cluster.start_seal(make_description(take_id, 20)));
   cluster.run_for(1s);
   set_free_mib(cluster, 0, 100);
-  ASSERT_TRUE(cluster.upload_range(take_id, 0, 1));
-  cluster.run_for(10s);
+  cluster.stores[0].disk.flip_bits(cluster.get_random(), 20);
   ASSERT_TRUE(cluster.wait_for(cluster.get_client().erase_user("user-2")));
   cluster.run_for(10s);
   EXPECT_EQ(count_stored_frames(cluster, 0, 2), 0);

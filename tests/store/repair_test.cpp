@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "store/client/blob_format.h"
+#include "store/client/take_state.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -26,6 +27,32 @@ double count_scrub_passes(StoreCluster& cluster) {
   Metrics metrics;
   cluster.stores[0].service->collect_metrics(metrics);
   return std::ranges::find(metrics, "cuckoo_store_scrub_passes_total", &Metric::name)->value;
+}
+
+TEST(Fault, TruncatedChunkIsCountedWhetherARepairOrAReadReplacesIt) {
+  for (const bool is_read : {false, true}) {
+    StoreCluster cluster;
+    const TakeId take_id = cluster.draw_take_id();
+    cluster.append_range(take_id, 0, 20);
+    cluster.run_for(1s);
+    cluster.wait_for(cluster.start_seal(make_description(take_id, 20)));
+    cluster.run_for(1s);
+    ASSERT_TRUE(cluster.stores[0].disk.truncate_blobs(1));
+    if (is_read) {
+      const auto listing = cluster.wait_for(cluster.call_store<pb::TakeStateResponse>(
+          0, make_take_message<pb::ListBlobsRequest>(take_id), 1s));
+      pb::ReadManifestRequest request;
+      *request.mutable_state() = listing->state();
+      ASSERT_TRUE(cluster.wait_for(cluster.call_store<pb::Manifest>(0, request, 1s)));
+    } else {
+      cluster.start_store(0);
+    }
+    cluster.run_for(10s);
+    Metrics metrics;
+    cluster.stores[0].service->collect_metrics(metrics);
+    EXPECT_EQ(std::ranges::find(metrics, "cuckoo_store_corrupt_blobs_total", &Metric::name)->value,
+              1);
+  }
 }
 
 TEST(Fault, ScrubberOutrunsAppendsThatExceedItsConfiguredRate) {

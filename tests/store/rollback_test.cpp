@@ -133,11 +133,20 @@ TEST_F(HiddenRollback, RevisionThatWasReadBeforeItsSealEndedDoesNotGoBack) {
   network_.add_partition({"store-1"}, kEtcdHosts);
   cluster_.run_for(1s);
   ASSERT_EQ(cluster_.wait_for(client_.get_manifest(take_id_))->revision(), 2);
+  cluster_.stores[0].disk.set_sync_delay({});
+  cluster_.options.absent_timeout = 3s;
   roll_back();
-  Result<pb::Manifest> manifest = Error();
-  for (int attempt = 0; !manifest && attempt < 100; ++attempt)
-    manifest = cluster_.wait_for(client_.get_manifest(take_id_));
-  EXPECT_EQ(manifest->revision(), 2);
+  ASSERT_TRUE(cluster_.is_seal_decided(take_id_));
+  // Some reads fall between the stores' comparison and their sweep of the revision keys.
+  std::vector<Future<Result<pb::Manifest>>> reads;
+  for (; reads.size() < 300; cluster_.run_for(100ms))
+    reads.push_back(client_.get_manifest(take_id_));
+  std::set<uint32_t> revisions;
+  for (const auto& read : reads) {
+    if (const Result<pb::Manifest> manifest = cluster_.wait_for(read))
+      revisions.insert(manifest->revision());
+  }
+  EXPECT_EQ(revisions, std::set<uint32_t>{2});
 }
 
 TEST_F(HiddenRollback, MarkThatArrivesAfterTheComparisonWithdrawsTheTrust) {

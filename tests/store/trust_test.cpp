@@ -244,6 +244,30 @@ TEST(Trust, WipedStoreCountsInExactlyTheGroupsThatItHasCompared) {
   EXPECT_GT(read_count, 0);
 }
 
+TEST(Trust, FrozenStoreThatWasReplacedUnderItsIdIsDamagedWhenItResumes) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.record_takes(1)[0];
+  cluster.run_for(1s);
+  cluster.stores[2].node->process.pause();
+  cluster.run_for(7s);
+  cluster.stores.push_back({"store-2", "rack-2", "store-3"});
+  cluster.start_store(3);
+  cluster.run_for(20s);
+  cluster.kill_store(1);
+  ASSERT_TRUE(cluster.wait_for(cluster.get_client().delete_take(take_id)));
+  for (const size_t index : {0, 3}) cluster.kill_store(index);
+  cluster.stores[2].node->process.resume();
+  cluster.start_store(1);
+  for (int read_count = 0; read_count < 20; ++read_count) {
+    cluster.run_for(1s);
+    ASSERT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kUnavailable));
+  }
+  cluster.start_store(0);
+  cluster.run_for(10s);
+  EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kNotFound));
+  EXPECT_TRUE(cluster.stores[2].service->is_ready());
+}
+
 TEST(Trust, NewStoresThatRestartBeforeTheyLearnTheFirstMapNeedNoOperator) {
   StoreCluster cluster(2);
   cluster.add_store("");

@@ -3,6 +3,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "app/node/service.h"
+#include "base/log.h"
 #include "store/replica/store_node.h"
 
 namespace cuckoo::node {
@@ -33,6 +34,15 @@ Detached trim_heap_periodically(Scheduler& scheduler) {
   }
 }
 
+Detached delete_file_when_ready(Scheduler& scheduler, const store::StoreNode& store_node,
+                                std::filesystem::path path) {
+  while (!store_node.is_ready()) co_await scheduler.sleep_for(100ms);
+  std::error_code error;
+  std::filesystem::remove(path, error);
+  if (error)
+    log_error("{} must be deleted before the next start: {}", path.string(), error.message());
+}
+
 class StoreService final : public Service {
  public:
   Status start(const ServiceContext& context) {
@@ -55,13 +65,15 @@ class StoreService final : public Service {
     const protocol::Key digest =
         protocol::compute_hmac(context.cluster_secrets.front(), "cluster id");
     options.cluster_id = boost::endian::load_big_u64(digest.data()) | 1;
-    // A file instead of a setting: it applies to one start, and a missed mount lacks it.
+    // A file instead of a setting: it applies to one successful start, and a missed mount lacks it.
     std::error_code error;
-    options.accepts_data_loss =
-        std::filesystem::remove(std::filesystem::path(config.data_dir) / "accept-data-loss", error);
+    const auto accept_file = std::filesystem::path(config.data_dir) / "accept-data-loss";
+    options.accepts_data_loss = std::filesystem::exists(accept_file, error);
     if (error) return config::make_setting_error("data_dir", error.message());
     store_node_ =
         store::create_store_node(context.environment, context.directory, *chunk_store_, options);
+    if (options.accepts_data_loss)
+      delete_file_when_ready(context.environment.scheduler, *store_node_, accept_file);
     return {};
   }
 

@@ -348,6 +348,10 @@ rocksdb::Status Database::open_files() {
   next_flush_time_ = std::chrono::steady_clock::now() + kFlushInterval;
   rocksdb::Status status = environment_.CreateDirIfMissing(directory_);
   if (status.ok()) status = environment_.CreateDirIfMissing(directory_ / "index");
+  // RocksDB would create an empty index.
+  if (status.ok() && environment_.FileExists(directory_ / "index/CURRENT").IsNotFound() &&
+      log_.has_files())
+    return rocksdb::Status::Corruption("the segments have no index");
   // The default mode silently drops every write from a corrupt log record on.
   if (status.ok()) status = open_index(rocksdb::WALRecoveryMode::kTolerateCorruptedTailRecords);
   has_lost_writes_ = status.IsCorruption();

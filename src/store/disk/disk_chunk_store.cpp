@@ -117,7 +117,10 @@ class DiskChunkStore final : public ChunkStore {
       if (entries.empty()) return;
       const std::shared_lock lock = lock_database_for_reading();
       const rocksdb::Status status = database_ ? database_->run_read(entries[0].job) : failure_;
+      // Only a write job makes the write thread quarantine the files, or open them again.
       if (database_ && is_damage(status)) has_read_damage_ = true;
+      if (!database_ || has_read_damage_)
+        post_callback([this] { run_write([](DiskTransaction&) {}); });
       resolve_entries(std::move(entries), status);
     }
   }

@@ -93,6 +93,11 @@ std::filesystem::path SegmentLog::get_path(uint64_t segment_id) const {
   return directory_ / fmt::format("{:016x}.segment", segment_id);
 }
 
+bool SegmentLog::has_files() const {
+  std::vector<std::string> names;
+  return environment_.GetChildren(directory_, &names).ok() && !names.empty();
+}
+
 uint32_t SegmentLog::get_file_size(uint64_t segment_id) const {
   uint64_t size = 0;
   return environment_.GetFileSize(get_path(segment_id), &size).ok() ? size : 0;

@@ -78,6 +78,7 @@ class SegmentLog {
   rocksdb::Status recover_log(std::optional<Extent> tail);
 
   [[nodiscard]] uint64_t get_active_segment_id() const { return active_segment_id_; }
+  [[nodiscard]] bool has_files() const;
   /// 0 if the file is missing or inaccessible.
   [[nodiscard]] uint32_t get_file_size(uint64_t segment_id) const;
 

@@ -69,7 +69,7 @@ std::vector<std::string> Repairer::list_source_addresses(RoomId room_id) {
 
 /// Removes the copied keys from `missing`, and returns their size in bytes.
 Future<Result<size_t>> Repairer::copy_page(TakeId take_id, MissingBlobs& missing,
-                                           std::string address) {
+                                           std::string address, CopyPurpose purpose) {
   const BlobKeys& keys = missing.keys;
   auto request = make_take_message<pb::FetchBlobsRequest>(take_id);
   *request.mutable_blobs() = encode_blob_runs(keys);
@@ -84,11 +84,17 @@ Future<Result<size_t>> Repairer::copy_page(TakeId take_id, MissingBlobs& missing
     co_return size_t{0};
   BlobKeys missing_keys;
   size_t byte_count = 0;
+  size_t corrupt_count = 0;
   const auto write_blobs = [&](DiskTransaction& transaction) {
     const pb::TakeState state = apply_state(transaction, response->state());
     for (size_t index = 0; index < keys.size(); ++index) {
       const std::string& blob = response->blobs(index);
       if (open_blob(blob, take_id, keys[index])) {
+        // A repair has counted the corrupt blobs while it verified them.
+        if (purpose != CopyPurpose::kRepair &&
+            transaction.read_record(make_disk_key(take_id, keys[index])) &&
+            !read_intact_blob(transaction, take_id, keys[index]))
+          ++corrupt_count;
         write_take_blob(transaction, state, keys[index], blob);
         byte_count += blob.size();
       } else if (!state.is_deleted()) {
@@ -100,6 +106,7 @@ Future<Result<size_t>> Repairer::copy_page(TakeId take_id, MissingBlobs& missing
   if (!status) co_return status.error();
   missing.keys = std::move(missing_keys);
   copied_bytes_ += byte_count;
+  corrupt_blob_count_ += corrupt_count;
   co_return byte_count;
 }
 
@@ -117,7 +124,7 @@ Future<Result<Repairer::MissingBlobs>> Repairer::copy_pages(TakeId take_id, Blob
     });
     for (const std::string& address : page_addresses) {
       if (page.keys.empty()) break;
-      const Result<size_t> byte_count = co_await copy_page(take_id, page, address);
+      const Result<size_t> byte_count = co_await copy_page(take_id, page, address, purpose);
       if (!byte_count) {
         status = byte_count.error();
         std::erase(addresses, address);
@@ -269,7 +276,7 @@ Future<Result<Repairer::MissingBlobs>> Repairer::repair_page(pb::TakeState state
       byte_count += blob.size();
       if (!open_blob(blob, take_id, key)) {
         missing_keys.push_back(key);
-        if (!blob.empty()) ++corrupt_count;
+        if (reader.read_record(make_disk_key(take_id, key))) ++corrupt_count;
       } else if (erase_members(blob, take_id, key, get_erased_members(state))) {
         unerased_keys.push_back(key);
       }
@@ -321,6 +328,7 @@ Future<Status> Repairer::repair_blobs(TakeId take_id, std::vector<std::string> a
   Status outcome;
   if (inventory && !inventory->needed_keys) {
     const BlobKey key = make_manifest_key(inventory->state.manifest_id());
+    if (std::ranges::binary_search(inventory->stored_keys, key)) ++corrupt_blob_count_;
     auto copy = copy_pages(take_id, {key}, addresses, CopyPurpose::kRepair);
     const Result<MissingBlobs> missing = co_await copy;
     outcome = require_all_blobs(take_id, missing);

@@ -65,7 +65,8 @@ class Repairer {
   std::vector<std::string> list_other_addresses(RoomId room_id, bool is_responsive);
   /// The room's other holders, and then the other stores that are responsive.
   std::vector<std::string> list_source_addresses(RoomId room_id);
-  Future<Result<size_t>> copy_page(TakeId take_id, MissingBlobs& missing, std::string address);
+  Future<Result<size_t>> copy_page(TakeId take_id, MissingBlobs& missing, std::string address,
+                                   CopyPurpose purpose);
   Future<Result<MissingBlobs>> copy_pages(TakeId take_id, BlobKeys keys,
                                           std::vector<std::string> addresses, CopyPurpose purpose);
   Future<Result<MissingBlobs>> copy_from_peers(TakeId take_id, BlobKeys keys);

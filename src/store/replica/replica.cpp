@@ -175,6 +175,7 @@ void Replica::set_trust(pb::Trust trust) {
 
 void Replica::mark_verified() {
   if (!is_metadata_current_) return;
+  is_rebuilt_ = identity_->is_damaged() || accepts_data_loss();
   set_trust(pb::TRUST_VERIFIED);
   identity_->set_accepts_data_loss(false);
   verified_groups_ = {};
@@ -189,11 +190,26 @@ pb::WriteMark Replica::get_write_mark() {
 }
 
 void Replica::check_write_mark(const pb::WriteMark& mark, bool is_from_mixer) {
-  if (get_trust() == pb::TRUST_VERIFIED && !is_presumed_intact_) return;
-  if (mark.incarnation() == 0 || mark.incarnation() == incarnation_) return;
-  write_marks_.add_witnessed_mark(mark, is_from_mixer);
-  if (trust_ == pb::TRUST_VERIFIED && write_marks_.is_rolled_back()) set_trust(pb::TRUST_UNCHECKED);
-  assess_disk();
+  if (mark.incarnation() == get_incarnation() || mark.incarnation() == 0) return;
+  if (trust_ != pb::TRUST_VERIFIED) {
+    write_marks_.add_witnessed_mark(mark, is_from_mixer);
+    return assess_disk();
+  }
+  // A complete comparison has made up for a rollback, but not for another process with this id.
+  const bool is_of_other_process =
+      !is_rebuilt_ && !write_marks_.stored.contains(mark.incarnation());
+  if ((is_presumed_intact_ || is_of_other_process) &&
+      write_marks_.lacks_write(mark.incarnation(), mark.write_number()))
+    restart_comparison(mark);
+}
+
+void Replica::restart_comparison(const pb::WriteMark& mark) {
+  log_warning(
+      "store {} may lack writes that were acknowledged under its id, and compares its files with "
+      "its peers'",
+      node_id);
+  write_marks_.add_witnessed_mark(mark, false);
+  start_incarnation();
 }
 
 void Replica::assess_disk() {
@@ -235,6 +251,10 @@ void Replica::observe_reset() {
   if (std::exchange(reset_count_, reset_count) == reset_count) return;
   log_warning("store {} has reopened its files and compares them with its peers'", node_id);
   write_marks_.add_witnessed_mark(get_write_mark(), trust_ >= pb::TRUST_PRESUMED);
+  start_incarnation();
+}
+
+void Replica::start_incarnation() {
   incarnation_ = environment.random();
   incarnation_start_ = environment.scheduler.now();
   trust_ = pb::TRUST_EMPTY;
@@ -251,7 +271,10 @@ void Replica::apply_map() {
   const pb::PlacementMap& map = *placement_.get_map();
   const std::optional<StoreIndex> own_index = find_store(map, node_id);
   const uint64_t first_incarnation = own_index ? map.stores(*own_index).first_incarnation() : 0;
-  if (first_incarnation == incarnation_) mark_verified();
+  if (first_incarnation == incarnation_) {
+    mark_verified();
+    is_rebuilt_ = false;
+  }
   if (is_metadata_current_ && trust_ == pb::TRUST_EMPTY &&
       write_marks_.stored.contains(first_incarnation)) {
     // The store joined the map with this disk, and restarted before it recorded that.

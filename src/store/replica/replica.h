@@ -112,6 +112,8 @@ class Replica {
   /// Lowers the trust to TRUST_DAMAGED if the disk lacks `mark`, which another node has seen.
   /// Otherwise a mixer's mark of an earlier incarnation raises it to TRUST_PRESUMED.
   void check_write_mark(const pb::WriteMark& mark, bool is_from_mixer);
+  /// Starts a new incarnation, which is damaged if the disk lacks `mark`.
+  void restart_comparison(const pb::WriteMark& mark);
   /// Has generation 0 until the identity is synced.
   [[nodiscard]] const pb::DiskIdentity& get_synced_identity() const { return synced_identity_; }
 
@@ -126,6 +128,7 @@ class Replica {
   [[nodiscard]] GroupSet filter_unknown_fences(GroupSet groups) const;
   /// Starts a new incarnation if the disk has been reset.
   void observe_reset();
+  void start_incarnation();
   Future<Status> await_job(uint64_t incarnation, Future<Status> job);
   void apply_map();
 
@@ -138,6 +141,8 @@ class Replica {
   std::array<GroupSet, 2> verified_groups_;
   /// A group was verified on the presumption that the disk has lost nothing.
   bool is_presumed_intact_ = false;
+  /// The store was verified after a known loss, so its disk lacks some earlier marks.
+  bool is_rebuilt_ = false;
   Time last_damaged_time_;
   std::optional<pb::DiskIdentity> identity_;
   pb::DiskIdentity synced_identity_;

@@ -45,31 +45,47 @@ Detached Reporter::report_periodically() {
   Scheduler& scheduler = replica_.environment.scheduler;
   cluster::KeyValueStore& key_value_store = replica_.environment.key_value_store;
   const std::string key = kStoreReportPrefix + replica_.node_id;
-  bool is_last_report_checked = false;
+  // Of the report in etcd, if that is known.
+  std::optional<cluster::Revision> revision;
   for (Duration interval = kFirstReportInterval;;
        interval = std::min(2 * interval, kReportInterval)) {
     co_await scheduler.sleep_for(interval);
-    if (!is_last_report_checked) {
+    if (!revision) {
       const auto entry = co_await key_value_store.get(key);
-      pb::StoreReport last_report;
       if (!entry) continue;
-      is_last_report_checked = true;
-      if (last_report.ParseFromString(entry->value))
-        replica_.check_write_mark(last_report.write_mark(), false);
-      if (entry->revision != 0 && replica_.get_trust() == pb::TRUST_EMPTY) {
-        log_warning(
-            "store {} has run before, but its data_dir is empty: it waits for its peers' copies. "
-            "Check the mount (docs/runbooks/store-down.md)",
-            replica_.node_id);
-      }
+      revision = entry->revision;
+      check_last_report(*entry);
     }
     // The generation advances only while the disk syncs, so a failing disk makes the store absent.
     if (replica_.get_synced_identity().generation() == 0) continue;
     const PlacementCache& placement = replica_.get_placement();
     if (!placement.has_read_etcd() || placement.is_foreign()) continue;
     const Status status = co_await update_report();
-    const cluster::Transaction update{.puts = {{key, report_.SerializeAsString()}}};
-    if (status) std::ignore = co_await key_value_store.commit(update);
+    if (!status) continue;
+    // The report makes the map point to this process, so it must not replace an unread one.
+    const cluster::Transaction update{.conditions = {{key, *revision}},
+                                      .puts = {{key, report_.SerializeAsString()}}};
+    const auto result = co_await key_value_store.commit(update);
+    revision = result ? std::optional(*result) : std::nullopt;
+    if (result) previous_node_incarnation_ = report_.node_incarnation();
+  }
+}
+
+void Reporter::check_last_report(const cluster::KeyValue& entry) {
+  pb::StoreReport report;
+  report.ParseFromString(entry.value);
+  const bool is_first = !previous_node_incarnation_;
+  if (is_first) previous_node_incarnation_ = report.node_incarnation();
+  if (entry.revision == 0 || report.node_incarnation() == report_.node_incarnation()) return;
+  // Another process has used this id since this one started.
+  if (report.node_incarnation() != previous_node_incarnation_)
+    return replica_.restart_comparison(report.write_mark());
+  replica_.check_write_mark(report.write_mark(), false);
+  if (is_first && replica_.get_trust() == pb::TRUST_EMPTY) {
+    log_warning(
+        "store {} has run before, but its data_dir is empty: it waits for its peers' copies. "
+        "Check the mount (docs/runbooks/store-down.md)",
+        replica_.node_id);
   }
 }
 

@@ -14,12 +14,15 @@ class Reporter {
 
  private:
   Detached report_periodically();
+  void check_last_report(const cluster::KeyValue& entry);
   Future<Status> update_report();
 
   Replica& replica_;
   const Repairer& repairer_;
   const Synchronizer& synchronizer_;
   pb::StoreReport report_;
+  /// Of the report that etcd had at the start, and of this process once it has replaced that.
+  std::optional<uint64_t> previous_node_incarnation_;
 };
 
 }  // namespace cuckoo::store

@@ -39,7 +39,7 @@ class ReplicatedStoreNode final : public StoreNode {
                sealer_.get_sealed_take_count());
     add_metric("repaired_bytes_total", "Bytes copied from other stores.",
                repairer_.get_copied_bytes());
-    add_metric("corrupt_blobs_total", "Checksum failures found by scrubbing and repair.",
+    add_metric("corrupt_blobs_total", "Corrupt, truncated or unreadable blobs found.",
                repairer_.get_corrupt_blob_count());
     add_metric("scrub_passes_total", "Completed verifications of the whole disk.",
                scrubber_.get_pass_count());

@@ -32,11 +32,14 @@ void WriteMarks::add_witnessed_mark(const pb::WriteMark& mark, bool is_acknowled
   has_acknowledged_mark |= is_acknowledged;
 }
 
+bool WriteMarks::lacks_write(uint64_t incarnation, uint64_t write_number) const {
+  const auto mark = stored.find(incarnation);
+  return write_number > (mark == stored.end() ? 0 : mark->second);
+}
+
 bool WriteMarks::is_rolled_back() const {
-  return std::ranges::any_of(witnessed, [&](const auto& entry) {
-    const auto mark = stored.find(entry.first);
-    return entry.second > (mark == stored.end() ? 0 : mark->second);
-  });
+  return std::ranges::any_of(
+      witnessed, [&](const auto& entry) { return lacks_write(entry.first, entry.second); });
 }
 
 }  // namespace cuckoo::store

@@ -21,6 +21,7 @@ struct WriteMarks {
   bool has_acknowledged_mark = false;
 
   void add_witnessed_mark(const pb::WriteMark& mark, bool is_acknowledged);
+  [[nodiscard]] bool lacks_write(uint64_t incarnation, uint64_t write_number) const;
   [[nodiscard]] bool is_rolled_back() const;
 };
 
