@@ -233,6 +233,28 @@ TEST_F(ClientLinkTest, TheDataSaverKeepsALossyLinkBelow110Kilobits) {
   expect_complete_take();
 }
 
+TEST_F(ClientLinkTest, JitterKeepsTheUplinkWithinItsRates) {
+  for (const bool saves_data : {false, true}) {
+    for (const auto& [delay_ms, jitter_ms, loss_percent] :
+         {std::tuple(32, 8, 3), {40, 15, 3}, {32, 2, 5}}) {
+      simulate_scenario(
+          {.more = fmt::format(
+               "data_saver = {}\n[links.mobile]\ndelay_ms = {}\njitter_ms = {}\nloss_percent = {}",
+               saves_data, delay_ms, jitter_ms, loss_percent),
+           .room = "singers = { 2 = 1 }\nlinks = { mobile = 1 }\naudio_fraction = 0",
+           .duration_s = 60});
+      const history::ClientHistory& singer = get_singer(1);
+      const double kbit_s =
+          (static_cast<double>(singer.uplink_bytes) / static_cast<double>(singer.playouts.size()) +
+           28) *
+          0.4;
+      fmt::print("data saver {}: {:.0f} kbit/s\n", saves_data, kbit_s);
+      EXPECT_LT(kbit_s, saves_data ? 110 : 175);
+      expect_complete_take();
+    }
+  }
+}
+
 /// The keys of a link that a singer changes to in mid-song, or has from the start.
 class BrokenPathTest : public ClientLinkTest, public testing::WithParamInterface<const char*> {};
 

@@ -538,6 +538,8 @@ TEST_F(OutageTest, SingerWhoIsOfflineForAWholeTakeAndTheClosingDeclaresIt) {
   apply_command(pb::COMMAND_CLOSE);
   EXPECT_FALSE(get_participant(read_finished_take(), "ana").is_complete());
   ana.go_online();
+  ASSERT_TRUE(world.run_until([&] { return ana.end_status.has_value(); }, 30s));
+  ana.node.process.kill();
   expect_whole_stem(read_finished_take(), ana, 0s);
 }
 

@@ -247,7 +247,15 @@ void MediaChannel::record_clock_sample(const ClockSample& sample) {
 
 void MediaChannel::record_acknowledgement(Time now) {
   last_acknowledged_ = now;
-  alarm_deadline_ = now + kAlarmTimeout + traffic_.get_serialization_delay();
+  // On a slow link, alarms come from its queue, for which the timeout already allows.
+  if (traffic_.is_congested(now) || traffic_.get_live_payload_limit(false)) {
+    alarm_margin_ = {};
+  } else if (alarm_time_ && alarm_start_ > first_acknowledgement_due_) {
+    alarm_margin_.record_false_alarm(now, now - alarm_start_);
+  }
+  alarm_deadline_ =
+      now + kAlarmTimeout +
+      std::max(traffic_.get_serialization_delay(), alarm_margin_.get_margin(now, mean_round_trip_));
   if (std::exchange(alarm_time_, std::nullopt)) {
     if (now - alarm_start_ > kAlarmTimeout && !traffic_.is_congested(now) &&
         !traffic_.is_draining_burst())
@@ -265,7 +273,7 @@ void MediaChannel::record_mix_arrival(Time now, RoomTime send_time) {
   is_mix_overdue_ = false;
   mix_overdue_time_ = Time::max();
   if (options_.duplicates_uplink || mean_round_trip_ < kMinEarlyDuplicationRoundTrip ||
-      !traffic_.allows_early_duplication())
+      !traffic_.allows_early_duplication() || alarm_margin_.has_frequent_false_alarms(now))
     return;
   mix_overdue_time_ =
       std::max(now, mean_arrival_origin_ + send_time.time_since_epoch() + kFrameDuration) +

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/session/alarm_margin.h"
 #include "client/session/frame_outbox.h"
 #include "client/session/mixer_link.h"
 #include "client/session/traffic_policy.h"
@@ -136,6 +137,7 @@ class MediaChannel {
   Duration mean_round_trip_{};
   std::optional<RoomTime> alarm_time_;
   Time alarm_start_;
+  AlarmMargin alarm_margin_;
   /// The first standby's last backup mix, plus the alarm timeout.
   Time first_backup_end_ = Time::min();
   /// Until then frames still go to the standbys, which may have just acted on an alarm or a health

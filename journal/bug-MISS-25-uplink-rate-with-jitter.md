@@ -1,0 +1,22 @@
+# MISS-25: jitter doubled the uplink rate
+
+**Found by.** Independent tester, clients
+
+**Symptom.** With 40 ms of delay, 15 ms of jitter and 3% of loss, the uplink took 308 to 328 kbit/s, and over 200 with
+the data saver.
+
+**Cause.** Acknowledgements were often over 50 ms apart. Each such gap raised an alarm, which sends frames to both
+standbys, and each late mix started early duplication.
+
+**Fix.** After three short false alarms, each further one adds 5 ms to the timeout, and early duplication stops. The
+margin falls by 5 ms in 10 s. It is at most 70 ms, and at most 180 ms less the round trip, so that a failover's gap
+stays within that of the longest supported round trip. The script then measured 164 and 102 kbit/s (one run).
+
+**Cost.** On such a link a failover is detected later by that margin. One subtraction and division per acknowledgement.
+
+**Tests.** `ClientLinkTest.JitterKeepsTheUplinkWithinItsRates`, `tests/repro/client/bitrate_on_jittery_link.py`.
+
+**Rejected and remaining.** The first version also kept the margin on a congested link. At 64 kbit/s the mean
+concealment of 16 seeds rose from 4.7% to 9.1%; with a reset on congestion it is 5.7% (simulated). Partly fixed: at a
+round trip of 170 ms with 15 ms of jitter the gap limit leaves no margin, and the uplink takes about 190 and 128 kbit/s.
+With 25 ms of jitter and 5% of loss the data saver takes about 121 (simulated, first version).

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace cuckoo::session {
+
+/// Lengthens the alarm timeout on a link whose jitter and loss keep raising false alarms, each of
+/// which sends frames to both standbys. It settles at one false alarm per kDecayInterval.
+class AlarmMargin {
+ public:
+  /// For an alarm that the same primary ended after `duration`.
+  void record_false_alarm(Time now, Duration duration) {
+    // No margin would have prevented it.
+    if (duration > kMaxMargin) return;
+    level_ = std::min(get_level(now) + kStep, kThreshold + kMaxMargin);
+    level_time_ = now;
+  }
+
+  [[nodiscard]] bool has_frequent_false_alarms(Time now) const {
+    return get_level(now) > kThreshold;
+  }
+
+  [[nodiscard]] Duration get_margin(Time now, Duration round_trip) const {
+    return std::max(std::min(get_level(now) - kThreshold, kMaxRoundTrip - round_trip), Duration());
+  }
+
+ private:
+  static constexpr Duration kStep = 5ms;
+  static constexpr Duration kDecayInterval = 10s;
+  /// A few false alarms change nothing.
+  static constexpr Duration kThreshold = 3 * kStep;
+  static constexpr Duration kMaxMargin = 70ms;
+  /// A failover's gap must stay within that of this round trip without a margin.
+  static constexpr Duration kMaxRoundTrip = 180ms;
+
+  [[nodiscard]] Duration get_level(Time now) const {
+    return std::max(level_ - (now - level_time_) / (kDecayInterval / kStep), Duration());
+  }
+
+  Duration level_{};
+  Time level_time_;
+};
+
+}  // namespace cuckoo::session
