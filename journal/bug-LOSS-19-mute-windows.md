@@ -11,11 +11,11 @@ Windows did not change after the seal.
 **Fix.** A mute, removal or forced leave is dated to its expected announcement. If the commit is over 100 ms late, or
 far too early, the primary writes it again, as it does a position. SEC-5 covers the unmute.
 
-**Cost.** While etcd changes its latency, such a command takes up to two more commits.
+**Cost.** While etcd changes its latency, such a command takes up to two more commits. It needs the standbys' consent.
 
 **Tests.** `TakeEndTest.WindowEndsWithTheAnnouncementOfADelayedMute`,
 `UploadPermissionTest.MuteAndUnmuteAfterTheSealApplyAtOnceAndOutlastTheRoom`.
 
 **Rejected and remaining.** A correction after the announcement would race the singer's upload, whose refusal is final.
-If the primary dies between the commit and the announcement, its successor keeps the tick, and the frames sung from 300
-ms after it are refused.
+A first version asked the standbys for no consent, so a successor had to keep the tick of a mute
+that was never announced (`TakeEndTest.SuccessorDatesAnUnannouncedMuteAgain`). That remains only in the cases of WRONG-25.

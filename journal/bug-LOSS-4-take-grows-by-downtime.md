@@ -23,5 +23,6 @@ the rest, so that new takes have the right date.
 a take, which was the bug.
 
 **Rejected and remaining.** A stop in the past would move stamps that listeners have played, and trimming at the seal
-would drop acknowledged frames. Only the mixer that recovered the room knows that nobody returned. If it fails too
+would drop acknowledged frames.
+Only a mixer that recovers the room knows that nobody returned. If a standby takes over
 before the seal, a take without a song length includes the downtime as silence, up to 4 hours.

@@ -59,7 +59,8 @@
 #define IS_FIRST_LIVE(mixer) ((~crashed_mixers & (BIT(mixer) - 1)) == 0)
 #define FIRST_EPOCH 4
 
-// A position is named by the revision of the write that chose it.
+// A position is named by the revision of the write that chose it. The tick of a mute or removal
+// follows the same protocol.
 typedef Record {
   byte revision;
   byte epoch = FIRST_EPOCH;

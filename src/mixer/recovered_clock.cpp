@@ -8,11 +8,11 @@ namespace {
 /// Keeps a wrong clock or a very long outage from overflowing the room's ticks.
 constexpr Duration kMaxClockAdvance = 30 * 24h;
 
-}  // namespace
-
 Tick get_last_event_tick(const pb::RoomRecord& record) {
   return record.recent_events().empty() ? 0 : record.recent_events().rbegin()->tick();
 }
+
+}  // namespace
 
 RoomTime recover_room_time(pb::RoomRecord& record, const pb::RecoverRoomRequest& request,
                            WallTime now) {

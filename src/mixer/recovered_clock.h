@@ -10,9 +10,6 @@ namespace cuckoo::mixer {
 /// Room clocks start here, so that leads and negative deadlines never reach below zero.
 inline constexpr Duration kInitialRoomTime = 10s;
 
-/// The tick of the newest event, or 0.
-Tick get_last_event_tick(const pb::RoomRecord& record);
-
 /// Returns the room time at `now`. This mixer's or the coordinator's wall clock may have jumped,
 /// and the member's estimate may be stale or false, so it is the median of the three. Moves the
 /// clock origins of `record` by the part of a long outage that the room clock leaves out.

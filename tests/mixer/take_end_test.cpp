@@ -172,5 +172,21 @@ TEST_F(TakeEndTest, RoomWhoseLogIsNeverIdleFinishesItsTakeAndReplacesItsStandby)
   EXPECT_NE(record.state().placement().mixers(2).node_id(), standby.node.process.get_host());
 }
 
+TEST_F(TakeEndTest, SuccessorDatesAnUnannouncedMuteAgain) {
+  apply_command(pb::COMMAND_PLAY);
+  cluster.run_for(3s);
+  pb::Command command = make_command(pb::COMMAND_SET_MUTED);
+  command.set_user_id("first");
+  command.set_flag(true);
+  cluster.simulation.etcd.set_commit_delay(400ms);
+  cluster.send_command(kRoom, command);
+  cluster.run_for(390ms);
+  cluster.mixers[0].node.process.kill();
+  cluster.run_for(5s);
+  const pb::TakeDescription take = cluster.read_record(kRoom).open_takes(0);
+  EXPECT_GT(take.participants(0).windows(0).end_tick(),
+            take.segments(0).start_tick() + first->recorded_stamps.rbegin()->frame_index);
+}
+
 }  // namespace
 }  // namespace cuckoo::test

@@ -171,7 +171,7 @@ void RoomLog::append_claim(pb::RoomRecord& draft) {
 }
 
 pb::RoomRecord RoomLog::reschedule_events(const pb::RoomRecord& draft) const {
-  if (!get_notice_period(draft) && !get_time_to_interruption(draft)) return draft;
+  if (!has_movable_event(draft)) return draft;
   pb::RoomRecord rescheduled = record_;
   rescheduled.set_fixed_sequence(draft.fixed_sequence());
   *rescheduled.mutable_rejected_command_ids() = draft.rejected_command_ids();
@@ -201,7 +201,7 @@ Future<bool> RoomLog::check_unannounced(const pb::RoomRecord& stored, cluster::R
       find_recent_event(stored, record_.state().sequence() + 1) != nullptr &&
       stored.state().sequence() < record_.state().sequence() + protocol::kRecentEventCount &&
       find_last_erased_sequence(stored) <= record_.state().sequence();
-  if (!can_replay || !get_notice_period(stored)) return make_ready_future(false);
+  if (!can_replay || !has_movable_event(stored)) return make_ready_future(false);
   inherited_events_ = {stored.state().placement().epoch(), stored.fixed_sequence()};
   if (has_writer_resigned(*inherited_events_)) return make_ready_future(true);
   if (has_consented(revision)) return make_ready_future(false);
@@ -393,7 +393,7 @@ Future<> RoomLog::choose_unasked_standbys(pb::RoomRecord& draft, bool is_rewrite
 }
 
 Future<Result<cluster::Revision>> RoomLog::commit_draft(pb::RoomRecord& draft, bool is_rewrite) {
-  const bool has_new_positions = get_notice_period(draft).has_value();
+  const bool has_new_positions = has_movable_event(draft);
   draft.clear_unasked_mixer_ids();
   // An unasked standby cannot move a position that commits late. So a write names one only if a
   // commit has just shown the latency, or if a second commit would be slow.
@@ -490,6 +490,11 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
         draft = reschedule_events(draft);
         continue;
       }
+    }
+    if (!get_notice_period(draft) && has_movable_event(draft)) {
+      const bool may_announce = co_await prepare_announcement(draft, {});
+      if (is_superseded()) break;
+      if (!may_announce) continue;
     }
     // An inherited position cannot move, but can be too far ahead as well.
     const auto fixed_notice_period = get_notice_period_after(draft, record_.state().sequence());

@@ -136,6 +136,9 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   [[nodiscard]] std::optional<Duration> get_notice_period(const pb::RoomRecord& draft) const;
   [[nodiscard]] std::optional<Duration> get_notice_period_after(const pb::RoomRecord& draft,
                                                                 uint32_t sequence) const;
+  [[nodiscard]] bool has_movable_event(const pb::RoomRecord& draft) const {
+    return get_notice_period(draft) || get_time_to_interruption(draft);
+  }
   [[nodiscard]] pb::RoomRecord reschedule_events(const pb::RoomRecord& draft) const;
   void append_to_draft(pb::RoomRecord& draft, pb::RoomEvent& event) const;
   /// Resolves with true if nobody can have heard of the events that the write of `stored` added.

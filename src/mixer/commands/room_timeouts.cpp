@@ -4,7 +4,6 @@
 
 #include "mixer/commands/capture_windows.h"
 #include "mixer/commands/command_rules.h"
-#include "mixer/recovered_clock.h"
 #include "protocol/take_timeline.h"
 
 namespace cuckoo::mixer {
@@ -64,9 +63,15 @@ void RoomTimeouts::record_observation(const pb::RoomRecord& record, const RoomSn
 }
 
 void RoomTimeouts::record_recovery(const pb::RoomRecord& record) {
-  const pb::RoomState& state = record.state();
-  if (state.playback() == pb::PLAYBACK_PLAYING && !is_playing_to_end(state))
-    abandoned_take_ = {state.take_number(), state.sequence(), get_last_event_tick(record)};
+  if (record.open_takes().empty()) return;
+  const pb::TakeDescription& take = *record.open_takes().rbegin();
+  // An interrupted take may have been stopped after an earlier recovery.
+  if (take.song().frame_count() != 0 || (take.stop_sequence() != 0 && !take.is_interrupted()))
+    return;
+  const bool has_stop_segment = take.segments().rbegin()->sequence() == take.stop_sequence();
+  const pb::Segment& segment = take.segments().rbegin()[has_stop_segment ? 1 : 0];
+  if (segment.take_number() != 0)
+    abandoned_take_ = {take.number(), record.state().sequence(), segment.start_tick()};
 }
 
 void RoomTimeouts::observe_stopped_take(const pb::RoomState& state, const pb::TakeDescription& take,

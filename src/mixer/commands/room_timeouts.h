@@ -68,6 +68,7 @@ class RoomTimeouts {
     uint32_t number = 0;
     /// Of the last event before the recovery.
     uint32_t sequence = 0;
+    /// The start of the segment in which the mixers were lost.
     Tick tick = 0;
   };
 

@@ -48,5 +48,19 @@ TEST_F(UnsettledSingerTest, BriefReturnDoesNotRestartTheGracePeriod) {
   EXPECT_FALSE(timeouts.list_due_events(record, tick).empty());
 }
 
+TEST_F(RecordTest, SecondRecoveryDoesNotAddTheFirstOutageToTheTake) {
+  ASSERT_TRUE(join_room("ana", 1));
+  const Tick start_tick = send_command(pb::COMMAND_PLAY)->segment().start_tick();
+  tick += 1h / kFrameDuration;
+  pb::RoomEvent stop = make_mixer_event(pb::COMMAND_STOP);
+  stop.mutable_command()->set_flag(true);
+  for (const pb::RoomEvent& event : {make_mixer_event(pb::COMMAND_PLACE), stop}) {
+    ASSERT_TRUE(apply_decision(event));
+    RoomTimeouts timeouts{{}};
+    timeouts.record_recovery(record);
+    EXPECT_EQ(timeouts.describe_take(record.open_takes(0)).abandoned_tick(), start_tick);
+  }
+}
+
 }  // namespace
 }  // namespace cuckoo::mixer
