@@ -100,5 +100,25 @@ TEST(LastCopy, StoreWhoseIndexIsNewerThanItsFilesIsActiveOnlyOnceItIsRepaired) {
   EXPECT_TRUE(cluster.has_three_copies());
 }
 
+TEST(LastCopy, StoreThatReachesNoPeerRefusesAReadOfWhatItLacksAtOnce) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.record_takes(1)[0];
+  cluster.run_for(1s);
+  for (size_t index = 0; index < 3; ++index) {
+    simulator::Network::HostSet peers{"store-0", "store-1", "store-2"};
+    peers.erase(cluster.stores[index].id);
+    const auto partition =
+        cluster.simulation.network.add_partition({cluster.stores[index].id}, peers);
+    cluster.stores[index].disk.flip_bits(cluster.get_random(), 20);
+    cluster.run_for(2s);
+    const Time start_time = cluster.simulation.world.get_true_time();
+    EXPECT_TRUE(cluster.verify_take(take_id));
+    EXPECT_LT(cluster.simulation.world.get_true_time() - start_time, 1s);
+    cluster.simulation.network.heal_partition(partition);
+    cluster.start_store(index);
+    ASSERT_TRUE(cluster.wait_until_settled());
+  }
+}
+
 }  // namespace
 }  // namespace cuckoo::store

@@ -171,7 +171,16 @@ Future<Result<BlobKeys>> Repairer::copy_blobs(TakeId take_id, BlobKeys keys, Tim
 
 Future<Status> Repairer::restore_blobs(TakeId take_id, BlobKeys keys, CopyPurpose purpose) {
   if (keys.empty()) co_return Status();
-  auto copy = copy_pages(take_id, std::move(keys), list_source_addresses(take_id.room_id), purpose);
+  const std::vector<std::string> addresses = list_source_addresses(take_id.room_id);
+  const auto is_silent = [&](const std::string& address) {
+    return replica_.get_unresponsive_addresses().contains(address);
+  };
+  // The reader then asks another replica at once, and not after a timeout for every page.
+  if (purpose == CopyPurpose::kRead && std::ranges::all_of(addresses, is_silent)) {
+    co_return Error{ErrorCode::kUnavailable,
+                    "the store lacks a part of the take, and cannot reach any other store"};
+  }
+  auto copy = copy_pages(take_id, std::move(keys), addresses, purpose);
   const Result<MissingBlobs> missing = co_await copy;
   co_return qualify_loss(take_id, require_all_blobs(take_id, missing));
 }
@@ -426,7 +435,8 @@ Future<Status> Repairer::mark_truncated_takes() {
   const auto mark_takes = [&](DiskTransaction& transaction) {
     for (const std::string& disk_key : step.damaged_keys) {
       const auto name = parse_disk_key(disk_key);
-      if (name) set_incomplete(transaction, name->first, true);
+      // The take may have been handed off since the step.
+      if (name && transaction.read_record(disk_key)) set_incomplete(transaction, name->first, true);
     }
   };
   Status status;
