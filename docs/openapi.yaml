@@ -870,6 +870,7 @@ components:
         version: {type: integer, description: 0 if the run has not declared yet.}
         ranges: {type: array, items: {$ref: "#/components/schemas/FrameRun"}}
         frame_hash_sum: {$ref: "#/components/schemas/Id"}
+        last_unlisted_frame: {$ref: "#/components/schemas/FrameRun"}
     CaptureWindow:
       type: object
       description: The ticks at which one run of a member's app was allowed to sing.

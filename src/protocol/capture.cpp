@@ -8,6 +8,8 @@ namespace {
 
 /// Each version can make a revision of the take.
 constexpr uint32_t kMaxDeclarationVersion = 255;
+/// Leaves room for refusals to split ranges.
+constexpr int kMaxListedRanges = kMaxDeclaredRanges - 256;
 
 Error make_capture_error(std::string message) {
   return {ErrorCode::kInvalidArgument, std::move(message)};
@@ -109,13 +111,33 @@ void append_position(FrameRanges& ranges, uint32_t segment, uint32_t frame_index
   ranges.rbegin()->set_frame_count(ranges.rbegin()->frame_count() + 1);
 }
 
+StampInterval get_unlisted_interval(const pb::CaptureDeclaration& declaration) {
+  const auto get_end = [](const pb::FrameRange& range) {
+    return Stamp{range.segment(), range.first_frame_index() + range.frame_count()};
+  };
+  const Stamp begin =
+      declaration.ranges().empty() ? Stamp() : get_end(*declaration.ranges().rbegin());
+  return {begin, std::max(begin, get_end(declaration.last_unlisted_frame()))};
+}
+
 void add_declared_frame(pb::CaptureDeclaration& declaration, Stamp stamp, ByteSpan payload) {
-  append_position(*declaration.mutable_ranges(), stamp.segment, stamp.frame_index);
+  if (declaration.ranges_size() < kMaxListedRanges && !declaration.has_last_unlisted_frame()) {
+    append_position(*declaration.mutable_ranges(), stamp.segment, stamp.frame_index);
+  } else {
+    pb::FrameRange& last = *declaration.mutable_last_unlisted_frame();
+    last.set_segment(stamp.segment);
+    last.set_first_frame_index(stamp.frame_index);
+    last.set_frame_count(1);
+  }
   declaration.set_frame_hash_sum(declaration.frame_hash_sum() +
                                  hash_frame(stamp.segment, stamp.frame_index, payload));
 }
 
 void remove_declared_frame(pb::CaptureDeclaration& declaration, Stamp stamp, ByteSpan payload) {
+  if (get_unlisted_interval(declaration).contains_stamp(stamp)) {
+    return declaration.set_frame_hash_sum(declaration.frame_hash_sum() -
+                                          hash_frame(stamp.segment, stamp.frame_index, payload));
+  }
   FrameRanges remaining;
   const auto keep_range = [&](uint32_t segment, uint32_t first_frame_index, uint32_t frame_count) {
     if (frame_count == 0) return;

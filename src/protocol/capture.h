@@ -38,9 +38,23 @@ uint64_t hash_frame(uint32_t segment, uint32_t frame_index, ByteSpan payload);
 /// The position must follow every position of `ranges`.
 void append_position(FrameRanges& ranges, uint32_t segment, uint32_t frame_index);
 
+/// The stamps, without a take number, from `begin` to before `end`.
+struct StampInterval {
+  [[nodiscard]] bool contains_stamp(Stamp stamp) const {
+    stamp.take_number = 0;
+    return begin <= stamp && stamp < end;
+  }
+
+  Stamp begin;
+  Stamp end;
+};
+
+/// Where `declaration` can have frames that it does not list. It begins at the end of `ranges`.
+StampInterval get_unlisted_interval(const pb::CaptureDeclaration& declaration);
+
 /// `stamp` must follow every position that `declaration` lists.
 void add_declared_frame(pb::CaptureDeclaration& declaration, Stamp stamp, ByteSpan payload);
-/// Does nothing unless `declaration` lists `stamp`.
+/// Does nothing unless `stamp` is listed, or is in the unlisted interval.
 void remove_declared_frame(pb::CaptureDeclaration& declaration, Stamp stamp, ByteSpan payload);
 
 /// Both fail with kInvalidArgument if `bytes` is malformed, unordered or past a limit.

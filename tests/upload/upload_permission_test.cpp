@@ -136,6 +136,31 @@ TEST_F(UploadPermissionTest, UploadCompletesAStemAfterTheRoomAndTheTicketAreGone
   EXPECT_EQ(read_finished_take().SerializeAsString(), take.SerializeAsString());
 }
 
+TEST_F(UploadPermissionTest, StemWithMoreGapsThanADeclarationListsIsCompleteOnlyWithEveryFrame) {
+  constexpr uint32_t kEndIndex = 2 * (protocol::kMaxDeclaredRanges + 404);
+  const UploadingMember ben = join_room("ben");
+  apply_command(pb::COMMAND_STOP);
+  set_song_length(kEndIndex);
+  const uint32_t sequence = start_take().sequence();
+  world.run_for(kEndIndex * kFrameDuration);
+  pb::UploadRequest declaration = make_declaration(ben, 0);
+  pb::UploadRequest upload;
+  upload.set_take_number(take_id.number);
+  for (uint32_t index = 0; index < kEndIndex; index += 2) {
+    if (upload.runs_size() == protocol::kMaxUploadFrames || index + 2 == kEndIndex) {
+      ASSERT_EQ(send_upload(ben, upload), "");
+      upload.clear_runs();
+    }
+    (*upload.add_runs() = make_upload(index, index + 1).runs(0)).set_segment(sequence);
+    protocol::add_declared_frame(*declaration.mutable_declaration(), {sequence, index},
+                                 as_byte_span(std::string_view("voice")));
+  }
+  ASSERT_EQ(send_upload(ben, declaration), "");
+  EXPECT_FALSE(get_participant(read_finished_take(), "ben").is_complete());
+  ASSERT_EQ(send_upload(ben, upload), "");
+  EXPECT_TRUE(get_participant(read_finished_take(), "ben").is_complete());
+}
+
 TEST_F(UploadPermissionTest, UploadToAnOpenTakeIsInItsFirstRevision) {
   world.run_for(10s);
   EXPECT_EQ(send_upload(ana, make_upload(0, 400)), "");
@@ -430,6 +455,25 @@ TEST_F(UploadPermissionTest, UploadsAreAcceptedForSevenDays) {
   EXPECT_EQ(send_upload(ana, make_upload(0, 100)), "");
   advance_wall_clock(1min);
   EXPECT_THAT(send_upload(ana, make_upload(100, 200)), testing::ContainsRegex("404.*7 days"));
+}
+
+TEST_F(UploadPermissionTest, WrongClocksThatDatedTheRoomDoNotEndTheUploadPeriod) {
+  const auto jump_wall_clocks = [&](Duration step) {
+    for (const load::NodeRef& node : load::list_nodes({})) {
+      if (node.role != load::Role::kMixer && node.role != load::Role::kCoordinator) continue;
+      ASSERT_TRUE(cluster.apply_fault(
+          {.action = workload::FaultAction::kJumpClock, .jump_s = to_seconds(step)}, {node}));
+    }
+  };
+  jump_wall_clocks(-240h);
+  take_id.room_id = world.wait_for(backend.create_room({}))->room_id();
+  const UploadingMember ben = join_room("ben");
+  const pb::Segment first_segment = start_take();
+  finish_take_after(5s);
+  jump_wall_clocks(240h);
+  pb::UploadRequest upload = make_upload(0, 100);
+  upload.mutable_runs(0)->set_segment(first_segment.sequence());
+  EXPECT_EQ(send_upload(ben, upload), "");
 }
 
 TEST_F(UploadPermissionTest, OneMembersFloodIsLimitedAndLeavesOthersAlone) {

@@ -453,6 +453,19 @@ TEST_F(SpoolTest, EachLostFrameIsCountedByOneLaunch) {
   EXPECT_EQ(abandoned_count, 1000 - stem.size());
 }
 
+TEST_F(SpoolTest, RecoversAndCountsFramesThatTheDeclarationDoesNotList) {
+  begin_take();
+  for (; frame_count < 10'000; ++frame_count) capture_frames(1);
+  for (auto& [name, content] : storage.files) {
+    if (const size_t offset = content.find(make_payload(9000)); offset != std::string::npos)
+      content[offset] = 0;
+  }
+  launch_app();
+  EXPECT_EQ(wait_for_uploads().totals.abandoned_count, 1);
+  EXPECT_EQ(stem.size(), 4999);
+  EXPECT_EQ(declaration.last_unlisted_frame().first_frame_index(), 9998);
+}
+
 TEST_F(SpoolTest, TheFirstRequestOfALaunchFitsASlowLink) {
   begin_take();
   capture_frames(600);

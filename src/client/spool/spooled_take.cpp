@@ -60,19 +60,18 @@ SpooledTake::SpooledTake(FrameTotals& totals, pb::SpoolCheckpoint checkpoint,
 void SpooledTake::recover_frames(std::map<Stamp, std::string> payloads, bool is_end_known) {
   is_recovered_ = true;
   const protocol::FrameRanges declared = checkpoint_.declaration().ranges();
-  uint64_t missing_count = count_frames_from(declared, end_stamp_);
-  Stamp declared_end;
-  if (!declared.empty()) {
-    const pb::FrameRange& last = *declared.rbegin();
-    declared_end = {last.segment(), last.first_frame_index() + last.frame_count()};
-  }
+  uint64_t missing_count =
+      count_frames_from(declared, end_stamp_) + checkpoint_.unlisted_pending_frame_count();
+  const protocol::StampInterval unlisted =
+      protocol::get_unlisted_interval(checkpoint_.declaration());
+  const Stamp declared_end = unlisted.end;
   payloads.erase(payloads.begin(), payloads.lower_bound(end_stamp_));
   for (auto& [stamp, payload] : payloads) {
     if (stamp >= declared_end) {
       // It follows the last intact checkpoint.
       add_frame(stamp, as_byte_span(payload));
-    } else if (contains_stamp(declared, stamp)) {
-      --missing_count;
+    } else if (unlisted.contains_stamp(stamp) || contains_stamp(declared, stamp)) {
+      missing_count -= missing_count > 0 ? 1 : 0;
       ++unsaved_count_;
       frames_.push_back({.stamp = stamp, .payload = std::move(payload)});
     }
@@ -119,9 +118,7 @@ bool SpooledTake::are_missed_takes_declared() const {
 }
 
 void SpooledTake::add_frame(Stamp stamp, ByteSpan payload) {
-  // One range past the limit, so that the servers refuse the declaration as a whole.
-  if (checkpoint_.declaration().ranges_size() <= protocol::kMaxDeclaredRanges)
-    protocol::add_declared_frame(*checkpoint_.mutable_declaration(), stamp, payload);
+  protocol::add_declared_frame(*checkpoint_.mutable_declaration(), stamp, payload);
   frames_.push_back({.stamp = {stamp.segment, stamp.frame_index},
                      .payload = std::string(as_string_view(payload))});
   ++unsaved_count_;
@@ -240,9 +237,14 @@ void SpooledTake::write_checkpoint(WallTime now) {
     checkpoint_.set_pending_segment(pending.segment);
     checkpoint_.set_pending_frame_index(pending.frame_index);
     checkpoint_.set_sequence(checkpoint_.sequence() + 1);
+    const Stamp listed_end = protocol::get_unlisted_interval(checkpoint_.declaration()).begin;
+    const uint64_t listed_count =
+        std::ranges::lower_bound(frames_, listed_end, {}, &PendingFrame::stamp) - frames_.begin();
+    checkpoint_.set_unlisted_pending_frame_count(
+        checkpoint_.declaration().has_last_unlisted_frame() ? frames_.size() - listed_count : 0);
     if (is_recovered_) {
       const uint64_t count = count_frames_from(checkpoint_.declaration().ranges(), pending);
-      checkpoint_.set_lost_pending_frame_count(count - std::min<uint64_t>(count, frames_.size()));
+      checkpoint_.set_lost_pending_frame_count(count - std::min(count, listed_count));
     }
   }
   // For a finished take too: after a kill between two removals, the rest must show no loss.

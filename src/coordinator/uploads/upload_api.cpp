@@ -115,6 +115,12 @@ Future<Result<UploadPlan>> UploadApi::make_plan(const pb::UploadClaims& claims,
   if (!take) co_return take.error();
   if (room) apply_unsettled_captures(room->record, *take);
   Result<UploadPlan> plan = plan_upload(*take, claims, upload, now);
+  if (plan.has_error(ErrorCode::kNotFound)) {
+    // The mixer and the coordinator that dated the take can have shared one wrong clock.
+    const Result<int64_t> sealed_unix_ms = co_await store_.get_sealed_unix_ms(take_id);
+    if (!sealed_unix_ms) co_return sealed_unix_ms.error();
+    plan = plan_upload(*take, claims, upload, now, *sealed_unix_ms);
+  }
   if (has_derived_description(*take) && has_description_timed_out(take_id))
     co_return Error{ErrorCode::kPermissionDenied, plan.error().message};
   co_return std::move(plan);

@@ -72,7 +72,8 @@ void apply_unsettled_captures(const pb::RoomRecord& record, api::Take& take) {
 }
 
 Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& claims,
-                               const pb::UploadRequest& upload, WallTime now) {
+                               const pb::UploadRequest& upload, WallTime now,
+                               int64_t sealed_unix_ms) {
   const pb::TakeDescription& description = take.description();
   if (has_derived_description(take)) {
     return Error{
@@ -92,6 +93,7 @@ Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& cl
       {first_tick + (to_unix_ms(now) - description.started_unix_ms()) * 1ms / kFrameDuration,
        (to_unix_ms(now) - claims.clock_origin_unix_ms()) * 1ms / kFrameDuration});
   if (take.state() == api::TAKE_STATE_FINISHED &&
+      sealed_unix_ms < to_unix_ms(now - protocol::kUploadPeriod) &&
       min_current_tick > stop_tick + protocol::kUploadPeriod / kFrameDuration) {
     // Not a denial, because this clock can be wrong. The client gives up once its own agrees.
     return Error{ErrorCode::kNotFound,

@@ -26,8 +26,10 @@ void apply_unsettled_captures(const pb::RoomRecord& record, api::Take& take);
 
 /// Decides what `upload` adds to `take`. Fails with kPermissionDenied if it never can add anything,
 /// with kNotFound after the upload period, and with kConflict if it has a frame whose tick has not
-/// come yet, or if has_derived_description().
+/// come yet, or if has_derived_description(). The upload period lasts at least from
+/// `sealed_unix_ms`.
 Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& claims,
-                               const pb::UploadRequest& upload, WallTime now);
+                               const pb::UploadRequest& upload, WallTime now,
+                               int64_t sealed_unix_ms = 0);
 
 }  // namespace cuckoo::coordinator

@@ -12,6 +12,7 @@
 #include "mixer/commands/restrictions.h"
 #include "mixer/commands/room_record.h"
 #include "protocol/record_users.h"
+#include "protocol/ticket.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -34,7 +35,7 @@ Error make_invalid(std::string message) {
 Status check_ticket(const pb::RoomRecord& record, const pb::TicketClaims& claims) {
   const auto revocation = protocol::find_user_entry(record, record.revocations(), claims.user_id());
   if (revocation != record.revocations().end() && claims.issued_sequence() < revocation->sequence())
-    return make_denial("the ticket was revoked when its member was removed from the room");
+    return make_denial(std::string(protocol::kRevokedTicketMessage));
   return {};
 }
 

@@ -32,6 +32,12 @@ class QuorumStoreClient final : public StoreClient {
     co_return current->state.is_deleted();
   }
 
+  Future<Result<int64_t>> get_sealed_unix_ms(TakeId take_id) override {
+    const Result<QuorumState> current = co_await catalog_.read_state(take_id);
+    if (!current) co_return current.error();
+    co_return current->state.sealed_unix_ms();
+  }
+
   Future<Result<pb::StemPage>> read_stem(TakeId take_id, MemberId member_id, Stamp first_stamp,
                                          uint32_t max_frame_count, uint32_t revision) override {
     pb::ReadStemRequest request;

@@ -62,6 +62,8 @@ class StoreClient {
 
   /// False for an unknown take too.
   virtual Future<Result<bool>> is_take_deleted(TakeId take_id) = 0;
+  /// When the take was first sealed, by the clocks of two stores. 0 if that is unknown.
+  virtual Future<Result<int64_t>> get_sealed_unix_ms(TakeId take_id) = 0;
 
   /// Oldest first. `page_token` is empty for the first page. `limit` is 1 to kMaxTakesPerPage.
   virtual Future<Result<TakePage>> list_room_takes(RoomId room_id, std::string page_token,

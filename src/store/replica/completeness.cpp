@@ -18,6 +18,11 @@ CompletenessCheck::CompletenessCheck(pb::Participant& participant, pb::Stem& ste
     const uint64_t end = stored_positions.empty() ? 0 : boost::icl::last(stored_positions);
     missing_positions_ &= PositionSet::interval_type::right_open(0, end);
   }
+  for (const pb::CaptureDeclaration& declaration : participant.declarations()) {
+    const auto [begin, end] = protocol::get_unlisted_interval(declaration);
+    declared_positions_ += PositionSet::interval_type::right_open(
+        to_position(begin.segment, begin.frame_index), to_position(end.segment, end.frame_index));
+  }
   if (!missing_positions_.empty() || declared_positions_.empty()) return;
   needs_blocks_ = stem.are_ranges_truncated() || stored_positions != declared_positions_;
   if (!needs_blocks_) stored_hash_sum_ = frame_hash_sum;
