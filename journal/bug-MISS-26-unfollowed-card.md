@@ -8,10 +8,14 @@ the track drifted by 36 ms in 240 s, silently.
 **Cause.** One noisy second restarted the monitor's run of ten. Steering ended at 500 ppm, but the error began at 700.
 
 **Fix.** The monitor judges the mean of the last ten seconds, without outliers, against 700 ppm plus twice its measured
-error. Steering reaches 900 ppm, so every card that raises no error is followed, with 200 ppm left for the system clock.
+error. Steering reaches 1,500 ppm, so every card that raises no error is followed.
 
-**Cost.** A correction can change the pitch by 1.6 cents, up from 0.9.
+**Cost.** A correction can change the pitch by 2.6 cents, up from 0.9.
 
 **Tests.** `SampleRateMonitorTest.JudgesADeviceWithLargeBlocksAndJitter`,
 `DeviceTest.ACardJustWithinTheErrorLimitIsFollowed`, `tests/repro/client/device_error_with_large_blocks.py`,
 `tests/repro/known/unfollowed_card_raises_no_error.py`.
+
+**Rejected and remaining.** A range of 900 ppm passed in the simulator, and failed the second script in 3 of 3 runs at
++650 ppm. In the traced run the card was followed until the track jumped ahead by 17 ms, probably at a stall of the
+host. With 250 ppm to spare, removing that takes over a minute.

@@ -15,8 +15,9 @@ namespace cuckoo::client {
 class SampleRateMonitor {
  public:
   /// Steering also has to cover the error of the device's system clock, against which the rate is
-  /// measured.
-  static constexpr double kMaxDeviation = song_clock::kMaxRateDeviation - 200e-6;
+  /// measured, and to remove the error that a stall leaves.
+  static constexpr double kMaxDeviation = 700e-6;
+  static_assert(2 * kMaxDeviation < song_clock::kMaxRateDeviation);
 
   /// `sample_index` counts the samples of all earlier callbacks. Returns the real rate in Hz at the
   /// end of ten seconds in which it could not be followed.

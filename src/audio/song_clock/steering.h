@@ -5,8 +5,8 @@
 
 namespace cuckoo::song_clock {
 
-/// A pitch change of 1.6 cents.
-inline constexpr double kMaxRateDeviation = 900e-6;
+/// A pitch change of 2.6 cents.
+inline constexpr double kMaxRateDeviation = 1500e-6;
 /// A larger skew indicates a faulty device or clock.
 inline constexpr double kMaxNormalSkew = 500e-6;
 
