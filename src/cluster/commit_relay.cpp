@@ -11,7 +11,7 @@ constexpr Duration kWriteRateTimeConstant = 500ms;
 constexpr double kWriteRatePerRelay = 4000;
 constexpr Duration kRelayProbeDelay = 150ms;
 constexpr Duration kRelayProbeTimeout = 150ms;
-/// A later failure is etcd's own timeout, and a second copy of the write would add to its load.
+/// A later failure is etcd's own timeout, and direct, unbatched writes would add to its load.
 constexpr Duration kMaxDirectResendAge = 500ms;
 
 /// True if at most one copy commits, and a paused relay may send that arbitrarily late. A key that
@@ -102,9 +102,9 @@ Detached RelayingStore::commit_through_relay(std::string address, Transaction tr
   auto reply = call_relay(address, transaction);
   const Result<Revision> relayed = co_await reply;
   const bool is_decided = relayed || relayed.has_error(ErrorCode::kConflict);
-  if (!is_decided) direct_until_ = scheduler.now() + kDirectPeriodAfterFailure;
   if (is_decided || scheduler.now() > start_time + kMaxDirectResendAge)
     co_return outcome.resolve(relayed);
+  direct_until_ = scheduler.now() + kDirectPeriodAfterFailure;
   scheduler.schedule_at(start_time + kTimeout, [outcome] {
     outcome.resolve(Error{ErrorCode::kUnknownOutcome, "the write to etcd timed out"});
   });
@@ -135,7 +135,10 @@ Detached RelayingStore::monitor_relay(std::string address, Outcome reply) {
     if (last_reply_time_ > environment_.scheduler.now() - kRelayProbeDelay) continue;
     const auto answer = co_await environment_.transport.call<pb::RelayedCommitResult>(
         address, probe, kRelayProbeTimeout);
-    if (!answer) co_return reply.resolve(Error{ErrorCode::kUnknownOutcome, answer.error().message});
+    if (!answer) {
+      direct_until_ = environment_.scheduler.now() + kDirectPeriodAfterFailure;
+      co_return reply.resolve(Error{ErrorCode::kUnknownOutcome, answer.error().message});
+    }
     last_reply_time_ = environment_.scheduler.now();
   }
 }

@@ -111,5 +111,16 @@ TEST_F(CommitRelayTest, SlowCommitIsNoFailureOfTheRelay) {
   EXPECT_TRUE(swap_value("new", revision));
 }
 
+TEST_F(CommitRelayTest, TimeoutOfEtcdIsNoFailureOfTheRelay) {
+  write_for_five_seconds(20ms);
+  simulation.etcd.set_commit_delay(3s);
+  EXPECT_TRUE(swap_value("new", revision).has_error(ErrorCode::kUnknownOutcome));
+  simulation.etcd.set_commit_delay(0s);
+  partition_writer_from_etcd();
+  // These restore the write rate at which a relay is used.
+  for (int index = 0; index < 20; ++index) store.commit({.puts = {{"other"}}});
+  EXPECT_TRUE(swap_value("new", revision));
+}
+
 }  // namespace
 }  // namespace cuckoo::cluster

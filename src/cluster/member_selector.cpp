@@ -8,6 +8,11 @@ namespace {
 /// The delay between probes of one member, and before the first probe of the other members. Probes
 /// overlap, because one that an election swallows is never answered.
 constexpr Duration kProbeInterval = 150ms;
+/// A search that outlasts an election slows down in a large cluster. etcd also executes probes that
+/// have timed out, so those of all nodes would keep it overloaded.
+constexpr Duration kMaxElectionDuration = 2500ms;
+constexpr Duration kSlowProbeIntervalPerNode = 5ms;
+constexpr Duration kMaxProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 750ms;
 constexpr Duration kQuickProbeTimeout = 50ms;
 
@@ -39,13 +44,17 @@ Detached MemberSelector::probe_members() {
   if (probe_) co_return;
   const std::shared_ptr<Probe> probe = probe_ = std::make_shared<Probe>(Probe{operation_count_});
   probe_member(member_index_);
-  while (true) {
-    co_await scheduler_.sleep_for(kProbeInterval);
+  for (const Time start_time = scheduler_.now();;) {
+    const Duration interval = scheduler_.now() - start_time < kMaxElectionDuration
+                                  ? kProbeInterval
+                                  : std::clamp<Duration>(kSlowProbeIntervalPerNode * count_nodes_(),
+                                                         kProbeInterval, kMaxProbeInterval);
+    co_await scheduler_.sleep_for(interval);
     if (probe != probe_) co_return;
-    if (last_answer_time_ <= scheduler_.now() - get_threshold()) {
-      probe->last_lost_operation_id = operation_count_;
-    }
-    for (size_t index = 0; index < member_count_; ++index)
+    const bool is_silent = last_answer_time_ <= scheduler_.now() - get_threshold();
+    if (is_silent) probe->last_lost_operation_id = operation_count_;
+    // probe_member() ignores the other members while the current one answers calls.
+    for (size_t index = 0; index < (is_silent ? member_count_ : 1); ++index)
       probe_member((member_index_ + index) % member_count_);
   }
 }
