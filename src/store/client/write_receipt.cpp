@@ -33,9 +33,10 @@ Future<Result<WriteReceipt::Pointer>> WriteReceipt::write_state(const QuorumCall
 }
 
 Future<> WriteReceipt::wait_for_third_replica(Scheduler& scheduler) const {
-  scheduler.schedule_at(scheduler.now() + kThirdReplicaTimeout,
-                        [promise = last_answer_] { promise.resolve({}); });
-  return last_answer_.get_future();
+  const Promise<> promise;
+  scheduler.schedule_at(scheduler.now() + kThirdReplicaTimeout, [promise] { promise.resolve({}); });
+  Future<>(third_answer_).then([promise](Unit) { promise.resolve({}); });
+  return promise.get_future();
 }
 
 std::vector<cluster::Transaction::Put> WriteReceipt::list_mark_puts() const {

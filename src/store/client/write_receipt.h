@@ -19,12 +19,21 @@ class WriteReceipt {
   };
   using Pointer = std::shared_ptr<WriteReceipt>;
 
+  /// Both futures resolve once every call has ended.
+  WriteReceipt(Future<> third_answer, Future<> last_answer)
+      : third_answer_(std::move(third_answer)), last_answer_(std::move(last_answer)) {}
+
   /// Sends `request` to the room's replicas, and succeeds once two responses `is_acknowledgement`.
   template <typename Response, typename Request, typename Predicate>
   static Future<Result<Pointer>> write_to_replicas(const QuorumCaller& caller, RoomId room_id,
                                                    const Request& request,
                                                    Predicate is_acknowledgement) {
-    const auto receipt = std::make_shared<WriteReceipt>();
+    // The receipt must not own these: a coroutine that awaits them and owns it would never be
+    // freed.
+    const Promise<> third_answer;
+    const Promise<> last_answer;
+    const auto receipt =
+        std::make_shared<WriteReceipt>(third_answer.get_future(), last_answer.get_future());
     const Promise<Result<Pointer>> quorum;
     const auto add_answer = [=](const pb::PlacementMap& map, const Answers<Response>& answers) {
       const auto& [index, response] = answers.back();
@@ -38,7 +47,8 @@ class WriteReceipt {
                                add_answer)
         .then([=](const Result<Answers<Response>>& answers) {
           if (!answers) quorum.resolve(answers.error());
-          receipt->last_answer_.resolve({});
+          third_answer.resolve({});
+          last_answer.resolve({});
         });
     return quorum.get_future();
   }
@@ -50,7 +60,7 @@ class WriteReceipt {
   [[nodiscard]] const std::vector<Acknowledgement>& get_acknowledgements() const {
     return acknowledgements_;
   }
-  [[nodiscard]] Future<> wait_for_last_answer() const { return last_answer_.get_future(); }
+  [[nodiscard]] Future<> wait_for_last_answer() const { return last_answer_; }
   /// The same, but only for as long as a healthy replica needs.
   [[nodiscard]] Future<> wait_for_third_replica(Scheduler& scheduler) const;
   /// Records the marks in etcd. Empty if has_all_replicas().
@@ -58,7 +68,8 @@ class WriteReceipt {
 
  private:
   std::vector<Acknowledgement> acknowledgements_;
-  Promise<> last_answer_;
+  Future<> third_answer_;
+  Future<> last_answer_;
 };
 
 }  // namespace cuckoo::store
