@@ -32,6 +32,9 @@ commit and round of writes. `TakeState` and `ProposeRequest` have new fields, an
 `EtcdLoss.RevisionThatWonBeforeTheLossKeepsItsContent`. The model no longer exempts a loss of etcd, and fails with
 `IGNORES_PROPOSALS` or `SEALERS_SHARE_BALLOT`.
 
+With two sealers, a crash and a loss of etcd, the first model exceeded 47 million states. It fits since one sealer has priority in a
+takeover, only one starts attempts after the faults are over, and a proposal on two intact replicas counts as on all three.
+
 ## Rejected options and limits
 
 Paxos with a promise at the fence: a long take's seal outlasts the mixer's timeout, so each retry would defeat the

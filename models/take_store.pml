@@ -10,13 +10,17 @@
 //   has_saved_chunks   Some replica has each saved chunk, unless the take is deleted.
 //   is_finished        When nothing can run any more, all replicas have all saved chunks and one
 //                      manifest that lists them. -l shows that every run gets there.
-// Unless a write-off coincides with damage that nothing has revealed:
 //   covers_saved       A manifest lists every chunk that was saved before its seal.
 //   is_monotonic       No read returns an older revision than an earlier one, or a deleted take.
-//   is_immutable       A revision has one chunk list, unless etcd lost its data.
+//   is_immutable       A revision has one chunk list.
+// The last three have one exception, in which no evidence of a write is left: one replica is written
+// off, another is rolled back, no running node has its write mark, and etcd has lost its data or,
+// for a mixer's chunk, was never involved. journal/bug-LOSS-7-hidden-rollback.md has the proof.
 //
 // pass: -DHAS_DISK_FAULT
+// pass: -DHAS_DISK_FAULT -DHAS_UPLOADS
 // pass: -DSEALER_COUNT=2
+// pass: -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH
 // pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_POWER_LOSS -DHAS_DELETION
 // pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -l
 // pass: -DCHUNK_COUNT=1 -DSEALER_COUNT=2 -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -l
@@ -30,6 +34,11 @@
 // fail "is_finished": -DCHUNK_COUNT=1 -DNEVER_REVISES
 // fail "is_monotonic": -DCHUNK_COUNT=1 -DREAD_SKIPS_WRITE_BACK
 // fail "is_immutable": -DSEALER_COUNT=2 -DDELETES_KEY_UNCONDITIONALLY
+// fail "covers_saved": -DCHECKS_ONLY_CHUNKS -DHAS_DISK_FAULT -DHAS_UPLOADS -DIGNORES_RECORDED_MARKS
+// fail "is_monotonic": -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_DELETION -DIGNORES_RECORDED_MARKS
+// fail "is_monotonic": -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DIGNORES_DECIDED_SEALS
+// fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DIGNORES_PROPOSALS
+// fail "is_immutable": -DCHUNK_COUNT=1 -DSEALER_COUNT=2 -DHAS_ETCD_LOSS -DSEALERS_SHARE_BALLOT
 
 #ifndef CHUNK_COUNT
 #define CHUNK_COUNT 2
@@ -72,6 +81,21 @@ byte active_sealers;
 byte state_acks[SEALER_COUNT];
 bool is_seal_confirmed;
 
+// What the write marks of replica 0 in etcd cover.
+byte recorded_state;
+byte recorded_chunks;
+
+// A proposal is a state, a ballot and a seal id. The merge of two is their maximum. Proposals matter
+// only after a loss of etcd, so the other cases leave them out.
+#define PROPOSAL(state, ballot, id) (REVISION(state) << 12 | (ballot) << 7 | CHUNKS(state) << 5 | (id))
+#define PROPOSED_STATE(proposal) ((proposal) >> 12 << 2 | CHUNKS((proposal) >> 5))
+#define SEAL_ID(proposal) ((proposal) & 31)
+#ifdef HAS_ETCD_LOSS
+short proposals[3];
+byte key_ballot, key_seal_id;
+byte proposing_sealers;
+#endif
+
 byte chunk_index;
 byte chunk_acks;
 byte saved_chunks;
@@ -84,7 +108,13 @@ byte last_read_state;
 hidden byte quorum, merged_state, target, host, loop_index, stored_chunks;
 hidden byte has_saved_chunks, is_finished, covers_saved, is_monotonic, is_immutable;
 
-#define IS_EXEMPT (is_damage_hidden && written_off_replicas != 0 || are_faults_over)
+#define IS_WRITE_HIDDEN (is_damage_hidden && written_off_replicas != 0)
+#define IS_EXEMPT (IS_WRITE_HIDDEN && was_etcd_lost || are_faults_over)
+#ifdef HAS_UPLOADS
+#define IS_CHUNK_EXEMPT IS_EXEMPT
+#else
+#define IS_CHUNK_EXEMPT (IS_WRITE_HIDDEN || are_faults_over)
+#endif
 #ifdef CHECKS_ONLY_CHUNKS
 #define IS_ORDER_EXEMPT true
 #else
@@ -102,8 +132,9 @@ hidden byte has_saved_chunks, is_finished, covers_saved, is_monotonic, is_immuta
 #define MAX_WRITTEN_OFF_COUNT 1
 #endif
 
-#define QUORUM_STATE(mask) \
-  MAX(MAX(SELECT(states, mask, 0), SELECT(states, mask, 1)), SELECT(states, mask, 2))
+#define MERGE(values, mask) \
+  MAX(MAX(SELECT(values, mask, 0), SELECT(values, mask, 1)), SELECT(values, mask, 2))
+#define QUORUM_STATE(mask) MERGE(states, mask)
 
 inline choose_quorum() {
   if
@@ -131,8 +162,18 @@ inline check_saved_chunks() {
   intact_chunks[replica] = intact_chunks[replica] | stored_chunks; \
   listed_chunks[replica] = listed_chunks[replica] | stored_chunks
 
+#ifdef HAS_ETCD_LOSS
+#define APPLY_PROPOSAL(replica, proposal) \
+  proposals[replica] = MAX(proposals[replica], proposal); \
+  proposals[replica] = \
+      (proposals[replica] >> 12 > REVISION(states[replica]) -> proposals[replica] : 0)
+#else
+#define APPLY_PROPOSAL(replica, proposal) skip
+#endif
+
 #define APPLY_STATE(replica, state) \
   states[replica] = MAX(states[replica], state); \
+  APPLY_PROPOSAL(replica, 0); \
   intact_chunks[replica] = intact_chunks[replica] & KEPT_CHUNKS(states[replica]); \
   listed_chunks[replica] = listed_chunks[replica] & KEPT_CHUNKS(states[replica]); \
   check_saved_chunks()
@@ -150,8 +191,17 @@ inline check_saved_chunks() {
 #define ACCEPTS_APPENDS(replica) (states[replica] != DELETED)
 #endif
 
+#ifdef IGNORES_RECORDED_MARKS
+#define HAS_RECORDED_WRITES(replica) true
+#else
+#define HAS_RECORDED_WRITES(replica) \
+  (replica != 0 || states[0] >= recorded_state && \
+                   (states[0] == DELETED || (recorded_chunks & ~listed_chunks[0]) == 0))
+#endif
+
 #define CAN_COMPARE(replica, mask) \
   (IS_QUORUM(mask) || HAS(mask, replica) && ((mask) & damaged_replicas) == 0 && \
+                      HAS_RECORDED_WRITES(replica) && \
                       (ALL_REPLICAS - (mask) & ~written_off_replicas) == 0)
 
 active [3] proctype run_replica() {
@@ -165,6 +215,9 @@ end:
        if
        :: COUNT(chunk_acks) == 2 ->
           saved_chunks = saved_chunks | BIT(chunk_index);
+#ifdef HAS_UPLOADS
+          recorded_chunks = recorded_chunks | (HAS(chunk_acks, 0) -> BIT(chunk_index) : 0);
+#endif
           chunk_index++;
           chunk_acks = 0
        :: else
@@ -182,14 +235,18 @@ end:
        fi;
        d_step {
          merged_state = QUORUM_STATE(quorum);
+#ifndef IGNORES_DECIDED_SEALS
+         merged_state = MAX(merged_state, (IS_QUORUM(quorum) || seal_key == NO_KEY -> OPEN : seal_key));
+#endif
          APPLY_STATE(_pid, merged_state);
+         APPLY_PROPOSAL(_pid, MERGE(proposals, quorum));
          STORE_CHUNKS(_pid, UNITE(intact_chunks, quorum) & ~CHUNKS(states[_pid]));
          fenced_replicas = fenced_replicas | ((fenced_replicas & quorum) != 0 -> BIT(_pid) : 0);
          verified_replicas = verified_replicas | BIT(_pid);
          damaged_replicas = damaged_replicas & ~BIT(_pid);
          chunk_acks = chunk_acks & ~BIT(_pid);
          for (loop_index : 0 .. SEALER_COUNT - 1) {
-           state_acks[loop_index] = state_acks[loop_index] & ~BIT(_pid)
+           state_acks[loop_index] = (state_acks[loop_index] == BIT(_pid) -> 0 : state_acks[loop_index])
          }
          skip
        }
@@ -213,11 +270,28 @@ end:
 
 #define HAS_ANY_LATE_CHUNK (HAS_LATE_CHUNK(0) || HAS_LATE_CHUNK(1) || HAS_LATE_CHUNK(2))
 
+#ifdef HAS_ETCD_LOSS
+// Ballots and seal ids start again once none is in use, which keeps the state space small.
+#define ARE_IDS_IN_USE \
+  (proposing_sealers != 0 || (proposals[0] | proposals[1] | proposals[2]) != 0)
+#define FORGET_PROPOSAL \
+  proposal = 0; \
+  ballot = 0; \
+  seal_id = 0; \
+  previous_state = OPEN; \
+  proposing_sealers = proposing_sealers & ~BIT(SEALER); \
+  key_ballot = (ARE_IDS_IN_USE -> key_ballot : 0); \
+  key_seal_id = (ARE_IDS_IN_USE -> key_seal_id : 0)
+#else
+#define FORGET_PROPOSAL skip
+#endif
+
 #define END_ATTEMPT \
   active_sealers = active_sealers & ~BIT(SEALER); \
   current_sealers = current_sealers & ~BIT(SEALER); \
   state_acks[SEALER] = 0; \
   winner = OPEN; \
+  FORGET_PROPOSAL; \
   goto end
 
 #ifdef HAS_SEALER_CRASH
@@ -239,20 +313,33 @@ inline choose_replica(excluded_replicas) {
 
 active [SEALER_COUNT] proctype run_sealer() {
   byte winner;
+#ifdef HAS_ETCD_LOSS
+  short proposal;
+  byte ballot, seal_id, previous_state;  // The ballot is 0 unless this attempt has written the key.
+#endif
 end:
   atomic {
-    !is_seal_confirmed || seal_key != NO_KEY && active_sealers == 0 || HAS_ANY_LATE_CHUNK;
+    (!is_seal_confirmed || seal_key != NO_KEY && active_sealers == 0 || HAS_ANY_LATE_CHUNK) &&
+    (SEALER == 0 || !are_faults_over);
     active_sealers = active_sealers | BIT(SEALER);
     current_sealers = current_sealers | BIT(SEALER);
+#ifdef HAS_ETCD_LOSS
+    if
+    :: seal_key == NO_KEY -> key_ballot++; key_seal_id++; ballot = key_ballot
+    :: else
+    fi;
+    assert(key_ballot < 31 && key_seal_id < 32);
+    seal_id = key_seal_id;
+    proposing_sealers = proposing_sealers | BIT(SEALER);
+#endif
     seal_key = (seal_key == NO_KEY -> OPEN : seal_key);
     winner = seal_key;
     if
-    :: winner != OPEN -> goto commit
+    :: winner != OPEN -> FORGET_PROPOSAL; goto commit
     :: else
     fi
   }
-  // Lists a quorum's chunks and reads them. It does not wait for a written-off replica's copy,
-  // unless the previous revision lists the chunk.
+  // Lists a quorum's chunks, and reads each from any replica that has it intact.
   atomic {
     if
     :: HAS_LATE_CHUNK(0) -> host = BIT(0)
@@ -265,15 +352,17 @@ end:
     fenced_replicas = fenced_replicas | quorum;
 #endif
     winner = (UNITE(listed_chunks, quorum) | UNITE(intact_chunks, host)) &
-             UNITE(intact_chunks, ALL_REPLICAS - written_off_replicas | quorum | host) |
-             CHUNKS(merged_state);
+             UNITE(intact_chunks, ALL_REPLICAS) | CHUNKS(merged_state);
     if
     :: merged_state == DELETED ||
-       merged_state != OPEN && (winner & ~merged_state) == 0 -> winner = merged_state; goto commit
+       merged_state != OPEN && (winner & ~merged_state) == 0 ->
+       winner = merged_state;
+       FORGET_PROPOSAL;
+       goto commit
     :: else
     fi;
 #ifndef SEAL_DISCARDS
-    covers_saved = (saved_chunks & ~winner) == 0 || IS_EXEMPT || IS_DELETION_STARTED;
+    covers_saved = (saved_chunks & ~winner) == 0 || IS_CHUNK_EXEMPT || IS_DELETION_STARTED;
     assert(covers_saved);
 #else
     if
@@ -282,6 +371,18 @@ end:
     fi;
 #endif
     winner = (REVISION(merged_state) + 1) << 2 | winner;
+#ifdef HAS_ETCD_LOSS
+    previous_state = merged_state;
+    proposal = MERGE(proposals, quorum);
+    if
+#ifndef IGNORES_PROPOSALS
+    :: proposal >> 12 == REVISION(winner) && SEAL_ID(proposal) != seal_id &&
+       (CHUNKS(PROPOSED_STATE(proposal)) & ~UNITE(intact_chunks, ALL_REPLICAS)) == 0 ->
+       winner = PROPOSED_STATE(proposal)
+#endif
+    :: else -> proposal = 0
+    fi;
+#endif
     // Proposes to all replicas but `target`. They count a corrupt copy as present.
     choose_replica(0);
     d_step {
@@ -291,7 +392,54 @@ end:
       }
       skip
     }
+#ifdef HAS_ETCD_LOSS
+    if
+    :: proposal != 0 || ballot != 0 -> goto number_proposal
+    :: else
+    fi
+#endif
   }
+#ifdef HAS_ETCD_LOSS
+  // Takes over the key. Only timing keeps two sealers from defeating each other in turn, so here
+  // only the first defeats the second.
+  atomic {
+    if
+    :: HAS(current_sealers, SEALER) && (SEALER == 0 || !HAS(current_sealers, 0)) ->
+#ifndef SEALERS_SHARE_BALLOT
+       current_sealers = BIT(SEALER);
+       key_ballot++;
+#endif
+       ballot = key_ballot
+    :: !HAS(current_sealers, SEALER) -> END_ATTEMPT
+    fi;
+number_proposal:
+    proposal = (proposal != 0 -> proposal : PROPOSAL(winner, ballot, seal_id));
+    ballot = 0;
+    seal_id = 0
+  }
+  atomic {
+    choose_replica(0);
+    d_step { APPLY_STATE(target, previous_state); APPLY_PROPOSAL(target, proposal) }
+    if
+    :: target = (target + 1) % 3
+    OR_CRASH
+    fi;
+    skip;
+    d_step {
+      APPLY_STATE(target, previous_state);
+      APPLY_PROPOSAL(target, proposal);
+#ifndef HAS_DISK_FAULT
+      // Every quorum now has it, so a third copy changes only the number of states.
+      APPLY_PROPOSAL((target + 1) % 3, proposal);
+#endif
+      FORGET_PROPOSAL
+    }
+    if
+    :: !HAS(current_sealers, SEALER) -> END_ATTEMPT
+    :: else
+    fi
+  }
+#endif
   atomic {
     if
     :: HAS(current_sealers, SEALER) -> seal_key = winner; current_sealers = BIT(SEALER)
@@ -306,7 +454,7 @@ commit:
        choose_replica(state_acks[SEALER]);
        d_step {
          is_immutable = !IS_FORK(winner, states[0]) && !IS_FORK(winner, states[1]) &&
-                        !IS_FORK(winner, states[2]) || was_etcd_lost || IS_ORDER_EXEMPT;
+                        !IS_FORK(winner, states[2]) || IS_ORDER_EXEMPT;
          assert(is_immutable);
          APPLY_STATE(target, winner);
          state_acks[SEALER] = state_acks[SEALER] | BIT(target)
@@ -321,6 +469,9 @@ commit:
 #else
        :: HAS(current_sealers, SEALER) ->
 #endif
+#ifdef HAS_DISK_FAULT
+          recorded_state = MAX(recorded_state, (HAS(state_acks[SEALER], 0) -> winner : OPEN));
+#endif
           seal_key = NO_KEY;
           current_sealers = 0
        :: else
@@ -331,10 +482,8 @@ commit:
   od
 }
 
-// A read of a first revision needs no write-back, because the room's record hides the take until
-// two replicas have it.
 #define IS_READ_NEWS(state) \
-  (!are_faults_over && (state) > last_read_state && (state) != DELETED && REVISION(state) > 1 || \
+  (!are_faults_over && (state) > last_read_state && (state) != DELETED || \
    (state) < last_read_state && !IS_ORDER_EXEMPT)
 
 inline read_take(mask) {
@@ -353,8 +502,8 @@ inline read_take(mask) {
 inline damage_disk() {
   if
   // A corrupt chunk.
-  :: HAS(intact_chunks[0], 0) -> intact_chunks[0] = intact_chunks[0] & ~1; is_damage_hidden = true
-  :: HAS(intact_chunks[0], 1) -> intact_chunks[0] = intact_chunks[0] & ~2; is_damage_hidden = true
+  :: HAS(intact_chunks[0], 0) -> intact_chunks[0] = intact_chunks[0] & ~1
+  :: HAS(intact_chunks[0], 1) -> intact_chunks[0] = intact_chunks[0] & ~2
   // A rollback, of which a wipe is the longest.
   :: select (stored_chunks : 0 .. ALL_CHUNKS);
      intact_chunks[0] = intact_chunks[0] & stored_chunks;
@@ -369,7 +518,7 @@ inline damage_disk() {
 #ifndef REOPENED_STORE_STAYS_VERIFIED
      verified_replicas = verified_replicas & ~1;
      if
-     :: damaged_replicas = 1     // A mixer, a peer or etcd shows it a write mark that it lacks.
+     :: damaged_replicas = 1     // A running node or its report shows it a write mark that it lacks.
      :: is_damage_hidden = true  // None of them is left.
 #ifdef ONLY_ETCD_REVEALS_ROLLBACK
      :: skip                     // A mixer is left, but etcd was down.
@@ -410,6 +559,7 @@ active proctype run_clients_and_faults() {
        is_seal_confirmed && last_read_state != DELETED && !are_faults_over ->
        choose_replica(0);
        last_read_state = DELETED;
+       recorded_state = (target == 0 -> recorded_state : DELETED);
        APPLY_STATE((target + 1) % 3, DELETED);
        APPLY_STATE((target + 2) % 3, DELETED)
      }
@@ -424,14 +574,17 @@ active proctype run_clients_and_faults() {
 #endif
 #ifdef HAS_ETCD_LOSS
   :: d_step {
-       !are_faults_over && !was_etcd_lost && seal_key != NO_KEY ->
+       !are_faults_over && !was_etcd_lost && (seal_key != NO_KEY || recorded_state != OPEN) ->
        was_etcd_lost = true;
+       recorded_state = OPEN;
+       recorded_chunks = 0;
+       key_ballot = 0;
        seal_key = NO_KEY;
        current_sealers = 0
      }
 #endif
   // Faults are optional, so the runs before this step already cover every safety property. Those
-  // after it need only reach is_finished, and forget what that does not depend on.
+  // after it need only reach is_finished, with one sealer, and forget what that does not depend on.
   :: d_step {
        !are_faults_over && active_sealers == 0 ->
        are_faults_over = true;
@@ -441,6 +594,15 @@ active proctype run_clients_and_faults() {
        has_sealer_crashed = false;
        was_etcd_lost = false;
        is_damage_hidden = false;
+       recorded_state = DELETED;  // No later step changes this value.
+       recorded_chunks = 0;
+#ifdef HAS_ETCD_LOSS
+       key_ballot = 0;
+       key_seal_id = 1;
+       for (loop_index : 0 .. 2) {
+         proposals[loop_index] = PROPOSAL(PROPOSED_STATE(proposals[loop_index]), 0, 0)
+       }
+#endif
        chunk_index = CHUNK_COUNT;
        chunk_acks = 0;
        last_read_state = (last_read_state == DELETED -> DELETED : OPEN)
