@@ -7,10 +7,12 @@ constexpr uint64_t kBytesUnderReserve = uint64_t{250} << 20;
 
 /// Returns a disk of another cluster, whose map has a later version than `cluster`'s.
 harness::SimulatedDisk::Image create_foreign_image(StoreCluster& cluster) {
-  StoreCluster foreign(3, 2, {.cluster_id = cluster.options.cluster_id + 1});
+  StoreCluster foreign(0, 2, {.cluster_id = cluster.options.cluster_id + 1});
+  for (const char* host : {"staging-0", "staging-1", "staging-2"}) foreign.add_store(host, host);
+  foreign.run_for(3s);
   foreign.record_takes(3);
   foreign.run_for(3min);
-  foreign.add_store("rack-3");
+  foreign.add_store("staging-3", "staging-3");
   CUCKOO_CHECK(foreign.wait_until_settled());
   CUCKOO_CHECK(foreign.get_map()->version() > cluster.get_map()->version());
   return foreign.stores[0].disk.copy_image();
@@ -114,6 +116,68 @@ TEST(Placement, IntactStoresHandTheirTakesToAMapThatEmptyOnesCreated) {
   for (size_t index = 0; index < 3; ++index) cluster.start_store(index);
   ASSERT_TRUE(cluster.wait_until_settled());
   EXPECT_TRUE(cluster.verify_takes(take_ids));
+}
+
+TEST(Placement, StoresThatOnceMissedTheirMountsAcceptTheirDisksAfterASecretRotation) {
+  StoreCluster cluster;
+  const std::vector<TakeId> take_ids = cluster.record_takes(5);
+  kill_all_stores(cluster);
+  const auto partition_id = cut_callers_from_etcd(cluster);
+  cluster.simulation.etcd.lose_all_data();
+  ++cluster.options.cluster_id;
+  std::vector<harness::SimulatedDisk::Image> images;
+  for (size_t index = 0; index < 3; ++index) {
+    images.push_back(cluster.stores[index].disk.copy_image());
+    cluster.stores[index].disk.wipe_contents();
+    cluster.start_store(index);
+  }
+  cluster.run_for(15s);
+  ASSERT_TRUE(cluster.get_map());
+  cluster.simulation.network.heal_partition(partition_id);
+  kill_all_stores(cluster);
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.stores[index].disk.restore_image(images[index]);
+    cluster.start_store(index);
+  }
+  ASSERT_TRUE(cluster.wait_until_settled());
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+}
+
+TEST(Placement, OperatorCanMakeADiskOfAnotherClusterJoin) {
+  StoreCluster cluster;
+  cluster.add_store("rack-3");
+  cluster.stores[3].disk.restore_image(create_foreign_image(cluster));
+  auto expected_copies = cluster.count_copies();
+  for (auto& [frame, copy_count] : expected_copies) copy_count = kReplicaCount;
+  cluster.options.accepts_data_loss = true;
+  cluster.start_store(3);
+  cluster.run_for(1min);
+  EXPECT_TRUE(cluster.count_copies() == expected_copies);
+}
+
+TEST(Placement, StoresThatReturnAtAnUnreachableAddressGetNoGroups) {
+  StoreCluster cluster(5);
+  const std::vector<TakeId> take_ids = cluster.record_takes(20);
+  cluster.simulation.network.add_partition(
+      {"mixer-0", "mixer-1", "client", "store-0", "store-1", "store-2"}, {"new-3", "new-4"}, false);
+  for (const size_t index : {3, 4}) {
+    cluster.kill_store(index);
+    cluster.stores[index].host = "new-" + std::to_string(index);
+    ASSERT_TRUE(cluster.wait_until_settled());
+  }
+  for (const size_t index : {3, 4}) cluster.start_store(index);
+  cluster.run_for(1min);
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+  EXPECT_EQ(cluster.get_writer().get_refusal_reason(), "");
+}
+
+TEST(Placement, QuarantineDoesNotEndADrain) {
+  StoreCluster cluster(4);
+  ASSERT_TRUE(start_drain(cluster, 3));
+  ASSERT_TRUE(cluster.wait_until_settled());
+  cluster.stores[3].disk.quarantine_contents();
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.get_store_state(3), pb::STORE_STATE_DRAINED);
 }
 
 TEST(Placement, EarlierMapInEtcdIsReplacedByTheCurrentOne) {

@@ -27,6 +27,8 @@ constexpr double kMaxGapS = 3600;
 constexpr double kMaxLeadS = 0.024;
 /// A file whose tracks all start later was cut from a stream, and has its time 0 at that start.
 constexpr double kMaxStartTimeS = 60;
+/// Two frames of a video with one frame a second.
+constexpr double kMaxReorderDelayS = 2;
 
 void free_input(AVIOContext** input) {
   av_free((*input)->buffer);
@@ -188,7 +190,16 @@ class FileDecoder {
   [[nodiscard]] double get_origin_s() const {
     const double start_s =
         static_cast<double>(std::max<int64_t>(container_->start_time, 0)) / AV_TIME_BASE;
-    return has_timeline() && start_s <= kMaxStartTimeS ? 0 : start_s;
+    if (!has_timeline() || start_s > kMaxStartTimeS) return start_s;
+    // A muxer delays every track by the time that the video needs to reorder its frames.
+    for (const AVStream* stream : std::span(container_->streams, container_->nb_streams)) {
+      const double video_start_s =
+          static_cast<double>(stream->start_time) * av_q2d(stream->time_base);
+      if (stream->codecpar->codec_type == AVMEDIA_TYPE_VIDEO && video_start_s > 0 &&
+          video_start_s <= kMaxReorderDelayS)
+        return video_start_s;
+    }
+    return 0;
   }
 
   /// Removes the encoder's delay, or writes the silence before a track that starts late.
@@ -231,7 +242,8 @@ class FileDecoder {
     if (frame_->pts == AV_NOPTS_VALUE) return {};
     const double time_s = convert_to_seconds(frame_->pts);
     const double gap_s = time_s - next_time_s_.value_or(time_s);
-    const bool is_gap = gap_s > (has_timeline() ? kMaxLeadS : kTimestampToleranceS);
+    const bool is_gap = std::min(gap_s, time_s - get_origin_s()) >
+                        (has_timeline() ? kMaxLeadS : kTimestampToleranceS);
     // Short gaps add up. A large step back is a new timeline, as in concatenated files.
     const bool is_carried = has_timeline() && !is_gap && gap_s > -kTimestampToleranceS;
     const double frame_s = static_cast<double>(frame_->nb_samples) / frame_->sample_rate;

@@ -192,6 +192,16 @@ TEST_F(AudioFileTest, ATrackThatStartsLateKeepsItsPosition) {
   EXPECT_NEAR(measure_delay_ms(), 0, 7) << "an excerpt of a stream starts at its first packet";
 }
 
+TEST_F(AudioFileTest, AVideosReorderDelayShiftsNothing) {
+  for (const char* arguments :
+       {"-movflags frag_keyframe+empty_moov -f mp4", "-use_editlist 0 -f mp4",
+        "-avoid_negative_ts make_zero -f mp4", "-avoid_negative_ts make_zero -f matroska"}) {
+    encode_voice(std::string("-f lavfi -i testsrc=d=6:s=64x64 -c:v libx264 -bf 3 -c:a aac ") +
+                 arguments);
+    EXPECT_NEAR(measure_delay_ms(), 0, 7) << arguments;
+  }
+}
+
 TEST_F(AudioFileTest, RemovesTheUnstatedDelayOfHeAac) {
   // FFmpeg cannot encode HE-AAC. This is its core at half the rate, with a delay of 2,112 samples.
   encode_voice("-af aresample=24000,adelay=1088S -c:a aac -f matroska");

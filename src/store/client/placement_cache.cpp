@@ -20,10 +20,11 @@ PlacementCache::PlacementCache(Environment environment, std::function<void()> ch
       is_store_(is_store),
       mirror_(environment, kPlacementKey, std::bind_front(&PlacementCache::apply_events, this)) {}
 
-void PlacementCache::load_map(const std::string& bytes) {
+void PlacementCache::load_map(const std::string& bytes, bool may_change_cluster) {
   MapPointer map = parse_placement_map(bytes);
   if (!map) return;
   map_ = std::move(map);
+  may_change_cluster_ = may_change_cluster;
   if (has_read_etcd()) reconcile_with_etcd();
 }
 
@@ -51,7 +52,8 @@ void PlacementCache::reconcile_with_etcd() {
     return;
   }
   if (!stored_map_ || is_foreign_) return;
-  if (is_store_ && map_ && have_different_clusters(*map_, *stored_map_)) {
+  const bool is_bound = is_store_ && !std::exchange(may_change_cluster_, false);
+  if (is_bound && map_ && have_different_clusters(*map_, *stored_map_)) {
     is_foreign_ = true;
     log_error(
         "data_dir belongs to cluster {:016x}, but etcd to cluster {:016x}, so this store does not "

@@ -21,8 +21,9 @@ class PlacementCache {
   /// True once is_foreign() has been decided against etcd's map.
   [[nodiscard]] bool has_read_etcd() const { return mirror_.is_loaded(); }
 
-  /// Starts from the map on a store's disk. Ignores malformed `bytes`.
-  void load_map(const std::string& bytes);
+  /// Starts from the map on a store's disk. Ignores malformed `bytes`. With
+  /// `may_change_cluster`, the store joins the cluster of the first confirmed map in etcd.
+  void load_map(const std::string& bytes, bool may_change_cluster);
   /// Adopts the map of the store at `address` if it descends from this node's. Works while etcd is
   /// unreachable.
   Future<> fetch_map(std::string address);
@@ -37,6 +38,7 @@ class PlacementCache {
   Environment environment_;
   std::function<void()> change_handler_;
   bool is_store_;
+  bool may_change_cluster_ = false;
   bool is_foreign_ = false;
   bool is_restoring_ = false;
   MapPointer map_;

@@ -182,8 +182,8 @@ bool PlacementController::observe_reports(const PlacementSnapshot& snapshot) {
     Observation current{report.disk_id(), report.generation(), now, now};
     // A dead leader has been silent since before its successor first looked.
     if (directory_.is_connected() && directory_.find_node(node_id) == nullptr) {
-      current.healthy_time =
-          synchronizer_.find_last_answer_time(node_id).value_or(now - kMinUnregisteredSilence);
+      current.healthy_time = synchronizer_.find_last_answer_time(report.store())
+                                 .value_or(now - kMinUnregisteredSilence);
     }
     Observation& known = observations_.try_emplace(node_id, current).first->second;
     if (known.disk_id == current.disk_id && known.generation == current.generation) continue;
@@ -218,12 +218,18 @@ void PlacementController::apply_reports(pb::PlacementMap& map, const PlacementSn
     const std::optional<StoreIndex> index = find_store(map, node_id);
     pb::PlacedStore& store = index ? *map.mutable_stores(*index) : *map.add_stores();
     if (!index) store.set_first_incarnation(report.incarnation());
-    if (!index && snapshot.map) store.set_joining_version(map.version());
+    // A store that still has groups stays a voter, or none would be left if all changed address.
+    if (snapshot.map && store.address() != report.store().address() &&
+        (!index || count_groups_per_store(map)[*index] == 0)) {
+      store.set_joining_version(map.version());
+    }
     store.set_node_id(node_id);
     store.set_address(report.store().address());
     store.set_rack(report.store().rack());
     store.set_weight(std::max(report.store().weight(), 1U));
-    if (store.drained_disk_id() != 0 && store.drained_disk_id() != report.disk_id()) {
+    // A quarantine gives the same disk a new id.
+    if (store.drained_disk_id() != 0 && store.drained_disk_id() != report.disk_id() &&
+        !report.has_quarantined_files()) {
       store.clear_is_draining();
     }
     store.set_drained_disk_id(store.is_draining() ? report.disk_id() : 0);

@@ -316,7 +316,7 @@ Future<Status> Replica::load_metadata() {
   Status status = co_await run_read(read_metadata);
   if (status) status = check_incarnation(incarnation);
   if (!status || is_metadata_current_) co_return status;
-  if (map_bytes && !identity_) placement_.load_map(*map_bytes);
+  if (map_bytes && !identity_) placement_.load_map(*map_bytes, accepts_data_loss_);
   is_metadata_current_ = true;
   write_marks_.stored = std::move(write_numbers);
   if (!identity_bytes || !identity_.emplace().ParseFromString(*identity_bytes)) {

@@ -107,7 +107,7 @@ Future<Status> Reporter::update_report() {
   report.mutable_unresponsive_addresses()->Assign(addresses.begin(), addresses.end());
   if (const MapPointer& map = replica_.get_placement().get_map()) {
     for (const pb::PlacedStore& store : map->stores()) {
-      if (store.joining_version() != 0 && !synchronizer_.find_last_answer_time(store.node_id())) {
+      if (store.joining_version() != 0 && !synchronizer_.find_last_answer_time(store)) {
         report.add_unresponsive_addresses(store.address());
       }
     }

@@ -42,9 +42,11 @@ bool Synchronizer::is_peer_disconnected_from_etcd(const std::string& node_id) co
   return peer != peers_.end() && peer->second.last_poll.is_disconnected_from_etcd();
 }
 
-std::optional<Time> Synchronizer::find_last_answer_time(const std::string& node_id) const {
-  const auto peer = peers_.find(node_id);
-  if (peer == peers_.end() || peer->second.intact_end_time == Time::min()) return std::nullopt;
+std::optional<Time> Synchronizer::find_last_answer_time(const pb::PlacedStore& store) const {
+  const auto peer = peers_.find(store.node_id());
+  if (peer == peers_.end() || peer->second.address != store.address() ||
+      peer->second.intact_end_time == Time::min())
+    return std::nullopt;
   return peer->second.intact_end_time;
 }
 
@@ -95,7 +97,10 @@ void Synchronizer::remove_former_peers() {
 }
 
 Detached Synchronizer::synchronize_peer(Peer& peer, pb::PlacedStore store) {
-  if (peer.address != store.address()) replica_.set_peer_responsive(peer.address, true);
+  if (peer.address != store.address()) {
+    replica_.set_peer_responsive(peer.address, true);
+    peer.intact_end_time = Time::min();
+  }
   peer.address = store.address();
   peer.is_busy = true;
   Status status = co_await poll_peer(peer);

@@ -20,8 +20,8 @@ class Synchronizer {
   [[nodiscard]] bool have_peers_stayed_intact() const;
   /// According to the peer's last answer to a poll.
   [[nodiscard]] bool is_peer_disconnected_from_etcd(const std::string& node_id) const;
-  /// When the last poll that the peer answered was sent.
-  [[nodiscard]] std::optional<Time> find_last_answer_time(const std::string& node_id) const;
+  /// When the last poll that `store` answered at its address was sent.
+  [[nodiscard]] std::optional<Time> find_last_answer_time(const pb::PlacedStore& store) const;
 
  private:
   /// A completed scan of one group on one peer.
