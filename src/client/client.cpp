@@ -88,6 +88,10 @@ void Client::on_clock_sample(const session::ClockSample& sample) {
 void Client::on_mix_frame(const session::MixFrame& frame) {
   const Time now = scheduler_.now();
   if (frame.is_backup) backup_end_tick_ = frame.tick + kBackupLingerTicks;
+  // Of several mixers, the one that waits longest can have voices that the others lack.
+  longest_deadline_ = frame.tick < backup_end_tick_
+                          ? std::max(longest_deadline_, frame.next_deadline)
+                          : frame.next_deadline;
   // A primary that hears nobody keeps an old deadline, and only the backup's mixes are played.
   const bool sets_timing =
       frame.is_backup || frame.mixed_seats != 0 || frame.tick >= backup_end_tick_;
@@ -124,6 +128,15 @@ bool Client::mark_tick_received(Tick tick) {
   return (std::exchange(received_ticks_, received_ticks_ | bit) & bit) == 0;
 }
 
+Duration Client::predict_lead(const session::MixFrame& frame) const {
+  const Duration budget = downlink_.get_budget();
+  if (!frame.stamp.is_recorded()) return budget;
+  // Lead cannot jump during a song, and a shortfall would delay the whole room. A deadline that
+  // already waits for another singer is margin too.
+  const Duration margin = std::min(budget / 4, kMaxMidSongLeadMargin);
+  return budget + margin - std::clamp(frame.deadline, Duration(), margin + downlink_.get_margin());
+}
+
 void Client::update_timing(const session::MixFrame& frame) {
   if (downlink_.get_sample_count() < kMinDownlinkSampleCount) return;
   if (frame.tick % kBudgetIntervalTicks == 0 || downlink_.get_budget() == 0ns) {
@@ -131,14 +144,10 @@ void Client::update_timing(const session::MixFrame& frame) {
   }
   timing_.deadline = frame.next_deadline;
   timing_.playout_delay =
-      frame.next_deadline + downlink_.get_budget() + stall_allowance_.get_allowance();
-  // A standby has measured only a few frames.
-  if (options_.uses_lead && !frame.is_backup) {
-    // Until the mixer has measured the uplink, it is assumed to be like the downlink.
-    Duration lead = frame.suggested_lead > 0ns ? frame.suggested_lead : downlink_.get_budget();
-    // Lead cannot jump during a song, and a shortfall would delay the whole room.
-    if (frame.suggested_lead == 0ns && frame.stamp.is_recorded())
-      lead += std::min(lead / 4, kMaxMidSongLeadMargin);
+      longest_deadline_ + downlink_.get_budget() + stall_allowance_.get_allowance();
+  // A standby has measured only a few frames, so its mixes set no lead but the first.
+  if (options_.uses_lead && (!frame.is_backup || !timing_.is_running)) {
+    Duration lead = frame.suggested_lead > 0ns ? frame.suggested_lead : predict_lead(frame);
     if (timing_.is_running) lead = std::min(lead, timing_.lead + kMaxLeadGrowthPerFrame);
     timing_.lead = std::min(lead, session::kMaxLead);
   }

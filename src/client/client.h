@@ -53,6 +53,8 @@ class Client final : private session::SessionObserver {
 
   /// Returns false if a frame of `tick` has arrived before.
   bool mark_tick_received(Tick tick);
+  /// Until the mixer has measured the uplink, it is assumed to be like the downlink.
+  [[nodiscard]] Duration predict_lead(const session::MixFrame& frame) const;
   void update_timing(const session::MixFrame& frame);
 
   Scheduler& scheduler_;
@@ -63,6 +65,8 @@ class Client final : private session::SessionObserver {
   song_clock::ClockEstimator clock_;
   Tick newest_tick_ = 0;
   Tick backup_end_tick_ = 0;
+  /// Of the current backup; without one, the newest.
+  Duration longest_deadline_{};
   /// Bit i is newest_tick_ - i.
   uint64_t received_ticks_ = 0;
   song_clock::DelayPolicy policy_;

@@ -84,9 +84,10 @@ std::optional<Duration> DeadlineController::choose_by_pooled_cost() const {
   for (const Seat& seat : seats_) {
     if (!is_active(seat)) continue;
     ++active_count;
-    // An inherited deadline covers the tail that a short window's margin extrapolates.
-    const Duration margin =
-        is_inherited_ && hold_tick_count_ > 0 ? policy_.safety_margin : seat.uplink.get_margin();
+    // An inherited deadline covers the tail that a short window's margin extrapolates, unless the
+    // route has changed since.
+    const bool is_covered = is_inherited_ && hold_tick_count_ > 0 && !seat.uplink.has_restarted();
+    const Duration margin = is_covered ? policy_.safety_margin : seat.uplink.get_margin();
     seat.uplink.visit_bins(policy_, [&](Duration delay, Duration cost) {
       const Duration lateness = delay + margin - seat.lead;
       if (lateness > policy_.cap) return;
