@@ -279,10 +279,8 @@ TEST_P(BrokenPathTest, AMemberJoinsAndSurvivesAMixersCrash) {
                      .duration_s = 25});
   ASSERT_FALSE(get_singer(0).mixes.empty());
   EXPECT_LT(get_singer(0).mixes.front().departure_time - get_singer(0).joins.front().time, 3s);
-  // A standby's keepalives pass a size limit, so its path breaks only with the first frames.
-  const double max_gap_s = std::string_view(GetParam()).starts_with("max_udp_bytes") ? 3 : 0.3;
   for (const int index : {0, 1})
-    EXPECT_LE(measure_hearing(index, 1 - index, 5s, 24s).longest_gap_s, max_gap_s);
+    EXPECT_LE(measure_hearing(index, 1 - index, 5s, 24s).longest_gap_s, 0.3);
   expect_complete_take();
 }
 

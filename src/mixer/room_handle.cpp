@@ -130,8 +130,9 @@ void RoomHandle::answer_hello(const pb::RoomState& state, const SocketAddress& s
       hello->client_nonce,
       protocol::compute_cookie(context_.cookie_key, *hello, source, accepted.generation)};
   std::shared_ptr<MemberSession> session;
+  // A new cookie for a first-round Hello that was overtaken would make the client start again.
   if (hello->client_nonce == accepted.welcome.client_nonce &&
-      hello->cookie == accepted.welcome.cookie) {
+      (hello->cookie == accepted.welcome.cookie || hello->cookie == protocol::Nonce())) {
     welcome = accepted.welcome;
   } else if (hello->cookie == welcome.cookie) {
     if (!accepted.session_limit.try_consume(context_.environment.scheduler.now())) return;

@@ -111,13 +111,20 @@ void AnnouncementLog::append(uint32_t sequence, ByteSpan announcement) {
   bytes_.insert(bytes_.end(), announcement.begin(), announcement.end());
 }
 
+uint32_t AnnouncementLog::find_last_fitting(uint32_t sequence, size_t byte_limit) const {
+  if (sequence >= last_sequence_ || last_sequence_ - sequence > sizes_.size()) return sequence;
+  for (auto size = sizes_.end() - (last_sequence_ - sequence);
+       size != sizes_.end() && *size <= byte_limit; ++size, ++sequence)
+    byte_limit -= *size;
+  return sequence;
+}
+
 ByteSpan AnnouncementLog::get_after(uint32_t sequence, size_t byte_limit) const {
-  if (sequence >= last_sequence_ || last_sequence_ - sequence > sizes_.size()) return {};
-  auto entry = sizes_.end() - (last_sequence_ - sequence);
-  const size_t offset = std::accumulate(sizes_.begin(), entry, size_t{0});
-  size_t size = 0;
-  for (; entry != sizes_.end() && size + *entry <= byte_limit; ++entry) size += *entry;
-  return ByteSpan(bytes_).subspan(offset, size);
+  const uint32_t count = find_last_fitting(sequence, byte_limit) - sequence;
+  if (count == 0) return {};
+  const auto first = sizes_.end() - (last_sequence_ - sequence);
+  return ByteSpan(bytes_).subspan(std::accumulate(sizes_.begin(), first, size_t{0}),
+                                  std::accumulate(first, first + count, size_t{0}));
 }
 
 }  // namespace cuckoo::protocol

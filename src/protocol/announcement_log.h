@@ -40,6 +40,9 @@ class AnnouncementLog {
   /// not hold the next one. Does not allocate.
   [[nodiscard]] ByteSpan get_after(uint32_t sequence, size_t byte_limit) const;
 
+  /// The sequence number of the last announcement that get_after() returns, or else `sequence`.
+  [[nodiscard]] uint32_t find_last_fitting(uint32_t sequence, size_t byte_limit) const;
+
   [[nodiscard]] uint32_t get_last_sequence() const { return last_sequence_; }
 
  private:

@@ -135,7 +135,7 @@ ByteSpan write_uplink(MediaHeader header, const UplinkPacket& packet, Cipher& ci
   CompactWriter writer(buffer);
   writer.transfer(PacketType::kUplink, header.session_id, header.counter);
   transfer_uplink(writer, packet);
-  if ((packet.alarm_time && !packet.is_best_effort) || packet.path_token)
+  if ((packet.alarm_time && !packet.is_best_effort) || packet.path_token || packet.is_size_probe)
     writer.pad_to(kAlarmPaddedBytes);
   return cipher.encrypt(buffer, kHeaderBytes, writer.get_written().size());
 }

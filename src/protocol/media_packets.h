@@ -58,6 +58,8 @@ struct UplinkPacket {
   /// This standby has lately acknowledged a packet of the current alarm, so the client's link
   /// works.
   bool is_alarm_confirmed = false;
+  /// Not on the wire. Pads the packet to the size of one with frames.
+  bool is_size_probe = false;
   Epoch epoch = 0;
   HealthRank primary_health_rank = HealthRank::kFull;
   uint32_t applied_sequence = 0;

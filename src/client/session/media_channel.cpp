@@ -19,7 +19,11 @@ constexpr Duration kOverdueMixMargin = 12ms;
 constexpr Duration kMinEarlyDuplicationRoundTrip = 55ms;
 /// Beyond the round trip, the time that a standby has to acknowledge an alarm packet.
 constexpr Duration kAlarmReplyTimeout = 300ms;
-constexpr Duration kProbeInterval = 100ms;
+/// A member whose link is down probes its standbys this often, because the primary can change
+/// meanwhile. The rest of the gap limit is for a round trip of 180 ms and three ticks.
+constexpr Duration kProbeInterval = 60ms;
+/// Applies to an overloaded standby, and on a link without spare capacity.
+constexpr Duration kSparseProbeInterval = 100ms;
 constexpr Duration kKeepaliveInterval = 1s;
 /// Applies while a standby has not answered, or is behind on room events.
 constexpr Duration kKeepaliveRetryInterval = 250ms;
@@ -299,6 +303,10 @@ void MediaChannel::detect_lost_mixes(Time now, const protocol::DownlinkPacket& p
 
 void MediaChannel::record_backup_mix(Time now, const MixerLink& sender) {
   last_acknowledged_ = now;
+  // A member who has not reached the primary yet keeps the backup only by an alarm of its own.
+  if (!last_clock_sample_) alarm_deadline_ = std::min(alarm_deadline_, now + kAlarmTimeout);
+  // A draining standby can be dropped at any moment, so the other one must be mixing too.
+  if (sender.get_status().health_rank == protocol::HealthRank::kDraining) return;
   if (!is_first_standby(sender) || std::exchange(first_backup_end_, now + kAlarmTimeout) > now)
     return;
   for (MixerLink& link : links_) {
@@ -385,7 +393,11 @@ void MediaChannel::raise_alarm(Time now) {
 }
 
 Duration MediaChannel::get_send_interval(Time now, const MixerLink& link) const {
-  if (is_probing(now, link)) return kProbeInterval;
+  if (is_probing(now, link)) {
+    const bool is_sparse = link.get_status().is_overloaded || traffic_.is_congested(now) ||
+                           !traffic_.allows_early_duplication();
+    return is_sparse ? kSparseProbeInterval : kProbeInterval;
+  }
   // While frames are being captured they are the stream; an empty packet fills only for a late one.
   if (is_streaming_to(now, link))
     return is_capturing(now) ? kFrameDuration * 3 / 2 : kFrameDuration;
@@ -415,7 +427,11 @@ Time MediaChannel::poll(Time now, Random& random) {
     link.advance_handshake(now, random);
     link.maintain_path(now, is_primary(link));
     if (is_primary(link)) traffic_.set_reliable_transport(link.uses_tunnel());
-    if (!link.is_open()) continue;
+    if (!link.is_open()) {
+      // The stream must follow the first packet within a tick, or its gap would raise an alarm.
+      if (is_primary(link)) next_poll = std::min(next_poll, now + kFrameDuration);
+      continue;
+    }
     const Duration interval = get_send_interval(now, link);
     if (now >= link.get_last_sent() + interval) send_packet(now, link, {});
     next_poll = std::min(next_poll, link.get_last_sent() + interval);
@@ -438,6 +454,9 @@ void MediaChannel::send_packet(Time now, MixerLink& link, const PacketContent& c
       .lead = audio_report_.lead,
       .alarm_time = alarm_time_};
   traffic_.write_requests(now, packet);
+  // The reason for a tunnel can be a limit on datagram size, which a small keepalive would pass.
+  packet.is_size_probe = !packet.is_streaming && !link.uses_tunnel() &&
+                         std::ranges::any_of(links_, &MixerLink::uses_tunnel);
 
   size_t byte_budget = kMaxDatagramBytes - protocol::kMaxPacketOverheadBytes;
   outbox_.append_recent_frames(content.recent_frame_count, packet, byte_budget);

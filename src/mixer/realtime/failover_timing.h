@@ -19,6 +19,11 @@ inline constexpr Duration kBackupTimeout = kHeartbeatInterval * 7 / 3;
 inline constexpr Duration kBackupAlarmTimeout = kMaxGap / 2 - 2 * kFrameDuration;
 /// A mixer that is silent for this long has failed.
 inline constexpr Duration kOwnershipTimeout = kMaxStall + 2 * kHeartbeatInterval;
+/// A member counts towards a majority for this long after its last packet. Keepalives are 1 s
+/// apart, and a lost one is repeated twice in the remainder.
+inline constexpr Duration kWitnessTimeout = 1500ms;
+/// An announcement and a handshake take three round trips.
+inline constexpr Duration kMaxSessionSetupTime = 600ms;
 /// A client that streams sends at least one packet in this time, if only a probe.
 inline constexpr Duration kStreamTimeout = 6 * kFrameDuration;
 /// A mixer that is given a room backs it up for this long beforehand, to warm its codecs.

@@ -125,6 +125,8 @@ struct MemberSession {
   /// Both are indexed by tick modulo their size. 640 ms covers the largest lead plus deadline.
   std::array<LiveFrame, 32> live_frames;
   std::array<SentMix, 2> sent_mixes;
+  /// The last announcement sent, if later ones did not fit in that packet; otherwise 0.
+  uint32_t announcement_cursor = 0;
   /// While `is_best_effort`: the uplink's delay without its queue and retransmissions.
   Duration base_delay = 1h;
   /// Above `base_delay`, of the frames that were not held.

@@ -16,7 +16,8 @@ class MixRoom {
   /// stall of the thread or a burst of due rooms does not make it late.
   static constexpr Duration kDueEarliness = 4ms;
   /// Such a tick may be mixed from this long before its deadline, to fill another room's batch.
-  static constexpr Duration kMaxMixEarliness = 5ms;
+  /// It leaves 0.3 ms of the promised 5 ms for the error of a standby's room clock.
+  static constexpr Duration kMaxMixEarliness = 4700us;
 
   MixRoom(ThreadContext& context, RoomId room_id, Time clock_origin,
           const song_clock::DeadlineController& deadline_controller);

@@ -248,7 +248,12 @@ void MixRoom::send_downlink(Time now, MemberSession& session, protocol::Downlink
     for (const auto& mix : std::span(packet.mixes).first(packet.mix_count)) {
       byte_budget -= protocol::kMaxFrameOverheadBytes + mix.payload.size();
     }
-    packet.announcements = view_->announcements.get_after(session.applied_sequence, byte_budget);
+    // A member who has missed many events gets them in consecutive packets, not one per round trip.
+    const uint32_t sequence = std::max(session.applied_sequence, session.announcement_cursor);
+    packet.announcements = view_->announcements.get_after(sequence, byte_budget);
+    const uint32_t last_sequence = view_->announcements.find_last_fitting(sequence, byte_budget);
+    session.announcement_cursor =
+        last_sequence > sequence && last_sequence < view_->sequence ? last_sequence : 0;
   }
   session.link.send_downlink(now, packet, context_.socket);
 }

@@ -13,11 +13,16 @@ constexpr uint32_t kMaxEpochStep = 8;
 constexpr int64_t kClockRateTolerance = 1000;
 /// Shorter than the notice period of a seek that another mixer announces.
 constexpr Duration kUnclaimedMixTimeout = 250ms;
-/// An announcement and a handshake take three round trips.
-constexpr Duration kMaxSessionSetupTime = 600ms;
 
 bool has_mixer(const RoomView& view, uint32_t mixer_id) {
   return std::ranges::find(view.mixers, mixer_id, &RoomView::Mixer::id) != view.mixers.end();
+}
+
+/// True if a member may not have reached the primary yet, nor had time to confirm an alarm.
+bool has_new_member(Time now, std::span<const ClientEvidence> clients) {
+  return std::ranges::any_of(clients, [now](const ClientEvidence& client) {
+    return client.first_heard > now - kMaxSessionSetupTime;
+  });
 }
 
 }  // namespace
@@ -28,7 +33,8 @@ void RoomOwnership::raise_epoch(Time now, protocol::Epoch epoch) {
   if (is_primary()) last_beacon_ = now;
   epoch_ = epoch;
   epoch_change_time_ = now;
-  action_ = StandbyAction::kIdle;
+  // Another mixer's takeover ends no backup, because a new member may have reached only this one.
+  if (is_primary()) action_ = StandbyAction::kIdle;
   empty_room_health_ = protocol::HealthRank::kFull;
   is_beacon_urgent_ = is_primary();
   context_.has_urgent_beacons |= is_beacon_urgent_;
@@ -100,6 +106,7 @@ std::optional<StandbyStatus> RoomOwnership::get_standby_status(Time now,
       .command_wait =
           now < command_timeout_time_ ? std::optional(now - command_wait_start_) : std::nullopt,
       .member_count = kMaxSeats - std::ranges::count(view.seats, 0, &RoomView::Seat::member_id),
+      .room_time = to_room_time(now),
       // Clients do not follow a primary that a newer placement has dropped.
       .primary_silence = has_mixer(view, primary_id) ? context_.peers.get_silence(now, primary_id)
                                                      : now - epoch_change_time_,
@@ -140,7 +147,8 @@ bool RoomOwnership::evaluate_standby(Time now, bool is_tick_due, const RoomView&
       }))
     action = StandbyAction::kWatch;
   // A member who has only just joined is not alarmed yet, and keeps its backup.
-  serves_all_members_ = is_backing_up_all() || (status && status->is_primary_failing());
+  serves_all_members_ =
+      is_backing_up_all() || (status && needs_backup_for_all(now, *status, clients));
   // Between two ticks, a primary with a later deadline would stop before it has sent the first.
   if (action == StandbyAction::kHandOver && is_mixing() && !is_tick_due) return true;
   if (action == StandbyAction::kTakeOver || action == StandbyAction::kHandOver) {
@@ -153,7 +161,7 @@ bool RoomOwnership::evaluate_standby(Time now, bool is_tick_due, const RoomView&
     context_.counters.backups += !is_backing_up();
     backup_request_time_ = now;
   } else if (action != StandbyAction::kIdle && is_backing_up() &&
-             now - backup_request_time_ < kStreamTimeout) {
+             (now - backup_request_time_ < kStreamTimeout || has_new_member(now, clients))) {
     // Members return to the primary one by one, and one that stalls again needs the backup at once.
     return true;
   }

@@ -25,10 +25,19 @@ class Evidence {
     });
   }
 
+  [[nodiscard]] bool has_majority_alarm() const {
+    // Members who return from an outage together have old alarms.
+    const size_t count = count_streaming([this](const ClientEvidence& client) {
+      return client.alarm_start && client.alarm_time > standby_.room_time - kBackupAlarmTimeout;
+    });
+    return count >= 2 && is_majority(count);
+  }
+
   [[nodiscard]] bool needs_backup() const {
     if (standby_.is_overloaded && standby_.primary_silence < kBackupAlarmTimeout) return false;
-    const bool is_eager = standby_.is_next_in_rank && !standby_.is_saturated &&
-                          (standby_.is_primary_failing() || standby_.is_primary_overloaded);
+    const bool is_eager =
+        standby_.is_next_in_rank && !standby_.is_saturated &&
+        (standby_.is_primary_failing() || standby_.is_primary_overloaded || has_majority_alarm());
     const auto requests_backup = [&](const ClientEvidence& client) {
       return is_eager ||
              has_lasted(client, client.alarm_start, kBackupAlarmTimeout - client.round_trip);
@@ -77,7 +86,8 @@ class Evidence {
 
   [[nodiscard]] bool is_majority(size_t count) const {
     const size_t connected_count = std::ranges::count_if(clients_, [&](const auto& client) {
-      return client.last_heard > now_ - kConnectionTimeout;
+      // An alarmed member streams, so its silence shows sooner that it is gone.
+      return client.last_heard > now_ - (client.alarm_start ? kOwnershipTimeout : kWitnessTimeout);
     });
     return 2 * count > connected_count;
   }
@@ -115,6 +125,7 @@ void ClientEvidence::record_packet(Time arrival_time, const protocol::UplinkPack
     alarm_time = *packet.alarm_time;
     alarm_start = confirmation_start = {};
   }
+  if (!last_heard) first_heard = arrival_time;
   last_heard = arrival_time;
   is_streaming = packet.is_streaming;
   // Both standbys would otherwise be due at once when a slow transfer turns into a quick one.
@@ -128,6 +139,11 @@ void ClientEvidence::record_packet(Time arrival_time, const protocol::UplinkPack
 
 bool ClientEvidence::is_streaming_at(Time now) const {
   return is_streaming && now - *last_heard <= kStreamTimeout;
+}
+
+bool needs_backup_for_all(Time now, const StandbyStatus& standby,
+                          std::span<const ClientEvidence> clients) {
+  return standby.is_primary_failing() || Evidence(now, standby, clients).has_majority_alarm();
 }
 
 StandbyAction choose_standby_action(Time now, const StandbyStatus& standby,

@@ -15,6 +15,7 @@ struct ClientEvidence {
   [[nodiscard]] bool is_streaming_at(Time now) const;
 
   std::optional<Time> last_heard;
+  Time first_heard = Time::min();
   bool is_streaming = false;
   protocol::HealthRank primary_rank = protocol::HealthRank::kFull;
   Duration round_trip{};
@@ -42,6 +43,7 @@ struct StandbyStatus {
   /// For how long commands have waited for the primary, if any does.
   std::optional<Duration> command_wait;
   size_t member_count = 0;
+  RoomTime room_time;
   Duration primary_silence{};
   /// Since this standby learned of the current primary.
   Duration epoch_age{};
@@ -57,6 +59,10 @@ enum class StandbyAction {
   kTakeOver,  ///< The primary has failed.
   kHandOver,  ///< The primary still mixes, but is less healthy.
 };
+
+/// True if a backup is to serve also the members who do not stream to this standby.
+bool needs_backup_for_all(Time now, const StandbyStatus& standby,
+                          std::span<const ClientEvidence> clients);
 
 StandbyAction choose_standby_action(Time now, const StandbyStatus& standby,
                                     std::span<const ClientEvidence> clients);

@@ -65,12 +65,31 @@ TEST_F(StandbyPolicyTest, AnOldSilenceNeedsOneLastingConfirmedAlarm) {
   EXPECT_EQ(choose_after(1, kConfirmedAlarm, 400ms), kTakeOver);
 }
 
-TEST_F(StandbyPolicyTest, WithHeartbeatsAlarmsMustLastAndOwningNeedsAConfirmedMajority) {
+TEST_F(StandbyPolicyTest, WithHeartbeatsOnlyAMajorityOfAlarmsStartsTheFirstStandbyAtOnce) {
+  EXPECT_EQ(choose_after(2, kAlarm, 0ms), kBackUp);
+  EXPECT_EQ(choose_after(1, kConfirmedAlarm, 60ms), kWatch);
+  standby_.room_time += 1s;
+  EXPECT_EQ(choose_after(2, kAlarm, 0ms), kWatch) << "these alarms began in an outage";
+  standby_.room_time = {};
+  standby_.is_next_in_rank = false;
   EXPECT_EQ(choose_after(2, kConfirmedAlarm, 60ms), kWatch);
   EXPECT_EQ(choose_after(2, kConfirmedAlarm, 100ms), kBackUp);
+}
+
+TEST_F(StandbyPolicyTest, WithHeartbeatsOwningNeedsALastingConfirmedMajority) {
   EXPECT_EQ(choose_after(2, kConfirmedAlarm, 540ms), kBackUp);
   EXPECT_EQ(choose_after(2, kConfirmedAlarm, 560ms), kTakeOver);
   EXPECT_EQ(choose_after(3, kAlarm, 30s), kBackUp);
+}
+
+TEST_F(StandbyPolicyTest, DepartedMembersDoNotOutvoteTheRemainingOne) {
+  std::array<ClientEvidence, 3> clients;
+  const Time end_time(1h);
+  clients[0].record_packet(end_time - 1600ms, {}, HealthRank::kFull);
+  clients[1].record_packet(end_time - 300ms, kAlarm, HealthRank::kFull);
+  for (Time time = end_time - 1s; time <= end_time; time += kFrameDuration)
+    clients[2].record_packet(time, kConfirmedAlarm, HealthRank::kFull);
+  EXPECT_EQ(choose_standby_action(end_time, standby_, clients), kTakeOver);
 }
 
 TEST_F(StandbyPolicyTest, AnOverloadedStandbyBacksUpOnlyAPrimaryThatStaysSilent) {
