@@ -15,3 +15,5 @@ before it was locked.
 **Tests.** `ThreadedSpoolDirectoryTest.OpensWhileASuspendedAppHoldsTheDirectoryLock`,
 `tests/repro/client/suspended_process_locks_spool.py`. That script stops the process at a `rename`, which recovery no
 longer calls.
+
+A copy of the script that stops the process at its first `flock` fails on the previous release, and passes now.

@@ -19,3 +19,6 @@ error. Steering reaches 1,500 ppm, so every card that raises no error is followe
 **Rejected and remaining.** A range of 900 ppm passed in the simulator, and failed the second script in 3 of 3 runs at
 +650 ppm. In the traced run the card was followed until the track jumped ahead by 17 ms, probably at a stall of the
 host. With 250 ppm to spare, removing that takes over a minute.
+
+At 1,500 ppm that script passed 2 of 3 runs. The failure, 70 ms per 240 s at -650 ppm, came while simulator tests shared its
+CPUs. It matches the rate at which the lead changes, but was not traced.
