@@ -166,7 +166,10 @@ TEST(Placement, StoresThatReturnAtAnUnreachableAddressGetNoGroups) {
     ASSERT_TRUE(cluster.wait_until_settled());
   }
   for (const size_t index : {3, 4}) cluster.start_store(index);
-  cluster.run_for(1min);
+  for (int second = 0; second < 60; ++second) {
+    cluster.run_for(1s);
+    ASSERT_EQ(get_group_count(cluster, 3) + get_group_count(cluster, 4), 0);
+  }
   EXPECT_TRUE(cluster.verify_takes(take_ids));
   EXPECT_EQ(cluster.get_writer().get_refusal_reason(), "");
 }

@@ -241,9 +241,9 @@ class FileDecoder {
   Status fill_gap() {
     if (frame_->pts == AV_NOPTS_VALUE) return {};
     const double time_s = convert_to_seconds(frame_->pts);
-    const double gap_s = time_s - next_time_s_.value_or(time_s);
-    const bool is_gap = std::min(gap_s, time_s - get_origin_s()) >
-                        (has_timeline() ? kMaxLeadS : kTimestampToleranceS);
+    const double gap_s =
+        time_s <= get_origin_s() + kMaxLeadS ? 0 : time_s - next_time_s_.value_or(time_s);
+    const bool is_gap = gap_s > (has_timeline() ? kMaxLeadS : kTimestampToleranceS);
     // Short gaps add up. A large step back is a new timeline, as in concatenated files.
     const bool is_carried = has_timeline() && !is_gap && gap_s > -kTimestampToleranceS;
     const double frame_s = static_cast<double>(frame_->nb_samples) / frame_->sample_rate;
