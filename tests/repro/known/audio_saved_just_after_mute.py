@@ -4,7 +4,8 @@ One singer streams to the mixer and does not act on the mute. Another, on libcuc
 4 s around a mute of 2 s.
 
 Right: the take has at most 5 frames that were sung between the mute's response and the unmute's
-request. Control: the singer, on libcuckoo, is online.
+request, or for the offline singer the 300 ms at each edge that docs/protocol.md allows.
+Control: the singer, on libcuckoo, is online.
 """
 
 import time
@@ -15,6 +16,7 @@ import stage
 import wire_client
 
 MAX_FRAME_COUNT = 5
+OFFLINE_EDGE_FRAME_COUNT = 15
 
 
 def send_mute(room):
@@ -41,8 +43,11 @@ def check_app(cluster, is_offline):
     time.sleep(5)
     room.send_command("stop")
     end_index = unmute["tick"] - room.wait_for_take()["description"]["segments"][0]["start_tick"]
-    count = sum(first_index <= index < end_index for index in room.list_stored_frames("guest"))
-    return count <= MAX_FRAME_COUNT, f"{count} muted frames of a libcuckoo singer are stored"
+    indexes = room.list_stored_frames("guest")
+    count = sum(first_index <= index < end_index for index in indexes)
+    interior = range(first_index + OFFLINE_EDGE_FRAME_COUNT, end_index - OFFLINE_EDGE_FRAME_COUNT)
+    is_right = set(indexes).isdisjoint(interior) if is_offline else count <= MAX_FRAME_COUNT
+    return is_right, f"{count} muted frames of a libcuckoo singer are stored"
 
 
 def check_streaming_singer(cluster):

@@ -18,7 +18,8 @@ REJOIN_TIMEOUT_S = 90
 
 def rejoin_member(prefix, base_port, stops_second_member):
     """Returns the exit status of the rejoin, and whether etcd-0 is a voting member afterwards."""
-    with Deployment(prefix, base_port, etcd_count=5) as cluster:
+    settings = {"etcd": {"strict-reconfig-check": "false"}}  # As in deploy/config/etcd.env.
+    with Deployment(prefix, base_port, etcd_count=5, settings=settings) as cluster:
         cluster.start_cluster().create_room()
         for node_id in ["etcd-0"] + ["etcd-4"] * stops_second_member:
             cluster.stop_node(node_id, signal.SIGKILL)

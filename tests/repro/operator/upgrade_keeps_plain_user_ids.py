@@ -1,14 +1,14 @@
-"""Step 7 of "Upgrading from 0.1.0" in CHANGELOG.md: defragment, then rejoin each etcd member.
+"""Step 7 of "Upgrading from 0.1.0" in CHANGELOG.md: compact, pad the log, defragment, rejoin.
 
 Trigger: a user sings on 0.1.0 and the room closes. The cluster is upgraded, and step 7 is followed.
 Expected (O20): no file of etcd contains the user id in plain text afterwards.
 Control: the same steps on a cluster that ran the new release from its start.
 
-It needs release 0.1.0 in CUCKOO_OLD_PREFIX or INSTALL_PREFIX-0.1.0. WAIT_S delays step 7; with 130,
-etcd has compacted its history first, and only its write-ahead log keeps the ids.
+It needs release 0.1.0 in CUCKOO_OLD_PREFIX or INSTALL_PREFIX-0.1.0. WAIT_S delays step 7.
 If step 7 is changed, change remove_plain_user_ids() to match.
 """
 
+import json
 import os
 import shutil
 import time
@@ -26,6 +26,12 @@ def count_plain_user_ids(cluster):
 
 
 def remove_plain_user_ids(cluster):
+    revision = json.loads(cluster.run_etcdctl("get", "none", "-w", "json").stdout)["header"][
+        "revision"
+    ]
+    cluster.run_etcdctl("compact", "--physical", str(revision)).check_returncode()
+    for _ in range(8000):
+        cluster.run_etcdctl("del", "none").check_returncode()
     cluster.run_etcdctl("defrag").check_returncode()
     for node_id in cluster.list_node_ids("etcd"):
         cluster.stop_node(node_id)
