@@ -268,6 +268,60 @@ TEST(Trust, FrozenStoreThatWasReplacedUnderItsIdIsDamagedWhenItResumes) {
   EXPECT_TRUE(cluster.stores[2].service->is_ready());
 }
 
+TEST(Trust, ProcessWithTheSameIdThatAcknowledgesNothingLeavesTheStoreIntact) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.record_takes(1)[0];
+  cluster.run_for(1s);
+  cluster.kill_store(2);
+  cluster.stores.push_back({"store-0", "rack-0", "store-3"});
+  cluster.start_store(3);
+  cluster.run_for(4s);
+  cluster.kill_store(3);
+  cluster.run_for(40s);
+  EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
+TEST(Trust, StartOnAnEmptyDiskHidesNoRollbackFromMixersOrEtcd) {
+  for (const bool is_mixer_witness : {true, false}) {
+    StoreCluster cluster;
+    const auto old_image = cluster.stores[0].disk.copy_image();
+    save_on_first_two_stores(cluster);
+    cluster.run_for(2s);
+    cluster.kill_store(1);
+    cluster.stores[0].disk.wipe_contents();
+    cluster.start_store(0);
+    cluster.run_for(4s);
+    cluster.kill_store(0);
+    cluster.stores[0].host = "store-3";
+    if (is_mixer_witness) {
+      ASSERT_TRUE(cluster.simulation.etcd.get_key_space().commit(
+          {.deletes = {kStoreReportPrefix + "store-0"}}));
+    } else {
+      cluster.simulation.network.add_partition({"mixer-0", "mixer-1"}, {"store-3"});
+    }
+    cluster.stores[0].disk.restore_image(old_image);
+    for (const size_t index : {0, 2}) cluster.start_store(index);
+    cluster.run_for(6min);
+    EXPECT_FALSE(cluster.stores[0].service->is_ready());
+  }
+}
+
+TEST(Trust, MarkOfAnUploadDoesNotOutliveTheRebuildOfItsDisk) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.record_takes(1)[0];
+  cluster.kill_store(2);
+  ASSERT_TRUE(cluster.upload_range(take_id, 20, 30));
+  cluster.start_store(2);
+  cluster.run_for(8s);
+  cluster.stores[0].disk.wipe_contents();
+  cluster.start_store(0);
+  cluster.run_for(10s);
+  cluster.kill_store(2);
+  cluster.start_store(0);
+  cluster.run_for(25s);
+  EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
 TEST(Trust, NewStoresThatRestartBeforeTheyLearnTheFirstMapNeedNoOperator) {
   StoreCluster cluster(2);
   cluster.add_store("");

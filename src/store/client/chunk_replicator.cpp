@@ -55,6 +55,10 @@ void ChunkReplicator::update_links() {
     const auto previous = std::ranges::find(previous_links, store.address(), &StoreLink::address);
     links_.push_back(previous == previous_links.end() ? std::make_shared<StoreLink>() : *previous);
     links_.back()->address = store.address();
+    links_.back()->node_id = store.node_id();
+    // A store that has moved to another address must still have its writes.
+    const auto same_store = std::ranges::find(previous_links, store.node_id(), &StoreLink::node_id);
+    if (same_store != previous_links.end()) links_.back()->write_mark = (*same_store)->write_mark;
   }
 }
 
@@ -193,7 +197,7 @@ void ChunkReplicator::update_health(StoreLink& link, const pb::AppendResponse& r
   const Time now = environment_.scheduler.now();
   link.accepting_until = Time::max();
   link.contact_time = now;
-  link.write_mark = response.write_mark();
+  if (response.write_mark().incarnation() != 0) link.write_mark = response.write_mark();
   link.is_slow = response.is_slow();
   link.is_low_on_space = response.is_low_on_space();
   link.uncounted_groups = to_group_set(response.uncounted_groups());

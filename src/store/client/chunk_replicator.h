@@ -80,6 +80,7 @@ class ChunkReplicator {
   };
 
   struct StoreLink {
+    std::string node_id;
     std::string address;
     Batch next_batch;
     std::list<Batch> sent_batches;

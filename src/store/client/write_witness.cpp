@@ -42,9 +42,13 @@ Detached WriteWitness::show_mark(std::string node_id) {
     *request.mutable_write_mark() = marks_.at(node_id).mark;
     const auto response = co_await environment_.transport.call<pb::PollChangesResponse>(
         map->stores(*index).address(), request, kShowMarkInterval);
-    if (response && response->trust() == pb::TRUST_VERIFIED &&
-        environment_.scheduler.now() > marks_.at(node_id).expiry_time)
-      break;
+    if (!response || response->trust() != pb::TRUST_VERIFIED) continue;
+    auto& [mark, expiry_time] = marks_.at(node_id);
+    if (environment_.scheduler.now() > expiry_time) break;
+    // A rebuilt disk has the write, but not the old disk's mark.
+    if (mark.incarnation() == request.write_mark().incarnation() &&
+        mark.incarnation() != response->incarnation())
+      mark = response->write_mark();
   }
   marks_.erase(node_id);
 }

@@ -44,6 +44,7 @@ Future<Result<pb::AppendResponse>> BlobService::append_chunks(pb::AppendRequest 
     }
     const bool is_counted = !uncounted_groups[get_group_index(chunk.room_id())];
     response.add_outcomes(is_counted ? pb::APPEND_SYNCED : pb::APPEND_UNCOUNTED);
+    if (is_counted) replica_.record_acknowledgement();
     active_takes_.emplace(chunk.room_id(), chunk.take_number());
     byte_count += chunk.blob().size();
   }

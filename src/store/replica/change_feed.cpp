@@ -35,6 +35,7 @@ int64_t ChangeFeed::get_retention_cutoff_unix_ms() const {
 Future<Result<pb::MergeStateResponse>> ChangeFeed::merge_state(pb::MergeStateRequest request) {
   Status status = replica_.check_epoch(request.state().take().room_id(), request.group_epoch());
   if (status) status = co_await publish_state(request.state());
+  if (status) replica_.record_acknowledgement();
   pb::MergeStateResponse response;
   *response.mutable_write_mark() = replica_.get_write_mark();
   co_return make_response(status, std::move(response));

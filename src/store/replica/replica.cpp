@@ -184,6 +184,7 @@ void Replica::mark_verified() {
 
 pb::WriteMark Replica::get_write_mark() {
   pb::WriteMark mark;
+  if (get_trust() < pb::TRUST_UNCHECKED && !has_acknowledged_write_) return mark;
   mark.set_incarnation(get_incarnation());
   mark.set_write_number(synced_write_number_);
   return mark;
@@ -255,6 +256,7 @@ void Replica::observe_reset() {
 }
 
 void Replica::start_incarnation() {
+  has_acknowledged_write_ = false;
   incarnation_ = environment.random();
   incarnation_start_ = environment.scheduler.now();
   trust_ = pb::TRUST_EMPTY;

@@ -107,7 +107,10 @@ class Replica {
   Status check_unchanged(uint64_t incarnation, RoomId room_id, uint64_t group_epoch);
   [[nodiscard]] Time get_incarnation_start() const { return incarnation_start_; }
 
-  /// Covers every write that has resolved.
+  /// Call it before a response that a writer counts.
+  void record_acknowledgement() { has_acknowledged_write_ = true; }
+  /// Covers every write that has resolved. Empty while a damaged store has acknowledged nothing:
+  /// other nodes then keep their earlier mark, which the intact disk, if it returns, still has.
   pb::WriteMark get_write_mark();
   /// Lowers the trust to TRUST_DAMAGED if the disk lacks `mark`, which another node has seen.
   /// Otherwise a mixer's mark of an earlier incarnation raises it to TRUST_PRESUMED.
@@ -143,6 +146,7 @@ class Replica {
   bool is_presumed_intact_ = false;
   /// The store was verified after a known loss, so its disk lacks some earlier marks.
   bool is_rebuilt_ = false;
+  bool has_acknowledged_write_ = false;
   Time last_damaged_time_;
   std::optional<pb::DiskIdentity> identity_;
   pb::DiskIdentity synced_identity_;

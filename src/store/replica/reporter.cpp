@@ -77,6 +77,7 @@ void Reporter::check_last_report(const cluster::KeyValue& entry) {
   const bool is_first = !previous_node_incarnation_;
   if (is_first) previous_node_incarnation_ = report.node_incarnation();
   if (entry.revision == 0 || report.node_incarnation() == report_.node_incarnation()) return;
+  *report_.mutable_write_mark() = report.write_mark();
   // Another process has used this id since this one started.
   if (report.node_incarnation() != previous_node_incarnation_)
     return replica_.restart_comparison(report.write_mark());
@@ -98,7 +99,8 @@ Future<Status> Reporter::update_report() {
   report.set_has_quarantined_files(disk.has_quarantined_files);
   report.set_trust(replica_.get_trust());
   report.set_incarnation(replica_.get_incarnation());
-  *report.mutable_write_mark() = replica_.get_write_mark();
+  if (const pb::WriteMark mark = replica_.get_write_mark(); mark.incarnation() != 0)
+    *report.mutable_write_mark() = mark;
   report.set_disk_id(replica_.get_synced_identity().disk_id());
   report.set_generation(replica_.get_synced_identity().generation());
   report.set_map_version(replica_.get_placement().get_version());

@@ -133,6 +133,8 @@ Future<Status> Synchronizer::poll_peer(Peer& peer) {
   if (!status) co_return status;
   if (response->has_gap()) peer.stale_groups.set();
   response->clear_states();
+  if (response->write_mark().incarnation() == 0)
+    *response->mutable_write_mark() = request.write_mark();
   peer.last_poll = *response;
   co_return status;
 }
