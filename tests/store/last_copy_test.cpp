@@ -42,6 +42,18 @@ TEST(LastCopy, ReadAsksAFormerReplicaAndIsUnavailableWhileThatIsSilent) {
   EXPECT_TRUE(cluster.verify_take(take_id));
 }
 
+TEST(LastCopy, ReadThatIsInProgressWhenAFormerReplicaReturnsReportsNoLoss) {
+  StoreCluster cluster;
+  const TakeId take_id = leave_last_copy_on_former_replica(cluster);
+  for (const size_t index : {1, 2, 3}) cluster.stores[index].disk.set_sync_delay(300ms);
+  cluster.start_store(0);
+  std::vector<Future<Result<pb::Manifest>>> reads;
+  for (; reads.size() < 300; cluster.run_for(10ms))
+    reads.push_back(cluster.get_client().get_manifest(take_id));
+  for (const auto& read : reads)
+    ASSERT_FALSE(cluster.wait_for(read).has_error(ErrorCode::kDataLoss));
+}
+
 TEST(LastCopy, TakesAreReadableWhileAllTheirCopiesAreOnFormerReplicas) {
   StoreCluster cluster(3, 1, {.repair_bytes_per_second = 1e3});
   const std::vector<TakeId> take_ids = cluster.record_takes(200, 100);

@@ -23,6 +23,14 @@ Status check_space(const Replica& replica, CopyPurpose purpose) {
   return Error{ErrorCode::kNoCapacity, "the store's disk is full"};
 }
 
+/// Replaces kDataLoss with kUnavailable if a store was not asked because it was unresponsive.
+Status qualify_loss(TakeId take_id, bool has_skipped_store, const Status& status) {
+  if (!status.has_error(ErrorCode::kDataLoss) || !has_skipped_store) return status;
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("a silent store may have the only intact copy of a blob of take {}",
+                           format_take_id(take_id))};
+}
+
 Error make_lost_blob_error(TakeId take_id, BlobKey key) {
   const std::string part = key.is_manifest()
                                ? "the manifest"
@@ -172,6 +180,7 @@ Future<Result<BlobKeys>> Repairer::copy_blobs(TakeId take_id, BlobKeys keys, Tim
 Future<Status> Repairer::restore_blobs(TakeId take_id, BlobKeys keys, CopyPurpose purpose) {
   if (keys.empty()) co_return Status();
   const std::vector<std::string> addresses = list_source_addresses(take_id.room_id);
+  const bool has_skipped_store = !list_other_addresses(take_id.room_id, false).empty();
   const auto is_silent = [&](const std::string& address) {
     return replica_.get_unresponsive_addresses().contains(address);
   };
@@ -182,7 +191,7 @@ Future<Status> Repairer::restore_blobs(TakeId take_id, BlobKeys keys, CopyPurpos
   }
   auto copy = copy_pages(take_id, std::move(keys), addresses, purpose);
   const Result<MissingBlobs> missing = co_await copy;
-  co_return qualify_loss(take_id, require_all_blobs(take_id, missing));
+  co_return qualify_loss(take_id, has_skipped_store, require_all_blobs(take_id, missing));
 }
 
 Result<BlobKeys> Repairer::confirm_loss(TakeId take_id, const Result<MissingBlobs>& missing) {
@@ -205,15 +214,6 @@ Status Repairer::require_all_blobs(TakeId take_id, const Result<MissingBlobs>& m
   const Result<BlobKeys> lost_keys = confirm_loss(take_id, missing);
   if (!lost_keys) return lost_keys.error();
   return lost_keys->empty() ? Status() : make_lost_blob_error(take_id, lost_keys->front());
-}
-
-Status Repairer::qualify_loss(TakeId take_id, const Status& status) {
-  if (!status.has_error(ErrorCode::kDataLoss) ||
-      list_other_addresses(take_id.room_id, false).empty())
-    return status;
-  return Error{ErrorCode::kUnavailable,
-               fmt::format("a silent store may have the only intact copy of a blob of take {}",
-                           format_take_id(take_id))};
 }
 
 Future<Status> Repairer::run_exclusively(TakeId take_id, std::function<Future<Status>()> task) {
@@ -388,13 +388,14 @@ Future<Status> Repairer::repair_blobs(TakeId take_id, std::vector<std::string> a
 
 Future<Status> Repairer::repair_take(TakeId take_id, std::optional<std::string> extra_address) {
   std::vector<std::string> addresses = list_source_addresses(take_id.room_id);
+  const bool has_skipped_store = !list_other_addresses(take_id.room_id, false).empty();
   if (extra_address) {
     std::erase(addresses, *extra_address);
     addresses.insert(addresses.begin(), std::move(*extra_address));
   }
   const auto repair = [&] { return repair_blobs(take_id, addresses); };
   const Status status = co_await run_exclusively(take_id, repair);
-  co_return qualify_loss(take_id, status);
+  co_return qualify_loss(take_id, has_skipped_store, status);
 }
 
 Future<Result<pb::Empty>> Repairer::accept_offer(pb::OfferTakeRequest request) {

@@ -73,8 +73,6 @@ class Repairer {
   /// Fails if read errors may hide a copy, unless they have lasted for StoreOptions::lost_timeout.
   Result<BlobKeys> confirm_loss(TakeId take_id, const Result<MissingBlobs>& missing);
   Status require_all_blobs(TakeId take_id, const Result<MissingBlobs>& missing);
-  /// Replaces kDataLoss with kUnavailable while a store that was not asked is unresponsive.
-  Status qualify_loss(TakeId take_id, const Status& status);
   Future<Status> run_exclusively(TakeId take_id, std::function<Future<Status>()> task);
   Future<Result<Inventory>> read_inventory(TakeId take_id);
   Future<Result<MissingBlobs>> repair_page(pb::TakeState state, BlobKeys keys,
