@@ -1,6 +1,7 @@
 #include "protocol/announcement_log.h"
 
 #include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
 
 #include <numeric>
 
@@ -37,19 +38,21 @@ struct EventOutline {
   ByteSpan segment;
 };
 
-/// Parsing the whole pb::RoomEvent would allocate. All its fields but the sequence are messages.
+/// Parsing the whole pb::RoomEvent would allocate.
 EventOutline read_outline(ByteSpan event) {
+  using google::protobuf::internal::WireFormatLite;
   google::protobuf::io::CodedInputStream input(event.data(), static_cast<int>(event.size()));
   EventOutline outline;
-  while (const uint32_t field_number = input.ReadTag() >> 3) {
-    uint32_t value = 0;
-    if (!input.ReadVarint32(&value)) return {};
+  while (const uint32_t tag = input.ReadTag()) {
+    const int field_number = WireFormatLite::GetTagFieldNumber(tag);
     if (field_number == pb::RoomEvent::kSequenceFieldNumber) {
-      outline.sequence = value;
-    } else if (!input.Skip(static_cast<int>(value))) {
-      return {};
+      if (!input.ReadVarint32(&outline.sequence)) return {};
     } else if (field_number == pb::RoomEvent::kSegmentFieldNumber) {
-      outline.segment = event.first(input.CurrentPosition()).last(value);
+      uint32_t size = 0;
+      if (!input.ReadVarint32(&size) || !input.Skip(static_cast<int>(size))) return {};
+      outline.segment = event.first(input.CurrentPosition()).last(size);
+    } else if (!WireFormatLite::SkipField(&input, tag)) {
+      return {};
     }
   }
   return outline;

@@ -215,5 +215,19 @@ TEST(Announcements, ExtendATimelineOnlyIfSignedAndConsecutive) {
   EXPECT_EQ(timeline.get_stamp(550), (Stamp{3, 250}));
 }
 
+TEST(Announcements, ExtendATimelineWhateverTheWireTypesOfOtherFields) {
+  pb::RoomEvent event;
+  event.set_sequence(2);
+  event.mutable_segment()->set_sequence(2);
+  event.mutable_segment()->set_start_tick(200);
+  event.set_tick(170);
+  event.set_is_from_member(true);
+  event.set_unsettled_participant_mask(UINT64_MAX);
+  const std::array<Key, 1> secrets{kSecret};
+  Timeline timeline;
+  EXPECT_EQ(extend_timeline(timeline, 1, secrets, 5, write_announcement(kSecret, 5, event)), 2);
+  EXPECT_EQ(timeline.get_stamp(250), (Stamp{2, 50}));
+}
+
 }  // namespace
 }  // namespace cuckoo::protocol
