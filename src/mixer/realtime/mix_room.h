@@ -48,6 +48,8 @@ class MixRoom {
   /// `is_newest` is false for a reordered packet, of which only the frames count.
   void receive_uplink(Time arrival_time, MemberSession& session,
                       const protocol::UplinkPacket& packet, bool is_newest);
+  /// True if `datagram` is an authentic Hello of a member, within that member's rate limit.
+  bool admit_hello(Time arrival_time, ByteSpan datagram);
   void confirm_saved(MemberSession& session, uint32_t serial);
   void receive_beacon(Time arrival_time, const RoomBeacon& beacon);
   void queue_beacons(Time now, bool is_periodic);
@@ -71,8 +73,6 @@ class MixRoom {
   [[nodiscard]] RoomId get_id() const { return room_id_; }
   /// This room's index in its thread's schedule.
   size_t schedule_index = 0;
-  /// Bounds the handshakes that one room can leave to the control thread.
-  TokenBucket hello_limit{100, 100};
 
  private:
   /// The fields before `report` are used every tick, and fit in one cache line.
@@ -93,6 +93,8 @@ class MixRoom {
     protocol::ClientReport report;
     /// Keeps one member's relayed announcements from filling the notice queue.
     TokenBucket relay_limit{20, 5};
+    /// The same for its handshakes.
+    TokenBucket hello_limit{25, 25};
   };
 
   void record_client_state(Time arrival_time, MemberSession& session,
@@ -164,6 +166,8 @@ class MixRoom {
   /// The view's timeline with the segments that members have relayed since, so that mixes have the
   /// right stamps however far the control thread is behind.
   Timeline relayed_timeline_;
+  /// For the members whose join is not in the view yet.
+  TokenBucket early_hello_limit_{100, 100};
 };
 
 }  // namespace cuckoo::mixer

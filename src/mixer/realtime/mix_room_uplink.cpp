@@ -3,6 +3,7 @@
 
 #include "mixer/realtime/mix_room.h"
 #include "protocol/capture.h"
+#include "protocol/handshake.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -18,6 +19,19 @@ constexpr Duration kMaxMixableLateness = 500ms;
 constexpr size_t kMaxOrphanedFrames = kMaxSeats * protocol::kSaveWindowFrames;
 
 }  // namespace
+
+bool MixRoom::admit_hello(Time arrival_time, ByteSpan datagram) {
+  for (const protocol::Key& secret : context_.secrets) {
+    const std::optional<protocol::Hello> hello = protocol::read_hello(datagram, secret);
+    if (!hello || hello->mixer_id != context_.own_id) continue;
+    for (const size_t index : occupied_seats_) {
+      if (view_->seats[index].join_sequence == hello->join_sequence)
+        return seats_[index].hello_limit.try_consume(arrival_time);
+    }
+    return hello->join_sequence > view_->sequence && early_hello_limit_.try_consume(arrival_time);
+  }
+  return false;
+}
 
 void MixRoom::receive_uplink(Time arrival_time, MemberSession& session,
                              const protocol::UplinkPacket& packet, bool is_newest) {

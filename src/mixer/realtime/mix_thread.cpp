@@ -184,7 +184,7 @@ bool MixThread::receive_hello(Time arrival_time, const SocketAddress& source, By
   RoomId room_id = 0;
   protocol::WireReader(datagram.subspan(1)).transfer(room_id);
   MixRoom* room = find_room(room_id);
-  if (room == nullptr || !room->hello_limit.try_consume(arrival_time)) return false;
+  if (room == nullptr || !room->admit_hello(arrival_time, datagram)) return false;
   context_.post_notice(Notice::Kind::kHello, room_id, source, datagram);
   return true;
 }
