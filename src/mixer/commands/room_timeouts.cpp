@@ -91,6 +91,8 @@ void RoomTimeouts::observe_stopped_take(const pb::RoomState& state, const pb::Ta
     const Tail new_tail{.grace_time = std::min(missed_time, silence)};
     Tail& tail = stopped.tails.try_emplace(participant.member_id(), new_tail).first->second;
     tail.grace_time += writable_time;
+    if (observation.is_primary) tail.overdue_primary_time += observation.elapsed;
+    if (tail.grace_time < protocol::kSealGracePeriod) tail.overdue_primary_time = {};
     // A member who lost the seat to a timeout can still return with frames.
     tail.is_awaited = member != nullptr || may_be_capturing(participant);
     if (member == nullptr) continue;
@@ -145,7 +147,8 @@ bool RoomTimeouts::is_seal_due(const pb::TakeDescription& take, Tick current_tic
          std::ranges::all_of(stopped->second.tails, [&](const auto& entry) {
            const Tail& tail = entry.second;
            return tail.saved_tick || !tail.is_awaited ||
-                  (may_time_out() && tail.grace_time >= protocol::kSealGracePeriod);
+                  ((may_time_out() || tail.overdue_primary_time >= kMinPrimaryTime) &&
+                   tail.grace_time >= protocol::kSealGracePeriod);
          });
 }
 

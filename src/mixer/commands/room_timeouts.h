@@ -58,6 +58,8 @@ class RoomTimeouts {
     bool has_connected = false;
     /// The part of the grace period that is used up.
     Duration grace_time{};
+    /// The time as primary since the grace period ended. Handovers do not restart it.
+    Duration overdue_primary_time{};
   };
   struct StoppedTake {
     Duration writable_time{};

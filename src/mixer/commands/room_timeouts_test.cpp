@@ -48,6 +48,14 @@ TEST_F(UnsettledSingerTest, BriefReturnDoesNotRestartTheGracePeriod) {
   EXPECT_FALSE(timeouts.list_due_events(record, tick).empty());
 }
 
+TEST_F(UnsettledSingerTest, FrequentHandoversDoNotPreventTheSeal) {
+  RoomTimeouts timeouts{{}};
+  for (int time_s = 0; time_s <= 27; ++time_s, tick += 1s / kFrameDuration)
+    timeouts.record_observation(record, snapshot,
+                                {1s, time_s % 3 == 0, true, get_tick_start(tick)});
+  EXPECT_FALSE(timeouts.list_due_events(record, tick).empty());
+}
+
 TEST_F(RecordTest, SecondRecoveryDoesNotAddTheFirstOutageToTheTake) {
   ASSERT_TRUE(join_room("ana", 1));
   const Tick start_tick = send_command(pb::COMMAND_PLAY)->segment().start_tick();

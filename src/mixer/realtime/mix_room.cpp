@@ -81,9 +81,7 @@ void MixRoom::set_health(Time now, protocol::Health as_primary, protocol::Health
   const bool has_members = std::ranges::any_of(evidence_, [now](const ClientEvidence& client) {
     return client.last_heard > now - kConnectionTimeout;
   });
-  if (ownership_.is_primary())
-    ownership_.set_empty_room_health(has_members ? protocol::HealthRank::kFull
-                                                 : as_primary.get_rank());
+  if (ownership_.is_primary()) ownership_.set_primary_health(as_primary.get_rank(), has_members);
   if (std::exchange(health_as_standby_, as_standby).get_rank() >= as_standby.get_rank() ||
       ownership_.is_primary())
     return;

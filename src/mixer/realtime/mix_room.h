@@ -95,6 +95,8 @@ class MixRoom {
     TokenBucket relay_limit{20, 5};
     /// The same for its handshakes.
     TokenBucket hello_limit{25, 25};
+    /// Bounds the claims that the member can cause with forged epochs.
+    TokenBucket epoch_limit{0.5, 3};
   };
 
   void record_client_state(Time arrival_time, MemberSession& session,
@@ -137,8 +139,6 @@ class MixRoom {
   const RoomId room_id_;
   std::shared_ptr<const RoomView> view_ = std::make_shared<RoomView>();
   RoomOwnership ownership_;
-  /// Keeps a member from moving the room back and forth with forged epochs.
-  TokenBucket client_epoch_limit_{0.5, 3};
   protocol::Health health_as_primary_;
   protocol::Health health_as_standby_{.is_draining = true};
   /// Set while a standby has clients streaming to it.

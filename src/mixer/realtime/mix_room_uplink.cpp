@@ -35,7 +35,9 @@ bool MixRoom::admit_hello(Time arrival_time, ByteSpan datagram) {
 
 void MixRoom::receive_uplink(Time arrival_time, MemberSession& session,
                              const protocol::UplinkPacket& packet, bool is_newest) {
-  if (packet.epoch > ownership_.get_epoch() && client_epoch_limit_.try_consume(arrival_time)) {
+  if (packet.epoch > ownership_.get_epoch() &&
+      ownership_.needs_member_report(arrival_time, packet.epoch, *view_) &&
+      seats_[session.seat_index].epoch_limit.try_consume(arrival_time)) {
     ownership_.follow_epoch(arrival_time, packet.epoch, *view_);
     if (packet.applied_sequence == view_->sequence)
       ownership_.supersede_epoch(arrival_time, packet.epoch);
@@ -81,7 +83,8 @@ void MixRoom::record_client_state(Time arrival_time, MemberSession& session,
       packet.is_streaming && !ownership_.is_primary() && packet.epoch >= ownership_.get_epoch();
   evidence_[session.seat_index].record_packet(
       arrival_time, packet,
-      may_transfer ? get_health().get_rank() : protocol::HealthRank::kDraining);
+      may_transfer ? get_health().get_rank() : protocol::HealthRank::kDraining,
+      may_transfer ? ownership_.get_min_primary_health(arrival_time) : protocol::HealthRank());
   if (!packet.announcements.empty() && packet.applied_sequence > view_->sequence &&
       seat.relay_limit.try_consume(arrival_time)) {
     context_.post_notice(Notice::Kind::kRelayedAnnouncements, room_id_, {}, packet.announcements);

@@ -18,8 +18,7 @@ void transfer_batch(auto& wire, auto& batch) {
     wire.transfer(beacon.room_id, beacon.epoch, beacon.empty_room_health);
     wire.transfer_time(beacon.room_time);
     wire.transfer_duration(beacon.deadline);
-    uint8_t reserved_flags = 0;
-    wire.transfer(reserved_flags);
+    wire.transfer(beacon.health);
   }
 }
 

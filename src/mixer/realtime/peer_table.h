@@ -19,6 +19,9 @@ struct RoomBeacon {
   Duration deadline{};
   /// The primary's health if no member is connected, and otherwise full health.
   protocol::HealthRank empty_room_health = protocol::HealthRank::kFull;
+  /// The primary's health, without an overload of its thread. A member's report counts only down to
+  /// this rank. Earlier releases send the lowest.
+  protocol::HealthRank health = protocol::HealthRank::kDraining;
 };
 
 struct BeaconBatch {

@@ -13,6 +13,8 @@ constexpr uint32_t kMaxEpochStep = 8;
 constexpr int64_t kClockRateTolerance = 1000;
 /// Shorter than the notice period of a seek that another mixer announces.
 constexpr Duration kUnclaimedMixTimeout = 250ms;
+/// Outlasts one lost periodic beacon.
+constexpr Duration kBeaconLifetime = 600ms;
 
 bool has_mixer(const RoomView& view, uint32_t mixer_id) {
   return std::ranges::find(view.mixers, mixer_id, &RoomView::Mixer::id) != view.mixers.end();
@@ -35,7 +37,7 @@ void RoomOwnership::raise_epoch(Time now, protocol::Epoch epoch) {
   epoch_change_time_ = now;
   // Another mixer's takeover ends no backup, because a new member may have reached only this one.
   if (is_primary()) action_ = StandbyAction::kIdle;
-  empty_room_health_ = protocol::HealthRank::kFull;
+  empty_room_health_ = primary_health_ = protocol::HealthRank::kFull;
   is_beacon_urgent_ = is_primary();
   context_.has_urgent_beacons |= is_beacon_urgent_;
   context_.post_notice(Notice::Kind::kEpochChanged, room_id_);
@@ -60,6 +62,28 @@ bool RoomOwnership::is_plausible_successor(protocol::Epoch epoch) const {
   return epoch > epoch_ && protocol::get_epoch_counter(epoch - epoch_) <= kMaxEpochStep;
 }
 
+bool RoomOwnership::needs_member_report(Time now, protocol::Epoch epoch,
+                                        const RoomView& view) const {
+  const uint32_t mixer_id = protocol::get_primary_id(epoch);
+  return !is_plausible_successor(epoch) || !has_mixer(view, mixer_id) ||
+         context_.peers.get_silence(now, mixer_id) > kBackupTimeout;
+}
+
+protocol::HealthRank RoomOwnership::get_min_primary_health(Time now) const {
+  const uint32_t primary_id = protocol::get_primary_id(epoch_);
+  if (get_beacon_silence(now) > kBeaconLifetime ||
+      context_.peers.get_silence(now, primary_id) > kBackupTimeout)
+    return protocol::HealthRank::kDraining;
+  const protocol::Health thread_health{.is_overloaded = context_.peers.is_overloaded(primary_id)};
+  return std::min(primary_health_, thread_health.get_rank());
+}
+
+void RoomOwnership::set_primary_health(protocol::HealthRank health, bool has_members) {
+  empty_room_health_ = has_members ? protocol::HealthRank::kFull : health;
+  if (std::exchange(primary_health_, health) > health)
+    is_beacon_urgent_ = context_.has_urgent_beacons = true;
+}
+
 void RoomOwnership::follow_epoch(Time now, protocol::Epoch epoch, const RoomView& view) {
   if (is_plausible_successor(epoch) && has_mixer(view, protocol::get_primary_id(epoch)))
     raise_epoch(now, epoch);
@@ -75,6 +99,7 @@ bool RoomOwnership::follow_beacon(Time arrival_time, const RoomBeacon& beacon,
   follow_epoch(arrival_time, beacon.epoch, view);
   if (beacon.epoch != epoch_ || is_primary()) return false;
   empty_room_health_ = beacon.empty_room_health;
+  primary_health_ = beacon.health;
   // Delay only makes the origin look later, so the origin moves later no faster than clocks drift.
   Time origin = arrival_time - beacon.room_time.time_since_epoch();
   if (last_beacon_)
@@ -175,7 +200,8 @@ void RoomOwnership::queue_beacons(Time now, const RoomView& view, Duration deadl
   bool is_queued = true;
   for (const RoomView::Mixer& mixer : view.mixers) {
     is_queued &= context_.peers.queue_beacon(
-        mixer.id, {room_id_, epoch_, to_room_time(now), deadline, empty_room_health_});
+        mixer.id,
+        {room_id_, epoch_, to_room_time(now), deadline, empty_room_health_, primary_health_});
   }
   is_beacon_urgent_ &= !is_queued;
   context_.has_urgent_beacons |= is_beacon_urgent_;

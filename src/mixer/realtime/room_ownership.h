@@ -45,6 +45,12 @@ class RoomOwnership {
   /// A fenced mixer neither mixes nor takes the room.
   void set_fenced(bool is_fenced) { is_fenced_ = is_fenced; }
   void record_uplink() { is_abandoned_ = false; }
+  /// True if a member's report of `epoch` is the only way to learn of it. Otherwise the mixer that
+  /// it names is this one, or sends beacons here.
+  [[nodiscard]] bool needs_member_report(Time now, protocol::Epoch epoch,
+                                         const RoomView& view) const;
+  /// The lowest health that a member can truthfully report of the primary.
+  [[nodiscard]] protocol::HealthRank get_min_primary_health(Time now) const;
   /// Adopts an uncommitted epoch that a client or peer reports, if it is plausible.
   void follow_epoch(Time now, protocol::Epoch epoch, const RoomView& view);
   /// A primary raises its epoch above `epoch`, which is that of a mixer that it has dropped.
@@ -57,7 +63,7 @@ class RoomOwnership {
   /// Until its first beacon, a standby takes the earliest `clock_origin` that it is given.
   void correct_clock(Time clock_origin);
   /// Called by the primary.
-  void set_empty_room_health(protocol::HealthRank health) { empty_room_health_ = health; }
+  void set_primary_health(protocol::HealthRank health, bool has_members);
   void record_waiting_command(Time now, Time timeout_time) {
     if (now >= command_timeout_time_) command_wait_start_ = now;
     command_timeout_time_ = std::max(command_timeout_time_, timeout_time);
@@ -93,6 +99,7 @@ class RoomOwnership {
   bool is_beacon_urgent_ = false;
   bool serves_all_members_ = false;
   protocol::HealthRank empty_room_health_ = protocol::HealthRank::kFull;
+  protocol::HealthRank primary_health_ = protocol::HealthRank::kFull;
   StandbyAction action_ = StandbyAction::kIdle;
   Time clock_origin_;
   Time epoch_change_time_;

@@ -111,5 +111,22 @@ TEST_F(MixThreadPairTest, HellosOfOtherSendersDoNotLockOutAMember) {
   EXPECT_TRUE(send_hello(6, secrets[0])) << "the join is not in the view yet";
 }
 
+TEST_F(MixThreadPairTest, HealthReportMovesTheRoomOnlyIfThePrimaryConfirmsIt) {
+  standby.uplinks[0].is_streaming = true;
+  standby.uplinks[0].primary_health_rank = protocol::HealthRank::kDraining;
+  run_for(5s);
+  EXPECT_FALSE(standby.room.get_ownership().is_primary());
+  primary.room.set_health(now, {.is_draining = true}, {});
+  run_for(500ms);
+  EXPECT_TRUE(standby.room.get_ownership().is_primary());
+  EXPECT_FALSE(primary.room.get_ownership().is_primary());
+}
+
+TEST_F(MixThreadPairTest, EpochThatALiveMixerHasNotIssuedIsIgnored) {
+  for (Host& host : hosts) host.uplinks[0].epoch = protocol::make_epoch(5, standby.id);
+  run_for(1s);
+  for (Host& host : hosts) EXPECT_EQ(host.room.get_ownership().get_epoch(), kFirstEpoch);
+}
+
 }  // namespace
 }  // namespace cuckoo::mixer

@@ -119,7 +119,8 @@ bool StandbyStatus::is_primary_failing() const {
 }
 
 void ClientEvidence::record_packet(Time arrival_time, const protocol::UplinkPacket& packet,
-                                   protocol::HealthRank own_rank) {
+                                   protocol::HealthRank own_rank,
+                                   protocol::HealthRank min_primary_rank) {
   if (!is_streaming_at(arrival_time)) alarm_start = confirmation_start = transfer_start = {};
   if (packet.alarm_time && *packet.alarm_time != alarm_time) {
     alarm_time = *packet.alarm_time;
@@ -129,8 +130,8 @@ void ClientEvidence::record_packet(Time arrival_time, const protocol::UplinkPack
   last_heard = arrival_time;
   is_streaming = packet.is_streaming;
   // Both standbys would otherwise be due at once when a slow transfer turns into a quick one.
-  if (std::exchange(primary_rank, packet.primary_health_rank) != packet.primary_health_rank)
-    transfer_start.reset();
+  const protocol::HealthRank rank = std::max(packet.primary_health_rank, min_primary_rank);
+  if (std::exchange(primary_rank, rank) != rank) transfer_start.reset();
   if (packet.report) round_trip = packet.report->round_trip;
   update_period(alarm_start, packet.alarm_time.has_value(), arrival_time);
   update_period(confirmation_start, packet.is_alarm_confirmed, arrival_time);

@@ -8,9 +8,10 @@ namespace cuckoo::mixer {
 
 /// What a standby has heard from one member.
 struct ClientEvidence {
-  /// `own_rank` is the standby's health.
+  /// `own_rank` is the standby's health. A report of the primary's health counts as at least
+  /// `min_primary_rank`.
   void record_packet(Time arrival_time, const protocol::UplinkPacket& packet,
-                     protocol::HealthRank own_rank);
+                     protocol::HealthRank own_rank, protocol::HealthRank min_primary_rank = {});
 
   [[nodiscard]] bool is_streaming_at(Time now) const;
 
