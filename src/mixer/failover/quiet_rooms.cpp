@@ -14,7 +14,7 @@ bool QuietState::matches_snapshot(const RoomSnapshot& snapshot) const {
   const auto is_absent = [](const RoomSnapshot::Seat& seat) {
     return seat.join_sequence != 0 && !seat.is_connected();
   };
-  if (snapshot.epoch != epoch || snapshot.sequence != sequence ||
+  if (snapshot.epoch != epoch || snapshot.sequence != sequence || snapshot.is_health_expired ||
       snapshot.lost_mixer_ids != decltype(snapshot.lost_mixer_ids){} ||
       std::ranges::any_of(snapshot.seats, is_absent))
     return false;

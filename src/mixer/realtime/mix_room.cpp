@@ -78,6 +78,7 @@ void MixRoom::close_channel(Seat& seat) {
 
 void MixRoom::set_health(Time now, protocol::Health as_primary, protocol::Health as_standby) {
   health_as_primary_ = as_primary;
+  is_health_expired_ = false;
   const bool has_members = std::ranges::any_of(evidence_, [now](const ClientEvidence& client) {
     return client.last_heard > now - kConnectionTimeout;
   });
@@ -118,6 +119,7 @@ RoomSnapshot MixRoom::take_snapshot(Time now) const {
   }
   snapshot.statistics_take_number = statistics_take_number_;
   snapshot.sequence = view_->sequence;
+  snapshot.is_health_expired = is_health_expired_;
   return snapshot;
 }
 
@@ -129,6 +131,14 @@ void MixRoom::receive_beacon(Time arrival_time, const RoomBeacon& beacon) {
 }
 
 void MixRoom::queue_beacons(Time now, bool is_periodic) {
+  if (context_.is_control_thread_hung) {
+    set_health(now,
+               {.is_draining = health_as_primary_.is_draining,
+                .has_lost_etcd = true,
+                .has_lost_stores = true},
+               {.is_draining = true});
+    is_health_expired_ = true;
+  }
   ownership_.queue_beacons(now, *view_, deadline_, is_periodic);
 }
 

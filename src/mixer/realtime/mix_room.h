@@ -141,6 +141,7 @@ class MixRoom {
   RoomOwnership ownership_;
   protocol::Health health_as_primary_;
   protocol::Health health_as_standby_{.is_draining = true};
+  bool is_health_expired_ = false;
   /// Set while a standby has clients streaming to it.
   std::optional<Time> next_evaluation_time_;
 

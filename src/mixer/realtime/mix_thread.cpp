@@ -26,6 +26,8 @@ constexpr Duration kIdleSleep = 50ms;
 /// A longer pause between polls means that this thread, not its peers, was silent.
 constexpr Duration kOwnStallThreshold = 20ms;
 constexpr size_t kHeartbeatsPerBeacon = 16;
+/// The control thread posts a task at least once a second.
+constexpr Duration kControlThreadTimeout = 3s;
 
 /// Makes the channels that are opened first resident, so that a takeover causes no page faults.
 void prefault_channels(engine::MixEngine& engine, size_t channel_count) {
@@ -193,6 +195,7 @@ void MixThread::run_tasks(Time now) {
   for (size_t count = 0; count < kMaxTasksPerPoll && tasks_.get_front() != nullptr; ++count) {
     (**tasks_.get_front())(*this, now);
     tasks_.pop();
+    control_silence_ = {};
     completed_task_count_.fetch_add(1, std::memory_order_release);
   }
   for (; const ReceiptRange* range = saved_receipts_.get_front(); saved_receipts_.pop()) {
@@ -278,6 +281,9 @@ void MixThread::mix_due_rooms(Time now) {
 Time MixThread::poll(Time now) {
   if (last_poll_ && now - *last_poll_ > kOwnStallThreshold)
     context_.peers.discount_stall(now, now - *last_poll_);
+  // A longer pause may have been one of the whole process.
+  control_silence_ += std::min(now - last_poll_.value_or(now), kIdleSleep);
+  context_.is_control_thread_hung = control_silence_ > kControlThreadTimeout;
   last_poll_ = now;
   const Time next_poll_time = run_due_work(now);
   context_.overload.record_poll(now, next_poll_time);

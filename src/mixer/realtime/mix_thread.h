@@ -83,6 +83,8 @@ class MixThread final : public MixLoop {
   std::vector<uint32_t> due_indices_;
 
   std::optional<Time> last_poll_;
+  /// For how long this thread has run without getting a task.
+  Duration control_silence_{};
   Time next_heartbeat_ = Time::min();
   size_t heartbeat_count_ = 0;
   bool has_just_sent_heartbeats_ = false;

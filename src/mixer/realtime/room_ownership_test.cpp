@@ -128,5 +128,23 @@ TEST_F(MixThreadPairTest, EpochThatALiveMixerHasNotIssuedIsIgnored) {
   for (Host& host : hosts) EXPECT_EQ(host.room.get_ownership().get_epoch(), kFirstEpoch);
 }
 
+TEST_F(MixThreadPairTest, HealthExpiresWhileTheControlThreadHangs) {
+  using protocol::HealthRank;
+  run_for(5s);
+  EXPECT_EQ(primary.health_ranks[0], HealthRank::kFull);
+  primary.is_control_thread_running = standby.is_control_thread_running = false;
+  run_for(3500ms);
+  EXPECT_LT(primary.health_ranks[0], HealthRank::kOverloaded);
+  EXPECT_LT(standby.health_ranks[0], primary.health_ranks[0]);
+
+  standby.is_control_thread_running = true;
+  run_for(100ms);
+  standby.room.set_health(now, {}, {});
+  standby.uplinks[0].is_streaming = true;
+  standby.uplinks[0].primary_health_rank = primary.health_ranks[0];
+  run_for(500ms);
+  EXPECT_TRUE(standby.room.get_ownership().is_primary());
+}
+
 }  // namespace
 }  // namespace cuckoo::mixer

@@ -84,6 +84,8 @@ struct RoomSnapshot {
   std::array<uint32_t, 3> lost_mixer_ids{};
   /// That of the room's view.
   uint32_t sequence = 0;
+  /// The mix thread has lowered the room's health, until the control thread sets it again.
+  bool is_health_expired = false;
 };
 
 }  // namespace cuckoo::mixer

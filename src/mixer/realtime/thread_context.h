@@ -81,6 +81,8 @@ struct ThreadContext {
   OffProfileBudget off_profile_budget;
   /// A room has a state change to send to its standbys.
   bool has_urgent_beacons = false;
+  /// The control thread has stopped posting tasks, so the health that it last set is void.
+  bool is_control_thread_hung = false;
 };
 
 }  // namespace cuckoo::mixer
