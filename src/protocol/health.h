@@ -12,7 +12,14 @@ namespace cuckoo::protocol {
 inline constexpr Duration kMemberLeaseDuration = 15s;
 
 /// Orders mixers by their fitness to be a room's primary. Only comparisons are meaningful.
-enum class HealthRank : uint8_t { kDraining = 0, kRefusesRooms = 1, kOverloaded = 3, kFull = 4 };
+enum class HealthRank : uint8_t {
+  kDraining = 0,
+  kRefusesRooms = 1,
+  kOverloaded = 3,
+  kFull = 4,
+  /// From a standby that needs every member's stream, because one member cannot reach the primary.
+  kRequestsStreams = 5,
+};
 
 /// True if the mixer is only overloaded or without etcd, which often ends by itself.
 constexpr bool is_transient(HealthRank rank) { return rank == HealthRank::kOverloaded; }

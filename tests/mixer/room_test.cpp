@@ -186,6 +186,17 @@ TEST_F(SingingRoom, AnOverloadedEtcdGetsNoWrite) {
   EXPECT_EQ(get_longest_gap(), 0ms);
 }
 
+TEST_F(SingingRoom, OneSingerWhoIsCutFromThePrimaryIsStillHeardAndSaved) {
+  const MixerHost& primary = cluster.get_placed_mixer(kRoom, 0);
+  cluster.run_for(100ms);
+  cluster.simulation.network.add_partition({"second"}, {primary.node.process.get_host()});
+  cluster.run_for(8s);
+  EXPECT_GE(first->heard_stamps.size(), (8s - 300ms) / kFrameDuration);
+  EXPECT_LE(get_longest_gap(), 300ms);
+  EXPECT_NE(&cluster.get_placed_mixer(kRoom, 0), &primary);
+  stop_and_expect_whole_take();
+}
+
 TEST_F(SingingRoom, DrainsWithoutAGap) {
   const Future<> drained = cluster.get_placed_mixer(kRoom, 0).mixer->drain();
   cluster.run_for(3s);

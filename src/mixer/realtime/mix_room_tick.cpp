@@ -48,8 +48,12 @@ protocol::Health MixRoom::get_health() const {
 void MixRoom::update_mixing_state(Time now) {
   const bool is_tick_due = is_mixable(now);
   if (next_evaluation_time_ && (is_tick_due || now >= *next_evaluation_time_)) {
-    const bool continues = !ownership_.is_primary() &&
-                           ownership_.evaluate_standby(now, is_tick_due, *view_, evidence_);
+    const bool was_requesting_streams = ownership_.requests_streams();
+    const bool is_healthy = health_as_standby_ == protocol::Health();
+    const bool continues =
+        !ownership_.is_primary() &&
+        ownership_.evaluate_standby(now, is_tick_due, is_healthy, *view_, evidence_);
+    if (ownership_.requests_streams() != was_requesting_streams) send_status(now);
     next_evaluation_time_ =
         continues ? std::optional(now + kStandbyEvaluationInterval) : std::nullopt;
   }
@@ -235,6 +239,7 @@ void MixRoom::send_downlink(Time now, MemberSession& session, protocol::Downlink
   if (session.is_revoked || session.link.get_highest_counter() == 0) return;
   packet.epoch = ownership_.get_epoch();
   packet.set_health(get_health());
+  if (ownership_.requests_streams()) packet.health_rank = protocol::HealthRank::kRequestsStreams;
   packet.is_overloaded = context_.overload.is_overloaded() && !ownership_.is_backing_up();
   packet.may_be_replaced = ownership_.may_be_replaced();
   // The member relays the events after this one. The timeline gets them first, so that it never

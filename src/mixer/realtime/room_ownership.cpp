@@ -160,9 +160,12 @@ bool RoomOwnership::awaits_sessions(Time now, const RoomView& view,
   return false;
 }
 
-bool RoomOwnership::evaluate_standby(Time now, bool is_tick_due, const RoomView& view,
+bool RoomOwnership::evaluate_standby(Time now, bool is_tick_due, bool is_healthy,
+                                     const RoomView& view,
                                      std::span<const ClientEvidence> clients) {
-  const auto status = is_fenced_ ? std::nullopt : get_standby_status(now, view);
+  auto status = is_fenced_ ? std::nullopt : get_standby_status(now, view);
+  if (status) status->is_healthy = is_healthy;
+  needs_all_streams_ = status && needs_all_streams(now, *status, clients);
   StandbyAction action =
       status ? choose_standby_action(now, *status, clients) : StandbyAction::kIdle;
   // The other standby, which all members know, serves the room instead.

@@ -51,6 +51,19 @@ class Evidence {
            count_streaming(is_confirmed) > 0;
   }
 
+  /// True if a member has for `duration` reached this standby, but not a primary that still runs.
+  [[nodiscard]] bool has_partitioned_member(Duration duration) const {
+    const auto is_partitioned = [&](const ClientEvidence& client) {
+      return has_lasted(client, client.confirmation_start, duration);
+    };
+    return standby_.is_next_in_rank && !standby_.is_saturated &&
+           standby_.primary_silence <= kBackupTimeout && count_streaming(is_partitioned) > 0;
+  }
+
+  [[nodiscard]] bool are_all_streaming() const {
+    return count_streaming([](const ClientEvidence&) { return true; }) == count_connected();
+  }
+
   [[nodiscard]] bool has_primary_failed() const {
     const Duration timeout = kOwnershipTimeout + get_rank_delay();
     const Duration silence = std::min(standby_.primary_silence, standby_.epoch_age);
@@ -84,13 +97,14 @@ class Evidence {
     return start && std::min(end - *start, standby_.epoch_age) >= duration;
   }
 
-  [[nodiscard]] bool is_majority(size_t count) const {
-    const size_t connected_count = std::ranges::count_if(clients_, [&](const auto& client) {
+  [[nodiscard]] size_t count_connected() const {
+    return std::ranges::count_if(clients_, [&](const auto& client) {
       // An alarmed member streams, so its silence shows sooner that it is gone.
       return client.last_heard > now_ - (client.alarm_start ? kOwnershipTimeout : kWitnessTimeout);
     });
-    return 2 * count > connected_count;
   }
+
+  [[nodiscard]] bool is_majority(size_t count) const { return 2 * count > count_connected(); }
 
   [[nodiscard]] Duration get_rank_delay() const {
     return standby_.is_next_in_rank ? Duration() : kRankDelay;
@@ -147,6 +161,11 @@ bool needs_backup_for_all(Time now, const StandbyStatus& standby,
   return standby.is_primary_failing() || Evidence(now, standby, clients).has_majority_alarm();
 }
 
+bool needs_all_streams(Time now, const StandbyStatus& standby,
+                       std::span<const ClientEvidence> clients) {
+  return Evidence(now, standby, clients).has_partitioned_member(2 * kFrameDuration);
+}
+
 StandbyAction choose_standby_action(Time now, const StandbyStatus& standby,
                                     std::span<const ClientEvidence> clients) {
   const Evidence evidence(now, standby, clients);
@@ -155,6 +174,9 @@ StandbyAction choose_standby_action(Time now, const StandbyStatus& standby,
   if (evidence.has_primary_failed()) return StandbyAction::kTakeOver;
   if (evidence.count_transfers({}) >= std::max<size_t>(standby.member_count, 1) ||
       evidence.count_transfers(standby.is_next_in_rank ? -kOwnershipTimeout : Duration()) > 0)
+    return StandbyAction::kHandOver;
+  if (standby.is_healthy && evidence.has_partitioned_member(kPartitionTransferTimeout) &&
+      evidence.are_all_streaming())
     return StandbyAction::kHandOver;
   // A successor's deadline can be ticks ahead of the primary's, so it sends before it owns.
   const bool is_warming_up = evidence.count_transfers(kWarmUpTime) > 0;

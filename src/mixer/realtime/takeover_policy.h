@@ -50,6 +50,8 @@ struct StandbyStatus {
   Duration epoch_age{};
   /// From 0 to 1, and fixed for a room: its turn among the rooms that leave an overloaded mixer.
   double transfer_order = 0;
+  /// This standby has full health, so it would keep the room.
+  bool is_healthy = true;
 };
 
 /// The states of the table in docs/failover.md.
@@ -64,6 +66,10 @@ enum class StandbyAction {
 /// True if a backup is to serve also the members who do not stream to this standby.
 bool needs_backup_for_all(Time now, const StandbyStatus& standby,
                           std::span<const ClientEvidence> clients);
+
+/// True if only this standby can mix all members, so that it asks for their streams.
+bool needs_all_streams(Time now, const StandbyStatus& standby,
+                       std::span<const ClientEvidence> clients);
 
 StandbyAction choose_standby_action(Time now, const StandbyStatus& standby,
                                     std::span<const ClientEvidence> clients);
