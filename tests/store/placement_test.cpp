@@ -226,7 +226,7 @@ TEST(Placement, NewStoresGetNoGroupsUntilTheOthersReachThem) {
   EXPECT_GT(get_group_count(cluster, 3), 100);
 }
 
-TEST(Placement, StoresThatAreAddedToAFullClusterTakeOverItsGroups) {
+void expect_full_cluster_recovers(uint64_t added_capacity_bytes) {
   StoreCluster cluster;
   std::vector<TakeId> take_ids(100);
   for (TakeId& take_id : take_ids) take_id = cluster.draw_take_id();
@@ -237,14 +237,21 @@ TEST(Placement, StoresThatAreAddedToAFullClusterTakeOverItsGroups) {
   }
   for (size_t index = 0; index < 3; ++index) {
     cluster.add_store(cluster.stores[index].rack);
-    constexpr uint64_t kLargeBytes = 1000 * harness::SimulatedDisk::kCapacityBytes;
-    cluster.stores.back().disk.set_space(kLargeBytes, kLargeBytes);
+    cluster.stores.back().disk.set_space(added_capacity_bytes, added_capacity_bytes);
   }
   ASSERT_TRUE(cluster.wait_until_saved(90s));
   for (const TakeId take_id : take_ids) {
     cluster.wait_for(cluster.start_seal(make_description(take_id, 3)));
   }
   EXPECT_TRUE(cluster.verify_takes(take_ids));
+}
+
+TEST(Placement, StoresThatAreAddedToAFullClusterTakeOverItsGroups) {
+  expect_full_cluster_recovers(1000 * harness::SimulatedDisk::kCapacityBytes);
+}
+
+TEST(Placement, AddedStoresOfEqualSizeLeaveNoGroupWithTwoFullReplicas) {
+  expect_full_cluster_recovers(harness::SimulatedDisk::kCapacityBytes);
 }
 
 TEST(Placement, FullStoreThatLacksTakesCanBeDrained) {

@@ -44,32 +44,35 @@ uint32_t count_node_directories(const std::filesystem::path& data_directory, std
 }
 
 /// Of the last start. Their directories remain when a count is lowered, and can be lost.
-struct StatelessNodeCounts {
+struct NodeCounts {
   static std::filesystem::path get_path(const UpOptions& options) {
     return std::filesystem::path(options.data_directory) / "node-counts.toml";
   }
 
   std::vector<config::Setting> bind_settings() {
-    return {{"mixers", &mixer_count}, {"coordinators", &coordinator_count}};
+    return {
+        {"mixers", &mixer_count}, {"coordinators", &coordinator_count}, {"stores", &store_count}};
   }
 
   uint32_t mixer_count = 0;
   uint32_t coordinator_count = 0;
+  uint32_t store_count = 0;
 };
 
 Status save_node_counts(const UpOptions& options) {
-  StatelessNodeCounts counts{static_cast<uint32_t>(options.cluster.mixer_count),
-                             static_cast<uint32_t>(options.cluster.coordinator_count)};
-  return config::save_settings(StatelessNodeCounts::get_path(options), counts.bind_settings());
+  NodeCounts counts{static_cast<uint32_t>(options.cluster.mixer_count),
+                    static_cast<uint32_t>(options.cluster.coordinator_count),
+                    static_cast<uint32_t>(options.cluster.store_count)};
+  return config::save_settings(NodeCounts::get_path(options), counts.bind_settings());
 }
 
 /// A restarted cluster keeps the node counts that `command` does not give, and all its stores.
 Status restore_node_counts(const CLI::App& command, UpOptions& options) {
   local_cluster::ClusterOptions& cluster = options.cluster;
-  StatelessNodeCounts earlier{
+  NodeCounts earlier{
       count_node_directories(options.data_directory, "mixer", kMaxMixerCount),
       count_node_directories(options.data_directory, "coordinator", kMaxCoordinatorCount)};
-  const std::filesystem::path counts_file = StatelessNodeCounts::get_path(options);
+  const std::filesystem::path counts_file = NodeCounts::get_path(options);
   if (std::error_code ignored; exists(counts_file, ignored)) {
     if (Status status = config::load_settings(counts_file, earlier.bind_settings()); !status)
       return status;
@@ -81,7 +84,7 @@ Status restore_node_counts(const CLI::App& command, UpOptions& options) {
   const size_t store_count =
       count_node_directories(options.data_directory, "store", kMaxStoreCount);
   if (command.count("--stores") == 0)
-    cluster.store_count = std::max(cluster.store_count, store_count);
+    cluster.store_count = std::max<size_t>({cluster.store_count, store_count, earlier.store_count});
   if (cluster.store_count >= store_count) return {};
   return Error{
       ErrorCode::kInvalidArgument,

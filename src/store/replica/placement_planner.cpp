@@ -44,7 +44,8 @@ class Planner {
         continue;
       ReplicaSet others = replicas;
       std::erase(others, source);
-      const bool is_required = is_stalled(source) || !accepts_groups(map_.stores(source));
+      const bool is_required = is_stalled(source) || blocks_saving(source, others) ||
+                               !accepts_groups(map_.stores(source));
       const std::optional<StoreIndex> target = choose_store(group_index, others, is_required);
       if (!target || !(is_required || is_improvement(source, *target, others))) continue;
       --group_counts_[source];
@@ -87,6 +88,17 @@ class Planner {
     }
     if (ranks.empty()) return std::nullopt;
     return std::get<3>(std::ranges::min(ranks));
+  }
+
+  /// True if `source` is one of two full replicas, and enough stores have space to save instead.
+  [[nodiscard]] bool blocks_saving(StoreIndex source, const ReplicaSet& others) const {
+    const auto is_full = [&](StoreIndex index) { return conditions_[index].is_full; };
+    if (!is_full(source) || std::ranges::none_of(others, is_full)) return false;
+    size_t writable_count = 0;
+    for (StoreIndex index = 0; index < conditions_.size(); ++index) {
+      writable_count += accepts_groups(map_.stores(index)) && !conditions_[index].is_low_on_space;
+    }
+    return writable_count >= kWriteQuorum;
   }
 
   [[nodiscard]] bool is_improvement(StoreIndex source, StoreIndex target,

@@ -19,8 +19,9 @@ void assign_groups(pb::PlacementMap& map);
 /// Moves replicas, and gives the moved groups the map's version as their epoch.
 ///
 /// Replicas on absent and lost stores move at once. Moves that drain a store, replace a stalled
-/// replica, separate racks or even out the load change one replica of a group, and only of groups
-/// not in `busy_groups`. `conditions` is by store index, and stores past its end are healthy.
+/// replica or one of two full ones, separate racks or even out the load change one replica of a
+/// group, and only of groups not in `busy_groups`. `conditions` is by store index, and stores past
+/// its end are healthy.
 void move_replicas(pb::PlacementMap& map, const GroupSet& busy_groups,
                    std::vector<StoreCondition> conditions = {});
 
