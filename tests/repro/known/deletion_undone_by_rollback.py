@@ -23,7 +23,9 @@ def record_take(cluster, user_id):
     time.sleep(3)
     fault_cluster.upload_frames(singer, take_number, 0, 100)
     fault_cluster.end_take(singer)
-    return room.wait_for_take()["take_id"]
+    take_id = room.wait_for_take()["take_id"]
+    room.send_command("close")  # An erasure would otherwise wait for the paused mixers.
+    return take_id
 
 
 def run_scenario(cluster, has_trigger):

@@ -34,23 +34,33 @@ def count_violations(prefix, base_port, header_offset):
     with Deployment(prefix, base_port) as cluster:
         deleted_take_id = cluster.start_cluster().record_take()
         data_directory = cluster.get_data_directory("store-2")
-        manifest_path = max(data_directory.glob("takes-*/index/MANIFEST-*"))
+
+        def describe_manifest():
+            path = max(data_directory.glob("takes-*/index/MANIFEST-*"))
+            return path, path.stat().st_size
 
         def wait_for_flush():
-            size = manifest_path.stat().st_size
-            wait_until(lambda: manifest_path.stat().st_size > size, 60, "a flush of the index")
+            initial = describe_manifest()
+            wait_until(lambda: describe_manifest() != initial, 60, "a flush of the index")
             time.sleep(0.5)
-            return manifest_path.stat().st_size
 
         cluster.stop_node("store-1")
-        record_offset = wait_for_flush()
+        wait_for_flush()
         new_take_id = cluster.record_take()
         cluster.call_api(f"/v1/takes/{deleted_take_id}", method="DELETE")
+        time.sleep(5)  # The deletion causes a compaction.
         wait_for_flush()
         last_take_id = cluster.record_take(duration_s=10)
         payloads = read_payloads(cluster, new_take_id) - read_payloads(cluster, last_take_id)
         cluster.stop_node("store-2")
+        manifest_path, _ = describe_manifest()
         content = bytearray(manifest_path.read_bytes())
+        record_offset = next_offset = 0
+        while next_offset < len(content):
+            length = int.from_bytes(content[next_offset + 4:next_offset + 6], "little")
+            if length > 60:  # A record that adds a table.
+                record_offset = next_offset
+            next_offset += 7 + length
         content[record_offset + header_offset] ^= 0x20
         manifest_path.write_bytes(content)
         cluster.stop_node("store-0", signal.SIGKILL)
