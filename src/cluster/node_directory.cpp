@@ -149,6 +149,7 @@ Future<> NodeDirectory::publish_record() {
 
 void NodeDirectory::apply_events(const std::vector<WatchEvent>& events) {
   ++version_;
+  etcd_replacement_count_ += mirror_.is_replacement();
   for (const WatchEvent& event : events) {
     const std::string node_id = event.entry.key.substr(kNodePrefix.size());
     std::optional<pb::NodeRecord> record;

@@ -30,6 +30,8 @@ class NodeDirectory {
       const std::string& node_id) const;
   /// Rises whenever get_nodes() may have changed in etcd.
   [[nodiscard]] uint64_t get_version() const { return version_; }
+  /// Rises whenever an empty etcd cluster has replaced the previous one.
+  [[nodiscard]] uint64_t get_etcd_replacement_count() const { return etcd_replacement_count_; }
   /// True if the nodes are loaded and the lease was renewed within the last 650 ms, or up to 2 s in
   /// a large cluster. `margin` shortens that time.
   [[nodiscard]] bool is_connected(Duration margin = {}) const;
@@ -61,6 +63,7 @@ class NodeDirectory {
   std::optional<pb::NodeRecord> registered_record_;
   Time registered_record_time_;
   uint64_t version_ = 0;
+  uint64_t etcd_replacement_count_ = 0;
   LeaseId lease_id_ = 0;
   Time lease_grant_time_ = environment_.scheduler.now();
   Time connected_until_ = Time::min();

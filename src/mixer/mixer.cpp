@@ -45,6 +45,7 @@ class MixerNode final : public Mixer {
     });
     register_handlers();
     drain_once_replaced();
+    reload_rooms_after_etcd_loss();
     cluster::serve_relay_requests(environment, directory);
     exchange_link_shares(context_, rooms_);
   }
@@ -80,6 +81,17 @@ class MixerNode final : public Mixer {
     log_warning("draining, because another process is registered as {}",
                 context_.directory.get_self().id());
     drain();
+  }
+
+  /// A room that gets no command would otherwise never notice that its record is gone.
+  Detached reload_rooms_after_etcd_loss() {
+    for (uint64_t known_count = 0;;) {
+      co_await environment_.scheduler.sleep_for(1s);
+      const uint64_t count = context_.directory.get_etcd_replacement_count();
+      if (std::exchange(known_count, count) == count) continue;
+      for (const auto& [room_id, room] : RoomTable::RoomMap(rooms_.get_rooms()))
+        room->reload_record();
+    }
   }
 
   void register_handlers() {

@@ -48,6 +48,8 @@ class RoomController final : public RoomLog::Owner,
     log_->record_resignation(request.epoch(), request.sequence());
   }
   void receive_notice(const Notice& notice);
+  /// Makes a primary read the record from etcd again.
+  void reload_record() { log_->reclaim_record(); }
   void remove_room();
 
   [[nodiscard]] bool is_primary() const { return protocol::get_primary_id(epoch_) == get_own_id(); }

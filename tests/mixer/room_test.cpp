@@ -197,6 +197,14 @@ TEST_F(SingingRoom, OneSingerWhoIsCutFromThePrimaryIsStillHeardAndSaved) {
   stop_and_expect_whole_take();
 }
 
+TEST_F(SingingRoom, TakeIsSealedWithoutACommandAfterEtcdIsReplaced) {
+  cluster.simulation.etcd.lose_all_data();
+  cluster.run_for(20s);
+  ASSERT_FALSE(cluster.sealed_takes.empty());
+  EXPECT_TRUE(cluster.sealed_takes[0].is_interrupted());
+  for (const MixerHost& host : cluster.mixers) EXPECT_TRUE(host.mixer->drain().is_ready());
+}
+
 TEST_F(SingingRoom, DrainsWithoutAGap) {
   const Future<> drained = cluster.get_placed_mixer(kRoom, 0).mixer->drain();
   cluster.run_for(3s);
