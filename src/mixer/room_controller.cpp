@@ -104,6 +104,8 @@ Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest re
   const std::weak_ptr<RoomController> room = weak_from_this();
   if (awaits_first_standby())
     co_return Error{ErrorCode::kUnavailable, "no standby holds the room yet"};
+  if (are_seats_deferred_ && !try_reserve_deferred_seats())
+    co_return Error{ErrorCode::kUnavailable, "the room lost its mixers, and waits for free seats"};
   auto proposal = [this, request](const pb::RoomRecord& record) {
     return limits_.limit_decision(context_.environment.scheduler.now(), &request.claims(),
                                   decide_join(record, request));
@@ -287,11 +289,18 @@ void RoomController::take_over() { set_epoch(protocol::make_next_epoch(epoch_, g
 
 void RoomController::update_reservation(const pb::Placement& placement) {
   CapacityPlanner::Reservation reservation;
-  if (is_primary() && !get_state().is_closed()) {
+  if (is_primary() && !get_state().is_closed() && !are_seats_deferred_) {
     reservation = {room_.get_thread().get_index(), protocol::get_seat_price(get_state().settings()),
                    placement.mixers_size() > 1 ? placement.mixers(1).id() : 0, is_moving_};
   }
   context_.planner.replace_reservation(reservation_, reservation);
+}
+
+bool RoomController::try_reserve_deferred_seats() {
+  are_seats_deferred_ = !context_.planner.has_reserve(
+      room_.get_thread().get_index(), protocol::get_seat_price(get_state().settings()));
+  update_reservation(get_state().placement());
+  return !are_seats_deferred_;
 }
 
 void RoomController::on_record_changed(const pb::Placement& previous_placement) {

@@ -29,6 +29,8 @@ class RoomController final : public RoomLog::Owner,
     member_lease_end_ = get_room_time() + protocol::kMemberLeaseDuration;
     timeouts_.record_recovery(log_->get_record());
   }
+  /// Reserves no seats, and refuses joins, until the thread has seats for a member who joins.
+  void defer_seats() { are_seats_deferred_ = true; }
   /// Starts with `epoch`, provided that the record's revision is still `revision` (0: absent).
   Future<Result<pb::RoomState>> start_as_primary(protocol::Epoch epoch, cluster::Revision revision,
                                                  cluster::Transaction attachment = {});
@@ -94,6 +96,7 @@ class RoomController final : public RoomLog::Owner,
   void set_epoch(protocol::Epoch epoch);
   void take_over();
   void update_reservation(const pb::Placement& placement);
+  bool try_reserve_deferred_seats();
   void adopt_announcements(ByteSpan bytes);
   void adopt_event(const pb::RoomEvent& event);
   void sync_standbys();
@@ -149,6 +152,7 @@ class RoomController final : public RoomLog::Owner,
   CapacityPlanner::Reservation reservation_;
   std::vector<Promise<Result<pb::Empty>>> takeover_waiters_;
   bool is_first_holder_ = false;
+  bool are_seats_deferred_ = false;
   bool is_removed_ = false;
   bool is_probing_new_standbys_ = false;
   /// The room leaves a thread that is above its capacity, in the same way as in a drain.

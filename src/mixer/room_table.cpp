@@ -121,11 +121,14 @@ Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest req
 
   const RoomTime room_time =
       recover_room_time(record, request, context_.environment.scheduler.get_wall_time());
-  const auto thread_index =
+  auto thread_index =
       context_.planner.choose_recovery_thread(protocol::get_seat_price(state.settings()));
+  const bool defers_seats = !thread_index && request.may_defer_seats();
+  if (defers_seats) thread_index = context_.planner.find_least_loaded_thread();
   const auto room = add_room(thread_index, record, room_time);
   if (!room) co_return room.error();
   (*room)->await_member_leases();
+  if (defers_seats) (*room)->defer_seats();
   auto start = (*room)->start_as_primary(
       protocol::make_next_epoch(request.lost_epoch(), threads_[*thread_index].get_endpoint().id(),
                                 kRecoveryEpochStep),

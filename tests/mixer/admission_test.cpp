@@ -6,6 +6,24 @@
 namespace cuckoo::test {
 namespace {
 
+template <typename Response>
+Result<Response> call_mixer(MixerCluster& cluster, size_t index, const auto& request) {
+  return cluster.simulation.world.wait_for(cluster.get_backend().transport.call<Response>(
+      cluster.mixers[index].node.process.get_host(), request, 1s));
+}
+
+uint32_t get_reserved_seats(MixerCluster& cluster, size_t index) {
+  return call_mixer<pb::MixerLoad>(cluster, index, pb::MixerLoadRequest())->reserved_seats();
+}
+
+/// Creates rooms of two seats on each of the first three mixers until it refuses one.
+void fill_mixers(MixerCluster& cluster, RoomId next_room_id) {
+  for (size_t index = 0; index < 3; ++index) {
+    while (cluster.create_room(next_room_id, 2, index)) ++next_room_id;
+  }
+  cluster.run_for(2s);
+}
+
 TEST(Admission, KeepsTheReserveSpreadsStandbysAndResumes) {
   MixerCluster cluster(3);
   std::map<std::string, int> first_standby_counts;
@@ -82,6 +100,41 @@ TEST(PeerSet, IsBoundedSymmetricAndSpreadOverRacks) {
       EXPECT_EQ(std::ranges::count(mixer::choose_peers(*peer, nodes), &self), 1);
     }
   }
+}
+
+TEST(Admission, FullMixerFinishesTheTakeOfALostRoomAndAdmitsItsMembersLater) {
+  MixerCluster cluster(5);
+  const auto recover_room = [&](RoomId room_id, size_t index, bool may_defer_seats) {
+    pb::RecoverRoomRequest request;
+    request.set_room_id(room_id);
+    request.set_lost_epoch(cluster.read_record(room_id).state().placement().epoch());
+    request.set_may_defer_seats(may_defer_seats);
+    return call_mixer<pb::RoomState>(cluster, index, request);
+  };
+  constexpr RoomId kLastRoom = MixerCluster::kThreadSeatLimit / 4 + 1;
+  for (RoomId room_id = 1; room_id <= kLastRoom; ++room_id)
+    ASSERT_TRUE(cluster.create_room(room_id, 4, room_id % 5));
+  ASSERT_TRUE(cluster.apply_command(kLastRoom, make_command(pb::COMMAND_PLAY)));
+  for (MixerHost& host : cluster.mixers) host.node.process.kill();
+  cluster.mixers.emplace_back(cluster, "mixer-5");
+  cluster.run_for(8s);
+  for (RoomId room_id = 1; room_id < kLastRoom; ++room_id)
+    ASSERT_TRUE(recover_room(room_id, 5, false));
+  EXPECT_TRUE(recover_room(kLastRoom, 5, false).has_error(ErrorCode::kNoCapacity));
+  ASSERT_TRUE(recover_room(kLastRoom, 5, true));
+  ASSERT_TRUE(cluster.apply_command(kLastRoom, make_command(pb::COMMAND_STOP)));
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.sealed_takes.size(), 1);
+
+  pb::RoomJoinRequest join;
+  join.mutable_claims()->set_room_id(kLastRoom);
+  join.mutable_claims()->set_user_id("first");
+  join.mutable_claims()->set_role(pb::ROLE_SINGER);
+  join.mutable_join()->set_instance_id(1);
+  EXPECT_TRUE(call_mixer<pb::JoinGrant>(cluster, 5, join).has_error(ErrorCode::kUnavailable));
+  ASSERT_TRUE(cluster.apply_command(1, make_command(pb::COMMAND_CLOSE)));
+  EXPECT_TRUE(call_mixer<pb::JoinGrant>(cluster, 5, join));
+  EXPECT_EQ(get_reserved_seats(cluster, 5), MixerCluster::kThreadSeatLimit);
 }
 
 }  // namespace

@@ -90,8 +90,12 @@ std::optional<size_t> CapacityPlanner::choose_thread(int seat_count) const {
   return best_index;
 }
 
+size_t CapacityPlanner::find_least_loaded_thread() const {
+  return std::ranges::min_element(thread_seats_) - thread_seats_.begin();
+}
+
 std::optional<size_t> CapacityPlanner::choose_recovery_thread(int seat_count) const {
-  const size_t index = std::ranges::min_element(thread_seats_) - thread_seats_.begin();
+  const size_t index = find_least_loaded_thread();
   return has_reserve(index, seat_count) ? std::optional(index) : std::nullopt;
 }
 

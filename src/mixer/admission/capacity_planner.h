@@ -36,6 +36,7 @@ class CapacityPlanner {
   [[nodiscard]] std::optional<size_t> choose_thread(int seat_count) const;
   /// The same for an existing room, which may use the failover reserve.
   [[nodiscard]] std::optional<size_t> choose_recovery_thread(int seat_count) const;
+  [[nodiscard]] size_t find_least_loaded_thread() const;
 
   /// Returns up to two standbys. The room's own reservation must not be counted at the time.
   std::vector<pb::MixerEndpoint> choose_standbys(const StandbyRequest& request);
