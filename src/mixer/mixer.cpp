@@ -262,6 +262,7 @@ class MixerNode final : public Mixer {
       pb::PeerStatus::Thread& entry = *status.add_threads();
       *entry.mutable_endpoint() = thread.get_endpoint();
       entry.set_seat_capacity(planner_.get_thread_capacity());
+      entry.set_free_standby_seats(rooms_.count_free_standby_seats(thread));
       const int free_seats = planner_.get_free_seats(thread.get_index());
       const bool is_quarantined =
           environment_.scheduler.now() < quarantine_end_times_[thread.get_index()];

@@ -19,7 +19,8 @@ void ControlStatistics::count_command(const Result<pb::RoomEvent>& outcome, Dura
 }
 
 void ControlStatistics::count_room(const pb::RoomState& state, const RoomSnapshot& snapshot) {
-  rooms_missing_standbys += state.placement().mixers_size() < 3;
+  rooms_missing_standbys += state.placement().mixers_size() < 3 ||
+                            snapshot.lost_mixer_ids != decltype(snapshot.lost_mixer_ids){};
   const auto preset = static_cast<song_clock::Preset>(state.settings().preset());
   rooms_near_deadline_cap +=
       snapshot.deadline > 0.8 * song_clock::make_delay_policy({}, preset).cap;
@@ -76,7 +77,7 @@ void append_mixer_metrics(const pb::MixerLoad& load, const ControlStatistics& co
   add_metric("rejected_commands_total", "Commands rejected", control.rejected_commands);
   add_metric("unknown_commands_total", "Commands of unknown outcome", control.unknown_commands);
   add_metric("slow_commands_total", "Commands that took over 1 s", control.slow_commands);
-  add_metric("rooms_missing_standbys", "Rooms with fewer than two standbys",
+  add_metric("rooms_missing_standbys", "Rooms with fewer than two reachable standbys",
              control.rooms_missing_standbys);
   add_metric("rooms_near_deadline_cap", "Rooms whose deadline is above 80% of their preset's cap",
              control.rooms_near_deadline_cap);

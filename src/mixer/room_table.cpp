@@ -43,6 +43,11 @@ std::string RoomTable::get_refusal_reason() const {
   return context_.take_writer.get_refusal_reason();
 }
 
+int RoomTable::count_free_standby_seats(const ThreadHandle& thread) const {
+  return thread.count_free_table_seats() -
+         std::max(context_.planner.get_free_seats(thread.get_index()), 0);
+}
+
 bool RoomTable::has_hung_thread() const {
   return std::ranges::any_of(threads_, &ThreadHandle::is_hung);
 }
@@ -82,8 +87,10 @@ Future<Result<pb::RoomState>> RoomTable::create_room(pb::CreateRoomRequest reque
     placement.set_epoch(protocol::make_epoch(1, threads_[*thread_index].get_endpoint().id()));
     *placement.add_mixers() = threads_[*thread_index].get_endpoint();
     for (const auto& standby :
-         context_.planner.choose_standbys({*thread_index, static_cast<int>(seat_count)}))
+         context_.planner.choose_standbys({*thread_index, static_cast<int>(seat_count)})) {
       *placement.add_mixers() = standby;
+      context_.planner.record_new_standby(standby, static_cast<int>(seat_count));
+    }
   }
   // Golden-ratio steps spread the rooms' ticks evenly over the frame period.
   next_phase_ = (next_phase_ + kFrameDuration * 618034 / 1000000) % kFrameDuration;
@@ -149,6 +156,9 @@ Result<pb::Empty> RoomTable::sync_room(const pb::SyncRoomRequest& request) {
     if (request.is_deleted() ||
         !has_endpoint(request.record().state().placement(), thread.get_endpoint().id()))
       continue;
+    if (std::cmp_greater(request.record().state().settings().seat_count(),
+                         count_free_standby_seats(thread)))
+      return Error{ErrorCode::kNoCapacity, "the mixer has no space for another standby room"};
     const auto standby =
         add_room(thread.get_index(), request.record(), RoomTime(Duration(request.room_time_ns())));
     if (!standby) return standby.error();

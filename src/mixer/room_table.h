@@ -20,6 +20,8 @@ class RoomTable {
   [[nodiscard]] RoomController* find_room(RoomId room_id) const;
   /// Empty if create_room() would admit a room, given free seats.
   [[nodiscard]] std::string get_refusal_reason() const;
+  /// Leaves table space for the rooms that the thread can still admit.
+  [[nodiscard]] int count_free_standby_seats(const ThreadHandle& thread) const;
 
  private:
   [[nodiscard]] bool has_hung_thread() const;

@@ -87,7 +87,7 @@ std::shared_ptr<MemberSession> ThreadHandle::create_session(const protocol::Key&
 }
 
 bool ThreadHandle::try_add_seats(uint32_t seat_count) {
-  if (seat_count_ + seat_count + kMaxSeats > session_capacity_) return false;
+  if (std::cmp_greater(seat_count, count_free_table_seats())) return false;
   seat_count_ += seat_count;
   return true;
 }

@@ -42,6 +42,10 @@ class ThreadHandle {
 
   [[nodiscard]] bool is_short_of_cpu() const { return thread_.is_short_of_cpu(); }
 
+  /// The most seats that try_add_seats() accepts.
+  [[nodiscard]] int count_free_table_seats() const {
+    return static_cast<int>(session_capacity_ - kMaxSeats - seat_count_);
+  }
   /// Counts the seats of all rooms on the thread, standby ones included, against its tables.
   bool try_add_seats(uint32_t seat_count);
   void remove_seats(uint32_t seat_count) { seat_count_ -= seat_count; }

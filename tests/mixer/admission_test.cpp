@@ -137,5 +137,39 @@ TEST(Admission, FullMixerFinishesTheTakeOfALostRoomAndAdmitsItsMembersLater) {
   EXPECT_EQ(get_reserved_seats(cluster, 5), MixerCluster::kThreadSeatLimit);
 }
 
+TEST(Admission, RoomsListASmallMixerOnlyIfItHoldsThem) {
+  MixerCluster cluster(1);
+  cluster.mixers.emplace_back(cluster, "mixer-1", 16);
+  cluster.mixers.emplace_back(cluster, "mixer-2", 16);
+  cluster.run_for(4s);
+  RoomId room_count = 0;
+  while (cluster.create_room(room_count + 1, 8, 1 + room_count % 2)) ++room_count;
+  cluster.run_for(8s);
+  uint32_t listed_count = 0;
+  for (RoomId room_id = 1; room_id <= room_count; ++room_id)
+    listed_count += cluster.read_record(room_id).state().placement().mixers_size() - 1;
+  uint32_t held_count = 0;
+  for (size_t index = 0; index < 3; ++index)
+    held_count +=
+        call_mixer<pb::MixerLoad>(cluster, index, pb::MixerLoadRequest())->standby_room_count();
+  EXPECT_LT(held_count, 2 * room_count);
+  EXPECT_EQ(listed_count, held_count);
+  EXPECT_TRUE(cluster.create_room(room_count + 1, 8, 0));
+}
+
+TEST(Admission, StandbyWithoutHeartbeatsCountsAsMissing) {
+  MixerCluster cluster(3);
+  ASSERT_TRUE(cluster.create_room(1, 2));
+  for (const double expected_count : {0, 1}) {
+    cluster.run_for(4s);
+    Metrics metrics;
+    cluster.mixers[0].mixer->collect_metrics(metrics);
+    EXPECT_EQ(
+        std::ranges::find(metrics, "cuckoo_mixer_rooms_missing_standbys", &Metric::name)->value,
+        expected_count);
+    cluster.mixers[2].socket.set_handler(nullptr);
+  }
+}
+
 }  // namespace
 }  // namespace cuckoo::test

@@ -53,14 +53,15 @@ pb::NodeRecord make_node_record(const std::string& node_id, pb::NodeRole role) {
 
 }  // namespace
 
-MixerHost::MixerHost(MixerCluster& cluster, const std::string& node_id)
+MixerHost::MixerHost(MixerCluster& cluster, const std::string& node_id, uint32_t seat_limit_factor)
     : cluster(cluster),
       node(cluster.simulation, node_id),
       socket(cluster.simulation.network, node.process),
       directory(node.get_environment(), make_node_record(node_id, pb::NODE_ROLE_MIXER)) {
-  mixer::MixerOptions options{.cluster_secret = {1},
-                              .threads = {{this, {socket.get_address()}}},
-                              .thread_seat_limit = MixerCluster::kThreadSeatLimit};
+  mixer::MixerOptions options{
+      .cluster_secret = {1},
+      .threads = {{this, {socket.get_address()}}},
+      .thread_seat_limit = MixerCluster::kThreadSeatLimit * seat_limit_factor};
   options.create_engine = [](size_t capacity) {
     return engine::create_mix_engine(engine::kDefaultEngineKind, capacity);
   };

@@ -16,7 +16,7 @@ namespace cuckoo::test {
 class MixerCluster;
 
 struct MixerHost final : DatagramSender {
-  MixerHost(MixerCluster& cluster, const std::string& node_id);
+  MixerHost(MixerCluster& cluster, const std::string& node_id, uint32_t seat_limit_factor = 1);
   void send_datagram(const SocketAddress& destination, ByteSpan datagram) override;
   void poll_loop();
 

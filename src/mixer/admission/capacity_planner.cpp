@@ -13,6 +13,11 @@ bool has_node(const std::vector<pb::MixerEndpoint>& endpoints, const pb::MixerEn
   return std::ranges::count(endpoints, endpoint.node_id(), &pb::MixerEndpoint::node_id) > 0;
 }
 
+bool has_thread(const std::vector<pb::MixerEndpoint>& endpoints,
+                const pb::MixerEndpoint& endpoint) {
+  return std::ranges::count(endpoints, endpoint.id(), &pb::MixerEndpoint::id) > 0;
+}
+
 }  // namespace
 
 CapacityPlanner::CapacityPlanner(const PeerSet& peers, Random& random, size_t thread_count,
@@ -60,6 +65,11 @@ std::vector<CapacityPlanner::Candidate> CapacityPlanner::list_candidates(
       candidates.push_back(
           {&thread, peer.rack,
            get_standby_quota(thread) - (used == first_standby_seats_.end() ? 0 : used->second)});
+      if (thread.has_free_standby_seats()) {
+        candidates.back().free_standby_seats =
+            thread.free_standby_seats() -
+            new_standby_seats_.count_seats(thread.endpoint().id(), peers_.get_poll_round());
+      }
     }
   }
   return candidates;
@@ -69,8 +79,10 @@ std::vector<CapacityPlanner::Candidate> CapacityPlanner::list_trusted_candidates
     const StandbyRequest& request) const {
   std::vector<Candidate> candidates = list_candidates(request.thread_index);
   std::erase_if(candidates, [&](const Candidate& candidate) {
-    return std::ranges::count(request.suspect, candidate.thread->endpoint().id(),
-                              &pb::MixerEndpoint::id) > 0;
+    const pb::MixerEndpoint& endpoint = candidate.thread->endpoint();
+    return has_thread(request.suspect, endpoint) ||
+           (candidate.free_standby_seats < request.seat_count &&
+            !has_thread(request.healthy, endpoint));
   });
   return candidates;
 }
@@ -83,7 +95,9 @@ std::optional<size_t> CapacityPlanner::choose_thread(int seat_count) const {
         (best_index && thread_seats_[index] >= thread_seats_[*best_index]))
       continue;
     // The last room can pass a quota by less than its size; the seat limit's slack covers that.
-    const auto has_quota = [](const Candidate& candidate) { return candidate.unused_quota > 0; };
+    const auto has_quota = [=](const Candidate& candidate) {
+      return candidate.unused_quota > 0 && candidate.free_standby_seats >= seat_count;
+    };
     if (peers_.get_peers().empty() || std::ranges::any_of(list_candidates(index), has_quota))
       best_index = index;
   }
@@ -166,6 +180,10 @@ std::vector<pb::MixerEndpoint> CapacityPlanner::complete_standbys(const StandbyR
   }
   std::ranges::for_each(request.suspect, add_standby);
   return standbys;
+}
+
+void CapacityPlanner::record_new_standby(const pb::MixerEndpoint& standby, int seat_count) {
+  new_standby_seats_.add_seats(standby.id(), seat_count, peers_.get_poll_round());
 }
 
 bool CapacityPlanner::try_start_move(size_t thread_index, int seat_count) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mixer/admission/unreported_seats.h"
 #include "mixer/failover/peer_set.h"
 
 namespace cuckoo::mixer {
@@ -42,6 +43,8 @@ class CapacityPlanner {
   std::vector<pb::MixerEndpoint> choose_standbys(const StandbyRequest& request);
   /// The same, with a first standby that has free seats to take the room over permanently.
   std::vector<pb::MixerEndpoint> choose_drain_standbys(const StandbyRequest& request);
+  /// Counts the seats against the space that `standby` last reported.
+  void record_new_standby(const pb::MixerEndpoint& standby, int seat_count);
 
   /// True if the thread is above its capacity and a peer has free seats for the room, besides those
   /// of the rooms that are moving already. choose_drain_standbys() then names that peer. Moves
@@ -67,6 +70,7 @@ class CapacityPlanner {
     std::string_view rack;
     /// The quota that the peer thread grants this mixer, minus what is used.
     int unused_quota = 0;
+    int free_standby_seats = std::numeric_limits<int>::max();
   };
 
   [[nodiscard]] int get_standby_quota(const pb::PeerStatus::Thread& thread) const;
@@ -85,6 +89,7 @@ class CapacityPlanner {
   /// Both by the id of a peer's endpoint.
   std::map<uint32_t, int> first_standby_seats_;
   std::map<uint32_t, int> drain_free_seats_;
+  UnreportedSeats new_standby_seats_;
 };
 
 }  // namespace cuckoo::mixer

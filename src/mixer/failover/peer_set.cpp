@@ -48,6 +48,7 @@ PeerSet::PeerSet(Environment environment, const cluster::NodeDirectory& director
 Detached PeerSet::poll_peers() {
   uint64_t version = 0;
   for (size_t stable_round_count = 0;; ++stable_round_count) {
+    ++poll_round_;
     connected_round_count_ += directory_.is_connected();
     if (std::exchange(version, directory_.get_version()) != directory_.get_version()) {
       update_membership();

@@ -31,6 +31,7 @@ class PeerSet {
   /// By node id.
   [[nodiscard]] const std::map<std::string, Peer>& get_peers() const { return peers_; }
   [[nodiscard]] uint32_t get_seat_limit() const { return seat_limit_; }
+  [[nodiscard]] size_t get_poll_round() const { return poll_round_; }
   /// The fraction by which the loss of this mixer raises the load of each peer.
   [[nodiscard]] double compute_load_share() const;
   /// The fraction by which the worst tolerated loss of peers raises the load of this mixer.
@@ -55,6 +56,7 @@ class PeerSet {
   std::map<std::string, Peer> peers_;
   size_t tolerated_loss_count_ = 0;
   size_t connected_round_count_ = 0;
+  size_t poll_round_ = 0;
   bool has_rooms_ = false;
 };
 

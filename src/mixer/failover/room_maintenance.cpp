@@ -305,7 +305,7 @@ pb::Placement RoomController::plan_placement() {
                                           protocol::get_seat_price(state.settings())};
   for (const pb::MixerEndpoint& endpoint : state.placement().mixers()) {
     if (endpoint.node_id() == context_.directory.get_self().id() ||
-        context_.peers.has_left(endpoint))
+        context_.peers.has_left(endpoint) || standby_sync_->has_refused(endpoint.id()))
       continue;
     (is_suspect(endpoint) ? request.suspect : request.healthy).push_back(endpoint);
   }
@@ -319,6 +319,8 @@ pb::Placement RoomController::plan_placement() {
   for (const auto& standby :
        is_draining() ? planner.choose_drain_standbys(request) : planner.choose_standbys(request)) {
     *placement.add_mixers() = standby;
+    if (!has_endpoint(state.placement(), standby.id()))
+      planner.record_new_standby(standby, request.seat_count);
     if (is_lost(standby) && has_connected_member()) placement.set_has_unseen_members(true);
   }
   update_reservation(placement);
