@@ -263,7 +263,8 @@ class MixerNode final : public Mixer {
       *entry.mutable_endpoint() = thread.get_endpoint();
       entry.set_seat_capacity(planner_.get_thread_capacity());
       entry.set_free_standby_seats(rooms_.count_free_standby_seats(thread));
-      const int free_seats = planner_.get_free_seats(thread.get_index());
+      const int free_seats = planner_.get_free_seats(thread.get_index()) -
+                             (context_.is_draining ? planner_.get_thread_capacity() : 0);
       const bool is_quarantined =
           environment_.scheduler.now() < quarantine_end_times_[thread.get_index()];
       entry.set_free_seats(offers_seats && !is_quarantined ? free_seats : std::min(free_seats, 0));

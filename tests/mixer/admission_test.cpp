@@ -171,5 +171,17 @@ TEST(Admission, StandbyWithoutHeartbeatsCountsAsMissing) {
   }
 }
 
+TEST(Admission, ReplacementMixerKeepsItsSeatsForTheRoomsOfOverloadedPeers) {
+  MixerCluster cluster(3);
+  fill_mixers(cluster, 1);
+  cluster.mixers[0].node.process.kill();
+  cluster.run_for(7s);
+  cluster.mixers.emplace_back(cluster, "mixer-3");
+  for (RoomId room_id = 100; room_id < 200; ++room_id) {
+    ASSERT_FALSE(cluster.create_room(room_id, 2, 3));
+    cluster.run_for(200ms);
+  }
+}
+
 }  // namespace
 }  // namespace cuckoo::test

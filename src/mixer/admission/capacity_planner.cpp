@@ -87,8 +87,18 @@ std::vector<CapacityPlanner::Candidate> CapacityPlanner::list_trusted_candidates
   return candidates;
 }
 
+int CapacityPlanner::sum_peer_free_seats() const {
+  int free_seats = 0;
+  for (const auto& [node_id, peer] : peers_.get_peers()) {
+    if (!peer.status) continue;
+    for (const auto& thread : peer.status->threads()) free_seats += thread.free_seats();
+  }
+  return free_seats;
+}
+
 std::optional<size_t> CapacityPlanner::choose_thread(int seat_count) const {
-  if (get_reserved_seats() + seat_count > get_seat_capacity()) return std::nullopt;
+  if (get_reserved_seats() + seat_count > get_seat_capacity() + std::min(sum_peer_free_seats(), 0))
+    return std::nullopt;
   std::optional<size_t> best_index;
   for (size_t index = 0; index < thread_seats_.size(); ++index) {
     if (get_free_seats(index) < seat_count ||

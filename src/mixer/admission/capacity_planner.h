@@ -73,6 +73,8 @@ class CapacityPlanner {
     int free_standby_seats = std::numeric_limits<int>::max();
   };
 
+  /// Negative while the peers together hold seats above their capacity, which will move here.
+  [[nodiscard]] int sum_peer_free_seats() const;
   [[nodiscard]] int get_standby_quota(const pb::PeerStatus::Thread& thread) const;
   [[nodiscard]] std::vector<Candidate> list_candidates(size_t thread_index) const;
   [[nodiscard]] std::vector<Candidate> list_trusted_candidates(const StandbyRequest& request) const;
