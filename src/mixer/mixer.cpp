@@ -263,6 +263,7 @@ class MixerNode final : public Mixer {
       *entry.mutable_endpoint() = thread.get_endpoint();
       entry.set_seat_capacity(planner_.get_thread_capacity());
       entry.set_free_standby_seats(rooms_.count_free_standby_seats(thread));
+      entry.set_seats_below_limit(planner_.count_seats_below_limit(thread.get_index()));
       const int free_seats = planner_.get_free_seats(thread.get_index()) -
                              (context_.is_draining ? planner_.get_thread_capacity() : 0);
       const bool is_quarantined =

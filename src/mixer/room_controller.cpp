@@ -291,7 +291,8 @@ void RoomController::update_reservation(const pb::Placement& placement) {
   CapacityPlanner::Reservation reservation;
   if (is_primary() && !get_state().is_closed() && !are_seats_deferred_) {
     reservation = {room_.get_thread().get_index(), protocol::get_seat_price(get_state().settings()),
-                   placement.mixers_size() > 1 ? placement.mixers(1).id() : 0, is_moving_};
+                   placement.mixers_size() > 1 ? placement.mixers(1).id() : 0, is_moving_,
+                   drain_target_id_};
   }
   context_.planner.replace_reservation(reservation_, reservation);
 }

@@ -172,6 +172,8 @@ class RoomController final : public RoomLog::Owner,
   Duration drain_time_{};
   /// The drain added its target to the placement, so members must first open sessions with it.
   bool is_drain_target_new_ = false;
+  /// Every peer is at its seat limit, so the room stays for now.
+  bool lacks_drain_target_ = false;
   Duration closed_time_{};
   /// These are counted in maintenance rounds, so that this mixer's own pauses add nothing.
   Duration placement_age_{};

@@ -183,5 +183,21 @@ TEST(Admission, ReplacementMixerKeepsItsSeatsForTheRoomsOfOverloadedPeers) {
   }
 }
 
+TEST(Admission, DrainWaitsUntilAPeerIsBelowItsSeatLimit) {
+  MixerCluster cluster(3);
+  fill_mixers(cluster, 1);
+  // These are the rooms of the draining mixers.
+  for (RoomId room_id = 1; room_id <= 24; room_id += 2)
+    cluster.add_singer(room_id, "singer-" + std::to_string(room_id));
+  const std::array drains{cluster.mixers[0].mixer->drain(), cluster.mixers[1].mixer->drain()};
+  cluster.run_for(15s);
+  EXPECT_GE(get_reserved_seats(cluster, 2), MixerCluster::kThreadSeatLimit);
+  EXPECT_LE(get_reserved_seats(cluster, 2), MixerCluster::kThreadSeatLimit + 2);
+  for (RoomId room_id = 19; room_id <= 36; ++room_id)
+    ASSERT_TRUE(cluster.apply_command(room_id, make_command(pb::COMMAND_CLOSE)));
+  cluster.run_for(15s);
+  for (const Future<>& drain : drains) EXPECT_TRUE(drain.is_ready());
+}
+
 }  // namespace
 }  // namespace cuckoo::test

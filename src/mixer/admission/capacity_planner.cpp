@@ -150,20 +150,33 @@ std::vector<pb::MixerEndpoint> CapacityPlanner::choose_standbys(const StandbyReq
           new_standbys[random_.draw_index(new_standbys.size())].thread->endpoint()};
 }
 
-std::vector<pb::MixerEndpoint> CapacityPlanner::choose_drain_standbys(
+int CapacityPlanner::count_outgoing_seats(const pb::PeerStatus::Thread& thread) const {
+  const auto pending = drain_target_seats_.find(thread.endpoint().id());
+  return (pending == drain_target_seats_.end() ? 0 : pending->second) +
+         handed_over_seats_.count_seats(thread.endpoint().id(), peers_.get_poll_round());
+}
+
+std::optional<std::vector<pb::MixerEndpoint>> CapacityPlanner::choose_drain_standbys(
     const StandbyRequest& request) {
   const std::vector<Candidate> candidates = list_trusted_candidates(request);
-  if (candidates.empty() || request.keeps_first_standby)
-    return complete_standbys(request, candidates, nullptr);
-  // Peers report a handover only after it, so their free seats are counted down here.
-  const auto get_free_seats = [this](const Candidate& candidate) -> int& {
-    return drain_free_seats_
-        .try_emplace(candidate.thread->endpoint().id(), candidate.thread->free_seats())
-        .first->second;
+  if (candidates.empty()) return complete_standbys(request, candidates, nullptr);
+  // Each draining peer may be sending as many seats to the same thread.
+  const int sender_count = 1 + peers_.count_draining_peers();
+  std::vector<Candidate> targets = candidates;
+  // The last room can pass a limit by less than its size, so that unequal rooms fill the reserve.
+  std::erase_if(targets, [&](const Candidate& target) {
+    return target.thread->has_seats_below_limit() &&
+           target.thread->seats_below_limit() <=
+               sender_count * count_outgoing_seats(*target.thread);
+  });
+  if (targets.empty()) return std::nullopt;
+  const auto get_preference = [&](const Candidate& target) {
+    return std::pair(request.keeps_first_standby &&
+                         target.thread->endpoint().id() == request.healthy.front().id(),
+                     target.thread->free_seats() - count_outgoing_seats(*target.thread));
   };
-  const Candidate& target = *std::ranges::max_element(candidates, {}, get_free_seats);
-  get_free_seats(target) -= request.seat_count;
-  return complete_standbys(request, candidates, &target);
+  return complete_standbys(request, candidates,
+                           &*std::ranges::max_element(targets, {}, get_preference));
 }
 
 std::vector<pb::MixerEndpoint> CapacityPlanner::complete_standbys(const StandbyRequest& request,
@@ -204,7 +217,6 @@ bool CapacityPlanner::try_start_move(size_t thread_index, int seat_count) {
   const int free_seats = get_free_seats(thread_index);
   const int moving_seats = moving_seats_[thread_index];
   if (free_seats + moving_seats >= 0) return false;
-  drain_free_seats_.clear();
   int peer_free_seats = 0;
   for (const Candidate& candidate : list_candidates(thread_index))
     peer_free_seats = std::max(peer_free_seats, candidate.thread->free_seats());
@@ -219,10 +231,15 @@ void CapacityPlanner::replace_reservation(Reservation& reservation,
     if (seat_count == 0) return;
     thread_seats_[entry.thread_index] += seat_count;
     if (entry.is_moving) moving_seats_[entry.thread_index] += seat_count;
-    int& standby_seats = first_standby_seats_[entry.first_standby_id];
-    standby_seats += seat_count;
-    if (standby_seats == 0) first_standby_seats_.erase(entry.first_standby_id);
+    if ((first_standby_seats_[entry.first_standby_id] += seat_count) == 0)
+      first_standby_seats_.erase(entry.first_standby_id);
+    if ((drain_target_seats_[entry.drain_target_id] += seat_count) == 0)
+      drain_target_seats_.erase(entry.drain_target_id);
   };
+  if (reservation.drain_target_id != 0 && replacement.seat_count == 0) {
+    handed_over_seats_.add_seats(reservation.drain_target_id, reservation.seat_count,
+                                 peers_.get_poll_round());
+  }
   add_seats(replacement, replacement.seat_count);
   add_seats(reservation, -reservation.seat_count);
   if (is_rebalancing_[reservation.thread_index] && get_free_seats(reservation.thread_index) >= 0)

@@ -18,6 +18,8 @@ class CapacityPlanner {
     int seat_count = 0;
     uint32_t first_standby_id = 0;
     bool is_moving = false;
+    /// The endpoint to which the room is being handed over, or 0.
+    uint32_t drain_target_id = 0;
   };
 
   struct StandbyRequest {
@@ -42,7 +44,9 @@ class CapacityPlanner {
   /// Returns up to two standbys. The room's own reservation must not be counted at the time.
   std::vector<pb::MixerEndpoint> choose_standbys(const StandbyRequest& request);
   /// The same, with a first standby that has free seats to take the room over permanently.
-  std::vector<pb::MixerEndpoint> choose_drain_standbys(const StandbyRequest& request);
+  /// Returns nothing if every peer that answers is at its seat limit.
+  std::optional<std::vector<pb::MixerEndpoint>> choose_drain_standbys(
+      const StandbyRequest& request);
   /// Counts the seats against the space that `standby` last reported.
   void record_new_standby(const pb::MixerEndpoint& standby, int seat_count);
 
@@ -59,7 +63,10 @@ class CapacityPlanner {
   }
   /// True if the thread can serve `seat_count` more seats on time, using its failover reserve.
   [[nodiscard]] bool has_reserve(size_t thread_index, int seat_count) const {
-    return thread_seats_[thread_index] + seat_count <= thread_seat_limit_;
+    return seat_count <= count_seats_below_limit(thread_index);
+  }
+  [[nodiscard]] int count_seats_below_limit(size_t thread_index) const {
+    return thread_seat_limit_ - thread_seats_[thread_index];
   }
   [[nodiscard]] int get_seat_capacity() const;
   [[nodiscard]] int get_reserved_seats() const;
@@ -75,6 +82,8 @@ class CapacityPlanner {
 
   /// Negative while the peers together hold seats above their capacity, which will move here.
   [[nodiscard]] int sum_peer_free_seats() const;
+  /// Seats that go or have gone from this mixer to `thread`, and are not in its status yet.
+  [[nodiscard]] int count_outgoing_seats(const pb::PeerStatus::Thread& thread) const;
   [[nodiscard]] int get_standby_quota(const pb::PeerStatus::Thread& thread) const;
   [[nodiscard]] std::vector<Candidate> list_candidates(size_t thread_index) const;
   [[nodiscard]] std::vector<Candidate> list_trusted_candidates(const StandbyRequest& request) const;
@@ -90,7 +99,8 @@ class CapacityPlanner {
   std::vector<bool> is_rebalancing_;
   /// Both by the id of a peer's endpoint.
   std::map<uint32_t, int> first_standby_seats_;
-  std::map<uint32_t, int> drain_free_seats_;
+  std::map<uint32_t, int> drain_target_seats_;
+  UnreportedSeats handed_over_seats_;
   UnreportedSeats new_standby_seats_;
 };
 

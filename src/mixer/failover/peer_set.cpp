@@ -129,6 +129,13 @@ bool PeerSet::is_isolated() const {
          2 * std::ranges::count_if(peers_, has_answered) < std::ssize(peers_);
 }
 
+int PeerSet::count_draining_peers() const {
+  return static_cast<int>(std::ranges::count_if(peers_, [this](const auto& entry) {
+    const pb::NodeRecord* node = directory_.find_node(entry.first);
+    return node != nullptr && node->is_draining();
+  }));
+}
+
 bool PeerSet::has_left(const pb::MixerEndpoint& endpoint) const {
   const auto peer = peers_.find(endpoint.node_id());
   if (peer != peers_.end() && peer->second.status) {

@@ -40,6 +40,7 @@ class PeerSet {
   [[nodiscard]] bool is_settled() const { return connected_round_count_ >= 3; }
   /// True if this mixer reaches neither etcd nor half of its peers, unlike in an outage of etcd.
   [[nodiscard]] bool is_isolated() const;
+  [[nodiscard]] int count_draining_peers() const;
   /// True if the endpoint's mixer is unregistered, has restarted or is draining.
   [[nodiscard]] bool has_left(const pb::MixerEndpoint& endpoint) const;
 

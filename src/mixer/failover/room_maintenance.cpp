@@ -133,14 +133,14 @@ Future<> RoomController::refresh_snapshot() {
 
 protocol::Health RoomController::get_primary_health() const {
   protocol::Health health = health_.get_primary_health(!log_->is_idle());
-  health.is_draining = drain_time_ >= kDrainPreparationTime;
+  health.is_draining = drain_time_ >= kDrainPreparationTime && !lacks_drain_target_;
   return health;
 }
 
 protocol::Health RoomController::get_standby_health() const {
   protocol::Health health = health_.get_standby_health();
-  health.is_draining = context_.is_draining;
-  health.refuses_rooms |= !has_reserve();
+  // No other rank declines the rooms of a draining primary.
+  health.is_draining = context_.is_draining || !has_reserve();
   return health;
 }
 
@@ -314,10 +314,14 @@ pb::Placement RoomController::plan_placement() {
   pb::Placement placement;
   placement.set_epoch(epoch_);
   *placement.add_mixers() = room_.get_thread().get_endpoint();
+  drain_target_id_ = 0;
   update_reservation(placement);
   CapacityPlanner& planner = context_.planner;
-  for (const auto& standby :
-       is_draining() ? planner.choose_drain_standbys(request) : planner.choose_standbys(request)) {
+  auto standbys = is_draining() ? planner.choose_drain_standbys(request) : std::nullopt;
+  lacks_drain_target_ = is_draining() && !standbys;
+  if (standbys && !standbys->empty()) drain_target_id_ = standbys->front().id();
+  if (!standbys) standbys = planner.choose_standbys(request);
+  for (const auto& standby : *standbys) {
     *placement.add_mixers() = standby;
     if (!has_endpoint(state.placement(), standby.id()))
       planner.record_new_standby(standby, request.seat_count);
@@ -338,8 +342,7 @@ Detached RoomController::update_placement() {
     co_return;
   pb::RoomEvent event = make_mixer_event(pb::COMMAND_PLACE);
   const pb::Placement& placement = *event.mutable_placement() = plan_placement();
-  if (is_draining() && placement.mixers_size() > 1) {
-    drain_target_id_ = placement.mixers(1).id();
+  if (drain_target_id_ != 0) {
     is_drain_target_new_ = !has_endpoint(get_state().placement(), drain_target_id_);
     drain_time_ = {};
   }
