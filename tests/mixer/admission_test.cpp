@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "cluster/keys.h"
 #include "mixer/failover/peer_set.h"
 #include "tests/mixer/mixer_fixture.h"
 
@@ -197,6 +198,17 @@ TEST(Admission, DrainWaitsUntilAPeerIsBelowItsSeatLimit) {
     ASSERT_TRUE(cluster.apply_command(room_id, make_command(pb::COMMAND_CLOSE)));
   cluster.run_for(15s);
   for (const Future<>& drain : drains) EXPECT_TRUE(drain.is_ready());
+}
+
+TEST(Admission, LastMixerAdmitsRoomsOnlyOnceTheOthersAreRetired) {
+  MixerCluster cluster(2);
+  cluster.mixers[1].node.process.kill();
+  cluster.run_for(10s);
+  EXPECT_TRUE(cluster.create_room(1, 2).has_error(ErrorCode::kNoCapacity));
+  ASSERT_TRUE(cluster.simulation.world.wait_for(cluster.get_backend().key_value_store.commit(
+      {.deletes = {cluster::kRosterPrefix + "mixer-1"}})));
+  cluster.run_for(1s);
+  EXPECT_TRUE(cluster.create_room(2, 2));
 }
 
 }  // namespace

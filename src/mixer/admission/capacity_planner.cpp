@@ -48,7 +48,7 @@ int CapacityPlanner::get_seat_capacity() const {
     if (!peer.status || peer.status->is_draining()) continue;
     for (const auto& thread : peer.status->threads()) granted_quota += get_standby_quota(thread);
   }
-  return peers_.get_peers().empty() ? own_capacity : std::min(own_capacity, granted_quota);
+  return peers_.is_only_mixer() ? own_capacity : std::min(own_capacity, granted_quota);
 }
 
 std::vector<CapacityPlanner::Candidate> CapacityPlanner::list_candidates(
@@ -108,7 +108,7 @@ std::optional<size_t> CapacityPlanner::choose_thread(int seat_count) const {
     const auto has_quota = [=](const Candidate& candidate) {
       return candidate.unused_quota > 0 && candidate.free_standby_seats >= seat_count;
     };
-    if (peers_.get_peers().empty() || std::ranges::any_of(list_candidates(index), has_quota))
+    if (peers_.is_only_mixer() || std::ranges::any_of(list_candidates(index), has_quota))
       best_index = index;
   }
   return best_index;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "cluster/keys.h"
+
 namespace cuckoo::mixer {
 namespace {
 
@@ -54,6 +56,8 @@ Detached PeerSet::poll_peers() {
       update_membership();
       stable_round_count = 0;
     }
+    if (!peers_.empty()) is_only_mixer_ = false;
+    if (peers_.empty() && !is_only_mixer_ && directory_.is_connected()) read_roster();
     const bool polls_all = has_rooms_ || stable_round_count < kIdlePollRounds ||
                            stable_round_count % kIdlePollRounds == 0;
     for (const auto& [node_id, peer] : peers_) {
@@ -77,6 +81,23 @@ void PeerSet::update_membership() {
   peers_ = std::move(peers);
   tolerated_loss_count_ =
       std::max<size_t>(largest_rack, peers_.size() >= kMinPeersForTwoLosses ? 2 : 0);
+}
+
+Detached PeerSet::read_roster() {
+  cluster::RangeRequest request{.prefix = cluster::kRosterPrefix};
+  for (bool has_more = true; has_more;) {
+    const auto page = co_await environment_.key_value_store.get_range(request);
+    if (!page) co_return;
+    has_more = page->has_more;
+    for (const cluster::KeyValue& entry : page->entries) {
+      request.start_after = entry.key;
+      pb::NodeRecord node;
+      if (node.ParseFromString(entry.value) && node.role() == pb::NODE_ROLE_MIXER &&
+          node.id() != directory_.get_self().id())
+        co_return;
+    }
+  }
+  is_only_mixer_ = true;
 }
 
 Detached PeerSet::poll_peer(pb::NodeRecord node) {

@@ -38,6 +38,8 @@ class PeerSet {
   [[nodiscard]] double compute_reserve_share() const;
   /// False until the peers have had time to learn of each other after this mixer's start.
   [[nodiscard]] bool is_settled() const { return connected_round_count_ >= 3; }
+  /// True if the roster has no other mixer, not even one that is down. Rooms then need no standby.
+  [[nodiscard]] bool is_only_mixer() const { return is_only_mixer_ && peers_.empty(); }
   /// True if this mixer reaches neither etcd nor half of its peers, unlike in an outage of etcd.
   [[nodiscard]] bool is_isolated() const;
   [[nodiscard]] int count_draining_peers() const;
@@ -49,6 +51,7 @@ class PeerSet {
  private:
   Detached poll_peers();
   void update_membership();
+  Detached read_roster();
   Detached poll_peer(pb::NodeRecord node);
 
   Environment environment_;
@@ -59,6 +62,7 @@ class PeerSet {
   size_t connected_round_count_ = 0;
   size_t poll_round_ = 0;
   bool has_rooms_ = false;
+  bool is_only_mixer_ = false;
 };
 
 }  // namespace cuckoo::mixer
