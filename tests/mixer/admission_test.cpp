@@ -211,5 +211,23 @@ TEST(Admission, LastMixerAdmitsRoomsOnlyOnceTheOthersAreRetired) {
   EXPECT_TRUE(cluster.create_room(2, 2));
 }
 
+TEST(PeerSet, EveryMixerOfALargeRackHasTwoPeersInOtherRacks) {
+  std::map<std::string, pb::NodeRecord> nodes;
+  for (int index = 0; index < 44; ++index) {
+    pb::NodeRecord& node = nodes[std::to_string(index)];
+    node.set_id(std::to_string(index));
+    node.set_role(pb::NODE_ROLE_MIXER);
+    node.set_rack(std::to_string(std::min(index / 2, 2)));
+  }
+  for (const auto& [node_id, self] : nodes) {
+    const auto peers = mixer::choose_peers(self, nodes);
+    EXPECT_GE(peers.size(), 2);
+    for (const pb::NodeRecord* peer : peers) {
+      EXPECT_NE(peer->rack(), self.rack());
+      EXPECT_EQ(std::ranges::count(mixer::choose_peers(*peer, nodes), &self), 1);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace cuckoo::test

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "cluster/keys.h"
 
@@ -13,6 +14,25 @@ constexpr size_t kRingRadius = 6;
 constexpr size_t kMinPeersForTwoLosses = 5;
 constexpr Duration kPeerPollInterval = 500ms;
 constexpr size_t kIdlePollRounds = 6;
+constexpr size_t kMinPeerCount = 2;
+
+/// Returns the neighbours of ring position `index`, and distant positions if those are too few.
+std::set<size_t> choose_partners(size_t index, size_t ring_size, const auto& may_pair) {
+  std::set<size_t> partners;
+  for (size_t distance = 1; distance <= std::min(kRingRadius, ring_size); ++distance) {
+    for (const size_t other : {index + distance, index + ring_size - distance}) {
+      if (may_pair(index, other % ring_size)) partners.insert(other % ring_size);
+    }
+  }
+  if (partners.size() >= kMinPeerCount) return partners;
+  std::vector<size_t> eligible;
+  for (size_t other = 0; other < ring_size; ++other) {
+    if (may_pair(index, other)) eligible.push_back(other);
+  }
+  for (size_t turn = index; partners.size() < std::min(kMinPeerCount, eligible.size()); ++turn)
+    partners.insert(eligible[turn % eligible.size()]);
+  return partners;
+}
 
 }  // namespace
 
@@ -30,14 +50,20 @@ std::vector<const pb::NodeRecord*> choose_peers(
     if (node->id() == self.id()) own_index = ring.size();
     ring.push_back(node);
   }
-  std::vector<const pb::NodeRecord*> peers;
+  const auto may_pair = [&](size_t first, size_t second) {
+    const std::string& rack = ring[first]->rack();
+    return first != second &&
+           (rack_sizes.size() == 1 || rack.empty() || ring[second]->rack() != rack);
+  };
+  std::set<size_t> peer_indices;
   for (size_t index = 0; index < ring.size(); ++index) {
-    const size_t distance = (index + ring.size() - own_index) % ring.size();
-    const bool is_near = std::min(distance, ring.size() - distance) <= kRingRadius;
-    const bool shares_rack =
-        rack_sizes.size() > 1 && !self.rack().empty() && ring[index]->rack() == self.rack();
-    if (is_near && !shares_rack && ring[index]->id() != self.id()) peers.push_back(ring[index]);
+    std::set<size_t> partners = choose_partners(index, ring.size(), may_pair);
+    if (partners.contains(own_index)) peer_indices.insert(index);
+    if (index == own_index) peer_indices.merge(partners);
   }
+  std::vector<const pb::NodeRecord*> peers;
+  peers.reserve(peer_indices.size());
+  for (const size_t index : peer_indices) peers.push_back(ring[index]);
   return peers;
 }
 
@@ -121,7 +147,7 @@ double PeerSet::compute_load_share() const {
 }
 
 double PeerSet::compute_reserve_share() const {
-  std::array<double, 2 * kRingRadius> shares{};
+  std::vector<double> shares(peers_.size());
   std::ranges::transform(peers_, shares.begin(), [this](const auto& entry) {
     const Peer& peer = entry.second;
     return peer.load_share != 0 ? peer.load_share : 1 / static_cast<double>(peers_.size());

@@ -5,8 +5,9 @@
 
 namespace cuckoo::mixer {
 
-/// Returns the mixers, at most 12, that can be standbys of `self`'s rooms: its neighbours on a ring
-/// that alternates between racks, without those of its own rack. The relation is symmetric.
+/// Returns the mixers that can be standbys of `self`'s rooms: its 12 neighbours on a ring that
+/// alternates between racks, without those of its own rack. A mixer that is left with fewer than
+/// two gets distant ones. The relation is symmetric. `nodes` must include `self`.
 std::vector<const pb::NodeRecord*> choose_peers(const pb::NodeRecord& self,
                                                 const std::map<std::string, pb::NodeRecord>& nodes);
 
