@@ -14,6 +14,12 @@ constexpr uint32_t kRecoveryEpochStep = 16;
 /// An outage that expired this mixer's lease may have expired those of the room's mixers too.
 constexpr Duration kMinLeaseAgeForRecovery = 1500ms;
 
+bool is_superseded_by(const pb::RoomState& own, const pb::RoomState& committed) {
+  return committed.sequence() > own.sequence() ||
+         (committed.sequence() == own.sequence() &&
+          committed.placement().epoch() != own.placement().epoch());
+}
+
 }  // namespace
 
 RoomTable::RoomTable(MixerContext& context, std::deque<ThreadHandle>& threads)
@@ -146,10 +152,14 @@ Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest req
 Result<pb::Empty> RoomTable::sync_room(const pb::SyncRoomRequest& request) {
   const auto room = rooms_.find(request.record().state().room_id());
   if (room != rooms_.end()) {
-    if (!room->second->is_established()) {
-      return Error{ErrorCode::kUnavailable, "this mixer is trying to create the same room"};
+    if (room->second->is_established()) {
+      room->second->receive_sync(request);
+    } else if (is_superseded_by(room->second->get_state(), request.record().state())) {
+      // This mixer's pending write will fail, which a slow etcd can take seconds to report.
+      room->second->remove_room();
+    } else {
+      return Error{ErrorCode::kUnavailable, "this mixer is trying to place the same room"};
     }
-    room->second->receive_sync(request);
     if (rooms_.contains(request.record().state().room_id())) return pb::Empty();
   }
   for (const ThreadHandle& thread : threads_) {

@@ -229,5 +229,17 @@ TEST(PeerSet, EveryMixerOfALargeRackHasTwoPeersInOtherRacks) {
   }
 }
 
+TEST(Admission, LoserOfACreationRaceIsAStandbyBeforeItsWriteFails) {
+  MixerCluster cluster(3);
+  cluster.simulation.etcd.set_commit_delay(100ms);
+  const auto winning_offer = cluster.offer_room(1, 2, 0);
+  cluster.run_for(50ms);
+  cluster.simulation.network.add_partition({"mixer-1"}, {"etcd-0", "etcd-1", "etcd-2"});
+  cluster.offer_room(1, 2, 1);
+  cluster.run_for(200ms);
+  ASSERT_TRUE(winning_offer.is_ready());
+  EXPECT_EQ(call_mixer<pb::MixerLoad>(cluster, 1, pb::MixerLoadRequest())->standby_room_count(), 1);
+}
+
 }  // namespace
 }  // namespace cuckoo::test
