@@ -134,6 +134,12 @@ class MixerNode final : public Mixer {
             return room.await_takeover(request.timeout_ms() * 1ms);
           });
         });
+    transport.set_handler<pb::ConnectedMembersRequest>(
+        [this](const pb::ConnectedMembersRequest& request) {
+          return call_room<pb::ConnectedMembers>(request.room_id(), [](const RoomController& room) {
+            return make_ready_future(Result(room.list_connected_members()));
+          });
+        });
     transport.set_handler<pb::RoomStatusRequest>([this](const pb::RoomStatusRequest& request) {
       return call_room<pb::RoomStatus>(request.room_id(), [](const RoomController& room) {
         return make_ready_future(room.get_status());

@@ -255,6 +255,14 @@ bool RoomController::has_connected_member() const {
   return std::ranges::any_of(snapshot_.seats, &RoomSnapshot::Seat::is_connected);
 }
 
+pb::ConnectedMembers RoomController::list_connected_members() const {
+  pb::ConnectedMembers members;
+  for (const RoomSnapshot::Seat& seat : snapshot_.seats) {
+    if (seat.is_connected()) members.add_join_sequences(seat.join_sequence);
+  }
+  return members;
+}
+
 bool RoomController::awaits_first_standby() const {
   return is_first_holder_ && is_established() && !standby_sync_->has_reached_standby() &&
          get_state().members().empty() && get_state().placement().mixers_size() > 1;

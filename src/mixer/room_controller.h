@@ -60,6 +60,7 @@ class RoomController final : public RoomLog::Owner,
   /// Empty unless the member is in the room or in one of its open takes.
   [[nodiscard]] std::string get_user_id(MemberId member_id) const;
   [[nodiscard]] bool has_connected_member() const;
+  [[nodiscard]] pb::ConnectedMembers list_connected_members() const;
 
  private:
   [[nodiscard]] std::optional<protocol::Epoch> get_primary_epoch() const override;
@@ -121,6 +122,8 @@ class RoomController final : public RoomLog::Owner,
   void maintain_as_primary();
   [[nodiscard]] Duration get_move_delay() const;
   void start_move_if_overloaded();
+  void advance_drain();
+  Detached check_drain_target_sessions();
   [[nodiscard]] bool is_draining() const { return context_.is_draining || is_moving_; }
   [[nodiscard]] bool has_member_in_outage() const;
   [[nodiscard]] bool may_members_follow_lost_standby() const;
@@ -172,6 +175,9 @@ class RoomController final : public RoomLog::Owner,
   Duration drain_time_{};
   /// The drain added its target to the placement, so members must first open sessions with it.
   bool is_drain_target_new_ = false;
+  /// The target last reported that a member of this mixer has not reached it.
+  bool drain_target_lacks_session_ = false;
+  Duration session_wait_time_{};
   /// Every peer is at its seat limit, so the room stays for now.
   bool lacks_drain_target_ = false;
   Duration closed_time_{};

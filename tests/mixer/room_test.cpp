@@ -205,6 +205,18 @@ TEST_F(SingingRoom, TakeIsSealedWithoutACommandAfterEtcdIsReplaced) {
   for (const MixerHost& host : cluster.mixers) EXPECT_TRUE(host.mixer->drain().is_ready());
 }
 
+TEST_F(SingingRoom, DrainWaitsForAMemberWhoIsSlowToReachTheTarget) {
+  const std::string target_id = make_unplaced_mixer_the_drain_target();
+  const auto partition = cluster.simulation.network.add_partition({"second"}, {target_id});
+  const Future<> drain = cluster.get_placed_mixer(kRoom, 0).mixer->drain();
+  cluster.run_for(3s);
+  EXPECT_EQ(&cluster.get_placed_mixer(kRoom, 0), &cluster.mixers[0]);
+  cluster.simulation.network.heal_partition(partition);
+  cluster.run_for(5s);
+  EXPECT_TRUE(drain.is_ready());
+  EXPECT_EQ(get_longest_gap(), 0ms);
+}
+
 TEST_F(SingingRoom, DrainsWithoutAGap) {
   const Future<> drained = cluster.get_placed_mixer(kRoom, 0).mixer->drain();
   cluster.run_for(3s);

@@ -13,6 +13,8 @@ constexpr Duration kMaxPrimarySkipTime = 1s - kMaintenanceInterval;
 constexpr Duration kMaxStandbySkipTime = 4s - kMaintenanceInterval;
 /// Time for clients to open sessions with the target of a drain.
 constexpr Duration kDrainPreparationTime = 750ms;
+/// It is extended to this for a member who needs longer, as through a tunnel.
+constexpr Duration kDrainSessionTimeout = 5s;
 /// If the target has not taken over by then, another is chosen.
 constexpr Duration kDrainHandoverTimeout = 4s;
 /// A placement is kept until concurrent takeovers have settled and clients have opened sessions.
@@ -193,15 +195,7 @@ bool RoomController::is_first_standby(const pb::Placement& placement) const {
 void RoomController::maintain_as_primary() {
   // A coordinator places the room again when a member asks for it.
   if (awaits_first_standby() && placement_age_ >= kFirstStandbyTimeout) return remove_room();
-  const bool awaits_member = drain_target_id_ != 0 && is_drain_target_new_ &&
-                             drain_time_ < kDrainPreparationTime && has_member_in_outage();
-  if (is_draining() && !awaits_member) drain_time_ += kMaintenanceInterval;
-  if (is_moving_ && drain_time_ >= kDrainHandoverTimeout) {
-    is_moving_ = false;
-    drain_target_id_ = 0;
-    drain_time_ = placement_age_ = {};
-    update_reservation(get_state().placement());
-  }
+  advance_drain();
   busy_log_time_ = log_->is_idle() ? Duration() : busy_log_time_ + kMaintenanceInterval;
   const pb::RoomRecord& record = log_->get_record();
   if (!is_established() || record.state().placement().epoch() != epoch_) return;
@@ -221,6 +215,45 @@ void RoomController::maintain_as_primary() {
     start_move_if_overloaded();
     update_placement();
   }
+}
+
+void RoomController::advance_drain() {
+  if (drain_target_id_ != 0 && drain_time_ < kDrainPreparationTime && has_connected_member()) {
+    check_drain_target_sessions();
+    session_wait_time_ += kMaintenanceInterval;
+    if (drain_target_lacks_session_ && session_wait_time_ < kDrainSessionTimeout &&
+        drain_time_ + kMaintenanceInterval >= kDrainPreparationTime)
+      return;
+  }
+  const bool awaits_member = drain_target_id_ != 0 && is_drain_target_new_ &&
+                             drain_time_ < kDrainPreparationTime && has_member_in_outage();
+  if (is_draining() && !awaits_member) drain_time_ += kMaintenanceInterval;
+  if (is_moving_ && drain_time_ >= kDrainHandoverTimeout) {
+    is_moving_ = false;
+    drain_target_id_ = 0;
+    drain_time_ = placement_age_ = {};
+    update_reservation(get_state().placement());
+  }
+}
+
+Detached RoomController::check_drain_target_sessions() {
+  const auto self = shared_from_this();
+  const auto& mixers = get_state().placement().mixers();
+  const auto target = std::ranges::find(mixers, drain_target_id_, &pb::MixerEndpoint::id);
+  if (target == mixers.end()) {
+    // The placement that adds the target is still being committed.
+    drain_target_lacks_session_ = is_placement_pending_;
+    co_return;
+  }
+  pb::ConnectedMembersRequest request;
+  request.set_room_id(get_state().room_id());
+  const auto reply = co_await context_.relay.call<pb::ConnectedMembers>(target->node_id(), request,
+                                                                        kPrimaryStatusTimeout);
+  const auto is_missing = [&](uint32_t join_sequence) {
+    return std::ranges::count(reply->join_sequences(), join_sequence) == 0;
+  };
+  drain_target_lacks_session_ =
+      reply && std::ranges::any_of(list_connected_members().join_sequences(), is_missing);
 }
 
 bool RoomController::has_member_in_outage() const {
@@ -344,7 +377,7 @@ Detached RoomController::update_placement() {
   const pb::Placement& placement = *event.mutable_placement() = plan_placement();
   if (drain_target_id_ != 0) {
     is_drain_target_new_ = !has_endpoint(get_state().placement(), drain_target_id_);
-    drain_time_ = {};
+    drain_time_ = session_wait_time_ = {};
   }
   if (placement.SerializeAsString() == get_state().placement().SerializeAsString()) {
     co_return;
