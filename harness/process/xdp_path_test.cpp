@@ -22,6 +22,7 @@ using platform::MediaSocket;
 struct FreezableEchoLoop final : mixer::MixLoop {
   void receive_datagram(Time time, const SocketAddress& source, ByteSpan datagram) override {
     last_arrival_time = time;
+    ++received_count;
     sender->send_datagram(source, datagram);
   }
   Time poll(Time now) override {
@@ -32,6 +33,7 @@ struct FreezableEchoLoop final : mixer::MixLoop {
   DatagramSender* sender = nullptr;
   std::atomic<bool> is_frozen = false;
   std::atomic<Time> last_arrival_time;
+  std::atomic<size_t> received_count = 0;
 };
 
 struct EchoServer {
@@ -210,6 +212,21 @@ TEST_P(RealProcessXdpPathTest, AFrozenThreadDropsOnlyItsOwnDatagramsAndDatesThem
   }
   EXPECT_LT(server->loop.last_arrival_time.load(), thaw_time);
   expect_xdp_exchanges();
+}
+
+TEST_P(RealProcessXdpPathTest, AFrozenThreadKeepsTheDatagramsThatExceedItsBuffers) {
+  // More than the 6 MiB of receive buffers hold.
+  constexpr size_t kOverflowCount = 3100;
+  expect_xdp_exchanges();
+  server->set_frozen(true);
+  const size_t expected_count = server->loop.received_count + kOverflowCount;
+  for (size_t index = 0; index < kOverflowCount; ++index) {
+    send_text(*client, server_address, "overflow");
+  }
+  server->set_frozen(false);
+  while (receive_text(*client, 200ms)) {
+  }
+  EXPECT_EQ(server->loop.received_count, expected_count);
 }
 
 TEST_P(RealProcessXdpPathTest, AStoppedServerLeavesNoProgramAndRestartsAtOnce) {

@@ -18,7 +18,7 @@ namespace {
 
 /// The smallest size that the kernel accepts.
 constexpr uint32_t kBufferBytes = 2048;
-/// 80 ms of frames.
+/// 80 ms of frames. Those of a longer stall wait in the UDP socket.
 constexpr size_t kReceiveBuffersPerSeat = 4;
 constexpr uint32_t kMaxReceiveBufferCount = 4096;
 constexpr uint32_t kSendBufferCount = 1024;
@@ -27,6 +27,8 @@ constexpr uint32_t kSendBufferCount = 1024;
 constexpr size_t kFixedBytes = size_t{kSendBufferCount} * kBufferBytes + sizeof(NextHopCache);
 constexpr size_t kHugePageBytes = 2 << 20;
 constexpr uint32_t kReceiveBatchSize = 64;
+/// Frames that were redirected reach the receive ring only at the end of the driver's poll.
+constexpr uint32_t kMaxUnflushedFrameCount = 128;
 /// Bounds how much too early a datagram can be dated.
 constexpr Duration kMaxMeanWait = 1ms;
 /// The kernel releases the queue of a process that has just ended in the background.
@@ -105,6 +107,9 @@ Result<std::unique_ptr<XdpSocket>> XdpSocket::open(XdpProgram& program, uint32_t
     if (status) status = enable_busy_polling(udp_socket->get_descriptor());
     addresses.push_back(address);
   }
+  socket->program_ = &program;
+  socket->queue_index_ = queue_index;
+  socket->renew_credit();
   if (status) status = program.add_socket(queue_index, addresses, socket->rings_->descriptor);
   if (!status) return status.error();
   return socket;
@@ -114,8 +119,8 @@ Status XdpSocket::bind_queue(const std::string& interface_name, uint32_t queue_i
                              size_t seat_limit) {
   rings_ = std::make_unique<Rings>(compute_mapping_bytes(seat_limit));
   Rings& rings = *rings_;
-  const uint32_t receive_buffer_count = count_receive_buffers(rings.mapping_bytes);
-  const size_t area_bytes = size_t{receive_buffer_count + kSendBufferCount} * kBufferBytes;
+  receive_buffer_count_ = count_receive_buffers(rings.mapping_bytes);
+  const size_t area_bytes = size_t{receive_buffer_count_ + kSendBufferCount} * kBufferBytes;
   if (rings.area == MAP_FAILED) return make_errno_error("allocate AF_XDP buffers");
   madvise(rings.area, rings.mapping_bytes, MADV_HUGEPAGE);
   next_hops_ = new (rings.area + area_bytes) NextHopCache;
@@ -143,13 +148,13 @@ Status XdpSocket::bind_queue(const std::string& interface_name, uint32_t queue_i
   }
   rings.descriptor = xsk_socket__fd(rings.socket);
   uint32_t fill_index = 0;
-  xsk_ring_prod__reserve(&rings.fill, receive_buffer_count, &fill_index);
-  for (uint64_t index = 0; index < receive_buffer_count; ++index) {
+  xsk_ring_prod__reserve(&rings.fill, receive_buffer_count_, &fill_index);
+  for (uint64_t index = 0; index < receive_buffer_count_; ++index) {
     *xsk_ring_prod__fill_addr(&rings.fill, fill_index++) = index * kBufferBytes;
   }
-  xsk_ring_prod__submit(&rings.fill, receive_buffer_count);
+  xsk_ring_prod__submit(&rings.fill, receive_buffer_count_);
   for (uint64_t index = 0; index < kSendBufferCount; ++index) {
-    free_send_offsets_.push_back((receive_buffer_count + index) * kBufferBytes);
+    free_send_offsets_.push_back((receive_buffer_count_ + index) * kBufferBytes);
   }
   return {};
 }
@@ -162,7 +167,10 @@ bool XdpSocket::receive_batch(mixer::MixLoop& mix_loop, Time poll_time) {
   Rings& rings = *rings_;
   uint32_t first_index = 0;
   const uint32_t count = xsk_ring_cons__peek(&rings.receive, kReceiveBatchSize, &first_index);
-  if (count == 0) return false;
+  if (count == 0) {
+    renew_credit();
+    return false;
+  }
   const auto get_bytes = [&](uint32_t index) {
     const xdp_desc* descriptor = xsk_ring_cons__rx_desc(&rings.receive, first_index + index);
     return ByteSpan(rings.area + descriptor->addr, descriptor->len);
@@ -199,9 +207,18 @@ bool XdpSocket::receive_batch(mixer::MixLoop& mix_loop, Time poll_time) {
   }
   xsk_ring_cons__release(&rings.receive, count);
   xsk_ring_prod__submit(&rings.fill, count);
+  renew_credit();
   received_count_.fetch_add(datagram_count, std::memory_order_relaxed);
   // Peeking does not read the kernel's index while it has entries left from an earlier reading.
   return count == kReceiveBatchSize || xsk_cons_nb_avail(&rings.receive, 1) != 0;
+}
+
+void XdpSocket::renew_credit() {
+  const xsk_ring_cons& ring = rings_->receive;
+  const uint32_t used_count =
+      std::atomic_ref(*ring.producer).load() - ring.cached_cons + kMaxUnflushedFrameCount;
+  program_->set_credit(queue_index_,
+                       receive_buffer_count_ - std::min(used_count, receive_buffer_count_));
 }
 
 void XdpSocket::queue_datagram(const SocketAddress& destination, ByteSpan datagram) {

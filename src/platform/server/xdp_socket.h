@@ -11,15 +11,15 @@ namespace cuckoo::platform {
 
 /// An AF_XDP socket on one queue of an interface, which carries a mix thread's datagrams past the
 /// kernel's network stack, without allocating. The thread's UDP sockets stay open, and carry what
-/// this one does not: datagrams that arrive on another queue or interface, and those whose next hop
-/// is not cached.
+/// this one does not: datagrams that arrive on another queue or interface or while its buffers are
+/// full, and those whose next hop is not cached.
 ///
 /// It uses copy mode. In zero-copy mode the queue would receive into this socket's buffers, so a
 /// frozen mixer would stop the host's other traffic on that queue.
 class XdpSocket {
  public:
-  /// `udp_sockets` has at most one socket per family, none on a wildcard address. They must outlive
-  /// the result. `seat_limit` determines the number of receive buffers.
+  /// `udp_sockets` has at most one socket per family, none on a wildcard address. They and
+  /// `program` must outlive the result. `seat_limit` determines the number of receive buffers.
   static Result<std::unique_ptr<XdpSocket>> open(XdpProgram& program, uint32_t queue_index,
                                                  std::span<MediaSocket* const> udp_sockets,
                                                  size_t seat_limit);
@@ -68,9 +68,14 @@ class XdpSocket {
   std::optional<Family>& get_family(const SocketAddress& address) {
     return families_[address.is_ipv4() ? 0 : 1];
   }
+  /// Tells the XDP program how many receive buffers are free.
+  void renew_credit();
   void submit_batch();
   void transmit_frames();
 
+  XdpProgram* program_ = nullptr;
+  uint32_t queue_index_ = 0;
+  uint32_t receive_buffer_count_ = 0;
   std::unique_ptr<Rings> rings_;
   /// IPv4, then IPv6.
   std::array<std::optional<Family>, 2> families_;

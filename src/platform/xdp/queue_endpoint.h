@@ -15,3 +15,10 @@ struct QueueEndpoint {
   /// busy-poll. An AF_XDP socket does not learn that from every driver.
   __u32 kernel_datagram_count;
 };
+
+/// How many more datagrams a queue's AF_XDP socket has buffers for. The program counts it down, and
+/// the mix thread sets it again through shared memory. At 0, datagrams go to the thread's UDP
+/// socket, because the kernel would drop them.
+struct __attribute__((aligned(64))) QueueCredit {
+  __u32 datagram_count;
+};

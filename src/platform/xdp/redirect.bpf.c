@@ -14,12 +14,19 @@
 
 #include "queue_endpoint.h"
 
-// XdpProgram sets the sizes of both maps.
+// XdpProgram sets the sizes of the maps.
 struct {
   __uint(type, BPF_MAP_TYPE_ARRAY);
   __type(key, __u32);
   __type(value, struct QueueEndpoint);
 } endpoints SEC(".maps");
+
+struct {
+  __uint(type, BPF_MAP_TYPE_ARRAY);
+  __uint(map_flags, BPF_F_MMAPABLE);
+  __type(key, __u32);
+  __type(value, struct QueueCredit);
+} credits SEC(".maps");
 
 struct {
   __uint(type, BPF_MAP_TYPE_XSKMAP);
@@ -68,7 +75,10 @@ int redirect_media(struct xdp_md* context) {
     --endpoint->kernel_datagram_count;
     return XDP_PASS;
   }
+  struct QueueCredit* credit = bpf_map_lookup_elem(&credits, &queue_index);
+  if (!credit || credit->datagram_count == 0) return XDP_PASS;
   if (bpf_redirect_map(&sockets, queue_index, XDP_PASS) != XDP_REDIRECT) return XDP_PASS;
+  --credit->datagram_count;
   // The arrival time replaces the MAC addresses, because not every driver has room for metadata.
   const __u64 arrival_time_ns = bpf_ktime_get_ns();
   __builtin_memcpy(ethernet, &arrival_time_ns, sizeof(arrival_time_ns));

@@ -4,11 +4,11 @@
 #include <bpf/libbpf.h>
 #include <net/if.h>
 #include <netinet/in.h>
+#include <sys/mman.h>
 
 #include <cstring>
 
 #include "base/text.h"
-#include "platform/xdp/queue_endpoint.h"
 
 CUCKOO_DEFINE_BPF_OBJECT(get_redirect_object)
 
@@ -29,6 +29,8 @@ Result<std::unique_ptr<XdpProgram>> XdpProgram::attach(const std::string& interf
   bpf_map__set_max_entries(bpf_object__find_map_by_name(object->get(), "endpoints"),
                            2 * queue_count);
   bpf_map__set_max_entries(bpf_object__find_map_by_name(object->get(), "sockets"), queue_count);
+  bpf_map* const credit_map = bpf_object__find_map_by_name(object->get(), "credits");
+  bpf_map__set_max_entries(credit_map, queue_count);
   if (bpf_object__load(object->get()) != 0) {
     return make_errno_error("load the XDP program, which needs CAP_BPF and CAP_NET_ADMIN");
   }
@@ -39,9 +41,15 @@ Result<std::unique_ptr<XdpProgram>> XdpProgram::attach(const std::string& interf
     return make_errno_error("attach to " + quote_text(interface_name) +
                             ", which must have no other XDP program and an MTU that XDP supports");
   }
+  void* const credits = mmap(nullptr, queue_count * sizeof(QueueCredit), PROT_READ | PROT_WRITE,
+                             MAP_SHARED, bpf_map__fd(credit_map), 0);
+  if (credits == MAP_FAILED) return make_errno_error("map the XDP program's credits");
   return std::make_unique<XdpProgram>(interface_name, interface_index, std::move(*object),
-                                      std::move(link));
+                                      std::move(link),
+                                      std::span(static_cast<QueueCredit*>(credits), queue_count));
 }
+
+XdpProgram::~XdpProgram() { munmap(credits_.data(), credits_.size_bytes()); }
 
 Status XdpProgram::add_socket(uint32_t queue_index, std::span<const SocketAddress> addresses,
                               int descriptor) {
