@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <future>
 #include <thread>
 
 #include "base/check.h"
@@ -99,6 +100,9 @@ void RealTimePolicy::sleep_until(Time wake_time) {
 
 // Not SCHED_IDLE, under which any busy process would starve lease renewals and saving.
 void lower_thread_priority() {
+  // Real-time threads preempt the caller anyway. A lower priority would only give its share of the
+  // core to other processes.
+  if (std::async(std::launch::async, request_real_time).get()) return;
   constexpr int kNiceIncrement = 10;
   const sched_param parameters{};
   sched_setscheduler(0, SCHED_BATCH, &parameters);

@@ -48,8 +48,9 @@ class RealTimePolicy {
   SleepDeficit sleep_deficit_;
 };
 
-/// Makes the calling thread give way to threads of normal priority on its core. Irreversible
-/// without privileges, and inherited by the threads that it starts later.
+/// Makes the calling thread give way to threads with a RealTimePolicy on its core. Only if the
+/// real-time policy is not permitted does that lower its priority, which is irreversible and
+/// inherited by the threads that it starts later.
 void lower_thread_priority();
 
 Duration read_cpu_time(clockid_t clock = CLOCK_THREAD_CPUTIME_ID);

@@ -45,5 +45,18 @@ TEST(ThreadedRealTimePolicyTest, MakesASaturatedThreadSleepAndKeepsItsPolicy) {
   });
 }
 
+TEST(ThreadedRealTimePolicyTest, OtherThreadsKeepTheirPriorityIfRealTimeIsPermitted) {
+  bool is_permitted = false;
+  std::jthread([&] { is_permitted = RealTimePolicy().is_permitted(); }).join();
+  const std::jthread thread([&] {
+    const int initial_nice = getpriority(PRIO_PROCESS, 0);
+    const int initial_policy = sched_getscheduler(0);
+    lower_thread_priority();
+    EXPECT_EQ(sched_getscheduler(0), is_permitted ? initial_policy : SCHED_BATCH);
+    EXPECT_EQ(getpriority(PRIO_PROCESS, 0),
+              is_permitted ? initial_nice : std::min(initial_nice + 10, 19));
+  });
+}
+
 }  // namespace
 }  // namespace cuckoo::platform

@@ -1,0 +1,18 @@
+# MISS-13: commands were late when the control thread got no CPU (partly fixed)
+
+**Found by.** An independent tester, overload.
+
+**How it showed.** With other processes on a full mixer's core, a wave of stops had a p99 of 2.1 and 2.9 s
+(`tests/repro/overload/control_thread_starved_at_stop_wave.py`).
+
+**Cause.** The control thread ran at nice 10, to give way to mix threads. Real-time threads preempt it anyway, so that
+only gave its share to other processes.
+
+**Fix.** It keeps its priority where the real-time policy is permitted.
+
+**Cost.** None.
+
+**Tests.** `ThreadedRealTimePolicyTest.OtherThreadsKeepTheirPriorityIfRealTimeIsPermitted`.
+
+**Still open.** The script needs idle cores and was not rerun, so the gain is not measured. Time that a hypervisor takes
+is not affected, nor is a mixer without the real-time policy.
