@@ -20,10 +20,13 @@ constexpr double kLeadSlewPerUpdate = 300e-6 * kSteeringIntervalSamples;
 constexpr double kMaxLeadGrowthSamples = to_samples(15ms);
 /// The room clock estimate first slews away its initial error, which is not drift.
 constexpr double kClockSettlingSamples = to_samples(15s);
+/// A singer's first lead is a guess with a wide margin. By now the mixer has measured the uplink.
+constexpr double kLeadSettlingSamples = to_samples(1s);
 
 // The smallest errors that are corrected by a jump.
 constexpr double kClockStepSamples = to_samples(100ms);
 constexpr double kTalkJumpSamples = to_samples(40ms);
+constexpr double kSettlingJumpSamples = to_samples(15ms);
 constexpr double kLatencyJumpSamples = to_samples(5ms);
 constexpr double kSegmentJumpSamples = to_samples(1ms);
 
@@ -38,6 +41,7 @@ Steering::Steering(const SteeringInput& input, bool resamples)
     : resamples_(resamples),
       lead_samples_(input.target_lead_samples),
       anchor_lead_samples_(lead_samples_),
+      settling_index_(input.index + kLeadSettlingSamples),
       drift_start_index_(input.index + kClockSettlingSamples),
       drift_origin_(input),
       map_(input.index, input.clock_position + lead_samples_) {}
@@ -56,6 +60,8 @@ void Steering::update_map(const SteeringInput& input, const Timeline& timeline) 
   const bool has_new_latency = std::exchange(is_resynchronization_requested_, false);
   const bool is_talking = !timeline.get_stamp(get_position_tick(position)).is_recorded();
   if (is_talking) anchor_lead_samples_ = lead_samples_;
+  const bool has_just_settled = settling_index_ && input.index >= *settling_index_;
+  if (is_talking || has_just_settled) settling_index_.reset();
 
   if (std::abs(clock_error) > (has_new_latency ? kLatencyJumpSamples : kClockStepSamples)) {
     map_.add_jump(position + kFadeSamples, clock_error);
@@ -66,6 +72,11 @@ void Steering::update_map(const SteeringInput& input, const Timeline& timeline) 
              !timeline.get_stamp(get_position_tick(position + total_error) + 1).is_recorded()) {
     map_.add_jump(position + kFadeSamples, total_error);
     lead_samples_ = jump_lead;
+  } else if (has_just_settled && jump_lead < lead_samples_ - kSettlingJumpSamples &&
+             total_error < 0) {
+    // One short pause of the backing track. Resampling would take over a minute.
+    map_.add_jump(position + kFadeSamples, total_error);
+    anchor_lead_samples_ = lead_samples_ = jump_lead;
   } else {
     const double lead =
         std::min(input.target_lead_samples, anchor_lead_samples_ + kMaxLeadGrowthSamples);

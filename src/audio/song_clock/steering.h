@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "audio/song_clock/position_map.h"
 #include "base/timeline.h"
 
@@ -24,7 +26,8 @@ struct SteeringInput {
 };
 
 /// Keeps a singer's backing track at the room clock plus the lead, knowing nothing of the sound
-/// card's skew. Within a song it only resamples, unless the device or the room clock has stepped.
+/// card's skew. Within a song it only resamples, unless the device or the room clock has stepped,
+/// or the singer has just joined.
 class Steering {
  public:
   Steering(const SteeringInput& input, bool resamples);
@@ -52,6 +55,8 @@ class Steering {
   double lead_samples_;
   /// The lead at the last jump or play command.
   double anchor_lead_samples_;
+  /// When a singer who has joined during a song sheds its excess lead.
+  std::optional<double> settling_index_;
   double drift_start_index_;
   SteeringInput drift_origin_;
   PositionMap map_;

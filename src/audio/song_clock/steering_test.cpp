@@ -57,6 +57,17 @@ TEST_F(SteeringTest, SlidesBy24MillisecondsWhenOff) {
   EXPECT_NEAR(get_lead_samples(), 24 * 48, 1);
 }
 
+TEST_F(SteeringTest, ASingerWhoJoinsASongShedsExcessLeadOnce) {
+  timeline.append_segment({0, {1, 0, 1}});
+  input.target_lead_samples = 5000;
+  steering = Steering(input, true);
+  input.target_lead_samples = 4000;
+  run_blocks(1.5, 0);
+  EXPECT_NEAR(get_lead_samples(), 4000, 20);
+  input.target_lead_samples = 3000;
+  EXPECT_LT(run_blocks(5, 0), 500.01e-6);
+}
+
 TEST_F(SteeringTest, SetsTheLeadAtAPlayWithoutSkippingASongPosition) {
   timeline.append_segment({0, {1, 0, 0}});
   timeline.append_segment({50, {2, 0, 2}});
