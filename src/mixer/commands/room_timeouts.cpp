@@ -91,6 +91,11 @@ void RoomTimeouts::observe_stopped_take(const pb::RoomState& state, const pb::Ta
     const Tail new_tail{.grace_time = std::min(missed_time, silence)};
     Tail& tail = stopped.tails.try_emplace(participant.member_id(), new_tail).first->second;
     tail.grace_time += writable_time;
+    // An outage of the stores does not hold up a member who is away anyway.
+    if (!observation.is_store_writable && (member == nullptr || silence > Duration())) {
+      tail.grace_time += std::clamp(protocol::kSealGracePeriod - kProgressTimeout - tail.grace_time,
+                                    Duration(), observation.elapsed);
+    }
     if (observation.is_primary) tail.overdue_primary_time += observation.elapsed;
     if (tail.grace_time < protocol::kSealGracePeriod) tail.overdue_primary_time = {};
     // A member who lost the seat to a timeout can still return with frames.

@@ -38,6 +38,17 @@ TEST_F(UnsettledSingerTest, DelaysTheSealOnlyWhileItMayHaveABacklogOfThatTake) {
   EXPECT_EQ(measure_seal_delay_s(), 901);
 }
 
+TEST_F(UnsettledSingerTest, StoreOutageExtendsTheGracePeriodInFullOnlyForAConnectedSinger) {
+  for (const bool is_connected : {false, true}) {
+    RoomTimeouts timeouts{{}};
+    seat.silence = is_connected ? 0s : 10s;
+    int time_s = 0;
+    for (; timeouts.list_due_events(record, tick).empty(); ++time_s, tick += 1s / kFrameDuration)
+      timeouts.record_observation(record, snapshot, {1s, true, time_s >= 18, get_tick_start(tick)});
+    EXPECT_EQ(time_s, 18 + (is_connected ? 20 : 5));
+  }
+}
+
 TEST_F(UnsettledSingerTest, BriefReturnDoesNotRestartTheGracePeriod) {
   RoomTimeouts timeouts{{}};
   for (int time_s = 0; time_s < 20; ++time_s, tick += 1s / kFrameDuration) {

@@ -14,6 +14,15 @@ Error make_contention_error() {
   return {ErrorCode::kUnavailable, "another store is finishing the take"};
 }
 
+bool reaches_write_quorum(Replica& replica, RoomId room_id) {
+  const pb::PlacementMap& map = *replica.get_placement().get_map();
+  const size_t count =
+      std::ranges::count_if(get_replicas(get_group(map, room_id)), [&](StoreIndex index) {
+        return !replica.get_unresponsive_addresses().contains(map.stores(index).address());
+      });
+  return count >= kWriteQuorum;
+}
+
 /// A member whose user id the description lacks keeps the hash that `previous_state` has.
 void add_users(const pb::Manifest& manifest, const pb::TakeState& previous_state,
                pb::TakeState& state) {
@@ -69,6 +78,9 @@ Future<Status> Sealer::seal_take(TakeId take_id, WriterDeclaration declaration) 
 }
 
 Future<Status> Sealer::attempt_seal(TakeId take_id, WriterDeclaration declaration) {
+  // The mixer then asks another replica, without waiting for this one's calls to time out.
+  if (!reaches_write_quorum(replica_, take_id.room_id))
+    co_return Error{ErrorCode::kUnavailable, "the store cannot reach two of the take's replicas"};
   // The key is opened before the fence and deleted after the commit. An attempt that starts after
   // another has won therefore finds the winner either in the key or on the replicas.
   const std::string key = kSealPrefix + format_take_id(take_id);
