@@ -125,7 +125,12 @@ void CongestionController::respond_to_standing_queue(Time now) {
       static_cast<double>(last.delivered_bytes - first.delivered_bytes) / to_seconds(span);
   const Duration growth = last.min_delay - first.min_delay;
   const Duration tolerance = kConstantDelayTolerance + jitter_ / 2;
-  if (growth < -tolerance && backoff_count_ > 0 && (!is_long || *rate_ < drained_rate_)) return;
+  if (growth < -tolerance && backoff_count_ > 0 && (!is_long || *rate_ < drained_rate_)) {
+    // A rate that was overestimated when the queue was full would fill it again.
+    if (is_long && delivered_rate < kMeasurementTolerance * drained_rate_)
+      drained_rate_ = std::max(kBackoffFactor * drained_rate_, *rate_);
+    return;
+  }
   // A longer route is one step of the delay, and loses nothing.
   const size_t step_count = intervals_.size() - 1;
   const bool is_proven =
