@@ -144,10 +144,10 @@ bool is_rejoining(const ClientView& client, Duration time) {
          }) != joins.end();
 }
 
-bool is_mix_expected(const ClientView& client, Duration due_time) {
+bool is_mix_expected(const ClientView& client, Tick tick, Duration due_time) {
   const bool has_started =
       due_time > client.presence.start + kSessionSetupTime ||
-      (!client.records.mixes.empty() && due_time > client.records.mixes.front().departure_time);
+      (!client.records.mixes.empty() && tick > client.records.mixes.front().tick);
   // A frame that was sent just before the client ended may not have been recorded.
   return has_started &&
          due_time + client.records.description.round_trip + 100ms < client.presence.end &&
@@ -210,7 +210,7 @@ void count_due_mixes(RoomView& room, const ClientView& client) {
     const Duration due_time =
         room.get_due_time(client, latest) - find_constant_send_delay(room, latest);
     if (due_time >= client.presence.end) break;
-    if ((mix == nullptr && !is_mix_expected(client, due_time)) ||
+    if ((mix == nullptr && !is_mix_expected(client, tick, due_time)) ||
         std::ranges::any_of(room.failovers, [&](const Failover& failover) {
           return failover.interrupts_mixing(due_time, mix == nullptr);
         })) {

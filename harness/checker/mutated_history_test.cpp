@@ -180,6 +180,43 @@ TEST_F(MutatedHistory, FailsCommandOrderOnRejectionsWithoutACause) {
   EXPECT_TRUE(is_rejection_caught(pb::COMMAND_SEEK, ErrorCode::kPermissionDenied, 1));
 }
 
+TEST_F(MutatedHistory, TimedOutCommandsExplainALaterRateLimitOnlyIfTheyWereAppliedThen) {
+  for (const bool is_applied : {false, true}) {
+    const auto add_seek = [this](uint64_t id, Timestamp time, ErrorCode code) {
+      get_room().commands.push_back({.id = id,
+                                     .kind = pb::COMMAND_SEEK,
+                                     .request = {{time, time + 1ms}, static_cast<uint32_t>(code)}});
+    };
+    auto& events = get_singer().events;
+    for (uint64_t id = 1; id <= 10; ++id) {
+      add_seek(id, 20s, ErrorCode::kUnknownOutcome);
+      if (is_applied)
+        events.push_back({.time = 30s, .sequence = events.back().sequence + 10, .command_id = id});
+    }
+    add_seek(11, 30s, ErrorCode::kRateLimited);
+    // Only the earliest violations have an example, so their numbers are compared.
+    History explained = edited;
+    explained.rooms.front().commands.pop_back();
+    const auto count_violations = [](const History& history) {
+      return summarize_history(history, 1).get_check(Check::kCommandOrder).violation_count;
+    };
+    EXPECT_EQ(count_violations(std::exchange(edited, original)) - count_violations(explained),
+              is_applied ? 0 : 1);
+  }
+}
+
+TEST_F(MutatedHistory, TakeMayWaitOnlyForTheBacklogOfASingerWhoReturnedInTheGracePeriod) {
+  const auto is_late = [this](Timestamp return_time, Timestamp finish_time) {
+    get_singer().client_events.push_back({history::ClientEventKind::kOutage, {7s, return_time}});
+    get_singer().saves.back().time = 45s;
+    get_take().finish_time = finish_time;
+    return is_caught(Check::kAllSaved, "not finished within 30 s");
+  };
+  EXPECT_FALSE(is_late(25s, 46s));
+  EXPECT_TRUE(is_late(25s, 76s));
+  EXPECT_TRUE(is_late(31s, 46s));
+}
+
 TEST_F(MutatedHistory, FailsAdmissionSoonAfterStoreFaultsAndWithoutAnEtcdLeader) {
   edited.run.faults.push_back({"slow_disk",
                                "store:all",

@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "harness/checker/room_checks.h"
 
 namespace cuckoo::checker {
@@ -124,6 +126,17 @@ class PairChecker {
     }
   }
 
+  /// Of up to kBaselineLength of real deliveries before `end`.
+  [[nodiscard]] std::vector<Timestamp> list_last_lags(Duration end) const {
+    std::vector<Timestamp> lags;
+    for (const Delivery& delivery : deliveries_ | std::views::reverse) {
+      if (delivery.lag && delivery.capture_time < end &&
+          std::ssize(lags) < kBaselineLength / kFrameDuration)
+        lags.push_back(*delivery.lag);
+    }
+    return lags;
+  }
+
   /// Resamples the pair's lag in `before` to its sample count in `after`. With unequal weights, a
   /// pooled percentile would move although no pair's lag has changed.
   void add_to_comparison(Comparison& comparison, Period before, Period after) const {
@@ -135,6 +148,9 @@ class PairChecker {
       add_concealment(comparison.before, delivery);
       if (delivery.lag) baseline_lags.push_back(*delivery.lag);
     }
+    // Without a baseline, a pair that returns from an outage would move the pooled percentiles.
+    if (baseline_lags.empty() && comparison.after.lag.count > previous_count)
+      baseline_lags = list_last_lags(before.start);
     if (baseline_lags.empty()) return;
     std::ranges::sort(baseline_lags);
     // At least one, because a comparison without a baseline is not evaluated.

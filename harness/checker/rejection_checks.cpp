@@ -68,6 +68,16 @@ bool may_conflict(const RoomView& room, const CommandRecord& command,
   }
 }
 
+/// A request that has timed out can still reach the primary, and the command's event then shows it.
+Duration find_last_arrival_time(const RoomView& room, const CommandRecord& command) {
+  Duration time = command.request.interval.end;
+  if (!has_error(command, ErrorCode::kUnknownOutcome)) return time;
+  for (const auto& [sequence, event] : room.events) {
+    if (event.command_id == command.id) time = std::max<Duration>(time, event.time);
+  }
+  return time;
+}
+
 /// Whether some run of commands up to the answer to `command` can have emptied a token bucket.
 bool may_exceed_rate(const RoomView& room, const CommandRecord& command) {
   const std::vector<CommandRecord>& commands = room.records.commands;
@@ -76,7 +86,8 @@ bool may_exceed_rate(const RoomView& room, const CommandRecord& command) {
   });
   for (auto first = end; first != commands.begin();) {
     --first;
-    const Duration span = Duration(command.request.interval.start) - first->request.interval.end;
+    const Duration span =
+        Duration(command.request.interval.start) - find_last_arrival_time(room, *first);
     if (static_cast<double>(end - first) >
         kCommandBurstSize + kCommandsPerSecond * std::max(0.0, to_seconds(span))) {
       return true;

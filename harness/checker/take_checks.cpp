@@ -202,11 +202,30 @@ class TakeChecker {
     return end_time;
   }
 
+  /// When the singers who were back from an outage by the end of the grace period, and stayed, had
+  /// their last frame acknowledged before `finish_time`. The take must wait for them.
+  [[nodiscard]] Duration find_backlog_end(uint32_t number, const TakeState& take,
+                                          Duration finish_time) const {
+    const Duration grace_end = take.end_time + protocol::kSealGracePeriod;
+    Duration end_time{};
+    for (const Stem& stem : stems_) {
+      if (stem.client->records.end_reason == history::EndReason::kCrashed) continue;
+      for (const FrameOutcome& frame : stem.frames) {
+        if (frame.get_stamp().take_number == number && frame.save_time > grace_end &&
+            frame.save_time < finish_time &&
+            !stem.client->is_disconnected({grace_end, frame.save_time}))
+          end_time = std::max<Duration>(end_time, frame.save_time);
+      }
+    }
+    return end_time;
+  }
+
   void check_finish_time(uint32_t number, TakeState& take) {
     const Duration finish_time =
         take.records != nullptr ? take.records->finish_time : history::kNever;
-    const Duration ready_time =
-        find_outage_end(std::max(take.end_time, take.last_save_time), finish_time);
+    const Duration ready_time = find_outage_end(
+        std::max({take.end_time, take.last_save_time, find_backlog_end(number, take, finish_time)}),
+        finish_time);
     take.is_blocked = std::ranges::count(outages_, Duration(history::kNever), &Period::end) > 0;
     room_.add_cases(Check::kAllSaved);
     if (finish_time != history::kNever) {
