@@ -126,6 +126,11 @@ paths:
       operationId: join_room
       summary: Take or regain a seat in the ticket's room
       security: [Ticket: []]
+      parameters:
+        - name: Requested-By-Primary
+          in: header
+          description: Sets is_requested_by_primary. Coordinators that reject that field ignore this header.
+          schema: {type: string, enum: ["true"]}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/JoinRequest"}}}
@@ -753,6 +758,7 @@ components:
         protocol_version: {type: integer, enum: [2], description: Of the wire protocol.}
         instance_id: {$ref: "#/components/schemas/Id", description: Random per run of the app.}
         is_resumption: {type: boolean, description: This instance has joined before.}
+        is_requested_by_primary: {type: boolean, description: The primary has lost etcd and asks for this rejoin.}
         room_time_ns:
           type: integer
           format: int64

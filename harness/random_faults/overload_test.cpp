@@ -74,9 +74,7 @@ TEST(SlowRecoveryTest, AFailedCommandBringsAllMembersFromCutOffMixersBeforeTheNe
       load_scenario("room-mixers-cut-off", {"cluster.thread_seat_limit=40", "duration_s=28"});
   workload.rooms.front().commands_per_minute.seek = 120;
   const auto history = simulator::simulate_workload(workload);
-  checker::Summary summary = checker::summarize_history(*history, 1);
-  // Commands that are retried through the cut miss the limit of 2 s (docs/promises.md).
-  summary.failover_command_latency = {};
+  const checker::Summary summary = checker::summarize_history(*history, 1);
   EXPECT_EQ(checker::compute_verdict(summary).get_exit_status(), 0);
   expect_passed(summary, {Check::kSeekPosition, Check::kMonotonic, Check::kFailoverGap,
                           Check::kCommandOrder, Check::kAllSaved});

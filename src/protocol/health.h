@@ -43,6 +43,8 @@ struct Health {
   bool is_overloaded = false;
   bool has_lost_etcd = false;
   bool has_lost_stores = false;
+  /// It has lost etcd and most of its peers, so its rooms may have to be placed again.
+  bool is_isolated = false;
 };
 
 }  // namespace cuckoo::protocol

@@ -40,7 +40,7 @@ void transfer_stamp(auto& wire, auto& stamp) {
 
 void transfer_uplink(auto& wire, auto& packet) {
   wire.transfer_flags(packet.is_streaming, packet.is_capturing, packet.requests_repeats,
-                      packet.is_best_effort, packet.is_alarm_confirmed);
+                      packet.is_best_effort, packet.is_alarm_confirmed, packet.rejoins_on_request);
   transfer_epoch(wire, packet.epoch);
   wire.transfer(packet.primary_health_rank);
   wire.transfer_varint(packet.applied_sequence, packet.settled_sequence,

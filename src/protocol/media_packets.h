@@ -58,6 +58,8 @@ struct UplinkPacket {
   /// This standby has lately acknowledged a packet of the current alarm, so the client's link
   /// works.
   bool is_alarm_confirmed = false;
+  /// The client rejoins at once if its primary sets both has_lost_etcd and may_be_replaced.
+  bool rejoins_on_request = false;
   /// Not on the wire. Pads the packet to the size of one with frames.
   bool is_size_probe = false;
   Epoch epoch = 0;

@@ -19,7 +19,12 @@ class HttpControlChannel final : public session::ControlChannel {
   Future<Result<pb::JoinGrant>> join_room(pb::JoinRequest request) override {
     instance_id_ = request.instance_id();
     request.set_protocol_version(protocol::kProtocolVersion);
-    return pool_.call_api<pb::JoinGrant>(make_post_request("/v1/member/join", request));
+    // A coordinator that is not upgraded yet rejects an unknown field, but ignores a header.
+    const bool is_requested = request.is_requested_by_primary();
+    request.clear_is_requested_by_primary();
+    http::Request http_request = make_post_request("/v1/member/join", request);
+    if (is_requested) http_request.headers["requested-by-primary"] = "true";
+    return pool_.call_api<pb::JoinGrant>(std::move(http_request));
   }
 
   Future<Result<pb::RoomEvent>> send_command(pb::Command command) override {

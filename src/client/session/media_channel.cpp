@@ -143,7 +143,16 @@ bool MediaChannel::is_primary_isolated(Time now) const {
          (silent_count > 0 && has_primary_lost_etcd(now));
 }
 
+bool MediaChannel::is_rejoin_requested(Time now) const {
+  // A standby that has etcd takes the room over instead.
+  return get_primary_status().has_lost_etcd && get_primary_status().may_be_replaced &&
+         std::ranges::all_of(links_, [now](const MixerLink& link) {
+           return link.get_status().has_lost_etcd || link.is_silent(now);
+         });
+}
+
 bool MediaChannel::has_primary_lost_etcd(Time now) const {
+  if (is_rejoin_requested(now)) return true;
   const bool suspects_recovery = get_primary_status().may_be_replaced ||
                                  failed_command_time_ > now - kFailedCommandRejoinPeriod;
   return now - primary_etcd_time_ >
@@ -446,6 +455,7 @@ void MediaChannel::send_packet(Time now, MixerLink& link, const PacketContent& c
       .is_capturing = is_capturing(now),
       .is_alarm_confirmed = alarm_time_ && link.get_acknowledged_send_time() >= alarm_start_ &&
                             !is_probing(now, link),
+      .rejoins_on_request = true,
       .epoch = highest_epoch_,
       .primary_health_rank = get_primary_status().health_rank,
       .applied_sequence = state_.sequence(),
@@ -472,7 +482,9 @@ void MediaChannel::send_packet(Time now, MixerLink& link, const PacketContent& c
       traffic_.record_uplink_loss(now);
   }
 
-  if (last_clock_sample_ && link.take_report_turn(now)) {
+  // A standby answers a report at once, which is_rejoin_requested() waits for.
+  const bool needs_status = get_primary_status().may_be_replaced && !status.has_lost_etcd;
+  if (last_clock_sample_ && (link.take_report_turn(now) || needs_status)) {
     packet.report = {mean_round_trip_, audio_report_.playout_delay, audio_report_.drift_ppm,
                      audio_report_.concealed_frame_count};
   }

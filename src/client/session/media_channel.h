@@ -51,6 +51,8 @@ class MediaChannel {
   [[nodiscard]] Stamp get_min_capture_stamp() const { return min_capture_stamp_; }
   /// True if the primary is unhealthy and no standby answers, so the room may have moved unheard.
   [[nodiscard]] bool is_primary_isolated(Time now) const;
+  /// True if no mixer has etcd, and the primary expects that the room is placed again.
+  [[nodiscard]] bool is_rejoin_requested(Time now) const;
   /// Returns true once for each time that the primary begins to report a newer placement.
   bool take_replacement_report();
   void record_failed_command(Time now) { failed_command_time_ = now; }

@@ -156,6 +156,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
       pb::JoinRequest request;
       request.set_instance_id(instance_id_);
       request.set_is_resumption(has_joined());
+      request.set_is_requested_by_primary(media_.is_rejoin_requested(scheduler_.now()));
       request.set_room_time_ns(media_.estimate_room_time(scheduler_.now())
                                    .value_or(RoomTime())
                                    .time_since_epoch()

@@ -15,7 +15,10 @@ constexpr Duration kMinPollInterval = 250ms;
 constexpr Duration kPollIntervalPerMixer = 2ms;
 
 void replace_load(MixerMonitor::Mixer& mixer, std::optional<pb::MixerLoad> load, Time load_time) {
-  if (load) mixer.relay_address.clear();
+  if (load) {
+    mixer.relay_address.clear();
+    mixer.is_silent = false;
+  }
   mixer.load = std::move(load);
   mixer.load_time = load_time;
   mixer.admitted_seats = 0;
@@ -109,6 +112,7 @@ Detached MixerMonitor::find_relay(std::shared_ptr<Mixer> mixer) {
   const auto reply =
       co_await environment_.transport.call<pb::PingRequest>(address, request, kRelayProbeTimeout);
   mixer->relay_address = reply && !has_answered() ? address : "";
+  mixer->is_silent = !reply && !has_answered();
 }
 
 Duration MixerMonitor::get_poll_interval() const {

@@ -24,6 +24,8 @@ class MixerMonitor {
     Time load_time = Time::min();
     /// Of another mixer through which this one answers, while it does not answer directly.
     std::string relay_address;
+    /// It answers neither directly nor through another mixer.
+    bool is_silent = false;
     /// Seats admitted through this coordinator since the last poll.
     uint32_t admitted_seats = 0;
     /// Resolving it starts the next poll at once.

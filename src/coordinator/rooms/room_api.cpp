@@ -209,6 +209,8 @@ ApiReply RoomApi::join_room(ApiRequest request) {
   pb::RoomJoinRequest join;
   *join.mutable_claims() = *request.ticket;
   *join.mutable_join() = *body;
+  if (http::get_header(request.http.headers, "requested-by-primary") == "true")
+    join.mutable_join()->set_is_requested_by_primary(true);
   Result<pb::JoinGrant> grant = co_await room_router_.join_room(join);
   if (!grant) co_return grant.error();
   const WallTime clock_origin =

@@ -9,6 +9,8 @@ namespace cuckoo::coordinator {
 struct RoomTimeEstimate {
   int64_t room_time_ns = 0;  ///< 0: unknown.
   Time received_at;
+  /// As in pb::JoinRequest.
+  bool is_requested_by_primary = false;
 };
 
 /// Finds a primary for a room. It offers the room to the less loaded of two random mixers, and to

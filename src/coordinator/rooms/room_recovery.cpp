@@ -29,14 +29,14 @@ RoomRecovery::RoomRecovery(Environment environment, const cluster::NodeDirectory
   sweep_rooms();
 }
 
-Future<RoomRecovery::ProbeResult> RoomRecovery::probe_room(RoomId room_id,
-                                                           pb::Placement placement) {
+Future<RoomRecovery::ProbeResult> RoomRecovery::probe_room(RoomId room_id, pb::Placement placement,
+                                                           bool skips_silent_mixers) {
   if (!directory_.is_connected()) co_return ProbeResult::kUnknown;
   pb::RoomStatusRequest request;
   request.set_room_id(room_id);
   for (const pb::MixerEndpoint& endpoint : placement.mixers()) {
     const auto mixer = monitor_.find_mixer(endpoint.node_id());
-    if (!mixer) continue;
+    if (!mixer || (skips_silent_mixers && mixer->is_silent)) continue;
     const Result<pb::RoomStatus> status = co_await environment_.transport.call<pb::RoomStatus>(
         mixer->node.rpc_address(), request, kProbeTimeout);
     if (status) co_return ProbeResult::kServed;
@@ -48,7 +48,8 @@ Future<RoomRecovery::ProbeResult> RoomRecovery::probe_room(RoomId room_id,
 Future<bool> RoomRecovery::recover_if_lost(pb::RoomState state, RoomTimeEstimate estimate) {
   if (!recovering_rooms_.insert(state.room_id()).second) co_return false;
   bool is_recovered = false;
-  const ProbeResult result = co_await probe_room(state.room_id(), state.placement());
+  auto probe = probe_room(state.room_id(), state.placement(), estimate.is_requested_by_primary);
+  const ProbeResult result = co_await probe;
   if (result == ProbeResult::kLost) {
     const Result<pb::RoomState> recovered = co_await placer_.recover_room(state, estimate);
     is_recovered = recovered && recovered->placement().epoch() != state.placement().epoch();

@@ -23,7 +23,8 @@ class RoomRecovery {
  private:
   enum class ProbeResult { kServed, kLost, kUnknown };
 
-  Future<ProbeResult> probe_room(RoomId room_id, pb::Placement placement);
+  Future<ProbeResult> probe_room(RoomId room_id, pb::Placement placement,
+                                 bool skips_silent_mixers = false);
   Detached sweep_rooms();
   std::vector<RoomId> select_rooms_to_probe();
   Future<> sweep_room(RoomId room_id);

@@ -130,7 +130,9 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
     const Duration timeout = deadline_ - environment_.scheduler.now();
     if (is_finished_ || revision_ == 0 || timeout <= 0s) return;
     const auto mixer = router_.monitor_.find_mixer(endpoint.node_id());
-    if (!mixer && endpoint.id() == primary_.id()) is_primary_lost_ = true;
+    const bool is_lost =
+        !mixer || (mixer->is_silent && estimate_ && estimate_->is_requested_by_primary);
+    if (is_lost && endpoint.id() == primary_.id()) is_primary_lost_ = true;
     if (!mixer) return;
     if (!pending_attempts_.contains({endpoint.id(), false}))
       start_call({endpoint.id(), false}, mixer->node.rpc_address(), request_, timeout);
@@ -230,7 +232,8 @@ Future<Result<pb::RoomEvent>> RoomRouter::send_command(pb::RoomCommandRequest re
 }
 
 Future<Result<pb::JoinGrant>> RoomRouter::join_room(const pb::RoomJoinRequest& request) {
-  const RoomTimeEstimate estimate{request.join().room_time_ns(), environment_.scheduler.now()};
+  const RoomTimeEstimate estimate{request.join().room_time_ns(), environment_.scheduler.now(),
+                                  request.join().is_requested_by_primary()};
   return deliver_with_permit<pb::JoinGrant>(request.claims().room_id(), request, estimate);
 }
 

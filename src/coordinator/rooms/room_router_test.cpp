@@ -22,10 +22,11 @@ class RoomRouterTest : public ClusterTest {
     ASSERT_TRUE(world.wait_for(get_other_mixer().recover_room(request)));
   }
 
-  Result<pb::JoinGrant> join_room(Duration room_time) {
+  Result<pb::JoinGrant> join_room(Duration room_time, bool is_requested_by_primary = false) {
     pb::JoinRequest request;
     request.set_instance_id(1);
     request.set_room_time_ns(room_time.count());
+    request.set_is_requested_by_primary(is_requested_by_primary);
     return world.wait_for(
         api_client::create_control_channel(app, *this, {origins[0]}, create_ticket(room_id, "ana"))
             ->join_room(request));
@@ -94,6 +95,17 @@ TEST_F(RoomRouterTest, JoinRecoversALostRoomWithTheAdvancedRoomClock) {
   EXPECT_EQ(grant->state().placement().mixers(0).node_id(), "mixer-1");
   EXPECT_NEAR(to_seconds(*get_other_mixer().recovered_room_time),
               100 + to_seconds(world.get_true_time() - start_time), 0.15);
+}
+
+TEST_F(RoomRouterTest, JoinThatASilentPrimaryRequestedDoesNotWaitForItsLease) {
+  EXPECT_TRUE(join_room(100s, true));
+  EXPECT_FALSE(is_recovered());
+  get_primary().node.process.pause();
+  world.run_for(1s);
+  const Time start_time = world.get_true_time();
+  EXPECT_TRUE(join_room(100s, true));
+  EXPECT_TRUE(is_recovered());
+  EXPECT_LT(world.get_true_time() - start_time, 500ms);
 }
 
 TEST_F(RoomRouterTest, JoinRecoversAtOnceFromAMixerThatRestarted) {

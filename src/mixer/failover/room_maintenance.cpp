@@ -38,6 +38,9 @@ constexpr Duration kCloseLinger = 1500ms;
 constexpr Duration kBeaconTimeout = 1s;
 /// Time for a mixer that was isolated to read the room's record.
 constexpr Duration kFenceDuration = 2 * kBeaconTimeout;
+/// After the loss of etcd. Placing a room again interrupts its mix, so a cut of under a second must
+/// not cause it, but a command must still apply within 2 s.
+constexpr Duration kIsolationReportDelay = 550ms;
 constexpr Duration kRegisteredPrimaryTimeout = 5s;
 constexpr Duration kSecondRankDelay = 750ms;
 constexpr Duration kPrimaryStatusTimeout = 200ms;
@@ -136,6 +139,9 @@ Future<> RoomController::refresh_snapshot() {
 protocol::Health RoomController::get_primary_health() const {
   protocol::Health health = health_.get_primary_health(!log_->is_idle());
   health.is_draining = drain_time_ >= kDrainPreparationTime && !lacks_drain_target_;
+  health.is_isolated = health.has_lost_etcd && context_.peers.is_isolated() &&
+                       context_.environment.scheduler.now() - kIsolationReportDelay >
+                           context_.directory.get_connection_deadline();
   return health;
 }
 

@@ -108,6 +108,7 @@ struct MemberSession {
   bool is_capturing = false;
   bool requests_repeats = false;
   bool is_best_effort = false;
+  bool rejoins_on_request = false;
   uint16_t mix_byte_limit = UINT16_MAX;
   uint32_t applied_sequence = 0;
   /// The highest in `live_frames`.

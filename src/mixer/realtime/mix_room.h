@@ -115,6 +115,7 @@ class MixRoom {
   [[nodiscard]] uint32_t get_timeline_sequence() const {
     return std::max(relayed_sequence_, view_->sequence);
   }
+  [[nodiscard]] bool should_request_rejoin() const;
   void copy_view_seats();
   void close_channel(Seat& seat);
   [[nodiscard]] protocol::Health get_health() const;

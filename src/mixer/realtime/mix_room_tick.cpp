@@ -234,6 +234,13 @@ void MixRoom::append_sent_mix(const MemberSession& session, Tick tick,
   mix.payload = payload;
 }
 
+bool MixRoom::should_request_rejoin() const {
+  // A member who ignored the request would be left behind by the others.
+  return health_as_primary_.is_isolated && std::ranges::all_of(seats_, [](const Seat& seat) {
+           return !seat.session || seat.session->rejoins_on_request;
+         });
+}
+
 void MixRoom::send_downlink(Time now, MemberSession& session, protocol::DownlinkPacket& packet) {
   // Before its first packet, the client may not have the session's key.
   if (session.is_revoked || session.link.get_highest_counter() == 0) return;
@@ -241,7 +248,7 @@ void MixRoom::send_downlink(Time now, MemberSession& session, protocol::Downlink
   packet.set_health(get_health());
   if (ownership_.requests_streams()) packet.health_rank = protocol::HealthRank::kRequestsStreams;
   packet.is_overloaded = context_.overload.is_overloaded() && !ownership_.is_backing_up();
-  packet.may_be_replaced = ownership_.may_be_replaced();
+  packet.may_be_replaced = ownership_.may_be_replaced() || should_request_rejoin();
   // The member relays the events after this one. The timeline gets them first, so that it never
   // waits for the control thread. They are then repeated until the view has them too.
   packet.sequence = session.applied_sequence > get_timeline_sequence() ? get_timeline_sequence()
