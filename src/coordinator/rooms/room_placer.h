@@ -27,7 +27,8 @@ class RoomPlacer {
                                             Time deadline);
 
   /// Gives a new primary to a room whose mixers have all gone, unless another caller already has.
-  Future<Result<pb::RoomState>> recover_room(const pb::RoomState& state, RoomTimeEstimate estimate);
+  Future<Result<pb::RoomState>> recover_room(const pb::RoomState& state, RoomTimeEstimate estimate,
+                                             bool may_defer_seats);
 
  private:
   class Search;

@@ -45,13 +45,16 @@ Future<RoomRecovery::ProbeResult> RoomRecovery::probe_room(RoomId room_id, pb::P
   co_return ProbeResult::kLost;
 }
 
-Future<bool> RoomRecovery::recover_if_lost(pb::RoomState state, RoomTimeEstimate estimate) {
+Future<bool> RoomRecovery::recover_if_lost(pb::RoomState state, RoomTimeEstimate estimate,
+                                           bool may_defer_seats) {
   if (!recovering_rooms_.insert(state.room_id()).second) co_return false;
   bool is_recovered = false;
   auto probe = probe_room(state.room_id(), state.placement(), estimate.is_requested_by_primary);
   const ProbeResult result = co_await probe;
   if (result == ProbeResult::kLost) {
-    const Result<pb::RoomState> recovered = co_await placer_.recover_room(state, estimate);
+    Result<pb::RoomState> recovered = co_await placer_.recover_room(state, estimate, false);
+    if (may_defer_seats && recovered.has_error(ErrorCode::kNoCapacity))
+      recovered = co_await placer_.recover_room(state, estimate, true);
     is_recovered = recovered && recovered->placement().epoch() != state.placement().epoch();
     if (is_recovered) {
       ++recovered_count_;
@@ -115,7 +118,8 @@ Future<> RoomRecovery::sweep_room(RoomId room_id) {
     const auto room = co_await read_room_record(environment_.key_value_store, room_id);
     const RoomTimeEstimate unknown_time;
     if (room && room->revision == revision) {
-      co_await recover_if_lost(room->record.state(), unknown_time);
+      co_await recover_if_lost(room->record.state(), unknown_time,
+                               !room->record.open_takes().empty());
     }
   }
   co_return Unit();

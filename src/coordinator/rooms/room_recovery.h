@@ -16,7 +16,9 @@ class RoomRecovery {
                MixerMonitor& monitor, RoomIndex& index, RoomPlacer& placer);
 
   /// Returns true if the room was lost and has a new primary. `state` must be fresh from etcd.
-  Future<bool> recover_if_lost(pb::RoomState state, RoomTimeEstimate estimate);
+  /// With `may_defer_seats`, the room is placed even if no mixer has its seats.
+  Future<bool> recover_if_lost(pb::RoomState state, RoomTimeEstimate estimate,
+                               bool may_defer_seats = false);
 
   [[nodiscard]] uint64_t get_recovered_count() const { return recovered_count_; }
 
