@@ -215,8 +215,8 @@ TEST_P(RealProcessXdpPathTest, AFrozenThreadDropsOnlyItsOwnDatagramsAndDatesThem
 }
 
 TEST_P(RealProcessXdpPathTest, AFrozenThreadKeepsTheDatagramsThatExceedItsBuffers) {
-  // More than the 6 MiB of receive buffers hold.
-  constexpr size_t kOverflowCount = 3100;
+  // More than the 6 MiB of receive buffers hold, even if some are read before the freeze.
+  constexpr size_t kOverflowCount = 4500;
   expect_xdp_exchanges();
   server->set_frozen(true);
   const size_t expected_count = server->loop.received_count + kOverflowCount;
