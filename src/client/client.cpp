@@ -143,8 +143,8 @@ void Client::update_timing(const session::MixFrame& frame) {
     downlink_.update_budget(policy_);
   }
   timing_.deadline = frame.next_deadline;
-  timing_.playout_delay =
-      longest_deadline_ + downlink_.get_budget() + stall_allowance_.get_allowance();
+  timing_.playout_delay = longest_deadline_ + downlink_.get_budget() +
+                          stall_allowance_.get_allowance(downlink_.get_slack());
   // A standby has measured only a few frames, so its mixes set no lead but the first.
   if (options_.uses_lead && (!frame.is_backup || !timing_.is_running)) {
     Duration lead = frame.suggested_lead > 0ns ? frame.suggested_lead : predict_lead(frame);

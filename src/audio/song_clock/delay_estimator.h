@@ -40,6 +40,10 @@ class DelayEstimator {
   [[nodiscard]] Duration get_budget() const { return budget_; }
   /// The part of the budget that lies above the recorded delay it was chosen from.
   [[nodiscard]] Duration get_margin() const { return margin_; }
+  /// About how much of the budget a typical frame leaves unused.
+  [[nodiscard]] Duration get_slack() const {
+    return std::max(budget_ - get_bin_start(lowest_bin_ + 1), Duration()) / 2;
+  }
   /// True if the window begins at a step of the delay.
   [[nodiscard]] bool has_restarted() const { return has_restarted_; }
   [[nodiscard]] int get_sample_count() const { return sample_count_; }

@@ -34,9 +34,15 @@ class StallAllowance {
     std::ranges::transform(stalls_, recent.begin(), get_lateness);
     std::ranges::partial_sort_copy(recent, highest, std::greater());
     allowance_ = highest.back();
+    // Among many stalls, the longest ones are no outliers.
+    const bool are_frequent = std::ranges::count(recent, Duration()) < std::ssize(recent) / 2;
+    longest_frequent_stall_ = are_frequent ? highest.front() : Duration();
   }
 
-  [[nodiscard]] Duration get_allowance() const { return allowance_; }
+  /// `link_slack` is how much of the link's budget a typical mix leaves unused.
+  [[nodiscard]] Duration get_allowance(Duration link_slack = {}) const {
+    return std::max(allowance_, longest_frequent_stall_ - link_slack);
+  }
 
  private:
   struct Stall {
@@ -52,6 +58,7 @@ class StallAllowance {
 
   Duration last_lateness_{};
   Duration allowance_{};
+  Duration longest_frequent_stall_{};
   size_t stall_count_ = 0;
   std::array<Stall, kStallCapacity> stalls_{};
 };

@@ -17,5 +17,14 @@ TEST(StallAllowanceTest, IgnoresOneStallAndFollowsRecurringOnesFor3Seconds) {
   EXPECT_EQ(allowance.get_allowance(), 0ms);
 }
 
+TEST(StallAllowanceTest, CoversTheLongestOfFrequentStallsUnlessTheLinkHasSlack) {
+  StallAllowance allowance;
+  allowance.record_mix(1000, 25ms);
+  for (Tick tick = 1001; tick < 1100; ++tick)
+    allowance.record_mix(tick, tick % 5 == 0 ? 12ms : 0ms);
+  EXPECT_EQ(allowance.get_allowance(2ms), 23ms);
+  EXPECT_EQ(allowance.get_allowance(20ms), 12ms);
+}
+
 }  // namespace
 }  // namespace cuckoo::song_clock
