@@ -60,13 +60,21 @@ ip route add default via {hub_ip}
 
 // Without checksum offload, frames are as on a wire, and with GRO, NAPI outlives a mixer's XDP
 // program. An end's ring holds 256 frames. With a queueing discipline, a full ring stops the sender
-// instead of dropping frames.
+// instead of dropping frames. Each queue needs its own: with a shared one, a stalled mix thread's
+// full ring would hold back the frames of all other threads.
 constexpr std::string_view kEndScript = R"(
 ip address add {ip}/30 dev {name}
 ethtool -K {name} tx off gro on
 ip link set {name} txqueuelen 8192 up
-tc qdisc replace dev {name} root pfifo_fast
 cd /sys/class/net/{name}
+if [ -d queues/tx-1 ]; then
+  tc qdisc replace dev {name} root handle 1: mq
+  for queue in $(seq $(ls -d queues/tx-* | wc -l)); do
+    tc qdisc replace dev {name} parent 1:$(printf %x $queue) pfifo_fast
+  done
+else
+  tc qdisc replace dev {name} root pfifo_fast
+fi
 echo {interval_ns} >gro_flush_timeout
 echo {idle_poll_count} >napi_defer_hard_irqs
 echo 1 >threaded
