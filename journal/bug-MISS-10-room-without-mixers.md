@@ -1,0 +1,28 @@
+# MISS-10: a room that loses all three mixers (fixed for a partition only)
+
+**Found by.** Fault scenarios. All figures are simulated.
+
+**How it showed.** While a room's mixers were cut off from the cluster but not from its members, a command took up to
+3.8 s. If they all die, the room is silent for 6 to 8 s.
+
+**Cause.** The room was placed again only once the mixers' leases had ended.
+
+**Fix.** A primary that has lost most of its peers, and has lacked etcd for about a second, asks its members to rejoin.
+They do if no standby has etcd either, and tell the coordinator why. It then places the room again if the three mixers
+answer neither directly nor through another mixer. Both sides of the partition have to agree.
+
+**Cost.** A cut of 1.2 to 3 s now moves the room, which interrupts its mix for about four round trips. With a round trip
+of 150 ms, cuts of 1.3 and 1.6 s failed `timeliness` in all of six runs, and cuts of up to 1 s in none. There is one new
+uplink flag and one optional header. A room with a client that lacks the flag behaves as before, since that member would
+be left behind.
+
+**Tests.** `SlowRecoveryTest`, which no longer discards the command latency;
+`RoomRouterTest.JoinThatASilentPrimaryRequestedDoesNotWaitForItsLease`; `SlowPromisedLimitTest.GapOfARoomWhoseMixersAreCutOff`.
+`room-mixers-cut-off-during-seeks` failed with 5 of 6 random streams before, and with none of 12 after.
+
+**Failed attempts.** At first members also rejoined when only the primary was cut off. Requiring that the primary still
+hears its standbys stopped that, but the scenario then failed as before. So members check their standbys.
+
+**What remains.** Dead mixers cannot ask for a rejoin, and even a quicker recovery needs a join and a handshake after the
+detection, which do not fit in 300 ms. `SlowExpectedFailureTest.Miss10RoomThatLosesAllItsMixers` shows it. By reading, a
+large cluster still misses 2 s in a partition, because its nodes notice a loss of etcd later.
