@@ -231,9 +231,11 @@ void CapacityPlanner::replace_reservation(Reservation& reservation,
     if (seat_count == 0) return;
     thread_seats_[entry.thread_index] += seat_count;
     if (entry.is_moving) moving_seats_[entry.thread_index] += seat_count;
-    if ((first_standby_seats_[entry.first_standby_id] += seat_count) == 0)
+    first_standby_seats_[entry.first_standby_id] += seat_count;
+    if (first_standby_seats_[entry.first_standby_id] == 0)
       first_standby_seats_.erase(entry.first_standby_id);
-    if ((drain_target_seats_[entry.drain_target_id] += seat_count) == 0)
+    drain_target_seats_[entry.drain_target_id] += seat_count;
+    if (drain_target_seats_[entry.drain_target_id] == 0)
       drain_target_seats_.erase(entry.drain_target_id);
   };
   if (reservation.drain_target_id != 0 && replacement.seat_count == 0) {
