@@ -38,6 +38,7 @@ class DirectoryStorage final : public SpoolStorage {
   explicit DirectoryStorage(platform::EventLoop& loop) : queue_(loop) {}
 
   ~DirectoryStorage() override {
+    for (const auto& subdirectory : subdirectories_) subdirectory->mark_draining();
     // The locks must outlast the queued operations.
     queue_.queue_task([subdirectories = std::move(subdirectories_)] {});
   }
@@ -51,7 +52,13 @@ class DirectoryStorage final : public SpoolStorage {
       if (Status status = recover_subdirectory(path); !status)
         recovered_files_.push_back({.read_status = std::move(status)});
     }
-    return subdirectories_.empty() ? create_subdirectory(directory) : Status();
+    if (!subdirectories_.empty()) return {};
+    const Status status = create_subdirectory(directory);
+    // kNoCapacity tells the caller that the spool is empty.
+    return status.has_error(ErrorCode::kNoCapacity) && !recovered_files_.empty()
+               ? Error{ErrorCode::kUnavailable,
+                       recovered_files_.front().read_status.error().message}
+               : status;
   }
 
   std::vector<SpoolFile> take_recovered_files() override { return std::move(recovered_files_); }
@@ -87,6 +94,10 @@ class DirectoryStorage final : public SpoolStorage {
 
  private:
   Status recover_subdirectory(const fs::path& path) {
+    if (is_directory_draining(path)) {
+      return Error{ErrorCode::kUnavailable,
+                   "an ended client or upload is still writing to " + quote_text(path.string())};
+    }
     FileDescriptor lock = lock_directory(path);
     if (!lock) {
       // It belongs to a running app, or to one that has just ended.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <future>
 #include <set>
@@ -71,6 +72,26 @@ TEST_F(ThreadedSpoolDirectoryTest, AnUnreadableFileMakesTheUploadUnavailable) {
   fs::create_directories(*directory / "spool-v1-abcdef" / "0000000000000001-00000000");
   const Result<SpoolStatus> status = upload_spool_directory({.directory = *directory});
   EXPECT_TRUE(get_upload_outcome(*status).has_error(ErrorCode::kUnavailable));
+}
+
+TEST_F(ThreadedSpoolDirectoryTest, TheUploadIsUnavailableUntilADestroyedStorageHasDrained) {
+  auto storage = open_storage();
+  const fs::path spool_path = *directory / "spool";
+  // The write blocks until the FIFO has a reader.
+  const fs::path fifo_path = fs::directory_iterator(spool_path)->path() / "fifo";
+  ASSERT_EQ(mkfifo(fifo_path.c_str(), 0600), 0);
+  storage->append_to_file("fifo", "one", false);
+  storage->remove_file("fifo");
+  storage.reset();
+  const auto run_upload = [&](Duration timeout) {
+    return get_upload_outcome(
+        *upload_spool_directory({.directory = spool_path, .timeout = timeout}));
+  };
+  EXPECT_TRUE(run_upload(100ms).has_error(ErrorCode::kUnavailable));
+
+  const platform::FileDescriptor reader(open(fifo_path.c_str(), O_RDONLY | O_CLOEXEC));
+  EXPECT_TRUE(run_upload(120s));
+  EXPECT_TRUE(fs::is_empty(spool_path));
 }
 
 TEST_F(ThreadedSpoolDirectoryTest, OpensWhileASuspendedAppHoldsTheDirectoryLock) {

@@ -23,6 +23,13 @@ FileDescriptor lock_directory(const fs::path& path) {
   return FileDescriptor();
 }
 
+bool is_directory_draining(const fs::path& path) {
+  const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  struct flock record_lock{.l_type = F_WRLCK};
+  return directory && fcntl(directory.get(), F_OFD_GETLK, &record_lock) == 0 &&
+         record_lock.l_type == F_RDLCK;
+}
+
 Result<std::vector<fs::path>> list_directory(const fs::path& path) {
   std::error_code error;
   std::vector<fs::path> entries;
@@ -55,6 +62,14 @@ SpoolSubdirectory::SpoolSubdirectory(fs::path path, FileDescriptor lock)
 SpoolSubdirectory::~SpoolSubdirectory() {
   // The name of `path_` is the only reference to the volatile files.
   if (rmdir(volatile_path_.c_str()) == 0 || errno == ENOENT) rmdir(path_.c_str());
+  // The lock must not outlast the draining mark, which ends with the descriptor.
+  flock(lock_.get(), LOCK_UN);
+}
+
+void SpoolSubdirectory::mark_draining() const {
+  // A record lock needs no disk access, and is independent of flock().
+  const struct flock record_lock{.l_type = F_RDLCK};
+  fcntl(lock_.get(), F_OFD_SETLK, &record_lock);
 }
 
 Result<std::vector<SpoolFile>> SpoolSubdirectory::read_files() const {

@@ -11,6 +11,9 @@ namespace cuckoo::spool {
 /// descriptor, and so with a killed process.
 platform::FileDescriptor lock_directory(const std::filesystem::path& path);
 
+/// True if the holder of the lock, in any process, has called SpoolSubdirectory::mark_draining().
+bool is_directory_draining(const std::filesystem::path& path);
+
 Result<std::vector<std::filesystem::path>> list_directory(const std::filesystem::path& path);
 
 /// One app's locked directory within a spool directory, and the directory of its volatile files in
@@ -20,6 +23,8 @@ class SpoolSubdirectory {
   SpoolSubdirectory(std::filesystem::path path, platform::FileDescriptor lock);
   ~SpoolSubdirectory();
 
+  /// Shows until destruction that the owner uploads nothing more, and only finishes its writes.
+  void mark_draining() const;
   /// Fails only if a directory cannot be listed.
   [[nodiscard]] Result<std::vector<SpoolFile>> read_files() const;
   /// Empty for a volatile file if shared memory is unavailable.

@@ -4,6 +4,7 @@
 
 #include "client/api_client/control_channel.h"
 #include "client/spool_directory/spool_directory.h"
+#include "client/spool_directory/spool_subdirectory.h"
 #include "platform/http_client.h"
 
 namespace cuckoo::spool {
@@ -16,6 +17,12 @@ Result<SpoolStatus> upload_spool_directory(const UploadOptions& options) {
   if (!http_client) return http_client.error();
   const auto channel =
       api_client::create_control_channel(loop, **http_client, options.coordinators, "");
+  if (const auto paths = list_directory(options.directory)) {
+    // Half of the timeout remains for the other subdirectories.
+    while (std::ranges::any_of(*paths, is_directory_draining) &&
+           loop.now() < deadline - options.timeout / 2)
+      loop.run_until_ready(loop.sleep_for(kPollInterval));
+  }
   const auto storage = open_spool_directory(loop, options.directory);
   if (storage.has_error(ErrorCode::kNoCapacity)) return SpoolStatus();
   if (!storage) return storage.error();
