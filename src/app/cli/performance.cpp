@@ -205,7 +205,7 @@ Result<PerformanceSummary> run_performance(const config::ClientConfig& config,
       options.sound_card, performer);
   loop.set_termination_handler([&](int /*signal_number*/) { follower.handle_signal(); });
   const Status status = loop.run_until_ready(follower.follow_session(member->get_session()));
-  spool->write_checkpoints();
+  spool->close_logs();
   if (const spool::SpoolStatus left = spool->get_status(); *storage && left.unsaved_count > 0)
     log_warning("{} frames remain in the spool; `cuckoo upload` saves them", left.unsaved_count);
 

@@ -24,7 +24,7 @@ ThreadedClient::~ThreadedClient() {
   events_.wait_for_end(kDestructionTimeout);
   loop_.stop();
   thread_.join();
-  spool_->write_checkpoints();
+  spool_->close_logs();
   if (const uint64_t count = spool_->get_status().unsaved_count; count > 0 && !spool_storage_)
     log_error("{} unsaved frames are lost: the client was destroyed without a spool", count);
 }

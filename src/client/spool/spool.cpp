@@ -87,6 +87,11 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     std::erase_if(entries_, [](const Entry& entry) { return entry.take->is_finished(); });
   }
 
+  void close_logs() override {
+    for (const Entry& entry : entries_) entry.take->close_take();
+    write_checkpoints();
+  }
+
   [[nodiscard]] SpoolStatus get_status() const override {
     SpoolStatus status{
         .totals = totals_, .upload_status = upload_status_, .recovery_status = recovery_status_};
@@ -277,7 +282,10 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     if (code == ErrorCode::kPermissionDenied) return true;
     if (code == ErrorCode::kInvalidArgument)
       return !protocol::parse_upload(as_byte_span(request.SerializeAsString()));
-    return (code == ErrorCode::kUnauthenticated || code == ErrorCode::kNotFound) &&
+    // A log without frames must not stay for good after its token's secret is retired.
+    const bool is_rejected_without_frames =
+        code == ErrorCode::kUnauthenticated && request.runs().empty();
+    return (is_rejected_without_frames || code == ErrorCode::kNotFound) &&
            has_expired(take.get_checkpoint());
   }
 

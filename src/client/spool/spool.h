@@ -62,8 +62,11 @@ class Spool {
   /// For the next second, uploads share the uplink with live audio: they start with small requests,
   /// and keep to `bytes_per_second` if it is given.
   virtual void pace_uploads(std::optional<double> bytes_per_second) = 0;
-  /// Passes everything to the storage now. Call it before an orderly exit.
+  /// Passes everything to the storage now.
   virtual void write_checkpoints() = 0;
+  /// Closes every take and writes the checkpoints, so that the end of each log is known after a
+  /// reboot too. Call it before an orderly exit, whether or not the session has ended.
+  virtual void close_logs() = 0;
   [[nodiscard]] virtual SpoolStatus get_status() const = 0;
 };
 

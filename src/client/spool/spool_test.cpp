@@ -115,6 +115,8 @@ class SpoolTest : public testing::Test, private UploadChannel {
     EXPECT_TRUE(protocol::parse_upload(as_byte_span(request.SerializeAsString())));
     if (const auto code = choose_error(request)) co_return Error{*code, "refused by the test"};
     pb::UploadResponse response;
+    if (request.lists_undeclared_takes() && request.take_number() < kTakeId.number)
+      response.add_undeclared_take_numbers(kTakeId.number);
     for (const pb::UploadRequest::Run& run : request.runs()) {
       for (int offset = 0; offset < run.payloads_size(); ++offset) {
         const uint32_t frame_index = run.first_frame_index() + offset;
@@ -375,6 +377,16 @@ TEST_F(SpoolTest, APowerLossDuringATakeIsAnErrorAndDeclaresNothing) {
   EXPECT_FALSE(is_stem_complete());
 }
 
+TEST_F(SpoolTest, DeclaresUnknownTakesAfterAnOrderlyExitAndAReboot) {
+  launch_app();
+  spool->open_unknown_takes({kTakeId.room_id, 1}, 99, "token");
+  spool->close_logs();
+  storage.remove_volatile_files();
+  launch_app();
+  EXPECT_TRUE(wait_for_uploads().totals.loss);
+  EXPECT_TRUE(is_stem_complete());
+}
+
 TEST_F(SpoolTest, ARebootAfterATakeOnAFullDiskIsAnError) {
   storage.disk_fault = FillingStorage::DiskFault::kFull;
   begin_take();
@@ -551,9 +563,19 @@ TEST_F(SpoolTest, GivesUpOnlyOnAnAnswerAfterTheUploadPeriod) {
     return spool->get_status().unsaved_count;
   };
   EXPECT_EQ(count_unsaved_after(protocol::kUploadPeriod, ErrorCode::kUnauthenticated), 100);
+  EXPECT_EQ(count_unsaved_after(0h, ErrorCode::kNotFound), 100);
   EXPECT_EQ(count_unsaved_after(48h, ErrorCode::kUnavailable), 100);
-  EXPECT_EQ(count_unsaved_after(0h, ErrorCode::kUnauthenticated), 0);
+  EXPECT_EQ(count_unsaved_after(0h, ErrorCode::kUnauthenticated), 100);
+  EXPECT_EQ(count_unsaved_after(0h, ErrorCode::kNotFound), 0);
   EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kDataLoss));
+}
+
+TEST_F(SpoolTest, RemovesAnExpiredLogWithoutFramesWhoseTokenIsRejected) {
+  begin_take();
+  process.jump_wall_clock(protocol::kUploadPeriod + 48h);
+  fail_uploads(ErrorCode::kUnauthenticated);
+  launch_app();
+  EXPECT_TRUE(wait_for_uploads().totals.loss);
 }
 
 TEST(SpoolFormatTest, Version1IsUnchanged) {
