@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <optional>
+#include <span>
 
 #include "audio/signal.h"
 #include "audio/song_clock/steering.h"
@@ -25,10 +26,11 @@ class SampleRateMonitor {
     if (!window_start_) window_start_ = {time, sample_index};
     const Duration elapsed = time - window_start_->time;
     if (elapsed < kWindowDuration) return std::nullopt;
-    deviations_[window_count_++ % deviations_.size()] =
-        static_cast<double>(sample_index - window_start_->sample_index) /
-            audio::to_samples(elapsed) -
-        1;
+    const double deviation = static_cast<double>(sample_index - window_start_->sample_index) /
+                                 audio::to_samples(elapsed) -
+                             1;
+    history_[window_count_ % history_.size()] = deviation;
+    deviations_[window_count_++ % deviations_.size()] = deviation;
     window_start_ = {time, sample_index};
     return window_count_ < deviations_.size() ? std::nullopt : find_wrong_rate();
   }
@@ -67,13 +69,38 @@ class SampleRateMonitor {
     // The timing errors of consecutive windows cancel, so the sum has the error of one.
     const double standard_error =
         std::sqrt(std::max(square_sum / count - mean * mean, 0.0)) / count;
-    if (deviating_count < min_count || std::abs(mean) <= kMaxDeviation + 2 * standard_error)
+    if (deviating_count < min_count || std::abs(mean) <= kMaxDeviation + 2 * standard_error ||
+        !exceeds_timing_noise(std::copysign(1.0, mean)))
       return std::nullopt;
     return kSampleRate * (1 + mean);
   }
 
+  /// True if the drift in the direction of `sign`, over the last ten or more windows without
+  /// omissions, exceeds kMaxDeviation by more than uneven callbacks can explain.
+  [[nodiscard]] bool exceeds_timing_noise(double sign) const {
+    const size_t history_count = std::min(window_count_, history_.size());
+    auto sorted = history_;
+    std::ranges::sort(std::span(sorted).first(history_count));
+    // Stalls and missed callbacks only lower a deviation, so the upper half shows the jitter.
+    const double jitter = 2 * (sorted[history_count - 2] - sorted[history_count / 2]);
+    // Callbacks that wait for a hardware period drift in steps, and revert in one rare jump.
+    const bool is_steady = std::ranges::all_of(
+        deviations_, [&](double deviation) { return sign * deviation > kMaxDeviation / 2; });
+    const auto [min_deviation, max_deviation] =
+        is_steady ? std::ranges::minmax(deviations_)
+                  : std::ranges::minmax(std::span(sorted).first(history_count));
+    const double noise = std::max(jitter, max_deviation - min_deviation);
+    double excess = 0;
+    for (size_t count = 1; count <= history_count; ++count) {
+      excess += sign * history_[(window_count_ - count) % history_.size()] - kMaxDeviation;
+      if (count >= deviations_.size() && excess > noise) return true;
+    }
+    return false;
+  }
+
   std::optional<Point> window_start_;
   std::array<double, 10> deviations_{};
+  std::array<double, 30> history_{};
   size_t window_count_ = 0;
 };
 

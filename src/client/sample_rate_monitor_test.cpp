@@ -47,6 +47,27 @@ TEST(SampleRateMonitorTest, JudgesADeviceWithLargeBlocksAndJitter) {
   }
 }
 
+TEST(SampleRateMonitorTest, IgnoresUnevenCallbacksAtAnExactRate) {
+  constexpr int kBlockSamples = 4096;
+  constexpr double kHardwarePeriodSeconds = 1024.0 / 44'100;
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    for (const bool is_periodic : {false, true}) {
+      SeededRandom random(seed);
+      CallbackClock clock;
+      SampleRateMonitor monitor;
+      const double start_seconds = random.draw_fraction();
+      for (int index = 0; index < 240 * kSampleRate; index += kBlockSamples) {
+        const double seconds = start_seconds + static_cast<double>(index) / kSampleRate;
+        const Time time(from_seconds(is_periodic ? std::ceil(seconds / kHardwarePeriodSeconds) *
+                                                       kHardwarePeriodSeconds
+                                                 : seconds + 0.02 * random.draw_fraction()));
+        ASSERT_FALSE(monitor.record_callback(clock.filter_time(time, kBlockSamples), index))
+            << "seed " << seed << ", is_periodic " << is_periodic;
+      }
+    }
+  }
+}
+
 TEST(SampleRateMonitorTest, IgnoresStopsAndOccasionalMissedCallbacks) {
   EXPECT_EQ(run_device(kSampleRate, [](int block) { return block / 3000 * 20s; }), 0);
   EXPECT_EQ(run_device(kSampleRate, [](int block) { return block / 400 * 20ms; }), 0);
