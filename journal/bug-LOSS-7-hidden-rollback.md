@@ -47,3 +47,8 @@ new revision when B returns.
 
 The same argument holds for any write once etcd has lost its data and the writer has died, because finished takes must
 be readable after a loss of etcd. These are the model's remaining exemptions.
+
+An independent review found the exemption wider than this proof. For a mixer's chunk, the proof holds only if etcd was unreachable at the
+acknowledgement; otherwise the mixer could record marks as uploads do. Deletions and erasures could wait for all three replicas. And only a
+loss of etcd between the write and the comparison needs exempting: that form passed a safety search of 13.0 million states. All three
+are left to do, so LOSS-7, WRONG-1 and WRONG-2 stay open.

@@ -9,14 +9,15 @@ got 409. A singer who pretended to be offline could upload frames for as long as
 position bound for all open takes.
 
 **Fix.** Events and rejections record whether a member sent the command, and the backend's commands ignore those.
-`CapturePermit` bounds positions per segment, and ends a song with a length 1 s after that length or its stop.
+`CapturePermit` bounds positions per segment.
 
 **Cost.** 3 bytes per event of a member.
 
 **Tests.** `CommandHistoryTest.MemberCannotUseUpAnIdOfTheBackend`,
 `SingingRoom.AMembersRejectedCommandDoesNotUseUpAnIdOfTheBackend`,
-`CapturePermitTest.MissedStopDoesNotExtendASongWithALength`.
+and, as an expected failure, `CapturePermitTest.AClientThatMissedTheStopCountsOn`.
 
 **Rejected and remaining.** Keying the derived id with the cluster secret would break retries across a rotation, and
-leave explicit ids guessable. For a song without a length, a singer who pretends to be offline sends the same requests
+leave explicit ids guessable. Refusing frames over 1 s past a song's length was undone (WRONG-57), so lengthening a take
+is still open. For a song without a length, a singer who pretends to be offline sends the same requests
 as one who is, so no fix keeps the latter's frames.

@@ -8,11 +8,10 @@
 300 ms.
 
 **Fix.** Nothing over 300 ms ahead is acknowledged. A coordinator holds such an upload until its ticks have come, and
-reads the take again. A mixer waits for the resend. The grace is gone. A client that sends new frames after reporting
+reads the take again. A mixer waits for the resend. A client that sends new frames after reporting
 its mute as applied has none saved from then on.
 
-**Cost.** An earlier libcuckoo that hears of its mute 0.3 to 1 s late keeps resending the refused frames, and uploads
-its remaining ones only after the seal, which waits 20 s for it. A coordinator whose clock is behind delays the upload
+**Cost.** A coordinator whose clock is behind delays the upload
 of recent frames by as much.
 
 **Tests.** `UploadPermissionTest.FramesUploadedAheadDoNotOutlastARemoval`,
@@ -21,3 +20,5 @@ of recent frames by as much.
 
 **Rejected and remaining.** Filtering at the seal would drop acknowledged frames. An offline singer keeps the documented
 300 ms at each edge of a mute, because its capture can be that far from the room's clock.
+
+Removing the mixers' grace of 1 s was undone (LOSS-23). A client that has not heard of its mute, or says so, is saved for that second.

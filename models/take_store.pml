@@ -39,7 +39,17 @@
 // fail "is_monotonic": -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DIGNORES_DECIDED_SEALS
 // fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DIGNORES_PROPOSALS
 // fail "is_immutable": -DCHUNK_COUNT=1 -DSEALER_COUNT=2 -DHAS_ETCD_LOSS -DSEALERS_SHARE_BALLOT
+//
+// Open bugs: LOSS-25, in which a seal no longer waits for a written-off replica, LOSS-7 and WRONG-1.
+// fail "covers_saved": -DHAS_DISK_FAULT -DGROUP_HAS_MOVED
+// fail "covers_saved": -DCHECKS_ONLY_CHUNKS -DHAS_DISK_FAULT -DHAS_NO_EXEMPTION
+// fail "is_monotonic": -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_DELETION -DHAS_ETCD_LOSS -DHAS_NO_EXEMPTION
 
+#ifdef GROUP_HAS_MOVED
+#define SEAL_SOURCES (ALL_REPLICAS - written_off_replicas | quorum | host)
+#else
+#define SEAL_SOURCES ALL_REPLICAS
+#endif
 #ifndef CHUNK_COUNT
 #define CHUNK_COUNT 2
 #endif
@@ -108,7 +118,11 @@ byte last_read_state;
 hidden byte quorum, merged_state, target, host, loop_index, stored_chunks;
 hidden byte has_saved_chunks, is_finished, covers_saved, is_monotonic, is_immutable;
 
+#ifdef HAS_NO_EXEMPTION
+#define IS_WRITE_HIDDEN false
+#else
 #define IS_WRITE_HIDDEN (is_damage_hidden && written_off_replicas != 0)
+#endif
 #define IS_EXEMPT (IS_WRITE_HIDDEN && was_etcd_lost || are_faults_over)
 #ifdef HAS_UPLOADS
 #define IS_CHUNK_EXEMPT IS_EXEMPT
@@ -352,7 +366,7 @@ end:
     fenced_replicas = fenced_replicas | quorum;
 #endif
     winner = (UNITE(listed_chunks, quorum) | UNITE(intact_chunks, host)) &
-             UNITE(intact_chunks, ALL_REPLICAS) | CHUNKS(merged_state);
+             UNITE(intact_chunks, SEAL_SOURCES) | CHUNKS(merged_state);
     if
     :: merged_state == DELETED ||
        merged_state != OPEN && (winner & ~merged_state) == 0 ->

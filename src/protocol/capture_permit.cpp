@@ -5,27 +5,14 @@
 #include "protocol/capture.h"
 
 namespace cuckoo::protocol {
-namespace {
-
-/// How long a client that has just lost its mixer can capture past the stop at its song's end.
-constexpr int64_t kMissedStopFrames = 50;
-
-}  // namespace
 
 CapturePermit::CapturePermit(const pb::TakeDescription& take, const pb::Participant& participant,
                              uint64_t instance_id)
     : take_number_(take.number()) {
-  for (int index = 0; index < take.segments_size(); ++index) {
-    const pb::Segment& segment = take.segments(index);
+  for (const pb::Segment& segment : take.segments()) {
     if (segment.take_number() != take_number_) continue;
     const int64_t tick_offset = int64_t{segment.start_tick()} - segment.start_frame_index();
-    int64_t end_index = kMaxCapturedFrameIndex;
-    if (take.song().frame_count() != 0 && index + 1 < take.segments_size()) {
-      const int64_t left_index = take.segments(index + 1).start_tick() - tick_offset;
-      end_index = std::min(
-          end_index, std::max<int64_t>(left_index, take.song().frame_count()) + kMissedStopFrames);
-    }
-    segments_.push_back({segment.sequence(), segment.start_frame_index(), end_index, tick_offset});
+    segments_.push_back({segment.sequence(), segment.start_frame_index(), tick_offset});
   }
   for (const pb::CaptureWindow& window : participant.windows()) {
     // A window that was merged from several runs has instance 0.
@@ -38,14 +25,13 @@ CapturePermit::CapturePermit(const pb::TakeDescription& take, const pb::Particip
 std::optional<int64_t> CapturePermit::find_capture_tick(Stamp stamp) const {
   const auto segment = std::ranges::lower_bound(segments_, stamp.segment, {}, &Segment::sequence);
   if (segment == segments_.end() || segment->sequence != stamp.segment ||
-      stamp.frame_index < segment->first_frame_index ||
-      stamp.frame_index >= segment->end_frame_index)
+      stamp.frame_index < segment->first_frame_index || stamp.frame_index >= kMaxCapturedFrameIndex)
     return std::nullopt;
   return segment->tick_offset + stamp.frame_index;
 }
 
-bool CapturePermit::allows_tick(int64_t tick) const {
-  const auto window = std::ranges::upper_bound(windows_, tick, {}, &Window::end_tick);
+bool CapturePermit::allows_tick(int64_t tick, int64_t grace_ticks) const {
+  const auto window = std::ranges::upper_bound(windows_, tick - grace_ticks, {}, &Window::end_tick);
   return window != windows_.end() && tick >= window->first_tick;
 }
 

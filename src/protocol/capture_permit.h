@@ -20,14 +20,13 @@ class CapturePermit {
   /// missed a segment's end counts on, so the tick can lie in a later segment.
   [[nodiscard]] std::optional<int64_t> find_capture_tick(Stamp stamp) const;
 
-  /// True if the run had a singer's seat at `tick`, unmuted.
-  [[nodiscard]] bool allows_tick(int64_t tick) const;
+  /// True if the run had a singer's seat at `tick`, unmuted, or up to `grace_ticks` earlier.
+  [[nodiscard]] bool allows_tick(int64_t tick, int64_t grace_ticks = 0) const;
 
  private:
   struct Segment {
     uint32_t sequence = 0;
     int64_t first_frame_index = 0;
-    int64_t end_frame_index = 0;
     /// A frame's tick minus its frame index.
     int64_t tick_offset = 0;
   };

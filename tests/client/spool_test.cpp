@@ -73,6 +73,7 @@ TEST_F(RealProcessSpoolTest, TheUploadCommandSavesWhatAKilledSingerLeft) {
   EXPECT_THAT(unsaved.output, HasSubstr("still in the spool"));
   signal_stores(SIGCONT);
   EXPECT_GE(run_json_command({"upload"}).at("frames_saved"), 100);
+  EXPECT_LT(count_spooled_bytes(), 10'000);
 
   // The take is complete only if both runs have declared, and it has what they declared.
   const nlohmann::json take = run_json_command({"take", "show", finish_take()});

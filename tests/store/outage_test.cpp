@@ -167,6 +167,7 @@ TEST(Fault, LossOfEtcdKeepsFinishedTakesAndRecoversOpenOnes) {
   pb::MapBranch& branch = *expected_map.add_branches();
   branch.set_id(cluster.get_map()->branches().rbegin()->id());
   branch.set_parent_version(expected_map.version());
+  EXPECT_GT(cluster.get_map()->version(), expected_map.version());
   expected_map.set_version(cluster.get_map()->version());
   EXPECT_EQ(cluster.get_map()->DebugString(), expected_map.DebugString());
   EXPECT_TRUE(cluster.verify_takes(take_ids));

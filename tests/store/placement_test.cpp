@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -113,6 +115,10 @@ TEST(Placement, IntactStoresHandTheirTakesToAMapThatEmptyOnesCreated) {
   cluster.run_for(10s);
   ASSERT_TRUE(cluster.get_map());
   cluster.simulation.network.heal_partition(partition_id);
+  cluster.run_for(10s);
+  // Expected failure: the take should be unavailable until its stores start.
+  const bool is_not_found = cluster.read_take(take_ids[0]).has_error(ErrorCode::kNotFound);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_not_found) << "WRONG-6", "WRONG-6");
   for (size_t index = 0; index < 3; ++index) cluster.start_store(index);
   ASSERT_TRUE(cluster.wait_until_settled());
   EXPECT_TRUE(cluster.verify_takes(take_ids));

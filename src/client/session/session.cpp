@@ -320,7 +320,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     const pb::Member* member = protocol::find_member(state_, member_.id());
     if (member != nullptr && member->join_sequence() == member_.join_sequence()) {
       if (member->is_muted() && !member_.is_muted() &&
-          last_captured_tick_ >= event.tick() + protocol::kCaptureSkewTicks)
+          last_captured_tick_ >= event.tick() + protocol::kMuteGraceTicks)
         recorder_.release_takes();
       if (member_.is_muted()) min_capture_tick_ = event.tick();
       member_ = *member;

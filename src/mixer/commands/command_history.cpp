@@ -26,6 +26,14 @@ uint32_t hash_command(pb::Command command) {
   return static_cast<uint32_t>(XXH3_64bits(bytes.data(), bytes.size()));
 }
 
+/// Adds 16 bits of the user id: enough to tell a room's users apart, and too few to identify one.
+uint32_t hash_command_and_user(const pb::Command& command) {
+  const std::string& user_id = command.user_id();
+  return hash_command(command) ^
+         (user_id.empty() ? 0U
+                          : static_cast<uint16_t>(XXH3_64bits(user_id.data(), user_id.size())));
+}
+
 void append_past_command(PastCommands& commands, const PastCommand& command, Tick current_tick) {
   *commands.Add() = command;
   while (commands.size() > kMinPastCommands &&
@@ -58,7 +66,7 @@ void record_event(pb::RoomRecord& record, const pb::RoomEvent& event) {
     command.set_id(oldest.command().id());
     command.set_tick(oldest.tick());
     command.set_is_from_member(oldest.is_from_member());
-    command.set_command_hash(hash_command(oldest.command()));
+    command.set_command_hash(hash_command_and_user(oldest.command()));
     command.set_sequence(oldest.sequence());
     if (oldest.has_segment()) *command.mutable_segment() = oldest.segment();
     command.set_is_imposed(oldest.is_imposed());
@@ -86,7 +94,10 @@ std::optional<Result<pb::RoomEvent>> find_applied_event(const pb::RoomRecord& re
   const PastCommand* past =
       find_past_command(record.applied_commands(), command.id(), is_from_member);
   if (past == nullptr) return std::nullopt;
-  if (past->command_hash() != hash_command(command)) return make_reused_id_error();
+  // The hash lacks the user if that user was erased first.
+  if (past->command_hash() != hash_command_and_user(command) &&
+      past->command_hash() != hash_command(command))
+    return make_reused_id_error();
   pb::RoomEvent event;
   event.set_sequence(past->sequence());
   *event.mutable_command() = command;

@@ -22,6 +22,17 @@ TEST_F(CommandHistoryTest, RetryWithinTenMinutesReturnsTheFirstEvent) {
   EXPECT_EQ(record.applied_commands_size(), 32);
 }
 
+TEST_F(CommandHistoryTest, OldIdOfACommandForAnotherUserIsAConflict) {
+  ASSERT_TRUE(join_room("ana", 1) && join_room("bob", 2));
+  pb::RoomCommandRequest request = make_request(pb::COMMAND_SET_MUTED);
+  request.mutable_command()->set_user_id("ana");
+  const uint32_t sequence = apply_decision(decide_command(record, request))->sequence();
+  for (int count = 0; count < 66; ++count) ASSERT_TRUE(send_command(pb::COMMAND_SET_READY, "ana"));
+  EXPECT_EQ(decide_command(record, request)->sequence(), sequence);
+  request.mutable_command()->set_user_id("bob");
+  EXPECT_TRUE(decide_command(record, request).has_error(ErrorCode::kConflict));
+}
+
 TEST_F(CommandHistoryTest, MemberCannotUseUpAnIdOfTheBackend) {
   ASSERT_TRUE(join_room("ana", 1) && send_command(pb::COMMAND_SET_READY, "ana", true, 1));
   --last_command_id;

@@ -50,7 +50,9 @@ void RoomTimeouts::record_observation(const pb::RoomRecord& record, const RoomSn
     if (seat.is_connected() || timer.join_sequence != seat.join_sequence)
       timer = {seat.join_sequence};
     if (seat.is_connected()) idle_time_ = {};
-    if (seat.is_connected() && seat.join_sequence <= abandoned_take_.sequence &&
+    const bool continues_take = seat.join_sequence <= abandoned_take_.sequence ||
+                                seat.saving_take_number == abandoned_take_.number;
+    if (seat.is_connected() && continues_take &&
         record.state().take_number() == abandoned_take_.number)
       abandoned_take_ = {};
   }

@@ -67,6 +67,21 @@ TEST_F(UnsettledSingerTest, FrequentHandoversDoNotPreventTheSeal) {
   EXPECT_FALSE(timeouts.list_due_events(record, tick).empty());
 }
 
+TEST_F(RecordTest, RelaunchedAppThatSavesFramesContinuesARecoveredTake) {
+  ASSERT_TRUE(join_room("ana", 1) && send_command(pb::COMMAND_PLAY));
+  RoomTimeouts timeouts{{}};
+  timeouts.record_recovery(record);
+  ASSERT_TRUE(join_room("ana", 2));
+  RoomSnapshot snapshot;
+  snapshot.seats[0].join_sequence = record.state().sequence();
+  snapshot.seats[0].silence = 0s;
+  for (const bool is_saving : {false, true}) {
+    if (is_saving) snapshot.seats[0].saving_take_number = record.state().take_number();
+    timeouts.record_observation(record, snapshot, {1s, true, true, get_tick_start(tick)});
+    EXPECT_EQ(timeouts.describe_take(record.open_takes(0)).abandoned_tick() == 0, is_saving);
+  }
+}
+
 TEST_F(RecordTest, SecondRecoveryDoesNotAddTheFirstOutageToTheTake) {
   ASSERT_TRUE(join_room("ana", 1));
   const Tick start_tick = send_command(pb::COMMAND_PLAY)->segment().start_tick();

@@ -138,6 +138,28 @@ TEST_F(MixRoomTest, SavesADeclarationButNoFutureOrMutedPosition) {
   EXPECT_FALSE(is_queued(protocol::make_declaration_stamp(4)));
 }
 
+TEST_F(MixRoomTest, SavesTheSecondAfterAMuteThatTheClientHasNotHeardOf) {
+  constexpr uint32_t kMuteTick = kTick - 55;
+  view.sequence = 6;
+  pb::TakeDescription take;
+  take.set_number(5);
+  pb::Segment& segment = *take.add_segments();
+  segment.set_sequence(5);
+  segment.set_take_number(5);
+  pb::Participant participant;
+  participant.add_windows()->set_end_tick(kMuteTick + protocol::kCaptureSkewTicks);
+  view.seats[0].permits.emplace_back(take, participant, 1);
+  view.seats[0].is_muted = true;
+  post_view();
+  protocol::UplinkPacket packet{.frame_count = 1};
+  for (const uint32_t tick_count : {50, 49}) {
+    packet.frames[0] = {
+        .serial = tick_count, .stamp = {5, kMuteTick + tick_count, 5}, .payload = payload};
+    room.receive_uplink(start_time, *sessions[0], packet, true);
+    EXPECT_EQ(thread.get_context().frames_to_save.get_front() != nullptr, tick_count < 50);
+  }
+}
+
 TEST_F(MixRoomTest, SendsNoMixOfASegmentThatAMemberHasLeft) {
   constexpr uint32_t kMissedSegment = 5;
   protocol::UplinkPacket packet{

@@ -109,7 +109,8 @@ bool MixRoom::may_save_stamp(Tick current_tick, const MemberSession& session, St
   int64_t end_tick = current_tick + protocol::kCaptureSkewTicks;
   if (member.is_muted) end_tick = std::min<int64_t>(end_tick, session.ignored_mute_tick);
   const std::optional<int64_t> tick = permit->find_capture_tick(stamp);
-  return tick && *tick < end_tick && permit->allows_tick(*tick);
+  return tick && *tick < end_tick &&
+         permit->allows_tick(*tick, protocol::kMuteGraceTicks - protocol::kCaptureSkewTicks);
 }
 
 void MixRoom::save_frame(Time arrival_time, MemberSession& session,

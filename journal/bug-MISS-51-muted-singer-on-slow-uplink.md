@@ -1,0 +1,13 @@
+# MISS-51: a late mute slowed saving on a slow uplink
+
+**Found by.** An independent tester of the fixes, rooms.
+
+**Symptom.** At 100 kbit/s, a take of 13 s was still open after 100 s.
+
+**Cause.** Since the fix of SEC-7, a mute that was heard 0.6 s late moved the backlog to HTTP, which gets a quarter of the link.
+
+**Fix.** That of [LOSS-23](bug-LOSS-23-old-client-stalls-after-mute.md). A mute that is heard over 1 s late still has that effect.
+
+**Cost.** Likewise.
+
+**Tests.** `MixRoomTest.SavesTheSecondAfterAMuteThatTheClientHasNotHeardOf`; `tests/repro/mixer/muted_singer_on_slow_uplink.py`.
