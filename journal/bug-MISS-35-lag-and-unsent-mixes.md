@@ -9,8 +9,8 @@
 | The same | The margin of a first lead took 80 s to resample away | One short pause after 1 s | 16 and 0 of 16 (40001791, 40006007) | `SteeringTest.ASingerWhoJoinsASongShedsExcessLeadOnce` |
 | Unsent mixes | A backup ended before a joiner had another session | It lasts for the session setup | 4 and 0 of 24 (30008382, 40003561, 40009777) | None of its own |
 | 3.1% concealed | With heartbeats, a backup waited for alarms of 110 ms | A majority's alarms start it | 3 and 0 of 8 (4698) | `StandbyPolicyTest.WithHeartbeatsOnlyAMajority...` |
-| A second queue at 64 kbit/s | The rate measured behind a full queue was above the link's | It is corrected while the queue drains | 1 of 24 and 1 of 60; the traced run passes | `ClientLinkTest.At64Kilobits...` |
-| About 1% concealed under stolen CPU | Playout ignored the two longest stalls of every 3 s, which a wired link has no slack to absorb | Frequent stalls are covered in full, less the link's slack | 5 and 0 of 16, but three of the five were an overload that depends on the placement | `StallAllowanceTest.CoversTheLongest...` |
+| A second queue at 64 kbit/s | The rate measured behind a full queue was above the link's | It is corrected while the queue drains | 1 and 2 of 24, so no overall gain is shown; the traced run passes | `ClientLinkTest.At64Kilobits...` |
+| About 1% concealed under stolen CPU | Playout ignored the two longest stalls of every 3 s, which a wired link has no slack to absorb | Frequent stalls are covered in full, less the link's slack | 5 and 3 of 16. In the one of those three that was traced, a mixer is overloaded | `StallAllowanceTest.CoversTheLongest...` |
 
 Two failures were the checker's. In 20828062 it expected ticks from before a member's first mix, by a deadline that was
 3 s old. In 20831658 a pair that had been offline counted after the fault but had no baseline; it now has its last 10 s.
