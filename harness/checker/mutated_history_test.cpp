@@ -205,6 +205,45 @@ TEST_F(MutatedHistory, TimedOutCommandsExplainALaterRateLimitOnlyIfTheyWereAppli
   }
 }
 
+TEST_F(MutatedHistory, OneLateCommandDoesNotMakeABurstOfThoseAnsweredBeforeIt) {
+  const auto add_seek = [this](uint64_t id, Timestamp time, ErrorCode code) {
+    get_room().commands.push_back({.id = id,
+                                   .kind = pb::COMMAND_SEEK,
+                                   .request = {{time, time + 1ms}, static_cast<uint32_t>(code)},
+                                   .sequence = 1000 + static_cast<uint32_t>(id)});
+  };
+  add_seek(1, 20s, ErrorCode::kUnknownOutcome);
+  for (int id = 2; id <= 11; ++id) add_seek(id, 20s + id * 1s, ErrorCode());
+  auto& events = get_singer().events;
+  events.push_back({.time = 40s, .sequence = events.back().sequence + 10, .command_id = 1});
+  add_seek(12, 40s, ErrorCode::kRateLimited);
+  EXPECT_TRUE(is_caught(Check::kCommandOrder, "without a cause"));
+}
+
+TEST(ReturningPairTest, ItsLagIsComparedWithThatBeforeItsOutage) {
+  workload::Workload workload = make_test_workload();
+  workload.duration_s = 22;
+  const History original = *simulator::simulate_workload(workload);
+  for (const Timestamp lag_rise : {Timestamp(0ms), Timestamp(30ms)}) {
+    History edited = original;
+    edited.run.faults.push_back({.action = "pause",
+                                 .role = history::NodeRole::kStore,
+                                 .node_ids = {"store-0"},
+                                 .interval = {16s, 21s},
+                                 .has_fired = true});
+    edited.rooms.resize(1);
+    for (ClientHistory& client : edited.rooms.front().clients) {
+      for (history::PlayoutRecord& playout : client.playouts) {
+        playout.is_concealed |= playout.time > 5s && playout.time < 17s;
+        if (playout.time >= 17s) playout.time += lag_rise;
+      }
+    }
+    const Verdict verdict = compute_verdict(summarize_history(edited, 1));
+    EXPECT_EQ(static_cast<bool>(has_violation(verdict, Check::kStoreIsolation, "lag p99")),
+              lag_rise > 0ms);
+  }
+}
+
 TEST_F(MutatedHistory, TakeMayWaitOnlyForTheBacklogOfASingerWhoReturnedInTheGracePeriod) {
   const auto is_late = [this](Timestamp return_time, Timestamp finish_time) {
     get_singer().client_events.push_back({history::ClientEventKind::kOutage, {7s, return_time}});

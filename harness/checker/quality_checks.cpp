@@ -131,6 +131,8 @@ class PairChecker {
     std::vector<Timestamp> lags;
     for (const Delivery& delivery : deliveries_ | std::views::reverse) {
       if (delivery.lag && delivery.capture_time < end &&
+          delivery.capture_time >= presence_.start + kSettlingTime &&
+          !has_scripted_delay_change({delivery.capture_time, end}) &&
           std::ssize(lags) < kBaselineLength / kFrameDuration)
         lags.push_back(*delivery.lag);
     }

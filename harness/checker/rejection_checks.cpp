@@ -1,6 +1,7 @@
 // A rejected command needs a cause that the history shows.
 
 #include <set>
+#include <span>
 
 #include "harness/checker/room_checks.h"
 #include "protocol/room.pb.h"
@@ -84,12 +85,14 @@ bool may_exceed_rate(const RoomView& room, const CommandRecord& command) {
   const auto end = std::ranges::partition_point(commands, [&](const CommandRecord& other) {
     return other.request.interval.start <= command.request.interval.end;
   });
-  for (auto first = end; first != commands.begin();) {
-    --first;
-    const Duration span =
-        Duration(command.request.interval.start) - find_last_arrival_time(room, *first);
-    if (static_cast<double>(end - first) >
-        kCommandBurstSize + kCommandsPerSecond * std::max(0.0, to_seconds(span))) {
+  const Duration send_time = command.request.interval.start;
+  std::vector<Duration> spans;
+  for (const CommandRecord& other : std::span(commands.begin(), end))
+    spans.push_back(std::max(send_time - find_last_arrival_time(room, other), Duration()));
+  std::ranges::sort(spans);
+  for (size_t index = 0; index < spans.size(); ++index) {
+    if (static_cast<double>(index + 1) >
+        kCommandBurstSize + kCommandsPerSecond * to_seconds(spans[index])) {
       return true;
     }
   }
