@@ -10,4 +10,4 @@
 
 **Cost.** Removing the last stores needs `--stores` once.
 
-**Tests.** `RealProcessUpTest.KeepsItsNodeCountsWhenDirectoriesAreLost`; `tests/repro/operator/up_fails_without_last_store.py`.
+**Tests.** `RealProcessUpTest.StartsTheLastStoreWhenItsDirectoryIsLost`; `tests/repro/operator/up_fails_without_last_store.py`.

@@ -38,6 +38,14 @@ def sing_and_upload(cluster, has_fault):
     is_complete = client_app.wait_for_completeness(room, 5)
     captured_count = status["saved_frame_count"] + status["unsaved_frame_count"]
     missing_count = captured_count - len(room.list_stored_frames("singer"))
+
+    def upload_and_check_empty():
+        """The log of unknown takes stays until the destroyed app has lost its seat."""
+        result = process_faults.upload_spool(cluster, spool_directory, 5000)["result"]
+        assert result == "OK" or outcome["result"] != "OK", result
+        return sum(process_faults.list_file_sizes(spool_directory)) == 0
+
+    stage.poll_until(upload_and_check_empty, 70, 3)
     remaining_bytes = sum(process_faults.list_file_sizes(spool_directory))
     return outcome["result"] == "OK" and missing_count == remaining_bytes == 0 and is_complete, (
         f"the take lacks {missing_count} of {captured_count} frames; upload: {outcome['result']}, "
