@@ -1,0 +1,11 @@
+# WRONG-61: the previous libcuckoo reports a loss for a newer app's spool (open)
+
+**Found by.** An independent tester of the fixes, client.
+
+**Symptom.** After an app rollback, it saves every frame of a killed run, but returns `CUCKOO_DATA_LOSS` and leaves the take incomplete.
+
+**Cause.** Since the fix of WRONG-9, the marker that it looks for is in `/dev/shm`. A new directory prefix would hide the frames from it, which is worse.
+
+**Fix.** None tried.
+
+**Tests.** `tests/repro/client/previous_library_takes_new_spool.py` fails.
