@@ -71,8 +71,7 @@ TEST_F(RealProcessUpTest, OutlivesAKilledNodeAndRestartsWithItsRooms) {
 TEST_F(RealProcessUpTest, KeepsItsNodeCountsWhenDirectoriesAreLost) {
   ASSERT_NO_FATAL_FAILURE(start_cluster({"--stores", "5", "--coordinators", "1"}));
   stop_cluster(SIGINT);
-  for (const char* node_id : {"store-1", "mixer-2"})
-    remove_all(data_directory / node_id);
+  for (const char* node_id : {"store-1", "mixer-2"}) remove_all(data_directory / node_id);
   ASSERT_NO_FATAL_FAILURE(start_cluster());
   EXPECT_THAT(*platform::read_file(up.get_log_file()), HasSubstr("starting 10 processes"));
   stop_cluster(SIGINT);
