@@ -31,5 +31,5 @@ A new cluster's first start takes about a second longer. Stores no longer read t
 A wait of 1.5 s alone failed the test: a watch on a member that dies silently ends only after 3.5 s.
 
 If etcd is empty and every running node has neither a map nor data, their state equals that of a new cluster, which must start
-(O21). No rule can tell the two apart. The intact stores then hand their takes over when they start
+(O21). This case is open. A one-time marker for a new cluster, as etcd has, would tell the two apart, and is not built. The intact stores then hand their takes over when they start
 (`Placement.IntactStoresHandTheirTakesToAMapThatEmptyOnesCreated`), and the runbook gives the order that avoids this.
