@@ -32,6 +32,8 @@ One thread per node. A crash can lose messages that are still queued.
 spdlog's asynchronous logger was not used: its destructor joins the blocked thread, which also holds the lock of
 `stderr`.
 
-## Still open
+## libcuckoo
 
-libcuckoo still writes its few warnings, about a failing spool, synchronously.
+The library wrote its few warnings on the network thread to spdlog's default logger, which is standard output. They now
+go through the same queue to standard error. Its thread starts at the first warning, and the app's exit then waits up to
+1 s for it. An app's own spdlog logger no longer gets them. `LibraryLogDeathTest` shows it; there is no script.

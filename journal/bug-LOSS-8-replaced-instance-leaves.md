@@ -17,3 +17,7 @@ leave, and any other command 403. That also keeps a replaced run from unmuting i
 
 **Rejected and remaining.** Two runs of an earlier libcuckoo with one ticket send identical requests, so no server can
 tell them apart.
+
+**Not tried.** The primary could answer `unavailable` to a leave without `Instance-Id` while the seat's run has replaced
+another and is still capturing, because a run stops capturing before its own leave. That would not protect a muted
+successor or a listener.

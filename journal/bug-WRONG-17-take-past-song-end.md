@@ -20,3 +20,7 @@ take's last frame. The take's length is limited as in LOSS-4.
 
 **Rejected and remaining.** A refusal by the mixer would stall earlier clients, and make them report a loss after a good
 take. Dropping the frames in the client would silence the room for the whole outage.
+
+**Earlier apps.** A server can acknowledge such a frame, and must then keep it; refuse it, which gives a false loss
+(WRONG-57); or ignore it, which stalls the app (LOSS-23). Ending renderings at the song's length would hide the talk from
+files but not from the frames routes, and files are promised to end at the furthest position that a singer reached.

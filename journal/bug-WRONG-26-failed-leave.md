@@ -22,3 +22,5 @@ offline leave takes up to 18 s to end. Destroying a client whose coordinators ar
 
 **Rejected and remaining.** A run whose join is applied and that never receives any grant has no upload token, so a take
 in its 60 s stays incomplete. An expired ticket still cannot free the seat.
+
+**Not tried.** The upload token names the run and outlives the ticket, so it could authenticate a leave.

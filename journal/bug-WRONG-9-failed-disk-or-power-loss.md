@@ -23,3 +23,10 @@ the unit test does.
 
 **Rejected and remaining.** A frame counter in shared memory would only have reported the loss, and an ordinary kill
 would now and then have lost the frame that was queued for the disk.
+
+**No design on the disk alone.** Take an offline app that is killed at time T, and one whose disk hangs at T and that
+sings on until it is killed. After a reboot, the disk and the servers hold the same bytes in both cases, but only the
+first stem is complete. A marker on the disk, a boot id or a lease that is written ahead is the same in both. They differ
+only if capture stops whenever the disk is behind, which would silence a singer for a disk fault. The false report
+therefore stays: `SpoolTest.AKillWithoutVolatileFilesShouldLoseNothing` is an expected failure. This is reasoning; no
+alternative was built.

@@ -10,7 +10,7 @@
 #include <nlohmann/json.hpp>
 
 #include "app/config/node_config.h"
-#include "app/node/log_queue.h"
+#include "base/log_queue.h"
 #include "platform/files.h"
 
 namespace cuckoo::node {

@@ -1,6 +1,8 @@
 #include <fmt/core.h>
 
+#include "base/log_handler.h"
 #include "base/text.h"
+#include "client/capi/library_log.h"
 #include "client/capi/threaded_client.h"
 #include "client/loopback_calibration.h"
 #include "client/spool_directory/spool_upload.h"
@@ -22,6 +24,9 @@ static_assert(CUCKOO_SAMPLE_RATE == kSampleRate);
 static_assert(CUCKOO_MAX_BLOCK_SAMPLES == client::kMaxBlockSamples);
 
 thread_local std::string error_message;
+
+// spdlog's default logger belongs to the app, and can block.
+[[gnu::constructor]] void install_log_handler() { set_log_handler(capi::queue_log_message); }
 
 CuckooResult report_status(const Status& status) {
   if (!status) error_message = status.error().message;

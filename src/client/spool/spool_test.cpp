@@ -1,6 +1,7 @@
 #include "client/spool/spool.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "client/spool/memory_storage.h"
 #include "harness/simulator/world.h"
@@ -375,6 +376,19 @@ TEST_F(SpoolTest, APowerLossDuringATakeIsAnErrorAndDeclaresNothing) {
   EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kDataLoss));
   EXPECT_EQ(stem.size(), 100);
   EXPECT_FALSE(is_stem_complete());
+}
+
+// Expected failure: the disk alone does not show where the capture ended (WRONG-9, WRONG-61).
+TEST_F(SpoolTest, AKillWithoutVolatileFilesShouldLoseNothing) {
+  begin_take();
+  capture_frames(100);
+  spool->write_checkpoints();
+  storage.remove_volatile_files();
+  launch_app();
+  const bool is_loss_reported = !wait_for_uploads().totals.loss;
+  const bool is_complete = is_stem_complete();
+  EXPECT_EQ(stem.size(), 100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete && !is_loss_reported) << "WRONG-9", "WRONG-9");
 }
 
 TEST_F(SpoolTest, DeclaresUnknownTakesAfterAnOrderlyExitAndAReboot) {

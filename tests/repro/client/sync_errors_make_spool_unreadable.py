@@ -45,7 +45,9 @@ def sing_and_upload(cluster, has_fault):
         assert result == "OK" or outcome["result"] != "OK", result
         return sum(process_faults.list_file_sizes(spool_directory)) == 0
 
-    stage.poll_until(upload_and_check_empty, 70, 3)
+    # The first upload must have removed every log with frames.
+    if sum(process_faults.list_file_sizes(spool_directory)) < 10_000:
+        stage.poll_until(upload_and_check_empty, 70, 3)
     remaining_bytes = sum(process_faults.list_file_sizes(spool_directory))
     return outcome["result"] == "OK" and missing_count == remaining_bytes == 0 and is_complete, (
         f"the take lacks {missing_count} of {captured_count} frames; upload: {outcome['result']}, "

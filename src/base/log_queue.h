@@ -7,7 +7,7 @@
 
 #include "base/time.h"
 
-namespace cuckoo::node {
+namespace cuckoo {
 
 /// Writes lines to standard error on its own thread, so that a stalled reader blocks no caller.
 /// Thread-safe.
@@ -33,4 +33,4 @@ class LogQueue {
   bool is_stalled_ = false;
 };
 
-}  // namespace cuckoo::node
+}  // namespace cuckoo

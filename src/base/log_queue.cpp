@@ -1,10 +1,10 @@
-#include "app/node/log_queue.h"
+#include "base/log_queue.h"
 
 #include <unistd.h>
 
 #include <thread>
 
-namespace cuckoo::node {
+namespace cuckoo {
 
 LogQueue& LogQueue::get_instance() {
   static auto* const instance = new LogQueue;
@@ -47,4 +47,4 @@ void LogQueue::write_lines() {
   }
 }
 
-}  // namespace cuckoo::node
+}  // namespace cuckoo
