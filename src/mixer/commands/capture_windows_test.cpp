@@ -32,8 +32,10 @@ TEST(CaptureWindowsTest, WindowsStayBoundedAndNeverSpanTwoRuns) {
       const protocol::CapturePermit permit({}, participant, run);
       for (Tick offset = 0; offset < kRunTicks; offset += 100)
         ASSERT_TRUE(permit.allows_tick(run * kRunTicks + offset)) << run;
-      ASSERT_FALSE(permit.allows_tick(run * kRunTicks - 1)) << run;
-      ASSERT_FALSE(permit.allows_tick((run + 1) * kRunTicks)) << run;
+      // The first run has no predecessor, so it gets the 300 ms of skew before its join.
+      ASSERT_EQ(permit.allows_tick(run * kRunTicks - 1), run == 1) << run;
+      // The window of the last run is still open.
+      ASSERT_EQ(permit.allows_tick((run + 1) * kRunTicks), run == run_count) << run;
     }
   }
 }
