@@ -1,0 +1,17 @@
+# What the fixes on the frame path cost
+
+LOSS-5, 23, WRONG-9, 17, SEC-4 to 8, 10, HANG-1, 3 and MISS-1, 2, 9, 10, 12, 19, 25, 26, 28 and 35 touch the frame path.
+They were measured together, not one by one: `workloads/reference.toml` on real processes and 32 AMD EPYC cores,
+alternating between f00763d and 0002a18, and summarized with `benchmarks/summarize-run`.
+
+| Figure, runs 1 to 3 | f00763d | 0002a18 |
+|---|---|---|
+| Server CPU per singer-frame, µs | 28.86, 27.20, 27.68 | 27.40, 28.35, 27.52 |
+| Lag p99, ms | 143.8, 144.0, 143.8 | 143.4, 143.4, 143.2 |
+| Concealed, % | 0.550, 0.545, 0.546 | 0.555, 0.559, 0.555 |
+| Longest failover gap, ms | 105, 100, 105 | 145, 140, 150 |
+| Result | passed, passed, passed | failed (WRONG-66), passed, passed |
+
+The median CPU time is within the earlier range. The longest failover gap rose by about 40 ms, against a limit of 300 ms.
+The likely cause is the later detection of a failover on jittery links (MISS-25, MISS-35); this was not isolated.
+The clients' CPU time and AF_XDP were not measured.
