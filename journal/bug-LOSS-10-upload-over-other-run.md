@@ -21,9 +21,9 @@ take.
 `tests/repro/history/replaced_device_upload.py`.
 
 **Rejected and remaining.** Testing the window first for everyone would report a loss for frames that a mixer did save
-just after a mute. Comparing payloads would cost a store read per upload, and cannot work while the take is open.
+just after a mute. Comparing payloads would cost a store read per upload, and cannot work while the take is open. Past
+64 windows the room merges those of different runs, and inside a merged window the runs still cannot be told apart.
 
-**Second fix.** Past 64 windows the room merged those of different runs, and inside such a window the bug remained. The
-room now merges only neighbouring windows of one run. A singer has at most 256 runs in a take, so the record holds up to
-257 windows per singer instead of 64. `CaptureWindowsTest.WindowsStayBoundedAndNeverSpanTwoRuns` replaces a test that
-asserted the merge. Windows that an earlier release merged stay merged.
+## A further failed attempt
+
+Commit f0d39be never merged the windows of two runs. `RoomLimitTest.EveryAdmittedRunCanDeclareAndUnmute` then failed, so it is undone.

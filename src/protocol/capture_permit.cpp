@@ -15,7 +15,7 @@ CapturePermit::CapturePermit(const pb::TakeDescription& take, const pb::Particip
     segments_.push_back({segment.sequence(), segment.start_frame_index(), tick_offset});
   }
   for (const pb::CaptureWindow& window : participant.windows()) {
-    // A window that an earlier release merged from several runs has instance 0.
+    // A window that was merged from several runs has instance 0.
     if (window.instance_id() != instance_id && window.instance_id() != 0) continue;
     windows_.push_back(
         {window.first_tick(), window.has_end_tick() ? window.end_tick() : INT64_MAX});

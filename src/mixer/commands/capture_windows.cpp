@@ -9,7 +9,7 @@ namespace {
 
 using protocol::kCaptureSkewTicks;
 
-/// Bounds the room's record. Further windows are merged, but each run keeps at least one.
+/// Bounds the room's record. Further windows are merged.
 constexpr int kMaxWindows = 64;
 
 pb::CaptureWindow* find_open_window(pb::Participant& participant) {
@@ -22,21 +22,20 @@ void close_window(pb::Participant& participant, Tick end_tick) {
 }
 
 /// Requires closed windows. Admits the shortest gap, so that no allowed tick is refused.
-/// Never merges windows of two runs, because they tell an upload which run a stored frame is from.
 void merge_closest_windows(pb::Participant& participant) {
   auto& windows = *participant.mutable_windows();
   const auto get_gap_ticks = [&](int index) {
     return windows[index + 1].first_tick() - windows[index].end_tick();
   };
-  int closest_index = -1;
-  for (int index = 0; index + 1 < windows.size(); ++index) {
-    if (windows[index].instance_id() != windows[index + 1].instance_id()) continue;
-    if (closest_index < 0 || get_gap_ticks(index) < get_gap_ticks(closest_index))
-      closest_index = index;
+  int closest_index = 0;
+  for (int index = 1; index + 1 < windows.size(); ++index) {
+    if (get_gap_ticks(index) < get_gap_ticks(closest_index)) closest_index = index;
   }
-  if (closest_index < 0) return;
+  pb::CaptureWindow& merged = windows[closest_index];
   const auto next = windows.begin() + closest_index + 1;
-  windows[closest_index].set_end_tick(next->end_tick());
+  merged.set_end_tick(next->end_tick());
+  // Instance 0 stands for every run of the user's app.
+  if (merged.instance_id() != next->instance_id()) merged.set_instance_id(0);
   windows.erase(next);
 }
 
@@ -44,7 +43,7 @@ void open_window(pb::Participant& participant, uint64_t instance_id, Tick first_
   if (may_be_capturing(participant)) return;
   auto& windows = *participant.mutable_windows();
   if (!windows.empty()) first_tick = std::max(first_tick, windows.rbegin()->end_tick());
-  if (windows.size() >= kMaxWindows) merge_closest_windows(participant);
+  if (windows.size() == kMaxWindows) merge_closest_windows(participant);
   pb::CaptureWindow& window = *windows.Add();
   window.set_instance_id(instance_id);
   window.set_first_tick(first_tick);

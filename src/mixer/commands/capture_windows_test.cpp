@@ -7,37 +7,21 @@
 namespace cuckoo::mixer {
 namespace {
 
-void join_instance(pb::Participant& participant, uint64_t instance_id, Tick tick) {
+TEST(CaptureWindowsTest, EndlessRelaunchesKeepTheWindowsBounded) {
+  pb::Participant participant;
   pb::RoomEvent event;
   event.mutable_command()->set_kind(pb::COMMAND_JOIN);
   event.mutable_member()->set_role(pb::ROLE_SINGER);
-  event.mutable_member()->set_instance_id(instance_id);
-  event.set_tick(tick);
-  update_capture(participant, {}, event, true);
-}
-
-TEST(CaptureWindowsTest, WindowsStayBoundedAndNeverSpanTwoRuns) {
-  constexpr Tick kRunTicks = 10'000;
-  // A join is refused after 256 runs.
-  for (const int run_count : {2, 256}) {
-    pb::Participant participant;
-    for (int run = 1; run <= run_count; ++run) {
-      for (Tick offset = 0; offset < kRunTicks; offset += 100) {
-        if (offset > 0) end_capture(participant, run * kRunTicks + offset - 50);
-        join_instance(participant, run, run * kRunTicks + offset);
-      }
-    }
-    EXPECT_LE(participant.windows_size(), std::max(64, run_count + 1));
-    for (int run = 1; run <= run_count; ++run) {
-      const protocol::CapturePermit permit({}, participant, run);
-      for (Tick offset = 0; offset < kRunTicks; offset += 100)
-        ASSERT_TRUE(permit.allows_tick(run * kRunTicks + offset)) << run;
-      // The first run has no predecessor, so it gets the 300 ms of skew before its join.
-      ASSERT_EQ(permit.allows_tick(run * kRunTicks - 1), run == 1) << run;
-      // The window of the last run is still open.
-      ASSERT_EQ(permit.allows_tick((run + 1) * kRunTicks), run == run_count) << run;
-    }
+  for (uint32_t instance_id = 1; instance_id <= 1000; ++instance_id) {
+    event.set_tick(100 * instance_id);
+    event.mutable_member()->set_instance_id(instance_id);
+    update_capture(participant, {}, event, true);
   }
+  EXPECT_EQ(participant.windows_size(), 64);
+  EXPECT_EQ(participant.windows(0).first_tick(), 85);
+  EXPECT_EQ(participant.windows(0).instance_id(), 0);
+  EXPECT_EQ(participant.windows().rbegin()->instance_id(), 1000);
+  EXPECT_EQ(participant.windows().rbegin()->first_tick(), 100'000);
 }
 
 TEST(CaptureWindowsTest, PermitExcludesEveryMutedPeriodExceptItsSkew) {
