@@ -10,8 +10,8 @@
 #include <nlohmann/json.hpp>
 
 #include "app/config/node_config.h"
-#include "base/log_queue.h"
 #include "platform/files.h"
+#include "platform/log_queue.h"
 
 namespace cuckoo::node {
 namespace {

@@ -5,7 +5,7 @@
 #include <cstdlib>
 #include <tuple>
 
-#include "base/log_queue.h"
+#include "platform/log_queue.h"
 
 namespace cuckoo::capi {
 

@@ -1,4 +1,4 @@
-#include "base/log_queue.h"
+#include "platform/log_queue.h"
 
 #include <unistd.h>
 
