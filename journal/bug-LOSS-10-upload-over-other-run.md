@@ -21,9 +21,19 @@ take.
 `tests/repro/history/replaced_device_upload.py`.
 
 **Rejected and remaining.** Testing the window first for everyone would report a loss for frames that a mixer did save
-just after a mute. Comparing payloads would cost a store read per upload, and cannot work while the take is open. Past
-64 windows the room merges those of different runs, and inside a merged window the runs still cannot be told apart.
+just after a mute. Comparing payloads would cost a store read per upload, and cannot work while the take is open.
 
-## A further failed attempt
+## Past 64 windows
 
-Commit f0d39be never merged the windows of two runs. `RoomLimitTest.EveryAdmittedRunCanDeclareAndUnmute` then failed, so it is undone.
+**Cause.** The room merged the windows of different runs into one with instance 0, which counted as every run's own.
+
+**Failed attempt.** Commit f0d39be never merged the windows of two runs. The record then exceeded the 5,000 bytes of
+`RoomLimitTest.EveryAdmittedRunCanDeclareAndUnmute`, and mixers of f00763d, which merge only at exactly 64 windows, would not have bounded it.
+
+**Fix.** There are still at most 64 windows, but a merged one lists its runs: the low 32 bits of each instance id, and a
+number of ticks. Earlier releases keep these fields and ignore them. Ticks that an earlier release merged have no known run. Any run
+may add frames there, but a position that is already stored is refused, so that a loss is reported instead of hidden.
+
+**Cost.** 5 to 7 bytes per merged run in the record. In a window that an earlier release merged, a repeated upload reports a false loss.
+
+**Tests.** `CaptureWindowsTest.MergedWindowsKeepEachTickForItsRun`, `UploadRulesTest.StoredFramesInAMergedWindowAreConfirmedOnlyToTheirRun`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/capture.h"
+#include "protocol/window_runs.h"
 
 namespace cuckoo::protocol {
 
@@ -15,10 +16,12 @@ CapturePermit::CapturePermit(const pb::TakeDescription& take, const pb::Particip
     segments_.push_back({segment.sequence(), segment.start_frame_index(), tick_offset});
   }
   for (const pb::CaptureWindow& window : participant.windows()) {
-    // A window that was merged from several runs has instance 0.
     if (window.instance_id() != instance_id && window.instance_id() != 0) continue;
-    windows_.push_back(
-        {window.first_tick(), window.has_end_tick() ? window.end_tick() : INT64_MAX});
+    for (const WindowRun& run : list_window_runs(window)) {
+      const bool is_shared = window.instance_id() == 0 && run.tag == kUnknownRunTag;
+      if (is_shared || run.tag == get_run_tag(instance_id))
+        windows_.push_back({run.first_tick, run.end_tick, is_shared});
+    }
   }
 }
 
@@ -30,9 +33,18 @@ std::optional<int64_t> CapturePermit::find_capture_tick(Stamp stamp) const {
   return segment->tick_offset + stamp.frame_index;
 }
 
-bool CapturePermit::allows_tick(int64_t tick, int64_t grace_ticks) const {
+const CapturePermit::Window* CapturePermit::find_window(int64_t tick, int64_t grace_ticks) const {
   const auto window = std::ranges::upper_bound(windows_, tick - grace_ticks, {}, &Window::end_tick);
-  return window != windows_.end() && tick >= window->first_tick;
+  return window != windows_.end() && tick >= window->first_tick ? &*window : nullptr;
+}
+
+bool CapturePermit::allows_tick(int64_t tick, int64_t grace_ticks) const {
+  return find_window(tick, grace_ticks) != nullptr;
+}
+
+bool CapturePermit::owns_tick(int64_t tick) const {
+  const Window* window = find_window(tick, 0);
+  return window != nullptr && !window->is_shared;
 }
 
 }  // namespace cuckoo::protocol

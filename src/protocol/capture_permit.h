@@ -22,6 +22,8 @@ class CapturePermit {
 
   /// True if the run had a singer's seat at `tick`, unmuted, or up to `grace_ticks` earlier.
   [[nodiscard]] bool allows_tick(int64_t tick, int64_t grace_ticks = 0) const;
+  /// True if `tick` is allowed to this run and to no other.
+  [[nodiscard]] bool owns_tick(int64_t tick) const;
 
  private:
   struct Segment {
@@ -33,7 +35,11 @@ class CapturePermit {
   struct Window {
     int64_t first_tick = 0;
     int64_t end_tick = 0;
+    /// The record does not say which run had these ticks.
+    bool is_shared = false;
   };
+
+  [[nodiscard]] const Window* find_window(int64_t tick, int64_t grace_ticks) const;
 
   uint32_t take_number_;
   std::vector<Segment> segments_;

@@ -117,9 +117,11 @@ Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& cl
       std::optional<int64_t> tick = permit.find_capture_tick(stamp);
       if (!tick && may_be_in_lost_segment(take, stamp))
         tick = std::max(stop_tick, get_last_window_tick(*participant));
-      const bool is_allowed = tick && permit.allows_tick(*tick);
-      // Outside this run's windows, a stored frame can be another run's.
-      if (has_frame(stem, stamp) && (is_allowed || participant->declarations_size() <= 1)) continue;
+      const bool is_stored = has_frame(stem, stamp);
+      // Outside this run's own windows, a stored frame can be another run's.
+      if (is_stored && (participant->declarations_size() <= 1 || (tick && permit.owns_tick(*tick))))
+        continue;
+      const bool is_allowed = !is_stored && tick && permit.allows_tick(*tick);
       if (!is_allowed || is_stem_full_at(stop_tick + protocol::kMaxCapturedFrameIndex)) {
         protocol::append_position(*plan.response.mutable_refused_ranges(), stamp.segment,
                                   stamp.frame_index);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/capture.h"
+#include "protocol/window_runs.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -11,6 +12,8 @@ using protocol::kCaptureSkewTicks;
 
 /// Bounds the room's record. Further windows are merged.
 constexpr int kMaxWindows = 64;
+/// A singer has no more runs in a take. Only runs that alternate can exceed it.
+constexpr int kMaxRunsPerWindow = 256;
 
 pb::CaptureWindow* find_open_window(pb::Participant& participant) {
   return may_be_capturing(participant) ? &*participant.mutable_windows()->rbegin() : nullptr;
@@ -21,22 +24,44 @@ void close_window(pb::Participant& participant, Tick end_tick) {
     window->set_end_tick(std::max(end_tick, window->first_tick()));
 }
 
+/// Requires closed windows. The gap between them goes to the first run of `next`.
+pb::CaptureWindow merge_windows(const pb::CaptureWindow& previous, const pb::CaptureWindow& next) {
+  pb::CaptureWindow merged;
+  merged.set_first_tick(previous.first_tick());
+  merged.set_end_tick(next.end_tick());
+  if (previous.instance_id() != 0 && previous.instance_id() == next.instance_id()) {
+    merged.set_instance_id(previous.instance_id());
+    return merged;
+  }
+  int64_t end_tick = merged.first_tick();
+  for (const pb::CaptureWindow* window : {&previous, &next}) {
+    for (const protocol::WindowRun& run : protocol::list_window_runs(*window)) {
+      if (merged.run_tags().empty() || *merged.run_tags().rbegin() != run.tag) {
+        if (merged.run_tags_size() == kMaxRunsPerWindow) return merged;
+        merged.add_run_tags(run.tag);
+        merged.add_run_tick_counts(0);
+      }
+      *merged.mutable_run_tick_counts()->rbegin() += run.end_tick - end_tick;
+      end_tick = run.end_tick;
+    }
+  }
+  return merged;
+}
+
 /// Requires closed windows. Admits the shortest gap, so that no allowed tick is refused.
 void merge_closest_windows(pb::Participant& participant) {
   auto& windows = *participant.mutable_windows();
-  const auto get_gap_ticks = [&](int index) {
-    return windows[index + 1].first_tick() - windows[index].end_tick();
+  // Of equal gaps, one within a run makes the record smaller.
+  const auto get_merge_cost = [&](int index) {
+    return std::pair(windows[index + 1].first_tick() - windows[index].end_tick(),
+                     windows[index + 1].instance_id() != windows[index].instance_id());
   };
   int closest_index = 0;
   for (int index = 1; index + 1 < windows.size(); ++index) {
-    if (get_gap_ticks(index) < get_gap_ticks(closest_index)) closest_index = index;
+    if (get_merge_cost(index) < get_merge_cost(closest_index)) closest_index = index;
   }
-  pb::CaptureWindow& merged = windows[closest_index];
-  const auto next = windows.begin() + closest_index + 1;
-  merged.set_end_tick(next->end_tick());
-  // Instance 0 stands for every run of the user's app.
-  if (merged.instance_id() != next->instance_id()) merged.set_instance_id(0);
-  windows.erase(next);
+  windows[closest_index] = merge_windows(windows[closest_index], windows[closest_index + 1]);
+  windows.erase(windows.begin() + closest_index + 1);
 }
 
 void open_window(pb::Participant& participant, uint64_t instance_id, Tick first_tick) {

@@ -50,5 +50,33 @@ TEST(CaptureWindowsTest, PermitExcludesEveryMutedPeriodExceptItsSkew) {
   EXPECT_FALSE(is_refused(1485) || is_refused(1900));
 }
 
+TEST(CaptureWindowsTest, MergedWindowsKeepEachTickForItsRun) {
+  constexpr Tick kRunTicks = 10'000;
+  constexpr Tick kMuteInterval = 200;
+  const auto get_instance_id = [](int run_index) { return 0x9e3779b97f4a7c15 * run_index; };
+  for (const int run_count : {2, 256}) {
+    pb::Participant participant;
+    pb::RoomEvent event;
+    event.mutable_command()->set_kind(pb::COMMAND_JOIN);
+    event.mutable_member()->set_role(pb::ROLE_SINGER);
+    for (Tick tick = kRunTicks; tick < (run_count + 1) * kRunTicks; tick += kMuteInterval) {
+      if (tick % kRunTicks != 0) end_capture(participant, tick - kMuteInterval / 2);
+      event.set_tick(tick);
+      event.mutable_member()->set_instance_id(get_instance_id(static_cast<int>(tick / kRunTicks)));
+      update_capture(participant, {}, event, true);
+    }
+    EXPECT_EQ(participant.windows_size(), 64);
+    for (int run_index = 1; run_index <= run_count; ++run_index) {
+      const protocol::CapturePermit permit({}, participant, get_instance_id(run_index));
+      const Tick first_tick = run_index * kRunTicks;
+      for (Tick tick = first_tick; tick < first_tick + kRunTicks; tick += kMuteInterval)
+        ASSERT_TRUE(permit.owns_tick(tick)) << run_index << " at " << tick;
+      ASSERT_FALSE(run_index > 1 && permit.allows_tick(first_tick - 1)) << run_index;
+      ASSERT_FALSE(run_index < run_count && permit.allows_tick(first_tick + kRunTicks))
+          << run_index;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace cuckoo::mixer
