@@ -10,12 +10,17 @@ AIFF that sox wrote to a pipe, and RF64 that FFmpeg wrote to one, are refused.
 
 ## Cause
 
-From reading: `complete_aiff_header` knows only the placeholder size 0, and sox writes 0x7F000000. RF64 is not traced.
+sox states a size of about 0x7F000000 and a matching frame count, which the length check believed. Its 24-bit WAV was
+refused for the same reason. Streamed RF64 states a data size of 0.
 
 ## Fix
 
-Open.
+A WAV or AIFF file with a placeholder size states no duration. RF64 with a data size of 0 gets the real one.
+
+## Cost
+
+A truncated AIFF file of over 2.1 GB is read as far as it goes, like such a WAV file.
 
 ## Tests
 
-`tests/repro/api/streamed_files_refused.py` is an expected failure.
+`AudioFileTest.ReadsFilesThatSoxWroteToAPipe` and the format `StreamedRf64`; `tests/repro/api/streamed_files_refused.py`.

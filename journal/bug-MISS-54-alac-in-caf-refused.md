@@ -10,12 +10,20 @@ ALAC in a CAF file at 8 to 22 kHz can be refused.
 
 ## Cause
 
-Suspected: the length check counts the padding of the last packet. A unit test written for it did not reproduce the refusal.
+The stated length counts the last packet as full. At a low rate, its 4,096 samples exceed the tolerance of 150 ms.
 
 ## Fix
 
-Open.
+The tolerance is one packet, whose length is in the codec's configuration.
+
+## Cost
+
+None.
 
 ## Tests
 
-None.
+`AudioFileTest.ReadsAlacInCafAtLowRatesOnlyIfItIsIntact`.
+
+## Attempts and wrong guesses
+
+The first test passed without the fix, because its last packet was nearly full.

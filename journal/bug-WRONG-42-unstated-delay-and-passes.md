@@ -22,13 +22,16 @@ samples.
 It removes 5,186 samples from HE-AAC. That is [Apple's delay](https://github.com/nu774/qaac/issues/84), and within 3 ms
 of the [105 ms reported for Fraunhofer's encoder](https://github.com/mstorsjo/fdk-aac/issues/170).
 
+Plain AAC loses 1,024 samples only if its first packet has FFmpeg's signature, and otherwise Apple's 2,112. From 22.05 to
+32 kHz it loses their mean, which is within 25 ms of both. Apple's delay used to leave 34 ms at 32 kHz and 68 ms at 16 kHz.
+
 ## Cost
 
-None.
+FFmpeg omits its signature with `-flags +bitexact`. Such a stream was exact, and is now up to 25 ms early, or more below 22.05 kHz.
 
 ## Test
 
-`AudioFileTest.RemovesTheUnstatedDelayOfHeAac`.
+`AudioFileTest.RemovesTheUnstatedDelayOfHeAac` and `AacDelayTest`, which imitates the other encoders with FFmpeg's.
 
 ## Attempts and wrong guesses
 
@@ -37,8 +40,13 @@ random takes of four passes gave the same 40,000 packets by blocks and whole.
 
 ## Still open
 
-- Encoders differ in their delay, and a file that does not state it holds no record of it. Apple's plain AAC stays 1,088
-  samples late: 25 ms at 44.1 kHz, and more at lower rates.
+- Below 22.05 kHz, the delays of 1,024 and 2,112 samples are over 50 ms apart, so no one value is within 25 ms of both. A
+  stream that names neither its delay nor its encoder can equal one of the other kind with more leading silence, so no
+  decoder can tell them apart. Expected failure: `AacDelayTest.AnUnnamedEncoderWithTheShortestDelayIsEarlyAt16Khz`.
 - A stream without a stated length that is cut between frames equals a shorter intact one.
 - A cough or a leaking backing track above -35 dBFS counts as singing, and a silence of over 2 s keeps the earlier pass.
-  That is the promised rule, so it is unchanged; the `pass` parameter overrides it.
+  The promise defines singing as any 100 ms above that level, so a test for pitch would break it, for a whisper or a
+  beatboxer. The `pass` parameter overrides the rule. Expected failure: `ExportTest.ACoughReplacesTheEarlierPass`.
+- A take's link figures lack what a mixer counted in the second before it crashed, as the promise says. Only that process
+  knew which frames were late. Expected failure: `TakeLinksTest.FiguresOmitAGapJustBeforeACrash`.
+- The violations on several hosts cannot be repeated on one machine, and have no test.

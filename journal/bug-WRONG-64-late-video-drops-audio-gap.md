@@ -10,12 +10,21 @@ A WebM backing video with a gap in its audio before a late first picture plays e
 
 ## Cause
 
-From reading: `file_decoder.cpp` takes any video start of up to 2 s for a reorder delay, and drops gaps before it. The track was 384 ms early. The script passes at f00763d.
+Any video start of up to 2 s was taken for a reorder delay, and gaps before it were dropped. For H.264 in Matroska,
+libavformat without a video decoder also reports the audio's start as the video's, so a late audio track lost its offset.
 
 ## Fix
 
-Open.
+Time 0 is the first picture only if its codec reorders frames and that explains its time: in MP4 it is decoded at 0, and
+in Matroska it is at most three frames or 150 ms late, by its own packet. Time 0 shortens only the silence before the track.
+
+The decoder also reads the default audio track now, as players do, instead of the first.
+
+## Cost
+
+In Matroska, a picture that really starts within three frames of 0 still counts as time 0.
 
 ## Tests
 
-`tests/repro/api/late_video_drops_audio_gap.py` is an expected failure.
+`AudioTimelineTest.ALateFirstPictureShiftsNothing` and `ALateTrackKeepsItsDistanceFromH264InMatroska`;
+`AudioFileTest.ReadsTheDefaultAudioTrack`; `tests/repro/api/late_video_drops_audio_gap.py`.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <optional>
 
 #include "app/decoder/flac_decoder.h"
@@ -27,12 +28,16 @@ constexpr double kMaxGapS = 3600;
 constexpr double kMaxLeadS = 0.024;
 /// A file whose tracks all start later was cut from a stream, and has its time 0 at that start.
 constexpr double kMaxStartTimeS = 60;
-/// Two frames of a video with one frame a second.
-constexpr double kMaxReorderDelayS = 2;
+/// Encoders reorder up to three video frames. The fraction covers the rounding of timestamps.
+constexpr double kMaxReorderFrames = 3.5;
 
 void free_input(AVIOContext** input) {
   av_free((*input)->buffer);
   avio_context_free(input);
+}
+
+bool is_default(const AVStream& stream) {
+  return (stream.disposition & AV_DISPOSITION_DEFAULT) != 0;
 }
 
 class FileDecoder {
@@ -41,6 +46,7 @@ class FileDecoder {
 
   Status open_stream(InputFile& file) {
     constexpr int kBufferBytes = 1 << 16;
+    has_placeholder_size_ = file.has_placeholder_size();
     const bool is_seekable = lseek(STDIN_FILENO, 0, SEEK_CUR) >= 0;
     input_.reset(avio_alloc_context(static_cast<uint8_t*>(av_malloc(kBufferBytes)), kBufferBytes, 0,
                                     &file, InputFile::read_bytes, nullptr,
@@ -64,8 +70,8 @@ class FileDecoder {
     const auto streams = std::span(container->streams, container->nb_streams);
     for (AVStream* stream : streams) {
       const bool is_audio = stream->codecpar->codec_type == AVMEDIA_TYPE_AUDIO;
-      if (is_audio && stream_ == nullptr) stream_ = stream;
-      if (stream != stream_) stream->discard = AVDISCARD_ALL;
+      if (is_audio && (stream_ == nullptr || (is_default(*stream) && !is_default(*stream_))))
+        stream_ = stream;
     }
     return stream_ != nullptr ? open_codec() : make_file_error("it has no audio track");
   }
@@ -75,11 +81,12 @@ class FileDecoder {
     int code = 0;
     for (bool is_first = true; (code = av_read_frame(container_.get(), packet.get())) >= 0;
          av_packet_unref(packet.get())) {
-      if (packet->stream_index != stream_->index) continue;
+      if (packet->stream_index != stream_->index) {
+        discard_stream(*packet);
+        continue;
+      }
       if (shows_damage(*packet)) return make_corruption_error(AVERROR_INVALIDDATA);
-      if (std::exchange(is_first, false))
-        has_stated_delay_ =
-            av_packet_get_side_data(packet.get(), AV_PKT_DATA_SKIP_SAMPLES, nullptr) != nullptr;
+      if (std::exchange(is_first, false)) inspect_first_packet(*packet);
       if (Status status = decode_packet(packet.get()); !status) return status;
     }
     // Tags after the last frame make the demuxers of bare streams fail.
@@ -134,6 +141,27 @@ class FileDecoder {
            std::count(packet.data, packet.data + packet.size, 0) == packet.size;
   }
 
+  /// Keeps only the start time of the stream of `packet`. Without a video decoder, libavformat
+  /// reports that of another stream for H.264 in Matroska.
+  void discard_stream(const AVPacket& packet) {
+    AVStream& stream = *container_->streams[packet.stream_index];
+    if (std::exchange(stream.discard, AVDISCARD_ALL) != AVDISCARD_ALL)
+      first_timestamps_.emplace(stream.index, packet.pts);
+  }
+
+  void inspect_first_packet(const AVPacket& packet) {
+    has_stated_delay_ =
+        av_packet_get_side_data(&packet, AV_PKT_DATA_SKIP_SAMPLES, nullptr) != nullptr;
+    // FFmpeg's AAC encoder writes its name into a fill element.
+    const std::string_view bytes(reinterpret_cast<const char*>(packet.data), packet.size);
+    has_ffmpeg_signature_ = bytes.find("Lavc") != std::string_view::npos;
+  }
+
+  [[nodiscard]] std::string_view get_codec_configuration() const {
+    return {reinterpret_cast<const char*>(codec_->extradata),
+            static_cast<size_t>(codec_->extradata_size)};
+  }
+
   Status open_codec() {
     const AVCodecParameters& parameters = *stream_->codecpar;
     const AVCodec* codec = avcodec_find_decoder(parameters.codec_id);
@@ -155,30 +183,37 @@ class FileDecoder {
   /// libavcodec removes the two frames by which Microsoft's WMA encoder delays. FFmpeg's own
   /// encoder, which has a fixed configuration, delays by one.
   [[nodiscard]] bool has_one_frame_wma_delay() const {
-    const std::string_view configuration(reinterpret_cast<const char*>(codec_->extradata),
-                                         codec_->extradata_size);
+    const std::string_view configuration = get_codec_configuration();
     if (codec_->codec_id == AV_CODEC_ID_WMAV1)
       return configuration == std::string_view("\0\0\1\0", 4);
     return codec_->codec_id == AV_CODEC_ID_WMAV2 &&
            configuration == std::string_view("\0\0\0\0\1\0\0\0\0\0", 10);
   }
 
+  /// In samples. `frame_` is the first frame.
+  [[nodiscard]] int estimate_aac_delay() const {
+    constexpr int kAacFrameSamples = 1024;
+    constexpr int kMinAacDelay = 1024;
+    // Android's encoder delays by 2,048 samples.
+    constexpr int kAppleAacDelay = 2112;
+    // HE-AAC runs AAC at half the sample rate, and its decoder's filter bank adds 962 samples.
+    constexpr int kHeAacDelay = 2 * kAppleAacDelay + 962;
+    if (frame_->nb_samples == 2 * kAacFrameSamples) return kHeAacDelay;
+    if (is_container("caf")) return kAppleAacDelay;
+    if (has_ffmpeg_signature_ || frame_->nb_samples != kAacFrameSamples) return kMinAacDelay;
+    // At these rates, only a value near the mean is within 25 ms of both delays.
+    const bool uses_mean = frame_->sample_rate >= 22'050 && frame_->sample_rate < 44'100;
+    return uses_mean ? (kMinAacDelay + kAppleAacDelay) / 2 : kAppleAacDelay;
+  }
+
   /// libavcodec removes the delay that a file states. Where it states none, this returns that of
   /// the usual encoder. `frame_` is the first frame.
   [[nodiscard]] double get_unstated_delay_s() const {
     constexpr int kLameDelay = 1105;
-    constexpr int kAppleAacDelay = 2112;
-    constexpr int kMinAacDelay = 1024;
-    // HE-AAC runs AAC at half the sample rate, and its decoder's filter bank adds 962 samples.
-    constexpr int kHeAacFrameSamples = 2048;
-    constexpr int kHeAacDelay = 2 * kAppleAacDelay + 962;
     if (has_stated_delay_) return 0;
     double delay = has_one_frame_wma_delay() ? frame_->nb_samples : 0;
     if (codec_->codec_id == AV_CODEC_ID_MP3) delay = kLameDelay;
-    if (codec_->codec_id == AV_CODEC_ID_AAC) {
-      delay = is_container("caf") ? kAppleAacDelay : kMinAacDelay;
-      if (frame_->nb_samples == kHeAacFrameSamples) delay = kHeAacDelay;
-    }
+    if (codec_->codec_id == AV_CODEC_ID_AAC) delay = estimate_aac_delay();
     return delay / std::max(frame_->sample_rate, 1);
   }
 
@@ -187,30 +222,68 @@ class FileDecoder {
     return is_container("matroska") || is_container("mov");
   }
 
+  /// Returns the decoding time of packet `index` of `stream`, if an MP4 sample table has it.
+  [[nodiscard]] std::optional<int64_t> get_mp4_timestamp(AVStream* stream, int index) const {
+    const AVIndexEntry* entry = avformat_index_get_entry(stream, index);
+    if (!is_container("mov") || entry == nullptr) return std::nullopt;
+    return entry->timestamp;
+  }
+
+  /// A muxer that avoids negative timestamps delays every track by the time that a video needs to
+  /// reorder its frames. Returns 0 unless that explains the start time of `stream`.
+  [[nodiscard]] double get_reorder_delay_s(AVStream* stream) const {
+    const AVCodecDescriptor* codec = avcodec_descriptor_get(stream->codecpar->codec_id);
+    if (codec == nullptr || (codec->props & AV_CODEC_PROP_REORDER) == 0) return 0;
+    const double time_base_s = av_q2d(stream->time_base);
+    if (is_container("mov")) {
+      const bool is_decoded_from_zero = get_mp4_timestamp(stream, 0) == 0;
+      return is_decoded_from_zero ? static_cast<double>(stream->start_time) * time_base_s : 0;
+    }
+    // Matroska stores no decoding times, but orders its packets by them.
+    const auto first_timestamp = first_timestamps_.find(stream->index);
+    if (first_timestamp == first_timestamps_.end()) return 0;
+    const double start_s = static_cast<double>(first_timestamp->second) * time_base_s;
+    const double frame_rate = av_q2d(stream->avg_frame_rate);
+    const bool is_short = start_s <= kTimestampToleranceS ||
+                          (frame_rate > 0 && start_s * frame_rate <= kMaxReorderFrames);
+    return is_short ? start_s : 0;
+  }
+
   [[nodiscard]] double get_origin_s() const {
     const double start_s =
         static_cast<double>(std::max<int64_t>(container_->start_time, 0)) / AV_TIME_BASE;
     if (!has_timeline() || start_s > kMaxStartTimeS) return start_s;
-    // A muxer delays every track by the time that the video needs to reorder its frames.
-    for (const AVStream* stream : std::span(container_->streams, container_->nb_streams)) {
-      const double video_start_s =
-          static_cast<double>(stream->start_time) * av_q2d(stream->time_base);
-      if (stream->codecpar->codec_type == AVMEDIA_TYPE_VIDEO && video_start_s > 0 &&
-          video_start_s <= kMaxReorderDelayS)
-        return video_start_s;
-    }
-    return 0;
+    double origin_s = 0;
+    for (AVStream* stream : std::span(container_->streams, container_->nb_streams))
+      origin_s = std::max(origin_s, get_reorder_delay_s(stream));
+    return origin_s;
+  }
+
+  /// Without an edit list, an MP4 track starts at 0, and the duration of its first packet includes
+  /// the time before the real start. Returns the real start, and moves `frame_` there.
+  int64_t correct_first_timestamp() {
+    const std::optional<int64_t> next_timestamp = get_mp4_timestamp(stream_, 1);
+    if (!next_timestamp) return stream_->start_time;
+    const int64_t timestamp =
+        *next_timestamp -
+        av_rescale_q(frame_->nb_samples, {1, frame_->sample_rate}, stream_->time_base);
+    frame_->pts = std::max(frame_->pts, timestamp);
+    return std::max(stream_->start_time, timestamp);
   }
 
   /// Removes the encoder's delay, or writes the silence before a track that starts late.
   Status align_first_frame() {
-    const double delay_s = get_unstated_delay_s();
-    const double start_s =
-        frame_->pts == AV_NOPTS_VALUE ? 0 : convert_to_seconds(frame_->pts) - get_origin_s();
-    const double packet_start_s = convert_to_seconds(stream_->start_time) - get_origin_s();
+    const double origin_s = get_origin_s();
+    const double packet_time_s = convert_to_seconds(correct_first_timestamp());
+    const double time_s =
+        frame_->pts == AV_NOPTS_VALUE ? origin_s : convert_to_seconds(frame_->pts);
     // A muxer puts the delay before the track's start wherever the timeline has space for it.
-    if (packet_start_s > (has_timeline() ? kMaxLeadS : kTimestampToleranceS))
-      return write_gap(start_s);
+    if (packet_time_s - origin_s > (has_timeline() ? kMaxLeadS : kTimestampToleranceS)) {
+      output_start_s_ = origin_s;
+      return write_gap(time_s - origin_s);
+    }
+    const double delay_s = get_unstated_delay_s();
+    output_start_s_ = has_timeline() ? time_s + delay_s : origin_s;
     writer_.skip_leading_samples(std::llround(delay_s * kSampleRate));
     return {};
   }
@@ -241,8 +314,7 @@ class FileDecoder {
   Status fill_gap() {
     if (frame_->pts == AV_NOPTS_VALUE) return {};
     const double time_s = convert_to_seconds(frame_->pts);
-    const double gap_s =
-        time_s <= get_origin_s() + kMaxLeadS ? 0 : time_s - next_time_s_.value_or(time_s);
+    const double gap_s = time_s - next_time_s_.value_or(time_s);
     const bool is_gap = gap_s > (has_timeline() ? kMaxLeadS : kTimestampToleranceS);
     // Short gaps add up. A large step back is a new timeline, as in concatenated files.
     const bool is_carried = has_timeline() && !is_gap && gap_s > -kTimestampToleranceS;
@@ -258,22 +330,35 @@ class FileDecoder {
 
   /// Returns 0 if the file does not state it.
   [[nodiscard]] double get_stated_duration_s() const {
+    if (has_placeholder_size_) return 0;
     if (is_container("caf") && av_get_exact_bits_per_sample(codec_->codec_id) > 0) {
       return convert_to_seconds(stream_->nb_frames);
     }
     if (container_->duration_estimation_method == AVFMT_DURATION_FROM_BITRATE) return 0;
-    if (!is_container("matroska"))
-      return convert_to_seconds(std::max<int64_t>(stream_->duration, 0));
+    // The duration of an MP4 track can leave out the time before its start.
+    if (!is_container("matroska")) {
+      const int last_index = avformat_index_get_entries_count(stream_) - 1;
+      return convert_to_seconds(std::max(
+          {stream_->duration, get_mp4_timestamp(stream_, last_index).value_or(0), int64_t{0}}));
+    }
     // Matroska states only the duration of its longest track.
     if (container_->nb_streams > 1 && !demuxer_error_offset_) return 0;
     return static_cast<double>(std::max<int64_t>(container_->duration, 0)) / AV_TIME_BASE;
   }
 
+  /// How many samples of delay and padding the stated duration can include.
+  [[nodiscard]] double get_max_padding_samples() const {
+    if (codec_->codec_id != AV_CODEC_ID_ALAC || !is_container("caf"))
+      return 3.0 * codec_->frame_size;
+    // The last packet counts as full. ALAC's configuration has the length of a full one.
+    return static_cast<double>(read_integer(get_codec_configuration(), 12, 4, std::endian::big));
+  }
+
   [[nodiscard]] Status check_length() const {
     const double stated_s = get_stated_duration_s();
-    // At a low sample rate, the delay and padding of three frames exceed the tolerance.
-    const double padding_s = 3.0 * codec_->frame_size / std::max(codec_->sample_rate, 1);
-    if (get_origin_s() + writer_.get_written_s() >=
+    // At a low sample rate, the delay and padding exceed the tolerance.
+    const double padding_s = get_max_padding_samples() / std::max(codec_->sample_rate, 1);
+    if (output_start_s_ + writer_.get_written_s() >=
         stated_s - std::max(kTimestampToleranceS, padding_s))
       return {};
     return make_file_error(fmt::format("it is truncated or corrupt: it has {:.1f} of {:.1f} s",
@@ -289,7 +374,13 @@ class FileDecoder {
   std::optional<int> interior_error_code_;
   std::optional<double> next_time_s_;
   std::optional<int64_t> demuxer_error_offset_;
+  /// The file's time of the first written sample.
+  double output_start_s_ = 0;
+  /// By the index of each other stream that has had a packet.
+  std::map<int, int64_t> first_timestamps_;
+  bool has_placeholder_size_ = false;
   bool has_stated_delay_ = false;
+  bool has_ffmpeg_signature_ = false;
   bool is_first_frame_ = true;
   MonoWriter& writer_;
 };

@@ -38,6 +38,7 @@ InputFile::InputFile() {
   bytes_ = std::string_view(static_cast<const char*>(mapping), attributes.st_size);
   skip_id3_tags();
   complete_aiff_header();
+  complete_rf64_header();
   lseek(STDIN_FILENO, start_offset_, SEEK_SET);
 }
 
@@ -53,6 +54,13 @@ void InputFile::skip_id3_tags() {
   }
 }
 
+bool InputFile::has_placeholder_size() const {
+  const bool is_big_endian = bytes_.starts_with("FORM") || bytes_.starts_with("RIFX");
+  return (is_big_endian || bytes_.starts_with("RIFF")) &&
+         read_integer(bytes_, 4, 4, is_big_endian ? std::endian::big : std::endian::little) >=
+             kMinPlaceholderSize;
+}
+
 void InputFile::complete_aiff_header() {
   if (!bytes_.starts_with(std::string_view("FORM\0\0\0\0AIF", 11))) return;
   const std::optional<size_t> sound_offset = find_chunk(bytes_, "SSND", std::endian::big);
@@ -62,6 +70,18 @@ void InputFile::complete_aiff_header() {
     const uint32_t size = htobe32(static_cast<uint32_t>(bytes_.size() - offset - 8));
     std::memcpy(&header_[offset + 4], &size, sizeof size);
   }
+}
+
+void InputFile::complete_rf64_header() {
+  constexpr size_t kDataSizeOffset = 28;
+  if (!bytes_.starts_with("RF64") || find_chunk(bytes_, "ds64", std::endian::little) != 12 ||
+      read_integer(bytes_, kDataSizeOffset, 8, std::endian::little) != 0)
+    return;
+  const std::optional<size_t> data_offset = find_chunk(bytes_, "data", std::endian::little);
+  if (!data_offset) return;
+  const uint64_t size = htole64(bytes_.size() - *data_offset - 8);
+  header_ = bytes_.substr(0, kDataSizeOffset);
+  header_.append(reinterpret_cast<const char*>(&size), sizeof size);
 }
 
 int InputFile::read_bytes(void* input, uint8_t* buffer, int size) {

@@ -8,6 +8,9 @@
 
 namespace cuckoo::decoder {
 
+/// A writer that cannot seek back states a size of at least this. sox has the lowest, in AIFF.
+inline constexpr uint64_t kMinPlaceholderSize = 0x7EFF'0000;
+
 /// Reads `size` bytes, at most 8, at `offset`. Bytes past the end count as 0.
 uint64_t read_integer(std::string_view bytes, size_t offset, size_t size, std::endian byte_order);
 
@@ -16,13 +19,17 @@ std::optional<size_t> find_chunk(std::string_view bytes, std::string_view tag,
                                  std::endian byte_order);
 
 /// Standard input, without what keeps libavformat from recognizing a valid file: a leading ID3v2
-/// tag, which can exceed the 1 MiB that it probes, and the zero sizes of a streamed AIFF file.
+/// tag, which can exceed the 1 MiB that it probes, and the zero sizes of a streamed AIFF or
+/// RF64 file.
 class InputFile {
  public:
   InputFile();
 
   /// The content after the tags. Empty unless the input is a regular file.
   [[nodiscard]] std::string_view get_bytes() const { return bytes_; }
+
+  /// Whether this is a WAV or AIFF file whose header states no real size or duration.
+  [[nodiscard]] bool has_placeholder_size() const;
 
   /// The callbacks of an AVIOContext whose opaque pointer is an InputFile.
   static int read_bytes(void* input, uint8_t* buffer, int size);
@@ -31,6 +38,7 @@ class InputFile {
  private:
   void skip_id3_tags();
   void complete_aiff_header();
+  void complete_rf64_header();
 
   std::string_view bytes_;
   /// Replaces the first bytes.

@@ -19,8 +19,6 @@ Error make_structure_error(size_t offset) {
 }
 
 Status check_stated_size(std::string_view bytes, uint64_t stated_size) {
-  // The header of a streamed file states no real size.
-  constexpr uint64_t kMinPlaceholderSize = 0x7FFF'0000;
   // Some writers count the header in the size.
   constexpr uint64_t kToleranceBytes = 64;
   if (stated_size >= kMinPlaceholderSize || stated_size <= bytes.size() + kToleranceBytes)
@@ -29,19 +27,32 @@ Status check_stated_size(std::string_view bytes, uint64_t stated_size) {
       fmt::format("it is truncated: it has {} of {} bytes", bytes.size(), stated_size));
 }
 
+/// Other bytes, such as a tag, may follow only a page that ends a stream.
 Status check_last_ogg_page(std::string_view bytes) {
   constexpr size_t kMaxPageBytes = 65'307;
-  std::string_view unparsed = bytes.substr(bytes.size() - std::min(bytes.size(), kMaxPageBytes));
+  // The last tag can start an incomplete page, or lie within a page's data.
+  const size_t tag_offset = bytes.rfind(kOggTag);
+  size_t offset = tag_offset - std::min(tag_offset, kMaxPageBytes);
+  const std::string_view window = bytes.substr(offset, 2 * kMaxPageBytes);
   ogg_sync_state state{};
   ogg_sync_init(&state);
-  std::ranges::copy(unparsed, ogg_sync_buffer(&state, std::ssize(unparsed)));
-  ogg_sync_wrote(&state, std::ssize(unparsed));
+  std::ranges::copy(window, ogg_sync_buffer(&state, std::ssize(window)));
+  ogg_sync_wrote(&state, std::ssize(window));
+  size_t page_end_offset = offset;
+  bool is_end_of_stream = false;
   ogg_page page{};
-  while (const long length = ogg_sync_pageseek(&state, &page))
-    unparsed.remove_prefix(std::abs(length));
+  while (const long length = ogg_sync_pageseek(&state, &page)) {
+    offset += std::abs(length);
+    if (length < 0) continue;
+    page_end_offset = offset;
+    is_end_of_stream = ogg_page_eos(&page) != 0;
+  }
   ogg_sync_clear(&state);
-  return unparsed.starts_with(kOggTag) ? make_file_error("it is truncated within its last page")
-                                       : Status();
+  if (bytes.substr(offset).starts_with(kOggTag))
+    return make_file_error("it is truncated within its last page");
+  return is_end_of_stream || page_end_offset == bytes.size()
+             ? Status()
+             : make_structure_error(page_end_offset);
 }
 
 Status check_caf_chunks(std::string_view bytes) {

@@ -7,6 +7,7 @@
 
 #include <cmath>
 #include <fstream>
+#include <random>
 #include <sndfile.hh>
 
 #include "audio/analysis.h"
@@ -72,7 +73,7 @@ class AudioFileTest : public testing::Test {
 
   const std::string path = testing::TempDir() + "audio_file_" + std::to_string(getpid());
   const std::string source_path = path + ".wav";
-  const std::vector<float> voice = synthesize_voice(1, 200, 0.5F);
+  std::vector<float> voice = synthesize_voice(1, 200, 0.5F);
 };
 
 struct Encoding {
@@ -103,6 +104,7 @@ INSTANTIATE_TEST_SUITE_P(
         {"Aiff", "-c:a pcm_s24be -f aiff"},
         {"StreamedAiff", "-f aiff", true},
         {"StreamedWav", "-f wav", true},
+        {"StreamedRf64", "-rf64 always -f wav", true},
         {"Rf64", "-rf64 always -c:a pcm_f64le -f wav"},
         {"SurroundWav", "-af 'pan=5.1|c0=c0|c1=c0|c2=c0|c3=c0|c4=c0|c5=c0' -f wav"},
         {"MuLawWav", "-ar 22050 -c:a pcm_mulaw -f wav"},
@@ -200,6 +202,154 @@ TEST_F(AudioFileTest, AVideosReorderDelayShiftsNothing) {
                  arguments);
     EXPECT_NEAR(measure_delay_ms(), 0, 7) << arguments;
   }
+}
+
+/// Replaces the voice, in which a search can be off by a pitch period, by low-pass noise.
+class AudioTimelineTest : public AudioFileTest {
+ protected:
+  AudioTimelineTest() {
+    std::minstd_rand random(1);
+    float level = 0;
+    for (float& sample : voice) {
+      level = 0.98F * level + std::uniform_real_distribution(-0.03F, 0.03F)(random);
+      sample = level;
+    }
+  }
+};
+
+TEST_F(AudioTimelineTest, AFragmentedVideoIsAlignedAtEveryAudioPacketLength) {
+  for (const char* arguments : {"-c:a aac -ar 32000 -f mp4", "-c:a libmp3lame -ar 44100 -f mp4",
+                                "-c:a alac -f mp4", "-c:a pcm_s16le -f mov"}) {
+    for (const int start_ms : {0, 500}) {
+      encode_voice(fmt::format(
+          "-f lavfi -i testsrc=d=6:s=64x64 -c:v libx264 -bf 3 -af asetpts=PTS+{}/1000/TB "
+          "-movflags frag_keyframe+empty_moov {}",
+          start_ms, arguments));
+      EXPECT_NEAR(measure_delay_ms(start_ms), start_ms, 2) << arguments;
+    }
+  }
+}
+
+TEST_F(AudioTimelineTest, ALateTrackKeepsItsDistanceFromH264InMatroska) {
+  for (const char* arguments : {"", "-avoid_negative_ts make_zero"}) {
+    for (const int frame_rate : {5, 25}) {
+      encode_voice(
+          fmt::format("-f lavfi -i testsrc=d=6:s=64x64:r={} -c:v libx264 -c:a aac "
+                      "-af asetpts=PTS+0.5/TB {} -f matroska",
+                      frame_rate, arguments));
+      EXPECT_NEAR(measure_delay_ms(500), 500, 2) << frame_rate << arguments;
+    }
+  }
+}
+
+TEST_F(AudioTimelineTest, ALateFirstPictureShiftsNothing) {
+  const std::string video = "-itsoffset 1 -f lavfi -i testsrc=d=3:s=64x64 -vsync passthrough ";
+  for (const char* arguments : {"-c:v libvpx -c:a libopus -f webm", "-c:v libx264 -c:a aac -f mp4",
+                                "-c:v libx264 -c:a aac -f matroska"}) {
+    encode_voice(video + "-af \"aselect='not(between(t,0.3,0.7))'\" " + arguments);
+    EXPECT_NEAR(measure_delay_ms(), 0, 7) << arguments;
+    encode_voice(video + "-af asetpts=PTS+0.5/TB " + arguments);
+    EXPECT_NEAR(measure_delay_ms(500), 500, 7) << arguments;
+  }
+}
+
+TEST_F(AudioFileTest, RefusesATruncatedMp4WithALateTrack) {
+  for (const char* arguments : {"-itsoffset 1.9 -f lavfi -i color=s=16x16:d=2 -vsync passthrough",
+                                "-af asetpts=PTS+2/TB"}) {
+    encode_voice(fmt::format("{} -movflags faststart -f mp4", arguments));
+    EXPECT_EQ(get_failure(), "") << arguments;
+    std::filesystem::resize_file(path, std::filesystem::file_size(path) * 8 / 10);
+    EXPECT_THAT(get_failure(), HasSubstr("truncated")) << arguments;
+  }
+}
+
+TEST_F(AudioFileTest, OtherBytesMayFollowOnlyTheEndOfAnOggStream) {
+  for (const char* arguments : {"-c:a libvorbis -f ogg", "-c:a libopus -f ogg"}) {
+    SCOPED_TRACE(arguments);
+    encode_voice(arguments);
+    const std::string content = read_content();
+    const size_t last_page_offset = content.rfind("OggS");
+    write_content(content + "TAG" + std::string(125, ' '));
+    expect_voice();
+    for (const size_t zero_count : {40'000, 200'000}) {
+      for (const size_t size : {content.size() / 2, last_page_offset, content.size() - 100}) {
+        write_content(content.substr(0, size) + std::string(zero_count, '\0'));
+        EXPECT_THAT(get_failure(), HasSubstr("corrupt")) << size;
+      }
+    }
+    write_content(content.substr(0, last_page_offset));
+    EXPECT_EQ(get_failure(), "") << "a stream is read as far as it goes";
+  }
+}
+
+TEST_F(AudioFileTest, ReadsTheDefaultAudioTrack) {
+  for (const char* container : {"mp4", "matroska"}) {
+    SCOPED_TRACE(container);
+    encode_voice(
+        fmt::format("-f lavfi -i anullsrc=d=4 -map 1 -map 0 -c:a aac -disposition:a:0 0 "
+                    "-disposition:a:1 default -f {}",
+                    container));
+    expect_voice();
+  }
+}
+
+TEST_F(AudioFileTest, ReadsFilesThatSoxWroteToAPipe) {
+  encode_voice("-f aiff");
+  std::string content = read_content();
+  content.replace(4, 4, "\x7F\0\0\x50", 4);
+  content.replace(content.find("COMM") + 10, 4, "\x3F\x80\0\0", 4);
+  content.replace(content.find("SSND") + 4, 4, "\x7F\0\0\x08", 4);
+  write_content(content);
+  expect_voice();
+
+  encode_voice("-c:a pcm_s24le -f wav");
+  content = read_content();
+  content.replace(4, 4, "\x48\xF0\xFF\x7F", 4);
+  content.replace(content.find("data"), 8,
+                  "fact\4\0\0\0\x55\xA5\xAA\x2A"
+                  "data\xFF\xEF\xFF\x7F",
+                  20);
+  write_content(content);
+  expect_voice();
+}
+
+TEST_F(AudioFileTest, ReadsAlacInCafAtLowRatesOnlyIfItIsIntact) {
+  for (const int rate : {8000, 16000, 22050}) {
+    // The last packet has 10 of 4,096 samples.
+    encode_voice(
+        fmt::format("-af aresample={},atrim=end_sample={} -c:a alac -f caf", rate, 6 * 4096 + 10));
+    EXPECT_EQ(get_failure(), "") << rate;
+    std::filesystem::resize_file(path, std::filesystem::file_size(path) - 500);
+    EXPECT_THAT(get_failure(), HasSubstr("truncated")) << rate;
+  }
+}
+
+class AacDelayTest : public AudioTimelineTest {
+ protected:
+  /// Imitates an encoder with a delay of `delay_samples`. With `bitexact`, FFmpeg omits its name.
+  [[nodiscard]] double measure_error_ms(int rate, int delay_samples) const {
+    encode_voice(fmt::format("-af aresample={},adelay={}S -flags +bitexact -f adts", rate,
+                             delay_samples - 1024));
+    return std::abs(measure_delay_ms());
+  }
+};
+
+TEST_F(AacDelayTest, RemovesTheDelayOfFfmpegAppleAndAndroid) {
+  for (const int rate : {16000, 22050, 32000, 44100}) {
+    encode_voice(fmt::format("-ar {} -f adts", rate));
+    EXPECT_NEAR(measure_delay_ms(), 0, 0.1) << rate;
+    for (const int delay_samples : {2048, 2112})
+      EXPECT_LE(measure_error_ms(rate, delay_samples), 25) << rate << " Hz, " << delay_samples;
+  }
+}
+
+TEST_F(AacDelayTest, AnUnnamedEncoderWithTheShortestDelayIsWithinTheLimit) {
+  for (const int rate : {22050, 32000, 44100}) EXPECT_LE(measure_error_ms(rate, 1024), 25) << rate;
+}
+
+// Expected failure (WRONG-42): the error should be at most 25 ms.
+TEST_F(AacDelayTest, AnUnnamedEncoderWithTheShortestDelayIsEarlyAt16Khz) {
+  EXPECT_GT(measure_error_ms(16000, 1024), 25);
 }
 
 TEST_F(AudioFileTest, RemovesTheUnstatedDelayOfHeAac) {

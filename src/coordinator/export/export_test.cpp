@@ -12,6 +12,7 @@
 #include <csignal>
 #include <fstream>
 #include <numbers>
+#include <random>
 #include <sstream>
 
 #include "audio/opus_codec.h"
@@ -246,6 +247,23 @@ TEST_F(ExportTest, ASilentPassDoesNotReplaceASungOne) {
         compute_snr_db(read_samples("cy" + extension), 110, 600, {kHighTone.frequency, 0.005}),
         kAlignedSnrDb);
   }
+}
+
+// Expected failure (WRONG-42): the stem should keep the earlier pass.
+TEST_F(ExportTest, ACoughReplacesTheEarlierPass) {
+  record_duet(300);
+  const uint32_t second_pass = add_segment(0, 300);
+  record_tone(1, second_pass, 0, 300, kRoomNoise);
+  std::minstd_rand random(1);
+  Samples cough(15 * kFrameSamples);
+  for (float& sample : cough) sample = std::uniform_real_distribution(-0.3F, 0.3F)(random);
+  uint32_t frame_index = 150;
+  for (const auto& packet : audio::encode_stream(cough, {}))
+    frames[{1, second_pass, frame_index++}] = as_string_view(packet);
+  run_export();
+  const Samples stem = read_samples("ann.wav");
+  EXPECT_GT(compute_snr_db(stem, 1, 135, kLowTone), kAlignedSnrDb);
+  EXPECT_LT(compute_snr_db(stem, 150, 165, kLowTone), 0);
 }
 
 TEST_F(ExportTest, ALaterPassReplacesOnlyThePhrasesThatWereSungAgain) {
