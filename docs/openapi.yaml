@@ -685,6 +685,7 @@ components:
         is_imposed: {type: boolean, description: A host or the backend set this mute or gain.}
         erasure: {$ref: "#/components/schemas/UserErasure"}
         is_from_member: {type: boolean, description: A member sent the command.}
+        is_resumable: {type: boolean, description: Another instance may have sent this leave. The one that had the seat can resume.}
         unsettled_participant_mask: {$ref: "#/components/schemas/Id"}
     UserErasure:
       type: object

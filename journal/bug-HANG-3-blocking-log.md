@@ -37,3 +37,8 @@ spdlog's asynchronous logger was not used: its destructor joins the blocked thre
 The library wrote its few warnings on the network thread to spdlog's default logger, which is standard output. They now
 go through the same queue to standard error. Its thread starts at the first warning, and the app's exit then waits up to
 1 s for it. An app's own spdlog logger no longer gets them. `LibraryLogDeathTest` shows it; there is no script.
+
+A reviewer found two defects in that change. The queue's thread took SIGPIPE from a closed pipe, which killed an app with the
+default action; it now blocks that signal. A forked child inherited the queue without its thread, and possibly with its lock
+held, so its exit could wait or hang and its warnings were lost; fork handlers now reset the queue. `LibraryLogDeathTest`
+has a test for each.

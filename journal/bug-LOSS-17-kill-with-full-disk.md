@@ -24,3 +24,8 @@ fill. That loss is reported, and the stem stays incomplete.
 
 The first version opened the volatile file for every frame. `failed_spool_disk_gives_complete_stem.py` delays every
 `openat`, and so froze the network thread. The file now stays open, and the disk's thread creates its successor.
+
+**What is still open.** The limit of 128 MiB and the loss beyond it are the documented behaviour, and those frames are
+counted up to the last checkpoint (`SpoolTest.CountsTheFramesBeyondItsLimitAfterAKill`). With the disk and shared memory
+both full, no checkpoint can be written, so the loss is reported without its number.
+`SpoolTest.AKillWithFullDiskAndSharedMemoryShouldCountTheLostFrames` is the expected failure.

@@ -15,9 +15,18 @@ leave, and any other command 403. That also keeps a replaced run from unmuting i
 **Tests.** `InstanceTest.ReplacedInstanceSendsNoCommand`, `OutageTest.LeaveOfAReplacedAppDoesNotUnseatItsSuccessor`,
 `tests/repro/client/replaced_client_leaves.py`, `tests/repro/mixer/replaced_instance_leave_evicts_successor.py`.
 
-**Rejected and remaining.** Two runs of an earlier libcuckoo with one ticket send identical requests, so no server can
-tell them apart.
+**Earlier apps.** Two runs of the libcuckoo of f00763d can send identical leaves, so the primary judges by what the seated
+run does. The record lists the users with a run that ended without its own leave. Their leave with `flag` and without
+`Instance-Id` gets `unavailable` while the seated run is capturing, or owes the declaration of the recording take: a run
+does both before its own leave. A listener, or a silent singer between songs, shows nothing, so the leave then applies
+with `is_resumable`, and the seated run can resume as after a timeout.
 
-**Not tried.** The primary could answer `unavailable` to a leave without `Instance-Id` while the seat's run has replaced
-another and is still capturing, because a run stops capturing before its own leave. That would not protect a muted
-successor or a listener.
+**Cost for earlier apps.** The replaced app's leave takes 3 s to fail. A successor that captures nothing hears nothing
+until it resumes, over a second later, and needs a valid ticket and a free seat for that. A successor that leaves in
+mid-song, and whose declaration did not go through the current primary, keeps its seat for 60 s. One new field each in
+the room's record and in the event.
+
+**Tests for earlier apps.** `AnonymousLeaveTest`, `tests/repro/client/previous_library_replaced_client_leaves.py`.
+
+**Rejected.** Telling the runs apart by their tickets fails for an app that reuses its ticket. Refusing every such leave
+would keep the seat of each relaunched app for 60 s.

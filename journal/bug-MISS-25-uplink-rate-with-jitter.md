@@ -20,3 +20,5 @@ stays within that of the longest supported round trip. The script then measured 
 concealment of 16 seeds rose from 4.7% to 9.1%; with a reset on congestion it is 5.7% (simulated). Partly fixed: at a
 round trip of 170 ms with 15 ms of jitter the gap limit leaves no margin, and the uplink takes about 190 and 128 kbit/s.
 With 25 ms of jitter and 5% of loss the data saver takes about 121 (simulated, first version).
+
+`ClientLinkTest.ExpectedFailureMiss25UplinkRateWithJitterAndALongRoundTrip` is the expected failure.

@@ -24,3 +24,7 @@ take. Dropping the frames in the client would silence the room for the whole out
 **Earlier apps.** A server can acknowledge such a frame, and must then keep it; refuse it, which gives a false loss
 (WRONG-57); or ignore it, which stalls the app (LOSS-23). Ending renderings at the song's length would hide the talk from
 files but not from the frames routes, and files are promised to end at the furthest position that a singer reached.
+
+Such an app also declares those frames, so a take that acknowledged and dropped them would be incomplete. It stops by itself
+only while its primary is silent, and a primary that withheld acknowledgements would cause a failover.
+`UploadPermissionTest.TalkAfterTheSongOfAnEarlierAppShouldNotBeSaved` is the expected failure.

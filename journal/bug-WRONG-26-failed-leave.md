@@ -12,7 +12,7 @@ it had a grant.
 declared until the seat has timed out. Destruction always asks the session to leave, which waits for a join that is in
 flight or of unknown outcome.
 
-**Cost.** A session whose ticket has expired ends with `CUCKOO_UNAUTHENTICATED`; `cuckoo sing` only logs that. An
+**Cost.** `cuckoo sing` only logs a failed leave. An
 offline leave takes up to 18 s to end. Destroying a client whose coordinators are silent takes its full 3 s.
 
 **Tests.** `OutageTest.LeaveIsRetriedThroughAnOutageOfTheApi`,
@@ -21,6 +21,9 @@ offline leave takes up to 18 s to end. Destroying a client whose coordinators ar
 `tests/repro/client/destroy_during_join.py`.
 
 **Rejected and remaining.** A run whose join is applied and that never receives any grant has no upload token, so a take
-in its 60 s stays incomplete. An expired ticket still cannot free the seat.
+in its 60 s stays incomplete.
 
-**Not tried.** The upload token names the run and outlives the ticket, so it could authenticate a leave.
+**Expired ticket.** After a 401, the client repeats the leave as an upload request with `leave_command_id`. The upload
+token names the run and outlives the ticket, and frees only that run's seat. A coordinator of f00763d ignores the field,
+and the session then ends with the ticket's error. Tests: `OutageTest.LeaveWithAnExpiredTicketFreesTheSeat`,
+`UploadPermissionTest.UploadTokenFreesOnlyTheSeatOfItsOwnRun`, `tests/repro/client/leave_with_expired_ticket.py`.

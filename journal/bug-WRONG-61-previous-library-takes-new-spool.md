@@ -10,7 +10,7 @@
 
 **Tests.** `tests/repro/client/previous_library_takes_new_spool.py` fails.
 
-`SpoolTest.AKillWithoutVolatileFilesShouldLoseNothing` is an expected failure for the same cause, with the current reader.
+`SpoolTest.AnEarlierLibraryShouldFindTheEndOfAKilledRun` is the expected failure. It applies that library's rule to the files.
 
 **Rejected.** A second marker on the disk would make the script pass. That library reads only the disk, so it would then
 call a short stem complete after a hung disk or a power loss, which is [WRONG-9](bug-WRONG-9-failed-disk-or-power-loss.md).

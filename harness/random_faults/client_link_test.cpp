@@ -1,6 +1,7 @@
 // What members hear when their own links are slow, blocked or break.
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "harness/checker/checker.h"
@@ -233,6 +234,13 @@ TEST_F(ClientLinkTest, TheDataSaverKeepsALossyLinkBelow110Kilobits) {
   expect_complete_take();
 }
 
+/// Includes one IP and UDP header per frame.
+double compute_uplink_kbit_s(const history::ClientHistory& singer) {
+  return (static_cast<double>(singer.uplink_bytes) / static_cast<double>(singer.playouts.size()) +
+          28) *
+         0.4;
+}
+
 TEST_F(ClientLinkTest, JitterKeepsTheUplinkWithinItsRates) {
   for (const bool saves_data : {false, true}) {
     for (const auto& [delay_ms, jitter_ms, loss_percent] :
@@ -243,16 +251,21 @@ TEST_F(ClientLinkTest, JitterKeepsTheUplinkWithinItsRates) {
                saves_data, delay_ms, jitter_ms, loss_percent),
            .room = "singers = { 2 = 1 }\nlinks = { mobile = 1 }\naudio_fraction = 0",
            .duration_s = 60});
-      const history::ClientHistory& singer = get_singer(1);
-      const double kbit_s =
-          (static_cast<double>(singer.uplink_bytes) / static_cast<double>(singer.playouts.size()) +
-           28) *
-          0.4;
+      const double kbit_s = compute_uplink_kbit_s(get_singer(1));
       fmt::print("data saver {}: {:.0f} kbit/s\n", saves_data, kbit_s);
       EXPECT_LT(kbit_s, saves_data ? 110 : 175);
       expect_complete_take();
     }
   }
+}
+
+TEST_F(ClientLinkTest, ExpectedFailureMiss25UplinkRateWithJitterAndALongRoundTrip) {
+  simulate_scenario({.more = "[links.mobile]\ndelay_ms = 85\njitter_ms = 15\nloss_percent = 3",
+                     .room = "singers = { 2 = 1 }\nlinks = { mobile = 1 }\naudio_fraction = 0",
+                     .duration_s = 60});
+  const double kbit_s = compute_uplink_kbit_s(get_singer(1));
+  fmt::print("{:.0f} kbit/s\n", kbit_s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(kbit_s, 175) << "MISS-25", "MISS-25");
 }
 
 /// The keys of a link that a singer changes to in mid-song, or has from the start.

@@ -194,10 +194,11 @@ class MixerNode final : public Mixer {
   /// A declaration that is malformed, or is another instance's, is never acknowledged.
   void save_declaration(const FrameToSave& frame) {
     const auto declaration = protocol::parse_declaration(frame.payload.get_bytes());
-    const RoomController* room = rooms_.find_room(frame.room_id);
+    RoomController* room = rooms_.find_room(frame.room_id);
     if (!declaration || room == nullptr) return;
     const pb::Member* member = protocol::find_member(room->get_state(), frame.member_id);
     if (member == nullptr || member->instance_id() != declaration->instance_id()) return;
+    room->get_leave_guard().record_declaration(*member, frame.stamp.take_number);
     take_writer_->append_declaration({frame.room_id, frame.stamp.take_number}, frame.member_id,
                                      *declaration, frame.receipt);
   }

@@ -63,13 +63,30 @@ Future<Result<pb::RoomEvent>> RoomController::apply_command(pb::RoomCommandReque
   }
   if (const Status status = check_command_fields(request); !status)
     return make_ready_future<Result<pb::RoomEvent>>(status.error());
+  return is_anonymous_leave(request) ? propose_anonymous_leave(std::move(request))
+                                     : propose_command(std::move(request));
+}
+
+Future<Result<pb::RoomEvent>> RoomController::propose_anonymous_leave(
+    pb::RoomCommandRequest request) {
+  const std::weak_ptr<RoomController> room = weak_from_this();
+  if (is_primary() && is_established()) co_await refresh_snapshot();
+  if (room.expired() || is_removed_) co_return make_not_primary_error();
+  auto outcome = propose_command(std::move(request));
+  co_return co_await outcome;
+}
+
+Future<Result<pb::RoomEvent>> RoomController::propose_command(pb::RoomCommandRequest request) {
   const uint64_t command_id = request.command().id();
   const bool is_from_member = request.has_issuer();
   const pb::CommandKind kind = request.command().kind();
   auto proposal = [this, request = std::move(request)](const pb::RoomRecord& record) {
+    Result<pb::RoomEvent> decision = decide_command(record, request);
+    if (is_anonymous_leave(request))
+      decision = leave_guard_.check_decision(record, snapshot_, std::move(decision));
     return limits_.limit_decision(context_.environment.scheduler.now(),
                                   request.has_issuer() ? &request.issuer() : nullptr,
-                                  decide_command(record, request));
+                                  std::move(decision));
   };
   auto outcome = log_->propose_event(std::move(proposal), command_id, is_from_member);
   const bool may_change_window =

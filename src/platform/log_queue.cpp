@@ -1,8 +1,12 @@
 #include "platform/log_queue.h"
 
+#include <pthread.h>
 #include <unistd.h>
 
+#include <csignal>
+#include <memory>
 #include <thread>
+#include <utility>
 
 namespace cuckoo {
 
@@ -11,12 +15,26 @@ LogQueue& LogQueue::get_instance() {
   return *instance;
 }
 
-LogQueue::LogQueue() { std::thread(&LogQueue::write_lines, this).detach(); }
+LogQueue::LogQueue() {
+  pthread_atfork([] { get_instance().mutex_.lock(); }, [] { get_instance().mutex_.unlock(); },
+                 [] { get_instance().reset_after_fork(); });
+}
+
+void LogQueue::reset_after_fork() {
+  // The inherited object counts the parent's thread as a waiter, so its destructor would block.
+  std::construct_at(&change_);
+  lines_.clear();
+  byte_count_ = 0;
+  is_stalled_ = has_thread_ = false;
+  mutex_.unlock();
+}
 
 bool LogQueue::push_line(std::string line) {
   constexpr size_t kMaxQueuedBytes = 1 << 20;
   const std::scoped_lock lock(mutex_);
   if (byte_count_ >= kMaxQueuedBytes) return false;
+  if (!has_thread_) std::thread(&LogQueue::write_lines, this).detach();
+  has_thread_ = true;
   byte_count_ += lines_.emplace_back(std::move(line)).size();
   change_.notify_all();
   return true;
@@ -30,6 +48,11 @@ bool LogQueue::wait_until_empty(Duration timeout) {
 }
 
 void LogQueue::write_lines() {
+  // A closed pipe must not kill a process that has the default action for SIGPIPE.
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGPIPE);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   for (std::unique_lock lock(mutex_);; change_.notify_all()) {
     change_.wait(lock, [this] { return !lines_.empty(); });
     std::string_view bytes = lines_.front();

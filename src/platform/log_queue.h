@@ -23,6 +23,8 @@ class LogQueue {
 
  private:
   LogQueue();
+  /// Runs in a forked child, with `mutex_` locked. The parent writes the queued lines.
+  void reset_after_fork();
   void write_lines();
 
   std::mutex mutex_;
@@ -31,6 +33,7 @@ class LogQueue {
   std::deque<std::string> lines_;
   size_t byte_count_ = 0;
   bool is_stalled_ = false;
+  bool has_thread_ = false;
 };
 
 }  // namespace cuckoo

@@ -4,6 +4,7 @@
 
 #include "base/frame.h"
 #include "base/ids.h"
+#include "base/result.h"
 #include "base/timeline.h"
 #include "protocol/room.pb.h"
 
@@ -51,5 +52,11 @@ bool is_take_writable(const pb::RoomState& state, uint32_t take_number);
 
 Timeline make_timeline(const pb::RoomState& state);
 Timeline::Segment make_timeline_segment(const pb::Segment& segment);
+
+/// For the error of a leave.
+inline bool implies_no_seat(const Error& error) {
+  return error.code == ErrorCode::kConflict || error.code == ErrorCode::kNotFound ||
+         error.code == ErrorCode::kPermissionDenied;
+}
 
 }  // namespace cuckoo::protocol

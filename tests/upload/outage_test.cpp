@@ -43,6 +43,7 @@ class Phone final : public client::ClientObserver, private PathSender {
     partition_id_ = network_.add_partition({node.process.get_host()}, servers);
   }
   void leave_room() { member_->get_session().leave_room(); }
+  void drop_instance_id() { http_client_.drops_instance_id = true; }
   void go_online() { network_.heal_partition(partition_id_); }
 
   simulator::Node node;
@@ -181,6 +182,98 @@ TEST_F(OutageTest, LeaveOfAReplacedAppDoesNotUnseatItsSuccessor) {
   world.run_for(5s);
   EXPECT_TRUE(ana.end_status);
   EXPECT_FALSE(tablet.end_status);
+}
+
+/// A second run of ana's app has taken the seat, and the first sends no Instance-Id.
+class AnonymousLeaveTest : public OutageTest {
+ protected:
+  Phone& replace_ana(pb::Role role = pb::ROLE_SINGER) {
+    ticket = create_ticket("ana", 1h, role);
+    Phone& tablet = phones.emplace_back(simulation, cluster, access, "tablet", ticket, nullptr);
+    world.run_for(3s);
+    return tablet;
+  }
+
+  Result<pb::RoomEvent> send_anonymous_leave() {
+    pb::Command command;
+    command.set_id(world.get_random()() | 1);
+    command.set_kind(pb::COMMAND_LEAVE);
+    command.set_flag(true);
+    const auto channel =
+        api_client::create_control_channel(app, http_client, access.coordinator_addresses, ticket);
+    http_client.drops_instance_id = true;
+    return world.wait_for(channel->send_command(command));
+  }
+
+  int count_members() { return world.wait_for(backend.get_room(take_id.room_id))->members_size(); }
+
+  void expect_stem_of(const Phone& phone, Duration min_duration) {
+    apply_command(pb::COMMAND_STOP);
+    EXPECT_TRUE(get_participant(read_finished_take(), "ana").is_complete());
+    EXPECT_TRUE(read_stem("ana") == phone.captured_payloads);
+    EXPECT_GE(phone.captured_payloads.size(), min_duration / kFrameDuration);
+  }
+
+  std::string ticket;
+};
+
+TEST_F(AnonymousLeaveTest, SuccessorWhoIsTalkingKeepsItsSeat) {
+  const Phone& tablet = replace_ana();
+  EXPECT_FALSE(send_anonymous_leave());
+  sing_for(5s);
+  EXPECT_FALSE(tablet.end_status);
+  expect_stem_of(tablet, 4s);
+}
+
+TEST_F(AnonymousLeaveTest, SuccessorWhoIsSingingOfflineKeepsItsSeat) {
+  Phone& tablet = replace_ana();
+  sing_for(2s);
+  tablet.go_offline();
+  world.run_for(5s);
+  EXPECT_FALSE(send_anonymous_leave());
+  world.run_for(5s);
+  tablet.go_online();
+  world.run_for(5s);
+  EXPECT_FALSE(tablet.end_status);
+  expect_stem_of(tablet, 16s);
+}
+
+TEST_F(AnonymousLeaveTest, MutedSuccessorResumesWithItsMuteAndCanSing) {
+  const Phone& tablet = replace_ana();
+  apply_command(pb::COMMAND_SET_MUTED, "ana", true);
+  world.run_for(1s);
+  EXPECT_TRUE(send_anonymous_leave()->is_resumable());
+  world.run_for(3s);
+  ASSERT_EQ(count_members(), 2);
+  sing_for(2s);
+  EXPECT_THAT(tablet.captured_payloads, testing::IsEmpty());
+  apply_command(pb::COMMAND_SET_MUTED, "ana", false);
+  world.run_for(5s);
+  EXPECT_FALSE(tablet.end_status);
+  expect_stem_of(tablet, 4s);
+}
+
+TEST_F(AnonymousLeaveTest, ListeningSuccessorResumes) {
+  const Phone& tablet = replace_ana(pb::ROLE_LISTENER);
+  sing_for(2s);
+  EXPECT_TRUE(send_anonymous_leave());
+  world.run_for(3s);
+  EXPECT_EQ(count_members(), 2);
+  EXPECT_FALSE(tablet.end_status);
+}
+
+TEST_F(AnonymousLeaveTest, SuccessorLeavesInMidSongWithinASecond) {
+  Phone& tablet = replace_ana();
+  tablet.drop_instance_id();
+  sing_for(5s);
+  tablet.leave_room();
+  ASSERT_TRUE(world.run_until([&] { return tablet.end_status.has_value(); }, 1s));
+  EXPECT_TRUE(*tablet.end_status);
+  world.run_for(5s);
+  EXPECT_EQ(count_members(), 1);
+  apply_command(pb::COMMAND_STOP);
+  world.run_for(3s);
+  EXPECT_TRUE(world.wait_for(backend.get_take(take_id))->is_complete());
 }
 
 TEST_F(OutageTest, SingerWhoIsRemovedWhileOnlineGivesUpNoFrame) {
@@ -499,14 +592,29 @@ TEST_F(OutageTest, LeaveIsRetriedThroughAnOutageOfTheApi) {
 }
 
 TEST_F(OutageTest, FailedLeaveIsAnErrorAndTheNextTakeIsDeclared) {
-  Phone& cy = add_phone("cy", 5s);
+  Phone& cy = add_phone("cy");
   world.run_for(10s);
+  cy.go_offline(load::Role::kCoordinator);
   cy.leave_room();
-  world.run_for(5s);
-  EXPECT_TRUE(cy.end_status.value().has_error(ErrorCode::kUnauthenticated));
+  ASSERT_TRUE(world.run_until([&] { return cy.end_status.has_value(); }, 25s));
+  EXPECT_THAT(cy.end_status->error().message, testing::HasSubstr("the leave failed"));
+  cy.go_online();
   sing_for(2s);
   apply_command(pb::COMMAND_STOP);
-  EXPECT_TRUE(read_finished_take().is_complete());
+  const api::Take take = read_finished_take();
+  EXPECT_EQ(take.description().participants_size(), 3);
+  EXPECT_TRUE(take.is_complete());
+}
+
+TEST_F(OutageTest, LeaveWithAnExpiredTicketFreesTheSeat) {
+  apply_command(pb::COMMAND_REMOVE, "cy");
+  Phone& cy = add_phone("cy", 5s);
+  sing_for(10s);
+  cy.leave_room();
+  ASSERT_TRUE(world.run_until([&] { return cy.end_status.has_value(); }, 2s));
+  EXPECT_EQ(world.wait_for(backend.get_room(take_id.room_id))->members_size(), 2);
+  apply_command(pb::COMMAND_STOP);
+  expect_whole_stem(read_finished_take(), cy, 8s);
 }
 
 TEST_F(OutageTest, SessionEndsIfTheDeviceGoesOfflineBeforeAMixerHasAnswered) {

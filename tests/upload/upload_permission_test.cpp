@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include "harness/load/fault_injector.h"
 #include "protocol/capture.h"
@@ -491,6 +492,34 @@ TEST_F(UploadPermissionTest, OneMembersFloodIsLimitedAndLeavesOthersAlone) {
   world.run_for(1s);
   EXPECT_NEAR(status_counts[200], 40, 2);
   EXPECT_EQ(status_counts[200] + status_counts[429], 400);
+}
+
+TEST_F(UploadPermissionTest, UploadTokenFreesOnlyTheSeatOfItsOwnRun) {
+  const UploadingMember tablet = join_room("ana");
+  pb::UploadRequest leave;
+  leave.set_take_number(take_id.number);
+  leave.set_lists_undeclared_takes(true);
+  leave.set_leave_command_id(1);
+  EXPECT_EQ(send_upload(ana, leave), "");
+  EXPECT_TRUE(list_undeclared_takes(tablet, take_id.number).has_seat());
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_EQ(send_upload(tablet, leave), "");
+    EXPECT_FALSE(list_undeclared_takes(tablet, take_id.number).has_seat());
+  }
+}
+
+// Expected failure: the libcuckoo of f00763d sends such frames while the stop is late.
+TEST_F(UploadPermissionTest, TalkAfterTheSongOfAnEarlierAppShouldNotBeSaved) {
+  finish_take_after(1s);
+  set_song_length(100);
+  start_take();
+  world.run_for(5s);
+  pb::UploadRequest upload = make_upload(0, 150);
+  upload.mutable_runs(0)->set_segment(take_id.number);
+  send_upload(ana, upload);
+  const api::Take take = read_finished_take();
+  EXPECT_GE(read_stem("ana").size(), 100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(take.frame_count(), 100) << "WRONG-17", "WRONG-17");
 }
 
 }  // namespace

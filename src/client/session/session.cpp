@@ -41,12 +41,6 @@ Error make_no_path_error() {
           "is offline, a firewall blocks both, or the mixers' addresses are unreachable"};
 }
 
-/// For the error of a leave.
-bool implies_no_seat(const Error& error) {
-  return error.code == ErrorCode::kConflict || error.code == ErrorCode::kNotFound ||
-         error.code == ErrorCode::kPermissionDenied;
-}
-
 /// Membership and the room's state. MediaChannel and TakeRecorder do the rest.
 class RoomSession final : public Session, public std::enable_shared_from_this<RoomSession> {
  public:
@@ -310,7 +304,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
   [[nodiscard]] bool is_end_of_run(const pb::RoomEvent& event) const {
     const pb::Command& command = event.command();
     return command.kind() == pb::COMMAND_REMOVE ||
-           (command.kind() == pb::COMMAND_LEAVE && command.id() != 0) ||
+           (command.kind() == pb::COMMAND_LEAVE && command.id() != 0 && !event.is_resumable()) ||
            (event.has_member() && event.member().instance_id() != instance_id_);
   }
 
@@ -367,15 +361,36 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
       if (session.expired() || has_ended_) co_return;
       if (event) recorder_.skip_events(state_.sequence(), event->sequence());
       has_left_ = static_cast<bool>(event);
-      if (event || implies_no_seat(event.error()) || has_seen_end_of_run() || state_.is_closed())
+      if (event || protocol::implies_no_seat(event.error()) || has_seen_end_of_run() ||
+          state_.is_closed())
         co_return end_session({});
+      Status status = event.error();
+      if (event.has_error(ErrorCode::kUnauthenticated)) {
+        auto leave = leave_by_upload(event.error());
+        status = co_await leave;
+        if (session.expired()) co_return;
+        if (status) co_return end_session({});
+      }
       const bool is_retriable =
-          is_transient(event.error()) || event.has_error(ErrorCode::kRateLimited);
+          is_transient(status.error()) || status.has_error(ErrorCode::kRateLimited);
       if (!is_retriable || scheduler_.now() >= retry_end)
-        co_return end_without_leave(event.error());
+        co_return end_without_leave(status.error());
       co_await scheduler_.sleep_for(kLeaveRetryInterval);
       if (session.expired()) co_return;
     }
+  }
+
+  /// The upload token outlives the ticket. Returns `ticket_error` if the coordinator ignores the
+  /// leave, as one of an earlier release does.
+  Future<Status> leave_by_upload(Error ticket_error) {
+    pb::UploadRequest request;
+    request.set_take_number(state_.sequence());
+    request.set_lists_undeclared_takes(true);
+    request.set_leave_command_id(random_() | 1);
+    const Result<pb::UploadResponse> response =
+        co_await control_channel_.send_upload(recorder_.get_upload_token(), request);
+    if (!response) co_return response.error();
+    co_return response->has_seat() ? Status(ticket_error) : Status();
   }
 
   void end_without_leave(Error error) {

@@ -292,6 +292,46 @@ TEST_F(SpoolTest, KeepsItsLimitAndUploadsTheRestFromMemory) {
   EXPECT_GT(stem.size(), 2000);
 }
 
+TEST_F(SpoolTest, CountsTheFramesBeyondItsLimitAfterAKill) {
+  options.max_bytes = 512 << 10;
+  begin_take();
+  capture_frames(15'007);
+  launch_app();
+  const FrameTotals totals = wait_for_uploads().totals;
+  EXPECT_TRUE(totals.loss.has_error(ErrorCode::kDataLoss));
+  EXPECT_LE(stem.size() + totals.abandoned_count, frame_count);
+  EXPECT_GE(stem.size() + totals.abandoned_count,
+            frame_count - kCheckpointInterval / kFrameDuration);
+  EXPECT_FALSE(is_stem_complete());
+}
+
+// Expected failure: with no space for a checkpoint, nothing records the number of frames.
+TEST_F(SpoolTest, AKillWithFullDiskAndSharedMemoryShouldCountTheLostFrames) {
+  begin_take();
+  capture_frames(100);
+  storage.is_full = true;
+  capture_frames(200);
+  storage.is_full = false;
+  launch_app();
+  const FrameTotals totals = wait_for_uploads().totals;
+  EXPECT_TRUE(totals.loss.has_error(ErrorCode::kDataLoss));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(stem.size() + totals.abandoned_count, 250) << "LOSS-17",
+                          "LOSS-17");
+}
+
+// Expected failure: the libcuckoo of f00763d reads only the disk, and declares a log only if it has
+// a marker or a final checkpoint.
+TEST_F(SpoolTest, AnEarlierLibraryShouldFindTheEndOfAKilledRun) {
+  begin_take();
+  capture_frames(100);
+  storage.remove_volatile_files();
+  const RecoveredLog log = parse_logs(storage.take_recovered_files()).begin()->second;
+  EXPECT_EQ(log.payloads.size(), 100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(log.disk_copy.has_marker || log.checkpoint->is_final())
+                              << "WRONG-61",
+                          "WRONG-61");
+}
+
 TEST_F(SpoolTest, CatchesUpAfterFailedWrites) {
   begin_take();
   capture_frames(100);

@@ -118,5 +118,15 @@ TEST_F(ThreadedSpoolDirectoryTest, ReportsFailures) {
               testing::HasSubstr("file"));
 }
 
+TEST(UploadOutcomeTest, ALossAlsoSaysWhatRemainsInTheSpool) {
+  SpoolStatus status;
+  status.totals.record_loss(3, "damage");
+  EXPECT_EQ(get_upload_outcome(status).error().message, status.totals.loss.error().message);
+  status.recovery_status = Error{ErrorCode::kUnavailable, "EIO"};
+  EXPECT_TRUE(get_upload_outcome(status).has_error(ErrorCode::kDataLoss));
+  EXPECT_THAT(get_upload_outcome(status).error().message,
+              testing::EndsWith("upload again, because EIO"));
+}
+
 }  // namespace
 }  // namespace cuckoo::spool

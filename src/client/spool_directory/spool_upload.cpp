@@ -8,6 +8,20 @@
 #include "platform/http_client.h"
 
 namespace cuckoo::spool {
+namespace {
+
+Status check_spool_is_empty(const SpoolStatus& status) {
+  if (!status.recovery_status)
+    return Error{ErrorCode::kUnavailable, status.recovery_status.error().message};
+  if (status.pending_take_count == 0) return {};
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("{} frames of {} takes are still in the spool: {}", status.unsaved_count,
+                           status.pending_take_count,
+                           status.upload_status ? "the timeout passed"
+                                                : status.upload_status.error().message)};
+}
+
+}  // namespace
 
 Result<SpoolStatus> upload_spool_directory(const UploadOptions& options) {
   constexpr Duration kPollInterval = 20ms;
@@ -35,15 +49,11 @@ Result<SpoolStatus> upload_spool_directory(const UploadOptions& options) {
 }
 
 Status get_upload_outcome(const SpoolStatus& status) {
-  if (!status.totals.loss) return status.totals.loss;
-  if (!status.recovery_status)
-    return Error{ErrorCode::kUnavailable, status.recovery_status.error().message};
-  if (status.pending_take_count == 0) return {};
-  return Error{ErrorCode::kUnavailable,
-               fmt::format("{} frames of {} takes are still in the spool: {}", status.unsaved_count,
-                           status.pending_take_count,
-                           status.upload_status ? "the timeout passed"
-                                                : status.upload_status.error().message)};
+  Status remainder = check_spool_is_empty(status);
+  if (status.totals.loss) return remainder;
+  Error loss = status.totals.loss.error();
+  if (!remainder) loss.message += "; upload again, because " + remainder.error().message;
+  return loss;
 }
 
 }  // namespace cuckoo::spool

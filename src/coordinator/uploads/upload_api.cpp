@@ -42,6 +42,13 @@ bool owes_declaration(const pb::TakeDescription& take, const pb::UploadClaims& c
   });
 }
 
+bool has_instance_seat(const Result<VersionedRecord>& room, const pb::UploadClaims& claims) {
+  const pb::Member* member =
+      room ? protocol::find_member(room->record.state(), claims.user_id()) : nullptr;
+  return member != nullptr && member->instance_id() == claims.instance_id() &&
+         !room->record.state().is_closed();
+}
+
 Error make_deleted_take_error(TakeId take_id) {
   return {ErrorCode::kPermissionDenied, fmt::format("take {} is deleted", format_take_id(take_id))};
 }
@@ -49,11 +56,12 @@ Error make_deleted_take_error(TakeId take_id) {
 }  // namespace
 
 UploadApi::UploadApi(Scheduler& scheduler, cluster::KeyValueStore& key_value_store,
-                     TakeReader& take_reader, store::StoreClient& store)
+                     TakeReader& take_reader, store::StoreClient& store, RoomRouter& room_router)
     : scheduler_(scheduler),
       key_value_store_(key_value_store),
       take_reader_(take_reader),
       store_(store),
+      room_router_(room_router),
       rate_limiter_(kUploadsPerSecond, 2 * kUploadsPerSecond) {}
 
 void UploadApi::add_routes(ApiRouter& router) {
@@ -85,6 +93,10 @@ ApiReply UploadApi::receive_upload(ApiRequest request) {
   auto pending_upload = read_upload(std::move(request.http));
   const Result<pb::UploadRequest> upload = co_await pending_upload;
   if (!upload) co_return upload.error();
+  if (upload->leave_command_id() != 0) {
+    const Status status = co_await free_seat(*request.upload_claims, upload->leave_command_id());
+    if (!status) co_return status.error();
+  }
   if (upload->lists_undeclared_takes())
     co_return co_await list_undeclared_takes(*request.upload_claims, upload->take_number());
   const TakeId take_id{request.upload_claims->room_id(), upload->take_number()};
@@ -131,15 +143,31 @@ bool UploadApi::has_description_timed_out(TakeId take_id) {
   return now > description_deadlines_.try_emplace(take_id, now + kDescriptionTimeout).first->second;
 }
 
+Future<Status> UploadApi::free_seat(pb::UploadClaims claims, uint64_t command_id) {
+  // A mixer of an earlier release ignores the instance id.
+  const auto room = co_await read_room_record(key_value_store_, claims.room_id());
+  if (!room && !room.has_error(ErrorCode::kNotFound)) co_return room.error();
+  if (!has_instance_seat(room, claims)) co_return Status();
+  pb::RoomCommandRequest request;
+  request.set_room_id(claims.room_id());
+  request.set_instance_id(claims.instance_id());
+  request.mutable_issuer()->set_room_id(claims.room_id());
+  request.mutable_issuer()->set_user_id(claims.user_id());
+  // The seat shows that no removal up to this event applies to the instance.
+  request.mutable_issuer()->set_issued_sequence(room->record.state().sequence());
+  request.mutable_command()->set_id(command_id);
+  request.mutable_command()->set_kind(pb::COMMAND_LEAVE);
+  request.mutable_command()->set_flag(true);
+  const Result<pb::RoomEvent> event = co_await room_router_.send_command(request);
+  co_return event || protocol::implies_no_seat(event.error()) ? Status() : event.error();
+}
+
 ApiReply UploadApi::list_undeclared_takes(pb::UploadClaims claims, uint32_t after_number) {
   // The seat is read first: if it is gone, every take that the instance owes has begun.
   const auto room = co_await read_room_record(key_value_store_, claims.room_id());
   if (!room && !room.has_error(ErrorCode::kNotFound)) co_return room.error();
-  const pb::Member* member =
-      room ? protocol::find_member(room->record.state(), claims.user_id()) : nullptr;
   pb::UploadResponse response;
-  response.set_has_seat(member != nullptr && member->instance_id() == claims.instance_id() &&
-                        !room->record.state().is_closed());
+  response.set_has_seat(has_instance_seat(room, claims));
   int read_count = 0;
   for (std::string page_token;;) {
     const Result<api::TakePage> page = co_await take_reader_.list_room_takes(

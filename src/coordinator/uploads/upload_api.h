@@ -5,6 +5,7 @@
 #include "coordinator/downloads/take_reader.h"
 #include "coordinator/http/api_router.h"
 #include "coordinator/http/rate_limiter.h"
+#include "coordinator/rooms/room_router.h"
 #include "coordinator/uploads/upload_rules.h"
 
 namespace cuckoo::coordinator {
@@ -13,7 +14,7 @@ namespace cuckoo::coordinator {
 class UploadApi {
  public:
   UploadApi(Scheduler& scheduler, cluster::KeyValueStore& key_value_store, TakeReader& take_reader,
-            store::StoreClient& store);
+            store::StoreClient& store, RoomRouter& room_router);
 
   void add_routes(ApiRouter& router);
 
@@ -23,6 +24,8 @@ class UploadApi {
   /// The arguments must outlive the call.
   Future<Result<UploadPlan>> make_plan(const pb::UploadClaims& claims,
                                        const pb::UploadRequest& upload);
+  /// Succeeds too if the instance has no seat.
+  Future<Status> free_seat(pb::UploadClaims claims, uint64_t command_id);
   ApiReply list_undeclared_takes(pb::UploadClaims claims, uint32_t after_number);
   /// Fails with kPermissionDenied if the take is deleted, so that a client can tell it from a take
   /// that may still turn up.
@@ -34,6 +37,7 @@ class UploadApi {
   cluster::KeyValueStore& key_value_store_;
   TakeReader& take_reader_;
   store::StoreClient& store_;
+  RoomRouter& room_router_;
   RateLimiter rate_limiter_;
   /// By room and user.
   std::map<std::string, int> active_request_counts_;

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "base/result.h"
+#include "mixer/realtime/room_view.h"
+#include "protocol/mixer_rpc.pb.h"
+
+namespace cuckoo::mixer {
+
+/// True for the leave with which an app ends its session, if it does not name the app's run.
+bool is_anonymous_leave(const pb::RoomCommandRequest& request);
+
+/// Keeps the anonymous leave of a run that has lost its seat from ending the run that has it.
+class AmbiguousLeaveGuard {
+ public:
+  /// The member's current run has sent its declaration for `take_number`.
+  void record_declaration(const pb::Member& member, uint32_t take_number);
+
+  /// `decision` is that for an anonymous leave. If an earlier run of the user may have sent it,
+  /// returns kUnavailable while the seated run is not leaving, and otherwise makes it resumable.
+  [[nodiscard]] Result<pb::RoomEvent> check_decision(const pb::RoomRecord& record,
+                                                     const RoomSnapshot& snapshot,
+                                                     Result<pb::RoomEvent> decision) const;
+
+ private:
+  struct Declaration {
+    uint64_t instance_id = 0;
+    uint32_t take_number = 0;
+  };
+
+  [[nodiscard]] bool owes_declaration(const pb::Member& member, uint32_t take_number) const;
+
+  /// The newest, by seat index.
+  std::array<Declaration, kMaxSeats> declarations_;
+};
+
+}  // namespace cuckoo::mixer
