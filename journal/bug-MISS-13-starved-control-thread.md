@@ -15,4 +15,5 @@ only gave its share to other processes.
 **Tests.** `ThreadedRealTimePolicyTest.OtherThreadsKeepTheirPriorityIfRealTimeIsPermitted`.
 
 **Still open.** The script needs idle cores and was not rerun, so the gain is not measured. Time that a hypervisor takes
-is not affected, nor is a mixer without the real-time policy.
+is not affected, nor is a mixer without the real-time policy. `SingingRoom.ExpectedFailureMiss13CommandWhileEveryMixerLacksCpu`
+shows that remainder in the simulator: a command needs several turns of the control threads, and no other mixer has time to take the room.

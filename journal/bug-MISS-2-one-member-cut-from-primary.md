@@ -18,4 +18,5 @@ too.
 
 **Still open.** By calculation, the gap is about 130 ms and both members' round trips, so it exceeds 300 ms once those
 add up to over 170 ms. Only relaying frames between mixers would avoid that. A member who reaches only the second
-standby is not covered.
+standby is not covered. `SingingRoom.ExpectedFailureMiss2GapOfACutOffSingerWithLongRoundTrips` has a gap of 620 ms at round
+trips of 170 ms each (simulated), which is more than that calculation.

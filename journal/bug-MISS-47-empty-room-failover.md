@@ -1,11 +1,20 @@
-# MISS-47: commands fail for 6 s when an empty room loses its primary (open)
+# MISS-47: commands failed for 6 s when an empty room lost its primary (mostly fixed)
 
 **Found by.** An independent tester, recorded histories.
 
 **Symptom.** A command applied after 5.8 s; the limit is 2 s.
 
-**Cause.** From reading: `check_silent_primary` ignores a waiting command.
+**Cause.** Without members, a standby waited 5 s, so that a primary behind a partition had time to record that it has members.
+`check_silent_primary` waited as long when a command was waiting and the record had no member.
 
-**Fix.** None tried.
+**Fix.** While a request waits, the first live standby takes over after 0.5 s without the primary's beacons and heartbeats. That needs
+every member in etcd's record to have fallen silent at least 2.5 s before the primary did.
 
-**Tests.** `tests/repro/history/commands_fail_in_empty_room_failover.py` fails.
+**Cost.** A stall of over 0.5 s can move such a room, which has nobody to disturb.
+
+**Tests.** `RoomWithoutConnectedMembersTest.CommandAppliesWithinTwoSecondsOfACrash`. In
+`tests/repro/history/commands_fail_in_empty_room_failover.py` the command now applies after 0.6 s.
+
+**Remaining.** Members who vanish together with the primary, or have never reached the standby, may be singing with the primary behind a
+partition. A quick takeover would then apply commands that they hear of late, so it still waits:
+`RoomWithoutConnectedMembersTest.ExpectedFailureMiss47MemberVanishesWithThePrimary`.

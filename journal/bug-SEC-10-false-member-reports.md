@@ -22,3 +22,9 @@ one heartbeat later, or 240 ms if that beacon is lost.
 
 **Still possible.** A mixer cannot check an alarm, so a member can still cause a backup and a handover. It can also name
 a dead standby in an epoch, once in 2 s, while that standby is listed.
+
+**Why the alarm stays trusted.** A member who stops sending to the primary and raises an alarm sends every mixer the same packets as one who is cut
+from the primary. The promised gap for that one needs the others' streams at the standby (MISS-2), so their uplinks double in both cases. Limiting the
+handovers would not end the doubling, and an honest member who stays cut off loses the seat after 60 s, so a limit could only stretch 4.5 s to about 15 s
+over three mixers. Relaying frames between mixers would spare the uplinks. Neither was built. A host or the backend can remove the member.
+`TakeoverExpectedFailureTest.Sec10FalseAlarmDoesNotMoveTheRoom` shows it.

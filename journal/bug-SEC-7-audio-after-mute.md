@@ -22,3 +22,8 @@ of recent frames by as much.
 300 ms at each edge of a mute, because its capture can be that far from the room's clock.
 
 Removing the mixers' grace of 1 s was undone (LOSS-23). A client that has not heard of its mute, or says so, is saved for that second.
+
+**Why the second stays.** A mixer has three answers to a frame of that second. If it acknowledges the frame, the take must have it. If it
+refuses, libcuckoo of f00763d resends it for ever and saves nothing more (LOSS-23). A new answer, "discard this frame", would be ignored by that library
+in the same way, and a client that wants to be saved can claim to be that library. A fix therefore has to wait until those apps are no longer
+served. This is reasoning; nothing more was built. `MixRoomTest.ExpectedFailureSec7SavesNothingPastTheSkewAfterAMute` shows it.

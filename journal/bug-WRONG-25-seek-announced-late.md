@@ -24,3 +24,10 @@ a paused mixer from a dead one, nor whether the backend already has a response w
 every client to reject the old mixers' announcements before it answers, which released clients do not, and would still
 contradict that response and fail with one member offline. Members on different timelines are worse than a late seek,
 which they join at the current position.
+
+**No complete fix exists.** Compare two runs. In both, a seek commits, the room's mixers die, and member A's link is down from then on. In the first,
+the announcement reached A just before; in the second it was lost. etcd, the surviving nodes and the other members hold the same data in both. In the
+first, A has switched at the committed position, so the successor must keep it. It therefore keeps it in the second too, where nobody heard of it in time.
+Waiting for A does not help, because A may never return, and the room would take no command until then. A fence in the clients, or a new commit
+with a later position, only covers runs in which every member answers and runs a new libcuckoo, and the backend has no response yet.
+`SingingRoom.ExpectedFailureWrong25AllMixersDieBeforeTheAnnouncement` shows the bug in the simulator.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/log.h"
+#include "mixer/admission/seat_price.h"
 #include "mixer/link_exchange.h"
 #include "mixer/mixer_metrics.h"
 #include "mixer/room_table.h"
@@ -15,6 +16,7 @@ constexpr Duration kExchangeInterval = 10ms;
 /// Frames are collected less often, so that several of a room's share its cache misses.
 constexpr size_t kExchangesPerFrameCollection = 4;
 constexpr Duration kCounterInterval = 1s;
+constexpr Duration kTunnelLoadInterval = 200ms;
 /// A thread that is overloaded for this many heartbeats of one counter interval offers its peers no
 /// seats during kOverloadQuarantine. Otherwise the rooms that it has shed would return at once.
 constexpr uint64_t kMinOverloadedHeartbeats = 5;
@@ -45,6 +47,7 @@ class MixerNode final : public Mixer {
     });
     register_handlers();
     drain_once_replaced();
+    if (options_.count_tunnel_datagrams) measure_tunnel_load();
     reload_rooms_after_etcd_loss();
     cluster::serve_relay_requests(environment, directory);
     exchange_link_shares(context_, rooms_);
@@ -81,6 +84,19 @@ class MixerNode final : public Mixer {
     log_warning("draining, because another process is registered as {}",
                 context_.directory.get_self().id());
     drain();
+  }
+
+  /// Counts datagrams, because anyone can open a tunnel, and one to a standby is nearly idle.
+  Detached measure_tunnel_load() {
+    Scheduler& scheduler = environment_.scheduler;
+    while (true) {
+      const Time start_time = scheduler.now();
+      const uint64_t start_count = options_.count_tunnel_datagrams();
+      co_await scheduler.sleep_for(kTunnelLoadInterval);
+      const auto count = static_cast<int64_t>(options_.count_tunnel_datagrams() - start_count);
+      planner_.set_tunnel_seats(compute_tunnel_seat_count(
+          count * kFrameDuration / (scheduler.now() - start_time), options_.thread_seat_limit));
+    }
   }
 
   /// A room that gets no command would otherwise never notice that its record is gone.

@@ -35,6 +35,8 @@ struct MixerOptions {
   std::vector<MixThreadOptions> threads;
   /// Where clients reach any of the threads through TLS; at most one per address family.
   std::vector<SocketAddress> tunnel_addresses;
+  /// Returns how many datagrams the tunnels have carried to members. May be empty.
+  std::function<uint64_t()> count_tunnel_datagrams;
   /// Seats that one mix thread can serve on time, failover reserve included.
   uint32_t thread_seat_limit = 0;
   /// Builds each thread's engine, given its channel capacity.

@@ -121,6 +121,8 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] bool is_first_standby(const pb::Placement& placement) const;
   [[nodiscard]] bool has_reserve() const;
   [[nodiscard]] bool has_waiting_command() const;
+  /// True if a command waits for a lost primary, with which no member of `state` can be.
+  [[nodiscard]] bool is_takeover_urgent(const pb::RoomState& state) const;
   /// Keeps a mixer that may have been dropped unnoticed from serving a member who returns to it.
   void update_fence();
   void maintain_as_standby();

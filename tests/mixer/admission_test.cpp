@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/keys.h"
@@ -239,6 +240,118 @@ TEST(Admission, LoserOfACreationRaceIsAStandbyBeforeItsWriteFails) {
   cluster.run_for(200ms);
   ASSERT_TRUE(winning_offer.is_ready());
   EXPECT_EQ(call_mixer<pb::MixerLoad>(cluster, 1, pb::MixerLoadRequest())->standby_room_count(), 1);
+}
+
+/// Sends a command as a coordinator does, which also waits at the standbys, and returns its
+/// latency.
+Duration measure_command_latency(MixerCluster& cluster, RoomId room_id) {
+  const pb::Placement placement = cluster.read_record(room_id).state().placement();
+  const Time start_time = cluster.get_backend().process.now();
+  pb::AwaitTakeoverRequest request;
+  request.set_room_id(room_id);
+  request.set_timeout_ms(15'000);
+  std::optional<Future<Result<pb::Empty>>> takeover;
+  for (const int rank : {2, 1}) {
+    const MixerHost& standby = cluster.get_placed_mixer(room_id, rank);
+    if (standby.node.process.is_alive()) {
+      takeover = cluster.get_backend().transport.call<pb::Empty>(placement.mixers(rank).node_id(),
+                                                                 request, 20s);
+    }
+  }
+  EXPECT_TRUE(cluster.simulation.world.wait_for(takeover.value()));
+  EXPECT_TRUE(cluster.apply_command(room_id, make_command(pb::COMMAND_SET_SONG)));
+  return cluster.get_backend().process.now() - start_time;
+}
+
+TEST(RoomWithoutConnectedMembersTest, CommandAppliesWithinTwoSecondsOfACrash) {
+  for (const bool has_offline_member : {false, true}) {
+    for (const int crash_count : {1, 2}) {
+      MixerCluster cluster;
+      ASSERT_TRUE(cluster.create_room(1, 2));
+      if (has_offline_member) cluster.add_singer(1, "first").node.process.kill();
+      cluster.run_for(4s);
+      for (int rank = 0; rank < crash_count; ++rank)
+        cluster.get_placed_mixer(1, rank).node.process.kill();
+      EXPECT_LT(measure_command_latency(cluster, 1), 2s) << has_offline_member << crash_count;
+    }
+  }
+}
+
+TEST(RoomWithoutConnectedMembersTest, ExpectedFailureMiss47MemberVanishesWithThePrimary) {
+  MixerCluster cluster;
+  ASSERT_TRUE(cluster.create_room(1, 2));
+  cluster.add_singer(1, "first").node.process.kill();
+  cluster.mixers[0].node.process.kill();
+  const Duration latency = measure_command_latency(cluster, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, 2s) << "MISS-47", "MISS-47");
+}
+
+TEST(Admission, StandbysLeaveTheRackOfANewPrimary) {
+  MixerCluster cluster(0);
+  for (int index = 0; index < 6; ++index) {
+    cluster.mixers.emplace_back(cluster, "mixer-" + std::to_string(index), 1,
+                                "rack-" + std::to_string(index % 2));
+  }
+  cluster.run_for(4s);
+  ASSERT_TRUE(cluster.create_room(1, 2));
+  cluster.add_singer(1, "first");
+  cluster.run_for(2s);
+  cluster.mixers[0].node.process.kill();
+  cluster.run_for(10s);
+  const pb::RoomState state = cluster.read_record(1).state();
+  ASSERT_EQ(state.placement().mixers_size(), 3);
+  for (const int rank : {0, 1, 2}) {
+    EXPECT_EQ(cluster.get_placed_mixer(1, rank).directory.get_self().rack(),
+              rank == 0 ? "rack-1" : "rack-0");
+  }
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.read_record(1).state().sequence(), state.sequence());
+}
+
+/// One mixer with a seat limit of 360, whose seats are priced at 44 us.
+class TunnelAdmissionTest : public testing::Test {
+ protected:
+  TunnelAdmissionTest() {
+    cluster.mixers.emplace_back(cluster, "mixer-0", 10);
+    cluster.run_for(4s);
+  }
+
+  /// Returns the number of admitted seats.
+  int fill_mixer(bool uses_tunnels) {
+    int seat_count = 0;
+    for (RoomId room_id = 1; cluster.create_room(room_id, kMaxSeats); ++room_id) {
+      seat_count += kMaxSeats;
+      run_tunnels(uses_tunnels ? seat_count : 0);
+    }
+    return seat_count;
+  }
+
+  void run_tunnels(int member_count) {
+    for (Duration time{}; time < 500ms; time += kFrameDuration) {
+      cluster.mixers[0].tunnel_datagram_count += member_count;
+      cluster.run_for(kFrameDuration);
+    }
+  }
+
+  pb::MixerLoad get_load() {
+    return *call_mixer<pb::MixerLoad>(cluster, 0, pb::MixerLoadRequest());
+  }
+
+  MixerCluster cluster{0};
+};
+
+TEST_F(TunnelAdmissionTest, TunnelsReduceTheCapacityWhileTheyCarryMixes) {
+  // A seat with a tunnel takes 84 us of 16 ms.
+  EXPECT_NEAR(fill_mixer(true), 190, kMaxSeats);
+  run_tunnels(0);
+  EXPECT_EQ(get_load().seat_capacity(), 360);
+}
+
+TEST_F(TunnelAdmissionTest, ExpectedFailureMiss6AdmittedMembersMoveToTunnels) {
+  run_tunnels(fill_mixer(false));
+  const pb::MixerLoad load = get_load();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(load.reserved_seats(), load.seat_capacity()) << "MISS-6",
+                          "MISS-6");
 }
 
 }  // namespace

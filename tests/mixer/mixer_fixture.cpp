@@ -43,8 +43,10 @@ class FakeTakeWriter final : public store::TakeWriter {
   SavedHandler saved_handler_;
 };
 
-pb::NodeRecord make_node_record(const std::string& node_id, pb::NodeRole role) {
+pb::NodeRecord make_node_record(const std::string& node_id, pb::NodeRole role,
+                                const std::string& rack = "") {
   pb::NodeRecord record;
+  record.set_rack(rack);
   record.set_id(node_id);
   record.set_rpc_address(node_id);
   record.set_role(role);
@@ -53,15 +55,17 @@ pb::NodeRecord make_node_record(const std::string& node_id, pb::NodeRole role) {
 
 }  // namespace
 
-MixerHost::MixerHost(MixerCluster& cluster, const std::string& node_id, uint32_t seat_limit_factor)
+MixerHost::MixerHost(MixerCluster& cluster, const std::string& node_id, uint32_t seat_limit_factor,
+                     const std::string& rack)
     : cluster(cluster),
       node(cluster.simulation, node_id),
       socket(cluster.simulation.network, node.process),
-      directory(node.get_environment(), make_node_record(node_id, pb::NODE_ROLE_MIXER)) {
+      directory(node.get_environment(), make_node_record(node_id, pb::NODE_ROLE_MIXER, rack)) {
   mixer::MixerOptions options{
       .cluster_secret = {1},
       .threads = {{this, {socket.get_address()}}},
       .thread_seat_limit = MixerCluster::kThreadSeatLimit * seat_limit_factor};
+  options.count_tunnel_datagrams = [this] { return tunnel_datagram_count; };
   options.create_engine = [](size_t capacity) {
     return engine::create_mix_engine(engine::kDefaultEngineKind, capacity);
   };
@@ -100,8 +104,22 @@ TestSinger::TestSinger(MixerCluster& cluster, pb::TicketClaims claims)
   session = session::create_session(node.process, node.random, *this, control_channel_, *spool_,
                                     *this, {});
   socket_.set_handler([this](const SocketAddress& source, ByteSpan datagram) {
-    session->receive_datagram(source, datagram);
+    delay_datagram(datagram,
+                   [this, source](ByteSpan bytes) { session->receive_datagram(source, bytes); });
   });
+}
+
+void TestSinger::send_on_path(const Path& path, ByteSpan datagram) {
+  delay_datagram(datagram, [this, address = path.address](ByteSpan bytes) {
+    socket_.send_datagram(address, bytes);
+  });
+}
+
+void TestSinger::delay_datagram(ByteSpan datagram, const std::function<void(ByteSpan)>& deliver) {
+  if (link_delay == Duration()) return deliver(datagram);
+  node.process.schedule_after(
+      link_delay,
+      [deliver, bytes = std::vector(datagram.begin(), datagram.end())] { deliver(bytes); });
 }
 
 Future<Result<pb::JoinGrant>> DirectControlChannel::join_room(pb::JoinRequest join) {

@@ -16,7 +16,8 @@ namespace cuckoo::test {
 class MixerCluster;
 
 struct MixerHost final : DatagramSender {
-  MixerHost(MixerCluster& cluster, const std::string& node_id, uint32_t seat_limit_factor = 1);
+  MixerHost(MixerCluster& cluster, const std::string& node_id, uint32_t seat_limit_factor = 1,
+            const std::string& rack = "");
   void send_datagram(const SocketAddress& destination, ByteSpan datagram) override;
   void poll_loop();
 
@@ -24,6 +25,7 @@ struct MixerHost final : DatagramSender {
   simulator::Node node;
   simulator::Socket socket;
   cluster::NodeDirectory directory;
+  uint64_t tunnel_datagram_count = 0;
   std::unique_ptr<mixer::Mixer> mixer;
   bool is_mix_thread_hung = false;
 };
@@ -63,6 +65,8 @@ class TestSinger final : public session::SessionObserver, private PathSender {
   std::set<Stamp> recorded_stamps;
   std::set<Stamp> saved_stamps;
   std::optional<Status> end_status;
+  /// Added to each datagram, in both directions.
+  Duration link_delay{};
 
  private:
   void on_room_event(const pb::RoomEvent& event, const pb::RoomState& state) override;
@@ -70,9 +74,8 @@ class TestSinger final : public session::SessionObserver, private PathSender {
   void on_mix_frame(const session::MixFrame& frame) override;
   void on_frame_saved(Stamp stamp) override { saved_stamps.insert(stamp); }
   void on_ended(const Status& status) override { end_status = status; }
-  void send_on_path(const Path& path, ByteSpan datagram) override {
-    socket_.send_datagram(path.address, datagram);
-  }
+  void send_on_path(const Path& path, ByteSpan datagram) override;
+  void delay_datagram(ByteSpan datagram, const std::function<void(ByteSpan)>& deliver);
   Detached capture_frames();
 
   DirectControlChannel control_channel_;

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "mixer/commands/room_record.h"
@@ -195,6 +196,47 @@ TEST_F(SingingRoom, OneSingerWhoIsCutFromThePrimaryIsStillHeardAndSaved) {
   EXPECT_LE(get_longest_gap(), 300ms);
   EXPECT_NE(&cluster.get_placed_mixer(kRoom, 0), &primary);
   stop_and_expect_whole_take();
+}
+
+TEST_F(SingingRoom, ExpectedFailureMiss2GapOfACutOffSingerWithLongRoundTrips) {
+  first->link_delay = second->link_delay = 85ms;
+  cluster.run_for(20s);
+  first->heard_stamps.clear();
+  cluster.run_for(2s);
+  ASSERT_EQ(get_longest_gap(), 0ms);
+  cluster.simulation.network.add_partition({"second"}, {"mixer-0"});
+  cluster.run_for(8s);
+  const double gap_ms = to_milliseconds(get_longest_gap());
+  std::cout << "gap: " << gap_ms << " ms\n";
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(gap_ms, 300) << "MISS-2", "MISS-2");
+}
+
+TEST_F(SingingRoom, ExpectedFailureMiss13CommandWhileEveryMixerLacksCpu) {
+  auto reply = cluster.send_command(kRoom, make_command(pb::COMMAND_SEEK, 7));
+  for (int stall_count = 0; stall_count < 4; ++stall_count) {
+    for (MixerHost& host : cluster.mixers) host.node.process.stall_for(250ms);
+    cluster.run_for(250ms + 100us);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reply.is_ready()) << "MISS-13", "MISS-13");
+  EXPECT_TRUE(cluster.simulation.world.wait_for(std::move(reply)));
+}
+
+TEST_F(SingingRoom, ExpectedFailureWrong25AllMixersDieBeforeTheAnnouncement) {
+  const pb::Placement placement = cluster.read_record(kRoom).state().placement();
+  const std::string spare_node_id = get_unplaced_node_id();
+  const cluster::Revision revision = get_etcd_revision();
+  first->events.clear();
+  send_seek_to("mixer-0");
+  while (get_etcd_revision() == revision) cluster.run_for(20us);
+  for (MixerHost& host : cluster.mixers) {
+    if (host.node.process.get_host() != spare_node_id) host.node.process.kill();
+  }
+  cluster.run_for(7s);
+  ASSERT_TRUE(recover_room(spare_node_id, placement));
+  cluster.run_for(5s);
+  std::erase_if(first->events, [](const auto& entry) { return !entry.first.has_segment(); });
+  ASSERT_EQ(first->events.size(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(first->events[0].second, 0ms) << "WRONG-25", "WRONG-25");
 }
 
 TEST_F(SingingRoom, TakeIsSealedWithoutACommandAfterEtcdIsReplaced) {

@@ -166,6 +166,9 @@ class MixerService final : public Service {
     const auto tunnel_addresses = open_tunnel_listeners(context.config, tunnel_relay_);
     if (!tunnel_addresses) return tunnel_addresses.error();
     options->tunnel_addresses = *tunnel_addresses;
+    options->count_tunnel_datagrams = [this] {
+      return tunnel_relay_.get_downlink_datagram_count();
+    };
     tunnel_relay_.start(std::move(tunnel_targets_));
 
     if (thread_count >= kMixThreadsPerSendThread) add_send_threads(context, *options);

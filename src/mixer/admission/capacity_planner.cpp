@@ -42,7 +42,15 @@ int CapacityPlanner::get_reserved_seats() const {
 }
 
 int CapacityPlanner::get_seat_capacity() const {
-  const int own_capacity = get_thread_capacity() * static_cast<int>(thread_seats_.size());
+  int own_capacity = get_thread_capacity() * static_cast<int>(thread_seats_.size());
+  if (tunnel_seats_ > 0) {
+    own_capacity -= tunnel_seats_;
+    // One thread relays all tunnels, and keeps the same reserve as a mix thread.
+    if (tunnel_seats_ >= get_thread_capacity())
+      own_capacity = std::min(own_capacity, get_reserved_seats());
+    // A capacity of 0 means that no standby answers.
+    own_capacity = std::max(own_capacity, 1);
+  }
   int granted_quota = 0;
   for (const auto& [node_id, peer] : peers_.get_peers()) {
     if (!peer.status || peer.status->is_draining()) continue;

@@ -56,6 +56,8 @@ class CapacityPlanner {
   bool try_start_move(size_t thread_index, int seat_count);
 
   void replace_reservation(Reservation& reservation, const Reservation& replacement);
+  /// The time that TLS tunnels take, in seats, is deducted from the mixer's capacity.
+  void set_tunnel_seats(int seat_count) { tunnel_seats_ = seat_count; }
 
   [[nodiscard]] int get_thread_capacity() const;
   [[nodiscard]] int get_free_seats(size_t thread_index) const {
@@ -94,6 +96,7 @@ class CapacityPlanner {
   const PeerSet& peers_;
   Random& random_;
   const int thread_seat_limit_;
+  int tunnel_seats_ = 0;
   std::vector<int> thread_seats_;
   std::vector<int> moving_seats_;
   std::vector<bool> is_rebalancing_;

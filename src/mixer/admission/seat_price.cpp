@@ -5,6 +5,9 @@
 #include "base/frame.h"
 
 namespace cuckoo::mixer {
+namespace {
+constexpr Duration kBudgetPerCore = kFrameDuration * 80 / 100;
+}  // namespace
 
 uint32_t compute_thread_seat_limit(const SeatCosts& costs) {
   // Measured with workloads/worst-case.toml; see journal/seat-price.md. The overhead is kernel
@@ -12,13 +15,18 @@ uint32_t compute_thread_seat_limit(const SeatCosts& costs) {
   constexpr Duration kSocketOverheadPerMember = 20us;
   constexpr Duration kXdpOverheadPerMember = 13us;
   constexpr Duration kControlCostPerMember = 2500ns;
-  constexpr Duration kBudgetPerCore = kFrameDuration * 80 / 100;
   // The engine is this much slower while the core's other hardware thread is busy.
   const Duration price = costs.engine_cost_per_member * 3 / 2 +
                          (costs.uses_xdp ? kXdpOverheadPerMember : kSocketOverheadPerMember);
   // All mix threads share one control thread.
   return std::min<size_t>(kBudgetPerCore / price,
                           kBudgetPerCore / kControlCostPerMember / costs.thread_count);
+}
+
+int compute_tunnel_seat_count(int64_t member_count, uint32_t thread_seat_limit) {
+  // Measured with tests/repro/overload/tunnels_overload_admitted_mixer.py.
+  constexpr Duration kTunnelCostPerMember = 40us;
+  return static_cast<int>(member_count * thread_seat_limit * kTunnelCostPerMember / kBudgetPerCore);
 }
 
 }  // namespace cuckoo::mixer

@@ -16,4 +16,7 @@ struct SeatCosts {
 /// Returns MixerOptions::thread_seat_limit.
 uint32_t compute_thread_seat_limit(const SeatCosts& costs);
 
+/// Returns the number of seats whose time relaying `member_count` members' TLS tunnels takes.
+int compute_tunnel_seat_count(int64_t member_count, uint32_t thread_seat_limit);
+
 }  // namespace cuckoo::mixer

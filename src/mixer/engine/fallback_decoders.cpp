@@ -5,7 +5,7 @@
 namespace cuckoo::engine {
 
 std::optional<FallbackDecoders::Id> FallbackDecoders::acquire_decoder(size_t held_by_room) {
-  if (pool_.get_free_count() <= held_by_room) return std::nullopt;
+  if (get_used_count() + held_by_room >= limit_) return std::nullopt;
   const Id id = *pool_.acquire_id();
   audio::initialize_decoder(decoders_.get_slot<OpusDecoder>(id));
   analyzers_[id] = {};

@@ -7,12 +7,18 @@
 namespace cuckoo::engine {
 
 /// The libopus decoders of one MDCT engine, for senders outside src/audio/celt's mode: SILK,
-/// hybrid, stereo, narrower bandwidths and shorter frames. Their fixed number bounds what such
+/// hybrid, stereo, narrower bandwidths and shorter frames. A limit on their number bounds what such
 /// senders can cost. They delay a voice by celt::kOverlapSamples.
 class FallbackDecoders {
  public:
   using Id = uint32_t;
-  static constexpr size_t kCapacity = 16;
+
+  explicit FallbackDecoders(size_t channel_count) : capacity_(compute_limit(channel_count)) {}
+
+  void set_unused_seat_count(size_t seat_count) {
+    limit_ = std::min(compute_limit(seat_count), capacity_);
+  }
+  [[nodiscard]] bool is_over_limit() const { return get_used_count() > limit_; }
 
   /// Returns nullopt unless more decoders are free than the sender's room already holds, so that
   /// no room takes them all.
@@ -23,9 +29,21 @@ class FallbackDecoders {
   void decode_frame(Id id, ByteSpan packet, bool fade_out, celt::Spectrum& spectrum);
 
  private:
-  ChannelPool pool_{kCapacity};
-  SlotArray decoders_{kCapacity, static_cast<size_t>(opus_decoder_get_size(1))};
-  std::array<celt::PcmAnalyzer, kCapacity> analyzers_;
+  /// These fit in the time that a full thread has left.
+  static constexpr size_t kMinLimit = 16;
+  /// A decoder takes up to 125 us per frame, and a seat is priced at 20 to 30 us.
+  static constexpr size_t kSeatsPerDecoder = 6;
+
+  static size_t compute_limit(size_t unused_seat_count) {
+    return kMinLimit + unused_seat_count / kSeatsPerDecoder;
+  }
+  [[nodiscard]] size_t get_used_count() const { return capacity_ - pool_.get_free_count(); }
+
+  const size_t capacity_;
+  size_t limit_ = kMinLimit;
+  ChannelPool pool_{capacity_};
+  SlotArray decoders_{capacity_, static_cast<size_t>(opus_decoder_get_size(1))};
+  std::vector<celt::PcmAnalyzer> analyzers_ = std::vector<celt::PcmAnalyzer>(capacity_);
 };
 
 }  // namespace cuckoo::engine

@@ -71,7 +71,11 @@ void ramp_spectrum_gain(float start_gain, float end_gain, celt::Spectrum& spectr
 class MdctEngine final : public MixEngine {
  public:
   explicit MdctEngine(size_t capacity)
-      : pool_(capacity), channels_(capacity, sizeof(MdctChannel)) {}
+      : pool_(capacity), channels_(capacity, sizeof(MdctChannel)), fallback_decoders_(capacity) {}
+
+  void set_unused_seat_count(size_t seat_count) override {
+    fallback_decoders_.set_unused_seat_count(seat_count);
+  }
 
   std::optional<ChannelId> open_channel() override {
     const std::optional<ChannelId> id = pool_.acquire_id();

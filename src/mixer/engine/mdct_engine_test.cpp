@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -138,6 +139,42 @@ TEST(MdctEngine, ConcealsForeignSendersBeyondTheBudgetUntilDecodersAreFree) {
   OfflineRoom last_room = std::move(rooms.back());
   rooms.clear();
   EXPECT_EQ(last_room.mix_frame().mixed_mask, 0xFF);
+}
+
+/// Six full rooms of SILK senders.
+class FallbackLimitTest : public testing::Test {
+ protected:
+  static constexpr int kSenderCount = 6 * kMaxSeats;
+
+  FallbackLimitTest() {
+    while (rooms_.size() * kMaxSeats < kSenderCount) {
+      OfflineRoom& room = rooms_.emplace_back(*engine_, kMaxSeats);
+      for (size_t member = 0; member < kMaxSeats; ++member) room.set_input(member, packet_);
+    }
+  }
+
+  int count_mixed_senders(size_t unused_seat_count) {
+    engine_->set_unused_seat_count(unused_seat_count);
+    int mixed_count = 0;
+    for (OfflineRoom& room : rooms_) mixed_count += std::popcount(room.mix_frame().mixed_mask);
+    return mixed_count;
+  }
+
+ private:
+  audio::Packet packet_ = audio::encode_stream(synthesize_voices(1)[0], kSilkSettings).back();
+  std::unique_ptr<MixEngine> engine_ = create_mix_engine(EngineKind::kMdct, 400);
+  std::vector<OfflineRoom> rooms_;
+};
+
+TEST_F(FallbackLimitTest, LimitFollowsTheUnusedSeatCount) {
+  EXPECT_EQ(count_mixed_senders(340), kSenderCount);
+  EXPECT_EQ(count_mixed_senders(60), 26);
+  EXPECT_EQ(count_mixed_senders(0), 16);
+  EXPECT_EQ(count_mixed_senders(340), kSenderCount);
+}
+
+TEST_F(FallbackLimitTest, ExpectedFailureMiss7FullThreadMixesAllSenders) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_mixed_senders(0), kSenderCount) << "MISS-7", "MISS-7");
 }
 
 TEST(MdctEngine, ClampsFramesFarAboveFullScale) {

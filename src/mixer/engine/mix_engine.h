@@ -62,6 +62,9 @@ class MixEngine {
   /// The cost per member falls until a call has about 32 members. Needs 1 MB of stack.
   virtual void mix_rooms(std::span<RoomJob> rooms) = 0;
 
+  /// The engine may spend the time of `seat_count` members on senders that are costly to decode.
+  virtual void set_unused_seat_count(size_t /*seat_count*/) {}
+
   /// How much later than the decoded input the decoded output is.
   virtual int get_delay_samples() const = 0;
 };

@@ -196,4 +196,11 @@ bool PeerSet::has_left(const pb::MixerEndpoint& endpoint) const {
   return node == nullptr || node->is_draining();
 }
 
+bool PeerSet::is_excluded_by_rack(const pb::MixerEndpoint& endpoint) const {
+  const std::string& rack = directory_.get_self().rack();
+  const pb::NodeRecord* node = directory_.find_node(endpoint.node_id());
+  return !rack.empty() && node != nullptr && node->rack() == rack &&
+         std::ranges::any_of(peers_, [&](const auto& entry) { return entry.second.rack != rack; });
+}
+
 }  // namespace cuckoo::mixer

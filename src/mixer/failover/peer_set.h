@@ -46,6 +46,8 @@ class PeerSet {
   [[nodiscard]] int count_draining_peers() const;
   /// True if the endpoint's mixer is unregistered, has restarted or is draining.
   [[nodiscard]] bool has_left(const pb::MixerEndpoint& endpoint) const;
+  /// True if the endpoint's mixer is in this mixer's rack, and the cluster has other racks.
+  [[nodiscard]] bool is_excluded_by_rack(const pb::MixerEndpoint& endpoint) const;
 
   [[nodiscard]] Future<bool> check_reachable(std::string node_id) const;
 

@@ -174,7 +174,7 @@ void RoomController::maintain_as_standby() {
                                  snapshot_.beacon_silence > 2 * kMaintenanceInterval &&
                                  !has_connected_member();
   primary_silence_ = is_primary_silent ? primary_silence_ + kMaintenanceInterval : Duration();
-  if (primary_silence_ > kBeaconTimeout) check_silent_primary();
+  if (primary_silence_ > kBeaconTimeout || is_takeover_urgent(get_state())) check_silent_primary();
   // Where there are members, they carry out the handover, to a standby that they can reach.
   // A snapshot of an earlier epoch has the health of the previous primary.
   const bool is_healthier = snapshot_.epoch == epoch_ &&
@@ -192,6 +192,21 @@ void RoomController::maintain_as_standby() {
 bool RoomController::has_waiting_command() const {
   return std::ranges::any_of(takeover_waiters_,
                              [](const auto& waiter) { return !waiter.get_future().is_ready(); });
+}
+
+bool RoomController::is_takeover_urgent(const pb::RoomState& state) const {
+  const pb::Placement& placement = state.placement();
+  if (primary_silence_ == Duration() || !has_waiting_command() || !is_lost(placement.mixers(0)))
+    return false;
+  const bool is_next_in_rank =
+      placement.mixers_size() < 3 || is_first_standby(placement) || is_lost(placement.mixers(1));
+  // A member who fell silent together with the primary may be behind the same partition.
+  const auto has_left_earlier = [this](const pb::Member& member) {
+    const RoomSnapshot::Seat& seat = snapshot_.seats.at(member.seat_index());
+    return seat.join_sequence == member.join_sequence() &&
+           seat.silence > snapshot_.beacon_silence + kConnectionTimeout;
+  };
+  return is_next_in_rank && std::ranges::all_of(state.members(), has_left_earlier);
 }
 
 bool RoomController::is_first_standby(const pb::Placement& placement) const {
@@ -348,6 +363,14 @@ pb::Placement RoomController::plan_placement() {
       continue;
     (is_suspect(endpoint) ? request.suspect : request.healthy).push_back(endpoint);
   }
+  // After a failover, a standby can be in this rack. It stays until the room has another one.
+  const auto in_own_rack = std::ranges::find_if(
+      request.healthy, std::bind_front(&PeerSet::is_excluded_by_rack, &context_.peers));
+  if (in_own_rack != request.healthy.end() && request.healthy.size() > 1 &&
+      !has_member_in_outage()) {
+    request.suspect.push_back(*in_own_rack);
+    request.healthy.erase(in_own_rack);
+  }
   // A member who returns from an outage needs four round trips to reach a mixer that is new to it.
   request.keeps_first_standby = !request.healthy.empty() && has_member_in_outage();
   pb::Placement placement;
@@ -475,13 +498,12 @@ Detached RoomController::check_silent_primary() {
   const bool has_primary_left = context_.peers.has_left(placement.mixers(0));
   if (placement.has_unseen_members() && !has_primary_left) co_return;
   const Duration timeout = has_primary_left ? kBeaconTimeout : kRegisteredPrimaryTimeout;
-  if (primary_silence_ <=
-      timeout + (is_first_standby(placement) ? Duration() : kRegisteredPrimaryTimeout))
-    co_return;
+  const Duration rank_delay = is_first_standby(placement) ? Duration() : kRegisteredPrimaryTimeout;
+  if (primary_silence_ <= timeout + rank_delay && !is_takeover_urgent(stored.state())) co_return;
   // While commits are slow, has_unseen_members can take longer than `timeout` to be recorded.
   const bool has_members = co_await check_primary_has_members(placement.mixers(0));
-  if (!has_members && !is_removed_ && epoch_ == initial_epoch && primary_silence_ > timeout)
-    take_over();
+  if (has_members || is_removed_ || epoch_ != initial_epoch) co_return;
+  if (primary_silence_ > timeout || is_takeover_urgent(stored.state())) take_over();
 }
 
 Future<bool> RoomController::check_primary_has_members(pb::MixerEndpoint primary) {

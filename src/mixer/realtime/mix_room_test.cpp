@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "mixer/realtime/mix_thread.h"
@@ -158,6 +159,24 @@ TEST_F(MixRoomTest, SavesTheSecondAfterAMuteThatTheClientHasNotHeardOf) {
     room.receive_uplink(start_time, *sessions[0], packet, true);
     EXPECT_EQ(thread.get_context().frames_to_save.get_front() != nullptr, tick_count < 50);
   }
+}
+
+TEST_F(MixRoomTest, ExpectedFailureSec7SavesNothingPastTheSkewAfterAMute) {
+  view.sequence = 6;
+  pb::TakeDescription take;
+  take.set_number(5);
+  take.add_segments()->set_sequence(5);
+  take.mutable_segments(0)->set_take_number(5);
+  pb::Participant participant;
+  participant.add_windows()->set_end_tick(kTick);
+  view.seats[0].permits.emplace_back(take, participant, 1);
+  view.seats[0].is_muted = true;
+  post_view();
+  protocol::UplinkPacket packet{.frame_count = 1};
+  packet.frames[0] = {.stamp = {5, kTick, 5}, .payload = payload};
+  room.receive_uplink(start_time, *sessions[0], packet, true);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(thread.get_context().frames_to_save.get_front(), nullptr) << "SEC-7", "SEC-7");
 }
 
 TEST_F(MixRoomTest, SendsNoMixOfASegmentThatAMemberHasLeft) {

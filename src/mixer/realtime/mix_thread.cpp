@@ -269,6 +269,8 @@ void MixThread::mix_due_rooms(Time now) {
     jobs[job_count].members = std::span(member_jobs_[job_count]).first(member_count);
     job_rooms[job_count++] = room;
   }
+  context_.engine->set_unused_seat_count(context_.off_profile_budget.count_remaining_seats(
+      context_.overload.get_free_channel_count()));
   if (job_count > 0) context_.engine->mix_rooms(std::span(jobs).first(job_count));
   if (job_count > 0) job_rooms[0]->prefetch_outputs();
   for (size_t index = 0; index < job_count; ++index) {

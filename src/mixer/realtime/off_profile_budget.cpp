@@ -1,5 +1,7 @@
 #include "mixer/realtime/off_profile_budget.h"
 
+#include <algorithm>
+
 #include "audio/celt/mode.h"
 #include "audio/celt/range_decoder.h"
 
@@ -33,6 +35,11 @@ bool OffProfileBudget::admit_frame(Sender& sender, Tick tick, ByteSpan packet,
   ++sender_count_;
   sender.expiry_tick = tick + kRetentionTicks;
   return true;
+}
+
+size_t OffProfileBudget::count_remaining_seats(int64_t unused_seat_count) const {
+  return std::max<int64_t>(unused_seat_count - sender_count_ / protocol::kOffProfileSendersPerSeat,
+                           0);
 }
 
 void OffProfileBudget::release_sender(Sender& sender) {

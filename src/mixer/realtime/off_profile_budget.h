@@ -24,6 +24,8 @@ class OffProfileBudget {
   bool admit_frame(Sender& sender, Tick tick, ByteSpan packet, int64_t unused_seat_count,
                    bool is_prepaid);
   void release_sender(Sender& sender);
+  /// Returns how many of `unused_seat_count` seats the admitted senders leave.
+  [[nodiscard]] size_t count_remaining_seats(int64_t unused_seat_count) const;
 
  private:
   int64_t sender_count_ = 0;

@@ -1,5 +1,6 @@
 #include "mixer/realtime/takeover_policy.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "mixer/realtime/failover_timing.h"
@@ -127,6 +128,28 @@ TEST_F(StandbyPolicyTest, RoomsOfAnOverloadedPrimaryAreBackedUpAtOnceAndMoveInTu
   EXPECT_EQ(choose_after(3, report, 1400ms), kHandOver);
   standby_.transfer_order = 0.5;
   EXPECT_EQ(choose_after(3, report, 1400ms), kBackUp);
+}
+
+TEST(TakeoverExpectedFailureTest, Sec10FalseAlarmDoesNotMoveTheRoom) {
+  std::array<ClientEvidence, 3> clients;
+  bool has_moved = false;
+  for (Duration age{}; age < 6s; age += 20ms) {
+    const Time now = Time() + 1h + age;
+    for (size_t index = 0; index < clients.size(); ++index) {
+      protocol::UplinkPacket packet;
+      packet.is_streaming = true;
+      packet.primary_health_rank = protocol::HealthRank::kFull;
+      packet.is_alarm_confirmed = index == 0;
+      if (index == 0) packet.alarm_time = RoomTime() + 1s;
+      clients[index].record_packet(now, packet, protocol::HealthRank::kFull);
+    }
+    StandbyStatus status;
+    status.member_count = clients.size();
+    status.room_time = RoomTime() + 1s + age;
+    status.epoch_age = age;
+    has_moved |= choose_standby_action(now, status, clients) == StandbyAction::kHandOver;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_moved) << "SEC-10", "SEC-10");
 }
 
 }  // namespace

@@ -63,6 +63,7 @@ Detached TunnelRelay::serve_tunnel(StreamPointer stream) {
   const auto socket = create_udp_socket(loop_, [&](const SocketAddress& source, ByteSpan datagram) {
     if (source != thread_address) return;
     stream->set_deadline(loop_.now() + kTunnelAnswerTimeout);
+    ++downlink_datagram_count_;
     tunnel->send_datagram(datagram);
   });
   auto end = tunnel->run(stream, [&](ByteSpan datagram) {

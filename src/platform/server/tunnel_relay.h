@@ -22,6 +22,8 @@ class TunnelRelay {
   void start(std::map<uint16_t, SocketAddress> threads);
   /// Callable from any thread.
   [[nodiscard]] size_t get_tunnel_count() const { return tunnel_count_; }
+  /// Of those sent to clients, all of whom are members. Callable from any thread.
+  [[nodiscard]] uint64_t get_downlink_datagram_count() const { return downlink_datagram_count_; }
 
  private:
   Detached serve_tunnel(StreamPointer stream);
@@ -31,6 +33,7 @@ class TunnelRelay {
   std::map<uint16_t, SocketAddress> threads_;
   ConnectionTable connections_;
   std::atomic<size_t> tunnel_count_ = 0;
+  std::atomic<uint64_t> downlink_datagram_count_ = 0;
   std::vector<std::unique_ptr<Listener>> listeners_;
   std::thread thread_;
 };

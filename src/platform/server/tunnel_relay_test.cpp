@@ -51,10 +51,10 @@ class ThreadedTunnelRelayTest : public testing::Test {
   }
 
   std::vector<Datagram> received_;
+  TunnelRelay relay_;
 
  private:
   FileDescriptor thread_socket_{socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
-  TunnelRelay relay_;
   SocketAddress tunnel_address_;
   EventLoop loop_;
   std::unique_ptr<PathSender> sockets_ =
@@ -73,6 +73,7 @@ TEST_F(ThreadedTunnelRelayTest, CarriesOnlyClientPacketsToAKnownThread) {
   for (const Datagram& datagram : expected) send_through_tunnel(kAdvertisedPort, datagram);
   echo_until_received(expected.size());
   EXPECT_EQ(received_, expected);
+  EXPECT_EQ(relay_.get_downlink_datagram_count(), expected.size());
 }
 
 }  // namespace
