@@ -1,4 +1,4 @@
-# WRONG-52: a cut-off machine serves an old room (open)
+# WRONG-52: a cut-off machine serves an old room
 
 **Found by.** An independent tester, recorded histories.
 
@@ -6,6 +6,9 @@
 
 **Cause.** The coordinator asks the replaced primary on its own machine, and neither can reach etcd.
 
-**Fix.** None tried.
+**Fix.** The coordinator reads the record while it asks the primary. The record replaces a status of an earlier epoch or sequence.
 
-**Tests.** `tests/repro/history/isolated_machine_serves_old_room.py` fails.
+**Cost.** One etcd read per request, and the route gets 503 without etcd, as the room list does. A coordinator cannot tell an
+outage of etcd from its own isolation. Asking the standbys instead would still be wrong for a room that was placed again.
+
+**Tests.** `RoomRouterTest.StatusOfAReplacedPrimaryIsNotShown`; `tests/repro/history/isolated_machine_serves_old_room.py`.

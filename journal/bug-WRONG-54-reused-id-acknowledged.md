@@ -6,7 +6,7 @@
 
 **Cause.** The fix of WRONG-24 left the user id out of the hash that it keeps, for the sake of erasure.
 
-**Fix.** The hash has 16 bits of the user id. The lookup in a closed room still compares only the id and the kind (from reading).
+**Fix.** The hash has 16 bits of the user id. For a closed room, see WRONG-62.
 
 **Cost.** None.
 

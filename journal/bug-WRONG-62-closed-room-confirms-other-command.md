@@ -1,4 +1,4 @@
-# WRONG-62: a closed room confirms a command that it never applied (open)
+# WRONG-62: a closed room confirms a command that it never applied
 
 **Found by.** An independent tester of the fixes, coordinator.
 
@@ -6,6 +6,9 @@
 
 **Cause.** The fix of MISS-16 matches a retry in `closed_room.cpp` by id and kind only.
 
-**Fix.** None yet. Keeping 16 bits of the user id, as for WRONG-54, should do.
+**Fix.** A closed room keeps the same hashes as an open one, with 16 bits of the user id, and the coordinator matches a retry with
+the mixer's own `find_first_result`.
 
-**Tests.** `tests/repro/history/closed_room_confirms_other_command.py` fails.
+**Cost.** The coordinator's library depends on the mixer's. One other user in 65,536 has the same hash, as in WRONG-54.
+
+**Tests.** `ClosedRoomTest.IdOfACommandForAnotherUserIsAConflict`; `tests/repro/history/closed_room_confirms_other_command.py`.

@@ -36,8 +36,8 @@ inline std::string get_room_key(RoomId room_id) { return kRoomPrefix + format_ro
 inline std::string get_room_id_key(RoomId room_id) {
   return kKeyPrefix + "room-ids/" + format_room_id(room_id);
 }
-/// A pb::RoomRecord with only the last commands of a deleted room, without user ids. It has a
-/// lease.
+/// A pb::RoomRecord with only the results of a deleted room's commands, without user ids. It has
+/// a lease.
 inline std::string get_closed_room_key(RoomId room_id) {
   return kKeyPrefix + "closed-rooms/" + format_room_id(room_id);
 }

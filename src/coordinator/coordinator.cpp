@@ -26,8 +26,9 @@ class CoordinatorService final : public Coordinator {
         authenticator_(environment.scheduler, options),
         feed_(environment.scheduler),
         barrier_(environment),
-        feed_service_(environment, directory, feed_, barrier_),
         index_(environment, feed_, barrier_),
+        roster_(environment, directory, index_),
+        feed_service_(environment, directory, roster_, feed_, barrier_),
         indexers_(environment, directory, index_),
         locator_(environment.scheduler, index_, indexers_),
         monitor_(environment, directory, indexers_),
@@ -38,7 +39,7 @@ class CoordinatorService final : public Coordinator {
         room_router_(environment, monitor_, locator_, recovery_),
         room_eraser_(environment, index_, room_router_),
         take_reader_(environment.scheduler, environment.key_value_store, *store_),
-        cluster_api_(environment, directory, monitor_, index_, *store_),
+        cluster_api_(environment, directory, monitor_, index_, *store_, roster_),
         room_api_(environment, authenticator_, admission_, room_router_, index_, monitor_,
                   feed_service_),
         take_api_(environment.scheduler, authenticator_, room_eraser_, *store_, take_reader_),
@@ -122,8 +123,9 @@ class CoordinatorService final : public Coordinator {
   Authenticator authenticator_;
   EventFeed feed_;
   IndexBarrier barrier_;
-  FeedService feed_service_;
   RoomIndex index_;
+  NodeRoster roster_;
+  FeedService feed_service_;
   IndexerClient indexers_;
   RoomLocator locator_;
   MixerMonitor monitor_;

@@ -25,5 +25,27 @@ TEST_F(ClosedRoomTest, RetriesGetTheFirstResultAfterTheRecordIsDeleted) {
               testing::Not(testing::HasSubstr("removed-user")));
 }
 
+TEST_F(ClosedRoomTest, IdOfACommandForAnotherUserIsAConflict) {
+  pb::Command command = apply_command(pb::COMMAND_REMOVE, "ana").command();
+  apply_command(pb::COMMAND_CLOSE);
+  world.run_for(5s);
+  command.set_user_id("bob");
+  EXPECT_TRUE(world.wait_for(backend.send_command(take_id.room_id, command))
+                  .has_error(ErrorCode::kConflict));
+}
+
+TEST_F(ClosedRoomTest, RetryOfARejectedCommandIsRejectedAgain) {
+  pb::Command command;
+  command.set_id(7);
+  command.set_kind(pb::COMMAND_SET_MUTED);
+  command.set_user_id("absent-user");
+  ASSERT_TRUE(world.wait_for(backend.send_command(take_id.room_id, command))
+                  .has_error(ErrorCode::kConflict));
+  apply_command(pb::COMMAND_CLOSE);
+  world.run_for(5s);
+  EXPECT_TRUE(world.wait_for(backend.send_command(take_id.room_id, command))
+                  .has_error(ErrorCode::kConflict));
+}
+
 }  // namespace
 }  // namespace cuckoo::test

@@ -14,13 +14,14 @@ namespace cuckoo::coordinator {
 class ClusterApi {
  public:
   ClusterApi(Environment environment, const cluster::NodeDirectory& directory,
-             MixerMonitor& monitor, const RoomIndex& index, store::StoreClient& store)
+             MixerMonitor& monitor, const RoomIndex& index, store::StoreClient& store,
+             NodeRoster& roster)
       : environment_(environment),
         directory_(directory),
         monitor_(monitor),
         index_(index),
         store_(store),
-        roster_(environment, directory, index),
+        roster_(roster),
         takeovers_(environment, monitor, index) {}
 
   void add_routes(ApiRouter& router);
@@ -40,7 +41,7 @@ class ClusterApi {
   MixerMonitor& monitor_;
   const RoomIndex& index_;
   store::StoreClient& store_;
-  NodeRoster roster_;
+  NodeRoster& roster_;
   TakeoverCounter takeovers_;
   /// The last answer, which is shown while a silent store delays the next.
   std::vector<pb::StoreStatus> store_statuses_;

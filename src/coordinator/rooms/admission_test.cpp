@@ -306,5 +306,17 @@ TEST_F(AdmissionTest, KeyOfAClosedRoomThatStillSavesIsAConflict) {
   EXPECT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 409);
 }
 
+TEST_F(AdmissionTest, RetryThatIsShedFromTheQueueReturnsItsRoom) {
+  start_mixers({8000});
+  const http::Response first = call_api("POST", "/v1/rooms", "", make_key_header());
+  ASSERT_EQ(first.status, 201);
+  mixers["mixer-0"]->node.process.pause();
+  for (int count = 0; count < 100; ++count)
+    send_request(origins[0],
+                 {"POST", "/v1/rooms", {{"authorization", "Bearer " + kTestApiKey}}, ""}, 5s);
+  world.run_for(20ms);
+  EXPECT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).body, first.body);
+}
+
 }  // namespace
 }  // namespace cuckoo::coordinator

@@ -159,6 +159,60 @@ TEST_F(EventFeedTest, EventsAreCopiedFromAnIndexerThatReturnsLate) {
   expect_event_count(cursor, 1);
 }
 
+TEST_F(EventFeedTest, CursorIsNoConflictWhileAPausedIndexerCanReturnWithItsEvents) {
+  const std::string cursor = get_cursor();
+  create_room();
+  world.run_for(1s);
+  simulator::Process& source = coordinators[origins[2]]->node.process;
+  source.pause();
+  restart_coordinator(origins[0]);
+  restart_coordinator(origins[1]);
+  for (int second = 0; second < 16; ++second) {
+    world.run_for(1s);
+    EXPECT_EQ(call_api("GET", "/v1/events?cursor=" + cursor).status, 503) << second;
+  }
+  EXPECT_TRUE(coordinators[origins[0]]->service->is_ready());
+  source.resume();
+  world.run_for(5s);
+  expect_event_count(cursor, 1);
+}
+
+TEST_F(EventFeedTest, CursorIsAConflictOnceTheLastIndexerIsRetiredOrLongAbsent) {
+  for (const bool is_retired : {true, false}) {
+    restart_coordinator(origins[2]);
+    world.run_for(3s);
+    const std::string path = "/v1/events?cursor=" + get_cursor();
+    create_room();
+    coordinators[origins[2]]->node.process.kill();
+    restart_coordinator(origins[0]);
+    restart_coordinator(origins[1]);
+    world.run_for(10s);
+    EXPECT_EQ(call_api("GET", path).status, 503);
+    if (is_retired) {
+      ASSERT_EQ(call_api("DELETE", "/v1/nodes/" + origins[2]).status, 200);
+    }
+    world.run_for(is_retired ? 1s : 180s);
+    EXPECT_EQ(call_api("GET", path).status, 409);
+  }
+}
+
+TEST_F(EventFeedTest, EventsAreCopiedFromAnIndexerThatLackedThemAtFirst) {
+  const std::string cursor = get_cursor();
+  create_room();
+  world.run_for(1s);
+  simulation.network.add_partition({origins[0]}, {origins[2]});
+  const auto partition = simulation.network.add_partition({origins[1]}, {origins[2]});
+  restart_coordinator(origins[0]);
+  restart_coordinator(origins[1]);
+  world.run_for(5s);
+  simulation.network.heal_partition(partition);
+  world.run_for(5s);
+  ASSERT_TRUE(read_events(origins[1], cursor));
+  coordinators[origins[2]]->node.process.kill();
+  world.run_for(10s);
+  EXPECT_EQ(call_api("GET", "/v1/events?cursor=" + cursor).status, 200);
+}
+
 TEST_F(EventFeedTest, CursorAndEventsOfALostEtcdAreNotServed) {
   for (int round = 0; round < 12; ++round) {
     const std::string old_cursor = get_cursor();

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kHistoryCopyInterval = 200ms;
 /// Covers the peer's barrier.
 constexpr Duration kHistoryCallTimeout = 2s;
+/// By then etcd has compacted the revision of an absent indexer's watch, which drops its events.
+constexpr Duration kMaxIndexerAbsence = 150s;
 
 Error make_cursor_error(int64_t cursor, std::string_view reason) {
   return {ErrorCode::kConflict,
@@ -17,8 +19,12 @@ Error make_cursor_error(int64_t cursor, std::string_view reason) {
 }  // namespace
 
 FeedService::FeedService(Environment environment, const cluster::NodeDirectory& directory,
-                         EventFeed& feed, IndexBarrier& barrier)
-    : environment_(environment), directory_(directory), feed_(feed), barrier_(barrier) {
+                         const NodeRoster& roster, EventFeed& feed, IndexBarrier& barrier)
+    : environment_(environment),
+      directory_(directory),
+      roster_(roster),
+      feed_(feed),
+      barrier_(barrier) {
   environment.transport.set_handler<pb::EventHistoryRequest>(
       std::bind_front(&FeedService::serve_history, this));
   copy_history();
@@ -60,6 +66,9 @@ Result<api::EventPage> FeedService::make_page(int64_t cursor, size_t limit) cons
   if (cursor - offset >= feed_.get_start_revision()) return feed_.make_page(cursor - offset, limit);
   if (!has_earlier_events() || !list_uncopied_peers().empty())
     return Error{ErrorCode::kUnavailable, "earlier events are not loaded yet"};
+  if (!feed_.is_full() &&
+      (!roster_.is_loaded() || roster_.has_absent_coordinator(kMaxIndexerAbsence)))
+    return Error{ErrorCode::kUnavailable, "a coordinator that is down may have the earlier events"};
   return make_cursor_error(cursor, "is older than the retained events");
 }
 
@@ -79,14 +88,20 @@ Future<Result<pb::EventHistory>> FeedService::serve_history(pb::EventHistoryRequ
   co_return feed_.get_history(last_revision);
 }
 
+FeedService::Sources FeedService::get_sources() const {
+  Sources sources(feed_.get_generation(), {});
+  for (const auto& [node_id, node] : directory_.get_nodes()) {
+    if (node.role() == pb::NODE_ROLE_COORDINATOR)
+      sources.second.push_back(directory_.find_registration_revision(node_id).value_or(0));
+  }
+  return sources;
+}
+
 std::vector<pb::NodeRecord> FeedService::list_uncopied_peers() const {
   std::vector<pb::NodeRecord> peers;
-  if (feed_.is_full()) return peers;
+  if (feed_.is_full() || copied_sources_ == get_sources()) return peers;
   for (const auto& [node_id, node] : directory_.get_nodes()) {
-    if (node.role() != pb::NODE_ROLE_COORDINATOR || node_id == directory_.get_self().id()) continue;
-    const auto copied = copied_peers_.find(node_id);
-    if (copied == copied_peers_.end() ||
-        copied->second != std::pair(feed_.get_generation(), node.incarnation()))
+    if (node.role() == pb::NODE_ROLE_COORDINATOR && node_id != directory_.get_self().id())
       peers.push_back(node);
   }
   return peers;
@@ -98,15 +113,16 @@ Detached FeedService::copy_history() {
     co_await environment_.scheduler.sleep_for(kHistoryCopyInterval);
     const uint64_t generation = feed_.get_generation();
     if (generation == 0) continue;
+    const Sources sources = get_sources();
     bool is_complete = directory_.is_connected();
     bool has_source = false;
     for (const pb::NodeRecord& peer : list_uncopied_peers()) {
       const cluster::Revision start_revision = feed_.get_start_revision();
       const Status status = co_await copy_history_from(peer.rpc_address());
-      if (status) copied_peers_[peer.id()] = {generation, peer.incarnation()};
       is_complete &= static_cast<bool>(status);
       has_source |= status && feed_.get_start_revision() < start_revision;
     }
+    if (is_complete) copied_sources_ = sources;
     if (is_complete || has_source) copied_generation_ = generation;
   }
 }

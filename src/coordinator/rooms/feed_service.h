@@ -3,6 +3,7 @@
 #include "cluster/node_directory.h"
 #include "coordinator/rooms/event_feed.h"
 #include "coordinator/rooms/index_barrier.h"
+#include "coordinator/status/node_roster.h"
 
 namespace cuckoo::coordinator {
 
@@ -10,8 +11,8 @@ namespace cuckoo::coordinator {
 /// Whenever the feed has restarted, it copies the earlier events from the other coordinators.
 class FeedService {
  public:
-  FeedService(Environment environment, const cluster::NodeDirectory& directory, EventFeed& feed,
-              IndexBarrier& barrier);
+  FeedService(Environment environment, const cluster::NodeDirectory& directory,
+              const NodeRoster& roster, EventFeed& feed, IndexBarrier& barrier);
 
   /// Returns the events after `cursor` (default: now), and waits up to `wait` for the first. Fails
   /// with kConflict if events were dropped.
@@ -24,18 +25,24 @@ class FeedService {
   }
 
  private:
+  /// The feed's generation, and the revisions at which the coordinators have registered.
+  using Sources = std::pair<uint64_t, std::vector<cluster::Revision>>;
+
   [[nodiscard]] Result<api::EventPage> make_page(int64_t cursor, size_t limit) const;
   Future<Result<pb::EventHistory>> serve_history(pb::EventHistoryRequest request);
+  [[nodiscard]] Sources get_sources() const;
   [[nodiscard]] std::vector<pb::NodeRecord> list_uncopied_peers() const;
   Detached copy_history();
   Future<Status> copy_history_from(std::string address);
 
   Environment environment_;
   const cluster::NodeDirectory& directory_;
+  const NodeRoster& roster_;
   EventFeed& feed_;
   IndexBarrier& barrier_;
-  /// By node id, the feed's generation and the peer's incarnation when it had no earlier event.
-  std::map<std::string, std::pair<uint64_t, uint64_t>> copied_peers_;
+  /// At the start of the last round in which every peer answered. Peers copy from each other, so
+  /// one peer's answer does not hold while another is silent.
+  Sources copied_sources_;
   uint64_t copied_generation_ = 0;
 };
 

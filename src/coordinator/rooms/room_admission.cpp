@@ -35,7 +35,7 @@ struct RoomAdmission::Request {
 
 Future<Result<pb::RoomState>> RoomAdmission::admit_room(const pb::RoomSettings& settings,
                                                         const std::string& idempotency_key,
-                                                        Duration elapsed) {
+                                                        Duration elapsed, bool is_overloaded) {
   const Time now = environment_.scheduler.now();
   // An attempt that starts after the caller's second creates no room, but returns an existing one.
   const Duration timeout = elapsed < kHedgedAdmissionTimeout
@@ -50,32 +50,38 @@ Future<Result<pb::RoomState>> RoomAdmission::admit_room(const pb::RoomSettings& 
     request->answer.resolve(
         Error{ErrorCode::kNoCapacity, "etcd did not answer in time to admit the room"});
   });
-  run_admission(request);
+  if (is_overloaded) {
+    shed_request(request, "the commands of admitted rooms are waiting for etcd");
+  } else {
+    run_admission(request);
+  }
   return request->answer.get_future();
+}
+
+Detached RoomAdmission::shed_request(std::shared_ptr<Request> request, const char* reason) {
+  co_await return_earlier_room(request);
+  if (!request->is_key_used) request->answer.resolve(Error{ErrorCode::kNoCapacity, reason});
 }
 
 Detached RoomAdmission::run_admission(std::shared_ptr<Request> request) {
   Scheduler& scheduler = environment_.scheduler;
   const Time deadline = std::min(scheduler.now() + kPlacementTimeout,
                                  request->arrival_time + kHedgedPlacementTimeout);
-  Future<bool> permit = permits_.acquire_permit();
-  const bool is_queued = !permit.is_ready();
-  co_await permit;
-  Result<pb::RoomState> state =
-      Error{ErrorCode::kNoCapacity, "the request waited too long to be admitted within a second"};
+  const bool has_permit = co_await permits_.acquire_permit(
+      std::max(Duration(), request->arrival_time + kMaxQueueDelay - scheduler.now()));
   const Time start_time = scheduler.now();
-  const bool is_shed = is_queued && start_time - request->arrival_time >= kMaxQueueDelay;
-  if (!is_shed && start_time >= deadline) {
-    co_await return_earlier_room(request);
-  } else if (!is_shed) {
-    scheduler.schedule_after(std::min(kKeyLookupDelay, (deadline - start_time) / 2),
-                             [this, request] { return_earlier_room(request); });
-    state = co_await place_room(request, deadline);
-    // A full cluster refuses a retry before any mixer has looked at its key.
-    if (!state && scheduler.now() < deadline) co_await return_earlier_room(request);
-    if (state || scheduler.now() - start_time > kCongestionDelay)
-      adjust_concurrency(state || request->is_key_used);
+  if (!has_permit || start_time >= deadline) {
+    if (has_permit) permits_.release_permit();
+    shed_request(request, "the request waited too long to be admitted within a second");
+    co_return;
   }
+  scheduler.schedule_after(std::min(kKeyLookupDelay, (deadline - start_time) / 2),
+                           [this, request] { return_earlier_room(request); });
+  Result<pb::RoomState> state = co_await place_room(request, deadline);
+  // A full cluster refuses a retry before any mixer has looked at its key.
+  if (!state && scheduler.now() < deadline) co_await return_earlier_room(request);
+  if (state || scheduler.now() - start_time > kCongestionDelay)
+    adjust_concurrency(state || request->is_key_used);
   permits_.release_permit();
   if (!state && request->is_key_used) co_return;
   const bool is_retriable =

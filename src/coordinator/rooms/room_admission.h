@@ -18,9 +18,10 @@ class RoomAdmission {
         permits_(environment.scheduler, kMaxConcurrentAdmissions) {}
 
   /// Resolves within a second of the caller's first attempt, which began `elapsed` ago.
-  /// `idempotency_key` can be empty.
+  /// `idempotency_key` can be empty. If `is_overloaded`, only an existing room is returned.
   Future<Result<pb::RoomState>> admit_room(const pb::RoomSettings& settings,
-                                           const std::string& idempotency_key, Duration elapsed);
+                                           const std::string& idempotency_key, Duration elapsed,
+                                           bool is_overloaded);
 
  private:
   /// Sheds new rooms when etcd slows down.
@@ -30,6 +31,8 @@ class RoomAdmission {
   struct Request;
 
   void adjust_concurrency(bool is_admitted);
+  /// Refuses `request`, unless its key has created a room.
+  Detached shed_request(std::shared_ptr<Request> request, const char* reason);
   Detached run_admission(std::shared_ptr<Request> request);
   Future<Result<pb::RoomState>> place_room(std::shared_ptr<Request> request, Time deadline);
   /// Answers `request` if another request has created a room with its key.

@@ -107,9 +107,6 @@ ApiReply RoomApi::create_room(ApiRequest request) {
   const Result<int64_t> seat_count = check_range(
       "seat_count", body->has_seat_count() ? body->seat_count() : kMaxSeats, kMinSeats, kMaxSeats);
   if (!seat_count) co_return seat_count.error();
-  if (room_router_.is_overloaded()) {
-    co_return Error{ErrorCode::kNoCapacity, "the commands of admitted rooms are waiting for etcd"};
-  }
   pb::RoomSettings settings;
   settings.set_seat_count(*seat_count);
   settings.set_preset(body->preset());
@@ -119,8 +116,8 @@ ApiReply RoomApi::create_room(ApiRequest request) {
   const Result<int64_t> elapsed_ms = check_range(
       "Elapsed-Ms", elapsed_text.empty() ? 0 : api::parse_number<int64_t>(elapsed_text), 0, 60'000);
   if (!elapsed_ms) co_return elapsed_ms.error();
-  const auto state =
-      co_await admission_.admit_room(settings, request.idempotency_key, *elapsed_ms * 1ms);
+  const auto state = co_await admission_.admit_room(
+      settings, request.idempotency_key, *elapsed_ms * 1ms, room_router_.is_overloaded());
   if (!state) co_return state.error();
   co_return api::make_json_response(make_room_view(*state, true), 201);
 }
@@ -149,12 +146,17 @@ ApiReply RoomApi::list_rooms(ApiRequest request) {
 }
 
 ApiReply RoomApi::get_room(ApiRequest request) {
-  const auto status = co_await room_router_.get_room_status(request.room_id, kRoomStatusTimeout);
-  if (status) co_return api::make_json_response(make_room_view(*status));
+  // A primary that is cut off does not know of its successor, so only the record is authoritative.
+  auto record_read = read_room_record(environment_.key_value_store, request.room_id);
+  auto status = co_await room_router_.get_room_status(request.room_id, kRoomStatusTimeout);
   if (status.has_error(ErrorCode::kNotFound)) co_return status.error();
-  const auto room = co_await read_room_record(environment_.key_value_store, request.room_id);
+  const auto room = co_await record_read;
   if (!room) co_return room.error();
-  co_return api::make_json_response(make_room_view(room->record.state(), false));
+  const pb::RoomState& state = room->record.state();
+  if (!status || status->state().placement().epoch() < state.placement().epoch())
+    co_return api::make_json_response(make_room_view(state, false));
+  if (status->state().sequence() < state.sequence()) *status->mutable_state() = state;
+  co_return api::make_json_response(make_room_view(*status));
 }
 
 ApiReply RoomApi::create_ticket(ApiRequest request) {

@@ -5,6 +5,7 @@
 #include "cluster/closed_room.h"
 #include "cluster/relay.h"
 #include "coordinator/timeout.h"
+#include "mixer/commands/command_rules.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -225,10 +226,12 @@ Future<Result<pb::RoomEvent>> RoomRouter::send_command(pb::RoomCommandRequest re
   if (!event.has_error(ErrorCode::kNotFound)) co_return std::move(event);
   auto lookup = limit_duration(
       environment_.scheduler,
-      cluster::find_closed_room_event(environment_.key_value_store, request),
+      cluster::read_closed_room(environment_.key_value_store, request.room_id()),
       deadline - environment_.scheduler.now(),
       {ErrorCode::kUnavailable, "etcd did not return the closed room's commands in time"});
-  co_return co_await lookup;
+  const Result<pb::RoomRecord> results = co_await lookup;
+  if (!results) co_return results.error();
+  co_return mixer::find_first_result(*results, request).value_or(std::move(event));
 }
 
 Future<Result<pb::JoinGrant>> RoomRouter::join_room(const pb::RoomJoinRequest& request) {

@@ -165,5 +165,18 @@ TEST_F(RoomRouterTest, CommandAlsoWaitsAtAStandbyThatRegistersLate) {
   EXPECT_GT(mixer.takeover_wait_count, 0);
 }
 
+TEST_F(RoomRouterTest, StatusOfAReplacedPrimaryIsNotShown) {
+  pb::RoomStatus old_status;
+  *old_status.mutable_state() =
+      world.wait_for(read_room_record(get_primary().node.key_value_store, room_id))->record.state();
+  get_primary().node.transport.set_handler<pb::RoomStatusRequest>(
+      [old_status](const auto&) { return make_ready_future<Result<pb::RoomStatus>>(old_status); });
+  const uint32_t sequence = world.wait_for(send_pause())->sequence();
+  EXPECT_EQ(world.wait_for(client.get_room(room_id))->sequence(), sequence);
+  cut_from_etcd(origins[0]);
+  take_over_room();
+  EXPECT_EQ(call_api("GET", "/v1/rooms/" + format_room_id(room_id)).status, 503);
+}
+
 }  // namespace
 }  // namespace cuckoo::coordinator

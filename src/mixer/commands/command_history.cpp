@@ -57,22 +57,37 @@ Error make_reused_id_error() {
 
 }  // namespace
 
+void retain_result(pb::RoomRecord& record, const pb::RoomEvent& event, Tick current_tick) {
+  if (event.command().id() == 0 ||
+      std::ranges::count(record.applied_commands(), event.sequence(), &PastCommand::sequence) > 0)
+    return;
+  PastCommand command;
+  command.set_id(event.command().id());
+  command.set_tick(event.tick());
+  command.set_is_from_member(event.is_from_member());
+  command.set_command_hash(hash_command_and_user(event.command()));
+  command.set_sequence(event.sequence());
+  if (event.has_segment()) *command.mutable_segment() = event.segment();
+  command.set_is_imposed(event.is_imposed());
+  append_past_command(*record.mutable_applied_commands(), command, current_tick);
+}
+
 void record_event(pb::RoomRecord& record, const pb::RoomEvent& event) {
   auto& events = *record.mutable_recent_events();
   *events.Add() = event;
   if (events.size() <= protocol::kRecentEventCount) return;
-  if (const pb::RoomEvent& oldest = events[0]; oldest.command().id() != 0) {
-    PastCommand command;
-    command.set_id(oldest.command().id());
-    command.set_tick(oldest.tick());
-    command.set_is_from_member(oldest.is_from_member());
-    command.set_command_hash(hash_command_and_user(oldest.command()));
-    command.set_sequence(oldest.sequence());
-    if (oldest.has_segment()) *command.mutable_segment() = oldest.segment();
-    command.set_is_imposed(oldest.is_imposed());
-    append_past_command(*record.mutable_applied_commands(), command, event.tick());
-  }
+  retain_result(record, events[0], event.tick());
   events.erase(events.begin());
+}
+
+pb::RoomRecord extract_results(const pb::RoomRecord& record) {
+  pb::RoomRecord results;
+  *results.mutable_applied_commands() = record.applied_commands();
+  *results.mutable_rejected_commands() = record.rejected_commands();
+  *results.mutable_rejected_command_ids() = record.rejected_command_ids();
+  for (const pb::RoomEvent& event : record.recent_events())
+    retain_result(results, event, event.tick());
+  return results;
 }
 
 void record_rejection(pb::RoomRecord& record, const PastCommand& rejection) {
@@ -83,21 +98,23 @@ void record_rejection(pb::RoomRecord& record, const PastCommand& rejection) {
 std::optional<Result<pb::RoomEvent>> find_applied_event(const pb::RoomRecord& record,
                                                         const pb::Command& command,
                                                         bool is_from_member) {
+  const PastCommand* past =
+      find_past_command(record.applied_commands(), command.id(), is_from_member);
+  // The hash lacks the user if the event had lost its user id before its result was retained.
+  const bool is_same_hash = past == nullptr ||
+                            past->command_hash() == hash_command_and_user(command) ||
+                            past->command_hash() == hash_command(command);
   for (const pb::RoomEvent& event : record.recent_events()) {
     if (event.command().id() != command.id() || (event.is_from_member() && !is_from_member))
       continue;
     if (event.command().SerializeAsString() == command.SerializeAsString()) return event;
-    if (protocol::is_user_erased(event) && hash_command(event.command()) == hash_command(command))
+    if (protocol::is_user_erased(event) && is_same_hash &&
+        hash_command(event.command()) == hash_command(command))
       return event;
     return make_reused_id_error();
   }
-  const PastCommand* past =
-      find_past_command(record.applied_commands(), command.id(), is_from_member);
   if (past == nullptr) return std::nullopt;
-  // The hash lacks the user if that user was erased first.
-  if (past->command_hash() != hash_command_and_user(command) &&
-      past->command_hash() != hash_command(command))
-    return make_reused_id_error();
+  if (!is_same_hash) return make_reused_id_error();
   pb::RoomEvent event;
   event.set_sequence(past->sequence());
   *event.mutable_command() = command;

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/frame.h"
 #include "base/result.h"
 #include "protocol/records.pb.h"
 
@@ -10,8 +11,15 @@
 
 namespace cuckoo::mixer {
 
+/// Keeps the result of `event`'s command without its user id, before the event is removed or
+/// erased.
+void retain_result(pb::RoomRecord& record, const pb::RoomEvent& event, Tick current_tick);
+
 /// Appends `event` to the recent events, and keeps the result of a command that this displaces.
 void record_event(pb::RoomRecord& record, const pb::RoomEvent& event);
+
+/// Returns a record that has only the results of `record`'s commands, and no user id.
+pb::RoomRecord extract_results(const pb::RoomRecord& record);
 
 /// `rejection` has an id, tick, is_from_member and error_code. Id 0 is ignored.
 void record_rejection(pb::RoomRecord& record, const pb::RoomRecord::PastCommand& rejection);

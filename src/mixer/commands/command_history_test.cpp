@@ -1,3 +1,4 @@
+#include "mixer/commands/record_erasure.h"
 #include "mixer/commands/test_record.h"
 
 namespace cuckoo::mixer {
@@ -37,6 +38,18 @@ TEST_F(CommandHistoryTest, MemberCannotUseUpAnIdOfTheBackend) {
   ASSERT_TRUE(join_room("ana", 1) && send_command(pb::COMMAND_SET_READY, "ana", true, 1));
   --last_command_id;
   EXPECT_TRUE(send_command(pb::COMMAND_REMOVE, "ana"));
+}
+
+TEST_F(CommandHistoryTest, IdOfACommandForAnErasedUserIsAConflictForAnotherUser) {
+  ASSERT_TRUE(join_room("ana", 1) && join_room("bob", 2));
+  pb::RoomCommandRequest request = make_request(pb::COMMAND_SET_MUTED, "ana", true);
+  const uint32_t sequence = apply_decision(decide_command(record, request))->sequence();
+  ASSERT_TRUE(send_command(pb::COMMAND_LEAVE, "ana"));
+  ASSERT_TRUE(
+      apply_decision(decide_erasure(record, "ana", record.state().sequence(), tick + 1000)));
+  EXPECT_EQ(decide_command(record, request)->sequence(), sequence);
+  request.mutable_command()->set_user_id("bob");
+  EXPECT_TRUE(decide_command(record, request).has_error(ErrorCode::kConflict));
 }
 
 }  // namespace

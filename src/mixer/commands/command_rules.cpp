@@ -128,6 +128,10 @@ Result<pb::Command> read_command(const pb::RoomCommandRequest& request) {
   return command;
 }
 
+Error make_repeated_rejection(ErrorCode code) {
+  return {code, "an earlier attempt of this command was rejected"};
+}
+
 Status check_segment_limit(const pb::RoomRecord& record) {
   const pb::TakeDescription* take = find_open_take(record, record.state().take_number());
   if (take != nullptr && take->segments_size() >= kMaxTakeSegments) {
@@ -278,8 +282,7 @@ Result<pb::RoomEvent> decide_command(const pb::RoomRecord& record,
   Status status = is_from_member ? check_permission(record, request, *command) : Status();
   if (status) status = check_state(record, *command);
   const std::optional<ErrorCode> rejection = find_rejection(record, command->id(), is_from_member);
-  if (rejection && !status.has_error(*rejection))
-    return Error{*rejection, "an earlier attempt of this command was rejected"};
+  if (rejection && !status.has_error(*rejection)) return make_repeated_rejection(*rejection);
   if (!status) return status.error();
   pb::RoomEvent event;
   *event.mutable_command() = *command;
@@ -288,6 +291,16 @@ Result<pb::RoomEvent> decide_command(const pb::RoomRecord& record,
   if (event.is_imposed()) status = check_restriction_count(record, *command);
   if (!status) return status.error();
   return event;
+}
+
+std::optional<Result<pb::RoomEvent>> find_first_result(const pb::RoomRecord& results,
+                                                       const pb::RoomCommandRequest& request) {
+  const Result<pb::Command> command = read_command(request);
+  if (!command) return std::nullopt;
+  if (auto event = find_applied_event(results, *command, request.has_issuer())) return event;
+  if (const auto code = find_rejection(results, command->id(), request.has_issuer()))
+    return make_repeated_rejection(*code);
+  return std::nullopt;
 }
 
 Result<pb::RoomEvent> decide_join(const pb::RoomRecord& record,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/result.h"
 #include "protocol/mixer_rpc.pb.h"
 
@@ -13,6 +15,10 @@ Status check_command_fields(const pb::RoomCommandRequest& request);
 
 Result<pb::RoomEvent> decide_command(const pb::RoomRecord& record,
                                      const pb::RoomCommandRequest& request);
+
+/// Returns the first result of `request` in a deleted room's extract_results(), if its id was used.
+std::optional<Result<pb::RoomEvent>> find_first_result(const pb::RoomRecord& results,
+                                                       const pb::RoomCommandRequest& request);
 
 Result<pb::RoomEvent> decide_join(const pb::RoomRecord& record, const pb::RoomJoinRequest& request);
 

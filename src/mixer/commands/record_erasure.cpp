@@ -1,5 +1,6 @@
 #include "mixer/commands/record_erasure.h"
 
+#include "mixer/commands/command_history.h"
 #include "mixer/commands/command_rules.h"
 #include "mixer/commands/room_record.h"
 #include "protocol/record_users.h"
@@ -41,6 +42,7 @@ void apply_erasure(pb::RoomRecord& record, const pb::UserErasure& erasure) {
   const std::string user_id = last_event->command().user_id();
   for (pb::RoomEvent& event : *record.mutable_recent_events()) {
     if (event.command().user_id() != user_id) continue;
+    retain_result(record, event, last_event->tick());
     event.mutable_command()->clear_user_id();
     if (!event.has_member()) continue;
     event.mutable_member()->clear_user_id();

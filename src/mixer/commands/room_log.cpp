@@ -127,7 +127,8 @@ Future<Status> RoomLog::delete_record(cluster::SharedLease& shared_lease) {
     co_return make_not_primary_error();
   const cluster::Transaction transaction{
       .conditions = {{key_, *revision_}},
-      .puts = {cluster::make_closed_room_put(record_, *lease_id)},
+      .puts = {cluster::make_closed_room_put(record_.state().room_id(), extract_results(record_),
+                                             *lease_id)},
       .deletes = {key_}};
   const auto result = co_await environment_.key_value_store.commit(transaction);
   is_deleting_ = false;
