@@ -72,13 +72,15 @@ enum class WriterBug {
   kStoresSilence,
   kNeverAcknowledges,
   kAcknowledgesUnwritten,
-  kRefusesRooms
+  kRefusesRooms,
+  kSealsLate
 };
 
 class FaultyWriter final : public store::TakeWriter {
  public:
   FaultyWriter(Environment environment, SavedHandler handler, WriterBug bug)
-      : saved_handler_(std::move(handler)),
+      : scheduler_(environment.scheduler),
+        saved_handler_(std::move(handler)),
         bug_(bug),
         writer_(store::create_take_writer(environment, [this](auto receipts) {
           if (bug_ != WriterBug::kNeverAcknowledges) saved_handler_(receipts);
@@ -105,6 +107,8 @@ class FaultyWriter final : public store::TakeWriter {
     writer_->append_declaration(take_id, member_id, declaration, receipt);
   }
   Future<Status> seal_take(pb::TakeDescription description) override {
+    if (bug_ == WriterBug::kSealsLate && scheduler_.now() < start_time_ + 100s)
+      return make_ready_future<Status>(Error{ErrorCode::kUnavailable, "planted delay"});
     return writer_->seal_take(std::move(description));
   }
   [[nodiscard]] bool is_writable(RoomId room_id) const override {
@@ -117,6 +121,8 @@ class FaultyWriter final : public store::TakeWriter {
   void collect_metrics(Metrics& metrics) const override { writer_->collect_metrics(metrics); }
 
  private:
+  Scheduler& scheduler_;
+  const Time start_time_ = scheduler_.now();
   SavedHandler saved_handler_;
   WriterBug bug_;
   std::unique_ptr<TakeWriter> writer_;
@@ -193,6 +199,15 @@ TEST_F(SlowPlantedBug, MisreportedEngineDelayFailsAlignment) {
   use_audio_path();
   engine_bug.delay_error_samples = 500;
   EXPECT_TRUE(has_violation(run_workload(), Check::kAlignment, "are 10."));
+}
+
+TEST_F(PlantedBug, LateSealFailsAllSavedAndItsFramesAreStillRead) {
+  writer_bug = WriterBug::kSealsLate;
+  const Verdict verdict = run_workload();
+  EXPECT_TRUE(has_violation(verdict, Check::kAllSaved, "was not finished within 30 s"));
+  EXPECT_GT(verdict.summary.get_check(Check::kExactlyOnce).case_count, 0);
+  EXPECT_EQ(verdict.summary.get_check(Check::kExactlyOnce).violation_count, 0);
+  EXPECT_EQ(verdict.summary.get_check(Check::kSavedDurable).violation_count, 0);
 }
 
 TEST_F(PlantedBug, MixingOnlyTwoVoicesFailsMixComplete) {

@@ -279,10 +279,15 @@ Future<> RoomDriver::close_room() {
   for (LoadClient& client : clients_) client.record_end(history::EndReason::kLeft);
   co_await retry_command(pb::COMMAND_CLOSE, get_sealing_deadline());
   // The checker judges when a take finished, by a limit that is later after a loss of quorum.
-  const Duration poll_deadline = get_sealing_deadline() + get_sealing_period();
+  co_await poll_takes(get_sealing_deadline() + get_sealing_period());
+  co_await wait_until(&RoomDriver::have_members_ended, get_run_time() + kFinishTimeout);
+  co_return Unit();
+}
+
+Future<> RoomDriver::poll_takes(Duration deadline) {
   // The list can name a take that no member heard of, such as one whose play timed out.
   for (bool has_listed = false;
-       !(has_listed && are_takes_finished()) && get_run_time() < poll_deadline;) {
+       !(has_listed && are_takes_finished()) && get_run_time() < deadline;) {
     co_await scheduler_.sleep_for(kRetryInterval);
     const auto takes = co_await api_.list_room_takes(room_.history.room_id);
     if (!takes) continue;
@@ -295,8 +300,16 @@ Future<> RoomDriver::close_room() {
     }
   }
   if (are_takes_finished()) room_.history.close_time = history::to_timestamp(get_run_time());
-  co_await wait_until(&RoomDriver::have_members_ended, get_run_time() + kFinishTimeout);
   co_return Unit();
+}
+
+Future<bool> RoomDriver::await_late_takes(Duration timeout) {
+  if (are_takes_finished()) co_return false;
+  const size_t finished_count = room_.history.takes.size();
+  const Duration deadline = get_run_time() + timeout;
+  co_await retry_command(pb::COMMAND_CLOSE, deadline);
+  co_await poll_takes(deadline);
+  co_return room_.history.takes.size() > finished_count;
 }
 
 Future<> RoomDriver::wait_for_uploads() {

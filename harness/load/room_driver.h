@@ -25,6 +25,9 @@ class RoomDriver {
   /// uploads in them, or when the time allowed for that has passed. Creates the room, unless the
   /// history has its admission already.
   Future<> run_room();
+  /// Closes the room and waits up to `timeout` for its takes, if any is unfinished. Resolves with
+  /// true if one has finished meanwhile.
+  Future<bool> await_late_takes(Duration timeout);
   /// Reads each take's revisions. Failures that may pass are retried until `retry_deadline`.
   Future<> read_takes(Time retry_deadline);
 
@@ -70,6 +73,8 @@ class RoomDriver {
   Future<> sing_song(const SongPlan& song);
   Detached request_playback(uint32_t take_number);
   Future<> close_room();
+  /// Records the end of each take, until all are finished or `deadline` has passed.
+  Future<> poll_takes(Duration deadline);
   Future<> wait_for_uploads();
 
   RoomPlan plan_;

@@ -25,6 +25,8 @@ constexpr Duration kGroupStartDelay = 2s;
 /// How long a shard waits for the others, before the load and after it.
 constexpr Duration kShardStartTimeout = 5min;
 constexpr Duration kShardEndTimeout = 30min;
+/// Unfinished takes are given up once none has finished for this long after the last fault.
+constexpr Duration kLateTakeTimeout = 60s;
 constexpr Duration kReadRetryTimeout = 15s;
 /// Concurrent reads of takes: enough to keep three coordinators busy, and some on every host.
 constexpr size_t kMinReaderCount = 32;
@@ -170,7 +172,7 @@ class Run {
     testbed_.get_cluster().start_cpu_probes();
     const bool have_rooms_ended = drive_rooms(faults);
     history_.run.cpu_probes = testbed_.get_cluster().stop_cpu_probes(context.start_time);
-    const bool is_complete = have_rooms_ended && read_takes();
+    const bool is_complete = have_rooms_ended && await_late_takes() && read_takes();
     if (is_complete && !options_.take_path.empty()) save_take();
     if (options_.shards == nullptr) return;
     faults.stop_recording();
@@ -314,7 +316,7 @@ class Run {
                          });
   }
 
-  /// Returns false if the load generator gave up, as does read_takes().
+  /// Returns false if the load generator gave up, as do await_late_takes() and read_takes().
   bool drive_rooms(const FaultInjector& faults) {
     const std::vector<NodeUsage> usage_at_start = testbed_.get_cluster().measure_usage();
     if (distributor_) {
@@ -377,6 +379,23 @@ class Run {
     return std::max(kMinReadersPerHost, kMinReaderCount / hosts_.size() / options_.shard_count);
   }
 
+  /// Lets the checker tell a late take, which fails `all_saved`, from one that has lost frames.
+  bool await_late_takes() {
+    for (has_late_take_finished_ = true; has_late_take_finished_.exchange(false);) {
+      for (RoomDriver& room : rooms_) {
+        ++pending_count_;
+        room.get_host().post_callback([this, &room] {
+          room.await_late_takes(kLateTakeTimeout).then([this](bool has_take_finished) {
+            if (has_take_finished) has_late_take_finished_ = true;
+            --pending_count_;
+          });
+        });
+      }
+      if (!testbed_.run_until([&] { return pending_count_ == 0; })) return false;
+    }
+    return true;
+  }
+
   /// Reads the takes of this reader's share of the rooms of `host`.
   Detached run_reader(const ClientHost* host, size_t reader_index, Time retry_deadline) {
     size_t room_count = 0;
@@ -432,6 +451,7 @@ class Run {
   std::optional<RoomDistributor> distributor_;
   /// Rooms, playbacks and readers that have not finished.
   std::atomic<size_t> pending_count_ = 0;
+  std::atomic<bool> has_late_take_finished_ = false;
   history::History history_;
   std::deque<RoomDriver> rooms_;
 };
