@@ -30,7 +30,11 @@ lookup, which adds at most 20 ms.
 
 `ThreadedNameResolutionTest`, whose program replaces `getaddrinfo`.
 
-## Still open
+## Commands
 
-A `cuckoo` command is a new process with a timeout of 5 s, so it still fails, with "name resolution timed out", if a
-lookup takes that long.
+A `cuckoo` command is a new process with a timeout of 5 s, so it still failed if a lookup took that long. It now waits
+up to 30 s for the coordinators' names before its first request, or until one coordinator accepts a connection. While no
+DNS server answers, it takes that much longer to fail. One unanswered name among others costs 100 ms.
+
+Tests: `ThreadedNameResolutionTest.WaitsForASlowNameOnlyIfNoOtherOriginAccepts` and
+`tests/repro/platform/command_with_dead_first_nameserver.py`.

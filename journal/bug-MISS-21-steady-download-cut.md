@@ -26,3 +26,18 @@ to 33 s.
 ## Test
 
 `HttpTest.ClosesADownloadOnlyIfItsClientStopsReading`.
+
+## Still open
+
+The server sees progress only when the client's kernel reopens its receive window. Until then, a slow reader and one that
+has stopped send the same packets, and the promise is to close the latter after 30 s. On loopback, a client had to read
+this much between two changes of `SIOCOUTQ`:
+
+| Server's segment size | From the start | After 20 MiB at full speed |
+|---|---|---|
+| Default | 68 to 130 kB | 460 kB |
+| 1,400 bytes | Up to 128 kB | 260 kB |
+| 536 bytes | Up to 124 kB | 130 to 196 kB |
+
+So smaller segments do not remove the limit, nor did writes of 1,000 bytes (128 kB). A client can resume with `Range`.
+Expected failure: `HttpTest.CutsADownloadThatIsReadSlowerThanOneWindowUpdatePerTimeout`.

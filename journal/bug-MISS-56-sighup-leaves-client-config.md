@@ -10,12 +10,17 @@ SIGHUP ends `cuckoo up` with status 129 and leaves its `client.toml`.
 
 ## Cause
 
-`up` does not handle SIGHUP.
+No command handled SIGHUP. `take export` would also leave its temporary files, and `sing` its seat.
 
 ## Fix
 
-Open.
+The event loop passes the first SIGHUP to the termination handler, unless the process ignores it, as under `nohup`. A
+closed terminal can send two, and a second signal would skip the cleanup.
+
+## Cost
+
+None.
 
 ## Tests
 
-None.
+`RealProcessUpTest.StopsOnHangup`.

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "app/cli/decimal_flags.h"
+#include "app/cli/directory_flags.h"
 #include "harness/cli/commands.h"
 #include "platform/server/scheduling.h"
 
@@ -89,6 +90,7 @@ class CommandLine {
 
   int run_command(int argument_count, char** arguments) {
     cuckoo::cli::make_integer_flags_decimal(app_);
+    cuckoo::cli::refuse_tilde_in_directory_flags(app_);
     try {
       app_.parse(argument_count, arguments);
       const bool has_simulated_nodes = arguments_.is_simulated || command_ == run_seeds;

@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <csignal>
 #include <map>
 
 namespace cuckoo::platform {
@@ -39,6 +40,7 @@ struct EventLoop::State {
   std::multimap<Time, std::function<void()>> callbacks;
   bool is_running_callbacks = false;
   bool is_stop_requested = false;
+  bool has_received_hangup = false;
 };
 
 EventLoop::EventLoop() : state_(std::make_unique<State>()) {}
@@ -71,6 +73,9 @@ void EventLoop::set_termination_handler(std::function<void(int)> handler) {
   if (std::exchange(state_->termination_handler, std::move(handler))) return;
   state_->signals.add(SIGINT);
   state_->signals.add(SIGTERM);
+  struct sigaction hangup_action = {};
+  sigaction(SIGHUP, nullptr, &hangup_action);
+  if (hangup_action.sa_handler != SIG_IGN) state_->signals.add(SIGHUP);
   wait_for_signal();
 }
 
@@ -78,6 +83,8 @@ void EventLoop::wait_for_signal() {
   state_->signals.async_wait([this](const boost::system::error_code& error, int signal_number) {
     if (error) return;
     wait_for_signal();
+    // A closed terminal sends one SIGHUP through the shell, and another when the shell exits.
+    if (signal_number == SIGHUP && std::exchange(state_->has_received_hangup, true)) return;
     // A copy, because the handler may replace itself.
     const auto handler = state_->termination_handler;
     handler(signal_number);

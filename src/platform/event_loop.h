@@ -40,6 +40,7 @@ class EventLoop final : public Scheduler {
   void stop();
 
   /// From now on, SIGINT and SIGTERM call `handler(signal_number)` instead of ending the process.
+  /// So does the first SIGHUP, unless the process ignores that signal, as under nohup.
   void set_termination_handler(std::function<void(int)> handler);
 
   boost::asio::io_context& get_io_context();

@@ -6,6 +6,7 @@
 #include <map>
 #include <mutex>
 
+#include "platform/origin_resolution.h"
 #include "platform/tcp.h"
 
 namespace cuckoo::platform {
@@ -104,6 +105,25 @@ TEST_F(ThreadedNameResolutionTest, ALateAnswerServesTheNextConnection) {
   start_unanswered_lookup();
   set_silent(false);
   while (count_pending_lookups() != 0) loop->run_until_ready(loop->sleep_for(1ms));
+  set_silent(true);
+  EXPECT_TRUE(connect_to(host, 5s));
+}
+
+TEST_F(ThreadedNameResolutionTest, WaitsForASlowNameOnlyIfNoOtherOriginAccepts) {
+  const std::string port = std::to_string(listener->get_address().port);
+  const std::string slow_origin = "http://" + host + ":" + port;
+  set_silent(true);
+  bool has_answered = false;
+  loop->run_until_ready(
+      wait_for_origin_addresses(*loop, {slow_origin, "http://127.0.0.1:" + port}));
+  loop->schedule_after(500ms, [&] {
+    EXPECT_GT(count_pending_lookups(), 0);
+    has_answered = true;
+    set_silent(false);
+  });
+  loop->run_until_ready(
+      wait_for_origin_addresses(*loop, {slow_origin, "http://127.0.0.2:" + port}));
+  EXPECT_TRUE(has_answered);
   set_silent(true);
   EXPECT_TRUE(connect_to(host, 5s));
 }

@@ -212,19 +212,6 @@ std::string get_host(const std::string& address) {
   return host.starts_with('[') && host.size() > 2 ? host.substr(1, host.size() - 2) : host;
 }
 
-Future<Endpoints> resolve_address(EventLoop& loop, std::string address, Time deadline) {
-  if (const Result<SocketAddress> literal = parse_socket_address(address))
-    co_return std::vector(1, *literal);
-  const Result<SocketAddress> wildcard =
-      parse_socket_address("0.0.0.0:" + address.substr(address.rfind(':') + 1));
-  if (!wildcard) co_return Error{ErrorCode::kInvalidArgument, "the port is not from 0 to 65535"};
-  Future<Endpoints> pending_endpoints = resolve_host(loop, get_host(address), deadline);
-  Endpoints endpoints = co_await pending_endpoints;
-  if (!endpoints) co_return endpoints;
-  for (SocketAddress& endpoint : *endpoints) endpoint.port = wildcard->port;
-  co_return endpoints;
-}
-
 /// Starts an attempt whenever the previous one fails or is slow, as in RFC 8305.
 class ConnectionRace : public std::enable_shared_from_this<ConnectionRace> {
  public:
@@ -356,6 +343,19 @@ class TcpListener final : public Listener {
 };
 
 }  // namespace
+
+Future<Endpoints> resolve_address(EventLoop& loop, std::string address, Time deadline) {
+  if (const Result<SocketAddress> literal = parse_socket_address(address))
+    co_return std::vector(1, *literal);
+  const Result<SocketAddress> wildcard =
+      parse_socket_address("0.0.0.0:" + address.substr(address.rfind(':') + 1));
+  if (!wildcard) co_return Error{ErrorCode::kInvalidArgument, "the port is not from 0 to 65535"};
+  Future<Endpoints> pending_endpoints = resolve_host(loop, get_host(address), deadline);
+  Endpoints endpoints = co_await pending_endpoints;
+  if (!endpoints) co_return endpoints;
+  for (SocketAddress& endpoint : *endpoints) endpoint.port = wildcard->port;
+  co_return endpoints;
+}
 
 std::shared_ptr<Connector> create_tcp_connector(EventLoop& loop) {
   return std::make_shared<TcpConnector>(loop);

@@ -11,6 +11,10 @@ namespace cuckoo::platform {
 Future<Result<StreamPointer>> connect_to_any(EventLoop& loop, std::vector<SocketAddress> addresses,
                                              Time deadline);
 
+/// Returns the endpoints of "HOST:PORT", whose host is a name or an IP address.
+Future<Result<std::vector<SocketAddress>>> resolve_address(EventLoop& loop, std::string address,
+                                                           Time deadline);
+
 /// Resolves host names, and connects like connect_to_any().
 std::shared_ptr<Connector> create_tcp_connector(EventLoop& loop);
 

@@ -68,6 +68,24 @@ TEST_F(RealProcessUpTest, OutlivesAKilledNodeAndRestartsWithItsRooms) {
   stop_cluster(SIGINT);
 }
 
+TEST_F(RealProcessUpTest, StopsOnHangup) {
+  // The test itself can run under nohup.
+  const auto previous_handler = std::signal(SIGHUP, SIG_DFL);
+  start_cluster({"--coordinators", "1"});
+  std::signal(SIGHUP, previous_handler);
+  ASSERT_FALSE(HasFatalFailure());
+  stop_cluster(SIGHUP);
+}
+
+TEST_F(RealProcessCommandTest, RefusesATildeInADirectoryFlag) {
+  for (const std::vector<std::string>& arguments : std::vector<std::vector<std::string>>{
+           {"store", "--data-dir=~/x"}, {"upload", "--spool-dir=~/x"}}) {
+    const Outcome outcome = run_command(arguments);
+    EXPECT_EQ(outcome.exit_status, 2);
+    EXPECT_THAT(outcome.output, HasSubstr("is not expanded"));
+  }
+}
+
 TEST_F(RealProcessUpTest, KeepsItsNodeCountsWhenDirectoriesAreLost) {
   ASSERT_NO_FATAL_FAILURE(start_cluster({"--stores", "5", "--coordinators", "1"}));
   stop_cluster(SIGINT);

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "platform/http_client.h"
+#include "platform/origin_resolution.h"
 
 namespace cuckoo::cli {
 namespace {
@@ -37,6 +38,7 @@ void set_api_action(CLI::App& command, Context& context,
     platform::EventLoop loop;
     const auto http_client = platform::create_http_client(loop, config->ca_file);
     if (!http_client) return http_client.error();
+    loop.run_until_ready(platform::wait_for_origin_addresses(loop, config->coordinators));
     SecureRandom random;
     api_client::ApiClient client(loop, random, **http_client, config->coordinators,
                                  config->api_key);

@@ -6,6 +6,7 @@
 
 #include "app/cli/commands.h"
 #include "app/cli/decimal_flags.h"
+#include "app/cli/directory_flags.h"
 
 namespace {
 constexpr int kFailureStatus = 1;
@@ -26,6 +27,7 @@ int main(int argument_count, char** arguments) {
   cli::register_audio_commands(app, context);
   app.require_subcommand(1);
   cli::make_integer_flags_decimal(app);
+  cli::refuse_tilde_in_directory_flags(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {

@@ -15,6 +15,7 @@
 #include "emulation/recorded_performer.h"
 #include "platform/client_sockets.h"
 #include "platform/http_client.h"
+#include "platform/origin_resolution.h"
 
 namespace cuckoo::cli {
 namespace {
@@ -177,6 +178,7 @@ Result<PerformanceSummary> run_performance(const config::ClientConfig& config,
   SecureRandom random;
   const auto http_client = platform::create_http_client(loop, config.ca_file);
   if (!http_client) return http_client.error();
+  loop.run_until_ready(platform::wait_for_origin_addresses(loop, config.coordinators));
   const api_client::ApiClient api(loop, random, **http_client, config.coordinators, config.api_key);
   const Result<std::string> ticket = loop.run_until_ready(obtain_ticket(api, *room_id, options));
   if (!ticket) return ticket.error();

@@ -35,6 +35,16 @@ TEST_F(ConfigTest, ReadsAFileSavedOnWindows) {
   EXPECT_THAT(config.media_listen, ElementsAre("[::1]:1"));
 }
 
+TEST_F(ConfigTest, RefusesATildePathUnlessItExists) {
+  config = NodeConfig(Role::kStore);
+  const Status status = load_node_config("data_dir = '~/x'");
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, HasSubstr("is not expanded"));
+  create_directories(*directory / "~/x");
+  ASSERT_TRUE(load_node_config("data_dir = '~/x'"));
+  EXPECT_EQ(config.data_dir, *directory / "~/x");
+}
+
 TEST_F(ConfigTest, NamesTheLineAndKeyOfAnError) {
   for (const auto& [content, expected] : std::vector<std::pair<std::string, std::string>>{
            {"\ndata_dir = 'x'", "file:2: unknown key \"data_dir\""},

@@ -23,6 +23,8 @@ struct ValueReader {
   std::string_view operator()(std::filesystem::path* variable) const {
     if (!node.is_string()) return "a quoted path";
     const std::string& text = node.as_string()->get();
+    if (has_unexpanded_tilde(text, directory))
+      return "an absolute path or one relative to this file; \"~\" is not expanded";
     *variable = text.empty() ? "" : directory / text;
     return "";
   }
@@ -76,6 +78,11 @@ Error make_error(const std::filesystem::path& path, const toml::source_region& s
 }
 
 }  // namespace
+
+bool has_unexpanded_tilde(const std::string& text, const std::filesystem::path& directory) {
+  std::error_code ignored;
+  return (text == "~" || text.starts_with("~/")) && !exists(directory / text, ignored);
+}
 
 Status parse_settings(std::string_view text, const std::filesystem::path& path,
                       std::span<const Setting> settings) {

@@ -17,6 +17,10 @@ struct Setting {
   std::string help;
 };
 
+/// Whether `text` starts with the component "~", which only a shell expands, and names nothing in
+/// `directory`. A path that exists is taken literally, because it can hold a node's data.
+bool has_unexpanded_tilde(const std::string& text, const std::filesystem::path& directory = {});
+
 /// Assigns the values in `text` to their settings. An unknown key or a value of the wrong type is
 /// an error that names it and `path`. Relative paths in values start at the directory of `path`.
 Status parse_settings(std::string_view text, const std::filesystem::path& path,

@@ -201,6 +201,28 @@ TEST_P(HttpTest, ClosesADownloadOnlyIfItsClientStopsReading) {
   }
 }
 
+// Expected failure (MISS-21): the client reads steadily, so it should get the whole body. Its
+// kernel reports no progress, because it reopens the receive window only in steps of 64 KiB or
+// more.
+TEST_P(HttpTest, CutsADownloadThatIsReadSlowerThanOneWindowUpdatePerTimeout) {
+  constexpr size_t kBodyBytes = 32 << 20;
+  options.io_timeout = 1s;
+  start_server();
+  set_response({.body = std::string(kBodyBytes, 'x')});
+  const StreamPointer stream = *loop.run_until_ready(create_tcp_connector(loop)->connect(
+      format_socket_address(options.address), nullptr, Time::max()));
+  stream->set_max_read_bytes(8 << 10);
+  ASSERT_TRUE(loop.run_until_ready(stream->write_all("GET / HTTP/1.0\r\n\r\n")));
+  size_t byte_count = 0;
+  for (int read_count = 0;; ++read_count) {
+    const Result<std::string_view> part = loop.run_until_ready(stream->read_some());
+    if (!part || part->empty()) break;
+    byte_count += part->size();
+    if (read_count < 8) loop.run_until_ready(loop.sleep_for(options.io_timeout / 2));
+  }
+  EXPECT_LT(byte_count, kBodyBytes);
+}
+
 TEST_P(HttpTest, ReportsATruncatedStreamedBody) {
   set_response({.body_reader = create_part_reader({{"ab"}, {"c"}, {""}})});
   EXPECT_EQ(send_request({})->body, "abc");
