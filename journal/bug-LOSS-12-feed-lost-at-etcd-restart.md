@@ -20,5 +20,5 @@ etcd one more scan of its backlog.
 **Tests.** `EventFeedTest.CursorSurvivesAnEtcdRestartAfterAQuietPeriod`, and on a real etcd both
 `RealProcessEtcdWatchTest` cases.
 
-**What remains.** Events are still lost, and cursors get `conflict`, if no indexer follows etcd for longer than its
-retention of a minute. They then exist nowhere.
+**Later.** An independent tester, operator's tools, showed that the upgrade steps restarted etcd under the earlier coordinators, which
+has the same effect. They now upgrade the nodes first. For a long cut from etcd, see LOSS-27.

@@ -82,7 +82,7 @@ void Etcd::run_timers() {
   election_time_.reset();
   const Duration serving_time = kTimerInterval * ++timer_count_;
   if (serving_time % kLeasePollInterval == 0s) key_space_.expire_leases(timers_.now());
-  if (serving_time % kCompactionInterval == 0s) {
+  if (has_auto_compaction_ && serving_time % kCompactionInterval == 0s) {
     key_space_.compact_history(std::exchange(next_compaction_revision_, key_space_.get_revision()));
   }
   notify_watches();
@@ -200,6 +200,13 @@ Future<Status> EtcdClient::renew_lease(cluster::LeaseId lease_id) {
       make_sender<Unit>(false,
                         [=](KeySpace& keys, Time now) { return keys.renew_lease(now, lease_id); }),
       cluster::MemberSelector::Idempotency::kIdempotent);
+}
+
+Future<Status> EtcdClient::compact_history(cluster::Revision revision) {
+  return send_request<Unit>(true, [revision](KeySpace& keys, Time) {
+    keys.compact_history(revision);
+    return Status();
+  });
 }
 
 Future<Error> EtcdClient::watch(std::string prefix, cluster::Revision after_revision,

@@ -30,6 +30,8 @@ class Etcd {
   /// Added to the 1 to 3 ms that a write takes. Past KeyValueStore::kTimeout, writes time out and
   /// then commit.
   void set_commit_delay(Duration delay) { commit_delay_ = delay; }
+  /// Only clients compact the history from now on, as within the packaged retention of an hour.
+  void disable_auto_compaction() { has_auto_compaction_ = false; }
   /// Direct access for tests. Watchers see a change within 100 ms.
   KeySpace& get_key_space() { return key_space_; }
 
@@ -61,6 +63,7 @@ class Etcd {
   Process* leader_ = nullptr;
   std::optional<Time> election_time_;
   Duration commit_delay_{};
+  bool has_auto_compaction_ = true;
   uint64_t timer_count_ = 0;
   cluster::Revision next_compaction_revision_ = 0;
   KeySpace key_space_;
@@ -77,6 +80,7 @@ class EtcdClient final : public cluster::KeyValueStore {
   Future<Result<cluster::Revision>> commit(cluster::Transaction transaction) override;
   Future<Result<cluster::LeaseId>> grant_lease(Duration time_to_live) override;
   Future<Status> renew_lease(cluster::LeaseId lease_id) override;
+  Future<Status> compact_history(cluster::Revision revision) override;
   Future<Error> watch(std::string prefix, cluster::Revision after_revision,
                       WatchHandler handler) override;
 

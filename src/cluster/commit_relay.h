@@ -32,6 +32,9 @@ class RelayingStore final : public KeyValueStore {
     return store_.grant_lease(time_to_live);
   }
   Future<Status> renew_lease(LeaseId lease_id) override { return store_.renew_lease(lease_id); }
+  Future<Status> compact_history(Revision revision) override {
+    return store_.compact_history(revision);
+  }
   Future<Error> watch(std::string prefix, Revision after_revision, WatchHandler handler) override {
     return store_.watch(std::move(prefix), after_revision, std::move(handler));
   }

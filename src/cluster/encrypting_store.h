@@ -29,6 +29,9 @@ class EncryptingStore final : public KeyValueStore {
     return store_.grant_lease(time_to_live);
   }
   Future<Status> renew_lease(LeaseId lease_id) override { return store_.renew_lease(lease_id); }
+  Future<Status> compact_history(Revision revision) override {
+    return store_.compact_history(revision);
+  }
 
  private:
   [[nodiscard]] bool is_protected(const std::string& key) const;

@@ -80,6 +80,9 @@ class KeyValueStore {
   /// Fails with kNotFound if the lease has expired.
   virtual Future<Status> renew_lease(LeaseId lease_id) = 0;
 
+  /// Discards the history before `revision`. Does nothing if that is already discarded.
+  virtual Future<Status> compact_history(Revision revision) = 0;
+
   /// Passes every change under `prefix` after `after_revision` to `handler`, in order. Resolves
   /// when the watch breaks: with kNotFound if the next change is compacted or too old to catch up
   /// from, else with kUnavailable. With kCurrentRevision, a call without events marks the start.

@@ -6,6 +6,7 @@
 #include "coordinator/downloads/take_api.h"
 #include "coordinator/http/cluster_api.h"
 #include "coordinator/http/request_forwarder.h"
+#include "coordinator/rooms/history_compaction.h"
 #include "coordinator/rooms/room_api.h"
 #include "coordinator/uploads/upload_api.h"
 #include "web/assets.h"
@@ -59,6 +60,7 @@ class CoordinatorService final : public Coordinator {
     });
     serve_forwarded_requests(indexers_, std::bind_front(&CoordinatorService::handle_request, this));
     cluster::serve_relayed_commits(environment, directory);
+    run_history_compaction(environment, indexers_);
   }
 
   Future<http::Response> handle_request(http::Request request) override {
@@ -77,6 +79,12 @@ class CoordinatorService final : public Coordinator {
     if (!directory_.is_connected()) return false;
     if (indexers_.is_delegating()) return indexers_.have_indexers_started();
     return feed_service_.has_earlier_events() && !barrier_.is_behind();
+  }
+
+  Future<> drain() override {
+    if (indexers_.is_delegating()) return make_ready_future(Unit());
+    directory_.mark_draining();
+    return indexers_.await_successors();
   }
 
   void collect_metrics(Metrics& metrics) const override {

@@ -137,6 +137,15 @@ TYPED_TEST(RealProcessContractTest, WatchMissesNoChangeOrReportsCompaction) {
   EXPECT_EQ(this->wait_for(this->collect_events(deletion_revision, 1))[0].entry.key, "a/2");
 }
 
+TYPED_TEST(RealProcessContractTest, CompactionDiscardsOnlyEarlierRevisionsAndCanBeRepeated) {
+  const Revision first = *this->commit({.puts = {{"a/1", "first"}}});
+  const Revision second = *this->commit({.puts = {{"a/1", "second"}}});
+  for (const Revision revision : {second, second, first})
+    EXPECT_TRUE(this->wait_for(this->store.compact_history(revision)));
+  EXPECT_TRUE(this->get_range({.prefix = "a/", .revision = first}).has_error(ErrorCode::kNotFound));
+  EXPECT_TRUE(this->get_range({.prefix = "a/", .revision = second}));
+}
+
 TYPED_TEST(RealProcessContractTest, WatchFromTheCurrentRevisionReportsItsStart) {
   ASSERT_TRUE(this->commit({.puts = {{"a/0"}}}));
   const Promise<> start;

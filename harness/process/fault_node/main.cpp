@@ -104,6 +104,9 @@ class SlowKeyValueStore final : public KeyValueStore {
   }
   Future<Result<LeaseId>> grant_lease(Duration time) override { return inner_.grant_lease(time); }
   Future<Status> renew_lease(LeaseId lease_id) override { return inner_.renew_lease(lease_id); }
+  Future<Status> compact_history(Revision revision) override {
+    return inner_.compact_history(revision);
+  }
   Future<Error> watch(std::string prefix, Revision after_revision, WatchHandler handler) override {
     return inner_.watch(prefix, after_revision, handler);
   }

@@ -54,6 +54,7 @@ class CoordinatorService final : public Service {
   }
 
   [[nodiscard]] bool is_ready() const override { return coordinator_->is_ready(); }
+  Future<> drain() override { return coordinator_->drain(); }
   void collect_metrics(Metrics& metrics) const override { coordinator_->collect_metrics(metrics); }
 
  private:

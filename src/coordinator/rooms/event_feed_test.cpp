@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "coordinator/rooms/room_events.h"
 #include "coordinator/test_cluster.h"
 
@@ -211,6 +213,61 @@ TEST_F(EventFeedTest, EventsAreCopiedFromAnIndexerThatLackedThemAtFirst) {
   coordinators[origins[2]]->node.process.kill();
   world.run_for(10s);
   EXPECT_EQ(call_api("GET", "/v1/events?cursor=" + cursor).status, 200);
+}
+
+TEST_F(EventFeedTest, CursorSurvivesTheReplacementOfAllIndexers) {
+  const std::string cursor = get_cursor();
+  create_room();
+  for (const std::string& origin : origins) restart_coordinator("new-" + origin);
+  world.run_for(3s);
+  for (const std::string& origin : origins) {
+    world.wait_for(coordinators[origin]->service->drain(), 10s);
+    coordinators[origin]->node.process.kill();
+  }
+  for (const std::string& origin : origins) {
+    const Result<api::EventPage> page = read_events("new-" + origin, cursor);
+    ASSERT_TRUE(page) << origin << ": " << page.error().message;
+    EXPECT_EQ(page->events_size(), 1) << origin;
+  }
+}
+
+TEST_F(EventFeedTest, DrainEndsWithoutASuccessorOrWithoutEtcd) {
+  cut_from_etcd(origins[0]);
+  world.wait_for(coordinators[origins[0]]->service->drain(), 2s);
+  const std::array drains = {coordinators[origins[1]]->service->drain(),
+                             coordinators[origins[2]]->service->drain()};
+  world.run_for(8s);
+  for (const Future<>& drain : drains) EXPECT_TRUE(drain.is_ready());
+}
+
+TEST_F(EventFeedTest, IndexersCompactTheHistoryAndKeepItWhileAllAreCutFromEtcd) {
+  simulation.etcd.disable_auto_compaction();
+  simulator::KeySpace& key_space = simulation.etcd.get_key_space();
+  const std::string cursor = get_cursor();
+  const cluster::Revision first_revision = key_space.get_revision();
+  create_room();
+  world.run_for(200s);
+  EXPECT_FALSE(key_space.get_changes("", first_revision));
+  const auto partition = simulation.network.add_partition({origins.begin(), origins.end()},
+                                                          {"etcd-0", "etcd-1", "etcd-2"});
+  for (int second = 0; second < 600; ++second, world.run_for(1s))
+    ASSERT_TRUE(key_space.commit({.puts = {{"report", ""}}}));
+  simulation.network.heal_partition(partition);
+  world.run_for(10s);
+  expect_event_count(cursor, 1);
+}
+
+// Expected failure (LOSS-27): etcd's own compaction, after an hour as packaged, discards the
+// events.
+TEST_F(EventFeedTest, CursorIsLostIfAllIndexersAreCutFromEtcdBeyondItsRetention) {
+  const std::string cursor = get_cursor();
+  create_room();
+  const auto partition = simulation.network.add_partition({origins.begin(), origins.end()},
+                                                          {"etcd-0", "etcd-1", "etcd-2"});
+  world.run_for(100s);
+  simulation.network.heal_partition(partition);
+  world.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read_events(origins[0], cursor)) << "LOSS-27", "LOSS-27");
 }
 
 TEST_F(EventFeedTest, CursorAndEventsOfALostEtcdAreNotServed) {

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kHistoryCopyInterval = 200ms;
 /// Covers the peer's barrier.
 constexpr Duration kHistoryCallTimeout = 2s;
-/// By then etcd has compacted the revision of an absent indexer's watch, which drops its events.
+/// By then the revision of an absent indexer's watch is compacted, which drops its events.
 constexpr Duration kMaxIndexerAbsence = 150s;
 
 Error make_cursor_error(int64_t cursor, std::string_view reason) {

@@ -8,6 +8,9 @@ namespace cuckoo::coordinator {
 namespace {
 constexpr Duration kRegistrationPollInterval = 10ms;
 constexpr Duration kRolePollInterval = 250ms;
+constexpr Duration kHandoverPollInterval = 50ms;
+/// Outlasts the lease of a dead successor, and the next one's copy of the events.
+constexpr Duration kHandoverTimeout = 15s;
 }  // namespace
 
 IndexerClient::IndexerClient(Environment environment, const cluster::NodeDirectory& directory,
@@ -34,20 +37,36 @@ Detached IndexerClient::follow_role() {
 }
 
 Detached IndexerClient::await_indexers() {
-  const pb::EventHistoryRequest request;
   while (is_delegating()) {
-    std::vector<Future<Result<pb::EventHistory>>> replies;
-    for (const std::string& address : roles_.list_indexers())
-      replies.push_back(environment_.transport.call<pb::EventHistory>(address, request, 1s));
-    bool have_all_started = true;
-    for (auto& reply : replies) {
-      const Result<pb::EventHistory> history = co_await reply;
-      have_all_started &= history.has_error(ErrorCode::kNotFound);
-    }
-    have_indexers_started_ = have_all_started;
-    if (have_all_started) co_return;
+    have_indexers_started_ = co_await check_indexers();
+    if (have_indexers_started_) co_return;
     co_await environment_.scheduler.sleep_for(kRolePollInterval);
   }
+}
+
+Future<> IndexerClient::await_successors() {
+  const Time deadline = environment_.scheduler.now() + kHandoverTimeout;
+  while (directory_.is_connected() && environment_.scheduler.now() < deadline) {
+    if (std::ranges::count(roles_.list_indexers(), directory_.get_self().rpc_address()) == 0) {
+      const bool have_all_started = co_await check_indexers();
+      if (have_all_started) break;
+    }
+    co_await environment_.scheduler.sleep_for(kHandoverPollInterval);
+  }
+  co_return Unit();
+}
+
+Future<bool> IndexerClient::check_indexers() {
+  const pb::EventHistoryRequest request;
+  std::vector<Future<Result<pb::EventHistory>>> replies;
+  for (const std::string& address : roles_.list_indexers())
+    replies.push_back(environment_.transport.call<pb::EventHistory>(address, request, 1s));
+  bool have_all_started = true;
+  for (auto& reply : replies) {
+    const Result<pb::EventHistory> history = co_await reply;
+    have_all_started &= history.has_error(ErrorCode::kNotFound);
+  }
+  co_return have_all_started;
 }
 
 }  // namespace cuckoo::coordinator

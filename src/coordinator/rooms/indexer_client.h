@@ -18,6 +18,10 @@ class IndexerClient {
   /// an indexer, whose successor must copy them before the next coordinator stops.
   [[nodiscard]] bool have_indexers_started() const { return have_indexers_started_; }
 
+  /// Call once this coordinator is marked as draining. Resolves when the indexers that replace it
+  /// have the earlier events, when etcd is unreachable, or after a timeout.
+  Future<> await_successors();
+
   /// Calls one indexer with an idempotent request. After a failure, the next call uses another.
   template <typename Response, typename Request>
   Future<Result<Response>> call_indexer(const Request& request, Duration timeout) {
@@ -48,6 +52,8 @@ class IndexerClient {
  private:
   Detached follow_role();
   Detached await_indexers();
+  /// Resolves with true if every indexer has the earlier events.
+  Future<bool> check_indexers();
 
   Environment environment_;
   const cluster::NodeDirectory& directory_;

@@ -165,6 +165,9 @@ class RangeFailingStore final : public cluster::KeyValueStore {
     return store_.grant_lease(time_to_live);
   }
   Future<Status> renew_lease(cluster::LeaseId id) override { return store_.renew_lease(id); }
+  Future<Status> compact_history(cluster::Revision revision) override {
+    return store_.compact_history(revision);
+  }
   Future<Error> watch(std::string prefix, cluster::Revision revision,
                       WatchHandler handler) override {
     return store_.watch(prefix, revision, handler);

@@ -111,6 +111,14 @@ Future<Status> EtcdStore::renew_lease(LeaseId lease_id) {
   co_return Error{ErrorCode::kNotFound, "the lease has expired"};
 }
 
+Future<Status> EtcdStore::compact_history(Revision revision) {
+  wire::CompactionRequest request;
+  request.set_revision(revision);
+  const auto reply = co_await client_.call<wire::Empty>("KV/Compact", request, kAtMostOnce);
+  if (reply || reply.has_error(ErrorCode::kNotFound)) co_return Status();
+  co_return reply.error();
+}
+
 Future<Error> EtcdStore::watch(std::string prefix, Revision after_revision, WatchHandler handler) {
   wire::WatchRequest request;
   wire::WatchRequest::Create& create = *request.mutable_create();

@@ -25,6 +25,7 @@ class EtcdStore final : public cluster::KeyValueStore {
   Future<Result<cluster::Revision>> commit(cluster::Transaction transaction) override;
   Future<Result<cluster::LeaseId>> grant_lease(Duration time_to_live) override;
   Future<Status> renew_lease(cluster::LeaseId lease_id) override;
+  Future<Status> compact_history(cluster::Revision revision) override;
   Future<Error> watch(std::string prefix, cluster::Revision after_revision,
                       WatchHandler handler) override;
 
