@@ -14,3 +14,6 @@
 
 **Rejected.** A second marker on the disk would make the script pass. That library reads only the disk, so it would then
 call a short stem complete after a hung disk or a power loss, which is [WRONG-9](bug-WRONG-9-failed-disk-or-power-loss.md).
+
+That library decides by a file's existence or by a checkpoint, and the kernel can create neither at a kill. It ignores the
+exit record, which a later upload by the current library removes.

@@ -12,8 +12,8 @@ same bytes as a kill at T.
 nothing. A log with neither that marker nor a final checkpoint is uploaded but never declared, and gives
 `CUCKOO_DATA_LOSS`.
 
-**Cost.** A stem stays incomplete if the device reboots between a kill in mid-song and the next launch, or if there is
-no `/dev/shm`, although nothing may be missing. So does a take that began while such a run still had its seat.
+**Cost.** A stem stays incomplete if neither the marker nor the exit record survives,
+although nothing may be missing. So does a take that began while such a run still had its seat.
 
 **Tests.** `SpoolTest.AKillWithAFullOrHungDiskLosesNothing`,
 `SpoolTest.APowerLossDuringATakeIsAnErrorAndDeclaresNothing`,
@@ -24,9 +24,19 @@ the unit test does.
 **Rejected and remaining.** A frame counter in shared memory would only have reported the loss, and an ordinary kill
 would now and then have lost the frame that was queued for the disk.
 
-**No design on the disk alone.** Take an offline app that is killed at time T, and one whose disk hangs at T and that
-sings on until it is killed. After a reboot, the disk and the servers hold the same bytes in both cases, but only the
-first stem is complete. A marker on the disk, a boot id or a lease that is written ahead is the same in both. They differ
-only if capture stops whenever the disk is behind, which would silence a singer for a disk fault. The false report
-therefore stays: `SpoolTest.AKillWithoutVolatileFilesShouldLoseNothing` is an expected failure. This is reasoning; no
-alternative was built.
+**Exit record.** An earlier argument said that no design on the disk alone can tell a kill at T from a disk that hangs at
+T. It overlooked that the kernel can write after the process has died. When a thread ends, Linux sets `FUTEX_OWNER_DIED`
+in the robust futex that the thread's list names, also in a shared file mapping. Each open log now has a file of 1,024 such
+futexes and an idle thread that owns them. The network thread names the slot of the log's position by a store to ordinary
+memory, so a hung disk cannot block it or leave a stale position. Recovery declares the log if the marked slot matches the
+recovered position. No slot is named while the disk is 1,024 positions behind, so a match cannot be a wraparound.
+
+It costs an idle thread and 4 KiB per open log, usually two, and a map lookup and an atomic store per frame (not
+measured). The mapping counts as a file that is open for writing, so `remount,ro` is refused while a singer is in a room.
+Tests: `ExitRecordTest`, `SpoolTest.AKillAndAnOrderlyRebootLoseNothing`,
+`SpoolTest.AnExitRecordDeclaresNothingIfTheDiskLacksFrames`, `tests/repro/known/kill_and_reboot_reports_loss.py`.
+
+**Still open.** After a power loss nothing runs, and a marked slot needs up to 30 s to be written back. The disk then holds
+the same bytes whether or not unsynced frames followed, so the loss is reported either way. Android forbids
+`set_robust_list`, and other systems lack it. `SpoolTest.AKillWithoutVolatileFilesShouldLoseNothing` is the expected
+failure.

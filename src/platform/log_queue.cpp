@@ -6,7 +6,8 @@
 #include <csignal>
 #include <memory>
 #include <thread>
-#include <utility>
+
+#include "platform/parallel.h"
 
 namespace cuckoo {
 
@@ -33,8 +34,12 @@ bool LogQueue::push_line(std::string line) {
   constexpr size_t kMaxQueuedBytes = 1 << 20;
   const std::scoped_lock lock(mutex_);
   if (byte_count_ >= kMaxQueuedBytes) return false;
-  if (!has_thread_) std::thread(&LogQueue::write_lines, this).detach();
-  has_thread_ = true;
+  // If the system refuses the thread, the lines wait for the next attempt.
+  if (!has_thread_) {
+    std::jthread thread = platform::try_start_thread([this] { write_lines(); });
+    has_thread_ = thread.joinable();
+    if (has_thread_) thread.detach();
+  }
   byte_count_ += lines_.emplace_back(std::move(line)).size();
   change_.notify_all();
   return true;

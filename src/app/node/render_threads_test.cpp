@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "platform/parallel.h"
+#include "platform/test_thread_refusal.h"
 
 namespace cuckoo::node {
 namespace {
@@ -36,29 +37,6 @@ TEST(RenderThreads, ReturnsTheHeapOfTasksAndTheirThreadsOnceIdle) {
   EXPECT_GT(busy_bytes, 2 * kBufferBytes);
   EXPECT_TRUE(is_trimmed()) << mallinfo2().arena << " bytes remain";
 }
-
-/// While it lives, no thread can be created, because the default stack exceeds the address space.
-class ThreadRefusal {
- public:
-  ThreadRefusal() {
-    pthread_getattr_default_np(&attributes_);
-    pthread_attr_getstacksize(&attributes_, &initial_stack_bytes_);
-    set_stack_size(size_t{1} << 60);
-  }
-  ~ThreadRefusal() {
-    set_stack_size(initial_stack_bytes_);
-    pthread_attr_destroy(&attributes_);
-  }
-
- private:
-  void set_stack_size(size_t byte_count) {
-    pthread_attr_setstacksize(&attributes_, byte_count);
-    pthread_setattr_default_np(&attributes_);
-  }
-
-  pthread_attr_t attributes_{};
-  size_t initial_stack_bytes_ = 0;
-};
 
 TEST(RenderThreads, RunsTasksAndTrimsWhileThreadsAreRefused) {
   platform::EventLoop loop;

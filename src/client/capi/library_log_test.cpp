@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/log.h"
+#include "platform/test_thread_refusal.h"
 
 namespace cuckoo::capi {
 namespace {
@@ -43,6 +44,15 @@ void log_in_forked_child() {
   int status = 0;
   CUCKOO_CHECK(wait(&status) > 0);
   _exit(status == 0 ? 0 : 1);
+}
+
+TEST(LibraryLogDeathTest, ARefusedThreadDoesNotAbortTheApp) {
+  EXPECT_EXIT(
+      {
+        const ThreadRefusal refusal;
+        log_warnings_and_exit(1);
+      },
+      testing::ExitedWithCode(0), "");
 }
 
 TEST(LibraryLogDeathTest, AClosedPipeDoesNotKillTheApp) {

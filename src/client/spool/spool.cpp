@@ -68,7 +68,7 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     pb::SpoolCheckpoint checkpoint = make_checkpoint(after, instance_id, upload_token);
     checkpoint.set_is_for_unknown_takes(true);
     checkpoint.set_end_take_number(end_number);
-    return start_frameless_log(std::move(checkpoint));
+    return start_frameless_log(std::move(checkpoint), to_unix_ms(scheduler_.get_wall_time()));
   }
 
   void release_take(SpooledTake& take) override {
@@ -124,14 +124,18 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
   std::shared_ptr<SpooledTake> recover_log(uint64_t log_id, RecoveredLog& recovered) {
     auto log = std::make_shared<TakeLog>(*space_, log_id, &recovered);
     if (!recovered.checkpoint) {
-      // Otherwise the run was killed while it created or removed the log.
-      if (!recovered.payloads.empty() || !recovered.is_end_known())
+      // Otherwise the run was killed while it created or removed the log, or an earlier release
+      // has removed all but the exit record.
+      const bool has_files =
+          !recovered.disk_copy.files.empty() || !recovered.volatile_copy.files.empty();
+      if (!recovered.payloads.empty() || (has_files && !recovered.is_end_known()))
         totals_.record_loss(recovered.payloads.size(), "a spool log has no intact checkpoint");
       log->remove_files();
       return nullptr;
     }
     auto take = add_take(*recovered.checkpoint, std::move(log));
-    take->recover_frames(std::move(recovered.payloads), recovered.is_end_known());
+    take->recover_frames(std::move(recovered.payloads), recovered.is_end_known(),
+                         recovered.exit_slot);
     return take;
   }
 
@@ -158,7 +162,9 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     return take;
   }
 
-  std::shared_ptr<SpooledTake> start_frameless_log(pb::SpoolCheckpoint checkpoint) {
+  std::shared_ptr<SpooledTake> start_frameless_log(pb::SpoolCheckpoint checkpoint,
+                                                   int64_t captured_unix_ms) {
+    checkpoint.set_captured_unix_ms(captured_unix_ms);
     checkpoint.set_is_final(true);
     auto take = start_log(std::move(checkpoint));
     take->close_take();
@@ -185,7 +191,8 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
         totals_.record_unknown_loss(take_id);
       } else if (!has_log) {
         run.add_missed_take(start_frameless_log(
-            make_checkpoint(take_id, instance_id, run.get_checkpoint().upload_token())));
+            make_checkpoint(take_id, instance_id, run.get_checkpoint().upload_token()),
+            run.get_checkpoint().captured_unix_ms()));
       }
     }
     if (last_listed_number != 0)

@@ -4,6 +4,7 @@
 
 #include <boost/crc.hpp>
 #include <charconv>
+#include <cstring>
 
 #include "protocol/capture.h"
 #include "protocol/wire.h"
@@ -97,7 +98,24 @@ std::optional<FileKey> parse_file_name(std::string_view name) {
   return key;
 }
 
+std::optional<uint64_t> parse_exit_record_name(std::string_view name) {
+  uint64_t log_id = 0;
+  std::from_chars(name.begin(), name.end(), log_id, 16);
+  return format_exit_record_name(log_id) == name ? std::optional(log_id) : std::nullopt;
+}
+
+/// Returns nothing unless exactly one slot is marked.
+std::optional<uint32_t> find_marked_slot(std::string_view content) {
+  if (content.size() != kExitRecordBytes) return std::nullopt;
+  std::array<uint32_t, kExitRecordSlots> slots{};
+  std::memcpy(slots.data(), content.data(), kExitRecordBytes);
+  if (std::ranges::count(slots, kMarkedExitSlot) != 1) return std::nullopt;
+  return std::ranges::find(slots, kMarkedExitSlot) - slots.begin();
+}
+
 }  // namespace
+
+std::string format_exit_record_name(uint64_t log_id) { return fmt::format("{:016x}-exit", log_id); }
 
 std::string format_file_name(uint64_t log_id, uint32_t file_index, bool is_volatile) {
   return fmt::format("{:016x}-{:08x}{}", log_id, file_index, is_volatile ? kVolatileSuffix : "");
@@ -125,10 +143,16 @@ void append_checkpoint_record(uint64_t log_id, const pb::SpoolCheckpoint& checkp
 
 std::map<uint64_t, RecoveredLog> parse_logs(const std::vector<SpoolFile>& files) {
   std::map<FileKey, const SpoolFile*> sorted_files;
+  std::map<uint64_t, RecoveredLog> logs;
   for (const SpoolFile& file : files) {
     if (const auto key = parse_file_name(file.name)) sorted_files[*key] = &file;
+    if (const auto log_id = parse_exit_record_name(file.name)) {
+      RecoveredLog& log = logs[*log_id];
+      log.has_exit_record = true;
+      log.exit_slot = find_marked_slot(file.content);
+      if (!file.read_status) log.read_status = file.read_status;
+    }
   }
-  std::map<uint64_t, RecoveredLog> logs;
   for (const auto& [key, file] : sorted_files) {
     RecoveredLog& log = logs[key.log_id];
     RecoveredCopy& copy = key.is_volatile ? log.volatile_copy : log.disk_copy;

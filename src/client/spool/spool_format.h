@@ -20,18 +20,32 @@
 // next "CKS1", so damage costs only the records that it touches.
 //
 // A log has two copies. The volatile one has the newest checkpoints, and every frame that the disk
-// has not synced. A disk that stops accepting writes holds the same bytes as after a kill, so only
-// that copy can show where an unfinished capture ended.
+// has not synced. A disk that stops accepting writes holds the same records as after a kill, so
+// they do not show where an unfinished capture ended. The marker and the exit record do.
 //
 // The empty file with index ffffffff is the marker. It exists only while its copy has every record.
 // Only the volatile copy gets one. A marker on disk is from a release that had no volatile copy.
+//
+// The exit record, "<log id>-exit", is on the disk and has 1,024 u32 slots. When the run ends, the
+// slot of the log's position, modulo 1,024, becomes kMarkedExitSlot. None does while that position
+// is 1,024 or more ahead of the synced one.
 
 namespace cuckoo::spool {
 
 /// Earlier releases let a file grow far past its usual size while syncs failed.
 inline constexpr size_t kMaxFileBytes = 256 << 20;
 inline constexpr uint32_t kMarkerFileIndex = UINT32_MAX;
+inline constexpr uint32_t kExitRecordSlots = 1024;
+inline constexpr size_t kExitRecordBytes = kExitRecordSlots * sizeof(uint32_t);
+/// Linux's FUTEX_OWNER_DIED.
+inline constexpr uint32_t kMarkedExitSlot = 1 << 30;
 
+/// Rises with each frame of a take, and with each take that a log of unknown takes excludes.
+inline uint64_t get_log_position(const pb::SpoolCheckpoint& checkpoint) {
+  return checkpoint.take_number() + checkpoint.captured_frame_count();
+}
+
+std::string format_exit_record_name(uint64_t log_id);
 std::string format_file_name(uint64_t log_id, uint32_t file_index, bool is_volatile = false);
 bool is_marker_name(std::string_view name);
 
@@ -63,6 +77,9 @@ struct RecoveredLog {
 
   RecoveredCopy disk_copy;
   RecoveredCopy volatile_copy;
+  bool has_exit_record = false;
+  /// The marked slot of the exit record.
+  std::optional<uint32_t> exit_slot;
   /// The first frame that only the volatile copy has.
   std::optional<Stamp> first_volatile_stamp;
   /// An error if a file could not be read.

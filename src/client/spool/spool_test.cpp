@@ -41,7 +41,20 @@ class FillingStorage final : public MemoryStorage {
     }
     return recovered;
   }
+  void set_exit_slot(const std::string& name, std::optional<uint32_t> slot_index) override {
+    exit_slots[name] = slot_index;
+  }
+  /// The app is killed, the kernel writes its exit records, and the device reboots.
+  void reboot_in_order() {
+    for (const auto& [name, slot_index] : std::exchange(exit_slots, {})) {
+      std::array<uint32_t, kExitRecordSlots> slots{};
+      if (slot_index) slots.at(*slot_index) = kMarkedExitSlot;
+      files[name] = as_string_view(get_object_bytes(slots));
+    }
+    remove_volatile_files();
+  }
   void remove_file(const std::string& name) override {
+    exit_slots.erase(name);
     if (disk_fault != DiskFault::kHung) MemoryStorage::remove_file(name);
   }
   void remove_volatile_files() {
@@ -56,6 +69,7 @@ class FillingStorage final : public MemoryStorage {
   bool is_full = false;
   DiskFault disk_fault = DiskFault::kNone;
   std::string unreadable_name;
+  std::map<std::string, std::optional<uint32_t>> exit_slots;
 };
 
 class SpoolTest : public testing::Test, private UploadChannel {
@@ -418,7 +432,69 @@ TEST_F(SpoolTest, APowerLossDuringATakeIsAnErrorAndDeclaresNothing) {
   EXPECT_FALSE(is_stem_complete());
 }
 
-// Expected failure: the disk alone does not show where the capture ended (WRONG-9, WRONG-61).
+TEST_F(SpoolTest, AKillAndAnOrderlyRebootLoseNothing) {
+  for (const uint32_t offline_frame_count : {0, 7, 2000}) {
+    frame_count = 0;
+    stem.clear();
+    declaration.Clear();
+    begin_take();
+    capture_frames(1500, 10);
+    capture_frames(offline_frame_count);
+    storage.reboot_in_order();
+    launch_app();
+    EXPECT_TRUE(wait_for_uploads().totals.loss);
+    EXPECT_EQ(stem.size(), frame_count);
+    EXPECT_TRUE(is_stem_complete());
+  }
+}
+
+TEST_F(SpoolTest, DeclaresUnknownTakesAfterAKillAndAnOrderlyReboot) {
+  launch_app();
+  spool->open_unknown_takes({kTakeId.room_id, 1}, 99, "token");
+  storage.reboot_in_order();
+  launch_app();
+  EXPECT_TRUE(wait_for_uploads().totals.loss);
+  EXPECT_TRUE(is_stem_complete());
+}
+
+TEST_F(SpoolTest, AnExitRecordDeclaresNothingIfTheDiskLacksFrames) {
+  for (const uint32_t lost_count :
+       {1U, kExitRecordSlots - 1, kExitRecordSlots, 2 * kExitRecordSlots}) {
+    frame_count = 0;
+    stem.clear();
+    begin_take();
+    capture_frames(100);
+    storage.disk_fault = FillingStorage::DiskFault::kHung;
+    capture_frames(lost_count);
+    storage.disk_fault = {};
+    storage.reboot_in_order();
+    launch_app();
+    EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kDataLoss));
+    EXPECT_EQ(stem.size(), 100);
+    EXPECT_EQ(declaration.version(), 0);
+  }
+}
+
+TEST_F(SpoolTest, AnExitRecordWithoutItsLogIsNoLoss) {
+  begin_take();
+  storage.files.clear();
+  storage.reboot_in_order();
+  launch_app();
+  EXPECT_TRUE(wait_for_uploads().totals.loss);
+}
+
+TEST_F(SpoolTest, GivesUpAMissedTakeAfterTheUploadPeriodOfItsRun) {
+  launch_app();
+  spool->open_unknown_takes({kTakeId.room_id, 1}, 99, "token");
+  process.jump_wall_clock(protocol::kUploadPeriod + 48h);
+  choose_error = [](const pb::UploadRequest& request) {
+    return request.has_declaration() ? std::optional(ErrorCode::kNotFound) : std::nullopt;
+  };
+  launch_app();
+  EXPECT_TRUE(wait_for_uploads().totals.loss);
+}
+
+// Expected failure: after a power loss, nothing shows where the capture ended.
 TEST_F(SpoolTest, AKillWithoutVolatileFilesShouldLoseNothing) {
   begin_take();
   capture_frames(100);

@@ -44,10 +44,11 @@ void FrameTotals::record_loss(uint64_t frame_count, std::string_view cause) {
 }
 
 void FrameTotals::record_unknown_loss(TakeId take_id) {
-  loss = Error{ErrorCode::kDataLoss,
-               fmt::format("an unknown number of frames may be lost: take {}: the spool "
-                           "lacks the end of the capture, after a reboot, damage or failed writes",
-                           format_take_id(take_id))};
+  loss =
+      Error{ErrorCode::kDataLoss,
+            fmt::format("an unknown number of frames may be lost: take {}: the spool "
+                        "lacks the end of the capture, after a power loss, damage or failed writes",
+                        format_take_id(take_id))};
 }
 
 SpooledTake::SpooledTake(FrameTotals& totals, pb::SpoolCheckpoint checkpoint,
@@ -57,7 +58,8 @@ SpooledTake::SpooledTake(FrameTotals& totals, pb::SpoolCheckpoint checkpoint,
       checkpoint_(std::move(checkpoint)),
       log_(std::move(log)) {}
 
-void SpooledTake::recover_frames(std::map<Stamp, std::string> payloads, bool is_end_known) {
+void SpooledTake::recover_frames(std::map<Stamp, std::string> payloads, bool is_end_known,
+                                 std::optional<uint32_t> exit_slot) {
   is_recovered_ = true;
   const protocol::FrameRanges declared = checkpoint_.declaration().ranges();
   uint64_t missing_count =
@@ -79,6 +81,7 @@ void SpooledTake::recover_frames(std::map<Stamp, std::string> payloads, bool is_
   end_stamp_ = std::max(end_stamp_, declared_end);
   missing_count -= std::min(missing_count, checkpoint_.lost_pending_frame_count());
   checkpoint_.set_lost_frame_count(checkpoint_.lost_frame_count() + missing_count);
+  is_end_known |= exit_slot == get_log_position(checkpoint_) % kExitRecordSlots;
   if (!checkpoint_.is_end_unknown())
     is_end_known ? checkpoint_.set_is_final(true) : checkpoint_.set_is_end_unknown(true);
   remove_settled_frames();
@@ -123,8 +126,9 @@ void SpooledTake::add_frame(Stamp stamp, ByteSpan payload) {
                      .payload = std::string(as_string_view(payload))});
   ++unsaved_count_;
   end_stamp_ = {stamp.segment, stamp.frame_index + 1};
+  checkpoint_.set_captured_frame_count(checkpoint_.captured_frame_count() + 1);
   has_changed_ = true;
-  if (log_ && !is_recovered_) log_->append_frames(frames_);
+  if (log_ && !is_recovered_) log_->append_frames(frames_, checkpoint_);
 }
 
 void SpooledTake::close_take() {
@@ -230,7 +234,7 @@ void SpooledTake::abandon_upload(const pb::UploadRequest& request, std::string_v
 }
 
 void SpooledTake::write_checkpoint(WallTime now) {
-  if (!is_closed_) checkpoint_.set_captured_unix_ms(to_unix_ms(now));
+  if (!is_closed_ && !checkpoint_.is_final()) checkpoint_.set_captured_unix_ms(to_unix_ms(now));
   if (!log_) return;
   if (has_changed_) {
     const Stamp pending = frames_.empty() ? end_stamp_ : frames_.front().stamp;

@@ -28,8 +28,9 @@ class SpooledTake {
   SpooledTake(FrameTotals& totals, pb::SpoolCheckpoint checkpoint, std::shared_ptr<TakeLog> log);
 
   /// Adds the frames of a log, counts the declared ones that it lacks as lost, and releases all.
-  /// Unless `is_end_known`, the take is never declared.
-  void recover_frames(std::map<Stamp, std::string> payloads, bool is_end_known = true);
+  /// Unless `is_end_known`, or `exit_slot` is that of the log's end, the take is never declared.
+  void recover_frames(std::map<Stamp, std::string> payloads, bool is_end_known = true,
+                      std::optional<uint32_t> exit_slot = {});
 
   /// Also applies to the takes of add_missed_take().
   void set_observer(FrameObserver* observer);

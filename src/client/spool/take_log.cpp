@@ -43,6 +43,9 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
   void skip_synced_frames(const LogCopy& other) { skipped_end_ = other.synced_end_; }
   /// True if the last append failed or left frames out.
   [[nodiscard]] bool is_behind() const { return is_behind_; }
+  /// No checkpoint that a recovery can find as the newest has a lower position.
+  [[nodiscard]] uint64_t get_synced_position() const { return synced_position_.value_or(0); }
+  [[nodiscard]] bool is_end_synced() const { return last_checkpoint_append_.is_final; }
   void remove_files();
 
  private:
@@ -51,6 +54,9 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
     Stamp end_stamp;                     ///< Follows the frames of this and all earlier appends.
     std::optional<Stamp> pending_stamp;  ///< That of the checkpoint, if there is one.
     uint64_t earlier_failure_count = 0;
+    /// These two are of the checkpoint.
+    uint64_t position = 0;
+    bool is_final = false;
   };
 
   void finish_append(const Append& append, const Status& status);
@@ -75,6 +81,7 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
   Stamp unwritten_stamp_;
   Stamp synced_end_;
   Stamp skipped_end_;
+  std::optional<uint64_t> synced_position_;
   uint64_t failure_count_ = 0;
   bool is_behind_ = false;
   bool has_marker_ = false;
@@ -112,6 +119,9 @@ void LogCopy::append_records(const std::deque<PendingFrame>& frames,
   if (checkpoint != nullptr) {
     append_checkpoint_record(id_, *checkpoint, bytes);
     append.pending_stamp = {checkpoint->pending_segment(), checkpoint->pending_frame_index()};
+    append.position = get_log_position(*checkpoint);
+    append.is_final = checkpoint->is_final();
+    if (!synced_position_) synced_position_ = append.position;
     needs_new_file_ = !is_volatile_ && file.byte_count + bytes.size() >= kFullFileBytes;
   }
   if (bytes.empty()) return;
@@ -132,6 +142,7 @@ void LogCopy::finish_append(const Append& append, const Status& status) {
   if (!append.pending_stamp) return;
   first_retry_index_.reset();
   synced_end_ = append.end_stamp;
+  synced_position_ = append.position;
   if (!is_behind_) create_marker();
   if (!is_behind_) set_space_status({});
   // By the previous checkpoint, to which a reader falls back if this one is damaged.
@@ -203,13 +214,21 @@ void LogCopy::remove_file(const LogFile& file) {
 }
 
 TakeLog::TakeLog(LogSpace& space, uint64_t id, const RecoveredLog* recovered)
-    : disk_copy_(std::make_shared<LogCopy>(space, id, false, recovered)),
-      volatile_copy_(std::make_shared<LogCopy>(space, id, true, recovered)) {}
+    : space_(space),
+      exit_record_name_(format_exit_record_name(id)),
+      is_recovered_(recovered != nullptr),
+      has_exit_record_(recovered != nullptr && recovered->has_exit_record),
+      disk_copy_(std::make_shared<LogCopy>(space, id, false, recovered)),
+      volatile_copy_(std::make_shared<LogCopy>(space, id, true, recovered)) {
+  if (has_exit_record_) space_.used_bytes += kExitRecordBytes;
+}
 
-void TakeLog::append_frames(const std::deque<PendingFrame>& frames) {
+void TakeLog::append_frames(const std::deque<PendingFrame>& frames,
+                            const pb::SpoolCheckpoint& checkpoint) {
   for (LogCopy* copy : {volatile_copy_.get(), disk_copy_.get()}) {
     if (!copy->is_behind()) copy->append_records(frames, nullptr);
   }
+  update_exit_record(checkpoint);
 }
 
 void TakeLog::append_checkpoint(const std::deque<PendingFrame>& frames,
@@ -218,9 +237,28 @@ void TakeLog::append_checkpoint(const std::deque<PendingFrame>& frames,
   for (LogCopy* copy : {volatile_copy_.get(), disk_copy_.get()}) {
     if (has_changed || copy->is_behind()) copy->append_records(frames, &checkpoint);
   }
+  update_exit_record(checkpoint);
+}
+
+void TakeLog::update_exit_record(const pb::SpoolCheckpoint& checkpoint) {
+  if (is_recovered_ || (checkpoint.is_final() && !has_exit_record_)) return;
+  if (disk_copy_->is_end_synced()) return remove_exit_record();
+  if (!std::exchange(has_exit_record_, true)) space_.used_bytes += kExitRecordBytes;
+  const uint64_t position = get_log_position(checkpoint);
+  std::optional<uint32_t> slot_index;
+  if (position - disk_copy_->get_synced_position() < kExitRecordSlots)
+    slot_index = position % kExitRecordSlots;
+  space_.storage.set_exit_slot(exit_record_name_, slot_index);
+}
+
+void TakeLog::remove_exit_record() {
+  if (!std::exchange(has_exit_record_, false)) return;
+  space_.used_bytes -= kExitRecordBytes;
+  space_.storage.remove_file(exit_record_name_);
 }
 
 void TakeLog::remove_files() {
+  remove_exit_record();
   disk_copy_->remove_files();
   volatile_copy_->remove_files();
 }

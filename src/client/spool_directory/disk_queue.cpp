@@ -6,7 +6,8 @@
 #include <future>
 #include <map>
 #include <mutex>
-#include <thread>
+
+#include "platform/parallel.h"
 
 namespace cuckoo::spool {
 
@@ -45,14 +46,21 @@ DiskQueue::~DiskQueue() {
     const std::lock_guard lock(worker_->loop_mutex);
     worker_->loop = nullptr;
   }
-  std::promise<void> promise;
-  const std::future<void> drained = promise.get_future();
-  std::thread thread([worker = std::move(worker_), promise = std::move(promise)]() mutable {
+  const auto promise = std::make_shared<std::promise<void>>();
+  const std::future<void> drained = promise->get_future();
+  queue_task([promise] { promise->set_value(); });
+  const auto destroy_worker = [worker = worker_.release()] {
     worker->write_thread.join();
     worker->sync_thread.join();
-    promise.set_value();
-  });
-  drained.wait_for(kDrainTimeout) == std::future_status::ready ? thread.join() : thread.detach();
+    delete worker;
+  };
+  if (drained.wait_for(kDrainTimeout) == std::future_status::ready) {
+    destroy_worker();
+    return;
+  }
+  // If the system refuses the thread, the worker finishes its operations and then stays idle.
+  if (std::jthread thread = platform::try_start_thread(destroy_worker); thread.joinable())
+    thread.detach();
 }
 
 Future<Status> DiskQueue::queue_write(std::function<Status()> write_file, fs::path synced_path) {

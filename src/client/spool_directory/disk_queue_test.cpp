@@ -4,6 +4,8 @@
 
 #include <future>
 
+#include "platform/test_thread_refusal.h"
+
 namespace cuckoo::spool {
 namespace {
 
@@ -45,6 +47,16 @@ TEST(ThreadedDiskQueueTest, DestructionDoesNotWaitForAHungDisk) {
   EXPECT_EQ(completed.wait_for(0s), std::future_status::timeout);
   disk_recovery.set_value();
   completed.wait();
+}
+
+TEST(DiskQueueTest, DestructionDrainsWhileThreadsAreRefused) {
+  platform::EventLoop loop;
+  bool is_task_done = false;
+  std::optional<DiskQueue> queue(loop);
+  const ThreadRefusal refusal;
+  queue->queue_task([&] { is_task_done = true; });
+  queue.reset();
+  EXPECT_TRUE(is_task_done);
 }
 
 }  // namespace

@@ -19,11 +19,12 @@ import stage
 
 @contextlib.contextmanager
 def make_disk_read_only(mount_path, _app):
-    command = ["mount", "-o", "remount,ro", mount_path]
+    # As after a disk error. remount,ro is refused while a file is open for writing.
+    command = ["mount", "-o", "remount,abort", mount_path]
     stage.wait_until(lambda: subprocess.run(command).returncode == 0, 5, "a read-only remount")
     yield
     stage.wait_until(lambda: not _app.process.is_alive(), 10, "the app's exit")
-    subprocess.run(["mount", "-o", "remount,rw", mount_path], check=True)
+    spool_faults.mount_again(mount_path)
 
 
 @contextlib.contextmanager

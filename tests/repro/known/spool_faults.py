@@ -3,6 +3,7 @@ root."""
 
 import contextlib
 import os
+import subprocess
 import time
 
 import client_app
@@ -48,3 +49,9 @@ def sing_and_upload(cluster, inject_fault, offline_s, recover_disk=contextlib.nu
 
 def inject_no_fault(_mount_path, _app):
     return contextlib.nullcontext()
+
+
+def mount_again(mount_path):
+    """Unmounts the image of client_app.mount_small_disk, and mounts it again."""
+    subprocess.run(["umount", mount_path], check=True)
+    subprocess.run(["mount", "-o", "loop", f"{mount_path}.img", mount_path], check=True)
