@@ -26,15 +26,21 @@ would now and then have lost the frame that was queued for the disk.
 
 **Exit record.** An earlier argument said that no design on the disk alone can tell a kill at T from a disk that hangs at
 T. It overlooked that the kernel can write after the process has died. When a thread ends, Linux sets `FUTEX_OWNER_DIED`
-in the robust futex that the thread's list names, also in a shared file mapping. Each open log now has a file of 1,024 such
+in the robust futex that the thread's list names, also in a shared file mapping. Each open log now has a file of 256 such
 futexes and an idle thread that owns them. The network thread names the slot of the log's position by a store to ordinary
 memory, so a hung disk cannot block it or leave a stale position. Recovery declares the log if the marked slot matches the
-recovered position. No slot is named while the disk is 1,024 positions behind, so a match cannot be a wraparound.
+recovered position. No slot is named while the disk is 256 positions behind, so a match cannot be a wraparound.
 
-It costs an idle thread and 4 KiB per open log, usually two, and a map lookup and an atomic store per frame (not
+It costs an idle thread and 1 KiB per open log, usually two, and a map lookup and an atomic store per frame (not
 measured). The mapping counts as a file that is open for writing, so `remount,ro` is refused while a singer is in a room.
 Tests: `ExitRecordTest`, `SpoolTest.AKillAndAnOrderlyRebootLoseNothing`,
 `SpoolTest.AnExitRecordDeclaresNothingIfTheDiskLacksFrames`, `tests/repro/known/kill_and_reboot_reports_loss.py`.
+
+**False loss on a read-only disk.** An independent tester of clients found that a finished log's volatile copy, which had
+the only final checkpoint, was removed although the disk's files could not be. Every later upload reported a loss. The
+volatile copy is now removed only once the disk has no file of that log. Tests:
+`ThreadedSpoolDirectoryTest.KeepsTheVolatileCopyUntilTheDiskCopyIsRemoved`,
+`tests/repro/client/read_only_disk_gives_false_loss.py`.
 
 **Still open.** After a power loss nothing runs, and a marked slot needs up to 30 s to be written back. The disk then holds
 the same bytes whether or not unsynced frames followed, so the loss is reported either way. Android forbids

@@ -26,16 +26,16 @@
 // The empty file with index ffffffff is the marker. It exists only while its copy has every record.
 // Only the volatile copy gets one. A marker on disk is from a release that had no volatile copy.
 //
-// The exit record, "<log id>-exit", is on the disk and has 1,024 u32 slots. When the run ends, the
-// slot of the log's position, modulo 1,024, becomes kMarkedExitSlot. None does while that position
-// is 1,024 or more ahead of the synced one.
+// The exit record, "<log id>-exit", is on the disk and has 256 u32 slots. When the run ends, the
+// slot of the log's position, modulo 256, becomes kMarkedExitSlot. None does while that position
+// is 256 or more ahead of the synced one.
 
 namespace cuckoo::spool {
 
 /// Earlier releases let a file grow far past its usual size while syncs failed.
 inline constexpr size_t kMaxFileBytes = 256 << 20;
 inline constexpr uint32_t kMarkerFileIndex = UINT32_MAX;
-inline constexpr uint32_t kExitRecordSlots = 1024;
+inline constexpr uint32_t kExitRecordSlots = 256;
 inline constexpr size_t kExitRecordBytes = kExitRecordSlots * sizeof(uint32_t);
 /// Linux's FUTEX_OWNER_DIED.
 inline constexpr uint32_t kMarkedExitSlot = 1 << 30;

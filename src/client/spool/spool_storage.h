@@ -39,6 +39,11 @@ class SpoolStorage {
   /// app ends before the next call. Does nothing if the storage has no such mechanism.
   virtual void set_exit_slot(const std::string& /*name*/, std::optional<uint32_t> /*slot_index*/) {}
   virtual void remove_file(const std::string& name) = 0;
+  /// Removes the last files of one log. If a file of that log stays on the disk, so do the volatile
+  /// ones, which may have the only final checkpoint.
+  virtual void remove_log(const std::vector<std::string>& names) {
+    for (const std::string& name : names) remove_file(name);
+  }
 };
 
 }  // namespace cuckoo::spool

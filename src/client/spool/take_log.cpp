@@ -46,7 +46,8 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
   /// No checkpoint that a recovery can find as the newest has a lower position.
   [[nodiscard]] uint64_t get_synced_position() const { return synced_position_.value_or(0); }
   [[nodiscard]] bool is_end_synced() const { return last_checkpoint_append_.is_final; }
-  void remove_files();
+  /// Forgets every file, and appends the names to `names`.
+  void release_files(std::vector<std::string>& names);
 
  private:
   struct Append {
@@ -202,10 +203,14 @@ void LogCopy::set_space_status(Status status) {
   space_.status = std::move(status);
 }
 
-void LogCopy::remove_files() {
+void LogCopy::release_files(std::vector<std::string>& names) {
   if (prepared_file_) remove_file(*std::exchange(prepared_file_, std::nullopt));
-  for (const LogFile& file : std::exchange(files_, {})) remove_file(file);
-  remove_marker();
+  for (const LogFile& file : std::exchange(files_, {})) {
+    space_.used_bytes -= file.byte_count;
+    names.push_back(format_file_name(id_, file.index, is_volatile_));
+  }
+  if (std::exchange(has_marker_, false))
+    names.push_back(format_file_name(id_, kMarkerFileIndex, is_volatile_));
 }
 
 void LogCopy::remove_file(const LogFile& file) {
@@ -259,8 +264,10 @@ void TakeLog::remove_exit_record() {
 
 void TakeLog::remove_files() {
   remove_exit_record();
-  disk_copy_->remove_files();
-  volatile_copy_->remove_files();
+  std::vector<std::string> names;
+  disk_copy_->release_files(names);
+  volatile_copy_->release_files(names);
+  if (!names.empty()) space_.storage.remove_log(names);
 }
 
 }  // namespace cuckoo::spool

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <map>
+#include <set>
 
 #include "base/text.h"
 #include "client/spool/spool_format.h"
@@ -32,6 +33,20 @@ struct OpenFile {
 OpenFile open_file(const fs::path& path) {
   return {path,
           FileDescriptor(open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600))};
+}
+
+/// Removes `paths`, and the files that start with `path_prefix` and whose earlier removal failed,
+/// oldest first. Returns false at the first that stays.
+bool remove_disk_files(const fs::path& path_prefix, std::set<fs::path> paths) {
+  if (const auto listed_paths = list_directory(path_prefix.parent_path())) {
+    for (const fs::path& path : *listed_paths) {
+      if (path.native().starts_with(path_prefix.native())) paths.insert(path);
+    }
+  }
+  // A read-only disk also refuses to remove a file that does not exist.
+  return std::ranges::all_of(paths, [](const fs::path& path) {
+    return unlink(path.c_str()) == 0 || (access(path.c_str(), F_OK) != 0 && errno == ENOENT);
+  });
 }
 
 class DirectoryStorage final : public SpoolStorage {
@@ -107,6 +122,24 @@ class DirectoryStorage final : public SpoolStorage {
       return;
     }
     queue_.queue_task([path = get_file_path(name)] { unlink(path.c_str()); });
+  }
+
+  void remove_log(const std::vector<std::string>& names) override {
+    std::set<fs::path> disk_paths;
+    std::vector<fs::path> volatile_paths;
+    for (const std::string& name : names) {
+      volatile_files_.erase(name);
+      if (name.ends_with(kVolatileSuffix)) {
+        volatile_paths.push_back(get_file_path(name));
+      } else {
+        disk_paths.insert(get_file_path(name));
+      }
+    }
+    queue_.queue_task(
+        [path_prefix = get_file_path(get_log_name(names.front())), disk_paths, volatile_paths] {
+          if (!remove_disk_files(path_prefix, disk_paths)) return;
+          for (const fs::path& path : volatile_paths) unlink(path.c_str());
+        });
   }
 
  private:

@@ -68,6 +68,24 @@ TEST_F(ThreadedSpoolDirectoryTest, RecoveryCreatesAndMovesNothing) {
   EXPECT_TRUE(fs::is_empty(*directory / "spool"));
 }
 
+TEST_F(ThreadedSpoolDirectoryTest, KeepsTheVolatileCopyUntilTheDiskCopyIsRemoved) {
+  auto storage = open_storage();
+  // unlink() fails for a directory.
+  const fs::path stale_path = fs::directory_iterator(*directory / "spool")->path() / "a-0";
+  fs::create_directory(stale_path);
+  storage->append_to_file("a-1.volatile", "final", false);
+  storage->remove_log({"a-1.volatile"});
+  storage.reset();
+  fs::remove(stale_path);
+  ASSERT_TRUE(platform::write_private_file(stale_path, "stale"));
+  storage = open_storage();
+  EXPECT_THAT(storage->take_recovered_files(),
+              testing::Contains(testing::Field(&SpoolFile::content, "final")));
+  storage->remove_log({"a-1.volatile"});
+  storage.reset();
+  EXPECT_TRUE(fs::is_empty(*directory / "spool"));
+}
+
 TEST_F(ThreadedSpoolDirectoryTest, AnUnreadableFileMakesTheUploadUnavailable) {
   fs::create_directories(*directory / "spool-v1-abcdef" / "0000000000000001-00000000");
   const Result<SpoolStatus> status = upload_spool_directory({.directory = *directory});
