@@ -1,13 +1,19 @@
-# LOSS-25: a seal omits a chunk whose intact copy is on an absent former replica (open)
+# LOSS-25: a seal omitted a chunk whose intact copy was on a silent former replica
 
 **Found by.** An independent reviewer of the take store's model.
 
-**Symptom.** In the model only: one copy of a saved chunk is corrupt, the other copy's store is absent, and the revision lacks the chunk.
+**Symptom.** After a move, a revision lacked a saved chunk that only a silent store outside the group had intact.
 
-**Cause.** With four or more stores the group moves, and `Repairer::copy_blobs` does not wait for a store outside the group.
+**Cause.** `Repairer::copy_blobs` did not ask a silent store outside the group, and ignored the failures and read errors of the others.
 
-**Fix.** None tried. The seal could wait for that store until it is lost. A change to the model had hidden this case, and was undone.
+One corrupt copy, as in the reviewer's model, is not enough: the move ends only once the current replicas have copied each chunk of an open
+take, and until then the seal waits for the former replica. The chunk must be corrupt on all of them afterwards.
 
-**Cost.** None.
+**Fix.** A chunk is listed as lost only if every store has answered that it lacks it, or after `lost_timeout_s`, as for a read error.
 
-**Tests.** `GROUP_HAS_MOVED` in `models/take_store.pml`, as an expected failure.
+**Cost.** A take with a chunk that no replica has intact waits for any silent store, for up to `lost_timeout_s`. So does a replica that copies it.
+
+**Tests.** `LastCopy.SealWaitsForASilentFormerReplica` and `SealWaitsForAFormerReplicaWithReadErrors` fail without the fix.
+`MoveWaitsForTheOnlyIntactCopyOfAnOpenTake` has the case of one corrupt copy, and `SealStopsWaitingForAFormerReplicaAfterTheLostTimeout`
+the bound. `models/take_store.pml` fails with `SEAL_SKIPS_SILENT_STORE` and `MOVE_SKIPS_SILENT_STORE`. It passes with `HAS_MOVE`, in which
+the former replica never answers after the move.

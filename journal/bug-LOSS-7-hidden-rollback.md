@@ -21,34 +21,56 @@ it. A restarted store may finish its comparison without the third replica only a
 s after its restart. The coordinator also shows the marks to the stores for a minute, in case etcd loses its data. A
 mark that arrives after such a comparison makes the store damaged again.
 
+An independent review then found that a mixer's chunks were exempted more widely than the proof allowed. A mixer now reports a chunk as
+saved once all three replicas have it, or once `MarkRecorder` has put the marks of two into etcd. It waits for the third replica only
+for one and a half times the replicas' recent peak latency, and not at all for one that lags. It waits for etcd for 400 ms, and not
+at all once etcd has been silent for that long. A restarted store reads its marks 0.5 s later than before, which covers both waits.
+
 ## Cost
 
 An upload waits up to 100 ms for the third replica, and costs one etcd commit while a replica is down or slow. With etcd
 down too, it fails, and the client repeats it. A store that restarts beside an absent one now needs etcd. Each store
 reads one etcd prefix every 10 s. `store_marks/` is new.
 
+A mixer's save waits for the third acknowledgement instead of the second, which on real disks is up to one sync interval (50 ms) later.
+While one of its stores is down or slow, a mixer commits to etcd up to 10 times a second, and a save waits up to 100 ms for that. In a
+run of 20 s with 40 rooms on three mixers and four shared cores, `store_marks/` had 15 commits with all stores up and 341 with one down (0 and
+8 before).
+
 ## Tests
 
-`HiddenRollback.FirstRevisionHasAnUpload` and `HiddenRollback.MarkThatArrivesAfterTheComparisonWithdrawsTheTrust`. In
-`models/take_store.pml`, `HAS_UPLOADS` passes without an exemption, and `IGNORES_RECORDED_MARKS` fails. A corrupt chunk
-is no longer exempt either.
+`HiddenRollback.FirstRevisionHasAnUpload`, `FirstRevisionHasTheChunkOfADeadMixer` and
+`MarkThatArrivesAfterTheComparisonWithdrawsTheTrust`, and `Fault.OutageOfEtcdBesideADeadStoreDelaysOnlyTheFirstSaves`.
+`models/take_store.pml` fails with `IGNORES_RECORDED_MARKS` or `MIXER_RECORDS_NO_MARKS`. The three `HiddenRollback.KnownIssue*` tests
+show what remains.
 
 `Revision.AdditionSurvivesAWipeWhileEtcdIsDown` and `Trust.RolledBackStoreAnswersNoReadWithAPeerThatMissedTheDeletion`
 expected a write on two replicas to be confirmed without etcd, which is this bug. In both, the stores now lose etcd at
 the same moment as before, and the client right after its write.
 
-## Rejected options and limits
+## What remains, and why
 
-One case has no fix. Rooms must keep saving with etcd and one store down, so in a run in which A and B acknowledge a
-mixer's chunk, only A, B and that mixer need ever know of it. Let A lose the write, and let B and the mixer die. A, C
-and etcd are now in exactly the state of a second run, in which the chunk was never sent and A merely restarted. In that
-run the take must become available without B and without an operator, so it does in the first run too. The chunk makes a
-new revision when B returns.
+Take three stores A, B and C. Only their disks and etcd outlive a process. These promises are the premises:
 
-The same argument holds for any write once etcd has lost its data and the writer has died, because finished takes must
-be readable after a loss of etcd. These are the model's remaining exemptions.
+1. With C down, A and B confirm a write: a chunk (S10), a revision (S2), and a deletion or erasure (S22, whose audit check
+   requires both to succeed while one of three stores is killed).
+2. A chunk is also saved while etcd is down (L10).
+3. With B down, a restart of A makes its takes unavailable for at most 5 minutes, without an operator (S14). That holds after a loss
+   of etcd's data too (O16).
 
-An independent review found the exemption wider than this proof. For a mixer's chunk, the proof holds only if etcd was unreachable at the
-acknowledgement; otherwise the mixer could record marks as uploads do. Deletions and erasures could wait for all three replicas. And only a
-loss of etcd between the write and the comparison needs exempting: that form passed a safety search of 13.0 million states. All three
-are left to do, so LOSS-7, WRONG-1 and WRONG-2 stay open.
+In run 1, A and B confirm a write by premise 1, and etcd ends up without a trace of it: either the write is a chunk and etcd is down
+(premise 2), or etcd loses its data afterwards. A's disk then returns to its state before the write, and B and every other process that
+saw the write die. In run 2, the same processes die at the same time, but nobody sent the write and A's disk is intact.
+
+A, C and etcd have the same state and receive the same messages in both runs. In run 2 they must answer within 5 minutes (premise 3), so they
+give the same answer in run 1, and it lacks the write. No timeout tells a slow etcd from one that is down, so an etcd that
+does not confirm a mixer's marks in time counts as down. The write is back when B returns.
+
+The model exempts exactly this: a write that A has lost, whose mark etcd lost or could not be given, once A has finished its comparison
+without B. Other chunks of the same run, and a loss of etcd before the write or after the comparison, are not exempt.
+
+## Rejected options
+
+Deletions and erasures that wait for all three replicas contradict premise 1. A store that never skips B after a loss of etcd contradicts
+premise 3. With four or more stores, a store outside the group could keep the marks too; the proof does not cover that, and it is not built.
+A fixed wait of 100 ms for the third replica would let one slow store delay every save (S20).

@@ -28,4 +28,7 @@ While etcd and one of a take's replicas are both down, its deletion has an unkno
 
 ## Rejected options and limits
 
-The case in which etcd's data and the coordinator are lost too has no fix; LOSS-7 has the proof.
+The take still returns, until the other replica does, if etcd loses its data between the deletion and the rolled-back store's comparison, and
+no node that saw the deletion is left (`HiddenRollback.KnownIssueDeletedTakeReturnsAfterALossOfEtcdAndTheClient`).
+[LOSS-7](bug-LOSS-7-hidden-rollback.md#what-remains-and-why) proves that three stores cannot avoid that. Waiting for all three replicas would, but
+the audit check behind S22 deletes a take and erases a user while one of three stores is down.

@@ -31,4 +31,6 @@ fails with `IGNORES_DECIDED_SEALS`.
 ## Rejected options and limits
 
 The marks alone are not enough: a reader can see a revision before its key is deleted.
-[LOSS-7](bug-LOSS-7-hidden-rollback.md) has the case without a fix.
+The revision still goes back if etcd loses its data between the seal and the rolled-back store's comparison, and no node that saw the seal is left
+(`HiddenRollback.KnownIssueRevisionGoesBackAfterALossOfEtcdAndTheSealer`). [LOSS-7](bug-LOSS-7-hidden-rollback.md#what-remains-and-why) proves that
+three stores cannot avoid that.

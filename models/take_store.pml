@@ -3,8 +3,8 @@
 //
 // Any step can be delayed without limit, which covers every silence and every outage of etcd. In
 // each run a timer can write off one replica, and replica 0 can be wiped, rolled back or corrupted
-// once; the replicas are symmetric. Placement moves, erasure and the repair of manifests are left
-// out, and a quorum answers at one instant.
+// once; the replicas are symmetric. Erasure and the repair of manifests are left out, a quorum
+// answers at one instant, and a placement move is one step between two seals.
 //
 // Always:
 //   has_saved_chunks   Some replica has each saved chunk, unless the take is deleted.
@@ -13,15 +13,18 @@
 //   covers_saved       A manifest lists every chunk that was saved before its seal.
 //   is_monotonic       No read returns an older revision than an earlier one, or a deleted take.
 //   is_immutable       A revision has one chunk list.
-// The last three have one exception, in which no evidence of a write is left: one replica is written
-// off, another is rolled back, no running node has its write mark, and etcd has lost its data or,
-// for a mixer's chunk, was never involved. journal/bug-LOSS-7-hidden-rollback.md has the proof.
+// The last three exempt one kind of write: replica 0 has lost it, no running node has its write
+// mark, and replica 0 has then finished its comparison without the write's other replica, while
+// etcd lacked the mark. That is so only if etcd has lost its data since the write, or was
+// unreachable when a mixer saved the chunk. journal/bug-LOSS-7-hidden-rollback.md has the proof.
 //
 // pass: -DHAS_DISK_FAULT
 // pass: -DHAS_DISK_FAULT -DHAS_UPLOADS
+// pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_MOVE
 // pass: -DSEALER_COUNT=2
 // pass: -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH
 // pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_POWER_LOSS -DHAS_DELETION
+// pass: -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_DELETION -DHAS_ETCD_LOSS
 // pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -l
 // pass: -DCHUNK_COUNT=1 -DSEALER_COUNT=2 -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -l
 //
@@ -39,16 +42,24 @@
 // fail "is_monotonic": -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DIGNORES_DECIDED_SEALS
 // fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DIGNORES_PROPOSALS
 // fail "is_immutable": -DCHUNK_COUNT=1 -DSEALER_COUNT=2 -DHAS_ETCD_LOSS -DSEALERS_SHARE_BALLOT
+// fail "covers_saved": -DCHECKS_ONLY_CHUNKS -DHAS_DISK_FAULT -DMIXER_RECORDS_NO_MARKS
+// fail "covers_saved": -DHAS_DISK_FAULT -DSEAL_SKIPS_SILENT_STORE
+// fail "has_saved_chunks": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_MOVE -DMOVE_SKIPS_SILENT_STORE
 //
-// Open bugs: LOSS-25, in which a seal no longer waits for a written-off replica, LOSS-7 and WRONG-1.
-// fail "covers_saved": -DHAS_DISK_FAULT -DGROUP_HAS_MOVED
+// The exempted writes: LOSS-7, WRONG-1 and WRONG-2.
 // fail "covers_saved": -DCHECKS_ONLY_CHUNKS -DHAS_DISK_FAULT -DHAS_NO_EXEMPTION
 // fail "is_monotonic": -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_DELETION -DHAS_ETCD_LOSS -DHAS_NO_EXEMPTION
+// fail "is_monotonic": -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_NO_EXEMPTION
 
-#ifdef GROUP_HAS_MOVED
+#ifdef SEAL_SKIPS_SILENT_STORE
 #define SEAL_SOURCES (ALL_REPLICAS - written_off_replicas | quorum | host)
 #else
 #define SEAL_SOURCES ALL_REPLICAS
+#endif
+#ifdef MOVE_SKIPS_SILENT_STORE
+#define MOVE_SOURCES (quorum | ~BIT(target))
+#else
+#define MOVE_SOURCES ALL_REPLICAS
 #endif
 #ifndef CHUNK_COUNT
 #define CHUNK_COUNT 2
@@ -94,6 +105,12 @@ bool is_seal_confirmed;
 // What the write marks of replica 0 in etcd cover.
 byte recorded_state;
 byte recorded_chunks;
+// The writes of replica 0 whose marks etcd has lost, or could not be given.
+byte unrecorded_state;
+byte unrecorded_chunks;
+// Those of them that a comparison has missed.
+bool is_state_exempt;
+byte exempt_chunks;
 
 // A proposal is a state, a ballot and a seal id. The merge of two is their maximum. Proposals matter
 // only after a loss of etcd, so the other cases leave them out.
@@ -110,7 +127,7 @@ byte chunk_index;
 byte chunk_acks;
 byte saved_chunks;
 
-bool are_faults_over, has_disk_failed, has_power_failed, has_sealer_crashed, was_etcd_lost;
+bool are_faults_over, has_disk_failed, has_power_failed, has_sealer_crashed, was_etcd_lost, has_moved;
 bool is_damage_hidden;
 byte last_read_state;
 
@@ -118,21 +135,10 @@ byte last_read_state;
 hidden byte quorum, merged_state, target, host, loop_index, stored_chunks;
 hidden byte has_saved_chunks, is_finished, covers_saved, is_monotonic, is_immutable;
 
-#ifdef HAS_NO_EXEMPTION
-#define IS_WRITE_HIDDEN false
-#else
-#define IS_WRITE_HIDDEN (is_damage_hidden && written_off_replicas != 0)
-#endif
-#define IS_EXEMPT (IS_WRITE_HIDDEN && was_etcd_lost || are_faults_over)
-#ifdef HAS_UPLOADS
-#define IS_CHUNK_EXEMPT IS_EXEMPT
-#else
-#define IS_CHUNK_EXEMPT (IS_WRITE_HIDDEN || are_faults_over)
-#endif
 #ifdef CHECKS_ONLY_CHUNKS
 #define IS_ORDER_EXEMPT true
 #else
-#define IS_ORDER_EXEMPT IS_EXEMPT
+#define IS_ORDER_EXEMPT (is_state_exempt || are_faults_over)
 #endif
 #define IS_DELETION_STARTED (states[0] == DELETED || states[1] == DELETED || states[2] == DELETED)
 
@@ -161,6 +167,26 @@ inline choose_quorum() {
   :: quorum = ALL_REPLICAS
   fi;
   merged_state = QUORUM_STATE(quorum)
+}
+
+// Once replica 0 is verified or known to be damaged after its disk fault, no step reads what etcd
+// knows of its writes. Constant values keep the state space small.
+#ifdef HAS_POWER_LOSS
+#define ARE_MARKS_NEEDED true
+#else
+#define ARE_MARKS_NEEDED (!has_disk_failed || !HAS(verified_replicas | damaged_replicas, 0))
+#endif
+
+inline forget_unneeded_marks() {
+  if
+  :: !ARE_MARKS_NEEDED ->
+     recorded_state = DELETED;
+     recorded_chunks = 0;
+     unrecorded_state = OPEN;
+     unrecorded_chunks = 0;
+     is_damage_hidden = false
+  :: else
+  fi
 }
 
 inline check_saved_chunks() {
@@ -222,15 +248,24 @@ active [3] proctype run_replica() {
 end:
   do
   // An append, from a mixer or an upload.
-  :: d_step {
+  :: atomic {
        chunk_index < CHUNK_COUNT && !HAS(chunk_acks, _pid) && ACCEPTS_APPENDS(_pid) ->
        STORE_CHUNKS(_pid, BIT(chunk_index));
        chunk_acks = chunk_acks | BIT(_pid);
        if
        :: COUNT(chunk_acks) == 2 ->
           saved_chunks = saved_chunks | BIT(chunk_index);
-#ifdef HAS_UPLOADS
-          recorded_chunks = recorded_chunks | (HAS(chunk_acks, 0) -> BIT(chunk_index) : 0);
+#if defined(HAS_DISK_FAULT) && !defined(MIXER_RECORDS_NO_MARKS)
+          if
+          :: HAS(chunk_acks, 0) && ARE_MARKS_NEEDED ->
+             recorded_chunks = recorded_chunks | BIT(chunk_index)
+#ifndef HAS_UPLOADS
+          // The mixer cannot reach etcd.
+          :: HAS(chunk_acks, 0) && ARE_MARKS_NEEDED ->
+             unrecorded_chunks = unrecorded_chunks | BIT(chunk_index)
+#endif
+          :: else
+          fi;
 #endif
           chunk_index++;
           chunk_acks = 0
@@ -255,9 +290,18 @@ end:
          APPLY_STATE(_pid, merged_state);
          APPLY_PROPOSAL(_pid, MERGE(proposals, quorum));
          STORE_CHUNKS(_pid, UNITE(intact_chunks, quorum) & ~CHUNKS(states[_pid]));
+#ifndef HAS_NO_EXEMPTION
+         if
+         :: _pid == 0 && is_damage_hidden && !IS_QUORUM(quorum) ->
+            is_state_exempt = is_state_exempt || states[0] < unrecorded_state;
+            exempt_chunks = exempt_chunks | unrecorded_chunks & ~listed_chunks[0]
+         :: else
+         fi;
+#endif
          fenced_replicas = fenced_replicas | ((fenced_replicas & quorum) != 0 -> BIT(_pid) : 0);
          verified_replicas = verified_replicas | BIT(_pid);
          damaged_replicas = damaged_replicas & ~BIT(_pid);
+         forget_unneeded_marks();
          chunk_acks = chunk_acks & ~BIT(_pid);
          for (loop_index : 0 .. SEALER_COUNT - 1) {
            state_acks[loop_index] = (state_acks[loop_index] == BIT(_pid) -> 0 : state_acks[loop_index])
@@ -376,7 +420,8 @@ end:
     :: else
     fi;
 #ifndef SEAL_DISCARDS
-    covers_saved = (saved_chunks & ~winner) == 0 || IS_CHUNK_EXEMPT || IS_DELETION_STARTED;
+    covers_saved = (saved_chunks & ~winner & ~exempt_chunks) == 0 || are_faults_over ||
+                   IS_DELETION_STARTED;
     assert(covers_saved);
 #else
     if
@@ -541,6 +586,7 @@ inline damage_disk() {
 #endif
   fi;
   has_disk_failed = true;
+  forget_unneeded_marks();
   check_saved_chunks()
 }
 
@@ -581,6 +627,31 @@ active proctype run_clients_and_faults() {
 #ifdef HAS_DISK_FAULT
   :: atomic { !are_faults_over && !has_disk_failed -> damage_disk() }
 #endif
+#ifdef HAS_MOVE
+  // A new store replaces `target`, whose disk no later step reads. The move ends once all three
+  // replicas have the chunks that a quorum lists, from any former replica that has them intact.
+  // The hand-off of a manifest's chunks, which follows, is part of the same step.
+  :: atomic {
+       !are_faults_over && !has_moved && verified_replicas == ALL_REPLICAS && chunk_acks == 0 &&
+       active_sealers == 0 && exempt_chunks == 0 && !is_state_exempt ->
+       has_moved = true;
+       choose_quorum();
+       choose_replica(0);
+       d_step {
+         host = UNITE(listed_chunks, quorum) & UNITE(intact_chunks, MOVE_SOURCES) |
+                CHUNKS(merged_state) & UNITE(intact_chunks, ALL_REPLICAS);
+         states[target] = OPEN;
+         listed_chunks[target] = 0;
+         intact_chunks[target] = 0;
+         written_off_replicas = written_off_replicas & ~BIT(target);
+         for (loop_index : 0 .. 2) {
+           STORE_CHUNKS(loop_index, host & ~listed_chunks[loop_index]);
+           states[loop_index] = MAX(states[loop_index], merged_state)
+         }
+         check_saved_chunks()
+       }
+     }
+#endif
 #ifdef HAS_POWER_LOSS
   :: d_step {
        !are_faults_over && !has_power_failed -> has_power_failed = true; verified_replicas = 0
@@ -588,9 +659,15 @@ active proctype run_clients_and_faults() {
 #endif
 #ifdef HAS_ETCD_LOSS
   :: d_step {
-       !are_faults_over && !was_etcd_lost && (seal_key != NO_KEY || recorded_state != OPEN) ->
+       !are_faults_over && !was_etcd_lost &&
+       (seal_key != NO_KEY || ARE_MARKS_NEEDED && (recorded_state != OPEN || recorded_chunks != 0)) ->
        was_etcd_lost = true;
-       recorded_state = OPEN;
+#ifdef HAS_DISK_FAULT
+       unrecorded_state = MAX(recorded_state, (seal_key == NO_KEY -> OPEN : seal_key));
+       unrecorded_state = (ARE_MARKS_NEEDED -> unrecorded_state : OPEN);
+       unrecorded_chunks = unrecorded_chunks | recorded_chunks;
+#endif
+       recorded_state = (ARE_MARKS_NEEDED -> OPEN : DELETED);
        recorded_chunks = 0;
        key_ballot = 0;
        seal_key = NO_KEY;
@@ -610,6 +687,11 @@ active proctype run_clients_and_faults() {
        is_damage_hidden = false;
        recorded_state = DELETED;  // No later step changes this value.
        recorded_chunks = 0;
+       unrecorded_state = OPEN;
+       unrecorded_chunks = 0;
+       is_state_exempt = false;
+       exempt_chunks = 0;
+       has_moved = false;
 #ifdef HAS_ETCD_LOSS
        key_ballot = 0;
        key_seal_id = 1;

@@ -66,6 +66,71 @@ TEST(LastCopy, TakesAreReadableWhileAllTheirCopiesAreOnFormerReplicas) {
   EXPECT_TRUE(cluster.verify_takes(take_ids));
 }
 
+/// Returns an open take of one chunk whose only intact copy is on store 0, which is down and no
+/// longer one of its replicas.
+TakeId leave_open_take_on_former_replica(StoreCluster& cluster) {
+  const TakeId take_id = cluster.draw_take_id();
+  cluster.append_range(take_id, 0, 20);
+  EXPECT_TRUE(cluster.wait_until_saved());
+  cluster.run_for(1s);
+  cluster.kill_store(0);
+  cluster.add_store("");
+  cluster.run_for(20s);
+  EXPECT_TRUE(cluster.wait_until_settled());
+  for (const size_t index : {1, 2, 3}) EXPECT_TRUE(cluster.stores[index].disk.truncate_blobs(1));
+  return take_id;
+}
+
+void expect_first_revision_to_wait_for_store_0(StoreCluster& cluster, TakeId take_id) {
+  const Future<> seal = cluster.start_seal(make_description(take_id, 20));
+  cluster.run_for(1min);
+  EXPECT_FALSE(seal.is_ready());
+  cluster.stores[0].disk.set_read_errors(false);
+  cluster.start_store(0);
+  cluster.wait_for(seal);
+  const auto manifest = cluster.wait_for(cluster.get_client().get_manifest(take_id, 1));
+  EXPECT_EQ(manifest->stems(0).frame_count(), 20);
+}
+
+TEST(LastCopy, SealWaitsForASilentFormerReplica) {
+  StoreCluster cluster;
+  expect_first_revision_to_wait_for_store_0(cluster, leave_open_take_on_former_replica(cluster));
+}
+
+TEST(LastCopy, SealWaitsForAFormerReplicaWithReadErrors) {
+  StoreCluster cluster;
+  const TakeId take_id = leave_open_take_on_former_replica(cluster);
+  cluster.stores[0].disk.set_read_errors(true);
+  cluster.stores[0].disk.set_space(0);
+  cluster.start_store(0);
+  cluster.run_for(2s);
+  expect_first_revision_to_wait_for_store_0(cluster, take_id);
+}
+
+TEST(LastCopy, SealStopsWaitingForAFormerReplicaAfterTheLostTimeout) {
+  StoreCluster cluster(3, 1, {.lost_timeout = 1min});
+  const TakeId take_id = leave_open_take_on_former_replica(cluster);
+  const Future<> seal = cluster.start_seal(make_description(take_id, 20));
+  cluster.run_for(50s);
+  ASSERT_TRUE(seal.is_ready());
+  EXPECT_EQ(cluster.wait_for(cluster.get_client().get_manifest(take_id))->lost_ranges_size(), 1);
+}
+
+TEST(LastCopy, MoveWaitsForTheOnlyIntactCopyOfAnOpenTake) {
+  StoreCluster cluster;
+  cluster.kill_store(2);
+  const TakeId take_id = cluster.draw_take_id();
+  cluster.append_range(take_id, 0, 20);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  cluster.kill_store(0);
+  ASSERT_TRUE(cluster.stores[1].disk.truncate_blobs(1));
+  cluster.start_store(2);
+  cluster.add_store("");
+  cluster.run_for(6min);
+  EXPECT_TRUE(has_earlier_replicas(get_group(*cluster.get_map(), take_id.room_id)));
+  expect_first_revision_to_wait_for_store_0(cluster, take_id);
+}
+
 TEST(LastCopy, SealWaitsForTheEndOfReadErrors) {
   StoreCluster cluster;
   const TakeId take_id = cluster.draw_take_id();

@@ -30,6 +30,20 @@ TEST(Fault, OneSlowFrozenOrDeadStoreDelaysNeitherSavesNorSeals) {
   }
 }
 
+TEST(Fault, OutageOfEtcdBesideADeadStoreDelaysOnlyTheFirstSaves) {
+  StoreCluster cluster;
+  cluster.kill_store(0);
+  cluster.simulation.etcd.kill_all_members();
+  const TakeId take_id = cluster.draw_take_id();
+  for (uint32_t frame_index = 0; frame_index < 500; ++frame_index) {
+    cluster.append_range(take_id, frame_index, frame_index + 1);
+    cluster.run_for(kFrameDuration);
+  }
+  ASSERT_TRUE(cluster.wait_until_saved());
+  for (const auto& [frame, latency] : cluster.saved_frames)
+    ASSERT_LT(latency, frame.frame_index < 50 ? 620ms : 220ms) << "frame " << frame.frame_index;
+}
+
 TEST(Fault, ASealThatFailsOnACutOffStoreIsRetriedOnAnother) {
   size_t retry_count = 0;
   for (uint64_t seed = 1; seed <= 30; ++seed) {

@@ -1,4 +1,6 @@
-// Rollbacks of writes that no mixer has seen, and a loss of etcd during a seal.
+// Rollbacks of writes that no running mixer has seen, and a loss of etcd during a seal.
+
+#include <gtest/gtest-spi.h>
 
 #include "store/client/take_state.h"
 #include "tests/store/store_cluster.h"
@@ -46,6 +48,45 @@ class HiddenRollback : public testing::Test {
     network_.heal_partition(partition);
   }
 
+  /// Saves positions 20 to 39 on stores 0 and 1 through mixer 0, and has mixer 1 seal the take
+  /// after the rollback. Returns the number of member 1's frames in the first revision.
+  uint32_t seal_after_rollback_of_chunk(bool can_mixer_reach_etcd) {
+    cluster_.kill_store(2);
+    simulator::Network::HostSet hosts = kEtcdHosts;
+    hosts.insert("mixer-1");
+    partition_ = network_.add_partition({"store-0"}, hosts);
+    if (!can_mixer_reach_etcd) network_.add_partition({"mixer-0"}, kEtcdHosts);
+    cluster_.run_for(1s);
+    old_image_ = cluster_.stores[0].disk.copy_image();
+    cluster_.append_range(take_id_, 20, 40);
+    EXPECT_TRUE(cluster_.wait_until_saved(1s));
+    network_.add_partition({"mixer-0"}, {"store-0", "store-1", "store-2"});
+    roll_back();
+    cluster_.run_for(1min);
+    const Future<> seal = cluster_.start_seal(make_description(take_id_, 40), 1);
+    cluster_.run_for(10s);
+    cluster_.start_store(1);
+    cluster_.wait_for(seal);
+    EXPECT_TRUE(cluster_.wait_until_settled());
+    cluster_.run_for(10s);
+    EXPECT_TRUE(cluster_.verify_take(take_id_));
+    return cluster_.wait_for(client_.get_manifest(take_id_, 1))->stems(0).frame_count();
+  }
+
+  /// The client keeps its marks to itself, as if it had died, while etcd loses its data and store 0
+  /// its last writes. Returns a new client's read of the take.
+  Result<pb::Manifest> read_after_loss_of_all_marks() {
+    network_.add_partition({"client"}, {"store-0"});
+    cluster_.simulation.etcd.lose_all_data();
+    roll_back();
+    simulator::Node node(cluster_.simulation, "client-1");
+    const std::unique_ptr<StoreClient> client = create_store_client(node.get_environment());
+    cluster_.run_for(1min);
+    Result<pb::Manifest> manifest = cluster_.wait_for(client->get_manifest(take_id_));
+    node.process.kill();
+    return manifest;
+  }
+
   void expect_reads_to_wait_for_other_copy() {
     EXPECT_TRUE(cluster_.read_take(take_id_).has_error(ErrorCode::kUnavailable));
     cluster_.start_store(1);
@@ -75,6 +116,34 @@ TEST_F(HiddenRollback, FirstRevisionHasAnUpload) {
   expect_reads_to_wait_for_other_copy();
   cluster_.wait_for(seal);
   EXPECT_EQ(cluster_.wait_for(client_.get_manifest(take_id_, 1))->stems(0).frame_count(), 40);
+}
+
+TEST_F(HiddenRollback, FirstRevisionHasTheChunkOfADeadMixer) {
+  EXPECT_EQ(seal_after_rollback_of_chunk(true), 40);
+}
+
+TEST_F(HiddenRollback, KnownIssueFirstRevisionLacksAChunkThatWasSavedWithoutEtcd) {
+  const uint32_t frame_count = seal_after_rollback_of_chunk(false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(frame_count, 40) << "LOSS-7", "LOSS-7");
+}
+
+TEST_F(HiddenRollback, KnownIssueDeletedTakeReturnsAfterALossOfEtcdAndTheClient) {
+  seal_take();
+  hide_writes();
+  ASSERT_TRUE(cluster_.wait_for(client_.delete_take(take_id_)));
+  const bool is_readable = static_cast<bool>(read_after_loss_of_all_marks());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_readable) << "WRONG-1", "WRONG-1");
+}
+
+TEST_F(HiddenRollback, KnownIssueRevisionGoesBackAfterALossOfEtcdAndTheSealer) {
+  seal_take();
+  hide_writes();
+  ASSERT_TRUE(cluster_.upload_range(take_id_, 20, 40));
+  cluster_.run_for(4s);
+  ASSERT_EQ(cluster_.wait_for(client_.get_manifest(take_id_))->revision(), 2);
+  const Result<pb::Manifest> manifest = read_after_loss_of_all_marks();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!manifest || manifest->revision() == 2) << "WRONG-2",
+                          "WRONG-2");
 }
 
 TEST_F(HiddenRollback, DeletedTakeDoesNotReturn) {
@@ -150,6 +219,8 @@ TEST_F(HiddenRollback, RevisionThatWasReadBeforeItsSealEndedDoesNotGoBack) {
 }
 
 TEST_F(HiddenRollback, MarkThatArrivesAfterTheComparisonWithdrawsTheTrust) {
+  // Otherwise etcd has the mark before the comparison.
+  network_.add_partition({"mixer-1"}, kEtcdHosts);
   cluster_.kill_store(2);
   partition_ = network_.add_partition({"store-0"}, {"mixer-0", "etcd-0", "etcd-1", "etcd-2"});
   cluster_.run_for(1s);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "store/client/write_receipt.h"
+
 namespace cuckoo::store {
 namespace {
 
@@ -22,6 +24,10 @@ constexpr Duration kNeededDuration = 5s;
 constexpr size_t kBacklogBaseBytes = 256 << 10;
 constexpr size_t kBacklogDivisor = 200;
 constexpr Duration kBacklogRefusalAge = 2s;
+/// A replica's answer is overdue this long after one and a half times its peak latency.
+constexpr Duration kAnswerMargin = 5ms;
+/// The peak latency loses this fraction with each batch.
+constexpr int kPeakLatencyDecayDivisor = 64;
 /// New rooms are refused once more groups than this are affected by one condition.
 constexpr size_t kRefusalGroupCount = kGroupCount / 10;
 
@@ -97,6 +103,7 @@ bool ChunkReplicator::try_start_attempt(const ChunkPointer& chunk, Time now) {
   });
   if (counted_count < kWriteQuorum) return false;
   chunk->synced_count = 0;
+  chunk->expected_latency = estimate_latency(group);
   for (const StoreIndex index : get_replicas(group)) {
     if (!is_open(index)) continue;
     StoreLink& link = *links_[index];
@@ -111,6 +118,20 @@ bool ChunkReplicator::try_start_attempt(const ChunkPointer& chunk, Time now) {
     }
   }
   return true;
+}
+
+Duration ChunkReplicator::estimate_latency(const pb::PlacementGroup& group) const {
+  Duration min_latency = Duration::max();
+  Duration max_latency{};
+  Duration peak_latency{};
+  for (const StoreIndex index : get_replicas(group)) {
+    const StoreLink& link = *links_[index];
+    min_latency = std::min(min_latency, link.last_latency);
+    max_latency = std::max(max_latency, link.last_latency);
+    peak_latency = std::max(peak_latency, link.peak_latency);
+  }
+  if (max_latency > min_latency + kThirdReplicaTimeout) return {};
+  return peak_latency * 3 / 2 + kAnswerMargin;
 }
 
 void ChunkReplicator::retry_backlog(Time now) {
@@ -184,10 +205,52 @@ Detached ChunkReplicator::send_batch(std::shared_ptr<StoreLink> link, Batch batc
   } else if (!reply && !reply.has_error(ErrorCode::kUnknownOutcome)) {
     link->accepting_until = Time::min();
   }
-  std::vector<ReceiptRange> saved_receipts;
+  if (chunks.empty()) co_return;
+  link->last_latency = latency;
+  if (is_answered) {
+    link->peak_latency =
+        std::max(latency, link->peak_latency - link->peak_latency / kPeakLatencyDecayDivisor);
+  }
+  const auto mark = std::make_shared<const StoreMark>(link->node_id, response.write_mark());
+  std::vector<ChunkPointer> complete_chunks;
+  std::vector<ChunkPointer> quorum_chunks;
   for (size_t index = 0; index < chunks.size(); ++index) {
-    apply_outcome(chunks[index], is_answered ? response.outcomes(index) : pb::APPEND_UNCOUNTED,
-                  saved_receipts);
+    const ChunkPointer& chunk = chunks[index];
+    if (apply_outcome(chunk, is_answered ? response.outcomes(index) : pb::APPEND_UNCOUNTED, mark))
+      (chunk->synced_count == kReplicaCount ? complete_chunks : quorum_chunks).push_back(chunk);
+  }
+  report_saved_chunks(complete_chunks);
+  if (!quorum_chunks.empty()) confirm_chunks(std::move(quorum_chunks), send_time);
+}
+
+Detached ChunkReplicator::confirm_chunks(std::vector<ChunkPointer> quorum_chunks, Time send_time) {
+  const auto entry =
+      unconfirmed_chunks_.insert(unconfirmed_chunks_.end(), std::move(quorum_chunks));
+  std::vector<ChunkPointer>& chunks = *entry;
+  const Time now = environment_.scheduler.now();
+  Time deadline = now;
+  for (const ChunkPointer& chunk : chunks) {
+    if (chunk->call_count != 0) deadline = std::max(deadline, send_time + chunk->expected_latency);
+  }
+  if (deadline > now)
+    co_await environment_.scheduler.sleep_for(std::min(deadline - now, kThirdReplicaTimeout));
+  std::erase_if(chunks, [](const ChunkPointer& chunk) { return !chunk->blob; });
+  for (const ChunkPointer& chunk : chunks) {
+    for (const auto& mark : chunk->marks) mark_recorder_.add_mark(*mark);
+  }
+  if (!chunks.empty()) co_await mark_recorder_.record_marks();
+  report_saved_chunks(chunks);
+  unconfirmed_chunks_.erase(entry);
+}
+
+void ChunkReplicator::report_saved_chunks(const std::vector<ChunkPointer>& chunks) {
+  std::vector<ReceiptRange> saved_receipts;
+  for (const ChunkPointer& chunk : chunks) {
+    if (!chunk->blob) continue;
+    saved_receipts.insert(saved_receipts.end(), chunk->receipts.begin(), chunk->receipts.end());
+    if (chunk->saved_flag) *chunk->saved_flag = true;
+    saved_chunks_[chunk->room_id].push_back(chunk->name);
+    release_chunk(*chunk);
   }
   for (const ReceiptRange& range : saved_receipts) saved_frame_count_ += range.count;
   if (!saved_receipts.empty()) saved_handler_(saved_receipts);
@@ -207,23 +270,23 @@ void ChunkReplicator::update_health(StoreLink& link, const pb::AppendResponse& r
   }
 }
 
-void ChunkReplicator::apply_outcome(const ChunkPointer& chunk, pb::AppendOutcome outcome,
-                                    std::vector<ReceiptRange>& saved_receipts) {
-  if (!chunk->blob) return;
+bool ChunkReplicator::apply_outcome(const ChunkPointer& chunk, pb::AppendOutcome outcome,
+                                    const std::shared_ptr<const StoreMark>& mark) {
+  if (!chunk->blob) return false;
   --chunk->call_count;
   if (outcome == pb::APPEND_REFUSED) chunk->is_refused = true;
-  if (outcome == pb::APPEND_SYNCED) ++chunk->synced_count;
-  if (chunk->synced_count == kWriteQuorum) {
-    saved_receipts.insert(saved_receipts.end(), chunk->receipts.begin(), chunk->receipts.end());
-    if (chunk->saved_flag) *chunk->saved_flag = true;
-    saved_chunks_[chunk->room_id].push_back(chunk->name);
-    release_chunk(*chunk);
-  } else if (chunk->call_count == 0 && chunk->is_refused) {
+  if (outcome == pb::APPEND_SYNCED) {
+    if (chunk->synced_count < kWriteQuorum) chunk->marks[chunk->synced_count] = mark;
+    ++chunk->synced_count;
+  }
+  if (chunk->synced_count >= kWriteQuorum) return outcome == pb::APPEND_SYNCED;
+  if (chunk->call_count == 0 && chunk->is_refused) {
     release_chunk(*chunk);
   } else if (chunk->call_count == 0) {
     ++failed_attempt_count_;
     prepare_backlog(*chunk).push_front(chunk);
   }
+  return false;
 }
 
 void ChunkReplicator::release_chunk(PendingChunk& chunk) {
@@ -260,6 +323,7 @@ void ChunkReplicator::drop_room(RoomId room_id) {
   for (const auto& link : links_) {
     for (const Batch& batch : link->sent_batches) std::ranges::for_each(batch.chunks, drop_chunk);
   }
+  for (const auto& chunks : unconfirmed_chunks_) std::ranges::for_each(chunks, drop_chunk);
   const auto entry = backlog_.find(get_group_index(room_id));
   if (entry == backlog_.end()) return;
   std::erase_if(entry->second, drop_chunk);

@@ -5,6 +5,7 @@
 #include <list>
 
 #include "store/client/blob_format.h"
+#include "store/client/mark_recorder.h"
 #include "store/client/placement_cache.h"
 #include "store/client/replica.pb.h"
 #include "store/client/take_writer.h"
@@ -14,7 +15,8 @@ namespace cuckoo::store {
 /// Sends chunks to their replicas until two have synced them, and tracks the stores' health.
 ///
 /// An attempt sends a chunk to every replica that is healthy and has room in its window, if there
-/// are at least two. A replica that is skipped receives the chunk when the take is sealed.
+/// are at least two. A replica that is skipped receives the chunk when the take is sealed. A
+/// chunk that the third replica does not acknowledge in its usual time waits for the MarkRecorder.
 class ChunkReplicator {
  public:
   /// How often send_batches() must be called.
@@ -68,6 +70,10 @@ class ChunkReplicator {
     uint8_t call_count = 0;
     uint8_t synced_count = 0;
     bool is_refused = false;
+    /// Of the first two acknowledgements.
+    std::array<std::shared_ptr<const StoreMark>, kWriteQuorum> marks;
+    /// How soon all three replicas should answer. Zero if one of them lags.
+    Duration expected_latency{};
   };
   using ChunkPointer = std::shared_ptr<PendingChunk>;
 
@@ -94,6 +100,9 @@ class ChunkReplicator {
     Time contact_time = Time::min();
     /// Until then, the store holds a room of which this mixer is the primary or a standby.
     Time needed_until = Time::min();
+    /// Of the last batch with chunks, and a slowly decaying maximum of those.
+    Duration last_latency{};
+    Duration peak_latency{};
     pb::WriteMark write_mark;
     GroupSet uncounted_groups;
     bool is_slow = false;
@@ -111,8 +120,15 @@ class ChunkReplicator {
   [[nodiscard]] Duration get_probe_interval(const StoreLink& link, Time now) const;
   Detached send_batch(std::shared_ptr<StoreLink> link, Batch batch);
   void update_health(StoreLink& link, const pb::AppendResponse& response);
-  void apply_outcome(const ChunkPointer& chunk, pb::AppendOutcome outcome,
-                     std::vector<ReceiptRange>& saved_receipts);
+  [[nodiscard]] Duration estimate_latency(const pb::PlacementGroup& group) const;
+  /// Returns true if `outcome` is an acknowledgement, and at least the second one.
+  bool apply_outcome(const ChunkPointer& chunk, pb::AppendOutcome outcome,
+                     const std::shared_ptr<const StoreMark>& mark);
+  /// Saves `quorum_chunks`, which two replicas have, after recording the marks of those that the
+  /// third does not acknowledge in time.
+  Detached confirm_chunks(std::vector<ChunkPointer> quorum_chunks, Time send_time);
+  /// Skips those that are already saved or dropped.
+  void report_saved_chunks(const std::vector<ChunkPointer>& chunks);
   /// Returns the queue in which `chunk` is to wait.
   std::deque<ChunkPointer>& prepare_backlog(PendingChunk& chunk);
   void release_chunk(PendingChunk& chunk);
@@ -125,12 +141,15 @@ class ChunkReplicator {
   std::vector<std::shared_ptr<StoreLink>> links_;
   /// Chunks that wait for an attempt, by placement group. No queue is empty.
   std::map<uint32_t, std::deque<ChunkPointer>> backlog_;
+  /// Those of each running confirm_chunks().
+  std::list<std::vector<ChunkPointer>> unconfirmed_chunks_;
   boost::unordered_flat_map<RoomId, std::vector<ChunkName>> saved_chunks_;
   uint32_t next_backlog_group_ = 0;
   size_t unsaved_bytes_ = 0;
   uint64_t saved_frame_count_ = 0;
   uint64_t failed_attempt_count_ = 0;
   Time next_map_fetch_time_ = Time::min();
+  MarkRecorder mark_recorder_{environment_};
   PlacementCache placement_;
 };
 

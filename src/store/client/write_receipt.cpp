@@ -3,12 +3,6 @@
 #include <fmt/core.h>
 
 namespace cuckoo::store {
-namespace {
-
-/// Twice the interval at which a store syncs.
-constexpr Duration kThirdReplicaTimeout = 100ms;
-
-}  // namespace
 
 std::string get_write_mark_prefix(const std::string& node_id) {
   return fmt::format("{}store_marks/{}/", cluster::kKeyPrefix, node_id);

@@ -4,6 +4,9 @@
 
 namespace cuckoo::store {
 
+/// Twice the interval at which a store syncs.
+inline constexpr Duration kThirdReplicaTimeout = 100ms;
+
 /// The prefix in etcd of the write marks that other nodes have recorded for a store.
 std::string get_write_mark_prefix(const std::string& node_id);
 cluster::Transaction::Put make_write_mark_put(const std::string& node_id,

@@ -1,6 +1,7 @@
 #include "store/replica/etcd_evidence.h"
 
 #include "store/client/map_lineage.h"
+#include "store/client/mark_recorder.h"
 #include "store/client/write_receipt.h"
 #include "store/replica/repairer.h"
 
@@ -9,6 +10,9 @@ namespace {
 
 constexpr Duration kEvidencePollInterval = 200ms;
 constexpr Duration kMarkCleanupInterval = 10s;
+/// This long after a write was sent, etcd has every mark on which its acknowledgement relies.
+constexpr Duration kMarkSettleTime =
+    kAppendSettleTime + kThirdReplicaTimeout + MarkRecorder::kTimeout;
 /// A transaction deletes one page, and etcd allows it 128 operations.
 constexpr size_t kMarksPerPage = 100;
 
@@ -53,7 +57,7 @@ Detached EtcdEvidence::follow_etcd() {
     cleanup_time = Time::min();
     const uint64_t incarnation = replica_.get_incarnation();
     if (start_map_incarnation_ != incarnation) co_await read_start_map();
-    if (is_checked() || scheduler.now() < replica_.get_incarnation_start() + kAppendSettleTime)
+    if (is_checked() || scheduler.now() < replica_.get_incarnation_start() + kMarkSettleTime)
       continue;
     // In this order, because the deletion of a seal's key records its marks.
     Status status = co_await merge_decided_seals();

@@ -162,9 +162,13 @@ Future<Result<BlobKeys>> Repairer::copy_blobs(TakeId take_id, BlobKeys keys, Tim
   co_await scheduler.sleep_for(listing_time + kAppendSettleTime - scheduler.now());
   missing = co_await copy_from_peers(take_id, missing->keys);
   if (!missing) co_return missing.error();
-  // A seal does not wait for a store outside the group, but takes a copy from one that answers.
+  // Any store outside the group can be a former replica with the only intact copy.
   const std::vector<std::string> addresses = list_other_addresses(take_id.room_id, true);
-  std::ignore = co_await copy_pages(take_id, missing->keys, addresses, CopyPurpose::kSeal);
+  const bool has_skipped_store = !list_other_addresses(take_id.room_id, false).empty();
+  const Result<MissingBlobs> missing_elsewhere =
+      co_await copy_pages(take_id, missing->keys, addresses, CopyPurpose::kSeal);
+  missing->has_read_errors |=
+      has_skipped_store || !missing_elsewhere || missing_elsewhere->has_read_errors;
   const auto exclude_own_blobs = [&](DiskReader& reader) {
     const size_t error_count = reader.get_read_error_count();
     std::erase_if(missing->keys, [&](const BlobKey& key) {
@@ -205,9 +209,10 @@ Result<BlobKeys> Repairer::confirm_loss(TakeId take_id, const Result<MissingBlob
       read_error_periods_.try_emplace(take_id, ReadErrorPeriod{now}).first->second;
   period.last_time = now;
   if (now - period.first_time >= timeout) return missing->keys;
-  return Error{
-      ErrorCode::kUnavailable,
-      fmt::format("reading a blob of take {} fails with an I/O error", format_take_id(take_id))};
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("a store that may have an intact copy of a blob of take {} is silent, "
+                           "or fails to read it with an I/O error",
+                           format_take_id(take_id))};
 }
 
 Status Repairer::require_all_blobs(TakeId take_id, const Result<MissingBlobs>& missing) {

@@ -21,7 +21,7 @@ class Repairer {
   explicit Repairer(Replica& replica);
 
   /// Stores each blob from the first peer that has it intact. Returns the keys that no replica has
-  /// kAppendSettleTime after `listing_time`, when they were known to exist. Fails if a holder that
+  /// kAppendSettleTime after `listing_time`, when they were known to exist. Fails if a store that
   /// did not answer, or could not read them, might have them.
   Future<Result<BlobKeys>> copy_blobs(TakeId take_id, BlobKeys keys, Time listing_time);
   /// Like copy_blobs(), but fails with kDataLoss at once if no store at all has one of the blobs.
@@ -49,7 +49,7 @@ class Repairer {
   /// What a copy has found on none of its sources.
   struct MissingBlobs {
     BlobKeys keys;
-    /// One of them may still be intact on a disk.
+    /// One of them may still be intact on a disk that could not be read, or that of a silent store.
     bool has_read_errors = false;
   };
 
