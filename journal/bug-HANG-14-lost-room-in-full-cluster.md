@@ -10,7 +10,7 @@
 **Fix.** If every mixer refuses a room with an open take, the sweep offers it again with `may_defer_seats`. The mixer
 then runs its timers and commands, and reserves the seats at the first join that finds them free.
 
-**Cost.** One optional RPC field. Such a room waits for seats on that one thread. If it changes its primary meanwhile,
+**Cost.** One optional RPC field. Such a room waits for seats on that thread or a peer ([HANG-37](bug-HANG-37-room-without-seats-stays.md)). If it changes its primary meanwhile,
 the successor reserves the seats, as in any takeover.
 
 **Tests.** `Admission.FullMixerFinishesTheTakeOfALostRoomAndAdmitsItsMembersLater`.

@@ -13,3 +13,18 @@ net, because in a large cluster twelve mixers would otherwise each keep seats fo
 **Cost.** A restarted mixer in a full cluster refuses new rooms.
 
 **Tests.** `Admission.ReplacementMixerKeepsItsSeatsForTheRoomsOfOverloadedPeers`.
+
+## With several mixers in a rack
+
+**Found by.** An independent tester, failover.
+
+**How it showed.** A rolling restart of six mixers in two racks left 800 seats reserved of 720 (`tests/repro/history/rack_restart_overadmits.py`).
+
+**Cause.** A mixer's peers exclude its own rack, so the excess there did not count.
+
+**Fix.** While any mixer is above its capacity, a coordinator refuses a room unless the sum over all mixers has the seats.
+
+**Cost.** One more pass over the mixers per admission. The sum is as old as the last poll, so a burst can still pass it.
+
+**Tests.** `AdmissionTest.FreeSeatsAreKeptForTheExcessOfOtherMixers`. The script now shows 720 of 720. As the tester wrote it, it lost a rack 2 s after the last
+restart, which still put 260 seats on a mixer with a limit of 240. It now waits 30 s for the rooms to be rebalanced.

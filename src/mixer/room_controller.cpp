@@ -300,7 +300,7 @@ void RoomController::set_epoch(protocol::Epoch epoch) {
   room_.raise_epoch(epoch);
   standby_sync_->clear_standbys();
   drain_target_id_ = 0;
-  is_moving_ = false;
+  is_moving_ = are_seats_deferred_ = false;
   drain_time_ = placement_age_ = primary_silence_ = healthier_time_ = {};
   update_reservation(get_state().placement());
   if (!is_primary()) return;
@@ -314,7 +314,8 @@ void RoomController::take_over() { set_epoch(protocol::make_next_epoch(epoch_, g
 
 void RoomController::update_reservation(const pb::Placement& placement) {
   CapacityPlanner::Reservation reservation;
-  if (is_primary() && !get_state().is_closed() && !are_seats_deferred_) {
+  // The seats of a room that is being handed over count against its target.
+  if (is_primary() && !get_state().is_closed() && (!are_seats_deferred_ || is_draining())) {
     reservation = {room_.get_thread().get_index(), protocol::get_seat_price(get_state().settings()),
                    placement.mixers_size() > 1 ? placement.mixers(1).id() : 0, is_moving_,
                    drain_target_id_};

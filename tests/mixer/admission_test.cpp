@@ -104,8 +104,10 @@ TEST(PeerSet, IsBoundedSymmetricAndSpreadOverRacks) {
   }
 }
 
-TEST(Admission, FullMixerFinishesTheTakeOfALostRoomAndAdmitsItsMembersLater) {
-  MixerCluster cluster(5);
+constexpr RoomId kLastRoom = MixerCluster::kThreadSeatLimit / 4 + 1;
+
+/// Replaces all five mixers by one, which takes kLastRoom without its seats.
+void defer_last_room(MixerCluster& cluster) {
   const auto recover_room = [&](RoomId room_id, size_t index, bool may_defer_seats) {
     pb::RecoverRoomRequest request;
     request.set_room_id(room_id);
@@ -113,7 +115,6 @@ TEST(Admission, FullMixerFinishesTheTakeOfALostRoomAndAdmitsItsMembersLater) {
     request.set_may_defer_seats(may_defer_seats);
     return call_mixer<pb::RoomState>(cluster, index, request);
   };
-  constexpr RoomId kLastRoom = MixerCluster::kThreadSeatLimit / 4 + 1;
   for (RoomId room_id = 1; room_id <= kLastRoom; ++room_id)
     ASSERT_TRUE(cluster.create_room(room_id, 4, room_id % 5));
   ASSERT_TRUE(cluster.apply_command(kLastRoom, make_command(pb::COMMAND_PLAY)));
@@ -124,6 +125,11 @@ TEST(Admission, FullMixerFinishesTheTakeOfALostRoomAndAdmitsItsMembersLater) {
     ASSERT_TRUE(recover_room(room_id, 5, false));
   EXPECT_TRUE(recover_room(kLastRoom, 5, false).has_error(ErrorCode::kNoCapacity));
   ASSERT_TRUE(recover_room(kLastRoom, 5, true));
+}
+
+TEST(Admission, FullMixerFinishesTheTakeOfALostRoomAndAdmitsItsMembersLater) {
+  MixerCluster cluster(5);
+  ASSERT_NO_FATAL_FAILURE(defer_last_room(cluster));
   ASSERT_TRUE(cluster.apply_command(kLastRoom, make_command(pb::COMMAND_STOP)));
   cluster.run_for(3s);
   EXPECT_EQ(cluster.sealed_takes.size(), 1);
@@ -137,6 +143,19 @@ TEST(Admission, FullMixerFinishesTheTakeOfALostRoomAndAdmitsItsMembersLater) {
   ASSERT_TRUE(cluster.apply_command(1, make_command(pb::COMMAND_CLOSE)));
   EXPECT_TRUE(call_mixer<pb::JoinGrant>(cluster, 5, join));
   EXPECT_EQ(get_reserved_seats(cluster, 5), MixerCluster::kThreadSeatLimit);
+}
+
+TEST(Admission, RoomWithoutSeatsMovesToANewMixerThatHasThem) {
+  MixerCluster cluster(5);
+  ASSERT_NO_FATAL_FAILURE(defer_last_room(cluster));
+  cluster.run_for(3s);
+  cluster.mixers.emplace_back(cluster, "mixer-6");
+  cluster.run_for(5s);
+  EXPECT_EQ(&cluster.get_placed_mixer(kLastRoom, 0), &cluster.mixers[6]);
+  const TestSinger& singer = cluster.add_singer(kLastRoom, "first");
+  cluster.run_for(2s);  // The fixture tries the dead mixers first.
+  EXPECT_NE(singer.session->get_member().id(), 0);
+  EXPECT_LE(get_reserved_seats(cluster, 5), MixerCluster::kThreadSeatLimit);
 }
 
 TEST(Admission, RoomsListASmallMixerOnlyIfItHoldsThem) {

@@ -41,6 +41,16 @@ TEST_F(AdmissionTest, BurstBelowNinetyPercentIsAdmittedWhole) {
   EXPECT_GE(offer_rooms(5400), 5400);
 }
 
+TEST_F(AdmissionTest, FreeSeatsAreKeptForTheExcessOfOtherMixers) {
+  start_mixers({80, 80, 80});
+  mixers["mixer-0"]->room_seats[1] = 120;
+  mixers["mixer-1"]->room_seats[2] = 100;
+  world.run_for(2s);
+  for (int round = 0; round < 20; ++round) offer_rooms(1);
+  EXPECT_LE(count_reserved_seats(), 240);
+  EXPECT_GT(count_reserved_seats(), 240 - kMaxSeats);
+}
+
 TEST_F(AdmissionTest, UnequalMixersFillInProportion) {
   start_mixers({400, 400, 400, 400, 400, 400, 800, 800, 800, 3200});
   for (int round = 0; round < 40; ++round) offer_rooms(100);

@@ -36,6 +36,20 @@ bool has_free_seats(const MixerMonitor::Mixer& mixer, uint32_t seat_count) {
          mixer.load->reserved_seats() + seat_count <= mixer.load->seat_capacity();
 }
 
+/// True if the rooms of mixers that are above their capacity need the cluster's free seats. A mixer
+/// sees only the excess of its peers, which are not in its rack.
+bool are_free_seats_needed(const MixerMonitor& monitor, uint32_t seat_count) {
+  bool has_excess = false;
+  int64_t free_seats = 0;
+  for (const auto& [node_id, mixer] : monitor.get_mixers()) {
+    if (!mixer->load) continue;
+    has_excess |= mixer->load->reserved_seats() > mixer->load->seat_capacity();
+    free_seats += int64_t{mixer->load->seat_capacity()} - mixer->load->reserved_seats() -
+                  mixer->admitted_seats;
+  }
+  return has_excess && free_seats < seat_count;
+}
+
 /// Other coordinators are probably filling the mixer as fast, so its load is read again early.
 void record_admission(MixerMonitor::Mixer& mixer, uint32_t seat_count) {
   constexpr double kMaxUnreportedFraction = 0.03;
@@ -217,14 +231,19 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
 
 Future<Result<pb::RoomState>> RoomPlacer::create_room(
     const std::shared_ptr<pb::CreateRoomRequest>& offer, Time deadline) {
+  const uint32_t seat_count = protocol::get_seat_price(offer->settings());
+  if (are_free_seats_needed(monitor_, seat_count)) {
+    return make_ready_future<Result<pb::RoomState>>(
+        Error{ErrorCode::kNoCapacity,
+              fmt::format("the cluster has fewer than {} free seats", seat_count)});
+  }
   const auto send_offer = [this, offer](const std::string& address, RoomId room_id) {
     offer->set_room_id(room_id);
     offer->set_coordinator_unix_ms(to_unix_ms(environment_.scheduler.get_wall_time()));
     if (offer->has_key_claim()) CreationKeys::set_claim_value(*offer);
     return environment_.transport.call<pb::RoomState>(address, *offer, kOfferTimeout);
   };
-  return std::make_shared<Search>(*this, 0, protocol::get_seat_price(offer->settings()), true,
-                                  send_offer)
+  return std::make_shared<Search>(*this, 0, seat_count, true, send_offer)
       ->start_search(
           deadline, {offer->id_lease_id(), offer->key_claim().key(), environment_.scheduler.now()});
 }

@@ -164,6 +164,12 @@ int CapacityPlanner::count_outgoing_seats(const pb::PeerStatus::Thread& thread) 
          handed_over_seats_.count_seats(thread.endpoint().id(), peers_.get_poll_round());
 }
 
+bool CapacityPlanner::has_peer_reserve(size_t thread_index, int seat_count) const {
+  return std::ranges::any_of(list_candidates(thread_index), [&](const Candidate& peer) {
+    return peer.thread->seats_below_limit() - count_outgoing_seats(*peer.thread) >= seat_count;
+  });
+}
+
 std::optional<std::vector<pb::MixerEndpoint>> CapacityPlanner::choose_drain_standbys(
     const StandbyRequest& request) {
   const std::vector<Candidate> candidates = list_trusted_candidates(request);

@@ -67,6 +67,8 @@ class CapacityPlanner {
   [[nodiscard]] bool has_reserve(size_t thread_index, int seat_count) const {
     return seat_count <= count_seats_below_limit(thread_index);
   }
+  /// The same for any peer to which the thread can hand a room.
+  [[nodiscard]] bool has_peer_reserve(size_t thread_index, int seat_count) const;
   [[nodiscard]] int count_seats_below_limit(size_t thread_index) const {
     return thread_seat_limit_ - thread_seats_[thread_index];
   }
