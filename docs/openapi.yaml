@@ -885,6 +885,14 @@ components:
         instance_id: {$ref: "#/components/schemas/Id"}
         first_tick: {type: integer}
         end_tick: {type: integer}
+        run_tags:
+          type: array
+          items: {type: integer}
+          description: In a window that was merged from several runs, the low 32 bits of each run's `instance_id`, or 0 if unknown.
+        run_tick_counts:
+          type: array
+          items: {type: integer}
+          description: The ticks of each of those runs, from `first_tick` on.
     Stem:
       type: object
       required: [member_id, frame_count, sha256, ranges, holes, missing_ranges]
