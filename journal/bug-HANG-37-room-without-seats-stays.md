@@ -14,3 +14,16 @@ waited for seats on that thread only, and rebalancing skipped it.
 
 **Tests.** `Admission.RoomWithoutSeatsMovesToANewMixerThatHasThem`. In `tests/repro/history/deferred_rooms_wait_beside_idle_mixers.py` the last
 singer is now connected after 4.0 s, and no take is stopped.
+
+## After a partition
+
+**Symptom.** The same tester cut five of six mixers from the other nodes. The sweep placed their singing rooms on the sixth. After the cut, it served 136
+seats at a limit of 60, unreserved; after a cut of 50 s, 15 of 26 takes had been stopped.
+
+**Cause.** Members followed the new placement without a join, which was the only place that reserved the seats. Meanwhile, refused joins did not count as a sign of life.
+
+**Fix.** The seats count once a member is connected, and the room moves as above. A member's refused join restarts the timeouts of the take and of that seat.
+
+**Cost.** A take without a length stays open for as long as a member keeps trying to join.
+
+**Tests.** `Admission.RoomWithoutSeatsKeepsTheTakeAndSeatOfAMemberWhoTriesToJoin`, `tests/repro/history/partition_defers_singing_rooms.py`.

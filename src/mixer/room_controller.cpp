@@ -121,8 +121,11 @@ Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest re
   const std::weak_ptr<RoomController> room = weak_from_this();
   if (awaits_first_standby())
     co_return Error{ErrorCode::kUnavailable, "no standby holds the room yet"};
-  if (are_seats_deferred_ && !try_reserve_deferred_seats())
+  if (are_seats_deferred_ && !try_reserve_deferred_seats()) {
+    if (const pb::Member* member = protocol::find_member(get_state(), request.claims().user_id()))
+      timeouts_.record_refused_join(*member);
     co_return Error{ErrorCode::kUnavailable, "the room lost its mixers, and waits for free seats"};
+  }
   auto proposal = [this, request](const pb::RoomRecord& record) {
     return limits_.limit_decision(context_.environment.scheduler.now(), &request.claims(),
                                   decide_join(record, request));
@@ -314,8 +317,10 @@ void RoomController::take_over() { set_epoch(protocol::make_next_epoch(epoch_, g
 
 void RoomController::update_reservation(const pb::Placement& placement) {
   CapacityPlanner::Reservation reservation;
-  // The seats of a room that is being handed over count against its target.
-  if (is_primary() && !get_state().is_closed() && (!are_seats_deferred_ || is_draining())) {
+  // Deferred seats count against the target of a handover, and once a member of the room's former
+  // mixers has connected without a join.
+  const bool uses_seats = !are_seats_deferred_ || is_draining() || has_connected_member();
+  if (is_primary() && !get_state().is_closed() && uses_seats) {
     reservation = {room_.get_thread().get_index(), protocol::get_seat_price(get_state().settings()),
                    placement.mixers_size() > 1 ? placement.mixers(1).id() : 0, is_moving_,
                    drain_target_id_};
@@ -323,9 +328,13 @@ void RoomController::update_reservation(const pb::Placement& placement) {
   context_.planner.replace_reservation(reservation_, reservation);
 }
 
+int RoomController::count_unreserved_seats() const {
+  return protocol::get_seat_price(get_state().settings()) - reservation_.seat_count;
+}
+
 bool RoomController::try_reserve_deferred_seats() {
-  are_seats_deferred_ = !context_.planner.has_reserve(
-      room_.get_thread().get_index(), protocol::get_seat_price(get_state().settings()));
+  are_seats_deferred_ =
+      !context_.planner.has_reserve(room_.get_thread().get_index(), count_unreserved_seats());
   update_reservation(get_state().placement());
   return !are_seats_deferred_;
 }

@@ -102,6 +102,7 @@ class RoomController final : public RoomLog::Owner,
   void set_epoch(protocol::Epoch epoch);
   void take_over();
   void update_reservation(const pb::Placement& placement);
+  [[nodiscard]] int count_unreserved_seats() const;
   bool try_reserve_deferred_seats();
   void adopt_announcements(ByteSpan bytes);
   void adopt_event(const pb::RoomEvent& event);

@@ -107,7 +107,7 @@ TEST(PeerSet, IsBoundedSymmetricAndSpreadOverRacks) {
 constexpr RoomId kLastRoom = MixerCluster::kThreadSeatLimit / 4 + 1;
 
 /// Replaces all five mixers by one, which takes kLastRoom without its seats.
-void defer_last_room(MixerCluster& cluster) {
+void defer_last_room(MixerCluster& cluster, bool has_singer = false) {
   const auto recover_room = [&](RoomId room_id, size_t index, bool may_defer_seats) {
     pb::RecoverRoomRequest request;
     request.set_room_id(room_id);
@@ -117,6 +117,7 @@ void defer_last_room(MixerCluster& cluster) {
   };
   for (RoomId room_id = 1; room_id <= kLastRoom; ++room_id)
     ASSERT_TRUE(cluster.create_room(room_id, 4, room_id % 5));
+  if (has_singer) cluster.add_singer(kLastRoom, "first");
   ASSERT_TRUE(cluster.apply_command(kLastRoom, make_command(pb::COMMAND_PLAY)));
   for (MixerHost& host : cluster.mixers) host.node.process.kill();
   cluster.mixers.emplace_back(cluster, "mixer-5");
@@ -156,6 +157,15 @@ TEST(Admission, RoomWithoutSeatsMovesToANewMixerThatHasThem) {
   cluster.run_for(2s);  // The fixture tries the dead mixers first.
   EXPECT_NE(singer.session->get_member().id(), 0);
   EXPECT_LE(get_reserved_seats(cluster, 5), MixerCluster::kThreadSeatLimit);
+}
+
+TEST(Admission, RoomWithoutSeatsKeepsTheTakeAndSeatOfAMemberWhoTriesToJoin) {
+  MixerCluster cluster(5);
+  ASSERT_NO_FATAL_FAILURE(defer_last_room(cluster, true));
+  cluster.run_for(80s);
+  const pb::RoomState state = cluster.read_record(kLastRoom).state();
+  EXPECT_EQ(state.playback(), pb::PLAYBACK_PLAYING);
+  EXPECT_EQ(state.members_size(), 1);
 }
 
 TEST(Admission, RoomsListASmallMixerOnlyIfItHoldsThem) {

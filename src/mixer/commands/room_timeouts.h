@@ -28,6 +28,10 @@ class RoomTimeouts {
 
   /// The room had lost all its mixers, for an unknown time after the last event of `record`.
   void record_recovery(const pb::RoomRecord& record);
+  /// The member is reachable, and only the mixer's lack of seats keeps it from connecting.
+  void record_refused_join(const pb::Member& member) {
+    idle_time_ = seat_timers_.at(member.seat_index()).silence = {};
+  }
 
   /// True if no event falls due until `end_tick`, provided that every member stays connected.
   [[nodiscard]] bool is_quiet(const pb::RoomRecord& record, Tick end_tick, bool is_primary) const;

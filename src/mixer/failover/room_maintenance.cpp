@@ -300,7 +300,7 @@ void RoomController::start_move_if_overloaded() {
   if (are_seats_deferred_ && !is_draining()) {
     const size_t thread_index = room_.get_thread().get_index();
     const int seat_count = protocol::get_seat_price(get_state().settings());
-    is_moving_ = !context_.planner.has_reserve(thread_index, seat_count) &&
+    is_moving_ = !context_.planner.has_reserve(thread_index, count_unreserved_seats()) &&
                  context_.planner.has_peer_reserve(thread_index, seat_count);
     return update_reservation(get_state().placement());
   }
