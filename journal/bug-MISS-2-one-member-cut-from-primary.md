@@ -16,7 +16,7 @@ too.
 
 **Tests.** `SingingRoom.OneSingerWhoIsCutFromThePrimaryIsStillHeardAndSaved`.
 
-**Still open.** By calculation, the gap is about 130 ms and both members' round trips, so it exceeds 300 ms once those
-add up to over 170 ms. Only relaying frames between mixers would avoid that. A member who reaches only the second
-standby is not covered. `SingingRoom.ExpectedFailureMiss2GapOfACutOffSingerWithLongRoundTrips` has a gap of 620 ms at round
-trips of 170 ms each (simulated), which is more than that calculation.
+**Still open.** With equal round trips of 20, 60, 100 and 170 ms, the gap is 180, 300, 420 and 620 ms (simulated;
+`SingingRoom.ExpectedFailureMiss2GapOfACutOffSingerWithLongRoundTrips`). The alarm, its confirmation and the request for streams each take a
+round trip. Acting on an unconfirmed alarm would save one, but double the others' uplinks at every stall of one member's downlink. Only
+relaying frames between mixers would meet the limit at 180 ms. Neither was built. A member who reaches only the second standby is not covered.

@@ -27,3 +27,6 @@ Removing the mixers' grace of 1 s was undone (LOSS-23). A client that has not he
 refuses, libcuckoo of f00763d resends it for ever and saves nothing more (LOSS-23). A new answer, "discard this frame", would be ignored by that library
 in the same way, and a client that wants to be saved can claim to be that library. A fix therefore has to wait until those apps are no longer
 served. This is reasoning; nothing more was built. `MixRoomTest.ExpectedFailureSec7SavesNothingPastTheSkewAfterAMute` shows it.
+
+**Many mutes.** The record holds 64 windows per singer, and then admits the shortest muted gap
+(`CaptureWindowsTest.ExpectedFailureSec7EveryOneOfManyMutesStaysExcluded`). A bounded record must otherwise refuse sung frames or further unmutes.

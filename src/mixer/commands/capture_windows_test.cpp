@@ -1,5 +1,6 @@
 #include "mixer/commands/capture_windows.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "protocol/capture_permit.h"
@@ -76,6 +77,19 @@ TEST(CaptureWindowsTest, MergedWindowsKeepEachTickForItsRun) {
           << run_index;
     }
   }
+}
+
+TEST(CaptureWindowsTest, ExpectedFailureSec7EveryOneOfManyMutesStaysExcluded) {
+  pb::Member member;
+  member.set_instance_id(1);
+  pb::Participant participant;
+  for (Tick tick = 0; tick <= 64 * 1000; tick += 1000) {
+    start_capture(participant, member, tick);
+    end_capture(participant, tick + 500);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(protocol::CapturePermit({}, participant, 1).allows_tick(750))
+                              << "SEC-7",
+                          "SEC-7");
 }
 
 }  // namespace
