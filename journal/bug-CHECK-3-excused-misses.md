@@ -17,8 +17,17 @@ failure names its bug, and fails once the limit is met.
 | `max_slow_etcd_command_ms` in `etcd-commit-timeouts` | Expected failure, MISS-36 |
 | Over 3% concealed on lossy, stalled or offline clients | Passes at 3% without what the scripted links lose |
 | A lag of 600 ms in `client-device-changes` | Passes at 250 ms plus the scripted device latency |
+| `timeliness` judges the earlier of two copies | The later copy passes too, in a false takeover |
+| `timeliness` leaves out mixes under `steal_cpu` | Expected failure, MISS-37: 16% are late |
+| No answer was due to a member who was offline in its first and last 2 s | The checker requires one after any 2 s online; `MutatedHistory.NoAnswerBetweenTwoOutages` |
+| Few markers were on the mixer that fails | `alignment` passes in four more scenarios with markers in every room |
+| A single seed has looser limits for `survivors` and `store_isolation` | Expected failure, MISS-35: 7 of seeds 1 to 100 exceed the promised ones |
 
-**Cost.** Fourteen more simulated runs in CI.
+No time limit applies to a take without a quorum, or to admission without a coordinator. The promises say the same.
 
-**What remains.** The looser limits of single seeds, the exemptions without a quorum or a coordinator, and those of
-`timeliness` and `alignment` have no strict form.
+**Cost.** About 35 more simulated runs in CI.
+
+**What remains.** `alignment` cannot locate a marker in speaker output next to a time stretch or after a concealed
+frame, and a weak marker can pass for one frame. With taps, `timeliness` cannot see a constant delay of the mixer. The
+regression for seed 31000243 still shortens its store outages. The full seed had a gap of 305 ms at 992 s, which was not
+traced and depends on the simulator's draws, so it has no test.

@@ -253,6 +253,16 @@ bool has_frame_to_conceal(const RoomView& room, const ClientView& singer) {
   });
 }
 
+/// Whether the member had a link for long enough to set up a session.
+bool was_ever_connected(const ClientView& client) {
+  constexpr Duration kMinConnectedTime = 2 * kSessionSetupTime;
+  for (Duration start = client.presence.start; start + kMinConnectedTime < client.presence.end;
+       start += kFrameDuration) {
+    if (!client.is_disconnected({start, start + kMinConnectedTime})) return true;
+  }
+  return false;
+}
+
 void check_codec_settings(RoomView& room, const ClientView& listener) {
   constexpr uint64_t kFramesPerAverage = 250;
   uint64_t frame_count = 0;
@@ -286,10 +296,7 @@ void check_mixes(RoomView& room) {
   for (const ClientView& client : room.clients) {
     if (has_frame_to_conceal(room, client)) room.require_cases(Check::kConcealment);
     if (!room.clock.has_samples()) {
-      const Period first(client.presence.start, client.presence.start + 2 * kSessionSetupTime);
-      const Period last(client.presence.end - 2 * kSessionSetupTime, client.presence.end);
-      if (first.end < last.end &&
-          !(client.is_disconnected(first) && client.is_disconnected(last))) {
+      if (was_ever_connected(client)) {
         room.add_violation(Check::kTimeliness, client.presence.start, &client,
                            "joined, but no mixer ever answered");
       }

@@ -587,5 +587,17 @@ TEST(Histogram, RoundsPercentilesUpByAtMostTwoThousandths) {
   EXPECT_EQ(histogram.get_percentile_ms(1), 10'000);
 }
 
+TEST_F(MutatedHistory, NoAnswerBetweenTwoOutages) {
+  get_room().clock_samples.clear();
+  for (ClientHistory& client : get_room().clients) {
+    client.mixes.clear();
+    const history::Timestamp join_time = client.joins.front().time;
+    client.client_events = {
+        {history::ClientEventKind::kOutage, {join_time, join_time + 1s}},
+        {history::ClientEventKind::kOutage, {client.end_time - 1s, client.end_time}}};
+  }
+  EXPECT_TRUE(is_caught(Check::kTimeliness, "no mixer ever answered"));
+}
+
 }  // namespace
 }  // namespace cuckoo::checker

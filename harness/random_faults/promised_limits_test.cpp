@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 
 #include "harness/checker/checker.h"
+#include "harness/random_faults/random_workload.h"
+#include "harness/random_faults/seed_runner.h"
 #include "harness/simulated_testbed/simulate.h"
 #include "harness/workload/workload_file.h"
 
@@ -29,6 +31,17 @@ double get_longest_gap_ms(const checker::Summary& summary) {
   const checker::Histogram gaps = summary.compute_totals().failover_gap;
   EXPECT_GT(gaps.count, 0);
   return gaps.get_percentile_ms(1);
+}
+
+/// Returns the highest value of `share` among all mixers and windows of 10 s.
+double get_max_late_percent(const checker::Summary& summary,
+                            checker::Share checker::MixWindow::* share) {
+  double late_percent = 0;
+  for (const auto& [node_id, windows] : summary.mix_windows) {
+    for (const auto& [index, window] : windows)
+      late_percent = std::max(late_percent, (window.*share).get_percent());
+  }
+  return late_percent;
 }
 
 /// Passes while the open bug `bug_id` makes `value` exceed `limit`, and fails once it is fixed.
@@ -114,12 +127,7 @@ TEST(SlowExpectedFailureTest, Miss36CommandsWithASlowEtcdDisk) {
 TEST(SlowExpectedFailureTest, Miss37TimelinessOfSlowMixers) {
   const checker::Summary summary = summarize_simulation(load_small_workload(
       "faults/mixer-slow", {"faults[0].target='mixer:all'", "faults[0].cpu_load=1.2"}));
-  double untimely_percent = 0;
-  for (const auto& [node_id, windows] : summary.mix_windows) {
-    for (const auto& [index, window] : windows)
-      untimely_percent = std::max(untimely_percent, window.untimely.get_percent());
-  }
-  expect_known_miss("MISS-37", untimely_percent, 0.1);
+  expect_known_miss("MISS-37", get_max_late_percent(summary, &checker::MixWindow::untimely), 0.1);
 }
 
 TEST(SlowExpectedFailureTest, Miss39GapBehindADelaySpikeThatDrainsSlowly) {
@@ -132,6 +140,71 @@ TEST(SlowExpectedFailureTest, Miss39GapBehindADelaySpikeThatDrainsSlowly) {
     trace.push_back(static_cast<float>(delay_ms));
   workload.links.at("home").trace = std::make_shared<emulation::DelayTrace>(trace);
   expect_known_miss("MISS-39", get_longest_gap_ms(summarize_simulation(workload)), kPromisedGapMs);
+}
+
+/// Keeps the last to leave of each tick's mixes. Returns how many earlier copies it removed.
+size_t remove_earlier_copies(history::Table<history::MixRecord>& mixes) {
+  std::map<Tick, history::Timestamp> last_departures;
+  for (const history::MixRecord& mix : mixes) {
+    if (!mix.is_repair)
+      last_departures[mix.tick] = std::max(last_departures[mix.tick], mix.departure_time);
+  }
+  return std::erase_if(mixes, [&](const history::MixRecord& mix) {
+    return !mix.is_repair && mix.departure_time < last_departures[mix.tick];
+  });
+}
+
+TEST(SlowPromisedLimitTest, TimelinessOfTheLaterOfTwoCopies) {
+  auto history = simulator::simulate_workload(load_small_workload("faults/mixer-false-takeover"));
+  size_t copy_count = 0;
+  for (history::RoomHistory& room : history->rooms) {
+    for (history::ClientHistory& client : room.clients)
+      copy_count += remove_earlier_copies(client.mixes);
+  }
+  EXPECT_GT(copy_count, 0);
+  EXPECT_LE(
+      get_max_late_percent(checker::summarize_history(*history, 1), &checker::MixWindow::untimely),
+      0.1);
+}
+
+TEST(SlowExpectedFailureTest, Miss37TimelinessUnderStolenCpu) {
+  const checker::Summary summary =
+      summarize_simulation(load_small_workload("faults/mixers-steal-cpu"));
+  expect_known_miss("MISS-37", get_max_late_percent(summary, &checker::MixWindow::unjudged), 0.1);
+}
+
+TEST(SlowPromisedLimitTest, AlignmentWithMarkersInEveryRoomOfAFailingMixer) {
+  for (const char* name : {"faults/mixer-thread-hang", "faults/mixer-false-takeover",
+                           "faults/mixer-cut-from-clients", "faults/mixer-kill-with-clock-jumps"}) {
+    workload::Workload workload =
+        load_small_workload(name, {"cluster.mixers=3", "cluster.thread_seat_limit=12"});
+    for (workload::RoomGroup& group : workload.rooms) group.audio_fraction = 1;
+    const checker::Summary summary = summarize_simulation(workload);
+    EXPECT_TRUE(std::ranges::any_of(summary.faults, [](const auto& entry) {
+      return entry.second.room_count > 0;
+    })) << name;
+    const checker::CheckResult& alignment = summary.get_check(checker::Check::kAlignment);
+    EXPECT_GT(alignment.case_count, 0) << name;
+    EXPECT_EQ(alignment.violation_count, 0) << name << ": " << alignment.examples.at(0).second;
+  }
+}
+
+// SeedBatch applies the limits of `survivors` and `store_isolation` only to pools of seeds. About
+// 7% of seeds exceed them alone; which ones depends on the simulator's draws.
+TEST(SlowExpectedFailureTest, Miss35RisesInASingleSeed) {
+  uint64_t violation_count = 0;
+  for (uint64_t seed = 1; seed <= 400 && violation_count == 0; ++seed) {
+    const checker::Verdict verdict = checker::compute_verdict(
+        summarize_simulation(*workload::parse_workload(generate_workload(seed))));
+    for (const auto check : {checker::Check::kSurvivors, checker::Check::kStoreIsolation}) {
+      for (const auto& [time, description] : verdict.summary.get_check(check).examples) {
+        if (description.find("above the limit") == std::string::npos) continue;
+        std::cout << "seed " << seed << ": " << description << '\n';
+        ++violation_count;
+      }
+    }
+  }
+  expect_known_miss("MISS-35", static_cast<double>(violation_count), 0);
 }
 
 }  // namespace

@@ -74,6 +74,18 @@ TEST_F(RealProcessSingTest, ThreeSingersAlignInTheLiveMixAndInTheTake) {
   }
 }
 
+TEST_F(RealProcessSingTest, JoinsWithATicketFromAWindowsTextFile) {
+  const std::string ticket = run_json_command({"room", "ticket", room_id, "ann"})["ticket"];
+  const local_cluster::ManagedProcess listener =
+      start_command({"listen", room_id, "--config", config_file, "--output",
+                     *directory / "heard.wav", "--ticket", "\xEF\xBB\xBF" + ticket + " \r"});
+  ASSERT_TRUE(wait_until([&] {
+    return listener.child->wait_for_exit(0s) ||
+           run_json_command({"room", "show", room_id})["members"].size() == 1;
+  }));
+  EXPECT_FALSE(listener.child->wait_for_exit(0s)) << *platform::read_file(listener.get_log_file());
+}
+
 TEST_F(RealProcessSingTest, BadInputIsRefusedWithItsCause) {
   const std::string voice = *directory / "voice.wav";
   ASSERT_TRUE(audio::write_wav_file(voice, load_voice(0)));

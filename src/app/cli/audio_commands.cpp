@@ -1,10 +1,12 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <boost/algorithm/string/trim.hpp>
 
 #include "app/cli/commands.h"
 #include "app/cli/performance.h"
 #include "app/cli/upload_command.h"
+#include "base/text.h"
 
 namespace cuckoo::cli {
 namespace {
@@ -24,6 +26,8 @@ void add_link_option(CLI::App& command, const std::string& name, double& value, 
 }
 
 Status perform_and_print(const Context& context, PerformanceOptions options) {
+  // `$(cat FILE)` keeps the carriage return and byte order mark of a file from Windows.
+  options.ticket = boost::trim_copy(std::string(remove_byte_order_mark(options.ticket)));
   if (options.name.empty() && options.ticket.empty()) {
     return Error{ErrorCode::kInvalidArgument, "--name or --ticket is required"};
   }
