@@ -154,7 +154,7 @@ class DiskBenchmark {
       sealed.manifest = builder.build_manifest({});
     };
     const auto commit = [&](DiskTransaction& transaction) {
-      pb::TakeState state = apply_fence(transaction, take_id);
+      pb::TakeState state = apply_fence(transaction, take_id, 0);
       state.set_manifest_id(1);
       for (uint32_t member = 0; member < kSingerCount; ++member) {
         state.add_users()->set_user_hash(hash_user_id(fmt::format("user-{}", index + member)));

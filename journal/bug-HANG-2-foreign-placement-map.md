@@ -37,4 +37,4 @@ fail without the fix. `tests/repro/operator/foreign_disk_replaces_placement_map.
 
 A random cluster id was rejected on paper: three machines that boot without their mounts after a loss of etcd create a new map,
 and would then refuse their own disks. The id is therefore derived from the cluster secret when the map is created.
-A foreign disk whose map has no id yet cannot be recognized. It replaces no confirmed map, but its takes are handed over.
+[WRONG-71](bug-WRONG-71-foreign-disk-joins.md) covers a foreign disk whose map has no id yet.

@@ -9,7 +9,7 @@
 **Fix.** Maps that list one store id at one address belong to one cluster, whatever their ids. For other machines,
 `accept-data-loss` makes a disk join, so that no take is stranded.
 
-**Cost.** None.
+**Cost.** It caused [WRONG-71](bug-WRONG-71-foreign-disk-joins.md), whose fix replaces the rule on addresses.
 
 **Tests.** `Placement.StoresThatOnceMissedTheirMountsAcceptTheirDisksAfterASecretRotation` and `OperatorCanMakeADiskOfAnotherClusterJoin`;
 `tests/repro/operator/rotated_secret_refuses_own_disks.py`.

@@ -36,5 +36,12 @@ of the time. It waits while the disk lacks the space. RocksDB writes a new manif
 The first attempt left the hash on disk: a new manifest starts with the tables from before its change, and quotes their
 last keys. A second flush replaces it.
 
-The directory still stays, and erasures still report that, if the store itself restarts during the rebuild or a peer is
-damaged or removed. It may then hold the last copy.
+## A restart during the rebuild
+
+The directory's name, and the knowledge that the peers had stayed intact, were only in memory. Each store now persists the incarnation in which it was last damaged. Once
+every peer has answered, the rebuilding store records those with the directory's number in its `DiskIdentity`. After a restart it deletes the directory if the same peers are verified
+and still report them. `Removal.RestartDuringTheRebuildKeepsQuarantinedFilesOnlyIfAPeerWasDamagedOrRemoved`, `ThreadedDisk.QuarantinedFilesCanBeDeletedAfterARestart` and
+`tests/repro/known/restart_in_rebuild_keeps_damaged_directory.py` test it.
+
+The directory still stays, and erasures still report that (S18, P9), if a peer is damaged or removed, because it may then hold the last copy. It also stays if the store restarts before every
+peer has answered (`Removal.KnownIssueRestartBeforeEveryPeerHasAnsweredKeepsQuarantinedFiles`). The time in the directory's name would cover that, but a wrong clock could then delete a last copy.

@@ -40,5 +40,15 @@ takeover, only one starts attempts after the faults are over, and a proposal on 
 Paxos with a promise at the fence: a long take's seal outlasts the mixer's timeout, so each retry would defeat the
 attempt before it.
 
-Ballots of different etcd clusters do not compare. If etcd loses its data twice before one revision is on two replicas,
-a proposal from before the first loss can still outrank the winner from between them.
+## A second loss of etcd
+
+Ballots of different etcd clusters do not compare, so after two losses a proposal from before the first could outrank the winner from between them.
+The journal had rejected Paxos as a whole, but a promise per key, instead of per attempt, lets no retry defeat the attempt before it.
+
+Proposals are now ordered by seal id before the ballot. The fence records the id, a replica refuses proposals with a lower one, and a seal that
+meets a higher one raises its own and fences again. Ids follow the wall clock only to make that rare. An inherited manifest is proposed with the new key's
+id and ballot, and is marked so that the key's later attempts inherit it too. A replica that may have missed a fence accepts no proposal.
+
+This costs 9 bytes in each take's state, and one synced write for the fence of a later revision. Stores of f00763d make no promise.
+`EtcdLoss.RevisionThatWonBetweenTwoLossesKeepsItsContent` fails without it in 5 of its 8 seeds. `models/seal_order.pml` checks it with three concurrent attempts,
+or four serial ones, and any number of losses; it fails with `ORDERS_BY_BALLOT`. `models/take_store.pml` keeps the simpler order, with one loss.

@@ -27,7 +27,14 @@ One read of etcd after each failed report. While two processes with one id run, 
 
 `Trust.FrozenStoreThatWasReplacedUnderItsIdIsDamagedWhenItResumes`.
 
+## A replacement at the same address
+
+The resumed store could then answer until the first poll or probe showed it the mark. After a gap of 1 s in its requests, `RequestGate` now holds its
+answers until it has read its report from etcd, or for 2 s, in which a peer's poll shows the mark. Appends are not held. That costs one read of etcd
+after each pause or partition, and 2 s while etcd is down. `Trust.StoreThatResumesAtItsReplacementsAddressGivesNoOldAnswer` fails without it.
+
 ## Rejected options and limits
 
-If the replacement took over the same network address, the resumed store can answer until the first poll or probe shows
-it the mark, for up to 400 ms.
+A store that reaches neither etcd nor a peer cannot tell a replacement from a mere pause, after which it must serve reads without etcd
+(`Trust.KnownIssueReplacedStoreThatResumesWithoutEtcdOrAPeerGivesAnOldAnswer`). A machine whose monotonic clock stopped with it sees no gap. Readers that bring their peers'
+marks would cover both cases at the cost of a second round trip; that was not tried.

@@ -30,6 +30,13 @@ A new cluster's first start takes about a second longer. Stores no longer read t
 
 A wait of 1.5 s alone failed the test: a watch on a member that dies silently ends only after 3.5 s.
 
-If etcd is empty and every running node has neither a map nor data, their state equals that of a new cluster, which must start
-(O21). This case is open. A one-time marker for a new cluster, as etcd has, would tell the two apart, and is not built. The intact stores then hand their takes over when they start
-(`Placement.IntactStoresHandTheirTakesToAMapThatEmptyOnesCreated`), and the runbook gives the order that avoids this.
+## When no running node has the map
+
+If etcd is empty and every running node has neither a map nor data, only the configuration can tell the cluster from a new one, which must start (O21).
+A store with `is_cluster_initialized` reports that, and no first map is created while such a store is registered. `accept-data-loss` overrides it.
+`cuckoo up` sets it once its cluster has been ready, and the deployment guide and the upgrade have it as a step. `Placement.EmptyStoresOfAnInitializedClusterWaitForAnIntactOne`,
+`OperatorCanStartAnInitializedClusterAfreshAfterALossOfEtcd` and `RealProcessUpTest.FormsNoNewClusterWithoutEtcdAndTheStoresData` test it.
+
+The opposite default, a marker that every new cluster needs, would stop each script that installs a cluster as f00763d's guide says: its stores are in exactly
+the state of empty ones after a loss of etcd. So the bug stays for stores without the setting (`Placement.IntactStoresHandTheirTakesToAMapThatEmptyOnesCreated`,
+an expected failure). The intact stores then hand their takes over when they start.

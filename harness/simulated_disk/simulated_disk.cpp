@@ -150,15 +150,24 @@ class SimulatedDisk::OpenDisk final : public store::ChunkStore {
   }
 
   [[nodiscard]] store::DiskState get_state() const override {
-    return {disk_.is_full_ ? 0 : disk_.free_bytes_, disk_.capacity_bytes_, disk_.reset_count_,
-            disk_.has_quarantined_files_};
+    return {disk_.is_full_ ? 0 : disk_.free_bytes_,
+            disk_.capacity_bytes_,
+            disk_.reset_count_,
+            disk_.has_quarantined_files_,
+            false,
+            get_quarantine_id()};
   }
 
-  void delete_quarantined_files(uint64_t reset_count) override {
-    if (reset_count == disk_.reset_count_) disk_.has_quarantined_files_ = false;
+  void delete_quarantined_files(uint64_t quarantine_id) override {
+    if (quarantine_id == disk_.quarantine_id_) disk_.has_quarantined_files_ = false;
   }
 
  private:
+  [[nodiscard]] uint64_t get_quarantine_id() const {
+    const bool is_latest_reset = disk_.quarantine_id_ == disk_.reset_count_;
+    return is_latest_reset && disk_.reset_count_ != initial_reset_count_ ? disk_.quarantine_id_ : 0;
+  }
+
   struct QueuedWrite {
     WriteJob job;
     Promise<Status> promise;
@@ -198,6 +207,7 @@ class SimulatedDisk::OpenDisk final : public store::ChunkStore {
   OverlayTransaction transaction_;
   std::vector<QueuedWrite> queued_writes_;
   bool is_committing_ = false;
+  const uint64_t initial_reset_count_ = disk_.reset_count_;
   Time next_planted_sync_time_ = Time::min();
 };
 

@@ -52,6 +52,7 @@ class SimulatedDisk {
   void quarantine_contents() {
     wipe_contents();
     has_quarantined_files_ = true;
+    quarantine_id_ = reset_count_;
   }
   [[nodiscard]] bool has_quarantined_files() const { return has_quarantined_files_; }
   /// Flips `bit_count` random bits of random blobs. Returns false if there is no blob.
@@ -68,6 +69,7 @@ class SimulatedDisk {
   Image image_;
   uint64_t blob_count_ = 0;
   uint64_t reset_count_ = 0;
+  uint64_t quarantine_id_ = 0;
   uint64_t free_bytes_ = kCapacityBytes;
   uint64_t capacity_bytes_ = kCapacityBytes;
   Duration sync_delay_{};

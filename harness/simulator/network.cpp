@@ -147,7 +147,11 @@ SocketAddress Socket::get_address() const {
 
 SimulatedTransport::SimulatedTransport(Network& network, Process& process)
     : network_(network), process_(process) {
-  network.listeners_[process.get_host()] = {&process, this};
+  start_listening();
+}
+
+void SimulatedTransport::start_listening() {
+  network_.listeners_[process_.get_host()] = {&process_, this};
 }
 
 Transport::Reply SimulatedTransport::call_method(const std::string& address,

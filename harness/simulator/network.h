@@ -155,6 +155,9 @@ class SimulatedTransport final : public Transport {
  public:
   SimulatedTransport(Network& network, Process& process);
 
+  /// Takes the address back from a later process on the same host.
+  void start_listening();
+
   Reply call_method(const std::string& address, const std::string& method, std::string request,
                     Duration timeout) override;
   void set_method_handler(const std::string& method, Handler handler) override {

@@ -571,10 +571,26 @@ TEST_F(ThreadedDisk, CorruptIndexIsQuarantinedAndTheStoreStartsEmpty) {
   EXPECT_TRUE(is_in_a_segment("first"));
   EXPECT_TRUE(store->get_state().has_quarantined_files);
 
-  store->delete_quarantined_files(1);
+  store->delete_quarantined_files(store->get_state().quarantine_id);
   ASSERT_TRUE(wait_until(
       [&] { return write_blob("probe", "bytes") && !store->get_state().has_quarantined_files; }));
   EXPECT_FALSE(is_in_a_segment("first"));
+}
+
+TEST_F(ThreadedDisk, QuarantinedFilesCanBeDeletedAfterARestart) {
+  ASSERT_TRUE(write_blob("key", "first"));
+  ASSERT_TRUE(open_store());
+  store.reset();
+  std::fstream(list_files(".sst").back(), std::ios::in | std::ios::out) << "garbage";
+  ASSERT_TRUE(open_store());
+  EXPECT_EQ(read_blob("key"), std::nullopt);
+  wait_until_writable();
+  const uint64_t quarantine_id = store->get_state().quarantine_id;
+  ASSERT_TRUE(open_store());
+  EXPECT_EQ(store->get_state().quarantine_id, 0);
+  store->delete_quarantined_files(quarantine_id);
+  ASSERT_TRUE(wait_until(
+      [&] { return write_blob("probe", "bytes") && !store->get_state().has_quarantined_files; }));
 }
 
 TEST_F(ThreadedDisk, CorruptIndexIsQuarantinedWithoutAWrite) {

@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "store/replica/take_table.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -66,6 +67,38 @@ TEST(Placement, DiskOfAnotherClusterIsRefusedAndKeepsItsTakes) {
   }
 }
 
+TEST(Placement, DiskOfAnotherClusterFromBeforeClusterIdsIsRefusedAndKeepsItsTakes) {
+  StoreCluster cluster;
+  harness::SimulatedDisk::Image image = create_foreign_image(cluster);
+  std::string& map_bytes = image.at(std::string(kStoredMapKey)).bytes;
+  pb::PlacementMap map = *parse_placement_map(map_bytes);
+  map.clear_cluster_id();
+  map.clear_branches();
+  map_bytes = map.SerializeAsString();
+  cluster.add_store("rack-3");
+  cluster.stores[3].disk.restore_image(image);
+  const auto expected_copies = cluster.count_copies();
+  cluster.start_store(3);
+  cluster.run_for(1min);
+  EXPECT_FALSE(cluster.stores[3].service->is_ready());
+  EXPECT_TRUE(cluster.count_copies() == expected_copies);
+}
+
+TEST(Placement, DiskOfAnotherClusterWithTheSameAddressesIsRefused) {
+  StoreCluster cluster;
+  StoreCluster foreign(3, 2, {.cluster_id = cluster.options.cluster_id + 1});
+  const TakeId foreign_take_id = foreign.record_takes(1)[0];
+  foreign.run_for(1s);
+  cluster.kill_store(0);
+  cluster.stores[0].disk.restore_image(foreign.stores[0].disk.copy_image());
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    cluster.start_store(0);
+    cluster.run_for(30s);
+    EXPECT_FALSE(cluster.stores[0].service->is_ready());
+    EXPECT_TRUE(cluster.read_take(foreign_take_id).has_error(ErrorCode::kNotFound));
+  }
+}
+
 TEST(Placement, OldMapOfARestoredDiskDoesNotOutrankTheCurrentOne) {
   StoreCluster cluster;
   const std::vector<TakeId> take_ids = cluster.record_takes(5);
@@ -89,6 +122,37 @@ TEST(Placement, OldMapOfARestoredDiskDoesNotOutrankTheCurrentOne) {
   cluster.run_for(30s);
   EXPECT_TRUE(cluster.verify_takes(take_ids));
   EXPECT_EQ(cluster.get_writer().get_refusal_reason(), "");
+}
+
+/// Returns the takes that are left with two replicas.
+std::vector<TakeId> lose_etcd_and_two_stores(StoreCluster& cluster) {
+  EXPECT_TRUE(cluster.wait_until_settled());
+  std::vector<TakeId> take_ids = cluster.record_takes(30);
+  cluster.run_for(1s);
+  const MapPointer map = cluster.get_map();
+  std::erase_if(take_ids, [&](TakeId take_id) {
+    return std::ranges::count_if(get_replicas(get_group(*map, take_id.room_id)),
+                                 [](StoreIndex index) { return index >= 4; }) != 1;
+  });
+  for (const size_t index : {4, 5}) cluster.kill_store(index);
+  cluster.simulation.etcd.lose_all_data();
+  cluster.run_for(30s);
+  return take_ids;
+}
+
+TEST(Placement, RestartUnderAnUnconfirmedMapBlocksNoTakeWithTwoReplicas) {
+  StoreCluster cluster(6);
+  const std::vector<TakeId> take_ids = lose_etcd_and_two_stores(cluster);
+  ASSERT_TRUE(cluster.get_map()->is_unconfirmed());
+  cluster.start_store(1);
+  cluster.run_for(7s);
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+}
+
+TEST(Placement, KnownIssueNoGroupMovesAfterALossOfEtcdAndTwoStoresOfOneGroup) {
+  StoreCluster cluster(6);
+  lose_etcd_and_two_stores(cluster);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_group_count(cluster, 4), 0) << "HANG-39", "HANG-39");
 }
 
 TEST(Placement, EmptyStoresCreateNoMapWhileARunningNodeKnowsOne) {
@@ -116,7 +180,7 @@ TEST(Placement, IntactStoresHandTheirTakesToAMapThatEmptyOnesCreated) {
   ASSERT_TRUE(cluster.get_map());
   cluster.simulation.network.heal_partition(partition_id);
   cluster.run_for(10s);
-  // Expected failure: the take should be unavailable until its stores start.
+  // Expected failure without is_cluster_initialized: the take should be unavailable.
   const bool is_not_found = cluster.read_take(take_ids[0]).has_error(ErrorCode::kNotFound);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_not_found) << "WRONG-6", "WRONG-6");
   for (size_t index = 0; index < 3; ++index) cluster.start_store(index);
@@ -124,13 +188,45 @@ TEST(Placement, IntactStoresHandTheirTakesToAMapThatEmptyOnesCreated) {
   EXPECT_TRUE(cluster.verify_takes(take_ids));
 }
 
+/// Leaves etcd empty, and three new stores as the only nodes that have reached it.
+void start_empty_stores_of_initialized_cluster(StoreCluster& cluster) {
+  kill_all_stores(cluster);
+  cut_callers_from_etcd(cluster);
+  cluster.simulation.etcd.lose_all_data();
+  cluster.options.is_cluster_initialized = true;
+  for (const char* rack : {"rack-3", "rack-4", "rack-5"}) cluster.add_store(rack);
+  cluster.run_for(6min);
+}
+
+TEST(Placement, EmptyStoresOfAnInitializedClusterWaitForAnIntactOne) {
+  StoreCluster cluster;
+  const std::vector<TakeId> take_ids = cluster.record_takes(5);
+  start_empty_stores_of_initialized_cluster(cluster);
+  EXPECT_FALSE(cluster.get_map());
+  for (size_t index = 0; index < 3; ++index) cluster.start_store(index);
+  cluster.run_for(1min);
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+  EXPECT_GT(get_group_count(cluster, 3), 0);
+}
+
+TEST(Placement, OperatorCanStartAnInitializedClusterAfreshAfterALossOfEtcd) {
+  StoreCluster cluster;
+  start_empty_stores_of_initialized_cluster(cluster);
+  cluster.options.accepts_data_loss = true;
+  for (size_t index = 3; index < 6; ++index) cluster.start_store(index);
+  cluster.run_for(10s);
+  for (size_t index = 3; index < 6; ++index) EXPECT_TRUE(cluster.stores[index].service->is_ready());
+}
+
 TEST(Placement, StoresThatOnceMissedTheirMountsAcceptTheirDisksAfterASecretRotation) {
   StoreCluster cluster;
   const std::vector<TakeId> take_ids = cluster.record_takes(5);
+  ++cluster.options.cluster_id;
+  for (size_t index = 0; index < 3; ++index) cluster.start_store(index);
+  ASSERT_TRUE(cluster.wait_until_settled());
   kill_all_stores(cluster);
   const auto partition_id = cut_callers_from_etcd(cluster);
   cluster.simulation.etcd.lose_all_data();
-  ++cluster.options.cluster_id;
   std::vector<harness::SimulatedDisk::Image> images;
   for (size_t index = 0; index < 3; ++index) {
     images.push_back(cluster.stores[index].disk.copy_image());

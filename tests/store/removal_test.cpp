@@ -1,5 +1,7 @@
 // Deletion, retention and user erasure.
 
+#include <gtest/gtest-spi.h>
+
 #include "protocol/mixer_rpc.pb.h"
 #include "store/client/take_state.h"
 #include "tests/store/store_cluster.h"
@@ -172,6 +174,46 @@ TEST(Removal, RestartOfAPeerKeepsQuarantinedFilesOnlyIfThatPeerWasDamaged) {
     }
     EXPECT_EQ(cluster.stores[0].disk.has_quarantined_files(), is_peer_damaged);
   }
+}
+
+TEST(Removal, RestartDuringTheRebuildKeepsQuarantinedFilesOnlyIfAPeerWasDamagedOrRemoved) {
+  for (const std::string_view fault : {"none", "damage", "removal"}) {
+    StoreCluster cluster(5);
+    ASSERT_TRUE(cluster.wait_until_settled());
+    cluster.record_takes(10);
+    cluster.stores[0].disk.quarantine_contents();
+    cluster.run_for(3s);
+    cluster.kill_store(0);
+    if (fault == "damage") {
+      cluster.stores[1].disk.wipe_contents();
+      cluster.options.accepts_data_loss = true;
+      cluster.start_store(1);
+      cluster.options.accepts_data_loss = false;
+    } else if (fault == "removal") {
+      ASSERT_TRUE(cluster.wait_for(cluster.get_client().drain_store("store-1")));
+    }
+    cluster.run_for(2min);
+    if (fault == "removal") cluster.kill_store(1);
+    cluster.run_for(30s);
+    ASSERT_EQ(find_store(*cluster.get_map(), "store-1").has_value(), fault != "removal");
+    ASSERT_TRUE(cluster.stores[0].disk.has_quarantined_files());
+    cluster.start_store(0);
+    ASSERT_TRUE(cluster.wait_until_settled());
+    EXPECT_EQ(cluster.stores[0].disk.has_quarantined_files(), fault != "none") << fault;
+  }
+}
+
+TEST(Removal, KnownIssueRestartBeforeEveryPeerHasAnsweredKeepsQuarantinedFiles) {
+  StoreCluster cluster;
+  cluster.record_takes(1);
+  cluster.run_for(1min);
+  cluster.kill_store(2);
+  cluster.stores[0].disk.quarantine_contents();
+  cluster.run_for(3s);
+  for (const size_t index : {0, 2}) cluster.start_store(index);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.stores[0].disk.has_quarantined_files()) << "SEC-12",
+                          "SEC-12");
 }
 
 TEST(Removal, ChangeThatReachesOneReplicaHasAnUnknownOutcome) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "store/client/take_state.h"
+#include "store/replica/take_table.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -268,6 +269,68 @@ TEST(EtcdLoss, RevisionThatWonBeforeTheLossKeepsItsContent) {
     cluster.start_store(*find_store(*map, sealer_id));
     cluster.run_for(30s);
     EXPECT_EQ(read_second_revision(), expected_count) << "seed " << seed;
+  }
+}
+
+bool has_synced_proposal(const StoreCluster::Store& store, TakeId take_id) {
+  pb::TakeState state;
+  state.ParseFromString(
+      store.disk.copy_image().at(make_take_key(TakeIndex::kStates, take_id)).bytes);
+  return state.has_proposal();
+}
+
+TEST(EtcdLoss, RevisionThatWonBetweenTwoLossesKeepsItsContent) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(seed);
+    StoreCluster cluster(3, seed);
+    simulator::Network& network = cluster.simulation.network;
+    const TakeId take_id = cluster.record_takes(1)[0];
+    cluster.run_for(1min);
+    // Store 0 alone has frames 30 to 39, and records its proposal of them. The ballot is higher
+    // than any of the next etcd's.
+    auto partition = network.add_partition({"store-1", "store-2"}, kEtcdHosts);
+    ASSERT_TRUE(cluster.upload_range(take_id, 20, 30));
+    for (const size_t index : {1, 2}) cluster.stores[index].disk.set_full(true);
+    ASSERT_FALSE(cluster.upload_range(take_id, 30, 40));
+    for (const size_t index : {1, 2}) {
+      cluster.stores[index].disk.set_full(false);
+      cluster.stores[index].disk.set_sync_delay(200ms);
+    }
+    ASSERT_TRUE(cluster.simulation.world.run_until(
+        [&] { return has_synced_proposal(cluster.stores[0], take_id); }, 10s));
+    cluster.kill_store(0);
+    for (const size_t index : {1, 2}) cluster.stores[index].disk.set_full(true);
+    cluster.run_for(1s);
+    for (const size_t index : {1, 2}) {
+      ASSERT_FALSE(has_synced_proposal(cluster.stores[index], take_id));
+      cluster.stores[index].disk.set_full(false);
+      cluster.stores[index].disk.set_sync_delay({});
+    }
+
+    // Store 1 wins without those frames, and alone learns that. Its clock can be behind store 0's.
+    cluster.stores[1].node->process.jump_wall_clock(seed % 2 == 0 ? -1h : 0h);
+    cluster.simulation.etcd.lose_all_data();
+    network.heal_partition(partition);
+    partition = network.add_partition({"store-2"}, kEtcdHosts);
+    ASSERT_TRUE(
+        cluster.simulation.world.run_until([&] { return cluster.is_seal_decided(take_id); }, 20s));
+    const auto peer_partition = network.add_partition({"store-1"}, {"store-2"});
+    cluster.run_for(500ms);
+    cluster.kill_store(1);
+
+    cluster.simulation.etcd.lose_all_data();
+    network.heal_partition(partition);
+    cluster.start_store(0);
+    cluster.run_for(1min);
+    const auto manifest = cluster.wait_for(cluster.get_client().get_manifest(take_id, 2));
+    ASSERT_TRUE(manifest) << manifest.error().message;
+    network.heal_partition(peer_partition);
+    cluster.start_store(1);
+    cluster.run_for(30s);
+    EXPECT_EQ(
+        cluster.wait_for(cluster.get_client().get_manifest(take_id, 2))->stems(0).frame_count(),
+        manifest->stems(0).frame_count());
+    EXPECT_TRUE(cluster.verify_take(take_id));
   }
 }
 

@@ -1,6 +1,7 @@
 // When a restarted, rolled-back, empty or silent store counts in a quorum.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/store/store_cluster.h"
 
@@ -266,6 +267,63 @@ TEST(Trust, FrozenStoreThatWasReplacedUnderItsIdIsDamagedWhenItResumes) {
   cluster.run_for(10s);
   EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kNotFound));
   EXPECT_TRUE(cluster.stores[2].service->is_ready());
+}
+
+/// Freezes store 2, replaces it at the same address, deletes a take on the replacement and store 0
+/// alone, and resumes the frozen store beside store 1. Returns whether the first read has the take.
+bool read_from_resumed_store(bool is_etcd_reachable, bool is_peer_reachable) {
+  StoreCluster cluster;
+  simulator::Network& network = cluster.simulation.network;
+  const TakeId take_id = cluster.record_takes(1)[0];
+  cluster.run_for(1s);
+  const auto frozen_partition = cluster.isolate_store(2);
+  cluster.run_for(10ms);
+  cluster.stores[2].node->process.pause();
+  cluster.run_for(11s);
+  network.heal_partition(frozen_partition);
+  cluster.stores.push_back({"store-2", "rack-2", "store-2"});
+  network.add_partition({"mixer-0", "mixer-1"}, {"store-2"});
+  cluster.start_store(3);
+  cluster.run_for(10s);
+  const auto store_partition = network.add_partition({"store-1"}, {"store-0", "store-2", "client"});
+  EXPECT_TRUE(cluster.wait_for(cluster.get_client().delete_take(take_id)));
+  network.add_partition({"client"}, {"store-1", "store-2"});
+  for (const size_t index : {0, 3}) cluster.kill_store(index);
+  cluster.run_for(11s);
+
+  simulator::Node node(cluster.simulation, "client-1");
+  const std::unique_ptr<StoreClient> client = create_store_client(node.get_environment());
+  cluster.run_for(1s);
+  if (!is_etcd_reachable) cluster.simulation.etcd.kill_all_members();
+  if (is_peer_reachable) network.heal_partition(store_partition);
+  cluster.stores[2].node->transport.start_listening();
+  const Future<Result<pb::Manifest>> read = client->get_manifest(take_id);
+  cluster.run_for(1ms);
+  cluster.stores[2].node->process.resume();
+  const bool is_readable = static_cast<bool>(cluster.wait_for(read));
+  node.process.kill();
+  return is_readable;
+}
+
+TEST(Trust, StoreThatResumesAtItsReplacementsAddressGivesNoOldAnswer) {
+  EXPECT_FALSE(read_from_resumed_store(true, true));
+  EXPECT_FALSE(read_from_resumed_store(true, false));
+  EXPECT_FALSE(read_from_resumed_store(false, true));
+}
+
+TEST(Trust, KnownIssueReplacedStoreThatResumesWithoutEtcdOrAPeerGivesAnOldAnswer) {
+  const bool is_readable = read_from_resumed_store(false, false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_readable) << "WRONG-44", "WRONG-44");
+}
+
+TEST(Trust, KnownIssueRestartBesideADeadStoreMakesTakesUnavailable) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.record_takes(1)[0];
+  cluster.kill_store(2);
+  cluster.start_store(0);
+  cluster.run_for(6s);
+  const bool is_readable = static_cast<bool>(cluster.read_take(take_id));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable) << "HANG-23", "HANG-23");
 }
 
 TEST(Trust, ProcessWithTheSameIdThatAcknowledgesNothingLeavesTheStoreIntact) {

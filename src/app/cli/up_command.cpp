@@ -134,7 +134,10 @@ Status run_local_cluster(UpOptions options) {
     return Error{ErrorCode::kConflict, status.error().message + "; choose another --base-port"};
   }
   if (!status) return status;
+  // The file exists once the cluster has been ready.
+  const bool is_initialized = exists(NodeCounts::get_path(options), ignored);
   for (LocalCluster::Node& node : cluster.get_nodes()) {
+    node.config.is_cluster_initialized = is_initialized;
     node.config.engine = options.engine;
     node.config.thread_seat_limit = options.thread_seat_limit;
   }
@@ -146,6 +149,7 @@ Status run_local_cluster(UpOptions options) {
   if (status) status = cluster.wait_until_ready([&] { return wait_for_signal(1ms); });
   if (is_stopping) return {};
   if (status) status = save_node_counts(options);
+  if (status) status = cluster.mark_initialized();
   if (status) status = config::save_client_config(client_file, cluster.get_client_config());
   if (!status) return status;
 

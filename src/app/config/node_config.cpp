@@ -56,6 +56,8 @@ std::vector<Setting> bind_role_settings(NodeConfig& config) {
   if (config.role == Role::kStore) {
     return {
         {"data_dir", &config.data_dir, "Required. Directory of this store's data"},
+        {"is_cluster_initialized", &config.is_cluster_initialized,
+         "Set after the cluster's first start. Empty stores then never form a new cluster"},
         {"retention_days", &config.retention_days,
          "Finished takes older than this are deleted. 0: never"},
         {"absent_timeout_s", &config.absent_timeout_s,

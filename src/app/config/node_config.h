@@ -42,6 +42,7 @@ struct NodeConfig {
   uint32_t extra_silence_timeout_s = 0;
 
   std::filesystem::path data_dir;
+  bool is_cluster_initialized = false;
   uint32_t retention_days = 0;
   uint32_t absent_timeout_s = 0;
   uint32_t lost_timeout_s = 0;

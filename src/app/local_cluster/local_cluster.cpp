@@ -117,6 +117,16 @@ Status LocalCluster::start_node(Node& node) const {
                              "--config", node.get_config_file()});
 }
 
+Status LocalCluster::mark_initialized() {
+  for (Node& node : nodes_) {
+    if (node.config.role != Role::kStore || std::exchange(node.config.is_cluster_initialized, true))
+      continue;
+    Status status = save_settings(node.get_config_file(), bind_node_settings(node.config));
+    if (!status) return status;
+  }
+  return {};
+}
+
 Status LocalCluster::wait_until_ready(const std::function<bool()>& is_cancelled) {
   platform::EventLoop loop;
   const auto client = platform::create_http_client(loop);

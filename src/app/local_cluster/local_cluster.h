@@ -44,6 +44,8 @@ class LocalCluster {
   /// Waits until every node's /readyz succeeds. Fails if a process exits, or once `is_cancelled`
   /// returns true.
   Status wait_until_ready(const std::function<bool()>& is_cancelled = {});
+  /// Sets is_cluster_initialized in the stores' files, for their later starts.
+  Status mark_initialized();
 
   std::vector<Node>& get_nodes() { return nodes_; }
   /// `id` is a role and an index from 0, as in "mixer-0".

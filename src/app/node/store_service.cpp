@@ -10,7 +10,8 @@ namespace cuckoo::node {
 namespace {
 
 store::StoreOptions choose_store_options(const config::NodeConfig& config) {
-  store::StoreOptions options{.retention = std::chrono::days(config.retention_days)};
+  store::StoreOptions options{.retention = std::chrono::days(config.retention_days),
+                              .is_cluster_initialized = config.is_cluster_initialized};
   const auto override_option = [](auto& option, uint32_t value, auto unit) {
     if (value != 0) option = value * unit;
   };

@@ -3,26 +3,14 @@
 #include <algorithm>
 
 namespace cuckoo::store {
-namespace {
-
-bool have_common_store(const pb::PlacementMap& left, const pb::PlacementMap& right, auto get_key) {
-  return std::ranges::find_first_of(left.stores(), right.stores(), {}, get_key, get_key) !=
-         left.stores().end();
-}
-
-}  // namespace
-
-bool have_different_clusters(const pb::PlacementMap& left, const pb::PlacementMap& right) {
-  return left.cluster_id() != 0 && right.cluster_id() != 0 &&
-         left.cluster_id() != right.cluster_id() &&
-         !have_common_store(left, right, &pb::PlacedStore::address);
-}
 
 bool are_related(const pb::PlacementMap& left, const pb::PlacementMap& right) {
   if (left.cluster_id() != 0 && right.cluster_id() != 0) {
     return left.cluster_id() == right.cluster_id();
   }
-  return have_common_store(left, right, &pb::PlacedStore::first_incarnation);
+  const auto get_key = &pb::PlacedStore::first_incarnation;
+  return std::ranges::find_first_of(left.stores(), right.stores(), {}, get_key, get_key) !=
+         left.stores().end();
 }
 
 bool is_ancestor(const pb::PlacementMap& earlier, const pb::PlacementMap& later) {

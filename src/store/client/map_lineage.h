@@ -7,10 +7,6 @@
 
 namespace cuckoo::store {
 
-/// False if either map predates cluster ids, or if they list one store at one address: the same
-/// machines have then created a second map, after a rotation of the cluster secret.
-bool have_different_clusters(const pb::PlacementMap& left, const pb::PlacementMap& right);
-
 /// True if the maps have one cluster id or, if either has none, a store in common.
 bool are_related(const pb::PlacementMap& left, const pb::PlacementMap& right);
 

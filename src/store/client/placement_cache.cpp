@@ -28,6 +28,10 @@ void PlacementCache::load_map(const std::string& bytes, bool may_change_cluster)
   if (has_read_etcd()) reconcile_with_etcd();
 }
 
+bool PlacementCache::is_cluster_confirmed() const {
+  return map_ && stored_map_ && !stored_map_->is_unconfirmed() && are_related(*map_, *stored_map_);
+}
+
 Future<> PlacementCache::fetch_map(std::string address) {
   const std::string method = pb::PlacementMapRequest().GetTypeName();
   const auto bytes = co_await environment_.transport.call_method(address, method, "", 1s);
@@ -53,13 +57,15 @@ void PlacementCache::reconcile_with_etcd() {
   }
   if (!stored_map_ || is_foreign_) return;
   const bool is_bound = is_store_ && !std::exchange(may_change_cluster_, false);
-  if (is_bound && map_ && have_different_clusters(*map_, *stored_map_)) {
+  const bool has_own_secret =
+      secret_cluster_id_ != 0 && stored_map_->cluster_id() == secret_cluster_id_;
+  if (is_bound && map_ && !are_related(*map_, *stored_map_) && !has_own_secret) {
     is_foreign_ = true;
     log_error(
         "data_dir belongs to cluster {:016x}, but etcd to cluster {:016x}, so this store does not "
         "join. Check data_dir and etcd_endpoints (docs/runbooks/store-down.md)",
         map_->cluster_id(), stored_map_->cluster_id());
-  } else if (!map_ || stored_map_->version() != map_->version() ||
+  } else if (!map_ || stored_map_->version() != map_->version() || stored_map_->is_unconfirmed() ||
              !are_related(*map_, *stored_map_)) {
     set_map(stored_map_);
   }

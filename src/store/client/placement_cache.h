@@ -18,6 +18,10 @@ class PlacementCache {
   [[nodiscard]] uint64_t get_version() const { return map_ ? map_->version() : 0; }
   /// True once etcd has shown that this store's data belongs to another cluster.
   [[nodiscard]] bool is_foreign() const { return is_foreign_; }
+  /// True while etcd has a confirmed map of the cluster that this node's map belongs to.
+  [[nodiscard]] bool is_cluster_confirmed() const;
+  /// A store also joins a map with this id, which its own cluster's secret gives a new map.
+  void set_secret_cluster_id(uint64_t cluster_id) { secret_cluster_id_ = cluster_id; }
   /// True once is_foreign() has been decided against etcd's map.
   [[nodiscard]] bool has_read_etcd() const { return mirror_.is_loaded(); }
 
@@ -39,6 +43,7 @@ class PlacementCache {
   std::function<void()> change_handler_;
   bool is_store_;
   bool may_change_cluster_ = false;
+  uint64_t secret_cluster_id_ = 0;
   bool is_foreign_ = false;
   bool is_restoring_ = false;
   MapPointer map_;

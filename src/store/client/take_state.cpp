@@ -12,8 +12,8 @@ namespace {
 void merge_proposals(const pb::TakeState& left, const pb::TakeState& right, pb::TakeState& merged) {
   const auto get_rank = [](const pb::TakeState& state) {
     const pb::TakeState::Proposal& proposal = state.proposal();
-    return std::tuple(state.has_proposal(), proposal.manifest_index(), proposal.ballot(),
-                      proposal.manifest_id(), proposal.seal_id());
+    return std::tuple(state.has_proposal(), proposal.manifest_index(), proposal.seal_id(),
+                      proposal.ballot(), proposal.manifest_id(), proposal.is_inherited());
   };
   const pb::TakeState& source = get_rank(left) >= get_rank(right) ? left : right;
   if (source.has_proposal() &&
@@ -49,6 +49,7 @@ pb::TakeState merge_states(const pb::TakeState& left, const pb::TakeState& right
   pb::TakeState merged = get_rank(left) >= get_rank(right) ? left : right;
   merged.set_is_fenced(left.is_fenced() || right.is_fenced() || is_readable(merged));
   merged.set_sealed_unix_ms(std::max(left.sealed_unix_ms(), right.sealed_unix_ms()));
+  merged.set_fenced_seal_id(std::max(left.fenced_seal_id(), right.fenced_seal_id()));
   merge_proposals(left, right, merged);
   add_missing_users(left, merged);
   add_missing_users(right, merged);

@@ -79,11 +79,12 @@ class DiskChunkStore final : public ChunkStore {
   Future<Status> run_read(ReadJob job) override { return enqueue_job(reads_, std::move(job)); }
 
   [[nodiscard]] DiskState get_state() const override {
-    return {free_bytes_, capacity_bytes_, reset_count_, has_quarantined_files_, has_lost_writes_};
+    return {free_bytes_,      capacity_bytes_, reset_count_, has_quarantined_files_,
+            has_lost_writes_, quarantine_id_};
   }
 
-  void delete_quarantined_files(uint64_t reset_count) override {
-    rebuilt_reset_count_ = reset_count;
+  void delete_quarantined_files(uint64_t quarantine_id) override {
+    rebuilt_quarantine_id_ = quarantine_id;
   }
 
  private:
@@ -192,13 +193,16 @@ class DiskChunkStore final : public ChunkStore {
   }
 
   void delete_quarantine_directory_if_rebuilt() {
-    std::shared_lock lock = lock_database_for_reading();
-    if (quarantine_directory_.empty() || rebuilt_reset_count_ != reset_count_) return;
-    const std::filesystem::path directory = std::exchange(quarantine_directory_, {});
-    lock.unlock();
+    const uint64_t quarantine_id = rebuilt_quarantine_id_.exchange(0);
+    if (quarantine_id == 0) return;
+    const std::filesystem::path directory = get_quarantine_directory(quarantine_id);
     std::error_code error;
-    std::filesystem::remove_all(directory, error);
-    log_warning("the store is rebuilt and deletes {}: {}", directory.string(), error.message());
+    if (std::filesystem::remove_all(directory, error) != 0)
+      log_warning("the store is rebuilt and deletes {}: {}", directory.string(), error.message());
+  }
+
+  [[nodiscard]] std::filesystem::path get_quarantine_directory(uint64_t quarantine_id) const {
+    return data_directory_ / fmt::format("{}{}", kQuarantinePrefix, quarantine_id);
   }
 
   /// A failed sync is never repeated: the database serves only reads until it is opened again.
@@ -214,9 +218,9 @@ class DiskChunkStore final : public ChunkStore {
     const std::unique_lock lock = lock_database_for_writing();
     next_open_time_ = std::chrono::steady_clock::now() + kReopenInterval;
     if (database_) {
-      ++reset_count_;
       // As after a restart, nothing shows any more that the peers have all of it.
-      quarantine_directory_.clear();
+      quarantine_id_ = 0;
+      ++reset_count_;
     }
     has_lost_writes_ = false;
     const auto create_database = [&]() -> Database& {
@@ -262,12 +266,12 @@ class DiskChunkStore final : public ChunkStore {
     database_.reset();
     ++reset_count_;
     has_quarantined_files_ = true;
-    quarantine_directory_ =
-        data_directory_ / fmt::format("{}{}", kQuarantinePrefix, environment_->NowMicros());
+    quarantine_id_ = environment_->NowMicros();
+    const std::filesystem::path directory = get_quarantine_directory(quarantine_id_);
     const rocksdb::Status status =
-        environment_->RenameFile(data_directory_ / kDirectoryName, quarantine_directory_);
+        environment_->RenameFile(data_directory_ / kDirectoryName, directory);
     log_error("{}; the store starts empty and its files are moved to {}: {}", failure_.ToString(),
-              quarantine_directory_.string(), status.ToString());
+              directory.string(), status.ToString());
   }
 
   std::shared_lock<std::shared_mutex> lock_database_for_reading() {
@@ -319,8 +323,6 @@ class DiskChunkStore final : public ChunkStore {
   Time next_space_check_time_;
   bool has_writable_space_ = false;
   bool has_reserve_ = false;
-  /// Of the latest reset. Set under database_mutex_, and cleared by the erasure thread.
-  std::filesystem::path quarantine_directory_;
 
   std::atomic<bool> is_compaction_step_pending_ = false;
   std::atomic<bool> is_purge_canceled_ = false;
@@ -328,7 +330,8 @@ class DiskChunkStore final : public ChunkStore {
   std::atomic<uint64_t> free_bytes_ = 0;
   std::atomic<uint64_t> capacity_bytes_ = 0;
   std::atomic<uint64_t> reset_count_ = 0;
-  std::atomic<uint64_t> rebuilt_reset_count_ = 0;
+  std::atomic<uint64_t> quarantine_id_ = 0;
+  std::atomic<uint64_t> rebuilt_quarantine_id_ = 0;
   std::atomic<bool> has_quarantined_files_ = false;
   std::atomic<bool> has_lost_writes_ = false;
   std::vector<std::jthread> threads_;

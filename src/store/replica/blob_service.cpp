@@ -78,7 +78,9 @@ Future<Result<pb::AppendResponse>> BlobService::append_chunks(pb::AppendRequest 
 Future<Result<pb::TakeStateResponse>> BlobService::fence_take(pb::FenceRequest request) {
   const TakeId take_id = to_take_id(request.take());
   const uint64_t incarnation = replica_.get_incarnation();
-  const auto write_fence = [&](DiskTransaction& transaction) { apply_fence(transaction, take_id); };
+  const auto write_fence = [&](DiskTransaction& transaction) {
+    apply_fence(transaction, take_id, request.seal_id());
+  };
   Status status = replica_.check_epoch(take_id.room_id, request.group_epoch());
   if (status) status = co_await replica_.run_write(write_fence);
   if (!status) co_return status.error();

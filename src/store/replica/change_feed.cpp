@@ -54,6 +54,7 @@ Future<Result<pb::PollChangesResponse>> ChangeFeed::poll_changes(pb::PollChanges
   response.set_cursor(first_cursor_ + changes_.size());
   response.set_retention_cutoff_unix_ms(get_retention_cutoff_unix_ms());
   response.set_intact_duration_ms(replica_.get_intact_duration() / 1ms);
+  response.set_damaged_incarnation(replica_.get_damaged_incarnation());
   response.set_is_disconnected_from_etcd(!directory_.is_connected());
   response.set_has_gap(request.incarnation() != response.incarnation() ||
                        request.cursor() < first_cursor_ || request.cursor() > response.cursor());

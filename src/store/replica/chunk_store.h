@@ -74,6 +74,8 @@ struct DiskState {
   bool has_quarantined_files = false;
   /// The files were opened without the writes from a corrupt or missing log record on.
   bool has_lost_writes = false;
+  /// Names the files that the latest reset has quarantined. 0 if it did not, and after a restart.
+  uint64_t quarantine_id = 0;
 };
 
 /// A store node's disk. Jobs may run on other threads, so they touch only their argument and the
@@ -93,9 +95,8 @@ class ChunkStore {
 
   /// Jobs may call this.
   [[nodiscard]] virtual DiskState get_state() const = 0;
-  /// Starts deleting the files of the reset that raised DiskState::reset_count to `reset_count`,
-  /// unless another reset has followed.
-  virtual void delete_quarantined_files(uint64_t reset_count) = 0;
+  /// Starts deleting the files that had this DiskState::quarantine_id, if they still exist.
+  virtual void delete_quarantined_files(uint64_t quarantine_id) = 0;
 };
 
 }  // namespace cuckoo::store

@@ -125,6 +125,7 @@ bool PlacementController::update_leadership() {
 
 Detached PlacementController::control_placement() {
   std::optional<Time> creation_time;
+  bool has_logged_refusal = false;
   for (bool has_map = false;;) {
     co_await environment_.scheduler.sleep_for(has_map ? kControlInterval : kBootstrapInterval);
     if (!update_leadership()) continue;
@@ -148,7 +149,16 @@ Detached PlacementController::control_placement() {
                                 std::ranges::all_of(snapshot->reports, [](const auto& entry) {
                                   return entry.second.map_version() == 0;
                                 });
-    if (has_map || can_create_map) co_await update_map(*snapshot);
+    const bool is_initialized = std::ranges::any_of(snapshot->reports, [&](const auto& entry) {
+      return entry.second.is_cluster_initialized() && directory_.find_node(entry.first) != nullptr;
+    });
+    if (has_map || (can_create_map && !is_initialized)) {
+      co_await update_map(*snapshot);
+    } else if (can_create_map && !std::exchange(has_logged_refusal, true)) {
+      log_error(
+          "is_cluster_initialized is set, but neither etcd nor a running node has the placement "
+          "map. Start a store with its data_dir intact (docs/runbooks/etcd-lost.md)");
+    }
   }
 }
 
@@ -262,13 +272,30 @@ void PlacementController::update_stores(pb::PlacementMap& map) {
   }
 }
 
+Future<> PlacementController::update_unconfirmed_map(PlacementSnapshot snapshot,
+                                                     pb::PlacementMap observed_map) {
+  pb::PlacementMap map = *snapshot.map;
+  for (int index = 0; index < map.stores_size(); ++index) {
+    pb::PlacedStore& store = *map.mutable_stores(index);
+    const pb::PlacedStore& observed = observed_map.stores(index);
+    store.set_presence(observed.presence());
+    if (observed.joining_version() == 0) store.set_address(observed.address());
+  }
+  const cluster::Transaction update = make_map_update(map, snapshot.map_revision);
+  if (update.puts.front().value == snapshot.map->SerializeAsString()) co_return {};
+  log_presence_changes(*snapshot.map, map);
+  std::ignore = co_await environment_.key_value_store.commit(update);
+  co_return {};
+}
+
 Future<> PlacementController::update_map(PlacementSnapshot snapshot) {
   pb::PlacementMap map = snapshot.map ? *snapshot.map : pb::PlacementMap();
   advance_version(map, environment_.scheduler.get_wall_time());
   const std::string unchanged_bytes = map.SerializeAsString();
   apply_reports(map, snapshot);
   update_stores(map);
-  if (map.is_unconfirmed() && !can_confirm(map, snapshot)) co_return {};
+  if (map.is_unconfirmed() && !can_confirm(map, snapshot))
+    co_return co_await update_unconfirmed_map(snapshot, map);
   if (snapshot.map) {
     log_presence_changes(*snapshot.map, map);
     std::vector<StoreCondition> conditions;

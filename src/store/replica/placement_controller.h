@@ -41,6 +41,9 @@ class PlacementController {
                                                        const PlacementSnapshot& snapshot) const;
   void apply_reports(pb::PlacementMap& map, const PlacementSnapshot& snapshot);
   void update_stores(pb::PlacementMap& map);
+  /// Changes only the stores' presence and addresses, and keeps the version, so that a later map
+  /// can still replace the snapshot's.
+  Future<> update_unconfirmed_map(PlacementSnapshot snapshot, pb::PlacementMap observed_map);
   Future<> update_map(PlacementSnapshot snapshot);
 
   Environment environment_;

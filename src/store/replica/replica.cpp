@@ -166,8 +166,10 @@ Duration Replica::get_intact_duration() {
 }
 
 void Replica::set_trust(pb::Trust trust) {
-  if (identity_->is_damaged() || accepts_data_loss())
+  if (identity_->is_damaged() || accepts_data_loss()) {
     last_damaged_time_ = environment.scheduler.now();
+    identity_->set_damaged_incarnation(incarnation_);
+  }
   trust_ = trust;
   identity_->set_is_damaged(trust < pb::TRUST_UNCHECKED);
   identity_->set_is_empty(trust == pb::TRUST_EMPTY);
@@ -318,10 +320,16 @@ Future<Status> Replica::load_metadata() {
   Status status = co_await run_read(read_metadata);
   if (status) status = check_incarnation(incarnation);
   if (!status || is_metadata_current_) co_return status;
-  if (map_bytes && !identity_) placement_.load_map(*map_bytes, accepts_data_loss_);
+  pb::DiskIdentity identity;
+  const bool has_identity = identity_bytes && identity.ParseFromString(*identity_bytes);
+  if (map_bytes && !identity_) {
+    placement_.set_secret_cluster_id(identity.secret_cluster_id());
+    placement_.load_map(*map_bytes, accepts_data_loss_);
+  }
   is_metadata_current_ = true;
   write_marks_.stored = std::move(write_numbers);
-  if (!identity_bytes || !identity_.emplace().ParseFromString(*identity_bytes)) {
+  identity_ = std::move(identity);
+  if (!has_identity) {
     identity_.emplace().set_disk_id(environment.random());
     set_trust(pb::TRUST_EMPTY);
   }
@@ -338,6 +346,10 @@ Future<> Replica::persist_metadata() {
   if (!is_metadata_current_) co_return {};
   identity_->set_generation(identity_->generation() + 1);
   identity_->set_intact_duration_ms((environment.scheduler.now() - last_damaged_time_) / 1ms);
+  if (placement_.is_cluster_confirmed()) {
+    identity_->set_secret_cluster_id(options.cluster_id);
+    placement_.set_secret_cluster_id(options.cluster_id);
+  }
   const pb::DiskIdentity identity = *identity_;
   const MapPointer map =
       placement_.get_version() == synced_map_version_ ? nullptr : placement_.get_map();

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "store/client/quorum.h"
+#include "store/replica/request_gate.h"
 #include "store/replica/store_node.h"
 #include "store/replica/take_table.h"
 #include "store/replica/write_marks.h"
@@ -34,13 +35,17 @@ class Replica {
   const Environment environment;
   const std::string node_id;
   const StoreOptions options;
+  RequestGate request_gate{environment.scheduler};
 
   /// Registers `method` as the handler of Request. It is called only once is_loaded().
   template <typename Service, typename Response, typename Request>
   void add_handler(Service& service, Future<Result<Response>> (Service::*method)(Request)) {
     environment.transport.set_handler<Request>([this, &service, method](Request request) {
-      if (is_loaded()) return (service.*method)(std::move(request));
-      return make_ready_future<Result<Response>>(make_no_map_error());
+      if (!is_loaded()) return make_ready_future<Result<Response>>(make_no_map_error());
+      // A synced chunk is a true answer of any process.
+      if (request_gate.admit_request() || std::is_same_v<Request, pb::AppendRequest>)
+        return (service.*method)(std::move(request));
+      return handle_after_gate(service, method, std::move(request));
     });
   }
 
@@ -54,8 +59,12 @@ class Replica {
   }
   [[nodiscard]] bool is_slow() const;
   [[nodiscard]] DiskState get_disk_state() const { return chunk_store_.get_state(); }
-  void delete_quarantined_files(uint64_t reset_count) {
-    chunk_store_.delete_quarantined_files(reset_count);
+  void delete_quarantined_files(uint64_t quarantine_id) {
+    chunk_store_.delete_quarantined_files(quarantine_id);
+  }
+  /// Stores it in the disk's identity, which the next quarantine discards.
+  void record_quarantine(pb::Quarantine quarantine) {
+    if (is_metadata_current_) *identity_->mutable_quarantine() = std::move(quarantine);
   }
 
   /// True once the disk's metadata is read and a placement map of its cluster is known.
@@ -98,6 +107,10 @@ class Replica {
   [[nodiscard]] bool accepts_data_loss() const { return identity_->accepts_data_loss(); }
   /// For how long the store has run without a known loss of writes. Zero unless it is verified.
   Duration get_intact_duration();
+  /// Changes with each known loss of writes.
+  [[nodiscard]] uint64_t get_damaged_incarnation() const {
+    return identity_->damaged_incarnation();
+  }
   void mark_verified();
   /// Random. Changes when the disk is reset.
   uint64_t get_incarnation();
@@ -121,6 +134,17 @@ class Replica {
   [[nodiscard]] const pb::DiskIdentity& get_synced_identity() const { return synced_identity_; }
 
  private:
+  template <typename Service, typename Response, typename Request>
+  Future<Result<Response>> handle_after_gate(Service& service,
+                                             Future<Result<Response>> (Service::*method)(Request),
+                                             Request request) {
+    if constexpr (std::is_same_v<Request, pb::PollChangesRequest>)
+      check_write_mark(request.write_mark(), false);
+    co_await request_gate.wait_until_open();
+    auto response = (service.*method)(std::move(request));
+    co_return co_await response;
+  }
+
   Detached maintain_metadata();
   Future<Status> load_metadata();
   Future<> persist_metadata();

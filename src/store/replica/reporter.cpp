@@ -38,6 +38,9 @@ Reporter::Reporter(Replica& replica, const Repairer& repairer, const Synchronize
   report_.mutable_store()->set_address(make_store_address(self.id(), self.rpc_address()));
   report_.mutable_store()->set_rack(self.rack());
   report_.set_node_incarnation(self.incarnation());
+  report_.set_is_cluster_initialized(replica.options.is_cluster_initialized &&
+                                     !replica.options.accepts_data_loss);
+  replica.request_gate.set_check([this] { return check_for_replacement(); });
   report_periodically();
 }
 
@@ -90,6 +93,27 @@ void Reporter::check_last_report(const cluster::KeyValue& entry) {
   }
 }
 
+Future<Status> Reporter::check_for_replacement() {
+  const std::optional<uint64_t> known_incarnation = previous_node_incarnation_;
+  const std::string key = kStoreReportPrefix + replica_.node_id;
+  const auto entry = co_await replica_.environment.key_value_store.get(key);
+  if (!entry) co_return entry.error();
+  // Otherwise this process has reported meanwhile, and the entry can be its predecessor's.
+  if (known_incarnation == previous_node_incarnation_) check_last_report(*entry);
+  co_return Status();
+}
+
+void Reporter::delete_quarantine_if_redundant(uint64_t quarantine_id, bool is_rebuilt) {
+  const pb::DiskIdentity& identity = replica_.get_synced_identity();
+  if (quarantine_id != 0 && synchronizer_.have_peers_stayed_intact()) {
+    replica_.record_quarantine(synchronizer_.describe_quarantine(quarantine_id));
+    if (is_rebuilt) replica_.delete_quarantined_files(quarantine_id);
+  } else if (is_rebuilt && identity.has_quarantine() &&
+             synchronizer_.are_peers_unchanged(identity.quarantine())) {
+    replica_.delete_quarantined_files(identity.quarantine().id());
+  }
+}
+
 Future<Status> Reporter::update_report() {
   pb::StoreReport report = report_;
   const DiskState disk = replica_.get_disk_state();
@@ -122,9 +146,8 @@ Future<Status> Reporter::update_report() {
   const bool is_rebuilt = report.trust() == pb::TRUST_VERIFIED &&
                           report.unsynchronized_groups().empty() &&
                           report.incomplete_take_count() == 0;
-  if (disk.has_quarantined_files && is_rebuilt && synchronizer_.have_peers_stayed_intact()) {
-    replica_.delete_quarantined_files(disk.reset_count);
-  }
+  if (disk.has_quarantined_files && replica_.check_incarnation(report.incarnation()))
+    delete_quarantine_if_redundant(disk.quarantine_id, is_rebuilt);
   report_ = std::move(report);
   co_return status;
 }

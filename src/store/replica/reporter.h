@@ -15,6 +15,11 @@ class Reporter {
  private:
   Detached report_periodically();
   void check_last_report(const cluster::KeyValue& entry);
+  /// The RequestGate's check.
+  Future<Status> check_for_replacement();
+  /// Deletes the quarantined files once the store `is_rebuilt` from peers that have stayed intact
+  /// since the quarantine, and records those peers in case the store restarts first.
+  void delete_quarantine_if_redundant(uint64_t quarantine_id, bool is_rebuilt);
   Future<Status> update_report();
 
   Replica& replica_;

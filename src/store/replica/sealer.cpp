@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kMaxConcurrentSeals = 256;
 /// A round that finds another attempt's winner in the key commits that one instead.
 constexpr int kMaxSealRounds = 3;
+/// The low bits of a seal id, which tell those of one millisecond apart.
+constexpr int kSealIdSuffixBits = 20;
 
 Error make_contention_error() {
   return {ErrorCode::kUnavailable, "another store is finishing the take"};
@@ -118,9 +120,18 @@ Future<> Sealer::delete_seal_key(SealKey seal_key, pb::TakeState state,
   co_return {};
 }
 
+uint64_t Sealer::create_seal_id(uint64_t highest_seal_id) {
+  const uint64_t unix_ms =
+      std::max<int64_t>(to_unix_ms(replica_.environment.scheduler.get_wall_time()), 0);
+  const uint64_t suffix =
+      (replica_.get_incarnation() + ++opened_key_count_) % (uint64_t{1} << kSealIdSuffixBits);
+  return std::max(unix_ms, (highest_seal_id >> kSealIdSuffixBits) + 1) << kSealIdSuffixBits |
+         suffix;
+}
+
 Future<Result<Sealer::SealKey>> Sealer::open_seal_key(std::string name) {
   SealKey seal_key{name};
-  seal_key.state.mutable_proposal()->set_seal_id(replica_.get_incarnation() + ++opened_key_count_);
+  seal_key.state.mutable_proposal()->set_seal_id(create_seal_id(0));
   // The sweep of stale seals deletes a key that is created late.
   const cluster::Transaction creation{.is_late_creation_safe = true};
   const Status status = co_await update_seal_key(seal_key, creation);
@@ -200,7 +211,7 @@ Future<Status> Sealer::load_base(pb::TakeState state, BlobKeys acknowledged_keys
 
 Future<Result<Sealer::Decision>> Sealer::choose_manifest(TakeId take_id, SealKey& seal_key,
                                                          WriterDeclaration declaration) {
-  Result<FencedTake> fenced = co_await fence_replicas(take_id);
+  Result<FencedTake> fenced = co_await fence_with_highest_id(take_id, seal_key);
   if (!fenced) co_return fenced.error();
   const pb::TakeState& previous = fenced->state;
   if (previous.is_deleted()) co_return Decision{previous};
@@ -219,10 +230,12 @@ Future<Result<Sealer::Decision>> Sealer::choose_manifest(TakeId take_id, SealKey
   if (!input.has_news()) co_return Decision{previous};
 
   // A proposal under an earlier key may have won before etcd lost its data, and be on one replica
-  // that the fence has missed. The winner of a key has the highest ballot.
-  const pb::TakeState::Proposal& proposal = previous.proposal();
-  if (previous.has_proposal() && (proposal.seal_id() != seal_key.state.proposal().seal_id() ||
-                                  proposal.ballot() > seal_key.revision)) {
+  // that the fence has missed. No other manifest outranks a winner.
+  pb::TakeState::Proposal proposal = previous.proposal();
+  if (previous.has_proposal() &&
+      (proposal.seal_id() != seal_key.state.proposal().seal_id() || proposal.is_inherited() ||
+       proposal.ballot() > seal_key.revision)) {
+    proposal.set_is_inherited(true);
     const Result<SealedTake> sealed = co_await load_proposal(previous);
     if (sealed) {
       const Result<pb::TakeState> state =
@@ -247,16 +260,6 @@ Future<Result<pb::TakeState>> Sealer::decide_new_manifest(const FencedTake& fenc
   pb::TakeState::Proposal proposal;
   proposal.set_manifest_index(sealed->manifest_index);
   proposal.set_manifest_id(compute_content_id(encode_manifest_blob(*sealed, take_id, 0)));
-  proposal.set_seal_id(seal_key.state.proposal().seal_id());
-  if (!seal_key.is_owned) {
-    // Taking over the key defeats its owner. The chunks are copied first, so that this attempt
-    // has less left to do than the next one that could defeat it.
-    Status status = co_await propose_manifest(fenced, *sealed, proposal);
-    const cluster::Transaction takeover;
-    if (status) status = co_await update_seal_key(seal_key, takeover);
-    if (!status) co_return status.error();
-  }
-  proposal.set_ballot(seal_key.revision);
   co_return co_await decide_manifest(fenced, *sealed, proposal, seal_key);
 }
 
@@ -264,6 +267,17 @@ Future<Result<pb::TakeState>> Sealer::decide_manifest(const FencedTake& fenced,
                                                       const SealedTake& sealed,
                                                       pb::TakeState::Proposal proposal,
                                                       SealKey& seal_key) {
+  proposal.set_seal_id(seal_key.state.proposal().seal_id());
+  proposal.clear_ballot();
+  if (!seal_key.is_owned) {
+    // Taking over the key defeats its owner. The chunks are copied first, so that this attempt
+    // has less left to do than the next one that could defeat it.
+    Status status = co_await propose_manifest(fenced, sealed, proposal);
+    const cluster::Transaction takeover;
+    if (status) status = co_await update_seal_key(seal_key, takeover);
+    if (!status) co_return status.error();
+  }
+  proposal.set_ballot(seal_key.revision);
   Status status = co_await propose_manifest(fenced, sealed, proposal);
   if (!status) co_return status.error();
   const pb::TakeState& previous = fenced.state;
@@ -288,11 +302,26 @@ Future<Result<pb::TakeState>> Sealer::decide_manifest(const FencedTake& fenced,
   co_return make_response(status, std::move(state));
 }
 
-Future<Result<Sealer::FencedTake>> Sealer::fence_replicas(TakeId take_id) {
+Future<Result<Sealer::FencedTake>> Sealer::fence_with_highest_id(TakeId take_id,
+                                                                 SealKey& seal_key) {
+  for (int round = 0; round < kMaxSealRounds; ++round) {
+    const uint64_t seal_id = seal_key.state.proposal().seal_id();
+    Result<FencedTake> fenced = co_await fence_replicas(take_id, seal_id);
+    if (!fenced || fenced->state.fenced_seal_id() <= seal_id) co_return fenced;
+    seal_key.state.mutable_proposal()->set_seal_id(create_seal_id(fenced->state.fenced_seal_id()));
+    const cluster::Transaction takeover;
+    const Status status = co_await update_seal_key(seal_key, takeover);
+    if (!status) co_return status.error();
+  }
+  co_return make_contention_error();
+}
+
+Future<Result<Sealer::FencedTake>> Sealer::fence_replicas(TakeId take_id, uint64_t seal_id) {
   const QuorumCaller caller = replica_.make_caller();
   const pb::PlacementGroup& group = get_group(caller.get_map(), take_id.room_id);
   auto request = make_take_message<pb::FenceRequest>(take_id);
   request.set_group_epoch(group.epoch());
+  request.set_seal_id(seal_id);
   // Two current replicas must be fenced even if the others are lost, as those may still be running.
   const auto is_sufficient = [&group](const pb::PlacementMap& map, const auto& answers) {
     const std::vector<Vote> votes = get_votes(answers);
@@ -342,11 +371,14 @@ Future<Result<pb::Empty>> Sealer::accept_proposal(pb::ProposeRequest request) {
   *request.mutable_state()->mutable_take() = request.take();
   const bool can_copy = !request.spares_full_stores() || !replica_.is_full();
   BlobKeys missing_keys;
+  const uint64_t seal_id = request.state().fenced_seal_id();
+  bool is_outranked = false;
   const auto merge_state = [&](DiskTransaction& transaction) {
-    apply_state(transaction, request.state());
+    is_outranked = seal_id != 0 && read_state(transaction, take_id).fenced_seal_id() > seal_id;
+    if (!is_outranked) apply_state(transaction, request.state());
   };
   const auto write_manifest = [&](DiskTransaction& transaction) {
-    const pb::TakeState state = apply_fence(transaction, take_id);
+    const pb::TakeState state = apply_fence(transaction, take_id, seal_id);
     if (state.is_deleted()) return;
     missing_keys = subtract_keys(sealed->list_referenced_keys(), list_blobs(transaction, take_id));
     if (!missing_keys.empty() && !can_copy) return;
@@ -356,6 +388,8 @@ Future<Result<pb::Empty>> Sealer::accept_proposal(pb::ProposeRequest request) {
   };
   const uint64_t incarnation = replica_.get_incarnation();
   Status status = replica_.check_epoch(take_id.room_id, request.group_epoch());
+  if (status && replica_.get_uncounted_groups()[get_group_index(take_id.room_id)])
+    status = Error{ErrorCode::kUnavailable, "the store may have missed a fence of the take"};
   if (status) status = co_await replica_.run_write(write_manifest);
   if (status && !missing_keys.empty()) {
     if (!can_copy) co_return Error{ErrorCode::kNoCapacity, "the store's disk is full"};
@@ -364,6 +398,7 @@ Future<Result<pb::Empty>> Sealer::accept_proposal(pb::ProposeRequest request) {
   }
   if (status)
     status = replica_.check_unchanged(incarnation, take_id.room_id, request.group_epoch());
+  if (status && is_outranked) co_return make_contention_error();
   co_return make_response<pb::Empty>(status);
 }
 

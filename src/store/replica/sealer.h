@@ -54,7 +54,11 @@ class Sealer {
   Future<Result<SealKey>> open_seal_key(std::string name);
   /// Writes seal_key.state and `transaction` unless the key has changed.
   Future<Status> update_seal_key(SealKey& seal_key, cluster::Transaction transaction);
-  Future<Result<FencedTake>> fence_replicas(TakeId take_id);
+  /// Exceeds `highest_seal_id`. It follows the wall clock, so that a later key's is rarely lower.
+  uint64_t create_seal_id(uint64_t highest_seal_id);
+  Future<Result<FencedTake>> fence_replicas(TakeId take_id, uint64_t seal_id);
+  /// Raises the key's seal id if a replica has been fenced with a higher one.
+  Future<Result<FencedTake>> fence_with_highest_id(TakeId take_id, SealKey& seal_key);
   Future<Result<SealedTake>> load_manifest(TakeId take_id, uint64_t manifest_id);
   /// Sets the base of `input`, and reduces its new_keys to those that the base lacks.
   Future<Status> load_base(pb::TakeState state, BlobKeys acknowledged_keys, AssemblyInput& input);
@@ -65,7 +69,7 @@ class Sealer {
   /// ballot.
   Future<Status> propose_manifest(const FencedTake& fenced, const SealedTake& sealed,
                                   pb::TakeState::Proposal proposal);
-  /// Proposes the manifest and writes it to the key.
+  /// Proposes the manifest with the key's seal id and ballot, and writes it to the key.
   Future<Result<pb::TakeState>> decide_manifest(const FencedTake& fenced, const SealedTake& sealed,
                                                 pb::TakeState::Proposal proposal,
                                                 SealKey& seal_key);

@@ -25,6 +25,9 @@ struct StoreOptions {
   uint64_t reserved_bytes = uint64_t{256} << 20;
   /// The operator declares that whatever the disk lacks at this start is gone for good.
   bool accepts_data_loss = false;
+  /// The cluster has had a placement map. If neither etcd nor a running node has it, the stores
+  /// wait for one that does, unless `accepts_data_loss`.
+  bool is_cluster_initialized = false;
   /// Not 0. Given to a placement map that has no cluster id, which keeps it from then on.
   uint64_t cluster_id = 1;
 

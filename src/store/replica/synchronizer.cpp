@@ -37,6 +37,22 @@ bool Synchronizer::have_peers_stayed_intact() const {
          std::ranges::all_of(peers_, is_intact);
 }
 
+pb::Quarantine Synchronizer::describe_quarantine(uint64_t quarantine_id) const {
+  pb::Quarantine quarantine;
+  quarantine.set_id(quarantine_id);
+  for (const auto& [node_id, peer] : peers_)
+    (*quarantine.mutable_damaged_incarnations())[node_id] = peer.last_poll.damaged_incarnation();
+  return quarantine;
+}
+
+bool Synchronizer::are_peers_unchanged(const pb::Quarantine& quarantine) const {
+  return std::ranges::all_of(quarantine.damaged_incarnations(), [&](const auto& entry) {
+    const auto peer = peers_.find(entry.first);
+    return peer != peers_.end() && peer->second.last_poll.trust() == pb::TRUST_VERIFIED &&
+           peer->second.last_poll.damaged_incarnation() == entry.second;
+  });
+}
+
 bool Synchronizer::is_peer_disconnected_from_etcd(const std::string& node_id) const {
   const auto peer = peers_.find(node_id);
   return peer != peers_.end() && peer->second.last_poll.is_disconnected_from_etcd();

@@ -18,6 +18,10 @@ class Synchronizer {
   /// True if no peer has been damaged or removed since this incarnation started. The
   /// peers then have a second copy of everything that was saved on this store before.
   [[nodiscard]] bool have_peers_stayed_intact() const;
+  /// Requires have_peers_stayed_intact().
+  [[nodiscard]] pb::Quarantine describe_quarantine(uint64_t quarantine_id) const;
+  /// True if each peer of `quarantine` is verified, and has not been damaged since.
+  [[nodiscard]] bool are_peers_unchanged(const pb::Quarantine& quarantine) const;
   /// According to the peer's last answer to a poll.
   [[nodiscard]] bool is_peer_disconnected_from_etcd(const std::string& node_id) const;
   /// When the last poll that `store` answered at its address was sent.

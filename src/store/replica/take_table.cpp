@@ -216,9 +216,10 @@ pb::TakeState apply_state(DiskTransaction& transaction, const pb::TakeState& sta
   return merged;
 }
 
-pb::TakeState apply_fence(DiskTransaction& transaction, TakeId take_id) {
+pb::TakeState apply_fence(DiskTransaction& transaction, TakeId take_id, uint64_t seal_id) {
   auto state = make_take_message<pb::TakeState>(take_id);
   state.set_is_fenced(true);
+  state.set_fenced_seal_id(seal_id);
   return apply_state(transaction, state);
 }
 

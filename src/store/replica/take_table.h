@@ -62,7 +62,7 @@ BlobKeys list_unreferenced_blobs(DiskReader& reader, const pb::TakeState& state)
 /// the blobs of a finished take, and marks it incomplete if it needs repair.
 pb::TakeState apply_state(DiskTransaction& transaction, const pb::TakeState& state);
 
-pb::TakeState apply_fence(DiskTransaction& transaction, TakeId take_id);
+pb::TakeState apply_fence(DiskTransaction& transaction, TakeId take_id, uint64_t seal_id);
 bool is_unrevised(DiskReader& reader, TakeId take_id);
 bool is_incomplete(DiskReader& reader, TakeId take_id);
 void set_incomplete(DiskTransaction& transaction, TakeId take_id, bool needs_repair);

@@ -13,7 +13,7 @@ import stage
 import wire_client
 
 
-def run_scenario(cluster, has_trigger):
+def run_scenario(cluster, has_trigger, restarted_id="store-1"):
     cluster.start_cluster()
     room = cluster.open_room()
     singer = wire_client.HttpMember(room, "ann")
@@ -30,8 +30,10 @@ def run_scenario(cluster, has_trigger):
     cluster.start_node("store-0")
     time.sleep(1)
     if has_trigger:
-        cluster.stop_node("store-1")
-        cluster.start_node("store-1")
+        if restarted_id == "store-0":
+            time.sleep(2.5)  # It has polled its peers by then, and its comparison takes 5 s.
+        cluster.stop_node(restarted_id)
+        cluster.start_node(restarted_id)
     time.sleep(3)
     cluster.wait_for_nodes()
 
