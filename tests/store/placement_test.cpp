@@ -99,6 +99,31 @@ TEST(Placement, DiskOfAnotherClusterWithTheSameAddressesIsRefused) {
   }
 }
 
+TEST(Placement, DiskOfAnotherClusterUnderAStoresIdYieldsAfterALossOfEtcd) {
+  for (const bool is_foreign_first : {false, true}) {
+    StoreCluster cluster(4);
+    const std::vector<TakeId> take_ids = cluster.record_takes(10);
+    const harness::SimulatedDisk::Image image = create_foreign_image(cluster);
+    kill_all_stores(cluster);
+    const auto partition_id = cluster.simulation.network.add_partition(
+        {"mixer-0", "mixer-1", "client"},
+        {"etcd-0", "etcd-1", "etcd-2", "store-0", "store-1", "store-2", "store-3"});
+    cluster.simulation.etcd.lose_all_data();
+    cluster.stores[0].disk.restore_image(image);
+    cluster.options.lost_timeout = 20s;
+    for (size_t offset = 0; offset < 4; ++offset) {
+      cluster.start_store(is_foreign_first ? offset : 3 - offset);
+      cluster.run_for(8s);
+    }
+    cluster.run_for(1min);
+    EXPECT_FALSE(cluster.get_map()->is_unconfirmed());
+    EXPECT_FALSE(cluster.stores[0].service->is_ready());
+    cluster.simulation.network.heal_partition(partition_id);
+    cluster.run_for(10s);
+    EXPECT_TRUE(cluster.verify_takes(take_ids));
+  }
+}
+
 TEST(Placement, OldMapOfARestoredDiskDoesNotOutrankTheCurrentOne) {
   StoreCluster cluster;
   const std::vector<TakeId> take_ids = cluster.record_takes(5);

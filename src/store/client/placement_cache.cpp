@@ -11,6 +11,17 @@ constexpr Duration kRestoreRetryDelay = 250ms;
 /// it.
 constexpr Duration kConfirmationDelay = 5s;
 
+/// True if more stores with data report the snapshot's map than any other maps, and at least two.
+bool has_store_majority(const PlacementSnapshot& snapshot) {
+  size_t supporter_count = 0;
+  size_t opponent_count = 0;
+  for (const auto& [node_id, report] : snapshot.reports) {
+    if (report.map_version() == 0 || report.trust() == pb::TRUST_EMPTY) continue;
+    ++(report.map_version() == snapshot.map->version() ? supporter_count : opponent_count);
+  }
+  return supporter_count > std::max<size_t>(opponent_count, 1);
+}
+
 }  // namespace
 
 PlacementCache::PlacementCache(Environment environment, std::function<void()> change_handler,
@@ -46,6 +57,7 @@ void PlacementCache::apply_events(const std::vector<cluster::WatchEvent>& events
     stored_map_ = event.is_deleted ? nullptr : parse_placement_map(event.entry.value);
     stored_revision_ = event.is_deleted ? 0 : event.entry.revision;
     stored_time_ = environment_.scheduler.now();
+    has_stored_map_majority_ = false;
   }
   reconcile_with_etcd();
 }
@@ -79,14 +91,26 @@ void PlacementCache::set_map(MapPointer map) {
 bool PlacementCache::should_restore() const {
   if (!map_ || is_foreign_) return false;
   if (!stored_map_ || supersedes(*map_, *stored_map_)) return true;
-  return is_store_ && stored_map_->is_unconfirmed() && !are_related(*map_, *stored_map_);
+  return is_store_ && stored_map_->is_unconfirmed() && !has_stored_map_majority_ &&
+         !are_related(*map_, *stored_map_);
+}
+
+Future<bool> PlacementCache::can_replace_unrelated_map() {
+  if (environment_.scheduler.now() < stored_time_ + kConfirmationDelay) co_return false;
+  const auto snapshot = co_await read_placement_snapshot(environment_.key_value_store);
+  if (!snapshot || !snapshot->map || snapshot->map_revision != stored_revision_) co_return false;
+  if (!has_store_majority(*snapshot)) co_return true;
+  has_stored_map_majority_ = true;
+  reconcile_with_etcd();
+  co_return false;
 }
 
 Detached PlacementCache::restore_map() {
   if (std::exchange(is_restoring_, true)) co_return;
   while (should_restore()) {
-    if (!stored_map_ || are_related(*map_, *stored_map_) ||
-        environment_.scheduler.now() >= stored_time_ + kConfirmationDelay) {
+    bool can_replace = !stored_map_ || are_related(*map_, *stored_map_);
+    if (!can_replace) can_replace = co_await can_replace_unrelated_map();
+    if (can_replace) {
       pb::PlacementMap map = *map_;
       map.set_is_unconfirmed(true);
       const cluster::Transaction update = make_map_update(map, stored_revision_);

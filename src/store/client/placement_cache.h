@@ -37,6 +37,8 @@ class PlacementCache {
   void reconcile_with_etcd();
   void set_map(MapPointer map);
   [[nodiscard]] bool should_restore() const;
+  /// Gives up instead if most stores report etcd's map, which then counts like a confirmed one.
+  Future<bool> can_replace_unrelated_map();
   Detached restore_map();
 
   Environment environment_;
@@ -51,6 +53,7 @@ class PlacementCache {
   MapPointer stored_map_;
   cluster::Revision stored_revision_ = 0;
   Time stored_time_;
+  bool has_stored_map_majority_ = false;
   cluster::PrefixMirror mirror_;
 };
 
