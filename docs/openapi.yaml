@@ -127,6 +127,10 @@ paths:
       summary: Take or regain a seat in the ticket's room
       security: [Ticket: []]
       parameters:
+        - name: Token-First
+          in: header
+          description: Sets requests_token_first. Coordinators that reject that field ignore this header.
+          schema: {type: string, enum: ["true"]}
         - name: Requested-By-Primary
           in: header
           description: Sets is_requested_by_primary. Coordinators that reject that field ignore this header.
@@ -759,6 +763,7 @@ components:
         protocol_version: {type: integer, enum: [2], description: Of the wire protocol.}
         instance_id: {$ref: "#/components/schemas/Id", description: Random per run of the app.}
         is_resumption: {type: boolean, description: This instance has joined before.}
+        requests_token_first: {type: boolean, description: "A singer's grant may have no member: it then has the upload token, and takes no seat."}
         is_requested_by_primary: {type: boolean, description: The primary has lost etcd and asks for this rejoin.}
         room_time_ns:
           type: integer

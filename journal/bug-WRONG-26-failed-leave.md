@@ -20,9 +20,6 @@ offline leave takes up to 18 s to end. Destroying a client whose coordinators ar
 `RealProcessLibraryTest.DestructionDuringTheJoinFreesTheSeat`, `tests/repro/client/failed_leave.py`,
 `tests/repro/client/destroy_during_join.py`.
 
-**Rejected and remaining.** A run whose join is applied and that never receives any grant has no upload token, so a take
-in its 60 s stays incomplete.
-
 **Expired ticket.** After a 401, the client repeats the leave as an upload request with `leave_command_id`. The upload
 token names the run and outlives the ticket, and frees only that run's seat. A coordinator of f00763d ignores the field,
 and the session then ends with the ticket's error. Tests: `OutageTest.LeaveWithAnExpiredTicketFreesTheSeat`,

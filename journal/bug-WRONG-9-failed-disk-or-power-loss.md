@@ -34,7 +34,8 @@ recovered position. No slot is named while the disk is 256 positions behind, so 
 It costs an idle thread and 1 KiB per open log, usually two, and a map lookup and an atomic store per frame (not
 measured). The mapping counts as a file that is open for writing, so `remount,ro` is refused while a singer is in a room.
 Tests: `ExitRecordTest`, `SpoolTest.AKillAndAnOrderlyRebootLoseNothing`,
-`SpoolTest.AnExitRecordDeclaresNothingIfTheDiskLacksFrames`, `tests/repro/known/kill_and_reboot_reports_loss.py`.
+`SpoolTest.AnExitRecordDeclaresNothingIfTheDiskLacksFrames`, `tests/repro/known/kill_and_reboot_reports_loss.py`,
+`tests/repro/client/full_shared_memory_gives_false_loss.py`.
 
 **False loss on a read-only disk.** An independent tester of clients found that a finished log's volatile copy, which had
 the only final checkpoint, was removed although the disk's files could not be. Every later upload reported a loss. The

@@ -126,6 +126,15 @@ Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest re
       timeouts_.record_refused_join(*member);
     co_return Error{ErrorCode::kUnavailable, "the room lost its mixers, and waits for free seats"};
   }
+  if (request.join().requests_token_first() && is_primary() &&
+      would_seat_singer(log_->get_record(), request)) {
+    pb::JoinGrant grant;
+    grant.mutable_state()->set_room_id(get_state().room_id());
+    grant.mutable_state()->set_sequence(get_state().sequence());
+    grant.mutable_state()->set_take_number(get_state().take_number());
+    grant.set_tick(get_tick_at(get_room_time()));
+    co_return grant;
+  }
   auto proposal = [this, request](const pb::RoomRecord& record) {
     return limits_.limit_decision(context_.environment.scheduler.now(), &request.claims(),
                                   decide_join(record, request));

@@ -606,6 +606,22 @@ TEST_F(OutageTest, FailedLeaveIsAnErrorAndTheNextTakeIsDeclared) {
   EXPECT_TRUE(take.is_complete());
 }
 
+TEST_F(OutageTest, RunThatIsKilledAtAnyTimeOfItsJoinIsDeclared) {
+  start_take();
+  for (Duration lifetime = 0ms; lifetime < 30ms; lifetime += 500us) {
+    Phone& cy = add_phone("cy", 1h, &device_storage);
+    world.run_for(lifetime);
+    cy.node.process.kill();
+    world.run_for(1s);
+  }
+  add_phone("cy", 1h, &device_storage);
+  world.run_for(60s);
+  apply_command(pb::COMMAND_STOP);
+  const api::Take take = read_finished_take();
+  EXPECT_GT(get_participant(take, "cy").declarations_size(), 10);
+  EXPECT_TRUE(take.is_complete());
+}
+
 TEST_F(OutageTest, LeaveWithAnExpiredTicketFreesTheSeat) {
   apply_command(pb::COMMAND_REMOVE, "cy");
   Phone& cy = add_phone("cy", 5s);

@@ -147,16 +147,15 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
       if (session.expired()) co_return;
       if (has_ended_ || (has_joined() && !needs_rejoin())) break;
       if (is_leaving_ && !may_have_seat_) co_return end_session({});
-      pb::JoinRequest request;
-      request.set_instance_id(instance_id_);
-      request.set_is_resumption(has_joined());
-      request.set_is_requested_by_primary(media_.is_rejoin_requested(scheduler_.now()));
-      request.set_room_time_ns(media_.estimate_room_time(scheduler_.now())
-                                   .value_or(RoomTime())
-                                   .time_since_epoch()
-                                   .count());
-      const Result<pb::JoinGrant> grant = co_await control_channel_.join_room(request);
+      Result<pb::JoinGrant> grant = co_await control_channel_.join_room(make_join_request());
       if (session.expired() || has_ended_) co_return;
+      if (grant && !grant->has_member() && needs_token_first() && !grant->upload_token().empty()) {
+        recorder_.set_upload_token(grant->upload_token());
+        recorder_.prepare_join(grant->state());
+        if (is_leaving_ && !may_have_seat_) co_return end_session({});
+        grant = co_await control_channel_.join_room(make_join_request());
+        if (session.expired() || has_ended_) co_return;
+      }
       may_have_seat_ |= grant || grant.has_error(ErrorCode::kUnknownOutcome);
       if (grant) {
         apply_grant(*grant);
@@ -177,6 +176,22 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
  private:
   [[nodiscard]] bool has_joined() const { return member_.id() != 0; }
   [[nodiscard]] bool is_active() const { return has_joined() && !has_ended_; }
+
+  /// A later run can declare for this one only with its upload token.
+  [[nodiscard]] bool needs_token_first() const {
+    return spool_.has_storage() && !has_joined() && recorder_.get_upload_token().empty();
+  }
+
+  [[nodiscard]] pb::JoinRequest make_join_request() const {
+    pb::JoinRequest request;
+    request.set_instance_id(instance_id_);
+    request.set_is_resumption(has_joined());
+    request.set_is_requested_by_primary(media_.is_rejoin_requested(scheduler_.now()));
+    if (needs_token_first()) request.set_requests_token_first(true);
+    const RoomTime room_time = media_.estimate_room_time(scheduler_.now()).value_or(RoomTime());
+    request.set_room_time_ns(room_time.time_since_epoch().count());
+    return request;
+  }
 
   [[nodiscard]] bool has_never_heard_mixer(Duration min_time_since_join) const {
     const Time now = scheduler_.now();

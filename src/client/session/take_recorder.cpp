@@ -39,6 +39,13 @@ void TakeRecorder::set_upload_token(const std::string& upload_token) {
   if (unknown_takes_) unknown_takes_->set_upload_token(upload_token);
 }
 
+void TakeRecorder::prepare_join(const pb::RoomState& state) {
+  const uint32_t after_number =
+      state.take_number() != 0 ? state.take_number() - 1 : state.sequence();
+  unknown_takes_ =
+      spool_.open_unknown_takes({state.room_id(), after_number}, instance_id_, upload_token_);
+}
+
 void TakeRecorder::follow_state(const pb::RoomState& state, MemberId member_id) {
   const pb::Member* member = protocol::find_member(state, member_id);
   if (member == nullptr || member->instance_id() != instance_id_ ||

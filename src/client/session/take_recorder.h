@@ -16,6 +16,9 @@ class TakeRecorder {
 
   void set_upload_token(const std::string& upload_token);
   [[nodiscard]] const std::string& get_upload_token() const { return upload_token_; }
+  /// Call before the first join, after set_upload_token(), so that the takes of that join are
+  /// declared even if its grant never arrives.
+  void prepare_join(const pb::RoomState& state);
   /// Call with each state of the room, to open the take that is recording.
   void follow_state(const pb::RoomState& state, MemberId member_id);
   /// Declares the takes that began after the event `sequence` and before `end_sequence`, which the

@@ -37,13 +37,15 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
       if (file.name.empty()) recovery_status_ = file.read_status;
     }
     for (auto& [log_id, recovered] : parse_logs(files)) {
-      const bool may_be_readable_later =
-          !recovered.read_status && !(recovered.checkpoint && has_expired(*recovered.checkpoint));
-      const auto take = may_be_readable_later ? recover_readable_frames(recovered)
-                                              : recover_log(log_id, recovered);
-      if (take && options.find_recovery_observer) {
-        take->set_observer(
-            options.find_recovery_observer(recovered.checkpoint->declaration().instance_id()));
+      FrameObserver* const observer =
+          recovered.checkpoint && options.find_recovery_observer
+              ? options.find_recovery_observer(recovered.checkpoint->declaration().instance_id())
+              : nullptr;
+      if (!recovered.read_status && recovered.checkpoint && has_expired(*recovered.checkpoint)) {
+        recover_expired_log(log_id, std::move(recovered), observer);
+      } else if (const auto take = recovered.read_status ? recover_log(log_id, recovered)
+                                                         : recover_readable_frames(recovered)) {
+        take->set_observer(observer);
       }
     }
     write_checkpoints();
@@ -92,9 +94,12 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     write_checkpoints();
   }
 
+  [[nodiscard]] bool has_storage() const override { return space_.has_value(); }
+
   [[nodiscard]] SpoolStatus get_status() const override {
     SpoolStatus status{
         .totals = totals_, .upload_status = upload_status_, .recovery_status = recovery_status_};
+    status.pending_take_count = expiry_check_count_;
     if (space_) status.storage_status = space_->status;
     for (const Entry& entry : entries_) {
       status.unsaved_count += entry.take->get_unsaved_count();
@@ -148,6 +153,25 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     auto take = add_take(*recovered.checkpoint, nullptr);
     take->recover_frames(std::move(recovered.payloads), false);
     return take;
+  }
+
+  /// For a log with an unreadable file, which has expired by the device's clock. The file counts as
+  /// damaged only if a coordinator refuses the take too.
+  Detached recover_expired_log(uint64_t log_id, RecoveredLog recovered, FrameObserver* observer) {
+    const std::weak_ptr<UploadingSpool> spool = weak_from_this();
+    pb::UploadRequest request;
+    request.set_take_number(recovered.checkpoint->take_number());
+    ++expiry_check_count_;
+    const Result<pb::UploadResponse> response =
+        co_await channel_.send_upload(recovered.checkpoint->upload_token(), request);
+    if (spool.expired()) co_return;
+    --expiry_check_count_;
+    const bool is_refused = response.has_error(ErrorCode::kNotFound) ||
+                            response.has_error(ErrorCode::kPermissionDenied);
+    if (const auto take =
+            is_refused ? recover_log(log_id, recovered) : recover_readable_frames(recovered))
+      take->set_observer(observer);
+    upload_takes();
   }
 
   std::shared_ptr<SpooledTake> start_log(pb::SpoolCheckpoint checkpoint) {
@@ -315,6 +339,8 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
   Time last_upload_time_ = scheduler_.now();
   Status upload_status_;
   Status recovery_status_;
+  /// Unanswered requests of recover_expired_log().
+  size_t expiry_check_count_ = 0;
   bool is_checkpoint_scheduled_ = false;
   bool is_uploading_ = false;
 };

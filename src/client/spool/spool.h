@@ -67,6 +67,7 @@ class Spool {
   /// Closes every take and writes the checkpoints, so that the end of each log is known after a
   /// reboot too. Call it before an orderly exit, whether or not the session has ended.
   virtual void close_logs() = 0;
+  [[nodiscard]] virtual bool has_storage() const = 0;
   [[nodiscard]] virtual SpoolStatus get_status() const = 0;
 };
 

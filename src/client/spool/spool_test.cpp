@@ -578,6 +578,24 @@ TEST_F(SpoolTest, AReadErrorLeavesTheLogUndeclaredForALaterLaunch) {
   EXPECT_TRUE(is_stem_complete());
 }
 
+TEST_F(SpoolTest, AnUnreadableFileIsGivenUpOnlyIfACoordinatorRefusesTheTakeToo) {
+  begin_take();
+  capture_frames(700);
+  const auto files = storage.files;
+  storage.unreadable_name = format_file_name(99 + kTakeId.number, 1);
+  process.jump_wall_clock(protocol::kUploadPeriod + 48h);
+  for (const auto code : {std::optional<ErrorCode>(), {ErrorCode::kUnavailable}}) {
+    fail_uploads(code);
+    launch_app();
+    world.run_for(10s);
+    EXPECT_FALSE(spool->get_status().recovery_status);
+    ASSERT_TRUE(storage.files == files);
+  }
+  fail_uploads(ErrorCode::kNotFound);
+  launch_app();
+  EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kDataLoss));
+}
+
 TEST_F(SpoolTest, EachLostFrameIsCountedByOneLaunch) {
   begin_take();
   capture_frames(1000);

@@ -213,6 +213,8 @@ ApiReply RoomApi::join_room(ApiRequest request) {
   *join.mutable_join() = *body;
   if (http::get_header(request.http.headers, "requested-by-primary") == "true")
     join.mutable_join()->set_is_requested_by_primary(true);
+  if (http::get_header(request.http.headers, "token-first") == "true")
+    join.mutable_join()->set_requests_token_first(true);
   Result<pb::JoinGrant> grant = co_await room_router_.join_room(join);
   if (!grant) co_return grant.error();
   const WallTime clock_origin =

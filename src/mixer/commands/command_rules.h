@@ -22,6 +22,11 @@ std::optional<Result<pb::RoomEvent>> find_first_result(const pb::RoomRecord& res
 
 Result<pb::RoomEvent> decide_join(const pb::RoomRecord& record, const pb::RoomJoinRequest& request);
 
+inline bool would_seat_singer(const pb::RoomRecord& record, const pb::RoomJoinRequest& request) {
+  const Result<pb::RoomEvent> event = decide_join(record, request);
+  return event && event->has_member() && event->member().role() != pb::ROLE_LISTENER;
+}
+
 /// True for a rejection that depends on the record, which a write must therefore confirm.
 /// Requires that check_command_fields() has passed.
 inline bool is_rejected_by_state(const Result<pb::RoomEvent>& decision) {

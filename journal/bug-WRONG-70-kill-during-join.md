@@ -1,0 +1,20 @@
+# WRONG-70: a kill during the join left the take incomplete for good
+
+**Found by.** Independent tester, clients
+
+**Symptom.** An app was killed after its join had been applied and before the grant arrived. The user relaunched it, sang
+and uploaded the spool. No frame was missing, and `is_complete` stayed false.
+
+**Cause.** The killed run owed an empty declaration, but its upload token came only with the grant, so it had no log.
+
+**Fix.** A client with a spool asks for the token first. The primary checks the join against its record and answers
+without a commit. The client writes its log of unknown takes, and then joins. Listeners, and servers of an earlier release,
+join at the first request as before.
+
+**Cost.** One more round trip for a singer's first join, and an optional header.
+
+**Tests.** `OutageTest.RunThatIsKilledAtAnyTimeOfItsJoinIsDeclared`, `tests/repro/client/kill_during_join_never_declared.py`.
+
+**Rejected and remaining.** A mixer cannot excuse a run that it never heard, because that run may still upload frames.
+Storing the ticket would leave a host's rights on the disk. If an upload asks for the run's takes before the killed run's
+join commits, it finds no seat and drops the log.
