@@ -640,6 +640,24 @@ TEST_F(SpoolTest, TheFirstRequestOfALaunchFitsASlowLink) {
   EXPECT_LT(request_sizes.size(), 10);
 }
 
+TEST_F(SpoolTest, APacedUploadOfALongBacklogStaysWithinTheStoresChunkQuota) {
+  options.storage = nullptr;
+  begin_take();
+  capture_frames(200'000);
+  size_t request_count = 0;
+  choose_error = [&](const pb::UploadRequest&) {
+    ++request_count;
+    return std::nullopt;
+  };
+  release_whole_take();
+  for (int step = 0; step < 100'000 && !take->is_finished(); ++step) {
+    spool->pace_uploads(1e6);
+    world.run_for(100ms);
+  }
+  EXPECT_EQ(stem.size(), 200'000);
+  EXPECT_LT(request_count, 11'000);
+}
+
 TEST_F(SpoolTest, ManyRefusedRequestsLeaveAValidDeclaration) {
   begin_take();
   capture_frames(2000);

@@ -1,0 +1,14 @@
+# LOSS-29: small uploads of a long backlog exceeded the chunk quota
+
+**Found by.** Independent tester, clients, by reading. It was not shown on real processes.
+
+**Symptom.** A backlog of over 55 minutes of one take, uploaded beside live audio on a slow link, needs more than the 16,384
+chunks that LOSS-5 allows a member. The rest would get 429 for good.
+
+**Cause.** A paced request had 10 frames, and each request is a chunk.
+
+**Fix.** A request has at least 1/2,048 of the take's backlog.
+
+**Cost.** With over 7 minutes of backlog, paced requests are larger and rarer: 14 kB at one hour.
+
+**Test.** `SpoolTest.APacedUploadOfALongBacklogStaysWithinTheStoresChunkQuota`.
