@@ -22,12 +22,12 @@ samples.
 It removes 5,186 samples from HE-AAC. That is [Apple's delay](https://github.com/nu774/qaac/issues/84), and within 3 ms
 of the [105 ms reported for Fraunhofer's encoder](https://github.com/mstorsjo/fdk-aac/issues/170).
 
-Plain AAC loses 1,024 samples only if its first packet has FFmpeg's signature, and otherwise Apple's 2,112. From 22.05 to
+Plain AAC loses 1,024 samples only if its first packet has FFmpeg's signature or sound, and otherwise Apple's 2,112. From 22.05 to
 32 kHz it loses their mean, which is within 25 ms of both. Apple's delay used to leave 34 ms at 32 kHz and 68 ms at 16 kHz.
 
 ## Cost
 
-FFmpeg omits its signature with `-flags +bitexact`. Such a stream was exact, and is now up to 25 ms early, or more below 22.05 kHz.
+FFmpeg omits its signature with `-flags +bitexact`. Such a stream was exact, and if it starts with silence is now up to 25 ms early, or more below 22.05 kHz.
 
 ## Test
 
@@ -37,6 +37,9 @@ FFmpeg omits its signature with `-flags +bitexact`. Such a stream was exact, and
 
 The guess that the choice among three or more passes depends on block boundaries was wrong, or the case is rare: 40
 random takes of four passes gave the same 40,000 packets by blocks and whole.
+
+The first version went by the signature alone. A stream cut with `-ss 1 -c copy` lacks it, and became 47 ms early instead
+of 24.
 
 ## Still open
 

@@ -16,7 +16,8 @@ start. The fix of WRONG-51 ignored the resulting gap only if that packet was at 
 ## Fix
 
 The first packet is placed directly before the second, and the track is then aligned like one with an edit list. That
-also corrects a late track in such a file, which was up to 80 ms off.
+also corrects a late track in such a file, which was up to 80 ms off. A copy in Matroska keeps the gap after the first packet,
+so there the part before time 0 is dropped.
 
 ## Cost
 
@@ -24,7 +25,8 @@ None.
 
 ## Tests
 
-`AudioTimelineTest.AFragmentedVideoIsAlignedAtEveryAudioPacketLength`; `tests/repro/api/remuxed_video_backing_late.py`.
+`AudioTimelineTest.AFragmentedVideoIsAlignedAtEveryAudioPacketLength` and `AFragmentedVideoCopiedToMatroskaIsAligned`;
+`tests/repro/api/remuxed_video_backing_late.py`.
 Ten layouts of video, with 14 kinds of audio in 9 kinds of container, were also compared once with their source.
 
 ## Attempts and wrong guesses

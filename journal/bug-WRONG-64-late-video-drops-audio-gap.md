@@ -22,7 +22,8 @@ The decoder also reads the default audio track now, as players do, instead of th
 
 ## Cost
 
-In Matroska, a picture that really starts within three frames of 0 still counts as time 0.
+In Matroska, a picture that really starts within three frames of 0 still counts as time 0. A video whose tracks both start at 1.4 s now
+begins with that much silence, like an audio file.
 
 ## Tests
 

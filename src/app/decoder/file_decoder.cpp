@@ -190,6 +190,14 @@ class FileDecoder {
            configuration == std::string_view("\0\0\0\0\1\0\0\0\0\0", 10);
   }
 
+  [[nodiscard]] bool is_frame_silent() const {
+    constexpr float kMaxSilentSample = 1e-4F;
+    if (frame_->format != AV_SAMPLE_FMT_FLTP) return false;
+    const std::span samples(reinterpret_cast<const float*>(frame_->data[0]), frame_->nb_samples);
+    return std::ranges::all_of(samples,
+                               [](float sample) { return std::abs(sample) < kMaxSilentSample; });
+  }
+
   /// In samples. `frame_` is the first frame.
   [[nodiscard]] int estimate_aac_delay() const {
     constexpr int kAacFrameSamples = 1024;
@@ -201,6 +209,8 @@ class FileDecoder {
     if (frame_->nb_samples == 2 * kAacFrameSamples) return kHeAacDelay;
     if (is_container("caf")) return kAppleAacDelay;
     if (has_ffmpeg_signature_ || frame_->nb_samples != kAacFrameSamples) return kMinAacDelay;
+    // A longer delay leaves the first packet empty. One with sound can also be from a cut stream.
+    if (!is_frame_silent()) return kMinAacDelay;
     // At these rates, only a value near the mean is within 25 ms of both delays.
     const bool uses_mean = frame_->sample_rate >= 22'050 && frame_->sample_rate < 44'100;
     return uses_mean ? (kMinAacDelay + kAppleAacDelay) / 2 : kAppleAacDelay;
@@ -282,6 +292,7 @@ class FileDecoder {
       output_start_s_ = origin_s;
       return write_gap(time_s - origin_s);
     }
+    max_ignored_gap_s_ = std::max(origin_s - time_s, 0.0);
     const double delay_s = get_unstated_delay_s();
     output_start_s_ = has_timeline() ? time_s + delay_s : origin_s;
     writer_.skip_leading_samples(std::llround(delay_s * kSampleRate));
@@ -314,7 +325,12 @@ class FileDecoder {
   Status fill_gap() {
     if (frame_->pts == AV_NOPTS_VALUE) return {};
     const double time_s = convert_to_seconds(frame_->pts);
-    const double gap_s = time_s - next_time_s_.value_or(time_s);
+    double gap_s = time_s - next_time_s_.value_or(time_s);
+    if (next_time_s_) {
+      const double ignored_s = std::clamp(gap_s, 0.0, std::exchange(max_ignored_gap_s_, 0));
+      gap_s -= ignored_s;
+      output_start_s_ += ignored_s;
+    }
     const bool is_gap = gap_s > (has_timeline() ? kMaxLeadS : kTimestampToleranceS);
     // Short gaps add up. A large step back is a new timeline, as in concatenated files.
     const bool is_carried = has_timeline() && !is_gap && gap_s > -kTimestampToleranceS;
@@ -376,6 +392,9 @@ class FileDecoder {
   std::optional<int64_t> demuxer_error_offset_;
   /// The file's time of the first written sample.
   double output_start_s_ = 0;
+  /// How much of a gap after the first frame precedes the origin. A copy of an MP4 track without an
+  /// edit list keeps that gap.
+  double max_ignored_gap_s_ = 0;
   /// By the index of each other stream that has had a packet.
   std::map<int, int64_t> first_timestamps_;
   bool has_placeholder_size_ = false;

@@ -230,6 +230,17 @@ TEST_F(AudioTimelineTest, AFragmentedVideoIsAlignedAtEveryAudioPacketLength) {
   }
 }
 
+TEST_F(AudioTimelineTest, AFragmentedVideoCopiedToMatroskaIsAligned) {
+  for (const char* codec : {"aac", "libmp3lame", "alac"}) {
+    encode_voice(
+        fmt::format("-f lavfi -i testsrc=d=6:s=64x64 -c:v libx264 -bf 3 -c:a {} "
+                    "-movflags frag_keyframe+empty_moov -f mp4 - | "
+                    "ffmpeg -y -v error -i - -c copy -f matroska",
+                    codec));
+    EXPECT_NEAR(measure_delay_ms(), 0, 2) << codec;
+  }
+}
+
 TEST_F(AudioTimelineTest, ALateTrackKeepsItsDistanceFromH264InMatroska) {
   for (const char* arguments : {"", "-avoid_negative_ts make_zero"}) {
     for (const int frame_rate : {5, 25}) {
@@ -343,12 +354,21 @@ TEST_F(AacDelayTest, RemovesTheDelayOfFfmpegAppleAndAndroid) {
   }
 }
 
+TEST_F(AacDelayTest, AStreamThatStartsWithSoundLosesOnlyTheShortestDelay) {
+  EXPECT_LE(measure_error_ms(16000, 1024), 0.1);
+  // A cut removes the packet of the delay, and with it FFmpeg's signature.
+  encode_voice("-bsf:a 'noise=drop=not(n)' -f adts");
+  EXPECT_NEAR(measure_delay_ms(), 0, 25);
+}
+
 TEST_F(AacDelayTest, AnUnnamedEncoderWithTheShortestDelayIsWithinTheLimit) {
+  std::fill_n(voice.begin(), kSampleRate / 2, 0.0F);
   for (const int rate : {22050, 32000, 44100}) EXPECT_LE(measure_error_ms(rate, 1024), 25) << rate;
 }
 
 // Expected failure (WRONG-42): the error should be at most 25 ms.
 TEST_F(AacDelayTest, AnUnnamedEncoderWithTheShortestDelayIsEarlyAt16Khz) {
+  std::fill_n(voice.begin(), kSampleRate / 2, 0.0F);
   EXPECT_GT(measure_error_ms(16000, 1024), 25);
 }
 
