@@ -690,6 +690,7 @@ components:
         erasure: {$ref: "#/components/schemas/UserErasure"}
         is_from_member: {type: boolean, description: A member sent the command.}
         is_resumable: {type: boolean, description: Another instance may have sent this leave. The one that had the seat can resume.}
+        keeps_capture_windows: {type: boolean, description: The instance that had the seat can still upload later frames.}
         unsettled_participant_mask: {$ref: "#/components/schemas/Id"}
     UserErasure:
       type: object

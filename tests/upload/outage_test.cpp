@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include "client/api_client/control_channel.h"
 #include "client/spool/memory_storage.h"
@@ -225,17 +226,59 @@ TEST_F(AnonymousLeaveTest, SuccessorWhoIsTalkingKeepsItsSeat) {
   expect_stem_of(tablet, 4s);
 }
 
-TEST_F(AnonymousLeaveTest, SuccessorWhoIsSingingOfflineKeepsItsSeat) {
+TEST_F(AnonymousLeaveTest, SuccessorWhoIsSingingOfflineResumesAndLosesNothing) {
   Phone& tablet = replace_ana();
   sing_for(2s);
   tablet.go_offline();
   world.run_for(5s);
-  EXPECT_FALSE(send_anonymous_leave());
+  EXPECT_TRUE(send_anonymous_leave()->is_resumable());
   world.run_for(5s);
   tablet.go_online();
   world.run_for(5s);
   EXPECT_FALSE(tablet.end_status);
   expect_stem_of(tablet, 16s);
+}
+
+TEST_F(AnonymousLeaveTest, SuccessorWhoIsOfflineOverTheStopLosesNothing) {
+  Phone& tablet = replace_ana();
+  // The second leave follows the take's seal.
+  for (const Duration leave_delay : {5s, 30s}) {
+    tablet.captured_payloads.clear();
+    sing_for(2s);
+    tablet.go_offline();
+    apply_command(pb::COMMAND_STOP);
+    world.run_for(leave_delay);
+    EXPECT_TRUE(send_anonymous_leave());
+    world.run_for(5s);
+    tablet.go_online();
+    EXPECT_TRUE(read_finished_take().is_complete());
+    EXPECT_TRUE(read_stem("ana") == tablet.captured_payloads);
+    EXPECT_FALSE(tablet.end_status);
+  }
+}
+
+TEST_F(AnonymousLeaveTest, SuccessorWhoUploadsItsDeclarationFreesItsSeat) {
+  Phone& tablet = replace_ana();
+  tablet.drop_instance_id();
+  sing_for(5s);
+  tablet.go_offline(load::Role::kMixer);
+  tablet.leave_room();
+  ASSERT_TRUE(world.run_until([&] { return tablet.end_status.has_value(); }, 8s));
+  EXPECT_TRUE(*tablet.end_status);
+  EXPECT_EQ(count_members(), 1);
+  expect_stem_of(tablet, 4s);
+}
+
+// Expected failure: a resumption needs a valid ticket.
+TEST_F(AnonymousLeaveTest, ListeningSuccessorWithAnExpiredTicketShouldKeepItsSeat) {
+  ticket = create_ticket("ana");
+  phones.emplace_back(simulation, cluster, access, "tablet",
+                      create_ticket("ana", 2s, pb::ROLE_LISTENER), nullptr);
+  world.run_for(5s);
+  std::ignore = send_anonymous_leave();
+  world.run_for(5s);
+  const int member_count = count_members();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(member_count, 2) << "LOSS-8", "LOSS-8");
 }
 
 TEST_F(AnonymousLeaveTest, MutedSuccessorResumesWithItsMuteAndCanSing) {

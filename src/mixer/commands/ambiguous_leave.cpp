@@ -18,10 +18,19 @@ void AmbiguousLeaveGuard::record_declaration(const pb::Member& member, uint32_t 
   declaration.take_number = std::max(declaration.take_number, take_number);
 }
 
-bool AmbiguousLeaveGuard::owes_declaration(const pb::Member& member, uint32_t take_number) const {
+bool AmbiguousLeaveGuard::may_owe_declaration(const pb::RoomRecord& record,
+                                              const pb::Member& member) const {
   const Declaration& declaration = declarations_.at(member.seat_index());
-  return take_number != 0 && member.role() != pb::ROLE_LISTENER &&
-         (declaration.instance_id != member.instance_id() || declaration.take_number < take_number);
+  const uint32_t declared_number =
+      declaration.instance_id == member.instance_id() ? declaration.take_number : 0;
+  const auto is_owed_take = [&](const pb::TakeDescription& take) {
+    return take.number() > declared_number;
+  };
+  const auto is_owed_capture = [&](const pb::RoomRecord::UnsettledCapture& capture) {
+    return capture.instance_id() == member.instance_id() && capture.take_number() > declared_number;
+  };
+  return std::ranges::any_of(record.open_takes(), is_owed_take) ||
+         std::ranges::any_of(record.unsettled_captures(), is_owed_capture);
 }
 
 Result<pb::RoomEvent> AmbiguousLeaveGuard::check_decision(const pb::RoomRecord& record,
@@ -30,15 +39,15 @@ Result<pb::RoomEvent> AmbiguousLeaveGuard::check_decision(const pb::RoomRecord& 
   if (!decision || decision->sequence() != 0) return decision;
   const pb::Member& member = *protocol::find_member(record.state(), decision->command().user_id());
   if (!has_displaced_instance(record, member.user_id())) return decision;
-  // Before its own leave, a run stops capturing and declares the take that is recording.
+  // Before its own leave, a run stops capturing.
   const RoomSnapshot::Seat& seat = snapshot.seats.at(member.seat_index());
-  if (seat.join_sequence != member.join_sequence() || (seat.is_connected() && seat.is_capturing) ||
-      owes_declaration(member, record.state().take_number())) {
+  if (seat.join_sequence != member.join_sequence() || (seat.is_connected() && seat.is_capturing)) {
     return Error{ErrorCode::kUnavailable,
                  "the leave has no Instance-Id, and the app instance with the seat is not leaving"};
   }
-  // A run that captures nothing behaves the same whether or not it is leaving.
+  // A run that is silent or offline looks the same whether or not it is leaving.
   decision->set_is_resumable(true);
+  if (may_owe_declaration(record, member)) decision->set_keeps_capture_windows(true);
   return decision;
 }
 

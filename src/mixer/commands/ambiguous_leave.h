@@ -16,7 +16,7 @@ class AmbiguousLeaveGuard {
   void record_declaration(const pb::Member& member, uint32_t take_number);
 
   /// `decision` is that for an anonymous leave. If an earlier run of the user may have sent it,
-  /// returns kUnavailable while the seated run is not leaving, and otherwise makes it resumable.
+  /// returns kUnavailable while the seated run is capturing, and otherwise makes it resumable.
   [[nodiscard]] Result<pb::RoomEvent> check_decision(const pb::RoomRecord& record,
                                                      const RoomSnapshot& snapshot,
                                                      Result<pb::RoomEvent> decision) const;
@@ -27,7 +27,9 @@ class AmbiguousLeaveGuard {
     uint32_t take_number = 0;
   };
 
-  [[nodiscard]] bool owes_declaration(const pb::Member& member, uint32_t take_number) const;
+  /// A declaration that was uploaded, or that an earlier primary saved, is unknown here.
+  [[nodiscard]] bool may_owe_declaration(const pb::RoomRecord& record,
+                                         const pb::Member& member) const;
 
   /// The newest, by seat index.
   std::array<Declaration, kMaxSeats> declarations_;

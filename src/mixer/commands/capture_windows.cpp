@@ -111,7 +111,7 @@ void update_capture(pb::Participant& participant, uint64_t instance_id, const pb
       return apply_join(participant, event, is_recording);
     case pb::COMMAND_LEAVE:
       // A member whose seat timed out does not know it, and sings on.
-      if (command.id() == 0) return;
+      if (!is_capture_ending_leave(event)) return;
       [[fallthrough]];
     case pb::COMMAND_REMOVE:
       return end_capture(participant, event.tick());

@@ -67,7 +67,7 @@ void update_unsettled_captures(pb::RoomRecord& record, const pb::RoomEvent& even
     if (protocol::is_instance_of_user(capture, command.user_id())) update_windows(capture, event);
   }
   if (command.kind() == pb::COMMAND_JOIN || command.kind() == pb::COMMAND_REMOVE ||
-      (command.kind() == pb::COMMAND_LEAVE && command.id() != 0))
+      is_capture_ending_leave(event))
     settle_captures(record, command.user_id());
 }
 
