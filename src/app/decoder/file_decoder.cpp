@@ -30,6 +30,8 @@ constexpr double kMaxLeadS = 0.024;
 constexpr double kMaxStartTimeS = 60;
 /// Encoders reorder up to three video frames. The fraction covers the rounding of timestamps.
 constexpr double kMaxReorderFrames = 3.5;
+/// FFmpeg writes the start time of an MP4 track in milliseconds.
+constexpr double kEditListResolutionS = 0.001;
 
 void free_input(AVIOContext** input) {
   av_free((*input)->buffer);
@@ -240,19 +242,23 @@ class FileDecoder {
   }
 
   /// A muxer that avoids negative timestamps delays every track by the time that a video needs to
-  /// reorder its frames. Returns 0 unless that explains the start time of `stream`.
-  [[nodiscard]] double get_reorder_delay_s(AVStream* stream) const {
+  /// reorder its frames. Returns 0 unless that explains how long after `base_s` `stream` starts.
+  [[nodiscard]] double get_reorder_delay_s(AVStream* stream, double base_s) const {
     const AVCodecDescriptor* codec = avcodec_descriptor_get(stream->codecpar->codec_id);
     if (codec == nullptr || (codec->props & AV_CODEC_PROP_REORDER) == 0) return 0;
-    const double time_base_s = av_q2d(stream->time_base);
+    const auto get_offset_s = [&](int64_t timestamp) {
+      return static_cast<double>(timestamp) * av_q2d(stream->time_base) - base_s;
+    };
     if (is_container("mov")) {
-      const bool is_decoded_from_zero = get_mp4_timestamp(stream, 0) == 0;
-      return is_decoded_from_zero ? static_cast<double>(stream->start_time) * time_base_s : 0;
+      const std::optional<int64_t> timestamp = get_mp4_timestamp(stream, 0);
+      const bool is_decoded_from_base =
+          timestamp && std::abs(get_offset_s(*timestamp)) <= kEditListResolutionS;
+      return is_decoded_from_base ? get_offset_s(stream->start_time) : 0;
     }
     // Matroska stores no decoding times, but orders its packets by them.
     const auto first_timestamp = first_timestamps_.find(stream->index);
     if (first_timestamp == first_timestamps_.end()) return 0;
-    const double start_s = static_cast<double>(first_timestamp->second) * time_base_s;
+    const double start_s = get_offset_s(first_timestamp->second);
     const double frame_rate = av_q2d(stream->avg_frame_rate);
     const bool is_short = start_s <= kTimestampToleranceS ||
                           (frame_rate > 0 && start_s * frame_rate <= kMaxReorderFrames);
@@ -262,11 +268,12 @@ class FileDecoder {
   [[nodiscard]] double get_origin_s() const {
     const double start_s =
         static_cast<double>(std::max<int64_t>(container_->start_time, 0)) / AV_TIME_BASE;
-    if (!has_timeline() || start_s > kMaxStartTimeS) return start_s;
-    double origin_s = 0;
+    if (!has_timeline()) return start_s;
+    const double base_s = start_s > kMaxStartTimeS ? start_s : 0;
+    double delay_s = 0;
     for (AVStream* stream : std::span(container_->streams, container_->nb_streams))
-      origin_s = std::max(origin_s, get_reorder_delay_s(stream));
-    return origin_s;
+      delay_s = std::max(delay_s, get_reorder_delay_s(stream, base_s));
+    return base_s + delay_s;
   }
 
   /// Without an edit list, an MP4 track starts at 0, and the duration of its first packet includes
@@ -274,6 +281,8 @@ class FileDecoder {
   int64_t correct_first_timestamp() {
     const std::optional<int64_t> next_timestamp = get_mp4_timestamp(stream_, 1);
     if (!next_timestamp) return stream_->start_time;
+    // If an edit list cuts off such a packet, libavcodec skips its whole duration in samples.
+    if (get_mp4_timestamp(stream_, 0) < 0) return std::max(stream_->start_time, frame_->pts);
     const int64_t timestamp =
         *next_timestamp -
         av_rescale_q(frame_->nb_samples, {1, frame_->sample_rate}, stream_->time_base);

@@ -241,6 +241,33 @@ TEST_F(AudioTimelineTest, AFragmentedVideoCopiedToMatroskaIsAligned) {
   }
 }
 
+TEST_F(AudioTimelineTest, AFragmentedVideoCopiedWithATimestampOffsetIsAligned) {
+  for (const char* codec : {"aac", "libmp3lame", "alac"}) {
+    for (const char* arguments : {"1000 -f mp4", "1234.5678 -f mp4", "1000 -f matroska"}) {
+      encode_voice(
+          fmt::format("-f lavfi -i testsrc=d=6:s=64x64 -c:v libx264 -bf 3 -c:a {} "
+                      "-movflags frag_keyframe+empty_moov -f mp4 - | "
+                      "ffmpeg -y -v error -i - -c copy -output_ts_offset {}",
+                      codec, arguments));
+      EXPECT_NEAR(measure_delay_ms(), 0, 2) << codec << ", " << arguments;
+    }
+  }
+}
+
+TEST_F(AudioTimelineTest, ACopiedVideoIsAlignedAtEveryFrameRate) {
+  for (const int frame_rate : {15, 24, 25, 30}) {
+    // From a pipe, the copy gets an edit list that cuts off its first, long audio packet.
+    for (const char* arguments : {"", "-avoid_negative_ts make_zero"}) {
+      encode_voice(
+          fmt::format("-f lavfi -i testsrc=d=6:s=64x64:r={} -c:v libx264 -bf 3 -c:a aac "
+                      "-movflags frag_keyframe+empty_moov -f mp4 - | "
+                      "ffmpeg -y -v error -i - -c copy {} -f mp4",
+                      frame_rate, arguments));
+      EXPECT_NEAR(measure_delay_ms(), 0, 2) << frame_rate << arguments;
+    }
+  }
+}
+
 TEST_F(AudioTimelineTest, ALateTrackKeepsItsDistanceFromH264InMatroska) {
   for (const char* arguments : {"", "-avoid_negative_ts make_zero"}) {
     for (const int frame_rate : {5, 25}) {
