@@ -69,6 +69,16 @@ class CliTest(unittest.TestCase):
         self.get_output("take", "delete", take_id)
         self.assertEqual(self.get_json("take", "list", room_id), [])
 
+    def test_a_failed_write_to_standard_output_exits_with_1(self) -> None:
+        command = [os.environ["CUCKOO_PROGRAM"], "room", "create",
+                   "--config", str(self.cluster.directory / "client.toml")]
+        with open("/dev/full", "w") as full_device:
+            result = subprocess.run(command, stdout=full_device, stderr=subprocess.PIPE, text=True)
+            self.assertEqual(result.returncode, 1)
+            self.assertIn("cannot write to standard output", result.stderr)
+            result = subprocess.run(command, stdout=full_device, stderr=full_device)
+            self.assertEqual(result.returncode, 1)
+
     def test_interrupted_export_leaves_no_file(self) -> None:
         room_id = self.get_json("room", "create", "--seats", "2")["room_id"]
         singer = join_room(self.cluster, room_id, "ann")

@@ -3,6 +3,7 @@
 
 #include "app/cli/api_connection.h"
 #include "app/cli/commands.h"
+#include "app/cli/diagnostics.h"
 
 namespace cuckoo::cli {
 namespace {
@@ -64,7 +65,7 @@ Status wait_until_drained(const ApiConnection& connection, const DrainArguments&
                                arguments.timeout_s, progress)};
     }
     if (std::exchange(last_progress, progress) != progress) {
-      fmt::print(stderr, "draining {}: {}\n", node->id(), progress);
+      print_diagnostic("draining {}: {}\n", node->id(), progress);
     }
     connection.loop.run_until_ready(connection.loop.sleep_for(kDrainPollInterval));
   }

@@ -1,6 +1,10 @@
 #include "app/cli/context.h"
 
 #include <CLI/CLI.hpp>
+#include <cstdio>
+#include <system_error>
+
+#include "platform/files.h"
 
 namespace cuckoo::cli {
 
@@ -14,6 +18,18 @@ Context::Context(CLI::App& app) {
 
 void Context::set_action(CLI::App& command, std::function<Status()> action) {
   command.callback([this, action = std::move(action)] { action_ = action; });
+}
+
+Status Context::run_action() const {
+  try {
+    Status status = action_();
+    if (!status || std::fflush(stdout) == 0) return status;
+  } catch (const std::system_error& error) {
+    // fmt::print() throws if a write fails.
+    if (std::ferror(stdout) == 0) throw;
+    errno = error.code().value();
+  }
+  return platform::make_errno_error("write to standard output");
 }
 
 Result<config::ClientConfig> Context::load_client_config() const {

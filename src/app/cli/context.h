@@ -19,7 +19,8 @@ class Context {
   /// If `command` is given, `action` runs after parsing. An error is printed to standard error; the
   /// exit status is then 2 for kInvalidArgument and otherwise 1.
   void set_action(CLI::App& command, std::function<Status()> action);
-  [[nodiscard]] Status run_action() const { return action_(); }
+  /// Also fails if standard output cannot be written.
+  [[nodiscard]] Status run_action() const;
 
   /// Whether standard output must be exactly one JSON value.
   [[nodiscard]] bool is_json() const { return is_json_; }

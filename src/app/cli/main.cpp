@@ -6,6 +6,7 @@
 
 #include "app/cli/commands.h"
 #include "app/cli/decimal_flags.h"
+#include "app/cli/diagnostics.h"
 #include "app/cli/directory_flags.h"
 
 namespace {
@@ -36,12 +37,12 @@ int main(int argument_count, char** arguments) {
       app.exit(CLI::ExtrasError(app.remaining(true)));
       return kBadInputStatus;
     }
-    if (argument_count == 1) fmt::print(stderr, "{}", app.help());
+    if (argument_count == 1) cli::print_diagnostic("{}", app.help());
     return app.exit(error) == 0 ? 0 : kBadInputStatus;
   }
 
   const Status status = context.run_action();
   if (status) return 0;
-  fmt::print(stderr, "cuckoo: error: {}\n", status.error().message);
+  cli::print_diagnostic("cuckoo: error: {}\n", status.error().message);
   return status.has_error(ErrorCode::kInvalidArgument) ? kBadInputStatus : kFailureStatus;
 }

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "app/cli/api_connection.h"
+#include "app/cli/diagnostics.h"
 #include "base/text.h"
 #include "coordinator/export/export.h"
 #include "platform/files.h"
@@ -46,7 +47,7 @@ Result<api::Take> wait_until_finished(const ApiConnection& connection, TakeId ta
                    fmt::format("take {} cannot be exported while its state is {}", take->take_id(),
                                api::format_enum(take->state()))};
     }
-    if (is_first) fmt::print(stderr, "waiting for the take's last frames to be saved\n");
+    if (is_first) print_diagnostic("waiting for the take's last frames to be saved\n");
     connection.loop.run_until_ready(connection.loop.sleep_for(100ms));
   }
 }
@@ -112,7 +113,7 @@ Result<exporting::ExportOptions> make_export_options(const ExportArguments& argu
   if (!status) return status.error();
   if (isatty(STDERR_FILENO) != 0) {
     options.report_progress = [](double fraction) {
-      fmt::print(stderr, "\rexporting: {:3.0f}%{}", 100 * fraction, fraction >= 1 ? "\n" : "");
+      print_diagnostic("\rexporting: {:3.0f}%{}", 100 * fraction, fraction >= 1 ? "\n" : "");
     };
   }
   return options;
@@ -170,8 +171,8 @@ Status run_take_export(const ApiConnection& connection, TakeId take_id,
   const Result<api::Take> take = wait_until_finished(connection, take_id, arguments.revision);
   if (!take) return take.error();
   if (!take->is_complete()) {
-    fmt::print(stderr, "revision {} of the take may lack audio; `cuckoo take show` tells whose\n",
-               take->revision());
+    print_diagnostic("revision {} of the take may lack audio; `cuckoo take show` tells whose\n",
+                     take->revision());
   }
   const Result<exporting::ExportOptions> options = make_export_options(arguments, *take);
   if (!options) return options.error();
