@@ -39,5 +39,8 @@ this much between two changes of `SIOCOUTQ`:
 | 1,400 bytes | Up to 128 kB | 260 kB |
 | 536 bytes | Up to 124 kB | 130 to 196 kB |
 
-So smaller segments do not remove the limit, nor did writes of 1,000 bytes (128 kB). A client can resume with `Range`.
+An allowance for the bytes that a client has accepted would be given to one that has stopped as well: 128 kB at 1 kB/s
+is 128 s, against the promised 30 s. So it was not added.
+
+Smaller segments do not remove the limit, nor did writes of 1,000 bytes (128 kB). A client can resume with `Range`.
 Expected failure: `HttpTest.CutsADownloadThatIsReadSlowerThanOneWindowUpdatePerTimeout`.

@@ -15,7 +15,7 @@ class SpeakerProbe {
   void add_output(Duration first_sample_time, std::span<const float> samples);
 
  private:
-  void measure_playout(const PlayoutRecord& playout, int64_t sample_index);
+  void measure_playout(const PlayoutRecord& playout, int64_t sample_index, double rate);
 
   const RoomHistory& room_;
   ClientHistory& client_;

@@ -96,9 +96,11 @@ class Run {
       prepare_local_rooms(std::move(plans), context);
     }
     const Status status = choose_start_time(context);
-    if (status) run_load(context);
-    std::ranges::move(testbed_.stop_client_hosts(),
-                      std::back_inserter(history_.run.harness_errors));
+    if (status) {
+      run_load(context);
+    } else {
+      stop_clients();
+    }
     for (const RoomDriver& room : rooms_)
       history_.run.schedule_accuracy.merge_from(room.get_schedule_accuracy());
     rooms_.clear();
@@ -167,6 +169,11 @@ class Run {
                              -to_seconds(start_delay))};
   }
 
+  void stop_clients() {
+    std::ranges::move(testbed_.stop_client_hosts(),
+                      std::back_inserter(history_.run.harness_errors));
+  }
+
   void run_load(RunContext& context) {
     FaultInjector faults(context, scheduler_, testbed_.get_cluster(), history_.run);
     testbed_.get_cluster().start_cpu_probes();
@@ -174,10 +181,12 @@ class Run {
     history_.run.cpu_probes = testbed_.get_cluster().stop_cpu_probes(context.start_time);
     const bool is_complete = have_rooms_ended && await_late_takes() && read_takes();
     if (is_complete && !options_.take_path.empty()) save_take();
+    stop_clients();
     if (options_.shards == nullptr) return;
     faults.stop_recording();
+    // Until then, other shards read from this host's nodes, and unclosed rooms receive its mixes.
+    record_status(wait_for_shards("clients stopped", kShardEndTimeout));
     record_status(wait_for(options_.send_taps()));
-    // Until then, other shards read from this host's nodes.
     record_status(wait_for(merge_shard_faults(*options_.shards, history_.run, kShardEndTimeout)));
     flush_shard_answers();
   }

@@ -1,2 +1,2 @@
-cuckoo_add_module(markers DEPENDS cuckoo_base
-  TEST_DEPENDS cuckoo_audio cuckoo_mixer_engine PkgConfig::samplerate)
+cuckoo_add_module(markers DEPENDS cuckoo_base cuckoo_audio
+  TEST_DEPENDS cuckoo_mixer_engine PkgConfig::samplerate)

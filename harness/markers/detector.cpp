@@ -1,5 +1,7 @@
 #include "harness/markers/detector.h"
 
+#include "audio/interpolator.h"
+
 namespace cuckoo::markers {
 namespace {
 
@@ -10,15 +12,33 @@ constexpr int kWindowStepSamples = 120;
 constexpr double kClearConfidence = 6;
 constexpr double kWeakConfidence = 2.5;
 
+/// Undoes the resampling of the frame at `audio[start]`. At 1,500 ppm, it shifts the highest
+/// carriers by a third of their spacing. Returns nullopt unless `audio` holds the whole frame.
+std::optional<BandSpectrum> analyze_frame(std::span<const float> audio, int64_t start,
+                                          size_t seat_index, double rate) {
+  using audio::Interpolator;
+  const int margin = rate == 1 ? 0 : Interpolator::kRadius;
+  const double end = static_cast<double>(start + margin) + kFrameSamples / rate;
+  if (start < margin || end > static_cast<double>(audio.size())) return std::nullopt;
+  if (rate == 1) return BandSpectrum(audio.subspan(start).first<kFrameSamples>(), seat_index);
+  const Interpolator& interpolator = Interpolator::get_instance();
+  std::array<float, kFrameSamples> samples;
+  for (int i = 0; i < kFrameSamples; ++i) {
+    const double position = i / rate;
+    const auto index = static_cast<int>(position);
+    samples[i] = interpolator.interpolate_sample(&audio[start + index], position - index);
+  }
+  return BandSpectrum(samples, seat_index);
+}
+
 }  // namespace
 
 std::optional<double> locate_marker(std::span<const float> audio, int64_t expected_index,
-                                    size_t seat_index, MarkerId id) {
+                                    size_t seat_index, MarkerId id, double rate) {
   const auto match_window = [&](int shift, int max_offset) -> MarkerMatch {
-    const int64_t start = expected_index + shift;
-    if (start < 0 || start + kFrameSamples > std::ssize(audio)) return {};
-    const BandSpectrum spectrum(audio.subspan(start).first<kFrameSamples>(), seat_index);
-    MarkerMatch match = spectrum.match_marker(id, max_offset);
+    const auto spectrum = analyze_frame(audio, expected_index + shift, seat_index, rate);
+    if (!spectrum) return {};
+    MarkerMatch match = spectrum->match_marker(id, max_offset);
     match.offset_samples += shift;
     return match;
   };

@@ -11,7 +11,8 @@ inline constexpr int kSearchSamples = 1440;
 
 /// Looks for the marker `id` of a voice in `seat_index`, whose frame should start at
 /// `audio[expected_index]`. Returns how many samples later it starts, or nullopt if it is absent.
+/// `audio` plays `rate` samples of the song per sample.
 std::optional<double> locate_marker(std::span<const float> audio, int64_t expected_index,
-                                    size_t seat_index, MarkerId id);
+                                    size_t seat_index, MarkerId id, double rate = 1);
 
 }  // namespace cuckoo::markers

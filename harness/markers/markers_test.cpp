@@ -155,5 +155,52 @@ TEST_P(MixedMarkers, SurviveTwoOpusPassesInALossyMixOfEight) {
   }
 }
 
+/// The highest band loses most to resampling, and to the codec.
+class ResampledMarkers : public testing::TestWithParam<double> {
+ protected:
+  static constexpr uint32_t kFrameCount = 1000;
+  static constexpr size_t kSeatIndex = 2;
+
+  /// Returns the offsets of the voiced frames, which are expected `delay_samples` too early.
+  [[nodiscard]] std::vector<std::optional<double>> locate_markers(double assumed_rate,
+                                                                  int delay_samples) const {
+    const Voice voice(kSeed + kSeatIndex, kSeatIndex, 0.9);
+    std::vector<std::optional<double>> offsets;
+    for (uint32_t frame = 5; frame < kFrameCount; ++frame) {
+      if (!voice.is_voiced(frame)) continue;
+      const double position = frame * kFrameSamples + engine_->get_delay_samples();
+      offsets.push_back(locate_marker(samples_, std::llround(position / GetParam()) - delay_samples,
+                                      kSeatIndex, {kSeed + kSeatIndex, frame}, assumed_rate));
+    }
+    return offsets;
+  }
+
+ private:
+  const std::unique_ptr<engine::MixEngine> engine_ =
+      engine::create_mix_engine(engine::EngineKind::kMdct, kMaxSeats);
+  const std::vector<float> samples_ =
+      resample_audio(mix_eight_voices(*engine_, kFrameCount + 10, 0)[0].samples, 1 / GetParam());
+};
+
+INSTANTIATE_TEST_SUITE_P(Rates, ResampledMarkers, testing::Values(0.998, 1.002));
+
+TEST_P(ResampledMarkers, AreFoundAtTheirRateAndStillShowAMisalignment) {
+  const auto uncorrected = locate_markers(1, 0);
+  EXPECT_GT(std::count(uncorrected.begin(), uncorrected.end(), std::nullopt), 0);
+  for (const int delay_samples : {0, 528}) {
+    for (const std::optional<double>& offset : locate_markers(GetParam(), delay_samples))
+      EXPECT_NEAR(offset.value_or(1e9), delay_samples, 24);
+  }
+}
+
+TEST_P(ResampledMarkers, AreMatchedByNoiseNoMoreOftenAtTheirRate) {
+  const auto count_matches = [&](double assumed_rate) {
+    const auto offsets = locate_markers(assumed_rate, 3 * kFrameSamples);
+    return std::ranges::count_if(offsets, &std::optional<double>::has_value);
+  };
+  // Both counts are near 45, and their difference has a standard deviation of up to 10.
+  EXPECT_LE(count_matches(GetParam()), count_matches(1) + 20);
+}
+
 }  // namespace
 }  // namespace cuckoo::markers

@@ -44,7 +44,9 @@ HostTap::HostTap(tap::PacketTap tap, std::vector<SocketAddress> addresses, Shard
       addresses_(std::move(addresses)),
       shards_(shards),
       thread_([this](const std::stop_token& stop) {
-        while (status_ && !stop.stop_requested()) {
+        // The kernel delivers packets late, so the last read is a whole interval after the stop.
+        for (bool is_last_read = false; status_ && !is_last_read;) {
+          is_last_read = stop.stop_requested();
           std::this_thread::sleep_for(tap::kReadInterval);
           status_ = tap_.read_packets();
         }

@@ -122,6 +122,16 @@ class HarnessTest(unittest.TestCase):
                                  and record["room"] == room["room"])
                 self.assertIn(dict(room["mixer_nodes"])[placement["mixer_ids"][0]], own_mixers)
 
+    def test_taps_cover_a_room_that_is_never_closed(self) -> None:
+        # The room moves to another host's mixer, and then loses the only coordinator.
+        coordinator_kill = "{at_s = 5.5, action = 'kill', target = 'coordinator:0'}"
+        self.rehearse_hosts(Path(os.environ["CUCKOO_PROGRAM"]).parent, 4,
+                            "--set", "rooms[0].count=1", "--set", "sealing_period_s=1",
+                            "--set", f"faults=[{MIXER_KILL}, {coordinator_kill}]")
+        (self.directory / "hosts/merged").rename(self.directory / "output")
+        self.assertGreater(self.read_report()["checks"]["failover_gap"]["cases"], 0)
+        self.assertNotIn("no tap file has", self.run_harness("check", "output").stdout)
+
     def test_a_host_that_cannot_start_stops_the_others(self) -> None:
         programs = Path(os.environ["CUCKOO_PROGRAM"]).parent
         # Without a PATH, the first host finds no etcd.
