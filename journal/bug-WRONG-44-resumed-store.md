@@ -29,7 +29,7 @@ One read of etcd after each failed report. While two processes with one id run, 
 
 ## A replacement at the same address
 
-The resumed store could then answer until the first poll or probe showed it the mark. After a gap of 1 s in its requests, `RequestGate` now holds its
+The resumed store could then answer until the first poll or probe showed it the mark. After a gap of 2 s in its requests, `RequestGate` now holds its
 answers until it has read its report from etcd, or for 2 s, in which a peer's poll shows the mark. Appends are not held. That costs one read of etcd
 after each pause or partition, and 2 s while etcd is down. `Trust.StoreThatResumesAtItsReplacementsAddressGivesNoOldAnswer` fails without it.
 

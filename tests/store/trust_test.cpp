@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "store/replica/request_gate.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -309,6 +310,21 @@ TEST(Trust, StoreThatResumesAtItsReplacementsAddressGivesNoOldAnswer) {
   EXPECT_FALSE(read_from_resumed_store(true, true));
   EXPECT_FALSE(read_from_resumed_store(true, false));
   EXPECT_FALSE(read_from_resumed_store(false, true));
+}
+
+TEST(Trust, RequestGateReopensWithoutEtcdWhileHeldPollsTimeOut) {
+  simulator::Simulation simulation;
+  simulator::Node node(simulation, "store-0");
+  RequestGate gate(node.process);
+  gate.set_check([] { return make_ready_future<Status>(Error{ErrorCode::kUnavailable, "down"}); });
+  ASSERT_TRUE(gate.admit_request());
+  simulation.world.run_for(3s);
+  // A poll's timeout, plus the interval to the next one.
+  for (const bool is_admitted : {false, false, true, true}) {
+    EXPECT_EQ(gate.admit_request(), is_admitted);
+    simulation.world.run_for(1400ms);
+  }
+  node.process.kill();
 }
 
 TEST(Trust, KnownIssueReplacedStoreThatResumesWithoutEtcdOrAPeerGivesAnOldAnswer) {

@@ -3,7 +3,8 @@
 namespace cuckoo::store {
 namespace {
 
-constexpr Duration kMaxRequestGap = 1s;
+/// Exceeds a poll's timeout plus its interval. Otherwise a held poll would cause the next gap.
+constexpr Duration kMaxRequestGap = 2s;
 /// Peers and mixers show their write marks within this time, also while etcd is down.
 constexpr Duration kGapCheckTimeout = 2s;
 constexpr Duration kGapCheckRetryDelay = 100ms;
