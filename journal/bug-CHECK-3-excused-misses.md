@@ -29,5 +29,5 @@ No time limit applies to a take without a quorum, or to admission without a coor
 
 **What remains.** `alignment` cannot locate a marker in speaker output next to a time stretch or after a concealed
 frame, and a weak marker can pass for one frame. With taps, `timeliness` cannot see a constant delay of the mixer. The
-regression for seed 31000243 still shortens its store outages. The full seed had a gap of 305 ms at 992 s, which was not
-traced and depends on the simulator's draws, so it has no test.
+regression for seed 31000243 still shortens its store outages. The full seed had a gap of 305 ms at 992 s, which is
+[MISS-61](bug-MISS-61-standby-clock-drift.md).

@@ -52,4 +52,6 @@ of 24.
   beatboxer. The `pass` parameter overrides the rule. Expected failure: `ExportTest.ACoughReplacesTheEarlierPass`.
 - A take's link figures lack what a mixer counted in the second before it crashed, as the promise says. Only that process
   knew which frames were late. Expected failure: `TakeLinksTest.FiguresOmitAGapJustBeforeACrash`.
-- The violations on several hosts cannot be repeated on one machine, and have no test.
+- The violations on several hosts cannot be repeated on one machine, and have no test. Those of `alignment` were all in one shard,
+  whose load generator was up to 637 ms late. A false violation has been fixed since ([WRONG-66](bug-WRONG-66-alignment-in-reference-run.md)),
+  but it is too rare to explain them.

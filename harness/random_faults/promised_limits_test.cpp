@@ -85,6 +85,31 @@ TEST(SlowExpectedFailureTest, Miss10RoomThatLosesAllItsMixers) {
   }
 }
 
+TEST(SlowExpectedFailureTest, Miss61FailoverToAStandbyWhoseClockHasDrifted) {
+  workload::Workload workload = *workload::parse_workload(R"(
+    name = "standby-clock-drift"
+    seed = 1
+    duration_s = 5010
+    cluster = { mixers = 3, thread_seat_limit = 30 }
+    faults = [{ at_s = 5, action = "partition", target = "mixer:all", from = ["mixers"] },
+              { at_s = 5000, action = "kill", target = "mixer:busiest" }]
+    [links.home]
+    delay_ms = 32
+    jitter_ms = 2
+    [[rooms]]
+    count = 1
+    singers = { 2 = 1 }
+    links = { home = 1 }
+    audio_fraction = 0
+    songs = 0
+  )");
+  // The seed chooses the clocks' skews, and some pairs of mixers have nearly the same.
+  double longest_gap_ms = 0;
+  for (; workload.seed <= 12 && longest_gap_ms <= kPromisedGapMs; ++workload.seed)
+    longest_gap_ms = get_longest_gap_ms(summarize_simulation(workload));
+  expect_known_miss("MISS-61", longest_gap_ms, kPromisedGapMs);
+}
+
 TEST(SlowExpectedFailureTest, Miss9MemberWhoReturnsWithoutASeat) {
   const auto history = simulator::simulate_workload(
       load_small_workload("faults/client-long-absences", {"client_events[0].fraction=0.6"}));

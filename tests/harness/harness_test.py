@@ -130,7 +130,7 @@ class HarnessTest(unittest.TestCase):
                             "--set", f"faults=[{MIXER_KILL}, {coordinator_kill}]")
         (self.directory / "hosts/merged").rename(self.directory / "output")
         self.assertGreater(self.read_report()["checks"]["failover_gap"]["cases"], 0)
-        self.assertNotIn("no tap file has", self.run_harness("check", "output").stdout)
+        self.assertNotIn("no tap file has", json.dumps(self.read_report()))
 
     def test_a_host_that_cannot_start_stops_the_others(self) -> None:
         programs = Path(os.environ["CUCKOO_PROGRAM"]).parent
