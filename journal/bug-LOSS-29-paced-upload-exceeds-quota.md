@@ -7,7 +7,8 @@ chunks that LOSS-5 allows a member. The rest would get 429 for good.
 
 **Cause.** A paced request had 10 frames, and each request is a chunk.
 
-**Fix.** A request has at least 1/2,048 of the take's backlog.
+**Fix.** A paced request has at least 1/2,048 of the take's backlog. The first version applied that to every request, and
+a tester showed that a short `cuckoo_upload_spool` on a slow link then saved nothing.
 
 **Cost.** With over 7 minutes of backlog, paced requests are larger and rarer: 14 kB at one hour.
 

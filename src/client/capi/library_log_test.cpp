@@ -34,6 +34,8 @@ void redirect_errors_to_closed_pipe() {
 
 /// Forks while the queue's thread is blocked with queued lines. Exits with the child's status.
 void log_in_forked_child() {
+  // Runs after the library's handler. LeakSanitizer would report the parent's thread in the child.
+  CUCKOO_CHECK(std::atexit([] { _exit(0); }) == 0);
   const int stderr_copy = dup(STDERR_FILENO);
   redirect_output_to_unread_pipe();
   for (int index = 0; index < 4000; ++index) log_warning("parent {:1000}", index);

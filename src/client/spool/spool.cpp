@@ -11,8 +11,8 @@ constexpr Duration kMinUploadBackoff = 250ms;
 constexpr Duration kMaxUploadBackoff = 4s;
 constexpr Duration kSeatPollInterval = 2s;
 constexpr size_t kMinUploadFrames = 10;
-/// A request has at least this fraction of a take's backlog, because the stores accept only 16,384
-/// uploaded chunks per member and take. Eight hours then need under 11,000 requests.
+/// A paced request has at least this fraction of a take's backlog, because the stores accept only
+/// 16,384 uploaded chunks per member and take. Eight hours then need under 11,000 requests.
 constexpr size_t kMaxBacklogToRequestRatio = 2048;
 constexpr Duration kPacingPeriod = 1s;
 constexpr double kUploadHeaderBytes = 600;
@@ -266,9 +266,7 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
       if (std::ranges::none_of(entries_, &SpooledTake::needs_upload, &Entry::take)) break;
       const std::shared_ptr<SpooledTake> take = choose_take();
       if (!take) continue;
-      const pb::UploadRequest request =
-          take->make_upload(std::clamp(take->get_unsaved_count() / kMaxBacklogToRequestRatio,
-                                       upload_frame_count_, protocol::kMaxUploadFrames));
+      const pb::UploadRequest request = take->make_upload(get_request_frame_count(*take));
       if (!is_upload_due(request)) continue;
       last_upload_time_ = scheduler_.now();
       const Result<pb::UploadResponse> response =
@@ -279,6 +277,12 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
       if (entry != entries_.end()) apply_response(*entry, request, response);
     }
     is_uploading_ = false;
+  }
+
+  [[nodiscard]] size_t get_request_frame_count(const SpooledTake& take) const {
+    if (scheduler_.now() >= pacing_end_) return upload_frame_count_;
+    return std::clamp(take.get_unsaved_count() / kMaxBacklogToRequestRatio, upload_frame_count_,
+                      protocol::kMaxUploadFrames);
   }
 
   [[nodiscard]] bool is_upload_due(const pb::UploadRequest& request) const {

@@ -658,6 +658,15 @@ TEST_F(SpoolTest, APacedUploadOfALongBacklogStaysWithinTheStoresChunkQuota) {
   EXPECT_LT(request_count, 11'000);
 }
 
+TEST_F(SpoolTest, TheFirstUnpacedRequestOfALongBacklogIsSmall) {
+  options.storage = nullptr;
+  begin_take();
+  capture_frames(200'000);
+  release_whole_take();
+  ASSERT_TRUE(world.run_until([&] { return !stem.empty(); }, 1s));
+  EXPECT_EQ(stem.size(), 10);
+}
+
 TEST_F(SpoolTest, ManyRefusedRequestsLeaveAValidDeclaration) {
   begin_take();
   capture_frames(2000);
