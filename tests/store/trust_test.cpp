@@ -396,6 +396,27 @@ TEST(Trust, MarkOfAnUploadDoesNotOutliveTheRebuildOfItsDisk) {
   EXPECT_TRUE(cluster.verify_take(take_id));
 }
 
+TEST(Trust, MarksOfARemovedStoreDoNotDamageItsSuccessor) {
+  StoreCluster cluster(4);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  cluster.kill_store(0);
+  cluster.record_takes(10);
+  cluster.start_store(0);
+  ASSERT_TRUE(cluster.wait_for(cluster.get_client().drain_store("store-3")));
+  ASSERT_TRUE(cluster.wait_until_settled());
+  cluster.kill_store(3);
+  cluster.stores[3].disk.wipe_contents();
+  cluster.run_for(25s);
+  ASSERT_FALSE(find_store(*cluster.get_map(), "store-3"));
+  cluster.start_store(3);
+  cluster.run_for(15s);
+  // A store that finds itself damaged starts another incarnation.
+  const auto snapshot =
+      cluster.wait_for(read_placement_snapshot(cluster.stores[0].node->key_value_store));
+  EXPECT_EQ(snapshot->reports.at("store-3").incarnation(),
+            snapshot->map->stores(*find_store(*snapshot->map, "store-3")).first_incarnation());
+}
+
 TEST(Trust, NewStoresThatRestartBeforeTheyLearnTheFirstMapNeedNoOperator) {
   StoreCluster cluster(2);
   cluster.add_store("");

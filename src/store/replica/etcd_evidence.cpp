@@ -48,7 +48,7 @@ Detached EtcdEvidence::follow_etcd() {
     co_await scheduler.sleep_for(kEvidencePollInterval);
     if (!replica_.is_loaded()) continue;
     if (replica_.get_trust() == pb::TRUST_VERIFIED) {
-      if (scheduler.now() < cleanup_time) continue;
+      if (scheduler.now() < cleanup_time && !has_obsolete_marks()) continue;
       std::ignore = co_await check_recorded_marks();
       cleanup_time = scheduler.now() + kMarkCleanupInterval;
       continue;
@@ -113,6 +113,8 @@ Future<Status> EtcdEvidence::check_recorded_marks() {
   cluster::KeyValueStore& key_value_store = replica_.environment.key_value_store;
   cluster::RangeRequest request{.prefix = get_write_mark_prefix(replica_.node_id),
                                 .limit = kMarksPerPage};
+  const uint64_t incarnation = replica_.get_incarnation();
+  const bool are_marks_obsolete = has_obsolete_marks();
   for (bool has_more = true; has_more;) {
     const auto page = co_await key_value_store.get_range(request);
     if (!page) co_return page.error();
@@ -126,7 +128,7 @@ Future<Status> EtcdEvidence::check_recorded_marks() {
       if (!mark.ParseFromString(entry.value) ||
           entry.key != make_write_mark_put(replica_.node_id, mark).key)
         continue;
-      replica_.check_write_mark(mark, false);
+      if (!are_marks_obsolete) replica_.check_write_mark(mark, false);
       needs_cleanup |= mark.incarnation() != replica_.get_incarnation();
       if (entry.key != cleanup.puts[0].key) cleanup.deletes.push_back(entry.key);
     }
@@ -134,6 +136,7 @@ Future<Status> EtcdEvidence::check_recorded_marks() {
     const auto revision = co_await key_value_store.commit(cleanup);
     if (!revision) co_return revision.error();
   }
+  if (are_marks_obsolete) joined_incarnation_ = incarnation;
   co_return Status();
 }
 

@@ -18,6 +18,10 @@ class EtcdEvidence {
   [[nodiscard]] pb::PlacementGroup get_inherited_sets(uint32_t group_index) const;
 
  private:
+  /// A store that has just joined the map inherits no writes from a removed one with its id.
+  [[nodiscard]] bool has_obsolete_marks() const {
+    return replica_.has_joined_map() && joined_incarnation_ != replica_.get_incarnation();
+  }
   Detached follow_etcd();
   Future<> read_start_map();
   Future<Status> merge_decided_seals();
@@ -27,6 +31,8 @@ class EtcdEvidence {
 
   Replica& replica_;
   uint64_t checked_incarnation_ = 0;
+  /// It has joined the map, and then deleted the earlier marks under its id.
+  uint64_t joined_incarnation_ = 0;
   /// The first map with this store that start_map_incarnation_ has read from etcd.
   MapPointer start_map_;
   uint64_t start_map_incarnation_ = 0;

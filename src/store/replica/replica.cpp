@@ -73,6 +73,12 @@ bool Replica::is_ready() const {
   return trust_ == pb::TRUST_VERIFIED || filter_unknown_fences(current_groups_).none();
 }
 
+bool Replica::has_joined_map() const {
+  const pb::PlacementMap& map = *placement_.get_map();
+  const std::optional<StoreIndex> index = find_store(map, node_id);
+  return index && map.stores(*index).first_incarnation() == incarnation_;
+}
+
 bool Replica::is_slow() const {
   return environment.scheduler.now() - last_fast_write_time_ > kSlowWindow;
 }
@@ -275,7 +281,7 @@ void Replica::apply_map() {
   const pb::PlacementMap& map = *placement_.get_map();
   const std::optional<StoreIndex> own_index = find_store(map, node_id);
   const uint64_t first_incarnation = own_index ? map.stores(*own_index).first_incarnation() : 0;
-  if (first_incarnation == incarnation_) {
+  if (has_joined_map()) {
     mark_verified();
     is_rebuilt_ = false;
   }

@@ -72,6 +72,8 @@ class Replica {
     return identity_ && placement_.get_map() && !placement_.is_foreign();
   }
   [[nodiscard]] bool is_ready() const;
+  /// True if the store entered the placement map in this incarnation. Requires is_loaded().
+  [[nodiscard]] bool has_joined_map() const;
   PlacementCache& get_placement() { return placement_; }
   [[nodiscard]] const PlacementCache& get_placement() const { return placement_; }
   QuorumCaller make_caller() { return {environment.transport, placement_}; }

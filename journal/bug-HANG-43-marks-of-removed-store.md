@@ -1,0 +1,13 @@
+# HANG-43: the write marks of a removed store made its successor damaged
+
+**Found by.** The take store's fixer, in a rerun of `tests/repro/operator/replaced_store_stays_drained.py`. Its control failed once, and in 1 of 12 further runs.
+
+**Symptom.** A drained store left the map, and joined again with a new disk. Up to 10 s later it found itself damaged. If another store had died meanwhile, their groups stopped.
+
+**Cause.** etcd kept the old disk's marks under the store's id. Since the second fix of [LOSS-7](bug-LOSS-7-hidden-rollback.md), mixers record such marks too, which made this common.
+
+**Fix.** A store that has just joined the map deletes the marks under its id at once, without checking them. A removed store was in no replica set, so no quorum depends on its writes.
+
+**Cost.** One read of etcd when a store joins.
+
+**Tests.** `Trust.MarksOfARemovedStoreDoNotDamageItsSuccessor` fails without the fix.
