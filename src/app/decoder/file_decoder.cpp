@@ -290,6 +290,14 @@ class FileDecoder {
     return std::max(stream_->start_time, timestamp);
   }
 
+  /// Audio that was copied out of an MP4 video without an edit list starts at `origin_s`, and the
+  /// duration of its first packet still includes the video's reorder delay.
+  [[nodiscard]] bool may_keep_reorder_delay(double origin_s) const {
+    const std::optional<int64_t> timestamp = get_mp4_timestamp(stream_, 0);
+    return container_->nb_streams == 1 && timestamp &&
+           std::abs(convert_to_seconds(*timestamp) - origin_s) <= kEditListResolutionS;
+  }
+
   /// Removes the encoder's delay, or writes the silence before a track that starts late.
   Status align_first_frame() {
     const double origin_s = get_origin_s();
@@ -297,11 +305,13 @@ class FileDecoder {
     const double time_s =
         frame_->pts == AV_NOPTS_VALUE ? origin_s : convert_to_seconds(frame_->pts);
     // A muxer puts the delay before the track's start wherever the timeline has space for it.
-    if (packet_time_s - origin_s > (has_timeline() ? kMaxLeadS : kTimestampToleranceS)) {
+    const double max_lead_s =
+        has_timeline() && !may_keep_reorder_delay(origin_s) ? kMaxLeadS : kTimestampToleranceS;
+    if (packet_time_s - origin_s > max_lead_s) {
       output_start_s_ = origin_s;
       return write_gap(time_s - origin_s);
     }
-    max_ignored_gap_s_ = std::max(origin_s - time_s, 0.0);
+    first_frame_time_s_ = time_s;
     const double delay_s = get_unstated_delay_s();
     output_start_s_ = has_timeline() ? time_s + delay_s : origin_s;
     writer_.skip_leading_samples(std::llround(delay_s * kSampleRate));
@@ -335,8 +345,11 @@ class FileDecoder {
     if (frame_->pts == AV_NOPTS_VALUE) return {};
     const double time_s = convert_to_seconds(frame_->pts);
     double gap_s = time_s - next_time_s_.value_or(time_s);
-    if (next_time_s_) {
-      const double ignored_s = std::clamp(gap_s, 0.0, std::exchange(max_ignored_gap_s_, 0));
+    if (next_time_s_ && first_frame_time_s_) {
+      // The first picture, which can move the origin, can follow the first frame in the file.
+      const double max_ignored_s = std::max(get_origin_s() - *first_frame_time_s_, 0.0);
+      first_frame_time_s_.reset();
+      const double ignored_s = std::clamp(gap_s, 0.0, max_ignored_s);
       gap_s -= ignored_s;
       output_start_s_ += ignored_s;
     }
@@ -401,9 +414,9 @@ class FileDecoder {
   std::optional<int64_t> demuxer_error_offset_;
   /// The file's time of the first written sample.
   double output_start_s_ = 0;
-  /// How much of a gap after the first frame precedes the origin. A copy of an MP4 track without an
-  /// edit list keeps that gap.
-  double max_ignored_gap_s_ = 0;
+  /// Set until the second frame. A copy of an MP4 track without an edit list has a gap between the
+  /// two, whose part before the origin is ignored.
+  std::optional<double> first_frame_time_s_;
   /// By the index of each other stream that has had a packet.
   std::map<int, int64_t> first_timestamps_;
   bool has_placeholder_size_ = false;

@@ -268,6 +268,20 @@ TEST_F(AudioTimelineTest, ACopiedVideoIsAlignedAtEveryFrameRate) {
   }
 }
 
+TEST_F(AudioTimelineTest, CopiesOfAFragmentedVideoAreAlignedIfNoPictureComesFirst) {
+  const std::string video_path = path + ".mp4";
+  // In the second copy, the first picture is stored after the first audio packet.
+  for (const char* arguments : {"-vn -f mp4", "-bsf:v setts=pts=PTS:dts=DTS+0.02/TB -f matroska"}) {
+    encode_voice(
+        fmt::format("-f lavfi -i testsrc=d=6:s=64x64 -c:v libx264 -bf 3 -c:a aac "
+                    "-movflags frag_keyframe+empty_moov {0} && "
+                    "ffmpeg -nostdin -y -v error -i {0} -c copy {1}",
+                    video_path, arguments));
+    EXPECT_NEAR(measure_delay_ms(), 0, 2) << arguments;
+  }
+  std::filesystem::remove(video_path);
+}
+
 TEST_F(AudioTimelineTest, ALateTrackKeepsItsDistanceFromH264InMatroska) {
   for (const char* arguments : {"", "-avoid_negative_ts make_zero"}) {
     for (const int frame_rate : {5, 25}) {
