@@ -21,3 +21,6 @@ ms per node between rounds, from 150 ms to 1 s. Only a failure of the relay itse
 `control_plane_benchmark DIR 2000 2:10 2:10 60:60 2:20 2:20` on four shared cores did not collapse, and logged no
 takeover. In the overload, 35,424 commands failed, a creation took up to 4.1 s and a take up to 38 s. From 20 to 40 s
 after it, 1 command failed, but 122 creations were still refused. The ceiling itself is unchanged.
+
+Probes also sustained an overload in a small cluster. [HANG-22](bug-HANG-22-stop-wave-on-starved-etcd.md) has that fix, and the expected
+failure for an etcd that still collapses.

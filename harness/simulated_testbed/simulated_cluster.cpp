@@ -73,6 +73,7 @@ SimulatedCluster::~SimulatedCluster() {
 Result<load::ClusterAccess> SimulatedCluster::start_nodes() {
   load::ClusterAccess access{.api_key = kApiKey};
   if (hooks_.adjust_network) hooks_.adjust_network(simulation_.network);
+  if (hooks_.adjust_etcd) hooks_.adjust_etcd(simulation_.etcd, simulation_.world);
   for (const NodeRef& node : load::list_nodes(spec_)) {
     if (node.role == Role::kStore && hooks_.adjust_disk) hooks_.adjust_disk(machines_[node].disk);
     if (node.role == Role::kCoordinator) access.coordinator_addresses.push_back(get_origin(node));

@@ -16,6 +16,8 @@ struct ClusterHooks {
   std::function<void(harness::SimulatedDisk&)> adjust_disk;
   /// Called before any node starts.
   std::function<void(Network&)> adjust_network;
+  /// Called before any node starts.
+  std::function<void(Etcd&, World&)> adjust_etcd;
 };
 
 /// The production mixers, stores and coordinators, on simulated processes, disks and etcd.

@@ -102,6 +102,12 @@ void Etcd::run_election() {
   }
 }
 
+void Etcd::enqueue_request(Process& member, std::function<void()> execute) {
+  if (service_time_ == Duration()) return execute();
+  queue_end_time_ = std::max(queue_end_time_, timers_.now()) + service_time_;
+  member.schedule_after(queue_end_time_ - timers_.now(), std::move(execute));
+}
+
 void Etcd::execute_request(Process& member, bool is_write, Time deadline, SeededRandom random,
                            std::function<void()> apply) {
   if (!is_serving(member)) {
@@ -151,8 +157,10 @@ cluster::MemberSelector::Sender<T> EtcdClient::make_sender(
           SeededRandom random(seed);
           const Promise<Result<T>> promise;
           const Time deadline = member.now() + kServerRequestTimeout * random.draw_index(2);
-          etcd.execute_request(member, is_write, deadline, random, [&etcd, promise, apply] {
-            promise.resolve(apply(etcd.key_space_, etcd.timers_.now()));
+          etcd.enqueue_request(member, [=, &etcd, &member] {
+            etcd.execute_request(member, is_write, deadline, random, [&etcd, promise, apply] {
+              promise.resolve(apply(etcd.key_space_, etcd.timers_.now()));
+            });
           });
           return promise.get_future();
         });

@@ -30,6 +30,8 @@ class Etcd {
   /// Added to the 1 to 3 ms that a write takes. Past KeyValueStore::kTimeout, writes time out and
   /// then commit.
   void set_commit_delay(Duration delay) { commit_delay_ = delay; }
+  /// Requests share one queue, and each takes this long, even if its client has timed out.
+  void set_service_time(Duration service_time) { service_time_ = service_time; }
   /// Only clients compact the history from now on, as within the packaged retention of an hour.
   void disable_auto_compaction() { has_auto_compaction_ = false; }
   /// Direct access for tests. Watchers see a change within 100 ms.
@@ -52,6 +54,7 @@ class Etcd {
   [[nodiscard]] bool is_serving(const Process& member) const;
   void run_timers();
   void run_election();
+  void enqueue_request(Process& member, std::function<void()> execute);
   void execute_request(Process& member, bool is_write, Time deadline, SeededRandom random,
                        std::function<void()> apply);
   void notify_watches();
@@ -63,6 +66,8 @@ class Etcd {
   Process* leader_ = nullptr;
   std::optional<Time> election_time_;
   Duration commit_delay_{};
+  Duration service_time_{};
+  Time queue_end_time_;
   bool has_auto_compaction_ = true;
   uint64_t timer_count_ = 0;
   cluster::Revision next_compaction_revision_ = 0;

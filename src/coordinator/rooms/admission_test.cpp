@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "coordinator/test_cluster.h"
 #include "store/client/placement_map.h"
 
@@ -314,6 +316,16 @@ TEST_F(AdmissionTest, KeyOfAClosedRoomThatStillSavesIsAConflict) {
   record.mutable_state()->set_is_closed(true);
   ASSERT_TRUE(key_space.commit({.puts = {{key, record.SerializeAsString()}}}));
   EXPECT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 409);
+}
+
+// Expected failure (WRONG-69): without etcd, a used key cannot be told from a new one.
+TEST_F(AdmissionTest, KnownIssueRetryIsRefusedWhileEtcdIsUnreachable) {
+  start_mixers({800});
+  ASSERT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 201);
+  simulation.etcd.kill_all_members();
+  const std::string body = call_api("POST", "/v1/rooms", "", make_key_header()).body;
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(body, testing::Not(testing::HasSubstr("no_capacity"))) << "WRONG-69", "WRONG-69");
 }
 
 TEST_F(AdmissionTest, RetryThatIsShedFromTheQueueReturnsItsRoom) {
