@@ -49,6 +49,7 @@ class MixerNode final : public Mixer {
     drain_once_replaced();
     if (options_.count_tunnel_datagrams) measure_tunnel_load();
     reload_rooms_after_etcd_loss();
+    check_rooms_after_disconnection();
     cluster::serve_relay_requests(environment, directory);
     exchange_link_shares(context_, rooms_);
   }
@@ -107,6 +108,24 @@ class MixerNode final : public Mixer {
       if (std::exchange(known_count, count) == count) continue;
       for (const auto& [room_id, room] : RoomTable::RoomMap(rooms_.get_rooms()))
         room->reload_record();
+    }
+  }
+
+  /// A room may have been placed again meanwhile, and its members stay as long as this mixer is
+  /// healthy. Reads one record at a time, because all mixers do this after an outage of etcd.
+  Detached check_rooms_after_disconnection() {
+    const cluster::NodeDirectory& directory = context_.directory;
+    for (bool is_due = false;;) {
+      const Duration lease_age = directory.get_lease_age();
+      co_await environment_.scheduler.sleep_for(kMaintenanceInterval);
+      is_due |= !directory.is_connected() || directory.get_lease_age() < lease_age;
+      if (!is_due || !directory.is_connected()) continue;
+      const RoomTable::RoomMap rooms = rooms_.get_rooms();
+      is_due = false;
+      for (auto room = rooms.begin(); room != rooms.end() && !is_due; ++room) {
+        const Status status = co_await room->second->check_replacement();
+        is_due = !status;
+      }
     }
   }
 

@@ -54,6 +54,8 @@ class RoomController final : public RoomLog::Owner,
   void receive_notice(const Notice& notice);
   /// Makes a primary read the record from etcd again.
   void reload_record() { log_->reclaim_record(); }
+  /// Makes a primary give up the room if etcd names a later one. Fails if etcd does not answer.
+  Future<Status> check_replacement();
   void remove_room();
 
   [[nodiscard]] bool is_primary() const { return protocol::get_primary_id(epoch_) == get_own_id(); }

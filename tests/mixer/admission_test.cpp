@@ -280,7 +280,7 @@ Duration measure_command_latency(MixerCluster& cluster, RoomId room_id) {
   request.set_room_id(room_id);
   request.set_timeout_ms(15'000);
   std::optional<Future<Result<pb::Empty>>> takeover;
-  for (const int rank : {2, 1}) {
+  for (int rank = placement.mixers_size() - 1; rank > 0; --rank) {
     const MixerHost& standby = cluster.get_placed_mixer(room_id, rank);
     if (standby.node.process.is_alive()) {
       takeover = cluster.get_backend().transport.call<pb::Empty>(placement.mixers(rank).node_id(),
@@ -313,6 +313,33 @@ TEST(RoomWithoutConnectedMembersTest, ExpectedFailureMiss47MemberVanishesWithThe
   cluster.mixers[0].node.process.kill();
   const Duration latency = measure_command_latency(cluster, 1);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, 2s) << "MISS-47", "MISS-47");
+}
+
+TEST(Admission, FullStandbyTakesARoomFromAnUnregisteredPrimaryOnlyForACommand) {
+  MixerCluster cluster(3);
+  fill_mixers(cluster, 1);
+  cluster.mixers[2].node.process.kill();
+  cluster.run_for(10s);
+  cluster.simulation.network.add_partition({"mixer-0"}, {"etcd-0", "etcd-1", "etcd-2"});
+  cluster.run_for(10s);
+  ASSERT_EQ(get_reserved_seats(cluster, 1), MixerCluster::kThreadSeatLimit);
+  pb::AwaitTakeoverRequest request;
+  request.set_room_id(1);
+  request.set_timeout_ms(1000);
+  EXPECT_TRUE(call_mixer<pb::Empty>(cluster, 1, request));
+  cluster.run_for(2s);
+  EXPECT_EQ(&cluster.get_placed_mixer(1, 0), &cluster.mixers[1]);
+  EXPECT_EQ(get_reserved_seats(cluster, 1), MixerCluster::kThreadSeatLimit + 2);
+}
+
+TEST(Admission, ExpectedFailureMiss60CommandJustAfterTheCutWithAFullStandby) {
+  MixerCluster cluster(3);
+  fill_mixers(cluster, 1);
+  cluster.mixers[2].node.process.kill();
+  cluster.run_for(10s);
+  cluster.simulation.network.add_partition({"mixer-0"}, {"etcd-0", "etcd-1", "etcd-2"});
+  const Duration latency = measure_command_latency(cluster, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, 2s) << "MISS-60", "MISS-60");
 }
 
 TEST(Admission, StandbysLeaveTheRackOfANewPrimary) {

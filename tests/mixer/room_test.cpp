@@ -554,6 +554,31 @@ TEST_F(SingingRoom, MembersLeaveThreeCutOffMixersBeforeTheNextCommand) {
   expect_one_timely_segment();
 }
 
+TEST_F(SingingRoom, MembersLeaveAReplacedPrimaryThatRegainsEtcd) {
+  const pb::Placement placement = cluster.read_record(kRoom).state().placement();
+  const std::string spare_node_id = get_unplaced_node_id();
+  simulator::Network& network = cluster.simulation.network;
+  simulator::Network::HostSet former_hosts;
+  for (const pb::MixerEndpoint& endpoint : placement.mixers())
+    former_hosts.insert(endpoint.node_id());
+  const auto etcd_partition = network.add_partition({"etcd-0", "etcd-1", "etcd-2"}, former_hosts);
+  // The new primary's notice to the former mixers is lost, and no rejoin reaches it meanwhile.
+  network.add_partition({spare_node_id}, former_hosts);
+  const auto join_partition = network.add_partition({spare_node_id}, {"first", "second"});
+  cluster.run_for(7s);
+  ASSERT_TRUE(recover_room(spare_node_id, placement));
+  network.heal_partition(etcd_partition);
+  cluster.run_for(2s);
+  network.heal_partition(join_partition);
+  cluster.run_for(8s);
+  for (const TestSinger* singer : {first, second})
+    EXPECT_EQ(singer->session->get_room_state().placement().mixers(0).node_id(), spare_node_id);
+  first->events.clear();
+  ASSERT_TRUE(apply_command(pb::COMMAND_SEEK, 7));
+  cluster.run_for(1s);
+  expect_one_timely_segment();
+}
+
 TEST_F(SingingRoom, MembersFindARoomThatWasPlacedAgainBeyondTheReachOfItsMixers) {
   const pb::Placement placement = cluster.read_record(kRoom).state().placement();
   const std::string spare_node_id = get_unplaced_node_id();

@@ -147,8 +147,12 @@ protocol::Health RoomController::get_primary_health() const {
 
 protocol::Health RoomController::get_standby_health() const {
   protocol::Health health = health_.get_standby_health();
+  // A primary without etcd can neither apply a command nor name a standby that has seats.
+  const bool is_needed =
+      has_waiting_command() &&
+      context_.directory.find_node(get_state().placement().mixers(0).node_id()) == nullptr;
   // No other rank declines the rooms of a draining primary.
-  health.is_draining = context_.is_draining || !has_reserve();
+  health.is_draining = context_.is_draining || (!has_reserve() && !is_needed);
   return health;
 }
 
@@ -511,6 +515,20 @@ Detached RoomController::check_silent_primary() {
   const bool has_members = co_await check_primary_has_members(placement.mixers(0));
   if (has_members || is_removed_ || epoch_ != initial_epoch) co_return;
   if (primary_silence_ > timeout || is_takeover_urgent(stored.state())) take_over();
+}
+
+Future<Status> RoomController::check_replacement() {
+  if (is_removed_ || !is_primary() || !is_established()) co_return Status();
+  const auto self = shared_from_this();
+  const auto entry = co_await context_.environment.key_value_store.get(
+      cluster::get_room_key(get_state().room_id()));
+  if (!entry) co_return entry.error();
+  pb::RoomRecord stored;
+  // A record that is gone may have been closed by a later primary.
+  if (!is_removed_ && (entry->revision == 0 || (stored.ParseFromString(entry->value) &&
+                                                stored.state().placement().epoch() > epoch_)))
+    reload_record();
+  co_return Status();
 }
 
 Future<bool> RoomController::check_primary_has_members(pb::MixerEndpoint primary) {

@@ -1,0 +1,18 @@
+# MISS-60: rooms stayed on a mixer without etcd, and their commands failed
+
+**Found by.** An independent tester, failover.
+
+**Symptom.** With two of six mixers of a full cluster cut from etcd, 2 to 4 of 240 rooms did not move, and their commands got 504 for as long as the cut lasted.
+
+**Cause.** Their one working standby was at its seat limit and declined. Without etcd, the primary could not name another.
+
+**Fix.** Such a standby accepts the room while a command waits and the primary's registration has ended. A thread that already mixes as many members as
+its limit still declines a room with members.
+
+**Cost.** The standby can exceed its seat limit by those rooms, as after a crash.
+
+**Tests.** `Admission.FullStandbyTakesARoomFromAnUnregisteredPrimaryOnlyForACommand`, `tests/repro/history/rooms_stay_on_mixers_without_etcd.py`.
+
+**Remaining.** Commands in the first seconds, before the registration ends, still miss their limit
+(`Admission.ExpectedFailureMiss60CommandJustAfterTheCutWithAFullStandby`). The tester also saw 2 or 3 of 112 rooms without members
+stay on mixers that were cut from the stores; that was not addressed.
