@@ -17,3 +17,6 @@ can stay unready until that one's lease ends.
 
 **Tests.** `EventFeedTest.CursorSurvivesRestartsThatWaitOnlyForReadiness` and
 `IndexerTest.RestartedIndexerIsReadyOnlyOnceItsSuccessorHasTheEvents`.
+
+**Upgrade.** An independent tester of the fixes, API, lost the feed by restarting six coordinators of f00763d 50 ms after each was ready.
+By reading, a successor of that release claims to have the events before it has copied them. The upgrade steps now ask for a pause.

@@ -19,3 +19,7 @@ help a cluster in which any song ended.
 
 **What remains.** A cut of over an hour can still lose the events, because an unlimited history would fill etcd's quota.
 `EventFeedTest.CursorIsLostIfAllIndexersAreCutFromEtcdBeyondItsRetention` is an expected failure.
+
+An independent tester of the fixes, API, showed that 150 s are enough if a fourth coordinator reaches etcd: it becomes an indexer without
+the events, and compacts. Waiting for the absent ones was rejected, because commands go on meanwhile, and at the peak their history would fill
+etcd's quota. `EventFeedTest.CursorIsLostIfASuccessorServesWhileAllIndexersAreCutFromEtcd` is an expected failure.

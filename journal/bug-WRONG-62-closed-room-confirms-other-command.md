@@ -10,5 +10,6 @@
 the mixer's own `find_first_result`.
 
 **Cost.** The coordinator's library depends on the mixer's. One other user in 65,536 has the same hash, as in WRONG-54.
+The stored value has another form than in unreleased builds since MISS-16, so beside those a retry can get 404 or 409. f00763d has no such value.
 
 **Tests.** `ClosedRoomTest.IdOfACommandForAnotherUserIsAConflict`; `tests/repro/history/closed_room_confirms_other_command.py`.

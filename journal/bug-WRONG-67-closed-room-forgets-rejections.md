@@ -12,3 +12,6 @@ of an applied command that was not among the last 64 events.
 **Cost.** A larger etcd value for 10 minutes, at most as large as the record.
 
 **Tests.** `ClosedRoomTest.RetryOfARejectedCommandIsRejectedAgain`.
+
+**Regression.** An independent tester of the fixes, API, found that the first version kept only 32 of the last 64 commands if they were
+over 10 minutes old. `CommandHistoryTest.DeletedRoomKeepsItsLastCommandsOfAnyAge` covers that.

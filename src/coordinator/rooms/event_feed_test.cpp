@@ -270,6 +270,21 @@ TEST_F(EventFeedTest, CursorIsLostIfAllIndexersAreCutFromEtcdBeyondItsRetention)
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read_events(origins[0], cursor)) << "LOSS-27", "LOSS-27");
 }
 
+// Expected failure (LOSS-27): the successor has no earlier events, and compacts etcd's history.
+TEST_F(EventFeedTest, CursorIsLostIfASuccessorServesWhileAllIndexersAreCutFromEtcd) {
+  simulation.etcd.disable_auto_compaction();
+  restart_coordinator("spare");
+  world.run_for(3s);
+  const std::string cursor = get_cursor();
+  create_room();
+  const auto partition = simulation.network.add_partition({origins.begin(), origins.end()},
+                                                          {"etcd-0", "etcd-1", "etcd-2"});
+  world.run_for(200s);
+  simulation.network.heal_partition(partition);
+  world.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read_events(origins[0], cursor)) << "LOSS-27", "LOSS-27");
+}
+
 TEST_F(EventFeedTest, CursorAndEventsOfALostEtcdAreNotServed) {
   for (int round = 0; round < 12; ++round) {
     const std::string old_cursor = get_cursor();

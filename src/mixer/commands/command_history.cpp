@@ -85,8 +85,9 @@ pb::RoomRecord extract_results(const pb::RoomRecord& record) {
   *results.mutable_applied_commands() = record.applied_commands();
   *results.mutable_rejected_commands() = record.rejected_commands();
   *results.mutable_rejected_command_ids() = record.rejected_command_ids();
+  // The recent events count at any age, so no entry may expire.
   for (const pb::RoomEvent& event : record.recent_events())
-    retain_result(results, event, event.tick());
+    retain_result(results, event, /*current_tick=*/0);
   return results;
 }
 

@@ -1,3 +1,5 @@
+#include "mixer/commands/command_history.h"
+
 #include "mixer/commands/record_erasure.h"
 #include "mixer/commands/test_record.h"
 
@@ -50,6 +52,18 @@ TEST_F(CommandHistoryTest, IdOfACommandForAnErasedUserIsAConflictForAnotherUser)
   EXPECT_EQ(decide_command(record, request)->sequence(), sequence);
   request.mutable_command()->set_user_id("bob");
   EXPECT_TRUE(decide_command(record, request).has_error(ErrorCode::kConflict));
+}
+
+TEST_F(CommandHistoryTest, DeletedRoomKeepsItsLastCommandsOfAnyAge) {
+  ASSERT_TRUE(join_room("ana", 1));
+  std::vector<pb::RoomCommandRequest> requests;
+  for (; std::ssize(requests) < 60; tick += 1min / kFrameDuration) {
+    requests.push_back(make_request(pb::COMMAND_SET_READY, "ana", true));
+    ASSERT_TRUE(apply_decision(decide_command(record, requests.back())));
+  }
+  const pb::RoomRecord results = extract_results(record);
+  for (const pb::RoomCommandRequest& request : requests)
+    EXPECT_TRUE(find_first_result(results, request).value_or(Error{ErrorCode::kNotFound, ""}));
 }
 
 }  // namespace
