@@ -37,6 +37,17 @@ While one of its stores is down or slow, a mixer commits to etcd up to 10 times 
 run of 20 s with 40 rooms on three mixers and four shared cores, `store_marks/` had 15 commits with all stores up and 341 with one down (0 and
 8 before).
 
+A slow etcd adds up to 400 ms more. An independent tester measured the p99 age of unsaved audio, in one run of 8 s each:
+
+| Fault | Before | After |
+|---|---|---|
+| A slow store | 260 ms | 320 ms |
+| A slow store, and stalls of 350 ms in etcd | 280 ms | 600 ms |
+| A dead store, and the same stalls | 260 ms | 640 ms |
+| Stalls of 1.5 s in a store, and a frozen etcd | 260 ms | 740 ms |
+
+So a slow store now does delay saves, which S20 rules out, by the time of the commit.
+
 ## Tests
 
 `HiddenRollback.FirstRevisionHasAnUpload`, `FirstRevisionHasTheChunkOfADeadMixer` and
@@ -66,8 +77,12 @@ A, C and etcd have the same state and receive the same messages in both runs. In
 give the same answer in run 1, and it lacks the write. No timeout tells a slow etcd from one that is down, so an etcd that
 does not confirm a mixer's marks in time counts as down. The write is back when B returns.
 
-The model exempts exactly this: a write that A has lost, whose mark etcd lost or could not be given, once A has finished its comparison
-without B. Other chunks of the same run, and a loss of etcd before the write or after the comparison, are not exempt.
+The model's exemption begins when A has finished its comparison without B, and lacks a write whose mark etcd lost or could not be given. Other chunks of the
+same run, and a loss of etcd before the write or after the comparison, are not exempt. An independent review found it still wider than the proof in three ways:
+
+- A missed take state switches off both checks of order for the rest of the run, for every revision and after B has returned.
+- That includes the reuse of a revision's number, which [could be avoided](bug-WRONG-2-revision-reused.md).
+- A chunk stays exempt if etcd returns while its mixer still runs. `MarkRecorder` does not retry after 400 ms, because an old mark can make a rebuilt disk damaged.
 
 ## Rejected options
 

@@ -33,4 +33,5 @@ fails with `IGNORES_DECIDED_SEALS`.
 The marks alone are not enough: a reader can see a revision before its key is deleted.
 The revision still goes back if etcd loses its data between the seal and the rolled-back store's comparison, and no node that saw the seal is left
 (`HiddenRollback.KnownIssueRevisionGoesBackAfterALossOfEtcdAndTheSealer`). [LOSS-7](bug-LOSS-7-hidden-rollback.md#what-remains-and-why) proves that
-three stores cannot avoid that.
+three stores cannot avoid that. A later seal can then give the lost revision's number other content. The proof does not cover that: S7 asks only for a higher number, so a store that
+has skipped a replica could leave numbers out. It is unfixed, because manifests list their earlier revisions by position.

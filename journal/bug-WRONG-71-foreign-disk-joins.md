@@ -9,7 +9,8 @@
 **Fix.** A disk joins only a map that is related to its own, which without an id means a common `first_incarnation`, or one whose id is from the secret with which the disk last ran in its
 confirmed cluster. `DiskIdentity.secret_cluster_id` keeps that, which covers HANG-32.
 
-**Cost.** If empty stores have formed a new cluster, an own disk needs `accept-data-loss` when it missed the secret's rotation or was last written by f00763d.
+**Cost.** If empty stores have formed a new cluster, an own disk needs `accept-data-loss` when it missed the secret's rotation or was last written by f00763d
+(`Placement.KnownIssueDisksThatMissedASecretRotationNeedAnOperatorInANewMap`).
 
 **Tests.** `Placement.DiskOfAnotherClusterWithTheSameAddressesIsRefused` and `DiskOfAnotherClusterFromBeforeClusterIdsIsRefusedAndKeepsItsTakes` fail without the fix;
 `tests/repro/store/foreign_disk_at_same_address_joins.py`.

@@ -16,7 +16,11 @@
 // The last three exempt one kind of write: replica 0 has lost it, no running node has its write
 // mark, and replica 0 has then finished its comparison without the write's other replica, while
 // etcd lacked the mark. That is so only if etcd has lost its data since the write, or was
-// unreachable when a mixer saved the chunk. journal/bug-LOSS-7-hidden-rollback.md has the proof.
+// unreachable when a mixer saved the chunk. After a missed take state, the last two are not checked
+// for the rest of the run. journal/bug-LOSS-7-hidden-rollback.md has the proof and its limits.
+//
+// Proposals are ordered by ballot here, which suffices for one loss of etcd. seal_order.pml has
+// the order that the stores use.
 //
 // pass: -DHAS_DISK_FAULT
 // pass: -DHAS_DISK_FAULT -DHAS_UPLOADS

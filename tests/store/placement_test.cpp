@@ -243,12 +243,8 @@ TEST(Placement, OperatorCanStartAnInitializedClusterAfreshAfterALossOfEtcd) {
   for (size_t index = 3; index < 6; ++index) EXPECT_TRUE(cluster.stores[index].service->is_ready());
 }
 
-TEST(Placement, StoresThatOnceMissedTheirMountsAcceptTheirDisksAfterASecretRotation) {
-  StoreCluster cluster;
-  const std::vector<TakeId> take_ids = cluster.record_takes(5);
-  ++cluster.options.cluster_id;
-  for (size_t index = 0; index < 3; ++index) cluster.start_store(index);
-  ASSERT_TRUE(cluster.wait_until_settled());
+/// Loses etcd, lets the stores form a new cluster on empty disks, and restarts them on their own.
+void miss_mounts_after_loss_of_etcd(StoreCluster& cluster) {
   kill_all_stores(cluster);
   const auto partition_id = cut_callers_from_etcd(cluster);
   cluster.simulation.etcd.lose_all_data();
@@ -266,6 +262,29 @@ TEST(Placement, StoresThatOnceMissedTheirMountsAcceptTheirDisksAfterASecretRotat
     cluster.stores[index].disk.restore_image(images[index]);
     cluster.start_store(index);
   }
+}
+
+TEST(Placement, StoresThatOnceMissedTheirMountsAcceptTheirDisksAfterASecretRotation) {
+  StoreCluster cluster;
+  const std::vector<TakeId> take_ids = cluster.record_takes(5);
+  ++cluster.options.cluster_id;
+  for (size_t index = 0; index < 3; ++index) cluster.start_store(index);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  ASSERT_NO_FATAL_FAILURE(miss_mounts_after_loss_of_etcd(cluster));
+  ASSERT_TRUE(cluster.wait_until_settled());
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+}
+
+TEST(Placement, KnownIssueDisksThatMissedASecretRotationNeedAnOperatorInANewMap) {
+  StoreCluster cluster;
+  const std::vector<TakeId> take_ids = cluster.record_takes(5);
+  ++cluster.options.cluster_id;
+  ASSERT_NO_FATAL_FAILURE(miss_mounts_after_loss_of_etcd(cluster));
+  cluster.run_for(30s);
+  const bool is_readable = static_cast<bool>(cluster.read_take(take_ids[0]));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable) << "WRONG-6", "WRONG-6");
+  cluster.options.accepts_data_loss = true;
+  for (size_t index = 0; index < 3; ++index) cluster.start_store(index);
   ASSERT_TRUE(cluster.wait_until_settled());
   EXPECT_TRUE(cluster.verify_takes(take_ids));
 }

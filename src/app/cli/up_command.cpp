@@ -16,6 +16,7 @@ using local_cluster::LocalCluster;
 constexpr int kMaxMixerCount = 1000;
 constexpr int kMaxStoreCount = 100;
 constexpr int kMaxCoordinatorCount = 9;
+constexpr Duration kSlowStartDuration = 20s;
 
 struct UpOptions {
   local_cluster::ClusterOptions cluster{.base_port = 7400};
@@ -146,7 +147,17 @@ Status run_local_cluster(UpOptions options) {
   log_info("starting {} processes; each logs to {}", cluster.get_processes().size(),
            (options.cluster.data_directory / "NODE/log").string());
   status = cluster.start_nodes();
-  if (status) status = cluster.wait_until_ready([&] { return wait_for_signal(1ms); });
+  Time hint_time = is_initialized ? loop.now() + kSlowStartDuration : Time::max();
+  const auto poll_start = [&] {
+    if (loop.now() > hint_time) {
+      hint_time = Time::max();
+      log_warning(
+          "not ready yet. If etcd and every store have lost their data, the stores wait for it "
+          "(docs/runbooks/etcd-lost.md)");
+    }
+    return wait_for_signal(1ms);
+  };
+  if (status) status = cluster.wait_until_ready(poll_start);
   if (is_stopping) return {};
   if (status) status = save_node_counts(options);
   if (status) status = cluster.mark_initialized();

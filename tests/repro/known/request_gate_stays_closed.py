@@ -13,7 +13,7 @@ import time
 import fault_cluster
 
 READ_COUNT = 6
-MAX_READ_S = 2
+MAX_READ_S = 1
 
 
 def run_scenario(cluster, has_trigger):
