@@ -26,5 +26,8 @@ net, because in a large cluster twelve mixers would otherwise each keep seats fo
 
 **Cost.** One more pass over the mixers per admission. The sum is as old as the last poll, so a burst can still pass it.
 
-**Tests.** `AdmissionTest.FreeSeatsAreKeptForTheExcessOfOtherMixers`. The script now shows 720 of 720. As the tester wrote it, it lost a rack 2 s after the last
-restart, which still put 260 seats on a mixer with a limit of 240. It now waits 30 s for the rooms to be rebalanced.
+**Tests.** `AdmissionTest.FreeSeatsAreKeptForTheExcessOfOtherMixers`. The script now shows 720 of 720 seats, and passes if the rack is lost
+30 s later (`tests/repro/history/rack_lost_after_rebalancing.py`).
+
+**Still open.** `rack_restart_overadmits.py` loses the rack 2 s after the last restart, which put 260 seats on a mixer with a limit of 240. The reserve assumes
+that each mixer is within its capacity, which holds again only after rebalancing. No fix was tried. `Admission.ExpectedFailureMiss3RackLostBeforeRebalancing` shows it.

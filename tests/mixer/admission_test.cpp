@@ -364,6 +364,37 @@ TEST(Admission, StandbysLeaveTheRackOfANewPrimary) {
   EXPECT_EQ(cluster.read_record(1).state().sequence(), state.sequence());
 }
 
+TEST(Admission, ExpectedFailureMiss3RackLostBeforeRebalancing) {
+  constexpr uint32_t kSeatLimitFactor = 6;
+  MixerCluster cluster(0);
+  const auto start_mixer = [&] {
+    const size_t index = cluster.mixers.size();
+    cluster.mixers.emplace_back(cluster, "mixer-" + std::to_string(index), kSeatLimitFactor,
+                                index % 6 < 3 ? "rack-0" : "rack-1");
+  };
+  while (cluster.mixers.size() < 6) start_mixer();
+  cluster.run_for(4s);
+  RoomId room_id = 1;
+  for (size_t index = 0; index < 6; ++index) {
+    while (cluster.create_room(room_id, 4, index)) ++room_id;
+  }
+  for (size_t index = 0; index < 6; ++index) {
+    cluster.simulation.world.wait_for(cluster.mixers[index].mixer->drain());
+    cluster.mixers[index].node.process.exit();
+    start_mixer();
+    cluster.run_for(2s);
+  }
+  for (const size_t index : {6, 7, 8}) cluster.mixers[index].node.process.kill();
+  cluster.run_for(12s);
+  uint32_t max_seats = 0;
+  for (const size_t index : {9, 10, 11})
+    max_seats = std::max(max_seats, get_reserved_seats(cluster, index));
+  std::cout << "most seats on a mixer: " << max_seats << '\n';
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_LE(max_seats, kSeatLimitFactor * MixerCluster::kThreadSeatLimit + 4) << "MISS-3",
+      "MISS-3");
+}
+
 /// One mixer with a seat limit of 360, whose seats are priced at 44 us.
 class TunnelAdmissionTest : public testing::Test {
  protected:

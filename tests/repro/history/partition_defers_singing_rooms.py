@@ -1,5 +1,5 @@
-"""Five of six mixers of a full cluster are cut off from the other nodes for 50 s. The singers reach
-every node throughout, and their rooms keep playing on those mixers.
+"""Five of six mixers of a full cluster are cut off from the other nodes for 20 s, then for 50 s.
+The singers reach every node throughout, and their rooms keep playing on those mixers.
 
 Right (B11, L16, L20): 40 s after the partition, every room's seats are reserved, no mixer serves
 more than its limit, and no take was stopped. Control: all six mixers are cut off.
@@ -14,7 +14,7 @@ MIXER_COUNT = 6
 SEAT_LIMIT = 60
 ROOM_COUNT = 26
 ROOM_SEATS = 8
-PARTITION_S = 50
+PARTITION_LENGTHS_S = (20, 50)
 RECOVERY_S = 40
 
 
@@ -31,7 +31,7 @@ def report_mixers(testbed, phones, label):
     return status["reserved_seats"], max(served_seats)
 
 
-def measure_partition(testbed, cut_count):
+def measure_partition(testbed, cut_count, partition_s):
     """Returns whether the state after the partition is right, and a description."""
     room_ids = [testbed.create_room(seat_count=ROOM_SEATS) for _ in range(ROOM_COUNT)]
     phones = [
@@ -43,7 +43,7 @@ def measure_partition(testbed, cut_count):
         testbed.send_command(room_id, "play")
     time.sleep(2)
     cut_id = testbed.cut_links(testbed.list_nodes("mixer")[:cut_count], testbed.list_nodes())
-    time.sleep(PARTITION_S)
+    time.sleep(partition_s)
     report_mixers(testbed, phones, f"{cut_count} mixers cut off")
     testbed.restore_links(cut_id)
     for elapsed_s in range(10, RECOVERY_S + 1, 10):
@@ -62,8 +62,11 @@ def measure_partition(testbed, cut_count):
 
 
 def check_case(testbed):
-    is_control_correct, _ = measure_partition(testbed, MIXER_COUNT)
-    return *measure_partition(testbed, MIXER_COUNT - 1), is_control_correct
+    is_control_correct, _ = measure_partition(testbed, MIXER_COUNT, PARTITION_LENGTHS_S[0])
+    verdicts, descriptions = zip(
+        *(measure_partition(testbed, MIXER_COUNT - 1, length) for length in PARTITION_LENGTHS_S)
+    )
+    return all(verdicts), "; ".join(descriptions), is_control_correct
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 The six mixers are in two racks. Control: each is in its own rack.
 
 Right (B11, L17): the reserved seats stay within the advertised capacity, so that the loss of a
-rack, once the rooms are rebalanced, leaves no mixer above its seat limit.
+rack leaves no mixer above its seat limit.
 """
 
 import signal
@@ -15,7 +15,6 @@ from testbed import wait_until
 MIXER_COUNT = 6
 SEAT_LIMIT = 240
 ROOM_SEATS = 4
-REBALANCE_TIME_S = 30
 
 
 def fill_cluster(testbed):
@@ -57,14 +56,13 @@ def measure_excess(testbed, rack_count):
     return reserved_seats, capacity
 
 
-def check_case(testbed):
+def check_case(testbed, rebalance_time_s=0):
     control_seats, control_capacity = measure_excess(testbed, MIXER_COUNT)
     for room in testbed.require_api("GET", "/v1/rooms?limit=1000")["rooms"]:
         testbed.send_command(room["room_id"], "close")
     wait_until(lambda: not testbed.require_api("GET", "/v1/rooms")["rooms"], 30, "rooms to close")
     seats, capacity = measure_excess(testbed, 2)
-    time.sleep(REBALANCE_TIME_S)
-    report_seats(testbed, "rebalanced")
+    time.sleep(rebalance_time_s)
     for name, rack in testbed.racks.items():
         if rack == "rack-0":
             testbed.stop_node(name)
@@ -79,7 +77,11 @@ def check_case(testbed):
     )
 
 
-if __name__ == "__main__":
+def run_check(check):
     large_testbed.run_case(
-        check_case, 12000, mixers=MIXER_COUNT, up_arguments=[f"--thread-seat-limit={SEAT_LIMIT}"]
+        check, 12000, mixers=MIXER_COUNT, up_arguments=[f"--thread-seat-limit={SEAT_LIMIT}"]
     )
+
+
+if __name__ == "__main__":
+    run_check(check_case)
