@@ -12,4 +12,5 @@ a tester showed that a short `cuckoo_upload_spool` on a slow link then saved not
 
 **Cost.** With over 7 minutes of backlog, paced requests are larger and rarer: 14 kB at one hour.
 
-**Test.** `SpoolTest.APacedUploadOfALongBacklogStaysWithinTheStoresChunkQuota`.
+**Tests.** `SpoolTest.APacedUploadOfALongBacklogStaysWithinTheStoresChunkQuota`,
+`SpoolTest.TheFirstUnpacedRequestOfALongBacklogIsSmall`, `tests/repro/client/long_backlog_stalls_short_uploads.py`.
