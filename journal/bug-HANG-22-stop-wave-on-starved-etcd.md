@@ -36,4 +36,5 @@ fix's first version and 800 rooms, 32 takes were late, against 62.
 `MemberSelectorTest.SmallClusterProbesRarelyOnlyWhileEtcdAnswersSlowly` and `PlantedBug.LateSealFailsAllSavedAndItsFramesAreStillRead`.
 
 **What remains.** `SlowExpectedFailureTest.Hang22WaveOfStopsOnAStarvedEtcd` is an expected failure, and
-`tests/repro/overload/stop_wave_collapses_on_starved_etcd.py` fails.
+`tests/repro/overload/stop_wave_collapses_on_starved_etcd.py` fails. On a busy host, it had 45 and 461 late takes with the fix, and 116, 222 and 493
+without it. So the gain is shown only in the simulator, and the single runs above are within that spread.
