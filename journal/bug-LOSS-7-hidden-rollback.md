@@ -46,7 +46,7 @@ A slow etcd adds up to 400 ms more. An independent tester measured the p99 age o
 | A dead store, and the same stalls | 260 ms | 640 ms |
 | Stalls of 1.5 s in a store, and a frozen etcd | 260 ms | 740 ms |
 
-So a slow store now does delay saves, which S20 rules out, by the time of the commit.
+So a slow store now does delay saves, which S20 rules out, by the time of the commit ([MISS-62](bug-MISS-62-slow-store-delays-saves.md)).
 
 ## Tests
 

@@ -1,6 +1,7 @@
 // Saving while stores are slow, full, down or without power, or etcd is lost.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/store/store_cluster.h"
 
@@ -28,6 +29,29 @@ TEST(Fault, OneSlowFrozenOrDeadStoreDelaysNeitherSavesNorSeals) {
     EXPECT_TRUE(seal.is_ready());
     EXPECT_TRUE(cluster.verify_take(take_id));
   }
+}
+
+Duration measure_max_save_latency(Duration sync_delay, Duration commit_delay) {
+  StoreCluster cluster;
+  cluster.stores[0].disk.set_sync_delay(sync_delay);
+  cluster.simulation.etcd.set_commit_delay(commit_delay);
+  const TakeId take_id = cluster.draw_take_id();
+  for (uint32_t frame_index = 0; frame_index < 300; ++frame_index) {
+    cluster.append_range(take_id, frame_index, frame_index + 1);
+    cluster.run_for(kFrameDuration);
+  }
+  EXPECT_TRUE(cluster.wait_until_saved());
+  Duration max_latency{};
+  for (const auto& [frame, latency] : cluster.saved_frames)
+    max_latency = std::max(max_latency, latency);
+  return max_latency;
+}
+
+TEST(Fault, KnownIssueOneSlowStoreDelaysSavesByACommitToEtcd) {
+  EXPECT_LT(measure_max_save_latency(0ms, 300ms), 220ms);
+  const Duration latency = measure_max_save_latency(2s, 300ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, 220ms) << "MISS-62", "MISS-62");
+  EXPECT_LT(latency, 1s);
 }
 
 TEST(Fault, OutageOfEtcdBesideADeadStoreDelaysOnlyTheFirstSaves) {
