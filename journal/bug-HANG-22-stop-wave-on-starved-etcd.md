@@ -1,4 +1,4 @@
-# HANG-22: takes finish late when many rooms stop on a starved etcd (partly fixed)
+# HANG-22: takes finish late when many rooms stop on a starved etcd (open)
 
 **Found by.** A run at a tenth of the peak, and an independent tester, overload, who reproduced it on one machine.
 
@@ -10,8 +10,10 @@ had given up earlier, and reported such frames as lost.
 150 ms, changes member, and aborts and repeats its writes. Probes were about two thirds of the slow reads, and sustain the overload without
 any room. Nothing bounds the rooms that write at once, and a stop whose commit is late needs another.
 
-**Fix.** After two slow probes in a row, a node waits 1.5 s before it probes, probes once a second, and gives calls their full timeout.
-The harness waits for late takes, reads them, and fails the run only for their delay.
+**Fix.** Only the harness is fixed: it waits for late takes, reads them, and fails the run only for their delay.
+
+**A change that was undone.** In 3c25be9, after two slow probes in a row, a node waited 1.5 s before it probed, probed once a second, and gave calls
+their full timeout. It helped in the simulator:
 
 | Simulated: rooms, and etcd's time per request for 60 s | Slowest take before | After |
 |---|---|---|
@@ -19,7 +21,10 @@ The harness waits for late takes, reads them, and fails the run only for their d
 | 96, 7 ms | 59 s | 17 s |
 | 96, 10 ms | Not run | 58 s |
 
-**Cost.** While etcd counts as overloaded, a node needs up to 2.5 s to leave a dead member.
+On a busy host, the real script had 45 and 461 late takes with it, and 116, 222 and 493 without it, so no gain was shown there. It also broke C2.
+After three stalls of 0.6 s of an idle leader, nodes counted etcd as overloaded. When an independent tester then cut them from that member, the slowest
+command took 2.4 to 3.0 s in five of six cuts, against at most 1.3 s before (`tests/repro/history/etcd_member_cut_after_stalls.py`). The regression seed
+6429 failed `command_order` too. Resetting the count of slow probes at every quick answer was not tried.
 
 **Failed attempts.** On the real script, one run each:
 
@@ -29,12 +34,10 @@ The harness waits for late takes, reads them, and fails the run only for their d
 | Thresholds of 1.5 s for probes and 3 s for the loss of etcd, at all times | 363 |
 | Both | 36 |
 
-The last finished 447 takes during the fault instead of 43, but gives up fast failover from etcd and still misses the limit. With the
-fix's first version and 800 rooms, 32 takes were late, against 62.
+The last finished 447 takes during the fault instead of 43, but gives up fast failover from etcd and still misses the limit. With that
+change's first version and 800 rooms, 32 takes were late, against 62.
 
-**Tests.** `SlowEtcdOverloadTest.ProbesDoNotSustainTheOverloadOfAWaveOfStops`,
-`MemberSelectorTest.SmallClusterProbesRarelyOnlyWhileEtcdAnswersSlowly` and `PlantedBug.LateSealFailsAllSavedAndItsFramesAreStillRead`.
+The single runs above are within the spread of the unchanged code.
 
-**What remains.** `SlowExpectedFailureTest.Hang22WaveOfStopsOnAStarvedEtcd` is an expected failure, and
-`tests/repro/overload/stop_wave_collapses_on_starved_etcd.py` fails. On a busy host, it had 45 and 461 late takes with the fix, and 116, 222 and 493
-without it. So the gain is shown only in the simulator, and the single runs above are within that spread.
+**Tests.** `PlantedBug.LateSealFailsAllSavedAndItsFramesAreStillRead` covers the harness. The two `SlowExpectedFailureTest.Hang22*` tests are expected
+failures, and `tests/repro/overload/stop_wave_collapses_on_starved_etcd.py` fails.

@@ -22,5 +22,5 @@ ms per node between rounds, from 150 ms to 1 s. Only a failure of the relay itse
 takeover. In the overload, 35,424 commands failed, a creation took up to 4.1 s and a take up to 38 s. From 20 to 40 s
 after it, 1 command failed, but 122 creations were still refused. The ceiling itself is unchanged.
 
-Probes also sustained an overload in a small cluster. [HANG-22](bug-HANG-22-stop-wave-on-starved-etcd.md) has that fix, and the expected
-failure for an etcd that still collapses.
+Probes also sustained an overload in a small cluster. [HANG-22](bug-HANG-22-stop-wave-on-starved-etcd.md) has the failed attempt at that, and the expected
+failures.

@@ -15,8 +15,8 @@ hash in place of the id, so they stay in force. Members receive the event, so it
 their last event.
 
 An event without its user cannot be applied by a reader that is behind. So the primary waits until the user's last event
-is 1.5 s old. A standby that is still behind takes the whole record. A join grant omits those events, which makes the
-client take the state. A client that gets them over UDP drops the stale member at the erase event, which lists the
+is 1.5 s old. A standby that is still behind takes the whole record. A join grant omits those events if the client would apply them
+([WRONG-75](bug-WRONG-75-erasure-hides-take.md)), which makes the client take the state. A client that gets them over UDP drops the stale member at the erase event, which lists the
 seated members.
 
 **Cost.** A new command kind and optional record fields. An erasure takes one commit and two reads per room, and up to

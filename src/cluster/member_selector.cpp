@@ -13,14 +13,8 @@ constexpr Duration kProbeInterval = 150ms;
 constexpr Duration kMaxElectionDuration = 2500ms;
 constexpr Duration kSlowProbeIntervalPerNode = 5ms;
 constexpr Duration kMaxProbeInterval = 1s;
-/// A later answer selects no member, unless etcd is overloaded.
 constexpr Duration kProbeTimeout = 750ms;
 constexpr Duration kQuickProbeTimeout = 50ms;
-/// An election or a pause makes only one probe slow. More show a queue in etcd, which probes and
-/// repeated calls would lengthen.
-constexpr int kMinSlowProbesOfOverload = 2;
-constexpr Duration kOverloadPeriod = 5s;
-constexpr Duration kOverloadThreshold = 1500ms;
 
 }  // namespace
 
@@ -40,25 +34,6 @@ bool MemberSelector::select_member(size_t index) {
   return true;
 }
 
-bool MemberSelector::is_overloaded() const {
-  return slow_probe_count_ >= kMinSlowProbesOfOverload &&
-         scheduler_.now() < last_probe_time_ + kOverloadPeriod;
-}
-
-Duration MemberSelector::get_threshold() const {
-  return is_overloaded() ? kOverloadThreshold : get_slow_call_threshold(count_nodes_());
-}
-
-void MemberSelector::record_probe(Time start_time, bool has_succeeded) {
-  if (start_time < last_probe_time_) return;
-  if (start_time > last_probe_time_ + 2 * kOverloadPeriod) slow_probe_count_ = 0;
-  const Duration latency = scheduler_.now() - start_time;
-  // Without a slow answer before it, a timeout more probably means an outage.
-  if (!has_succeeded && (slow_probe_count_ == 0 || latency < kProbeTimeout)) return;
-  slow_probe_count_ = latency > kProbeInterval ? slow_probe_count_ + 1 : 0;
-  last_probe_time_ = scheduler_.now();
-}
-
 void MemberSelector::monitor_next_operation() {
   scheduler_.schedule_after(get_threshold(), [this, operation_id = operation_count_ + 1] {
     if (abort_functions_.contains(operation_id)) probe_members();
@@ -74,7 +49,7 @@ Detached MemberSelector::probe_members() {
                                   ? kProbeInterval
                                   : std::clamp<Duration>(kSlowProbeIntervalPerNode * count_nodes_(),
                                                          kProbeInterval, kMaxProbeInterval);
-    co_await scheduler_.sleep_for(is_overloaded() ? kMaxProbeInterval : interval);
+    co_await scheduler_.sleep_for(interval);
     if (probe != probe_) co_return;
     const bool is_silent = last_answer_time_ <= scheduler_.now() - get_threshold();
     if (is_silent) probe->last_lost_operation_id = operation_count_;
@@ -89,9 +64,8 @@ Detached MemberSelector::probe_member(size_t index) {
 
   const bool is_first = !std::exchange(probe->has_started, true);
   const Time start = scheduler_.now();
-  const Status status = co_await send_probe_(index, KeyValueStore::kTimeout);
-  record_probe(start, static_cast<bool>(status));
-  if (probe != probe_ || (scheduler_.now() - start > kProbeTimeout && !is_overloaded())) co_return;
+  const Status status = co_await send_probe_(index, kProbeTimeout);
+  if (probe != probe_) co_return;
   // A member that still answers calls is only slow. Leaving it would abort writes and restart
   // watches, and so add to the load that made it slow.
   if (last_answer_time_ > start - get_threshold() && (index != member_index_ || !status)) co_return;

@@ -55,9 +55,8 @@ class MemberSelector {
       monitor_next_operation();
       const Time start = scheduler_.now();
       Duration& attempt_timeout = attempt_timeouts_[static_cast<size_t>(idempotency)];
-      Result<T> reply = co_await make_abortable(send_request(
-          member_index_,
-          is_overloaded() ? deadline - start : std::min(attempt_timeout, deadline - start)));
+      Result<T> reply = co_await make_abortable(
+          send_request(member_index_, std::min(attempt_timeout, deadline - start)));
       attempt_timeout = std::max(kMinAttemptTimeout, 3 * (scheduler_.now() - start));
 
       const bool is_unknown = reply.has_error(ErrorCode::kUnknownOutcome);
@@ -126,9 +125,7 @@ class MemberSelector {
     bool has_started = false;
   };
 
-  [[nodiscard]] bool is_overloaded() const;
-  [[nodiscard]] Duration get_threshold() const;
-  void record_probe(Time start_time, bool has_succeeded);
+  [[nodiscard]] Duration get_threshold() const { return get_slow_call_threshold(count_nodes_()); }
   void monitor_next_operation();
   Detached probe_members();
   Detached probe_member(size_t index);
@@ -153,9 +150,6 @@ class MemberSelector {
   std::set<uint64_t> lasting_operation_ids_;
   uint64_t operation_count_ = 0;
   Time last_answer_time_ = Time::min();
-  /// Consecutive probes that were slow, each sent after the previous one had ended.
-  int slow_probe_count_ = 0;
-  Time last_probe_time_ = Time::min();
   /// By Idempotency. etcd silently drops a request when its leader changes, so the timeout is short
   /// unless requests have lately been slow.
   std::array<Duration, 2> attempt_timeouts_{kMinAttemptTimeout, kMinAttemptTimeout};

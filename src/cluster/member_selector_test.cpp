@@ -51,31 +51,5 @@ TEST_F(MemberSelectorTest, ProbesOftenDuringAnElectionAndRarelyAfterwards) {
   EXPECT_NEAR(probe_counts[1], 20, 1);
 }
 
-TEST_F(MemberSelectorTest, SmallClusterProbesRarelyOnlyWhileEtcdAnswersSlowly) {
-  Duration latency = 900ms;
-  int probe_count = 0;
-  const auto send_request = [&](size_t, Duration timeout) {
-    return reply_after(std::min(latency, timeout), latency <= timeout ? Status() : timeout_error);
-  };
-  MemberSelector small_selector(process, 3, 0, [&](size_t index, Duration timeout) {
-    ++probe_count;
-    return send_request(index, timeout);
-  });
-  const auto count_probes = [&](int call_count) {
-    probe_count = 0;
-    for (int index = 0; index < call_count; ++index) {
-      std::ignore = simulation.world.wait_for(
-          small_selector.call<Unit>(send_request, MemberSelector::Idempotency::kIdempotent));
-    }
-    return probe_count;
-  };
-  count_probes(4);
-  EXPECT_LT(count_probes(20), 100);
-  latency = 10ms;
-  count_probes(1000);
-  latency = 400ms;
-  EXPECT_GT(count_probes(1), 0);
-}
-
 }  // namespace
 }  // namespace cuckoo::cluster

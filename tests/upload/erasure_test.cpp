@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster/keys.h"
 #include "protocol/packet_type.h"
@@ -115,6 +116,33 @@ TEST_F(ErasureTest, LeavesNoIdInAGrantOrInEtcdAndKeepsTheRevocationAndTheMute) {
             mute.sequence());
   EXPECT_EQ(join_room(revoked_ticket).status, 403);
   EXPECT_THAT(join_room(create_ticket(kErasedUserId)).body, HasSubstr(R"("is_muted":true)"));
+}
+
+TEST_F(ErasureTest, GrantOfANewSeatHasTheEventsBeforeAnErasedOne) {
+  ASSERT_EQ(join_room(create_ticket("other-user")).status, 200);
+  apply_command(pb::COMMAND_LEAVE, "other-user");
+  ASSERT_EQ(join_room(create_ticket(kErasedUserId)).status, 200);
+  apply_command(pb::COMMAND_REMOVE, kErasedUserId);
+  ASSERT_TRUE(is_complete(erase_user(0)));
+
+  const std::string ticket = create_ticket("third-user");
+  ASSERT_EQ(join_room(ticket).status, 200);
+  EXPECT_THAT(join_room(ticket, true).body,
+              testing::AllOf(HasSubstr("other-user"), Not(HasSubstr(kErasedUserId))));
+}
+
+TEST_F(ErasureTest, KnownIssueGrantOfAKeptSeatLacksTheEventsBeforeAnErasedOne) {
+  const std::string ticket = create_ticket("third-user");
+  ASSERT_EQ(join_room(ticket).status, 200);
+  ASSERT_EQ(join_room(create_ticket("other-user")).status, 200);
+  apply_command(pb::COMMAND_LEAVE, "other-user");
+  ASSERT_EQ(join_room(create_ticket(kErasedUserId)).status, 200);
+  apply_command(pb::COMMAND_REMOVE, kErasedUserId);
+  ASSERT_THAT(join_room(ticket, true).body, HasSubstr("other-user"));
+  ASSERT_TRUE(is_complete(erase_user(0)));
+
+  const std::string grant = join_room(ticket, true).body;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(grant, HasSubstr("other-user")) << "WRONG-75", "WRONG-75");
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "coordinator/rooms/room_admission.h"
+#include "coordinator/rooms/room_placer.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -82,7 +83,7 @@ api::Node make_store_view(const pb::NodeRecord& record,
 }
 
 /// Returns why a room of the default size would be refused, or an empty string.
-std::string find_refusal_reason(const api::ClusterStatus& status,
+std::string find_refusal_reason(const api::ClusterStatus& status, const MixerMonitor& monitor,
                                 const Result<Duration>& commit_latency) {
   std::string reason = "no mixer answers";
   std::optional<uint32_t> max_room_seats;
@@ -99,7 +100,11 @@ std::string find_refusal_reason(const api::ClusterStatus& status,
   if (!commit_latency) return "writes to etcd fail: " + commit_latency.error().message;
   if (*commit_latency > RoomAdmission::kPlacementTimeout)
     return fmt::format("a write to etcd takes {} ms", *commit_latency / 1ms);
-  if (*max_room_seats >= kMaxSeats) return "";
+  if (*max_room_seats >= kMaxSeats) {
+    return are_free_seats_needed(monitor, kMaxSeats)
+               ? "the free seats are kept for mixers that are above their capacity"
+               : "";
+  }
   if (*max_room_seats < 2) return "the cluster is full";
   return fmt::format("the cluster is full for rooms of over {} seats", *max_room_seats);
 }
@@ -167,7 +172,8 @@ ApiReply ClusterApi::report_status(Future<> refreshed, Time min_store_status_tim
     status.set_reserved_seats(status.reserved_seats() + load.reserved_seats());
     status.set_member_count(status.member_count() + load.member_count());
   }
-  status.set_refusal_reason(find_refusal_reason(status, index_.get_barrier().get_commit_latency()));
+  status.set_refusal_reason(
+      find_refusal_reason(status, monitor_, index_.get_barrier().get_commit_latency()));
   co_return api::make_json_response(status);
 }
 

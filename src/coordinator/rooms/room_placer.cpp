@@ -36,20 +36,6 @@ bool has_free_seats(const MixerMonitor::Mixer& mixer, uint32_t seat_count) {
          mixer.load->reserved_seats() + seat_count <= mixer.load->seat_capacity();
 }
 
-/// True if the rooms of mixers that are above their capacity need the cluster's free seats. A mixer
-/// sees only the excess of its peers, which are not in its rack.
-bool are_free_seats_needed(const MixerMonitor& monitor, uint32_t seat_count) {
-  bool has_excess = false;
-  int64_t free_seats = 0;
-  for (const auto& [node_id, mixer] : monitor.get_mixers()) {
-    if (!mixer->load) continue;
-    has_excess |= mixer->load->reserved_seats() > mixer->load->seat_capacity();
-    free_seats += int64_t{mixer->load->seat_capacity()} - mixer->load->reserved_seats() -
-                  mixer->admitted_seats;
-  }
-  return has_excess && free_seats < seat_count;
-}
-
 /// Other coordinators are probably filling the mixer as fast, so its load is read again early.
 void record_admission(MixerMonitor::Mixer& mixer, uint32_t seat_count) {
   constexpr double kMaxUnreportedFraction = 0.03;
@@ -94,6 +80,18 @@ RoomId draw_room_id(const MixerMonitor& monitor, const MixerMonitor::Mixer& owne
 }
 
 }  // namespace
+
+bool are_free_seats_needed(const MixerMonitor& monitor, uint32_t seat_count) {
+  bool has_excess = false;
+  int64_t free_seats = 0;
+  for (const auto& [node_id, mixer] : monitor.get_mixers()) {
+    if (!mixer->load) continue;
+    has_excess |= mixer->load->reserved_seats() > mixer->load->seat_capacity();
+    free_seats += int64_t{mixer->load->seat_capacity()} - mixer->load->reserved_seats() -
+                  mixer->admitted_seats;
+  }
+  return has_excess && free_seats < seat_count;
+}
 
 /// The offers of one room. The record's compare-and-swap lets at most one succeed.
 class RoomPlacer::Search : public std::enable_shared_from_this<Search> {

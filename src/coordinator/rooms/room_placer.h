@@ -13,6 +13,10 @@ struct RoomTimeEstimate {
   bool is_requested_by_primary = false;
 };
 
+/// True if the rooms of mixers that are above their capacity need the cluster's free seats. A mixer
+/// sees only the excess of its peers, which are not in its rack.
+bool are_free_seats_needed(const MixerMonitor& monitor, uint32_t seat_count);
+
 /// Finds a primary for a room. It offers the room to the less loaded of two random mixers, and to
 /// another whenever one refuses or is slow. Mixers decide, so a stale load only costs an offer.
 class RoomPlacer {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "coordinator/test_cluster.h"
 
 namespace cuckoo::coordinator {
@@ -92,6 +94,13 @@ TEST_F(StatusTest, NamesWhyRoomsAreRefused) {
   EXPECT_EQ(get_status().refusal_reason(), "the cluster is full");
 }
 
+TEST_F(StatusTest, NamesTheSeatsThatAreKeptForAnotherMixersExcess) {
+  mixers["mixer-0"]->room_seats[1] = 20;
+  world.run_for(2s);
+  EXPECT_TRUE(world.wait_for(client.create_room({})).has_error(ErrorCode::kNoCapacity));
+  EXPECT_THAT(get_status().refusal_reason(), testing::HasSubstr("above their capacity"));
+}
+
 TEST_F(StatusTest, IsStaleWithoutEtcd) {
   EXPECT_FALSE(get_status().is_stale());
   simulation.etcd.kill_all_members();
@@ -120,6 +129,17 @@ TEST_F(StatusTest, TakeoverCountOutlivesMixersAndCoordinators) {
   const cluster::Revision revision = read_revision();
   world.run_for(5s);
   EXPECT_EQ(read_revision(), revision);
+}
+
+TEST_F(StatusTest, KnownIssueTakeoverCountFallsAfterARestartWithoutEtcd) {
+  mixers["mixer-0"]->takeover_count = 7;
+  world.run_for(2s);
+  ASSERT_EQ(get_status().takeover_count(), 7);
+  simulation.etcd.kill_all_members();
+  restart_coordinators();
+  const api::ClusterStatus status = get_status();
+  EXPECT_TRUE(status.is_stale());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status.takeover_count(), 7) << "WRONG-77", "WRONG-77");
 }
 
 TEST_F(StatusTest, DeadNodesAndTakeoverCountOutliveEtcd) {
