@@ -15,3 +15,22 @@ alternating between f00763d and 0002a18, and summarized with `benchmarks/summari
 The median CPU time is within the earlier range. The longest failover gap rose by about 40 ms, against a limit of 300 ms.
 The likely cause is the later detection of a failover on jittery links (MISS-25, MISS-35); this was not isolated.
 The clients' CPU time and AF_XDP were not measured.
+
+## LOSS-7, MISS-6 and MISS-7
+
+The same method, with 092e38a, which also has all the fixes above.
+
+| Figure, runs 1 to 3 | f00763d | 092e38a |
+|---|---|---|
+| Server CPU per singer-frame, µs | 27.70, 27.45, 26.93 | 26.57, 28.33, 28.14 |
+| Time to save, p50, ms | 337, 334, 330 | 344, 345, 345 |
+| Time to save, p99, ms | 561, 561, 559 | 572, 572, 573 |
+| Lag p99, ms | 143.8, 143.8, 144.2 | 143.4, 143.4, 143.4 |
+| Concealed, % | 0.546, 0.548, 0.549 | 0.558, 0.555, 0.559 |
+| Longest failover gap, ms | 105, 105, 105 | 160, 140, 160 |
+| Result | passed, passed, passed | passed, passed, failed (`timeliness`) |
+
+In the failed run, one window had 0.24% of late frames. Its virtual CPUs waited 9.7 s for the host, against at most 1.3 s in the others.
+An earlier series, with ba30499, had three of its six runs on a starved host (about 900 s of waiting), and those were invalid or failed for
+both commits. Its other runs gave 26.33 µs and a gap of 105 ms at f00763d, and 27.58 and 28.65 µs with gaps of 180 and 145 ms at ba30499.
+The client's cost of WRONG-9 was not measured.
