@@ -25,9 +25,14 @@ of the [105 ms reported for Fraunhofer's encoder](https://github.com/mstorsjo/fd
 Plain AAC loses 1,024 samples only if its first packet has FFmpeg's signature or sound, and otherwise Apple's 2,112. From 22.05 to
 32 kHz it loses their mean, which is within 25 ms of both. Apple's delay used to leave 34 ms at 32 kHz and 68 ms at 16 kHz.
 
+FFmpeg omits its signature with `-flags +bitexact`, and such a stream that started with silence was 68 ms early at 16 kHz. An earlier
+argument called it indistinguishable, but only the test's imitation of Apple was. Real packets of silence differ: FFmpeg's have a global gain of 140,
+VisualOn's of 164, and Apple's, by published samples, of 104. The decoder now recognizes FFmpeg's. Dither counts as sound too, because a longer delay
+leaves exact zeros.
+
 ## Cost
 
-FFmpeg omits its signature with `-flags +bitexact`. Such a stream was exact, and if it starts with silence is now up to 25 ms early, or more below 22.05 kHz.
+None.
 
 ## Test
 
@@ -43,9 +48,9 @@ of 24.
 
 ## Still open
 
-- Below 22.05 kHz, the delays of 1,024 and 2,112 samples are over 50 ms apart, so no one value is within 25 ms of both. A
-  stream that names neither its delay nor its encoder can equal one of the other kind with more leading silence, so no
-  decoder can tell them apart. Expected failure: `AacDelayTest.AnUnnamedEncoderWithTheShortestDelayIsEarlyAt16Khz`.
+- Below 22.05 kHz, the delays of 1,024 and 2,112 samples are over 50 ms apart, so no one value is within 25 ms of both. An unknown
+  encoder with a short delay can write the same bytes as Apple's does for a song with less leading silence, so no decoder is right for both.
+  Expected failure: `AacDelayTest.AnUnnamedEncoderWithTheShortestDelayIsEarlyAt16Khz`.
 - A stream without a stated length that is cut between frames equals a shorter intact one.
 - A cough or a leaking backing track above -35 dBFS counts as singing, and a silence of over 2 s keeps the earlier pass.
   The promise defines singing as any 100 ms above that level, so a test for pitch would break it, for a whisper or a

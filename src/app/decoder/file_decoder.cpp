@@ -154,9 +154,12 @@ class FileDecoder {
   void inspect_first_packet(const AVPacket& packet) {
     has_stated_delay_ =
         av_packet_get_side_data(&packet, AV_PKT_DATA_SKIP_SAMPLES, nullptr) != nullptr;
-    // FFmpeg's AAC encoder writes its name into a fill element.
+    // FFmpeg's AAC encoder writes its name into a fill element, unless it is in bit-exact mode. Its
+    // mono and stereo packets of silence also differ from other encoders', by their global gain.
     const std::string_view bytes(reinterpret_cast<const char*>(packet.data), packet.size);
-    has_ffmpeg_signature_ = bytes.find("Lavc") != std::string_view::npos;
+    has_ffmpeg_signature_ = bytes.find("Lavc") != std::string_view::npos ||
+                            bytes.ends_with("\x01\x18\x20\x07") ||
+                            bytes.ends_with("\x21\x10\x04\x60\x8C\x1C");
   }
 
   [[nodiscard]] std::string_view get_codec_configuration() const {
@@ -193,11 +196,9 @@ class FileDecoder {
   }
 
   [[nodiscard]] bool is_frame_silent() const {
-    constexpr float kMaxSilentSample = 1e-4F;
     if (frame_->format != AV_SAMPLE_FMT_FLTP) return false;
     const std::span samples(reinterpret_cast<const float*>(frame_->data[0]), frame_->nb_samples);
-    return std::ranges::all_of(samples,
-                               [](float sample) { return std::abs(sample) < kMaxSilentSample; });
+    return std::ranges::all_of(samples, [](float sample) { return sample == 0; });
   }
 
   /// In samples. `frame_` is the first frame.
@@ -283,6 +284,9 @@ class FileDecoder {
     if (!next_timestamp) return stream_->start_time;
     // If an edit list cuts off such a packet, libavcodec skips its whole duration in samples.
     if (get_mp4_timestamp(stream_, 0) < 0) return std::max(stream_->start_time, frame_->pts);
+    // libavformat adds the delay that an iTunSMPB tag states to `start_time`.
+    if (has_stated_delay_ && get_mp4_timestamp(stream_, 0) == 0 && stream_->start_time > 0)
+      return 0;
     const int64_t timestamp =
         *next_timestamp -
         av_rescale_q(frame_->nb_samples, {1, frame_->sample_rate}, stream_->time_base);
@@ -290,11 +294,20 @@ class FileDecoder {
     return std::max(stream_->start_time, timestamp);
   }
 
+  /// A cover picture does not count.
+  [[nodiscard]] bool has_video() const {
+    return std::ranges::any_of(std::span(container_->streams, container_->nb_streams),
+                               [](const AVStream* stream) {
+                                 return stream->codecpar->codec_type == AVMEDIA_TYPE_VIDEO &&
+                                        (stream->disposition & AV_DISPOSITION_ATTACHED_PIC) == 0;
+                               });
+  }
+
   /// Audio that was copied out of an MP4 video without an edit list starts at `origin_s`, and the
   /// duration of its first packet still includes the video's reorder delay.
   [[nodiscard]] bool may_keep_reorder_delay(double origin_s) const {
     const std::optional<int64_t> timestamp = get_mp4_timestamp(stream_, 0);
-    return container_->nb_streams == 1 && timestamp &&
+    return !has_video() && timestamp &&
            std::abs(convert_to_seconds(*timestamp) - origin_s) <= kEditListResolutionS;
   }
 
@@ -347,7 +360,9 @@ class FileDecoder {
     double gap_s = time_s - next_time_s_.value_or(time_s);
     if (next_time_s_ && first_frame_time_s_) {
       // The first picture, which can move the origin, can follow the first frame in the file.
-      const double max_ignored_s = std::max(get_origin_s() - *first_frame_time_s_, 0.0);
+      double max_ignored_s = std::max(get_origin_s() - *first_frame_time_s_, 0.0);
+      // A copy without the video keeps its reorder delay too.
+      if (!has_video() && gap_s <= kTimestampToleranceS) max_ignored_s = kTimestampToleranceS;
       first_frame_time_s_.reset();
       const double ignored_s = std::clamp(gap_s, 0.0, max_ignored_s);
       gap_s -= ignored_s;

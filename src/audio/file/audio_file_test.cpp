@@ -282,6 +282,45 @@ TEST_F(AudioTimelineTest, CopiesOfAFragmentedVideoAreAlignedIfNoPictureComesFirs
   std::filesystem::remove(video_path);
 }
 
+TEST_F(AudioTimelineTest, AudioCopiedFromAFragmentedVideoIsAlignedWithACoverAndInMatroska) {
+  const std::string video_path = path + ".mp4";
+  for (const char* arguments :
+       {"-f lavfi -i color=s=16x16:d=0.04 -map 0:a -map 1 -c:v mjpeg -disposition:v attached_pic "
+        "-f mp4",
+        "-vn -f matroska"}) {
+    encode_voice(
+        fmt::format("-f lavfi -i testsrc=d=6:s=64x64 -c:v libx264 -bf 3 -c:a aac "
+                    "-movflags frag_keyframe+empty_moov {0} && "
+                    "ffmpeg -nostdin -y -v error -i {0} {1} -c:a copy",
+                    video_path, arguments));
+    EXPECT_NEAR(measure_delay_ms(), 0, 2) << arguments;
+  }
+  std::filesystem::remove(video_path);
+}
+
+TEST_F(AudioTimelineTest, TheDelayInAnItunesTagIsRemovedBesideOtherStreams) {
+  using namespace std::string_literals;
+  const auto make_box = [](const std::string& body) {
+    return "\0\0\0"s + static_cast<char>(4 + body.size()) + body;
+  };
+  const std::string tag = make_box(
+      "----" + make_box("mean\0\0\0\0com.apple.iTunes"s) + make_box("name\0\0\0\0iTunSMPB"s) +
+      make_box("data\0\0\0\1\0\0\0\0 00000000 00000840 00000100 000000000002B110"s));
+  constexpr size_t kTitleHeaderBytes = 24;
+  const std::string title(tag.size() - kTitleHeaderBytes, 'x');
+  for (const char* arguments :
+       {"", "-f lavfi -i color=s=16x16:d=0.04 -c:v mjpeg -disposition:v attached_pic",
+        "-f lavfi -i color=s=16x16:d=4 -c:v mpeg4"}) {
+    encode_voice(
+        fmt::format("-af aresample=44100,adelay=1088S -f adts - | ffmpeg -y -v error -i - {} "
+                    "-c:a copy -use_editlist 0 -metadata title={} -f mp4",
+                    arguments, title));
+    std::string content = read_content();
+    write_content(content.replace(content.find(title) - kTitleHeaderBytes, tag.size(), tag));
+    EXPECT_NEAR(measure_delay_ms(), 0, 0.1) << arguments;
+  }
+}
+
 TEST_F(AudioTimelineTest, ALateTrackKeepsItsDistanceFromH264InMatroska) {
   for (const char* arguments : {"", "-avoid_negative_ts make_zero"}) {
     for (const int frame_rate : {5, 25}) {
@@ -382,6 +421,9 @@ class AacDelayTest : public AudioTimelineTest {
   [[nodiscard]] double measure_error_ms(int rate, int delay_samples) const {
     encode_voice(fmt::format("-af aresample={},adelay={}S -flags +bitexact -f adts", rate,
                              delay_samples - 1024));
+    // The packet of silence after the first ADTS header gets the global gain of Apple's encoder.
+    if (std::string content = read_content(); content.substr(7, 4) == "\x01\x18\x20\x07")
+      write_content(content.replace(7, 4, "\x00\xD0\x00\x07", 4));
     return std::abs(measure_delay_ms());
   }
 };
@@ -405,6 +447,16 @@ TEST_F(AacDelayTest, AStreamThatStartsWithSoundLosesOnlyTheShortestDelay) {
 TEST_F(AacDelayTest, AnUnnamedEncoderWithTheShortestDelayIsWithinTheLimit) {
   std::fill_n(voice.begin(), kSampleRate / 2, 0.0F);
   for (const int rate : {22050, 32000, 44100}) EXPECT_LE(measure_error_ms(rate, 1024), 25) << rate;
+}
+
+TEST_F(AacDelayTest, RecognizesFfmpegWithoutItsNameAfterSilenceOrDither) {
+  for (const float level : {0.0F, 0x1p-15F}) {
+    std::fill_n(voice.begin(), kSampleRate / 2, level);
+    for (const char* arguments : {"-ar 8000", "-ar 16000", "-ar 16000 -ac 2", "-ar 44100 -ac 2"}) {
+      encode_voice(fmt::format("{} -flags +bitexact -f adts", arguments));
+      EXPECT_NEAR(measure_delay_ms(), 0, 0.1) << arguments << ", " << level;
+    }
+  }
 }
 
 // Expected failure (WRONG-42): the error should be at most 25 ms.
