@@ -129,6 +129,26 @@ TEST_F(TakeApiTest, AFragmentedStemListsEveryRange) {
   EXPECT_EQ(stem.undeclared_from().frame_index(), 2 * kRangeCount);
 }
 
+TEST_F(TakeApiTest, AnAbandonedTakeListsHolesUpToTheFurthestFrameOfAnyStem) {
+  pb::TakeDescription description = store::make_description({kRoomId, 1}, 5000);
+  description.set_abandoned_tick(description.segments(0).start_tick());
+  for (uint32_t index = 0; index < 100; ++index) {
+    if (index < 20 || index >= 50) cluster.append_frame({{kRoomId, 1}, 1, 1, index});
+    if (index < 60) cluster.append_frame({{kRoomId, 1}, 2, 1, index});
+  }
+  ASSERT_TRUE(cluster.wait_until_saved());
+  cluster.wait_for(cluster.start_seal(description));
+  set_open_takes({});
+
+  std::vector<std::array<uint32_t, 3>> holes;
+  const api::Take take = *call_api<api::Take>("GET", get_take_path(1));
+  for (const api::Stem& stem : take.stems()) {
+    for (const api::FrameRun& hole : stem.holes())
+      holes.push_back({stem.member_id(), hole.first_frame_index(), hole.frame_count()});
+  }
+  EXPECT_EQ(holes, (decltype(holes){{1, 20, 30}, {2, 60, 40}}));
+}
+
 TEST_F(TakeApiTest, RevisionIsAnnouncedOnceAndEarlierOnesStayReadable) {
   finish_take(1, 2500);
   const std::string cursor = call_api<api::EventPage>("GET", "/v1/events")->cursor();

@@ -54,6 +54,26 @@ void append_frames(MemberId member_id, const pb::StemPage& stem_page,
   }
 }
 
+/// A saved frame shows that an abandoned take was played up to it. Stores list holes only up to
+/// `abandoned_tick`. Requires stems whose ranges are not truncated.
+void extend_abandoned_holes(pb::Manifest& manifest) {
+  pb::TakeDescription description = manifest.description();
+  const auto& segments = description.segments();
+  int64_t end_tick = description.abandoned_tick();
+  for (const pb::Stem& stem : manifest.stems()) {
+    if (stem.ranges().empty()) continue;
+    const pb::FrameRange& range = *stem.ranges().rbegin();
+    const auto segment = std::ranges::find(segments, range.segment(), &pb::Segment::sequence);
+    if (segment == segments.end() || segment + 1 == segments.end()) continue;
+    const int64_t range_end_tick = int64_t{segment->start_tick()} + range.first_frame_index() +
+                                   range.frame_count() - segment->start_frame_index();
+    end_tick = std::max(end_tick, std::min<int64_t>(range_end_tick, segment[1].start_tick()));
+  }
+  description.set_abandoned_tick(end_tick);
+  for (pb::Stem& stem : *manifest.mutable_stems())
+    store::restore_stem_ranges(description, stem.ranges(), stem);
+}
+
 }  // namespace
 
 Result<api::FramePage> parse_frame_page(const Result<std::string>& bytes) {
@@ -118,6 +138,7 @@ Future<Result<api::Take>> TakeReader::get_take(TakeId take_id, uint32_t revision
   if (manifest && listing == RangeListing::kComplete) {
     const Status status = co_await restore_truncated_stems(take_id, &*manifest);
     if (!status) co_return status.error();
+    if (manifest->description().has_abandoned_tick()) extend_abandoned_holes(*manifest);
   }
   if (manifest) co_return make_finished_take_view(*manifest);
   const bool may_be_open = !room && !room.has_error(ErrorCode::kNotFound);
