@@ -9,6 +9,6 @@
 **Fix.** `DiskQueue` lets one sync serve every write that preceded it. Its destructor waits up to 3 s, and then leaves
 the rest, and the directory's lock, to a background thread. The volatile copy has whatever is still queued.
 
-**Cost.** On a hung disk, destruction and `cuckoo_upload_spool` take 3 s more than their limits.
+**Cost.** On a hung disk, destruction takes 3 s more than its limit. So did `cuckoo_upload_spool`, until MISS-64.
 
 **Tests.** `ThreadedDiskQueueTest`, `tests/repro/client/slow_sync_blocks_destroy.py`.

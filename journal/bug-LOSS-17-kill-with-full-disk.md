@@ -25,7 +25,12 @@ fill. That loss is reported, and the stem stays incomplete.
 The first version opened the volatile file for every frame. `failed_spool_disk_gives_complete_stem.py` delays every
 `openat`, and so froze the network thread. The file now stays open, and the disk's thread creates its successor.
 
-**What is still open.** The limit of 128 MiB and the loss beyond it are the documented behaviour, and those frames are
+**Counting without space.** The limit of 128 MiB and the loss beyond it are the documented behaviour, and those frames are
 counted up to the last checkpoint (`SpoolTest.CountsTheFramesBeyondItsLimitAfterAKill`). With the disk and shared memory
-both full, no checkpoint can be written, so the loss is reported without its number.
-`SpoolTest.AKillWithFullDiskAndSharedMemoryShouldCountTheLostFrames` is the expected failure.
+both full, no checkpoint can be written, and 348 lost frames were reported as 0. An empty file needs no data block, so each checkpoint that
+both copies refuse now becomes a file name, with the first pending position and the number of frames. On ext4 and tmpfs, 380 of 381 were then counted.
+
+That costs two creations and two removals per 0.4 s while both are full. If both lack inodes too, or the disk hangs while shared memory is full,
+the loss is reported without its full number. A count of captured frames would have included those that the mixers saved meanwhile.
+Tests: `SpoolTest.AKillWithFullDiskAndSharedMemoryCountsTheLostFrames`, `SpoolTest.CountsTheLostFramesOfALogThatNeverHadSpace`,
+`tests/repro/known/kill_without_any_space.py`.

@@ -1,4 +1,4 @@
-# WRONG-61: the previous libcuckoo reports a loss for a newer app's spool (open)
+# WRONG-61: the previous libcuckoo reports a loss for a newer app's spool (partly fixed)
 
 **Found by.** An independent tester of the fixes, client.
 
@@ -6,14 +6,18 @@
 
 **Cause.** Since the fix of WRONG-9, the marker that it looks for is in `/dev/shm`. A new directory prefix would hide the frames from it, which is worse.
 
-**Fix.** None tried.
+**Fix.** That library skips a file that it cannot read. So the disk now has a symbolic link under the marker's name, to an empty file in
+`/dev/shm`. The network thread removes that file as soon as the disk has failed, or has not synced the previous checkpoint, and a reboot removes it too.
+While the link resolves, a kill loses at most 0.8 s. The current library deletes the link unread.
 
-**Tests.** `tests/repro/client/previous_library_takes_new_spool.py` fails.
+**Cost.** One link and one empty file per log. The unreleased commits up to 0002a18 take even a dangling link for a marker, and so would declare
+after a power loss.
 
-`SpoolTest.AnEarlierLibraryShouldFindTheEndOfAKilledRun` is the expected failure. It applies that library's rule to the files.
+**Tests.** `SpoolTest.TheLinkedMarkerIsVisibleOnlyWhileTheDiskIsUpToDate`,
+`ThreadedSpoolDirectoryTest.ALinkedMarkerIsHiddenDespiteAHungDiskAndIsNotRecovered`, `tests/repro/client/previous_library_takes_new_spool.py`.
 
-**Rejected.** A second marker on the disk would make the script pass. That library reads only the disk, so it would then
-call a short stem complete after a hung disk or a power loss, which is [WRONG-9](bug-WRONG-9-failed-disk-or-power-loss.md).
+**Rejected.** A plain marker on the disk would let that library call a short stem complete after a hung disk or a power loss, which is
+[WRONG-9](bug-WRONG-9-failed-disk-or-power-loss.md).
 
-That library decides by a file's existence or by a checkpoint, and the kernel can create neither at a kill. It ignores the
-exit record, which a later upload by the current library removes.
+**Still open.** After a kill and an orderly reboot, or with syncs of over 0.4 s, that library still reports a loss. It ignores the exit record, which
+alone tells such a reboot from a power loss. `SpoolTest.AnEarlierLibraryShouldFindTheEndOfAKilledRun` is the expected failure.

@@ -81,7 +81,8 @@ typedef struct CuckooUploadStatus {
 /* Uploads what destroyed or killed clients left in `spool_directory`, which is possible for 7 days.
  * Of `config` it reads only the coordinators and `ca_file`. Blocks for up to `timeout_ms`. Returns
  * CUCKOO_DATA_LOSS if it gave up a frame, else CUCKOO_UNAVAILABLE if a later call has to continue.
- * `status` may be NULL. */
+ * It allows the disk at least 100 ms, and `status` counts only what it has read. `status` may be
+ * NULL. */
 CuckooResult cuckoo_upload_spool(const CuckooConfig* config, const char* spool_directory,
                                  int timeout_ms, CuckooUploadStatus* status);
 

@@ -10,6 +10,8 @@ constexpr Duration kUploadInterval = 120ms;
 constexpr Duration kMinUploadBackoff = 250ms;
 constexpr Duration kMaxUploadBackoff = 4s;
 constexpr Duration kSeatPollInterval = 2s;
+/// Each rejection moves the next request to another coordinator.
+constexpr int kMaxTokenRejections = 3;
 constexpr size_t kMinUploadFrames = 10;
 /// A paced request has at least this fraction of a take's backlog, because the stores accept only
 /// 16,384 uploaded chunks per member and take. Eight hours then need under 11,000 requests.
@@ -39,7 +41,13 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     for (const SpoolFile& file : files) {
       if (file.name.empty()) recovery_status_ = file.read_status;
     }
-    for (auto& [log_id, recovered] : parse_logs(files)) {
+    const auto has_timed_out = [&] { return scheduler_.now() > options.recovery_deadline; };
+    std::map<uint64_t, RecoveredLog> logs = parse_logs(files, has_timed_out);
+    if (!files.empty() && has_timed_out()) {
+      recovery_status_ = make_recovery_timeout_error();
+      return;
+    }
+    for (auto& [log_id, recovered] : logs) {
       FrameObserver* const observer =
           recovered.checkpoint && options.find_recovery_observer
               ? options.find_recovery_observer(recovered.checkpoint->declaration().instance_id())
@@ -108,7 +116,8 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
       status.unsaved_count += entry.take->get_unsaved_count();
       const bool is_placeholder = entry.take->get_checkpoint().is_for_unknown_takes() &&
                                   (!entry.take->is_closed() || entry.take->is_awaiting_seat_loss());
-      status.pending_take_count += entry.take->is_finished() || is_placeholder ? 0 : 1;
+      if (!entry.take->is_finished() && !is_placeholder && !is_deferred(entry))
+        ++status.pending_take_count;
     }
     return status;
   }
@@ -118,6 +127,8 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     std::shared_ptr<SpooledTake> take;
     Time retry_time = Time::min();
     Duration backoff{};
+    /// Consecutive responses with kUnauthenticated.
+    int rejection_count = 0;
   };
 
   std::shared_ptr<SpooledTake> add_take(pb::SpoolCheckpoint checkpoint,
@@ -136,14 +147,16 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
       // has removed all but the exit record.
       const bool has_files =
           !recovered.disk_copy.files.empty() || !recovered.volatile_copy.files.empty();
+      const uint64_t count =
+          recovered.backlog ? recovered.backlog->frame_count : recovered.payloads.size();
       if (!recovered.payloads.empty() || (has_files && !recovered.is_end_known()))
-        totals_.record_loss(recovered.payloads.size(), "a spool log has no intact checkpoint");
+        totals_.record_loss(count, "a spool log has no intact checkpoint");
       log->remove_files();
       return nullptr;
     }
     auto take = add_take(*recovered.checkpoint, std::move(log));
     take->recover_frames(std::move(recovered.payloads), recovered.is_end_known(),
-                         recovered.exit_slot);
+                         recovered.exit_slot, recovered.backlog);
     return take;
   }
 
@@ -249,7 +262,7 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     };
     const Entry* chosen = nullptr;
     for (const Entry& entry : entries_) {
-      if (entry.take->needs_upload() && entry.retry_time <= now &&
+      if (needs_upload(entry) && entry.retry_time <= now &&
           (chosen == nullptr || get_rank(entry) <= get_rank(*chosen)))
         chosen = &entry;
     }
@@ -263,7 +276,8 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     while (true) {
       co_await scheduler_.sleep_for(kUploadInterval);
       if (spool.expired()) co_return;
-      if (std::ranges::none_of(entries_, &SpooledTake::needs_upload, &Entry::take)) break;
+      if (std::ranges::none_of(entries_, [&](const Entry& entry) { return needs_upload(entry); }))
+        break;
       const std::shared_ptr<SpooledTake> take = choose_take();
       if (!take) continue;
       const pb::UploadRequest request = take->make_upload(get_request_frame_count(*take));
@@ -295,6 +309,8 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
   void apply_response(Entry& entry, const pb::UploadRequest& request,
                       const Result<pb::UploadResponse>& response) {
     upload_status_ = {};
+    entry.rejection_count =
+        response.has_error(ErrorCode::kUnauthenticated) ? entry.rejection_count + 1 : 0;
     if (response) {
       entry.backoff = {};
       if (!request.runs().empty())
@@ -322,11 +338,18 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     if (code == ErrorCode::kPermissionDenied) return true;
     if (code == ErrorCode::kInvalidArgument)
       return !protocol::parse_upload(as_byte_span(request.SerializeAsString()));
-    // A log without frames must not stay for good after its token's secret is retired.
-    const bool is_rejected_without_frames =
-        code == ErrorCode::kUnauthenticated && request.runs().empty();
-    return (is_rejected_without_frames || code == ErrorCode::kNotFound) &&
-           has_expired(take.get_checkpoint());
+    return code == ErrorCode::kNotFound && has_expired(take.get_checkpoint());
+  }
+
+  /// A log without frames must not stay pending for good after its token's secret is retired. Its
+  /// files stay for the next launch, because the clock and the rejection can both be temporary.
+  [[nodiscard]] bool is_deferred(const Entry& entry) const {
+    return entry.rejection_count >= kMaxTokenRejections && entry.take->is_recovered() &&
+           entry.take->get_unsaved_count() == 0 && has_expired(entry.take->get_checkpoint());
+  }
+
+  [[nodiscard]] bool needs_upload(const Entry& entry) const {
+    return entry.take->needs_upload() && !is_deferred(entry);
   }
 
   [[nodiscard]] bool has_expired(const pb::SpoolCheckpoint& checkpoint) const {

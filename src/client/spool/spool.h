@@ -17,10 +17,13 @@ inline constexpr size_t kDefaultMaxBytes = 128 << 20;
 struct SpoolOptions {
   /// Must outlive the spool. Null: frames are held only in memory.
   SpoolStorage* storage = nullptr;
-  /// Frames past this limit are held only in memory. No frame is ever evicted.
+  /// Frames past this limit, which includes other apps' files, are held only in memory. No frame is
+  /// ever evicted.
   size_t max_bytes = kDefaultMaxBytes;
   /// Returns the observer, or null, for the recovered frames of the run with `instance_id`.
   std::function<FrameObserver*(uint64_t instance_id)> find_recovery_observer;
+  /// If the files are not parsed by then, nothing is recovered, and `recovery_status` is an error.
+  Time recovery_deadline = Time::max();
 };
 
 struct SpoolStatus {

@@ -5,6 +5,7 @@
 #include <boost/crc.hpp>
 #include <charconv>
 #include <cstring>
+#include <sstream>
 
 #include "protocol/capture.h"
 #include "protocol/wire.h"
@@ -19,6 +20,7 @@ constexpr size_t kRecordHeaderBytes = kRecordMarker.size() + 9;
 /// Holds a declaration of kMaxDeclaredRanges. It also bounds the work per damaged record.
 constexpr size_t kMaxBodyBytes = 96 << 10;
 constexpr size_t kLogIdDigits = 16;
+constexpr std::string_view kBacklogInfix = "-backlog-";
 
 uint32_t compute_record_checksum(uint64_t log_id, uint8_t type, ByteSpan body) {
   const auto size = static_cast<uint32_t>(body.size());
@@ -104,6 +106,23 @@ std::optional<uint64_t> parse_exit_record_name(std::string_view name) {
   return format_exit_record_name(log_id) == name ? std::optional(log_id) : std::nullopt;
 }
 
+void parse_backlog_name(const std::string& name, std::map<uint64_t, RecoveredLog>& logs) {
+  if (name.find(kBacklogInfix) != kLogIdDigits) return;
+  uint64_t log_id = 0;
+  Backlog backlog;
+  std::istringstream stream(name);
+  stream.imbue(std::locale::classic());
+  stream >> std::hex >> log_id;
+  stream.ignore(kBacklogInfix.size()) >> backlog.sequence;
+  stream.ignore() >> backlog.first_stamp.segment;
+  stream.ignore() >> backlog.first_stamp.frame_index;
+  stream.ignore() >> backlog.frame_count;
+  if (format_backlog_name(log_id, backlog, name.ends_with(kVolatileSuffix)) != name) return;
+  RecoveredLog& log = logs[log_id];
+  log.backlog_names.push_back(name);
+  if (!log.backlog || backlog.sequence > log.backlog->sequence) log.backlog = backlog;
+}
+
 /// Returns nothing unless exactly one slot is marked.
 std::optional<uint32_t> find_marked_slot(std::string_view content) {
   if (content.size() != kExitRecordBytes) return std::nullopt;
@@ -114,6 +133,12 @@ std::optional<uint32_t> find_marked_slot(std::string_view content) {
 }
 
 }  // namespace
+
+std::string format_backlog_name(uint64_t log_id, const Backlog& backlog, bool is_volatile) {
+  return fmt::format("{:016x}{}{:x}-{:x}-{:x}-{:x}{}", log_id, kBacklogInfix, backlog.sequence,
+                     backlog.first_stamp.segment, backlog.first_stamp.frame_index,
+                     backlog.frame_count, is_volatile ? kVolatileSuffix : "");
+}
 
 std::string format_exit_record_name(uint64_t log_id) { return fmt::format("{:016x}-exit", log_id); }
 
@@ -141,11 +166,13 @@ void append_checkpoint_record(uint64_t log_id, const pb::SpoolCheckpoint& checkp
   append_record(log_id, kCheckpointRecord, as_byte_span(checkpoint.SerializeAsString()), bytes);
 }
 
-std::map<uint64_t, RecoveredLog> parse_logs(const std::vector<SpoolFile>& files) {
+std::map<uint64_t, RecoveredLog> parse_logs(const std::vector<SpoolFile>& files,
+                                            const std::function<bool()>& is_cancelled) {
   std::map<FileKey, const SpoolFile*> sorted_files;
   std::map<uint64_t, RecoveredLog> logs;
   for (const SpoolFile& file : files) {
     if (const auto key = parse_file_name(file.name)) sorted_files[*key] = &file;
+    parse_backlog_name(file.name, logs);
     if (const auto log_id = parse_exit_record_name(file.name)) {
       RecoveredLog& log = logs[*log_id];
       log.has_exit_record = true;
@@ -154,6 +181,7 @@ std::map<uint64_t, RecoveredLog> parse_logs(const std::vector<SpoolFile>& files)
     }
   }
   for (const auto& [key, file] : sorted_files) {
+    if (is_cancelled()) return {};
     RecoveredLog& log = logs[key.log_id];
     RecoveredCopy& copy = key.is_volatile ? log.volatile_copy : log.disk_copy;
     if (key.index == kMarkerFileIndex) {

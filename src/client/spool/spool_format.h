@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -25,10 +26,14 @@
 //
 // The empty file with index ffffffff is the marker. It exists only while its copy has every record.
 // Only the volatile copy gets one. A marker on disk is from a release that had no volatile copy.
+// For such a release, a symbolic link of that name resolves while the disk is up to date.
 //
 // The exit record, "<log id>-exit", is on the disk and has 256 u32 slots. When the run ends, the
 // slot of the log's position, modulo 256, becomes kMarkedExitSlot. None does while that position
 // is 256 or more ahead of the synced one.
+//
+// While neither copy accepts a checkpoint, both get a backlog record: an empty file, which needs no
+// data block, named "<log id>-backlog-<sequence>-<segment>-<frame index>-<frame count>".
 
 namespace cuckoo::spool {
 
@@ -45,6 +50,15 @@ inline uint64_t get_log_position(const pb::SpoolCheckpoint& checkpoint) {
   return checkpoint.take_number() + checkpoint.captured_frame_count();
 }
 
+/// The frames that were pending at a checkpoint which could not be written.
+struct Backlog {
+  uint64_t sequence = 0;
+  /// Without a take number.
+  Stamp first_stamp;
+  uint64_t frame_count = 0;
+};
+
+std::string format_backlog_name(uint64_t log_id, const Backlog& backlog, bool is_volatile);
 std::string format_exit_record_name(uint64_t log_id);
 std::string format_file_name(uint64_t log_id, uint32_t file_index, bool is_volatile = false);
 bool is_marker_name(std::string_view name);
@@ -80,6 +94,9 @@ struct RecoveredLog {
   bool has_exit_record = false;
   /// The marked slot of the exit record.
   std::optional<uint32_t> exit_slot;
+  /// The newest one, and the file names of all.
+  std::optional<Backlog> backlog;
+  std::vector<std::string> backlog_names;
   /// The first frame that only the volatile copy has.
   std::optional<Stamp> first_volatile_stamp;
   /// An error if a file could not be read.
@@ -90,7 +107,10 @@ struct RecoveredLog {
   std::map<Stamp, std::string> payloads;
 };
 
-/// Returns the intact records by log id. Ignores files with other names.
-std::map<uint64_t, RecoveredLog> parse_logs(const std::vector<SpoolFile>& files);
+/// Returns the intact records by log id. Ignores files with other names. Returns no log once
+/// `is_cancelled` is true.
+std::map<uint64_t, RecoveredLog> parse_logs(
+    const std::vector<SpoolFile>& files,
+    const std::function<bool()>& is_cancelled = [] { return false; });
 
 }  // namespace cuckoo::spool

@@ -44,6 +44,10 @@ class FillingStorage final : public MemoryStorage {
   void set_exit_slot(const std::string& name, std::optional<uint32_t> slot_index) override {
     exit_slots[name] = slot_index;
   }
+  size_t get_foreign_byte_count() override { return foreign_byte_count; }
+  void set_linked_marker(const std::string& /*name*/, bool is_visible) override {
+    has_linked_marker = is_visible;
+  }
   /// The app is killed, the kernel writes its exit records, and the device reboots.
   void reboot_in_order() {
     for (const auto& [name, slot_index] : std::exchange(exit_slots, {})) {
@@ -67,6 +71,8 @@ class FillingStorage final : public MemoryStorage {
   }
 
   bool is_full = false;
+  bool has_linked_marker = false;
+  size_t foreign_byte_count = 0;
   DiskFault disk_fault = DiskFault::kNone;
   std::string unreadable_name;
   std::map<std::string, std::optional<uint32_t>> exit_slots;
@@ -319,22 +325,63 @@ TEST_F(SpoolTest, CountsTheFramesBeyondItsLimitAfterAKill) {
   EXPECT_FALSE(is_stem_complete());
 }
 
-// Expected failure: with no space for a checkpoint, nothing records the number of frames.
-TEST_F(SpoolTest, AKillWithFullDiskAndSharedMemoryShouldCountTheLostFrames) {
-  begin_take();
-  capture_frames(100);
+TEST_F(SpoolTest, AKillWithFullDiskAndSharedMemoryCountsTheLostFrames) {
+  for (const uint32_t online_frame_count : {0, 500}) {
+    frame_count = 0;
+    stem.clear();
+    begin_take();
+    capture_frames(100, online_frame_count == 0 ? 0 : 10);
+    storage.is_full = true;
+    capture_frames(online_frame_count, 10);
+    capture_frames(200);
+    spool->write_checkpoints();
+    // Neither a launch that cannot write nor one that cannot upload changes the count.
+    fail_uploads(ErrorCode::kUnavailable);
+    for (const bool is_full : {true, false}) {
+      storage.is_full = is_full;
+      launch_app();
+      world.run_for(5s);
+    }
+    fail_uploads(std::nullopt);
+    launch_app();
+    EXPECT_EQ(wait_for_uploads().totals.abandoned_count, online_frame_count == 0 ? 200 : 210);
+    EXPECT_EQ(stem.size() + spool->get_status().totals.abandoned_count, frame_count);
+    EXPECT_FALSE(is_stem_complete());
+  }
+}
+
+TEST_F(SpoolTest, CountsTheLostFramesOfALogThatNeverHadSpace) {
   storage.is_full = true;
+  begin_take();
   capture_frames(200);
+  spool->write_checkpoints();
+  for (auto& [name, content] : storage.files) content.clear();
   storage.is_full = false;
   launch_app();
-  const FrameTotals totals = wait_for_uploads().totals;
-  EXPECT_TRUE(totals.loss.has_error(ErrorCode::kDataLoss));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(stem.size() + totals.abandoned_count, 250) << "LOSS-17",
-                          "LOSS-17");
+  EXPECT_EQ(wait_for_uploads().totals.abandoned_count, 200);
+}
+
+TEST_F(SpoolTest, TheLinkedMarkerIsVisibleOnlyWhileTheDiskIsUpToDate) {
+  using enum FillingStorage::DiskFault;
+  for (const auto fault : {kFull, kHung, kFailedSync}) {
+    storage.files.clear();
+    storage.disk_fault = kNone;
+    begin_take();
+    for (int index = 0; index < 101; ++index) {
+      ASSERT_TRUE(storage.has_linked_marker);
+      capture_frames(1);
+    }
+    storage.disk_fault = fault;
+    capture_frames(2 * kCheckpointInterval / kFrameDuration);
+    for (int index = 0; index < 100; ++index) {
+      ASSERT_FALSE(storage.has_linked_marker);
+      capture_frames(1);
+    }
+  }
 }
 
 // Expected failure: the libcuckoo of f00763d reads only the disk, and declares a log only if it has
-// a marker or a final checkpoint.
+// a marker or a final checkpoint. A reboot hides the linked marker.
 TEST_F(SpoolTest, AnEarlierLibraryShouldFindTheEndOfAKilledRun) {
   begin_take();
   capture_frames(100);
@@ -745,12 +792,48 @@ TEST_F(SpoolTest, GivesUpOnlyOnAnAnswerAfterTheUploadPeriod) {
   EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kDataLoss));
 }
 
-TEST_F(SpoolTest, RemovesAnExpiredLogWithoutFramesWhoseTokenIsRejected) {
+TEST_F(SpoolTest, AnExpiredDeclarationWhoseTokenIsRejectedWaitsForTheNextLaunch) {
   begin_take();
   process.jump_wall_clock(protocol::kUploadPeriod + 48h);
-  fail_uploads(ErrorCode::kUnauthenticated);
+  int request_count = 0;
+  choose_error = [&](const pb::UploadRequest&) {
+    ++request_count;
+    return ErrorCode::kUnauthenticated;
+  };
+  launch_app();
+  world.run_for(60s);
+  EXPECT_EQ(request_count, 3);
+  EXPECT_EQ(spool->get_status().pending_take_count, 0);
+  EXPECT_TRUE(spool->get_status().totals.loss);
+  fail_uploads(std::nullopt);
   launch_app();
   EXPECT_TRUE(wait_for_uploads().totals.loss);
+  EXPECT_TRUE(is_stem_complete());
+}
+
+TEST_F(SpoolTest, TheLimitIncludesTheFilesOfOtherApps) {
+  options.max_bytes = 1 << 20;
+  storage.foreign_byte_count = 700 << 10;
+  begin_take();
+  capture_frames(4000);
+  EXPECT_LE(storage.get_byte_count() + storage.foreign_byte_count, options.max_bytes);
+  storage.foreign_byte_count = 0;
+  world.run_for(5s);
+  launch_app();
+  EXPECT_TRUE(wait_for_uploads().totals.loss);
+  EXPECT_EQ(stem.size(), 4000);
+}
+
+TEST_F(SpoolTest, ARecoveryPastItsDeadlineChangesNothing) {
+  begin_take();
+  capture_frames(100);
+  const auto files = storage.files;
+  options.recovery_deadline = process.now() - 1ms;
+  launch_app();
+  world.run_for(10s);
+  EXPECT_TRUE(spool->get_status().recovery_status.has_error(ErrorCode::kUnavailable));
+  EXPECT_TRUE(storage.files == files);
+  EXPECT_EQ(declaration.version(), 0);
 }
 
 TEST(SpoolFormatTest, Version1IsUnchanged) {

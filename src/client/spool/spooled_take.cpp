@@ -59,7 +59,8 @@ SpooledTake::SpooledTake(FrameTotals& totals, pb::SpoolCheckpoint checkpoint,
       log_(std::move(log)) {}
 
 void SpooledTake::recover_frames(std::map<Stamp, std::string> payloads, bool is_end_known,
-                                 std::optional<uint32_t> exit_slot) {
+                                 std::optional<uint32_t> exit_slot,
+                                 std::optional<Backlog> backlog) {
   is_recovered_ = true;
   const protocol::FrameRanges declared = checkpoint_.declaration().ranges();
   uint64_t missing_count =
@@ -80,6 +81,13 @@ void SpooledTake::recover_frames(std::map<Stamp, std::string> payloads, bool is_
   }
   end_stamp_ = std::max(end_stamp_, declared_end);
   missing_count -= std::min(missing_count, checkpoint_.lost_pending_frame_count());
+  if (backlog && backlog->sequence > checkpoint_.sequence()) {
+    const uint64_t found_count =
+        frames_.end() -
+        std::ranges::lower_bound(frames_, backlog->first_stamp, {}, &PendingFrame::stamp);
+    missing_count = backlog->frame_count - std::min(backlog->frame_count, found_count);
+    checkpoint_.set_sequence(backlog->sequence);
+  }
   checkpoint_.set_lost_frame_count(checkpoint_.lost_frame_count() + missing_count);
   is_end_known |= exit_slot == get_log_position(checkpoint_) % kExitRecordSlots;
   if (!checkpoint_.is_end_unknown())

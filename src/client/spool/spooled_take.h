@@ -30,7 +30,7 @@ class SpooledTake {
   /// Adds the frames of a log, counts the declared ones that it lacks as lost, and releases all.
   /// Unless `is_end_known`, or `exit_slot` is that of the log's end, the take is never declared.
   void recover_frames(std::map<Stamp, std::string> payloads, bool is_end_known = true,
-                      std::optional<uint32_t> exit_slot = {});
+                      std::optional<uint32_t> exit_slot = {}, std::optional<Backlog> backlog = {});
 
   /// Also applies to the takes of add_missed_take().
   void set_observer(FrameObserver* observer);
@@ -56,6 +56,7 @@ class SpooledTake {
   [[nodiscard]] TakeId get_id() const { return {checkpoint_.room_id(), checkpoint_.take_number()}; }
   [[nodiscard]] const pb::SpoolCheckpoint& get_checkpoint() const { return checkpoint_; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
+  [[nodiscard]] bool is_recovered() const { return is_recovered_; }
   [[nodiscard]] bool has_released_frames() const {
     return !frames_.empty() && frames_.front().stamp < released_end_;
   }

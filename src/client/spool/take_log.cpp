@@ -43,6 +43,8 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
   void skip_synced_frames(const LogCopy& other) { skipped_end_ = other.synced_end_; }
   /// True if the last append failed or left frames out.
   [[nodiscard]] bool is_behind() const { return is_behind_; }
+  /// True if no checkpoint has been synced since a failure.
+  [[nodiscard]] bool has_failed() const { return first_retry_index_.has_value(); }
   /// No checkpoint that a recovery can find as the newest has a lower position.
   [[nodiscard]] uint64_t get_synced_position() const { return synced_position_.value_or(0); }
   [[nodiscard]] bool is_end_synced() const { return last_checkpoint_append_.is_final; }
@@ -98,8 +100,9 @@ void LogCopy::append_records(const std::deque<PendingFrame>& frames,
   LogFile& file = files_.back();
 
   std::string bytes;
+  const size_t used_bytes = space_.used_bytes + space_.storage.get_foreign_byte_count();
   const auto has_space = [&] {
-    return space_.used_bytes + bytes.size() + kCheckpointReserveBytes < space_.max_bytes;
+    return used_bytes + bytes.size() + kCheckpointReserveBytes < space_.max_bytes;
   };
   auto frame = std::ranges::lower_bound(frames, std::max(unwritten_stamp_, skipped_end_), {},
                                         &PendingFrame::stamp);
@@ -220,12 +223,14 @@ void LogCopy::remove_file(const LogFile& file) {
 
 TakeLog::TakeLog(LogSpace& space, uint64_t id, const RecoveredLog* recovered)
     : space_(space),
+      id_(id),
       exit_record_name_(format_exit_record_name(id)),
       is_recovered_(recovered != nullptr),
       has_exit_record_(recovered != nullptr && recovered->has_exit_record),
       disk_copy_(std::make_shared<LogCopy>(space, id, false, recovered)),
       volatile_copy_(std::make_shared<LogCopy>(space, id, true, recovered)) {
   if (has_exit_record_) space_.used_bytes += kExitRecordBytes;
+  if (recovered != nullptr) backlog_names_ = recovered->backlog_names;
 }
 
 void TakeLog::append_frames(const std::deque<PendingFrame>& frames,
@@ -238,11 +243,39 @@ void TakeLog::append_frames(const std::deque<PendingFrame>& frames,
 
 void TakeLog::append_checkpoint(const std::deque<PendingFrame>& frames,
                                 const pb::SpoolCheckpoint& checkpoint, bool has_changed) {
+  // A kill then loses at most two intervals between checkpoints, even if the disk hangs.
+  set_linked_marker(!is_recovered_ && !disk_copy_->is_behind() &&
+                    disk_copy_->get_synced_position() >= checkpoint_position_);
+  checkpoint_position_ = get_log_position(checkpoint);
   volatile_copy_->skip_synced_frames(*disk_copy_);
   for (LogCopy* copy : {volatile_copy_.get(), disk_copy_.get()}) {
     if (has_changed || copy->is_behind()) copy->append_records(frames, &checkpoint);
   }
   update_exit_record(checkpoint);
+  update_backlog_record({checkpoint.sequence(),
+                         {checkpoint.pending_segment(), checkpoint.pending_frame_index()},
+                         frames.size()});
+}
+
+void TakeLog::update_backlog_record(const Backlog& backlog) {
+  if (is_recovered_) return;
+  if (!disk_copy_->has_failed() || !volatile_copy_->has_failed()) return remove_backlog_record();
+  std::vector names{format_backlog_name(id_, backlog, true),
+                    format_backlog_name(id_, backlog, false)};
+  if (names == backlog_names_) return;
+  for (const std::string& name : names) space_.storage.append_to_file(name, "", false);
+  remove_backlog_record();
+  backlog_names_ = std::move(names);
+}
+
+void TakeLog::remove_backlog_record() {
+  for (const std::string& name : std::exchange(backlog_names_, {}))
+    space_.storage.remove_file(name);
+}
+
+void TakeLog::set_linked_marker(bool is_visible) {
+  if (std::exchange(has_linked_marker_, is_visible) != is_visible)
+    space_.storage.set_linked_marker(format_file_name(id_, kMarkerFileIndex), is_visible);
 }
 
 void TakeLog::update_exit_record(const pb::SpoolCheckpoint& checkpoint) {
@@ -264,6 +297,8 @@ void TakeLog::remove_exit_record() {
 
 void TakeLog::remove_files() {
   remove_exit_record();
+  remove_backlog_record();
+  set_linked_marker(false);
   std::vector<std::string> names;
   disk_copy_->release_files(names);
   volatile_copy_->release_files(names);

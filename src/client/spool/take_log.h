@@ -43,12 +43,20 @@ class TakeLog {
  private:
   void update_exit_record(const pb::SpoolCheckpoint& checkpoint);
   void remove_exit_record();
+  void update_backlog_record(const Backlog& backlog);
+  void remove_backlog_record();
+  void set_linked_marker(bool is_visible);
 
   LogSpace& space_;
+  const uint64_t id_;
   const std::string exit_record_name_;
   /// The exit record of a recovered log describes the ended run, and does not change.
   const bool is_recovered_;
   bool has_exit_record_;
+  bool has_linked_marker_ = false;
+  /// The log's position at the previous append_checkpoint().
+  uint64_t checkpoint_position_ = 0;
+  std::vector<std::string> backlog_names_;
   std::shared_ptr<LogCopy> disk_copy_;
   std::shared_ptr<LogCopy> volatile_copy_;
 };

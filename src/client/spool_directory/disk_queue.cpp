@@ -54,7 +54,8 @@ DiskQueue::~DiskQueue() {
     worker->sync_thread.join();
     delete worker;
   };
-  if (drained.wait_for(kDrainTimeout) == std::future_status::ready) {
+  const Time deadline = std::min(platform::read_monotonic_clock() + kDrainTimeout, drain_deadline_);
+  if (drained.wait_until(deadline) == std::future_status::ready) {
     destroy_worker();
     return;
   }

@@ -22,6 +22,8 @@ class DiskQueue {
   /// Waits up to kDrainTimeout for the queued operations, which then go on in the background.
   ~DiskQueue();
 
+  /// The destructor does not wait beyond `deadline`.
+  void set_drain_deadline(Time deadline) { drain_deadline_ = deadline; }
   /// Calls `write_file`, and then syncs `synced_path` unless that is empty. One sync serves all
   /// writes that preceded it.
   Future<Status> queue_write(std::function<Status()> write_file, std::filesystem::path synced_path);
@@ -32,6 +34,7 @@ class DiskQueue {
   struct Worker;
 
   std::unique_ptr<Worker> worker_;
+  Time drain_deadline_ = Time::max();
   /// Oldest first. Only the loop's thread uses the promises.
   const std::shared_ptr<std::deque<Promise<Status>>> pending_writes_ =
       std::make_shared<std::deque<Promise<Status>>>();

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <map>
 #include <set>
 
@@ -20,6 +21,11 @@ using platform::FileDescriptor;
 
 /// Has the format's version, so that no version touches another's files.
 constexpr std::string_view kSubdirectoryPrefix = "spool-v1-";
+constexpr Duration kUsageScanInterval = 1s;
+
+bool is_subdirectory(const fs::path& path) {
+  return path.filename().string().starts_with(kSubdirectoryPrefix);
+}
 
 std::string get_log_name(const std::string& file_name) {
   return file_name.substr(0, file_name.find('-'));
@@ -49,9 +55,29 @@ bool remove_disk_files(const fs::path& path_prefix, std::set<fs::path> paths) {
   });
 }
 
+/// Returns the size of the files in the subdirectories of `directory` other than `own_paths`.
+size_t measure_foreign_files(const fs::path& directory, const std::set<fs::path>& own_paths) {
+  size_t byte_count = 0;
+  const auto subdirectories = list_directory(directory);
+  if (!subdirectories) return 0;
+  for (const fs::path& subdirectory : *subdirectories) {
+    if (!is_subdirectory(subdirectory) || own_paths.contains(subdirectory)) continue;
+    const auto paths = list_directory(subdirectory);
+    if (!paths) continue;
+    for (const fs::path& path : *paths) {
+      std::error_code error;
+      const size_t size = fs::file_size(path, error);
+      if (!error) byte_count += size;
+    }
+  }
+  return byte_count;
+}
+
 class DirectoryStorage final : public SpoolStorage {
  public:
-  explicit DirectoryStorage(platform::EventLoop& loop) : queue_(loop) {}
+  DirectoryStorage(platform::EventLoop& loop, Time deadline) : deadline_(deadline), queue_(loop) {
+    queue_.set_drain_deadline(deadline);
+  }
 
   ~DirectoryStorage() override {
     for (const auto& subdirectory : subdirectories_) subdirectory->mark_draining();
@@ -65,7 +91,7 @@ class DirectoryStorage final : public SpoolStorage {
     const auto paths = list_directory(directory);
     if (!paths) return paths.error();
     for (const fs::path& path : *paths) {
-      if (!path.filename().string().starts_with(kSubdirectoryPrefix)) continue;
+      if (!is_subdirectory(path)) continue;
       if (Status status = recover_subdirectory(path); !status)
         recovered_files_.push_back({.read_status = std::move(status)});
     }
@@ -108,6 +134,35 @@ class DirectoryStorage final : public SpoolStorage {
                          {});
     }
     record->set_slot(slot_index);
+  }
+
+  size_t get_foreign_byte_count() override {
+    if (const Time now = platform::read_monotonic_clock(); now >= next_scan_time_) {
+      next_scan_time_ = now + kUsageScanInterval;
+      std::set<fs::path> own_paths;
+      for (const auto& subdirectory : subdirectories_) own_paths.insert(subdirectory->get_path());
+      queue_.queue_task([own_paths = std::move(own_paths), byte_count = foreign_byte_count_] {
+        *byte_count = measure_foreign_files(own_paths.begin()->parent_path(), own_paths);
+      });
+    }
+    return *foreign_byte_count_;
+  }
+
+  void set_linked_marker(const std::string& name, bool is_visible) override {
+    const fs::path target_path = get_file_path(name + std::string(kLinkTargetSuffix));
+    if (is_visible) {
+      open_file(target_path);
+    } else {
+      unlink(target_path.c_str());
+    }
+    // After a failure, the marker is hidden.
+    const auto update_link = [is_visible, target_path, path = get_file_path(name)] {
+      std::error_code error;
+      fs::remove(path, error);
+      if (is_visible) fs::create_symlink(target_path, path, error);
+      return Status();
+    };
+    queue_.queue_write(update_link, {});
   }
 
   void remove_file(const std::string& name) override {
@@ -155,7 +210,7 @@ class DirectoryStorage final : public SpoolStorage {
       return platform::make_errno_error("lock " + quote_text(path.string()));
     }
     auto subdirectory = std::make_unique<SpoolSubdirectory>(path, std::move(lock));
-    Result<std::vector<SpoolFile>> files = subdirectory->read_files();
+    Result<std::vector<SpoolFile>> files = subdirectory->read_files(deadline_);
     if (!files) return files.error();
     for (SpoolFile& file : *files) {
       subdirectories_by_name_[file.name] = subdirectory.get();
@@ -208,6 +263,10 @@ class DirectoryStorage final : public SpoolStorage {
     return platform::make_errno_error("write " + quote_text(path.string()));
   }
 
+  const Time deadline_;
+  Time next_scan_time_ = Time::min();
+  const std::shared_ptr<std::atomic<size_t>> foreign_byte_count_ =
+      std::make_shared<std::atomic<size_t>>();
   /// New logs go into the first.
   std::vector<std::shared_ptr<SpoolSubdirectory>> subdirectories_;
   /// By the name of a recovered file or log.
@@ -223,10 +282,11 @@ class DirectoryStorage final : public SpoolStorage {
 }  // namespace
 
 Result<std::unique_ptr<SpoolStorage>> open_spool_directory(platform::EventLoop& loop,
-                                                           const fs::path& directory) {
+                                                           const fs::path& directory,
+                                                           Time deadline) {
   if (const Status status = platform::create_directories(directory); !status)
     return Error{ErrorCode::kInvalidArgument, status.error().message};
-  auto storage = std::make_unique<DirectoryStorage>(loop);
+  auto storage = std::make_unique<DirectoryStorage>(loop, deadline);
   if (const Status status = storage->open_subdirectories(absolute(directory)); !status)
     return status.error();
   return std::unique_ptr<SpoolStorage>(std::move(storage));

@@ -127,6 +127,47 @@ TEST_F(ThreadedSpoolDirectoryTest, ASubdirectoryThatCannotBeOpenedMakesTheUpload
   EXPECT_TRUE(get_upload_outcome(*status).has_error(ErrorCode::kUnavailable));
 }
 
+TEST_F(ThreadedSpoolDirectoryTest, MeasuresOnlyTheFilesOfOtherApps) {
+  const auto first = open_storage();
+  const auto second = open_storage();
+  ASSERT_TRUE(loop.run_until_ready(first->append_to_file("a-0", "one", false)));
+  ASSERT_TRUE(loop.run_until_ready(second->append_to_file("b-0", "second", false)));
+  second->get_foreign_byte_count();
+  // This write finishes after the scan.
+  ASSERT_TRUE(loop.run_until_ready(second->append_to_file("b-0", "", false)));
+  EXPECT_EQ(second->get_foreign_byte_count(), 3);
+}
+
+TEST_F(ThreadedSpoolDirectoryTest, ALinkedMarkerIsHiddenDespiteAHungDiskAndIsNotRecovered) {
+  auto storage = open_storage();
+  const fs::path path = fs::directory_iterator(*directory / "spool")->path();
+  const std::string name = format_file_name(1, kMarkerFileIndex);
+  storage->set_linked_marker(name, true);
+  ASSERT_TRUE(loop.run_until_ready(storage->append_to_file("a-0", "", false)));
+  EXPECT_TRUE(platform::read_file(path / name, 1));
+  // The write blocks until the FIFO has a reader.
+  ASSERT_EQ(mkfifo((path / "fifo").c_str(), 0600), 0);
+  storage->append_to_file("fifo", "one", false);
+  storage->set_linked_marker(name, false);
+  EXPECT_FALSE(platform::read_file(path / name, 1));
+  const platform::FileDescriptor reader(open((path / "fifo").c_str(), O_RDONLY | O_CLOEXEC));
+
+  storage->set_linked_marker(name, true);
+  storage->remove_file("fifo");
+  storage->remove_file("a-0");
+  storage.reset();
+  EXPECT_TRUE(platform::read_file(path / name, 1));
+  EXPECT_THAT(open_storage()->take_recovered_files(), testing::IsEmpty());
+  EXPECT_TRUE(fs::is_empty(*directory / "spool"));
+}
+
+TEST_F(ThreadedSpoolDirectoryTest, ReadsNoFileAfterItsDeadline) {
+  open_storage()->append_to_file("a-0", "one", false);
+  const auto storage = open_spool_directory(loop, *directory / "spool", loop.now() - 1ms);
+  EXPECT_THAT((*storage)->take_recovered_files(),
+              testing::ElementsAre(testing::FieldsAre("", "", testing::IsFalse())));
+}
+
 TEST_F(ThreadedSpoolDirectoryTest, ReportsFailures) {
   const auto storage = open_storage();
   fs::remove_all(*directory / "spool");

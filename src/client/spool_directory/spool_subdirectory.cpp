@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "base/text.h"
 #include "client/spool/spool_format.h"
+#include "platform/event_loop.h"
 
 namespace cuckoo::spool {
 
@@ -72,13 +73,20 @@ void SpoolSubdirectory::mark_draining() const {
   fcntl(lock_.get(), F_OFD_SETLK, &record_lock);
 }
 
-Result<std::vector<SpoolFile>> SpoolSubdirectory::read_files() const {
+Result<std::vector<SpoolFile>> SpoolSubdirectory::read_files(Time deadline) const {
   std::vector<SpoolFile> files;
   for (const fs::path& directory : {path_, volatile_path_}) {
     if (directory.empty()) continue;
     const auto paths = list_directory(directory);
     if (!paths) return paths.error();
     for (const fs::path& path : *paths) {
+      if (platform::read_monotonic_clock() > deadline) return make_recovery_timeout_error();
+      std::error_code error;
+      if (path.native().ends_with(kLinkTargetSuffix) ||
+          (is_marker_name(path.filename().native()) && fs::is_symlink(path, error))) {
+        unlink(path.c_str());
+        continue;
+      }
       Result<std::string> content = platform::read_file(path, kMaxFileBytes);
       files.push_back(content ? SpoolFile{path.filename(), std::move(*content)}
                               : SpoolFile{path.filename(), "", content.error()});

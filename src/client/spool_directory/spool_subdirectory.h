@@ -2,10 +2,14 @@
 
 #include <filesystem>
 
+#include "base/time.h"
 #include "client/spool/spool_storage.h"
 #include "platform/files.h"
 
 namespace cuckoo::spool {
+
+/// Added to the name of a linked marker, gives that of its volatile target.
+inline constexpr std::string_view kLinkTargetSuffix = ".target.volatile";
 
 /// Never waits. Returns an invalid descriptor, with errno set, if it fails. The lock ends with the
 /// descriptor, and so with a killed process.
@@ -25,8 +29,9 @@ class SpoolSubdirectory {
 
   /// Shows until destruction that the owner uploads nothing more, and only finishes its writes.
   void mark_draining() const;
-  /// Fails only if a directory cannot be listed.
-  [[nodiscard]] Result<std::vector<SpoolFile>> read_files() const;
+  /// Removes the linked markers. Fails only if a directory cannot be listed or `deadline` passes.
+  [[nodiscard]] Result<std::vector<SpoolFile>> read_files(Time deadline) const;
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   /// Empty for a volatile file if shared memory is unavailable.
   [[nodiscard]] std::filesystem::path get_file_path(const std::string& name) const;
 

@@ -25,6 +25,9 @@ Status check_spool_is_empty(const SpoolStatus& status) {
 
 Result<SpoolStatus> upload_spool_directory(const UploadOptions& options) {
   constexpr Duration kPollInterval = 20ms;
+  // Lets a timeout of 0 report what a small spool holds.
+  constexpr Duration kMinDiskTimeout = 100ms;
+  constexpr Duration kMaxWriteReserve = 50ms;
   platform::EventLoop loop;
   const Time deadline = loop.now() + options.timeout;
   const auto http_client = platform::create_http_client(loop, options.ca_file);
@@ -37,12 +40,16 @@ Result<SpoolStatus> upload_spool_directory(const UploadOptions& options) {
            loop.now() < deadline - options.timeout / 2)
       loop.run_until_ready(loop.sleep_for(kPollInterval));
   }
-  const auto storage = open_spool_directory(loop, options.directory);
+  const Time disk_deadline = std::max(deadline, loop.now() + kMinDiskTimeout);
+  const auto storage = open_spool_directory(loop, options.directory, disk_deadline);
   if (storage.has_error(ErrorCode::kNoCapacity)) return SpoolStatus();
   if (!storage) return storage.error();
   SecureRandom random;
-  const auto spool = create_spool(loop, random, *channel, {.storage = storage->get()});
-  while (spool->get_status().pending_take_count > 0 && loop.now() < deadline)
+  const auto spool = create_spool(loop, random, *channel,
+                                  {.storage = storage->get(), .recovery_deadline = disk_deadline});
+  // The rest of the timeout is for writing the checkpoints.
+  const Time upload_deadline = deadline - std::min(options.timeout / 10, kMaxWriteReserve);
+  while (spool->get_status().pending_take_count > 0 && loop.now() < upload_deadline)
     loop.run_until_ready(loop.sleep_for(kPollInterval));
   spool->write_checkpoints();
   return spool->get_status();

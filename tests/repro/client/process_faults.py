@@ -102,4 +102,4 @@ def upload_spool(cluster, spool_directory, timeout_ms, urls=None):
 
 
 def list_file_sizes(spool_directory):
-    return [path.stat().st_size for path in spool_directory.glob("*/*")]
+    return [path.lstat().st_size for path in spool_directory.glob("*/*")]

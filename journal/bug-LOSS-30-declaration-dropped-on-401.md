@@ -1,0 +1,20 @@
+# LOSS-30: a 401 and a wrong device clock dropped a declaration
+
+**Found by.** A lead from reading; confirmed by a developer, clients
+
+**Symptom.** A killed app was launched with its clock 9 days ahead, and a gateway answered 401. The upload returned `CUCKOO_OK`
+and deleted the log, so a take that was a minute old stayed incomplete for good.
+
+**Cause.** The fix of LOSS-24 still gave up a log without frames on a 401, so that a retired secret would not keep uploads unavailable.
+
+**Fix.** Only 403, or 404 after 8 days, deletes a log. After three 401s in a row, a recovered log that has no frames and has expired by the
+device's clock no longer counts as pending. It stays on the disk, and each launch tries it again.
+
+**Cost.** After a secret is retired, such a log stays for good, and costs three requests and about a second per launch.
+With a wrong clock, the rejected upload returns `CUCKOO_OK`, and the take is complete only after the next one.
+
+**Tests.** `SpoolTest.AnExpiredDeclarationWhoseTokenIsRejectedWaitsForTheNextLaunch`, which replaces a test that expected the deletion, and
+`tests/repro/client/rejected_token_drops_declaration.py`.
+
+**Wrong guesses.** Frames are not dropped this way; `SpoolTest.GivesUpOnlyOnAnAnswerAfterTheUploadPeriod` shows that. Nor does a 401 whose body
+is not the API's error drop anything, which made the first script pass.

@@ -1,0 +1,16 @@
+# MISS-64: `cuckoo_upload_spool` exceeded `timeout_ms`
+
+**Found by.** A lead from reading; confirmed by a developer, clients
+
+**Symptom.** On a loaded machine, a call returned 2.2 s late on a full spool, and 3.0 s late on a disk whose syncs take 5 s.
+
+**Cause.** Neither reading and parsing the files nor the wait for the last writes looked at the deadline.
+
+**Fix.** All three end at the deadline, and uploading ends up to 50 ms before it. A spool that was not read gives `CUCKOO_UNAVAILABLE`.
+The same calls were then 0.13 s and 0.00 s late.
+
+**Cost.** A call that is too short to read the spool reports an `unsaved_frame_count` of 0; it uploaded nothing before either. The disk gets at least
+100 ms, so that a timeout of 0 still counts a small spool. Freeing a full spool's memory follows the deadline, and a single `read` that hangs is not interrupted.
+
+**Tests.** `SpoolTest.ARecoveryPastItsDeadlineChangesNothing`, `ThreadedSpoolDirectoryTest.ReadsNoFileAfterItsDeadline`,
+`tests/repro/client/upload_exceeds_timeout.py`.
