@@ -17,7 +17,8 @@ import stage
 
 def set_mode(spool_directory, mode):
     """Uses the immutable attribute, because remount,ro is refused while a file is open."""
-    command = ["chattr", "-R", "+i" if mode == "ro" else "-i", spool_directory]
+    change = ["chattr", "+i" if mode == "ro" else "-i", "{}", "+"]
+    command = ["find", spool_directory, "!", "-type", "l", "-exec", *change]
     stage.wait_until(lambda: subprocess.run(command, check=False).returncode == 0, 10, "chattr")
 
 
