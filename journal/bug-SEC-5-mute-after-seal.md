@@ -16,5 +16,5 @@ sealing it again, and deletes a closed room only after that.
 `tests/repro/known/mute_after_seal_ignored.py`.
 
 **Rejected and remaining.** Closing the windows at the seal would lose offline singing. Writing only to the stores would
-leave a gap until the revision. An upload that cannot read etcd still has that gap. A room tracks at most 64 such
+leave a gap until the revision. An upload that cannot read etcd had that gap until SEC-18. A room tracks at most 64 such
 windows.

@@ -68,6 +68,30 @@ TEST(SampleRateMonitorTest, IgnoresUnevenCallbacksAtAnExactRate) {
   }
 }
 
+/// Like run_device(), for blocks of 10 ms that a timer of 10 ms delivers.
+double run_timer_driven_device(double rate_hz) {
+  CallbackClock clock;
+  SampleRateMonitor monitor;
+  for (int index = 0; index < 60 * kSampleRate; index += 480) {
+    const Time time(from_seconds(std::ceil(index / rate_hz * 100) / 100));
+    if (const auto rate = monitor.record_callback(clock.filter_time(time, 480), index))
+      return *rate;
+  }
+  return 0;
+}
+
+TEST(SampleRateMonitorTest, ReportsAFastDeviceWhoseCallbacksFollowATimer) {
+  for (const double rate_hz : {48'100, 48'144, 48'240})
+    EXPECT_NEAR(run_timer_driven_device(rate_hz), rate_hz, 50);  // One step in ten seconds.
+  for (const double rate_hz : {47'976, 48'000, 48'024})
+    EXPECT_EQ(run_timer_driven_device(rate_hz), 0);
+}
+
+// Expected failure (WRONG-83): the rate should be reported.
+TEST(SampleRateMonitorTest, TakesASlowTimerDrivenDeviceForOneThatMissesCallbacks) {
+  EXPECT_EQ(run_timer_driven_device(47'856), 0);
+}
+
 TEST(SampleRateMonitorTest, IgnoresStopsAndOccasionalMissedCallbacks) {
   EXPECT_EQ(run_device(kSampleRate, [](int block) { return block / 3000 * 20s; }), 0);
   EXPECT_EQ(run_device(kSampleRate, [](int block) { return block / 400 * 20ms; }), 0);

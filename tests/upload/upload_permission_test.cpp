@@ -202,6 +202,25 @@ TEST_F(UploadPermissionTest, MuteAndUnmuteAfterTheSealApplyAtOnceAndOutlastTheRo
                         removal_index + kSkewFrames, mute_index + 400));
 }
 
+TEST_F(UploadPermissionTest, WithoutEtcdOnlyFramesUpToTheStopAreDecided) {
+  finish_take_after(2s);
+  const auto etcd_partition =
+      simulation.network.add_partition({"coordinator-0"}, {"etcd-0", "etcd-1", "etcd-2"});
+  // The stores do not learn of the mute.
+  simulation.network.add_partition({"mixer-0", "mixer-1", "mixer-2"},
+                                   {"store-0", "store-1", "store-2"});
+  const uint32_t mute_index =
+      get_frame_index(apply_command(pb::COMMAND_SET_MUTED, "ana", true).tick());
+  world.run_for(4s);
+  EXPECT_EQ(send_upload(ana, make_upload(0, 50)), "");
+  const pb::UploadRequest upload = make_upload(mute_index, mute_index + 200);
+  EXPECT_THAT(send_upload(ana, upload), HasSubstr("503"));
+  simulation.network.heal_partition(etcd_partition);
+  world.run_for(5s);
+  EXPECT_EQ(send_upload(ana, upload),
+            fmt::format("{}-{}", mute_index + kSkewFrames, mute_index + 200));
+}
+
 TEST_F(UploadPermissionTest, FramesUploadedAheadDoNotOutlastARemoval) {
   world.run_for(2s);
   auto response =

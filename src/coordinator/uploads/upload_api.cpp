@@ -15,7 +15,7 @@ constexpr int kMaxListedTakes = 4;
 constexpr int kMaxTakeReadsPerListing = 32;
 /// How long after the stores have recovered a take a mixer may still supply its description.
 constexpr Duration kDescriptionTimeout = 2min;
-/// Without etcd, an upload to a finished take relies on the stores' copy of the capture windows.
+/// Without etcd, the stores' copy of the capture windows decides on frames up to a take's stop.
 constexpr Duration kWindowReadTimeout = 500ms;
 
 Future<Result<pb::UploadRequest>> read_upload(http::Request request) {
@@ -125,7 +125,11 @@ Future<Result<UploadPlan>> UploadApi::make_plan(const pb::UploadClaims& claims,
   const Result<VersionedRecord> room = co_await pending_room;
   Result<api::Take> take = co_await read_take(take_id);
   if (!take) co_return take.error();
-  if (room) apply_unsettled_captures(room->record, *take);
+  if (room) {
+    apply_unsettled_captures(room->record, *take);
+  } else if (!room.has_error(ErrorCode::kNotFound) && has_unsettled_frame(*take, claims, upload)) {
+    co_return room.error();
+  }
   Result<UploadPlan> plan = plan_upload(*take, claims, upload, now);
   if (plan.has_error(ErrorCode::kNotFound)) {
     // The mixer and the coordinator that dated the take can have shared one wrong clock.

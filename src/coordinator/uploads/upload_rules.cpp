@@ -71,6 +71,22 @@ void apply_unsettled_captures(const pb::RoomRecord& record, api::Take& take) {
   }
 }
 
+bool has_unsettled_frame(const api::Take& take, const pb::UploadClaims& claims,
+                         const pb::UploadRequest& upload) {
+  const pb::TakeDescription& description = take.description();
+  const auto participant =
+      std::ranges::find(description.participants(), claims.user_id(), &pb::Participant::user_id);
+  if (participant == description.participants().end() || description.segments().empty())
+    return false;
+  const protocol::CapturePermit permit(description, *participant, claims.instance_id());
+  const auto settled_tick =
+      std::max<int64_t>(protocol::get_stop_tick(description), get_last_window_tick(*participant));
+  return std::ranges::any_of(upload.runs(), [&](const pb::UploadRequest::Run& run) {
+    const Stamp last_stamp{run.segment(), run.first_frame_index() + run.payloads_size() - 1};
+    return permit.find_capture_tick(last_stamp) > settled_tick;
+  });
+}
+
 Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& claims,
                                const pb::UploadRequest& upload, WallTime now,
                                int64_t sealed_unix_ms) {

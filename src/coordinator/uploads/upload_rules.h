@@ -24,6 +24,11 @@ inline bool has_derived_description(const api::Take& take) {
 /// Gives `take` the capture windows that its room has changed since the seal.
 void apply_unsettled_captures(const pb::RoomRecord& record, api::Take& take);
 
+/// True if `upload` has a frame from after the stop and after the last known change of the user's
+/// capture windows. Only the room's record shows whether the user was muted or removed by then.
+bool has_unsettled_frame(const api::Take& take, const pb::UploadClaims& claims,
+                         const pb::UploadRequest& upload);
+
 /// Decides what `upload` adds to `take`. Fails with kPermissionDenied if it never can add anything,
 /// with kNotFound after the upload period, and with kConflict if it has a frame whose tick has not
 /// come yet, or if has_derived_description(). The upload period lasts at least from
