@@ -13,11 +13,11 @@
 //   covers_saved       A manifest lists every chunk that was saved before its seal.
 //   is_monotonic       No read returns an older revision than an earlier one, or a deleted take.
 //   is_immutable       A revision has one chunk list.
-// The last three exempt one kind of write: replica 0 has lost it, no running node has its write
-// mark, and replica 0 has then finished its comparison without the write's other replica, while
-// etcd lacked the mark. That is so only if etcd has lost its data since the write, or was
-// unreachable when a mixer saved the chunk. After a missed take state, the last two are not checked
-// for the rest of the run. journal/bug-LOSS-7-hidden-rollback.md has the proof and its limits.
+// covers_saved and is_monotonic exempt one kind of write: replica 0 has lost it, and has then
+// finished its comparison without the write's other replica, while neither a running node, nor etcd,
+// nor a store outside the group had its write mark. A seal may lack such a chunk only if its quorum
+// does, and reads may go back only at that comparison. A mark counts as recorded if its writer
+// reaches etcd before it dies. journal/bug-LOSS-7-hidden-rollback.md has the proof.
 //
 // Proposals are ordered by ballot here, which suffices for one loss of etcd. seal_order.pml has
 // the order that the stores use.
@@ -29,6 +29,7 @@
 // pass: -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH
 // pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_POWER_LOSS -DHAS_DELETION
 // pass: -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_DELETION -DHAS_ETCD_LOSS
+// pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_MARK_KEEPER -DHAS_NO_EXEMPTION -DCHECKS_ONLY_CHUNKS
 // pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -l
 // pass: -DCHUNK_COUNT=1 -DSEALER_COUNT=2 -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -l
 //
@@ -47,6 +48,9 @@
 // fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DIGNORES_PROPOSALS
 // fail "is_immutable": -DCHUNK_COUNT=1 -DSEALER_COUNT=2 -DHAS_ETCD_LOSS -DSEALERS_SHARE_BALLOT
 // fail "covers_saved": -DCHECKS_ONLY_CHUNKS -DHAS_DISK_FAULT -DMIXER_RECORDS_NO_MARKS
+// fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DREVISION_FLOOR=0
+// fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DINHERITS_BELOW_FLOOR
+// fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DIGNORES_UNDECIDED_SEALS
 // fail "covers_saved": -DHAS_DISK_FAULT -DSEAL_SKIPS_SILENT_STORE
 // fail "has_saved_chunks": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_MOVE -DMOVE_SKIPS_SILENT_STORE
 //
@@ -67,6 +71,9 @@
 #endif
 #ifndef CHUNK_COUNT
 #define CHUNK_COUNT 2
+#endif
+#ifndef REVISION_FLOOR
+#define REVISION_FLOOR 4
 #endif
 #ifndef SEALER_COUNT
 #define SEALER_COUNT 1
@@ -113,8 +120,8 @@ byte recorded_chunks;
 byte unrecorded_state;
 byte unrecorded_chunks;
 // Those of them that a comparison has missed.
-bool is_state_exempt;
 byte exempt_chunks;
+byte revision_floor;
 
 // A proposal is a state, a ballot and a seal id. The merge of two is their maximum. Proposals matter
 // only after a loss of etcd, so the other cases leave them out.
@@ -133,6 +140,7 @@ byte saved_chunks;
 
 bool are_faults_over, has_disk_failed, has_power_failed, has_sealer_crashed, was_etcd_lost, has_moved;
 bool is_damage_hidden;
+bool is_deletion_confirmed;
 byte last_read_state;
 
 // Valid within one atomic step.
@@ -140,9 +148,9 @@ hidden byte quorum, merged_state, target, host, loop_index, stored_chunks;
 hidden byte has_saved_chunks, is_finished, covers_saved, is_monotonic, is_immutable;
 
 #ifdef CHECKS_ONLY_CHUNKS
-#define IS_ORDER_EXEMPT true
+#define SKIPS_ORDER_CHECKS true
 #else
-#define IS_ORDER_EXEMPT (is_state_exempt || are_faults_over)
+#define SKIPS_ORDER_CHECKS are_faults_over
 #endif
 #define IS_DELETION_STARTED (states[0] == DELETED || states[1] == DELETED || states[2] == DELETED)
 
@@ -195,7 +203,7 @@ inline forget_unneeded_marks() {
 
 inline check_saved_chunks() {
   has_saved_chunks =
-      (saved_chunks & ~UNITE(intact_chunks, ALL_REPLICAS)) == 0 || last_read_state == DELETED ||
+      (saved_chunks & ~UNITE(intact_chunks, ALL_REPLICAS)) == 0 || is_deletion_confirmed ||
       IS_DELETION_STARTED;
   assert(has_saved_chunks)
 }
@@ -263,8 +271,8 @@ end:
           if
           :: HAS(chunk_acks, 0) && ARE_MARKS_NEEDED ->
              recorded_chunks = recorded_chunks | BIT(chunk_index)
-#ifndef HAS_UPLOADS
-          // The mixer cannot reach etcd.
+#if !defined(HAS_UPLOADS) && !defined(HAS_MARK_KEEPER)
+          // The mixer cannot reach etcd until it dies.
           :: HAS(chunk_acks, 0) && ARE_MARKS_NEEDED ->
              unrecorded_chunks = unrecorded_chunks | BIT(chunk_index)
 #endif
@@ -291,13 +299,18 @@ end:
 #ifndef IGNORES_DECIDED_SEALS
          merged_state = MAX(merged_state, (IS_QUORUM(quorum) || seal_key == NO_KEY -> OPEN : seal_key));
 #endif
+#ifndef IGNORES_UNDECIDED_SEALS
+         current_sealers = (!IS_QUORUM(quorum) && seal_key == OPEN -> 0 : current_sealers);
+#endif
          APPLY_STATE(_pid, merged_state);
          APPLY_PROPOSAL(_pid, MERGE(proposals, quorum));
          STORE_CHUNKS(_pid, UNITE(intact_chunks, quorum) & ~CHUNKS(states[_pid]));
+         revision_floor = (was_etcd_lost && !IS_QUORUM(quorum) -> REVISION_FLOOR : revision_floor);
 #ifndef HAS_NO_EXEMPTION
          if
          :: _pid == 0 && is_damage_hidden && !IS_QUORUM(quorum) ->
-            is_state_exempt = is_state_exempt || states[0] < unrecorded_state;
+            last_read_state = (states[0] < last_read_state && last_read_state <= unrecorded_state ->
+                               states[0] : last_read_state);
             exempt_chunks = exempt_chunks | unrecorded_chunks & ~listed_chunks[0]
          :: else
          fi;
@@ -372,6 +385,11 @@ inline choose_replica(excluded_replicas) {
 }
 
 #define SEALER (_pid - 3)
+#ifdef INHERITS_BELOW_FLOOR
+#define IS_INHERITABLE(revision) ((revision) > REVISION(merged_state))
+#else
+#define IS_INHERITABLE(revision) ((revision) == REVISION(winner))
+#endif
 
 active [SEALER_COUNT] proctype run_sealer() {
   byte winner;
@@ -424,8 +442,8 @@ end:
     :: else
     fi;
 #ifndef SEAL_DISCARDS
-    covers_saved = (saved_chunks & ~winner & ~exempt_chunks) == 0 || are_faults_over ||
-                   IS_DELETION_STARTED;
+    covers_saved = (saved_chunks & ~winner & ~(exempt_chunks & ~UNITE(listed_chunks, quorum))) == 0 ||
+                   are_faults_over || IS_DELETION_STARTED;
     assert(covers_saved);
 #else
     if
@@ -433,13 +451,13 @@ end:
     :: else
     fi;
 #endif
-    winner = (REVISION(merged_state) + 1) << 2 | winner;
+    winner = MAX(REVISION(merged_state) + 1, revision_floor) << 2 | winner;
 #ifdef HAS_ETCD_LOSS
     previous_state = merged_state;
     proposal = MERGE(proposals, quorum);
     if
 #ifndef IGNORES_PROPOSALS
-    :: proposal >> 12 == REVISION(winner) && SEAL_ID(proposal) != seal_id &&
+    :: IS_INHERITABLE(proposal >> 12) && SEAL_ID(proposal) != seal_id &&
        (CHUNKS(PROPOSED_STATE(proposal)) & ~UNITE(intact_chunks, ALL_REPLICAS)) == 0 ->
        winner = PROPOSED_STATE(proposal)
 #endif
@@ -517,7 +535,7 @@ commit:
        choose_replica(state_acks[SEALER]);
        d_step {
          is_immutable = !IS_FORK(winner, states[0]) && !IS_FORK(winner, states[1]) &&
-                        !IS_FORK(winner, states[2]) || IS_ORDER_EXEMPT;
+                        !IS_FORK(winner, states[2]) || SKIPS_ORDER_CHECKS;
          assert(is_immutable);
          APPLY_STATE(target, winner);
          state_acks[SEALER] = state_acks[SEALER] | BIT(target)
@@ -547,7 +565,7 @@ commit:
 
 #define IS_READ_NEWS(state) \
   (!are_faults_over && (state) > last_read_state && (state) != DELETED || \
-   (state) < last_read_state && !IS_ORDER_EXEMPT)
+   (state) < last_read_state && !SKIPS_ORDER_CHECKS)
 
 inline read_take(mask) {
   merged_state = QUORUM_STATE(mask);
@@ -578,6 +596,12 @@ inline damage_disk() {
      :: states[2] < states[0] -> states[0] = states[2]
      :: skip
      fi;
+#ifdef HAS_ETCD_LOSS
+     if
+     :: proposals[0] = 0
+     :: proposals[0] != 0
+     fi;
+#endif
 #ifndef REOPENED_STORE_STAYS_VERIFIED
      verified_replicas = verified_replicas & ~1;
      if
@@ -620,8 +644,9 @@ active proctype run_clients_and_faults() {
   :: d_step { IS_QUORUM(6) && IS_READ_NEWS(QUORUM_STATE(6)) -> read_take(6) }
 #ifdef HAS_DELETION
   :: atomic {
-       is_seal_confirmed && last_read_state != DELETED && !are_faults_over ->
+       is_seal_confirmed && !is_deletion_confirmed && !are_faults_over ->
        choose_replica(0);
+       is_deletion_confirmed = true;
        last_read_state = DELETED;
        recorded_state = (target == 0 -> recorded_state : DELETED);
        APPLY_STATE((target + 1) % 3, DELETED);
@@ -637,7 +662,7 @@ active proctype run_clients_and_faults() {
   // The hand-off of a manifest's chunks, which follows, is part of the same step.
   :: atomic {
        !are_faults_over && !has_moved && verified_replicas == ALL_REPLICAS && chunk_acks == 0 &&
-       active_sealers == 0 && exempt_chunks == 0 && !is_state_exempt ->
+       active_sealers == 0 && exempt_chunks == 0 ->
        has_moved = true;
        choose_quorum();
        choose_replica(0);
@@ -671,8 +696,10 @@ active proctype run_clients_and_faults() {
        unrecorded_state = (ARE_MARKS_NEEDED -> unrecorded_state : OPEN);
        unrecorded_chunks = unrecorded_chunks | recorded_chunks;
 #endif
+#ifndef HAS_MARK_KEEPER
        recorded_state = (ARE_MARKS_NEEDED -> OPEN : DELETED);
        recorded_chunks = 0;
+#endif
        key_ballot = 0;
        seal_key = NO_KEY;
        current_sealers = 0
@@ -693,7 +720,6 @@ active proctype run_clients_and_faults() {
        recorded_chunks = 0;
        unrecorded_state = OPEN;
        unrecorded_chunks = 0;
-       is_state_exempt = false;
        exempt_chunks = 0;
        has_moved = false;
 #ifdef HAS_ETCD_LOSS
@@ -705,13 +731,13 @@ active proctype run_clients_and_faults() {
 #endif
        chunk_index = CHUNK_COUNT;
        chunk_acks = 0;
-       last_read_state = (last_read_state == DELETED -> DELETED : OPEN)
+       last_read_state = OPEN
      }
   :: timeout -> break
   od;
   atomic {
     is_finished = states[0] != OPEN && states[0] == states[1] && states[0] == states[2] &&
-                  seal_key == NO_KEY && (states[0] == DELETED) == (last_read_state == DELETED);
+                  seal_key == NO_KEY && (states[0] == DELETED) == is_deletion_confirmed;
     target = states[0] & intact_chunks[0] & intact_chunks[1] & intact_chunks[2];
     is_finished = is_finished && (states[0] == DELETED -> UNITE(listed_chunks, ALL_REPLICAS) == 0
                                                         : (saved_chunks & ~target) == 0);

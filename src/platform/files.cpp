@@ -77,6 +77,15 @@ Result<TemporaryDirectory> create_temporary_directory(const std::filesystem::pat
   });
 }
 
+std::filesystem::path get_state_directory() {
+  const auto read_variable = [](const char* name) {
+    const char* value = std::getenv(name);
+    return std::filesystem::path(value != nullptr ? value : "");
+  };
+  const std::filesystem::path state_home = read_variable("XDG_STATE_HOME");
+  return state_home.is_absolute() ? state_home : read_variable("HOME") / ".local/state";
+}
+
 void raise_open_file_limit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);

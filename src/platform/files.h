@@ -48,6 +48,9 @@ using TemporaryDirectory = std::shared_ptr<const std::filesystem::path>;
 Result<TemporaryDirectory> create_temporary_directory(
     const std::filesystem::path& parent = std::filesystem::temp_directory_path());
 
+/// $XDG_STATE_HOME, or its default under $HOME.
+std::filesystem::path get_state_directory();
+
 /// Raises this process's limit on open files to the hard limit.
 void raise_open_file_limit();
 

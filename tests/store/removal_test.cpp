@@ -203,17 +203,31 @@ TEST(Removal, RestartDuringTheRebuildKeepsQuarantinedFilesOnlyIfAPeerWasDamagedO
   }
 }
 
-TEST(Removal, KnownIssueRestartBeforeEveryPeerHasAnsweredKeepsQuarantinedFiles) {
+/// Store 0 quarantines its files while store 2 is down, and restarts before store 2 has answered.
+bool keeps_quarantine_after_early_restart(bool is_etcd_reachable, bool is_peer_rolled_back) {
   StoreCluster cluster;
+  const auto old_image = cluster.stores[2].disk.copy_image();
   cluster.record_takes(1);
   cluster.run_for(1min);
   cluster.kill_store(2);
+  if (!is_etcd_reachable) cluster.simulation.etcd.kill_all_members();
   cluster.stores[0].disk.quarantine_contents();
   cluster.run_for(3s);
+  if (is_peer_rolled_back) cluster.stores[2].disk.restore_image(old_image);
   for (const size_t index : {0, 2}) cluster.start_store(index);
-  ASSERT_TRUE(cluster.wait_until_settled());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.stores[0].disk.has_quarantined_files()) << "SEC-12",
-                          "SEC-12");
+  if (!is_etcd_reachable) cluster.simulation.etcd.restart_all_members();
+  EXPECT_TRUE(cluster.wait_until_settled());
+  return cluster.stores[0].disk.has_quarantined_files();
+}
+
+TEST(Removal, RestartBeforeEveryPeerHasAnsweredKeepsQuarantinedFilesOnlyIfAPeerWasDamaged) {
+  EXPECT_FALSE(keeps_quarantine_after_early_restart(true, false));
+  EXPECT_TRUE(keeps_quarantine_after_early_restart(true, true));
+}
+
+TEST(Removal, KnownIssueRestartBeforeEtcdOrEveryPeerHasAnsweredKeepsQuarantinedFiles) {
+  const bool has_files = keeps_quarantine_after_early_restart(false, false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_files) << "SEC-12", "SEC-12");
 }
 
 TEST(Removal, ChangeThatReachesOneReplicaHasAnUnknownOutcome) {

@@ -11,6 +11,13 @@ namespace {
 
 const simulator::Network::HostSet kEtcdHosts{"etcd-0", "etcd-1", "etcd-2"};
 
+bool has_synced_proposal(const StoreCluster::Store& store, TakeId take_id) {
+  pb::TakeState state;
+  state.ParseFromString(
+      store.disk.copy_image().at(make_take_key(TakeIndex::kStates, take_id)).bytes);
+  return state.has_proposal();
+}
+
 /// Store 2 is down, and neither a mixer nor store 0's report has store 0's newest write mark.
 class HiddenRollback : public testing::Test {
  protected:
@@ -51,16 +58,18 @@ class HiddenRollback : public testing::Test {
 
   /// Saves positions 20 to 39 on stores 0 and 1 through mixer 0, and has mixer 1 seal the take
   /// after the rollback. Returns the number of member 1's frames in the first revision.
-  uint32_t seal_after_rollback_of_chunk(bool can_mixer_reach_etcd) {
+  uint32_t seal_after_rollback_of_chunk(
+      bool can_mixer_reach_etcd, const std::function<void()>& after_save = [] {}) {
     cluster_.kill_store(2);
     simulator::Network::HostSet hosts = kEtcdHosts;
     hosts.insert("mixer-1");
     partition_ = network_.add_partition({"store-0"}, hosts);
-    if (!can_mixer_reach_etcd) network_.add_partition({"mixer-0"}, kEtcdHosts);
+    if (!can_mixer_reach_etcd) mixer_partition_ = network_.add_partition({"mixer-0"}, kEtcdHosts);
     cluster_.run_for(1s);
     old_image_ = cluster_.stores[0].disk.copy_image();
     cluster_.append_range(take_id_, 20, 40);
     EXPECT_TRUE(cluster_.wait_until_saved(1s));
+    after_save();
     network_.add_partition({"mixer-0"}, {"store-0", "store-1", "store-2"});
     roll_back();
     cluster_.run_for(1min);
@@ -77,7 +86,8 @@ class HiddenRollback : public testing::Test {
   /// The client keeps its marks to itself, as if it had died, while etcd loses its data and store 0
   /// its last writes. Returns a new client's read of the take.
   Result<pb::Manifest> read_after_loss_of_all_marks() {
-    network_.add_partition({"client"}, {"store-0"});
+    client_partition_ =
+        network_.add_partition({"client"}, {"store-0", "etcd-0", "etcd-1", "etcd-2"});
     cluster_.simulation.etcd.lose_all_data();
     roll_back();
     simulator::Node node(cluster_.simulation, "client-1");
@@ -105,6 +115,8 @@ class HiddenRollback : public testing::Test {
     return take_id;
   }();
   simulator::Network::PartitionId partition_{};
+  simulator::Network::PartitionId mixer_partition_{};
+  simulator::Network::PartitionId client_partition_{};
   harness::SimulatedDisk::Image old_image_;
 };
 
@@ -121,6 +133,48 @@ TEST_F(HiddenRollback, FirstRevisionHasAnUpload) {
 
 TEST_F(HiddenRollback, FirstRevisionHasTheChunkOfADeadMixer) {
   EXPECT_EQ(seal_after_rollback_of_chunk(true), 40);
+}
+
+TEST_F(HiddenRollback, MixerRecordsItsMarksWhenEtcdReturns) {
+  const auto restore_etcd = [&] {
+    cluster_.run_for(30s);
+    network_.heal_partition(mixer_partition_);
+    cluster_.run_for(10s);
+  };
+  EXPECT_EQ(seal_after_rollback_of_chunk(false, restore_etcd), 40);
+}
+
+TEST_F(HiddenRollback, MixerRecordsItsMarksAgainAfterALossOfEtcd) {
+  const auto lose_etcd = [&] {
+    cluster_.kill_store(1);
+    cluster_.simulation.etcd.lose_all_data();
+    cluster_.run_for(10s);
+  };
+  EXPECT_EQ(seal_after_rollback_of_chunk(true, lose_etcd), 40);
+}
+
+TEST_F(HiddenRollback, ClientRecordsItsMarksAgainAfterALossOfEtcd) {
+  seal_take();
+  hide_writes();
+  ASSERT_TRUE(cluster_.wait_for(client_.delete_take(take_id_)));
+  cluster_.kill_store(1);
+  cluster_.simulation.etcd.lose_all_data();
+  cluster_.run_for(10s);
+  roll_back_without_client();
+  expect_reads_to_wait_for_other_copy();
+}
+
+TEST_F(HiddenRollback, PeerRecordsTheMarksThatItHasSeenAfterALossOfEtcd) {
+  seal_take();
+  hide_writes();
+  ASSERT_TRUE(cluster_.wait_for(client_.delete_take(take_id_)));
+  const auto client_partition = network_.add_partition({"client"}, kEtcdHosts);
+  cluster_.run_for(1s);
+  cluster_.simulation.etcd.lose_all_data();
+  cluster_.run_for(10s);
+  roll_back_without_client();
+  network_.heal_partition(client_partition);
+  expect_reads_to_wait_for_other_copy();
 }
 
 TEST_F(HiddenRollback, KnownIssueFirstRevisionLacksAChunkThatWasSavedWithoutEtcd) {
@@ -145,6 +199,88 @@ TEST_F(HiddenRollback, KnownIssueRevisionGoesBackAfterALossOfEtcdAndTheSealer) {
   const Result<pb::Manifest> manifest = read_after_loss_of_all_marks();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!manifest || manifest->revision() == 2) << "WRONG-2",
                           "WRONG-2");
+}
+
+TEST_F(HiddenRollback, NumbersOfHiddenRevisionsAreNotReused) {
+  seal_take();
+  const std::string first_manifest =
+      cluster_.wait_for(client_.get_manifest(take_id_))->DebugString();
+  hide_writes();
+  for (const uint32_t first_index : {20, 25}) {
+    ASSERT_TRUE(cluster_.upload_range(take_id_, first_index, first_index + 5));
+    cluster_.run_for(4s);
+  }
+  ASSERT_EQ(cluster_.wait_for(client_.get_manifest(take_id_))->revision(), 3);
+  ASSERT_TRUE(read_after_loss_of_all_marks());
+  // The floor outlives the processes that raised it.
+  for (const size_t index : {0, 2}) cluster_.start_store(index);
+  cluster_.append_range(take_id_, 30, 40);
+  ASSERT_TRUE(cluster_.wait_until_saved());
+  cluster_.run_for(20s);
+
+  cluster_.start_store(1);
+  network_.heal_partition(client_partition_);
+  ASSERT_TRUE(cluster_.wait_until_settled());
+  cluster_.run_for(20s);
+  EXPECT_TRUE(cluster_.verify_take(take_id_));
+  EXPECT_TRUE(cluster_.has_three_copies());
+  const auto get_manifest = [&](uint32_t revision) {
+    return cluster_.wait_for(client_.get_manifest(take_id_, revision));
+  };
+  EXPECT_EQ(get_manifest(1)->DebugString(), first_manifest);
+  for (const uint32_t revision : {2, 3})
+    EXPECT_TRUE(get_manifest(revision).has_error(ErrorCode::kNotFound));
+  EXPECT_EQ(get_manifest(get_manifest(kNewestRevision)->revision() - 1)->stems(0).frame_count(),
+            30);
+  EXPECT_EQ(cluster_.wait_for(client_.get_manifest(cluster_.record_takes(1)[0]))->revision(), 1);
+  ASSERT_TRUE(cluster_.wait_for(client_.erase_user("user-1")));
+  cluster_.run_for(10s);
+  EXPECT_EQ(cluster_.read_take(take_id_)->size(), 30);
+}
+
+TEST_F(HiddenRollback, NumberOfAHiddenFirstRevisionIsNotReused) {
+  hide_writes();
+  seal_take();
+  // The stores seal the take again, because no room record lists it.
+  ASSERT_TRUE(read_after_loss_of_all_marks()->is_recovered());
+  cluster_.append_range(take_id_, 20, 40);
+  ASSERT_TRUE(cluster_.wait_until_saved());
+  seal_take();
+  cluster_.start_store(1);
+  network_.heal_partition(client_partition_);
+  ASSERT_TRUE(cluster_.wait_until_settled());
+  EXPECT_TRUE(cluster_.verify_take(take_id_));
+  EXPECT_TRUE(cluster_.wait_for(client_.get_manifest(take_id_, 1)).has_error(ErrorCode::kNotFound));
+}
+
+TEST_F(HiddenRollback, SealerThatProposedBeforeTheRollbackCannotDecideAfterTheComparison) {
+  hide_writes();
+  const Future<> seal = cluster_.start_seal(make_description(take_id_, 40));
+  ASSERT_TRUE(cluster_.simulation.world.run_until(
+      [&] { return has_synced_proposal(cluster_.stores[0], take_id_); }, 10s));
+  ASSERT_FALSE(cluster_.is_seal_decided(take_id_));
+  auto& key_space = cluster_.simulation.etcd.get_key_space();
+  const std::string key = kSealPrefix + format_take_id(take_id_);
+  const cluster::Transaction delayed_decision{
+      .conditions = {{key, key_space.get_entry(key).revision}}, .deletes = {key}};
+  network_.add_partition({"mixer-0"}, {"store-0", "store-2"});
+  roll_back();
+  ASSERT_TRUE(cluster_.simulation.world.run_until(
+      [&] { return cluster_.stores[0].service->is_ready(); }, 30s));
+  EXPECT_TRUE(key_space.commit(delayed_decision).has_error(ErrorCode::kConflict));
+}
+
+TEST_F(HiddenRollback, RestartsBesideADeadStoreSkipNoNumberWhileEtcdKeepsItsData) {
+  seal_take();
+  cluster_.run_for(2s);
+  cluster_.kill_store(1);
+  for (const Duration duration : {3s, 30s}) {
+    cluster_.start_store(0);
+    cluster_.run_for(duration);
+  }
+  ASSERT_TRUE(cluster_.upload_range(take_id_, 20, 40));
+  cluster_.run_for(20s);
+  EXPECT_EQ(cluster_.wait_for(client_.get_manifest(take_id_))->revision(), 2);
 }
 
 TEST_F(HiddenRollback, DeletedTakeDoesNotReturn) {
@@ -272,14 +408,8 @@ TEST(EtcdLoss, RevisionThatWonBeforeTheLossKeepsItsContent) {
   }
 }
 
-bool has_synced_proposal(const StoreCluster::Store& store, TakeId take_id) {
-  pb::TakeState state;
-  state.ParseFromString(
-      store.disk.copy_image().at(make_take_key(TakeIndex::kStates, take_id)).bytes);
-  return state.has_proposal();
-}
-
-TEST(EtcdLoss, RevisionThatWonBetweenTwoLossesKeepsItsContent) {
+/// Store 0 is killed if `is_restarted`, and otherwise paused.
+void expect_fixed_revision_after_two_losses(bool is_restarted) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {
     SCOPED_TRACE(seed);
     StoreCluster cluster(3, seed);
@@ -298,7 +428,7 @@ TEST(EtcdLoss, RevisionThatWonBetweenTwoLossesKeepsItsContent) {
     }
     ASSERT_TRUE(cluster.simulation.world.run_until(
         [&] { return has_synced_proposal(cluster.stores[0], take_id); }, 10s));
-    cluster.kill_store(0);
+    is_restarted ? cluster.kill_store(0) : cluster.stores[0].node->process.pause();
     for (const size_t index : {1, 2}) cluster.stores[index].disk.set_full(true);
     cluster.run_for(1s);
     for (const size_t index : {1, 2}) {
@@ -306,6 +436,9 @@ TEST(EtcdLoss, RevisionThatWonBetweenTwoLossesKeepsItsContent) {
       cluster.stores[index].disk.set_full(false);
       cluster.stores[index].disk.set_sync_delay({});
     }
+
+    std::optional<simulator::Network::PartitionId> isolation;
+    if (!is_restarted) isolation = cluster.isolate_store(0);
 
     // Store 1 wins without those frames, and alone learns that. Its clock can be behind store 0's.
     cluster.stores[1].node->process.jump_wall_clock(seed % 2 == 0 ? -1h : 0h);
@@ -320,18 +453,41 @@ TEST(EtcdLoss, RevisionThatWonBetweenTwoLossesKeepsItsContent) {
 
     cluster.simulation.etcd.lose_all_data();
     network.heal_partition(partition);
-    cluster.start_store(0);
+    if (is_restarted) {
+      cluster.start_store(0);
+    } else {
+      cluster.simulation.etcd.kill_all_members();
+      // Outlasts the calls that the partition holds.
+      cluster.run_for(11s);
+      network.heal_partition(*isolation);
+      cluster.stores[0].node->process.resume();
+      cluster.simulation.etcd.restart_all_members();
+    }
     cluster.run_for(1min);
-    const auto manifest = cluster.wait_for(cluster.get_client().get_manifest(take_id, 2));
+    // A restart could hide a later winner, so the stores then skip the number 2.
+    const auto manifest = cluster.wait_for(
+        cluster.get_client().get_manifest(take_id, is_restarted ? kNewestRevision : 2));
     ASSERT_TRUE(manifest) << manifest.error().message;
     network.heal_partition(peer_partition);
     cluster.start_store(1);
     cluster.run_for(30s);
-    EXPECT_EQ(
-        cluster.wait_for(cluster.get_client().get_manifest(take_id, 2))->stems(0).frame_count(),
-        manifest->stems(0).frame_count());
+    EXPECT_EQ(cluster.wait_for(cluster.get_client().get_manifest(take_id, manifest->revision()))
+                  ->stems(0)
+                  .frame_count(),
+              manifest->stems(0).frame_count());
+    EXPECT_EQ(cluster.wait_for(cluster.get_client().get_manifest(take_id, 2))
+                  .has_error(ErrorCode::kNotFound),
+              is_restarted);
     EXPECT_TRUE(cluster.verify_take(take_id));
   }
+}
+
+TEST(EtcdLoss, RevisionThatWonBetweenTwoLossesKeepsItsContent) {
+  expect_fixed_revision_after_two_losses(false);
+}
+
+TEST(EtcdLoss, NumberThatWonBetweenTwoLossesIsNotReusedAfterARestart) {
+  expect_fixed_revision_after_two_losses(true);
 }
 
 TEST(EtcdLoss, SealKeyHasNoUserHash) {

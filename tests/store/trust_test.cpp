@@ -310,6 +310,58 @@ TEST(Trust, StoreThatResumesAtItsReplacementsAddressGivesNoOldAnswer) {
   EXPECT_FALSE(read_from_resumed_store(true, true));
   EXPECT_FALSE(read_from_resumed_store(true, false));
   EXPECT_FALSE(read_from_resumed_store(false, true));
+  EXPECT_FALSE(read_from_resumed_store(false, false));
+}
+
+TEST(Trust, MarkOfAnOldDiskDoesNotDamageItsSuccessorAfterARestart) {
+  for (const bool is_shown_during_comparison : {false, true}) {
+    StoreCluster cluster;
+    const TakeId take_id = cluster.record_takes(1)[0];
+    const auto partition = cluster.simulation.network.add_partition({"mixer-1"}, {"store-0"});
+    cluster.kill_store(0);
+    cluster.stores[0].disk.wipe_contents();
+    for (int start_count = 0; start_count < 2; ++start_count) {
+      cluster.start_store(0);
+      cluster.run_for(20s);
+    }
+    cluster.kill_store(2);
+    if (is_shown_during_comparison) cluster.start_store(0);
+    cluster.simulation.network.heal_partition(partition);
+    cluster.run_for(30s);
+    EXPECT_TRUE(cluster.verify_take(take_id));
+  }
+}
+
+TEST(Trust, RebuiltStoreIsDamagedByTheMarkOfItsReplacement) {
+  StoreCluster cluster;
+  cluster.record_takes(1);
+  cluster.kill_store(2);
+  cluster.stores[2].disk.wipe_contents();
+  cluster.start_store(2);
+  cluster.run_for(20s);
+  cluster.stores[2].node->process.pause();
+  cluster.stores.push_back({"store-2", "rack-2", "store-2"});
+  cluster.start_store(3);
+  cluster.run_for(20s);
+  for (const size_t index : {0, 3}) cluster.kill_store(index);
+  cluster.simulation.etcd.kill_all_members();
+  cluster.stores[2].node->transport.start_listening();
+  cluster.stores[2].node->process.resume();
+  cluster.run_for(10s);
+  EXPECT_FALSE(cluster.stores[2].service->is_ready());
+}
+
+TEST(Trust, DiskFromBeforeTheStoreJoinedTheMapIsDamaged) {
+  StoreCluster cluster(2);
+  const auto old_image = cluster.stores[0].disk.copy_image();
+  cluster.add_store("rack-2");
+  cluster.run_for(5s);
+  const TakeId take_id = cluster.record_takes(1)[0];
+  for (const size_t index : {0, 1}) cluster.kill_store(index);
+  cluster.stores[0].disk.restore_image(old_image);
+  cluster.start_store(0);
+  cluster.run_for(6min);
+  EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kUnavailable));
 }
 
 TEST(Trust, RequestGateReopensWithoutEtcdWhileHeldPollsTimeOut) {
@@ -325,11 +377,6 @@ TEST(Trust, RequestGateReopensWithoutEtcdWhileHeldPollsTimeOut) {
     simulation.world.run_for(1400ms);
   }
   node.process.kill();
-}
-
-TEST(Trust, KnownIssueReplacedStoreThatResumesWithoutEtcdOrAPeerGivesAnOldAnswer) {
-  const bool is_readable = read_from_resumed_store(false, false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_readable) << "WRONG-44", "WRONG-44");
 }
 
 TEST(Trust, KnownIssueRestartBesideADeadStoreMakesTakesUnavailable) {

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "client/spool_directory/spool_upload.h"
+#include "platform/files.h"
 #include "protocol/crypto.h"
 
 namespace cuckoo::cli {
@@ -14,15 +15,6 @@ struct UploadArguments {
   std::string spool_directory;
   int timeout_s = 120;
 };
-
-std::filesystem::path get_state_directory() {
-  const auto read_variable = [](const char* name) {
-    const char* value = std::getenv(name);
-    return std::filesystem::path(value != nullptr ? value : "");
-  };
-  const std::filesystem::path state_home = read_variable("XDG_STATE_HOME");
-  return state_home.is_absolute() ? state_home : read_variable("HOME") / ".local/state";
-}
 
 Status upload_and_print(const Context& context, const UploadArguments& arguments) {
   const auto config = context.load_client_config();
@@ -46,7 +38,7 @@ std::string get_default_spool_directory(const Context& context) {
   std::error_code ignored;
   const std::string config_path = std::filesystem::canonical(context.get_config_path(), ignored);
   const protocol::Key hash = protocol::compute_sha256(as_byte_span(config_path));
-  return get_state_directory() / "cuckoo" /
+  return platform::get_state_directory() / "cuckoo" /
          fmt::format("spool-{:02x}", fmt::join(std::span(hash).first(8), ""));
 }
 

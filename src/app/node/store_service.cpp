@@ -2,6 +2,7 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "app/node/cluster_marker.h"
 #include "app/node/service.h"
 #include "base/log.h"
 #include "store/replica/store_node.h"
@@ -71,8 +72,12 @@ class StoreService final : public Service {
     const auto accept_file = std::filesystem::path(config.data_dir) / "accept-data-loss";
     options.accepts_data_loss = std::filesystem::exists(accept_file, error);
     if (error) return config::make_setting_error("data_dir", error.message());
+    const auto marker_path = get_cluster_marker_path(options.cluster_id, config.data_dir);
+    options.is_cluster_initialized |= std::filesystem::exists(marker_path, error);
     store_node_ =
         store::create_store_node(context.environment, context.directory, *chunk_store_, options);
+    if (!options.is_cluster_initialized)
+      write_cluster_marker_when_ready(context.environment.scheduler, *store_node_, marker_path);
     if (options.accepts_data_loss)
       delete_file_when_ready(context.environment.scheduler, *store_node_, accept_file);
     return {};

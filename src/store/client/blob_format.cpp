@@ -203,7 +203,8 @@ bool parse_chunk(std::string_view blob, TakeId take_id, BlobKey key,
 
 BlobKeys SealedTake::list_referenced_keys() const {
   BlobKeys manifest_keys;
-  for (const uint64_t id : earlier_manifest_ids) manifest_keys.push_back(make_manifest_key(id));
+  for (const auto& [revision, id] : earlier_manifest_ids)
+    manifest_keys.push_back(make_manifest_key(id));
   std::ranges::sort(manifest_keys);
   return unite_keys(chunk_keys, manifest_keys);
 }
@@ -211,16 +212,26 @@ BlobKeys SealedTake::list_referenced_keys() const {
 std::string encode_manifest_blob(const SealedTake& sealed, TakeId take_id, uint64_t manifest_id) {
   pb::SealedTake message;
   *message.mutable_manifest() = sealed.manifest;
-  std::vector<BlobKeys> keys_by_manifest(sealed.manifest_index + 1);
+  std::map<uint32_t, BlobKeys> keys_by_manifest{{0, {}}, {sealed.manifest_index, {}}};
   for (const BlobKey& key : sealed.chunk_keys) {
-    keys_by_manifest.at(get_manifest_index(sealed.late_chunks, key)).push_back(key);
+    keys_by_manifest[get_manifest_index(sealed.late_chunks, key)].push_back(key);
   }
-  *message.mutable_chunks() = encode_blob_runs(keys_by_manifest[0]);
-  for (const BlobKeys& keys : std::span(keys_by_manifest).subspan(1)) {
-    *message.add_later_chunks()->mutable_blobs() = encode_blob_runs(keys);
+  *message.mutable_chunks() = encode_blob_runs(keys_by_manifest.extract(0).mapped());
+  uint32_t next_index = 1;
+  for (const auto& [index, keys] : keys_by_manifest) {
+    // Stores that do not know skipped_index_count need a list for every consecutive index.
+    for (; index < kMinRevisionFloor && next_index < index; ++next_index)
+      message.add_later_chunks();
+    pb::SealedTake::BlobList& list = *message.add_later_chunks();
+    *list.mutable_blobs() = encode_blob_runs(keys);
+    list.set_skipped_index_count(index - std::exchange(next_index, index + 1));
   }
-  message.mutable_earlier_manifest_ids()->Assign(sealed.earlier_manifest_ids.begin(),
-                                                 sealed.earlier_manifest_ids.end());
+  for (const auto& [revision, id] : sealed.earlier_manifest_ids) {
+    message.add_earlier_manifest_ids(id);
+    message.add_revisions(revision);
+  }
+  message.add_revisions(sealed.manifest.revision());
+  if (sealed.manifest.revision() < kMinRevisionFloor) message.clear_revisions();
   *message.mutable_lost_chunks() = encode_blob_runs(sealed.lost_keys);
   message.mutable_confirmed_member_ids()->Assign(sealed.confirmed_member_ids.begin(),
                                                  sealed.confirmed_member_ids.end());
@@ -246,18 +257,26 @@ std::optional<SealedTake> parse_manifest_blob(std::string_view blob, TakeId take
     const Result<BlobKeys> keys =
         decode_blob_runs(list.blobs(), kMaxBlobsPerTake - sealed.late_chunks.size());
     if (!keys) return std::nullopt;
-    ++sealed.manifest_index;
+    sealed.manifest_index += 1 + list.skipped_index_count();
+    if (list.skipped_index_count() != 0 && sealed.manifest_index < kMinRevisionFloor)
+      return std::nullopt;
     for (const BlobKey& key : *keys) sealed.late_chunks.emplace(key, sealed.manifest_index);
   }
   BlobKeys late_keys;
   for (const auto& [key, manifest_index] : sealed.late_chunks) late_keys.push_back(key);
   sealed.chunk_keys = unite_keys(*chunk_keys, late_keys);
-  sealed.earlier_manifest_ids.assign(message.earlier_manifest_ids().begin(),
-                                     message.earlier_manifest_ids().end());
+  const int earlier_count = message.earlier_manifest_ids_size();
+  if (!message.revisions().empty() && message.revisions_size() != earlier_count + 1)
+    return std::nullopt;
+  const auto get_revision_number = [&](int index) -> uint32_t {
+    return message.revisions().empty() ? index + 1 : message.revisions(index);
+  };
+  for (int index = 0; index < earlier_count; ++index)
+    sealed.earlier_manifest_ids[get_revision_number(index)] = message.earlier_manifest_ids(index);
   sealed.confirmed_member_ids.assign(message.confirmed_member_ids().begin(),
                                      message.confirmed_member_ids().end());
   // In a manifest without earlier_manifest_ids, the stored number can also count erasures.
-  sealed.manifest.set_revision(sealed.earlier_manifest_ids.size() + 1);
+  sealed.manifest.set_revision(get_revision_number(earlier_count));
   return sealed;
 }
 

@@ -136,6 +136,10 @@ inline uint32_t get_manifest_index(const LateChunks& late_chunks, const BlobKey&
   return entry == late_chunks.end() ? 0 : entry->second;
 }
 
+/// A DiskIdentity.revision_floor other than 0 is at least this, and every consecutive manifest
+/// index is lower.
+inline constexpr uint32_t kMinRevisionFloor = 1'000'000'000;
+
 /// The members are those of pb::SealedTake.
 struct SealedTake {
   pb::Manifest manifest;
@@ -143,7 +147,8 @@ struct SealedTake {
   BlobKeys chunk_keys;
   LateChunks late_chunks;
   uint32_t manifest_index = 0;
-  std::vector<uint64_t> earlier_manifest_ids;
+  /// By revision.
+  std::map<uint32_t, uint64_t> earlier_manifest_ids;
   BlobKeys lost_keys;
   std::vector<MemberId> confirmed_member_ids;
 

@@ -36,5 +36,22 @@ TEST(BlobFormat, RunsRoundTripAndRefuseDisorderAndExcess) {
   EXPECT_FALSE(decode_blob_runs(runs));
 }
 
+TEST(BlobFormat, ManifestKeepsConsecutiveAndSkippedNumbers) {
+  for (const uint32_t number : {3U, kMinRevisionFloor + 5}) {
+    SealedTake sealed{.chunk_keys = {{1, 0, 5}, {1, 0, 6}, {1, 0, 7}},
+                      .late_chunks = {{{1, 0, 6}, 2}, {{1, 0, 7}, number}},
+                      .manifest_index = number + 2,
+                      .earlier_manifest_ids = {{1, 11}, {2, 12}, {number, 13}}};
+    sealed.manifest.set_revision(number + 1);
+    const SealedTake parsed =
+        parse_manifest_blob(encode_manifest_blob(sealed, {7, 1}, 14), {7, 1}, 14).value();
+    EXPECT_EQ(parsed.manifest.revision(), number + 1);
+    EXPECT_EQ(parsed.manifest_index, sealed.manifest_index);
+    EXPECT_EQ(parsed.chunk_keys, sealed.chunk_keys);
+    EXPECT_EQ(parsed.late_chunks, sealed.late_chunks);
+    EXPECT_EQ(parsed.earlier_manifest_ids, sealed.earlier_manifest_ids);
+  }
+}
+
 }  // namespace
 }  // namespace cuckoo::store

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "store/client/mark_copies.h"
 #include "store/client/write_receipt.h"
 
 namespace cuckoo::store {
@@ -66,6 +67,7 @@ void ChunkReplicator::update_links() {
     const auto same_store = std::ranges::find(previous_links, store.node_id(), &StoreLink::node_id);
     if (same_store != previous_links.end()) links_.back()->write_mark = (*same_store)->write_mark;
   }
+  mark_recorder_.observe_map(*placement_.get_map());
 }
 
 void ChunkReplicator::add_chunk(pb::Chunk chunk, std::vector<ReceiptRange> receipts,
@@ -235,12 +237,30 @@ Detached ChunkReplicator::confirm_chunks(std::vector<ChunkPointer> quorum_chunks
   if (deadline > now)
     co_await environment_.scheduler.sleep_for(std::min(deadline - now, kThirdReplicaTimeout));
   std::erase_if(chunks, [](const ChunkPointer& chunk) { return !chunk->blob; });
-  for (const ChunkPointer& chunk : chunks) {
-    for (const auto& mark : chunk->marks) mark_recorder_.add_mark(*mark);
-  }
-  if (!chunks.empty()) co_await mark_recorder_.record_marks();
+  if (!chunks.empty()) co_await record_marks(chunks);
   report_saved_chunks(chunks);
   unconfirmed_chunks_.erase(entry);
+}
+
+Future<> ChunkReplicator::record_marks(const std::vector<ChunkPointer>& chunks) {
+  const Time now = environment_.scheduler.now();
+  const auto is_usable = [&](StoreIndex index) {
+    return now < links_[index]->accepting_until && !links_[index]->is_slow;
+  };
+  std::map<std::vector<std::string>, pb::StoreMarks> marks_by_keepers;
+  for (const ChunkPointer& chunk : chunks) {
+    pb::StoreMarks& marks =
+        marks_by_keepers[select_mark_keepers(*get_map(), chunk->room_id, is_usable)];
+    for (const auto& mark : chunk->marks) {
+      mark_recorder_.add_mark(*mark);
+      merge_store_mark(marks, mark->node_id, mark->mark);
+    }
+  }
+  std::vector<Future<>> writes{mark_recorder_.record_marks()};
+  for (const auto& [addresses, marks] : marks_by_keepers)
+    writes.push_back(send_marks_to_keepers(environment_.transport, addresses, marks));
+  for (Future<>& write : writes) co_await write;
+  co_return {};
 }
 
 void ChunkReplicator::report_saved_chunks(const std::vector<ChunkPointer>& chunks) {
@@ -261,6 +281,7 @@ void ChunkReplicator::update_health(StoreLink& link, const pb::AppendResponse& r
   link.accepting_until = Time::max();
   link.contact_time = now;
   if (response.write_mark().incarnation() != 0) link.write_mark = response.write_mark();
+  mark_recorder_.observe_mark(link.node_id, response.write_mark());
   link.is_slow = response.is_slow();
   link.is_low_on_space = response.is_low_on_space();
   link.uncounted_groups = to_group_set(response.uncounted_groups());

@@ -127,6 +127,8 @@ class ChunkReplicator {
   /// Saves `quorum_chunks`, which two replicas have, after recording the marks of those that the
   /// third does not acknowledge in time.
   Detached confirm_chunks(std::vector<ChunkPointer> quorum_chunks, Time send_time);
+  /// Gives the marks of `chunks` to etcd and to stores outside their groups.
+  Future<> record_marks(const std::vector<ChunkPointer>& chunks);
   /// Skips those that are already saved or dropped.
   void report_saved_chunks(const std::vector<ChunkPointer>& chunks);
   /// Returns the queue in which `chunk` is to wait.

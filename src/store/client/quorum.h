@@ -30,16 +30,25 @@ pb::Trust get_group_trust(const auto& response, uint32_t group_index) {
                                                                              : response.trust();
 }
 
+/// Lowers `trust` to TRUST_DAMAGED if `map` shows that another disk has replaced the one that gave
+/// `response`. The store itself may not know that yet.
+Vote make_vote(const pb::PlacementMap& map, StoreIndex store_index, pb::Trust trust,
+               const auto& response) {
+  const bool is_replaced = response.has_rebuild_version() &&
+                           response.rebuild_version() < map.stores(store_index).rebuild_version();
+  return {store_index, is_replaced ? std::min(trust, pb::TRUST_DAMAGED) : trust};
+}
+
 /// Responses in order of arrival.
 template <typename Response>
 using Answers = std::vector<std::pair<StoreIndex, Response>>;
 
 template <typename Response>
-std::vector<Vote> get_votes(const Answers<Response>& answers) {
+std::vector<Vote> get_votes(const pb::PlacementMap& map, const Answers<Response>& answers) {
   std::vector<Vote> votes;
   votes.reserve(answers.size());
   for (const auto& [store_index, response] : answers)
-    votes.push_back({store_index, response.trust()});
+    votes.push_back(make_vote(map, store_index, response.trust(), response));
   return votes;
 }
 

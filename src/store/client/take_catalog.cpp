@@ -20,7 +20,7 @@ Future<Result<QuorumState>> query_state(QuorumCaller caller, TakeId take_id) {
   auto request = make_take_message<pb::TakeStateRequest>(take_id);
   request.set_group_epoch(group.epoch());
   const auto is_sufficient = [&group](const pb::PlacementMap& map, const auto& answers) {
-    return has_read_quorum(map, group, get_votes(answers));
+    return has_read_quorum(map, group, get_votes(map, answers));
   };
   std::vector<StoreIndex> holders = get_holders(group);
   const auto answers =
@@ -78,8 +78,10 @@ Future<Result<TakeIdPage>> query_take_ids(QuorumCaller caller, pb::ListTakesRequ
       if (group_index != room_group_index.value_or(group_index)) continue;
       std::vector<Vote> votes;
       votes.reserve(answers.size());
-      for (const auto& [store_index, response] : answers)
-        votes.push_back({store_index, get_group_trust(response, group_index)});
+      for (const auto& [store_index, response] : answers) {
+        votes.push_back(
+            make_vote(map, store_index, get_group_trust(response, group_index), response));
+      }
       if (!has_read_quorum(map, map.groups(group_index), votes)) return false;
     }
     return true;

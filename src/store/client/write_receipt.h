@@ -23,8 +23,10 @@ class WriteReceipt {
   using Pointer = std::shared_ptr<WriteReceipt>;
 
   /// Both futures resolve once every call has ended.
-  WriteReceipt(Future<> third_answer, Future<> last_answer)
-      : third_answer_(std::move(third_answer)), last_answer_(std::move(last_answer)) {}
+  WriteReceipt(RoomId room_id, Future<> third_answer, Future<> last_answer)
+      : room_id_(room_id),
+        third_answer_(std::move(third_answer)),
+        last_answer_(std::move(last_answer)) {}
 
   /// Sends `request` to the room's replicas, and succeeds once two responses `is_acknowledgement`.
   template <typename Response, typename Request, typename Predicate>
@@ -35,8 +37,8 @@ class WriteReceipt {
     // freed.
     const Promise<> third_answer;
     const Promise<> last_answer;
-    const auto receipt =
-        std::make_shared<WriteReceipt>(third_answer.get_future(), last_answer.get_future());
+    const auto receipt = std::make_shared<WriteReceipt>(room_id, third_answer.get_future(),
+                                                        last_answer.get_future());
     const Promise<Result<Pointer>> quorum;
     const auto add_answer = [=](const pb::PlacementMap& map, const Answers<Response>& answers) {
       const auto& [index, response] = answers.back();
@@ -68,8 +70,11 @@ class WriteReceipt {
   [[nodiscard]] Future<> wait_for_third_replica(Scheduler& scheduler) const;
   /// Records the marks in etcd. Empty if has_all_replicas().
   [[nodiscard]] std::vector<cluster::Transaction::Put> list_mark_puts() const;
+  /// Does nothing if has_all_replicas().
+  Future<> copy_marks_to_keepers(Transport& transport, const pb::PlacementMap& map) const;
 
  private:
+  RoomId room_id_;
   std::vector<Acknowledgement> acknowledgements_;
   Future<> third_answer_;
   Future<> last_answer_;

@@ -17,15 +17,20 @@ Future<Status> WriteWitness::confirm_write(Future<Result<WriteReceipt::Pointer>>
   co_await receipt.wait_for_third_replica(scheduler);
   const cluster::Transaction transaction{.puts = receipt.list_mark_puts()};
   if (transaction.puts.empty()) co_return Status();
+  mark_recorder_.observe_map(*placement_.get_map());
   for (const auto& [store, mark] : receipt.get_acknowledgements()) {
     const auto [entry, is_new] = marks_.try_emplace(store.node_id());
     const pb::WriteMark& known = entry->second.mark;
     if (mark.incarnation() != known.incarnation() || mark.write_number() > known.write_number())
       entry->second = {mark, scheduler.now() + kShowMarkDuration};
+    mark_recorder_.observe_mark(store.node_id(), known);
     if (is_new) show_mark(store.node_id());
   }
+  Future<> copy = receipt.copy_marks_to_keepers(environment_.transport, *placement_.get_map());
   const auto revision = co_await environment_.key_value_store.commit(transaction);
-  if (revision && scheduler.now() <= deadline) co_return Status();
+  const bool is_recorded = revision && scheduler.now() <= deadline;
+  co_await copy;
+  if (is_recorded) co_return Status();
   co_await receipt.wait_for_last_answer();
   if (receipt.has_all_replicas()) co_return Status();
   co_return Error{ErrorCode::kUnknownOutcome,
@@ -38,6 +43,7 @@ Detached WriteWitness::show_mark(std::string node_id) {
     const MapPointer map = placement_.get_map();
     const std::optional<StoreIndex> index = find_store(*map, node_id);
     if (!index) break;
+    mark_recorder_.observe_map(*map);
     pb::PollChangesRequest request;
     *request.mutable_write_mark() = marks_.at(node_id).mark;
     const auto response = co_await environment_.transport.call<pb::PollChangesResponse>(

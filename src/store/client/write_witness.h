@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/client/mark_recorder.h"
 #include "store/client/write_receipt.h"
 
 namespace cuckoo::store {
@@ -28,6 +29,7 @@ class WriteWitness {
   Environment environment_;
   const PlacementCache& placement_;
   std::map<std::string, ShownMark> marks_;
+  MarkRecorder mark_recorder_{environment_};
 };
 
 }  // namespace cuckoo::store

@@ -98,7 +98,9 @@ Future<Result<pb::TakeStateResponse>> BlobService::list_take_blobs(pb::ListBlobs
   response.set_trust(
       replica_.get_group_trust(get_group_index(take_id.room_id), Comparison::kBlobs));
   response.set_is_full(replica_.is_full());
+  response.set_revision_floor(replica_.get_revision_floor());
   response.set_incarnation(replica_.get_incarnation());
+  response.set_rebuild_version(replica_.get_rebuild_version());
   const auto list_keys = [&](DiskReader& reader) {
     *response.mutable_state() = read_state(reader, take_id);
     *response.mutable_blobs() = encode_blob_runs(

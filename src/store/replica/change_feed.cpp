@@ -43,6 +43,7 @@ Future<Result<pb::MergeStateResponse>> ChangeFeed::merge_state(pb::MergeStateReq
 
 Future<Result<pb::PollChangesResponse>> ChangeFeed::poll_changes(pb::PollChangesRequest request) {
   replica_.check_write_mark(request.write_mark(), false);
+  for (const pb::WriteMark& mark : request.kept_marks()) replica_.check_write_mark(mark, false);
   pb::PollChangesResponse response;
   *response.mutable_write_mark() = replica_.get_write_mark();
   response.set_trust(replica_.get_trust());
@@ -55,6 +56,7 @@ Future<Result<pb::PollChangesResponse>> ChangeFeed::poll_changes(pb::PollChanges
   response.set_retention_cutoff_unix_ms(get_retention_cutoff_unix_ms());
   response.set_intact_duration_ms(replica_.get_intact_duration() / 1ms);
   response.set_damaged_incarnation(replica_.get_damaged_incarnation());
+  response.set_revision_floor(replica_.get_revision_floor());
   response.set_is_disconnected_from_etcd(!directory_.is_connected());
   response.set_has_gap(request.incarnation() != response.incarnation() ||
                        request.cursor() < first_cursor_ || request.cursor() > response.cursor());

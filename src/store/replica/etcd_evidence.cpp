@@ -1,5 +1,7 @@
 #include "store/replica/etcd_evidence.h"
 
+#include "base/log.h"
+#include "store/client/concurrency.h"
 #include "store/client/map_lineage.h"
 #include "store/client/mark_recorder.h"
 #include "store/client/write_receipt.h"
@@ -15,10 +17,30 @@ constexpr Duration kMarkSettleTime =
     kAppendSettleTime + kThirdReplicaTimeout + MarkRecorder::kTimeout;
 /// A transaction deletes one page, and etcd allows it 128 operations.
 constexpr size_t kMarksPerPage = 100;
+constexpr size_t kAbortConcurrency = 64;
+/// Leaves numbers for later revisions if a store's wall clock is far ahead.
+constexpr uint32_t kMaxRevisionFloor = 4'000'000'000;
 
 }  // namespace
 
+bool has_verified_report(const std::string& report_bytes) {
+  pb::StoreReport report;
+  return report.ParseFromString(report_bytes) &&
+         (report.trust() == pb::TRUST_VERIFIED || report.was_verified());
+}
+
 EtcdEvidence::EtcdEvidence(Replica& replica) : replica_(replica) { follow_etcd(); }
+
+void EtcdEvidence::reserve_unknown_revisions() {
+  if (!std::exchange(needs_revision_floor_, false)) return;
+  // A take is revised less than once a second, so the time exceeds every earlier number.
+  const int64_t unix_s = to_unix_ms(replica_.environment.scheduler.get_wall_time()) / 1000;
+  replica_.raise_revision_floor(std::clamp<int64_t>(unix_s, kMinRevisionFloor, kMaxRevisionFloor));
+  log_warning(
+      "store {} skips a silent replica after a loss of etcd: new revisions of earlier takes are "
+      "numbered from {}",
+      replica_.node_id, replica_.get_revision_floor());
+}
 
 pb::PlacementGroup EtcdEvidence::get_inherited_sets(uint32_t group_index) const {
   const pb::PlacementMap& map = *replica_.get_placement().get_map();
@@ -57,7 +79,9 @@ Detached EtcdEvidence::follow_etcd() {
     cleanup_time = Time::min();
     const uint64_t incarnation = replica_.get_incarnation();
     if (start_map_incarnation_ != incarnation) co_await read_start_map();
-    if (is_checked() || scheduler.now() < replica_.get_incarnation_start() + kMarkSettleTime)
+    if (start_revision_incarnation_ != incarnation) co_await read_start_revision();
+    if (is_checked() || start_revision_incarnation_ != incarnation ||
+        scheduler.now() < replica_.get_incarnation_start() + kMarkSettleTime)
       continue;
     // In this order, because the deletion of a seal's key records its marks.
     Status status = co_await merge_decided_seals();
@@ -78,24 +102,50 @@ Future<> EtcdEvidence::read_start_map() {
   co_return {};
 }
 
+Future<> EtcdEvidence::read_start_revision() {
+  const uint64_t incarnation = replica_.get_incarnation();
+  const cluster::RangeRequest request{.prefix = kSealPrefix, .limit = 1};
+  const auto page = co_await replica_.environment.key_value_store.get_range(request);
+  if (page) {
+    start_revision_ = page->revision;
+    start_revision_incarnation_ = incarnation;
+  }
+  co_return {};
+}
+
+Future<Status> EtcdEvidence::abort_inherited_seal(cluster::KeyValue entry) {
+  if (entry.revision > start_revision_) co_return Status();
+  const cluster::Transaction takeover{.conditions = {{entry.key, entry.revision}},
+                                      .puts = {{entry.key, entry.value}}};
+  const auto revision = co_await replica_.environment.key_value_store.commit(takeover);
+  co_return revision ? Status() : revision.error();
+}
+
 Future<Status> EtcdEvidence::merge_decided_seals() {
   cluster::RangeRequest request{.prefix = kSealPrefix};
   while (true) {
     const auto page = co_await replica_.environment.key_value_store.get_range(request);
     if (!page) co_return page.error();
     std::vector<pb::TakeState> states;
+    std::vector<cluster::KeyValue> undecided_entries;
     for (const cluster::KeyValue& entry : page->entries) {
       pb::TakeState state;
-      if (state.ParseFromString(entry.value) && !is_open(state) &&
-          replica_.get_held_groups()[get_group_index(state.take().room_id())])
-        states.push_back(std::move(state));
       request.start_after = entry.key;
+      const Result<TakeId> take_id = parse_take_id(entry.key.substr(kSealPrefix.size()));
+      if (!take_id || !replica_.get_held_groups()[get_group_index(take_id->room_id)] ||
+          !state.ParseFromString(entry.value))
+        continue;
+      is_open(state) ? undecided_entries.push_back(entry) : states.push_back(std::move(state));
     }
+    const auto abort_seal = [&](size_t index) {
+      return abort_inherited_seal(undecided_entries[index]);
+    };
     const auto merge_page = [&](DiskTransaction& transaction) {
       for (const pb::TakeState& state : states) apply_state(transaction, state);
     };
-    Status status;
-    if (!states.empty()) status = co_await replica_.run_write(merge_page);
+    Status status =
+        co_await run_concurrently(undecided_entries.size(), kAbortConcurrency, abort_seal);
+    if (status && !states.empty()) status = co_await replica_.run_write(merge_page);
     if (!status || !page->has_more) co_return status;
   }
 }
@@ -106,6 +156,7 @@ Future<Status> EtcdEvidence::check_reported_mark() {
   if (!entry) co_return entry.error();
   pb::StoreReport report;
   if (report.ParseFromString(entry->value)) replica_.check_write_mark(report.write_mark(), false);
+  needs_revision_floor_ = !has_verified_report(entry->value);
   co_return Status();
 }
 

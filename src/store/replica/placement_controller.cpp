@@ -156,8 +156,9 @@ Detached PlacementController::control_placement() {
       co_await update_map(*snapshot);
     } else if (can_create_map && !std::exchange(has_logged_refusal, true)) {
       log_error(
-          "is_cluster_initialized is set, but neither etcd nor a running node has the placement "
-          "map. Start a store with its data_dir intact (docs/runbooks/etcd-lost.md)");
+          "a store has run in this cluster before or is_cluster_initialized is set, but neither "
+          "etcd nor a running node has the placement map. Start a store with its data_dir intact "
+          "(docs/runbooks/etcd-lost.md)");
     }
   }
 }
@@ -237,6 +238,7 @@ void PlacementController::apply_reports(pb::PlacementMap& map, const PlacementSn
     store.set_address(report.store().address());
     store.set_rack(report.store().rack());
     store.set_weight(std::max(report.store().weight(), 1U));
+    store.set_rebuild_version(report.write_mark().rebuild_version());
     // A quarantine gives the same disk a new id.
     if (store.drained_disk_id() != 0 && store.drained_disk_id() != report.disk_id() &&
         !report.has_quarantined_files()) {

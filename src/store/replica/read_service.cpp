@@ -69,6 +69,7 @@ Future<Result<pb::TakeStateResponse>> ReadService::get_take_state(pb::TakeStateR
   response.set_trust(
       replica_.get_group_trust(get_group_index(request.take().room_id()), Comparison::kStates));
   response.set_incarnation(replica_.get_incarnation());
+  response.set_rebuild_version(replica_.get_rebuild_version());
   const auto read_record = [&](DiskReader& reader) {
     *response.mutable_state() = read_state(reader, to_take_id(request.take()));
   };
@@ -84,6 +85,7 @@ Future<Result<pb::ListTakesResponse>> ReadService::list_finished_takes(
   response.set_trust(replica_.get_trust());
   *response.mutable_verified_groups() =
       to_group_indexes(replica_.get_verified_groups(Comparison::kStates));
+  response.set_rebuild_version(replica_.get_rebuild_version());
   const auto read_keys = [&](DiskReader& reader) {
     for (std::string& key : list_sort_keys(reader, request)) response.add_sort_keys(std::move(key));
   };
@@ -99,20 +101,25 @@ Future<Status> ReadService::read_with_repair(
     pb::TakeState state, uint32_t revision, std::function<BlobKeys(DiskReader&, SealedTake&)> job) {
   const TakeId take_id = to_take_id(state.take());
   // A newer revision that this store knows may not have reached a quorum yet.
-  if (revision == kNewestRevision) revision = get_revision(state);
-  if (revision > get_revision(state)) {
-    co_return Error{ErrorCode::kNotFound,
-                    fmt::format("take {} has no revision {}; the newest is {}",
-                                format_take_id(take_id), revision, get_revision(state))};
-  }
+  const bool is_named = revision != kNewestRevision;
+  if (!is_named) revision = get_revision(state);
+  const auto make_no_revision_error = [&] {
+    return Error{is_named ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
+                 fmt::format("take {} has no revision {}; the newest is {}",
+                             format_take_id(take_id), revision, get_revision(state))};
+  };
+  if (revision > get_revision(state)) co_return make_no_revision_error();
   for (int attempt_count = 0; attempt_count < kReadAttemptCount; ++attempt_count) {
     if (!is_readable(state)) co_return make_no_take_error(take_id);
     BlobKeys missing_keys(1, make_manifest_key(state.manifest_id()));
     bool is_state_current = false;
+    bool is_skipped = false;
     const auto read_take = [&](DiskReader& reader) {
       std::optional<SealedTake> sealed = read_sealed_take(reader, state);
-      if (sealed && revision < sealed->manifest.revision()) {
-        const uint64_t manifest_id = sealed->earlier_manifest_ids[revision - 1];
+      if (sealed && revision != get_revision(state)) {
+        is_skipped = !sealed->earlier_manifest_ids.contains(revision);
+        if (is_skipped) return;
+        const uint64_t manifest_id = sealed->earlier_manifest_ids.at(revision);
         missing_keys[0] = make_manifest_key(manifest_id);
         sealed = store::read_manifest(reader, take_id, manifest_id);
       }
@@ -126,6 +133,7 @@ Future<Status> ReadService::read_with_repair(
       state = merged;
     };
     Status status = co_await replica_.run_read(read_take);
+    if (status && is_skipped) co_return make_no_revision_error();
     if (status && !is_state_current) continue;
     if (status)
       status = co_await repairer_.restore_blobs(take_id, missing_keys, CopyPurpose::kRead);

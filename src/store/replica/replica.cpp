@@ -155,6 +155,7 @@ const GroupSet& Replica::get_verified_groups(Comparison comparison) {
 void Replica::mark_group_verified(uint32_t group_index, Comparison comparison,
                                   bool has_skipped_replica) {
   if (!is_metadata_current_ || trust_ == pb::TRUST_VERIFIED) return;
+  raise_rebuild_version();
   verified_groups_[static_cast<size_t>(comparison)].set(group_index);
   is_presumed_intact_ |= has_skipped_replica && !identity_->is_damaged() && !accepts_data_loss();
 }
@@ -181,13 +182,30 @@ void Replica::set_trust(pb::Trust trust) {
   identity_->set_is_empty(trust == pb::TRUST_EMPTY);
 }
 
+void Replica::raise_rebuild_version() {
+  if (!is_metadata_current_ || !(identity_->is_damaged() || accepts_data_loss())) return;
+  identity_->set_rebuild_version(std::max({get_rebuild_version(), placement_.get_version(),
+                                           write_marks_.get_max_rebuild_version() + 1}));
+}
+
+void Replica::record_acknowledgement() {
+  has_acknowledged_write_ = true;
+  raise_rebuild_version();
+}
+
 void Replica::mark_verified() {
   if (!is_metadata_current_) return;
-  is_rebuilt_ = identity_->is_damaged() || accepts_data_loss();
+  raise_rebuild_version();
   set_trust(pb::TRUST_VERIFIED);
   identity_->set_accepts_data_loss(false);
   verified_groups_ = {};
   write_marks_ = {.stored = std::move(write_marks_.stored)};
+}
+
+void Replica::raise_revision_floor(uint32_t revision_floor) {
+  if (revision_floor <= get_revision_floor()) return;
+  identity_->set_revision_floor(revision_floor);
+  persist_metadata();
 }
 
 pb::WriteMark Replica::get_write_mark() {
@@ -195,6 +213,7 @@ pb::WriteMark Replica::get_write_mark() {
   if (get_trust() < pb::TRUST_UNCHECKED && !has_acknowledged_write_) return mark;
   mark.set_incarnation(get_incarnation());
   mark.set_write_number(synced_write_number_);
+  mark.set_rebuild_version(get_rebuild_version());
   return mark;
 }
 
@@ -204,11 +223,10 @@ void Replica::check_write_mark(const pb::WriteMark& mark, bool is_from_mixer) {
     write_marks_.add_witnessed_mark(mark, is_from_mixer);
     return assess_disk();
   }
+  if (mark.rebuild_version() < get_rebuild_version()) return;
   // A complete comparison has made up for a rollback, but not for another process with this id.
-  const bool is_of_other_process =
-      !is_rebuilt_ && !write_marks_.stored.contains(mark.incarnation());
-  if ((is_presumed_intact_ || is_of_other_process) &&
-      write_marks_.lacks_write(mark.incarnation(), mark.write_number()))
+  const bool is_of_other_process = !write_marks_.stored.contains(mark.incarnation());
+  if ((is_presumed_intact_ || is_of_other_process) && write_marks_.lacks_write(mark))
     restart_comparison(mark);
 }
 
@@ -228,15 +246,17 @@ void Replica::assess_disk() {
     set_trust(pb::TRUST_UNCHECKED);
   } else if (identity_->is_damaged()) {
     set_trust(identity_->is_empty() ? pb::TRUST_EMPTY : pb::TRUST_DAMAGED);
-  } else if (write_marks_.is_rolled_back() || get_disk_state().has_lost_writes) {
+  } else if (write_marks_.is_rolled_back(get_rebuild_version()) ||
+             get_disk_state().has_lost_writes) {
     log_warning("store {} has lost synced writes: its disk is another one or older", node_id);
     set_trust(pb::TRUST_DAMAGED);
     forget_comparisons();
     apply_map();
     persist_metadata();
   } else {
-    set_trust(write_marks_.has_acknowledged_mark && !accepts_data_loss() ? pb::TRUST_PRESUMED
-                                                                         : pb::TRUST_UNCHECKED);
+    set_trust(write_marks_.has_acknowledged_mark(get_rebuild_version()) && !accepts_data_loss()
+                  ? pb::TRUST_PRESUMED
+                  : pb::TRUST_UNCHECKED);
   }
 }
 
@@ -281,10 +301,7 @@ void Replica::apply_map() {
   const pb::PlacementMap& map = *placement_.get_map();
   const std::optional<StoreIndex> own_index = find_store(map, node_id);
   const uint64_t first_incarnation = own_index ? map.stores(*own_index).first_incarnation() : 0;
-  if (has_joined_map()) {
-    mark_verified();
-    is_rebuilt_ = false;
-  }
+  if (has_joined_map()) mark_verified();
   if (is_metadata_current_ && trust_ == pb::TRUST_EMPTY &&
       write_marks_.stored.contains(first_incarnation)) {
     // The store joined the map with this disk, and restarted before it recorded that.

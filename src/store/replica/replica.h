@@ -114,6 +114,9 @@ class Replica {
     return identity_->damaged_incarnation();
   }
   void mark_verified();
+  [[nodiscard]] uint64_t get_rebuild_version() const { return identity_->rebuild_version(); }
+  [[nodiscard]] uint32_t get_revision_floor() const { return identity_->revision_floor(); }
+  void raise_revision_floor(uint32_t revision_floor);
   /// Random. Changes when the disk is reset.
   uint64_t get_incarnation();
   /// Fails if the disk has been reset since get_incarnation() returned `incarnation`.
@@ -123,12 +126,13 @@ class Replica {
   [[nodiscard]] Time get_incarnation_start() const { return incarnation_start_; }
 
   /// Call it before a response that a writer counts.
-  void record_acknowledgement() { has_acknowledged_write_ = true; }
+  void record_acknowledgement();
   /// Covers every write that has resolved. Empty while a damaged store has acknowledged nothing:
   /// other nodes then keep their earlier mark, which the intact disk, if it returns, still has.
   pb::WriteMark get_write_mark();
   /// Lowers the trust to TRUST_DAMAGED if the disk lacks `mark`, which another node has seen.
-  /// Otherwise a mixer's mark of an earlier incarnation raises it to TRUST_PRESUMED.
+  /// Otherwise a mixer's mark of an earlier incarnation raises it to TRUST_PRESUMED. Ignores a mark
+  /// from before the disk's last rebuild.
   void check_write_mark(const pb::WriteMark& mark, bool is_from_mixer);
   /// Starts a new incarnation, which is damaged if the disk lacks `mark`.
   void restart_comparison(const pb::WriteMark& mark);
@@ -153,6 +157,8 @@ class Replica {
   /// Derives the trust of a store that is not verified from its disk and the marks.
   void assess_disk();
   void forget_comparisons();
+  /// Call it before a damaged disk's answers count.
+  void raise_rebuild_version();
   void set_trust(pb::Trust trust);
   [[nodiscard]] GroupSet filter_unknown_fences(GroupSet groups) const;
   /// Starts a new incarnation if the disk has been reset.
@@ -170,8 +176,6 @@ class Replica {
   std::array<GroupSet, 2> verified_groups_;
   /// A group was verified on the presumption that the disk has lost nothing.
   bool is_presumed_intact_ = false;
-  /// The store was verified after a known loss, so its disk lacks some earlier marks.
-  bool is_rebuilt_ = false;
   bool has_acknowledged_write_ = false;
   Time last_damaged_time_;
   std::optional<pb::DiskIdentity> identity_;

@@ -58,6 +58,7 @@ Detached Reporter::report_periodically() {
       if (!entry) continue;
       revision = entry->revision;
       check_last_report(*entry);
+      report_.set_was_verified(has_verified_report(entry->value));
     }
     // The generation advances only while the disk syncs, so a failing disk makes the store absent.
     if (replica_.get_synced_identity().generation() == 0) continue;
@@ -70,7 +71,9 @@ Detached Reporter::report_periodically() {
                                       .puts = {{key, report_.SerializeAsString()}}};
     const auto result = co_await key_value_store.commit(update);
     revision = result ? std::optional(*result) : std::nullopt;
-    if (result) previous_node_incarnation_ = report_.node_incarnation();
+    if (!result) continue;
+    previous_node_incarnation_ = report_.node_incarnation();
+    if (report_.trust() == pb::TRUST_VERIFIED) report_.set_was_verified(true);
   }
 }
 
@@ -111,7 +114,30 @@ void Reporter::delete_quarantine_if_redundant(uint64_t quarantine_id, bool is_re
   } else if (is_rebuilt && identity.has_quarantine() &&
              synchronizer_.are_peers_unchanged(identity.quarantine())) {
     replica_.delete_quarantined_files(identity.quarantine().id());
+  } else if (quarantine_id != 0 && !identity.has_quarantine() && !is_rebuilt) {
+    record_quarantine_from_reports(quarantine_id);
   }
+}
+
+Detached Reporter::record_quarantine_from_reports(uint64_t quarantine_id) {
+  const uint64_t incarnation = replica_.get_incarnation();
+  const auto snapshot = co_await read_placement_snapshot(replica_.environment.key_value_store);
+  if (!snapshot || !replica_.is_loaded() || !replica_.check_incarnation(incarnation) ||
+      synchronizer_.was_peer_removed())
+    co_return;
+  const Duration age = replica_.environment.scheduler.now() - replica_.get_incarnation_start();
+  pb::Quarantine quarantine;
+  quarantine.set_id(quarantine_id);
+  for (const pb::PlacedStore& store : replica_.get_placement().get_map()->stores()) {
+    if (store.node_id() == replica_.node_id) continue;
+    const auto report = snapshot->reports.find(store.node_id());
+    if (report == snapshot->reports.end() ||
+        std::chrono::milliseconds(report->second.intact_duration_ms()) <= age)
+      co_return;
+    (*quarantine.mutable_damaged_incarnations())[store.node_id()] =
+        report->second.damaged_incarnation();
+  }
+  replica_.record_quarantine(std::move(quarantine));
 }
 
 Future<Status> Reporter::update_report() {
@@ -126,6 +152,8 @@ Future<Status> Reporter::update_report() {
   if (const pb::WriteMark mark = replica_.get_write_mark(); mark.incarnation() != 0)
     *report.mutable_write_mark() = mark;
   report.set_disk_id(replica_.get_synced_identity().disk_id());
+  report.set_damaged_incarnation(replica_.get_damaged_incarnation());
+  report.set_intact_duration_ms(replica_.get_intact_duration() / 1ms);
   report.set_generation(replica_.get_synced_identity().generation());
   report.set_map_version(replica_.get_placement().get_version());
   report.set_repaired_bytes(repairer_.get_copied_bytes());

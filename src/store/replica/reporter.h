@@ -20,6 +20,9 @@ class Reporter {
   /// Deletes the quarantined files once the store `is_rebuilt` from peers that have stayed intact
   /// since the quarantine, and records those peers in case the store restarts first.
   void delete_quarantine_if_redundant(uint64_t quarantine_id, bool is_rebuilt);
+  /// Covers silent peers: a report in etcd can also show that the last damage preceded the
+  /// quarantine.
+  Detached record_quarantine_from_reports(uint64_t quarantine_id);
   Future<Status> update_report();
 
   Replica& replica_;

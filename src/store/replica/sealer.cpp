@@ -108,6 +108,8 @@ Future<Status> Sealer::attempt_seal(TakeId take_id, WriterDeclaration declaratio
 Future<> Sealer::delete_seal_key(SealKey seal_key, pb::TakeState state,
                                  WriteReceipt::Pointer receipt) {
   co_await receipt->wait_for_third_replica(replica_.environment.scheduler);
+  receipt->copy_marks_to_keepers(replica_.environment.transport,
+                                 *replica_.get_placement().get_map());
   // The condition protects the decision of a later revision. If this fails, the next attempt or a
   // sweep repeats it.
   cluster::Transaction deletion{.conditions = {{seal_key.name, seal_key.revision}},
@@ -217,7 +219,8 @@ Future<Result<Sealer::Decision>> Sealer::choose_manifest(TakeId take_id, SealKey
   if (previous.is_deleted()) co_return Decision{previous};
   AssemblyInput input{.take_id = take_id,
                       .new_keys = std::move(fenced->keys),
-                      .description = std::move(declaration.description)};
+                      .description = std::move(declaration.description),
+                      .revision_floor = fenced->revision_floor};
   input.erased_member_ids.assign(previous.erased_member_ids().begin(),
                                  previous.erased_member_ids().end());
   if (is_readable(previous)) {
@@ -237,13 +240,14 @@ Future<Result<Sealer::Decision>> Sealer::choose_manifest(TakeId take_id, SealKey
        proposal.ballot() > seal_key.revision)) {
     proposal.set_is_inherited(true);
     const Result<SealedTake> sealed = co_await load_proposal(previous);
-    if (sealed) {
+    // Below the floor, a rollback can have hidden another winner with the same number.
+    if (sealed && sealed->manifest_index >= input.get_min_number(sealed->manifest)) {
       const Result<pb::TakeState> state =
           co_await decide_manifest(*fenced, *sealed, proposal, seal_key);
       if (!state) co_return state.error();
       co_return Decision{*state, true};
     }
-    if (!sealed.has_error(ErrorCode::kDataLoss)) co_return sealed.error();
+    if (!sealed && !sealed.has_error(ErrorCode::kDataLoss)) co_return sealed.error();
   }
   auto decision = decide_new_manifest(*fenced, std::move(input), seal_key);
   const Result<pb::TakeState> state = co_await decision;
@@ -258,7 +262,8 @@ Future<Result<pb::TakeState>> Sealer::decide_new_manifest(const FencedTake& fenc
   const Result<SealedTake> sealed = co_await assembly;
   if (!sealed) co_return sealed.error();
   pb::TakeState::Proposal proposal;
-  proposal.set_manifest_index(sealed->manifest_index);
+  // Not that of `sealed`: a proposal must not outlive a rival that wins with a lower index.
+  proposal.set_manifest_index(is_readable(fenced.state) ? fenced.state.manifest_index() + 1 : 0);
   proposal.set_manifest_id(compute_content_id(encode_manifest_blob(*sealed, take_id, 0)));
   co_return co_await decide_manifest(fenced, *sealed, proposal, seal_key);
 }
@@ -324,7 +329,7 @@ Future<Result<Sealer::FencedTake>> Sealer::fence_replicas(TakeId take_id, uint64
   request.set_seal_id(seal_id);
   // Two current replicas must be fenced even if the others are lost, as those may still be running.
   const auto is_sufficient = [&group](const pb::PlacementMap& map, const auto& answers) {
-    const std::vector<Vote> votes = get_votes(answers);
+    const std::vector<Vote> votes = get_votes(map, answers);
     const size_t fenced_count = std::ranges::count_if(get_replicas(group), [&](StoreIndex index) {
       return std::ranges::count(votes, index, &Vote::store_index) != 0;
     });
@@ -341,6 +346,7 @@ Future<Result<Sealer::FencedTake>> Sealer::fence_replicas(TakeId take_id, uint64
     fenced.state = merge_states(fenced.state, response.state());
     fenced.keys = unite_keys(fenced.keys, *keys);
     fenced.has_full_replica |= response.is_full();
+    fenced.revision_floor = std::max(fenced.revision_floor, response.revision_floor());
     fenced.wall_time_unix_ms = std::max(fenced.wall_time_unix_ms, response.wall_time_unix_ms());
   }
   co_return fenced;

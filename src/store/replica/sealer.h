@@ -29,6 +29,7 @@ class Sealer {
     /// The latest wall clock of the replicas that answered.
     int64_t wall_time_unix_ms = 0;
     bool has_full_replica = false;
+    uint32_t revision_floor = 0;
   };
 
   /// The take's key in etcd, as this attempt last read or wrote it.

@@ -33,8 +33,14 @@ bool Synchronizer::have_peers_stayed_intact() const {
   const auto is_intact = [&](const auto& entry) {
     return entry.second.intact_start_time < start_time && start_time < entry.second.intact_end_time;
   };
-  return last_peer_removal_time_ < start_time && !peers_.empty() &&
-         std::ranges::all_of(peers_, is_intact);
+  return !was_peer_removed() && !peers_.empty() && std::ranges::all_of(peers_, is_intact);
+}
+
+bool Synchronizer::was_peer_removed() const {
+  return last_peer_removal_time_ >= replica_.get_incarnation_start() ||
+         std::ranges::any_of(peers_, [&](const auto& entry) {
+           return !find_store(*replica_.get_placement().get_map(), entry.first);
+         });
 }
 
 pb::Quarantine Synchronizer::describe_quarantine(uint64_t quarantine_id) const {
@@ -48,7 +54,9 @@ pb::Quarantine Synchronizer::describe_quarantine(uint64_t quarantine_id) const {
 bool Synchronizer::are_peers_unchanged(const pb::Quarantine& quarantine) const {
   return std::ranges::all_of(quarantine.damaged_incarnations(), [&](const auto& entry) {
     const auto peer = peers_.find(entry.first);
-    return peer != peers_.end() && peer->second.last_poll.trust() == pb::TRUST_VERIFIED &&
+    return peer != peers_.end() &&
+           peer->second.intact_end_time > replica_.get_incarnation_start() &&
+           peer->second.last_poll.trust() == pb::TRUST_VERIFIED &&
            peer->second.last_poll.damaged_incarnation() == entry.second;
   });
 }
@@ -75,6 +83,7 @@ Detached Synchronizer::follow_peers() {
     co_await replica_.environment.scheduler.sleep_for(is_settling ? settle_delay : kRoundInterval);
     if (!replica_.is_loaded()) continue;
     const MapPointer map = replica_.get_placement().get_map();
+    mark_recorder_.observe_map(*map);
     const std::set<StoreIndex> group_peers = find_group_peers();
     const uint64_t unrelated_round_count =
         std::max(kRoundsPerPoll, map->stores_size() / kMaxUnrelatedPollsPerRound);
@@ -90,6 +99,7 @@ Detached Synchronizer::follow_peers() {
       synchronize_peer(peer, map->stores(index));
     }
     remove_former_peers();
+    mark_keeper_.release_removed_stores();
   }
 }
 
@@ -119,17 +129,18 @@ Detached Synchronizer::synchronize_peer(Peer& peer, pb::PlacedStore store) {
   }
   peer.address = store.address();
   peer.is_busy = true;
-  Status status = co_await poll_peer(peer);
+  Status status = co_await poll_peer(peer, store.node_id());
   const auto index = find_store(*replica_.get_placement().get_map(), store.node_id());
   if (status && index) status = co_await scan_peer(peer, select_groups(peer, *index));
   if (status) update_trust();
   peer.is_busy = false;
 }
 
-Future<Status> Synchronizer::poll_peer(Peer& peer) {
+Future<Status> Synchronizer::poll_peer(Peer& peer, std::string node_id) {
   pb::PollChangesRequest request;
   request.set_incarnation(peer.last_poll.incarnation());
   *request.mutable_write_mark() = peer.last_poll.write_mark();
+  mark_keeper_.add_kept_marks(node_id, request);
   request.set_cursor(peer.last_poll.cursor());
   *request.mutable_groups() = to_group_indexes(replica_.get_held_groups());
   const Time request_time = replica_.environment.scheduler.now();
@@ -140,6 +151,8 @@ Future<Status> Synchronizer::poll_peer(Peer& peer) {
   peer.intact_start_time = replica_.environment.scheduler.now() -
                            std::chrono::milliseconds(response->intact_duration_ms());
   peer.intact_end_time = request_time;
+  mark_recorder_.observe_mark(node_id, response->write_mark());
+  mark_keeper_.apply_poll(node_id, request, *response);
   PlacementCache& placement = replica_.get_placement();
   if (response->map_version() > placement.get_version()) co_await placement.fetch_map(peer.address);
   if (response->map_version() > placement.get_version()) {
@@ -147,6 +160,7 @@ Future<Status> Synchronizer::poll_peer(Peer& peer) {
   }
   const Status status = co_await merge_page(response->states());
   if (!status) co_return status;
+  replica_.raise_revision_floor(response->revision_floor());
   if (response->has_gap()) peer.stale_groups.set();
   response->clear_states();
   if (response->write_mark().incarnation() == 0)
@@ -287,9 +301,11 @@ void Synchronizer::update_group_trust(uint32_t group_index, Comparison compariso
   const pb::PlacementGroup sets = evidence_.get_inherited_sets(group_index);
   const std::vector<Vote> votes = list_votes(group_index, comparison, get_settle_time());
   const bool has_quorum = has_read_quorum(map, sets, votes);
-  if (has_quorum ||
-      (evidence_.is_checked() && has_read_quorum(map, sets, votes, pb::TRUST_UNCHECKED)))
-    replica_.mark_group_verified(group_index, comparison, !has_quorum);
+  if (!has_quorum) {
+    if (!evidence_.is_checked() || !has_read_quorum(map, sets, votes, pb::TRUST_UNCHECKED)) return;
+    evidence_.reserve_unknown_revisions();
+  }
+  replica_.mark_group_verified(group_index, comparison, !has_quorum);
 }
 
 void Synchronizer::update_trust() {

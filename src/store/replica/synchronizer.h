@@ -1,6 +1,8 @@
 #pragma once
 
+#include "store/client/mark_recorder.h"
 #include "store/replica/etcd_evidence.h"
+#include "store/replica/mark_keeper.h"
 #include "store/replica/repairer.h"
 
 namespace cuckoo::store {
@@ -18,9 +20,12 @@ class Synchronizer {
   /// True if no peer has been damaged or removed since this incarnation started. The
   /// peers then have a second copy of everything that was saved on this store before.
   [[nodiscard]] bool have_peers_stayed_intact() const;
+  /// True if a peer has left the placement map since this incarnation started.
+  [[nodiscard]] bool was_peer_removed() const;
   /// Requires have_peers_stayed_intact().
   [[nodiscard]] pb::Quarantine describe_quarantine(uint64_t quarantine_id) const;
-  /// True if each peer of `quarantine` is verified, and has not been damaged since.
+  /// True if each peer of `quarantine` has answered this incarnation as verified, and has not been
+  /// damaged since.
   [[nodiscard]] bool are_peers_unchanged(const pb::Quarantine& quarantine) const;
   /// According to the peer's last answer to a poll.
   [[nodiscard]] bool is_peer_disconnected_from_etcd(const std::string& node_id) const;
@@ -60,7 +65,7 @@ class Synchronizer {
   [[nodiscard]] std::set<StoreIndex> find_group_peers() const;
   void remove_former_peers();
   Detached synchronize_peer(Peer& peer, pb::PlacedStore store);
-  Future<Status> poll_peer(Peer& peer);
+  Future<Status> poll_peer(Peer& peer, std::string node_id);
   [[nodiscard]] GroupSet select_groups(const Peer& peer, StoreIndex peer_index) const;
   Future<Status> copy_states(const Peer& peer, pb::ScanStatesRequest& request,
                              std::vector<TakeId>& open_takes);
@@ -79,6 +84,8 @@ class Synchronizer {
   Replica& replica_;
   Repairer& repairer_;
   EtcdEvidence evidence_{replica_};
+  MarkKeeper mark_keeper_{replica_};
+  MarkRecorder mark_recorder_{replica_.environment};
   std::map<std::string, Peer> peers_;
   Time last_peer_removal_time_ = Time::min();
 };

@@ -48,7 +48,30 @@ void list_lost_ranges(SealedTake& sealed) {
   }
 }
 
+/// Sets the revision of `sealed`, and raises its manifest_index to the floor of `input`.
+void number_manifest(const AssemblyInput& input, SealedTake& sealed) {
+  const uint32_t min_number = input.get_min_number(sealed.manifest);
+  if (sealed.manifest_index < min_number) {
+    sealed.manifest_index = min_number;
+    for (const BlobKey& key : input.new_keys) sealed.late_chunks[key] = min_number;
+  }
+  const uint32_t base_revision = input.base ? input.base->manifest.revision() : 0;
+  sealed.manifest.set_revision(base_revision);
+  if (input.base) {
+    if (sealed.manifest.SerializeAsString() == input.base->manifest.SerializeAsString()) return;
+    sealed.earlier_manifest_ids[base_revision] = input.base_manifest_id;
+  }
+  sealed.manifest.set_revision(std::max(base_revision + 1, min_number));
+}
+
 }  // namespace
+
+uint32_t AssemblyInput::get_min_number(const pb::Manifest& manifest) const {
+  // The start of a recovered take can be the time of its seal.
+  const bool is_older =
+      manifest.is_recovered() || manifest.description().started_unix_ms() / 1000 < revision_floor;
+  return is_older ? revision_floor : 0;
+}
 
 bool AssemblyInput::has_news() const {
   if (!base || !new_keys.empty()) return true;
@@ -258,12 +281,7 @@ Future<Result<SealedTake>> TakeAssembler::assemble_take(AssemblyInput input) {
   erase_members(sealed.manifest, input.erased_member_ids);
   status = co_await check_completeness(assembly);
   if (!status) co_return status.error();
-  sealed.manifest.set_revision(sealed.earlier_manifest_ids.size() + 1);
-  if (input.base &&
-      sealed.manifest.SerializeAsString() != input.base->manifest.SerializeAsString()) {
-    sealed.earlier_manifest_ids.push_back(input.base_manifest_id);
-    sealed.manifest.set_revision(sealed.manifest.revision() + 1);
-  }
+  number_manifest(input, sealed);
   co_return std::move(sealed);
 }
 

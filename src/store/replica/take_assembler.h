@@ -16,7 +16,11 @@ struct AssemblyInput {
   /// The mixer's. It is derived from the frames if neither this nor `base` has one.
   std::optional<pb::TakeDescription> description;
   std::vector<MemberId> erased_member_ids;
+  /// The highest DiskIdentity.revision_floor of the fenced replicas.
+  uint32_t revision_floor = 0;
 
+  /// Returns revision_floor if the take of `manifest` may have started before that time, else 0.
+  [[nodiscard]] uint32_t get_min_number(const pb::Manifest& manifest) const;
   /// False if the manifest would equal `base`.
   [[nodiscard]] bool has_news() const;
 };

@@ -10,6 +10,7 @@
 namespace cuckoo::store {
 
 inline constexpr std::string_view kIdentityKey = "i";
+inline constexpr std::string_view kKeptMarksKey = "m";
 inline constexpr std::string_view kStoredMapKey = "p";
 inline constexpr std::string_view kScrubCursorKey = "s";
 

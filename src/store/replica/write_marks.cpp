@@ -27,19 +27,35 @@ WriteNumbers read_write_marks(DiskReader& reader) {
 }
 
 void WriteMarks::add_witnessed_mark(const pb::WriteMark& mark, bool is_acknowledged) {
-  uint64_t& write_number = witnessed[mark.incarnation()];
-  write_number = std::max(write_number, mark.write_number());
-  has_acknowledged_mark |= is_acknowledged;
+  WitnessedMark& known = witnessed[mark.incarnation()];
+  known.mark.set_incarnation(mark.incarnation());
+  known.mark.set_write_number(std::max(known.mark.write_number(), mark.write_number()));
+  known.mark.set_rebuild_version(std::max(known.mark.rebuild_version(), mark.rebuild_version()));
+  known.is_acknowledged |= is_acknowledged;
 }
 
-bool WriteMarks::lacks_write(uint64_t incarnation, uint64_t write_number) const {
-  const auto mark = stored.find(incarnation);
-  return write_number > (mark == stored.end() ? 0 : mark->second);
+bool WriteMarks::lacks_write(const pb::WriteMark& mark) const {
+  const auto entry = stored.find(mark.incarnation());
+  return mark.write_number() > (entry == stored.end() ? 0 : entry->second);
 }
 
-bool WriteMarks::is_rolled_back() const {
-  return std::ranges::any_of(
-      witnessed, [&](const auto& entry) { return lacks_write(entry.first, entry.second); });
+bool WriteMarks::is_rolled_back(uint64_t rebuild_version) const {
+  return std::ranges::any_of(witnessed, [&](const auto& entry) {
+    return entry.second.mark.rebuild_version() >= rebuild_version && lacks_write(entry.second.mark);
+  });
+}
+
+bool WriteMarks::has_acknowledged_mark(uint64_t rebuild_version) const {
+  return std::ranges::any_of(witnessed, [&](const auto& entry) {
+    return entry.second.mark.rebuild_version() >= rebuild_version && entry.second.is_acknowledged;
+  });
+}
+
+uint64_t WriteMarks::get_max_rebuild_version() const {
+  uint64_t version = 0;
+  for (const auto& [incarnation, known] : witnessed)
+    version = std::max(version, known.mark.rebuild_version());
+  return version;
 }
 
 }  // namespace cuckoo::store
