@@ -8,8 +8,8 @@ That is the limit of S14, and no frame is lost.
 **Cause.** The restarted store cannot know that its disk is intact. A mixer that is cut off, or the silent store, may hold the only mark that shows a rollback.
 
 **Not fixed.** Any shorter wait admits more of [LOSS-7](bug-LOSS-7-hidden-rollback.md#what-remains-and-why): a run in which the witness returns just after the wait looks, until
-then, like one without a rollback. `absent_timeout_s` and `lost_timeout_s` set the trade. Saves alone could resume at once, but the mixers hold 60 s of frames and the clients the rest, so
-that was not tried.
+then, like one without a rollback. `absent_timeout_s` and `lost_timeout_s` set the trade. Saves could resume at once only by counting the restarted store before its comparison, which S13 forbids. The mixers
+hold 60 s of frames and the clients the rest.
 
 **Tests.** `Trust.KnownIssueRestartBesideADeadStoreMakesTakesUnavailable` is the expected failure, and
 `RestartWithAPeerGoneForGoodWaitsUntilItIsAbsentOrWithoutMixersUntilItIsLost` checks both limits.

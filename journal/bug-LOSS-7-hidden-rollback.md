@@ -26,6 +26,15 @@ saved once all three replicas have it, or once `MarkRecorder` has put the marks 
 for one and a half times the replicas' recent peak latency, and not at all for one that lags. It waits for etcd for 400 ms, and not
 at all once etcd has been silent for that long. A restarted store reads its marks 0.5 s later than before, which covers both waits.
 
+A second review found runs that were still exempt although a fix existed:
+
+| Run | Fix |
+|---|---|
+| etcd returns while the mixer runs | `MarkRecorder` retries until etcd has the mark. That had been rejected because an old mark damaged a rebuilt disk, which [HANG-45](bug-HANG-45-stale-mark-after-restart.md) ends |
+| etcd loses the mark while a mixer, coordinator or peer that saw it runs | Each records its newest marks again when the placement map shows a new etcd history |
+| The cluster has four or more stores | The writer sends the marks to two stores outside the group too, and waits up to 400 ms for the first to sync them. `MarkKeeper` shows them in its polls |
+| A later seal reuses a hidden revision's number | [WRONG-2](bug-WRONG-2-revision-reused.md) |
+
 ## Cost
 
 An upload waits up to 100 ms for the third replica, and costs one etcd commit while a replica is down or slow. With etcd
@@ -46,12 +55,15 @@ A slow etcd adds up to 400 ms more. An independent tester measured the p99 age o
 | A dead store, and the same stalls | 260 ms | 640 ms |
 | Stalls of 1.5 s in a store, and a frozen etcd | 260 ms | 740 ms |
 
+With four or more stores, such a write also costs two small requests, and waits for one more sync beside the commit (not measured). After a loss of etcd, each mixer and store writes one key per store, once.
+
 So a slow store now does delay saves, which S20 rules out, by the time of the commit ([MISS-62](bug-MISS-62-slow-store-delays-saves.md)).
 
 ## Tests
 
 `HiddenRollback.FirstRevisionHasAnUpload`, `FirstRevisionHasTheChunkOfADeadMixer` and
 `MarkThatArrivesAfterTheComparisonWithdrawsTheTrust`, and `Fault.OutageOfEtcdBesideADeadStoreDelaysOnlyTheFirstSaves`.
+`HiddenRollback.MixerRecordsItsMarksWhenEtcdReturns`, the three `*Records*AfterALossOfEtcd` and `KeptMarks.*` test the second review's runs.
 `models/take_store.pml` fails with `IGNORES_RECORDED_MARKS` or `MIXER_RECORDS_NO_MARKS`. The three `HiddenRollback.KnownIssue*` tests
 show what remains.
 
@@ -61,31 +73,33 @@ the same moment as before, and the client right after its write.
 
 ## What remains, and why
 
-Take three stores A, B and C. Only their disks and etcd outlive a process. These promises are the premises:
+Take a group of stores A, B and C. Only their disks and etcd outlive a process. These promises are the premises:
 
 1. With C down, A and B confirm a write: a chunk (S10), a revision (S2), and a deletion or erasure (S22, whose audit check
    requires both to succeed while one of three stores is killed).
-2. A chunk is also saved while etcd is down (L10).
+2. A chunk is also saved while etcd is down (L10), and whichever other stores are down (S12).
 3. With B down, a restart of A makes its takes unavailable for at most 5 minutes, without an operator (S14). That holds after a loss
    of etcd's data too (O16).
 
 In run 1, A and B confirm a write by premise 1, and etcd ends up without a trace of it: either the write is a chunk and etcd is down
 (premise 2), or etcd loses its data afterwards. A's disk then returns to its state before the write, and B and every other process that
-saw the write die. In run 2, the same processes die at the same time, but nobody sent the write and A's disk is intact.
+saw the write die. Any store outside the group is cut off from the write until then. In run 2, the same processes die at the same time, but nobody sent the write and A's disk is intact.
 
 A, C and etcd have the same state and receive the same messages in both runs. In run 2 they must answer within 5 minutes (premise 3), so they
 give the same answer in run 1, and it lacks the write. No timeout tells a slow etcd from one that is down, so an etcd that
 does not confirm a mixer's marks in time counts as down. The write is back when B returns.
 
-The model's exemption begins when A has finished its comparison without B, and lacks a write whose mark etcd lost or could not be given. Other chunks of the
-same run, and a loss of etcd before the write or after the comparison, are not exempt. An independent review found it still wider than the proof in three ways:
+The model's exemption begins when A has finished its comparison without B, and lacks a write whose mark etcd lost or could not be given. A seal may lack such a chunk only while its quorum does. Reads
+may go back at that comparison only, to the state that it ended with, and are checked from there on. `is_immutable` has no exemption. With `HAS_MARK_KEEPER`, chunks have none either.
 
-- A missed take state switches off both checks of order for the rest of the run, for every revision and after B has returned.
-- That includes the reuse of a revision's number, which [could be avoided](bug-WRONG-2-revision-reused.md).
-- A chunk stays exempt if etcd returns while its mixer still runs. `MarkRecorder` does not retry after 400 ms, because an old mark can make a rebuilt disk damaged.
+The proof does not cover these runs with four or more stores, which remain open:
+
+- The two stores that the writer chose fail it, while a third could have kept the marks, or they return while the writer runs. The writer does not retry them.
+- The store that kept the marks is down during the comparison. Waiting for it would stop every group that has one dead replica whenever a second store is dead.
+- A revision is read in the 100 ms before its sealer sends the marks, and etcd loses its data in that time. The model therefore checks only chunks with `HAS_MARK_KEEPER`.
 
 ## Rejected options
 
 Deletions and erasures that wait for all three replicas contradict premise 1. A store that never skips B after a loss of etcd contradicts
-premise 3. With four or more stores, a store outside the group could keep the marks too; the proof does not cover that, and it is not built.
+premise 3.
 A fixed wait of 100 ms for the third replica would let one slow store delay every save (S20).

@@ -43,5 +43,8 @@ every peer has answered, the rebuilding store records those with the directory's
 and still report them. `Removal.RestartDuringTheRebuildKeepsQuarantinedFilesOnlyIfAPeerWasDamagedOrRemoved`, `ThreadedDisk.QuarantinedFilesCanBeDeletedAfterARestart` and
 `tests/repro/known/restart_in_rebuild_keeps_damaged_directory.py` test it.
 
-The directory still stays, and erasures still report that (S18, P9), if a peer is damaged or removed, because it may then hold the last copy. It also stays if the store restarts before every
-peer has answered (`Removal.KnownIssueRestartBeforeEveryPeerHasAnsweredKeepsQuarantinedFiles`). The time in the directory's name would cover that, but a wrong clock could then delete a last copy.
+If a peer is silent, the store records the same from the reports in etcd, which now have that incarnation and the time since. That costs one read of the reports a second until it succeeds or the rebuild ends
+(`Removal.RestartBeforeEveryPeerHasAnsweredKeepsQuarantinedFilesOnlyIfAPeerWasDamaged`).
+
+The directory still stays, and erasures still report that (S18, P9), if a peer is damaged or removed, because it may then hold the last copy. It also stays if the store restarts before either etcd or every
+peer has answered (`Removal.KnownIssueRestartBeforeEtcdOrEveryPeerHasAnsweredKeepsQuarantinedFiles`). The time in the directory's name would cover that, but a wrong clock could then delete a last copy.

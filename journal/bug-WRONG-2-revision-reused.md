@@ -33,5 +33,25 @@ fails with `IGNORES_DECIDED_SEALS`.
 The marks alone are not enough: a reader can see a revision before its key is deleted.
 The revision still goes back if etcd loses its data between the seal and the rolled-back store's comparison, and no node that saw the seal is left
 (`HiddenRollback.KnownIssueRevisionGoesBackAfterALossOfEtcdAndTheSealer`). [LOSS-7](bug-LOSS-7-hidden-rollback.md#what-remains-and-why) proves that
-three stores cannot avoid that. A later seal can then give the lost revision's number other content. The proof does not cover that: S7 asks only for a higher number, so a store that
-has skipped a replica could leave numbers out. It is unfixed, because manifests list their earlier revisions by position.
+three stores cannot avoid that.
+
+## The number's reuse
+
+A later seal could then give the hidden revision's number other content. An independent review noted that the proof does not cover that.
+
+A store's report now says whether it descends from a verified one. If not, etcd may have lost marks, and a comparison that skips a replica raises the revision floor to the Unix time. Polls spread
+the floor and fences return it. A seal of an earlier take gives the revision and the manifest index at least that number, so its manifest also outranks the hidden ones, whose chunks make a further revision.
+
+The model, once it checked `is_immutable` in these runs and rolled proposals back too, found a second way. A sealer stalls after its proposal, one replica loses that proposal and skips the other, the sealer then
+decides, and etcd loses its data. A restarted store therefore rewrites the undecided keys from before its restart, which fails their sealers' compare-and-swap.
+
+**Cost.** After such a comparison the numbers jump although usually nothing was hidden, and a take's first revision can have 10 digits. A hidden revision's number gets 404, and if it was the only one with the mixer's
+description, the take stays recovered. Stores of f00763d misnumber such a manifest and cannot revise it. A store whose clock is behind the take's start, or behind an earlier floor, protects nothing.
+A seal that has been undecided for 5 s starts again if one of its replicas is still unverified after a restart.
+
+**Tests.** `HiddenRollback.NumbersOfHiddenRevisionsAreNotReused`, `NumberOfAHiddenFirstRevisionIsNotReused`, `SealerThatProposedBeforeTheRollbackCannotDecideAfterTheComparison` and
+`RestartsBesideADeadStoreSkipNoNumberWhileEtcdKeepsItsData`. The model fails with `REVISION_FLOOR=0`, `INHERITS_BELOW_FLOOR` or `IGNORES_UNDECIDED_SEALS`.
+`EtcdLoss.RevisionThatWonBetweenTwoLossesKeepsItsContent` expected the number 2 after such a restart. It now pauses the store instead, and `NumberThatWonBetweenTwoLossesIsNotReusedAfterARestart` has its former faults.
+
+**Rejected.** A floor after every skipped replica would put gaps into the numbers after an ordinary restart beside a dead store. A proposal that carries the raised index can outlive a rival that wins
+with a lower one, and then replace it, so a proposal still has its base's index plus 1.

@@ -33,8 +33,13 @@ The resumed store could then answer until the first poll or probe showed it the 
 answers until it has read its report from etcd, or for 2 s, in which a peer's poll shows the mark. Appends are not held. That costs one read of etcd
 after each pause or partition, and 2 s while etcd is down. `Trust.StoreThatResumesAtItsReplacementsAddressGivesNoOldAnswer` fails without it.
 
-## Rejected options and limits
+## A store that reaches nobody but the reader
 
-A store that reaches neither etcd nor a peer cannot tell a replacement from a mere pause, after which it must serve reads without etcd
-(`Trust.KnownIssueReplacedStoreThatResumesWithoutEtcdOrAPeerGivesAnOldAnswer`). A machine whose monotonic clock stopped with it sees no gap. Readers that bring their peers'
-marks would cover both cases at the cost of a second round trip; that was not tried.
+It cannot tell a replacement from a mere pause, and a machine whose monotonic clock stopped with it sees no gap at all. So the reader decides. The placement map lists each store's
+[rebuild version](bug-HANG-45-stale-mark-after-restart.md), each answer has the store's own, and reads, listings and seals count a lower one as damaged. That costs one update of the map for each
+rebuild, and no round trip. The last case of the test above fails without it.
+
+## Limits
+
+A reader whose map is older than the replacement still accepts the answer (`Trust.KnownIssueReplacedStoreGivesAnOldAnswerToAReaderWithAnOldMap`). Unless the third replica remembers the replacement, all
+three are then in the same state as after a pause, in which they must answer without etcd. Passing that replica's knowledge on was not tried.

@@ -32,11 +32,19 @@ A wait of 1.5 s alone failed the test: a watch on a member that dies silently en
 
 ## When no running node has the map
 
-If etcd is empty and every running node has neither a map nor data, only the configuration can tell the cluster from a new one, which must start (O21).
+If etcd is empty and every running node has neither a map nor data, only something outside `data_dir` can tell the cluster from a new one, which must start (O21).
 A store with `is_cluster_initialized` reports that, and no first map is created while such a store is registered. `accept-data-loss` overrides it.
 `cuckoo up` sets it once its cluster has been ready, and the deployment guide and the upgrade have it as a step. `Placement.EmptyStoresOfAnInitializedClusterWaitForAnIntactOne`,
 `OperatorCanStartAnInitializedClusterAfreshAfterALossOfEtcd` and `RealProcessUpTest.FormsNoNewClusterWithoutEtcdAndTheStoresData` test it.
 
-The opposite default, a marker that every new cluster needs, would stop each script that installs a cluster as f00763d's guide says: its stores are in exactly
-the state of empty ones after a loss of etcd. So the bug stays for stores without the setting (`Placement.IntactStoresHandTheirTakesToAMapThatEmptyOnesCreated`,
-an expected failure). The intact stores then hand their takes over when they start.
+Without any setting, a store now also creates a file under `$XDG_STATE_HOME` once it is ready, named by the secret's cluster id and its `data_dir`, and later takes that file for the setting. The systemd unit puts it outside the data disk.
+That closes the bug for missed mounts and replaced data disks: `tests/repro/operator/missed_mounts_form_new_cluster.py` got 404 and a complete erasure before, and gets 503 now. It costs one empty file per store, and
+a cluster that is wiped whole but keeps its secret and paths needs `accept-data-loss`.
+
+## What remains, and why
+
+Run 1 installs a new cluster on new machines as f00763d's guide says. In run 2, etcd is lost, every node is down, and the operator installs the same files on new machines in the same way. Every running node has the same state and
+receives the same messages in both. In run 1 they must form a cluster (O21), answer 404 and complete an erasure, so they do in run 2. No default can close that; only a step that the operator takes in one of the two runs can, and the setting is that step.
+`Placement.IntactStoresHandTheirTakesToAMapThatEmptyOnesCreated` is the expected failure. The intact stores hand their takes over when they start.
+
+The proof does not cover new store machines beside restarted mixers or coordinators on old ones, which could keep the file too. That is not built, nor is any fallback for an unwritable state directory, about which the store warns.

@@ -170,6 +170,44 @@ TEST_F(Revision, AdditionToAnUnknownTakeRecoversItUntilAMixerDescribesIt) {
   EXPECT_EQ(cluster_.wait_for(client_.list_user_takes("user-1", "", 10))->manifests.size(), 1);
 }
 
+TEST_F(Revision, FormerPrimaryDoesNotReplaceALaterSavedTimeline) {
+  for (const bool is_sealed_by_stores : {true, false}) {
+    const TakeId take_id = cluster_.draw_take_id();
+    pb::TakeDescription outdated = make_description(take_id, 5000);
+    outdated.mutable_segments(1)->set_sequence(2);
+    pb::TakeDescription current = outdated;
+    outdated.set_stop_sequence(2);
+    outdated.set_is_interrupted(true);
+    pb::Segment& seek = *current.mutable_segments(1);
+    seek.set_take_number(1);
+    seek.set_start_tick(20);
+    seek.set_start_frame_index(500);
+    cluster_.get_writer().save_description(current);
+    cluster_.append_range(take_id, 0, 20);
+    cluster_.append_frame({take_id, 1, 2, 509});
+    ASSERT_TRUE(cluster_.wait_until_saved());
+    cluster_.simulation.etcd.lose_all_data();
+    cluster_.run_for(is_sealed_by_stores ? 70s : 0s);
+    const auto seal_and_list_ticks = [&](const pb::TakeDescription& description,
+                                         size_t writer_index) {
+      cluster_.wait_for(cluster_.start_seal(description, writer_index));
+      const Result<pb::Manifest> manifest = cluster_.wait_for(client_.get_manifest(take_id));
+      std::vector<uint32_t> ticks;
+      for (const pb::Segment& segment : manifest->description().segments())
+        ticks.push_back(segment.start_tick());
+      return ticks;
+    };
+    EXPECT_EQ(seal_and_list_ticks(outdated, 1), (std::vector<uint32_t>{0, 20, 30}));
+
+    *current.add_segments() = outdated.segments(1);
+    current.mutable_segments(2)->set_sequence(3);
+    current.mutable_segments(2)->set_start_tick(40);
+    current.set_stop_sequence(3);
+    current.set_is_interrupted(true);
+    EXPECT_EQ(seal_and_list_ticks(current, 0), (std::vector<uint32_t>{0, 20, 40}));
+  }
+}
+
 TEST_F(Revision, ChunkThatOnlyAReturningReplicaHasIsAdded) {
   record_and_seal(20);
   append_to_first_store(50);

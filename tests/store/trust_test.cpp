@@ -272,11 +272,22 @@ TEST(Trust, FrozenStoreThatWasReplacedUnderItsIdIsDamagedWhenItResumes) {
 
 /// Freezes store 2, replaces it at the same address, deletes a take on the replacement and store 0
 /// alone, and resumes the frozen store beside store 1. Returns whether the first read has the take.
-bool read_from_resumed_store(bool is_etcd_reachable, bool is_peer_reachable) {
+bool read_from_resumed_store(bool is_etcd_reachable, bool is_peer_reachable,
+                             bool has_reader_current_map = true) {
   StoreCluster cluster;
   simulator::Network& network = cluster.simulation.network;
   const TakeId take_id = cluster.record_takes(1)[0];
   cluster.run_for(1s);
+  std::optional<simulator::Node> node;
+  std::unique_ptr<StoreClient> client;
+  const auto start_reader = [&] {
+    client = create_store_client(node.emplace(cluster.simulation, "client-1").get_environment());
+    cluster.run_for(1s);
+  };
+  if (!has_reader_current_map) {
+    start_reader();
+    network.add_partition({"client-1"}, {"etcd-0", "etcd-1", "etcd-2"});
+  }
   const auto frozen_partition = cluster.isolate_store(2);
   cluster.run_for(10ms);
   cluster.stores[2].node->process.pause();
@@ -292,9 +303,7 @@ bool read_from_resumed_store(bool is_etcd_reachable, bool is_peer_reachable) {
   for (const size_t index : {0, 3}) cluster.kill_store(index);
   cluster.run_for(11s);
 
-  simulator::Node node(cluster.simulation, "client-1");
-  const std::unique_ptr<StoreClient> client = create_store_client(node.get_environment());
-  cluster.run_for(1s);
+  if (has_reader_current_map) start_reader();
   if (!is_etcd_reachable) cluster.simulation.etcd.kill_all_members();
   if (is_peer_reachable) network.heal_partition(store_partition);
   cluster.stores[2].node->transport.start_listening();
@@ -302,7 +311,7 @@ bool read_from_resumed_store(bool is_etcd_reachable, bool is_peer_reachable) {
   cluster.run_for(1ms);
   cluster.stores[2].node->process.resume();
   const bool is_readable = static_cast<bool>(cluster.wait_for(read));
-  node.process.kill();
+  node->process.kill();
   return is_readable;
 }
 
@@ -377,6 +386,11 @@ TEST(Trust, RequestGateReopensWithoutEtcdWhileHeldPollsTimeOut) {
     simulation.world.run_for(1400ms);
   }
   node.process.kill();
+}
+
+TEST(Trust, KnownIssueReplacedStoreGivesAnOldAnswerToAReaderWithAnOldMap) {
+  const bool is_readable = read_from_resumed_store(false, false, false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_readable) << "WRONG-44", "WRONG-44");
 }
 
 TEST(Trust, KnownIssueRestartBesideADeadStoreMakesTakesUnavailable) {

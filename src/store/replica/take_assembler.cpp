@@ -17,7 +17,7 @@ bool is_recovered(const AssemblyInput& input) {
   return !input.description && (!input.base || input.base->manifest.is_recovered());
 }
 
-/// The first description that a mixer supplied keeps its timeline in every revision.
+/// The first description that a mixer supplied keeps its timeline, unless that is outdated.
 pb::TakeDescription choose_description(const AssemblyInput& input, const ManifestBuilder& builder,
                                        WallTime now) {
   if (!input.base)
@@ -193,7 +193,7 @@ Future<Status> TakeAssembler::merge_participant_blobs(Assembly& assembly, BlobKe
                                                       bool is_derived,
                                                       pb::TakeDescription& description) {
   std::erase_if(keys, std::not_fn(&BlobKey::is_participant));
-  std::vector<pb::TakeDescription> timelines;
+  std::vector<pb::TakeDescription>& timelines = assembly.timelines;
   // Merging an entry twice changes nothing.
   const BlobConsumer merge_entries = [&](DiskReader& reader, const BlobKeys& entry_keys) {
     BlobKeys missing_keys;
@@ -216,6 +216,28 @@ Future<Status> TakeAssembler::merge_participant_blobs(Assembly& assembly, BlobKe
   if (keys.empty()) co_return Status();
   const Status status = co_await consume_blobs(assembly, keys, merge_entries);
   if (is_derived) restore_timeline(description, timelines);
+  co_return status;
+}
+
+Future<Status> TakeAssembler::describe_take(Assembly& assembly, const AssemblyInput& input) {
+  const WallTime now = replica_.environment.scheduler.get_wall_time();
+  ManifestBuilder& builder = assembly.progress->builder;
+  const BlobKeys& keys = assembly.sealed.chunk_keys;
+  pb::TakeDescription description = choose_description(input, builder, now);
+  bool is_derived = is_recovered(input);
+  Status status = co_await merge_participant_blobs(assembly, keys, is_derived, description);
+  if (status && !is_derived && has_outdated_timeline(description, assembly.timelines)) {
+    is_derived = true;
+    const pb::TakeDescription outdated =
+        std::exchange(description, builder.derive_description(input.take_id, now));
+    for (const pb::Participant& participant : outdated.participants())
+      merge_recovered_participant(description, participant);
+    status = co_await merge_participant_blobs(assembly, keys, is_derived, description);
+  }
+  if (!status) co_return status;
+  limit_declared_ranges(description);
+  assembly.sealed.manifest = builder.build_manifest(description);
+  assembly.sealed.manifest.set_is_recovered(is_derived);
   co_return status;
 }
 
@@ -263,10 +285,7 @@ Future<Result<SealedTake>> TakeAssembler::assemble_take(AssemblyInput input) {
   }
   Status status = co_await hash_chunks(assembly);
   if (!status) co_return status.error();
-  ManifestBuilder& builder = assembly.progress->builder;
-  pb::TakeDescription description = choose_description(input, builder, scheduler.get_wall_time());
-  status = co_await merge_participant_blobs(assembly, sealed.chunk_keys, is_recovered(input),
-                                            description);
+  status = co_await describe_take(assembly, input);
   if (!status) co_return status.error();
 
   sealed.chunk_keys = subtract_keys(sealed.chunk_keys, sealed.lost_keys);
@@ -274,9 +293,6 @@ Future<Result<SealedTake>> TakeAssembler::assemble_take(AssemblyInput input) {
     co_return Error{ErrorCode::kDataLoss,
                     "no reachable replica has an intact copy of a chunk of the previous revision"};
   }
-  limit_declared_ranges(description);
-  sealed.manifest = builder.build_manifest(description);
-  sealed.manifest.set_is_recovered(is_recovered(input));
   list_lost_ranges(sealed);
   erase_members(sealed.manifest, input.erased_member_ids);
   status = co_await check_completeness(assembly);

@@ -56,6 +56,8 @@ class TakeAssembler {
     Time listing_time;
     SealedTake sealed;
     std::unique_ptr<Progress> progress = std::make_unique<Progress>();
+    /// Filled by merge_participant_blobs().
+    std::vector<pb::TakeDescription> timelines;
   };
   /// Consumes the blobs if all are intact. Otherwise returns those that are not.
   using BlobConsumer = std::function<BlobKeys(DiskReader&, const BlobKeys&)>;
@@ -70,6 +72,8 @@ class TakeAssembler {
   Future<Status> hash_chunks(Assembly& assembly);
   Future<Status> merge_participant_blobs(Assembly& assembly, BlobKeys keys, bool is_derived,
                                          pb::TakeDescription& description);
+  /// Sets the manifest of `assembly`, whose chunks must be hashed.
+  Future<Status> describe_take(Assembly& assembly, const AssemblyInput& input);
   Future<Status> check_completeness(Assembly& assembly);
 
   Replica& replica_;

@@ -49,6 +49,17 @@ void merge_recovered_participant(pb::TakeDescription& description,
   entry.set_is_name_public(participant.is_name_public());
 }
 
+bool has_outdated_timeline(const pb::TakeDescription& description,
+                           const std::vector<pb::TakeDescription>& timelines) {
+  const auto continues_past_stop = [&](const pb::TakeDescription& timeline) {
+    if (timeline.stop_sequence() != 0)
+      return timeline.stop_sequence() > description.stop_sequence();
+    return !timeline.segments().empty() &&
+           timeline.segments().rbegin()->sequence() >= description.stop_sequence();
+  };
+  return description.is_interrupted() && std::ranges::any_of(timelines, continues_past_stop);
+}
+
 void restore_timeline(pb::TakeDescription& description,
                       const std::vector<pb::TakeDescription>& timelines) {
   std::map<uint32_t, pb::Segment> segments;

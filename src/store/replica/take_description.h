@@ -19,6 +19,11 @@ inline void merge_participants(pb::TakeDescription& description,
 void merge_recovered_participant(pb::TakeDescription& description,
                                  const pb::Participant& participant);
 
+/// True if `timelines` continue past the stop of `description`. A mixer that finds its room gone
+/// from etcd adds a stop to the record that it last saw, which a successor may have continued.
+bool has_outdated_timeline(const pb::TakeDescription& description,
+                           const std::vector<pb::TakeDescription>& timelines);
+
 /// Replaces the timeline that was derived from the frames with the one that `timelines`, in any
 /// order, add up to. Does nothing if they lack the take's first segment.
 void restore_timeline(pb::TakeDescription& description,
