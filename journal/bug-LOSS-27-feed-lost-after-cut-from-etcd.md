@@ -20,6 +20,21 @@ help a cluster in which any song ended.
 **What remains.** A cut of over an hour can still lose the events, because an unlimited history would fill etcd's quota.
 `EventFeedTest.CursorIsLostIfAllIndexersAreCutFromEtcdBeyondItsRetention` is an expected failure.
 
-An independent tester of the fixes, API, showed that 150 s are enough if a fourth coordinator reaches etcd: it becomes an indexer without
-the events, and compacts. Waiting for the absent ones was rejected, because commands go on meanwhile, and at the peak their history would fill
-etcd's quota. `EventFeedTest.CursorIsLostIfASuccessorServesWhileAllIndexersAreCutFromEtcd` is an expected failure.
+## With a fourth coordinator
+
+**Found by.** An independent tester of the fixes, API. A cut of 150 s was enough: the fourth became an indexer without the events, and compacted.
+
+**Cause.** Nobody had the events between the cut and the successor's start, and a returning indexer dropped its own when it listed the rooms again.
+
+**Fix.** A successor that sees no heartbeat for 1.2 s lists the rooms at a revision 3 to 30 heartbeats back, and replays from there. An indexer that lists again
+detaches its events instead of dropping them. It attaches them once it has copied all later events and erasures. For that, a feed keeps a 64-bit hash of each of the
+last 100,000 erased ids in memory.
+
+**Rejected.** Not compacting until the absent indexers return, or until the successor has 500,000 events: etcd reads a watch's whole backlog for each 1,000 revisions
+while writes wait, so their return would stall it. Replaying at every promotion would do that on a smaller scale at each crash of an indexer.
+
+**Cost.** While any coordinator is down and not retired, a new indexer loads its index up to 1.3 s later. A replay covers at most 20,000 revisions.
+While the indexers stay cut off, an older cursor gets `unavailable` for 150 s and then `conflict`, because they may be dead. It is valid again when one returns.
+
+**Tests.** `EventFeedTest.CursorSurvivesIfASuccessorCompactsWhileAllIndexersAreCutOff`, `DetachedEventsNeedEveryLaterEventAndErasure`, and
+`tests/repro/history/feed_lost_beside_fourth_coordinator.py`.

@@ -13,7 +13,20 @@ in its second.
 
 **Tests.** `AdmissionTest.RetryThatIsShedFromTheQueueReturnsItsRoom`.
 
-**What remains.** An independent tester of the fixes, API, showed that the retry still gets `no_capacity` while etcd does not answer for
-a second. Only etcd knows whether another coordinator has used the key, and L14 requires a request with a new key to be refused within
-that second, so no answer keeps both promises. A later retry returns the room.
-`AdmissionTest.KnownIssueRetryIsRefusedWhileEtcdIsUnreachable` is an expected failure.
+## While etcd is silent
+
+**Found by.** An independent tester of the fixes, API: the retry still got `no_capacity` while etcd did not answer for a second.
+
+**Cause.** Only etcd knew whether the key was used.
+
+**Fix.** A coordinator that returns a room sends its key to the indexers. Beside each read of a key, it asks them, and answers `unknown_outcome` instead of a refusal
+if one has the key and etcd has not shown it as unused. It cannot return the room, which may have closed.
+
+**Rejected.** `unknown_outcome` for every key that etcd does not answer: L14 requires a new key to be refused within a second.
+
+**Cost.** Up to three messages for each room with a key, and for each slow or refused request with one. Each indexer keeps the keys for 10 minutes.
+
+**Tests.** `AdmissionTest.WithoutEtcdOnlyANewKeyIsRefused`, `tests/repro/history/creation_retry_without_etcd.py`.
+
+**What remains.** A coordinator that reaches neither etcd nor an indexer with the key still refuses: it sees the same as for a new key, so no answer keeps both promises.
+An indexer does not copy the keys from before its start. `AdmissionTest.KnownIssueRetryIsRefusedByAnIsolatedCoordinator` is an expected failure.

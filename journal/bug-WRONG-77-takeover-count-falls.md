@@ -1,4 +1,4 @@
-# WRONG-77: a restarted coordinator reports no takeovers (open)
+# WRONG-77: a restarted coordinator reports no takeovers
 
 **Found by.** An independent tester, coordinator and etcd.
 
@@ -7,6 +7,12 @@
 
 **Cause.** The status reports `TakeoverCounter`'s total before it is loaded.
 
-**Fix.** None tried. Answering 503 would take the status away during an outage of etcd, when operators need it. The field could be left out, or copied from another coordinator.
+**Fix.** Until it has loaded the rooms, the nodes and the total once, a coordinator answers the status with `unavailable`, so clients ask the next.
+One that loses etcd later still answers, with `is_stale`.
 
-**Test.** Expected failure: `StatusTest.KnownIssueTakeoverCountFallsAfterARestartWithoutEtcd`.
+**Rejected.** Leaving the field out: the API declares it as required, and the room count and the list of nodes were as wrong. Copying it from another coordinator:
+their addresses are in etcd.
+
+**Cost.** If every coordinator restarts during an outage of etcd, the status is an error that names etcd, instead of a list with one node.
+
+**Tests.** `StatusTest.RestartedCoordinatorReportsNoCountsUntilItHasReadEtcd`, and the script.

@@ -10,6 +10,10 @@ namespace cuckoo::cluster {
 inline const std::string kKeyPrefix = "/cuckoo/v1/";
 /// A random value that tells one etcd cluster's history from another's.
 inline const std::string kHistoryIdKey = kKeyPrefix + "history_id";
+/// An empty value. A starting indexer compacts the history to its revision.
+inline const std::string kCheckpointKey = kKeyPrefix + "compaction/checkpoint";
+/// Exists for a minute after each write of kCheckpointKey. A lease needs no node's wall clock.
+inline const std::string kCheckpointLeaseKey = kKeyPrefix + "compaction/lease";
 /// pb::NodeRecord by node id.
 inline const std::string kNodePrefix = kKeyPrefix + "nodes/";
 /// The last pb::NodeRecord of every node that has not been retired, by node id. It has no lease.

@@ -23,12 +23,13 @@ Future<Error> resolve_at_end(Future<Error> watch, Promise<bool> has_started) {
 }  // namespace
 
 PrefixMirror::PrefixMirror(Environment environment, std::string prefix,
-                           KeyValueStore::WatchHandler handler, Resumption resumption)
+                           KeyValueStore::WatchHandler handler, Resumption resumption,
+                           Revision first_revision)
     : environment_(environment),
       prefix_(std::move(prefix)),
       handler_(std::move(handler)),
       resumption_(resumption) {
-  follow_prefix();
+  follow_prefix(first_revision);
 }
 
 Revision PrefixMirror::get_revision_offset() const {
@@ -39,12 +40,16 @@ Revision PrefixMirror::get_revision_offset() const {
   return static_cast<Revision>((1 + number % kOffsetCount) << kRevisionBits);
 }
 
-Detached PrefixMirror::follow_prefix() {
+Detached PrefixMirror::follow_prefix(Revision first_revision) {
   const KeyValueStore::WatchHandler watch_handler =
       std::bind_front(&PrefixMirror::apply_changes, this);
   for (bool can_replay = false;;) {
     const Result<std::string> history_id = co_await read_history_id();
     if (history_id) {
+      if (first_revision != 0) {
+        const Status status = co_await list_prefix(*history_id, std::exchange(first_revision, 0));
+        can_replay = static_cast<bool>(status);
+      }
       Future<Error> end =
           can_replay && *history_id == history_id_
               ? environment_.key_value_store.watch(prefix_, revision_, watch_handler)
@@ -92,14 +97,18 @@ Future<Error> PrefixMirror::watch_and_list(std::string history_id) {
 
 // An etcd cluster that restarts empty counts revisions from 1 again, and a watch from an old
 // revision would miss its changes. The first mirror to find the key absent marks the new history.
+// So does one that has seen a later revision than etcd has, as after the restore of a snapshot.
 Future<Result<std::string>> PrefixMirror::read_history_id() {
-  const Result<KeyValue> entry = co_await environment_.key_value_store.get(kHistoryIdKey);
-  if (!entry) co_return entry.error();
-  if (entry->revision != 0) co_return entry->value;
+  const RangeRequest request{.prefix = kHistoryIdKey, .limit = 1};
+  const Result<RangePage> page = co_await environment_.key_value_store.get_range(request);
+  if (!page) co_return page.error();
+  const KeyValue entry = page->entries.empty() ? KeyValue() : page->entries[0];
+  if (entry.revision != 0 && (entry.value != history_id_ || page->revision >= revision_))
+    co_return entry.value;
   const std::string history_id =
       std::string(kOffsetHistoryIdPrefix) + std::to_string(environment_.random());
   Transaction transaction;
-  transaction.conditions.push_back({kHistoryIdKey, 0});
+  transaction.conditions.push_back({kHistoryIdKey, entry.revision});
   transaction.puts.push_back({kHistoryIdKey, history_id});
   const Result<Revision> revision = co_await environment_.key_value_store.commit(transaction);
   if (revision.has_error(ErrorCode::kConflict)) co_return co_await read_history_id();
@@ -107,10 +116,10 @@ Future<Result<std::string>> PrefixMirror::read_history_id() {
   co_return history_id;
 }
 
-Future<Status> PrefixMirror::list_prefix(std::string history_id) {
+Future<Status> PrefixMirror::list_prefix(std::string history_id, Revision revision) {
   std::vector<WatchEvent> events;
   auto unlisted_keys = key_revisions_;
-  RangeRequest request{.prefix = prefix_};
+  RangeRequest request{.prefix = prefix_, .revision = revision};
   for (bool has_more = true; has_more;) {
     Result<RangePage> page = co_await environment_.key_value_store.get_range(request);
     if (!page) co_return page.error();
@@ -123,7 +132,7 @@ Future<Status> PrefixMirror::list_prefix(std::string history_id) {
         events.push_back({std::move(entry), false});
     }
   }
-  for (const auto& [key, revision] : unlisted_keys) {
+  for (const auto& [key, key_revision] : unlisted_keys) {
     events.push_back({{key, "", request.revision}, true});
   }
   is_listing_ = true;

@@ -20,8 +20,9 @@ class PrefixMirror {
   /// Starts at once. Each call of `handler` takes the keys from one consistent state to a later
   /// one. The first call, made even if it has no event, carries the initial listing. After a
   /// later listing, one call carries the net difference, so changes can be skipped.
+  /// The initial listing is of `first_revision`, unless that is 0 or cannot be read.
   PrefixMirror(Environment environment, std::string prefix, KeyValueStore::WatchHandler handler,
-               Resumption resumption = Resumption::kList);
+               Resumption resumption = Resumption::kList, Revision first_revision = 0);
   PrefixMirror(const PrefixMirror&) = delete;
 
   /// True once the handler's first call has returned.
@@ -38,11 +39,11 @@ class PrefixMirror {
   [[nodiscard]] Revision get_revision_offset() const;
 
  private:
-  Detached follow_prefix();
+  Detached follow_prefix(Revision first_revision);
   Future<Result<std::string>> read_history_id();
   /// Resolves when the watch ends, with kNotFound if the listing was not complete by then.
   Future<Error> watch_and_list(std::string history_id);
-  Future<Status> list_prefix(std::string history_id);
+  Future<Status> list_prefix(std::string history_id, Revision revision = 0);
   void apply_changes(const std::vector<WatchEvent>& events);
   void apply_events(const std::vector<WatchEvent>& events, Revision revision);
 

@@ -30,12 +30,12 @@ class CoordinatorService final : public Coordinator {
         index_(environment, feed_, barrier_),
         roster_(environment, directory, index_),
         feed_service_(environment, directory, roster_, feed_, barrier_),
-        indexers_(environment, directory, index_),
+        indexers_(environment, directory, roster_, index_),
         locator_(environment.scheduler, index_, indexers_),
         monitor_(environment, directory, indexers_),
         creation_keys_(environment),
         placer_(environment, monitor_, creation_keys_),
-        admission_(environment, creation_keys_, placer_),
+        admission_(environment, directory, creation_keys_, placer_),
         recovery_(environment, directory, monitor_, index_, placer_),
         room_router_(environment, monitor_, locator_, recovery_),
         room_eraser_(environment, index_, room_router_),
@@ -61,6 +61,7 @@ class CoordinatorService final : public Coordinator {
     serve_forwarded_requests(indexers_, std::bind_front(&CoordinatorService::handle_request, this));
     cluster::serve_relayed_commits(environment, directory);
     run_history_compaction(environment, indexers_);
+    compact_to_checkpoint(environment, index_);
   }
 
   Future<http::Response> handle_request(http::Request request) override {

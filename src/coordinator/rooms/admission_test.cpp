@@ -318,11 +318,38 @@ TEST_F(AdmissionTest, KeyOfAClosedRoomThatStillSavesIsAConflict) {
   EXPECT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 409);
 }
 
-// Expected failure (WRONG-69): without etcd, a used key cannot be told from a new one.
-TEST_F(AdmissionTest, KnownIssueRetryIsRefusedWhileEtcdIsUnreachable) {
+TEST_F(AdmissionTest, WithoutEtcdOnlyANewKeyIsRefused) {
   start_mixers({800});
-  ASSERT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 201);
+  restart_coordinator("spare");
+  world.run_for(3s);
+  http::Request request{"POST", "/v1/rooms", make_key_header()};
+  request.headers["authorization"] = "Bearer " + kTestApiKey;
+  ASSERT_EQ(world.wait_for(send_request(origins[1], request, 1s))->status, 201);
+  world.run_for(10ms);
+  coordinators[origins[1]]->node.process.kill();
   simulation.etcd.kill_all_members();
+  const auto get_error_code = [&](const std::string& origin) {
+    return api::parse_error_response(*world.wait_for(send_request(origin, request, 1s))).code;
+  };
+  for (const char* elapsed_ms : {"0", "400", "800", "5000"}) {
+    request.headers["elapsed-ms"] = elapsed_ms;
+    for (const char* origin : {"coordinator-0", "spare"}) {
+      request.headers["idempotency-key"] = make_key_header().at("idempotency-key");
+      EXPECT_EQ(get_error_code(origin), ErrorCode::kUnknownOutcome) << origin << elapsed_ms;
+      request.headers["idempotency-key"] = "unused";
+      EXPECT_EQ(get_error_code(origin), ErrorCode::kNoCapacity) << origin << elapsed_ms;
+    }
+  }
+}
+
+// Expected failure (WRONG-69): an isolated coordinator cannot tell a used key from a new one.
+TEST_F(AdmissionTest, KnownIssueRetryIsRefusedByAnIsolatedCoordinator) {
+  start_mixers({800});
+  simulation.network.add_partition(
+      {origins[0]}, {origins[1], origins[2], "mixer-0", "etcd-0", "etcd-1", "etcd-2"});
+  http::Request request{"POST", "/v1/rooms", make_key_header()};
+  request.headers["authorization"] = "Bearer " + kTestApiKey;
+  ASSERT_EQ(world.wait_for(send_request(origins[1], request, 1s))->status, 201);
   const std::string body = call_api("POST", "/v1/rooms", "", make_key_header()).body;
   EXPECT_NONFATAL_FAILURE(
       EXPECT_THAT(body, testing::Not(testing::HasSubstr("no_capacity"))) << "WRONG-69", "WRONG-69");

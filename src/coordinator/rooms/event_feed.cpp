@@ -6,11 +6,15 @@ namespace cuckoo::coordinator {
 namespace {
 
 constexpr std::ptrdiff_t kHistoryPageSize = 10'000;
+constexpr size_t kMaxErasureCount = 100'000;
+/// The oldest and the newest are kept.
+constexpr size_t kMaxDetachedHistories = 2;
 
 /// Returns the hash of the user id that the entry has afterwards.
-uint32_t remove_user_ids(pb::FeedEntry& entry, const std::set<std::string>& user_ids) {
+uint32_t remove_user_ids(pb::FeedEntry& entry, const std::set<uint64_t>& erased_hashes) {
   api::Event event;
-  if (event.ParseFromString(entry.event()) && user_ids.contains(event.command().user_id())) {
+  if (event.ParseFromString(entry.event()) &&
+      erased_hashes.contains(hash_erased_user(event.command().user_id()))) {
     event.mutable_command()->clear_user_id();
     entry.set_event(event.SerializeAsString());
   }
@@ -20,12 +24,50 @@ uint32_t remove_user_ids(pb::FeedEntry& entry, const std::set<std::string>& user
 }  // namespace
 
 void EventFeed::restart_history(cluster::Revision revision, cluster::Revision cursor_offset) {
-  ++generation_;
+  if (generation_++ == 0 || cursor_offset != cursor_offset_ || revision < end_revision_) {
+    detached_histories_.clear();
+  } else {
+    if (detached_histories_.size() == kMaxDetachedHistories) detached_histories_.pop_back();
+    detached_histories_.push_back(
+        {start_revision_, end_revision_, std::move(entries_), std::move(user_hashes_)});
+  }
   entries_.clear();
   user_hashes_.clear();
-  start_revision_ = revision;
+  erasures_.clear();
+  start_revision_ = erasure_start_revision_ = revision;
   cursor_offset_ = cursor_offset;
+  attach_histories();
   publish_events(revision);
+}
+
+bool EventFeed::has_detached_history(cluster::Revision revision) const {
+  return std::ranges::any_of(detached_histories_, [&](const DetachedHistory& history) {
+    return history.start_revision < revision && revision <= history.end_revision;
+  });
+}
+
+void EventFeed::attach_histories() {
+  for (; !detached_histories_.empty(); detached_histories_.pop_back()) {
+    DetachedHistory& history = detached_histories_.back();
+    if (history.end_revision < start_revision_) return;
+    if (history.start_revision >= start_revision_ || history.end_revision < erasure_start_revision_)
+      continue;
+    std::set<uint64_t> erased_hashes;
+    std::set<uint32_t> short_hashes;
+    for (const pb::FeedErasure& erasure : erasures_) {
+      erased_hashes.insert(erasure.user_hash());
+      short_hashes.insert(static_cast<uint32_t>(erasure.user_hash()));
+    }
+    for (size_t index = history.entries.size(); index-- > 0;) {
+      pb::FeedEntry& entry = history.entries[index];
+      if (entry.revision() > start_revision_) continue;
+      const uint32_t hash = history.user_hashes[index];
+      user_hashes_.push_front(short_hashes.contains(hash) ? remove_user_ids(entry, erased_hashes)
+                                                          : hash);
+      entries_.push_front(std::move(entry));
+    }
+    start_revision_ = history.start_revision;
+  }
 }
 
 void EventFeed::append_event(cluster::Revision revision, const api::Event& event) {
@@ -35,14 +77,17 @@ void EventFeed::append_event(cluster::Revision revision, const api::Event& event
   entry.set_event(event.SerializeAsString());
 }
 
-void EventFeed::erase_user(const std::string& user_id) {
-  const std::set<std::string> user_ids = {user_id};
+void EventFeed::erase_user(const std::string& user_id, cluster::Revision revision) {
+  pb::FeedErasure& erasure = erasures_.emplace_back();
+  erasure.set_revision(revision);
+  erasure.set_user_hash(hash_erased_user(user_id));
+  const std::set<uint64_t> erased_hashes = {erasure.user_hash()};
   const uint32_t user_hash = hash_event_user(user_id);
   const auto end = user_hashes_.end();
   for (auto hash = std::find(user_hashes_.begin(), end, user_hash); hash != end;
        hash = std::find(hash + 1, end, user_hash))
-    *hash = remove_user_ids(entries_[hash - user_hashes_.begin()], user_ids);
-  if (pending_reply_count_ != 0) erased_user_ids_.insert(user_id);
+    *hash = remove_user_ids(entries_[hash - user_hashes_.begin()], erased_hashes);
+  if (pending_reply_count_ != 0) erased_user_hashes_.insert(erasure.user_hash());
 }
 
 void EventFeed::publish_events(cluster::Revision revision) {
@@ -51,6 +96,9 @@ void EventFeed::publish_events(cluster::Revision revision) {
     start_revision_ = entries_.front().revision();
     user_hashes_.pop_front();
   }
+  for (; erasures_.size() > kMaxErasureCount; erasures_.pop_front())
+    erasure_start_revision_ = erasures_.front().revision();
+  if (is_full()) detached_histories_.clear();
   for (const auto& [reader_id, promise] : std::exchange(waiting_readers_, {})) promise.resolve({});
 }
 
@@ -86,6 +134,12 @@ pb::EventHistory EventFeed::get_history(cluster::Revision last_revision) const {
                                  ? (end - kHistoryPageSize)->revision()
                                  : start_revision_);
   history.mutable_entries()->Add(find_first_after(history.after_revision()), end);
+  history.set_erasures_after_revision(std::max(history.after_revision(), erasure_start_revision_));
+  for (const pb::FeedErasure& erasure : erasures_) {
+    if (erasure.revision() > history.erasures_after_revision() &&
+        erasure.revision() <= last_revision)
+      *history.add_erasures() = erasure;
+  }
   return history;
 }
 
@@ -96,15 +150,20 @@ Future<Status> EventFeed::prepend_history(Future<Result<pb::EventHistory>> reply
   std::vector<uint32_t> user_hashes;
   if (history) {
     for (pb::FeedEntry& entry : *history->mutable_entries())
-      user_hashes.push_back(remove_user_ids(entry, erased_user_ids_));
+      user_hashes.push_back(remove_user_ids(entry, erased_user_hashes_));
   }
-  if (--pending_reply_count_ == 0) erased_user_ids_.clear();
+  if (--pending_reply_count_ == 0) erased_user_hashes_.clear();
   if (requested_position != std::pair(generation_, start_revision_))
     co_return Error{ErrorCode::kConflict, "the history has changed since the request"};
   if (!history) co_return history.error();
   entries_.insert(entries_.begin(), history->entries().begin(), history->entries().end());
   user_hashes_.insert(user_hashes_.begin(), user_hashes.begin(), user_hashes.end());
+  if (erasure_start_revision_ == start_revision_ && history->erasures_after_revision() != 0) {
+    erasures_.insert(erasures_.begin(), history->erasures().begin(), history->erasures().end());
+    erasure_start_revision_ = std::min(start_revision_, history->erasures_after_revision());
+  }
   start_revision_ = history->after_revision();
+  attach_histories();
   co_return Status();
 }
 

@@ -8,11 +8,15 @@
 #include "cluster/key_value_store.h"
 #include "coordinator/coordinator.pb.h"
 #include "protocol/api/api.pb.h"
+#include "protocol/instance_hash.h"
 
 namespace cuckoo::coordinator {
 
+inline uint64_t hash_erased_user(const std::string& user_id) {
+  return protocol::hash_instance(user_id, 0);
+}
 inline uint32_t hash_event_user(const std::string& user_id) {
-  return static_cast<uint32_t>(std::hash<std::string>()(user_id));
+  return static_cast<uint32_t>(hash_erased_user(user_id));
 }
 
 /// The recent events of all rooms, in etcd's order. It has every event after its start revision, up
@@ -26,12 +30,13 @@ class EventFeed {
   explicit EventFeed(Scheduler& scheduler, size_t capacity = kDefaultCapacity)
       : scheduler_(scheduler), capacity_(capacity) {}
 
-  /// Drops all events: the ones up to `revision` are unknown.
+  /// Starts an empty history at `revision`. The events so far are detached: they count again once
+  /// prepend_history() has supplied the events and erasures that follow them.
   void restart_history(cluster::Revision revision, cluster::Revision cursor_offset);
   /// publish_events() must follow before the event loop runs again.
   void append_event(cluster::Revision revision, const api::Event& event);
-  /// Removes the user's id from the events so far.
-  void erase_user(const std::string& user_id);
+  /// Removes the user's id from the events so far. `revision` is that of the erasure.
+  void erase_user(const std::string& user_id, cluster::Revision revision);
   /// Declares that all events up to `revision` are appended, and wakes the waiting readers.
   void publish_events(cluster::Revision revision);
 
@@ -44,6 +49,8 @@ class EventFeed {
   [[nodiscard]] bool has_events_after(cluster::Revision revision) const {
     return !entries_.empty() && entries_.back().revision() > revision;
   }
+  /// True if the history after `revision` would connect earlier, detached events.
+  [[nodiscard]] bool has_detached_history(cluster::Revision revision) const;
   /// Resolves at the next publish_events(), or at `deadline`.
   Future<> wait_for_change(Time deadline);
   /// Returns the events after `revision`, which must not precede the start revision. A page passes
@@ -58,7 +65,15 @@ class EventFeed {
  private:
   using Iterator = std::deque<pb::FeedEntry>::const_iterator;
 
+  struct DetachedHistory {
+    cluster::Revision start_revision = 0;
+    cluster::Revision end_revision = 0;
+    std::deque<pb::FeedEntry> entries;
+    std::deque<uint32_t> user_hashes;
+  };
+
   [[nodiscard]] Iterator find_first_after(cluster::Revision revision) const;
+  void attach_histories();
 
   Scheduler& scheduler_;
   size_t capacity_;
@@ -67,11 +82,16 @@ class EventFeed {
   std::deque<uint32_t> user_hashes_;
   cluster::Revision start_revision_ = 0;
   cluster::Revision end_revision_ = 0;
+  /// All in (erasure_start_revision_, end_revision_], oldest first.
+  std::deque<pb::FeedErasure> erasures_;
+  cluster::Revision erasure_start_revision_ = 0;
+  /// Oldest first. They may have missed erasures, and are never served.
+  std::deque<DetachedHistory> detached_histories_;
   cluster::Revision cursor_offset_ = 0;
   uint64_t generation_ = 0;
   size_t pending_reply_count_ = 0;
   /// Erased while a reply is pending, which may have been made before the erasure.
-  std::set<std::string> erased_user_ids_;
+  std::set<uint64_t> erased_user_hashes_;
   uint64_t next_reader_id_ = 0;
   std::map<uint64_t, Promise<>> waiting_readers_;
 };

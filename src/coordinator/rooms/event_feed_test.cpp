@@ -270,19 +270,74 @@ TEST_F(EventFeedTest, CursorIsLostIfAllIndexersAreCutFromEtcdBeyondItsRetention)
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read_events(origins[0], cursor)) << "LOSS-27", "LOSS-27");
 }
 
-// Expected failure (LOSS-27): the successor has no earlier events, and compacts etcd's history.
-TEST_F(EventFeedTest, CursorIsLostIfASuccessorServesWhileAllIndexersAreCutFromEtcd) {
+TEST_F(EventFeedTest, CursorSurvivesIfASuccessorCompactsWhileAllIndexersAreCutOff) {
   simulation.etcd.disable_auto_compaction();
   restart_coordinator("spare");
   world.run_for(3s);
   const std::string cursor = get_cursor();
-  create_room();
-  const auto partition = simulation.network.add_partition({origins.begin(), origins.end()},
-                                                          {"etcd-0", "etcd-1", "etcd-2"});
+  const RoomId room_id = create_room().room_id();
+  for (const char* user_id : {"ana", "ben"}) {
+    pb::Command command = make_command(pb::COMMAND_REMOVE);
+    command.set_user_id(user_id);
+    ASSERT_TRUE(world.wait_for(client.send_command(room_id, command)));
+  }
   world.run_for(200s);
+  const std::string recent_cursor = get_cursor();
+  world.run_for(20s);
+  simulator::KeySpace& key_space = simulation.etcd.get_key_space();
+  const auto partition = simulation.network.add_partition({origins.begin(), origins.end()},
+                                                          {"spare", "etcd-0", "etcd-1", "etcd-2"});
+  // This event and the erasure precede the successor's start.
+  const std::string key = cluster::get_revision_key({room_id, 1}, 2);
+  ASSERT_TRUE(key_space.commit({.puts = {{key}, {cluster::kErasureKey, "ana"}}}));
+  const auto cut_revision = key_space.commit({.puts = {{cluster::kErasureKey}}, .deletes = {key}});
+  world.run_for(200s);
+  EXPECT_FALSE(key_space.get_changes("", *cut_revision));
+  const Result<api::EventPage> recent_page = read_events("spare", recent_cursor);
+  ASSERT_TRUE(recent_page) << recent_page.error().message;
+  EXPECT_THAT(describe_events(recent_page->events()), ElementsAre("take_revised-1"));
+
   simulation.network.heal_partition(partition);
   world.run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read_events(origins[0], cursor)) << "LOSS-27", "LOSS-27");
+  for (const auto& [origin, coordinator] : coordinators) {
+    const Result<api::EventPage> page = read_events(origin, cursor);
+    ASSERT_TRUE(page) << origin << ": " << page.error().message;
+    ASSERT_THAT(describe_events(page->events()),
+                ElementsAre("room_created", "member_removed", "member_removed", "take_revised-1"));
+    EXPECT_EQ(page->events(1).command().user_id(), "");
+    EXPECT_EQ(page->events(2).command().user_id(), "ben");
+  }
+}
+
+TEST_F(EventFeedTest, DetachedEventsNeedEveryLaterEventAndErasure) {
+  for (const auto& [after_revision, erasures_after_revision, expected_start] :
+       {std::tuple(5, 5, 1), {4, 4, 1}, {6, 6, 6}, {4, 6, 4}, {4, 0, 4}}) {
+    EventFeed feed(app);
+    feed.restart_history(1, 0);
+    feed.append_event(2, {});
+    feed.publish_events(5);
+    feed.restart_history(9, 0);
+    pb::EventHistory history;
+    history.set_after_revision(after_revision);
+    history.set_erasures_after_revision(erasures_after_revision);
+    ASSERT_TRUE(world.wait_for(feed.prepend_history(make_ready_future(Result(history)))));
+    EXPECT_EQ(feed.get_start_revision(), expected_start);
+    EXPECT_EQ(feed.has_events_after(1), expected_start == 1);
+  }
+}
+
+TEST_F(EventFeedTest, IndexersThatKeepRestartingCompactAllButTheLastMinute) {
+  simulation.etcd.disable_auto_compaction();
+  const simulator::KeySpace& key_space = simulation.etcd.get_key_space();
+  std::vector<cluster::Revision> revisions;
+  for (int round = 0; round < 10; ++round) {
+    revisions.push_back(key_space.get_revision());
+    world.run_for(25s);
+    roll_coordinators();
+    world.run_for(2s);
+    EXPECT_TRUE(key_space.get_changes("", revisions[std::max(round - 1, 0)])) << round;
+  }
+  EXPECT_FALSE(key_space.get_changes("", revisions[3]));
 }
 
 TEST_F(EventFeedTest, CursorAndEventsOfALostEtcdAreNotServed) {
@@ -296,6 +351,22 @@ TEST_F(EventFeedTest, CursorAndEventsOfALostEtcdAreNotServed) {
     expect_event_count(cursor, 8);
     EXPECT_TRUE(read_events(origins[0], old_cursor).has_error(ErrorCode::kConflict));
   }
+}
+
+TEST_F(EventFeedTest, RestoredEtcdStartsANewHistory) {
+  const simulator::KeySpace snapshot = simulation.etcd.get_key_space();
+  create_room();
+  world.run_for(20s);
+  const std::string old_cursor = get_cursor();
+  simulation.etcd.kill_all_members();
+  simulation.etcd.get_key_space() = snapshot;
+  simulation.etcd.restart_all_members();
+  world.run_for(5s);
+  const RoomId room_id = create_room().room_id();
+  world.run_for(40s);
+  EXPECT_TRUE(read_events(origins[0], old_cursor).has_error(ErrorCode::kConflict));
+  EXPECT_THAT(*world.wait_for(client.list_rooms()),
+              ElementsAre(testing::Property(&api::Room::room_id, room_id)));
 }
 
 TEST_F(EventFeedTest, IndexerThatIsCutFromEtcdAnswersNothingFromItsIndex) {
@@ -336,7 +407,8 @@ TEST_F(EventFeedTest, ErasureTakesFarLessTimeThanReadingEveryEvent) {
   }
   const std::clock_t erasure_time = std::clock();
   // As a part of every other id, the first one defeats a search of the events' bytes.
-  for (const char* user_id : {"user", "user", "user", "user-1"}) feed.erase_user(user_id);
+  for (const char* user_id : {"user", "user", "user", "user-1"})
+    feed.erase_user(user_id, EventFeed::kDefaultCapacity + 1);
   EXPECT_LT(std::clock() - erasure_time, (erasure_time - start_time) / 3);
   const api::EventPage page = feed.make_page(0, 2);
   EXPECT_EQ(page.events(0).command().user_id(), "");

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kHistoryCopyInterval = 200ms;
 /// Covers the peer's barrier.
 constexpr Duration kHistoryCallTimeout = 2s;
-/// By then the revision of an absent indexer's watch is compacted, which drops its events.
+/// After this long an absent indexer counts as lost, so that readers can go on with a new cursor.
 constexpr Duration kMaxIndexerAbsence = 150s;
 
 Error make_cursor_error(int64_t cursor, std::string_view reason) {
@@ -77,6 +77,8 @@ Future<Result<pb::EventHistory>> FeedService::serve_history(pb::EventHistoryRequ
   const cluster::Revision last_revision = request.last_revision();
   if (last_revision == 0 && !has_earlier_events())
     co_return Error{ErrorCode::kUnavailable, "earlier events are not loaded yet"};
+  if (feed_.has_detached_history(last_revision))
+    co_return Error{ErrorCode::kUnavailable, "the events after last_revision are not copied yet"};
   if (feed_.get_generation() == 0 || feed_.get_start_revision() >= last_revision)
     co_return Error{ErrorCode::kNotFound, "no events before last_revision are retained"};
   const Status status = co_await barrier_.await_watch(
@@ -122,7 +124,8 @@ Detached FeedService::copy_history() {
       is_complete &= static_cast<bool>(status);
       has_source |= status && feed_.get_start_revision() < start_revision;
     }
-    if (is_complete) copied_sources_ = sources;
+    // A peer that was asked before the history grew may have detached events that it now reaches.
+    if (is_complete && !has_source) copied_sources_ = sources;
     if (is_complete || has_source) copied_generation_ = generation;
   }
 }

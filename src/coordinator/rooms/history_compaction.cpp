@@ -5,7 +5,15 @@
 
 namespace cuckoo::coordinator {
 namespace {
+
 constexpr Duration kHistoryCompactionInterval = 60s;
+
+Future<> compact_history(cluster::KeyValueStore& store, cluster::Revision revision) {
+  const Status status = co_await store.compact_history(revision);
+  if (!status) log_warning("cannot compact etcd's history: {}", status.error().message);
+  co_return Unit();
+}
+
 }  // namespace
 
 Detached run_history_compaction(Environment environment, const IndexerClient& indexers) {
@@ -16,12 +24,24 @@ Detached run_history_compaction(Environment environment, const IndexerClient& in
     const Result<cluster::RangePage> page = co_await environment.key_value_store.get_range(request);
     if (!page || page->entries.empty()) continue;
     // The revision of an etcd cluster that has been replaced means nothing in this one.
-    if (!previous.entries.empty() && previous.entries[0].value == page->entries[0].value) {
-      const Status status = co_await environment.key_value_store.compact_history(previous.revision);
-      if (!status) log_warning("cannot compact etcd's history: {}", status.error().message);
-    }
+    if (!previous.entries.empty() && previous.entries[0].value == page->entries[0].value)
+      co_await compact_history(environment.key_value_store, previous.revision);
     previous = *page;
   }
+}
+
+Detached compact_to_checkpoint(Environment environment, const RoomIndex& index) {
+  cluster::KeyValueStore& store = environment.key_value_store;
+  while (!index.is_loaded()) co_await environment.scheduler.sleep_for(1s);
+  const Result<cluster::KeyValue> checkpoint = co_await store.get(cluster::kCheckpointKey);
+  const Result<cluster::LeaseId> lease_id = co_await store.grant_lease(kHistoryCompactionInterval);
+  if (!checkpoint || !lease_id) co_return;
+  const cluster::Transaction update{
+      .conditions = {{cluster::kCheckpointKey, checkpoint->revision},
+                     {cluster::kCheckpointLeaseKey, 0}},
+      .puts = {{cluster::kCheckpointKey}, {cluster::kCheckpointLeaseKey, "", *lease_id}}};
+  const Result<cluster::Revision> revision = co_await store.commit(update);
+  if (revision && checkpoint->revision != 0) co_await compact_history(store, checkpoint->revision);
 }
 
 }  // namespace cuckoo::coordinator

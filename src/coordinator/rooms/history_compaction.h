@@ -9,4 +9,8 @@ namespace cuckoo::coordinator {
 /// resume.
 Detached run_history_compaction(Environment environment, const IndexerClient& indexers);
 
+/// Once `index` is loaded, compacts to the checkpoint that an earlier indexer wrote at its start,
+/// if that is a minute old, and writes the next. So indexers that keep restarting also compact.
+Detached compact_to_checkpoint(Environment environment, const RoomIndex& index);
+
 }  // namespace cuckoo::coordinator

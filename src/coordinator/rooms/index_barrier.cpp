@@ -5,7 +5,6 @@
 namespace cuckoo::coordinator {
 namespace {
 
-constexpr Duration kHeartbeatInterval = 1s;
 constexpr Duration kWatchDeliveryTimeout = 1500ms;
 
 Error make_stale_index_error(const std::string& reason) {
@@ -22,6 +21,11 @@ void IndexBarrier::record_progress(cluster::Revision revision, cluster::Revision
     if (awaited != awaited_revisions_.end() && awaited->second.first <= revision)
       awaited_revisions_.extract(awaited).mapped().second.resolve(true);
   }
+}
+
+void IndexBarrier::mark_behind() {
+  is_behind_ = true;
+  await_watch(Scope::kAllWrites);
 }
 
 Detached IndexBarrier::send_heartbeats() {

@@ -14,10 +14,15 @@ class IndexBarrier {
   /// What the watch must have delivered of the writes that completed before the call.
   enum class Scope { kErasures, kAllWrites };
 
+  static constexpr Duration kHeartbeatInterval = 1s;
+
   explicit IndexBarrier(Environment environment) : environment_(environment) {}
 
   /// Call after each change of the index. The first call starts the heartbeats.
   void record_progress(cluster::Revision revision, cluster::Revision erasure_revision);
+
+  /// Sets is_behind() until the watch has delivered a new write.
+  void mark_behind();
 
   /// Fails with kUnavailable. kErasures costs a read, and kAllWrites a commit.
   Future<Status> await_watch(Scope scope);

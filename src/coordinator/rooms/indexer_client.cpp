@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "coordinator/rooms/replay_revision.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -14,9 +15,10 @@ constexpr Duration kHandoverTimeout = 15s;
 }  // namespace
 
 IndexerClient::IndexerClient(Environment environment, const cluster::NodeDirectory& directory,
-                             RoomIndex& index)
+                             const NodeRoster& roster, RoomIndex& index)
     : environment_(environment),
       directory_(directory),
+      roster_(roster),
       index_(index),
       roles_(directory),
       selection_(directory.get_self().incarnation()) {
@@ -33,7 +35,11 @@ Detached IndexerClient::follow_role() {
                                                              : kRegistrationPollInterval);
   }
   if (has_delegated_) log_info("this coordinator is now an indexer");
-  index_.start_watch();
+  while (!roster_.is_loaded()) co_await environment_.scheduler.sleep_for(kRegistrationPollInterval);
+  cluster::Revision first_revision = 0;
+  if (roster_.has_absent_coordinator(Duration::max()))
+    first_revision = co_await find_replay_revision(environment_);
+  index_.start_watch(first_revision);
 }
 
 Detached IndexerClient::await_indexers() {

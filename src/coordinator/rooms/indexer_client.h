@@ -2,6 +2,7 @@
 
 #include "cluster/coordinator_roles.h"
 #include "coordinator/rooms/room_index.h"
+#include "coordinator/status/node_roster.h"
 
 namespace cuckoo::coordinator {
 
@@ -10,7 +11,8 @@ namespace cuckoo::coordinator {
 /// polls each mixer a constant number of times (journal/coordinator.md).
 class IndexerClient {
  public:
-  IndexerClient(Environment environment, const cluster::NodeDirectory& directory, RoomIndex& index);
+  IndexerClient(Environment environment, const cluster::NodeDirectory& directory,
+                const NodeRoster& roster, RoomIndex& index);
 
   /// True if this coordinator started as no indexer, and has not loaded an index since.
   [[nodiscard]] bool is_delegating() const { return has_delegated_ && !index_.is_loaded(); }
@@ -57,6 +59,7 @@ class IndexerClient {
 
   Environment environment_;
   const cluster::NodeDirectory& directory_;
+  const NodeRoster& roster_;
   RoomIndex& index_;
   cluster::CoordinatorRoles roles_;
   uint64_t selection_;

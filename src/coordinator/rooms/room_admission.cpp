@@ -30,6 +30,9 @@ struct RoomAdmission::Request {
   std::shared_ptr<pb::CreateRoomRequest> offer = std::make_shared<pb::CreateRoomRequest>();
   /// Another request's room holds the key, so a refusal would be untrue.
   bool is_key_used = false;
+  /// A coordinator has returned a room for the key. That counts unless etcd shows it as unused.
+  bool was_key_returned = false;
+  bool is_key_unused = false;
   Promise<Result<pb::RoomState>> answer;
 };
 
@@ -45,10 +48,9 @@ Future<Result<pb::RoomState>> RoomAdmission::admit_room(const pb::RoomSettings& 
   *request->offer->mutable_settings() = settings;
   if (!idempotency_key.empty())
     request->offer->mutable_key_claim()->set_key(CreationKeys::get_etcd_key(idempotency_key));
-  environment_.scheduler.schedule_at(request->answer_deadline, [request] {
-    if (request->is_key_used) return request->answer.resolve(make_used_key_error());
-    request->answer.resolve(
-        Error{ErrorCode::kNoCapacity, "etcd did not answer in time to admit the room"});
+  environment_.scheduler.schedule_at(request->answer_deadline, [this, request] {
+    answer_request(*request,
+                   Error{ErrorCode::kNoCapacity, "etcd did not answer in time to admit the room"});
   });
   if (is_overloaded) {
     shed_request(request, "the commands of admitted rooms are waiting for etcd");
@@ -58,9 +60,18 @@ Future<Result<pb::RoomState>> RoomAdmission::admit_room(const pb::RoomSettings& 
   return request->answer.get_future();
 }
 
+void RoomAdmission::answer_request(const Request& request, Result<pb::RoomState> state) {
+  if (request.answer.get_future().is_ready()) return;
+  if (state && request.offer->has_key_claim())
+    returned_keys_.publish_key(request.offer->key_claim().key());
+  const bool is_retry = request.is_key_used || (request.was_key_returned && !request.is_key_unused);
+  if (is_retry && state.has_error(ErrorCode::kNoCapacity)) state = make_used_key_error();
+  request.answer.resolve(std::move(state));
+}
+
 Detached RoomAdmission::shed_request(std::shared_ptr<Request> request, const char* reason) {
   co_await return_earlier_room(request);
-  if (!request->is_key_used) request->answer.resolve(Error{ErrorCode::kNoCapacity, reason});
+  if (!request->is_key_used) answer_request(*request, Error{ErrorCode::kNoCapacity, reason});
 }
 
 Detached RoomAdmission::run_admission(std::shared_ptr<Request> request) {
@@ -88,7 +99,7 @@ Detached RoomAdmission::run_admission(std::shared_ptr<Request> request) {
       state.has_error(ErrorCode::kUnavailable) || state.has_error(ErrorCode::kUnknownOutcome);
   if (is_retriable && scheduler.now() - request->arrival_time > kMaxRetriableDelay)
     state = Error{ErrorCode::kNoCapacity, state.error().message};
-  request->answer.resolve(std::move(state));
+  answer_request(*request, std::move(state));
 }
 
 // An admission that times out still costs several offers, and then the closing of its room. Without
@@ -122,8 +133,10 @@ Future<> RoomAdmission::return_earlier_room(std::shared_ptr<Request> request) {
     return request->is_key_used || request->answer.get_future().is_ready();
   };
   if (!offer.has_key_claim() || is_decided()) co_return Unit();
+  returned_keys_.find_key(offer.key_claim().key(), [request] { request->was_key_returned = true; });
   const Time read_time = environment_.scheduler.now();
   const Result<CreationKeys::Entry> entry = co_await keys_.read_key(offer.key_claim().key());
+  request->is_key_unused = entry.has_error(ErrorCode::kNotFound);
   if (!entry || entry->creation.room_id() == offer.room_id() || is_decided()) co_return Unit();
   request->is_key_used = true;
   // A confirmation that commits after the answer would keep open a room that nobody has received.
@@ -134,9 +147,9 @@ Future<> RoomAdmission::return_earlier_room(std::shared_ptr<Request> request) {
   if (state.has_error(ErrorCode::kNotFound)) {
     request->is_key_used = false;
   } else if (state.has_error(ErrorCode::kUnavailable)) {
-    request->answer.resolve(make_used_key_error());
+    answer_request(*request, make_used_key_error());
   } else {
-    request->answer.resolve(std::move(state));
+    answer_request(*request, std::move(state));
   }
   co_return Unit();
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/semaphore.h"
+#include "coordinator/rooms/returned_keys.h"
 #include "coordinator/rooms/room_placer.h"
 
 namespace cuckoo::coordinator {
@@ -11,9 +12,11 @@ class RoomAdmission {
   /// A room whose creation takes longer to commit is refused.
   static constexpr Duration kPlacementTimeout = 750ms;
 
-  RoomAdmission(Environment environment, CreationKeys& keys, RoomPlacer& placer)
+  RoomAdmission(Environment environment, const cluster::NodeDirectory& directory,
+                CreationKeys& keys, RoomPlacer& placer)
       : environment_(environment),
         keys_(keys),
+        returned_keys_(environment, directory),
         placer_(placer),
         permits_(environment.scheduler, kMaxConcurrentAdmissions) {}
 
@@ -30,6 +33,7 @@ class RoomAdmission {
 
   struct Request;
 
+  void answer_request(const Request& request, Result<pb::RoomState> state);
   void adjust_concurrency(bool is_admitted);
   /// Refuses `request`, unless its key has created a room.
   Detached shed_request(std::shared_ptr<Request> request, const char* reason);
@@ -40,6 +44,7 @@ class RoomAdmission {
 
   Environment environment_;
   CreationKeys& keys_;
+  ReturnedKeys returned_keys_;
   RoomPlacer& placer_;
   Semaphore permits_;
 };

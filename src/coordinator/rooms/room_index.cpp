@@ -50,10 +50,11 @@ bool RoomIndex::Entry::may_have_user_id(const std::string& user_id) const {
          protocol::has_user_id(parse_record(), user_id);
 }
 
-void RoomIndex::start_watch() {
+void RoomIndex::start_watch(cluster::Revision first_revision) {
+  first_revision_ = first_revision;
   mirror_ = std::make_unique<cluster::PrefixMirror>(
       environment_, cluster::kRoomPrefix, std::bind_front(&RoomIndex::apply_changes, this),
-      cluster::PrefixMirror::Resumption::kReplay);
+      cluster::PrefixMirror::Resumption::kReplay, first_revision);
 }
 
 RoomIndex::Entry* RoomIndex::find_room(RoomId room_id) {
@@ -74,7 +75,7 @@ Future<Status> RoomIndex::erase_user_events(std::string user_id) const {
 
 void RoomIndex::apply_erasure(const cluster::WatchEvent& change) {
   erasure_revision_ = change.is_deleted ? 0 : change.entry.revision;
-  if (!change.entry.value.empty()) feed_.erase_user(change.entry.value);
+  if (!change.entry.value.empty()) feed_.erase_user(change.entry.value, change.entry.revision);
 }
 
 void RoomIndex::apply_changes(const std::vector<cluster::WatchEvent>& changes) {
@@ -93,6 +94,7 @@ void RoomIndex::apply_changes(const std::vector<cluster::WatchEvent>& changes) {
     feed_.publish_events(mirror_->get_revision());
   }
   barrier_.record_progress(mirror_->get_revision(), erasure_revision_);
+  if (is_listing && mirror_->get_revision() == first_revision_) barrier_.mark_behind();
 }
 
 // Most of a record is old events, which are hundreds of small messages.

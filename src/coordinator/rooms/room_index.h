@@ -48,8 +48,9 @@ class RoomIndex {
   RoomIndex(Environment environment, EventFeed& feed, IndexBarrier& barrier)
       : environment_(environment), feed_(feed), barrier_(barrier) {}
 
-  /// Call at most once. Until then, the index is empty.
-  void start_watch();
+  /// Call at most once. Until then, the index is empty. The feed starts at `first_revision`, or
+  /// with 0 at the newest revision.
+  void start_watch(cluster::Revision first_revision = 0);
 
   [[nodiscard]] bool is_loaded() const { return mirror_ && mirror_->is_loaded(); }
   [[nodiscard]] const std::map<RoomId, Entry>& get_rooms() const { return rooms_; }
@@ -70,6 +71,7 @@ class RoomIndex {
   EventFeed& feed_;
   IndexBarrier& barrier_;
   std::map<RoomId, Entry> rooms_;
+  cluster::Revision first_revision_ = 0;
   cluster::Revision erasure_revision_ = 0;
   /// Reused for their memory.
   pb::RoomRecordOutline outline_;
