@@ -206,6 +206,18 @@ TEST_F(TakeApiTest, SealedTakeIsFinishedOnlyOnceItsRoomRecordMarksIt) {
   EXPECT_EQ(call_api<api::Take>("GET", get_take_path(1))->state(), api::TAKE_STATE_FINISHED);
 }
 
+TEST_F(TakeApiTest, OpenTakeIsShownAfterAStallOfEtcd) {
+  set_open_takes({1});
+  for (size_t index = 0; index < 3; ++index) {
+    simulator::Process& member = cluster.simulation.etcd.get_member(index);
+    member.pause();
+    coordinator.node.process.schedule_after(800ms, [&member] { member.resume(); });
+  }
+  const auto take = call_api<api::Take>("GET", get_take_path(1));
+  ASSERT_TRUE(take) << take.error().message;
+  EXPECT_EQ(take->state(), api::TAKE_STATE_SAVING);
+}
+
 TEST_F(TakeApiTest, DeletedTakeIsNotFound) {
   finish_take(1);
   EXPECT_TRUE(call_api<pb::Empty>("DELETE", get_take_path(1)));

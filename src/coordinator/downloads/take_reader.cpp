@@ -125,25 +125,39 @@ Future<Status> TakeReader::restore_truncated_stems(TakeId take_id, pb::Manifest*
 Future<Result<api::Take>> TakeReader::get_take(TakeId take_id, uint32_t revision,
                                                RangeListing listing) {
   // The record decides: while a seal has reached only one replica, quorum reads disagree about it.
-  auto pending_room =
-      limit_duration(scheduler_, read_room_record(key_value_store_, take_id.room_id),
-                     kRecordReadTimeout, {ErrorCode::kUnavailable, "etcd did not answer in time"});
+  auto pending_room = read_room_record(key_value_store_, take_id.room_id);
+  co_await wait_until_ready(scheduler_, pending_room, kRecordReadTimeout);
+  std::optional<Error> store_error;
+  if (!pending_room.is_ready()) {
+    Result<api::Take> take = co_await read_sealed_take(take_id, revision, listing);
+    if (take) co_return std::move(take);
+    if (!take.has_error(ErrorCode::kNotFound)) store_error = take.error();
+  }
+  // Only etcd knows an open take, so the read gets its full timeout.
   const Result<VersionedRecord> room = co_await pending_room;
   if (room) {
     for (const pb::TakeDescription& description : room->record.open_takes()) {
       if (description.number() == take_id.number) co_return make_open_take_view(description);
     }
   }
+  if (store_error) co_return *store_error;
+  // The take can have been sealed since the stores were last asked.
+  Result<api::Take> take = co_await read_sealed_take(take_id, revision, listing);
+  const bool may_be_open = !room && !room.has_error(ErrorCode::kNotFound);
+  if (may_be_open && take.has_error(ErrorCode::kNotFound)) co_return room.error();
+  co_return std::move(take);
+}
+
+Future<Result<api::Take>> TakeReader::read_sealed_take(TakeId take_id, uint32_t revision,
+                                                       RangeListing listing) {
   Result<pb::Manifest> manifest = co_await store_.get_manifest(take_id, revision);
-  if (manifest && listing == RangeListing::kComplete) {
+  if (!manifest) co_return manifest.error();
+  if (listing == RangeListing::kComplete) {
     const Status status = co_await restore_truncated_stems(take_id, &*manifest);
     if (!status) co_return status.error();
     if (manifest->description().has_abandoned_tick()) extend_abandoned_holes(*manifest);
   }
-  if (manifest) co_return make_finished_take_view(*manifest);
-  const bool may_be_open = !room && !room.has_error(ErrorCode::kNotFound);
-  co_return may_be_open&& manifest.has_error(ErrorCode::kNotFound) ? room.error()
-                                                                   : manifest.error();
+  co_return make_finished_take_view(*manifest);
 }
 
 Future<Result<api::Take>> TakeReader::get_finished_take(TakeId take_id, uint32_t revision,

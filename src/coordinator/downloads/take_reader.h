@@ -38,6 +38,8 @@ class TakeReader {
                                           uint32_t revision);
 
  private:
+  Future<Result<api::Take>> read_sealed_take(TakeId take_id, uint32_t revision,
+                                             RangeListing listing);
   Future<Status> restore_truncated_stems(TakeId take_id, pb::Manifest* manifest);
   /// Returns a serialized pb::Stem with only `ranges`.
   Future<Result<std::string>> scan_stem(TakeId take_id, uint32_t revision, MemberId member_id);
