@@ -25,6 +25,7 @@ ASSERTIONS = re.findall(
 HOSTS = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
 PRELUDE = f"""
 export ETCDCTL_ENDPOINTS={",".join(f"https://{host}:2379" for host in HOSTS)}
+token=lost-1
 runuser() {{ shift 7; "$@"; }}
 systemctl() (
   if [ $1 = stop ]; then
