@@ -28,5 +28,9 @@ refuses, libcuckoo of f00763d resends it for ever and saves nothing more (LOSS-2
 in the same way, and a client that wants to be saved can claim to be that library. A fix therefore has to wait until those apps are no longer
 served. This is reasoning; nothing more was built. `MixRoomTest.ExpectedFailureSec7SavesNothingPastTheSkewAfterAMute` shows it.
 
-**Many mutes.** The record holds 64 windows per singer, and then admits the shortest muted gap
-(`CaptureWindowsTest.ExpectedFailureSec7EveryOneOfManyMutesStaysExcluded`). A bounded record must otherwise refuse sung frames or further unmutes.
+The earlier library could be made to upload, and so learn of the refusal, by announcing the mute with a tick that is 700 ms too early. That would not help a singer whose lead and
+downlink exceed 300 ms, who would again get `CUCKOO_DATA_LOSS` while online (WRONG-53). A member who delays its own acknowledgements sends the same packets as that singer.
+
+**Many mutes (fixed).** The record holds 64 windows per singer, and a merge of two used to admit the muted ticks between them. A merged window now lists those gaps, at 2 to 6
+bytes each. After 2,000 in a take, an unmute or a new join of that singer gets 409 until the stop. After the stop, at 2,100, no further window opens, which affects only
+frames past the take's end. Nodes of earlier releases ignore the list. Tests: `CaptureWindowsTest.EveryOneOfManyMutesStaysExcluded` and `CaptureGapLimitTest`.

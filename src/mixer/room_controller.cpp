@@ -151,11 +151,10 @@ Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest re
   *grant.mutable_state() = get_state();
   *grant.mutable_member() = *member;
   grant.set_tick(get_tick_at(get_room_time()));
-  const uint32_t erased_sequence = find_last_erased_sequence(log_->get_record());
-  // A client applies only the events after its join. Earlier ones name the takes that it missed.
-  const uint32_t omitted_sequence = erased_sequence > member->join_sequence() ? erased_sequence : 0;
+  const uint32_t omitted_sequence =
+      choose_omitted_sequence(log_->get_record(), member->join_sequence());
   for (const pb::RoomEvent& recent_event : log_->get_record().recent_events()) {
-    if (request.join().is_resumption() && recent_event.sequence() > omitted_sequence)
+    if (request.join().is_resumption() && recent_event.sequence() != omitted_sequence)
       *grant.add_recent_events() = recent_event;
   }
   const protocol::Key member_key = protocol::derive_member_key(

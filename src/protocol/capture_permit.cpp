@@ -17,7 +17,7 @@ CapturePermit::CapturePermit(const pb::TakeDescription& take, const pb::Particip
   }
   for (const pb::CaptureWindow& window : participant.windows()) {
     if (window.instance_id() != instance_id && window.instance_id() != 0) continue;
-    for (const WindowRun& run : list_window_runs(window)) {
+    for (const WindowRun& run : list_allowed_runs(window)) {
       const bool is_shared = window.instance_id() == 0 && run.tag == kUnknownRunTag;
       if (is_shared || run.tag == get_run_tag(instance_id))
         windows_.push_back({run.first_tick, run.end_tick, is_shared});

@@ -18,4 +18,24 @@ std::vector<WindowRun> list_window_runs(const pb::CaptureWindow& window) {
   return runs;
 }
 
+std::vector<WindowRun> list_allowed_runs(const pb::CaptureWindow& window) {
+  const std::vector<WindowRun> runs = list_window_runs(window);
+  std::vector<WindowRun> allowed_runs;
+  const auto allow_ticks = [&](int64_t first_tick, int64_t end_tick) {
+    for (auto run = std::ranges::upper_bound(runs, first_tick, {}, &WindowRun::end_tick);
+         run != runs.end() && run->first_tick < end_tick; ++run) {
+      allowed_runs.push_back(
+          {run->tag, std::max(run->first_tick, first_tick), std::min(run->end_tick, end_tick)});
+    }
+  };
+  int64_t tick = window.first_tick();
+  for (int index = 0; index + 1 < window.gap_tick_counts_size(); index += 2) {
+    const int64_t gap_tick = tick + window.gap_tick_counts(index);
+    allow_ticks(tick, gap_tick);
+    tick = gap_tick + window.gap_tick_counts(index + 1);
+  }
+  allow_ticks(tick, INT64_MAX);
+  return allowed_runs;
+}
+
 }  // namespace cuckoo::protocol

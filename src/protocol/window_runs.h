@@ -22,4 +22,7 @@ struct WindowRun {
 /// Returns consecutive runs that cover `window`, at least one.
 std::vector<WindowRun> list_window_runs(const pb::CaptureWindow& window);
 
+/// The same without the ticks of the window's gaps.
+std::vector<WindowRun> list_allowed_runs(const pb::CaptureWindow& window);
+
 }  // namespace cuckoo::protocol

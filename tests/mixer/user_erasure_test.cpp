@@ -41,6 +41,39 @@ TEST_F(RoomErasureTest, MemberWhoWasBehindGetsNoIdAndFreesTheSeat) {
   EXPECT_EQ(member->session->get_room_state().members_size(), 1);
 }
 
+TEST_F(RoomErasureTest, GrantOfAKeptSeatNamesEveryMissedTakeBeforeAGap) {
+  const uint32_t applied_sequence = member->session->get_room_state().sequence();
+  std::set<uint32_t> expected_takes;
+  const auto record_take = [&] {
+    expected_takes.insert(cluster.apply_command(kRoom, make_command(pb::COMMAND_PLAY))->sequence());
+    ASSERT_TRUE(cluster.apply_command(kRoom, make_command(pb::COMMAND_STOP)));
+    cluster.run_for(5s);
+  };
+  pb::RoomJoinRequest request;
+  request.mutable_claims()->set_room_id(kRoom);
+  request.mutable_claims()->set_user_id("member");
+  request.mutable_join()->set_instance_id(member->session->get_member().instance_id());
+  request.mutable_join()->set_is_resumption(true);
+  const auto check_grant = [&] {
+    const pb::JoinGrant grant = *cluster.simulation.world.wait_for(
+        cluster.call_primary<pb::JoinGrant>(cluster.get_backend(), request));
+    std::set<uint32_t> takes;
+    uint32_t sequence = applied_sequence;
+    for (const pb::RoomEvent& event : grant.recent_events()) {
+      if (event.sequence() != sequence + 1) continue;
+      ++sequence;
+      if (event.command().kind() == pb::COMMAND_PLAY) takes.insert(sequence);
+    }
+    EXPECT_EQ(takes, expected_takes);
+    EXPECT_LT(sequence, grant.state().sequence()) << "the client must replace its state";
+  };
+  record_take();
+  remove_and_erase_user();
+  check_grant();
+  record_take();
+  check_grant();
+}
+
 TEST_F(RoomErasureTest, SuccessorThatWasBehindDoesNotRestoreTheUser) {
   MixerHost& primary = cluster.get_placed_mixer(kRoom, 0);
   const simulator::Network::HostSet standbys = {

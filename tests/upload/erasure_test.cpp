@@ -1,5 +1,4 @@
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 
 #include "cluster/keys.h"
 #include "protocol/packet_type.h"
@@ -131,7 +130,7 @@ TEST_F(ErasureTest, GrantOfANewSeatHasTheEventsBeforeAnErasedOne) {
               testing::AllOf(HasSubstr("other-user"), Not(HasSubstr(kErasedUserId))));
 }
 
-TEST_F(ErasureTest, KnownIssueGrantOfAKeptSeatLacksTheEventsBeforeAnErasedOne) {
+TEST_F(ErasureTest, GrantOfAKeptSeatHasTheEventsBeforeAnErasedOne) {
   const std::string ticket = create_ticket("third-user");
   ASSERT_EQ(join_room(ticket).status, 200);
   ASSERT_EQ(join_room(create_ticket("other-user")).status, 200);
@@ -141,8 +140,8 @@ TEST_F(ErasureTest, KnownIssueGrantOfAKeptSeatLacksTheEventsBeforeAnErasedOne) {
   ASSERT_THAT(join_room(ticket, true).body, HasSubstr("other-user"));
   ASSERT_TRUE(is_complete(erase_user(0)));
 
-  const std::string grant = join_room(ticket, true).body;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(grant, HasSubstr("other-user")) << "WRONG-75", "WRONG-75");
+  EXPECT_THAT(join_room(ticket, true).body,
+              testing::AllOf(HasSubstr("other-user"), Not(HasSubstr(kErasedUserId))));
 }
 
 }  // namespace

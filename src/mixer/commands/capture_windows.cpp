@@ -14,6 +14,9 @@ using protocol::kCaptureSkewTicks;
 constexpr int kMaxWindows = 64;
 /// A singer has no more runs in a take. Only runs that alternate can exceed it.
 constexpr int kMaxRunsPerWindow = 256;
+/// Bounds the record after a take's stop, when unmutes are no longer refused. The excess is for
+/// those that precede the stop's position.
+constexpr int kMaxRecordedGaps = kMaxCaptureGaps + 100;
 
 pb::CaptureWindow* find_open_window(pb::Participant& participant) {
   return may_be_capturing(participant) ? &*participant.mutable_windows()->rbegin() : nullptr;
@@ -24,11 +27,31 @@ void close_window(pb::Participant& participant, Tick end_tick) {
     window->set_end_tick(std::max(end_tick, window->first_tick()));
 }
 
-/// Requires closed windows. The gap between them goes to the first run of `next`.
+/// Requires that the gap follows those of `window`. `last_gap_end` is the tick after them.
+void append_gap(pb::CaptureWindow& window, Tick& last_gap_end, Tick first_tick, Tick end_tick) {
+  if (first_tick >= end_tick) return;
+  window.add_gap_tick_counts(first_tick - std::exchange(last_gap_end, end_tick));
+  window.add_gap_tick_counts(end_tick - first_tick);
+}
+
+void copy_gaps(const pb::CaptureWindow& source, pb::CaptureWindow& window, Tick& last_gap_end) {
+  Tick tick = source.first_tick();
+  for (int index = 0; index + 1 < source.gap_tick_counts_size(); index += 2) {
+    const Tick first_tick = tick + source.gap_tick_counts(index);
+    tick = first_tick + source.gap_tick_counts(index + 1);
+    append_gap(window, last_gap_end, first_tick, tick);
+  }
+}
+
+/// Requires closed windows. The gap between them counts in the first run of `next`.
 pb::CaptureWindow merge_windows(const pb::CaptureWindow& previous, const pb::CaptureWindow& next) {
   pb::CaptureWindow merged;
   merged.set_first_tick(previous.first_tick());
   merged.set_end_tick(next.end_tick());
+  Tick last_gap_end = merged.first_tick();
+  copy_gaps(previous, merged, last_gap_end);
+  append_gap(merged, last_gap_end, previous.end_tick(), next.first_tick());
+  copy_gaps(next, merged, last_gap_end);
   if (previous.instance_id() != 0 && previous.instance_id() == next.instance_id()) {
     merged.set_instance_id(previous.instance_id());
     return merged;
@@ -48,7 +71,7 @@ pb::CaptureWindow merge_windows(const pb::CaptureWindow& previous, const pb::Cap
   return merged;
 }
 
-/// Requires closed windows. Admits the shortest gap, so that no allowed tick is refused.
+/// Requires closed windows.
 void merge_closest_windows(pb::Participant& participant) {
   auto& windows = *participant.mutable_windows();
   // Of equal gaps, one within a run makes the record smaller.
@@ -65,7 +88,7 @@ void merge_closest_windows(pb::Participant& participant) {
 }
 
 void open_window(pb::Participant& participant, uint64_t instance_id, Tick first_tick) {
-  if (may_be_capturing(participant)) return;
+  if (may_be_capturing(participant) || count_capture_gaps(participant) >= kMaxRecordedGaps) return;
   auto& windows = *participant.mutable_windows();
   if (!windows.empty()) first_tick = std::max(first_tick, windows.rbegin()->end_tick());
   if (windows.size() == kMaxWindows) merge_closest_windows(participant);
@@ -128,6 +151,16 @@ void update_capture(pb::Participant& participant, uint64_t instance_id, const pb
 
 bool may_be_capturing(const pb::Participant& participant) {
   return !participant.windows().empty() && !participant.windows().rbegin()->has_end_tick();
+}
+
+int count_capture_gaps(const pb::Participant& participant) {
+  const auto& windows = participant.windows();
+  int gap_count = 0;
+  for (int index = 0; index < windows.size(); ++index) {
+    gap_count += windows[index].gap_tick_counts_size() / 2;
+    if (index > 0 && windows[index - 1].end_tick() < windows[index].first_tick()) ++gap_count;
+  }
+  return gap_count;
 }
 
 void end_capture(pb::Participant& participant, Tick tick) {

@@ -8,6 +8,9 @@
 
 namespace cuckoo::mixer {
 
+/// Of one singer while a take is recording. Bounds the room's record.
+inline constexpr int kMaxCaptureGaps = 2000;
+
 /// True if the run has had a singer's seat in the take.
 bool has_declaration(const pb::Participant& participant, uint64_t instance_id);
 
@@ -20,6 +23,9 @@ void update_capture(pb::Participant& participant, uint64_t instance_id, const pb
 
 /// False once the participant has left, was removed, or is muted.
 bool may_be_capturing(const pb::Participant& participant);
+
+/// Counts the mutes and absences after which the participant could sing again.
+int count_capture_gaps(const pb::Participant& participant);
 
 /// The participant may upload no frame that was captured after `tick`.
 void end_capture(pb::Participant& participant, Tick tick);

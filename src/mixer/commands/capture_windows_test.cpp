@@ -1,8 +1,8 @@
 #include "mixer/commands/capture_windows.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "mixer/commands/test_record.h"
 #include "protocol/capture_permit.h"
 
 namespace cuckoo::mixer {
@@ -79,17 +79,44 @@ TEST(CaptureWindowsTest, MergedWindowsKeepEachTickForItsRun) {
   }
 }
 
-TEST(CaptureWindowsTest, ExpectedFailureSec7EveryOneOfManyMutesStaysExcluded) {
-  pb::Member member;
-  member.set_instance_id(1);
-  pb::Participant participant;
-  for (Tick tick = 0; tick <= 64 * 1000; tick += 1000) {
-    start_capture(participant, member, tick);
-    end_capture(participant, tick + 500);
+TEST(CaptureWindowsTest, EveryOneOfManyMutesStaysExcluded) {
+  // The lengths vary, so that windows that have gaps are merged with each other.
+  const auto get_mute_tick = [](Tick tick) { return tick + 100 + tick / 1000 * 7919 % 800; };
+  for (const Tick run_ticks : {1'000'000, 7000}) {
+    pb::Member member;
+    pb::Participant participant;
+    for (Tick tick = 0; tick < 300'000; tick += 1000) {
+      member.set_instance_id(1 + tick / run_ticks);
+      start_capture(participant, member, tick);
+      end_capture(participant, get_mute_tick(tick));
+    }
+    EXPECT_EQ(participant.windows_size(), 64);
+    for (Tick tick = 0; tick < 300'000; tick += 1000) {
+      const protocol::CapturePermit permit({}, participant, 1 + tick / run_ticks);
+      ASSERT_TRUE(permit.owns_tick(tick) && permit.owns_tick(get_mute_tick(tick) + 14)) << tick;
+      ASSERT_FALSE(permit.allows_tick(get_mute_tick(tick) + 15)) << tick;
+      ASSERT_FALSE(permit.allows_tick(tick + 999) || permit.allows_tick(int64_t{tick} - 1)) << tick;
+    }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(protocol::CapturePermit({}, participant, 1).allows_tick(750))
-                              << "SEC-7",
-                          "SEC-7");
+}
+
+using CaptureGapLimitTest = RecordTest;
+
+TEST_F(CaptureGapLimitTest, UnmutePastTheLimitIsRefusedUntilTheStopAndTheRecordStaysBounded) {
+  ASSERT_TRUE(join_room("ana", 1));
+  ASSERT_TRUE(send_command(pb::COMMAND_PLAY));
+  const auto mute_and_unmute = [&] {
+    tick += 100;
+    EXPECT_TRUE(send_command(pb::COMMAND_SET_MUTED, "ana", true));
+    tick += 100;
+    return send_command(pb::COMMAND_SET_MUTED, "ana", false);
+  };
+  for (int count = 0; count < kMaxCaptureGaps; ++count) ASSERT_TRUE(mute_and_unmute());
+  EXPECT_TRUE(mute_and_unmute().has_error(ErrorCode::kConflict));
+  EXPECT_TRUE(join_room("ana", 2).has_error(ErrorCode::kConflict));
+  ASSERT_TRUE(send_command(pb::COMMAND_STOP));
+  for (int count = 0; count < kMaxCaptureGaps; ++count) ASSERT_TRUE(mute_and_unmute());
+  EXPECT_LT(record.open_takes(0).ByteSizeLong(), 6000);
 }
 
 }  // namespace

@@ -141,6 +141,19 @@ Status check_segment_limit(const pb::RoomRecord& record) {
   return {};
 }
 
+Status check_capture_gap_limit(const pb::RoomRecord& record, const std::string& user_id) {
+  const pb::TakeDescription* take = find_open_take(record, record.state().take_number());
+  if (take == nullptr) return {};
+  const auto participant =
+      std::ranges::find(take->participants(), user_id, &pb::Participant::user_id);
+  if (participant == take->participants().end() || may_be_capturing(*participant) ||
+      count_capture_gaps(*participant) < kMaxCaptureGaps)
+    return {};
+  return make_conflict(fmt::format(
+      "a singer returns from at most {} mutes and leaves in one take; stop it first",
+      kMaxCaptureGaps));
+}
+
 Status check_state(const pb::RoomRecord& record, const pb::Command& command) {
   const pb::RoomState& state = record.state();
   if (state.is_closed()) return make_conflict("the room is closed");
@@ -235,7 +248,7 @@ Status check_singer_limits(const pb::RoomRecord& record, const pb::RoomJoinReque
   }
   if (participant->declarations_size() < kMaxRunsPerParticipant ||
       has_declaration(*participant, request.join().instance_id()))
-    return {};
+    return check_capture_gap_limit(record, request.claims().user_id());
   return make_conflict(fmt::format(
       "a take has at most {} app instances of one singer; join after it", kMaxRunsPerParticipant));
 }
@@ -281,6 +294,8 @@ Result<pb::RoomEvent> decide_command(const pb::RoomRecord& record,
   if (auto event = find_applied_event(record, *command, is_from_member)) return std::move(*event);
   Status status = is_from_member ? check_permission(record, request, *command) : Status();
   if (status) status = check_state(record, *command);
+  if (status && command->kind() == pb::COMMAND_SET_MUTED && !command->flag())
+    status = check_capture_gap_limit(record, command->user_id());
   const std::optional<ErrorCode> rejection = find_rejection(record, command->id(), is_from_member);
   if (rejection && !status.has_error(*rejection)) return make_repeated_rejection(*rejection);
   if (!status) return status.error();

@@ -56,4 +56,15 @@ uint32_t find_last_erased_sequence(const pb::RoomRecord& record) {
   return last == events.rend() ? 0 : last->sequence();
 }
 
+uint32_t choose_omitted_sequence(const pb::RoomRecord& record, uint32_t join_sequence) {
+  uint32_t sequence = find_last_erased_sequence(record);
+  if (sequence <= join_sequence) return 0;
+  for (const pb::RoomEvent& event : record.recent_events()) {
+    const pb::CommandKind kind = event.command().kind();
+    if (kind == pb::COMMAND_STOP || kind == pb::COMMAND_CLOSE)
+      sequence = std::max(sequence, event.sequence());
+  }
+  return sequence;
+}
+
 }  // namespace cuckoo::mixer

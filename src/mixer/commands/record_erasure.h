@@ -19,4 +19,9 @@ void apply_erasure(pb::RoomRecord& record, const pb::UserErasure& erasure);
 /// must take the whole state.
 uint32_t find_last_erased_sequence(const pb::RoomRecord& record);
 
+/// Returns the event that a grant omits for a member with `join_sequence`, or 0. The gap makes a
+/// client that missed an erased event replace its state. It follows the start of every stopped
+/// take, because a client learns of the takes that it must declare from the events before the gap.
+uint32_t choose_omitted_sequence(const pb::RoomRecord& record, uint32_t join_sequence);
+
 }  // namespace cuckoo::mixer
