@@ -29,5 +29,18 @@ net, because in a large cluster twelve mixers would otherwise each keep seats fo
 **Tests.** `AdmissionTest.FreeSeatsAreKeptForTheExcessOfOtherMixers`. The script now shows 720 of 720 seats, and passes if the rack is lost
 30 s later (`tests/repro/history/rack_lost_after_rebalancing.py`).
 
-**Still open.** `rack_restart_overadmits.py` loses the rack 2 s after the last restart, which put 260 seats on a mixer with a limit of 240. The reserve assumes
-that each mixer is within its capacity, which holds again only after rebalancing. No fix was tried. `Admission.ExpectedFailureMiss3RackLostBeforeRebalancing` shows it.
+## A rack lost before rebalancing (partly fixed)
+
+**How it showed.** `rack_restart_overadmits.py` loses the rack 2 s after the last restart, which put 260 seats on a mixer with a limit of 240, for good.
+
+**Cause.** The restart of the second rack leaves nearly all rooms on the first. Quotas for first standbys cover only a mixer's capacity, so the rooms beyond it keep the standbys
+that they have, and the newest mixer gets too few. In the simulator the survivors took 128, 256 and 264 seats, with limits of 216. Rooms moved only to a peer below its capacity, and none was.
+
+**Fix.** A thread above its seat limit hands the excess to peers below theirs, 3.5 s after a room's last change of placement. All three have 216 seats 5 s after the takeovers.
+
+**Cost.** Those rooms move once more.
+
+**Test.** `Admission.MixersReturnToTheirSeatLimitsAfterARackIsLostBeforeRebalancing`.
+
+**Still open.** The excess of those 5 s is that test's expected failure. A mixer becomes a first standby only after a poll and two changes of placement, about 2 s, so no
+choice of standbys can use its seats if the rack is lost sooner after its start.

@@ -1,4 +1,4 @@
-# MISS-47: commands failed for 6 s when an empty room lost its primary (mostly fixed)
+# MISS-47: commands failed for 6 s when an empty room lost its primary
 
 **Found by.** An independent tester, recorded histories.
 
@@ -15,6 +15,8 @@ every member in etcd's record to have fallen silent at least 2.5 s before the pr
 **Tests.** `RoomWithoutConnectedMembersTest.CommandAppliesWithinTwoSecondsOfACrash`. In
 `tests/repro/history/commands_fail_in_empty_room_failover.py` the command now applies after 0.6 s.
 
-**Remaining.** Members who vanish together with the primary, or have never reached the standby, may be singing with the primary behind a
-partition. A quick takeover would then apply commands that they hear of late, so it still waits:
-`RoomWithoutConnectedMembersTest.ExpectedFailureMiss47MemberVanishesWithThePrimary`.
+**Members who vanish with the primary, or never connected.** They may be singing with the primary behind a partition, so the first fix still waited 5 s for them.
+The standby now waits until the primary and every member have been silent for 1.25 s. By then a member who reaches it has sent a keepalive, and a primary that reaches
+etcd has recorded `has_unseen_members`. The standby also still asks the primary through two coordinators. The cost is for a primary that no other mixer or coordinator reaches,
+whose members reach no standby, and whose commit takes over about a second: a command now replaces it, where commits of up to 5 s used to keep it.
+`RoomWithoutConnectedMembersTest.CommandAppliesInTimeIfTheMemberVanishesWithThePrimary` covers 13 times of the crash.

@@ -13,6 +13,7 @@ its limit still declines a room with members.
 
 **Tests.** `Admission.FullStandbyTakesARoomFromAnUnregisteredPrimaryOnlyForACommand`, `tests/repro/history/rooms_stay_on_mixers_without_etcd.py`.
 
-**Remaining.** Commands in the first seconds, before the registration ends, still miss their limit
-(`Admission.ExpectedFailureMiss60CommandJustAfterTheCutWithAFullStandby`). The tester also saw 2 or 3 of 112 rooms without members
-stay on mixers that were cut from the stores; that was not addressed.
+**The first seconds.** Commands still missed their limit until the registration had ended. The standby now also accepts when the primary's own beacon reports the loss of etcd
+(`Admission.FullStandbyTakesARoomForACommandJustAfterThePrimaryLosesEtcd`).
+
+**Remaining.** The tester also saw 2 or 3 of 112 rooms without members stay on mixers that were cut from the stores.

@@ -1,4 +1,4 @@
-# MISS-61: a failover to a standby whose room clock has drifted (open)
+# MISS-61: a failover to a standby whose room clock has drifted
 
 ## Found by
 
@@ -28,13 +28,18 @@ of the monotonic clock, so it should prevent the drift.
 
 ## Fix
 
-None was built. Two were considered:
+A standby that has had no beacon for 20 s asks the primary for the room time every 10 to 20 s, directly and through two coordinators. It ignores an answer that
+took over 10 ms through a coordinator, which bounds the error.
+
+## Cost
+
+One new request between mixers, only during such a cut. A primary of an earlier release does not answer it, and neither does one that no coordinator reaches.
+
+## Rejected
 
 - A standby could follow the room time that members report. One member could then move the clock for all, and with it a take's positions.
 - It could follow the wall clock. That drifts with the monotonic clock, and can also step.
 
-A client that adopts a new primary's clock with its first mix would shorten the gap. That was not tried.
-
 ## Test
 
-Expected failure: `SlowExpectedFailureTest.Miss61FailoverToAStandbyWhoseClockHasDrifted`.
+`SlowPromisedLimitTest.FailoverToAStandbyThatHasLongHadNoBeacons` runs the cut of 4,995 s with 12 seeds.

@@ -56,7 +56,9 @@ of 24.
   The promise defines singing as any 100 ms above that level, so a test for pitch would break it, for a whisper or a
   beatboxer. The `pass` parameter overrides the rule. Expected failure: `ExportTest.ACoughReplacesTheEarlierPass`.
 - A take's link figures lack what a mixer counted in the second before it crashed, as the promise says. Only that process
-  knew which frames were late. Expected failure: `TakeLinksTest.FiguresOmitAGapJustBeforeACrash`.
+  knew which frames were late, and its last message can always be lost. A quiet room's counters were read once a second and sent once a second, which lost up to 2 s.
+  They are now sent every 250 ms, and a new longest gap is read within 250 ms, so a crash loses 1.25 s of counts and 0.5 s of that gap
+  (`TakeLinksTest.FiguresHaveAGapThatEndsHalfASecondBeforeACrash`). That costs up to three more requests a second to each peer. Expected failure: `TakeLinksTest.FiguresOmitAGapJustBeforeACrash`.
 - The violations on several hosts cannot be repeated on one machine, and have no test. Those of `alignment` were all in one shard,
   whose load generator was up to 637 ms late. A false violation has been fixed since ([WRONG-66](bug-WRONG-66-alignment-in-reference-run.md)),
   but it is too rare to explain them.

@@ -85,7 +85,7 @@ TEST(SlowExpectedFailureTest, Miss10RoomThatLosesAllItsMixers) {
   }
 }
 
-TEST(SlowExpectedFailureTest, Miss61FailoverToAStandbyWhoseClockHasDrifted) {
+TEST(SlowPromisedLimitTest, FailoverToAStandbyThatHasLongHadNoBeacons) {
   workload::Workload workload = *workload::parse_workload(R"(
     name = "standby-clock-drift"
     seed = 1
@@ -107,7 +107,7 @@ TEST(SlowExpectedFailureTest, Miss61FailoverToAStandbyWhoseClockHasDrifted) {
   double longest_gap_ms = 0;
   for (; workload.seed <= 12 && longest_gap_ms <= kPromisedGapMs; ++workload.seed)
     longest_gap_ms = get_longest_gap_ms(summarize_simulation(workload));
-  expect_known_miss("MISS-61", longest_gap_ms, kPromisedGapMs);
+  EXPECT_LE(longest_gap_ms, kPromisedGapMs) << "seed " << workload.seed - 1;
 }
 
 TEST(SlowExpectedFailureTest, Miss9MemberWhoReturnsWithoutASeat) {

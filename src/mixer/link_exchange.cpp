@@ -3,7 +3,8 @@
 namespace cuckoo::mixer {
 namespace {
 
-constexpr Duration kLinkExchangeInterval = 1s;
+constexpr Duration kLinkExchangeInterval = kMaintenanceInterval;
+constexpr Duration kLinkExchangeTimeout = 1s;
 
 void send_link_shares(const MixerContext& context, const RoomTable& rooms) {
   std::map<std::string_view, pb::LinkSharesRequest> requests;
@@ -20,7 +21,7 @@ void send_link_shares(const MixerContext& context, const RoomTable& rooms) {
   }
   for (const auto& [address, request] : requests) {
     context.environment.transport.call<pb::Empty>(std::string(address), request,
-                                                  kLinkExchangeInterval);
+                                                  kLinkExchangeTimeout);
   }
 }
 

@@ -4,7 +4,7 @@
 
 namespace cuckoo::mixer {
 
-/// Once a second, sends the rooms' TakeLinks to their other mixers, in one request per mixer, and
+/// Every 250 ms, sends the rooms' TakeLinks to their other mixers, in one request per mixer, and
 /// receives theirs. A crash loses what was counted since.
 Detached exchange_link_shares(const MixerContext& context, const RoomTable& rooms);
 

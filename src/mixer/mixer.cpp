@@ -175,6 +175,13 @@ class MixerNode final : public Mixer {
             return make_ready_future(Result(room.list_connected_members()));
           });
         });
+    transport.set_handler<pb::RoomClockRequest>([this](const pb::RoomClockRequest& request) {
+      return call_room<pb::RoomClock>(request.room_id(), [](const RoomController& room) {
+        pb::RoomClock clock;
+        clock.set_room_time_ns(room.get_room_time().time_since_epoch().count());
+        return make_ready_future(Result(clock));
+      });
+    });
     transport.set_handler<pb::RoomStatusRequest>([this](const pb::RoomStatusRequest& request) {
       return call_room<pb::RoomStatus>(request.room_id(), [](const RoomController& room) {
         return make_ready_future(room.get_status());

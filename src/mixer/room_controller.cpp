@@ -135,7 +135,9 @@ Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest re
     grant.set_tick(get_tick_at(get_room_time()));
     co_return grant;
   }
-  auto proposal = [this, request](const pb::RoomRecord& record) {
+  auto proposal = [this, request](const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
+    if (const Status status = check_resumption_order(record, request, get_room_time()); !status)
+      return status.error();
     return limits_.limit_decision(context_.environment.scheduler.now(), &request.claims(),
                                   decide_join(record, request));
   };

@@ -63,12 +63,12 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] const pb::RoomState& get_state() const { return log_->get_record().state(); }
   /// Empty unless the member is in the room or in one of its open takes.
   [[nodiscard]] std::string get_user_id(MemberId member_id) const;
+  [[nodiscard]] RoomTime get_room_time() const override;
   [[nodiscard]] bool has_connected_member() const;
   [[nodiscard]] pb::ConnectedMembers list_connected_members() const;
 
  private:
   [[nodiscard]] std::optional<protocol::Epoch> get_primary_epoch() const override;
-  [[nodiscard]] RoomTime get_room_time() const override;
   [[nodiscard]] bool has_recent_member_packet() const override;
   [[nodiscard]] bool is_settled() const override;
   pb::Placement plan_claim(const pb::RoomState& state) override;
@@ -124,7 +124,8 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] bool is_first_standby(const pb::Placement& placement) const;
   [[nodiscard]] bool has_reserve() const;
   [[nodiscard]] bool has_waiting_command() const;
-  /// True if a command waits for a lost primary, with which no member of `state` can be.
+  [[nodiscard]] bool is_primary_silent() const;
+  /// True if a command waits for a lost primary, and every member of `state` is silent too.
   [[nodiscard]] bool is_takeover_urgent(const pb::RoomState& state) const;
   /// Keeps a mixer that may have been dropped unnoticed from serving a member who returns to it.
   void update_fence();
@@ -145,6 +146,8 @@ class RoomController final : public RoomLog::Owner,
   void start_seals();
   Detached seal_take(pb::TakeDescription take);
   Detached delete_room();
+  /// Reads the room clock of a primary whose beacons do not arrive, through a coordinator.
+  Detached refresh_clock();
   Detached check_silent_primary();
   /// Resolves with true if `primary` answers, directly or not, that a member is connected to it.
   Future<bool> check_primary_has_members(pb::MixerEndpoint primary);
@@ -199,6 +202,7 @@ class RoomController final : public RoomLog::Owner,
   Duration healthier_time_{};
   Duration remaining_fence_time_{};
   Time next_primary_check_time_ = Time::min();
+  Time next_clock_refresh_time_ = Time::min();
 };
 
 }  // namespace cuckoo::mixer

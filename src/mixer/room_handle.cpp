@@ -100,6 +100,13 @@ void RoomHandle::correct_clock(Time clock_origin) {
   });
 }
 
+void RoomHandle::refresh_clock(Time clock_origin) {
+  thread_.post_task([room = room_, clock_origin](MixThread& thread, Time now) {
+    room->get_ownership().refresh_clock(now, clock_origin);
+    thread.reschedule_room(*room);
+  });
+}
+
 Future<RoomSnapshot> RoomHandle::take_snapshot(protocol::Health health_as_primary,
                                                protocol::Health health_as_standby) {
   const auto snapshot = std::make_shared<RoomSnapshot>();

@@ -17,6 +17,7 @@ class RoomHandle {
   void record_waiting_command(Time timeout_time);
   void set_fenced(bool is_fenced);
   void correct_clock(Time clock_origin);
+  void refresh_clock(Time clock_origin);
   Future<RoomSnapshot> take_snapshot(protocol::Health health_as_primary,
                                      protocol::Health health_as_standby);
   /// Answers an authentic Hello of a member of `state`, which must be the published one.

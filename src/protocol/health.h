@@ -47,4 +47,10 @@ struct Health {
   bool is_isolated = false;
 };
 
+/// Requires the rank of a primary that is not overloaded.
+constexpr bool implies_etcd_loss(HealthRank rank) {
+  return rank == Health{.has_lost_etcd = true}.get_rank() ||
+         rank == Health{.has_lost_etcd = true, .has_lost_stores = true}.get_rank();
+}
+
 }  // namespace cuckoo::protocol

@@ -306,13 +306,16 @@ TEST(RoomWithoutConnectedMembersTest, CommandAppliesWithinTwoSecondsOfACrash) {
   }
 }
 
-TEST(RoomWithoutConnectedMembersTest, ExpectedFailureMiss47MemberVanishesWithThePrimary) {
-  MixerCluster cluster;
-  ASSERT_TRUE(cluster.create_room(1, 2));
-  cluster.add_singer(1, "first").node.process.kill();
-  cluster.mixers[0].node.process.kill();
-  const Duration latency = measure_command_latency(cluster, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, 2s) << "MISS-47", "MISS-47");
+TEST(RoomWithoutConnectedMembersTest, CommandAppliesInTimeIfTheMemberVanishesWithThePrimary) {
+  for (Duration member_age{}; member_age < 3s; member_age += 230ms) {
+    MixerCluster cluster;
+    ASSERT_TRUE(cluster.create_room(1, 2));
+    TestSinger& singer = cluster.add_singer(1, "first");
+    cluster.run_for(member_age);
+    singer.node.process.kill();
+    cluster.mixers[0].node.process.kill();
+    EXPECT_LT(measure_command_latency(cluster, 1), 2s) << member_age / 1ms;
+  }
 }
 
 TEST(Admission, FullStandbyTakesARoomFromAnUnregisteredPrimaryOnlyForACommand) {
@@ -332,14 +335,13 @@ TEST(Admission, FullStandbyTakesARoomFromAnUnregisteredPrimaryOnlyForACommand) {
   EXPECT_EQ(get_reserved_seats(cluster, 1), MixerCluster::kThreadSeatLimit + 2);
 }
 
-TEST(Admission, ExpectedFailureMiss60CommandJustAfterTheCutWithAFullStandby) {
+TEST(Admission, FullStandbyTakesARoomForACommandJustAfterThePrimaryLosesEtcd) {
   MixerCluster cluster(3);
   fill_mixers(cluster, 1);
   cluster.mixers[2].node.process.kill();
   cluster.run_for(10s);
   cluster.simulation.network.add_partition({"mixer-0"}, {"etcd-0", "etcd-1", "etcd-2"});
-  const Duration latency = measure_command_latency(cluster, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, 2s) << "MISS-60", "MISS-60");
+  EXPECT_LT(measure_command_latency(cluster, 1), 2s);
 }
 
 TEST(Admission, StandbysLeaveTheRackOfANewPrimary) {
@@ -364,7 +366,7 @@ TEST(Admission, StandbysLeaveTheRackOfANewPrimary) {
   EXPECT_EQ(cluster.read_record(1).state().sequence(), state.sequence());
 }
 
-TEST(Admission, ExpectedFailureMiss3RackLostBeforeRebalancing) {
+TEST(Admission, MixersReturnToTheirSeatLimitsAfterARackIsLostBeforeRebalancing) {
   constexpr uint32_t kSeatLimitFactor = 6;
   MixerCluster cluster(0);
   const auto start_mixer = [&] {
@@ -385,14 +387,19 @@ TEST(Admission, ExpectedFailureMiss3RackLostBeforeRebalancing) {
     cluster.run_for(2s);
   }
   for (const size_t index : {6, 7, 8}) cluster.mixers[index].node.process.kill();
-  cluster.run_for(12s);
   uint32_t max_seats = 0;
-  for (const size_t index : {9, 10, 11})
-    max_seats = std::max(max_seats, get_reserved_seats(cluster, index));
-  std::cout << "most seats on a mixer: " << max_seats << '\n';
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_LE(max_seats, kSeatLimitFactor * MixerCluster::kThreadSeatLimit + 4) << "MISS-3",
-      "MISS-3");
+  uint32_t peak_seats = 0;
+  for (Duration time{}; time < 12s; time += 1s) {
+    cluster.run_for(1s);
+    max_seats = 0;
+    for (const size_t index : {9, 10, 11})
+      max_seats = std::max(max_seats, get_reserved_seats(cluster, index));
+    peak_seats = std::max(peak_seats, max_seats);
+  }
+  constexpr uint32_t kAllowedSeats = kSeatLimitFactor * MixerCluster::kThreadSeatLimit + 4;
+  EXPECT_LE(max_seats, kAllowedSeats);
+  // Expected failure: the takeovers themselves exceed the limit.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(peak_seats, kAllowedSeats) << "MISS-3", "MISS-3");
 }
 
 /// One mixer with a seat limit of 360, whose seats are priced at 44 us.

@@ -198,6 +198,29 @@ TEST_F(SingingRoom, OneSingerWhoIsCutFromThePrimaryIsStillHeardAndSaved) {
   stop_and_expect_whole_take();
 }
 
+TEST_F(SingingRoom, AlarmsThatFollowEachPrimaryMoveTheRoomOnlyEvery45Seconds) {
+  const auto get_primary_id = [&] {
+    return cluster.get_placed_mixer(kRoom, 0).node.process.get_host();
+  };
+  const uint32_t join_sequence = second->session->get_member().join_sequence();
+  int move_count = 0;
+  std::string primary_id = get_primary_id();
+  auto partition = cluster.simulation.network.add_partition({"second"}, {primary_id});
+  for (Duration time{}; time < 175s; time += 1s) {
+    cluster.run_for(1s);
+    if (std::exchange(primary_id, get_primary_id()) == get_primary_id()) continue;
+    ++move_count;
+    cluster.simulation.network.heal_partition(partition);
+    partition = cluster.simulation.network.add_partition({"second"}, {primary_id});
+  }
+  EXPECT_LE(move_count, 5);
+  EXPECT_LE(get_longest_gap(), 300ms);
+  EXPECT_EQ(second->session->get_member().join_sequence(), join_sequence);
+  cluster.simulation.network.heal_partition(partition);
+  cluster.run_for(60s);
+  stop_and_expect_whole_take();
+}
+
 TEST_F(SingingRoom, ExpectedFailureMiss2GapOfACutOffSingerWithLongRoundTrips) {
   first->link_delay = second->link_delay = 85ms;
   cluster.run_for(20s);
@@ -237,6 +260,33 @@ TEST_F(SingingRoom, ExpectedFailureWrong25AllMixersDieBeforeTheAnnouncement) {
   std::erase_if(first->events, [](const auto& entry) { return !entry.first.has_segment(); });
   ASSERT_EQ(first->events.size(), 1);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(first->events[0].second, 0ms) << "WRONG-25", "WRONG-25");
+}
+
+// The successor sees the same record and the same reachable member as in the test above.
+TEST_F(SingingRoom, SuccessorKeepsAPositionThatOnlyAnOfflineMemberHeard) {
+  const pb::Placement placement = cluster.read_record(kRoom).state().placement();
+  const std::string spare_node_id = get_unplaced_node_id();
+  const cluster::Revision revision = get_etcd_revision();
+  first->events.clear();
+  second->events.clear();
+  send_seek_to("mixer-0");
+  while (get_etcd_revision() == revision) cluster.run_for(20us);
+  const cluster::Revision seek_revision = get_etcd_revision();
+  for (const pb::MixerEndpoint& endpoint : placement.mixers())
+    cluster.simulation.network.add_partition({"first"}, {endpoint.node_id()});
+  while (second->events.empty()) cluster.run_for(20us);
+  ASSERT_EQ(get_etcd_revision(), seek_revision);
+  ASSERT_TRUE(first->events.empty());
+  second->node.process.pause();
+  for (MixerHost& host : cluster.mixers) {
+    if (host.node.process.get_host() != spare_node_id) host.node.process.kill();
+  }
+  cluster.run_for(7s);
+  ASSERT_TRUE(recover_room(spare_node_id, placement));
+  cluster.run_for(5s);
+  ASSERT_FALSE(first->events.empty());
+  EXPECT_EQ(first->events[0].first.segment().start_tick(),
+            second->events[0].first.segment().start_tick());
 }
 
 TEST_F(SingingRoom, TakeIsSealedWithoutACommandAfterEtcdIsReplaced) {

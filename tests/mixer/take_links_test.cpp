@@ -35,32 +35,41 @@ TEST(TakeLinksTest, FiguresCoverEveryPrimaryOfTheTake) {
   EXPECT_LT(participants.at(1).link().mixed_frames(), 2520);
 }
 
-// Expected failure (WRONG-42): the figures should have the gap at every time of the crash.
-TEST(TakeLinksTest, FiguresOmitAGapJustBeforeACrash) {
+/// A singer has a gap of about 20 frames, and the primary crashes `crash_delay` after its end.
+uint32_t measure_min_concealed_count(Duration crash_delay) {
   constexpr RoomId kRoomId = 7;
   uint32_t min_concealed_count = UINT32_MAX;
   // These span the interval at which mixers exchange their figures.
   for (const Duration start_delay : {5000ms, 5250ms, 5500ms, 5750ms}) {
     MixerCluster cluster(3);
-    ASSERT_TRUE(cluster.create_room(kRoomId, 4));
+    EXPECT_TRUE(cluster.create_room(kRoomId, 4));
     TestSinger& stalled_singer = cluster.add_singer(kRoomId, "ana");
     cluster.add_singer(kRoomId, "bo");
     cluster.run_for(2s);
-    ASSERT_TRUE(cluster.apply_command(kRoomId, make_command(pb::COMMAND_PLAY)));
+    EXPECT_TRUE(cluster.apply_command(kRoomId, make_command(pb::COMMAND_PLAY)));
     cluster.run_for(start_delay);
     stalled_singer.node.process.pause();
     cluster.run_for(400ms);
     stalled_singer.node.process.resume();
-    cluster.run_for(100ms);
+    cluster.run_for(crash_delay);
     cluster.get_placed_mixer(kRoomId, 0).node.process.kill();
     cluster.run_for(5s);
-    ASSERT_TRUE(cluster.apply_command(kRoomId, make_command(pb::COMMAND_STOP)));
+    EXPECT_TRUE(cluster.apply_command(kRoomId, make_command(pb::COMMAND_STOP)));
     cluster.run_for(5s);
     min_concealed_count =
         std::min(min_concealed_count,
                  cluster.sealed_takes.at(0).participants().at(0).link().concealed_frames());
   }
-  EXPECT_LT(min_concealed_count, 10) << "of about 20";
+  return min_concealed_count;
+}
+
+TEST(TakeLinksTest, FiguresHaveAGapThatEndsHalfASecondBeforeACrash) {
+  EXPECT_GE(measure_min_concealed_count(500ms), 15);
+}
+
+// Expected failure (WRONG-42): the figures should have the gap at every time of the crash.
+TEST(TakeLinksTest, FiguresOmitAGapJustBeforeACrash) {
+  EXPECT_LT(measure_min_concealed_count(100ms), 10) << "of about 20";
 }
 
 }  // namespace

@@ -41,6 +41,23 @@ TEST_F(RoomErasureTest, MemberWhoWasBehindGetsNoIdAndFreesTheSeat) {
   EXPECT_EQ(member->session->get_room_state().members_size(), 1);
 }
 
+TEST_F(RoomErasureTest, OtherUsersKeepTheEntriesThatEarlierMixersRead) {
+  cluster.add_singer(kRoom, "other-user");
+  for (const char* user_id : {"other-user", "erased-user"}) {
+    for (const pb::CommandKind kind : {pb::COMMAND_SET_MUTED, pb::COMMAND_REMOVE}) {
+      pb::Command command = make_command(kind);
+      command.set_user_id(user_id);
+      command.set_flag(true);
+      ASSERT_TRUE(cluster.apply_command(kRoom, command));
+    }
+  }
+  remove_and_erase_user();
+  const pb::RoomRecord record = cluster.read_record(kRoom);
+  EXPECT_EQ(record.SerializeAsString().find("erased-user"), std::string::npos);
+  EXPECT_EQ(record.revocations(0).user_id(), "other-user");
+  EXPECT_EQ(record.restrictions(0).user_id(), "other-user");
+}
+
 TEST_F(RoomErasureTest, GrantOfAKeptSeatNamesEveryMissedTakeBeforeAGap) {
   const uint32_t applied_sequence = member->session->get_room_state().sequence();
   std::set<uint32_t> expected_takes;

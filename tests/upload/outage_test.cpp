@@ -4,6 +4,7 @@
 #include "client/api_client/control_channel.h"
 #include "client/spool/memory_storage.h"
 #include "client/spool/spool.h"
+#include "cluster/keys.h"
 #include "coordinator/export/stem_packets.h"
 #include "emulation/virtual_member.h"
 #include "harness/load/fault_injector.h"
@@ -294,6 +295,25 @@ TEST_F(AnonymousLeaveTest, MutedSuccessorResumesWithItsMuteAndCanSing) {
   world.run_for(5s);
   EXPECT_FALSE(tablet.end_status);
   expect_stem_of(tablet, 4s);
+}
+
+TEST_F(AnonymousLeaveTest, ResumptionThatWasInFlightDoesNotUndoTheLeave) {
+  Phone& tablet = replace_ana(pb::ROLE_LISTENER);
+  pb::RoomRecord record;
+  record.ParseFromString(simulation.etcd.get_key_space()
+                             .get_range({.prefix = cluster::get_room_key(take_id.room_id)})
+                             ->entries.at(0)
+                             .value);
+  pb::JoinRequest request;
+  request.set_instance_id(protocol::find_member(record.state(), "ana")->instance_id());
+  request.set_is_resumption(true);
+  tablet.go_offline();
+  request.set_room_time_ns(
+      get_tick_start(send_anonymous_leave()->tick()).time_since_epoch().count());
+  const auto channel =
+      api_client::create_control_channel(app, http_client, access.coordinator_addresses, ticket);
+  EXPECT_FALSE(world.wait_for(channel->join_room(request), 20s));
+  EXPECT_EQ(count_members(), 1);
 }
 
 TEST_F(AnonymousLeaveTest, ListeningSuccessorResumes) {

@@ -223,6 +223,11 @@ void CapacityPlanner::record_new_standby(const pb::MixerEndpoint& standby, int s
   new_standby_seats_.add_seats(standby.id(), seat_count, peers_.get_poll_round());
 }
 
+bool CapacityPlanner::needs_urgent_move(size_t thread_index, int seat_count) const {
+  return count_seats_below_limit(thread_index) + moving_seats_[thread_index] < 0 &&
+         has_peer_reserve(thread_index, seat_count);
+}
+
 bool CapacityPlanner::try_start_move(size_t thread_index, int seat_count) {
   // Other mixers may be moving rooms to the same peer.
   constexpr int kFreeSeatsPerMovingSeat = 8;

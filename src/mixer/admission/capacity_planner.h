@@ -54,6 +54,9 @@ class CapacityPlanner {
   /// of the rooms that are moving already. choose_drain_standbys() then names that peer. Moves
   /// begin only at a large imbalance, and then continue until the thread is within its capacity.
   bool try_start_move(size_t thread_index, int seat_count);
+  /// True if the thread stays above its seat limit after the moves that have begun, and a peer has
+  /// the room's seats below its own.
+  [[nodiscard]] bool needs_urgent_move(size_t thread_index, int seat_count) const;
 
   void replace_reservation(Reservation& reservation, const Reservation& replacement);
   /// The time that TLS tunnels take, in seats, is deducted from the mixer's capacity.

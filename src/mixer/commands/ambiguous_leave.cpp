@@ -1,6 +1,8 @@
 #include "mixer/commands/ambiguous_leave.h"
 
 #include "mixer/commands/former_instances.h"
+#include "protocol/capture.h"
+#include "protocol/record_users.h"
 #include "protocol/room_state.h"
 
 namespace cuckoo::mixer {
@@ -10,6 +12,21 @@ bool is_anonymous_leave(const pb::RoomCommandRequest& request) {
   return command.kind() == pb::COMMAND_LEAVE && command.flag() && request.has_issuer() &&
          request.instance_id() == 0 &&
          (command.user_id().empty() || command.user_id() == request.issuer().user_id());
+}
+
+Status check_resumption_order(const pb::RoomRecord& record, const pb::RoomJoinRequest& request,
+                              RoomTime now) {
+  // Bounds the wait of a run whose estimate of the room clock is behind.
+  constexpr Duration kMaxRefusalTime = 30s;
+  const pb::RoomEvent* leave = protocol::find_last_user_event(record, request.claims().user_id());
+  const pb::JoinRequest& join = request.join();
+  if (!join.is_resumption() || join.room_time_ns() == 0 || leave == nullptr ||
+      !leave->is_resumable())
+    return {};
+  const RoomTime leave_time = get_tick_start(leave->tick() + protocol::kCaptureSkewTicks);
+  if (RoomTime(Duration(join.room_time_ns())) > leave_time || now > leave_time + kMaxRefusalTime)
+    return {};
+  return Error{ErrorCode::kUnavailable, "the resumption's room_time_ns precedes the user's leave"};
 }
 
 void AmbiguousLeaveGuard::record_declaration(const pb::Member& member, uint32_t take_number) {

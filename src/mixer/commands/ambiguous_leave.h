@@ -9,6 +9,11 @@ namespace cuckoo::mixer {
 /// True for the leave with which an app ends its session, if it does not name the app's run.
 bool is_anonymous_leave(const pb::RoomCommandRequest& request);
 
+/// Returns kUnavailable for a resumption that was sent before its user's resumable leave. If the
+/// same run sent both, it has ended. Any other run sends a new one.
+Status check_resumption_order(const pb::RoomRecord& record, const pb::RoomJoinRequest& request,
+                              RoomTime now);
+
 /// Keeps the anonymous leave of a run that has lost its seat from ending the run that has it.
 class AmbiguousLeaveGuard {
  public:

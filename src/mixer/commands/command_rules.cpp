@@ -149,9 +149,9 @@ Status check_capture_gap_limit(const pb::RoomRecord& record, const std::string& 
   if (participant == take->participants().end() || may_be_capturing(*participant) ||
       count_capture_gaps(*participant) < kMaxCaptureGaps)
     return {};
-  return make_conflict(fmt::format(
-      "a singer returns from at most {} mutes and leaves in one take; stop it first",
-      kMaxCaptureGaps));
+  return make_conflict(
+      fmt::format("a singer returns from at most {} mutes and leaves in one take; stop it first",
+                  kMaxCaptureGaps));
 }
 
 Status check_state(const pb::RoomRecord& record, const pb::Command& command) {

@@ -8,6 +8,22 @@
 namespace cuckoo::mixer {
 namespace {
 constexpr Tick kErasureDelayTicks = 1500ms / kFrameDuration;
+
+std::optional<uint32_t> find_entry_index(const auto& entries, const std::string& user_id) {
+  for (int index = 0; index < entries.size(); ++index) {
+    if (entries[index].user_id() == user_id) return index;
+  }
+  return std::nullopt;
+}
+
+void hash_entry(const pb::RoomRecord& record, auto& entries, uint32_t index) {
+  if (std::cmp_greater_equal(index, entries.size())) return;
+  auto& entry = entries[static_cast<int>(index)];
+  if (entry.user_id().empty()) return;
+  entry.set_user_hash(protocol::hash_room_user(record, entry.user_id()));
+  entry.clear_user_id();
+}
+
 }  // namespace
 
 Result<pb::RoomEvent> decide_erasure(const pb::RoomRecord& record, const std::string& user_id,
@@ -23,20 +39,19 @@ Result<pb::RoomEvent> decide_erasure(const pb::RoomRecord& record, const std::st
     erasure.set_last_sequence(last->sequence());
   }
   for (const pb::Member& member : record.state().members()) erasure.add_member_ids(member.id());
+  // Members receive the event, so it names no user, not even by a hash.
+  if (const auto index = find_entry_index(record.revocations(), user_id))
+    erasure.set_revocation_index(*index);
+  if (const auto index = find_entry_index(record.restrictions(), user_id))
+    erasure.set_restriction_index(*index);
   return event;
 }
 
 void apply_erasure(pb::RoomRecord& record, const pb::UserErasure& erasure) {
-  // Members receive the event, so it names no user, not even by a hash. All entries are hashed.
-  const auto hash_entries = [&](auto& entries) {
-    for (auto& entry : entries) {
-      if (entry.user_id().empty()) continue;
-      entry.set_user_hash(protocol::hash_room_user(record, entry.user_id()));
-      entry.clear_user_id();
-    }
-  };
-  hash_entries(*record.mutable_revocations());
-  hash_entries(*record.mutable_restrictions());
+  if (erasure.has_revocation_index())
+    hash_entry(record, *record.mutable_revocations(), erasure.revocation_index());
+  if (erasure.has_restriction_index())
+    hash_entry(record, *record.mutable_restrictions(), erasure.restriction_index());
   const pb::RoomEvent* last_event = find_recent_event(record, erasure.last_sequence());
   if (last_event == nullptr) return;
   const std::string user_id = last_event->command().user_id();

@@ -18,8 +18,10 @@ bool QuietState::matches_snapshot(const RoomSnapshot& snapshot) const {
       snapshot.lost_mixer_ids != decltype(snapshot.lost_mixer_ids){} ||
       std::ranges::any_of(snapshot.seats, is_absent))
     return false;
-  if (is_primary)
-    return std::ranges::any_of(snapshot.seats, &RoomSnapshot::Seat::has_recent_packet);
+  if (is_primary) {
+    return snapshot.sum_longest_gap_frames() <= longest_gap_frame_sum &&
+           std::ranges::any_of(snapshot.seats, &RoomSnapshot::Seat::has_recent_packet);
+  }
   return std::ranges::any_of(snapshot.seats, &RoomSnapshot::Seat::is_connected) &&
          snapshot.beacon_silence <= 2 * kMaintenanceInterval &&
          snapshot.empty_room_health == protocol::HealthRank::kFull;

@@ -27,6 +27,8 @@ struct QuietState {
   protocol::Epoch epoch = 0;
   uint32_t sequence = 0;
   bool is_primary = false;
+  /// A longer gap starts a round, so that the standbys learn of it before this mixer can crash.
+  uint32_t longest_gap_frame_sum = 0;
 };
 
 /// Lets rooms skip maintenance rounds while nothing happens to them. At the time of a skipped

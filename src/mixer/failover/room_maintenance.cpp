@@ -42,8 +42,15 @@ constexpr Duration kFenceDuration = 2 * kBeaconTimeout;
 /// not cause it, but a command must still apply within 2 s.
 constexpr Duration kIsolationReportDelay = 550ms;
 constexpr Duration kRegisteredPrimaryTimeout = 5s;
+/// A primary behind a partition has recorded by then that it has members, and a member who reaches
+/// a standby has sent it a keepalive. A command must still apply within 2 s.
+constexpr Duration kUnseenMemberTimeout = 1250ms;
 constexpr Duration kSecondRankDelay = 750ms;
 constexpr Duration kPrimaryStatusTimeout = 200ms;
+/// Two clocks that are each 100 ppm off drift apart by 4 ms in this time.
+constexpr Duration kClockRefreshInterval = 20s;
+/// Bounds the error of a room time that is read through a coordinator.
+constexpr Duration kClockRefreshTimeout = cluster::RelayTransport::kRelayDelay + 10ms;
 
 }  // namespace
 
@@ -97,7 +104,8 @@ Detached RoomController::report_etcd_loss() {
 
 Future<QuietRooms::Round> RoomController::wait_for_round(Time due_time) {
   const Duration max_skipped_time = is_primary() ? kMaxPrimarySkipTime : kMaxStandbySkipTime;
-  const QuietState state{epoch_, get_state().sequence(), is_primary()};
+  const QuietState state{epoch_, get_state().sequence(), is_primary(),
+                         snapshot_.sum_longest_gap_frames()};
   if (state.matches_snapshot(snapshot_) && is_quiet(max_skipped_time + kMaintenanceInterval)) {
     return context_.quiet_rooms.skip_rounds(room_.get_thread(), room_.get_room(), state, due_time,
                                             max_skipped_time);
@@ -150,7 +158,8 @@ protocol::Health RoomController::get_standby_health() const {
   // A primary without etcd can neither apply a command nor name a standby that has seats.
   const bool is_needed =
       has_waiting_command() &&
-      context_.directory.find_node(get_state().placement().mixers(0).node_id()) == nullptr;
+      (protocol::implies_etcd_loss(snapshot_.primary_health) ||
+       context_.directory.find_node(get_state().placement().mixers(0).node_id()) == nullptr);
   // No other rank declines the rooms of a draining primary.
   health.is_draining = context_.is_draining || (!has_reserve() && !is_needed);
   return health;
@@ -172,12 +181,16 @@ void RoomController::update_fence() {
   if (was_fenced != (remaining_fence_time_ > Duration())) room_.set_fenced(!was_fenced);
 }
 
-void RoomController::maintain_as_standby() {
+bool RoomController::is_primary_silent() const {
   // Without etcd, the primary could not have recorded that it has members.
-  const bool is_primary_silent = context_.directory.is_connected() &&
-                                 snapshot_.beacon_silence > 2 * kMaintenanceInterval &&
-                                 !has_connected_member();
-  primary_silence_ = is_primary_silent ? primary_silence_ + kMaintenanceInterval : Duration();
+  return context_.directory.is_connected() && snapshot_.beacon_silence > 2 * kMaintenanceInterval;
+}
+
+void RoomController::maintain_as_standby() {
+  primary_silence_ = is_primary_silent() && !has_connected_member()
+                         ? primary_silence_ + kMaintenanceInterval
+                         : Duration();
+  if (snapshot_.beacon_silence > kClockRefreshInterval) refresh_clock();
   if (primary_silence_ > kBeaconTimeout || is_takeover_urgent(get_state())) check_silent_primary();
   // Where there are members, they carry out the handover, to a standby that they can reach.
   // A snapshot of an earlier epoch has the health of the previous primary.
@@ -200,8 +213,7 @@ bool RoomController::has_waiting_command() const {
 
 bool RoomController::is_takeover_urgent(const pb::RoomState& state) const {
   const pb::Placement& placement = state.placement();
-  if (primary_silence_ == Duration() || !has_waiting_command() || !is_lost(placement.mixers(0)))
-    return false;
+  if (!is_primary_silent() || !has_waiting_command() || !is_lost(placement.mixers(0))) return false;
   const bool is_next_in_rank =
       placement.mixers_size() < 3 || is_first_standby(placement) || is_lost(placement.mixers(1));
   // A member who fell silent together with the primary may be behind the same partition.
@@ -210,7 +222,14 @@ bool RoomController::is_takeover_urgent(const pb::RoomState& state) const {
     return seat.join_sequence == member.join_sequence() &&
            seat.silence > snapshot_.beacon_silence + kConnectionTimeout;
   };
-  return is_next_in_rank && std::ranges::all_of(state.members(), has_left_earlier);
+  const auto is_silent = [](const RoomSnapshot::Seat& seat) {
+    return !seat.silence || *seat.silence > kUnseenMemberTimeout;
+  };
+  const bool have_all_vanished = snapshot_.beacon_silence > kUnseenMemberTimeout &&
+                                 std::ranges::all_of(snapshot_.seats, is_silent);
+  return is_next_in_rank &&
+         (have_all_vanished ||
+          (!has_connected_member() && std::ranges::all_of(state.members(), has_left_earlier)));
 }
 
 bool RoomController::is_first_standby(const pb::Placement& placement) const {
@@ -310,10 +329,13 @@ void RoomController::start_move_if_overloaded() {
   }
   // A room that has never changed its primary stays.
   const Duration delay = get_move_delay();
-  if (is_draining() || delay == Duration() || placement_age_ < delay ||
+  if (is_draining() || delay == Duration() || placement_age_ < kMoveDelay ||
       reservation_.seat_count == 0 || has_member_in_outage())
     return;
-  is_moving_ = context_.planner.try_start_move(reservation_.thread_index, reservation_.seat_count);
+  CapacityPlanner& planner = context_.planner;
+  is_moving_ = planner.needs_urgent_move(reservation_.thread_index, reservation_.seat_count) ||
+               (placement_age_ >= delay &&
+                planner.try_start_move(reservation_.thread_index, reservation_.seat_count));
   update_reservation(get_state().placement());
 }
 
@@ -480,6 +502,26 @@ Detached RoomController::delete_room() {
   for (const pb::MixerEndpoint& endpoint : get_state().placement().mixers())
     standby_sync_->send_sync(endpoint, request);
   remove_room();
+}
+
+Detached RoomController::refresh_clock() {
+  Scheduler& scheduler = context_.environment.scheduler;
+  const Time start_time = scheduler.now();
+  const pb::Placement& placement = get_state().placement();
+  const auto primary = std::ranges::find(placement.mixers(), protocol::get_primary_id(epoch_),
+                                         &pb::MixerEndpoint::id);
+  if (start_time < next_clock_refresh_time_ || primary == placement.mixers().end()) co_return;
+  // Relayed calls have a rate limit, so the rooms of one primary must not ask at the same time.
+  next_clock_refresh_time_ = start_time + kClockRefreshInterval / 2 +
+                             from_seconds(to_seconds(kClockRefreshInterval / 2) *
+                                          context_.environment.random.draw_fraction());
+  const auto self = shared_from_this();
+  pb::RoomClockRequest request;
+  request.set_room_id(get_state().room_id());
+  const auto clock = co_await context_.relay.call<pb::RoomClock>(primary->node_id(), request,
+                                                                 kClockRefreshTimeout);
+  if (clock && !is_removed_ && scheduler.now() - start_time <= kClockRefreshTimeout)
+    room_.refresh_clock(scheduler.now() - Duration(clock->room_time_ns()));
 }
 
 Detached RoomController::check_silent_primary() {

@@ -121,6 +121,7 @@ RoomSnapshot MixRoom::take_snapshot(Time now) const {
   snapshot.statistics_take_number = statistics_take_number_;
   snapshot.sequence = view_->sequence;
   snapshot.is_health_expired = is_health_expired_;
+  snapshot.primary_health = ownership_.get_primary_health();
   return snapshot;
 }
 

@@ -33,6 +33,8 @@ void RoomOwnership::raise_epoch(Time now, protocol::Epoch epoch) {
   if (epoch <= epoch_) return;
   // A former primary's clock is right, so a beacon that was held up must not move it.
   if (is_primary()) last_beacon_ = now;
+  if (epoch_ != 0 && protocol::get_primary_id(epoch) != protocol::get_primary_id(epoch_))
+    move_times_ = {now, move_times_.front()};
   epoch_ = epoch;
   epoch_change_time_ = now;
   // Another mixer's takeover ends no backup, because a new member may have reached only this one.
@@ -113,6 +115,10 @@ void RoomOwnership::correct_clock(Time clock_origin) {
   if (!is_primary() && !last_beacon_) clock_origin_ = std::min(clock_origin_, clock_origin);
 }
 
+void RoomOwnership::refresh_clock(Time now, Time clock_origin) {
+  if (!is_primary() && get_beacon_silence(now) > kBeaconLifetime) clock_origin_ = clock_origin;
+}
+
 void RoomOwnership::update_member_reachability(Time now, std::span<const ClientEvidence> clients) {
   is_abandoned_ = epoch_ != claimed_epoch_ &&
                   std::ranges::none_of(clients, [now](const ClientEvidence& client) {
@@ -136,7 +142,8 @@ std::optional<StandbyStatus> RoomOwnership::get_standby_status(Time now,
       .primary_silence = has_mixer(view, primary_id) ? context_.peers.get_silence(now, primary_id)
                                                      : now - epoch_change_time_,
       .epoch_age = now - epoch_change_time_,
-      .transfer_order = static_cast<double>(room_id_ % kTransferOrderCount) / kTransferOrderCount};
+      .transfer_order = static_cast<double>(room_id_ % kTransferOrderCount) / kTransferOrderCount,
+      .has_moved_often = move_times_.back() > now - 2 * kRepeatedPartitionTransferTimeout};
   for (const RoomView::Mixer& mixer : view.mixers) {
     if (mixer.id == context_.own_id) return status;
     if (is_live_standby(now, mixer.id)) status.is_next_in_rank = false;

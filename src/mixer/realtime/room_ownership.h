@@ -35,6 +35,7 @@ class RoomOwnership {
   }
 
   [[nodiscard]] protocol::HealthRank get_empty_room_health() const { return empty_room_health_; }
+  [[nodiscard]] protocol::HealthRank get_primary_health() const { return primary_health_; }
 
   /// Adopts `epoch` if it is higher.
   void raise_epoch(Time now, protocol::Epoch epoch);
@@ -63,6 +64,8 @@ class RoomOwnership {
   bool follow_beacon(Time arrival_time, const RoomBeacon& beacon, const RoomView& view);
   /// Until its first beacon, a standby takes the earliest `clock_origin` that it is given.
   void correct_clock(Time clock_origin);
+  /// A standby whose beacons have stopped takes `clock_origin`.
+  void refresh_clock(Time now, Time clock_origin);
   /// Called by the primary.
   void set_primary_health(protocol::HealthRank health, bool has_members);
   void record_waiting_command(Time now, Time timeout_time) {
@@ -112,6 +115,8 @@ class RoomOwnership {
   Time command_timeout_time_ = Time::min();
   /// When the rules last asked for a backup.
   Time backup_request_time_;
+  /// Of the last changes of primary, newest first.
+  std::array<Time, 2> move_times_{Time::min(), Time::min()};
 };
 
 }  // namespace cuckoo::mixer

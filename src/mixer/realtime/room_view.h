@@ -70,6 +70,12 @@ struct RoomSnapshot {
     [[nodiscard]] bool has_recent_packet() const { return silence && *silence < 100ms; }
   };
 
+  [[nodiscard]] uint32_t sum_longest_gap_frames() const {
+    uint32_t sum = 0;
+    for (const Seat& seat : seats) sum += seat.statistics.longest_gap_frames;
+    return sum;
+  }
+
   protocol::Epoch epoch = 0;
   /// The local time at room time 0.
   Time clock_origin;
@@ -87,6 +93,8 @@ struct RoomSnapshot {
   uint32_t sequence = 0;
   /// The mix thread has lowered the room's health, until the control thread sets it again.
   bool is_health_expired = false;
+  /// On a standby, from the primary's last beacon. An overload does not count.
+  protocol::HealthRank primary_health = protocol::HealthRank::kFull;
 };
 
 }  // namespace cuckoo::mixer

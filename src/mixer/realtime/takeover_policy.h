@@ -52,6 +52,8 @@ struct StandbyStatus {
   double transfer_order = 0;
   /// This standby has full health, so it would keep the room.
   bool is_healthy = true;
+  /// The primary has changed twice within twice kRepeatedPartitionTransferTimeout.
+  bool has_moved_often = false;
 };
 
 /// The states of the table in docs/failover.md.
