@@ -16,4 +16,6 @@ its limit still declines a room with members.
 **The first seconds.** Commands still missed their limit until the registration had ended. The standby now also accepts when the primary's own beacon reports the loss of etcd
 (`Admission.FullStandbyTakesARoomForACommandJustAfterThePrimaryLosesEtcd`).
 
-**Remaining.** The tester also saw 2 or 3 of 112 rooms without members stay on mixers that were cut from the stores.
+**A primary without the stores.** The tester also saw 2 or 3 of 112 rooms stay on mixers that were cut from the stores. Such a primary has etcd, so it now replaces a standby
+that is at its seat limit by the peer with the most seats below its own (`Admission.RoomLeavesAPrimaryWithoutStoresAlthoughItsStandbysAreFull`). If no peer has any, the room stays
+and its clients keep their frames, because a move would degrade other rooms.

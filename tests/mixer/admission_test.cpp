@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/keys.h"
+#include "mixer/commands/room_record.h"
 #include "mixer/failover/peer_set.h"
 #include "tests/mixer/mixer_fixture.h"
 
@@ -342,6 +343,42 @@ TEST(Admission, FullStandbyTakesARoomForACommandJustAfterThePrimaryLosesEtcd) {
   cluster.run_for(10s);
   cluster.simulation.network.add_partition({"mixer-0"}, {"etcd-0", "etcd-1", "etcd-2"});
   EXPECT_LT(measure_command_latency(cluster, 1), 2s);
+}
+
+/// Fills the failover reserve of `host` with rooms of a mixer that does not exist.
+void fill_reserve(MixerCluster& cluster, const MixerHost& host, RoomId& next_room_id) {
+  pb::Placement placement;
+  placement.set_epoch(1);
+  pb::MixerEndpoint& endpoint = *placement.add_mixers();
+  endpoint.set_id(1);
+  endpoint.set_node_id("lost-mixer");
+  simulator::World& world = cluster.simulation.world;
+  simulator::Node& backend = cluster.get_backend();
+  pb::RecoverRoomRequest request;
+  request.set_lost_epoch(placement.epoch());
+  do {
+    request.set_room_id(next_room_id++);
+    pb::RoomRecord record =
+        mixer::make_room_record(request.room_id(), {}, placement, backend.process.get_wall_time());
+    record.mutable_state()->mutable_settings()->set_seat_count(2);
+    ASSERT_TRUE(world.wait_for(backend.key_value_store.commit(
+        {.puts = {{cluster::get_room_key(request.room_id()), record.SerializeAsString()}}})));
+  } while (world.wait_for(
+      backend.transport.call<pb::RoomState>(host.node.process.get_host(), request, 1s)));
+}
+
+TEST(Admission, RoomLeavesAPrimaryWithoutStoresAlthoughItsStandbysAreFull) {
+  MixerCluster cluster;
+  ASSERT_TRUE(cluster.create_room(1, 2));
+  cluster.run_for(2s);
+  RoomId room_id = 2;
+  for (const int rank : {1, 2}) fill_reserve(cluster, cluster.get_placed_mixer(1, rank), room_id);
+  // The standbys pass none of those rooms on for 10 s.
+  cluster.mixers[0].reaches_stores = false;
+  cluster.run_for(8s);
+  EXPECT_NE(&cluster.get_placed_mixer(1, 0), &cluster.mixers[0]);
+  for (size_t index = 0; index < cluster.mixers.size(); ++index)
+    EXPECT_LE(get_reserved_seats(cluster, index), MixerCluster::kThreadSeatLimit) << index;
 }
 
 TEST(Admission, StandbysLeaveTheRackOfANewPrimary) {

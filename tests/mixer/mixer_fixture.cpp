@@ -11,8 +11,12 @@ namespace {
 /// Saves each frame after 200 ms, unless its mixer dies first.
 class FakeTakeWriter final : public store::TakeWriter {
  public:
-  FakeTakeWriter(MixerCluster& cluster, Scheduler& scheduler, SavedHandler saved_handler)
-      : cluster_(cluster), scheduler_(scheduler), saved_handler_(std::move(saved_handler)) {}
+  FakeTakeWriter(MixerCluster& cluster, const MixerHost& host, Scheduler& scheduler,
+                 SavedHandler saved_handler)
+      : cluster_(cluster),
+        host_(host),
+        scheduler_(scheduler),
+        saved_handler_(std::move(saved_handler)) {}
 
   void append_frame(RoomId /*room_id*/, MemberId member_id, Stamp stamp, ByteSpan /*payload*/,
                     uint64_t receipt) override {
@@ -33,12 +37,13 @@ class FakeTakeWriter final : public store::TakeWriter {
     cluster_.sealed_takes.push_back(std::move(description));
     co_return Status();
   }
-  [[nodiscard]] bool is_writable(RoomId /*room_id*/) const override { return true; }
+  [[nodiscard]] bool is_writable(RoomId /*room_id*/) const override { return host_.reaches_stores; }
   [[nodiscard]] std::string get_refusal_reason() const override { return {}; }
   void collect_metrics(Metrics& /*metrics*/) const override {}
 
  private:
   MixerCluster& cluster_;
+  const MixerHost& host_;
   Scheduler& scheduler_;
   SavedHandler saved_handler_;
 };
@@ -69,9 +74,10 @@ MixerHost::MixerHost(MixerCluster& cluster, const std::string& node_id, uint32_t
   options.create_engine = [](size_t capacity) {
     return engine::create_mix_engine(engine::kDefaultEngineKind, capacity);
   };
-  options.create_take_writer = [&cluster](Environment environment,
-                                          store::TakeWriter::SavedHandler handler) {
-    return std::make_unique<FakeTakeWriter>(cluster, environment.scheduler, std::move(handler));
+  options.create_take_writer = [this, &cluster](Environment environment,
+                                                store::TakeWriter::SavedHandler handler) {
+    return std::make_unique<FakeTakeWriter>(cluster, *this, environment.scheduler,
+                                            std::move(handler));
   };
   mixer = mixer::create_mixer(node.get_environment(), directory, options);
   socket.set_handler([this](const SocketAddress& source, ByteSpan datagram) {

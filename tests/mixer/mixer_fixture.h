@@ -28,6 +28,7 @@ struct MixerHost final : DatagramSender {
   uint64_t tunnel_datagram_count = 0;
   std::unique_ptr<mixer::Mixer> mixer;
   bool is_mix_thread_hung = false;
+  bool reaches_stores = true;
 };
 
 /// Calls the room's primary as a coordinator would.

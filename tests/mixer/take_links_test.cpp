@@ -40,7 +40,7 @@ uint32_t measure_min_concealed_count(Duration crash_delay) {
   constexpr RoomId kRoomId = 7;
   uint32_t min_concealed_count = UINT32_MAX;
   // These span the interval at which mixers exchange their figures.
-  for (const Duration start_delay : {5000ms, 5250ms, 5500ms, 5750ms}) {
+  for (Duration start_delay = 5s; start_delay < 6s; start_delay += 50ms) {
     MixerCluster cluster(3);
     EXPECT_TRUE(cluster.create_room(kRoomId, 4));
     TestSinger& stalled_singer = cluster.add_singer(kRoomId, "ana");
@@ -69,7 +69,7 @@ TEST(TakeLinksTest, FiguresHaveAGapThatEndsHalfASecondBeforeACrash) {
 
 // Expected failure (WRONG-42): the figures should have the gap at every time of the crash.
 TEST(TakeLinksTest, FiguresOmitAGapJustBeforeACrash) {
-  EXPECT_LT(measure_min_concealed_count(100ms), 10) << "of about 20";
+  EXPECT_LT(measure_min_concealed_count(0ms), 10) << "of about 20";
 }
 
 }  // namespace

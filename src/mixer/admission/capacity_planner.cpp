@@ -219,6 +219,27 @@ std::vector<pb::MixerEndpoint> CapacityPlanner::complete_standbys(const StandbyR
   return standbys;
 }
 
+void CapacityPlanner::replace_full_standby(StandbyRequest& request) const {
+  const pb::PeerStatus::Thread* full = nullptr;
+  const pb::PeerStatus::Thread* replacement = nullptr;
+  for (const Candidate& candidate : list_trusted_candidates(request)) {
+    const pb::PeerStatus::Thread& thread = *candidate.thread;
+    if (!thread.has_seats_below_limit()) continue;
+    if (has_thread(request.healthy, thread.endpoint()) && thread.seats_below_limit() <= 0)
+      full = &thread;
+    if (!has_node(request.healthy, thread.endpoint()) &&
+        thread.seats_below_limit() >
+            (replacement != nullptr ? replacement->seats_below_limit() : 0))
+      replacement = &thread;
+  }
+  if (full == nullptr || replacement == nullptr) return;
+  // Members keep a standby that they know.
+  if (request.healthy.size() > 1)
+    request.healthy.erase(
+        std::ranges::find(request.healthy, full->endpoint().id(), &pb::MixerEndpoint::id));
+  request.healthy.push_back(replacement->endpoint());
+}
+
 void CapacityPlanner::record_new_standby(const pb::MixerEndpoint& standby, int seat_count) {
   new_standby_seats_.add_seats(standby.id(), seat_count, peers_.get_poll_round());
 }

@@ -47,6 +47,9 @@ class CapacityPlanner {
   /// Returns nothing if every peer that answers is at its seat limit.
   std::optional<std::vector<pb::MixerEndpoint>> choose_drain_standbys(
       const StandbyRequest& request);
+  /// Replaces one of `request.healthy` that is at its seat limit by a peer that could take the
+  /// room.
+  void replace_full_standby(StandbyRequest& request) const;
   /// Counts the seats against the space that `standby` last reported.
   void record_new_standby(const pb::MixerEndpoint& standby, int seat_count);
 

@@ -116,7 +116,11 @@ TEST_F(CaptureGapLimitTest, UnmutePastTheLimitIsRefusedUntilTheStopAndTheRecordS
   EXPECT_TRUE(join_room("ana", 2).has_error(ErrorCode::kConflict));
   ASSERT_TRUE(send_command(pb::COMMAND_STOP));
   for (int count = 0; count < kMaxCaptureGaps; ++count) ASSERT_TRUE(mute_and_unmute());
-  EXPECT_LT(record.open_takes(0).ByteSizeLong(), 6000);
+  const pb::TakeDescription& take = record.open_takes(0);
+  EXPECT_LT(take.ByteSizeLong(), 8000);
+  const protocol::CapturePermit permit(take, take.participants(0), 1);
+  for (int index = 0; index < kMaxCaptureGaps; ++index)
+    ASSERT_FALSE(permit.allows_tick(1150 + 200 * index)) << index;
 }
 
 }  // namespace

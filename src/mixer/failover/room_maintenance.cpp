@@ -406,6 +406,11 @@ pb::Placement RoomController::plan_placement() {
   }
   // A member who returns from an outage needs four round trips to reach a mixer that is new to it.
   request.keeps_first_standby = !request.healthy.empty() && has_member_in_outage();
+  if (get_primary_health().has_lost_stores && !is_draining() && !request.healthy.empty()) {
+    // The room needs a standby that accepts it, whatever the quotas.
+    context_.planner.replace_full_standby(request);
+    request.keeps_first_standby = true;
+  }
   pb::Placement placement;
   placement.set_epoch(epoch_);
   *placement.add_mixers() = room_.get_thread().get_endpoint();
