@@ -92,7 +92,7 @@ void open_window(pb::Participant& participant, uint64_t instance_id, Tick first_
   auto& windows = *participant.mutable_windows();
   if (!windows.empty()) first_tick = std::max(first_tick, windows.rbegin()->end_tick());
   if (count_capture_gaps(participant) > kMaxRecordedGaps)
-    windows.rbegin()[1].set_end_tick(windows.rbegin()->first_tick());
+    windows.rbegin()->set_first_tick(windows.rbegin()[1].end_tick());
   if (windows.size() == kMaxWindows) merge_closest_windows(participant);
   pb::CaptureWindow& window = *windows.Add();
   window.set_instance_id(instance_id);
