@@ -8,6 +8,9 @@
 
 **Fix.** If the saved timeline continues past the stop of an interrupted description, the stores keep only that description's participants. The take is then a recovered one, so the true primary's description can still replace it.
 
+If the successor started no further segment, the stores cannot see that the stop is too late. The mixer therefore sets `abandoned_tick` if the song has no length and no member is connected
+(`SingingRoom.TakeOfALostRecordDoesNotGrowByThePrimarysSuspension`).
+
 **Cost.** None outside that case.
 
 **Tests.** `Revision.FormerPrimaryDoesNotReplaceALaterSavedTimeline`, with the former primary first and second to seal; `tests/repro/known/former_primary_replaces_timeline.py`.

@@ -29,8 +29,9 @@
 // pass: -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH
 // pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_POWER_LOSS -DHAS_DELETION
 // pass: -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_DELETION -DHAS_ETCD_LOSS
-// pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_MARK_KEEPER -DHAS_NO_EXEMPTION -DCHECKS_ONLY_CHUNKS
+// pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_PROPOSAL_ROLLBACK -DHAS_MARK_KEEPER -DHAS_NO_EXEMPTION -DCHECKS_ONLY_CHUNKS
 // pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -l
+// pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DHAS_PROPOSAL_ROLLBACK
 // pass: -DCHUNK_COUNT=1 -DSEALER_COUNT=2 -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -l
 //
 // Planted faults. The first five are those of the design without revisions.
@@ -48,9 +49,9 @@
 // fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DIGNORES_PROPOSALS
 // fail "is_immutable": -DCHUNK_COUNT=1 -DSEALER_COUNT=2 -DHAS_ETCD_LOSS -DSEALERS_SHARE_BALLOT
 // fail "covers_saved": -DCHECKS_ONLY_CHUNKS -DHAS_DISK_FAULT -DMIXER_RECORDS_NO_MARKS
-// fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DREVISION_FLOOR=0
-// fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DINHERITS_BELOW_FLOOR
-// fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DIGNORES_UNDECIDED_SEALS
+// fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_PROPOSAL_ROLLBACK -DREVISION_FLOOR=0
+// fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DHAS_PROPOSAL_ROLLBACK -DINHERITS_BELOW_FLOOR
+// fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DHAS_PROPOSAL_ROLLBACK -DIGNORES_UNDECIDED_SEALS
 // fail "covers_saved": -DHAS_DISK_FAULT -DSEAL_SKIPS_SILENT_STORE
 // fail "has_saved_chunks": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_MOVE -DMOVE_SKIPS_SILENT_STORE
 //
@@ -306,6 +307,8 @@ end:
          APPLY_PROPOSAL(_pid, MERGE(proposals, quorum));
          STORE_CHUNKS(_pid, UNITE(intact_chunks, quorum) & ~CHUNKS(states[_pid]));
          revision_floor = (was_etcd_lost && !IS_QUORUM(quorum) -> REVISION_FLOOR : revision_floor);
+         // The stores seal an open take that no room lists.
+         is_seal_confirmed = is_seal_confirmed && states[_pid] != OPEN;
 #ifndef HAS_NO_EXEMPTION
          if
          :: _pid == 0 && is_damage_hidden && !IS_QUORUM(quorum) ->
@@ -596,7 +599,7 @@ inline damage_disk() {
      :: states[2] < states[0] -> states[0] = states[2]
      :: skip
      fi;
-#ifdef HAS_ETCD_LOSS
+#ifdef HAS_PROPOSAL_ROLLBACK
      if
      :: proposals[0] = 0
      :: proposals[0] != 0

@@ -373,6 +373,19 @@ TEST(Trust, DiskFromBeforeTheStoreJoinedTheMapIsDamaged) {
   EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kUnavailable));
 }
 
+TEST(Trust, MetricFollowsTheTrustWhileEtcdIsDown) {
+  StoreCluster cluster;
+  cluster.simulation.etcd.kill_all_members();
+  cluster.run_for(10s);
+  cluster.kill_store(1);
+  cluster.stores[0].disk.wipe_contents();
+  cluster.run_for(10s);
+  Metrics metrics;
+  cluster.stores[0].service->collect_metrics(metrics);
+  EXPECT_EQ(std::ranges::find(metrics, std::string("cuckoo_store_trust"), &Metric::name)->value,
+            double{pb::TRUST_EMPTY});
+}
+
 TEST(Trust, RequestGateReopensWithoutEtcdWhileHeldPollsTimeOut) {
   simulator::Simulation simulation;
   simulator::Node node(simulation, "store-0");

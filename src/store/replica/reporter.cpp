@@ -55,17 +55,18 @@ Detached Reporter::report_periodically() {
     co_await scheduler.sleep_for(interval);
     if (!revision) {
       const auto entry = co_await key_value_store.get(key);
-      if (!entry) continue;
-      revision = entry->revision;
-      check_last_report(*entry);
-      report_.set_was_verified(has_verified_report(entry->value));
+      if (entry) {
+        revision = entry->revision;
+        check_last_report(*entry);
+        report_.set_was_verified(has_verified_report(entry->value));
+      }
     }
     // The generation advances only while the disk syncs, so a failing disk makes the store absent.
     if (replica_.get_synced_identity().generation() == 0) continue;
-    const PlacementCache& placement = replica_.get_placement();
-    if (!placement.has_read_etcd() || placement.is_foreign()) continue;
+    // The metrics and the quarantine need this while etcd is unreachable too.
     const Status status = co_await update_report();
-    if (!status) continue;
+    const PlacementCache& placement = replica_.get_placement();
+    if (!status || !revision || !placement.has_read_etcd() || placement.is_foreign()) continue;
     // The report makes the map point to this process, so it must not replace an unread one.
     const cluster::Transaction update{.conditions = {{key, *revision}},
                                       .puts = {{key, report_.SerializeAsString()}}};
