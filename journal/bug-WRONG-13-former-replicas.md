@@ -32,3 +32,8 @@ A chunk that is really lost costs one request per store.
 ## Rejected options and limits
 
 Keeping the earlier replica sets until all chunks are copied: every read would need their quorums for hours.
+
+## The script on overloaded CPUs
+
+It passed 4 of 4 runs on 16 busy cores. On two busy cores it ended in its setup, before any fault: `close` got 404 for one of the 350 rooms. Its singers only upload, so their seats expire after 60 s and the room
+closes 120 s later, which the setup had probably exceeded. On one busy core, etcd timed out and seals kept failing for six minutes, as in HANG-22. A failed control was not reproduced.

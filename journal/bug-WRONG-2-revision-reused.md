@@ -50,7 +50,7 @@ description, the take stays recovered. Stores of f00763d misnumber such a manife
 A seal that has been undecided for 5 s starts again if one of its replicas is still unverified after a restart.
 
 **Tests.** `HiddenRollback.NumbersOfHiddenRevisionsAreNotReused`, `NumberOfAHiddenFirstRevisionIsNotReused`, `SealerThatProposedBeforeTheRollbackCannotDecideAfterTheComparison` and
-`RestartsBesideADeadStoreSkipNoNumberWhileEtcdKeepsItsData`. The model's case `HAS_PROPOSAL_ROLLBACK` checks safety only, because the search for cycles exceeds 2,000 MB. It fails with `REVISION_FLOOR=0`, `INHERITS_BELOW_FLOOR` or `IGNORES_UNDECIDED_SEALS`.
+`RestartsBesideADeadStoreSkipNoNumberWhileEtcdKeepsItsData`. The model's largest case then exceeded 2,000 MB, and is split by the replica that is written off. The model fails with `REVISION_FLOOR=0`, `INHERITS_BELOW_FLOOR` or `IGNORES_UNDECIDED_SEALS`.
 `EtcdLoss.RevisionThatWonBetweenTwoLossesKeepsItsContent` expected the number 2 after such a restart. It now pauses the store instead, and `NumberThatWonBetweenTwoLossesIsNotReusedAfterARestart` has its former faults.
 
 **Rejected.** A floor after every skipped replica would put gaps into the numbers after an ordinary restart beside a dead store. A proposal that carries the raised index can outlive a rival that wins

@@ -29,9 +29,10 @@
 // pass: -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH
 // pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_POWER_LOSS -DHAS_DELETION
 // pass: -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_DELETION -DHAS_ETCD_LOSS
-// pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_PROPOSAL_ROLLBACK -DHAS_MARK_KEEPER -DHAS_NO_EXEMPTION -DCHECKS_ONLY_CHUNKS
-// pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -l
-// pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DHAS_PROPOSAL_ROLLBACK
+// pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_MARK_KEEPER -DHAS_NO_EXEMPTION -DCHECKS_ONLY_CHUNKS
+// pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DWRITE_OFF_CANDIDATES=1 -l
+// pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DWRITE_OFF_CANDIDATES=2 -l
+// pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DWRITE_OFF_CANDIDATES=4 -l
 // pass: -DCHUNK_COUNT=1 -DSEALER_COUNT=2 -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -l
 //
 // Planted faults. The first five are those of the design without revisions.
@@ -49,9 +50,9 @@
 // fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DIGNORES_PROPOSALS
 // fail "is_immutable": -DCHUNK_COUNT=1 -DSEALER_COUNT=2 -DHAS_ETCD_LOSS -DSEALERS_SHARE_BALLOT
 // fail "covers_saved": -DCHECKS_ONLY_CHUNKS -DHAS_DISK_FAULT -DMIXER_RECORDS_NO_MARKS
-// fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_PROPOSAL_ROLLBACK -DREVISION_FLOOR=0
-// fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DHAS_PROPOSAL_ROLLBACK -DINHERITS_BELOW_FLOOR
-// fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DHAS_PROPOSAL_ROLLBACK -DIGNORES_UNDECIDED_SEALS
+// fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DREVISION_FLOOR=0
+// fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DINHERITS_BELOW_FLOOR
+// fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DIGNORES_UNDECIDED_SEALS
 // fail "covers_saved": -DHAS_DISK_FAULT -DSEAL_SKIPS_SILENT_STORE
 // fail "has_saved_chunks": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_MOVE -DMOVE_SKIPS_SILENT_STORE
 //
@@ -72,6 +73,10 @@
 #endif
 #ifndef CHUNK_COUNT
 #define CHUNK_COUNT 2
+#endif
+// A run writes off at most one replica, so three cases with one each cover all runs in less memory.
+#ifndef WRITE_OFF_CANDIDATES
+#define WRITE_OFF_CANDIDATES ALL_REPLICAS
 #endif
 #ifndef REVISION_FLOOR
 #define REVISION_FLOOR 4
@@ -332,6 +337,7 @@ end:
   // A write-off. Before a disk fault or a restart it would have no effect.
   :: d_step {
        (has_disk_failed || has_power_failed || MAX_WRITTEN_OFF_COUNT > 1) && !are_faults_over &&
+       HAS(WRITE_OFF_CANDIDATES, _pid) &&
        !HAS(written_off_replicas, _pid) && COUNT(written_off_replicas) < MAX_WRITTEN_OFF_COUNT ->
        written_off_replicas = written_off_replicas | BIT(_pid)
      }
@@ -599,7 +605,7 @@ inline damage_disk() {
      :: states[2] < states[0] -> states[0] = states[2]
      :: skip
      fi;
-#ifdef HAS_PROPOSAL_ROLLBACK
+#ifdef HAS_ETCD_LOSS
      if
      :: proposals[0] = 0
      :: proposals[0] != 0
