@@ -26,3 +26,8 @@ hears its standbys stopped that, but the scenario then failed as before. So memb
 **What remains.** Dead mixers cannot ask for a rejoin, and even a quicker recovery needs a join and a handshake after the
 detection, which do not fit in 300 ms. `SlowExpectedFailureTest.Miss10RoomThatLosesAllItsMixers` shows it. By reading, a
 large cluster still misses 2 s in a partition, because its nodes notice a loss of etcd later.
+
+**A quicker recovery, tried.** A member whose primary is silent sent its rejoin as if the primary had requested it, so that the coordinator did not wait for the leases. The gap of
+`room-loses-all-mixers` fell from 6,620 to 1,660 ms, and that of `power-loss` stayed at 8,000 ms. It was left out: one member's outage would then place a room again whenever a
+coordinator cannot reach its mixers, although they still serve the other members and have etcd, so that nothing makes those members follow. The join, the handshake and the first
+mix take four round trips, which is 720 ms at the promised 180 ms, so no recovery meets the limit.

@@ -19,4 +19,4 @@ every member in etcd's record to have fallen silent at least 2.5 s before the pr
 The standby now waits until the primary and every member have been silent for 1.25 s. By then a member who reaches it has sent a keepalive, and a primary that reaches
 etcd has recorded `has_unseen_members`. The standby also still asks the primary through two coordinators. The cost is for a primary that no other mixer or coordinator reaches,
 whose members reach no standby, and whose commit takes over about a second: a command now replaces it, where commits of up to 5 s used to keep it.
-`RoomWithoutConnectedMembersTest.CommandAppliesInTimeIfTheMemberVanishesWithThePrimary` covers 13 times of the crash.
+`RoomWithoutConnectedMembersTest.CommandAppliesInTimeIfTheMemberVanishesWithThePrimary` covers 14 times of the crash.

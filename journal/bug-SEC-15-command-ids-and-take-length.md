@@ -21,3 +21,7 @@ and, as an expected failure, `CapturePermitTest.AClientThatMissedTheStopCountsOn
 leave explicit ids guessable. Refusing frames over 1 s past a song's length was undone (WRONG-57), so lengthening a take
 is still open. For a song without a length, a singer who pretends to be offline sends the same requests
 as one who is, so no fix keeps the latter's frames.
+
+For a song with a length, the refusal was built again, and again gave an honest app on libcuckoo of f00763d `CUCKOO_DATA_LOSS` ([WRONG-17](bug-WRONG-17-take-past-song-end.md)).
+That app records about 12 frames whenever it reconnects, however long after the song, and one such frame is all that a member needs to lengthen the take. So no limit on
+position or count separates the two. Ending the files at the song's length would cut frames from takes that are stored today.

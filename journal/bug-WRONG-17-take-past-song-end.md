@@ -25,6 +25,14 @@ take. Dropping the frames in the client would silence the room for the whole out
 (WRONG-57); or ignore it, which stalls the app (LOSS-23). Ending renderings at the song's length would hide the talk from
 files but not from the frames routes, and files are promised to end at the furthest position that a singer reached.
 
-Such an app also declares those frames, so a take that acknowledged and dropped them would be incomplete. It stops by itself
-only while its primary is silent, and a primary that withheld acknowledgements would cause a failover.
+Two server-side fixes were built, and run on real processes with `tests/repro/mixer/previous_client_saves_talk_after_song.py`:
+
+| Frames past the song | Talk saved | Take | The app's session |
+|---|---|---|---|
+| Saved, as now | 562 frames | Complete | `CUCKOO_OK` |
+| Refused by mixers and coordinators | None | Complete | `CUCKOO_DATA_LOSS`, 504 frames abandoned. The script of WRONG-57 fails too, without any fault of a server |
+| Acknowledged and dropped by the mixer | None | Incomplete, because the app declares them | `CUCKOO_OK`, with 909 frames counted as saved of 400 stored |
+
+So no server can fix it. Once that library has captured a frame, it counts it as saved or as lost, or never ends. The first obliges the stores to keep it, and the second is a false loss.
+It stops capturing only at a stop event, which must have committed, or while its primary is silent, which would also silence the room.
 `UploadPermissionTest.TalkAfterTheSongOfAnEarlierAppShouldNotBeSaved` is the expected failure.

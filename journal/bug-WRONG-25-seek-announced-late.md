@@ -31,3 +31,5 @@ first, A has switched at the committed position, so the successor must keep it. 
 Waiting for A does not help, because A may never return, and the room would take no command until then. A fence in the clients, or a new commit
 with a later position, only covers runs in which every member answers and runs a new libcuckoo, and the backend has no response yet.
 `SingingRoom.ExpectedFailureWrong25AllMixersDieBeforeTheAnnouncement` shows the bug in the simulator.
+`SingingRoom.SuccessorKeepsAPositionThatOnlyAnOfflineMemberHeard` is the first run. A successor that moves a passed position was built and run against both. It announced
+the seek in time in the second run, and in the first gave the two members ticks 681 and 1,151 for one seek.

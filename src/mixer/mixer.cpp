@@ -179,6 +179,7 @@ class MixerNode final : public Mixer {
       return call_room<pb::RoomClock>(request.room_id(), [](const RoomController& room) {
         pb::RoomClock clock;
         clock.set_room_time_ns(room.get_room_time().time_since_epoch().count());
+        clock.set_sequence(room.get_state().sequence());
         return make_ready_future(Result(clock));
       });
     });

@@ -152,6 +152,14 @@ class RoomController final : public RoomLog::Owner,
   /// Resolves with true if `primary` answers, directly or not, that a member is connected to it.
   Future<bool> check_primary_has_members(pb::MixerEndpoint primary);
 
+  // In save_fence.cpp.
+  void update_save_fence(bool is_store_writable);
+  void end_save_fence();
+  Detached try_end_save_fence();
+  /// Both resolve with true if this mixer has missed no event.
+  Future<bool> check_record_in_etcd();
+  Future<bool> check_record_with_peers();
+
   MixerContext& context_;
   RoomSnapshot snapshot_;
   RoomHandle room_;
@@ -203,6 +211,10 @@ class RoomController final : public RoomLog::Owner,
   Duration remaining_fence_time_{};
   Time next_primary_check_time_ = Time::min();
   Time next_clock_refresh_time_ = Time::min();
+  Time next_replacement_check_time_ = Time::min();
+  /// Set while this mixer saves no frames.
+  std::optional<Time> last_cut_off_time_;
+  bool is_checking_save_fence_ = false;
 };
 
 }  // namespace cuckoo::mixer

@@ -93,6 +93,11 @@ void RoomHandle::set_fenced(bool is_fenced) {
   });
 }
 
+void RoomHandle::set_saving_fenced(bool is_fenced) {
+  thread_.post_task(
+      [room = room_, is_fenced](MixThread&, Time) { room->set_saving_fenced(is_fenced); });
+}
+
 void RoomHandle::correct_clock(Time clock_origin) {
   thread_.post_task([room = room_, clock_origin](MixThread& thread, Time) {
     room->get_ownership().correct_clock(clock_origin);

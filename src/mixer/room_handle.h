@@ -16,6 +16,7 @@ class RoomHandle {
   void raise_epoch(protocol::Epoch epoch);
   void record_waiting_command(Time timeout_time);
   void set_fenced(bool is_fenced);
+  void set_saving_fenced(bool is_fenced);
   void correct_clock(Time clock_origin);
   void refresh_clock(Time clock_origin);
   Future<RoomSnapshot> take_snapshot(protocol::Health health_as_primary,

@@ -381,6 +381,26 @@ TEST(Admission, RoomLeavesAPrimaryWithoutStoresAlthoughItsStandbysAreFull) {
     EXPECT_LE(get_reserved_seats(cluster, index), MixerCluster::kThreadSeatLimit) << index;
 }
 
+TEST(Admission, DrainOfTheOnlyOtherRackMovesTheStandbysToThePrimarysRack) {
+  for (const int rack_size : {2, 3}) {
+    MixerCluster cluster(0);
+    for (int index = 0; index <= rack_size; ++index) {
+      cluster.mixers.emplace_back(cluster, "mixer-" + std::to_string(index), 1,
+                                  index < rack_size ? "rack-0" : "rack-1");
+    }
+    cluster.run_for(4s);
+    ASSERT_TRUE(cluster.create_room(1, 2));
+    cluster.run_for(2s);
+    cluster.simulation.world.wait_for(cluster.mixers.back().mixer->drain());
+    cluster.run_for(3s);
+    const pb::RoomState state = cluster.read_record(1).state();
+    EXPECT_EQ(state.placement().mixers_size(), rack_size);
+    EXPECT_TRUE(cluster.create_room(2, 2));
+    cluster.run_for(10s);
+    EXPECT_EQ(cluster.read_record(1).state().sequence(), state.sequence());
+  }
+}
+
 TEST(Admission, StandbysLeaveTheRackOfANewPrimary) {
   MixerCluster cluster(0);
   for (int index = 0; index < 6; ++index) {

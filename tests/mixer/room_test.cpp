@@ -4,6 +4,7 @@
 #include "mixer/commands/room_record.h"
 #include "mixer/realtime/room_view.h"
 #include "protocol/room_state.h"
+#include "protocol/take_timeline.h"
 #include "tests/allocation_counter/allocation_counter.h"
 #include "tests/mixer/mixer_fixture.h"
 
@@ -295,6 +296,20 @@ TEST_F(SingingRoom, TakeIsSealedWithoutACommandAfterEtcdIsReplaced) {
   ASSERT_FALSE(cluster.sealed_takes.empty());
   EXPECT_TRUE(cluster.sealed_takes[0].is_interrupted());
   for (const MixerHost& host : cluster.mixers) EXPECT_TRUE(host.mixer->drain().is_ready());
+}
+
+TEST_F(SingingRoom, TakeOfALostRecordDoesNotGrowByThePrimarysSuspension) {
+  cluster.mixers[0].node.process.pause();
+  for (size_t index = 1; index < cluster.mixers.size(); ++index)
+    cluster.mixers[index].node.process.kill();
+  for (TestSinger* singer : {first, second}) singer->node.process.kill();
+  cluster.simulation.etcd.lose_all_data();
+  cluster.run_for(60s);
+  cluster.mixers[0].node.process.resume();
+  cluster.run_for(20s);
+  ASSERT_FALSE(cluster.sealed_takes.empty());
+  EXPECT_NEAR(protocol::get_played_end(cluster.sealed_takes[0], 0), first->recorded_stamps.size(),
+              10);
 }
 
 TEST_F(SingingRoom, DrainWaitsForAMemberWhoIsSlowToReachTheTarget) {

@@ -29,7 +29,16 @@ void RoomController::on_record_deleted() {
     pb::RoomEvent stop = make_mixer_event(pb::COMMAND_STOP);
     schedule_event(record.state(), get_tick_at(get_room_time()), stop);
     append_event(record, stop);
-    record.mutable_open_takes()->rbegin()->set_is_interrupted(true);
+    pb::TakeDescription& take = *record.mutable_open_takes()->rbegin();
+    take.set_is_interrupted(true);
+    // This mixer may have been suspended while the room went on with another.
+    if (take.song().frame_count() == 0 && !has_connected_member()) {
+      for (const RoomSnapshot::Seat& seat : snapshot_.seats) {
+        if (!seat.silence) continue;
+        take.set_abandoned_tick(
+            std::max(take.abandoned_tick(), get_tick_at(get_room_time() - *seat.silence)));
+      }
+    }
   }
   for (const pb::TakeDescription& take : record.open_takes())
     seal_lost_take(context_, take_links_.describe_take(timeouts_.describe_take(take)));

@@ -40,9 +40,12 @@ std::vector<const pb::NodeRecord*> choose_peers(
     const pb::NodeRecord& self, const std::map<std::string, pb::NodeRecord>& nodes) {
   std::map<std::string_view, size_t> rack_sizes;
   std::map<std::pair<size_t, std::string_view>, const pb::NodeRecord*> ring_order;
+  // A draining mixer takes no standby role.
+  std::set<std::string_view> usable_racks;
   for (const auto& [node_id, node] : nodes) {
-    if (node.role() == pb::NODE_ROLE_MIXER)
-      ring_order[{rack_sizes[node.rack()]++, node.rack()}] = &node;
+    if (node.role() != pb::NODE_ROLE_MIXER) continue;
+    ring_order[{rack_sizes[node.rack()]++, node.rack()}] = &node;
+    if (!node.is_draining()) usable_racks.insert(node.rack());
   }
   size_t own_index = 0;
   std::vector<const pb::NodeRecord*> ring;
@@ -52,8 +55,8 @@ std::vector<const pb::NodeRecord*> choose_peers(
   }
   const auto may_pair = [&](size_t first, size_t second) {
     const std::string& rack = ring[first]->rack();
-    return first != second &&
-           (rack_sizes.size() == 1 || rack.empty() || ring[second]->rack() != rack);
+    return first != second && (usable_racks.size() == usable_racks.count(rack) || rack.empty() ||
+                               ring[second]->rack() != rack);
   };
   std::set<size_t> peer_indices;
   for (size_t index = 0; index < ring.size(); ++index) {
@@ -200,7 +203,10 @@ bool PeerSet::is_excluded_by_rack(const pb::MixerEndpoint& endpoint) const {
   const std::string& rack = directory_.get_self().rack();
   const pb::NodeRecord* node = directory_.find_node(endpoint.node_id());
   return !rack.empty() && node != nullptr && node->rack() == rack &&
-         std::ranges::any_of(peers_, [&](const auto& entry) { return entry.second.rack != rack; });
+         std::ranges::any_of(peers_, [&](const auto& entry) {
+           const pb::NodeRecord* peer = directory_.find_node(entry.first);
+           return peer != nullptr && peer->rack() != rack && !peer->is_draining();
+         });
 }
 
 }  // namespace cuckoo::mixer

@@ -29,6 +29,8 @@ class MixRoom {
   void swap_session(size_t seat_index, std::shared_ptr<MemberSession>& session);
   /// A standby must have been healthy for longer than a primary, so that rooms do not flap.
   void set_health(Time now, protocol::Health as_primary, protocol::Health as_standby);
+  /// A fenced room mixes frames, and leaves their saving to a later resend.
+  void set_saving_fenced(bool is_fenced) { is_saving_fenced_ = is_fenced; }
   RoomOwnership& get_ownership() { return ownership_; }
   [[nodiscard]] RoomSnapshot take_snapshot(Time now) const;
 
@@ -143,6 +145,7 @@ class MixRoom {
   protocol::Health health_as_primary_;
   protocol::Health health_as_standby_{.is_draining = true};
   bool is_health_expired_ = false;
+  bool is_saving_fenced_ = false;
   /// Set while a standby has clients streaming to it.
   std::optional<Time> next_evaluation_time_;
 

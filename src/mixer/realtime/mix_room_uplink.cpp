@@ -127,6 +127,7 @@ void MixRoom::save_frame(Time arrival_time, MemberSession& session,
       !may_save_stamp(current_tick, session, stamp))
     return;
   session.record_frame_to_save(arrival_time, stamp.take_number, frame.serial);
+  if (is_saving_fenced_) return;
   FrameToSave* slot = context_.frames_to_save.get_free_slot();
   if (slot == nullptr || !session.save_limit.try_consume(arrival_time)) {
     ++context_.counters.shed_frames;

@@ -181,9 +181,13 @@ bool RoomOwnership::evaluate_standby(Time now, bool is_tick_due, bool is_healthy
         return is_live_standby(now, mixer.id);
       }))
     action = StandbyAction::kWatch;
+  // After a stall of this thread, the primary's silence is older than it looks, as is the timeline.
+  if (status && get_beacon_silence(now) > 2 * kBeaconLifetime)
+    status->primary_silence = get_beacon_silence(now);
   // A member who has only just joined is not alarmed yet, and keeps its backup.
   serves_all_members_ =
-      is_backing_up_all() || (status && needs_backup_for_all(now, *status, clients));
+      (is_backing_up_all() && now - backup_request_time_ <= kMaxSessionSetupTime) ||
+      (status && needs_backup_for_all(now, *status, clients));
   // Between two ticks, a primary with a later deadline would stop before it has sent the first.
   if (action == StandbyAction::kHandOver && is_mixing() && !is_tick_due) return true;
   if (action == StandbyAction::kTakeOver || action == StandbyAction::kHandOver) {

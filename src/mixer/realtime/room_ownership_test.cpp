@@ -26,6 +26,7 @@ class MixThreadPairTest : public testing::Test, public DatagramSender {
     MixThread thread;
     MixRoom room{thread.get_context(), kRoomId, Time(), {}};
     bool is_control_thread_running = true;
+    bool is_stalled = false;
     /// By seat: what the member sends to this host each tick, and the health in its last downlink.
     std::array<protocol::UplinkPacket, kMemberCount> uplinks;
     std::array<protocol::HealthRank, kMemberCount> health_ranks{};
@@ -65,6 +66,7 @@ class MixThreadPairTest : public testing::Test, public DatagramSender {
   void run_for(Duration duration) {
     for (const Time end_time = now + duration; now < end_time; now += 1ms) {
       for (Host& host : hosts) {
+        if (host.is_stalled) continue;
         host.thread.poll(now);
         if (now.time_since_epoch() % kFrameDuration != Duration()) continue;
         if (host.is_control_thread_running) host.thread.get_task_queue().try_push(&empty_task);
@@ -99,6 +101,36 @@ class MixThreadPairTest : public testing::Test, public DatagramSender {
   Host& primary = hosts.emplace_back(1, *this);
   Host& standby = hosts.emplace_back(2, *this);
 };
+
+TEST_F(MixThreadPairTest, StandbyThatResumesWithoutBeaconsServesOnlyMembersWhoStream) {
+  primary.is_stalled = true;
+  run_for(100ms);
+  standby.is_stalled = true;
+  run_for(2s);
+  standby.is_stalled = false;
+  standby.uplinks[0].is_streaming = true;
+  run_for(60ms);
+  EXPECT_TRUE(standby.room.get_ownership().is_backing_up());
+  EXPECT_FALSE(standby.room.get_ownership().is_backing_up_all());
+}
+
+TEST_F(MixThreadPairTest, BackupForAllDoesNotOutlastAStallOfTheStandby) {
+  primary.is_stalled = true;
+  standby.uplinks[0].is_streaming = true;
+  run_for(100ms);
+  ASSERT_TRUE(standby.room.get_ownership().is_backing_up_all());
+  standby.is_stalled = true;
+  run_for(2s);
+  // A packet that was queued during the stall.
+  protocol::DatagramBuffer buffer;
+  standby.thread.receive_datagram(
+      now, {},
+      protocol::write_uplink({standby.id * kMemberCount, ++packet_counter}, standby.uplinks[0],
+                             cipher, buffer));
+  standby.is_stalled = false;
+  run_for(2ms);
+  EXPECT_FALSE(standby.room.get_ownership().is_backing_up_all());
+}
 
 TEST_F(MixThreadPairTest, HellosOfOtherSendersDoNotLockOutAMember) {
   for (int count = 0; count < 1000; ++count) {
