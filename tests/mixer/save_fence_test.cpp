@@ -61,6 +61,9 @@ TEST_F(SaveFenceTest, CutOffPrimarySavesNothingAfterItsSuccessorsMute) {
 }
 
 TEST_F(SaveFenceTest, CutOffPrimaryWithEtcdSavesNothingAfterItsSuccessorsMute) {
+  // The primary's last write, which records this cut, precedes the successor's claim.
+  network.add_partition({"mixer-0"}, {"mixer-1", "mixer-2"});
+  cluster.run_for(5s);
   EXPECT_EQ(count_muted_frames({get_mixer_id(0)}, true), 0);
 }
 
