@@ -23,10 +23,10 @@ one heartbeat later, or 240 ms if that beacon is lost.
 **Still possible.** A mixer cannot check an alarm, so a member can still cause a backup and a handover. It can also name
 a dead standby in an epoch, once in 2 s, while that standby is listed.
 
-**Repeated alarms (partly fixed).** A false alarm moved the room every 4.5 s. Each mixer now remembers the room's last two moves. If both were within 90 s, one member's alarm
+**Repeated alarms (partly fixed).** A false alarm moved the room every 4.5 s. A mixer now remembers that it took the room for one. For the next 150 s, such an alarm
 must last 45 s. A backup serves that member meanwhile, and the 45 s end before the primary frees its seat. The cost is that an honest member who is cut from the primary
 of such a room saves nothing for that long, so a take that stops then gets its frames in a later revision.
-`SingingRoom.AlarmsThatFollowEachPrimaryMoveTheRoomOnlyEvery45Seconds` has 5 moves in 175 s.
+`SingingRoom.AlarmsThatFollowEachPrimaryMoveTheRoomOnlyEvery45Seconds` allows 6 moves in 175 s, where there were 35. The first version counted every move (MISS-69).
 
 **No complete fix exists.** A member who drops its own packets to and from the primary is cut from it, and no mixer can tell who dropped them. For a member who is cut off,
 the promised gap needs the others' audio at the standby (MISS-2), and saving needs a primary that the member reaches. Only relaying frames between mixers would spare the uplinks and the

@@ -199,6 +199,21 @@ TEST_F(SingingRoom, OneSingerWhoIsCutFromThePrimaryIsStillHeardAndSaved) {
   stop_and_expect_whole_take();
 }
 
+TEST_F(SingingRoom, FailoversDoNotDelayTheMoveForASingerWhoIsCutFromThePrimary) {
+  for (int count = 0; count < 2; ++count) {
+    simulator::Process& process = cluster.get_placed_mixer(kRoom, 0).node.process;
+    process.pause();
+    cluster.run_for(500ms);
+    process.resume();
+    cluster.run_for(8s);
+  }
+  const MixerHost& primary = cluster.get_placed_mixer(kRoom, 0);
+  cluster.simulation.network.add_partition({"second"}, {primary.node.process.get_host()});
+  cluster.run_for(8s);
+  EXPECT_NE(&cluster.get_placed_mixer(kRoom, 0), &primary);
+  stop_and_expect_whole_take();
+}
+
 TEST_F(SingingRoom, AlarmsThatFollowEachPrimaryMoveTheRoomOnlyEvery45Seconds) {
   const auto get_primary_id = [&] {
     return cluster.get_placed_mixer(kRoom, 0).node.process.get_host();
@@ -214,7 +229,7 @@ TEST_F(SingingRoom, AlarmsThatFollowEachPrimaryMoveTheRoomOnlyEvery45Seconds) {
     cluster.simulation.network.heal_partition(partition);
     partition = cluster.simulation.network.add_partition({"second"}, {primary_id});
   }
-  EXPECT_LE(move_count, 5);
+  EXPECT_LE(move_count, 3 + 175s / 45s) << "the first move to each mixer is quick";
   EXPECT_LE(get_longest_gap(), 300ms);
   EXPECT_EQ(second->session->get_member().join_sequence(), join_sequence);
   cluster.simulation.network.heal_partition(partition);

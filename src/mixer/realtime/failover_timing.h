@@ -35,7 +35,7 @@ inline constexpr Duration kSlowTransferTimeout = 4 * kOwnershipTimeout;
 /// A partition between the primary and one member moves the room after this long. Until then a
 /// backup serves all members, and only that member's saving waits.
 inline constexpr Duration kPartitionTransferTimeout = 4 * kSlowTransferTimeout;
-/// The same for a room that has just moved twice, because the member's alarm may be false. It ends
+/// The same for a second such move to one mixer, because the member's alarm may be false. It ends
 /// before the primary frees the seat of a silent member.
 inline constexpr Duration kRepeatedPartitionTransferTimeout = 45s;
 

@@ -15,6 +15,8 @@ constexpr int64_t kClockRateTolerance = 1000;
 constexpr Duration kUnclaimedMixTimeout = 250ms;
 /// Outlasts one lost periodic beacon.
 constexpr Duration kBeaconLifetime = 600ms;
+/// Outlasts a repeated transfer to each of the room's three mixers.
+constexpr Duration kPartitionTransferLifetime = 150s;
 
 bool has_mixer(const RoomView& view, uint32_t mixer_id) {
   return std::ranges::find(view.mixers, mixer_id, &RoomView::Mixer::id) != view.mixers.end();
@@ -33,8 +35,6 @@ void RoomOwnership::raise_epoch(Time now, protocol::Epoch epoch) {
   if (epoch <= epoch_) return;
   // A former primary's clock is right, so a beacon that was held up must not move it.
   if (is_primary()) last_beacon_ = now;
-  if (epoch_ != 0 && protocol::get_primary_id(epoch) != protocol::get_primary_id(epoch_))
-    move_times_ = {now, move_times_.front()};
   epoch_ = epoch;
   epoch_change_time_ = now;
   // Another mixer's takeover ends no backup, because a new member may have reached only this one.
@@ -143,7 +143,7 @@ std::optional<StandbyStatus> RoomOwnership::get_standby_status(Time now,
                                                      : now - epoch_change_time_,
       .epoch_age = now - epoch_change_time_,
       .transfer_order = static_cast<double>(room_id_ % kTransferOrderCount) / kTransferOrderCount,
-      .has_moved_often = move_times_.back() > now - 2 * kRepeatedPartitionTransferTimeout};
+      .has_recent_partition_transfer = partition_transfer_time_ > now - kPartitionTransferLifetime};
   for (const RoomView::Mixer& mixer : view.mixers) {
     if (mixer.id == context_.own_id) return status;
     if (is_live_standby(now, mixer.id)) status.is_next_in_rank = false;
@@ -193,6 +193,7 @@ bool RoomOwnership::evaluate_standby(Time now, bool is_tick_due, bool is_healthy
   if (action == StandbyAction::kTakeOver || action == StandbyAction::kHandOver) {
     ++(action == StandbyAction::kTakeOver ? context_.counters.takeovers
                                           : context_.counters.handovers);
+    if (action == StandbyAction::kHandOver && needs_all_streams_) partition_transfer_time_ = now;
     raise_epoch(now, protocol::make_next_epoch(epoch_, context_.own_id));
     return false;
   }

@@ -115,8 +115,8 @@ class RoomOwnership {
   Time command_timeout_time_ = Time::min();
   /// When the rules last asked for a backup.
   Time backup_request_time_;
-  /// Of the last changes of primary, newest first.
-  std::array<Time, 2> move_times_{Time::min(), Time::min()};
+  /// When this mixer last took the room for a member who was cut off from the primary.
+  Time partition_transfer_time_ = Time::min();
 };
 
 }  // namespace cuckoo::mixer

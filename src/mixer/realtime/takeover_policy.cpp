@@ -175,8 +175,9 @@ StandbyAction choose_standby_action(Time now, const StandbyStatus& standby,
   if (evidence.count_transfers({}) >= std::max<size_t>(standby.member_count, 1) ||
       evidence.count_transfers(standby.is_next_in_rank ? -kOwnershipTimeout : Duration()) > 0)
     return StandbyAction::kHandOver;
-  const Duration partition_timeout =
-      standby.has_moved_often ? kRepeatedPartitionTransferTimeout : kPartitionTransferTimeout;
+  const Duration partition_timeout = standby.has_recent_partition_transfer
+                                         ? kRepeatedPartitionTransferTimeout
+                                         : kPartitionTransferTimeout;
   if (standby.is_healthy && evidence.has_partitioned_member(partition_timeout) &&
       evidence.are_all_streaming())
     return StandbyAction::kHandOver;

@@ -52,8 +52,8 @@ struct StandbyStatus {
   double transfer_order = 0;
   /// This standby has full health, so it would keep the room.
   bool is_healthy = true;
-  /// The primary has changed twice within twice kRepeatedPartitionTransferTimeout.
-  bool has_moved_often = false;
+  /// This mixer has lately taken the room for a member who was cut off from the primary.
+  bool has_recent_partition_transfer = false;
 };
 
 /// The states of the table in docs/failover.md.
