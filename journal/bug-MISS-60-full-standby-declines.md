@@ -19,3 +19,4 @@ its limit still declines a room with members.
 **A primary without the stores.** The tester also saw 2 or 3 of 112 rooms stay on mixers that were cut from the stores. Such a primary has etcd, so it now replaces a standby
 that is at its seat limit by the peer with the most seats below its own (`Admission.RoomLeavesAPrimaryWithoutStoresAlthoughItsStandbysAreFull`). If no peer has any, the room stays
 and its clients keep their frames, because a move would degrade other rooms.
+`Admission.ExpectedFailureMiss60EveryPeerIsFull` shows that.

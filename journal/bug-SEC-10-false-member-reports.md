@@ -28,6 +28,6 @@ must last 45 s. A backup serves that member meanwhile, and the 45 s end before t
 of such a room saves nothing for that long, so a take that stops then gets its frames in a later revision.
 `SingingRoom.AlarmsThatFollowEachPrimaryMoveTheRoomOnlyEvery45Seconds` allows 6 moves in 175 s, where there were 35. The first version counted every move (MISS-69).
 
-**No complete fix exists.** A member who drops its own packets to and from the primary is cut from it, and no mixer can tell who dropped them. For a member who is cut off,
+**The rest was not built.** A member who drops its own packets to and from the primary is cut from it, and no mixer can tell who dropped them. For a member who is cut off,
 the promised gap needs the others' audio at the standby (MISS-2), and saving needs a primary that the member reaches. Only relaying frames between mixers would spare the uplinks and the
 move, and that is a new media path. A host or the backend can remove the member. `TakeoverExpectedFailureTest.Sec10FalseAlarmDoesNotMoveTheRoom` shows the first move.

@@ -381,6 +381,18 @@ TEST(Admission, RoomLeavesAPrimaryWithoutStoresAlthoughItsStandbysAreFull) {
     EXPECT_LE(get_reserved_seats(cluster, index), MixerCluster::kThreadSeatLimit) << index;
 }
 
+TEST(Admission, ExpectedFailureMiss60EveryPeerIsFull) {
+  MixerCluster cluster(3);
+  ASSERT_TRUE(cluster.create_room(1, 2));
+  cluster.run_for(2s);
+  RoomId room_id = 2;
+  for (const int index : {1, 2}) fill_reserve(cluster, cluster.mixers[index], room_id);
+  cluster.mixers[0].reaches_stores = false;
+  cluster.run_for(8s);
+  const MixerHost* primary = &cluster.get_placed_mixer(1, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(primary, &cluster.mixers[0]) << "MISS-60", "MISS-60");
+}
+
 TEST(Admission, DrainOfTheOnlyOtherRackMovesTheStandbysToThePrimarysRack) {
   for (const int rack_size : {2, 3}) {
     MixerCluster cluster(0);

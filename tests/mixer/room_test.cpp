@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "mixer/commands/room_record.h"
+#include "mixer/failover/peer_rpc.pb.h"
 #include "mixer/realtime/room_view.h"
 #include "protocol/room_state.h"
 #include "protocol/take_timeline.h"
@@ -235,6 +236,39 @@ TEST_F(SingingRoom, AlarmsThatFollowEachPrimaryMoveTheRoomOnlyEvery45Seconds) {
   cluster.simulation.network.heal_partition(partition);
   cluster.run_for(60s);
   stop_and_expect_whole_take();
+}
+
+TEST_F(SingingRoom, ExpectedFailureSec10FourthCutOfASingerMovesTheRoomLate) {
+  int move_count = 0;
+  for (int cut_count = 0; cut_count < 4; ++cut_count) {
+    const MixerHost& primary = cluster.get_placed_mixer(kRoom, 0);
+    const auto partition =
+        cluster.simulation.network.add_partition({"second"}, {primary.node.process.get_host()});
+    cluster.run_for(8s);
+    move_count += &cluster.get_placed_mixer(kRoom, 0) != &primary;
+    cluster.simulation.network.heal_partition(partition);
+    cluster.run_for(3s);
+  }
+  EXPECT_GE(move_count, 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(move_count, 4) << "SEC-10", "SEC-10");
+}
+
+TEST_F(SingingRoom, ExpectedFailureMiss61NoCoordinatorReachesThePrimary) {
+  cluster.simulation.network.add_partition({"mixer-0"},
+                                           {"mixer-1", "mixer-2", "mixer-3", "backend"});
+  cluster.run_for(10min);
+  pb::RoomClockRequest request;
+  request.set_room_id(kRoom);
+  std::set<Duration> room_times;
+  const pb::Placement placement = cluster.read_record(kRoom).state().placement();
+  std::vector<Future<Result<pb::RoomClock>>> replies;
+  for (const pb::MixerEndpoint& endpoint : placement.mixers())
+    replies.push_back(first->node.transport.call<pb::RoomClock>(endpoint.node_id(), request, 1s));
+  for (auto& reply : replies)
+    room_times.emplace(cluster.simulation.world.wait_for(reply)->room_time_ns());
+  const double drift_ms = to_milliseconds(*room_times.rbegin() - *room_times.begin());
+  std::cout << "drift: " << drift_ms << " ms\n";
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(drift_ms, 3) << "MISS-61", "MISS-61");
 }
 
 TEST_F(SingingRoom, ExpectedFailureMiss2GapOfACutOffSingerWithLongRoundTrips) {
