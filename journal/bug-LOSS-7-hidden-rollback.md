@@ -64,7 +64,7 @@ So a slow store now does delay saves, which S20 rules out, by the time of the co
 `HiddenRollback.FirstRevisionHasAnUpload`, `FirstRevisionHasTheChunkOfADeadMixer` and
 `MarkThatArrivesAfterTheComparisonWithdrawsTheTrust`, and `Fault.OutageOfEtcdBesideADeadStoreDelaysOnlyTheFirstSaves`.
 `HiddenRollback.MixerRecordsItsMarksWhenEtcdReturns`, the three `*Records*AfterALossOfEtcd` and `KeptMarks.*` test the second review's runs.
-`models/take_store.pml` fails with `IGNORES_RECORDED_MARKS` or `MIXER_RECORDS_NO_MARKS`. The three `HiddenRollback.KnownIssue*` tests
+`models/take_store.pml` fails with `IGNORES_RECORDED_MARKS` or `MIXER_RECORDS_NO_MARKS`. The `HiddenRollback.KnownIssue*` tests
 show what remains.
 
 `Revision.AdditionSurvivesAWipeWhileEtcdIsDown` and `Trust.RolledBackStoreAnswersNoReadWithAPeerThatMissedTheDeletion`
@@ -97,6 +97,9 @@ The proof does not cover these runs with four or more stores, which remain open:
 - The two stores that the writer chose fail it, while a third could have kept the marks, or they return while the writer runs. The writer does not retry them.
 - The store that kept the marks is down during the comparison. Waiting for it would stop every group that has one dead replica whenever a second store is dead.
 - A revision is read in the 100 ms before its sealer sends the marks, and etcd loses its data in that time. The model therefore checks only chunks with `HAS_MARK_KEEPER`.
+
+Only the second has an expected failure, `KeptMarks.KnownIssueRollbackStaysHiddenWhileTheKeeperIsDown`. Nor does the proof cover two limits of [WRONG-2's fix](bug-WRONG-2-revision-reused.md): a hidden revision
+gets 404 after B's return (an expected failure in `NumbersOfHiddenRevisionsAreNotReused`), and late clocks reuse its number (`KnownIssueStoresWithLateClocksReuseTheNumberOfAHiddenRevision`).
 
 ## Rejected options
 

@@ -63,5 +63,7 @@ That requirement failed 4 of 1,277 seeds without a planted fault. One copy of a 
 replicas written off. Repair now asks lost stores too. After that, 10,000 new seeds passed. One in 25 has outages of up to an hour, and the others
 of up to 80 s with a `lost_timeout_s` of 20.
 
+Of the seeds 57000001 to 57010000, chosen beforehand, 3,912 ran before time ran out, and none failed: 1,622 on 092e38a, 741 on a draft of the rebuild version, and the rest on d669639b and 05ade062.
+
 With singing rooms (`seeds --store-outages`), 200 seeds lost no frame. The price showed there: a damaged store is unverified for all its groups until it has heard every
 peer, so takes wait as long as one of them is silent, and then for any that fell silent meanwhile. Trust per group would shorten that, and is not built.

@@ -19,6 +19,9 @@
 // does, and reads may go back only at that comparison. A mark counts as recorded if its writer
 // reaches etcd before it dies. journal/bug-LOSS-7-hidden-rollback.md has the proof.
 //
+// REVISION_FLOOR is constant, which assumes that the store's clock is past the take's start. Reads
+// of an earlier revision by its number are left out.
+//
 // Proposals are ordered by ballot here, which suffices for one loss of etcd. seal_order.pml has
 // the order that the stores use.
 //

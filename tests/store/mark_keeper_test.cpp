@@ -1,5 +1,7 @@
 // A store outside a group reveals a rollback of which neither etcd nor a writer has a mark.
 
+#include <gtest/gtest-spi.h>
+
 #include "store/replica/take_table.h"
 #include "tests/store/store_cluster.h"
 
@@ -27,19 +29,20 @@ class KeptMarks : public testing::Test {
   }
 
   /// Restarts every store but store 1, which has the only other copy.
-  void expect_rollback_to_be_detected() {
+  bool is_rollback_detected(bool is_keeper_down = false) {
     for (const size_t index : {0, 1, 3}) cluster_.kill_store(index);
     network_.add_partition({"mixer-0", "client"}, {"store-0", "etcd-0", "etcd-1", "etcd-2"});
     cluster_.run_for(6s);
     network_.heal_partition(partition_);
     cluster_.stores[0].disk.restore_image(old_image_);
     for (const size_t index : {0, 2, 3}) cluster_.start_store(index);
+    if (is_keeper_down) cluster_.kill_store(3);
     simulator::Node node(cluster_.simulation, "client-1");
     const std::unique_ptr<StoreClient> client = create_store_client(node.get_environment());
     cluster_.run_for(6min);
-    EXPECT_TRUE(
-        cluster_.wait_for(client->get_manifest(take_id_)).has_error(ErrorCode::kUnavailable));
+    const Result<pb::Manifest> manifest = cluster_.wait_for(client->get_manifest(take_id_));
     node.process.kill();
+    return manifest.has_error(ErrorCode::kUnavailable);
   }
 
   StoreCluster cluster_{4};
@@ -53,13 +56,20 @@ TEST_F(KeptMarks, RevealTheLossOfAChunkThatWasSavedWithoutEtcd) {
   network_.add_partition({"mixer-0"}, {"etcd-0", "etcd-1", "etcd-2"});
   cluster_.append_range(take_id_, 20, 40);
   ASSERT_TRUE(cluster_.wait_until_saved(1s));
-  expect_rollback_to_be_detected();
+  EXPECT_TRUE(is_rollback_detected());
 }
 
 TEST_F(KeptMarks, RevealTheLossOfADeletionAfterALossOfEtcd) {
   ASSERT_TRUE(cluster_.wait_for(cluster_.get_client().delete_take(take_id_)));
   cluster_.simulation.etcd.lose_all_data();
-  expect_rollback_to_be_detected();
+  EXPECT_TRUE(is_rollback_detected());
+}
+
+TEST_F(KeptMarks, KnownIssueRollbackStaysHiddenWhileTheKeeperIsDown) {
+  ASSERT_TRUE(cluster_.wait_for(cluster_.get_client().delete_take(take_id_)));
+  cluster_.simulation.etcd.lose_all_data();
+  const bool is_detected = is_rollback_detected(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_detected) << "WRONG-1", "WRONG-1");
 }
 
 TEST_F(KeptMarks, DoNotOutliveTheRebuildOfTheirDisk) {

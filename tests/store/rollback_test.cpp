@@ -44,7 +44,10 @@ class HiddenRollback : public testing::Test {
     cluster_.run_for(6s);
     network_.heal_partition(partition_);
     cluster_.stores[0].disk.restore_image(old_image_);
-    for (const size_t index : {0, 2}) cluster_.start_store(index);
+    for (const size_t index : {0, 2}) {
+      cluster_.start_store(index);
+      if (clock_offset_ != 0s) cluster_.stores[index].node->process.jump_wall_clock(clock_offset_);
+    }
   }
 
   /// The client cannot show its marks until the stores have had the time to become verified.
@@ -118,6 +121,8 @@ class HiddenRollback : public testing::Test {
   simulator::Network::PartitionId mixer_partition_{};
   simulator::Network::PartitionId client_partition_{};
   harness::SimulatedDisk::Image old_image_;
+  /// Of the stores that roll_back() starts.
+  Duration clock_offset_{};
 };
 
 TEST_F(HiddenRollback, FirstRevisionHasAnUpload) {
@@ -228,6 +233,8 @@ TEST_F(HiddenRollback, NumbersOfHiddenRevisionsAreNotReused) {
     return cluster_.wait_for(client_.get_manifest(take_id_, revision));
   };
   EXPECT_EQ(get_manifest(1)->DebugString(), first_manifest);
+  const bool is_hidden_revision_readable = static_cast<bool>(get_manifest(3));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_hidden_revision_readable) << "WRONG-2", "WRONG-2");
   for (const uint32_t revision : {2, 3})
     EXPECT_TRUE(get_manifest(revision).has_error(ErrorCode::kNotFound));
   EXPECT_EQ(get_manifest(get_manifest(kNewestRevision)->revision() - 1)->stems(0).frame_count(),
@@ -236,6 +243,25 @@ TEST_F(HiddenRollback, NumbersOfHiddenRevisionsAreNotReused) {
   ASSERT_TRUE(cluster_.wait_for(client_.erase_user("user-1")));
   cluster_.run_for(10s);
   EXPECT_EQ(cluster_.read_take(take_id_)->size(), 30);
+}
+
+TEST_F(HiddenRollback, KnownIssueStoresWithLateClocksReuseTheNumberOfAHiddenRevision) {
+  seal_take();
+  hide_writes();
+  ASSERT_TRUE(cluster_.upload_range(take_id_, 20, 25));
+  cluster_.run_for(4s);
+  ASSERT_EQ(cluster_.wait_for(client_.get_manifest(take_id_, 2))->stems(0).frame_count(), 25);
+  clock_offset_ = -1h;
+  ASSERT_TRUE(read_after_loss_of_all_marks());
+  cluster_.append_range(take_id_, 30, 40);
+  cluster_.run_for(20s);
+  simulator::Node node(cluster_.simulation, "client-2");
+  const std::unique_ptr<StoreClient> client = create_store_client(node.get_environment());
+  cluster_.run_for(1s);
+  const Result<pb::Manifest> manifest = cluster_.wait_for(client->get_manifest(take_id_, 2));
+  node.process.kill();
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(!manifest || manifest->stems(0).frame_count() == 25) << "WRONG-2", "WRONG-2");
 }
 
 TEST_F(HiddenRollback, NumberOfAHiddenFirstRevisionIsNotReused) {
