@@ -18,6 +18,7 @@ etcd reads its record every 500 ms while a standby is lost and a member has just
 **Remaining.**
 - Two of a room's mixers, two of its stores and half of the peers can be on the side without etcd. They see exactly what they would if etcd were down and one mixer dead, when the room
   must keep saving. The third mixer sees what it would if two were dead, when commands must apply. So no fence keeps both promises.
+  This is a choice: for two mixers, saving without etcd comes before excluding those frames, and for one mixer it does not.
   `SaveFenceTest.ExpectedFailureLoss33TwoMixersAndTheStoresAreCutOff` shows it.
 - The fence needs the time in which a node notices a loss of etcd: about 0.9 s, and 2.3 s from 300 nodes up. A mute or second join within that time can still be missed for the rest of it.
 

@@ -67,6 +67,10 @@ TEST_F(SaveFenceTest, CutOffPrimaryWithEtcdSavesNothingAfterItsSuccessorsMute) {
   EXPECT_EQ(count_muted_frames({get_mixer_id(0)}, true), 0);
 }
 
+TEST_F(SaveFenceTest, PrimaryWithEtcdThatIsCutOffAtOnceSavesNothingAfterTheMute) {
+  EXPECT_EQ(count_muted_frames({get_mixer_id(0)}, true), 0);
+}
+
 TEST_F(SaveFenceTest, CutOffStandbyThatTakesOverSavesNothingAfterThePrimarysMute) {
   EXPECT_EQ(count_muted_frames({get_mixer_id(1)}), 0);
 }
