@@ -111,7 +111,7 @@ CuckooResult cuckoo_set_device_latency(CuckooClient* client, double input_ms, do
  * the unmute, so `input_ms` later. */
 void cuckoo_set_muted(CuckooClient* client, bool is_muted);
 /* The backing track's position in the first sample of the newest output block, which sounds
- * `output_ms` after its callback. -1 while no song plays. */
+ * `output_ms` after its callback. A dropout holds the position. -1 while no song plays. */
 int64_t cuckoo_get_backing_position(const CuckooClient* client);
 
 typedef enum CuckooCommand {

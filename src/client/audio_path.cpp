@@ -1,6 +1,7 @@
 #include "client/audio_path.h"
 
 #include "base/check.h"
+#include "client/backing_position.h"
 
 namespace cuckoo::client {
 namespace {
@@ -44,13 +45,19 @@ bool AudioPath::process_block(Time callback_time, DeviceLatency latency,
   std::ranges::fill(output, 0.0F);
   std::ranges::fill(side, 0.0F);
   std::ranges::fill(positions, SongPosition());
-  if (remaining_fade_samples_ <= 0) return false;
+  if (remaining_fade_samples_ <= 0) {
+    backing_position_ = {};
+    return false;
+  }
   bool has_captured = false;
   if (timing.is_running && timing.is_singer) {
     singer_.render_block(timing, block_, mid, side, positions);
     has_captured = queue_captured_frames(timing);
   }
   player_.render_block(timing, block_, mid, side, positions);
+  if (!positions.empty())
+    backing_position_ =
+        choose_backing_position(backing_position_, positions[0], timing, callback_time);
   decode_mid_side(side, output);
   limiter_.limit_block(output, channel_count);
   if (timing.has_ended) {

@@ -25,6 +25,8 @@ class AudioPath {
   /// output samples as it can hold. Returns whether a frame now waits for exchange_with().
   bool process_block(Time callback_time, DeviceLatency latency, std::span<const float> input,
                      std::span<float> output, std::span<SongPosition> positions);
+  /// Audio thread: the position of the last block that was given `positions`.
+  [[nodiscard]] SongPosition get_backing_position() const { return backing_position_; }
 
   /// Network thread: the sink to construct the Client with.
   Client::MixFrameSink get_mix_frame_sink();
@@ -70,6 +72,7 @@ class AudioPath {
   session::AudioReport sent_report_;
 
   DeviceBlock block_;
+  SongPosition backing_position_;
   SampleRateMonitor rate_monitor_;
   /// Counts down once the session has ended.
   int remaining_fade_samples_ = song_clock::kFadeSamples;

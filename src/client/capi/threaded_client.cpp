@@ -120,7 +120,8 @@ void ThreadedClient::process_block(client::DeviceLatency latency, std::span<cons
   std::array<client::SongPosition, 1> positions;
   const bool has_captured = audio_path_.process_block(
       callback_clock_.filter_time(loop_.now(), input.size()), latency, input, output, positions);
-  backing_position_ = positions[0].is_in_song() ? static_cast<int64_t>(positions[0].samples) : -1;
+  const client::SongPosition position = audio_path_.get_backing_position();
+  backing_position_ = position.is_in_song() ? static_cast<int64_t>(position.samples) : -1;
   if (has_captured) wakeup_pipe_.wake_loop();
 }
 
