@@ -32,6 +32,8 @@ constexpr Duration kMaxMeasurementSpan = 800ms;
 constexpr Duration kProvenSlowPeriod = 15s;
 constexpr Duration kRouteChangeMemory = 10s;
 constexpr int kMaxRecentRouteChanges = 3;
+/// A stream to a standby ignores the limit, so the delivered rate may never fall to it.
+constexpr int kMaxIgnoredBackoffs = 6;
 
 constexpr double kBackoffFactor = 0.85;
 constexpr double kDrainFactor = 0.5;
@@ -133,13 +135,16 @@ void CongestionController::respond_to_standing_queue(Time now) {
   }
   // A longer route is one step of the delay, and loses nothing.
   const size_t step_count = intervals_.size() - 1;
-  const bool is_proven =
-      has_trend(1, step_count) || (is_long && has_trend(-1, step_count)) || has_steady_loss();
+  // At this delay, the link has just carried more than one copy without steady loss.
+  const bool is_loss_random = is_limit_tentative_ && rate_ > single_copy_rate_;
+  const bool is_proven = has_trend(1, step_count) || (is_long && has_trend(-1, step_count)) ||
+                         (has_steady_loss() && !is_loss_random);
   const bool is_creeping = recent_route_change_count_ >= kMaxRecentRouteChanges &&
                            now - last_route_change_time_ < kRouteChangeMemory;
   if (!is_proven && std::chrono::abs(growth) <= tolerance &&
       backoff_count_ >= (is_limit_tentative_ ? 1 : 2) &&
-      kMeasurementTolerance * delivered_rate <= std::max(*rate_, min_stream_rate_))
+      (kMeasurementTolerance * delivered_rate <= std::max(*rate_, min_stream_rate_) ||
+       backoff_count_ >= kMaxIgnoredBackoffs))
     return accept_longer_route(now);
   is_limit_tentative_ = is_limit_tentative_ && !is_proven && !is_creeping;
   back_off(now, kBackoffFactor * delivered_rate, is_proven || is_creeping);
