@@ -21,4 +21,9 @@ concealment of 16 seeds rose from 4.7% to 9.1%; with a reset on congestion it is
 round trip of 170 ms with 15 ms of jitter the gap limit leaves no margin, and the uplink takes about 190 and 128 kbit/s.
 With 25 ms of jitter and 5% of loss the data saver takes about 121 (simulated, first version).
 
-`ClientLinkTest.ExpectedFailureMiss25UplinkRateWithJitterAndALongRoundTrip` is the expected failure.
+**Long round trips.** While false alarms are frequent, the client now omits as many repeats as keep it at 172 kbit/s. That link went from 187 to 170 kbit/s,
+with 0.4% concealed either way (simulated). It costs a few operations per datagram. Omitting only the standbys' repeats left 187, and one frame
+per alarm 185. Test: `ClientLinkTest.JitterAndALongRoundTripKeepTheUplinkWithinItsRate`.
+
+**Still open.** The data saver has no repeats to omit, and takes 131 kbit/s there. Later alarms would exceed the limit on a failover's gap.
+`ClientLinkTest.ExpectedFailureMiss25DataSaverWithJitterAndALongRoundTrip` is the expected failure.

@@ -259,13 +259,28 @@ TEST_F(ClientLinkTest, JitterKeepsTheUplinkWithinItsRates) {
   }
 }
 
-TEST_F(ClientLinkTest, ExpectedFailureMiss25UplinkRateWithJitterAndALongRoundTrip) {
-  simulate_scenario({.more = "[links.mobile]\ndelay_ms = 85\njitter_ms = 15\nloss_percent = 3",
-                     .room = "singers = { 2 = 1 }\nlinks = { mobile = 1 }\naudio_fraction = 0",
-                     .duration_s = 60});
+LinkScenario make_long_jittery_scenario(bool saves_data) {
+  return {.more = fmt::format(
+              "data_saver = {}\n[links.mobile]\ndelay_ms = 85\njitter_ms = 15\nloss_percent = 3",
+              saves_data),
+          .room = "singers = { 2 = 1 }\nlinks = { mobile = 1 }\naudio_fraction = 0",
+          .duration_s = 60};
+}
+
+TEST_F(ClientLinkTest, JitterAndALongRoundTripKeepTheUplinkWithinItsRate) {
+  simulate_scenario(make_long_jittery_scenario(false));
+  const double kbit_s = compute_uplink_kbit_s(get_singer(1));
+  fmt::print("{:.0f} kbit/s, {:.1f}% concealed\n", kbit_s,
+             measure_hearing(0, 1, 5s, 59s).concealed_percent);
+  EXPECT_LT(kbit_s, 175);
+  expect_complete_take();
+}
+
+TEST_F(ClientLinkTest, ExpectedFailureMiss25DataSaverWithJitterAndALongRoundTrip) {
+  simulate_scenario(make_long_jittery_scenario(true));
   const double kbit_s = compute_uplink_kbit_s(get_singer(1));
   fmt::print("{:.0f} kbit/s\n", kbit_s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(kbit_s, 175) << "MISS-25", "MISS-25");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(kbit_s, 110) << "MISS-25", "MISS-25");
 }
 
 /// The keys of a link that a singer changes to in mid-song, or has from the start.
