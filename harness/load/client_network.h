@@ -32,6 +32,9 @@ class ClientNetwork final : public session::ControlChannel, private PathSender {
 
   emulation::EmulatedLink& get_link() { return link_; }
   [[nodiscard]] bool is_online() const { return outage_count_ == 0; }
+  [[nodiscard]] bool is_offline() const override {
+    return !is_online() || coordinators_->is_offline();
+  }
   /// Null after close_sockets().
   [[nodiscard]] const DatagramSender* get_socket() const { return socket_.get(); }
 

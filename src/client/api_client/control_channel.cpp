@@ -50,6 +50,8 @@ class HttpControlChannel final : public session::ControlChannel {
         {.hedge_delay = hedge_delay, .timeout = 3 * hedge_delay, .retries_conflict = true});
   }
 
+  [[nodiscard]] bool is_offline() const override { return pool_.is_offline(); }
+
  private:
   CoordinatorPool pool_;
   /// Of the last join request.

@@ -25,6 +25,7 @@ struct CoordinatorPool::State {
   std::vector<std::string> origins;
   std::string authorization;
   size_t preferred_index = 0;
+  bool is_offline = false;
 };
 
 /// One request, sent to each coordinator at most once.
@@ -71,6 +72,7 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
 
   void finish_attempt(size_t origin_index, Result<http::Response> response) {
     --pending_count_;
+    pool_->is_offline = !response;
     if (response && response->status / 100 == 2) {
       const Status validity = validate_response_ ? validate_response_(*response) : Status();
       if (validity) {
@@ -149,6 +151,8 @@ Future<Result<http::Response>> CoordinatorPool::send_request(
   return std::make_shared<Call>(state_, std::move(request), policy, std::move(validate_response))
       ->start_call();
 }
+
+bool CoordinatorPool::is_offline() const { return state_->is_offline; }
 
 Status CoordinatorPool::parse_response(const http::Response& response,
                                        google::protobuf::Message& body) {

@@ -55,6 +55,9 @@ class CoordinatorPool {
         }));
   }
 
+  /// True if the last attempt of any call got no response at all.
+  [[nodiscard]] bool is_offline() const;
+
  private:
   struct State;
   class Call;

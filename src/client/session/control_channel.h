@@ -12,6 +12,8 @@ class ControlChannel : public spool::UploadChannel {
   virtual Future<Result<pb::JoinGrant>> join_room(pb::JoinRequest request) = 0;
   /// Any error but kUnknownOutcome means that this call did not and will not apply the command.
   virtual Future<Result<pb::RoomEvent>> send_command(pb::Command command) = 0;
+  /// True if the last attempt of any call got no response at all.
+  [[nodiscard]] virtual bool is_offline() const { return false; }
 };
 
 }  // namespace cuckoo::session

@@ -18,6 +18,8 @@ constexpr Duration kMinJoinBackoff = 250ms;
 constexpr Duration kMaxJoinBackoff = 2s;
 /// Applies while the mixers lack only etcd, because in its outage every client of the cluster asks.
 constexpr Duration kMaxJoinBackoffWithoutEtcd = 8s;
+/// Applies once an offline member has lost its seat, because then no mixer shows that it is back.
+constexpr Duration kMaxOfflineJoinBackoff = 500ms;
 /// A first join is given up after this long. A resumption never is.
 constexpr Duration kFirstJoinTimeout = 15s;
 /// A member that has not heard from a mixer this long after its first join has no path to one.
@@ -231,6 +233,9 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
   }
 
   [[nodiscard]] Duration get_max_join_backoff() const {
+    if (has_joined() && get_primary_silence() > protocol::kMemberTimeout &&
+        control_channel_.is_offline())
+      return kMaxOfflineJoinBackoff;
     const bool lacks_only_etcd = has_joined() && needs_rejoin() && !has_lost_room();
     return lacks_only_etcd ? kMaxJoinBackoffWithoutEtcd : kMaxJoinBackoff;
   }
