@@ -6,6 +6,7 @@
 #include <cmath>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "app/decoder/flac_decoder.h"
 #include "app/decoder/input_file.h"
@@ -89,13 +90,16 @@ class FileDecoder {
       }
       if (shows_damage(*packet)) return make_corruption_error(AVERROR_INVALIDDATA);
       if (std::exchange(is_first, false)) inspect_first_packet(*packet);
-      if (Status status = decode_packet(packet.get()); !status) return status;
+      pending_packets_.emplace_back(av_packet_clone(packet.get()));
+      if (awaits_first_picture()) continue;
+      if (Status status = decode_pending_packets(); !status) return status;
     }
     // Tags after the last frame make the demuxers of bare streams fail.
     if (code != AVERROR_EOF && !is_container("aac") && !is_container("mp3")) {
       return make_corruption_error(code);
     }
-    Status status = decode_packet(nullptr);
+    Status status = decode_pending_packets();
+    if (status) status = decode_packet(nullptr);
     if (status) status = writer_.flush_samples();
     return status ? check_length() : status;
   }
@@ -151,6 +155,20 @@ class FileDecoder {
       first_timestamps_.emplace(stream.index, packet.pts);
   }
 
+  /// In Matroska, the first picture sets the origin, and can follow the first audio packets.
+  [[nodiscard]] bool awaits_first_picture() const {
+    constexpr size_t kMaxPendingPackets = 16;
+    return is_first_frame_ && is_container("matroska") && has_video() &&
+           first_timestamps_.empty() && pending_packets_.size() < kMaxPendingPackets;
+  }
+
+  Status decode_pending_packets() {
+    for (const auto& packet : std::exchange(pending_packets_, {})) {
+      if (Status status = decode_packet(packet.get()); !status) return status;
+    }
+    return {};
+  }
+
   void inspect_first_packet(const AVPacket& packet) {
     has_stated_delay_ =
         av_packet_get_side_data(&packet, AV_PKT_DATA_SKIP_SAMPLES, nullptr) != nullptr;
@@ -160,6 +178,10 @@ class FileDecoder {
     has_ffmpeg_signature_ = bytes.find("Lavc") != std::string_view::npos ||
                             bytes.ends_with("\x01\x18\x20\x07") ||
                             bytes.ends_with("\x21\x10\x04\x60\x8C\x1C");
+    // mkvmerge keeps the silent frame with an MP3 file's header, whose tag ends within 42 bytes.
+    const std::string_view head = bytes.substr(0, 42);
+    has_mp3_header_frame_ =
+        head.find("Xing") != std::string_view::npos || head.find("Info") != std::string_view::npos;
   }
 
   [[nodiscard]] std::string_view get_codec_configuration() const {
@@ -225,7 +247,8 @@ class FileDecoder {
     constexpr int kLameDelay = 1105;
     if (has_stated_delay_) return 0;
     double delay = has_one_frame_wma_delay() ? frame_->nb_samples : 0;
-    if (codec_->codec_id == AV_CODEC_ID_MP3) delay = kLameDelay;
+    if (codec_->codec_id == AV_CODEC_ID_MP3)
+      delay = kLameDelay + (has_mp3_header_frame_ ? frame_->nb_samples : 0);
     if (codec_->codec_id == AV_CODEC_ID_AAC) delay = estimate_aac_delay();
     return delay / std::max(frame_->sample_rate, 1);
   }
@@ -320,7 +343,10 @@ class FileDecoder {
     // A muxer puts the delay before the track's start wherever the timeline has space for it.
     const double max_lead_s =
         has_timeline() && !may_keep_reorder_delay(origin_s) ? kMaxLeadS : kTimestampToleranceS;
-    if (packet_time_s - origin_s > max_lead_s) {
+    // mkvmerge drops the packets of a stated delay, and gives the next one its real time.
+    const bool is_exact =
+        is_container("matroska") && !has_video() && codec_->codec_id == AV_CODEC_ID_AAC;
+    if (packet_time_s - origin_s > (is_exact ? kEditListResolutionS : max_lead_s)) {
       output_start_s_ = origin_s;
       return write_gap(time_s - origin_s);
     }
@@ -423,6 +449,7 @@ class FileDecoder {
   AVStream* stream_ = nullptr;
   LibavPointer<AVCodecContext, avcodec_free_context> codec_;
   LibavPointer<AVFrame, av_frame_free> frame_{av_frame_alloc()};
+  std::vector<LibavPointer<AVPacket, av_packet_free>> pending_packets_;
   /// An error that counts only if more audio follows it.
   std::optional<int> interior_error_code_;
   std::optional<double> next_time_s_;
@@ -436,6 +463,7 @@ class FileDecoder {
   std::map<int, int64_t> first_timestamps_;
   bool has_placeholder_size_ = false;
   bool has_stated_delay_ = false;
+  bool has_mp3_header_frame_ = false;
   bool has_ffmpeg_signature_ = false;
   bool is_first_frame_ = true;
   MonoWriter& writer_;

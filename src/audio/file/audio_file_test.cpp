@@ -321,6 +321,23 @@ TEST_F(AudioTimelineTest, TheDelayInAnItunesTagIsRemovedBesideOtherStreams) {
   }
 }
 
+TEST_F(AudioTimelineTest, TheLayoutsOfMkvmergeAreAligned) {
+  for (const char* arguments :
+       {// The first two packets are dropped, and the third keeps its time.
+        "-c:a aac -bsf:a 'noise=drop=lt(n\\,2)'",
+        // The first picture is at 67 ms, and is stored after the first audio packet.
+        "-f lavfi -i testsrc=d=6:s=64x64:r=30 -c:v libx264 -bf 0 -c:a aac -output_ts_offset "
+        "0.067"}) {
+    encode_voice(fmt::format("{} -f matroska", arguments));
+    EXPECT_NEAR(measure_delay_ms(), 0, 2) << arguments;
+  }
+  // The first frame is silent, and has the tag of a header.
+  encode_voice("-af adelay=1152S -c:a libmp3lame -b:a 128k -f matroska");
+  std::string content = read_content();
+  write_content(content.replace(content.find("\xFF\xFB\x94") + 21, 4, "Info"));
+  EXPECT_NEAR(measure_delay_ms(), 0, 2);
+}
+
 TEST_F(AudioTimelineTest, ALateTrackKeepsItsDistanceFromH264InMatroska) {
   for (const char* arguments : {"", "-avoid_negative_ts make_zero"}) {
     for (const int frame_rate : {5, 25}) {
