@@ -7,10 +7,12 @@ and deleted the log, so a take that was a minute old stayed incomplete for good.
 
 **Cause.** The fix of LOSS-24 still gave up a log without frames on a 401, so that a retired secret would not keep uploads unavailable.
 
-**Fix.** Only 403, or 404 after 8 days, deletes a log. After three 401s in a row, a recovered log that has no frames and has expired by the
-device's clock no longer counts as pending. It stays on the disk, and each launch tries it again.
+**Fix.** Only 403, or 404 after 8 days, deletes a log. Once a launch has had two 401s, a recovered log whose token was rejected, and that has no frames and
+has expired by the device's clock, no longer counts as pending. It stays on the disk, and each launch tries the newest such logs again.
+The first version needed three 401s per log and launch; an independent tester showed that three kills then kept every upload of 2 s unavailable
+(`retired_token_keeps_upload_unavailable.py`).
 
-**Cost.** After a secret is retired, such a log stays for good, and costs three requests and about a second per launch.
+**Cost.** A new field in the checkpoint. After a secret is retired, such logs stay for good, and together cost two requests per launch.
 With a wrong clock, the rejected upload returns `CUCKOO_OK`, and the take is complete only after the next one.
 
 **Tests.** `SpoolTest.AnExpiredDeclarationWhoseTokenIsRejectedWaitsForTheNextLaunch`, which replaces a test that expected the deletion, and

@@ -14,3 +14,7 @@ The same calls were then 0.13 s and 0.00 s late.
 
 **Tests.** `SpoolTest.ARecoveryPastItsDeadlineChangesNothing`, `ThreadedSpoolDirectoryTest.ReadsNoFileAfterItsDeadline`,
 `tests/repro/client/upload_exceeds_timeout.py`.
+
+**Regressions.** An independent tester found that a client created right after such a call skipped the subdirectory that was still being written. Its creation
+now waits up to 3 s for that (`client_after_upload_skips_spool.py`). An upload of an empty spool also synced a new subdirectory on the caller's thread; that sync
+is now queued with the first write (`empty_spool_upload_exceeds_timeout.py`).

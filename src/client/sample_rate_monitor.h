@@ -53,6 +53,7 @@ class SampleRateMonitor {
 
   /// Exceeds a hardware period, by which an exact device can gain slowly before it reverts.
   static constexpr double kMaxLeadSeconds = 0.03;
+  static constexpr double kMaxCatchUpSeconds = 15;
   static constexpr Duration kWindowDuration = 1s;
   static constexpr int kMinDeviatingWindowCount = 7;
   /// A window that is further from the typical one has a stall or a missed callback.
@@ -63,8 +64,11 @@ class SampleRateMonitor {
   std::optional<double> accumulate_lead(double deviation, double elapsed_s) {
     lead_.excess += (deviation - kMaxDeviation) * elapsed_s;
     lead_.max_step = std::max(lead_.max_step, std::abs(deviation) * elapsed_s);
-    lead_.duration += elapsed_s;
-    if (lead_.excess <= 0) lead_ = {};
+    lead_.duration = deviation * elapsed_s < -kMaxLeadSeconds ? 0 : lead_.duration + elapsed_s;
+    // A device can make up for a stall gradually, which is no gain.
+    const bool may_catch_up =
+        lead_.excess < -kMaxLeadSeconds && lead_.duration < kMaxCatchUpSeconds;
+    if (lead_.excess <= 0 && !may_catch_up) lead_ = {};
     if (lead_.duration < to_seconds(kWindowDuration) * static_cast<double>(deviations_.size()) ||
         lead_.excess <= kMaxLeadSeconds + 3 * lead_.max_step)
       return std::nullopt;

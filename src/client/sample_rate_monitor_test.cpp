@@ -92,6 +92,15 @@ TEST(SampleRateMonitorTest, TakesASlowTimerDrivenDeviceForOneThatMissesCallbacks
   EXPECT_EQ(run_timer_driven_device(47'856), 0);
 }
 
+TEST(SampleRateMonitorTest, IgnoresAGradualCatchUpAfterAStall) {
+  for (const Duration stall : {50ms, 300ms, 2000ms}) {
+    const auto get_delay = [&](int block) {
+      return block >= 2000 && block < 3000 ? stall * (3000 - block) / 1000 : Duration();
+    };
+    EXPECT_EQ(run_device(kSampleRate, get_delay), 0);
+  }
+}
+
 TEST(SampleRateMonitorTest, IgnoresStopsAndOccasionalMissedCallbacks) {
   EXPECT_EQ(run_device(kSampleRate, [](int block) { return block / 3000 * 20s; }), 0);
   EXPECT_EQ(run_device(kSampleRate, [](int block) { return block / 400 * 20ms; }), 0);

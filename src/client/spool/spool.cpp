@@ -11,7 +11,7 @@ constexpr Duration kMinUploadBackoff = 250ms;
 constexpr Duration kMaxUploadBackoff = 4s;
 constexpr Duration kSeatPollInterval = 2s;
 /// Each rejection moves the next request to another coordinator.
-constexpr int kMaxTokenRejections = 3;
+constexpr int kMaxTokenRejections = 2;
 constexpr size_t kMinUploadFrames = 10;
 /// A paced request has at least this fraction of a take's backlog, because the stores accept only
 /// 16,384 uploaded chunks per member and take. Eight hours then need under 11,000 requests.
@@ -127,8 +127,6 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     std::shared_ptr<SpooledTake> take;
     Time retry_time = Time::min();
     Duration backoff{};
-    /// Consecutive responses with kUnauthenticated.
-    int rejection_count = 0;
   };
 
   std::shared_ptr<SpooledTake> add_take(pb::SpoolCheckpoint checkpoint,
@@ -258,6 +256,7 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
       const bool is_paced =
           now < pacing_end_ && upload_rate_limit_ && entry.take->has_released_frames();
       return std::tuple(is_paced, entry.retry_time,
+                        entry.take->get_checkpoint().is_token_rejected(),
                         -entry.take->get_checkpoint().captured_unix_ms());
     };
     const Entry* chosen = nullptr;
@@ -309,10 +308,13 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
   void apply_response(Entry& entry, const pb::UploadRequest& request,
                       const Result<pb::UploadResponse>& response) {
     upload_status_ = {};
-    entry.rejection_count =
-        response.has_error(ErrorCode::kUnauthenticated) ? entry.rejection_count + 1 : 0;
+    if (response.has_error(ErrorCode::kUnauthenticated)) {
+      ++rejection_count_;
+      entry.take->set_token_rejected(true);
+    }
     if (response) {
       entry.backoff = {};
+      entry.take->set_token_rejected(false);
       if (!request.runs().empty())
         upload_frame_count_ = std::min(upload_frame_count_ * 2, protocol::kMaxUploadFrames);
       entry.take->finish_upload(request, *response);
@@ -344,7 +346,8 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
   /// A log without frames must not stay pending for good after its token's secret is retired. Its
   /// files stay for the next launch, because the clock and the rejection can both be temporary.
   [[nodiscard]] bool is_deferred(const Entry& entry) const {
-    return entry.rejection_count >= kMaxTokenRejections && entry.take->is_recovered() &&
+    return rejection_count_ >= kMaxTokenRejections &&
+           entry.take->get_checkpoint().is_token_rejected() && entry.take->is_recovered() &&
            entry.take->get_unsaved_count() == 0 && has_expired(entry.take->get_checkpoint());
   }
 
@@ -373,6 +376,8 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
   Status recovery_status_;
   /// Unanswered requests of recover_expired_log().
   size_t expiry_check_count_ = 0;
+  /// Responses with kUnauthenticated.
+  int rejection_count_ = 0;
   bool is_checkpoint_scheduled_ = false;
   bool is_uploading_ = false;
 };

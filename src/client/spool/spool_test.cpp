@@ -802,13 +802,26 @@ TEST_F(SpoolTest, AnExpiredDeclarationWhoseTokenIsRejectedWaitsForTheNextLaunch)
   };
   launch_app();
   world.run_for(60s);
-  EXPECT_EQ(request_count, 3);
+  EXPECT_EQ(request_count, 2);
   EXPECT_EQ(spool->get_status().pending_take_count, 0);
   EXPECT_TRUE(spool->get_status().totals.loss);
   fail_uploads(std::nullopt);
   launch_app();
   EXPECT_TRUE(wait_for_uploads().totals.loss);
   EXPECT_TRUE(is_stem_complete());
+}
+
+TEST_F(SpoolTest, ManyExpiredLogsWithRejectedTokensDoNotDelayLaterLaunches) {
+  launch_app();
+  for (uint32_t number = 1; number <= 40; ++number) spool->open_take({7, number}, 99, "token");
+  process.jump_wall_clock(protocol::kUploadPeriod + 48h);
+  fail_uploads(ErrorCode::kUnauthenticated);
+  for (int launch_count = 0; launch_count < 25; ++launch_count) {
+    launch_app();
+    world.run_for(300ms);
+    spool->write_checkpoints();
+  }
+  EXPECT_EQ(spool->get_status().pending_take_count, 0);
 }
 
 TEST_F(SpoolTest, TheLimitIncludesTheFilesOfOtherApps) {

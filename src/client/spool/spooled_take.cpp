@@ -107,6 +107,11 @@ void SpooledTake::set_upload_token(const std::string& upload_token) {
   has_changed_ = true;
 }
 
+void SpooledTake::set_token_rejected(bool is_rejected) {
+  has_changed_ |= is_rejected != checkpoint_.is_token_rejected();
+  checkpoint_.set_is_token_rejected(is_rejected);
+}
+
 void SpooledTake::exclude_known_takes(uint32_t take_number, WallTime now) {
   checkpoint_.set_take_number(std::max(checkpoint_.take_number(), take_number));
   has_changed_ = true;

@@ -35,6 +35,7 @@ class SpooledTake {
   /// Also applies to the takes of add_missed_take().
   void set_observer(FrameObserver* observer);
   void set_upload_token(const std::string& upload_token);
+  void set_token_rejected(bool is_rejected);
 
   /// These two are for the entry of Spool::open_unknown_takes(). The run knows every take up to
   /// `take_number`; the run has ended, and knows every take.

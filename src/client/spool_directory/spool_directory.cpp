@@ -73,6 +73,15 @@ size_t measure_foreign_files(const fs::path& directory, const std::set<fs::path>
   return byte_count;
 }
 
+void wait_for_draining_directories(const std::vector<fs::path>& paths, Time deadline) {
+  const Time now = platform::read_monotonic_clock();
+  const Time end =
+      now + (deadline == Time::max() ? DiskQueue::kDrainTimeout : (deadline - now) / 2);
+  while (std::ranges::any_of(paths, is_directory_draining) &&
+         platform::read_monotonic_clock() < end)
+    std::this_thread::sleep_for(10ms);
+}
+
 class DirectoryStorage final : public SpoolStorage {
  public:
   DirectoryStorage(platform::EventLoop& loop, Time deadline) : deadline_(deadline), queue_(loop) {
@@ -90,6 +99,7 @@ class DirectoryStorage final : public SpoolStorage {
   Status open_subdirectories(const fs::path& directory) {
     const auto paths = list_directory(directory);
     if (!paths) return paths.error();
+    wait_for_draining_directories(*paths, deadline_);
     for (const fs::path& path : *paths) {
       if (!is_subdirectory(path)) continue;
       if (Status status = recover_subdirectory(path); !status)
@@ -110,6 +120,8 @@ class DirectoryStorage final : public SpoolStorage {
                                 bool requires_sync) override {
     if (name.ends_with(kVolatileSuffix))
       return make_ready_future(append_to_volatile_file(name, bytes));
+    if (!unsynced_directory_.empty())
+      queue_.queue_write([] { return Status(); }, std::exchange(unsynced_directory_, {}));
     const fs::path path = get_file_path(name);
     return queue_.queue_write(
         [path, bytes = std::move(bytes)] { return write_bytes(open_file(path), bytes); },
@@ -218,6 +230,7 @@ class DirectoryStorage final : public SpoolStorage {
       recovered_files_.push_back(std::move(file));
     }
     subdirectories_.push_back(std::move(subdirectory));
+    queue_.queue_write([path] { return remove_linked_markers(path); }, {});
     return {};
   }
 
@@ -227,7 +240,8 @@ class DirectoryStorage final : public SpoolStorage {
       if (mkdtemp(path.data()) == nullptr) break;
       if (FileDescriptor lock = lock_directory(path)) {
         subdirectories_.push_back(std::make_unique<SpoolSubdirectory>(path, std::move(lock)));
-        return platform::sync_path(directory);
+        unsynced_directory_ = directory;
+        return {};
       }
       // These mean that another app has taken it over first.
       if (errno != EWOULDBLOCK && errno != ENOENT) break;
@@ -264,6 +278,8 @@ class DirectoryStorage final : public SpoolStorage {
   }
 
   const Time deadline_;
+  /// The parent of a new subdirectory, until the first write to the disk.
+  fs::path unsynced_directory_;
   Time next_scan_time_ = Time::min();
   const std::shared_ptr<std::atomic<size_t>> foreign_byte_count_ =
       std::make_shared<std::atomic<size_t>>();

@@ -15,6 +15,15 @@ namespace cuckoo::spool {
 namespace fs = std::filesystem;
 using platform::FileDescriptor;
 
+namespace {
+
+bool is_linked_marker(const fs::path& path) {
+  std::error_code error;
+  return is_marker_name(path.filename().native()) && fs::is_symlink(path, error);
+}
+
+}  // namespace
+
 FileDescriptor lock_directory(const fs::path& path) {
   FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   // The previous holder can have removed it since it was opened.
@@ -41,6 +50,15 @@ Result<std::vector<fs::path>> list_directory(const fs::path& path) {
   if (!error) return entries;
   return Error{ErrorCode::kUnavailable,
                fmt::format("cannot list {}: {}", quote_text(path.string()), error.message())};
+}
+
+Status remove_linked_markers(const fs::path& directory) {
+  const auto paths = list_directory(directory);
+  if (!paths) return paths.error();
+  for (const fs::path& path : *paths) {
+    if (is_linked_marker(path)) unlink(path.c_str());
+  }
+  return {};
 }
 
 SpoolSubdirectory::SpoolSubdirectory(fs::path path, FileDescriptor lock)
@@ -81,9 +99,8 @@ Result<std::vector<SpoolFile>> SpoolSubdirectory::read_files(Time deadline) cons
     if (!paths) return paths.error();
     for (const fs::path& path : *paths) {
       if (platform::read_monotonic_clock() > deadline) return make_recovery_timeout_error();
-      std::error_code error;
-      if (path.native().ends_with(kLinkTargetSuffix) ||
-          (is_marker_name(path.filename().native()) && fs::is_symlink(path, error))) {
+      if (is_linked_marker(path)) continue;
+      if (path.native().ends_with(kLinkTargetSuffix)) {
         unlink(path.c_str());
         continue;
       }

@@ -20,6 +20,9 @@ bool is_directory_draining(const std::filesystem::path& path);
 
 Result<std::vector<std::filesystem::path>> list_directory(const std::filesystem::path& path);
 
+/// Waits for the disk.
+Status remove_linked_markers(const std::filesystem::path& directory);
+
 /// One app's locked directory within a spool directory, and the directory of its volatile files in
 /// shared memory. The destructor removes both if they are empty.
 class SpoolSubdirectory {
@@ -29,7 +32,7 @@ class SpoolSubdirectory {
 
   /// Shows until destruction that the owner uploads nothing more, and only finishes its writes.
   void mark_draining() const;
-  /// Removes the linked markers. Fails only if a directory cannot be listed or `deadline` passes.
+  /// Hides the linked markers. Fails only if a directory cannot be listed or `deadline` passes.
   [[nodiscard]] Result<std::vector<SpoolFile>> read_files(Time deadline) const;
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   /// Empty for a volatile file if shared memory is unavailable.

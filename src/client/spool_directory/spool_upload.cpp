@@ -4,7 +4,6 @@
 
 #include "client/api_client/control_channel.h"
 #include "client/spool_directory/spool_directory.h"
-#include "client/spool_directory/spool_subdirectory.h"
 #include "platform/http_client.h"
 
 namespace cuckoo::spool {
@@ -34,12 +33,6 @@ Result<SpoolStatus> upload_spool_directory(const UploadOptions& options) {
   if (!http_client) return http_client.error();
   const auto channel =
       api_client::create_control_channel(loop, **http_client, options.coordinators, "");
-  if (const auto paths = list_directory(options.directory)) {
-    // Half of the timeout remains for the other subdirectories.
-    while (std::ranges::any_of(*paths, is_directory_draining) &&
-           loop.now() < deadline - options.timeout / 2)
-      loop.run_until_ready(loop.sleep_for(kPollInterval));
-  }
   const Time disk_deadline = std::max(deadline, loop.now() + kMinDiskTimeout);
   const auto storage = open_spool_directory(loop, options.directory, disk_deadline);
   if (storage.has_error(ErrorCode::kNoCapacity)) return SpoolStatus();
