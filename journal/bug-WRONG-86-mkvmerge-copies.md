@@ -4,7 +4,7 @@
 
 | Source | Error | Cause | Fix |
 |---|---|---|---|
-| M4A with `iTunSMPB` | 45 ms early | The copy lacks the packets of the delay, and starts at 22 ms. The decoder ignored that and removed another delay | AAC in Matroska without video follows any start time above 1 ms |
+| M4A with `iTunSMPB` | 45 ms early | The copy lacks the packets of the delay, and starts at 22 ms. The decoder ignored that and removed another delay | AAC in Matroska without video follows any start time above 1 ms, unless another track starts at 0 |
 | MP3 | 26 ms late | The copy keeps the header's silent frame | That frame is removed |
 | FLV video | 67 ms late | Audio is stored before the first picture, which sets time 0 | Up to 16 audio packets wait for the picture |
 

@@ -344,8 +344,8 @@ class FileDecoder {
     const double max_lead_s =
         has_timeline() && !may_keep_reorder_delay(origin_s) ? kMaxLeadS : kTimestampToleranceS;
     // mkvmerge drops the packets of a stated delay, and gives the next one its real time.
-    const bool is_exact =
-        is_container("matroska") && !has_video() && codec_->codec_id == AV_CODEC_ID_AAC;
+    const bool is_exact = is_container("matroska") && !has_video() && container_->start_time > 0 &&
+                          codec_->codec_id == AV_CODEC_ID_AAC;
     if (packet_time_s - origin_s > (is_exact ? kEditListResolutionS : max_lead_s)) {
       output_start_s_ = origin_s;
       return write_gap(time_s - origin_s);
