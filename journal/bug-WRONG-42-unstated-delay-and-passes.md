@@ -54,7 +54,8 @@ of 24.
 - A stream without a stated length that is cut between frames equals a shorter intact one.
 - A cough or a leaking backing track above -35 dBFS counts as singing, and a silence of over 2 s keeps the earlier pass.
   The promise defines singing as any 100 ms above that level, so a test for pitch would break it, for a whisper or a
-  beatboxer. The `pass` parameter overrides the rule. Expected failure: `ExportTest.ACoughReplacesTheEarlierPass`.
+  beatboxer. A prototype that required three periodic frames kept all 34 sounds of a real recording and rejected a noise burst, but also
+  rejected all 34 once they were noise with the same envelope, like a whisper. The `pass` parameter overrides the rule. Expected failure: `ExportTest.ACoughReplacesTheEarlierPass`.
 - A take's link figures lack what a mixer counted in the second before it crashed, as the promise says. Only that process
   knew which frames were late, and its last message can always be lost. A quiet room's counters were read once a second and sent once a second, which lost up to 2 s.
   They are now sent every 250 ms, and a new longest gap is read within 250 ms, so a crash loses 1.25 s of counts and 0.5 s of that gap

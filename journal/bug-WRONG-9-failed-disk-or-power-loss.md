@@ -47,3 +47,6 @@ volatile copy is now removed only once the disk has no file of that log. Tests:
 the same bytes whether or not unsynced frames followed, so the loss is reported either way. Android forbids
 `set_robust_list`, and other systems lack it. `SpoolTest.AKillWithoutVolatileFilesShouldLoseNothing` is the expected
 failure.
+
+No recovery can pass both that test and `SpoolTest.APowerLossDuringATakeIsAnErrorAndDeclaresNothing`. Their runs are equal up to the last sync, so in any format
+they leave the same files, and the device is offline. The second then captures 15 more frames, and its stem must not be complete.
