@@ -24,13 +24,14 @@ class TakeApiTest : public testing::Test {
     set_open_takes({});
   }
 
-  void set_open_takes(const std::vector<uint32_t>& numbers) {
+  void set_open_takes(const std::vector<uint32_t>& numbers, bool is_sealing = false) {
     pb::RoomRecord record;
     record.mutable_state()->mutable_placement()->add_mixers();
     record.mutable_state()->add_segments();
     for (const uint32_t number : numbers) {
       *record.add_open_takes() = store::make_description({kRoomId, number}, 10);
       record.mutable_open_takes()->rbegin()->set_stop_sequence(number + 1);
+      record.mutable_open_takes()->rbegin()->set_is_sealing(is_sealing);
     }
     ASSERT_TRUE(cluster.wait_for(coordinator.node.key_value_store.commit(
         {.puts = {{cluster::get_room_key(kRoomId), record.SerializeAsString()}}})));
@@ -204,6 +205,28 @@ TEST_F(TakeApiTest, SealedTakeIsFinishedOnlyOnceItsRoomRecordMarksIt) {
   set_open_takes({});
   cluster.simulation.etcd.kill_all_members();
   EXPECT_EQ(call_api<api::Take>("GET", get_take_path(1))->state(), api::TAKE_STATE_FINISHED);
+}
+
+TEST_F(TakeApiTest, TakeWhoseMixerDiedAfterTheSealHasOneStateWithAndWithoutEtcd) {
+  finish_take(1);
+  set_open_takes({1, 5}, true);
+  const auto partition =
+      cluster.simulation.network.add_partition({"coordinator-0"}, {"etcd-0", "etcd-1", "etcd-2"});
+  EXPECT_EQ(call_api<api::Take>("GET", get_take_path(1))->state(), api::TAKE_STATE_FINISHED);
+  cluster.simulation.network.heal_partition(partition);
+  cluster.run_for(5s);
+  EXPECT_EQ(call_api<api::Take>("GET", get_take_path(1))->state(), api::TAKE_STATE_FINISHED);
+  EXPECT_EQ(call_api<api::Take>("GET", get_take_path(5))->state(), api::TAKE_STATE_SAVING);
+  const auto page = call_api<api::TakePage>("GET", room_path + "/takes");
+  ASSERT_EQ(page->takes_size(), 2);
+  EXPECT_EQ(page->takes(0).state(), api::TAKE_STATE_FINISHED);
+  EXPECT_EQ(page->takes(1).state(), api::TAKE_STATE_SAVING);
+
+  // The room's next primary repeats the seal, which must succeed after a deletion too.
+  ASSERT_TRUE(call_api<pb::Empty>("DELETE", get_take_path(1)));
+  EXPECT_NO_THROW(cluster.wait_for(cluster.start_seal(store::make_description({kRoomId, 1}, 10))));
+  set_open_takes({});
+  EXPECT_TRUE(call_api<api::Take>("GET", get_take_path(1)).has_error(ErrorCode::kNotFound));
 }
 
 TEST_F(TakeApiTest, OpenTakeIsShownAfterAStallOfEtcd) {

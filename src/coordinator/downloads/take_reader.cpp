@@ -7,6 +7,7 @@
 #include "coordinator/http/api_views.h"
 #include "coordinator/rooms/room_index.h"
 #include "coordinator/timeout.h"
+#include "mixer/commands/room_record.h"
 #include "store/client/stem_ranges.h"
 
 namespace cuckoo::coordinator {
@@ -14,6 +15,12 @@ namespace {
 
 /// Finished takes stay readable without etcd, after this delay.
 constexpr Duration kRecordReadTimeout = 500ms;
+/// How long the read of a sealed take waits for its mixer to remove it from the room's record.
+constexpr Duration kRecordUpdateTimeout = 1500ms;
+
+const pb::TakeDescription* find_listed_take(const Result<VersionedRecord>& room, uint32_t number) {
+  return room ? mixer::find_open_take(room->record, number) : nullptr;
+}
 
 /// A page token: `Count` numbers, each followed by a dot, and then a suffix: the store's own token,
 /// or a revision above 1.
@@ -124,7 +131,6 @@ Future<Status> TakeReader::restore_truncated_stems(TakeId take_id, pb::Manifest*
 
 Future<Result<api::Take>> TakeReader::get_take(TakeId take_id, uint32_t revision,
                                                RangeListing listing) {
-  // The record decides: while a seal has reached only one replica, quorum reads disagree about it.
   auto pending_room = read_room_record(key_value_store_, take_id.room_id);
   co_await wait_until_ready(scheduler_, pending_room, kRecordReadTimeout);
   std::optional<Error> store_error;
@@ -135,17 +141,29 @@ Future<Result<api::Take>> TakeReader::get_take(TakeId take_id, uint32_t revision
   }
   // Only etcd knows an open take, so the read gets its full timeout.
   const Result<VersionedRecord> room = co_await pending_room;
-  if (room) {
-    for (const pb::TakeDescription& description : room->record.open_takes()) {
-      if (description.number() == take_id.number) co_return make_open_take_view(description);
-    }
-  }
+  const pb::TakeDescription* open_take = find_listed_take(room, take_id.number);
+  if (open_take != nullptr && !open_take->is_sealing()) co_return make_open_take_view(*open_take);
   if (store_error) co_return *store_error;
   // The take can have been sealed since the stores were last asked.
   Result<api::Take> take = co_await read_sealed_take(take_id, revision, listing);
+  if (open_take != nullptr) {
+    if (take.has_error(ErrorCode::kNotFound)) co_return make_open_take_view(*open_take);
+    if (take) co_await wait_for_record_update(take_id);
+  }
   const bool may_be_open = !room && !room.has_error(ErrorCode::kNotFound);
   if (may_be_open && take.has_error(ErrorCode::kNotFound)) co_return room.error();
   co_return std::move(take);
+}
+
+Future<> TakeReader::wait_for_record_update(TakeId take_id) {
+  const Time deadline = scheduler_.now() + kRecordUpdateTimeout;
+  for (Duration delay = 20ms; scheduler_.now() + delay < deadline; delay *= 2) {
+    co_await scheduler_.sleep_for(delay);
+    auto room = read_room_record(key_value_store_, take_id.room_id);
+    co_await wait_until_ready(scheduler_, room, deadline - scheduler_.now());
+    if (!room.is_ready() || find_listed_take(room.take_value(), take_id.number) == nullptr) break;
+  }
+  co_return Unit();
 }
 
 Future<Result<api::Take>> TakeReader::read_sealed_take(TakeId take_id, uint32_t revision,
@@ -194,7 +212,15 @@ Future<Result<api::TakePage>> TakeReader::list_room_takes(RoomId room_id, std::s
   if (room) {
     for (const pb::TakeDescription& take : room->record.open_takes()) {
       if (take.number() <= after_number || take.number() > last_number) continue;
-      summaries.insert_or_assign(take.number(), make_take_summary(take, get_open_take_state(take)));
+      api::TakeState state = get_open_take_state(take);
+      // Unlike a listing, get_take() copies a seal that only one replica has, so it cannot go back.
+      if (take.is_sealing() && summaries.contains(take.number())) {
+        const TakeId take_id{room_id, take.number()};
+        const Result<api::Take> view = co_await get_take(take_id);
+        if (!view && !view.has_error(ErrorCode::kNotFound)) co_return view.error();
+        state = view ? view->state() : api::TAKE_STATE_FINISHED;
+      }
+      summaries.insert_or_assign(take.number(), make_take_summary(take, state));
     }
   }
   for (auto& [number, summary] : summaries) *page.add_takes() = std::move(summary);

@@ -40,6 +40,8 @@ class TakeReader {
  private:
   Future<Result<api::Take>> read_sealed_take(TakeId take_id, uint32_t revision,
                                              RangeListing listing);
+  /// Events and erasures follow the record, so without a fault they agree with the take's state.
+  Future<> wait_for_record_update(TakeId take_id);
   Future<Status> restore_truncated_stems(TakeId take_id, pb::Manifest* manifest);
   /// Returns a serialized pb::Stem with only `ranges`.
   Future<Result<std::string>> scan_stem(TakeId take_id, uint32_t revision, MemberId member_id);
