@@ -221,6 +221,23 @@ TEST_F(UploadPermissionTest, WithoutEtcdOnlyFramesUpToTheStopAreDecided) {
             fmt::format("{}-{}", mute_index + kSkewFrames, mute_index + 200));
 }
 
+TEST_F(UploadPermissionTest, FramesAfterTheStopAreDecidedAfterAStallOfEtcd) {
+  finish_take_after(2s);
+  simulation.network.add_partition({"mixer-0", "mixer-1", "mixer-2"},
+                                   {"store-0", "store-1", "store-2"});
+  const uint32_t mute_index =
+      get_frame_index(apply_command(pb::COMMAND_SET_MUTED, "ana", true).tick());
+  world.run_for(4s);
+  simulator::Process& fault = world.create_process("fault");
+  for (size_t index = 0; index < 3; ++index) {
+    simulator::Process& member = simulation.etcd.get_member(index);
+    member.pause();
+    fault.schedule_after(800ms, [&member] { member.resume(); });
+  }
+  EXPECT_EQ(send_upload(ana, make_upload(mute_index, mute_index + 200)),
+            fmt::format("{}-{}", mute_index + kSkewFrames, mute_index + 200));
+}
+
 TEST_F(UploadPermissionTest, FramesUploadedAheadDoNotOutlastARemoval) {
   world.run_for(2s);
   auto response =

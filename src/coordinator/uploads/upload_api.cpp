@@ -119,16 +119,19 @@ Future<Result<UploadPlan>> UploadApi::make_plan(const pb::UploadClaims& claims,
   const TakeId take_id{claims.room_id(), upload.take_number()};
   const WallTime now = scheduler_.get_wall_time();
   // The record is read first: it is deleted only once the take has its windows.
-  auto pending_room =
-      limit_duration(scheduler_, read_room_record(key_value_store_, take_id.room_id),
-                     kWindowReadTimeout, {ErrorCode::kUnavailable, "etcd did not answer in time"});
-  const Result<VersionedRecord> room = co_await pending_room;
+  auto pending_room = read_room_record(key_value_store_, take_id.room_id);
+  co_await wait_until_ready(scheduler_, pending_room, kWindowReadTimeout);
+  const bool is_room_late = !pending_room.is_ready();
   Result<api::Take> take = co_await read_take(take_id);
   if (!take) co_return take.error();
-  if (room) {
-    apply_unsettled_captures(room->record, *take);
-  } else if (!room.has_error(ErrorCode::kNotFound) && has_unsettled_frame(*take, claims, upload)) {
-    co_return room.error();
+  if (!is_room_late || has_unsettled_frame(*take, claims, upload)) {
+    const Result<VersionedRecord> room = co_await pending_room;
+    if (!room && !room.has_error(ErrorCode::kNotFound) &&
+        has_unsettled_frame(*take, claims, upload))
+      co_return room.error();
+    if (is_room_late) take = co_await read_take(take_id);
+    if (!take) co_return take.error();
+    if (room) apply_unsettled_captures(room->record, *take);
   }
   Result<UploadPlan> plan = plan_upload(*take, claims, upload, now);
   if (plan.has_error(ErrorCode::kNotFound)) {
