@@ -26,15 +26,20 @@ help a cluster in which any song ended.
 
 **Cause.** Nobody had the events between the cut and the successor's start, and a returning indexer dropped its own when it listed the rooms again.
 
-**Fix.** A successor that sees no heartbeat for 1.2 s lists the rooms at a revision 3 to 30 heartbeats back, and replays from there. An indexer that lists again
+**Fix.** A successor that sees no heartbeat for 1.2 s lists the rooms at the oldest retained revision, at most 3,000 before the last heartbeat, and replays from there. An indexer that lists again
 detaches its events instead of dropping them. It attaches them once it has copied all later events and erasures. For that, a feed keeps a 64-bit hash of each of the
 last 100,000 erased ids in memory.
 
 **Rejected.** Not compacting until the absent indexers return, or until the successor has 500,000 events: etcd reads a watch's whole backlog for each 1,000 revisions
 while writes wait, so their return would stall it. Replaying at every promotion would do that on a smaller scale at each crash of an indexer.
 
-**Cost.** While any coordinator is down and not retired, a new indexer loads its index up to 1.3 s later. A replay covers at most 20,000 revisions.
+**Cost.** While any coordinator is down and not retired, or an indexer is cut off or of an earlier release, a new indexer loads its index up to 1.3 s later. A replay covers at most 20,000 revisions.
 While the indexers stay cut off, an older cursor gets `unavailable` for 150 s and then `conflict`, because they may be dead. It is valid again when one returns.
 
 **Tests.** `EventFeedTest.CursorSurvivesIfASuccessorCompactsWhileAllIndexersAreCutOff`, `DetachedEventsNeedEveryLaterEventAndErasure`, and
 `tests/repro/history/feed_lost_beside_fourth_coordinator.py`.
+
+**The first version** replayed only 30 heartbeats, and only if a coordinator was unregistered. An independent tester of the fixes, coordinator, lost cursors with three coordinators:
+two were cut off, and the third restarted before their leases had ended, or later than 30 s. A starting indexer now also asks the others whether they reach etcd.
+See `CursorSurvivesRestartsOfOneIndexerWhileTheOthersAreCutFromEtcd` and `tests/repro/history/feed_lost_at_restart_during_cut.py`. If the third dies after it has compacted
+what the others missed, those events are gone, as in any loss of all three indexers.

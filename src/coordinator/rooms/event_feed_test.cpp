@@ -309,6 +309,28 @@ TEST_F(EventFeedTest, CursorSurvivesIfASuccessorCompactsWhileAllIndexersAreCutOf
   }
 }
 
+TEST_F(EventFeedTest, CursorSurvivesRestartsOfOneIndexerWhileTheOthersAreCutFromEtcd) {
+  simulation.etcd.disable_auto_compaction();
+  for (const std::vector<Duration>& uptimes : {std::vector<Duration>{0s}, {50s}, {10s, 67s}}) {
+    world.run_for(70s);
+    const std::string cursor = get_cursor();
+    create_room();
+    world.run_for(1s);
+    const auto partition =
+        simulation.network.add_partition({origins[0], origins[1]}, {"etcd-0", "etcd-1", "etcd-2"});
+    for (const Duration uptime : uptimes) {
+      world.run_for(uptime);
+      coordinators[origins[2]]->node.process.kill();
+      world.run_for(1s);
+      restart_coordinator(origins[2]);
+    }
+    world.run_for(140s);
+    simulation.network.heal_partition(partition);
+    world.run_for(10s);
+    expect_event_count(cursor, 1);
+  }
+}
+
 TEST_F(EventFeedTest, DetachedEventsNeedEveryLaterEventAndErasure) {
   for (const auto& [after_revision, erasures_after_revision, expected_start] :
        {std::tuple(5, 5, 1), {4, 4, 1}, {6, 6, 6}, {4, 6, 4}, {4, 0, 4}}) {

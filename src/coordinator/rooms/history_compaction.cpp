@@ -32,7 +32,9 @@ Detached run_history_compaction(Environment environment, const IndexerClient& in
 
 Detached compact_to_checkpoint(Environment environment, const RoomIndex& index) {
   cluster::KeyValueStore& store = environment.key_value_store;
-  while (!index.is_loaded()) co_await environment.scheduler.sleep_for(1s);
+  // The index may be replaying the history.
+  while (!index.is_loaded() || index.get_barrier().is_behind())
+    co_await environment.scheduler.sleep_for(1s);
   const Result<cluster::KeyValue> checkpoint = co_await store.get(cluster::kCheckpointKey);
   const Result<cluster::LeaseId> lease_id = co_await store.grant_lease(kHistoryCompactionInterval);
   if (!checkpoint || !lease_id) co_return;

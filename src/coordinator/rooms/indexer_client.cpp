@@ -9,6 +9,7 @@ namespace cuckoo::coordinator {
 namespace {
 constexpr Duration kRegistrationPollInterval = 10ms;
 constexpr Duration kRolePollInterval = 250ms;
+constexpr Duration kHealthCallTimeout = 200ms;
 constexpr Duration kHandoverPollInterval = 50ms;
 /// Outlasts the lease of a dead successor, and the next one's copy of the events.
 constexpr Duration kHandoverTimeout = 15s;
@@ -22,6 +23,13 @@ IndexerClient::IndexerClient(Environment environment, const cluster::NodeDirecto
       index_(index),
       roles_(directory),
       selection_(directory.get_self().incarnation()) {
+  environment.transport.set_handler<pb::IndexerHealthRequest>(
+      [this](const pb::IndexerHealthRequest&) {
+        if (!index_.is_loaded() || directory_.is_connected())
+          return make_ready_future(Result(pb::Empty()));
+        return make_ready_future<Result<pb::Empty>>(
+            Error{ErrorCode::kUnavailable, "this indexer cannot reach etcd"});
+      });
   follow_role();
 }
 
@@ -37,9 +45,22 @@ Detached IndexerClient::follow_role() {
   if (has_delegated_) log_info("this coordinator is now an indexer");
   while (!roster_.is_loaded()) co_await environment_.scheduler.sleep_for(kRegistrationPollInterval);
   cluster::Revision first_revision = 0;
-  if (roster_.has_absent_coordinator(Duration::max()))
-    first_revision = co_await find_replay_revision(environment_);
+  const bool may_need_replay = co_await has_disconnected_indexer();
+  if (may_need_replay) first_revision = co_await find_replay_revision(environment_);
   index_.start_watch(first_revision);
+}
+
+Future<bool> IndexerClient::has_disconnected_indexer() {
+  if (roster_.has_absent_coordinator(Duration::max())) co_return true;
+  const pb::IndexerHealthRequest request;
+  const std::vector<std::string> addresses = roles_.list_indexers();
+  for (const std::string& address : addresses) {
+    if (address == directory_.get_self().rpc_address()) continue;
+    const Result<pb::Empty> reply =
+        co_await environment_.transport.call<pb::Empty>(address, request, kHealthCallTimeout);
+    if (!reply) co_return true;
+  }
+  co_return false;
 }
 
 Detached IndexerClient::await_indexers() {

@@ -53,6 +53,8 @@ class IndexerClient {
 
  private:
   Detached follow_role();
+  /// Resolves with true if a coordinator that may have events is absent, silent or without etcd.
+  Future<bool> has_disconnected_indexer();
   Detached await_indexers();
   /// Resolves with true if every indexer has the earlier events.
   Future<bool> check_indexers();

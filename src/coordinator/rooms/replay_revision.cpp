@@ -1,5 +1,7 @@
 #include "coordinator/rooms/replay_revision.h"
 
+#include <numeric>
+
 #include "cluster/keys.h"
 #include "coordinator/rooms/index_barrier.h"
 
@@ -10,11 +12,8 @@ using cluster::Revision;
 
 constexpr Duration kHeartbeatPollInterval = 100ms;
 constexpr Duration kHeartbeatTimeout = IndexBarrier::kHeartbeatInterval + 200ms;
-/// An indexer's watch may not have delivered its last heartbeats.
-constexpr int kMinReplayedHeartbeats = 3;
-/// While etcd is quiet, the replay also covers a reader whose cursor is one long poll old.
-constexpr int kMaxReplayedHeartbeats = 30;
-constexpr Revision kMaxOptionalReplayLength = 300;
+/// In revisions before the last heartbeat. Some indexers may have lost etcd before its writer did.
+constexpr Revision kReplayOverlap = 3000;
 /// etcd reads the whole backlog for each 1,000 revisions that it sends, while writes wait.
 constexpr Revision kMaxReplayLength = 20'000;
 
@@ -40,17 +39,20 @@ Future<Result<Revision>> read_replay_revision(Environment environment) {
   cluster::RangeRequest request{.prefix = cluster::kErasureKey, .limit = 1};
   Result<cluster::RangePage> page = co_await environment.key_value_store.get_range(request);
   if (!page) co_return page.error();
-  const Revision newest_revision = page->revision;
-  Revision revision = 0;
-  for (int count = 0; count < kMaxReplayedHeartbeats && !page->entries.empty(); ++count) {
-    request.revision = page->entries[0].revision - 1;
-    if (newest_revision - request.revision >
-        (count < kMinReplayedHeartbeats ? kMaxReplayLength : kMaxOptionalReplayLength))
-      break;
+  if (page->entries.empty()) co_return 0;
+  Revision revision = std::max<Revision>(page->entries[0].revision - kReplayOverlap, 1);
+  if (page->revision - revision > kMaxReplayLength) co_return 0;
+  // A binary search for the oldest revision that is not compacted.
+  for (Revision retained_revision = page->revision; revision < retained_revision;) {
+    request.revision = std::midpoint(revision, retained_revision);
     page = co_await environment.key_value_store.get_range(request);
-    if (page.has_error(ErrorCode::kNotFound)) break;
-    if (!page) co_return page.error();
-    revision = request.revision;
+    if (page) {
+      retained_revision = request.revision;
+    } else if (page.has_error(ErrorCode::kNotFound)) {
+      revision = request.revision + 1;
+    } else {
+      co_return page.error();
+    }
   }
   co_return revision;
 }
