@@ -24,7 +24,18 @@ their full timeout. It helped in the simulator:
 On a busy host, the real script had 45 and 461 late takes with it, and 116, 222 and 493 without it, so no gain was shown there. It also broke C2.
 After three stalls of 0.6 s of an idle leader, nodes counted etcd as overloaded. When an independent tester then cut them from that member, the slowest
 command took 2.4 to 3.0 s in five of six cuts, against at most 1.3 s before (`tests/repro/history/etcd_member_cut_after_stalls.py`). The regression seed
-6429 failed `command_order` too. Resetting the count of slow probes at every quick answer was not tried.
+6429 failed `command_order` too.
+
+**A prototype that resets at every quick answer.** A node counted etcd as overloaded once all its answers for 1 s, lease renewals included, had taken over 300 ms, until one was quicker or
+none came for 5 s. It then behaved as in 3c25be9. In one simulated run each, of 50 s:
+
+| Rooms, and etcd's time per request | Slowest take before | After | With probes that wait 2 s |
+|---|---|---|---|
+| 150, 4 ms | 49 s | 10 s | 9 s |
+| 150, 6 ms | 49 s | 49 s | 26 s |
+| 97, 12 ms | 49 s | 49 s | 49 s |
+
+It was not merged. The first version had the same simulated gain and none on real processes, and no idle host was available to run the real script. The real leader's bursts probably answer some renewals quickly.
 
 **Failed attempts.** On the real script, one run each:
 

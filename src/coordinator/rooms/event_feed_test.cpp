@@ -30,6 +30,12 @@ class EventFeedTest : public ClusterTest {
   }
   std::string get_cursor() { return read_events(origins[0], "")->cursor(); }
 
+  /// Afterwards only the indexers have the events so far.
+  void compact_etcd() {
+    simulator::KeySpace& key_space = simulation.etcd.get_key_space();
+    key_space.compact_history(key_space.get_revision());
+  }
+
   void expect_event_count(const std::string& cursor, int expected_count) {
     for (const std::string& origin : origins) {
       const Result<api::EventPage> page = read_events(origin, cursor);
@@ -164,6 +170,7 @@ TEST_F(EventFeedTest, EventsAreCopiedFromAnIndexerThatReturnsLate) {
 TEST_F(EventFeedTest, CursorIsNoConflictWhileAPausedIndexerCanReturnWithItsEvents) {
   const std::string cursor = get_cursor();
   create_room();
+  compact_etcd();
   world.run_for(1s);
   simulator::Process& source = coordinators[origins[2]]->node.process;
   source.pause();
@@ -185,6 +192,7 @@ TEST_F(EventFeedTest, CursorIsAConflictOnceTheLastIndexerIsRetiredOrLongAbsent) 
     world.run_for(3s);
     const std::string path = "/v1/events?cursor=" + get_cursor();
     create_room();
+    compact_etcd();
     coordinators[origins[2]]->node.process.kill();
     restart_coordinator(origins[0]);
     restart_coordinator(origins[1]);
