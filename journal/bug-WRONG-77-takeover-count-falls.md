@@ -1,4 +1,4 @@
-# WRONG-77: a restarted coordinator reports no takeovers
+# WRONG-77: a restarted coordinator reports no takeovers (open)
 
 **Found by.** An independent tester, coordinator and etcd.
 
@@ -7,12 +7,10 @@
 
 **Cause.** The status reports `TakeoverCounter`'s total before it is loaded.
 
-**Fix.** Until it has loaded the rooms, the nodes and the total once, a coordinator answers the status with `unavailable`, so clients ask the next.
-One that loses etcd later still answers, with `is_stale`.
+**A change that was undone.** In b3299d5c the status was 503 until the coordinator had loaded etcd once. The script passed, but an independent tester of the fixes, coordinator,
+showed that this replaced O9's `is_stale` and blocked the console's sign-in.
 
-**Rejected.** Leaving the field out: the API declares it as required, and the room count and the list of nodes were as wrong. Copying it from another coordinator:
-their addresses are in etcd.
+**Not tried.** Leaving the field out while it is unknown. The OpenAPI file declares it as required, and the command line and the console read it.
+Copying it from another coordinator is not possible, because their addresses are in etcd.
 
-**Cost.** If every coordinator restarts during an outage of etcd, the status is an error that names etcd, instead of a list with one node.
-
-**Tests.** `StatusTest.RestartedCoordinatorReportsNoCountsUntilItHasReadEtcd`, and the script.
+**Test.** Expected failure: `StatusTest.KnownIssueTakeoverCountFallsAfterARestartWithoutEtcd`.

@@ -157,12 +157,9 @@ std::map<std::string, pb::NodeRecord> ClusterApi::list_nodes() const {
 
 ApiReply ClusterApi::report_status(Future<> refreshed, Time min_store_status_time) {
   co_await refreshed;
-  // The counts would be 0 and the nodes missing, which is no earlier state of the cluster.
-  if (!index_.is_loaded() || !roster_.is_loaded() || !takeovers_.is_loaded())
-    co_return Error{ErrorCode::kUnavailable,
-                    "this coordinator has not yet loaded the cluster's state from etcd"};
   api::ClusterStatus status;
-  status.set_is_stale(!directory_.is_connected() || index_.get_barrier().is_behind() ||
+  status.set_is_stale(!directory_.is_connected() || !index_.is_loaded() || !roster_.is_loaded() ||
+                      !takeovers_.is_loaded() || index_.get_barrier().is_behind() ||
                       store_status_time_ < min_store_status_time);
   status.set_room_count(std::ranges::count_if(
       index_.get_rooms(), [](const auto& room) { return !room.second.position.is_closed; }));
