@@ -34,3 +34,4 @@ That costs two creations and two removals per 0.4 s while both are full. If both
 the loss is reported without its full number. A count of captured frames would have included those that the mixers saved meanwhile.
 Tests: `SpoolTest.AKillWithFullDiskAndSharedMemoryCountsTheLostFrames`, `SpoolTest.CountsTheLostFramesOfALogThatNeverHadSpace`,
 `tests/repro/known/kill_without_any_space.py`.
+`SpoolTest.AKillWithFullSharedMemoryAndNoInodesOrAHungDiskShouldCountTheLostFrames` is the expected failure.

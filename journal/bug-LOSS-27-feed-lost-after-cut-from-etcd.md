@@ -43,3 +43,4 @@ While the indexers stay cut off, an older cursor gets `unavailable` for 150 s an
 two were cut off, and the third restarted before their leases had ended, or later than 30 s. A starting indexer now also asks the others whether they reach etcd.
 See `CursorSurvivesRestartsOfOneIndexerWhileTheOthersAreCutFromEtcd` and `tests/repro/history/feed_lost_at_restart_during_cut.py`. If the third dies after it has compacted
 what the others missed, those events are gone, as in any loss of all three indexers.
+`EventFeedTest.CursorShouldSurviveIfTheOnlyConnectedIndexerRestartsAfterCompacting` is the expected failure.

@@ -20,3 +20,5 @@ With a wrong clock, the rejected upload returns `CUCKOO_OK`, and the take is com
 
 **Wrong guesses.** Frames are not dropped this way; `SpoolTest.GivesUpOnlyOnAnAnswerAfterTheUploadPeriod` shows that. Nor does a 401 whose body
 is not the API's error drop anything, which made the first script pass.
+
+**Still open.** `SpoolTest.ARejectedDeclarationShouldStayPendingIfTheClockIsAhead` is the expected failure for that `CUCKOO_OK`.

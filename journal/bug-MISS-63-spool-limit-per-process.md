@@ -14,3 +14,5 @@ can exceed the limit by about 1 MiB each. Another process's copy in shared memor
 
 **Tests.** `SpoolTest.TheLimitIncludesTheFilesOfOtherApps`, `ThreadedSpoolDirectoryTest.MeasuresOnlyTheFilesOfOtherApps`,
 `tests/repro/client/shared_spool_exceeds_limit.py`.
+
+**Still open.** `ThreadedSpoolDirectoryTest.TwoAppsShouldStayWithinTheSharedLimit` is the expected failure for an outdated figure.

@@ -18,3 +18,6 @@ The same calls were then 0.13 s and 0.00 s late.
 **Regressions.** An independent tester found that a client created right after such a call skipped the subdirectory that was still being written. Its creation
 now waits up to 3 s for that (`client_after_upload_skips_spool.py`). An upload of an empty spool also synced a new subdirectory on the caller's thread; that sync
 is now queued with the first write (`empty_spool_upload_exceeds_timeout.py`).
+
+**Still open.** `ThreadedSpoolDirectoryTest.TheUploadShouldEndAtItsTimeoutWhileAReadHangs` is the expected failure for the hung read.
+The 0.1 s for freeing memory has none, because it depends on the speed of the machine.

@@ -12,3 +12,4 @@ f00763d matches only ids.
 **Cost.** Two optional fields in the event. f00763d still cannot read the entries of the erased user, since it would need the id that was erased.
 
 **Tests.** `RoomErasureTest.OtherUsersKeepTheEntriesThatEarlierMixersRead`, `tests/repro/operator/rollback_undoes_removal.py`.
+The cost has no expected failure: a record that f00763d could match would contain the erased id, which the first test forbids.

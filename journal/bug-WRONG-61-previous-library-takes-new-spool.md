@@ -20,7 +20,8 @@ after a power loss.
 [WRONG-9](bug-WRONG-9-failed-disk-or-power-loss.md).
 
 **Still open.** After a kill and an orderly reboot, or with syncs of over 0.4 s, that library still reports a loss. It ignores the exit record, which
-alone tells such a reboot from a power loss. `SpoolTest.AnEarlierLibraryShouldFindTheEndOfAKilledRun` is the expected failure.
+alone tells such a reboot from a power loss. `SpoolTest.AnEarlierLibraryShouldFindTheEndOfAKilledRun` and
+`AnEarlierLibraryShouldFindTheEndOfARunThatWasKilledDuringASlowSync` are the expected failures.
 
 **Regression.** An independent tester found that recovery deleted the link on the caller's thread, and so blocked on a frozen disk. The disk's thread
 now does it (`marker_removal_blocks_on_hung_disk.py`).

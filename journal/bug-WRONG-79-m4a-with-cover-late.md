@@ -14,3 +14,5 @@ WRONG-74 hid that, but applied only to MP4 files with one stream.
 
 **Tests.** `AudioTimelineTest.TheDelayInAnItunesTagIsRemovedBesideOtherStreams` and `AudioCopiedFromAFragmentedVideoIsAlignedWithACoverAndInMatroska`;
 `tests/repro/api/itunes_cover_backing_late.py`. No file from Apple's encoder was available.
+
+**Still open.** `AudioTimelineTest.AGapAfterTheFirstPacketShouldShiftNothing` is the expected failure for the lost gap.

@@ -13,3 +13,4 @@
 **Test.** `EventFeedTest.RestoredEtcdStartsANewHistory`.
 
 **Limits.** The snapshot's rooms return, also those that have closed since. If no indexer runs across the restore, nothing can tell it from a restart. So the runbook still forbids it.
+`EventFeedTest.CursorShouldSkipNoEventIfEtcdIsRestoredWhileNoIndexerRuns` is the expected failure for the unnoticed restore.

@@ -16,6 +16,7 @@ error in 10 minutes, against 57 before. With a margin of two steps there were 61
 
 **Still open.** A slow card behind a timer skips an expiry now and then. An exact card that misses those callbacks makes the same calls at the same times,
 so reporting one means a false error for the other. That is a trade-off, not a promise. `SampleRateMonitorTest.TakesASlowTimerDrivenDeviceForOneThatMissesCallbacks` is the expected failure.
+`ShouldReportAFastTimerDrivenDeviceInTime` is the one for the late report of a fast card.
 
 **Regression.** An independent tester found that a gradual catch-up after a stall counted as a gain. The sum now keeps a stall's deficit for 15 s
 (`SampleRateMonitorTest.IgnoresAGradualCatchUpAfterAStall`, `catch_up_reported_as_wrong_rate.py`).

@@ -1,5 +1,6 @@
 #include "client/sample_rate_monitor.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -69,10 +70,10 @@ TEST(SampleRateMonitorTest, IgnoresUnevenCallbacksAtAnExactRate) {
 }
 
 /// Like run_device(), for blocks of 10 ms that a timer of 10 ms delivers.
-double run_timer_driven_device(double rate_hz) {
+double run_timer_driven_device(double rate_hz, int duration_s = 60) {
   CallbackClock clock;
   SampleRateMonitor monitor;
-  for (int index = 0; index < 60 * kSampleRate; index += 480) {
+  for (int index = 0; index < duration_s * kSampleRate; index += 480) {
     const Time time(from_seconds(std::ceil(index / rate_hz * 100) / 100));
     if (const auto rate = monitor.record_callback(clock.filter_time(time, 480), index))
       return *rate;
@@ -90,6 +91,12 @@ TEST(SampleRateMonitorTest, ReportsAFastDeviceWhoseCallbacksFollowATimer) {
 // Expected failure (WRONG-83): the rate should be reported.
 TEST(SampleRateMonitorTest, TakesASlowTimerDrivenDeviceForOneThatMissesCallbacks) {
   EXPECT_EQ(run_timer_driven_device(47'856), 0);
+}
+
+// Expected failure: the report is due after 10 s, and comes after 26 s.
+TEST(SampleRateMonitorTest, ShouldReportAFastTimerDrivenDeviceInTime) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(run_timer_driven_device(48'144, 12), 0) << "WRONG-83",
+                          "WRONG-83");
 }
 
 TEST(SampleRateMonitorTest, IgnoresAGradualCatchUpAfterAStall) {

@@ -3,6 +3,7 @@
 #include <FLAC/stream_encoder.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include <cmath>
@@ -296,6 +297,19 @@ TEST_F(AudioTimelineTest, AudioCopiedFromAFragmentedVideoIsAlignedWithACoverAndI
     EXPECT_NEAR(measure_delay_ms(), 0, 2) << arguments;
   }
   std::filesystem::remove(video_path);
+}
+
+// Expected failure: the gap is taken for the reorder delay of a removed video.
+TEST_F(AudioTimelineTest, AGapAfterTheFirstPacketShouldShiftNothing) {
+  const auto measure_error_ms = [&](int first_dropped_index) {
+    encode_voice(fmt::format(R"(-c:a aac -bsf:a 'noise=drop=between(n\,{}\,{})' -f matroska)",
+                             first_dropped_index, first_dropped_index + 4));
+    return std::abs(measure_delay_ms(-50));
+  };
+  EXPECT_LE(measure_error_ms(10), 2);
+  const double error_ms = measure_error_ms(1);
+  EXPECT_LE(error_ms, 150);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(error_ms, 25) << "WRONG-79", "WRONG-79");
 }
 
 TEST_F(AudioTimelineTest, TheDelayInAnItunesTagIsRemovedBesideOtherStreams) {

@@ -22,12 +22,18 @@ bool is_volatile(const std::string& name) { return name.ends_with(".volatile"); 
 /// Writes a prefix of each append and then fails, while `is_full` is set.
 class FillingStorage final : public MemoryStorage {
  public:
-  enum class DiskFault { kNone, kFull, kHung, kFailedSync };
+  enum class DiskFault { kNone, kFull, kHung, kFailedSync, kHungSync };
 
   Future<Status> append_to_file(const std::string& name, std::string bytes,
                                 bool requires_sync) override {
     const DiskFault fault = is_volatile(name) ? DiskFault::kNone : disk_fault;
     if (fault == DiskFault::kHung) return Promise<Status>().get_future();
+    if (fault == DiskFault::kHungSync) {
+      files[name] += bytes;
+      return Promise<Status>().get_future();
+    }
+    if (!has_free_inodes && !files.contains(name))
+      return make_ready_future<Status>(Error{ErrorCode::kUnavailable, "no free inode"});
     if (!is_full && fault == DiskFault::kNone)
       return MemoryStorage::append_to_file(name, std::move(bytes), requires_sync);
     files[name] += fault == DiskFault::kFailedSync ? bytes : bytes.substr(0, is_full ? 100 : 0);
@@ -59,7 +65,9 @@ class FillingStorage final : public MemoryStorage {
   }
   void remove_file(const std::string& name) override {
     exit_slots.erase(name);
-    if (disk_fault != DiskFault::kHung) MemoryStorage::remove_file(name);
+    // As in a spool directory, the removal of a volatile marker does not wait for the disk.
+    if (disk_fault != DiskFault::kHung || (is_volatile(name) && is_marker_name(name)))
+      MemoryStorage::remove_file(name);
   }
   void remove_volatile_files() {
     std::erase_if(files, [](const auto& file) { return is_volatile(file.first); });
@@ -71,6 +79,7 @@ class FillingStorage final : public MemoryStorage {
   }
 
   bool is_full = false;
+  bool has_free_inodes = true;
   bool has_linked_marker = false;
   size_t foreign_byte_count = 0;
   DiskFault disk_fault = DiskFault::kNone;
@@ -350,6 +359,30 @@ TEST_F(SpoolTest, AKillWithFullDiskAndSharedMemoryCountsTheLostFrames) {
   }
 }
 
+// Expected failure: no file name records the number of pending frames.
+TEST_F(SpoolTest, AKillWithFullSharedMemoryAndNoInodesOrAHungDiskShouldCountTheLostFrames) {
+  for (const bool is_disk_hung : {false, true}) {
+    SCOPED_TRACE(is_disk_hung);
+    frame_count = 0;
+    stem.clear();
+    begin_take();
+    capture_frames(100);
+    storage.is_full = true;
+    storage.has_free_inodes = is_disk_hung;
+    if (is_disk_hung) storage.disk_fault = FillingStorage::DiskFault::kHung;
+    capture_frames(200);
+    spool->write_checkpoints();
+    storage.is_full = false;
+    storage.has_free_inodes = true;
+    storage.disk_fault = {};
+    launch_app();
+    const FrameTotals totals = wait_for_uploads().totals;
+    EXPECT_TRUE(totals.loss.has_error(ErrorCode::kDataLoss));
+    EXPECT_EQ(stem.size(), 100);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(totals.abandoned_count, 200) << "LOSS-17", "LOSS-17");
+  }
+}
+
 TEST_F(SpoolTest, CountsTheLostFramesOfALogThatNeverHadSpace) {
   storage.is_full = true;
   begin_take();
@@ -391,6 +424,21 @@ TEST_F(SpoolTest, AnEarlierLibraryShouldFindTheEndOfAKilledRun) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(log.disk_copy.has_marker || log.checkpoint->is_final())
                               << "WRONG-61",
                           "WRONG-61");
+}
+
+// Expected failure: a pending sync hides the linked marker too.
+TEST_F(SpoolTest, AnEarlierLibraryShouldFindTheEndOfARunThatWasKilledDuringASlowSync) {
+  begin_take();
+  capture_frames(100);
+  ASSERT_TRUE(storage.has_linked_marker);
+  storage.disk_fault = FillingStorage::DiskFault::kHungSync;
+  capture_frames(45);
+  storage.remove_volatile_files();  // That library does not read them.
+  const RecoveredLog log = parse_logs(storage.take_recovered_files()).begin()->second;
+  EXPECT_EQ(log.payloads.size(), frame_count);
+  const bool has_end =
+      storage.has_linked_marker || log.disk_copy.has_marker || log.checkpoint->is_final();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_end) << "WRONG-61", "WRONG-61");
 }
 
 TEST_F(SpoolTest, CatchesUpAfterFailedWrites) {
@@ -809,6 +857,23 @@ TEST_F(SpoolTest, AnExpiredDeclarationWhoseTokenIsRejectedWaitsForTheNextLaunch)
   launch_app();
   EXPECT_TRUE(wait_for_uploads().totals.loss);
   EXPECT_TRUE(is_stem_complete());
+}
+
+// Expected failure: without a pending take or an error, the upload returns CUCKOO_OK.
+TEST_F(SpoolTest, ARejectedDeclarationShouldStayPendingIfTheClockIsAhead) {
+  begin_take();
+  fail_uploads(ErrorCode::kUnauthenticated);
+  const auto is_pending_after = [&](Duration clock_jump) {
+    process.jump_wall_clock(clock_jump);
+    launch_app();
+    world.run_for(60s);
+    const SpoolStatus status = spool->get_status();
+    return status.pending_take_count > 0 || !status.recovery_status;
+  };
+  EXPECT_TRUE(is_pending_after(0h));
+  const bool is_pending = is_pending_after(protocol::kUploadPeriod + 48h);
+  EXPECT_EQ(declaration.version(), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_pending) << "LOSS-30", "LOSS-30");
 }
 
 TEST_F(SpoolTest, ManyExpiredLogsWithRejectedTokensDoNotDelayLaterLaunches) {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
@@ -138,6 +139,49 @@ TEST_F(ThreadedSpoolDirectoryTest, MeasuresOnlyTheFilesOfOtherApps) {
   EXPECT_EQ(second->get_foreign_byte_count(), 3);
 }
 
+class OfflineUploadChannel final : public UploadChannel {
+ public:
+  Future<Result<pb::UploadResponse>> send_upload(std::string /*token*/,
+                                                 pb::UploadRequest /*request*/) override {
+    co_return Error{ErrorCode::kUnavailable, "the device is offline"};
+  }
+};
+
+// Expected failure: an app queues a backlog before its disk thread has measured the other's files.
+TEST_F(ThreadedSpoolDirectoryTest, TwoAppsShouldStayWithinTheSharedLimit) {
+  constexpr size_t kMaxBytes = 512 << 10;
+  auto storage = open_storage();
+  const fs::path fifo_path = fs::directory_iterator(*directory / "spool")->path() / "fifo";
+  auto other = open_storage();
+  ASSERT_TRUE(
+      loop.run_until_ready(other->append_to_file("a-0", std::string(380 << 10, 'x'), false)));
+  // The measurement waits behind this write, which blocks until the FIFO has a reader.
+  ASSERT_EQ(mkfifo(fifo_path.c_str(), 0600), 0);
+  storage->append_to_file("fifo", "one", false);
+  storage->remove_file("fifo");
+  {
+    SeededRandom random(1);
+    OfflineUploadChannel channel;
+    const auto spool =
+        create_spool(loop, random, channel, {.storage = storage.get(), .max_bytes = kMaxBytes});
+    const auto take = spool->open_take({7, 3}, 99, "token");
+    for (uint32_t frame_index = 0; frame_index < 1000; ++frame_index)
+      take->add_frame({3, frame_index, 3}, as_byte_span(std::string(300, 'x')));
+  }
+  const platform::FileDescriptor reader(open(fifo_path.c_str(), O_RDONLY | O_CLOEXEC));
+  ASSERT_TRUE(loop.run_until_ready(storage->append_to_file("b-0", "", false)));
+  size_t byte_count = 0;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(*directory))
+    byte_count += entry.is_regular_file() ? entry.file_size() : 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(byte_count, kMaxBytes) << "MISS-63", "MISS-63");
+
+  // The volatile files are outside `directory`.
+  other.reset();
+  storage.reset();
+  storage = open_storage();
+  for (const SpoolFile& file : storage->take_recovered_files()) storage->remove_file(file.name);
+}
+
 TEST_F(ThreadedSpoolDirectoryTest, ALinkedMarkerIsHiddenDespiteAHungDiskAndIsNotRecovered) {
   auto storage = open_storage();
   const fs::path path = fs::directory_iterator(*directory / "spool")->path();
@@ -166,6 +210,29 @@ TEST_F(ThreadedSpoolDirectoryTest, ReadsNoFileAfterItsDeadline) {
   const auto storage = open_spool_directory(loop, *directory / "spool", loop.now() - 1ms);
   EXPECT_THAT((*storage)->take_recovered_files(),
               testing::ElementsAre(testing::FieldsAre("", "", testing::IsFalse())));
+}
+
+// Expected failure: nothing interrupts a read. It hangs until after the assertion, so the result is
+// the same at any speed of the threads.
+TEST_F(ThreadedSpoolDirectoryTest, TheUploadShouldEndAtItsTimeoutWhileAReadHangs) {
+  const fs::path fifo_path = *directory / "spool-v1-abcdef" / "fifo";
+  fs::create_directory(fifo_path.parent_path());
+  ASSERT_EQ(mkfifo(fifo_path.c_str(), 0600), 0);
+  UploadOptions options{.directory = *directory, .timeout = 50ms};
+  std::future<Result<SpoolStatus>> upload;
+  // Opens only once the upload has opened the FIFO. Its destruction ends the read.
+  platform::FileDescriptor writer;
+  // An upload whose deadline passes first does not begin the read.
+  while (!writer) {
+    options.timeout *= 2;
+    ASSERT_LT(options.timeout, 120s) << "the upload does not read the FIFO";
+    upload = std::async(std::launch::async, upload_spool_directory, options);
+    while (!writer && upload.wait_for(1ms) != std::future_status::ready)
+      writer = platform::FileDescriptor(open(fifo_path.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
+  }
+  fs::remove(fifo_path);
+  const bool has_returned = upload.wait_for(2 * options.timeout) == std::future_status::ready;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_returned) << "MISS-64", "MISS-64");
 }
 
 TEST_F(ThreadedSpoolDirectoryTest, ReportsFailures) {

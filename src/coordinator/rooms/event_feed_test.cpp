@@ -339,6 +339,28 @@ TEST_F(EventFeedTest, CursorSurvivesRestartsOfOneIndexerWhileTheOthersAreCutFrom
   }
 }
 
+// Expected failure (LOSS-27): only the restarted indexer had read the compacted revisions.
+TEST_F(EventFeedTest, CursorShouldSurviveIfTheOnlyConnectedIndexerRestartsAfterCompacting) {
+  simulation.etcd.disable_auto_compaction();
+  const simulator::KeySpace& key_space = simulation.etcd.get_key_space();
+  const std::string cursor = get_cursor();
+  create_room();
+  world.run_for(1s);
+  const auto partition =
+      simulation.network.add_partition({origins[0], origins[1]}, {"etcd-0", "etcd-1", "etcd-2"});
+  const cluster::Revision cut_revision = key_space.get_revision();
+  world.run_for(200s);
+  ASSERT_FALSE(key_space.get_changes("", cut_revision));
+  ASSERT_TRUE(read_events(origins[2], cursor));
+  restart_coordinator(origins[2]);
+  world.run_for(10s);
+  simulation.network.heal_partition(partition);
+  world.run_for(200s);
+  const Result<api::EventPage> page = read_events(origins[0], cursor);
+  EXPECT_TRUE(page || page.has_error(ErrorCode::kConflict));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(page) << "LOSS-27", "LOSS-27");
+}
+
 TEST_F(EventFeedTest, DetachedEventsNeedEveryLaterEventAndErasure) {
   for (const auto& [after_revision, erasures_after_revision, expected_start] :
        {std::tuple(5, 5, 1), {4, 4, 1}, {6, 6, 6}, {4, 6, 4}, {4, 0, 4}}) {
@@ -397,6 +419,25 @@ TEST_F(EventFeedTest, RestoredEtcdStartsANewHistory) {
   EXPECT_TRUE(read_events(origins[0], old_cursor).has_error(ErrorCode::kConflict));
   EXPECT_THAT(*world.wait_for(client.list_rooms()),
               ElementsAre(testing::Property(&api::Room::room_id, room_id)));
+}
+
+// Expected failure (WRONG-82): no indexer notices the restore, so the history keeps its id.
+TEST_F(EventFeedTest, CursorShouldSkipNoEventIfEtcdIsRestoredWhileNoIndexerRuns) {
+  const simulator::KeySpace snapshot = simulation.etcd.get_key_space();
+  create_room();
+  world.run_for(20s);
+  const std::string old_cursor = get_cursor();
+  for (const std::string& origin : origins) coordinators[origin]->node.process.kill();
+  simulation.etcd.kill_all_members();
+  simulation.etcd.get_key_space() = snapshot;
+  simulation.etcd.restart_all_members();
+  for (const std::string& origin : origins) restart_coordinator(origin);
+  world.run_for(5s);
+  create_room();
+  world.run_for(40s);
+  const Result<api::EventPage> page = read_events(origins[0], old_cursor);
+  EXPECT_TRUE(page || page.has_error(ErrorCode::kConflict));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(page && page->events().empty()) << "WRONG-82", "WRONG-82");
 }
 
 TEST_F(EventFeedTest, IndexerThatIsCutFromEtcdAnswersNothingFromItsIndex) {
