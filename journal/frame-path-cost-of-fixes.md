@@ -34,3 +34,19 @@ In the failed run, one window had 0.24% of late frames. Its virtual CPUs waited 
 An earlier series, with ba30499, had three of its six runs on a starved host (about 900 s of waiting), and those were invalid or failed for
 both commits. Its other runs gave 26.33 µs and a gap of 105 ms at f00763d, and 27.58 and 28.65 µs with gaps of 180 and 145 ms at ba30499.
 The client's cost of WRONG-9 was not measured.
+
+## LOSS-33, WRONG-42, 84, 85, SEC-19, HANG-46, MISS-63 and 66, and more of LOSS-7
+
+The same method, with 51c66100. It has all the fixes above, and two changes for WRONG-83 and MISS-25 that were undone afterwards.
+
+| Figure, runs 1 to 3 | f00763d | 51c66100 |
+|---|---|---|
+| Server CPU per singer-frame, µs | 30.04, 28.68, 29.03 | 28.46, 29.80, 28.81 |
+| Time to save, p50, ms | 341, 331, 339 | 346, 348, 347 |
+| Time to save, p99, ms | 566, 560, 564 | 574, 575, 573 |
+| Lag p99, ms | 143.8, 143.8, 144.0 | 143.2, 143.2, 143.5 |
+| Concealed, % | 0.557, 0.543, 0.552 | 0.566, 0.564, 0.564 |
+| Longest failover gap, ms | 105, 100, 105 | 160, 160, 145 |
+| Result | passed, passed, passed | passed, passed, passed |
+
+The clients' CPU time was not measured.

@@ -186,6 +186,50 @@ TEST_F(EventFeedTest, CursorIsNoConflictWhileAPausedIndexerCanReturnWithItsEvent
   expect_event_count(cursor, 1);
 }
 
+TEST_F(EventFeedTest, EventsThatEtcdRetainsAreServedWhileTheLastIndexerIsPaused) {
+  const std::string cursor = get_cursor();
+  create_room();
+  world.run_for(1s);
+  simulator::Process& source = coordinators[origins[2]]->node.process;
+  source.pause();
+  restart_coordinator(origins[0]);
+  restart_coordinator(origins[1]);
+  for (int second = 0; second < 16; ++second) {
+    world.run_for(1s);
+    const Result<api::EventPage> page = read_events(origins[0], cursor);
+    EXPECT_TRUE(page ? page->events_size() == 1 : page.has_error(ErrorCode::kUnavailable))
+        << second;
+  }
+  EXPECT_TRUE(read_events(origins[0], cursor));
+  EXPECT_TRUE(coordinators[origins[0]]->service->is_ready());
+  source.resume();
+  world.run_for(5s);
+  expect_event_count(cursor, 1);
+}
+
+TEST_F(EventFeedTest, EventsThatEtcdRetainsAreServedOnceTheLastIndexerIsRetiredOrLongAbsent) {
+  for (const bool is_retired : {true, false}) {
+    restart_coordinator(origins[2]);
+    world.run_for(3s);
+    const std::string cursor = get_cursor();
+    const auto count_events = [&] {
+      const Result<api::EventPage> page = read_events(origins[0], cursor);
+      return page ? page->events_size() : -1;
+    };
+    create_room();
+    coordinators[origins[2]]->node.process.kill();
+    restart_coordinator(origins[0]);
+    restart_coordinator(origins[1]);
+    world.run_for(10s);
+    EXPECT_EQ(count_events(), 1);
+    if (is_retired) {
+      ASSERT_EQ(call_api("DELETE", "/v1/nodes/" + origins[2]).status, 200);
+    }
+    world.run_for(is_retired ? 1s : 180s);
+    EXPECT_EQ(count_events(), 1);
+  }
+}
+
 TEST_F(EventFeedTest, CursorIsAConflictOnceTheLastIndexerIsRetiredOrLongAbsent) {
   for (const bool is_retired : {true, false}) {
     restart_coordinator(origins[2]);
