@@ -21,9 +21,10 @@ concealment of 16 seeds rose from 4.7% to 9.1%; with a reset on congestion it is
 round trip of 170 ms with 15 ms of jitter the gap limit leaves no margin, and the uplink takes about 190 and 128 kbit/s.
 With 25 ms of jitter and 5% of loss the data saver takes about 121 (simulated, first version).
 
-**Long round trips.** While false alarms are frequent, the client now omits as many repeats as keep it at 172 kbit/s. That link went from 187 to 170 kbit/s,
-with 0.4% concealed either way (simulated). It costs a few operations per datagram. Omitting only the standbys' repeats left 187, and one frame
-per alarm 185. Test: `ClientLinkTest.JitterAndALongRoundTripKeepTheUplinkWithinItsRate`.
+**Failed attempt (42b924a1, undone).** While false alarms were frequent, the client omitted as many repeats as kept it at 172 kbit/s. That link went from 187 to 170 kbit/s (simulated).
+Omitting only the standbys' repeats left 187, and one frame per alarm 185. Concealment seemed to be 0.4% either way, but that figure was the other singer's, whose uplink was clean.
+An independent tester measured real processes: at 10% of loss, 6.3 and 7.0% of the frames were missing from the mix, against 2.1 and 1.9% before. That is worse than 7% of extra traffic.
+After the undo it is 2.3 and 2.5%. Tests: `ClientLinkTest.RepeatsRepairLossWithJitterAndALongRoundTrip`, `tests/repro/client/omitted_repeats_raise_concealment.py`.
 
-**Still open.** The data saver has no repeats to omit, and takes 131 kbit/s there. Later alarms would exceed the limit on a failover's gap.
-`ClientLinkTest.ExpectedFailureMiss25DataSaverWithJitterAndALongRoundTrip` is the expected failure.
+**Still open.** That link takes 187 kbit/s, or 130 with the data saver. Later alarms would exceed the limit on a failover's gap.
+`ClientLinkTest.ExpectedFailureMiss25UplinkRateWithJitterAndALongRoundTrip` and `ExpectedFailureMiss25DataSaverWithJitterAndALongRoundTrip` are the expected failures.

@@ -1,4 +1,4 @@
-# WRONG-83: a wrong rate was not reported if a timer delivered the callbacks (partly fixed)
+# WRONG-83: a wrong rate was not reported if a timer delivered the callbacks (open)
 
 **Found by.** Independent tester, privacy
 
@@ -6,17 +6,16 @@
 
 **Cause.** The drift comes in steps of one block, which the monitor omitted as stalls.
 
-**Fix.** The monitor also sums what the device gains beyond 700 ppm, and reports it once that exceeds 30 ms and three of the largest steps.
-In simulation that takes 14 s at 5,000 ppm, 26 s at 3,000 and 174 s at 1,000, which steering still follows.
+**Failed attempts.** Both are undone, because a false error on an exact card is worse than a missing one. Independent testers found the regressions.
 
-**Cost.** A few operations a second in the audio callback. Of 2,200 simulated devices within the limit, many with extreme jitter, 58 raise a false
-error in 10 minutes, against 57 before. With a margin of two steps there were 61.
+1. 0b6d5111 summed what the device gained beyond 700 ppm, and reported it above 30 ms and three of the largest steps. In simulation that took 14 s at 5,000 ppm, 26 s at 3,000 and 174 s at 1,000.
+   Of 2,200 simulated devices within the limit, 58 raised a false error in 10 minutes, against 57 before, and 61 with a margin of two steps. But a gradual catch-up after a stall counted as a gain
+   (`SampleRateMonitorTest.IgnoresAGradualCatchUpAfterAStall`, `tests/repro/client/catch_up_reported_as_wrong_rate.py`).
+2. 07bb4587 kept a stall's deficit in the sum for 15 s. But a backlog at the first callback leaves no deficit, so its catch-up was still reported
+   (`IgnoresABacklogAtTheFirstCallback`, `tests/repro/client/initial_backlog_reported_as_wrong_rate.py`).
 
-**Tests.** `SampleRateMonitorTest.ReportsAFastDeviceWhoseCallbacksFollowATimer`, `tests/repro/client/timer_driven_card_not_reported.py`.
+Requiring gains in both halves of the period was not tried: a backlog that drains more slowly would meet that condition too.
 
-**Still open.** A slow card behind a timer skips an expiry now and then. An exact card that misses those callbacks makes the same calls at the same times,
-so reporting one means a false error for the other. That is a trade-off, not a promise. `SampleRateMonitorTest.TakesASlowTimerDrivenDeviceForOneThatMissesCallbacks` is the expected failure.
-`ShouldReportAFastTimerDrivenDeviceInTime` is the one for the late report of a fast card.
-
-**Regression.** An independent tester found that a gradual catch-up after a stall counted as a gain. The sum now keeps a stall's deficit for 15 s
-(`SampleRateMonitorTest.IgnoresAGradualCatchUpAfterAStall`, `catch_up_reported_as_wrong_rate.py`).
+**Still open.** Neither a fast nor a slow card is reported. A slow one skips an expiry of the timer now and then, and an exact card that misses those callbacks makes the same calls at the same times.
+The expected failures are `SampleRateMonitorTest.ExpectedFailureWrong83FastDeviceWhoseCallbacksFollowATimer`, `ShouldReportAFastTimerDrivenDeviceInTime` and
+`TakesASlowTimerDrivenDeviceForOneThatMissesCallbacks`. `tests/repro/client/timer_driven_card_not_reported.py` shows it on real processes.

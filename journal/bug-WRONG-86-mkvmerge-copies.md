@@ -13,3 +13,6 @@
 **Tests.** `AudioTimelineTest.TheLayoutsOfMkvmergeAreAligned`, which imitates the layouts with FFmpeg.
 
 **Not a bug.** A fragmented video that was cut with `-ss 1` starts at 0.917 s of its source, because its own timeline includes the reorder delay.
+
+**Other tracks.** An independent tester of the fixes found the FLV copy still 67 ms late beside subtitles, because a packet of any other stream ended the wait. Now only a picture does
+(`AudioTimelineTest.AnotherTrackBeforeTheFirstPictureShiftsNothing`, `tests/repro/client/mkvmerge_subtitles_shift_audio.py`).

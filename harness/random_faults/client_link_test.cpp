@@ -259,21 +259,26 @@ TEST_F(ClientLinkTest, JitterKeepsTheUplinkWithinItsRates) {
   }
 }
 
-LinkScenario make_long_jittery_scenario(bool saves_data) {
+LinkScenario make_long_jittery_scenario(bool saves_data, int loss_percent = 3) {
   return {.more = fmt::format(
-              "data_saver = {}\n[links.mobile]\ndelay_ms = 85\njitter_ms = 15\nloss_percent = 3",
-              saves_data),
+              "data_saver = {}\n[links.mobile]\ndelay_ms = 85\njitter_ms = 15\nloss_percent = {}",
+              saves_data, loss_percent),
           .room = "singers = { 2 = 1 }\nlinks = { mobile = 1 }\naudio_fraction = 0",
           .duration_s = 60};
 }
 
-TEST_F(ClientLinkTest, JitterAndALongRoundTripKeepTheUplinkWithinItsRate) {
+TEST_F(ClientLinkTest, ExpectedFailureMiss25UplinkRateWithJitterAndALongRoundTrip) {
   simulate_scenario(make_long_jittery_scenario(false));
   const double kbit_s = compute_uplink_kbit_s(get_singer(1));
   fmt::print("{:.0f} kbit/s, {:.1f}% concealed\n", kbit_s,
              measure_hearing(0, 1, 5s, 59s).concealed_percent);
-  EXPECT_LT(kbit_s, 175);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(kbit_s, 175) << "MISS-25", "MISS-25");
   expect_complete_take();
+}
+
+TEST_F(ClientLinkTest, RepeatsRepairLossWithJitterAndALongRoundTrip) {
+  simulate_scenario(make_long_jittery_scenario(false, 10));
+  EXPECT_LT(measure_hearing(1, 0, 5s, 59s).concealed_percent, 3);
 }
 
 TEST_F(ClientLinkTest, ExpectedFailureMiss25DataSaverWithJitterAndALongRoundTrip) {

@@ -32,10 +32,7 @@ class SampleRateMonitor {
     history_[window_count_ % history_.size()] = deviation;
     deviations_[window_count_++ % deviations_.size()] = deviation;
     window_start_ = {time, sample_index};
-    const std::optional<double> stepped_rate = accumulate_lead(deviation, to_seconds(elapsed));
-    if (window_count_ < deviations_.size()) return std::nullopt;
-    const std::optional<double> rate = find_wrong_rate();
-    return rate ? rate : stepped_rate;
+    return window_count_ < deviations_.size() ? std::nullopt : find_wrong_rate();
   }
 
  private:
@@ -44,36 +41,10 @@ class SampleRateMonitor {
     int64_t sample_index = 0;
   };
 
-  /// What the device has gained beyond kMaxDeviation since that was last 0. All are seconds.
-  struct Lead {
-    double excess = 0;
-    double max_step = 0;
-    double duration = 0;
-  };
-
-  /// Exceeds a hardware period, by which an exact device can gain slowly before it reverts.
-  static constexpr double kMaxLeadSeconds = 0.03;
-  static constexpr double kMaxCatchUpSeconds = 15;
   static constexpr Duration kWindowDuration = 1s;
   static constexpr int kMinDeviatingWindowCount = 7;
   /// A window that is further from the typical one has a stall or a missed callback.
   static constexpr double kMaxJitterDeviation = 4000e-6;
-
-  /// If a timer delivers the callbacks, a fast device gains in rare steps, which find_wrong_rate()
-  /// omits. Stalls and missed callbacks never add up to a gain.
-  std::optional<double> accumulate_lead(double deviation, double elapsed_s) {
-    lead_.excess += (deviation - kMaxDeviation) * elapsed_s;
-    lead_.max_step = std::max(lead_.max_step, std::abs(deviation) * elapsed_s);
-    lead_.duration = deviation * elapsed_s < -kMaxLeadSeconds ? 0 : lead_.duration + elapsed_s;
-    // A device can make up for a stall gradually, which is no gain.
-    const bool may_catch_up =
-        lead_.excess < -kMaxLeadSeconds && lead_.duration < kMaxCatchUpSeconds;
-    if (lead_.excess <= 0 && !may_catch_up) lead_ = {};
-    if (lead_.duration < to_seconds(kWindowDuration) * static_cast<double>(deviations_.size()) ||
-        lead_.excess <= kMaxLeadSeconds + 3 * lead_.max_step)
-      return std::nullopt;
-    return kSampleRate * (1 + kMaxDeviation + lead_.excess / lead_.duration);
-  }
 
   [[nodiscard]] std::optional<double> find_wrong_rate() const {
     auto sorted = deviations_;
@@ -131,7 +102,6 @@ class SampleRateMonitor {
   std::array<double, 10> deviations_{};
   std::array<double, 30> history_{};
   size_t window_count_ = 0;
-  Lead lead_;
 };
 
 }  // namespace cuckoo::client

@@ -89,6 +89,20 @@ TEST_F(SaveFenceTest, RoomSavesWithoutEtcdAfterOneMixerCrashes) {
   expect_saving();
 }
 
+TEST_F(SaveFenceTest, ExpectedFailureLastMixerSavesWithoutEtcd) {
+  const std::array standbys = {&cluster.get_placed_mixer(kRoom, 1),
+                               &cluster.get_placed_mixer(kRoom, 2)};
+  const auto etcd_cut = network.add_partition({"mixer-0", "mixer-1", "mixer-2"}, etcd_hosts);
+  cluster.run_for(3s);
+  expect_saving();
+  for (MixerHost* standby : standbys) standby->node.process.kill();
+  cluster.run_for(7s);
+  EXPECT_NONFATAL_FAILURE(expect_saving(), "get_unsaved_frame_count");
+  network.heal_partition(etcd_cut);
+  cluster.run_for(8s);
+  expect_saving();
+}
+
 TEST_F(SaveFenceTest, SavingResumesWhenTheStandbysOrEtcdReturn) {
   for (const bool does_etcd_return : {true, false}) {
     const auto etcd_cut = network.add_partition({"mixer-0", "mixer-1", "mixer-2"}, etcd_hosts);

@@ -1,8 +1,10 @@
 """Runs the commands that call the HTTP API against a real cluster."""
 
+import http.server
 import json
 import os
 import subprocess
+import threading
 import unittest
 import wave
 from typing import Any
@@ -98,6 +100,31 @@ class CliTest(unittest.TestCase):
             export.terminate()
         self.assertEqual(list(output_directory.iterdir()), [])
         self.assertEqual(export.returncode, 1)
+
+    def test_export_retries_an_unavailable_take(self) -> None:
+        responses = [(503, "unavailable"), (404, "not_found")]
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                status, code = responses.pop(0)
+                body = json.dumps({"error": {"code": code, "message": f"mock {code}"}}).encode()
+                self.send_response(status)
+                self.send_header("Content-Length", str(len(body)))
+                self.end_headers()
+                self.wfile.write(body)
+
+        with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+            directory = self.cluster.directory / "mock"
+            directory.mkdir()
+            (directory / "client.toml").write_text(
+                f'coordinators = ["http://127.0.0.1:{server.server_port}"]\n'
+                f'api_key = "{self.cluster.api_key}"\n')
+            result = Cluster(directory).run_cli(
+                "take", "export", "0123456789abcdef-1", f"--output-dir={directory}")
+            server.shutdown()
+        self.assertEqual(result.returncode, 1)
+        self.assertRegex(result.stderr, "retrying: .*mock unavailable\n.*mock not_found")
 
     def test_up_keeps_a_foreign_client_file(self) -> None:
         client_file = self.cluster.directory / "foreign" / "client.toml"

@@ -34,15 +34,22 @@ struct ExportArguments {
   uint32_t revision = 0;
 };
 
-/// Waits while the take is stopped but not yet sealed.
+/// Waits while the take is stopped but not yet sealed, or unavailable, as when its stores restart.
 Result<api::Take> wait_until_finished(const ApiConnection& connection, TakeId take_id,
                                       uint32_t revision) {
   const Time deadline = connection.loop.now() + kFinishTimeout;
   for (bool is_first = true;; is_first = false) {
     Result<api::Take> take =
         connection.loop.run_until_ready(connection.client.get_take(take_id, revision));
+    const bool is_expired = connection.loop.now() >= deadline;
+    if (!is_expired &&
+        (take.has_error(ErrorCode::kUnavailable) || take.has_error(ErrorCode::kUnknownOutcome))) {
+      if (is_first) print_diagnostic("retrying: {}\n", take.error().message);
+      connection.loop.run_until_ready(connection.loop.sleep_for(1s));
+      continue;
+    }
     if (!take || take->state() == api::TAKE_STATE_FINISHED) return take;
-    if (take->state() == api::TAKE_STATE_RECORDING || connection.loop.now() >= deadline) {
+    if (take->state() == api::TAKE_STATE_RECORDING || is_expired) {
       return Error{ErrorCode::kConflict,
                    fmt::format("take {} cannot be exported while its state is {}", take->take_id(),
                                api::format_enum(take->state()))};

@@ -159,7 +159,10 @@ class FileDecoder {
   [[nodiscard]] bool awaits_first_picture() const {
     constexpr size_t kMaxPendingPackets = 16;
     return is_first_frame_ && is_container("matroska") && has_video() &&
-           first_timestamps_.empty() && pending_packets_.size() < kMaxPendingPackets;
+           pending_packets_.size() < kMaxPendingPackets &&
+           std::ranges::none_of(
+               first_timestamps_,
+               [&](const auto& entry) { return is_video(container_->streams[entry.first]); });
   }
 
   Status decode_pending_packets() {
@@ -318,12 +321,13 @@ class FileDecoder {
   }
 
   /// A cover picture does not count.
+  static bool is_video(const AVStream* stream) {
+    return stream->codecpar->codec_type == AVMEDIA_TYPE_VIDEO &&
+           (stream->disposition & AV_DISPOSITION_ATTACHED_PIC) == 0;
+  }
+
   [[nodiscard]] bool has_video() const {
-    return std::ranges::any_of(std::span(container_->streams, container_->nb_streams),
-                               [](const AVStream* stream) {
-                                 return stream->codecpar->codec_type == AVMEDIA_TYPE_VIDEO &&
-                                        (stream->disposition & AV_DISPOSITION_ATTACHED_PIC) == 0;
-                               });
+    return std::ranges::any_of(std::span(container_->streams, container_->nb_streams), is_video);
   }
 
   /// Audio that was copied out of an MP4 video without an edit list starts at `origin_s`, and the

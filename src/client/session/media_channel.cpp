@@ -376,14 +376,8 @@ bool MediaChannel::send_frame(Time now, const CapturedFrame& frame) {
   if (estimate_room_time(now - kMaxLiveFrameAge) > get_tick_end(frame.tick) ||
       !traffic_.allows_live_frame(now))
     return true;
-  // Fewer repeats pay for the packets of false alarms.
-  const bool omits_repeat =
-      alarm_margin_.has_frequent_false_alarms(now) && traffic_.exceeds_max_rate(now);
   const size_t frame_count =
-      traffic_.should_repeat_frame(now, yields_to_backlog(), alarm_time_.has_value()) &&
-              !omits_repeat
-          ? 2
-          : 1;
+      traffic_.should_repeat_frame(now, yields_to_backlog(), alarm_time_.has_value()) ? 2 : 1;
   for (MixerLink& link : links_) {
     if (link.get_status().health_rank > get_primary_status().health_rank) extend_duplication(now);
     if ((is_streaming_to(now, link) || (now < duplication_end_ && !is_redundant(now, link))) &&

@@ -14,10 +14,6 @@ constexpr double kLargePacketBytes = 450;
 constexpr double kMaxCreditBytes = 640;
 /// The alarm packets of a stall are not paid back for long.
 constexpr double kMinCreditBytes = -600;
-/// Leaves a margin below the documented 175 kbit/s.
-constexpr double kMaxUplinkRate = 172'000.0 / 8;
-/// Bounds how long a backlog's resends suspend the repeats.
-constexpr double kMaxExcessBytes = 16'000;
 constexpr double kUploadShare = 0.25;
 /// Losses this soon after a queue are its overflow, which repeats would worsen.
 constexpr Duration kCongestionLossPeriod = 2s;
@@ -87,9 +83,6 @@ void TrafficPolicy::record_reception(Time now, const MixerLink::Reception& recep
 }
 
 void TrafficPolicy::record_sent_datagram(Time now, size_t byte_count) {
-  excess_bytes_ =
-      std::min(get_excess_bytes(now) + static_cast<double>(byte_count + protocol::kIpHeaderBytes),
-               kMaxExcessBytes);
   credit_ = std::max(get_credit(now) - static_cast<double>(byte_count + protocol::kIpHeaderBytes),
                      kMinCreditBytes);
   burst_bytes_ = byte_count + (std::exchange(credit_time_, now) == now ? burst_bytes_ : 0);
@@ -102,14 +95,6 @@ void TrafficPolicy::record_uplink_loss(Time now) {
 
 void TrafficPolicy::record_downlink_loss(Time now) {
   if (now - kCongestionLossPeriod > last_congestion_time_) downlink_repeats_.record_loss(now);
-}
-
-double TrafficPolicy::get_excess_bytes(Time now) const {
-  return std::max(excess_bytes_ - kMaxUplinkRate * to_seconds(now - credit_time_), 0.0);
-}
-
-bool TrafficPolicy::exceeds_max_rate(Time now) const {
-  return get_excess_bytes(now) > kMaxDatagramBytes;
 }
 
 double TrafficPolicy::get_credit(Time now) const {

@@ -27,8 +27,6 @@ class TrafficPolicy {
   [[nodiscard]] bool allows_live_frame(Time now) const;
   /// True if the next live packet is to carry the previous frame too.
   bool should_repeat_frame(Time now, bool yields_to_backlog, bool is_alarmed);
-  /// True while the uplink has lately taken more than a voice may.
-  [[nodiscard]] bool exceeds_max_rate(Time now) const;
   /// How many bytes of unsaved frames may follow the frames of `packet`.
   [[nodiscard]] size_t get_backlog_budget(Time now, const protocol::UplinkPacket& packet) const;
   /// Sets the fields of `packet` that tell the mixer how to treat this link.
@@ -55,7 +53,6 @@ class TrafficPolicy {
   }
   [[nodiscard]] bool allows_repeats() const { return !saves_data_ && !is_transport_reliable_; }
   [[nodiscard]] double get_credit(Time now) const;
-  [[nodiscard]] double get_excess_bytes(Time now) const;
 
   CongestionController uplink_;
   CongestionController downlink_;
@@ -65,8 +62,6 @@ class TrafficPolicy {
   bool is_transport_reliable_ = false;
   /// The bytes that the uplink's rate limit allowed at `credit_time_`.
   double credit_ = 0;
-  /// What had been sent beyond the maximum rate at `credit_time_`.
-  double excess_bytes_ = 0;
   Time credit_time_;
   Time last_congestion_time_ = Time::min();
   /// The bytes sent at `credit_time_`, and when that last made a burst.

@@ -229,6 +229,20 @@ TEST_F(TakeApiTest, TakeWhoseMixerDiedAfterTheSealHasOneStateWithAndWithoutEtcd)
   EXPECT_TRUE(call_api<api::Take>("GET", get_take_path(1)).has_error(ErrorCode::kNotFound));
 }
 
+TEST_F(TakeApiTest, DeletedTakeIsNotFoundWhileItsRoomRecordListsIt) {
+  finish_take(1);
+  set_open_takes({1, 5}, true);
+  EXPECT_TRUE(
+      call_api<api::Take>("GET", get_take_path(1) + "?revision=9").has_error(ErrorCode::kNotFound));
+  EXPECT_EQ(call_api<api::Take>("GET", get_take_path(5) + "?revision=1")->state(),
+            api::TAKE_STATE_SAVING);
+  ASSERT_TRUE(call_api<pb::Empty>("DELETE", get_take_path(1)));
+  EXPECT_TRUE(call_api<api::Take>("GET", get_take_path(1)).has_error(ErrorCode::kNotFound));
+  const auto page = call_api<api::TakePage>("GET", room_path + "/takes");
+  ASSERT_EQ(page->takes_size(), 1);
+  EXPECT_EQ("/v1/takes/" + page->takes(0).take_id(), get_take_path(5));
+}
+
 TEST_F(TakeApiTest, OpenTakeIsShownAfterAStallOfEtcd) {
   set_open_takes({1});
   for (size_t index = 0; index < 3; ++index) {

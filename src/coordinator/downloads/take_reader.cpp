@@ -146,10 +146,16 @@ Future<Result<api::Take>> TakeReader::get_take(TakeId take_id, uint32_t revision
   if (store_error) co_return *store_error;
   // The take can have been sealed since the stores were last asked.
   Result<api::Take> take = co_await read_sealed_take(take_id, revision, listing);
-  if (open_take != nullptr) {
-    if (take.has_error(ErrorCode::kNotFound)) co_return make_open_take_view(*open_take);
-    if (take) co_await wait_for_record_update(take_id);
+  if (open_take != nullptr && take.has_error(ErrorCode::kNotFound)) {
+    if (revision != store::kNewestRevision) {
+      const Result<pb::Manifest> newest = co_await store_.get_manifest(take_id);
+      if (newest && newest->revision() < revision) co_return std::move(take);
+    }
+    const Result<bool> is_deleted = co_await store_.is_take_deleted(take_id);
+    if (!is_deleted) co_return is_deleted.error();
+    if (!*is_deleted) co_return make_open_take_view(*open_take);
   }
+  if (open_take != nullptr && take) co_await wait_for_record_update(take_id);
   const bool may_be_open = !room && !room.has_error(ErrorCode::kNotFound);
   if (may_be_open && take.has_error(ErrorCode::kNotFound)) co_return room.error();
   co_return std::move(take);
@@ -214,11 +220,15 @@ Future<Result<api::TakePage>> TakeReader::list_room_takes(RoomId room_id, std::s
       if (take.number() <= after_number || take.number() > last_number) continue;
       api::TakeState state = get_open_take_state(take);
       // Unlike a listing, get_take() copies a seal that only one replica has, so it cannot go back.
-      if (take.is_sealing() && summaries.contains(take.number())) {
+      if (take.is_sealing()) {
         const TakeId take_id{room_id, take.number()};
         const Result<api::Take> view = co_await get_take(take_id);
-        if (!view && !view.has_error(ErrorCode::kNotFound)) co_return view.error();
-        state = view ? view->state() : api::TAKE_STATE_FINISHED;
+        if (view.has_error(ErrorCode::kNotFound)) {
+          summaries.erase(take.number());
+          continue;
+        }
+        if (!view) co_return view.error();
+        state = view->state();
       }
       summaries.insert_or_assign(take.number(), make_take_summary(take, state));
     }
