@@ -352,6 +352,13 @@ TEST_F(AudioTimelineTest, TheLayoutsOfMkvmergeAreAligned) {
   EXPECT_NEAR(measure_delay_ms(), 0, 2);
 }
 
+TEST_F(AudioTimelineTest, AnotherTrackBeforeTheFirstPictureShiftsNothing) {
+  encode_voice(
+      "-f lavfi -i testsrc=d=6:s=64x64:r=30 -map 0 -map 0 -map 1 -c:v libx264 -bf 0 -c:a aac "
+      "-output_ts_offset 0.067 -f matroska");
+  EXPECT_NEAR(measure_delay_ms(), 0, 2);
+}
+
 TEST_F(AudioTimelineTest, ALateTrackKeepsItsDistanceFromH264InMatroska) {
   for (const char* arguments : {"", "-avoid_negative_ts make_zero"}) {
     for (const int frame_rate : {5, 25}) {
