@@ -899,6 +899,10 @@ components:
           type: array
           items: {type: integer}
           description: The ticks of each of those runs, from `first_tick` on.
+        gap_tick_counts:
+          type: array
+          items: {type: integer}
+          description: In a merged window, the ticks that are not allowed. From `first_tick` on, each pair is the ticks before a gap and the ticks of that gap.
     Stem:
       type: object
       required: [member_id, frame_count, sha256, ranges, holes, missing_ranges]

@@ -36,3 +36,6 @@ Two server-side fixes were built, and run on real processes with `tests/repro/mi
 So no server can fix it. Once that library has captured a frame, it counts it as saved or as lost, or never ends. The first obliges the stores to keep it, and the second is a false loss.
 It stops capturing only at a stop event, which must have committed, or while its primary is silent, which would also silence the room.
 `UploadPermissionTest.TalkAfterTheSongOfAnEarlierAppShouldNotBeSaved` is the expected failure.
+
+**In the live mix.** Simulated seed 52000867 fails `seek_position`, also at f00763d. The song ends at tick 1337, during two drains and with etcd syncs of 1 s.
+The stop is announced about 1.4 s later, and the mixes up to tick 1402 keep the song's stamps.

@@ -33,3 +33,6 @@ with a later position, only covers runs in which every member answers and runs a
 `SingingRoom.ExpectedFailureWrong25AllMixersDieBeforeTheAnnouncement` shows the bug in the simulator.
 `SingingRoom.SuccessorKeepsAPositionThatOnlyAnOfflineMemberHeard` is the first run. A successor that moves a passed position was built and run against both. It announced
 the seek in time in the second run, and in the first gave the two members ticks 681 and 1,151 for one seek.
+
+**With a partition.** In simulated seed 52001851, the primary is cut from its standbys and then from etcd around a command's commit. Its successor announces the segment of tick 806
+at about tick 813, so `seek_position` fails. This is read from the history, not traced in the code. With other timings, those faults failed 1 of 50 runs, and 3 of 50 at f00763d.

@@ -12,7 +12,7 @@ std::filesystem::path get_cluster_marker_path(uint64_t cluster_id,
                                               const std::filesystem::path& data_dir) {
   std::error_code ignored;
   const std::string name = (std::filesystem::absolute(data_dir, ignored) / "").lexically_normal();
-  return platform::get_state_directory() / "cuckoo" /
+  return platform::get_state_directory() / "cuckoo-store" /
          fmt::format("cluster-{:016x}-{:016x}", cluster_id, store::compute_content_id(name));
 }
 
