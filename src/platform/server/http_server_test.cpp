@@ -4,6 +4,7 @@
 
 #include "platform/http_client.h"
 #include "platform/server/connection_table.h"
+#include "platform/test_port_reservation.h"
 
 namespace cuckoo::platform {
 namespace {
@@ -19,6 +20,7 @@ class HttpTest : public testing::TestWithParam<const char*> {
     if (!options.address.is_ipv4() && !platform::listen_tcp(loop, options.address, nullptr, {})) {
       GTEST_SKIP() << "this machine has no IPv6 loopback";
     }
+    port_reservation = reserve_tcp_port(options.address);
     start_server();
   }
 
@@ -54,6 +56,7 @@ class HttpTest : public testing::TestWithParam<const char*> {
   }
 
   platform::EventLoop loop;
+  FileDescriptor port_reservation;
   HttpServerOptions options{.max_body_bytes = 200000};
   http::Handler handler = [](const http::Request& request) {
     return make_ready_future(http::Response{201,

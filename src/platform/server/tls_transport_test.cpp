@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "platform/server/threaded_transport.h"
+#include "platform/test_port_reservation.h"
 
 namespace cuckoo::platform {
 namespace {
@@ -52,8 +53,10 @@ class TlsTransportTest : public testing::Test {
 
   platform::EventLoop loop;
   EchoNode client{loop, {kOldSecret}};
-  std::optional<Server> server{std::in_place, std::vector{kOldSecret}, "127.0.0.1:0"};
-  std::string address = server->node.address;
+  SocketAddress socket_address = *parse_socket_address("127.0.0.1:0");
+  FileDescriptor port_reservation = reserve_tcp_port(socket_address);
+  std::string address = format_socket_address(socket_address);
+  std::optional<Server> server{std::in_place, std::vector{kOldSecret}, address};
   bool is_frozen = false;
 };
 
