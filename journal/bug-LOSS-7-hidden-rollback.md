@@ -35,6 +35,15 @@ A second review found runs that were still exempt although a fix existed:
 | The cluster has four or more stores | The writer sends the marks to two stores outside the group too, and waits up to 400 ms for the first to sync them. `MarkKeeper` shows them in its polls |
 | A later seal reuses a hidden revision's number | [WRONG-2](bug-WRONG-2-revision-reused.md) |
 
+A third review listed runs with four or more stores that the proof below did not cover. A keeper is a store outside the write's group.
+
+| Run | Fix |
+|---|---|
+| The two keepers that the writer chose fail it, while a third is up | After 150 ms, `MarkCopier` sends the marks to every keeper |
+| They return while the writer runs, or die later | It sends each keeper its pending marks once a second, until that keeper has synced them |
+| A revision is read before its sealer has copied the marks, and etcd loses its data | A store's answer to a read has its mark. A reader that finds the revision on only two replicas copies their marks before it answers |
+| The same, for a seal of which the mixer has just been told | The sealer copies the marks before its reply, and before it deletes the key |
+
 ## Cost
 
 An upload waits up to 100 ms for the third replica, and costs one etcd commit while a replica is down or slow. With etcd
@@ -55,7 +64,8 @@ A slow etcd adds up to 400 ms more. An independent tester measured the p99 age o
 | A dead store, and the same stalls | 260 ms | 640 ms |
 | Stalls of 1.5 s in a store, and a frozen etcd | 260 ms | 740 ms |
 
-With four or more stores, such a write also costs two small requests, and waits for one more sync beside the commit (not measured). After a loss of etcd, each mixer and store writes one key per store, once.
+With four or more stores, such a write also costs two small requests, and waits for one more sync beside the commit. Its writer sends each other store one request a second, or one per round trip while
+the first two are overdue. Seals and reads wait for the third replica's answer, for up to 100 ms. Without it they wait for a keeper's sync, for up to 400 ms, which a coordinator does once per revision. None of that is measured. After a loss of etcd, each mixer and store writes one key per store, once.
 
 So a slow store now does delay saves, which S20 rules out, by the time of the commit ([MISS-62](bug-MISS-62-slow-store-delays-saves.md)).
 
@@ -63,8 +73,8 @@ So a slow store now does delay saves, which S20 rules out, by the time of the co
 
 `HiddenRollback.FirstRevisionHasAnUpload`, `FirstRevisionHasTheChunkOfADeadMixer` and
 `MarkThatArrivesAfterTheComparisonWithdrawsTheTrust`, and `Fault.OutageOfEtcdBesideADeadStoreDelaysOnlyTheFirstSaves`.
-`HiddenRollback.MixerRecordsItsMarksWhenEtcdReturns`, the three `*Records*AfterALossOfEtcd` and `KeptMarks.*` test the second review's runs.
-`models/take_store.pml` fails with `IGNORES_RECORDED_MARKS` or `MIXER_RECORDS_NO_MARKS`. The `HiddenRollback.KnownIssue*` tests
+`HiddenRollback.MixerRecordsItsMarksWhenEtcdReturns`, the three `*Records*AfterALossOfEtcd` and `KeptMarks*` test the later reviews' runs, and `tests/repro/known/keeper_returns_after_deletion.py` one of them on real processes.
+`models/take_store.pml` fails with `IGNORES_RECORDED_MARKS`, `MIXER_RECORDS_NO_MARKS` or `READER_COPIES_NO_MARKS`. The `HiddenRollback.KnownIssue*` tests
 show what remains.
 
 `Revision.AdditionSurvivesAWipeWhileEtcdIsDown` and `Trust.RolledBackStoreAnswersNoReadWithAPeerThatMissedTheDeletion`
@@ -90,15 +100,19 @@ give the same answer in run 1, and it lacks the write. No timeout tells a slow e
 does not confirm a mixer's marks in time counts as down. The write is back when B returns.
 
 The model's exemption begins when A has finished its comparison without B, and lacks a write whose mark etcd lost or could not be given. A seal may lack such a chunk only while its quorum does. Reads
-may go back at that comparison only, to the state that it ended with, and are checked from there on. `is_immutable` has no exemption. With `HAS_MARK_KEEPER`, chunks have none either.
+may go back at that comparison only, to the state that it ended with, and are checked from there on. `is_immutable` has no exemption. With `HAS_MARK_KEEPER`, nothing has one.
 
-The proof does not cover these runs with four or more stores, which remain open:
+The same argument covers keepers that have the marks, but are down during A's comparison. It needs one more premise:
 
-- The two stores that the writer chose fail it, while a third could have kept the marks, or they return while the writer runs. The writer does not retry them.
-- The store that kept the marks is down during the comparison. Waiting for it would stop every group that has one dead replica whenever a second store is dead.
-- A revision is read in the 100 ms before its sealer sends the marks, and etcd loses its data in that time. The model therefore checks only chunks with `HAS_MARK_KEEPER`.
+4. A store with an intact disk catches up by itself (O10), a silent store's groups get three copies again without an operator (S11), and every finished take is readable after a loss of etcd (O16). None of these depends on a store outside the group.
 
-Only the second has an expected failure, `KeptMarks.KnownIssueRollbackStaysHiddenWhileTheKeeperIsDown`. Nor does the proof cover two limits of [WRONG-2's fix](bug-WRONG-2-revision-reused.md): a hidden revision
+In both runs, let those keepers die for good together with B. A and C again cannot tell the runs apart, and must answer in run 2 (`KeptMarks.KnownIssueRollbackStaysHiddenWhileTheKeeperIsDown`).
+The premise sets no time, so a longer wait would catch a keeper that returns within it. That would stop every group with one dead replica and one restart whenever any other store is dead, which was [HANG-39](bug-HANG-39-unconfirmed-map.md).
+
+One run with six or more stores is avoidable, and open. Only two keepers get the marks of a writer's last second. If the writer and both die, a third store that was reachable all along has none
+(`KeptMarksOfSixStores.KnownIssueOnlyTwoKeepersHaveTheLastSecondOfADeadMixer`). That takes the rollback, three dead stores, the dead writer and a fault of etcd. Sending every write's marks to all of 200 stores would cost a mixer 4,000 requests a second (calculated).
+
+Nor does the proof cover two limits of [WRONG-2's fix](bug-WRONG-2-revision-reused.md): a hidden revision
 gets 404 after B's return (an expected failure in `NumbersOfHiddenRevisionsAreNotReused`), and late clocks reuse its number (`KnownIssueStoresWithLateClocksReuseTheNumberOfAHiddenRevision`).
 
 ## Rejected options
@@ -106,3 +120,4 @@ gets 404 after B's return (an expected failure in `NumbersOfHiddenRevisionsAreNo
 Deletions and erasures that wait for all three replicas contradict premise 1. A store that never skips B after a loss of etcd contradicts
 premise 3.
 A fixed wait of 100 ms for the third replica would let one slow store delay every save (S20).
+Copying the marks of a seal's proposal does not replace the reader's copy: a rollback to just after the proposal still hides the revision.

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "store/client/mark_copies.h"
 #include "store/client/write_receipt.h"
 
 namespace cuckoo::store {
@@ -247,18 +246,21 @@ Future<> ChunkReplicator::record_marks(const std::vector<ChunkPointer>& chunks) 
   const auto is_usable = [&](StoreIndex index) {
     return now < links_[index]->accepting_until && !links_[index]->is_slow;
   };
-  std::map<std::vector<std::string>, pb::StoreMarks> marks_by_keepers;
+  // Groups with the same replicas have the same keepers.
+  std::map<std::array<StoreIndex, kReplicaCount>, std::pair<RoomId, pb::StoreMarks>> copies;
   for (const ChunkPointer& chunk : chunks) {
-    pb::StoreMarks& marks =
-        marks_by_keepers[select_mark_keepers(*get_map(), chunk->room_id, is_usable)];
+    std::array<StoreIndex, kReplicaCount> replicas{};
+    std::ranges::partial_sort_copy(get_replicas(get_group(*get_map(), chunk->room_id)), replicas);
+    auto& [room_id, marks] = copies[replicas];
+    room_id = chunk->room_id;
     for (const auto& mark : chunk->marks) {
       mark_recorder_.add_mark(*mark);
       merge_store_mark(marks, mark->node_id, mark->mark);
     }
   }
   std::vector<Future<>> writes{mark_recorder_.record_marks()};
-  for (const auto& [addresses, marks] : marks_by_keepers)
-    writes.push_back(send_marks_to_keepers(environment_.transport, addresses, marks));
+  for (const auto& [replicas, copy] : copies)
+    writes.push_back(mark_copier_.copy_marks(copy.first, copy.second, is_usable));
   for (Future<>& write : writes) co_await write;
   co_return {};
 }

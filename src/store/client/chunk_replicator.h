@@ -5,6 +5,7 @@
 #include <list>
 
 #include "store/client/blob_format.h"
+#include "store/client/mark_copies.h"
 #include "store/client/mark_recorder.h"
 #include "store/client/placement_cache.h"
 #include "store/client/replica.pb.h"
@@ -153,6 +154,7 @@ class ChunkReplicator {
   Time next_map_fetch_time_ = Time::min();
   MarkRecorder mark_recorder_{environment_};
   PlacementCache placement_;
+  MarkCopier mark_copier_{environment_, placement_};
 };
 
 }  // namespace cuckoo::store

@@ -1,22 +1,58 @@
 #pragma once
 
-#include "store/client/placement_map.h"
+#include "store/client/placement_cache.h"
 #include "store/client/replica.pb.h"
-
-// Copies the marks of a write that only two replicas have to stores outside the write's group,
-// which keep them through an outage or a loss of etcd.
 
 namespace cuckoo::store {
 
 /// Keeps the newest mark of each incarnation. Ignores an empty `mark`.
 void merge_store_mark(pb::StoreMarks& marks, const std::string& node_id, const pb::WriteMark& mark);
 
-/// Returns the addresses of up to two usable stores that are not replicas of the room.
-std::vector<std::string> select_mark_keepers(const pb::PlacementMap& map, RoomId room_id,
-                                             const std::function<bool(StoreIndex)>& is_usable);
+/// Copies the marks of a write that only two replicas have to its keepers: the stores outside the
+/// write's group, which keep them through an outage or a loss of etcd. Two keepers get the marks at
+/// once, and the others if those do not answer, or else within a second. Each is retried until it
+/// has them.
+class MarkCopier {
+ public:
+  /// The transport of `environment` must accept the stores' addresses. The methods require that
+  /// `placement` has a map.
+  MarkCopier(Environment environment, const PlacementCache& placement)
+      : environment_(environment), placement_(placement) {}
 
-/// Resolves once one of the stores has synced `marks`, or all have failed or timed out.
-Future<> send_marks_to_keepers(Transport& transport, const std::vector<std::string>& addresses,
-                               const pb::StoreMarks& marks);
+  [[nodiscard]] bool has_keepers() const {
+    return std::cmp_greater(placement_.get_map()->stores_size(), kReplicaCount);
+  }
+  /// Resolves once a keeper has synced `marks`, or after MarkRecorder::kTimeout. Waits only for
+  /// keepers that are `is_usable`, by default those that are present, and for none that has
+  /// confirmed no request for that long.
+  Future<> copy_marks(RoomId room_id, const pb::StoreMarks& marks,
+                      const std::function<bool(StoreIndex)>& is_usable = nullptr);
+
+ private:
+  struct Keeper {
+    /// Not sent yet, or sent in a request that failed.
+    pb::StoreMarks pending_marks;
+    /// They resolve if the next request succeeds.
+    std::vector<Promise<>> waiters;
+    size_t request_count = 0;
+    /// The next request follows as soon as request_count is 0.
+    bool is_due = false;
+    /// The start of the first request after the last successful one.
+    std::optional<Time> unconfirmed_time;
+  };
+
+  Detached send_marks(std::string node_id, Keeper& keeper);
+  /// Sends every keeper its pending marks, in one request at a time.
+  void send_pending_marks();
+  Detached retry_pending_marks();
+  /// Calls send_pending_marks() if `promise` is overdue, and resolves it at the timeout.
+  Detached enforce_timeouts(Promise<> promise);
+
+  Environment environment_;
+  const PlacementCache& placement_;
+  /// By node id.
+  std::map<std::string, Keeper> keepers_;
+  bool is_retrying_ = false;
+};
 
 }  // namespace cuckoo::store

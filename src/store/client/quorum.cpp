@@ -35,10 +35,4 @@ bool has_read_quorum(const pb::PlacementMap& map, const pb::PlacementGroup& grou
   return true;
 }
 
-Future<Status> QuorumCaller::write_state(const pb::TakeState& state) const {
-  pb::MergeStateRequest request;
-  *request.mutable_state() = state;
-  return write_to_quorum(state.take().room_id(), std::move(request));
-}
-
 }  // namespace cuckoo::store

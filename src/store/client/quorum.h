@@ -92,9 +92,6 @@ class QuorumCaller {
     co_return answers ? Status() : answers.error();
   }
 
-  /// Succeeds once two current replicas have merged `state`.
-  [[nodiscard]] Future<Status> write_state(const pb::TakeState& state) const;
-
  private:
   template <typename Response>
   struct Round {

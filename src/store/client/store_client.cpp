@@ -95,11 +95,8 @@ class QuorumStoreClient final : public StoreClient {
         !user_hash.empty() &&
         std::ranges::count(current->state.users(), user_hash, &pb::TakeState::User::user_hash) == 0;
     if (!is_readable(current->state) || lacks_user) co_return make_no_take_error(take_id);
-    if (current->manifest_holder_count < kWriteQuorum) {
-      // Otherwise the next read's quorum could miss this revision.
-      const Status status = co_await catalog_.write_back_state(current->state);
-      if (!status) co_return status.error();
-    }
+    const Status status = co_await catalog_.confirm_revision(*current);
+    if (!status) co_return status.error();
     *request.mutable_state() = current->state;
     Error error;
     for (const std::string& address : current->addresses) {

@@ -15,31 +15,54 @@ namespace {
 constexpr int kQuorumAttemptCount = 4;
 constexpr Duration kQuorumRetryDelay = 100ms;
 
-Future<Result<QuorumState>> query_state(QuorumCaller caller, TakeId take_id) {
+QuorumState merge_answers(const pb::PlacementMap& map, TakeId take_id,
+                          const Answers<pb::TakeStateResponse>& answers) {
+  std::vector<StoreIndex> holders = get_holders(get_group(map, take_id.room_id));
+  QuorumState result{make_take_message<pb::TakeState>(take_id)};
+  for (const auto& [index, response] : answers) {
+    result.state = merge_states(result.state, response.state());
+    if (!is_readable(response.state())) continue;
+    result.addresses.push_back(map.stores(index).address());
+    std::erase(holders, index);
+  }
+  for (const StoreIndex index : holders) result.addresses.push_back(map.stores(index).address());
+  return result;
+}
+
+Future<Result<QuorumState>> query_state(const QuorumCaller& caller, TakeId take_id) {
   const pb::PlacementGroup& group = get_group(caller.get_map(), take_id.room_id);
   auto request = make_take_message<pb::TakeStateRequest>(take_id);
   request.set_group_epoch(group.epoch());
-  const auto is_sufficient = [&group](const pb::PlacementMap& map, const auto& answers) {
-    return has_read_quorum(map, group, get_votes(map, answers));
+  const Promise<> third_answer;
+  const Promise<> last_answer;
+  const auto receipt = std::make_shared<WriteReceipt>(take_id.room_id, third_answer.get_future(),
+                                                      last_answer.get_future());
+  const Promise<Result<QuorumState>> quorum;
+  const auto add_answer = [=, result = QuorumState(), checked_count = size_t{0}](
+                              const pb::PlacementMap& map,
+                              const Answers<pb::TakeStateResponse>& answers) mutable {
+    const bool had_quorum = checked_count != 0;
+    if (!had_quorum) {
+      if (!has_read_quorum(map, get_group(map, take_id.room_id), get_votes(map, answers)))
+        return false;
+      result = merge_answers(map, take_id, answers);
+      result.receipt = receipt;
+    }
+    for (; checked_count < answers.size(); ++checked_count) {
+      const auto& [index, response] = answers[checked_count];
+      if (response.state().manifest_id() == result.state.manifest_id())
+        receipt->add_acknowledgement({map.stores(index), response.write_mark()});
+    }
+    if (!had_quorum) quorum.resolve(result);
+    return receipt->has_all_replicas();
   };
-  std::vector<StoreIndex> holders = get_holders(group);
-  const auto answers =
-      co_await caller.call_stores<pb::TakeStateResponse>(holders, request, is_sufficient);
-  if (!answers) co_return answers.error();
-  QuorumState result{make_take_message<pb::TakeState>(take_id)};
-  for (const auto& [index, response] : *answers) {
-    result.state = merge_states(result.state, response.state());
-    if (!is_readable(response.state())) continue;
-    result.addresses.push_back(caller.get_map().stores(index).address());
-    std::erase(holders, index);
-  }
-  result.manifest_holder_count = std::ranges::count_if(*answers, [&](const auto& answer) {
-    return answer.second.state().manifest_id() == result.state.manifest_id();
-  });
-  for (const StoreIndex index : holders) {
-    result.addresses.push_back(caller.get_map().stores(index).address());
-  }
-  co_return result;
+  caller.call_stores<pb::TakeStateResponse>(get_holders(group), request, add_answer)
+      .then([=](const Result<Answers<pb::TakeStateResponse>>& answers) {
+        if (!answers) quorum.resolve(answers.error());
+        third_answer.resolve({});
+        last_answer.resolve({});
+      });
+  return quorum.get_future();
 }
 
 Future<Result<WriteReceipt::Pointer>> append_to_quorum(QuorumCaller caller,
@@ -134,9 +157,19 @@ Future<Status> TakeCatalog::write_state(const pb::TakeState& state) {
   });
 }
 
-Future<Status> TakeCatalog::write_back_state(const pb::TakeState& state) {
-  return retry_quorum_call<Unit>(
-      [state](const QuorumCaller& caller) { return caller.write_state(state); });
+Future<Status> TakeCatalog::confirm_revision(const QuorumState& current) {
+  const uint64_t manifest_id = current.state.manifest_id();
+  Result<WriteReceipt::Pointer> receipt = current.receipt;
+  if (current.receipt->get_acknowledgements().size() < kWriteQuorum) {
+    auto write = retry_quorum_call<WriteReceipt::Pointer>(
+        [state = current.state](const QuorumCaller& caller) {
+          return WriteReceipt::write_state(caller, state);
+        });
+    receipt = co_await write;
+    if (!receipt) co_return receipt.error();
+  }
+  co_await witness_.confirm_revision(manifest_id, *receipt);
+  co_return Status();
 }
 
 Future<Status> TakeCatalog::append_chunks(pb::AppendRequest request) {

@@ -17,8 +17,8 @@ struct QuorumState {
   pb::TakeState state;
   /// The take's holders, starting with those that answered fastest.
   std::vector<std::string> addresses;
-  /// How many of the replicas that answered have state.manifest_id().
-  size_t manifest_holder_count = 0;
+  /// The holders that have state.manifest_id(). Those that answer after the quorum are still added.
+  WriteReceipt::Pointer receipt;
 };
 
 /// A change that reached one replica spreads to the others.
@@ -37,8 +37,9 @@ class TakeCatalog {
   Future<Result<QuorumState>> read_state(TakeId take_id);
   /// Succeeds once two replicas have merged `state`, and WriteWitness has confirmed that.
   Future<Status> write_state(const pb::TakeState& state);
-  /// Without that confirmation, for a revision: etcd has either its decision or its write marks.
-  Future<Status> write_back_state(const pb::TakeState& state);
+  /// Makes sure that no later read misses the revision of `current`. That needs no commit: etcd has
+  /// either the revision's decision or its write marks.
+  Future<Status> confirm_revision(const QuorumState& current);
   /// Like write_state(), for all of `request`'s chunks, which are of one take. Fails with
   /// kRateLimited if they exceed the member's quota.
   Future<Status> append_chunks(pb::AppendRequest request);

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "store/client/mark_copies.h"
-
 namespace cuckoo::store {
 
 std::string get_write_mark_prefix(const std::string& node_id) {
@@ -44,14 +42,12 @@ std::vector<cluster::Transaction::Put> WriteReceipt::list_mark_puts() const {
   return puts;
 }
 
-Future<> WriteReceipt::copy_marks_to_keepers(Transport& transport,
-                                             const pb::PlacementMap& map) const {
+Future<> WriteReceipt::copy_marks_to_keepers(MarkCopier& copier) const {
   if (has_all_replicas()) return make_ready_future(Unit());
   pb::StoreMarks marks;
   for (const auto& [store, mark] : acknowledgements_)
     merge_store_mark(marks, store.node_id(), mark);
-  const auto is_usable = [&](StoreIndex index) { return is_present(map.stores(index)); };
-  return send_marks_to_keepers(transport, select_mark_keepers(map, room_id_, is_usable), marks);
+  return copier.copy_marks(room_id_, marks);
 }
 
 }  // namespace cuckoo::store

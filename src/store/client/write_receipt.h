@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/client/mark_copies.h"
 #include "store/client/quorum.h"
 
 namespace cuckoo::store {
@@ -43,7 +44,7 @@ class WriteReceipt {
     const auto add_answer = [=](const pb::PlacementMap& map, const Answers<Response>& answers) {
       const auto& [index, response] = answers.back();
       if (is_acknowledgement(response))
-        receipt->acknowledgements_.push_back({map.stores(index), response.write_mark()});
+        receipt->add_acknowledgement({map.stores(index), response.write_mark()});
       if (receipt->acknowledgements_.size() == kWriteQuorum) quorum.resolve(receipt);
       return receipt->has_all_replicas();
     };
@@ -61,7 +62,10 @@ class WriteReceipt {
   static Future<Result<Pointer>> write_state(const QuorumCaller& caller,
                                              const pb::TakeState& state);
 
-  [[nodiscard]] bool has_all_replicas() const { return acknowledgements_.size() == kReplicaCount; }
+  void add_acknowledgement(Acknowledgement acknowledgement) {
+    acknowledgements_.push_back(std::move(acknowledgement));
+  }
+  [[nodiscard]] bool has_all_replicas() const { return acknowledgements_.size() >= kReplicaCount; }
   [[nodiscard]] const std::vector<Acknowledgement>& get_acknowledgements() const {
     return acknowledgements_;
   }
@@ -71,7 +75,7 @@ class WriteReceipt {
   /// Records the marks in etcd. Empty if has_all_replicas().
   [[nodiscard]] std::vector<cluster::Transaction::Put> list_mark_puts() const;
   /// Does nothing if has_all_replicas().
-  Future<> copy_marks_to_keepers(Transport& transport, const pb::PlacementMap& map) const;
+  Future<> copy_marks_to_keepers(MarkCopier& copier) const;
 
  private:
   RoomId room_id_;

@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kShowMarkInterval = 1s;
 constexpr Duration kShowMarkDuration = 1min;
+constexpr size_t kMaxConfirmedManifestIds = 4096;
 
 }  // namespace
 
@@ -26,7 +27,7 @@ Future<Status> WriteWitness::confirm_write(Future<Result<WriteReceipt::Pointer>>
     mark_recorder_.observe_mark(store.node_id(), known);
     if (is_new) show_mark(store.node_id());
   }
-  Future<> copy = receipt.copy_marks_to_keepers(environment_.transport, *placement_.get_map());
+  Future<> copy = receipt.copy_marks_to_keepers(mark_copier_);
   const auto revision = co_await environment_.key_value_store.commit(transaction);
   const bool is_recorded = revision && scheduler.now() <= deadline;
   co_await copy;
@@ -35,6 +36,16 @@ Future<Status> WriteWitness::confirm_write(Future<Result<WriteReceipt::Pointer>>
   if (receipt.has_all_replicas()) co_return Status();
   co_return Error{ErrorCode::kUnknownOutcome,
                   "two replicas have the write, but neither the third nor etcd has confirmed it"};
+}
+
+Future<> WriteWitness::confirm_revision(uint64_t manifest_id, WriteReceipt::Pointer receipt) {
+  if (!mark_copier_.has_keepers() || confirmed_manifest_ids_.contains(manifest_id)) co_return {};
+  co_await receipt->wait_for_third_replica(environment_.scheduler);
+  if (receipt->has_all_replicas()) co_return {};
+  co_await receipt->copy_marks_to_keepers(mark_copier_);
+  if (confirmed_manifest_ids_.size() == kMaxConfirmedManifestIds) confirmed_manifest_ids_.clear();
+  confirmed_manifest_ids_.insert(manifest_id);
+  co_return {};
 }
 
 Detached WriteWitness::show_mark(std::string node_id) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "store/client/mark_recorder.h"
 #include "store/client/write_receipt.h"
 
@@ -16,6 +18,9 @@ class WriteWitness {
   /// of two. That counts only within kAppendTimeout, after which a restarted store reads those
   /// marks.
   Future<Status> confirm_write(Future<Result<WriteReceipt::Pointer>> write);
+  /// Call it before a read returns a revision, which the replicas of `receipt` have. If they are
+  /// only two, the sealer may not have copied their marks to a keeper yet, so this does.
+  Future<> confirm_revision(uint64_t manifest_id, WriteReceipt::Pointer receipt);
 
  private:
   struct ShownMark {
@@ -30,6 +35,9 @@ class WriteWitness {
   const PlacementCache& placement_;
   std::map<std::string, ShownMark> marks_;
   MarkRecorder mark_recorder_{environment_};
+  MarkCopier mark_copier_{environment_, placement_};
+  /// Of recent revisions for which confirm_revision() has copied marks.
+  std::set<uint64_t> confirmed_manifest_ids_;
 };
 
 }  // namespace cuckoo::store

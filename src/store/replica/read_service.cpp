@@ -70,8 +70,11 @@ Future<Result<pb::TakeStateResponse>> ReadService::get_take_state(pb::TakeStateR
       replica_.get_group_trust(get_group_index(request.take().room_id()), Comparison::kStates));
   response.set_incarnation(replica_.get_incarnation());
   response.set_rebuild_version(replica_.get_rebuild_version());
+  pb::WriteMark& mark = *response.mutable_write_mark() = replica_.get_write_mark();
   const auto read_record = [&](DiskReader& reader) {
     *response.mutable_state() = read_state(reader, to_take_id(request.take()));
+    // The state can be from a write that has not resolved yet.
+    mark.set_write_number(read_write_number(reader, mark.incarnation()));
   };
   Status status = co_await replica_.run_read(read_record);
   if (status) status = replica_.check_epoch(request.take().room_id(), request.group_epoch());

@@ -98,7 +98,11 @@ Future<Status> Sealer::attempt_seal(TakeId take_id, WriterDeclaration declaratio
     const Result<WriteReceipt::Pointer> receipt = co_await write;
     if (!receipt) co_return receipt.error();
     ++sealed_take_count_;
-    Future<> deletion = delete_seal_key(*seal_key, decision->state, *receipt);
+    Promise<> copy_promise;
+    Future<> mark_copy = copy_promise.get_future();
+    Future<> deletion =
+        delete_seal_key(*seal_key, decision->state, *receipt, std::move(copy_promise));
+    if (mark_copier_.has_keepers()) co_await mark_copy;
     if (!decision->is_inherited) co_return Status();
     co_await deletion;
   }
@@ -106,10 +110,10 @@ Future<Status> Sealer::attempt_seal(TakeId take_id, WriterDeclaration declaratio
 }
 
 Future<> Sealer::delete_seal_key(SealKey seal_key, pb::TakeState state,
-                                 WriteReceipt::Pointer receipt) {
+                                 WriteReceipt::Pointer receipt, Promise<> copy_promise) {
   co_await receipt->wait_for_third_replica(replica_.environment.scheduler);
-  receipt->copy_marks_to_keepers(replica_.environment.transport,
-                                 *replica_.get_placement().get_map());
+  co_await receipt->copy_marks_to_keepers(mark_copier_);
+  copy_promise.resolve({});
   // The condition protects the decision of a later revision. If this fails, the next attempt or a
   // sweep repeats it.
   cluster::Transaction deletion{.conditions = {{seal_key.name, seal_key.revision}},

@@ -78,12 +78,15 @@ class Sealer {
                                                     SealKey& seal_key);
   Future<Result<Decision>> choose_manifest(TakeId take_id, SealKey& seal_key,
                                            WriterDeclaration declaration);
-  /// Also records the write marks of `receipt`, which is that of writing `state`.
-  Future<> delete_seal_key(SealKey seal_key, pb::TakeState state, WriteReceipt::Pointer receipt);
+  /// Also records the write marks of `receipt`, which is that of writing `state`. Resolves
+  /// `copy_promise` once it has copied them to a keeper.
+  Future<> delete_seal_key(SealKey seal_key, pb::TakeState state, WriteReceipt::Pointer receipt,
+                           Promise<> copy_promise);
 
   Replica& replica_;
   Repairer& repairer_;
   TakeAssembler assembler_{replica_, repairer_};
+  MarkCopier mark_copier_{replica_.environment, replica_.get_placement()};
   std::map<TakeId, std::vector<Promise<Status>>> attempts_;
   uint64_t sealed_take_count_ = 0;
   uint64_t opened_key_count_ = 0;

@@ -5,13 +5,27 @@
 #include "store/replica/take_table.h"
 
 namespace cuckoo::store {
+namespace {
 
-void store_write_mark(DiskTransaction& transaction, uint64_t incarnation, uint64_t write_number) {
+std::string make_mark_key(uint64_t incarnation) {
   std::string key(kIdentityKey);
   append_big_endian(key, incarnation);
+  return key;
+}
+
+}  // namespace
+
+void store_write_mark(DiskTransaction& transaction, uint64_t incarnation, uint64_t write_number) {
   std::string value;
   append_big_endian(value, write_number);
-  transaction.write_record(key, value);
+  transaction.write_record(make_mark_key(incarnation), value);
+}
+
+uint64_t read_write_number(DiskReader& reader, uint64_t incarnation) {
+  const std::optional<std::string> record = reader.read_record(make_mark_key(incarnation));
+  if (!record) return 0;
+  std::string_view value = *record;
+  return consume_big_endian<uint64_t>(value);
 }
 
 WriteNumbers read_write_marks(DiskReader& reader) {

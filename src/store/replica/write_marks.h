@@ -11,6 +11,8 @@ namespace cuckoo::store {
 using WriteNumbers = std::map<uint64_t, uint64_t>;
 
 void store_write_mark(DiskTransaction& transaction, uint64_t incarnation, uint64_t write_number);
+/// Returns 0 if the disk has no write of `incarnation`.
+uint64_t read_write_number(DiskReader& reader, uint64_t incarnation);
 WriteNumbers read_write_marks(DiskReader& reader);
 
 /// Compares the marks on a store's disk with those that were seen before its restart or reset.
