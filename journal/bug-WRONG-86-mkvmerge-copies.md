@@ -17,5 +17,4 @@
 **Other tracks.** An independent tester of the fixes found the FLV copy still 67 ms late beside subtitles, because a packet of any other stream ended the wait. Now only a picture does
 (`AudioTimelineTest.AnotherTrackBeforeTheFirstPictureShiftsNothing`, `tests/repro/client/mkvmerge_subtitles_shift_audio.py`).
 
-**Audio-only copies.** `mkvmerge --no-video` of an FLV video decodes 67 ms late, where f00763d gave 0 ms. The copy keeps the dropped video's reorder delay as its start time, and the decoder
-now follows a stated start (WRONG-43). No change was tried.
+**Audio-only copies.** See [WRONG-89](bug-WRONG-89-audio-only-copy-late.md).

@@ -176,11 +176,15 @@ class FileDecoder {
     has_stated_delay_ =
         av_packet_get_side_data(&packet, AV_PKT_DATA_SKIP_SAMPLES, nullptr) != nullptr;
     // FFmpeg's AAC encoder writes its name into a fill element, unless it is in bit-exact mode. Its
-    // mono and stereo packets of silence also differ from other encoders', by their global gain.
+    // packets of silence also differ from other encoders', by their global gain.
     const std::string_view bytes(reinterpret_cast<const char*>(packet.data), packet.size);
-    has_ffmpeg_signature_ = bytes.find("Lavc") != std::string_view::npos ||
-                            bytes.ends_with("\x01\x18\x20\x07") ||
-                            bytes.ends_with("\x21\x10\x04\x60\x8C\x1C");
+    constexpr size_t kAdtsHeaderBytes = 7;
+    const std::string_view elements =
+        bytes.substr(is_container("aac") ? std::min(kAdtsHeaderBytes, bytes.size()) : 0);
+    has_ffmpeg_name_ = bytes.find("Lavc") != std::string_view::npos;
+    // Every layout starts with a single channel or a channel pair.
+    has_ffmpeg_signature_ = has_ffmpeg_name_ || elements.starts_with("\x01\x18\x20") ||
+                            elements.starts_with("\x21\x10\x04\x60\x8C");
     // mkvmerge keeps the silent frame with an MP3 file's header, whose tag ends within 42 bytes.
     const std::string_view head = bytes.substr(0, 42);
     has_mp3_header_frame_ =
@@ -222,8 +226,11 @@ class FileDecoder {
 
   [[nodiscard]] bool is_frame_silent() const {
     if (frame_->format != AV_SAMPLE_FMT_FLTP) return false;
-    const std::span samples(reinterpret_cast<const float*>(frame_->data[0]), frame_->nb_samples);
-    return std::ranges::all_of(samples, [](float sample) { return sample == 0; });
+    const std::span planes(frame_->extended_data, frame_->ch_layout.nb_channels);
+    return std::ranges::all_of(planes, [&](const uint8_t* plane) {
+      const std::span samples(reinterpret_cast<const float*>(plane), frame_->nb_samples);
+      return std::ranges::all_of(samples, [](float sample) { return sample == 0; });
+    });
   }
 
   /// In samples. `frame_` is the first frame.
@@ -338,19 +345,32 @@ class FileDecoder {
            std::abs(convert_to_seconds(*timestamp) - origin_s) <= kEditListResolutionS;
   }
 
+  /// Returns how long after `origin_s` the first packet can be without the track being late.
+  [[nodiscard]] double get_start_tolerance_s(double origin_s, double packet_time_s) const {
+    if (is_container("matroska") && !has_video() && container_->start_time > 0) {
+      const bool is_aac = codec_->codec_id == AV_CODEC_ID_AAC;
+      const double frame_s = static_cast<double>(frame_->nb_samples) / frame_->sample_rate;
+      // mkvmerge drops the packets of a stated delay, and gives the next one its real time.
+      const bool may_lack_delay =
+          is_aac && !has_ffmpeg_name_ && packet_time_s <= frame_s + kEditListResolutionS;
+      // It also keeps the reorder delay of a video that it omits, as the start of the file.
+      const AVDictionaryEntry* muxer = av_dict_get(container_->metadata, "encoder", nullptr, 0);
+      if (!may_lack_delay && muxer != nullptr &&
+          std::string_view(muxer->value).starts_with("libebml"))
+        return kTimestampToleranceS;
+      if (is_aac) return kEditListResolutionS;
+    }
+    // A muxer puts the delay before the track's start wherever the timeline has space for it.
+    return has_timeline() && !may_keep_reorder_delay(origin_s) ? kMaxLeadS : kTimestampToleranceS;
+  }
+
   /// Removes the encoder's delay, or writes the silence before a track that starts late.
   Status align_first_frame() {
     const double origin_s = get_origin_s();
     const double packet_time_s = convert_to_seconds(correct_first_timestamp());
     const double time_s =
         frame_->pts == AV_NOPTS_VALUE ? origin_s : convert_to_seconds(frame_->pts);
-    // A muxer puts the delay before the track's start wherever the timeline has space for it.
-    const double max_lead_s =
-        has_timeline() && !may_keep_reorder_delay(origin_s) ? kMaxLeadS : kTimestampToleranceS;
-    // mkvmerge drops the packets of a stated delay, and gives the next one its real time.
-    const bool is_exact = is_container("matroska") && !has_video() && container_->start_time > 0 &&
-                          codec_->codec_id == AV_CODEC_ID_AAC;
-    if (packet_time_s - origin_s > (is_exact ? kEditListResolutionS : max_lead_s)) {
+    if (packet_time_s - origin_s > get_start_tolerance_s(origin_s, packet_time_s)) {
       output_start_s_ = origin_s;
       return write_gap(time_s - origin_s);
     }
@@ -468,6 +488,7 @@ class FileDecoder {
   bool has_placeholder_size_ = false;
   bool has_stated_delay_ = false;
   bool has_mp3_header_frame_ = false;
+  bool has_ffmpeg_name_ = false;
   bool has_ffmpeg_signature_ = false;
   bool is_first_frame_ = true;
   MonoWriter& writer_;

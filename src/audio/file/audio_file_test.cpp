@@ -352,6 +352,32 @@ TEST_F(AudioTimelineTest, TheLayoutsOfMkvmergeAreAligned) {
   EXPECT_NEAR(measure_delay_ms(), 0, 2);
 }
 
+TEST_F(AudioTimelineTest, AnAudioOnlyCopyByMkvmergeLosesOnlyTheReorderDelay) {
+  const auto set_muxer_name = [&] {
+    std::string content = read_content();
+    // The muxing application, the writing application and the ENCODER tag.
+    for (size_t offset = 0; (offset = content.find("Lavf")) != std::string::npos;)
+      content.replace(offset, 7, "libebml");
+    write_content(content);
+  };
+  for (const auto& [arguments, expected_ms] :
+       {std::pair{"-c:a aac -output_ts_offset 0.033", 0},
+        {"-c:a aac -output_ts_offset 0.133 -flags:a +bitexact", 0},
+        {"-c:a libmp3lame -output_ts_offset 0.067", 0},
+        {"-c:a aac -bsf:a 'noise=drop=lt(n\\,2)'", 0},
+        {"-c:a aac -output_ts_offset 0.5", 500}}) {
+    encode_voice(fmt::format("{} -f matroska", arguments));
+    set_muxer_name();
+    EXPECT_NEAR(measure_delay_ms(expected_ms), expected_ms, 2) << arguments;
+  }
+  encode_voice("-c:a aac -output_ts_offset 0.067 -f matroska");
+  EXPECT_NEAR(measure_delay_ms(), 67, 2) << "FFmpeg writes a start time only on request";
+  // Expected failure: `mkvmerge --sync` writes the same file.
+  set_muxer_name();
+  const double delay_ms = measure_delay_ms();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(delay_ms, 67, 25) << "WRONG-79", "WRONG-79");
+}
+
 TEST_F(AudioTimelineTest, AnotherTrackBeforeTheFirstPictureShiftsNothing) {
   encode_voice(
       "-f lavfi -i testsrc=d=6:s=64x64:r=30 -map 0 -map 0 -map 1 -c:v libx264 -bf 0 -c:a aac "
@@ -493,6 +519,20 @@ TEST_F(AacDelayTest, RecognizesFfmpegWithoutItsNameAfterSilenceOrDither) {
     for (const char* arguments : {"-ar 8000", "-ar 16000", "-ar 16000 -ac 2", "-ar 44100 -ac 2"}) {
       encode_voice(fmt::format("{} -flags +bitexact -f adts", arguments));
       EXPECT_NEAR(measure_delay_ms(), 0, 0.1) << arguments << ", " << level;
+    }
+  }
+}
+
+TEST_F(AacDelayTest, RecognizesFfmpegWithoutItsNameInEveryChannelLayout) {
+  for (const int silent_sample_count : {0, kSampleRate / 2}) {
+    std::fill_n(voice.begin(), silent_sample_count, 0.0F);
+    for (const char* layout : {"stereo|FR", "2.1|FR", "4.0|FC", "5.1|FC", "7.1|FC"}) {
+      for (const char* container : {"adts", "matroska"}) {
+        encode_voice(fmt::format("-af 'pan={}=c0' -ar 16000 -c:a aac -flags +bitexact -f {}",
+                                 layout, container));
+        EXPECT_NEAR(measure_delay_ms(), 0, 1)
+            << layout << ", " << container << ", " << silent_sample_count;
+      }
     }
   }
 }
