@@ -237,6 +237,7 @@ paths:
         - $ref: "#/components/parameters/Pass"
         - $ref: "#/components/parameters/GainDb"
         - $ref: "#/components/parameters/OffsetMs"
+        - $ref: "#/components/parameters/CacheKey"
         - $ref: "#/components/parameters/Range"
       responses:
         "200": {$ref: "#/components/responses/Audio"}
@@ -271,6 +272,7 @@ paths:
         - $ref: "#/components/parameters/MemberId"
         - $ref: "#/components/parameters/Format"
         - $ref: "#/components/parameters/Pass"
+        - $ref: "#/components/parameters/CacheKey"
         - $ref: "#/components/parameters/Range"
       responses:
         "200": {$ref: "#/components/responses/Audio"}
@@ -364,6 +366,13 @@ components:
       in: query
       description: The take's revision. The default is the newest.
       schema: {type: integer, minimum: 1}
+    CacheKey:
+      name: cache_key
+      in: query
+      description: >-
+        Has no effect on the response. A browser's audio element reuses what it has loaded from a
+        URL, so set this to the take's manifest_revision.
+      schema: {type: string}
     MemberId:
       name: member_id
       in: path

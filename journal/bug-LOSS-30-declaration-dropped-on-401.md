@@ -13,7 +13,6 @@ The first version needed three 401s per log and launch; an independent tester sh
 (`retired_token_keeps_upload_unavailable.py`).
 
 **Cost.** A new field in the checkpoint. After a secret is retired, such logs stay for good, and together cost two requests per launch.
-With a wrong clock, the rejected upload returns `CUCKOO_OK`, and the take is complete only after the next one.
 
 **Tests.** `SpoolTest.AnExpiredDeclarationWhoseTokenIsRejectedWaitsForTheNextLaunch`, which replaces a test that expected the deletion, and
 `tests/repro/client/rejected_token_drops_declaration.py`.
@@ -21,4 +20,6 @@ With a wrong clock, the rejected upload returns `CUCKOO_OK`, and the take is com
 **Wrong guesses.** Frames are not dropped this way; `SpoolTest.GivesUpOnlyOnAnAnswerAfterTheUploadPeriod` shows that. Nor does a 401 whose body
 is not the API's error drop anything, which made the first script pass.
 
-**Still open.** `SpoolTest.ARejectedDeclarationShouldStayPendingIfTheClockIsAhead` is the expected failure for that `CUCKOO_OK`.
+**The server's clock.** With a wrong device clock, the rejected upload still returned `CUCKOO_OK`. The log must now have expired by the `Date` header of the last 401 too.
+Behind a gateway that strips `Date`, such a log therefore keeps uploads unavailable. Tests: `SpoolTest.ARejectedDeclarationStaysPendingUnlessItHasExpiredByBothClocks`,
+`CoordinatorPoolTest.KeepsTheDateOfTheLastResponse`, and the first result in `rejected_token_drops_declaration.py`.

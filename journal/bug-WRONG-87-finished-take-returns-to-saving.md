@@ -20,4 +20,5 @@ without a fault a finished take still has its event and can be erased.
 | A take that was deleted before its mixer's commit was read and listed as `saving` | The stores' `not_found` was taken for "not sealed yet" | The reader asks whether the take is deleted, or lacks only the named revision | `TakeApiTest.DeletedTakeIsNotFoundWhileItsRoomRecordListsIt`, `deleted_take_returns_to_saving.py` |
 | `take export` failed at once if two stores were down for 8 s at the song's stop | The new 503 ended its wait | It prints the error and retries within its 40 s | `CliTest.test_export_retries_an_unavailable_take`, `export_fails_while_stores_restart.py` |
 
-They cost up to two more reads of the stores for a take that is being sealed. An export that reaches no coordinator prints the cause at once, but exits only after 40 s.
+They cost up to two more reads of the stores for a take that is being sealed.
+An export retries only once some coordinator has answered it; without that condition, a wrong address took 40 s to fail (`CliTest.test_export_does_not_retry_without_a_coordinator`).

@@ -18,3 +18,8 @@ build_preset() {
   cmake --preset "$preset" --log-level=WARNING >/dev/null
   ninja -C "build/$preset" -j "$job_count" -k 0 "$@"
 }
+
+# extract_commands PAGE PATTERN: prints the code blocks of docs/PAGE.md that match PATTERN.
+extract_commands() {
+  awk -v RS='```[a-z]*\n' -v pattern="$2" 'NR % 2 == 0 && $0 ~ pattern' "docs/$1.md" | grep .
+}

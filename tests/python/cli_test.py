@@ -3,6 +3,7 @@
 import http.server
 import json
 import os
+import socket
 import subprocess
 import threading
 import unittest
@@ -125,6 +126,20 @@ class CliTest(unittest.TestCase):
             server.shutdown()
         self.assertEqual(result.returncode, 1)
         self.assertRegex(result.stderr, "retrying: .*mock unavailable\n.*mock not_found")
+
+    def test_export_does_not_retry_without_a_coordinator(self) -> None:
+        directory = self.cluster.directory / "unreachable"
+        directory.mkdir()
+        with socket.socket() as reservation:
+            reservation.bind(("127.0.0.1", 0))
+            (directory / "client.toml").write_text(
+                f'coordinators = ["http://127.0.0.1:{reservation.getsockname()[1]}"]\n'
+                f'api_key = "{self.cluster.api_key}"\n')
+            result = Cluster(directory).run_cli(
+                "take", "export", "0123456789abcdef-1", f"--output-dir={directory}")
+        self.assertEqual(result.returncode, 1)
+        self.assertIn("refused", result.stderr)
+        self.assertNotIn("retrying", result.stderr)
 
     def test_up_keeps_a_foreign_client_file(self) -> None:
         client_file = self.cluster.directory / "foreign" / "client.toml"

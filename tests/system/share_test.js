@@ -81,6 +81,7 @@ async function checkExpiredLink({ page, cluster, takePath }) {
 }
 
 async function checkErasedSinger({ page, cluster }) {
+  const earlierMixUrl = await getPlayerProperty(page, "currentSrc");
   await cluster.callApi("DELETE", "/v1/users/Bo");
   await findSoloButton(page, "Bo").click();
   await findSoloButton(page, "Bo").waitFor({ state: "detached" });
@@ -88,6 +89,7 @@ async function checkErasedSinger({ page, cluster }) {
   await page.locator(".waveform path").nth(1).waitFor();
   await startPlayback(page);
   assert.match(await getPlayerProperty(page, "currentSrc"), /mix/);
+  assert.notEqual(await getPlayerProperty(page, "currentSrc"), earlierMixUrl);
   await page.getByRole("alert").waitFor({ state: "hidden" });
 }
 

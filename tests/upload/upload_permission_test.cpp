@@ -221,6 +221,20 @@ TEST_F(UploadPermissionTest, WithoutEtcdOnlyFramesUpToTheStopAreDecided) {
             fmt::format("{}-{}", mute_index + kSkewFrames, mute_index + 200));
 }
 
+// Expected failure: only etcd shows that no mute followed the seal.
+TEST_F(UploadPermissionTest, FramesAfterTheStopShouldBeAcceptedWithoutEtcd) {
+  finish_take_after(2s);
+  const auto etcd_partition =
+      simulation.network.add_partition({"coordinator-0"}, {"etcd-0", "etcd-1", "etcd-2"});
+  world.run_for(6s);
+  const pb::UploadRequest upload = make_upload(0, 300);
+  const std::string outcome = send_upload(ana, upload);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "") << "MISS-71", "503");
+  simulation.network.heal_partition(etcd_partition);
+  world.run_for(5s);
+  EXPECT_EQ(send_upload(ana, upload), "");
+}
+
 TEST_F(UploadPermissionTest, FramesAfterTheStopAreDecidedAfterAStallOfEtcd) {
   finish_take_after(2s);
   simulation.network.add_partition({"mixer-0", "mixer-1", "mixer-2"},

@@ -47,8 +47,10 @@ function selectSource(path) {
   sourcePath = path;
   for (const button of document.querySelectorAll("[data-stem]"))
     button.setAttribute("aria-pressed", String(button.getAttribute("data-stem") === path));
+  // Chromium reuses the audio that the page has loaded from a URL, whatever Cache-Control says.
+  const cacheKey = String(shownTake?.manifest_revision);
   // The coordinator renders WAV by byte range, so playback starts at once at any position.
-  player.loadSource(makeTakeUrl(path, { format: "wav" }));
+  player.loadSource(makeTakeUrl(path, { format: "wav", cache_key: cacheKey }));
 }
 
 /** @param {string} stemPath */

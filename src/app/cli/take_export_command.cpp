@@ -35,6 +35,7 @@ struct ExportArguments {
 };
 
 /// Waits while the take is stopped but not yet sealed, or unavailable, as when its stores restart.
+/// Does not wait if no coordinator answers the first request.
 Result<api::Take> wait_until_finished(const ApiConnection& connection, TakeId take_id,
                                       uint32_t revision) {
   const Time deadline = connection.loop.now() + kFinishTimeout;
@@ -42,7 +43,7 @@ Result<api::Take> wait_until_finished(const ApiConnection& connection, TakeId ta
     Result<api::Take> take =
         connection.loop.run_until_ready(connection.client.get_take(take_id, revision));
     const bool is_expired = connection.loop.now() >= deadline;
-    if (!is_expired &&
+    if (!is_expired && connection.client.has_received_response() &&
         (take.has_error(ErrorCode::kUnavailable) || take.has_error(ErrorCode::kUnknownOutcome))) {
       if (is_first) print_diagnostic("retrying: {}\n", take.error().message);
       connection.loop.run_until_ready(connection.loop.sleep_for(1s));

@@ -46,6 +46,9 @@ class ApiClient {
   Future<Result<pb::Empty>> delete_take(TakeId take_id);
   Future<Result<api::Erasure>> erase_user(const std::string& user_id);
 
+  /// True once any coordinator has answered a call, even with an error.
+  [[nodiscard]] bool has_received_response() const { return pool_.has_received_response(); }
+
  private:
   Random& random_;
   CoordinatorPool pool_;

@@ -51,6 +51,9 @@ class HttpControlChannel final : public session::ControlChannel {
   }
 
   [[nodiscard]] bool is_offline() const override { return pool_.is_offline(); }
+  [[nodiscard]] std::optional<int64_t> get_server_unix_ms() const override {
+    return pool_.get_server_unix_ms();
+  }
 
  private:
   CoordinatorPool pool_;

@@ -2,7 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <iomanip>
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 namespace cuckoo::api_client {
 namespace {
@@ -17,6 +19,14 @@ bool is_json_of_type(std::string_view text, const google::protobuf::Descriptor& 
   return json.empty() == (type.field_count() == 0);
 }
 
+std::optional<int64_t> parse_date_unix_ms(const std::string& text) {
+  std::istringstream stream(text);
+  stream.imbue(std::locale::classic());
+  std::tm date{};
+  if (!(stream >> std::get_time(&date, "%a, %d %b %Y %H:%M:%S GMT"))) return std::nullopt;
+  return int64_t{timegm(&date)} * 1000;
+}
+
 }  // namespace
 
 struct CoordinatorPool::State {
@@ -26,6 +36,8 @@ struct CoordinatorPool::State {
   std::string authorization;
   size_t preferred_index = 0;
   bool is_offline = false;
+  /// Of the last response, and empty if that had none.
+  std::optional<std::string> date_header;
 };
 
 /// One request, sent to each coordinator at most once.
@@ -73,6 +85,7 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
   void finish_attempt(size_t origin_index, Result<http::Response> response) {
     --pending_count_;
     pool_->is_offline = !response;
+    if (response) pool_->date_header = http::get_header(response->headers, "date");
     if (response && response->status / 100 == 2) {
       const Status validity = validate_response_ ? validate_response_(*response) : Status();
       if (validity) {
@@ -153,6 +166,12 @@ Future<Result<http::Response>> CoordinatorPool::send_request(
 }
 
 bool CoordinatorPool::is_offline() const { return state_->is_offline; }
+
+bool CoordinatorPool::has_received_response() const { return state_->date_header.has_value(); }
+
+std::optional<int64_t> CoordinatorPool::get_server_unix_ms() const {
+  return parse_date_unix_ms(state_->date_header.value_or(""));
+}
 
 Status CoordinatorPool::parse_response(const http::Response& response,
                                        google::protobuf::Message& body) {

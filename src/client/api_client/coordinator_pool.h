@@ -57,6 +57,10 @@ class CoordinatorPool {
 
   /// True if the last attempt of any call got no response at all.
   [[nodiscard]] bool is_offline() const;
+  /// True once any attempt has got a response, with any status.
+  [[nodiscard]] bool has_received_response() const;
+  /// The Date header of the last response, if that had a valid one.
+  [[nodiscard]] std::optional<int64_t> get_server_unix_ms() const;
 
  private:
   struct State;

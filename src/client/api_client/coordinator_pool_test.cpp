@@ -52,6 +52,22 @@ TEST_F(CoordinatorPoolTest, MovesPastASilentCoordinatorAndStaysThere) {
   EXPECT_THAT(called_origins, ElementsAre("a", "b", "b"));
 }
 
+TEST_F(CoordinatorPoolTest, KeepsTheDateOfTheLastResponse) {
+  for (const char* origin : {"a", "b", "c"}) replies[origin] = {1ms, refused_connection};
+  EXPECT_FALSE(send_command());
+  EXPECT_FALSE(pool.has_received_response());
+  const auto receive_date = [&](const std::string& date) {
+    replies["a"].response = api::make_error_response({ErrorCode::kUnavailable, "no store"});
+    replies["a"].response->headers["date"] = date;
+    EXPECT_FALSE(send_command());
+    EXPECT_TRUE(pool.has_received_response());
+    return pool.get_server_unix_ms();
+  };
+  EXPECT_EQ(receive_date("Sun, 06 Nov 1994 08:49:37 GMT"), 784'111'777'000);
+  EXPECT_EQ(receive_date(""), std::nullopt);
+  EXPECT_EQ(receive_date("tomorrow"), std::nullopt);
+}
+
 TEST_F(CoordinatorPoolTest, HedgesLessOftenAfterThreeUnansweredAttempts) {
   const CoordinatorPool large_pool(process, *this, {"a", "b", "c", "d", "e"}, "key", 0);
   replies["d"] = {1ms, http::Response()};

@@ -30,6 +30,10 @@ pb::SpoolCheckpoint make_checkpoint(TakeId take_id, uint64_t instance_id,
   return checkpoint;
 }
 
+bool has_expired_at(const pb::SpoolCheckpoint& checkpoint, int64_t unix_ms) {
+  return checkpoint.captured_unix_ms() < unix_ms - (protocol::kUploadPeriod + 24h) / 1ms;
+}
+
 class UploadingSpool final : public Spool, public std::enable_shared_from_this<UploadingSpool> {
  public:
   UploadingSpool(Scheduler& scheduler, Random& random, UploadChannel& channel)
@@ -310,6 +314,7 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     upload_status_ = {};
     if (response.has_error(ErrorCode::kUnauthenticated)) {
       ++rejection_count_;
+      rejection_unix_ms_ = channel_.get_server_unix_ms().value_or(0);
       entry.take->set_token_rejected(true);
     }
     if (response) {
@@ -344,11 +349,13 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
   }
 
   /// A log without frames must not stay pending for good after its token's secret is retired. Its
-  /// files stay for the next launch, because the clock and the rejection can both be temporary.
+  /// files stay for the next launch, because the rejection can be temporary. The device and the
+  /// server must agree that the log has expired, because either clock can be wrong.
   [[nodiscard]] bool is_deferred(const Entry& entry) const {
     return rejection_count_ >= kMaxTokenRejections &&
            entry.take->get_checkpoint().is_token_rejected() && entry.take->is_recovered() &&
-           entry.take->get_unsaved_count() == 0 && has_expired(entry.take->get_checkpoint());
+           entry.take->get_unsaved_count() == 0 && has_expired(entry.take->get_checkpoint()) &&
+           has_expired_at(entry.take->get_checkpoint(), rejection_unix_ms_);
   }
 
   [[nodiscard]] bool needs_upload(const Entry& entry) const {
@@ -356,8 +363,7 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
   }
 
   [[nodiscard]] bool has_expired(const pb::SpoolCheckpoint& checkpoint) const {
-    return checkpoint.captured_unix_ms() <
-           to_unix_ms(scheduler_.get_wall_time() - protocol::kUploadPeriod - 24h);
+    return has_expired_at(checkpoint, to_unix_ms(scheduler_.get_wall_time()));
   }
 
   Scheduler& scheduler_;
@@ -378,6 +384,8 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
   size_t expiry_check_count_ = 0;
   /// Responses with kUnauthenticated.
   int rejection_count_ = 0;
+  /// The server's wall clock at the last of those, or 0.
+  int64_t rejection_unix_ms_ = 0;
   bool is_checkpoint_scheduled_ = false;
   bool is_uploading_ = false;
 };

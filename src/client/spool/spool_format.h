@@ -55,6 +55,7 @@ struct Backlog {
   uint64_t sequence = 0;
   /// Without a take number.
   Stamp first_stamp;
+  /// Without the settled frames that neither copy has.
   uint64_t frame_count = 0;
 };
 

@@ -163,6 +163,11 @@ class SpoolTest : public testing::Test, private UploadChannel {
     co_return response;
   }
 
+  [[nodiscard]] std::optional<int64_t> get_server_unix_ms() const override {
+    if (!device_clock_error) return std::nullopt;
+    return to_unix_ms(process.get_wall_time() - *device_clock_error);
+  }
+
   void fail_uploads(std::optional<ErrorCode> code) {
     choose_error = [code](const pb::UploadRequest&) { return code; };
   }
@@ -174,6 +179,8 @@ class SpoolTest : public testing::Test, private UploadChannel {
   std::shared_ptr<Spool> spool;
   std::shared_ptr<SpooledTake> take;
   uint32_t frame_count = 0;
+  /// Without a value, responses do not state the server's time.
+  std::optional<Duration> device_clock_error = 0s;
 
   std::function<std::optional<ErrorCode>(const pb::UploadRequest&)> choose_error =
       [](const pb::UploadRequest&) { return std::nullopt; };
@@ -357,6 +364,47 @@ TEST_F(SpoolTest, AKillWithFullDiskAndSharedMemoryCountsTheLostFrames) {
     EXPECT_EQ(stem.size() + spool->get_status().totals.abandoned_count, frame_count);
     EXPECT_FALSE(is_stem_complete());
   }
+}
+
+TEST_F(SpoolTest, FramesSavedAfterAnUnsavedOneDoNotCountAsLost) {
+  options.max_bytes = 1 << 20;
+  for (const bool is_at_limit : {false, true}) {
+    SCOPED_TRACE(is_at_limit);
+    frame_count = 0;
+    stem.clear();
+    begin_take();
+    capture_frames(107);
+    storage.is_full = !is_at_limit;
+    storage.foreign_byte_count = is_at_limit ? options.max_bytes : 0;
+    capture_frames(500, 10);
+    capture_frames(200);
+    spool->write_checkpoints();
+    storage.is_full = false;
+    storage.foreign_byte_count = 0;
+    fail_uploads(ErrorCode::kUnavailable);
+    launch_app();
+    world.run_for(5s);
+    fail_uploads(std::nullopt);
+    launch_app();
+    EXPECT_EQ(wait_for_uploads().totals.abandoned_count, 210);
+    EXPECT_EQ(stem.size(), frame_count - 210);
+    EXPECT_FALSE(is_stem_complete());
+  }
+}
+
+// Expected failure: only the servers know of a frame that is saved after the last checkpoint.
+TEST_F(SpoolTest, FramesSavedJustBeforeAKillWithoutSpaceShouldNotCountAsLost) {
+  begin_take();
+  storage.is_full = true;
+  capture_frames(100, 10);
+  spool->write_checkpoints();
+  for (uint32_t frame_index = 90; frame_index < 100; ++frame_index)
+    take->mark_saved({kSegment, frame_index, kTakeId.number});
+  storage.is_full = false;
+  launch_app();
+  const uint64_t abandoned_count = wait_for_uploads().totals.abandoned_count;
+  EXPECT_LE(abandoned_count, 10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(abandoned_count, 0) << "WRONG-91", "WRONG-91");
 }
 
 // Expected failure: no file name records the number of pending frames.
@@ -859,21 +907,23 @@ TEST_F(SpoolTest, AnExpiredDeclarationWhoseTokenIsRejectedWaitsForTheNextLaunch)
   EXPECT_TRUE(is_stem_complete());
 }
 
-// Expected failure: without a pending take or an error, the upload returns CUCKOO_OK.
-TEST_F(SpoolTest, ARejectedDeclarationShouldStayPendingIfTheClockIsAhead) {
+TEST_F(SpoolTest, ARejectedDeclarationStaysPendingUnlessItHasExpiredByBothClocks) {
+  constexpr Duration kClockJump = protocol::kUploadPeriod + 48h;
   begin_take();
   fail_uploads(ErrorCode::kUnauthenticated);
-  const auto is_pending_after = [&](Duration clock_jump) {
-    process.jump_wall_clock(clock_jump);
+  const auto is_pending_with = [&](std::optional<Duration> clock_error) {
+    device_clock_error = clock_error;
     launch_app();
     world.run_for(60s);
-    const SpoolStatus status = spool->get_status();
-    return status.pending_take_count > 0 || !status.recovery_status;
+    return spool->get_status().pending_take_count > 0;
   };
-  EXPECT_TRUE(is_pending_after(0h));
-  const bool is_pending = is_pending_after(protocol::kUploadPeriod + 48h);
+  EXPECT_TRUE(is_pending_with(0s));
+  EXPECT_TRUE(is_pending_with(-kClockJump));
+  process.jump_wall_clock(kClockJump);
+  EXPECT_TRUE(is_pending_with(kClockJump));
+  EXPECT_TRUE(is_pending_with(std::nullopt));
+  EXPECT_FALSE(is_pending_with(0s));
   EXPECT_EQ(declaration.version(), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_pending) << "LOSS-30", "LOSS-30");
 }
 
 TEST_F(SpoolTest, ManyExpiredLogsWithRejectedTokensDoNotDelayLaterLaunches) {

@@ -12,6 +12,11 @@ constexpr size_t kMaxFrameBytesPerAppend = 256 << 10;
 constexpr size_t kCheckpointReserveBytes = 128 << 10;
 
 Stamp get_next_stamp(Stamp stamp) { return {stamp.segment, stamp.frame_index + 1}; }
+
+uint64_t count_settled_frames(const std::deque<PendingFrame>& frames, Stamp first_stamp) {
+  return std::ranges::count(std::ranges::lower_bound(frames, first_stamp, {}, &PendingFrame::stamp),
+                            frames.end(), true, &PendingFrame::is_settled);
+}
 }  // namespace
 
 /// A log's files on disk, or its volatile files.
@@ -48,6 +53,8 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
   /// No checkpoint that a recovery can find as the newest has a lower position.
   [[nodiscard]] uint64_t get_synced_position() const { return synced_position_.value_or(0); }
   [[nodiscard]] bool is_end_synced() const { return last_checkpoint_append_.is_final; }
+  /// Follows the frames of every append that has succeeded.
+  [[nodiscard]] Stamp get_written_end() const { return written_end_; }
   /// Forgets every file, and appends the names to `names`.
   void release_files(std::vector<std::string>& names);
 
@@ -84,6 +91,7 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
   Stamp unwritten_stamp_;
   Stamp synced_end_;
   Stamp skipped_end_;
+  Stamp written_end_;
   std::optional<uint64_t> synced_position_;
   uint64_t failure_count_ = 0;
   bool is_behind_ = false;
@@ -121,7 +129,13 @@ void LogCopy::append_records(const std::deque<PendingFrame>& frames,
                 .end_stamp = unwritten_stamp_,
                 .earlier_failure_count = failure_count_};
   if (checkpoint != nullptr) {
-    append_checkpoint_record(id_, *checkpoint, bytes);
+    if (is_behind_ && !is_recovered_) {
+      pb::SpoolCheckpoint amended = *checkpoint;
+      amended.set_lost_pending_frame_count(count_settled_frames(frames, frame->stamp));
+      append_checkpoint_record(id_, amended, bytes);
+    } else {
+      append_checkpoint_record(id_, *checkpoint, bytes);
+    }
     append.pending_stamp = {checkpoint->pending_segment(), checkpoint->pending_frame_index()};
     append.position = get_log_position(*checkpoint);
     append.is_final = checkpoint->is_final();
@@ -143,6 +157,7 @@ void LogCopy::append_records(const std::deque<PendingFrame>& frames,
 void LogCopy::finish_append(const Append& append, const Status& status) {
   if (append.earlier_failure_count != failure_count_ || files_.empty()) return;
   if (!status) return handle_failure(status);
+  written_end_ = std::max(written_end_, append.end_stamp);
   if (!append.pending_stamp) return;
   first_retry_index_.reset();
   synced_end_ = append.end_stamp;
@@ -252,14 +267,18 @@ void TakeLog::append_checkpoint(const std::deque<PendingFrame>& frames,
     if (has_changed || copy->is_behind()) copy->append_records(frames, &checkpoint);
   }
   update_exit_record(checkpoint);
-  update_backlog_record({checkpoint.sequence(),
-                         {checkpoint.pending_segment(), checkpoint.pending_frame_index()},
-                         frames.size()});
+  update_backlog_record(frames, checkpoint);
 }
 
-void TakeLog::update_backlog_record(const Backlog& backlog) {
+void TakeLog::update_backlog_record(const std::deque<PendingFrame>& frames,
+                                    const pb::SpoolCheckpoint& checkpoint) {
   if (is_recovered_) return;
   if (!disk_copy_->has_failed() || !volatile_copy_->has_failed()) return remove_backlog_record();
+  const Stamp written_end =
+      std::max(disk_copy_->get_written_end(), volatile_copy_->get_written_end());
+  const Backlog backlog{checkpoint.sequence(),
+                        {checkpoint.pending_segment(), checkpoint.pending_frame_index()},
+                        frames.size() - count_settled_frames(frames, written_end)};
   std::vector names{format_backlog_name(id_, backlog, true),
                     format_backlog_name(id_, backlog, false)};
   if (names == backlog_names_) return;

@@ -43,7 +43,8 @@ class TakeLog {
  private:
   void update_exit_record(const pb::SpoolCheckpoint& checkpoint);
   void remove_exit_record();
-  void update_backlog_record(const Backlog& backlog);
+  void update_backlog_record(const std::deque<PendingFrame>& frames,
+                             const pb::SpoolCheckpoint& checkpoint);
   void remove_backlog_record();
   void set_linked_marker(bool is_visible);
 

@@ -212,9 +212,7 @@ TEST_F(ThreadedSpoolDirectoryTest, ReadsNoFileAfterItsDeadline) {
               testing::ElementsAre(testing::FieldsAre("", "", testing::IsFalse())));
 }
 
-// Expected failure: nothing interrupts a read. It hangs until after the assertion, so the result is
-// the same at any speed of the threads.
-TEST_F(ThreadedSpoolDirectoryTest, TheUploadShouldEndAtItsTimeoutWhileAReadHangs) {
+TEST_F(ThreadedSpoolDirectoryTest, TheUploadEndsAtItsTimeoutWhileAReadHangs) {
   const fs::path fifo_path = *directory / "spool-v1-abcdef" / "fifo";
   fs::create_directory(fifo_path.parent_path());
   ASSERT_EQ(mkfifo(fifo_path.c_str(), 0600), 0);
@@ -231,8 +229,25 @@ TEST_F(ThreadedSpoolDirectoryTest, TheUploadShouldEndAtItsTimeoutWhileAReadHangs
       writer = platform::FileDescriptor(open(fifo_path.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
   }
   fs::remove(fifo_path);
-  const bool has_returned = upload.wait_for(2 * options.timeout) == std::future_status::ready;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_returned) << "MISS-64", "MISS-64");
+  ASSERT_EQ(upload.wait_for(options.timeout + 2s), std::future_status::ready);
+  EXPECT_TRUE(get_upload_outcome(*upload.get()).has_error(ErrorCode::kUnavailable));
+  // The hung read holds no lock, so the next upload takes over the empty subdirectory.
+  options.timeout = 30s;
+  EXPECT_TRUE(get_upload_outcome(*upload_spool_directory(options)));
+  EXPECT_FALSE(fs::exists(fifo_path.parent_path()));
+}
+
+// Expected failure: the disk gets at least 100 ms.
+TEST_F(ThreadedSpoolDirectoryTest, TheUploadShouldKeepToATimeoutBelow100Ms) {
+  const fs::path fifo_path = *directory / "spool-v1-ghijkl" / "fifo";
+  fs::create_directory(fifo_path.parent_path());
+  ASSERT_EQ(mkfifo(fifo_path.c_str(), 0600), 0);
+  const platform::FileDescriptor writer(open(fifo_path.c_str(), O_RDWR | O_CLOEXEC));
+  const Time start_time = platform::read_monotonic_clock();
+  EXPECT_FALSE(upload_spool_directory({.directory = *directory, .timeout = 10ms})->recovery_status);
+  const Duration elapsed = platform::read_monotonic_clock() - start_time;
+  fs::remove(fifo_path);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(elapsed, 100ms) << "MISS-64", "MISS-64");
 }
 
 TEST_F(ThreadedSpoolDirectoryTest, ReportsFailures) {

@@ -5,10 +5,13 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <future>
+
 #include "base/log.h"
 #include "base/text.h"
 #include "client/spool/spool_format.h"
 #include "platform/event_loop.h"
+#include "platform/parallel.h"
 
 namespace cuckoo::spool {
 
@@ -20,6 +23,28 @@ namespace {
 bool is_linked_marker(const fs::path& path) {
   std::error_code error;
   return is_marker_name(path.filename().native()) && fs::is_symlink(path, error);
+}
+
+Result<std::vector<SpoolFile>> read_directories(const std::vector<fs::path>& directories,
+                                                Time deadline) {
+  std::vector<SpoolFile> files;
+  for (const fs::path& directory : directories) {
+    if (directory.empty()) continue;
+    const auto paths = list_directory(directory);
+    if (!paths) return paths.error();
+    for (const fs::path& path : *paths) {
+      if (platform::read_monotonic_clock() > deadline) return make_recovery_timeout_error();
+      if (is_linked_marker(path)) continue;
+      if (path.native().ends_with(kLinkTargetSuffix)) {
+        unlink(path.c_str());
+        continue;
+      }
+      Result<std::string> content = platform::read_file(path, kMaxFileBytes);
+      files.push_back(content ? SpoolFile{path.filename(), std::move(*content)}
+                              : SpoolFile{path.filename(), "", content.error()});
+    }
+  }
+  return files;
 }
 
 }  // namespace
@@ -92,24 +117,19 @@ void SpoolSubdirectory::mark_draining() const {
 }
 
 Result<std::vector<SpoolFile>> SpoolSubdirectory::read_files(Time deadline) const {
-  std::vector<SpoolFile> files;
-  for (const fs::path& directory : {path_, volatile_path_}) {
-    if (directory.empty()) continue;
-    const auto paths = list_directory(directory);
-    if (!paths) return paths.error();
-    for (const fs::path& path : *paths) {
-      if (platform::read_monotonic_clock() > deadline) return make_recovery_timeout_error();
-      if (is_linked_marker(path)) continue;
-      if (path.native().ends_with(kLinkTargetSuffix)) {
-        unlink(path.c_str());
-        continue;
-      }
-      Result<std::string> content = platform::read_file(path, kMaxFileBytes);
-      files.push_back(content ? SpoolFile{path.filename(), std::move(*content)}
-                              : SpoolFile{path.filename(), "", content.error()});
-    }
+  const auto task = std::make_shared<std::packaged_task<Result<std::vector<SpoolFile>>()>>(
+      std::bind_front(read_directories, std::vector{path_, volatile_path_}, deadline));
+  auto files = task->get_future();
+  // A read cannot be interrupted, so one that hangs is left to its thread.
+  std::jthread thread;
+  if (deadline != Time::max()) thread = platform::try_start_thread([task] { (*task)(); });
+  if (!thread.joinable()) {
+    (*task)();
+  } else if (files.wait_until(deadline) != std::future_status::ready) {
+    thread.detach();
+    return make_recovery_timeout_error();
   }
-  return files;
+  return files.get();
 }
 
 fs::path SpoolSubdirectory::get_file_path(const std::string& name) const {

@@ -83,7 +83,7 @@ std::string get_rendering_key(const api::Take& take, const ApiRequest& request, 
       fmt::format("{} {} {} {} {} {}", kRendererVersion, take.take_id(), take.revision(),
                   take.manifest_revision(), is_stem, request.member_id);
   for (const auto& [name, value] : request.query) {
-    if (name != "token" && name != "revision")
+    if (name != "token" && name != "revision" && name != "cache_key")
       text += fmt::format("&{}={}", name, api::percent_encode(value));
   }
   const protocol::Key digest = protocol::compute_sha256(as_byte_span(text));
@@ -114,7 +114,7 @@ void DownloadApi::add_routes(ApiRouter& router) {
   router.add_route({"GET",
                     "/v1/takes/{take_id}/mix",
                     std::bind_front(&DownloadApi::get_audio, this, false),
-                    {"format", "gain_db", "offset_ms", "pass", "revision"},
+                    {"format", "gain_db", "offset_ms", "pass", "revision", "cache_key"},
                     Access::kApiKeyOrLink});
   router.add_route(
       {.method = "POST",
@@ -125,7 +125,7 @@ void DownloadApi::add_routes(ApiRouter& router) {
   router.add_route({"GET",
                     "/v1/takes/{take_id}/stems/{member_id}",
                     std::bind_front(&DownloadApi::get_audio, this, true),
-                    {"format", "pass", "revision"},
+                    {"format", "pass", "revision", "cache_key"},
                     Access::kApiKeyOrLink});
   router.add_route({"GET",
                     "/v1/takes/{take_id}/peaks",

@@ -74,6 +74,18 @@ http::BodyReader create_part_reader(std::vector<Result<std::string>> parts) {
   };
 }
 
+TEST_P(HttpTest, ReportsTheAddressThatItListensOn) {
+  SocketAddress expected_address = options.address = *parse_socket_address(GetParam());
+  ASSERT_EQ(expected_address.port, 0);
+  start_server();
+  expected_address.port = server->get_address().port;
+  EXPECT_NE(expected_address.port, 0);
+  EXPECT_EQ(format_socket_address(server->get_address()), format_socket_address(expected_address));
+  const auto response = send_request({"GET", "/address"});
+  ASSERT_TRUE(response) << response.error().message;
+  EXPECT_EQ(response->body, "/address");
+}
+
 TEST_P(HttpTest, CarriesRequestsOverOneConnection) {
   options.max_connections = 1;
   start_server();

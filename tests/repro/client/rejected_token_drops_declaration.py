@@ -2,7 +2,8 @@
 
 A gateway in front of the cluster rejects every request. The second upload reaches the cluster.
 
-Right: the second upload completes the take (S5, K26). Control: the same with a correct clock.
+Right: the first returns CUCKOO_UNAVAILABLE (K4), and the second completes the take (S5, K26).
+Control: the same with a correct clock.
 """
 
 import http.server
@@ -20,6 +21,7 @@ class RejectingHandler(http.server.BaseHTTPRequestHandler):
         self.rfile.read(int(self.headers["Content-Length"]))
         body = b'{"error": {"code": "unauthenticated", "message": "the token is unknown"}}'
         self.send_response_only(401)
+        self.send_header("Date", self.date_time_string())
         self.send_header("Content-Type", "application/json")
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
@@ -31,7 +33,8 @@ def upload_after_rejection(cluster, gateway_url, spool_directory, room, clock_of
     first = process_faults.upload_spool(cluster, spool_directory, 5000, [gateway_url])
     second = process_faults.upload_spool(cluster, spool_directory, 20000)
     is_complete = client_app.wait_for_completeness(room)
-    return is_complete, f"{first['result']}, then {second['result']}; is_complete {is_complete}"
+    figure = f"{first['result']}, then {second['result']}; is_complete {is_complete}"
+    return is_complete and first["result"] == "UNAVAILABLE", figure
 
 
 def check_case(cluster):

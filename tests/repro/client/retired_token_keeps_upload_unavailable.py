@@ -48,9 +48,9 @@ def check_case(cluster):
     directories = [cluster.directory / name for name in ("control", "case")]
     stage.map_in_parallel(lambda directory: sing_and_kill(cluster, directory), directories)
     with contextlib.closing(stage.Cluster(cluster.prefix, cluster.base_port + 100)) as rotated:
-        rotated.start_nodes(False)
         process_faults.preload_fault_library(cluster)
         os.environ["CLOCK_OFFSET_S"] = str(9 * process_faults.DAY_S)
+        rotated.start_nodes(False)
         control = launch_repeatedly(cluster, directories[0], cluster.client_urls)
         case = launch_repeatedly(cluster, directories[1], rotated.client_urls)
     return stage.Verdict(case[0], f"{case[1]} (control: {control[1]})", control[0])
