@@ -41,6 +41,19 @@ While the indexers stay cut off, an older cursor gets `unavailable` for 150 s an
 
 **The first version** replayed only 30 heartbeats, and only if a coordinator was unregistered. An independent tester of the fixes, coordinator, lost cursors with three coordinators:
 two were cut off, and the third restarted before their leases had ended, or later than 30 s. A starting indexer now also asks the others whether they reach etcd.
-See `CursorSurvivesRestartsOfOneIndexerWhileTheOthersAreCutFromEtcd` and `tests/repro/history/feed_lost_at_restart_during_cut.py`. If the third dies after it has compacted
-what the others missed, those events are gone, as in any loss of all three indexers.
+See `CursorSurvivesRestartsOfOneIndexerWhileTheOthersAreCutFromEtcd` and `tests/repro/history/feed_lost_at_restart_during_cut.py`.
+
+## The only connected indexer restarts after compacting
+
+**Cause.** The events since the cut had one copy, although the two other indexers could reach its holder.
+
+**Fix.** An indexer whose watch has stopped copies the others' new events and erasures every second. It serves none of them; they extend the history that it detaches at its next listing.
+
+**Cost.** One call a second to each coordinator, and up to 500,000 more events in memory, only while an indexer is cut off.
+
+**Tests.** `EventFeedTest.IndexersThatAreCutFromEtcdKeepTheEventsOfOneThatRestartsAfterCompacting`, `tests/repro/history/feed_lost_at_restart_after_compaction.py`.
+
+**What remains.** If the two are cut from the third as well, its events are gone with it, as in any loss of all three indexers.
 `EventFeedTest.CursorShouldSurviveIfTheOnlyConnectedIndexerRestartsAfterCompacting` is the expected failure.
+
+**Rejected for the cut of over an hour.** etcd's retention by revision count. Each store writes once a second, so it would only move the limit, and a returning watch would make etcd read that history while writes wait.

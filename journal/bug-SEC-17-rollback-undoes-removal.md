@@ -12,4 +12,7 @@ f00763d matches only ids.
 **Cost.** Two optional fields in the event. f00763d still cannot read the entries of the erased user, since it would need the id that was erased.
 
 **Tests.** `RoomErasureTest.OtherUsersKeepTheEntriesThatEarlierMixersRead`, `tests/repro/operator/rollback_undoes_removal.py`.
-The cost has no expected failure: a record that f00763d could match would contain the erased id, which the first test forbids.
+
+**What remains has no fix.** f00763d compares a ticket's user id with the entry's, and has no other check. A record that it could match would contain the erased id, which the first test forbids.
+Keeping the id, and the erasure incomplete until the room closes, would break P9 in every cluster for the sake of a downgrade.
+`ErasedUserRollbackTest.KnownIssueEarlierMixersCannotMatchTheRevocation` and `tests/repro/operator/rollback_undoes_removal_of_erased_user.py` are the expected failures.

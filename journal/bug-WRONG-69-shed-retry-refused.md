@@ -28,5 +28,8 @@ if one has the key and etcd has not shown it as unused. It cannot return the roo
 
 **Tests.** `AdmissionTest.WithoutEtcdOnlyANewKeyIsRefused`, `tests/repro/history/creation_retry_without_etcd.py`.
 
+**After a restart of the indexers,** none had the earlier keys. A new indexer that finds rooms now lists the keys from etcd once, and keeps each for 10 minutes from then. So while etcd is silent,
+a key that has just expired can get `unknown_outcome` instead of a refusal. See `AdmissionTest.WithoutEtcdAKeyFromBeforeARollingRestartIsNotRefused`.
+
 **What remains.** A coordinator that reaches neither etcd nor an indexer with the key still refuses: it sees the same as for a new key, so no answer keeps both promises.
-An indexer does not copy the keys from before its start. `AdmissionTest.KnownIssueRetryIsRefusedByAnIsolatedCoordinator` is an expected failure.
+`AdmissionTest.KnownIssueRetryIsRefusedByAnIsolatedCoordinator` is an expected failure.

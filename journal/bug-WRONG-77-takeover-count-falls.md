@@ -1,4 +1,4 @@
-# WRONG-77: a restarted coordinator reports no takeovers (open)
+# WRONG-77: a restarted coordinator reports no takeovers (partly fixed)
 
 **Found by.** An independent tester, coordinator and etcd.
 
@@ -10,7 +10,14 @@
 **A change that was undone.** In b3299d5c the status was 503 until the coordinator had loaded etcd once. The script passed, but an independent tester of the fixes, coordinator,
 showed that this replaced O9's `is_stale` and blocked the console's sign-in.
 
-**Not tried.** Leaving the field out while it is unknown. The OpenAPI file declares it as required, and the command line and the console read it.
-Copying it from another coordinator is not possible, because their addresses are in etcd.
+**Fix.** Indexers send the count to every coordinator of the roster twice a second. A status waits for that or for etcd, until 1.2 s after the process's start.
 
-**Test.** Expected failure: `StatusTest.KnownIssueTakeoverCountFallsAfterARestartWithoutEtcd`.
+**Cost.** Those messages, once a takeover has happened, and that wait.
+
+**Rejected and wrong guesses.** The field cannot be left out, because the OpenAPI file of f00763d requires it. Copying it seemed impossible, because the peers' addresses are in etcd,
+but the peers know this coordinator's. A file on each coordinator would give a role without state a disk that can hang.
+
+**Tests.** `StatusTest.FirstStatusAfterARestartHasTheTakeoverCount`, and the script.
+
+**What remains.** If all indexers restart without etcd, or none reaches the coordinator, no running process can tell it the count.
+`StatusTest.KnownIssueTakeoverCountFallsAfterARestartWithoutEtcd` is the expected failure.

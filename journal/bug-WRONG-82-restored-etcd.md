@@ -12,5 +12,18 @@
 
 **Test.** `EventFeedTest.RestoredEtcdStartsANewHistory`.
 
-**Limits.** The snapshot's rooms return, also those that have closed since. If no indexer runs across the restore, nothing can tell it from a restart. So the runbook still forbids it.
+## Closed rooms returned
+
+**Cause.** The snapshot's record of a closed room looks like that of a room which has lost its mixers, so a join or the sweep placed it again.
+
+**Fix.** The new history id is written together with the key `rooms/restore`. A lost room whose record is older is deleted instead of placed. Every node now also compares
+etcd's revision with its last progress notice, so mixers and stores notice a restore while no indexer runs. An indexer that has already loaded the backup starts again when it sees that key.
+
+**Rejected.** Deleting every record of the backup, as in a loss of etcd: it would end the rooms that are still singing.
+
+**Cost.** One read before a lost room is placed again. Earlier coordinators log the key as a malformed record.
+
+**Tests.** `EventFeedTest.RoomsThatClosedAfterABackupAreNotPlacedAgain`, `IndexersAdoptTheHistoryIdOfANodeThatNoticesARestoreLater`, `tests/repro/operator/restored_etcd_reopens_room.py`.
+
+**Limits.** A closed room is listed until the next sweep, within about a second. etcd sends a progress notice every 10 to 20 s. If no node has seen a revision after the backup's, nothing can tell the restore from a restart. So the runbook still forbids it.
 `EventFeedTest.CursorShouldSkipNoEventIfEtcdIsRestoredWhileNoIndexerRuns` is the expected failure for the unnoticed restore.

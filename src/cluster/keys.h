@@ -23,6 +23,8 @@ inline const std::string kRosterPrefix = kKeyPrefix + "roster/";
 inline const std::string kDamagedStorePrefix = kKeyPrefix + "damaged_stores/";
 /// pb::TakeoverTotals.
 inline const std::string kTakeoverTotalsKey = kKeyPrefix + "takeover_totals";
+/// pb::RoomCreation by the hash of an Idempotency-Key.
+inline const std::string kRoomCreationPrefix = kKeyPrefix + "room-creations/";
 /// pb::RoomRecord by room id.
 inline const std::string kRoomPrefix = kKeyPrefix + "rooms/";
 /// Exists from the choice of a take's new revision until that is readable, and its deletion is the
@@ -31,6 +33,9 @@ inline const std::string kRevisionPrefix = kRoomPrefix + "revisions/";
 /// Briefly holds the id of an erased user. Its prefix orders it with the rooms' events. Indexers
 /// also write it without a value, to learn that their watches are current.
 inline const std::string kErasureKey = kRoomPrefix + "erasure";
+/// An empty value, written with the new history id of an etcd that was restored from a backup. A
+/// room record with a lower revision is the backup's.
+inline const std::string kRestoreKey = kRoomPrefix + "restore";
 
 inline std::string get_revision_key(TakeId take_id, uint32_t revision) {
   return kRevisionPrefix + format_take_id(take_id) + "/" + std::to_string(revision);

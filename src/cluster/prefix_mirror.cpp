@@ -41,26 +41,39 @@ Revision PrefixMirror::get_revision_offset() const {
 }
 
 Detached PrefixMirror::follow_prefix(Revision first_revision) {
-  const KeyValueStore::WatchHandler watch_handler =
-      std::bind_front(&PrefixMirror::apply_changes, this);
   for (bool can_replay = false;;) {
     const Result<std::string> history_id = co_await read_history_id();
     if (history_id) {
+      watch_end_ = {};
       if (first_revision != 0) {
         const Status status = co_await list_prefix(*history_id, std::exchange(first_revision, 0));
         can_replay = static_cast<bool>(status);
       }
       Future<Error> end =
           can_replay && *history_id == history_id_
-              ? environment_.key_value_store.watch(prefix_, revision_, watch_handler)
+              ? start_watch(revision_, std::bind_front(&PrefixMirror::apply_changes, this))
               : watch_and_list(*history_id);
-      const Error error = co_await end;
+      end.then([this, watch_number = watch_count_](Error error) {
+        if (watch_number == watch_count_) watch_end_.resolve(std::move(error));
+      });
+      const Error error = co_await watch_end_.get_future();
+      ++watch_count_;
       can_replay = resumption_ == Resumption::kReplay && error.code != ErrorCode::kNotFound;
     }
     // Jittered, because the loss of an etcd member breaks many nodes' watches at once.
     co_await environment_.scheduler.sleep_for(
         from_milliseconds(50 + 200 * environment_.random.draw_fraction()));
   }
+}
+
+// A watch cannot be cancelled, so one that follow_prefix() has left is ignored.
+Future<Error> PrefixMirror::start_watch(Revision after_revision,
+                                        KeyValueStore::WatchHandler handler) {
+  return environment_.key_value_store.watch(
+      prefix_, after_revision,
+      [this, watch_number = watch_count_, handler = std::move(handler)](const auto& events) {
+        if (watch_number == watch_count_) handler(events);
+      });
 }
 
 // The watch starts first. One that started at the listing's revision would be behind from the
@@ -78,9 +91,7 @@ Future<Error> PrefixMirror::watch_and_list(std::string history_id) {
                                   &WatchEvent::is_progress);
       has_started.resolve(true);
     };
-    end = resolve_at_end(
-        environment_.key_value_store.watch(prefix_, KeyValueStore::kCurrentRevision, handler),
-        has_started);
+    end = resolve_at_end(start_watch(KeyValueStore::kCurrentRevision, handler), has_started);
     return has_started.get_future();
   }();
   for (const bool has_started = co_await start; has_started && !end->is_ready();) {
@@ -103,16 +114,20 @@ Future<Result<std::string>> PrefixMirror::read_history_id() {
   const Result<RangePage> page = co_await environment_.key_value_store.get_range(request);
   if (!page) co_return page.error();
   const KeyValue entry = page->entries.empty() ? KeyValue() : page->entries[0];
-  if (entry.revision != 0 && (entry.value != history_id_ || page->revision >= revision_))
+  history_id_revision_ = entry.revision;
+  if (entry.revision != 0 &&
+      (entry.value != history_id_ || page->revision >= std::max(revision_, progress_revision_)))
     co_return entry.value;
   const std::string history_id =
       std::string(kOffsetHistoryIdPrefix) + std::to_string(environment_.random());
   Transaction transaction;
   transaction.conditions.push_back({kHistoryIdKey, entry.revision});
   transaction.puts.push_back({kHistoryIdKey, history_id});
+  if (entry.revision != 0) transaction.puts.push_back({kRestoreKey});
   const Result<Revision> revision = co_await environment_.key_value_store.commit(transaction);
   if (revision.has_error(ErrorCode::kConflict)) co_return co_await read_history_id();
   if (!revision) co_return revision.error();
+  history_id_revision_ = *revision;
   co_return history_id;
 }
 
@@ -137,7 +152,7 @@ Future<Status> PrefixMirror::list_prefix(std::string history_id, Revision revisi
   }
   is_listing_ = true;
   is_replacement_ = std::exchange(history_id_, history_id) != history_id && is_loaded_;
-  listed_revision_ = request.revision;
+  listed_revision_ = progress_revision_ = request.revision;
   apply_events(events, request.revision);
   is_listing_ = is_replacement_ = false;
   is_loaded_ = true;
@@ -151,6 +166,7 @@ void PrefixMirror::apply_changes(const std::vector<WatchEvent>& events) {
   if (first == events.end()) return;
   if (first != events.begin()) return apply_changes({first, events.end()});
   if (!first->is_progress()) return apply_events(events, events.back().entry.revision);
+  progress_revision_ = first->entry.revision;
   if (resumption_ == Resumption::kReplay) apply_events({}, first->entry.revision);
 }
 
@@ -160,6 +176,12 @@ void PrefixMirror::apply_events(const std::vector<WatchEvent>& events, Revision 
       key_revisions_.erase(event.entry.key);
     } else {
       key_revisions_[event.entry.key] = event.entry.revision;
+    }
+    if (event.entry.key == kRestoreKey && !event.is_deleted &&
+        event.entry.revision > history_id_revision_) {
+      environment_.scheduler.schedule_after(0s, [watch_end = watch_end_] {
+        watch_end.resolve({ErrorCode::kNotFound, "the history id has changed"});
+      });
     }
   }
   revision_ = revision;

@@ -41,6 +41,7 @@ class PrefixMirror {
  private:
   Detached follow_prefix(Revision first_revision);
   Future<Result<std::string>> read_history_id();
+  Future<Error> start_watch(Revision after_revision, KeyValueStore::WatchHandler handler);
   /// Resolves when the watch ends, with kNotFound if the listing was not complete by then.
   Future<Error> watch_and_list(std::string history_id);
   Future<Status> list_prefix(std::string history_id, Revision revision = 0);
@@ -53,7 +54,14 @@ class PrefixMirror {
   Resumption resumption_;
   std::unordered_map<std::string, Revision> key_revisions_;
   std::string history_id_;
+  /// Of kHistoryIdKey at its last read.
+  Revision history_id_revision_ = 0;
+  Promise<Error> watch_end_;
+  /// Counts the watches that have ended.
+  uint64_t watch_count_ = 0;
   Revision revision_ = 0;
+  /// Of the last listing or progress notice.
+  Revision progress_revision_ = 0;
   Revision listed_revision_ = 0;
   bool is_loaded_ = false;
   bool is_listing_ = false;

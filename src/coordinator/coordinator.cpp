@@ -35,12 +35,13 @@ class CoordinatorService final : public Coordinator {
         monitor_(environment, directory, indexers_),
         creation_keys_(environment),
         placer_(environment, monitor_, creation_keys_),
-        admission_(environment, directory, creation_keys_, placer_),
+        admission_(environment, directory, index_, creation_keys_, placer_),
         recovery_(environment, directory, monitor_, index_, placer_),
         room_router_(environment, monitor_, locator_, recovery_),
         room_eraser_(environment, index_, room_router_),
         take_reader_(environment.scheduler, environment.key_value_store, *store_),
-        cluster_api_(environment, directory, monitor_, index_, *store_, roster_),
+        cluster_api_(environment, directory, monitor_, index_, *store_, roster_,
+                     [this] { return is_overloaded(); }),
         room_api_(environment, authenticator_, admission_, room_router_, index_, monitor_,
                   feed_service_),
         take_api_(environment.scheduler, authenticator_, room_eraser_, *store_, take_reader_),
@@ -100,15 +101,18 @@ class CoordinatorService final : public Coordinator {
     metrics.push_back({"cuckoo_coordinator_unreachable_mixers",
                        "Registered mixers that did not answer the last poll",
                        static_cast<double>(unreachable_count)});
-    metrics.push_back(
-        {"cuckoo_coordinator_overloaded", "1 while requests are being shed",
-         static_cast<double>(limiter_.is_overloaded() || room_router_.is_overloaded())});
+    metrics.push_back({"cuckoo_coordinator_overloaded", "1 while requests are being shed",
+                       static_cast<double>(is_overloaded())});
     metrics.push_back({"cuckoo_coordinator_recovered_rooms_total",
                        "Rooms placed again after losing all their mixers",
                        static_cast<double>(recovery_.get_recovered_count())});
   }
 
  private:
+  [[nodiscard]] bool is_overloaded() const {
+    return limiter_.is_overloaded() || room_router_.is_overloaded();
+  }
+
   Future<http::Response> dispatch_request(http::Request request) {
     const auto asset =
         web::find_asset(std::string_view(request.target).substr(0, request.target.find('?')));

@@ -198,7 +198,8 @@ MUTATIONS: dict[str, list[Mutation]] = {
                       run.rooms[0].takes[0].frames[9].member_id,
                       *run.rooms[0].takes[0].frames[9].stamp[1:], 1)),
                   lambda run: run.rooms[0].takes[0].header.update(finish_time=56_000)],
-    "store_isolation": [edit_rows("playouts", 17, 21, time=lambda time: time + 40),
+    # Earlier playouts are of frames captured before the fault, which are the baseline.
+    "store_isolation": [edit_rows("playouts", 17.2, 21, time=lambda time: time + 40),
                         lambda run: run.mixer_memory.append({"used_bytes": 2, "cap_bytes": 1})],
     "admission": [lambda run: run.rooms[0].header["admission"].update(error_code=7),
                   lambda run: run.rooms[0].header["admission"]["interval"].update(end=2100)],

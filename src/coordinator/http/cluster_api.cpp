@@ -157,6 +157,7 @@ std::map<std::string, pb::NodeRecord> ClusterApi::list_nodes() const {
 
 ApiReply ClusterApi::report_status(Future<> refreshed, Time min_store_status_time) {
   co_await refreshed;
+  co_await takeovers_.wait_for_count();
   api::ClusterStatus status;
   status.set_is_stale(!directory_.is_connected() || !index_.is_loaded() || !roster_.is_loaded() ||
                       !takeovers_.is_loaded() || index_.get_barrier().is_behind() ||
@@ -174,6 +175,8 @@ ApiReply ClusterApi::report_status(Future<> refreshed, Time min_store_status_tim
   }
   status.set_refusal_reason(
       find_refusal_reason(status, monitor_, index_.get_barrier().get_commit_latency()));
+  if (status.refusal_reason().empty() && is_overloaded_())
+    status.set_refusal_reason(directory_.get_self().id() + " is overloaded");
   co_return api::make_json_response(status);
 }
 

@@ -15,14 +15,15 @@ class ClusterApi {
  public:
   ClusterApi(Environment environment, const cluster::NodeDirectory& directory,
              MixerMonitor& monitor, const RoomIndex& index, store::StoreClient& store,
-             NodeRoster& roster)
+             NodeRoster& roster, std::function<bool()> is_overloaded)
       : environment_(environment),
         directory_(directory),
         monitor_(monitor),
         index_(index),
         store_(store),
         roster_(roster),
-        takeovers_(environment, monitor, index) {}
+        is_overloaded_(std::move(is_overloaded)),
+        takeovers_(environment, monitor, index, roster) {}
 
   void add_routes(ApiRouter& router);
 
@@ -42,6 +43,7 @@ class ClusterApi {
   const RoomIndex& index_;
   store::StoreClient& store_;
   NodeRoster& roster_;
+  std::function<bool()> is_overloaded_;
   TakeoverCounter takeovers_;
   /// The last answer, which is shown while a silent store delays the next.
   std::vector<pb::StoreStatus> store_statuses_;

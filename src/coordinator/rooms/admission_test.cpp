@@ -342,6 +342,16 @@ TEST_F(AdmissionTest, WithoutEtcdOnlyANewKeyIsRefused) {
   }
 }
 
+TEST_F(AdmissionTest, WithoutEtcdAKeyFromBeforeARollingRestartIsNotRefused) {
+  start_mixers({800});
+  ASSERT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 201);
+  roll_coordinators();
+  world.run_for(1s);
+  simulation.etcd.kill_all_members();
+  EXPECT_EQ(api::parse_error_response(call_api("POST", "/v1/rooms", "", make_key_header())).code,
+            ErrorCode::kUnknownOutcome);
+}
+
 // Expected failure (WRONG-69): an isolated coordinator cannot tell a used key from a new one.
 TEST_F(AdmissionTest, KnownIssueRetryIsRefusedByAnIsolatedCoordinator) {
   start_mixers({800});

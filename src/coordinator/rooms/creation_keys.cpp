@@ -22,7 +22,7 @@ Detached CreationKeys::refresh_lease() {
 
 std::string CreationKeys::get_etcd_key(const std::string& idempotency_key) {
   const protocol::Key digest = protocol::compute_sha256(as_byte_span(idempotency_key));
-  return fmt::format("{}room-creations/{:02x}", cluster::kKeyPrefix,
+  return fmt::format("{}{:02x}", cluster::kRoomCreationPrefix,
                      fmt::join(std::span(digest).first<16>(), ""));
 }
 

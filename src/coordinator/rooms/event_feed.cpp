@@ -21,6 +21,16 @@ uint32_t remove_user_ids(pb::FeedEntry& entry, const std::set<uint64_t>& erased_
   return hash_event_user(event.command().user_id());
 }
 
+/// `user_hashes` has the hash_event_user() of each of `entries`.
+void remove_user_id(std::deque<pb::FeedEntry>& entries, std::deque<uint32_t>& user_hashes,
+                    uint64_t erased_hash) {
+  const auto short_hash = static_cast<uint32_t>(erased_hash);
+  const auto end = user_hashes.end();
+  for (auto hash = std::find(user_hashes.begin(), end, short_hash); hash != end;
+       hash = std::find(hash + 1, end, short_hash))
+    *hash = remove_user_ids(entries[hash - user_hashes.begin()], {erased_hash});
+}
+
 }  // namespace
 
 void EventFeed::restart_history(cluster::Revision revision, cluster::Revision cursor_offset) {
@@ -28,13 +38,17 @@ void EventFeed::restart_history(cluster::Revision revision, cluster::Revision cu
     detached_histories_.clear();
   } else {
     if (detached_histories_.size() == kMaxDetachedHistories) detached_histories_.pop_back();
+    std::ranges::move(later_entries_, std::back_inserter(entries_));
+    std::ranges::copy(later_user_hashes_, std::back_inserter(user_hashes_));
     detached_histories_.push_back(
-        {start_revision_, end_revision_, std::move(entries_), std::move(user_hashes_)});
+        {start_revision_, later_end_revision_, std::move(entries_), std::move(user_hashes_)});
   }
+  later_entries_.clear();
+  later_user_hashes_.clear();
   entries_.clear();
   user_hashes_.clear();
   erasures_.clear();
-  start_revision_ = erasure_start_revision_ = revision;
+  start_revision_ = erasure_start_revision_ = later_end_revision_ = revision;
   cursor_offset_ = cursor_offset;
   attach_histories();
   publish_events(revision);
@@ -81,17 +95,16 @@ void EventFeed::erase_user(const std::string& user_id, cluster::Revision revisio
   pb::FeedErasure& erasure = erasures_.emplace_back();
   erasure.set_revision(revision);
   erasure.set_user_hash(hash_erased_user(user_id));
-  const std::set<uint64_t> erased_hashes = {erasure.user_hash()};
-  const uint32_t user_hash = hash_event_user(user_id);
-  const auto end = user_hashes_.end();
-  for (auto hash = std::find(user_hashes_.begin(), end, user_hash); hash != end;
-       hash = std::find(hash + 1, end, user_hash))
-    *hash = remove_user_ids(entries_[hash - user_hashes_.begin()], erased_hashes);
+  remove_user_id(entries_, user_hashes_, erasure.user_hash());
   if (pending_reply_count_ != 0) erased_user_hashes_.insert(erasure.user_hash());
 }
 
 void EventFeed::publish_events(cluster::Revision revision) {
   end_revision_ = revision;
+  later_end_revision_ = std::max(later_end_revision_, revision);
+  for (; !later_entries_.empty() && later_entries_.front().revision() <= revision;
+       later_entries_.pop_front())
+    later_user_hashes_.pop_front();
   for (; entries_.size() > capacity_; entries_.pop_front()) {
     start_revision_ = entries_.front().revision();
     user_hashes_.pop_front();
@@ -165,6 +178,51 @@ Future<Status> EventFeed::prepend_history(Future<Result<pb::EventHistory>> reply
   start_revision_ = history->after_revision();
   attach_histories();
   co_return Status();
+}
+
+pb::LaterEventsRequest EventFeed::make_later_events_request() const {
+  pb::LaterEventsRequest request;
+  request.set_after_revision(later_end_revision_);
+  request.set_cursor_offset(cursor_offset_);
+  return request;
+}
+
+Result<pb::LaterEvents> EventFeed::get_later_events(const pb::LaterEventsRequest& request) const {
+  const cluster::Revision after_revision = request.after_revision();
+  if (request.cursor_offset() != cursor_offset_ || after_revision >= end_revision_ ||
+      after_revision < std::max(start_revision_, erasure_start_revision_))
+    return Error{ErrorCode::kNotFound, "this feed does not continue from after_revision"};
+  const auto first = find_first_after(after_revision);
+  pb::LaterEvents events;
+  events.set_last_revision(entries_.end() - first > kHistoryPageSize
+                               ? (first + kHistoryPageSize)->revision()
+                               : end_revision_);
+  events.mutable_entries()->Add(first, find_first_after(events.last_revision()));
+  for (const pb::FeedErasure& erasure : erasures_) {
+    if (erasure.revision() > after_revision && erasure.revision() <= events.last_revision())
+      *events.add_erasures() = erasure;
+  }
+  return events;
+}
+
+void EventFeed::add_later_events(const pb::LaterEventsRequest& request, pb::LaterEvents events) {
+  if (request.cursor_offset() != cursor_offset_ ||
+      request.after_revision() != later_end_revision_ || later_entries_.size() >= capacity_)
+    return;
+  auto entry = events.mutable_entries()->begin();
+  const auto add_entries_until = [&](cluster::Revision revision) {
+    for (; entry != events.mutable_entries()->end() && entry->revision() <= revision; ++entry) {
+      later_user_hashes_.push_back(remove_user_ids(*entry, {}));
+      later_entries_.push_back(std::move(*entry));
+    }
+  };
+  for (const pb::FeedErasure& erasure : events.erasures()) {
+    add_entries_until(erasure.revision());
+    remove_user_id(entries_, user_hashes_, erasure.user_hash());
+    remove_user_id(later_entries_, later_user_hashes_, erasure.user_hash());
+  }
+  add_entries_until(events.last_revision());
+  later_end_revision_ = events.last_revision();
 }
 
 }  // namespace cuckoo::coordinator

@@ -62,6 +62,14 @@ class EventFeed {
   /// Adds another feed's get_history() for this one's start revision, requested just now.
   Future<Status> prepend_history(Future<Result<pb::EventHistory>> reply);
 
+  /// Asks for the events after those that the watch and add_later_events() have supplied.
+  [[nodiscard]] pb::LaterEventsRequest make_later_events_request() const;
+  [[nodiscard]] Result<pb::LaterEvents> get_later_events(
+      const pb::LaterEventsRequest& request) const;
+  /// Keeps another feed's answer to `request`, unless that is outdated. The events are not served;
+  /// restart_history() detaches them with the others.
+  void add_later_events(const pb::LaterEventsRequest& request, pb::LaterEvents events);
+
  private:
   using Iterator = std::deque<pb::FeedEntry>::const_iterator;
 
@@ -87,6 +95,10 @@ class EventFeed {
   cluster::Revision erasure_start_revision_ = 0;
   /// Oldest first. They may have missed erasures, and are never served.
   std::deque<DetachedHistory> detached_histories_;
+  /// From add_later_events(): all in (end_revision_, later_end_revision_], oldest first.
+  std::deque<pb::FeedEntry> later_entries_;
+  std::deque<uint32_t> later_user_hashes_;
+  cluster::Revision later_end_revision_ = 0;
   cluster::Revision cursor_offset_ = 0;
   uint64_t generation_ = 0;
   size_t pending_reply_count_ = 0;

@@ -383,6 +383,42 @@ TEST_F(EventFeedTest, CursorSurvivesRestartsOfOneIndexerWhileTheOthersAreCutFrom
   }
 }
 
+TEST_F(EventFeedTest, IndexersThatAreCutFromEtcdKeepTheEventsOfOneThatRestartsAfterCompacting) {
+  simulation.etcd.disable_auto_compaction();
+  simulator::KeySpace& key_space = simulation.etcd.get_key_space();
+  const std::string cursor = get_cursor();
+  const RoomId room_id = create_room().room_id();
+  api_client::ApiClient last_client(app, world.get_random(), *this, {origins[2]}, kTestApiKey);
+  const auto remove_user = [&](const char* user_id) {
+    pb::Command command = make_command(pb::COMMAND_REMOVE);
+    command.set_user_id(user_id);
+    ASSERT_TRUE(world.wait_for(last_client.send_command(room_id, command)));
+  };
+  remove_user("ana");
+  world.run_for(1s);
+  const auto partition =
+      simulation.network.add_partition({origins[0], origins[1]}, {"etcd-0", "etcd-1", "etcd-2"});
+  remove_user("ana");
+  remove_user("ben");
+  for (const char* value : {"ana", ""})
+    ASSERT_TRUE(key_space.commit({.puts = {{cluster::kErasureKey, value}}}));
+  remove_user("ana");
+  const cluster::Revision last_event_revision = key_space.get_revision();
+  world.run_for(200s);
+  ASSERT_FALSE(key_space.get_changes("", last_event_revision));
+  restart_coordinator(origins[2]);
+  world.run_for(10s);
+  simulation.network.heal_partition(partition);
+  world.run_for(10s);
+  for (const std::string& origin : origins) {
+    const Result<api::EventPage> page = read_events(origin, cursor);
+    ASSERT_TRUE(page) << origin << ": " << page.error().message;
+    std::vector<std::string> user_ids;
+    for (const api::Event& event : page->events()) user_ids.push_back(event.command().user_id());
+    EXPECT_THAT(user_ids, ElementsAre("", "", "", "ben", "ana")) << origin;
+  }
+}
+
 // Expected failure (LOSS-27): only the restarted indexer had read the compacted revisions.
 TEST_F(EventFeedTest, CursorShouldSurviveIfTheOnlyConnectedIndexerRestartsAfterCompacting) {
   simulation.etcd.disable_auto_compaction();
@@ -390,8 +426,8 @@ TEST_F(EventFeedTest, CursorShouldSurviveIfTheOnlyConnectedIndexerRestartsAfterC
   const std::string cursor = get_cursor();
   create_room();
   world.run_for(1s);
-  const auto partition =
-      simulation.network.add_partition({origins[0], origins[1]}, {"etcd-0", "etcd-1", "etcd-2"});
+  const auto partition = simulation.network.add_partition(
+      {origins[0], origins[1]}, {origins[2], "etcd-0", "etcd-1", "etcd-2"});
   const cluster::Revision cut_revision = key_space.get_revision();
   world.run_for(200s);
   ASSERT_FALSE(key_space.get_changes("", cut_revision));
@@ -463,6 +499,44 @@ TEST_F(EventFeedTest, RestoredEtcdStartsANewHistory) {
   EXPECT_TRUE(read_events(origins[0], old_cursor).has_error(ErrorCode::kConflict));
   EXPECT_THAT(*world.wait_for(client.list_rooms()),
               ElementsAre(testing::Property(&api::Room::room_id, room_id)));
+}
+
+TEST_F(EventFeedTest, RoomsThatClosedAfterABackupAreNotPlacedAgain) {
+  const RoomId open_room_id = create_room().room_id();
+  const std::array closed_room_ids = {create_room().room_id(), create_room().room_id()};
+  const std::string ticket = create_ticket(closed_room_ids[0], "ana");
+  const simulator::KeySpace snapshot = simulation.etcd.get_key_space();
+  for (const RoomId room_id : closed_room_ids)
+    ASSERT_TRUE(world.wait_for(client.send_command(room_id, make_command(pb::COMMAND_CLOSE))));
+  world.run_for(20s);
+  simulation.etcd.kill_all_members();
+  simulation.etcd.get_key_space() = snapshot;
+  simulation.etcd.restart_all_members();
+  while (simulation.etcd.get_key_space().get_entry(cluster::kHistoryIdKey).value ==
+         snapshot.get_entry(cluster::kHistoryIdKey).value)
+    world.run_for(1ms);
+  const http::Response join = call_api("POST", "/v1/member/join",
+                                       R"({"protocol_version":2,"instance_id":"0000000000000001"})",
+                                       {{"authorization", "Bearer " + ticket}});
+  EXPECT_EQ(join.status, 404) << join.body;
+  for (const Duration delay : {3s, 20s}) {
+    world.run_for(delay);
+    EXPECT_THAT(*world.wait_for(client.list_rooms()),
+                ElementsAre(testing::Property(&api::Room::room_id, open_room_id)));
+  }
+}
+
+TEST_F(EventFeedTest, IndexersAdoptTheHistoryIdOfANodeThatNoticesARestoreLater) {
+  const std::string old_cursor = get_cursor();
+  ASSERT_TRUE(simulation.etcd.get_key_space().commit(
+      {.puts = {{cluster::kHistoryIdKey, "offset-1"}, {cluster::kRestoreKey}}}));
+  world.run_for(1s);
+  const std::string cursor = get_cursor();
+  create_room();
+  world.run_for(1s);
+  expect_event_count(cursor, 1);
+  for (const std::string& origin : origins)
+    EXPECT_TRUE(read_events(origin, old_cursor).has_error(ErrorCode::kConflict)) << origin;
 }
 
 // Expected failure (WRONG-82): no indexer notices the restore, so the history keeps its id.

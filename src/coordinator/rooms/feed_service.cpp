@@ -6,6 +6,7 @@ namespace cuckoo::coordinator {
 namespace {
 
 constexpr Duration kHistoryCopyInterval = 200ms;
+constexpr Duration kLaterEventsInterval = 1s;
 /// Covers the peer's barrier.
 constexpr Duration kHistoryCallTimeout = 2s;
 /// After this long an absent indexer counts as lost, so that readers can go on with a new cursor.
@@ -27,7 +28,12 @@ FeedService::FeedService(Environment environment, const cluster::NodeDirectory& 
       barrier_(barrier) {
   environment.transport.set_handler<pb::EventHistoryRequest>(
       std::bind_front(&FeedService::serve_history, this));
+  environment.transport.set_handler<pb::LaterEventsRequest>(
+      [this](const pb::LaterEventsRequest& request) {
+        return make_ready_future(feed_.get_later_events(request));
+      });
   copy_history();
+  copy_later_events();
 }
 
 Future<Result<api::EventPage>> FeedService::read_events(std::optional<int64_t> cursor, size_t limit,
@@ -100,8 +106,12 @@ FeedService::Sources FeedService::get_sources() const {
 }
 
 std::vector<pb::NodeRecord> FeedService::list_uncopied_peers() const {
+  if (feed_.is_full() || copied_sources_ == get_sources()) return {};
+  return list_peers();
+}
+
+std::vector<pb::NodeRecord> FeedService::list_peers() const {
   std::vector<pb::NodeRecord> peers;
-  if (feed_.is_full() || copied_sources_ == get_sources()) return peers;
   for (const auto& [node_id, node] : directory_.get_nodes()) {
     if (node.role() == pb::NODE_ROLE_COORDINATOR && node_id != directory_.get_self().id())
       peers.push_back(node);
@@ -143,6 +153,20 @@ Future<Status> FeedService::copy_history_from(std::string address) {
     if (!status) co_return status;
   }
   co_return Status();
+}
+
+Detached FeedService::copy_later_events() {
+  for (;;) {
+    co_await environment_.scheduler.sleep_for(kLaterEventsInterval);
+    if (feed_.get_generation() == 0 || (directory_.is_connected() && !barrier_.is_behind()))
+      continue;
+    for (const pb::NodeRecord& peer : list_peers()) {
+      const pb::LaterEventsRequest request = feed_.make_later_events_request();
+      Result<pb::LaterEvents> events = co_await environment_.transport.call<pb::LaterEvents>(
+          peer.rpc_address(), request, kHistoryCallTimeout);
+      if (events) feed_.add_later_events(request, std::move(*events));
+    }
+  }
 }
 
 }  // namespace cuckoo::coordinator

@@ -1,13 +1,16 @@
 #include "coordinator/rooms/returned_keys.h"
 
+#include "cluster/keys.h"
 #include "cluster/shared_lease.h"
 
 namespace cuckoo::coordinator {
 namespace {
 constexpr Duration kKeyCallTimeout = 1s;
+constexpr Duration kKeyLoadInterval = 250ms;
 }  // namespace
 
-ReturnedKeys::ReturnedKeys(Environment environment, const cluster::NodeDirectory& directory)
+ReturnedKeys::ReturnedKeys(Environment environment, const cluster::NodeDirectory& directory,
+                           const RoomIndex& index)
     : environment_(environment), directory_(directory) {
   environment.transport.set_handler<pb::AddReturnedKeyRequest>(
       [this](const pb::AddReturnedKeyRequest& request) {
@@ -19,6 +22,22 @@ ReturnedKeys::ReturnedKeys(Environment environment, const cluster::NodeDirectory
         if (has_key(request.key())) return make_ready_future(Result(pb::Empty()));
         return make_ready_future<Result<pb::Empty>>(Error{ErrorCode::kNotFound, "key is unknown"});
       });
+  load_keys(index);
+}
+
+Detached ReturnedKeys::load_keys(const RoomIndex& index) {
+  while (!index.is_loaded()) co_await environment_.scheduler.sleep_for(kKeyLoadInterval);
+  if (index.get_rooms().empty()) co_return;
+  for (cluster::RangeRequest request{.prefix = cluster::kRoomCreationPrefix};;) {
+    const auto page = co_await environment_.key_value_store.get_range(request);
+    if (!page) {
+      co_await environment_.scheduler.sleep_for(kKeyLoadInterval);
+      continue;
+    }
+    for (const cluster::KeyValue& entry : page->entries) insert_key(entry.key);
+    if (!page->has_more) co_return;
+    request.start_after = page->entries.back().key;
+  }
 }
 
 template <typename Request>

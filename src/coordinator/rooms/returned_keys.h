@@ -5,6 +5,7 @@
 
 #include "cluster/coordinator_roles.h"
 #include "coordinator/coordinator.pb.h"
+#include "coordinator/rooms/room_index.h"
 
 namespace cuckoo::coordinator {
 
@@ -12,7 +13,8 @@ namespace cuckoo::coordinator {
 /// that answered and of the indexers. While etcd is silent, they tell a retry from a new request.
 class ReturnedKeys {
  public:
-  ReturnedKeys(Environment environment, const cluster::NodeDirectory& directory);
+  ReturnedKeys(Environment environment, const cluster::NodeDirectory& directory,
+               const RoomIndex& index);
 
   /// Does not wait for the indexers.
   void publish_key(const std::string& key);
@@ -20,6 +22,9 @@ class ReturnedKeys {
   void find_key(const std::string& key, const std::function<void()>& on_found);
 
  private:
+  /// Once `index` is loaded, adds the keys in etcd, unless no room is left that a retry could
+  /// return.
+  Detached load_keys(const RoomIndex& index);
   void insert_key(const std::string& key);
   bool has_key(const std::string& key);
   /// Calls the indexers other than this coordinator.

@@ -13,10 +13,10 @@ class RoomAdmission {
   static constexpr Duration kPlacementTimeout = 750ms;
 
   RoomAdmission(Environment environment, const cluster::NodeDirectory& directory,
-                CreationKeys& keys, RoomPlacer& placer)
+                const RoomIndex& index, CreationKeys& keys, RoomPlacer& placer)
       : environment_(environment),
         keys_(keys),
-        returned_keys_(environment, directory),
+        returned_keys_(environment, directory, index),
         placer_(placer),
         permits_(environment.scheduler, kMaxConcurrentAdmissions) {}
 

@@ -113,6 +113,10 @@ bool RoomIndex::parse_change(const std::string& bytes, uint32_t known_sequence) 
 
 void RoomIndex::apply_change(const cluster::WatchEvent& change, bool is_listing) {
   if (change.entry.key == cluster::kErasureKey) return apply_erasure(change);
+  if (change.entry.key == cluster::kRestoreKey) {
+    restore_revision_ = change.is_deleted ? 0 : change.entry.revision;
+    return;
+  }
   const Result<RoomId> room_id =
       parse_room_id(std::string_view(change.entry.key).substr(cluster::kRoomPrefix.size()));
   Entry* entry = room_id ? find_room(*room_id) : nullptr;

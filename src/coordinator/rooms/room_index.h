@@ -55,6 +55,8 @@ class RoomIndex {
   [[nodiscard]] bool is_loaded() const { return mirror_ && mirror_->is_loaded(); }
   [[nodiscard]] const std::map<RoomId, Entry>& get_rooms() const { return rooms_; }
   Entry* find_room(RoomId room_id);
+  /// Of cluster::kRestoreKey, or 0.
+  [[nodiscard]] cluster::Revision get_restore_revision() const { return restore_revision_; }
   /// An answer from the index or the feed must pass it first.
   [[nodiscard]] IndexBarrier& get_barrier() const { return barrier_; }
   /// Removes the user's id from the events so far, in the feed of every indexer.
@@ -73,6 +75,7 @@ class RoomIndex {
   std::map<RoomId, Entry> rooms_;
   cluster::Revision first_revision_ = 0;
   cluster::Revision erasure_revision_ = 0;
+  cluster::Revision restore_revision_ = 0;
   /// Reused for their memory.
   pb::RoomRecordOutline outline_;
   pb::RoomRecord changed_record_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "cluster/keys.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -45,13 +46,17 @@ Future<RoomRecovery::ProbeResult> RoomRecovery::probe_room(RoomId room_id, pb::P
   co_return ProbeResult::kLost;
 }
 
-Future<bool> RoomRecovery::recover_if_lost(pb::RoomState state, RoomTimeEstimate estimate,
+Future<bool> RoomRecovery::recover_if_lost(VersionedRecord room, RoomTimeEstimate estimate,
                                            bool may_defer_seats) {
+  const pb::RoomState& state = room.record.state();
   if (!recovering_rooms_.insert(state.room_id()).second) co_return false;
   bool is_recovered = false;
   auto probe = probe_room(state.room_id(), state.placement(), estimate.is_requested_by_primary);
   const ProbeResult result = co_await probe;
-  if (result == ProbeResult::kLost) {
+  bool is_current = false;
+  if (result == ProbeResult::kLost)
+    is_current = co_await delete_if_restored(state.room_id(), room.revision);
+  if (is_current) {
     Result<pb::RoomState> recovered = co_await placer_.recover_room(state, estimate, false);
     if (may_defer_seats && recovered.has_error(ErrorCode::kNoCapacity))
       recovered = co_await placer_.recover_room(state, estimate, true);
@@ -64,6 +69,18 @@ Future<bool> RoomRecovery::recover_if_lost(pb::RoomState state, RoomTimeEstimate
   }
   recovering_rooms_.erase(state.room_id());
   co_return is_recovered;
+}
+
+Future<bool> RoomRecovery::delete_if_restored(RoomId room_id, cluster::Revision revision) {
+  const auto restore = co_await environment_.key_value_store.get(cluster::kRestoreKey);
+  if (!restore) co_return false;
+  if (restore->revision <= revision) co_return true;
+  const std::string key = cluster::get_room_key(room_id);
+  const cluster::Transaction deletion{.conditions = {{key, revision}}, .deletes = {key}};
+  const auto deletion_revision = co_await environment_.key_value_store.commit(deletion);
+  if (deletion_revision)
+    log_info("closed room {}, which only a backup of etcd had", format_room_id(room_id));
+  co_return false;
 }
 
 Detached RoomRecovery::sweep_rooms() {
@@ -112,14 +129,15 @@ Future<> RoomRecovery::sweep_room(RoomId room_id) {
   if (result != ProbeResult::kLost) {
     if (result == ProbeResult::kServed) entry->confirmed_at = probe_time;
     entry->lost_since.reset();
+  } else if (revision < index_.get_restore_revision()) {
+    co_await delete_if_restored(room_id, revision);
   } else if (!entry->lost_since) {
     entry->lost_since = probe_time;
   } else if (probe_time - *entry->lost_since >= kSweepDelay) {
     const auto room = co_await read_room_record(environment_.key_value_store, room_id);
     const RoomTimeEstimate unknown_time;
     if (room && room->revision == revision) {
-      co_await recover_if_lost(room->record.state(), unknown_time,
-                               !room->record.open_takes().empty());
+      co_await recover_if_lost(*room, unknown_time, !room->record.open_takes().empty());
     }
   }
   co_return Unit();

@@ -15,9 +15,9 @@ class RoomRecovery {
   RoomRecovery(Environment environment, const cluster::NodeDirectory& directory,
                MixerMonitor& monitor, RoomIndex& index, RoomPlacer& placer);
 
-  /// Returns true if the room was lost and has a new primary. `state` must be fresh from etcd.
+  /// Returns true if the room was lost and has a new primary. `room` must be fresh from etcd.
   /// With `may_defer_seats`, the room is placed even if no mixer has its seats.
-  Future<bool> recover_if_lost(pb::RoomState state, RoomTimeEstimate estimate,
+  Future<bool> recover_if_lost(VersionedRecord room, RoomTimeEstimate estimate,
                                bool may_defer_seats = false);
 
   [[nodiscard]] uint64_t get_recovered_count() const { return recovered_count_; }
@@ -27,6 +27,9 @@ class RoomRecovery {
 
   Future<ProbeResult> probe_room(RoomId room_id, pb::Placement placement,
                                  bool skips_silent_mixers = false);
+  /// Deletes a lost room's record of `revision` if it is from a backup of etcd, because the room
+  /// may have closed since. Resolves with true if the record is known not to be.
+  Future<bool> delete_if_restored(RoomId room_id, cluster::Revision revision);
   Detached sweep_rooms();
   std::vector<RoomId> select_rooms_to_probe();
   Future<> sweep_room(RoomId room_id);

@@ -106,7 +106,7 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
         if (awaits_takeover_ && endpoint.id() != primary_.id()) await_takeover(owner, endpoint);
       }
       if (estimate_ && is_primary_lost_) {
-        co_await router_.recovery_.recover_if_lost(room->record.state(), *estimate_);
+        co_await router_.recovery_.recover_if_lost(*room, *estimate_);
       }
       send_attempt(primary_);
     } else if (room.has_error(ErrorCode::kNotFound) && pending_attempts_.empty()) {

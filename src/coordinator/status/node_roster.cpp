@@ -24,6 +24,15 @@ std::map<std::string, pb::NodeRecord> NodeRoster::list_nodes() const {
   return nodes;
 }
 
+std::vector<std::string> NodeRoster::list_other_coordinators() const {
+  std::vector<std::string> addresses;
+  for (const auto& [node_id, record] : records_) {
+    if (record.role() == pb::NODE_ROLE_COORDINATOR && node_id != directory_.get_self().id())
+      addresses.push_back(record.rpc_address());
+  }
+  return addresses;
+}
+
 bool NodeRoster::has_absent_coordinator(Duration max_absence) const {
   return std::ranges::any_of(records_, [&](const auto& entry) {
     const auto absence = absences_.find(entry.first);

@@ -17,6 +17,8 @@ class NodeRoster {
   [[nodiscard]] bool is_loaded() const { return mirror_.is_loaded(); }
   /// By node id, the registered nodes and the last records of the others.
   [[nodiscard]] std::map<std::string, pb::NodeRecord> list_nodes() const;
+  /// Returns their RPC addresses, also of those that are down.
+  [[nodiscard]] std::vector<std::string> list_other_coordinators() const;
   /// True if this run of the node did not answer its last ping.
   [[nodiscard]] bool is_silent(const pb::NodeRecord& node) const {
     return silent_incarnations_.contains(node.incarnation());

@@ -131,6 +131,35 @@ TEST_F(StatusTest, TakeoverCountOutlivesMixersAndCoordinators) {
   EXPECT_EQ(read_revision(), revision);
 }
 
+TEST_F(StatusTest, RefusalReasonNamesAnOverloadedCoordinator) {
+  start_mixers({8000});
+  std::vector<std::string> paths;
+  while (paths.size() < 300)
+    paths.push_back("/v1/rooms/" + format_room_id(create_room().room_id()) + "/commands");
+  for (const auto& [node_id, mixer] : mixers)
+    mixer->command_error = Error{ErrorCode::kUnavailable, "the command has to be retried"};
+  const http::Headers headers{{"authorization", "Bearer " + kTestApiKey}};
+  for (size_t index = 0; index < 3000; ++index, world.run_for(1ms))
+    send_request(origins[0], {"POST", paths[index % paths.size()], headers, R"({"kind":"play"})"},
+                 5s);
+  ASSERT_EQ(call_api("POST", "/v1/rooms").status, 503);
+  EXPECT_EQ(get_status().refusal_reason(), "coordinator-0 is overloaded");
+  world.run_for(5s);
+  EXPECT_EQ(get_status().refusal_reason(), "");
+}
+
+TEST_F(StatusTest, FirstStatusAfterARestartHasTheTakeoverCount) {
+  mixers["mixer-0"]->takeover_count = 7;
+  world.run_for(2s);
+  restart_coordinator(origins[0]);
+  EXPECT_EQ(get_status().takeover_count(), 7);
+  simulation.etcd.kill_all_members();
+  restart_coordinator(origins[0]);
+  const api::ClusterStatus status = get_status();
+  EXPECT_TRUE(status.is_stale());
+  EXPECT_EQ(status.takeover_count(), 7);
+}
+
 TEST_F(StatusTest, KnownIssueTakeoverCountFallsAfterARestartWithoutEtcd) {
   mixers["mixer-0"]->takeover_count = 7;
   world.run_for(2s);

@@ -12,11 +12,12 @@ import time
 import large_testbed
 from testbed import poll_until, wait_until
 
-CASES = {"once": ([0], 140), "twice": ([10, 77], 85), "none": ([], 140), "middle": ([50], 190)}
+CASES = {"once": ([0], 140), "twice": ([10, 77], 85), "none": ([], 140), "middle": ([50], 190),
+         "late": ([135], 145)}
 
 
-def check_case(testbed):
-    restart_times_s, cut_duration_s = CASES[os.environ.get("CASE", "once")]
+def check_case(testbed, default_case="once", cut_peers=("coordinator-2",)):
+    restart_times_s, cut_duration_s = CASES[os.environ.get("CASE", default_case)]
 
     def create_room():
         def try_creation():
@@ -39,7 +40,7 @@ def check_case(testbed):
     room_ids = {create_room()}
     is_control_correct = poll_until(has_all_rooms, 10)
     cut_id = testbed.cut_links(
-        ["coordinator-0", "coordinator-1"], [*testbed.list_nodes("etcd"), "coordinator-2"]
+        ["coordinator-0", "coordinator-1"], [*testbed.list_nodes("etcd"), *cut_peers]
     )
     cut_time = time.monotonic()
     for restart_time_s in restart_times_s:

@@ -18,7 +18,7 @@ def join_room(cluster, ticket):
     return cluster.try_api("/v1/member/join", body, token=ticket)
 
 
-def prepare_room(cluster, name, has_erasure):
+def prepare_room(cluster, name, erased_kinds):
     room_id, tickets = cluster.create_room(), {}
     cluster.join_singers(room_id, [f"{name}-singer"])
     for kind in ("removed", "muted", "erased"):
@@ -31,8 +31,8 @@ def prepare_room(cluster, name, has_erasure):
     cluster.send_command(room_id, "set_muted", user_id=f"{name}-muted", flag=True)
     for kind in ("muted", "erased"):
         cluster.send_command(room_id, "leave", user_id=f"{name}-{kind}")
-    if has_erasure:
-        cluster.call_api(f"/v1/users/{name}-erased", method="DELETE")
+    for kind in erased_kinds:
+        cluster.call_api(f"/v1/users/{name}-{kind}", method="DELETE")
     return room_id, tickets
 
 
@@ -44,10 +44,10 @@ def read_restrictions(cluster, room_id, tickets):
     return status, next(m["is_muted"] for m in members if m["user_id"].endswith("-muted"))
 
 
-def check_case(prefix, base_port):
+def check_case(prefix, base_port, erased_kinds=("erased",)):
     with deployment.Deployment(prefix, base_port) as cluster:
         cluster.start_cluster()
-        rooms = [prepare_room(cluster, "control", False), prepare_room(cluster, "case", True)]
+        rooms = [prepare_room(cluster, "control", ()), prepare_room(cluster, "case", erased_kinds)]
         cluster.prefix = Path(os.environ["CUCKOO_CLIENT_PREFIX"])
         for node_id in cluster.list_node_ids("coordinator") + cluster.list_node_ids("mixer"):
             cluster.stop_node(node_id)
