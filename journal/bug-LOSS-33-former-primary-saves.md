@@ -7,19 +7,31 @@ acknowledgements for the same positions, and the take lacked about 850 of those 
 
 **Cause.** A mixer checks a frame against its own copy of the capture windows. Nothing stopped a mixer whose copy could be out of date, and a stem has one frame per position.
 
-**Fix.** A mixer without etcd passes no frame to the stores while it has lost both of the room's other mixers, one of them and the stores, or most of its peers. That also covers a
-standby that takes over on the small side. It resumes only when the record in etcd shows that it has every event, or, after 3 s without etcd, the other mixers do. A primary that has
-etcd reads its record every 500 ms while a standby is lost and a member has just fallen silent, and so learns of a successor that only it cannot reach.
+**The promises conflict.** Let a partition put a mixer, a singer and two stores on side A, and another mixer, etcd and the coordinators on side B. A node can die silently, so each side
+receives exactly what it would if the other were dead, and must act as it would then.
+1. A must acknowledge the singer's frames (L10, S10).
+2. B must apply a mute, and a second join (C2, C11, L16).
+3. After a mute, the take must have A's later frames (B3) and must not (C9). After a second join, it must have A's frame at a position (B3) and the second device's too (S1), in one stem (C11)
+   that has one frame per position (B3, S8).
 
-**Cost.** One test of a flag per saved frame. While etcd is down, a room that has one mixer left of two or three saves nothing, and its clients keep the frames.
+A rule at the seal only chooses which half of step 3 to break, and each half is lost data or a breach of privacy. Steps 1 and 2 cost only time, so one of them has to yield in every partition.
 
-**Tests.** `SaveFenceTest`, `models/save_fence.pml`, `tests/repro/history/former_primary_saves_replaced_device.py`.
+**Fix.** The [save lease](../docs/failover.md#the-save-lease) lets exactly one yield. A room's three mixers and three stores vote: saving without etcd needs four, and ending the capture of an
+unreachable singer needs three. Stores remember each room's highest sequence number for that. The mix thread ends the lease by itself, so the time that a node takes to notice a loss of etcd no longer matters.
 
-**Remaining.**
-- Two of a room's mixers, two of its stores and half of the peers can be on the side without etcd. They see exactly what they would if etcd were down and one mixer dead, when the room
-  must keep saving. The third mixer sees what it would if two were dead, when commands must apply. So no fence keeps both promises.
-  This is a choice: for two mixers, saving without etcd comes before excluding those frames, and for one mixer it does not.
-  `SaveFenceTest.ExpectedFailureLoss33TwoMixersAndTheStoresAreCutOff` shows it.
-- The fence needs the time in which a node notices a loss of etcd: about 0.9 s, and 2.3 s from 300 nodes up. A mute or second join within that time can still be missed for the rest of it.
+**Cost.** [MISS-70](bug-MISS-70-last-mixer-stops-saving.md). Two comparisons per saved frame, and a look at the room's peers every 100 ms. Three small requests per event of a take. Five per
+singing room every 250 ms while etcd or one of its mixers is lost, and one read of etcd afterwards, at most 20 a second per mixer. A mute, removal or second join waits for a round trip to the stores, or 300 ms if two are silent.
 
-**Rejected.** A filter at the seal would drop acknowledged frames, and could not choose between two devices, because a stored frame does not name its run.
+**Tests.** `SaveFenceTest`, `SaveQuorumTest` (all eight partitions), `models/save_fence.pml`, `tests/repro/history/former_primary_saves_replaced_device.py`.
+
+**Earlier and rejected designs.**
+- The first fence stopped a mixer without etcd that had lost both others. It missed two mixers on one side and the first 0.9 to 2.3 s of any cut, and it stopped rooms whose mixers had only crashed.
+  It also took a deleted record for a current one.
+- With the stores alone as voters, two for each side, every room that has two stores saves. But the second join of the symptom above is then refused.
+- A refused connection as proof that a mixer is dead does not cover a silent death, and a firewall can refuse too.
+- Telling the stores before the commit would close the first case below. If the commit then fails and the primary dies, its successor cannot save until etcd returns.
+
+**Remaining.** Each case needs a mixer without etcd that the singer reaches.
+- Four voters are cut off between the check and the announcement, which is one commit. `SaveFenceTest.ExpectedFailureLoss33PartitionBeginsDuringTheCommit` shows it.
+- Four voters are cut off, and the singer sends to both sides and ignores the mute. The alternative is that nobody can silence a singer who is heard while a mixer and the stores are down.
+- The stores that knew of the event restart or have had no request for the room for an hour, its new primary has stopped repeating the number, and the former one reaches them but not etcd for 3 s.

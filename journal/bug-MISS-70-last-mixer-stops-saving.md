@@ -1,12 +1,16 @@
-# MISS-70: without etcd, a room's last mixer saves nothing (open)
+# MISS-70: without etcd, a room's last mixer saved nothing (partly fixed)
 
 **Found by.** An independent tester of the fixes, mixer.
 
-**Symptom.** With etcd down and two of a room's mixers dead, saving stops (L10). A restart of both does not resume it; only etcd's return does. Clients kept the frames, and the takes were complete.
+**Symptom.** With etcd down and two of a room's mixers dead, or one of two, saving stopped (L10). A restart of those did not resume it; only etcd's return did. Clients kept the frames, and the takes were complete.
 
-**Cause.** The fence of [LOSS-33](bug-LOSS-33-former-primary-saves.md). Without etcd, a mixer cannot tell dead standbys from a partition in which one of them has replaced it.
-A restarted mixer no longer holds the room, so it cannot confirm that there was no later event.
+**Cause.** The first fence of [LOSS-33](bug-LOSS-33-former-primary-saves.md). It asked only the other mixers, and could not tell dead ones from a partition in which one of them had taken over.
 
-**Why it stays.** Without the fence, a cut-off mixer acknowledges frames that the take then lacks, and saves muted singers, which is worse. No other fix was tried.
+**Fix and cost.** That entry's save lease. The three stores now vouch for a last mixer, whether the others are dead, frozen or restarted.
 
-**Tests.** `SaveFenceTest.ExpectedFailureLastMixerSavesWithoutEtcd`, `tests/repro/history/last_mixer_stops_saving_without_etcd.py`.
+**Remaining.** That entry proves that some such case must.
+- Without etcd, a last mixer that has also lost a store saves nothing.
+- While four of the room's mixers and stores are down, an unreachable singer cannot be muted, removed or replaced during a take. This is new, and includes an app that is relaunched.
+
+**Tests.** `SaveFenceTest.LastMixerSavesWithoutEtcdWhileAllStoresAnswer`, which has the first case as an expected failure, `SaveFenceTest.ExpectedFailureMiss70SecondJoinWithoutStoresAfterAMixerCrash`,
+`tests/repro/history/last_mixer_stops_saving_without_etcd.py`.

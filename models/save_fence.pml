@@ -1,51 +1,79 @@
-// A primary that a partition cuts off with a singer, as in src/mixer/failover/save_fence.cpp.
+// A replaced mixer that a singer still reaches, as in src/mixer/failover/save_fence.cpp.
 // scripts/check-models runs the cases below.
 //
-// The primary detects the partition before a successor commits a mute. That is a matter of
-// timeouts, which the model assumes. Its links then return in any order.
+// The voters are the room's three stores and its third mixer. Each is reachable from the replaced
+// mixer, from its successor, from both or from neither, and the replaced mixer's links then return
+// in any order. The model assumes that a lease ends before a mute's grace period does, that no
+// link fails during the mute's commit, and that no store restarts.
 //
-//   saves_no_muted_frame   The primary passes no frame from after the mute to its stores' queue.
+//   saves_no_muted_frame   The replaced mixer gets no lease after a mute that it does not know of.
+//   saves_without_etcd     Without a mute, it gets a lease from the three stores alone.
 //
 // pass: -E
 //
-// The case that remains, and planted faults:
+// Planted faults:
 // fail "saves_no_muted_frame": -E -DKEEPS_STANDBY
 // fail "saves_no_muted_frame": -E -DHAS_NO_FENCE
 // fail "saves_no_muted_frame": -E -DENDS_FENCE_WITHOUT_READ
+// fail "saves_no_muted_frame": -E -DSAVE_QUORUM=2
+// fail "saves_no_muted_frame": -E -DMUTE_QUORUM=1
+// fail "saves_without_etcd": -E -DSAVE_QUORUM=4
 
-bool reaches_etcd;
-#ifdef KEEPS_STANDBY
-bool reaches_standby = true;
-#else
-bool reaches_standby;
+#define STORES 7
+#define STANDBY 8
+#define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
+// Neither counts the mixer that asks.
+#ifndef SAVE_QUORUM
+#define SAVE_QUORUM 3
 #endif
-bool is_fenced;
+#ifndef MUTE_QUORUM
+#define MUTE_QUORUM 2
+#endif
+
+// Bit sets of voters.
+byte reached_voters;
+byte successor_voters;
+byte informed_voters;
+bool reaches_etcd;
 bool is_mute_committed;
 bool knows_mute;
-// The singer has captured a frame since the mute, which it resends.
-bool has_muted_frame;
 
-active proctype Primary() {
-#ifndef HAS_NO_FENCE
-  is_fenced = !reaches_etcd && !reaches_standby;
-#endif
-  if
-  :: is_mute_committed = true; has_muted_frame = true
-  :: skip
-  fi;
-  do
-  :: !reaches_etcd -> reaches_etcd = true
-  :: !reaches_standby -> reaches_standby = true
-  :: (reaches_etcd || reaches_standby) && is_mute_committed && !knows_mute -> knows_mute = true
-#ifdef ENDS_FENCE_WITHOUT_READ
-  :: is_fenced && (reaches_etcd || reaches_standby) -> is_fenced = false
+#if defined(HAS_NO_FENCE)
+#define HAS_LEASE true
+#elif defined(KEEPS_STANDBY)
+// A mixer that hears a standby asks nobody.
+#define HAS_LEASE ((reached_voters & STANDBY) != 0)
+#elif defined(ENDS_FENCE_WITHOUT_READ)
+#define HAS_LEASE (reaches_etcd || COUNT(reached_voters) >= SAVE_QUORUM)
 #else
-  :: is_fenced && (reaches_etcd || reaches_standby) && knows_mute == is_mute_committed ->
-     is_fenced = false
+// The reply of an informed voter can come last.
+#define HAS_LEASE ((reaches_etcd && knows_mute == is_mute_committed) || \
+                   COUNT(reached_voters & ~informed_voters) >= SAVE_QUORUM)
 #endif
-  :: has_muted_frame && !is_fenced ->
+
+active proctype Room() {
+  byte voter;
+  select(reached_voters : 0 .. 15);
+  select(successor_voters : 0 .. 15);
+  do
+  :: !is_mute_committed && COUNT(successor_voters) >= MUTE_QUORUM ->
+     is_mute_committed = true;
+     informed_voters = successor_voters
+  :: !reaches_etcd -> reaches_etcd = true
+  :: reached_voters != 15 ->
+     select(voter : 0 .. 3);
+     reached_voters = reached_voters | 1 << voter
+  :: (reaches_etcd || (reached_voters & STANDBY) != 0) && is_mute_committed && !knows_mute ->
+     knows_mute = true
+  :: is_mute_committed && HAS_LEASE ->
      bool saves_no_muted_frame = knows_mute;
-     assert(saves_no_muted_frame);
-     has_muted_frame = false
+     assert(saves_no_muted_frame)
+  :: !is_mute_committed && (reached_voters & STORES) == STORES ->
+#ifdef KEEPS_STANDBY
+     skip
+#else
+     bool saves_without_etcd = HAS_LEASE;
+     assert(saves_without_etcd)
+#endif
   od
 }

@@ -101,6 +101,10 @@ class FaultyWriter final : public store::TakeWriter {
   [[nodiscard]] bool has_unsaved_description(RoomId room_id) const override {
     return writer_->has_unsaved_description(room_id);
   }
+  std::vector<Future<Result<uint32_t>>> exchange_room_sequence(RoomId room_id, uint32_t sequence,
+                                                               Duration timeout) override {
+    return writer_->exchange_room_sequence(room_id, sequence, timeout);
+  }
   void release_room(RoomId room_id) override { writer_->release_room(room_id); }
   void append_declaration(TakeId take_id, MemberId member_id,
                           const pb::CaptureDeclaration& declaration, uint64_t receipt) override {

@@ -2,12 +2,22 @@
 
 #include "base/log.h"
 #include "mixer/commands/command_rules.h"
+#include "mixer/commands/former_instances.h"
 #include "mixer/commands/record_erasure.h"
 #include "mixer/link_report.h"
 #include "protocol/record_users.h"
 #include "protocol/take_timeline.h"
 
 namespace cuckoo::mixer {
+namespace {
+
+/// A rejection, and the result of an earlier attempt, do not depend on `check`.
+Result<pb::RoomEvent> apply_capture_check(Result<pb::RoomEvent> decision, const Status& check) {
+  if (!check && decision && decision->sequence() == 0) return check.error();
+  return decision;
+}
+
+}  // namespace
 
 RoomController::RoomController(MixerContext& context, ThreadHandle& thread,
                                const pb::RoomRecord& record, RoomTime room_time)
@@ -20,6 +30,7 @@ RoomController::RoomController(MixerContext& context, ThreadHandle& thread,
 void RoomController::start_as_standby(const pb::SyncRoomRequest& request) {
   timeouts_.import_timers(request.timers());
   member_lease_end_ = RoomTime(Duration(request.member_lease_end_ns()));
+  unfenced_mixer_count_ = request.unfenced_mixer_count();
   room_.publish_record(log_->get_record());
   set_epoch(get_state().placement().epoch());
   run_maintenance();
@@ -63,8 +74,22 @@ Future<Result<pb::RoomEvent>> RoomController::apply_command(pb::RoomCommandReque
   }
   if (const Status status = check_command_fields(request); !status)
     return make_ready_future<Result<pb::RoomEvent>>(status.error());
+  pb::Command& command = *request.mutable_command();
+  if (command.user_id().empty()) command.set_user_id(request.issuer().user_id());
+  const bool is_own_leave =
+      command.kind() == pb::COMMAND_LEAVE && command.user_id() == request.issuer().user_id();
+  if (!is_own_leave && interrupts_capture(log_->get_record(), command))
+    return propose_interruption(std::move(request));
   return is_anonymous_leave(request) ? propose_anonymous_leave(std::move(request))
                                      : propose_command(std::move(request));
+}
+
+Future<Result<pb::RoomEvent>> RoomController::propose_interruption(pb::RoomCommandRequest request) {
+  const std::weak_ptr<RoomController> room = weak_from_this();
+  Status capture_check = co_await check_capture_can_end(request.command().user_id());
+  if (room.expired() || is_removed_) co_return make_not_primary_error();
+  auto outcome = propose_command(std::move(request), std::move(capture_check));
+  co_return co_await outcome;
 }
 
 Future<Result<pb::RoomEvent>> RoomController::propose_anonymous_leave(
@@ -76,12 +101,15 @@ Future<Result<pb::RoomEvent>> RoomController::propose_anonymous_leave(
   co_return co_await outcome;
 }
 
-Future<Result<pb::RoomEvent>> RoomController::propose_command(pb::RoomCommandRequest request) {
+Future<Result<pb::RoomEvent>> RoomController::propose_command(pb::RoomCommandRequest request,
+                                                              Status capture_check) {
   const uint64_t command_id = request.command().id();
   const bool is_from_member = request.has_issuer();
   const pb::CommandKind kind = request.command().kind();
-  auto proposal = [this, request = std::move(request)](const pb::RoomRecord& record) {
-    Result<pb::RoomEvent> decision = decide_command(record, request);
+  auto proposal = [this, request = std::move(request),
+                   capture_check = std::move(capture_check)](const pb::RoomRecord& record) {
+    Result<pb::RoomEvent> decision =
+        apply_capture_check(decide_command(record, request), capture_check);
     if (is_anonymous_leave(request))
       decision = leave_guard_.check_decision(record, snapshot_, std::move(decision));
     return limits_.limit_decision(context_.environment.scheduler.now(),
@@ -135,11 +163,19 @@ Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest re
     grant.set_tick(get_tick_at(get_room_time()));
     co_return grant;
   }
-  auto proposal = [this, request](const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
+  Status capture_check;
+  const std::string& user_id = request.claims().user_id();
+  if (may_user_be_capturing(log_->get_record(), user_id) &&
+      get_current_instance_id(log_->get_record(), user_id) != request.join().instance_id()) {
+    capture_check = co_await check_capture_can_end(user_id);
+    if (room.expired() || is_removed_) co_return make_not_primary_error();
+  }
+  auto proposal = [this, request,
+                   capture_check](const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
     if (const Status status = check_resumption_order(record, request, get_room_time()); !status)
       return status.error();
     return limits_.limit_decision(context_.environment.scheduler.now(), &request.claims(),
-                                  decide_join(record, request));
+                                  apply_capture_check(decide_join(record, request), capture_check));
   };
   const Result<pb::RoomEvent> event = co_await log_->propose_event(std::move(proposal));
   if (!event) co_return event.error();
@@ -210,7 +246,10 @@ void RoomController::receive_sync(const pb::SyncRoomRequest& request) {
   // The request that set the room clock may have been held up for longer than this one.
   const Time clock_origin = context_.environment.scheduler.now() - Duration(request.room_time_ns());
   if (clock_origin < snapshot_.clock_origin - 1ms) room_.correct_clock(clock_origin);
+  const bool is_newer = request.record().state().sequence() > get_state().sequence();
+  const auto self = shared_from_this();
   log_->adopt_record(request.record());
+  if (is_newer) unfenced_mixer_count_ = request.unfenced_mixer_count();
 }
 
 void RoomController::receive_notice(const Notice& notice) {
@@ -322,6 +361,8 @@ void RoomController::set_epoch(protocol::Epoch epoch) {
   log_info("{} takes over room {} at epoch {}", context_.directory.get_self().id(),
            format_room_id(get_state().room_id()), protocol::get_epoch_counter(epoch));
   log_->reclaim_record();
+  last_renewal_time_ = context_.environment.scheduler.now();
+  renew_save_lease();
   for (const auto& waiter : std::exchange(takeover_waiters_, {})) waiter.resolve(pb::Empty());
 }
 
@@ -357,11 +398,15 @@ void RoomController::on_record_changed(const pb::Placement& previous_placement) 
   on_replaced(placement);
   if (is_removed_) return;
   update_reservation(placement);
+  for (const pb::MixerEndpoint& endpoint : previous_placement.mixers())
+    unfenced_mixer_count_ += has_endpoint(placement, endpoint.id()) ? 0 : 1;
+  if (log_->get_record().open_takes().empty()) unfenced_mixer_count_ = 0;
   // The writer of a record passes it on, even if a successor is mixing already.
   if (protocol::get_primary_id(placement.epoch()) != get_own_id()) return;
   if (placement.SerializeAsString() != previous_placement.SerializeAsString()) placement_age_ = {};
   for (const pb::TakeDescription& take : log_->get_record().open_takes())
     context_.take_writer.save_description(take);
+  publish_sequence();
   sync_standbys();
   for (const pb::MixerEndpoint& endpoint : previous_placement.mixers()) {
     if (!has_endpoint(placement, endpoint.id()))
@@ -457,6 +502,7 @@ pb::SyncRoomRequest RoomController::make_sync_request() const {
   *request.mutable_record() = log_->get_record();
   request.set_room_time_ns(get_room_time().time_since_epoch().count());
   request.set_member_lease_end_ns(member_lease_end_.time_since_epoch().count());
+  request.set_unfenced_mixer_count(unfenced_mixer_count_);
   *request.mutable_timers() = timeouts_.export_timers();
   return request;
 }

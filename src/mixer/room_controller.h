@@ -7,6 +7,7 @@
 #include "mixer/commands/room_log.h"
 #include "mixer/commands/room_timeouts.h"
 #include "mixer/failover/room_health.h"
+#include "mixer/failover/sequence_poll.h"
 #include "mixer/failover/standby_sync.h"
 #include "mixer/room_handle.h"
 #include "mixer/take_links.h"
@@ -28,6 +29,7 @@ class RoomController final : public RoomLog::Owner,
   /// Holds commands until the members have arrived, or have had to leave the room's former mixers.
   void await_member_leases() {
     member_lease_end_ = get_room_time() + protocol::kMemberLeaseDuration;
+    unfenced_mixer_count_ = std::ssize(snapshot_.lost_mixer_ids);
     timeouts_.record_recovery(log_->get_record());
   }
   /// Reserves no seats, and refuses joins, until the thread has seats for a member who joins.
@@ -96,7 +98,10 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] bool awaits_first_standby() const;
   /// True while a member may still be with the mixers from which the room was recovered.
   [[nodiscard]] bool awaits_members() const;
-  Future<Result<pb::RoomEvent>> propose_command(pb::RoomCommandRequest request);
+  /// `capture_check` is the result of check_capture_can_end(), if the command needs that.
+  Future<Result<pb::RoomEvent>> propose_command(pb::RoomCommandRequest request,
+                                                Status capture_check = {});
+  Future<Result<pb::RoomEvent>> propose_interruption(pb::RoomCommandRequest request);
   /// Refreshes the snapshot first, from which `leave_guard_` decides.
   Future<Result<pb::RoomEvent>> propose_anonymous_leave(pb::RoomCommandRequest request);
   /// Delays `outcome` until the stores have the capture windows too, unless they are down or slow.
@@ -153,12 +158,17 @@ class RoomController final : public RoomLog::Owner,
   Future<bool> check_primary_has_members(pb::MixerEndpoint primary);
 
   // In save_fence.cpp.
-  void update_save_fence(bool is_store_writable);
-  void end_save_fence();
-  Detached try_end_save_fence();
-  /// Both resolve with true if this mixer has missed no event.
-  Future<bool> check_record_in_etcd();
-  Future<bool> check_record_with_peers();
+  [[nodiscard]] bool may_miss_takeover() const;
+  void update_save_fence();
+  std::vector<SequenceReply> send_sequence_to_stores();
+  /// As count_replies(). Raises `reported_sequence_`.
+  Future<int> await_sequences(std::vector<SequenceReply> replies, int quorum_size);
+  /// Makes the stores refuse a save lease to mixers that lack an event of this one.
+  void publish_sequence();
+  Detached renew_save_lease();
+  Detached renew_save_lease_from_etcd();
+  /// Fails if a mixer that would not learn of the end of the user's capture could go on saving it.
+  Future<Status> check_capture_can_end(std::string user_id);
 
   MixerContext& context_;
   RoomSnapshot snapshot_;
@@ -211,10 +221,17 @@ class RoomController final : public RoomLog::Owner,
   Duration remaining_fence_time_{};
   Time next_primary_check_time_ = Time::min();
   Time next_clock_refresh_time_ = Time::min();
-  Time next_replacement_check_time_ = Time::min();
-  /// Set while this mixer saves no frames.
-  std::optional<Time> last_cut_off_time_;
-  bool is_checking_save_fence_ = false;
+
+  /// The highest that a store or another mixer has reported.
+  uint32_t reported_sequence_ = 0;
+  /// The last one of this mixer that two stores have confirmed.
+  uint32_t published_sequence_ = 0;
+  /// As in pb::SyncRoomRequest.
+  int unfenced_mixer_count_ = 0;
+  Time last_renewal_time_ = context_.environment.scheduler.now();
+  /// Until then, only etcd renews the save lease.
+  Time reconnection_end_time_ = Time::min();
+  bool is_reading_record_for_lease_ = false;
 };
 
 }  // namespace cuckoo::mixer

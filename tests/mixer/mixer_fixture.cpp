@@ -32,6 +32,14 @@ class FakeTakeWriter final : public store::TakeWriter {
   }
   void save_description(const pb::TakeDescription& /*description*/) override {}
   [[nodiscard]] bool has_unsaved_description(RoomId /*room_id*/) const override { return false; }
+  std::vector<Future<Result<uint32_t>>> exchange_room_sequence(RoomId room_id, uint32_t sequence,
+                                                               Duration timeout) override {
+    std::vector<Future<Result<uint32_t>>> replies;
+    replies.reserve(cluster_.stores.size());
+    for (FakeStore& store : cluster_.stores)
+      replies.push_back(call_store(store, room_id, sequence, timeout));
+    return replies;
+  }
   void release_room(RoomId /*room_id*/) override {}
   Future<Status> seal_take(pb::TakeDescription description) override {
     cluster_.sealed_takes.push_back(std::move(description));
@@ -42,6 +50,15 @@ class FakeTakeWriter final : public store::TakeWriter {
   void collect_metrics(Metrics& /*metrics*/) const override {}
 
  private:
+  Future<Result<uint32_t>> call_store(FakeStore& store, RoomId room_id, uint32_t sequence,
+                                      Duration timeout) {
+    const bool is_reachable =
+        host_.reaches_stores && !store.unreachable_hosts.contains(host_.node.process.get_host());
+    co_await scheduler_.sleep_for(is_reachable ? Duration(300us) : timeout);
+    if (!is_reachable) co_return Error{ErrorCode::kUnknownOutcome, "timed out"};
+    co_return store.room_sequences[room_id] = std::max(store.room_sequences[room_id], sequence);
+  }
+
   MixerCluster& cluster_;
   const MixerHost& host_;
   Scheduler& scheduler_;

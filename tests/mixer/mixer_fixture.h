@@ -15,6 +15,12 @@ namespace cuckoo::test {
 
 class MixerCluster;
 
+/// Answers only TakeWriter::exchange_room_sequence().
+struct FakeStore {
+  std::map<RoomId, uint32_t> room_sequences;
+  std::set<std::string> unreachable_hosts;
+};
+
 struct MixerHost final : DatagramSender {
   MixerHost(MixerCluster& cluster, const std::string& node_id, uint32_t seat_limit_factor = 1,
             const std::string& rack = "");
@@ -126,6 +132,7 @@ class MixerCluster {
   simulator::Simulation simulation;
   std::map<MemberId, std::set<Stamp>> saved_stamps;
   std::vector<pb::TakeDescription> sealed_takes;
+  std::array<FakeStore, 3> stores;
   size_t mix_thread_allocation_count = 0;
   std::deque<MixerHost> mixers;
 

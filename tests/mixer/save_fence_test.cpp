@@ -9,7 +9,7 @@ namespace {
 
 using HostSet = simulator::Network::HostSet;
 
-/// Two singers in the middle of a song, on three mixers that always reach the stores.
+/// Two singers in the middle of a song, on three mixers. Every frame that a mixer accepts is saved.
 class SaveFenceTest : public testing::Test {
  protected:
   static constexpr RoomId kRoom = 1;
@@ -27,24 +27,72 @@ class SaveFenceTest : public testing::Test {
     return cluster.get_placed_mixer(kRoom, rank).node.process.get_host();
   }
 
-  /// Mutes ana while she and `minority` are cut off. Counts her saved frames from after the mute.
-  size_t count_muted_frames(HostSet minority, bool keeps_etcd = false) {
+  /// Cuts off ana, the mixers of `minority` and the first `store_count` stores. The other stores
+  /// are on the majority's side or, without `store_count`, on both.
+  simulator::Network::PartitionId add_partition(HostSet minority, bool keeps_etcd,
+                                                std::optional<size_t> store_count) {
     HostSet majority = {"backend", "bo", "mixer-0", "mixer-1", "mixer-2"};
     if (!keeps_etcd) majority.insert(etcd_hosts.begin(), etcd_hosts.end());
     for (const std::string& host : minority) majority.erase(host);
     minority.insert("ana");
-    const auto partition = network.add_partition(minority, majority);
-    cluster.run_for(3s);
-    pb::Command mute = make_command(pb::COMMAND_SET_MUTED);
-    mute.set_user_id("ana");
-    mute.set_flag(true);
-    const Tick end_tick = cluster.apply_command(kRoom, mute)->tick() + protocol::kMuteGraceTicks;
-    cluster.run_for(8s);
+    for (size_t index = 0; store_count && index < cluster.stores.size(); ++index)
+      cluster.stores[index].unreachable_hosts = index < *store_count ? majority : minority;
+    return network.add_partition(minority, majority);
+  }
+
+  void heal_partition(simulator::Network::PartitionId partition) {
     network.heal_partition(partition);
-    cluster.run_for(10s);
+    for (FakeStore& store : cluster.stores) store.unreachable_hosts.clear();
+  }
+
+  static pb::Command make_mute(const std::string& user_id = "ana") {
+    pb::Command mute = make_command(pb::COMMAND_SET_MUTED);
+    mute.set_id(user_id.size());
+    mute.set_user_id(user_id);
+    mute.set_flag(true);
+    return mute;
+  }
+
+  /// Makes one attempt.
+  template <typename Response>
+  Result<Response> call_primary(const auto& request) {
+    return cluster.simulation.world.wait_for(
+        cluster.get_backend().transport.call<Response>(get_mixer_id(0), request, 2s));
+  }
+
+  Result<pb::RoomEvent> try_command(const pb::Command& command) {
+    pb::RoomCommandRequest request;
+    request.set_room_id(kRoom);
+    *request.mutable_command() = command;
+    return call_primary<pb::RoomEvent>(request);
+  }
+
+  Result<pb::JoinGrant> try_second_join() {
+    pb::RoomJoinRequest request;
+    request.mutable_claims()->set_room_id(kRoom);
+    request.mutable_claims()->set_user_id("ana");
+    request.mutable_claims()->set_role(pb::ROLE_SINGER);
+    request.mutable_join()->set_instance_id(2);
+    return call_primary<pb::JoinGrant>(request);
+  }
+
+  size_t count_saved_frames(Tick first_tick) {
     return std::ranges::count_if(
         cluster.saved_stamps[ana->session->get_member().id()],
-        [&](Stamp stamp) { return start_tick + stamp.frame_index >= end_tick; });
+        [&](Stamp stamp) { return start_tick + stamp.frame_index >= first_tick; });
+  }
+
+  /// Mutes ana during add_partition(). Counts her saved frames from after the mute.
+  size_t count_muted_frames(HostSet minority, bool keeps_etcd = false,
+                            std::optional<size_t> store_count = {}) {
+    const auto partition = add_partition(std::move(minority), keeps_etcd, store_count);
+    cluster.run_for(3s);
+    const Tick end_tick =
+        cluster.apply_command(kRoom, make_mute())->tick() + protocol::kMuteGraceTicks;
+    cluster.run_for(8s);
+    heal_partition(partition);
+    cluster.run_for(10s);
+    return count_saved_frames(end_tick);
   }
 
   void expect_saving() const { EXPECT_LT(ana->session->get_unsaved_frame_count(), 25); }
@@ -75,9 +123,110 @@ TEST_F(SaveFenceTest, CutOffStandbyThatTakesOverSavesNothingAfterThePrimarysMute
   EXPECT_EQ(count_muted_frames({get_mixer_id(1)}), 0);
 }
 
-TEST_F(SaveFenceTest, ExpectedFailureLoss33TwoMixersAndTheStoresAreCutOff) {
-  const size_t frame_count = count_muted_frames({get_mixer_id(0), get_mixer_id(2)});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(frame_count, 0) << "LOSS-33", "LOSS-33");
+TEST_F(SaveFenceTest, TwoCutOffMixersSaveNothingAfterAMuteThatTheStoresKnowOf) {
+  EXPECT_EQ(count_muted_frames({get_mixer_id(0), get_mixer_id(2)}), 0);
+}
+
+TEST_F(SaveFenceTest, CutOffPrimaryWithTwoStoresSavesNothingAfterTheMute) {
+  EXPECT_EQ(count_muted_frames({get_mixer_id(0)}, false, 2), 0);
+}
+
+TEST_F(SaveFenceTest, TwoCutOffMixersSaveNoPositionOfASecondDevice) {
+  const auto partition = add_partition({get_mixer_id(0), get_mixer_id(2)}, false, {});
+  cluster.run_for(3s);
+  const Result<pb::JoinGrant> grant = try_second_join();
+  ASSERT_TRUE(grant);
+  cluster.run_for(5s);
+  heal_partition(partition);
+  cluster.run_for(5s);
+  EXPECT_EQ(count_saved_frames(grant->member().first_tick()), 0);
+}
+
+TEST_F(SaveFenceTest, CutOffPrimarySavesNoMutedFrameAfterTheRoomClosedAndTheStoresRestarted) {
+  const auto partition = add_partition({get_mixer_id(0)}, false, 0);
+  cluster.run_for(3s);
+  const Tick mute_tick = cluster.apply_command(kRoom, make_mute())->tick();
+  ASSERT_TRUE(cluster.apply_command(kRoom, make_command(pb::COMMAND_CLOSE)));
+  cluster.run_for(30s);
+  ASSERT_FALSE(cluster.read_record(kRoom).has_state());
+  for (FakeStore& store : cluster.stores) store.room_sequences.clear();
+  heal_partition(partition);
+  cluster.run_for(10s);
+  EXPECT_EQ(count_saved_frames(mute_tick), 0);
+}
+
+/// The parameters are the numbers of the room's mixers and stores that are cut off with ana.
+class SaveQuorumTest : public SaveFenceTest,
+                       public testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(SaveQuorumTest, EitherTheMinoritySavesOrTheMajorityCanEndTheCapture) {
+  const auto [mixer_count, store_count] = GetParam();
+  HostSet minority = {get_mixer_id(0)};
+  if (mixer_count == 2) minority.insert(get_mixer_id(2));
+  const auto partition = add_partition(minority, false, store_count);
+  cluster.run_for(4s);
+  const bool has_save_quorum = mixer_count + store_count >= 4;
+  EXPECT_EQ(ana->session->get_unsaved_frame_count() < 25, has_save_quorum);
+  EXPECT_TRUE(try_command(make_mute("bo")));
+  EXPECT_EQ(try_second_join().has_error(ErrorCode::kUnavailable), has_save_quorum);
+  EXPECT_EQ(try_command(make_mute()).has_error(ErrorCode::kUnavailable), has_save_quorum);
+  heal_partition(partition);
+  cluster.run_for(3s);
+  EXPECT_TRUE(try_command(make_mute()));
+}
+
+INSTANTIATE_TEST_SUITE_P(AllPartitions, SaveQuorumTest,
+                         testing::Combine(testing::Range(1, 3), testing::Range(0, 4)));
+
+TEST_F(SaveFenceTest, SuccessorsClaimFencesTheFormerPrimaryBeforeTheStoresAreLost) {
+  const std::string successor_id = get_mixer_id(1);
+  add_partition({get_mixer_id(0), get_mixer_id(2)}, false, {});
+  cluster.run_for(3s);
+  cluster.simulation.etcd.set_commit_delay(50ms);
+  const auto mute = cluster.send_command(kRoom, make_mute());
+  cluster.run_for(20ms);
+  for (FakeStore& store : cluster.stores) store.unreachable_hosts = {successor_id};
+  const Tick end_tick = cluster.simulation.world.wait_for(mute)->tick() + protocol::kMuteGraceTicks;
+  cluster.run_for(3s);
+  EXPECT_EQ(count_saved_frames(end_tick), 0);
+}
+
+TEST_F(SaveFenceTest, ExpectedFailureLoss33PartitionBeginsDuringTheCommit) {
+  const HostSet standbys = {get_mixer_id(1), get_mixer_id(2)};
+  cluster.simulation.etcd.set_commit_delay(50ms);
+  const auto mute = cluster.send_command(kRoom, make_mute());
+  cluster.run_for(20ms);
+  add_partition(standbys, false, 3);
+  const Tick end_tick = cluster.simulation.world.wait_for(mute)->tick() + protocol::kMuteGraceTicks;
+  cluster.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_saved_frames(end_tick), 0) << "LOSS-33", "LOSS-33");
+}
+
+TEST_F(SaveFenceTest, FrozenPrimaryThatResumesCutOffSavesNothingAfterTheMute) {
+  MixerHost& primary = cluster.get_placed_mixer(kRoom, 0);
+  add_partition({get_mixer_id(0)}, false, {});
+  primary.node.process.pause();
+  cluster.run_for(3s);
+  const Tick end_tick =
+      cluster.apply_command(kRoom, make_mute())->tick() + protocol::kMuteGraceTicks;
+  cluster.run_for(2s);
+  primary.node.process.resume();
+  cluster.run_for(3s);
+  EXPECT_EQ(count_saved_frames(end_tick), 0);
+}
+
+TEST_F(SaveFenceTest, ExpectedFailureMiss70SecondJoinWithoutStoresAfterAMixerCrash) {
+  add_partition({get_mixer_id(0)}, false, 3);
+  cluster.get_placed_mixer(kRoom, 0).node.process.kill();
+  cluster.run_for(10s);
+  const Result<pb::JoinGrant> grant = try_second_join();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(grant) << "MISS-70", "MISS-70");
+}
+
+TEST_F(SaveFenceTest, UnreachableSingerCanBeMutedWithoutStoresWhileNoMixerIsLost) {
+  add_partition({}, false, 3);
+  cluster.run_for(3s);
+  EXPECT_TRUE(try_command(make_mute()));
 }
 
 TEST_F(SaveFenceTest, RoomSavesWithoutEtcdAfterOneMixerCrashes) {
@@ -89,21 +238,27 @@ TEST_F(SaveFenceTest, RoomSavesWithoutEtcdAfterOneMixerCrashes) {
   expect_saving();
 }
 
-TEST_F(SaveFenceTest, ExpectedFailureLastMixerSavesWithoutEtcd) {
-  const std::array standbys = {&cluster.get_placed_mixer(kRoom, 1),
-                               &cluster.get_placed_mixer(kRoom, 2)};
+TEST_F(SaveFenceTest, LastMixerSavesWithoutEtcdWhileAllStoresAnswer) {
+  const std::array others = {&cluster.get_placed_mixer(kRoom, 0),
+                             &cluster.get_placed_mixer(kRoom, 1)};
   const auto etcd_cut = network.add_partition({"mixer-0", "mixer-1", "mixer-2"}, etcd_hosts);
   cluster.run_for(3s);
   expect_saving();
-  for (MixerHost* standby : standbys) standby->node.process.kill();
-  cluster.run_for(7s);
-  EXPECT_NONFATAL_FAILURE(expect_saving(), "get_unsaved_frame_count");
+  for (MixerHost* mixer : others) {
+    mixer->node.process.kill();
+    cluster.run_for(7s);
+    expect_saving();
+  }
+  cluster.stores[0].unreachable_hosts = {"mixer-0", "mixer-1", "mixer-2"};
+  cluster.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(expect_saving(), "get_unsaved_frame_count");  // MISS-70
   network.heal_partition(etcd_cut);
   cluster.run_for(8s);
   expect_saving();
 }
 
 TEST_F(SaveFenceTest, SavingResumesWhenTheStandbysOrEtcdReturn) {
+  cluster.stores[0].unreachable_hosts = {"mixer-0", "mixer-1", "mixer-2"};
   for (const bool does_etcd_return : {true, false}) {
     const auto etcd_cut = network.add_partition({"mixer-0", "mixer-1", "mixer-2"}, etcd_hosts);
     const auto standby_cut = network.add_partition({"mixer-0"}, {"mixer-1", "mixer-2"});

@@ -178,11 +178,15 @@ bool interrupts_capture(const pb::RoomRecord& record, const pb::Command& command
       command.kind() == pb::COMMAND_REMOVE ||
       (command.kind() == pb::COMMAND_SET_MUTED && command.flag()) ||
       (command.kind() == pb::COMMAND_LEAVE && command.id() != 0 && !command.flag());
-  return is_interruption && std::ranges::any_of(record.open_takes(), [&](const auto& take) {
-           const auto participant =
-               std::ranges::find(take.participants(), command.user_id(), &pb::Participant::user_id);
-           return participant != take.participants().end() && may_be_capturing(*participant);
-         });
+  return is_interruption && may_user_be_capturing(record, command.user_id());
+}
+
+bool may_user_be_capturing(const pb::RoomRecord& record, const std::string& user_id) {
+  return std::ranges::any_of(record.open_takes(), [&](const auto& take) {
+    const auto participant =
+        std::ranges::find(take.participants(), user_id, &pb::Participant::user_id);
+    return participant != take.participants().end() && may_be_capturing(*participant);
+  });
 }
 
 bool has_endpoint(const pb::Placement& placement, uint32_t endpoint_id) {

@@ -23,6 +23,8 @@ void append_event(pb::RoomRecord& record, const pb::RoomEvent& event);
 
 /// True if `command` ends the capture window of a singer who sings on until it is announced.
 bool interrupts_capture(const pb::RoomRecord& record, const pb::Command& command);
+/// True if the user has an open capture window in an open take.
+bool may_user_be_capturing(const pb::RoomRecord& record, const std::string& user_id);
 
 bool has_endpoint(const pb::Placement& placement, uint32_t endpoint_id);
 const pb::RoomEvent* find_recent_event(const pb::RoomRecord& record, uint32_t sequence);

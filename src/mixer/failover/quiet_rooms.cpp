@@ -15,7 +15,7 @@ bool QuietState::matches_snapshot(const RoomSnapshot& snapshot) const {
     return seat.join_sequence != 0 && !seat.is_connected();
   };
   if (snapshot.epoch != epoch || snapshot.sequence != sequence || snapshot.is_health_expired ||
-      snapshot.lost_mixer_ids != decltype(snapshot.lost_mixer_ids){} ||
+      snapshot.count_lost_mixers() > 0 || !snapshot.is_save_lease_self_renewing ||
       std::ranges::any_of(snapshot.seats, is_absent))
     return false;
   if (is_primary) {

@@ -1,82 +1,147 @@
 // How RoomController keeps a mixer that may have been replaced from saving frames. Its capture
 // windows would lack the successor's mutes, removals and joins.
+//
+// Of a room's three mixers and three stores, saving needs four that know no later event, and an
+// event that ends a capture needs three to learn of it. See docs/failover.md.
 #include "cluster/keys.h"
+#include "mixer/realtime/failover_timing.h"
 #include "mixer/room_controller.h"
+#include "store/client/placement_map.h"
 
 namespace cuckoo::mixer {
 namespace {
 
-/// After a partition, the connections to etcd and to other mixers can return this much later than
-/// those to the stores.
+constexpr int kStoreQuorum = store::kWriteQuorum;
+/// A restarted store has forgotten the room's sequence, but takes longer than this to answer again.
+constexpr Duration kMaxRenewalGap = 3s;
+/// After a partition, the connections to etcd and to other nodes can return this much later than
+/// the first ones.
 constexpr Duration kReconnectionTime = 3s;
-constexpr Duration kPeerReplyTimeout = 200ms;
-constexpr Duration kReplacementCheckInterval = 500ms;
+/// A mixer behind the same partition as a silent store counts as lost by then.
+constexpr Duration kSequenceReplyTimeout = kOwnershipTimeout + kFrameDuration;
+/// Over all rooms of a mixer, for reads that only restore self-renewal.
+constexpr Duration kRecordReadInterval = 50ms;
 
 }  // namespace
 
-void RoomController::update_save_fence(bool is_store_writable) {
+bool RoomController::may_miss_takeover() const {
+  return !context_.directory.is_connected() || snapshot_.count_lost_mixers() > 0;
+}
+
+void RoomController::update_save_fence() {
   const Time now = context_.environment.scheduler.now();
-  const bool has_etcd = context_.directory.is_connected();
-  const bool has_lost_mixer = snapshot_.lost_mixer_ids != decltype(snapshot_.lost_mixer_ids){};
-  // With etcd down, a room must still save after the crash of one mixer.
-  if (!has_etcd && (has_lost_all_standbys() || context_.peers.is_isolated() ||
-                    (has_lost_mixer && !is_store_writable))) {
-    if (!std::exchange(last_cut_off_time_, now)) room_.set_saving_fenced(true);
-  } else if (last_cut_off_time_ && !is_primary()) {
-    end_save_fence();
-  } else if (last_cut_off_time_) {
-    if (has_etcd || now - *last_cut_off_time_ > kReconnectionTime) try_end_save_fence();
-  } else if (has_etcd && has_lost_mixer && has_member_in_outage() &&
-             now >= next_replacement_check_time_) {
-    // That member may be following the lost mixer.
-    next_replacement_check_time_ = now + kReplacementCheckInterval;
-    check_replacement();
+  if (may_miss_takeover() && snapshot_.is_save_lease_self_renewing) room_.stop_self_renewal();
+  if (!is_primary()) {
+    // A takeover reads the record.
+    if (!may_miss_takeover() && !snapshot_.is_save_lease_self_renewing)
+      room_.start_self_renewal(now);
+    return;
   }
+  if (!may_miss_takeover() && snapshot_.is_save_lease_self_renewing) {
+    last_renewal_time_ = now;
+    return publish_sequence();
+  }
+  if (!may_miss_takeover() && now >= context_.next_record_read_time) {
+    context_.next_record_read_time = now + kRecordReadInterval;
+    renew_save_lease_from_etcd();
+  }
+  publish_sequence();
+  renew_save_lease();
 }
 
-void RoomController::end_save_fence() {
-  last_cut_off_time_.reset();
-  room_.set_saving_fenced(false);
+std::vector<SequenceReply> RoomController::send_sequence_to_stores() {
+  return context_.take_writer.exchange_room_sequence(get_state().room_id(), get_state().sequence(),
+                                                     kSequenceReplyTimeout);
 }
 
-Detached RoomController::try_end_save_fence() {
-  if (std::exchange(is_checking_save_fence_, true)) co_return;
+Future<int> RoomController::await_sequences(std::vector<SequenceReply> replies, int quorum_size) {
+  return count_replies(std::move(replies), quorum_size,
+                       [weak_room = weak_from_this()](uint32_t sequence) {
+                         if (const auto room = weak_room.lock())
+                           room->reported_sequence_ = std::max(room->reported_sequence_, sequence);
+                       });
+}
+
+void RoomController::publish_sequence() {
+  const uint32_t sequence = get_state().sequence();
+  if (sequence == published_sequence_ || log_->get_record().open_takes().empty()) return;
+  await_sequences(send_sequence_to_stores(), kStoreQuorum)
+      .then([weak_room = weak_from_this(), sequence](int store_count) {
+        const auto room = weak_room.lock();
+        if (!room || store_count < kStoreQuorum || sequence != room->get_state().sequence()) return;
+        room->published_sequence_ = sequence;
+        room->unfenced_mixer_count_ = 0;
+      });
+}
+
+Detached RoomController::renew_save_lease() {
+  const Time check_time = context_.environment.scheduler.now();
+  if (log_->get_record().open_takes().empty()) {
+    last_renewal_time_ = check_time;
+    co_return;
+  }
   const auto self = shared_from_this();
-  const std::optional<Time> cut_off_time = last_cut_off_time_;
-  Future<bool> check =
-      context_.directory.is_connected() ? check_record_in_etcd() : check_record_with_peers();
-  const bool is_current = co_await check;
-  is_checking_save_fence_ = false;
-  if (is_current && !is_removed_ && last_cut_off_time_ == cut_off_time) end_save_fence();
+  std::vector<SequenceReply> replies = send_sequence_to_stores();
+  pb::RoomClockRequest request;
+  request.set_room_id(get_state().room_id());
+  const auto& mixers = get_state().placement().mixers();
+  for (const pb::MixerEndpoint& endpoint : mixers) {
+    const std::string* address = context_.directory.find_last_rpc_address(endpoint.node_id());
+    if (endpoint.id() == get_own_id() || address == nullptr) continue;
+    replies.push_back(store::extract_sequence(context_.environment.transport.call<pb::RoomClock>(
+        *address, request, kSequenceReplyTimeout)));
+  }
+  // A room without standbys has no successor until it is placed again, which involves two stores.
+  const int quorum_size = kStoreQuorum + (mixers.size() > 1 ? 1 : 0);
+  const int reply_count = co_await await_sequences(std::move(replies), quorum_size);
+  if (is_removed_) co_return;
+  if (reply_count == quorum_size && reported_sequence_ <= get_state().sequence()) {
+    if (check_time - last_renewal_time_ > kMaxRenewalGap)
+      reconnection_end_time_ = check_time + kReconnectionTime;
+    last_renewal_time_ = std::max(last_renewal_time_, check_time);
+    if (check_time >= reconnection_end_time_) co_return room_.renew_save_lease(check_time);
+  }
+  if (context_.directory.is_connected() && context_.take_writer.is_writable(request.room_id()))
+    renew_save_lease_from_etcd();
 }
 
-Future<bool> RoomController::check_record_in_etcd() {
+Detached RoomController::renew_save_lease_from_etcd() {
+  if (std::exchange(is_reading_record_for_lease_, true)) co_return;
+  const auto self = shared_from_this();
+  const Time check_time = context_.environment.scheduler.now();
+  const bool could_miss_takeover = may_miss_takeover();
   const auto entry = co_await context_.environment.key_value_store.get(
       cluster::get_room_key(get_state().room_id()));
+  is_reading_record_for_lease_ = false;
   pb::RoomRecord stored;
-  if (!entry || !stored.ParseFromString(entry->value)) co_return false;
+  if (is_removed_ || !entry || !stored.ParseFromString(entry->value)) co_return;
   // Later events of this mixer's own epoch are those that it is about to announce.
   const bool is_own =
       stored.state().placement().epoch() == epoch_ && get_state().placement().epoch() == epoch_;
-  co_return is_own || stored.state().sequence() <= get_state().sequence();
+  if (entry->revision == 0 || (!is_own && stored.state().sequence() > get_state().sequence())) {
+    check_replacement();
+    co_return;
+  }
+  last_renewal_time_ = std::max(last_renewal_time_, check_time);
+  reconnection_end_time_ = Time::min();
+  room_.renew_save_lease(check_time);
+  if (!could_miss_takeover && !may_miss_takeover()) room_.start_self_renewal(check_time);
 }
 
-Future<bool> RoomController::check_record_with_peers() {
-  pb::RoomClockRequest request;
-  request.set_room_id(get_state().room_id());
-  std::vector<Future<Result<pb::RoomClock>>> replies;
-  for (const pb::MixerEndpoint& endpoint : get_state().placement().mixers()) {
-    if (endpoint.id() == get_own_id()) continue;
-    replies.push_back(
-        context_.relay.call<pb::RoomClock>(endpoint.node_id(), request, kPeerReplyTimeout));
-  }
-  bool has_reply = false;
-  for (auto& reply : replies) {
-    const Result<pb::RoomClock> clock = co_await reply;
-    if (clock && clock->sequence() > get_state().sequence()) co_return false;
-    has_reply |= static_cast<bool>(clock);
-  }
-  co_return has_reply;
+Future<Status> RoomController::check_capture_can_end(std::string user_id) {
+  if (!is_primary()) co_return Status();
+  const auto self = shared_from_this();
+  const int store_count = co_await await_sequences(send_sequence_to_stores(), kStoreQuorum);
+  if (store_count == kStoreQuorum || is_removed_) co_return Status();
+  co_await refresh_snapshot();
+  if (unfenced_mixer_count_ + snapshot_.count_lost_mixers() <= store_count) co_return Status();
+  // This singer hears of the event, and stops capturing.
+  const pb::Member* member = protocol::find_member(get_state(), user_id);
+  if (member != nullptr && snapshot_.seats.at(member->seat_index()).has_recent_packet())
+    co_return Status();
+  co_return Error{ErrorCode::kUnavailable,
+                  "the singer is unreachable, and so are enough of the room's mixers and stores to "
+                  "go on saving that singer"};
 }
 
 }  // namespace cuckoo::mixer

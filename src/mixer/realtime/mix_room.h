@@ -3,6 +3,7 @@
 #include "audio/song_clock/deadline_controller.h"
 #include "mixer/realtime/member_session.h"
 #include "mixer/realtime/room_ownership.h"
+#include "mixer/realtime/save_lease.h"
 #include "mixer/realtime/seat_set.h"
 
 namespace cuckoo::mixer {
@@ -29,8 +30,8 @@ class MixRoom {
   void swap_session(size_t seat_index, std::shared_ptr<MemberSession>& session);
   /// A standby must have been healthy for longer than a primary, so that rooms do not flap.
   void set_health(Time now, protocol::Health as_primary, protocol::Health as_standby);
-  /// A fenced room mixes frames, and leaves their saving to a later resend.
-  void set_saving_fenced(bool is_fenced) { is_saving_fenced_ = is_fenced; }
+  /// A frame that the lease does not cover is mixed, and its saving is left to a later resend.
+  SaveLease& get_save_lease() { return save_lease_; }
   RoomOwnership& get_ownership() { return ownership_; }
   [[nodiscard]] RoomSnapshot take_snapshot(Time now) const;
 
@@ -103,8 +104,10 @@ class MixRoom {
 
   void record_client_state(Time arrival_time, MemberSession& session,
                            const protocol::UplinkPacket& packet);
-  [[nodiscard]] bool may_save_stamp(Tick current_tick, const MemberSession& session,
-                                    Stamp stamp) const;
+  /// Returns the tick at which `stamp` was captured, if the member's permits allow saving it.
+  [[nodiscard]] std::optional<Tick> find_allowed_tick(Tick current_tick,
+                                                      const MemberSession& session,
+                                                      Stamp stamp) const;
   void save_frame(Time arrival_time, MemberSession& session, const protocol::UplinkFrame& frame,
                   uint32_t applied_sequence);
   void buffer_frame(Time arrival_time, MemberSession& session, const protocol::UplinkFrame& frame,
@@ -145,7 +148,7 @@ class MixRoom {
   protocol::Health health_as_primary_;
   protocol::Health health_as_standby_{.is_draining = true};
   bool is_health_expired_ = false;
-  bool is_saving_fenced_ = false;
+  SaveLease save_lease_;
   /// Set while a standby has clients streaming to it.
   std::optional<Time> next_evaluation_time_;
 

@@ -99,18 +99,21 @@ void MixRoom::follow_announcements(ByteSpan announcements) {
                                                 context_.secrets, room_id_, announcements);
 }
 
-bool MixRoom::may_save_stamp(Tick current_tick, const MemberSession& session, Stamp stamp) const {
+std::optional<Tick> MixRoom::find_allowed_tick(Tick current_tick, const MemberSession& session,
+                                               Stamp stamp) const {
   const RoomView::Seat& member = view_->seats[session.seat_index];
   const auto permit = std::ranges::find(member.permits, stamp.take_number,
                                         &protocol::CapturePermit::get_take_number);
-  if (permit == member.permits.end()) return false;
-  if (protocol::is_declaration(stamp)) return true;
+  if (permit == member.permits.end()) return std::nullopt;
+  if (protocol::is_declaration(stamp)) return current_tick;
   // A frame from the future could outlast a mute, so it waits until the client resends it.
   int64_t end_tick = current_tick + protocol::kCaptureSkewTicks;
   if (member.is_muted) end_tick = std::min<int64_t>(end_tick, session.ignored_mute_tick);
   const std::optional<int64_t> tick = permit->find_capture_tick(stamp);
-  return tick && *tick < end_tick &&
-         permit->allows_tick(*tick, protocol::kMuteGraceTicks - protocol::kCaptureSkewTicks);
+  if (!tick || *tick >= end_tick ||
+      !permit->allows_tick(*tick, protocol::kMuteGraceTicks - protocol::kCaptureSkewTicks))
+    return std::nullopt;
+  return static_cast<Tick>(*tick);
 }
 
 void MixRoom::save_frame(Time arrival_time, MemberSession& session,
@@ -123,11 +126,12 @@ void MixRoom::save_frame(Time arrival_time, MemberSession& session,
   } else if (!frame.is_retransmission && applied_sequence == view_->sequence) {
     session.ignored_mute_tick = std::min(session.ignored_mute_tick, current_tick);
   }
-  if (!session.save_window.can_accept(frame.serial) ||
-      !may_save_stamp(current_tick, session, stamp))
-    return;
+  if (!session.save_window.can_accept(frame.serial)) return;
+  const std::optional<Tick> capture_tick = find_allowed_tick(current_tick, session, stamp);
+  if (!capture_tick) return;
   session.record_frame_to_save(arrival_time, stamp.take_number, frame.serial);
-  if (is_saving_fenced_) return;
+  const Time capture_time = ownership_.to_local_time(get_tick_start(*capture_tick));
+  if (!save_lease_.check_capture_time(arrival_time, capture_time, context_.peers, *view_)) return;
   FrameToSave* slot = context_.frames_to_save.get_free_slot();
   if (slot == nullptr || !session.save_limit.try_consume(arrival_time)) {
     ++context_.counters.shed_frames;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "base/datagram.h"
@@ -75,6 +76,9 @@ struct RoomSnapshot {
     for (const Seat& seat : seats) sum += seat.statistics.longest_gap_frames;
     return sum;
   }
+  [[nodiscard]] int count_lost_mixers() const {
+    return static_cast<int>(std::ssize(lost_mixer_ids) - std::ranges::count(lost_mixer_ids, 0U));
+  }
 
   protocol::Epoch epoch = 0;
   /// The local time at room time 0.
@@ -93,6 +97,7 @@ struct RoomSnapshot {
   uint32_t sequence = 0;
   /// The mix thread has lowered the room's health, until the control thread sets it again.
   bool is_health_expired = false;
+  bool is_save_lease_self_renewing = true;
   /// On a standby, from the primary's last beacon. An overload does not count.
   protocol::HealthRank primary_health = protocol::HealthRank::kFull;
 };

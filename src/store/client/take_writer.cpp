@@ -9,6 +9,7 @@
 #include "store/client/blob_format.h"
 #include "store/client/chunk_replicator.h"
 #include "store/client/description_changes.h"
+#include "store/client/room_sequence.pb.h"
 #include "store/client/store_transport.h"
 #include "store/client/take_state.h"
 
@@ -119,6 +120,23 @@ class ChunkingTakeWriter final : public TakeWriter {
     const auto entry = description_saved_flags_.find(room_id);
     return entry != description_saved_flags_.end() &&
            std::ranges::any_of(entry->second, is_chunk_pending);
+  }
+
+  std::vector<Future<Result<uint32_t>>> exchange_room_sequence(RoomId room_id, uint32_t sequence,
+                                                               Duration timeout) override {
+    std::vector<Future<Result<uint32_t>>> replies;
+    const MapPointer& map = replicator_.get_map();
+    if (!map) return replies;
+    const pb::PlacementGroup& group = get_group(*map, room_id);
+    pb::RoomSequenceRequest request;
+    request.set_room_id(room_id);
+    request.set_group_epoch(group.epoch());
+    request.set_sequence(sequence);
+    for (const StoreIndex index : get_replicas(group)) {
+      replies.push_back(extract_sequence(environment_.transport.call<pb::RoomSequence>(
+          map->stores(index).address(), request, timeout)));
+    }
+    return replies;
   }
 
   void release_room(RoomId room_id) override {

@@ -46,6 +46,12 @@ class TakeWriter {
   /// True while a change from save_description() is not synced on two replicas.
   [[nodiscard]] virtual bool has_unsaved_description(RoomId room_id) const = 0;
 
+  /// Reports the room's `sequence` to its replicas. Each reply has the highest that one has been
+  /// told.
+  virtual std::vector<Future<Result<uint32_t>>> exchange_room_sequence(RoomId room_id,
+                                                                       uint32_t sequence,
+                                                                       Duration timeout) = 0;
+
   /// Drops the room's unsaved frames, which its clients resend to the new primary.
   virtual void release_room(RoomId room_id) = 0;
 
@@ -72,6 +78,13 @@ class TakeWriter {
  private:
   UserIdResolver user_id_resolver_;
 };
+
+template <typename Response>
+Future<Result<uint32_t>> extract_sequence(Future<Result<Response>> reply) {
+  const Result<Response> response = co_await reply;
+  if (!response) co_return response.error();
+  co_return response->sequence();
+}
 
 std::unique_ptr<TakeWriter> create_take_writer(Environment environment,
                                                TakeWriter::SavedHandler saved_handler);

@@ -4,6 +4,7 @@
 #include "store/replica/placement_controller.h"
 #include "store/replica/read_service.h"
 #include "store/replica/reporter.h"
+#include "store/replica/room_sequences.h"
 #include "store/replica/scrubber.h"
 #include "store/replica/sweeps.h"
 
@@ -58,6 +59,7 @@ class ReplicatedStoreNode final : public StoreNode {
   StoreTransport transport_;
   Replica replica_;
   BlobService blob_service_{replica_};
+  RoomSequences room_sequences_{replica_};
   ChangeFeed change_feed_;
   Repairer repairer_{replica_};
   Scrubber scrubber_{replica_, repairer_, blob_service_};
