@@ -11,3 +11,7 @@
 **Cost.** One read of etcd when a store joins.
 
 **Tests.** `Trust.MarksOfARemovedStoreDoNotDamageItsSuccessor` fails without the fix.
+
+**A restart just after the join.** A store that restarted before it saw itself in the map neither deleted the marks nor had a rebuild version, and found itself damaged (suspected in a review, reproduced in the simulator).
+The map now records the version that added each store, and such a disk takes that as its rebuild version. That costs 7 bytes per store.
+`Trust.MarksOfARemovedStoreDoNotDamageASuccessorThatRestartsAsItJoins` fails without it.

@@ -56,5 +56,4 @@ A seal that has been undecided for 5 s starts again if one of its replicas is st
 **Rejected.** A floor after every skipped replica would put gaps into the numbers after an ordinary restart beside a dead store. A proposal that carries the raised index can outlive a rival that wins
 with a lower one, and then replace it, so a proposal still has its base's index plus 1.
 
-An independent tester of the fixes noted that a first revision at the floor is announced as `take_revised`. That stays: the sealer cannot tell it from the successor of a hidden first revision, which
-a backend may have read, and for which S7 requires the event. The announced revision can be downloaded, as C15 requires.
+The floor caused [WRONG-95](bug-WRONG-95-first-revision-announced-as-revised.md).

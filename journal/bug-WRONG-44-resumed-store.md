@@ -36,10 +36,15 @@ after each pause or partition, and 2 s while etcd is down. `Trust.StoreThatResum
 ## A store that reaches nobody but the reader
 
 It cannot tell a replacement from a mere pause, and a machine whose monotonic clock stopped with it sees no gap at all. So the reader decides. The placement map lists each store's
-[rebuild version](bug-HANG-45-stale-mark-after-restart.md), each answer has the store's own, and reads, listings and seals count a lower one as damaged. That costs one update of the map for each
+[rebuild version](bug-HANG-45-stale-mark-after-restart.md), each answer has the store's own, and reads, listings and seals count a lower one as damaged. That costs about two updates of the map for each
 rebuild, and no round trip. The last case of the test above fails without it.
+
+## A reader with an old map
+
+A read now names its map's version. A replica whose map lists a later rebuild refuses it, and the reader fetches that map and retries. That delays reads by 100 ms
+while such a map spreads. `Trust.ReaderWithAnOldMapLearnsOfAReplacementFromAnotherReplica` fails without it.
 
 ## Limits
 
-A reader whose map is older than the replacement still accepts the answer (`Trust.KnownIssueReplacedStoreGivesAnOldAnswerToAReaderWithAnOldMap`). Unless the third replica remembers the replacement, all
-three are then in the same state as after a pause, in which they must answer without etcd. Passing that replica's knowledge on was not tried.
+The answer still counts if the other replica's map is older than the replacement too (`Trust.KnownIssueReplacedStoreGivesAnOldAnswerIfNoReachableNodeHasTheNewMap`). After a mere pause, the three must answer
+without etcd. That replica can have the replacement's write mark in memory, and passing it on was not tried.

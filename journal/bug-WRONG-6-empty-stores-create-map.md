@@ -41,6 +41,22 @@ Without any setting, a store now also creates a file under `$XDG_STATE_HOME` onc
 That closes the bug for missed mounts and replaced data disks: `tests/repro/operator/missed_mounts_form_new_cluster.py` got 404 and a complete erasure before, and gets 503 now. It costs one empty file per store, and
 a cluster that is wiped whole but keeps its secret and paths needs `accept-data-loss`.
 
+## Gaps in the marker
+
+| Gap | Found by | Fix | Test |
+|---|---|---|---|
+| The first start after step 2 of a secret rotation looked only for the new secret's marker, and the intact disks were then refused | An independent tester, operator's tools | The markers and cluster ids of all accepted secrets count | `tests/repro/operator/marker_lost_at_secret_rotation.py`, `Placement.DisksThatMissedARotationJoinANewMapWhileTheirSecretIsAccepted` |
+| Without `HOME`, the marker and the CLI's spool went to the working directory | A review | The account's home directory is used. If that is not writable, the store warns and writes no marker | `StateDirectory.IsInTheAccountsHomeDirectoryWithoutTheVariables` |
+
+## Three old backups
+
+A review suspected 404s after old backups are restored. A simulation of 135 combinations (3 to 6 stores, 1 to 3 backups, with and without a loss of etcd) showed passing 404s only if etcd is lost and three stores
+have backups from before a move. They wrote their old map back, formed a quorum under it, and confirmed it before the other nodes could replace it.
+
+Under an unconfirmed map, a read now needs a verified store. Without one, the map is confirmed only after 6 s. After a loss of etcd and a restart of all of a group's stores, its takes therefore get 503 for 5 s.
+`Placement.RestoredBackupsHideNoTakeOfStoresThatStartWithThem` fails without that. If every node with the later map starts after that time, the three cannot tell this from a cluster that was restored whole
+(`KnownIssueThreeRestoredBackupsHideTheTakesOfStoresThatStartLater`).
+
 ## What remains, and why
 
 Run 1 installs a new cluster on new machines as f00763d's guide says. In run 2, etcd is lost, every node is down, and the operator installs the same files on new machines in the same way. Every running node has the same state and

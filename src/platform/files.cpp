@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <pwd.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -83,7 +84,11 @@ std::filesystem::path get_state_directory() {
     return std::filesystem::path(value != nullptr ? value : "");
   };
   const std::filesystem::path state_home = read_variable("XDG_STATE_HOME");
-  return state_home.is_absolute() ? state_home : read_variable("HOME") / ".local/state";
+  if (state_home.is_absolute()) return state_home;
+  std::filesystem::path home = read_variable("HOME");
+  const passwd* account = home.empty() ? getpwuid(getuid()) : nullptr;
+  if (account != nullptr && access(account->pw_dir, W_OK) == 0) home = account->pw_dir;
+  return home / ".local/state";
 }
 
 void raise_open_file_limit() {

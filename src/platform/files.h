@@ -48,7 +48,8 @@ using TemporaryDirectory = std::shared_ptr<const std::filesystem::path>;
 Result<TemporaryDirectory> create_temporary_directory(
     const std::filesystem::path& parent = std::filesystem::temp_directory_path());
 
-/// $XDG_STATE_HOME, or its default under $HOME.
+/// $XDG_STATE_HOME, or its default under $HOME or else the account's home directory. Relative if
+/// there is no $HOME and that directory is not writable.
 std::filesystem::path get_state_directory();
 
 /// Raises this process's limit on open files to the hard limit.

@@ -149,6 +149,58 @@ TEST(Placement, OldMapOfARestoredDiskDoesNotOutrankTheCurrentOne) {
   EXPECT_EQ(cluster.get_writer().get_refusal_reason(), "");
 }
 
+/// Loses etcd and every node's map, and starts the first three stores from backups that predate the
+/// other two. Returns whether a take on both of those is ever reported as unknown.
+bool is_take_unknown_after_restore(Duration intact_store_delay) {
+  StoreCluster cluster;
+  std::vector<harness::SimulatedDisk::Image> backups;
+  for (const StoreCluster::Store& store : cluster.stores)
+    backups.push_back(store.disk.copy_image());
+  for (const char* rack : {"rack-3", "rack-4"}) cluster.add_store(rack);
+  EXPECT_TRUE(cluster.wait_until_settled());
+  const std::vector<TakeId> take_ids = cluster.record_takes(30);
+  const MapPointer map = cluster.get_map();
+  const auto take_id = std::ranges::find_if(take_ids, [&](TakeId id) {
+    return std::ranges::count_if(get_replicas(get_group(*map, id.room_id)),
+                                 [](StoreIndex index) { return index >= 3; }) == 2;
+  });
+  CUCKOO_CHECK(take_id != take_ids.end());
+  cluster.run_for(2s);
+  kill_all_stores(cluster);
+  cut_callers_from_etcd(cluster);
+  cluster.simulation.etcd.lose_all_data();
+  simulator::Node node(cluster.simulation, "client-1");
+  const std::unique_ptr<StoreClient> client = create_store_client(node.get_environment());
+  for (size_t index = 0; index < backups.size(); ++index) {
+    cluster.stores[index].disk.restore_image(backups[index]);
+    cluster.start_store(index);
+  }
+  std::vector<Future<Result<pb::Manifest>>> reads;
+  for (Duration elapsed{}; elapsed < 30s; elapsed += 250ms) {
+    if (elapsed == intact_store_delay) {
+      for (const size_t index : {3, 4}) cluster.start_store(index);
+    }
+    reads.push_back(client->get_manifest(*take_id));
+    cluster.run_for(250ms);
+  }
+  const bool is_unknown = std::ranges::any_of(reads, [&](const auto& read) {
+    return cluster.wait_for(read).has_error(ErrorCode::kNotFound);
+  });
+  EXPECT_TRUE(cluster.wait_for(client->get_manifest(*take_id)));
+  node.process.kill();
+  return is_unknown;
+}
+
+TEST(Placement, RestoredBackupsHideNoTakeOfStoresThatStartWithThem) {
+  EXPECT_FALSE(is_take_unknown_after_restore(0s));
+  EXPECT_FALSE(is_take_unknown_after_restore(3s));
+}
+
+TEST(Placement, KnownIssueThreeRestoredBackupsHideTheTakesOfStoresThatStartLater) {
+  const bool is_unknown = is_take_unknown_after_restore(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_unknown) << "WRONG-6", "WRONG-6");
+}
+
 /// Returns the takes that are left with two replicas.
 std::vector<TakeId> lose_etcd_and_two_stores(StoreCluster& cluster) {
   EXPECT_TRUE(cluster.wait_until_settled());
@@ -270,6 +322,16 @@ TEST(Placement, StoresThatOnceMissedTheirMountsAcceptTheirDisksAfterASecretRotat
   ++cluster.options.cluster_id;
   for (size_t index = 0; index < 3; ++index) cluster.start_store(index);
   ASSERT_TRUE(cluster.wait_until_settled());
+  ASSERT_NO_FATAL_FAILURE(miss_mounts_after_loss_of_etcd(cluster));
+  ASSERT_TRUE(cluster.wait_until_settled());
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+}
+
+TEST(Placement, DisksThatMissedARotationJoinANewMapWhileTheirSecretIsAccepted) {
+  StoreCluster cluster;
+  const std::vector<TakeId> take_ids = cluster.record_takes(5);
+  const uint64_t old_id = cluster.options.cluster_id++;
+  cluster.options.secret_cluster_ids = {old_id, cluster.options.cluster_id};
   ASSERT_NO_FATAL_FAILURE(miss_mounts_after_loss_of_etcd(cluster));
   ASSERT_TRUE(cluster.wait_until_settled());
   EXPECT_TRUE(cluster.verify_takes(take_ids));

@@ -208,6 +208,24 @@ TEST_F(Revision, FormerPrimaryDoesNotReplaceALaterSavedTimeline) {
   }
 }
 
+TEST_F(Revision, FormerPrimaryDoesNotReplaceASavedStopWithTheSameSequence) {
+  for (const uint32_t stop_tick : {20, 5000}) {
+    const TakeId take_id = cluster_.draw_take_id();
+    pb::TakeDescription description = make_description(take_id, 20);
+    description.mutable_segments(1)->set_sequence(2);
+    description.set_stop_sequence(2);
+    cluster_.get_writer().save_description(description);
+    cluster_.append_range(take_id, 0, 20);
+    ASSERT_TRUE(cluster_.wait_until_saved());
+    description.mutable_segments(1)->set_start_tick(stop_tick);
+    description.set_is_interrupted(true);
+    cluster_.wait_for(cluster_.start_seal(description, 1));
+    const Result<pb::Manifest> manifest = cluster_.wait_for(client_.get_manifest(take_id));
+    EXPECT_EQ(manifest->description().segments(1).start_tick(), 20);
+    EXPECT_EQ(manifest->is_recovered(), stop_tick != 20);
+  }
+}
+
 TEST_F(Revision, ChunkThatOnlyAReturningReplicaHasIsAdded) {
   record_and_seal(20);
   append_to_first_store(50);

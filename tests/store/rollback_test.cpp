@@ -516,6 +516,33 @@ TEST(EtcdLoss, NumberThatWonBetweenTwoLossesIsNotReusedAfterARestart) {
   expect_fixed_revision_after_two_losses(true);
 }
 
+bool is_first_revision_at_floor_announced(bool is_sealed_by_mixer) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.draw_take_id();
+  cluster.append_range(take_id, 0, 20);
+  EXPECT_TRUE(cluster.wait_until_saved());
+  cluster.kill_store(2);
+  cluster.simulation.etcd.lose_all_data();
+  cluster.start_store(0);
+  if (is_sealed_by_mixer) cluster.start_seal(make_description(take_id, 20));
+  EXPECT_TRUE(
+      cluster.simulation.world.run_until([&] { return cluster.is_seal_decided(take_id); }, 2min));
+  auto& key_space = cluster.simulation.etcd.get_key_space();
+  pb::TakeState state;
+  state.ParseFromString(key_space.get_entry(kSealPrefix + format_take_id(take_id)).value);
+  EXPECT_GT(state.revision(), 1);
+  return key_space.get_entry(cluster::get_revision_key(take_id, state.revision())).revision != 0;
+}
+
+TEST(EtcdLoss, MixersFirstRevisionAtTheFloorIsNotAnnouncedAsRevised) {
+  EXPECT_FALSE(is_first_revision_at_floor_announced(true));
+}
+
+TEST(EtcdLoss, KnownIssueRecoveredFirstRevisionAtTheFloorIsAnnouncedAsRevised) {
+  const bool is_announced = is_first_revision_at_floor_announced(false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_announced) << "WRONG-95", "WRONG-95");
+}
+
 TEST(EtcdLoss, SealKeyHasNoUserHash) {
   StoreCluster cluster;
   const TakeId take_id = cluster.draw_take_id();

@@ -4,6 +4,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "store/replica/request_gate.h"
+#include "store/replica/take_table.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -273,7 +274,7 @@ TEST(Trust, FrozenStoreThatWasReplacedUnderItsIdIsDamagedWhenItResumes) {
 /// Freezes store 2, replaces it at the same address, deletes a take on the replacement and store 0
 /// alone, and resumes the frozen store beside store 1. Returns whether the first read has the take.
 bool read_from_resumed_store(bool is_etcd_reachable, bool is_peer_reachable,
-                             bool has_reader_current_map = true) {
+                             bool has_reader_current_map = true, bool has_peer_current_map = true) {
   StoreCluster cluster;
   simulator::Network& network = cluster.simulation.network;
   const TakeId take_id = cluster.record_takes(1)[0];
@@ -288,6 +289,7 @@ bool read_from_resumed_store(bool is_etcd_reachable, bool is_peer_reachable,
     start_reader();
     network.add_partition({"client-1"}, {"etcd-0", "etcd-1", "etcd-2"});
   }
+  if (!has_peer_current_map) network.add_partition({"store-1"}, {"etcd-0", "etcd-1", "etcd-2"});
   const auto frozen_partition = cluster.isolate_store(2);
   cluster.run_for(10ms);
   cluster.stores[2].node->process.pause();
@@ -296,7 +298,12 @@ bool read_from_resumed_store(bool is_etcd_reachable, bool is_peer_reachable,
   cluster.stores.push_back({"store-2", "rack-2", "store-2"});
   network.add_partition({"mixer-0", "mixer-1"}, {"store-2"});
   cluster.start_store(3);
-  cluster.run_for(10s);
+  if (has_peer_current_map) {
+    cluster.run_for(10s);
+  } else {
+    EXPECT_TRUE(cluster.simulation.world.run_until(
+        [&] { return cluster.stores[3].service->is_ready(); }, 10s));
+  }
   const auto store_partition = network.add_partition({"store-1"}, {"store-0", "store-2", "client"});
   EXPECT_TRUE(cluster.wait_for(cluster.get_client().delete_take(take_id)));
   network.add_partition({"client"}, {"store-1", "store-2"});
@@ -401,8 +408,12 @@ TEST(Trust, RequestGateReopensWithoutEtcdWhileHeldPollsTimeOut) {
   node.process.kill();
 }
 
-TEST(Trust, KnownIssueReplacedStoreGivesAnOldAnswerToAReaderWithAnOldMap) {
-  const bool is_readable = read_from_resumed_store(false, false, false);
+TEST(Trust, ReaderWithAnOldMapLearnsOfAReplacementFromAnotherReplica) {
+  EXPECT_FALSE(read_from_resumed_store(false, false, false));
+}
+
+TEST(Trust, KnownIssueReplacedStoreGivesAnOldAnswerIfNoReachableNodeHasTheNewMap) {
+  const bool is_readable = read_from_resumed_store(false, false, false, false);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_readable) << "WRONG-44", "WRONG-44");
 }
 
@@ -470,8 +481,8 @@ TEST(Trust, MarkOfAnUploadDoesNotOutliveTheRebuildOfItsDisk) {
   EXPECT_TRUE(cluster.verify_take(take_id));
 }
 
-TEST(Trust, MarksOfARemovedStoreDoNotDamageItsSuccessor) {
-  StoreCluster cluster(4);
+/// Removes store 3 from the map while etcd has its marks, and starts it on an empty disk.
+void replace_removed_store(StoreCluster& cluster) {
   ASSERT_TRUE(cluster.wait_until_settled());
   cluster.kill_store(0);
   cluster.record_takes(10);
@@ -483,6 +494,68 @@ TEST(Trust, MarksOfARemovedStoreDoNotDamageItsSuccessor) {
   cluster.run_for(25s);
   ASSERT_FALSE(find_store(*cluster.get_map(), "store-3"));
   cluster.start_store(3);
+}
+
+TEST(Trust, MarksOfARemovedStoreDoNotDamageASuccessorThatRestartsAsItJoins) {
+  StoreCluster cluster(4);
+  ASSERT_NO_FATAL_FAILURE(replace_removed_store(cluster));
+  ASSERT_TRUE(cluster.simulation.world.run_until(
+      [&] { return find_store(*cluster.get_map(), "store-3").has_value(); }, 1min));
+  cluster.start_store(3);
+  cluster.run_for(2s);
+  const auto read_incarnation = [&] {
+    return cluster.wait_for(read_placement_snapshot(cluster.stores[0].node->key_value_store))
+        ->reports.at("store-3")
+        .incarnation();
+  };
+  const uint64_t incarnation = read_incarnation();
+  cluster.run_for(30s);
+  EXPECT_EQ(read_incarnation(), incarnation);
+  // Each incarnation leaves a write mark, and a store that finds itself damaged starts another.
+  EXPECT_EQ(std::ranges::count_if(cluster.stores[3].disk.copy_image(),
+                                  [](const auto& entry) {
+                                    return entry.first.starts_with(kIdentityKey) &&
+                                           entry.first != kIdentityKey;
+                                  }),
+            2);
+}
+
+TEST(Trust, RebuildOfOpenTakesEndsDuringUpdatesOfTheMapThatMoveNoGroup) {
+  StoreCluster cluster;
+  cluster.append_range(cluster.draw_take_id(), 0, 20);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  cluster.stores[2].disk.wipe_contents();
+  cluster.stores[2].disk.set_sync_delay(300ms);
+  cluster.start_store(2);
+  for (int update_count = 0; update_count < 100; ++update_count) {
+    pb::PlacementMap map = *cluster.get_map();
+    map.set_version(map.version() + 1);
+    ASSERT_TRUE(cluster.simulation.etcd.get_key_space().commit(
+        {.puts = {{kPlacementKey, map.SerializeAsString()}}}));
+    cluster.run_for(200ms);
+  }
+  EXPECT_TRUE(cluster.stores[2].service->is_ready());
+}
+
+TEST(Trust, LongRebuildDoesNotKeepUpdatingThePlacementMap) {
+  StoreCluster cluster(4);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  cluster.kill_store(3);
+  cluster.stores[0].disk.wipe_contents();
+  cluster.start_store(0);
+  std::set<uint64_t> versions;
+  for (int second = 0; second < 60; ++second) {
+    for (int take_count = 0; take_count < 8; ++take_count)
+      cluster.append_range(cluster.draw_take_id(), 0, 1);
+    cluster.run_for(1s);
+    if (second >= 30) versions.insert(cluster.get_map()->version());
+  }
+  EXPECT_EQ(versions.size(), 1);
+}
+
+TEST(Trust, MarksOfARemovedStoreDoNotDamageItsSuccessor) {
+  StoreCluster cluster(4);
+  ASSERT_NO_FATAL_FAILURE(replace_removed_store(cluster));
   cluster.run_for(15s);
   // A store that finds itself damaged starts another incarnation.
   const auto snapshot =

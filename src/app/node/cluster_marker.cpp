@@ -19,7 +19,11 @@ std::filesystem::path get_cluster_marker_path(uint64_t cluster_id,
 Detached write_cluster_marker_when_ready(Scheduler& scheduler, const store::StoreNode& store_node,
                                          std::filesystem::path path) {
   while (!store_node.is_ready()) co_await scheduler.sleep_for(100ms);
-  Status status = platform::create_directories(path.parent_path());
+  Status status;
+  // The working directory can be on the data disk.
+  if (path.is_relative())
+    status = Error{ErrorCode::kNotFound, "the account has no writable home directory"};
+  if (status) status = platform::create_directories(path.parent_path());
   if (status) status = platform::write_private_file(path, "");
   if (!status) {
     log_warning(

@@ -45,6 +45,12 @@ Detached delete_file_when_ready(Scheduler& scheduler, const store::StoreNode& st
     log_error("{} must be deleted before the next start: {}", path.string(), error.message());
 }
 
+/// Not random, so that a map which is created anew after a loss of etcd accepts the old disks.
+uint64_t derive_cluster_id(const protocol::Key& secret) {
+  const protocol::Key digest = protocol::compute_hmac(secret, "cluster id");
+  return boost::endian::load_big_u64(digest.data()) | 1;
+}
+
 class StoreService final : public Service {
  public:
   Status start(const ServiceContext& context) {
@@ -63,20 +69,24 @@ class StoreService final : public Service {
     if (!chunk_store) return chunk_store.error();
     chunk_store_ = std::move(*chunk_store);
     store::StoreOptions options = choose_store_options(config);
-    // Not random, so that a map which is created anew after a loss of etcd accepts the old disks.
-    const protocol::Key digest =
-        protocol::compute_hmac(context.cluster_secrets.front(), "cluster id");
-    options.cluster_id = boost::endian::load_big_u64(digest.data()) | 1;
+    options.cluster_id = derive_cluster_id(context.cluster_secrets.front());
+    for (const auto& secret : context.cluster_secrets)
+      options.secret_cluster_ids.insert(derive_cluster_id(secret));
     // A file instead of a setting: it applies to one successful start, and a missed mount lacks it.
     std::error_code error;
     const auto accept_file = std::filesystem::path(config.data_dir) / "accept-data-loss";
     options.accepts_data_loss = std::filesystem::exists(accept_file, error);
     if (error) return config::make_setting_error("data_dir", error.message());
     const auto marker_path = get_cluster_marker_path(options.cluster_id, config.data_dir);
-    options.is_cluster_initialized |= std::filesystem::exists(marker_path, error);
+    const bool needs_marker =
+        !options.is_cluster_initialized && !std::filesystem::exists(marker_path, error);
+    for (const uint64_t cluster_id : options.secret_cluster_ids) {
+      options.is_cluster_initialized |=
+          std::filesystem::exists(get_cluster_marker_path(cluster_id, config.data_dir), error);
+    }
     store_node_ =
         store::create_store_node(context.environment, context.directory, *chunk_store_, options);
-    if (!options.is_cluster_initialized)
+    if (needs_marker)
       write_cluster_marker_when_ready(context.environment.scheduler, *store_node_, marker_path);
     if (options.accepts_data_loss)
       delete_file_when_ready(context.environment.scheduler, *store_node_, accept_file);

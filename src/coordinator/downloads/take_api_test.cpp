@@ -243,6 +243,27 @@ TEST_F(TakeApiTest, DeletedTakeIsNotFoundWhileItsRoomRecordListsIt) {
   EXPECT_EQ("/v1/takes/" + page->takes(0).take_id(), get_take_path(5));
 }
 
+TEST_F(TakeApiTest, OpenTakeIsNeverUnknownBetweenALossOfEtcdAndItsSeal) {
+  for (const uint32_t number : {1, 3}) finish_take(number);
+  cluster.append_range({kRoomId, 5}, 0, 10);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  cluster.simulation.etcd.lose_all_data();
+  cluster.run_for(10s);
+  for (const char* method : {"GET", "DELETE"}) {
+    EXPECT_TRUE(call_api<api::Take>(method, get_take_path(5)).has_error(ErrorCode::kUnavailable));
+    EXPECT_TRUE(call_api<api::Take>(method, get_take_path(7)).has_error(ErrorCode::kNotFound));
+  }
+  for (const api::TakeState state : {api::TAKE_STATE_SAVING, api::TAKE_STATE_FINISHED}) {
+    const auto page = merge_pages<api::TakePage>(room_path + "/takes?limit=1&");
+    ASSERT_EQ(page.takes_size(), 3);
+    EXPECT_EQ("/v1/takes/" + page.takes(2).take_id(), get_take_path(5));
+    EXPECT_EQ(page.takes(1).state(), api::TAKE_STATE_FINISHED);
+    EXPECT_EQ(page.takes(2).state(), state);
+    cluster.run_for(1min);
+  }
+  EXPECT_TRUE(call_api<api::Take>("GET", get_take_path(5)));
+}
+
 TEST_F(TakeApiTest, OpenTakeIsShownAfterAStallOfEtcd) {
   set_open_takes({1});
   for (size_t index = 0; index < 3; ++index) {

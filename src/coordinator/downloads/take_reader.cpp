@@ -158,7 +158,16 @@ Future<Result<api::Take>> TakeReader::get_take(TakeId take_id, uint32_t revision
   if (open_take != nullptr && take) co_await wait_for_record_update(take_id);
   const bool may_be_open = !room && !room.has_error(ErrorCode::kNotFound);
   if (may_be_open && take.has_error(ErrorCode::kNotFound)) co_return room.error();
-  co_return std::move(take);
+  if (room || !take.has_error(ErrorCode::kNotFound)) co_return std::move(take);
+  const Result<bool> is_open = co_await store_.is_take_open(take_id);
+  if (!is_open) co_return is_open.error();
+  if (*is_open) {
+    co_return Error{ErrorCode::kUnavailable,
+                    fmt::format("take {} has lost its room's record and is not sealed yet",
+                                format_take_id(take_id))};
+  }
+  // The take can have been sealed between the last two reads.
+  co_return co_await read_sealed_take(take_id, revision, listing);
 }
 
 Future<> TakeReader::wait_for_record_update(TakeId take_id) {
@@ -200,6 +209,10 @@ Future<Result<api::TakePage>> TakeReader::list_room_takes(RoomId room_id, std::s
   // The record is read first, so a take that finishes meanwhile is in one of the two answers.
   const auto room = co_await read_room_record(key_value_store_, room_id);
   if (!room && !room.has_error(ErrorCode::kNotFound)) co_return room.error();
+  // After a loss of etcd, only the stores know the open takes.
+  Result<std::vector<TakeId>> orphaned_ids = std::vector<TakeId>();
+  if (!room) orphaned_ids = co_await store_.list_open_takes(room_id);
+  if (!orphaned_ids) co_return orphaned_ids.error();
   const auto finished = co_await store_.list_room_takes(room_id, position->suffix, limit);
   if (!finished) co_return finished.error();
 
@@ -232,6 +245,17 @@ Future<Result<api::TakePage>> TakeReader::list_room_takes(RoomId room_id, std::s
       }
       summaries.insert_or_assign(take.number(), make_take_summary(take, state));
     }
+  }
+  for (const TakeId take_id : *orphaned_ids) {
+    if (take_id.number <= after_number || take_id.number > last_number ||
+        summaries.contains(take_id.number))
+      continue;
+    const Result<bool> is_deleted = co_await store_.is_take_deleted(take_id);
+    if (!is_deleted) co_return is_deleted.error();
+    if (*is_deleted) continue;
+    api::TakeSummary& summary = summaries[take_id.number];
+    summary.set_take_id(format_take_id(take_id));
+    summary.set_state(api::TAKE_STATE_SAVING);
   }
   for (auto& [number, summary] : summaries) *page.add_takes() = std::move(summary);
   co_return page;

@@ -70,7 +70,7 @@ void PlacementCache::reconcile_with_etcd() {
   if (!stored_map_ || is_foreign_) return;
   const bool is_bound = is_store_ && !std::exchange(may_change_cluster_, false);
   const bool has_own_secret =
-      secret_cluster_id_ != 0 && stored_map_->cluster_id() == secret_cluster_id_;
+      stored_map_->cluster_id() != 0 && secret_cluster_ids_.contains(stored_map_->cluster_id());
   if (is_bound && map_ && !are_related(*map_, *stored_map_) && !has_own_secret) {
     is_foreign_ = true;
     log_error(

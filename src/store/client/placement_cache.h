@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "store/client/placement_map.h"
 
 namespace cuckoo::store {
@@ -20,8 +22,11 @@ class PlacementCache {
   [[nodiscard]] bool is_foreign() const { return is_foreign_; }
   /// True while etcd has a confirmed map of the cluster that this node's map belongs to.
   [[nodiscard]] bool is_cluster_confirmed() const;
-  /// A store also joins a map with this id, which its own cluster's secret gives a new map.
-  void set_secret_cluster_id(uint64_t cluster_id) { secret_cluster_id_ = cluster_id; }
+  /// A store also joins a map with `cluster_id`, which its own cluster's secret gives a new map. If
+  /// `accepted_ids` has that id, the others are from a rotation of that secret and count too.
+  void set_secret_cluster_id(uint64_t cluster_id, const std::set<uint64_t>& accepted_ids) {
+    secret_cluster_ids_ = accepted_ids.contains(cluster_id) ? accepted_ids : std::set{cluster_id};
+  }
   /// True once is_foreign() has been decided against etcd's map.
   [[nodiscard]] bool has_read_etcd() const { return mirror_.is_loaded(); }
 
@@ -45,7 +50,7 @@ class PlacementCache {
   std::function<void()> change_handler_;
   bool is_store_;
   bool may_change_cluster_ = false;
-  uint64_t secret_cluster_id_ = 0;
+  std::set<uint64_t> secret_cluster_ids_;
   bool is_foreign_ = false;
   bool is_restoring_ = false;
   MapPointer map_;

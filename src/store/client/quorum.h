@@ -24,6 +24,10 @@ struct Vote {
 bool has_read_quorum(const pb::PlacementMap& map, const pb::PlacementGroup& group,
                      std::span<const Vote> votes, pb::Trust lowest_trust = pb::TRUST_VERIFIED);
 
+inline bool has_verified_vote(std::span<const Vote> votes) {
+  return std::ranges::count(votes, pb::TRUST_VERIFIED, &Vote::trust) != 0;
+}
+
 /// For a response with `trust` and `verified_groups`.
 pb::Trust get_group_trust(const auto& response, uint32_t group_index) {
   return std::ranges::binary_search(response.verified_groups(), group_index) ? pb::TRUST_VERIFIED

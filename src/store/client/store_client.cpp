@@ -32,6 +32,12 @@ class QuorumStoreClient final : public StoreClient {
     co_return current->state.is_deleted();
   }
 
+  Future<Result<bool>> is_take_open(TakeId take_id) override {
+    const Result<QuorumState> current = co_await catalog_.read_state(take_id);
+    if (!current) co_return current.error();
+    co_return current->has_open_replica&& is_open(current->state);
+  }
+
   Future<Result<int64_t>> get_sealed_unix_ms(TakeId take_id) override {
     const Result<QuorumState> current = co_await catalog_.read_state(take_id);
     if (!current) co_return current.error();
@@ -54,6 +60,16 @@ class QuorumStoreClient final : public StoreClient {
     pb::ListTakesRequest request;
     request.set_room_id(room_id);
     return list_manifests(std::move(request), std::move(page_token), limit);
+  }
+
+  Future<Result<std::vector<TakeId>>> list_open_takes(RoomId room_id) override {
+    pb::ListTakesRequest request;
+    request.set_room_id(room_id);
+    request.set_lists_open_takes(true);
+    request.set_limit(kMaxTakesPerPage);
+    Result<TakeIdPage> page = co_await catalog_.list_take_ids(request);
+    if (!page) co_return page.error();
+    co_return std::move(page->take_ids);
   }
 
   Future<Result<TakePage>> list_user_takes(std::string user_id, std::string page_token,

@@ -62,12 +62,16 @@ class StoreClient {
 
   /// False for an unknown take too.
   virtual Future<Result<bool>> is_take_deleted(TakeId take_id) = 0;
+  /// True if something of the take is saved, and it is neither sealed nor deleted.
+  virtual Future<Result<bool>> is_take_open(TakeId take_id) = 0;
   /// When the take was first sealed, by the clocks of two stores. 0 if that is unknown.
   virtual Future<Result<int64_t>> get_sealed_unix_ms(TakeId take_id) = 0;
 
   /// Oldest first. `page_token` is empty for the first page. `limit` is 1 to kMaxTakesPerPage.
   virtual Future<Result<TakePage>> list_room_takes(RoomId room_id, std::string page_token,
                                                    size_t limit) = 0;
+  /// The first kMaxTakesPerPage that are is_take_open(). Can include some that no longer are.
+  virtual Future<Result<std::vector<TakeId>>> list_open_takes(RoomId room_id) = 0;
   /// Newest first.
   virtual Future<Result<TakePage>> list_user_takes(std::string user_id, std::string page_token,
                                                    size_t limit) = 0;

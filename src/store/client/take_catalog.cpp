@@ -15,12 +15,20 @@ namespace {
 constexpr int kQuorumAttemptCount = 4;
 constexpr Duration kQuorumRetryDelay = 100ms;
 
+/// Stores that have all just restarted can have written an unconfirmed map back from old backups.
+/// Until they are verified, other nodes have time to replace it.
+bool can_answer_read(const pb::PlacementMap& map, const pb::PlacementGroup& group,
+                     std::span<const Vote> votes) {
+  return has_read_quorum(map, group, votes) && (!map.is_unconfirmed() || has_verified_vote(votes));
+}
+
 QuorumState merge_answers(const pb::PlacementMap& map, TakeId take_id,
                           const Answers<pb::TakeStateResponse>& answers) {
   std::vector<StoreIndex> holders = get_holders(get_group(map, take_id.room_id));
   QuorumState result{make_take_message<pb::TakeState>(take_id)};
   for (const auto& [index, response] : answers) {
     result.state = merge_states(result.state, response.state());
+    result.has_open_replica |= response.has_open_take();
     if (!is_readable(response.state())) continue;
     result.addresses.push_back(map.stores(index).address());
     std::erase(holders, index);
@@ -33,6 +41,7 @@ Future<Result<QuorumState>> query_state(const QuorumCaller& caller, TakeId take_
   const pb::PlacementGroup& group = get_group(caller.get_map(), take_id.room_id);
   auto request = make_take_message<pb::TakeStateRequest>(take_id);
   request.set_group_epoch(group.epoch());
+  request.set_map_version(caller.get_map().version());
   const Promise<> third_answer;
   const Promise<> last_answer;
   const auto receipt = std::make_shared<WriteReceipt>(take_id.room_id, third_answer.get_future(),
@@ -43,7 +52,7 @@ Future<Result<QuorumState>> query_state(const QuorumCaller& caller, TakeId take_
                               const Answers<pb::TakeStateResponse>& answers) mutable {
     const bool had_quorum = checked_count != 0;
     if (!had_quorum) {
-      if (!has_read_quorum(map, get_group(map, take_id.room_id), get_votes(map, answers)))
+      if (!can_answer_read(map, get_group(map, take_id.room_id), get_votes(map, answers)))
         return false;
       result = merge_answers(map, take_id, answers);
       result.receipt = receipt;
@@ -105,7 +114,7 @@ Future<Result<TakeIdPage>> query_take_ids(QuorumCaller caller, pb::ListTakesRequ
         votes.push_back(
             make_vote(map, store_index, get_group_trust(response, group_index), response));
       }
-      if (!has_read_quorum(map, map.groups(group_index), votes)) return false;
+      if (!can_answer_read(map, map.groups(group_index), votes)) return false;
     }
     return true;
   };

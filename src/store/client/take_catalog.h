@@ -19,6 +19,8 @@ struct QuorumState {
   std::vector<std::string> addresses;
   /// The holders that have state.manifest_id(). Those that answer after the quorum are still added.
   WriteReceipt::Pointer receipt;
+  /// A replica stores the take as open. An unknown take has an open `state` too.
+  bool has_open_replica = false;
 };
 
 /// A change that reached one replica spreads to the others.

@@ -71,13 +71,17 @@ GroupSet finish_moves(pb::PlacementMap& map, const PlacementSnapshot& snapshot,
 }
 
 /// True if a quorum of each replica set reports the snapshot's map. A later map can have moved no
-/// data then. `map` is the snapshot's with the stores' current presence.
-bool can_confirm(const pb::PlacementMap& map, const PlacementSnapshot& snapshot) {
+/// data then. `map` is the snapshot's with the stores' current presence. Stores that have all just
+/// restarted can all be old backups, so they suffice only once the map `has_outlasted_restores` by
+/// the other nodes.
+bool can_confirm(const pb::PlacementMap& map, const PlacementSnapshot& snapshot,
+                 bool has_outlasted_restores) {
   std::vector<Vote> votes;
   for (const auto& [node_id, report] : snapshot.reports) {
     if (report.map_version() != snapshot.map->version()) continue;
     votes.push_back({find_store(map, node_id).value(), report.trust()});
   }
+  if (!has_outlasted_restores && !has_verified_vote(votes)) return false;
   return std::ranges::all_of(map.groups(), [&](const pb::PlacementGroup& group) {
     return has_read_quorum(map, group, votes, pb::TRUST_UNCHECKED);
   });
@@ -228,7 +232,10 @@ void PlacementController::apply_reports(pb::PlacementMap& map, const PlacementSn
   for (const auto& [node_id, report] : snapshot.reports) {
     const std::optional<StoreIndex> index = find_store(map, node_id);
     pb::PlacedStore& store = index ? *map.mutable_stores(*index) : *map.add_stores();
-    if (!index) store.set_first_incarnation(report.incarnation());
+    if (!index) {
+      store.set_first_incarnation(report.incarnation());
+      store.set_first_map_version(map.version());
+    }
     // A store that still has groups stays a voter, or none would be left if all changed address.
     if (snapshot.map && store.address() != report.store().address() &&
         (!index || count_groups_per_store(map)[*index] == 0)) {
@@ -238,6 +245,8 @@ void PlacementController::apply_reports(pb::PlacementMap& map, const PlacementSn
     store.set_address(report.store().address());
     store.set_rack(report.store().rack());
     store.set_weight(std::max(report.store().weight(), 1U));
+    if (store.rebuild_version() != report.write_mark().rebuild_version())
+      map.set_rebuild_map_version(map.version());
     store.set_rebuild_version(report.write_mark().rebuild_version());
     // A quarantine gives the same disk a new id.
     if (store.drained_disk_id() != 0 && store.drained_disk_id() != report.disk_id() &&
@@ -296,7 +305,14 @@ Future<> PlacementController::update_map(PlacementSnapshot snapshot) {
   const std::string unchanged_bytes = map.SerializeAsString();
   apply_reports(map, snapshot);
   update_stores(map);
-  if (map.is_unconfirmed() && !can_confirm(map, snapshot))
+  if (!map.is_unconfirmed()) {
+    unconfirmed_time_.reset();
+  } else if (!unconfirmed_time_) {
+    unconfirmed_time_ = environment_.scheduler.now();
+  }
+  if (map.is_unconfirmed() &&
+      !can_confirm(map, snapshot,
+                   environment_.scheduler.now() >= *unconfirmed_time_ + kFirstMapDelayAfterOutage))
     co_return co_await update_unconfirmed_map(snapshot, map);
   if (snapshot.map) {
     log_presence_changes(*snapshot.map, map);

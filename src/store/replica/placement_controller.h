@@ -53,6 +53,8 @@ class PlacementController {
   StoreOptions options_;
   std::map<std::string, Observation> observations_;
   Time last_follower_time_ = environment_.scheduler.now();
+  /// When this store first saw that the map is unconfirmed.
+  std::optional<Time> unconfirmed_time_;
   Time last_observation_time_ = Time::min();
 };
 

@@ -49,6 +49,12 @@ BlobKeys fill_stem_page(DiskReader& reader, const pb::ReadStemRequest& request,
   return {};
 }
 
+/// A reader whose map lacks a rebuild would count the answer of the disk that was replaced.
+Status check_rebuilds_known(const pb::PlacementMap& map, uint64_t map_version) {
+  if (map_version >= map.rebuild_map_version()) return {};
+  return Error{ErrorCode::kConflict, "a store has been rebuilt since map_version"};
+}
+
 }  // namespace
 
 ReadService::ReadService(Replica& replica, Repairer& repairer)
@@ -72,12 +78,18 @@ Future<Result<pb::TakeStateResponse>> ReadService::get_take_state(pb::TakeStateR
   response.set_rebuild_version(replica_.get_rebuild_version());
   pb::WriteMark& mark = *response.mutable_write_mark() = replica_.get_write_mark();
   const auto read_record = [&](DiskReader& reader) {
+    // Read first, so that a take which is sealed meanwhile is not missed by both reads.
+    response.set_has_open_take(
+        reader.read_record(make_take_key(TakeIndex::kOpen, to_take_id(request.take())))
+            .has_value());
     *response.mutable_state() = read_state(reader, to_take_id(request.take()));
     // The state can be from a write that has not resolved yet.
     mark.set_write_number(read_write_number(reader, mark.incarnation()));
   };
   Status status = co_await replica_.run_read(read_record);
   if (status) status = replica_.check_epoch(request.take().room_id(), request.group_epoch());
+  if (status && request.has_map_version())
+    status = check_rebuilds_known(*replica_.get_placement().get_map(), request.map_version());
   co_return make_response(status, std::move(response));
 }
 
@@ -92,7 +104,9 @@ Future<Result<pb::ListTakesResponse>> ReadService::list_finished_takes(
   const auto read_keys = [&](DiskReader& reader) {
     for (std::string& key : list_sort_keys(reader, request)) response.add_sort_keys(std::move(key));
   };
-  const Status status = co_await replica_.run_read(read_keys);
+  Status status = co_await replica_.run_read(read_keys);
+  if (status)
+    status = check_rebuilds_known(*replica_.get_placement().get_map(), request.map_version());
   for (const pb::PlacementGroup& group : replica_.get_placement().get_map()->groups()) {
     if (group.epoch() <= request.map_version()) continue;
     co_return Error{ErrorCode::kConflict, "a placement group has moved since map_version"};

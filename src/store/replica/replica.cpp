@@ -163,6 +163,7 @@ void Replica::mark_group_verified(uint32_t group_index, Comparison comparison,
 void Replica::forget_comparisons() {
   verified_groups_ = {};
   is_presumed_intact_ = false;
+  has_raised_rebuild_version_ = false;
   synchronized_epochs_.fill(0);
   fence_epochs_.fill(0);
 }
@@ -184,8 +185,14 @@ void Replica::set_trust(pb::Trust trust) {
 
 void Replica::raise_rebuild_version() {
   if (!is_metadata_current_ || !(identity_->is_damaged() || accepts_data_loss())) return;
-  identity_->set_rebuild_version(std::max({get_rebuild_version(), placement_.get_version(),
-                                           write_marks_.get_max_rebuild_version() + 1}));
+  const pb::PlacementMap& map = *placement_.get_map();
+  const std::optional<StoreIndex> index = find_store(map, node_id);
+  const uint64_t min_version = std::max(write_marks_.get_max_rebuild_version() + 1,
+                                        index ? map.stores(*index).rebuild_version() : 0);
+  // The map lists each new value under a new version, which must not cause another.
+  if (std::exchange(has_raised_rebuild_version_, true) && get_rebuild_version() >= min_version)
+    return;
+  identity_->set_rebuild_version(std::max({get_rebuild_version(), map.version(), min_version}));
 }
 
 void Replica::record_acknowledgement() {
@@ -195,6 +202,8 @@ void Replica::record_acknowledgement() {
 
 void Replica::mark_verified() {
   if (!is_metadata_current_) return;
+  // The earlier value can be from an outdated map.
+  has_raised_rebuild_version_ = false;
   raise_rebuild_version();
   set_trust(pb::TRUST_VERIFIED);
   identity_->set_accepts_data_loss(false);
@@ -302,9 +311,11 @@ void Replica::apply_map() {
   const std::optional<StoreIndex> own_index = find_store(map, node_id);
   const uint64_t first_incarnation = own_index ? map.stores(*own_index).first_incarnation() : 0;
   if (has_joined_map()) mark_verified();
-  if (is_metadata_current_ && trust_ == pb::TRUST_EMPTY &&
+  if (own_index && is_metadata_current_ && trust_ == pb::TRUST_EMPTY &&
       write_marks_.stored.contains(first_incarnation)) {
     // The store joined the map with this disk, and restarted before it recorded that.
+    identity_->set_rebuild_version(
+        std::max(get_rebuild_version(), map.stores(*own_index).first_map_version()));
     set_trust(pb::TRUST_UNCHECKED);
     assess_disk();
   }
@@ -346,7 +357,7 @@ Future<Status> Replica::load_metadata() {
   pb::DiskIdentity identity;
   const bool has_identity = identity_bytes && identity.ParseFromString(*identity_bytes);
   if (map_bytes && !identity_) {
-    placement_.set_secret_cluster_id(identity.secret_cluster_id());
+    placement_.set_secret_cluster_id(identity.secret_cluster_id(), options.secret_cluster_ids);
     placement_.load_map(*map_bytes, accepts_data_loss_);
   }
   is_metadata_current_ = true;
@@ -371,7 +382,7 @@ Future<> Replica::persist_metadata() {
   identity_->set_intact_duration_ms((environment.scheduler.now() - last_damaged_time_) / 1ms);
   if (placement_.is_cluster_confirmed()) {
     identity_->set_secret_cluster_id(options.cluster_id);
-    placement_.set_secret_cluster_id(options.cluster_id);
+    placement_.set_secret_cluster_id(options.cluster_id, options.secret_cluster_ids);
   }
   const pb::DiskIdentity identity = *identity_;
   const MapPointer map =

@@ -177,6 +177,7 @@ class Replica {
   /// A group was verified on the presumption that the disk has lost nothing.
   bool is_presumed_intact_ = false;
   bool has_acknowledged_write_ = false;
+  bool has_raised_rebuild_version_ = false;
   Time last_damaged_time_;
   std::optional<pb::DiskIdentity> identity_;
   pb::DiskIdentity synced_identity_;

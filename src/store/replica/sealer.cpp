@@ -305,7 +305,9 @@ Future<Result<pb::TakeState>> Sealer::decide_manifest(const FencedTake& fenced,
   add_users(sealed.manifest, previous, state);
   log_stems_without_user(sealed.manifest, state);
   cluster::Transaction decision;
-  if (state.revision() > get_revision(previous))
+  // A recovered first revision at the floor can succeed a hidden one that was announced. A take
+  // that its mixer is still sealing has not been announced.
+  if (state.revision() > get_revision(previous) && (is_readable(previous) || state.is_recovered()))
     decision.puts.push_back({cluster::get_revision_key(take_id, state.revision()), ""});
   status = co_await update_seal_key(seal_key, decision);
   co_return make_response(status, std::move(state));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "base/metrics.h"
 #include "cluster/node_directory.h"
@@ -30,6 +31,8 @@ struct StoreOptions {
   bool is_cluster_initialized = false;
   /// Not 0. Given to a placement map that has no cluster id, which keeps it from then on.
   uint64_t cluster_id = 1;
+  /// The ids of all accepted secrets. A disk that last ran with one of them joins a map with any.
+  std::set<uint64_t> secret_cluster_ids;
 
   [[nodiscard]] uint64_t get_low_space_bytes() const { return 4 * reserved_bytes; }
 };

@@ -210,6 +210,15 @@ Future<Status> Synchronizer::copy_states(const Peer& peer, pb::ScanStatesRequest
   }
 }
 
+bool Synchronizer::has_group_moved_since(const pb::PlacementMap& map) const {
+  const pb::PlacementMap& current_map = *replica_.get_placement().get_map();
+  return &current_map != &map &&
+         std::ranges::any_of(
+             to_group_indexes(replica_.get_held_groups()), [&](uint32_t group_index) {
+               return current_map.groups(group_index).epoch() != map.groups(group_index).epoch();
+             });
+}
+
 Future<GroupSet> Synchronizer::pull_takes(const Peer& peer, std::vector<TakeId> take_ids,
                                           MapPointer map) {
   GroupSet failed_groups;
@@ -217,7 +226,7 @@ Future<GroupSet> Synchronizer::pull_takes(const Peer& peer, std::vector<TakeId> 
   const auto pull_take = [&](size_t index) -> Future<Status> {
     const uint32_t group_index = get_group_index(take_ids[index].room_id);
     // Copying audio can take minutes, and the states of newly moved groups must not wait for it.
-    if (has_timed_out || replica_.get_placement().get_map() != map) failed_groups.set(group_index);
+    if (has_timed_out || has_group_moved_since(*map)) failed_groups.set(group_index);
     if (failed_groups[group_index]) co_return Status();
     const Status status = co_await repairer_.pull_take(take_ids[index], peer.address);
     if (!status) failed_groups.set(group_index);

@@ -69,6 +69,8 @@ class Synchronizer {
   [[nodiscard]] GroupSet select_groups(const Peer& peer, StoreIndex peer_index) const;
   Future<Status> copy_states(const Peer& peer, pb::ScanStatesRequest& request,
                              std::vector<TakeId>& open_takes);
+  /// Only this store's groups count.
+  [[nodiscard]] bool has_group_moved_since(const pb::PlacementMap& map) const;
   /// Returns the groups of the takes that it could not copy.
   Future<GroupSet> pull_takes(const Peer& peer, std::vector<TakeId> take_ids, MapPointer map);
   Future<Status> scan_peer(Peer& peer, GroupSet groups);

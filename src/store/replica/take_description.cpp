@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 namespace cuckoo::store {
 namespace {
@@ -57,7 +58,20 @@ bool has_outdated_timeline(const pb::TakeDescription& description,
     return !timeline.segments().empty() &&
            timeline.segments().rbegin()->sequence() >= description.stop_sequence();
   };
-  return description.is_interrupted() && std::ranges::any_of(timelines, continues_past_stop);
+  // A former primary gives its own stop the sequence of its successor's next event. A stop that has
+  // moved is saved with each of its ticks.
+  std::set<uint32_t> saved_stop_ticks;
+  for (const pb::TakeDescription& timeline : timelines) {
+    for (const pb::Segment& segment : timeline.segments()) {
+      if (timeline.stop_sequence() != 0 && segment.sequence() == description.stop_sequence())
+        saved_stop_ticks.insert(segment.start_tick());
+    }
+  }
+  const bool has_other_stop =
+      !saved_stop_ticks.empty() && !description.segments().empty() &&
+      !saved_stop_ticks.contains(description.segments().rbegin()->start_tick());
+  return description.is_interrupted() &&
+         (has_other_stop || std::ranges::any_of(timelines, continues_past_stop));
 }
 
 void restore_timeline(pb::TakeDescription& description,

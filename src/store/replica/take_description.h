@@ -19,8 +19,9 @@ inline void merge_participants(pb::TakeDescription& description,
 void merge_recovered_participant(pb::TakeDescription& description,
                                  const pb::Participant& participant);
 
-/// True if `timelines` continue past the stop of `description`. A mixer that finds its room gone
-/// from etcd adds a stop to the record that it last saw, which a successor may have continued.
+/// True if `timelines` continue past the stop of `description`, or stop at another tick. A mixer
+/// that finds its room gone from etcd adds a stop to the record that it last saw, which a successor
+/// may have continued.
 bool has_outdated_timeline(const pb::TakeDescription& description,
                            const std::vector<pb::TakeDescription>& timelines);
 
