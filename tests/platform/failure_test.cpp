@@ -293,6 +293,36 @@ TEST(RealProcessEtcdWatchTest, LongBacklogIsReplayedWhileTheWatchCatchesUp) {
   EXPECT_EQ(etcd.wait_for(end.get_future()), "");
 }
 
+// A client cannot tell the compacted writes of another prefix from events that etcd has skipped.
+TEST(RealProcessEtcdWatchTest, RoomWatchPassesAJumpOfRevisionsOnlyIfTheyAreNotCompacted) {
+  RealEtcd etcd;
+  std::vector<cluster::Revision> revisions;
+  std::vector<cluster::Revision> expected_revisions;
+  Future<Error> end = etcd.store.watch(cluster::kRoomPrefix, 0, [&](const auto& events) {
+    for (const cluster::WatchEvent& event : events) {
+      if (!event.is_progress()) revisions.push_back(event.entry.revision);
+    }
+  });
+  const auto write_key = [&](const std::string& key) {
+    return *etcd.wait_for(etcd.store.commit({.puts = {{key}}}));
+  };
+  const auto write_event = [&] {
+    expected_revisions.push_back(write_key(cluster::kErasureKey));
+    for (int step = 0; step < 3000 && revisions != expected_revisions && !end.is_ready(); ++step)
+      etcd.wait_for(etcd.loop.sleep_for(10ms));
+  };
+  for (const bool is_compacted : {false, true}) {
+    for (int count = 0; count < 128; ++count) write_event();
+    cluster::Revision revision = 0;
+    for (int count = 0; count < 60; ++count) revision = write_key("other");
+    if (is_compacted) etcd.compact_history(revision);
+    write_event();
+    ASSERT_EQ(end.is_ready(), is_compacted);
+    EXPECT_EQ(revisions == expected_revisions, !is_compacted);
+  }
+  EXPECT_EQ(end.take_value().code, ErrorCode::kNotFound);
+}
+
 TEST(RealProcessEtcdWatchTest, ReplayingMirrorAdvancesWithoutAChangeOfItsKeys) {
   RealEtcd etcd;
   simulator::Simulation simulation;

@@ -13,6 +13,18 @@ using enum Client::Idempotency;
 /// never catch up, so it ends once that backlog does not shrink.
 constexpr Revision kMaxWatchBacklog = 4000;
 
+/// etcd 3.4.23 skips a watch's compacted events without a notice while the stream's queue of at
+/// least 128 responses is full. The watch is then a minute of heartbeats behind (docs/etcd.md).
+constexpr size_t kTrustedResponseCount = 100;
+constexpr Revision kMaxTrustedWatchLag = 50;
+
+/// `response` follows one that ended at `last_revision`.
+bool may_follow_gap(const wire::WatchResponse& response, Revision last_revision) {
+  const bool is_adjacent =
+      !response.events().empty() && response.events(0).entry().mod_revision() <= last_revision + 1;
+  return !is_adjacent && response.header().revision() > last_revision + kMaxTrustedWatchLag;
+}
+
 KeyValue release_entry(wire::Entry& entry) {
   return {std::move(*entry.mutable_key()), std::move(*entry.mutable_value()), entry.mod_revision()};
 }
@@ -120,6 +132,16 @@ Future<Status> EtcdStore::compact_history(Revision revision) {
 }
 
 Future<Error> EtcdStore::watch(std::string prefix, Revision after_revision, WatchHandler handler) {
+  for (;;) {
+    Error error = co_await follow_stream(prefix, after_revision, handler);
+    if (error.code == ErrorCode::kConflict) continue;
+    if (error.code != ErrorCode::kNotFound) error.code = ErrorCode::kUnavailable;
+    co_return error;
+  }
+}
+
+Future<Error> EtcdStore::follow_stream(const std::string& prefix, Revision& after_revision,
+                                       const WatchHandler& handler) {
   wire::WatchRequest request;
   wire::WatchRequest::Create& create = *request.mutable_create();
   select_range(prefix, "", create);
@@ -131,6 +153,7 @@ Future<Error> EtcdStore::watch(std::string prefix, Revision after_revision, Watc
   const auto traffic =
       prefix == kRoomPrefix ? Client::Traffic::kBulk : Client::Traffic::kInteractive;
   Revision previous_backlog = std::numeric_limits<Revision>::max();
+  size_t response_count = 0;
   Future<Error> end =
       client_.follow_watch(request, traffic, [&](wire::WatchResponse& response) -> Status {
         if (response.compact_revision() != 0) {
@@ -140,6 +163,10 @@ Future<Error> EtcdStore::watch(std::string prefix, Revision after_revision, Watc
           return Error{ErrorCode::kUnavailable,
                        "etcd cancelled the watch: " + response.cancel_reason()};
         }
+        // The other prefixes change too rarely to fill the queue, and are costly to replay.
+        if (prefix == kRoomPrefix && ++response_count > kTrustedResponseCount &&
+            may_follow_gap(response, after_revision))
+          return Error{ErrorCode::kConflict, "the watch may have skipped events"};
         std::vector<WatchEvent> events;
         for (wire::WatchResponse::Event& event : *response.mutable_events()) {
           if (event.entry().mod_revision() <= after_revision) continue;
@@ -156,11 +183,10 @@ Future<Error> EtcdStore::watch(std::string prefix, Revision after_revision, Watc
           events.push_back({{.revision = response.header().revision()}});
         if (!events.empty() || (response.created() && after_revision == kCurrentRevision))
           handler(events);
+        if (!events.empty()) after_revision = events.back().entry.revision;
         return {};
       });
-  Error error = co_await end;
-  if (error.code != ErrorCode::kNotFound) error.code = ErrorCode::kUnavailable;
-  co_return error;
+  co_return co_await end;
 }
 
 }  // namespace cuckoo::etcd

@@ -37,6 +37,10 @@ class EtcdStore final : public cluster::KeyValueStore {
   Future<Result<Header>> send_range(const wire::RangeRequest& request,
                                     wire::RangeResponse& response, Duration timeout);
   Future<Result<Header>> send_barrier(Duration timeout);
+  /// Advances `after_revision` with each call of `handler`. Resolves with kConflict if only a new
+  /// stream can tell whether the next events are compacted.
+  Future<Error> follow_stream(const std::string& prefix, cluster::Revision& after_revision,
+                              const WatchHandler& handler);
 
   Client& client_;
   CommitBatcher batcher_;
