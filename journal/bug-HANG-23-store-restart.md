@@ -11,5 +11,10 @@ That is the limit of S14, and no frame is lost.
 then, like one without a rollback. `absent_timeout_s` and `lost_timeout_s` set the trade. Saves could resume at once only by counting the restarted store before its comparison, which S13 forbids. The mixers
 hold 60 s of frames and the clients the rest.
 
+**The limit itself was missed, and is fixed.** In the simulator, a restart within 4 s of the first store's death took up to 16.75 s (240 runs). A new leader counted the silence from its own first look, once a second.
+The restarted store now also skips an unregistered peer that has not answered it in the 14 s since its start. The leader could already declare a store absent 14 s after its death, because silence counts
+from the last report. The same runs now take up to 14.35 s. The time for which the restarted process is down comes on top, and the limit of 5 minutes still has the leader's delay.
+`Trust.RestartJustAfterAStoresDeathMakesTakesUnavailableForUnder15Seconds` fails without the fix.
+
 **Tests.** `Trust.KnownIssueRestartBesideADeadStoreMakesTakesUnavailable` is the expected failure, and
 `RestartWithAPeerGoneForGoodWaitsUntilItIsAbsentOrWithoutMixersUntilItIsLost` checks both limits.

@@ -10,7 +10,7 @@ takes whenever the map changed, and the scan of that many takes always outlasted
 
 **Fix.** A rebuild raises the version at its first counted answer and at its end, and in between only for a higher mark or listing. A scan gives up only if one of the store's groups has moved.
 
-**Cost.** None. A rebuild updates the map about twice.
+**Cost.** None. The same rebuild now takes 87 s and two updates of the map (88 s without open takes; one run).
 
 **Tests.** `Trust.LongRebuildDoesNotKeepUpdatingThePlacementMap` and `RebuildOfOpenTakesEndsDuringUpdatesOfTheMapThatMoveNoGroup` each fail without their half of the fix;
 `tests/repro/operator/rebuild_never_ends_while_rooms_sing.py`.

@@ -48,3 +48,4 @@ If a peer is silent, the store records the same from the reports in etcd, which 
 
 The directory still stays, and erasures still report that (S18, P9), if a peer is damaged or removed, because it may then hold the last copy. It also stays if the store restarts before either etcd or every
 peer has answered (`Removal.KnownIssueRestartBeforeEtcdOrEveryPeerHasAnsweredKeepsQuarantinedFiles`). The time in the directory's name would cover that, but a wrong clock could then delete a last copy.
+S18 allows the directory to stay after a restart.

@@ -154,6 +154,7 @@ TEST(Placement, OldMapOfARestoredDiskDoesNotOutrankTheCurrentOne) {
 bool is_take_unknown_after_restore(Duration intact_store_delay) {
   StoreCluster cluster;
   std::vector<harness::SimulatedDisk::Image> backups;
+  backups.reserve(cluster.stores.size());
   for (const StoreCluster::Store& store : cluster.stores)
     backups.push_back(store.disk.copy_image());
   for (const char* rack : {"rack-3", "rack-4"}) cluster.add_store(rack);

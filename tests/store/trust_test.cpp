@@ -417,6 +417,23 @@ TEST(Trust, KnownIssueReplacedStoreGivesAnOldAnswerIfNoReachableNodeHasTheNewMap
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_readable) << "WRONG-44", "WRONG-44");
 }
 
+TEST(Trust, RestartJustAfterAStoresDeathMakesTakesUnavailableForUnder15Seconds) {
+  // Store 0 maintains the placement map.
+  for (const auto& [dead_index, restarted_index] : {std::pair(2, 0), {0, 1}, {0, 2}}) {
+    StoreCluster cluster;
+    const TakeId take_id = cluster.record_takes(1)[0];
+    cluster.run_for(2s);
+    cluster.kill_store(dead_index);
+    cluster.start_store(restarted_index);
+    cluster.run_for(13900ms);
+    EXPECT_FALSE(cluster.stores[restarted_index].service->is_ready());
+    cluster.run_for(1s);
+    const Future<Result<pb::Manifest>> read = cluster.get_client().get_manifest(take_id);
+    cluster.run_for(100ms);
+    EXPECT_TRUE(read.is_ready() && cluster.wait_for(read)) << "dead_index " << dead_index;
+  }
+}
+
 TEST(Trust, KnownIssueRestartBesideADeadStoreMakesTakesUnavailable) {
   StoreCluster cluster;
   const TakeId take_id = cluster.record_takes(1)[0];

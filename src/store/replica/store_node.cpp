@@ -18,6 +18,7 @@ class ReplicatedStoreNode final : public StoreNode {
       : transport_(environment, directory.get_self().id()),
         replica_(transport_.get_environment(), directory.get_self().id(), chunk_store, options),
         change_feed_(replica_, directory),
+        synchronizer_(replica_, repairer_, directory),
         reporter_(replica_, repairer_, synchronizer_, directory.get_self()),
         placement_controller_(environment, directory, replica_, synchronizer_, options) {
     hand_off_takes(replica_, reporter_.get_last_report().store().address());
@@ -63,7 +64,7 @@ class ReplicatedStoreNode final : public StoreNode {
   ChangeFeed change_feed_;
   Repairer repairer_{replica_};
   Scrubber scrubber_{replica_, repairer_, blob_service_};
-  Synchronizer synchronizer_{replica_, repairer_};
+  Synchronizer synchronizer_;
   Sealer sealer_{replica_, repairer_};
   ReadService read_service_{replica_, repairer_};
   Reporter reporter_;

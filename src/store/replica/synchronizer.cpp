@@ -12,11 +12,14 @@ constexpr uint64_t kMaxUnrelatedPollsPerRound = 4;
 constexpr Duration kPollTimeout = 1s;
 /// A feed carries only changes made on its own store, so all others are found by scans.
 constexpr Duration kRescanInterval = 10min;
+/// A store's silence counts from its last report, which can precede its death by this long.
+constexpr Duration kMaxReportAge = 1s;
 
 }  // namespace
 
-Synchronizer::Synchronizer(Replica& replica, Repairer& repairer)
-    : replica_(replica), repairer_(repairer) {
+Synchronizer::Synchronizer(Replica& replica, Repairer& repairer,
+                           const cluster::NodeDirectory& directory)
+    : replica_(replica), repairer_(repairer), directory_(directory) {
   follow_peers();
 }
 
@@ -303,9 +306,28 @@ std::vector<Vote> Synchronizer::list_votes(uint32_t group_index, Comparison comp
   return votes;
 }
 
-void Synchronizer::update_group_trust(uint32_t group_index, Comparison comparison) {
+MapPointer Synchronizer::get_map_with_silent_peers() const {
+  MapPointer map = replica_.get_placement().get_map();
+  const Time start_time = replica_.get_incarnation_start();
+  if (replica_.get_trust() == pb::TRUST_VERIFIED || !directory_.is_connected() ||
+      replica_.environment.scheduler.now() <
+          start_time + replica_.options.absent_timeout - kMaxReportAge)
+    return map;
+  for (int index = 0; index < map->stores_size(); ++index) {
+    const pb::PlacedStore& store = map->stores(index);
+    if (!is_present(store) || directory_.find_node(store.node_id()) != nullptr ||
+        find_last_answer_time(store) >= start_time)
+      continue;
+    const auto changed_map = std::make_shared<pb::PlacementMap>(*map);
+    changed_map->mutable_stores(index)->set_presence(pb::PRESENCE_ABSENT);
+    map = changed_map;
+  }
+  return map;
+}
+
+void Synchronizer::update_group_trust(const pb::PlacementMap& map, uint32_t group_index,
+                                      Comparison comparison) {
   if (replica_.get_group_trust(group_index, comparison) == pb::TRUST_VERIFIED) return;
-  const pb::PlacementMap& map = *replica_.get_placement().get_map();
   // A move since the restart adds nothing to what the earlier incarnations have acknowledged.
   const pb::PlacementGroup sets = evidence_.get_inherited_sets(group_index);
   const std::vector<Vote> votes = list_votes(group_index, comparison, get_settle_time());
@@ -321,10 +343,11 @@ void Synchronizer::update_trust() {
   const bool is_store_verified = replica_.get_trust() == pb::TRUST_VERIFIED;
   const GroupSet groups =
       is_store_verified ? replica_.get_unsynchronized_groups() : replica_.get_held_groups();
-  const pb::PlacementMap& map = *replica_.get_placement().get_map();
+  const MapPointer map_pointer = get_map_with_silent_peers();
+  const pb::PlacementMap& map = *map_pointer;
   for (const uint32_t group_index : to_group_indexes(groups)) {
-    update_group_trust(group_index, Comparison::kStates);
-    update_group_trust(group_index, Comparison::kBlobs);
+    update_group_trust(map, group_index, Comparison::kStates);
+    update_group_trust(map, group_index, Comparison::kBlobs);
     const bool is_verified =
         replica_.get_group_trust(group_index, Comparison::kBlobs) == pb::TRUST_VERIFIED;
     const auto has_scanned_quorum = [&](Comparison comparison) {

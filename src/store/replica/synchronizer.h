@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/node_directory.h"
 #include "store/client/mark_recorder.h"
 #include "store/replica/etcd_evidence.h"
 #include "store/replica/mark_keeper.h"
@@ -13,7 +14,7 @@ namespace cuckoo::store {
 /// quorum.
 class Synchronizer {
  public:
-  Synchronizer(Replica& replica, Repairer& repairer);
+  Synchronizer(Replica& replica, Repairer& repairer, const cluster::NodeDirectory& directory);
 
   /// The latest retention cutoff that a peer reports, or 0.
   [[nodiscard]] int64_t get_peer_retention_cutoff_unix_ms() const;
@@ -80,11 +81,16 @@ class Synchronizer {
   [[nodiscard]] std::vector<Vote> list_votes(uint32_t group_index, Comparison comparison,
                                              Time earliest_start,
                                              std::optional<uint64_t> epoch = {}) const;
-  void update_group_trust(uint32_t group_index, Comparison comparison);
+  /// Returns the placement map, in which an unregistered store is also absent once it has been
+  /// silent since this incarnation started, for nearly absent_timeout. A new leader notices that
+  /// late.
+  [[nodiscard]] MapPointer get_map_with_silent_peers() const;
+  void update_group_trust(const pb::PlacementMap& map, uint32_t group_index, Comparison comparison);
   void update_trust();
 
   Replica& replica_;
   Repairer& repairer_;
+  const cluster::NodeDirectory& directory_;
   EtcdEvidence evidence_{replica_};
   MarkKeeper mark_keeper_{replica_};
   MarkRecorder mark_recorder_{replica_.environment};
