@@ -43,6 +43,7 @@ A third review listed runs with four or more stores that the proof below did not
 | They return while the writer runs, or die later | It sends each keeper its pending marks once a second, until that keeper has synced them |
 | A revision is read before its sealer has copied the marks, and etcd loses its data | A store's answer to a read has its mark. A reader that finds the revision on only two replicas copies their marks before it answers |
 | The same, for a seal of which the mixer has just been told | The sealer copies the marks before its reply, and before it deletes the key |
+| With over 100 stores, a keeper's next poll comes after the comparison (found during this work) | It polls a store whose marks it keeps at least every 3 s |
 
 ## Cost
 

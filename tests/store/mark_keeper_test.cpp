@@ -2,6 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "protocol/mixer_rpc.pb.h"
 #include "store/replica/take_table.h"
 #include "tests/store/store_cluster.h"
 
@@ -150,6 +151,41 @@ TEST_F(KeptMarksOfSixStores, KnownIssueOnlyTwoKeepersHaveTheLastSecondOfADeadMix
   save_range_without_etcd(30, 40);
   const bool is_detected = is_rollback_detected({5});
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_detected) << "LOSS-7", "LOSS-7");
+}
+
+TEST(KeptMarksOfManyStores, AreShownToAnUnrelatedStoreBeforeItsComparisonCanEnd) {
+  StoreCluster cluster(4);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  ASSERT_TRUE(cluster.wait_for(cluster.get_client().drain_store("store-3")));
+  ASSERT_TRUE(cluster.wait_until_settled());
+  // These stores only lengthen the interval between store 3's polls of store 0.
+  pb::PlacementMap map = *cluster.get_map();
+  map.set_version(map.version() + 1);
+  while (map.stores_size() < 200) {
+    pb::PlacedStore& store = *map.add_stores();
+    store.set_node_id("spare-" + std::to_string(map.stores_size()));
+    store.set_address(make_store_address(store.node_id(), "store-1"));
+    store.set_weight(1);
+    store.set_joining_version(map.version());
+  }
+  ASSERT_TRUE(cluster.simulation.etcd.get_key_space().commit(
+      {.puts = {{kPlacementKey, map.SerializeAsString()}}}));
+  pb::StoreMarks marks;
+  pb::StoreMarks::Entry& entry = *marks.add_entries();
+  entry.set_node_id("store-2");
+  entry.mutable_mark()->set_incarnation(1);
+  entry.mutable_mark()->set_write_number(1);
+  entry.mutable_mark()->set_rebuild_version(map.version());
+  cluster.kill_store(2);
+  ASSERT_TRUE(cluster.wait_for(cluster.call_store<pb::Empty>(3, marks, 1s)));
+  cluster.run_for(2s);
+  cluster.start_store(2);
+  cluster.run_for(4500ms);
+  EXPECT_EQ(
+      cluster
+          .wait_for(cluster.call_store<pb::PollChangesResponse>(2, pb::PollChangesRequest(), 1s))
+          ->trust(),
+      pb::TRUST_DAMAGED);
 }
 
 TEST_F(KeptMarks, DoNotOutliveTheRebuildOfTheirDisk) {

@@ -16,6 +16,10 @@ MarkKeeper::MarkKeeper(Replica& replica) : replica_(replica) {
   load_marks();
 }
 
+bool MarkKeeper::has_marks(const std::string& node_id) const {
+  return std::ranges::count(marks_.entries(), node_id, &pb::StoreMarks::Entry::node_id) != 0;
+}
+
 void MarkKeeper::add_kept_marks(const std::string& node_id, pb::PollChangesRequest& request) const {
   for (const pb::StoreMarks::Entry& entry : marks_.entries()) {
     if (entry.node_id() == node_id) *request.add_kept_marks() = entry.mark();

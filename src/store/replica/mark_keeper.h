@@ -9,6 +9,7 @@ class MarkKeeper {
  public:
   explicit MarkKeeper(Replica& replica);
 
+  [[nodiscard]] bool has_marks(const std::string& node_id) const;
   void add_kept_marks(const std::string& node_id, pb::PollChangesRequest& request) const;
   /// Deletes the marks that `request` has shown if the store is verified and reports its own mark
   /// to etcd, unless one is recent.

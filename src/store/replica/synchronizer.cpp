@@ -9,6 +9,8 @@ constexpr Duration kRoundInterval = 200ms;
 constexpr uint64_t kRoundsPerPoll = 2;
 /// Stores without a common group are polled only for their reachability and their map.
 constexpr uint64_t kMaxUnrelatedPollsPerRound = 4;
+/// A kept mark must reach a restarted store before its comparison can end.
+constexpr uint64_t kMaxRoundsPerMarkPoll = 15;
 constexpr Duration kPollTimeout = 1s;
 /// A feed carries only changes made on its own store, so all others are found by scans.
 constexpr Duration kRescanInterval = 10min;
@@ -93,8 +95,10 @@ Detached Synchronizer::follow_peers() {
     for (int index = 0; index < map->stores_size(); ++index) {
       if (map->stores(index).node_id() == replica_.node_id) continue;
       Peer& peer = peers_[map->stores(index).node_id()];
-      const uint64_t round_count =
-          group_peers.contains(index) ? kRoundsPerPoll : unrelated_round_count;
+      uint64_t round_count = group_peers.contains(index) ? kRoundsPerPoll : unrelated_round_count;
+      if (round_count > kMaxRoundsPerMarkPoll &&
+          mark_keeper_.has_marks(map->stores(index).node_id()))
+        round_count = kMaxRoundsPerMarkPoll;
       const bool is_due =
           is_settling || peer.poll_round == 0 || round >= peer.poll_round + round_count;
       if (peer.is_busy || !is_due) continue;
