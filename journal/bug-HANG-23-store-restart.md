@@ -11,10 +11,14 @@ That is the limit of S14, and no frame is lost.
 then, like one without a rollback. `absent_timeout_s` and `lost_timeout_s` set the trade. Saves could resume at once only by counting the restarted store before its comparison, which S13 forbids. The mixers
 hold 60 s of frames and the clients the rest.
 
-**The limit itself was missed, and is fixed.** In the simulator, a restart within 4 s of the first store's death took up to 16.75 s (240 runs). A new leader counted the silence from its own first look, once a second.
+**The limit itself was missed, and is fixed.** In the simulator, a restart within 4 s of the first store's death took up to 16.75 s (240 runs). An independent tester of the operator's tools measured 17.3 s on real processes
+(`tests/repro/operator/restart_beside_dead_store_exceeds_15_s.py`). A new leader counted the silence from its own first look, once a second.
 The restarted store now also skips an unregistered peer that has not answered it in the 14 s since its start. The leader could already declare a store absent 14 s after its death, because silence counts
-from the last report. The same runs now take up to 14.35 s. The time for which the restarted process is down comes on top, and the limit of 5 minutes still has the leader's delay.
+from the last report. The simulated runs now take up to 14.35 s, and the script 14.4 s (one run). The time for which the restarted process is down comes on top, and the limit of 5 minutes still has the leader's delay.
 `Trust.RestartJustAfterAStoresDeathMakesTakesUnavailableForUnder15Seconds` fails without the fix.
+
+**Also open.** That tester saw a store become absent only 23 s after its death (S11), because a restarted leader assumes just 4.5 s of earlier silence (`Placement.KnownIssueRestartOfTheLeaderPostponesADeadStoresAbsence`).
+Having the peers report the silence was not tried.
 
 **Tests.** `Trust.KnownIssueRestartBesideADeadStoreMakesTakesUnavailable` is the expected failure, and
 `RestartWithAPeerGoneForGoodWaitsUntilItIsAbsentOrWithoutMixersUntilItIsLost` checks both limits.

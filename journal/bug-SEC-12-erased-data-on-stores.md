@@ -46,6 +46,9 @@ and still report them. `Removal.RestartDuringTheRebuildKeepsQuarantinedFilesOnly
 If a peer is silent, the store records the same from the reports in etcd, which now have that incarnation and the time since. That costs one read of the reports a second until it succeeds or the rebuild ends
 (`Removal.RestartBeforeEveryPeerHasAnsweredKeepsQuarantinedFilesOnlyIfAPeerWasDamaged`).
 
+An independent tester of the operator's tools found that a peer which had merely restarted reported no such time, as after a power loss. Its report now has the time. The deletion still waits until that peer is verified without damage
+(`Removal.RestartBesideAnUncheckedPeerKeepsQuarantinedFilesOnlyIfThatPeerWasDamaged`, `tests/repro/operator/restart_beside_unverified_peer_keeps_damaged_directory.py`).
+
 The directory still stays, and erasures still report that (S18, P9), if a peer is damaged or removed, because it may then hold the last copy. It also stays if the store restarts before either etcd or every
 peer has answered (`Removal.KnownIssueRestartBeforeEtcdOrEveryPeerHasAnsweredKeepsQuarantinedFiles`). The time in the directory's name would cover that, but a wrong clock could then delete a last copy.
 S18 allows the directory to stay after a restart.

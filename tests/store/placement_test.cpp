@@ -227,6 +227,18 @@ TEST(Placement, RestartUnderAnUnconfirmedMapBlocksNoTakeWithTwoReplicas) {
   EXPECT_TRUE(cluster.verify_takes(take_ids));
 }
 
+TEST(Placement, KnownIssueRestartOfTheLeaderPostponesADeadStoresAbsence) {
+  StoreCluster cluster;
+  cluster.kill_store(2);
+  cluster.run_for(12s);
+  cluster.start_store(0);
+  cluster.run_for(6s);
+  const bool is_listed_as_present = is_present(cluster.get_map()->stores(2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_listed_as_present) << "HANG-23", "HANG-23");
+  cluster.run_for(6s);
+  EXPECT_FALSE(is_present(cluster.get_map()->stores(2)));
+}
+
 TEST(Placement, KnownIssueNoGroupMovesAfterALossOfEtcdAndTwoStoresOfOneGroup) {
   StoreCluster cluster(6);
   lose_etcd_and_two_stores(cluster);

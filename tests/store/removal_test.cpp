@@ -225,6 +225,26 @@ TEST(Removal, RestartBeforeEveryPeerHasAnsweredKeepsQuarantinedFilesOnlyIfAPeerW
   EXPECT_TRUE(keeps_quarantine_after_early_restart(true, true));
 }
 
+TEST(Removal, RestartBesideAnUncheckedPeerKeepsQuarantinedFilesOnlyIfThatPeerWasDamaged) {
+  for (const std::string_view fault : {"none", "rollback", "accepted loss"}) {
+    StoreCluster cluster;
+    cluster.run_for(1min);
+    const auto old_image = cluster.stores[1].disk.copy_image();
+    cluster.record_takes(1);
+    cluster.run_for(2s);
+    if (fault == "rollback") cluster.stores[1].disk.restore_image(old_image);
+    cluster.options.accepts_data_loss = fault == "accepted loss";
+    cluster.start_store(1);
+    cluster.options.accepts_data_loss = false;
+    cluster.run_for(500ms);
+    cluster.stores[0].disk.quarantine_contents();
+    cluster.run_for(3s);
+    cluster.start_store(0);
+    ASSERT_TRUE(cluster.wait_until_settled());
+    EXPECT_EQ(cluster.stores[0].disk.has_quarantined_files(), fault != "none") << fault;
+  }
+}
+
 TEST(Removal, KnownIssueRestartBeforeEtcdOrEveryPeerHasAnsweredKeepsQuarantinedFiles) {
   const bool has_files = keeps_quarantine_after_early_restart(false, false);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_files) << "SEC-12", "SEC-12");

@@ -54,7 +54,8 @@ Future<Result<pb::PollChangesResponse>> ChangeFeed::poll_changes(pb::PollChanges
   response.set_incarnation(replica_.get_incarnation());
   response.set_cursor(first_cursor_ + changes_.size());
   response.set_retention_cutoff_unix_ms(get_retention_cutoff_unix_ms());
-  response.set_intact_duration_ms(replica_.get_intact_duration() / 1ms);
+  if (response.trust() == pb::TRUST_VERIFIED)
+    response.set_intact_duration_ms(replica_.get_intact_duration() / 1ms);
   response.set_damaged_incarnation(replica_.get_damaged_incarnation());
   response.set_revision_floor(replica_.get_revision_floor());
   response.set_is_disconnected_from_etcd(!directory_.is_connected());

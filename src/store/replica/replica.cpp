@@ -169,7 +169,7 @@ void Replica::forget_comparisons() {
 }
 
 Duration Replica::get_intact_duration() {
-  if (get_trust() != pb::TRUST_VERIFIED) return {};
+  if (get_trust() < pb::TRUST_UNCHECKED || accepts_data_loss()) return {};
   return environment.scheduler.now() - last_damaged_time_;
 }
 

@@ -107,7 +107,7 @@ class Replica {
   void mark_group_verified(uint32_t group_index, Comparison comparison, bool has_skipped_replica);
   /// True from a start with StoreOptions::accepts_data_loss until the store is verified.
   [[nodiscard]] bool accepts_data_loss() const { return identity_->accepts_data_loss(); }
-  /// For how long the store has run without a known loss of writes. Zero unless it is verified.
+  /// For how long the store has run without a known loss of writes.
   Duration get_intact_duration();
   /// Changes with each known loss of writes.
   [[nodiscard]] uint64_t get_damaged_incarnation() const {
