@@ -32,5 +32,6 @@ The earlier library could be made to upload, and so learn of the refusal, by ann
 downlink exceed 300 ms, who would again get `CUCKOO_DATA_LOSS` while online (WRONG-53). A member who delays its own acknowledgements sends the same packets as that singer.
 
 **Many mutes (fixed).** The record holds 64 windows per singer, and a merge of two used to admit the muted ticks between them. A merged window now lists those gaps, at 2 to 6
-bytes each. After 2,000 in a take, an unmute or a new join of that singer gets 409 until the stop. After the stop, gaps beyond 2,100 are admitted, which affects only
+bytes each. After 2,000 in a take, an unmute of that singer gets 409 until the stop, and a new join starts muted. At first that join got 409 too, which broke L16. Without a limit, eight hours
+of mutes would not fit in a participant blob of 32 KiB. After the stop, gaps beyond 2,100 are admitted, which affects only
 frames past the take's end. Nodes of earlier releases ignore the list. Tests: `CaptureWindowsTest.EveryOneOfManyMutesStaysExcluded` and `CaptureGapLimitTest`.

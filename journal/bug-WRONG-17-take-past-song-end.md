@@ -37,5 +37,4 @@ So no server can fix it. Once that library has captured a frame, it counts it as
 It stops capturing only at a stop event, which must have committed, or while its primary is silent, which would also silence the room.
 `UploadPermissionTest.TalkAfterTheSongOfAnEarlierAppShouldNotBeSaved` is the expected failure.
 
-**In the live mix.** Simulated seed 52000867 fails `seek_position`, also at f00763d. The song ends at tick 1337, during two drains and with etcd syncs of 1 s.
-The stop is announced about 1.4 s later, and the mixes up to tick 1402 keep the song's stamps.
+**A wrong guess.** Simulated seed 52000867, whose mixes kept a song's stamps for 1.4 s after its stop, was listed here. That stop was a command, and the cause was [WRONG-25](bug-WRONG-25-seek-announced-late.md).

@@ -34,5 +34,10 @@ with a later position, only covers runs in which every member answers and runs a
 `SingingRoom.SuccessorKeepsAPositionThatOnlyAnOfflineMemberHeard` is the first run. A successor that moves a passed position was built and run against both. It announced
 the seek in time in the second run, and in the first gave the two members ticks 681 and 1,151 for one seek.
 
-**With a partition.** In simulated seed 52001851, the primary is cut from its standbys and then from etcd around a command's commit. Its successor announces the segment of tick 806
-at about tick 813, so `seek_position` fails. This is read from the history, not traced in the code. With other timings, those faults failed 1 of 50 runs, and 3 of 50 at f00763d.
+**A live primary that waits for etcd (fixed).** A primary resigned only once it was replaced and its write had ended. In simulated seed 52001851, a one-way cut lost
+the reply to a write. In 52000867, commits took 1 s, and a standby that an unannounced placement had dropped took the room during a rewrite. Both successors could get no veto,
+kept the position, and announced it 0.15 and 1.4 s late.
+
+A primary never announces a position with under 450 ms of notice. So when one is still unannounced at 350 ms, it now tells its standbys, whatever its write is doing. A successor treats that as a
+resignation for positions up to that tick. It cannot cover later ones, because the rewrite may win (`EXPIRY_COVERS_REWRITES` in the model). It is a new message, because an earlier release would take
+a resignation with a tick for a whole one. It costs two requests for each write that takes over 270 ms longer than expected. Both seeds are in `workloads/regressions/`.

@@ -19,6 +19,7 @@
 // pass: -E -DTAKEOVER_COUNT=1 -DCRASH_COUNT=1
 // pass: -E -DTAKEOVER_COUNT=1 -DCOMMAND_COUNT=2
 // pass: -E -DCRASH_COUNT=2 -DHAS_PARTITION
+// pass: -E -DTAKEOVER_COUNT=1 -DREPORTS_EXPIRY
 //
 // The late announcement that remains, and planted faults:
 // fail "is_never_late": -E -DCRASH_COUNT=1 -DFORBIDS_LATE_ANNOUNCEMENT
@@ -29,6 +30,7 @@
 // fail "has_one_position": -E -DTAKEOVER_COUNT=1 -DRESIGNS_BEFORE_WRITE_ENDS
 // fail "has_one_position": -E -DTAKEOVER_COUNT=1 -DKEEPS_SUPERSEDED_DRAFT
 // fail "has_one_position": -E -DTAKEOVER_COUNT=1 -DMOVES_WHAT_MEMBER_LACKS
+// fail "has_one_position": -E -DTAKEOVER_COUNT=1 -DREPORTS_EXPIRY -DEXPIRY_COVERS_REWRITES
 // fail "is_late_as_stated": -E -DTAKEOVER_COUNT=1 -DIGNORES_RESIGNATION
 // fail "has_one_owner": -E -DTAKEOVER_COUNT=1 -DMEMBER_RELAYS_NO_EPOCH
 // fail "is_delivered": -E -DCRASH_COUNT=1 -DANNOUNCES_ONLY_OWN_POSITIONS
@@ -80,6 +82,8 @@ byte consented_revisions[3];
 byte vetoed_revisions[3];
 byte resigned_epochs[3];
 byte resigned_sequences[3];
+byte expired_epoch;
+byte expired_sequence;
 byte member_epoch = FIRST_EPOCH;
 byte member_sequence;
 
@@ -124,9 +128,16 @@ inline send_call(receiver) {
 #define FIRST_MOVABLE MAX(draft.fixed_sequence, sequences[self])
 #define HAS_MOVABLE_EVENT (FIRST_MOVABLE < draft.sequence)
 #define HAS_PASSED(sequence) (draft.positions[sequence] <= passed_position)
+#ifdef EXPIRY_COVERS_REWRITES
+#define IS_EXPIRED(sequence) true
+#else
+#define IS_EXPIRED(sequence) HAS_PASSED(sequence)
+#endif
 #define HAS_WRITER_RESIGNED \
-  (inherited_epoch != 0 && resigned_epochs[self] == inherited_epoch && \
-   resigned_sequences[self] <= inherited_sequence)
+  (inherited_epoch != 0 && \
+   ((resigned_epochs[self] == inherited_epoch && resigned_sequences[self] <= inherited_sequence) || \
+    (expired_epoch == inherited_epoch && expired_sequence <= inherited_sequence && \
+     IS_EXPIRED(inherited_sequence))))
 #ifdef KEEPS_SUPERSEDED_DRAFT
 #define IS_SUPERSEDED false
 #else
@@ -401,6 +412,13 @@ active [3] proctype Link() provided (IS_LIVE(self)) {
   :: d_step { !IS_LIVE(PRIMARY(epochs[self])) && IS_FIRST_LIVE(self) -> take_over() }
   :: d_step { !IS_PRIMARY(self) && remaining_takeovers > 0 -> remaining_takeovers--; take_over() }
   :: d_step { remaining_crashes > 0 -> remaining_crashes--; crashed_mixers = crashed_mixers | BIT(self) }
+#ifdef REPORTS_EXPIRY
+  // RoomLog::report_position_expiry(), at any step of the writer.
+  :: d_step {
+      passed_position != 0 && expired_epoch == 0 && PRIMARY(stored.epoch) == self ->
+      expired_epoch = stored.epoch; expired_sequence = sequences[self]
+    }
+#endif
 #ifdef HAS_PARTITION
   :: d_step { cut_off_mixer == NONE -> cut_off_mixer = self }
 #endif

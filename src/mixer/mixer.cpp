@@ -163,6 +163,12 @@ class MixerNode final : public Mixer {
         room->receive_resignation(request);
       return make_ready_future(Result(pb::Empty()));
     });
+    transport.set_handler<pb::PositionExpiryRequest>(
+        [this](const pb::PositionExpiryRequest& request) {
+          if (RoomController* room = rooms_.find_room(request.room_id()))
+            room->receive_position_expiry(request);
+          return make_ready_future(Result(pb::Empty()));
+        });
     transport.set_handler<pb::AwaitTakeoverRequest>(
         [this](const pb::AwaitTakeoverRequest& request) {
           return call_room<pb::Empty>(request.room_id(), [&](RoomController& room) {

@@ -53,6 +53,9 @@ class RoomController final : public RoomLog::Owner,
   void receive_resignation(const pb::ResignationRequest& request) {
     log_->record_resignation(request.epoch(), request.sequence());
   }
+  void receive_position_expiry(const pb::PositionExpiryRequest& request) {
+    log_->record_resignation(request.epoch(), request.sequence(), request.tick());
+  }
   void receive_notice(const Notice& notice);
   /// Makes a primary read the record from etcd again.
   void reload_record() { log_->reclaim_record(); }
@@ -83,6 +86,9 @@ class RoomController final : public RoomLog::Owner,
     standby_sync_->withdraw_consent(record, revision);
   }
   void send_resignation(protocol::Epoch epoch) override;
+  void send_position_expiry(protocol::Epoch epoch, Tick tick) override {
+    standby_sync_->send_position_expiry(get_state(), epoch, tick);
+  }
   [[nodiscard]] bool is_listed(const pb::Placement& placement) const override;
   [[nodiscard]] bool drops_successor(const pb::Placement& placement) const override;
   void on_record_changed(const pb::Placement& previous_placement) override;

@@ -284,6 +284,19 @@ TEST_F(SingingRoom, ExpectedFailureMiss2GapOfACutOffSingerWithLongRoundTrips) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(gap_ms, 300) << "MISS-2", "MISS-2");
 }
 
+TEST_F(SingingRoom, ExpectedFailureMiss75FailoverToAMoreDistantStandby) {
+  cluster.run_for(2s);
+  ASSERT_EQ(get_longest_gap(), 0ms);
+  cluster.get_placed_mixer(kRoom, 0).node.process.kill();
+  first->link_delay = second->link_delay = 88ms;
+  const size_t heard_count = first->heard_stamps.size();
+  int gap_ms = 0;
+  for (; first->heard_stamps.size() == heard_count && gap_ms < 5000; ++gap_ms) cluster.run_for(1ms);
+  EXPECT_LT(gap_ms, 1000);
+  std::cout << "gap: " << gap_ms << " ms\n";
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(gap_ms, 300) << "MISS-75", "MISS-75");
+}
+
 TEST_F(SingingRoom, ExpectedFailureMiss13CommandWhileEveryMixerLacksCpu) {
   auto reply = cluster.send_command(kRoom, make_command(pb::COMMAND_SEEK, 7));
   for (int stall_count = 0; stall_count < 4; ++stall_count) {

@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "mixer/failover/peer_rpc.pb.h"
 #include "protocol/capture.h"
 #include "tests/mixer/mixer_fixture.h"
 
@@ -212,6 +213,24 @@ TEST_F(SaveFenceTest, FrozenPrimaryThatResumesCutOffSavesNothingAfterTheMute) {
   cluster.run_for(2s);
   primary.node.process.resume();
   cluster.run_for(3s);
+  EXPECT_EQ(count_saved_frames(end_tick), 0);
+}
+
+TEST_F(SaveFenceTest, StandbyThatLacksTheMuteSavesNothingBeforeItsClaim) {
+  MixerHost& standby = cluster.get_placed_mixer(kRoom, 1);
+  standby.node.transport.set_handler<pb::SyncRoomRequest>([](const auto&) {
+    return make_ready_future<Result<pb::Empty>>(Error{ErrorCode::kUnavailable, "planted loss"});
+  });
+  network.add_partition({"ana"}, {get_mixer_id(0), get_mixer_id(2)});
+  const auto standby_cut = network.add_partition({"ana"}, {get_mixer_id(1)});
+  network.add_partition({"bo"}, {"mixer-0", "mixer-1", "mixer-2"});
+  const Tick end_tick =
+      cluster.apply_command(kRoom, make_mute())->tick() + protocol::kMuteGraceTicks;
+  cluster.run_for(2s);
+  cluster.simulation.etcd.set_commit_delay(300ms);
+  network.heal_partition(standby_cut);
+  cluster.run_for(5s);
+  ASSERT_EQ(&cluster.get_placed_mixer(kRoom, 0), &standby);
   EXPECT_EQ(count_saved_frames(end_tick), 0);
 }
 

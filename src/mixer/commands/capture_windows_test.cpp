@@ -113,7 +113,6 @@ TEST_F(CaptureGapLimitTest, UnmutePastTheLimitIsRefusedUntilTheStopAndTheRecordS
   };
   for (int count = 0; count < kMaxCaptureGaps; ++count) ASSERT_TRUE(mute_and_unmute());
   EXPECT_TRUE(mute_and_unmute().has_error(ErrorCode::kConflict));
-  EXPECT_TRUE(join_room("ana", 2).has_error(ErrorCode::kConflict));
   ASSERT_TRUE(send_command(pb::COMMAND_STOP));
   for (int count = 0; count < kMaxCaptureGaps; ++count) ASSERT_TRUE(mute_and_unmute());
   const pb::TakeDescription& take = record.open_takes(0);
@@ -121,6 +120,22 @@ TEST_F(CaptureGapLimitTest, UnmutePastTheLimitIsRefusedUntilTheStopAndTheRecordS
   const protocol::CapturePermit permit(take, take.participants(0), 1);
   for (int index = 0; index < kMaxCaptureGaps; ++index)
     ASSERT_FALSE(permit.allows_tick(1150 + 200 * index)) << index;
+}
+
+TEST_F(CaptureGapLimitTest, RejoinPastTheLimitGetsAMutedSeat) {
+  ASSERT_TRUE(join_room("ana", 1));
+  ASSERT_TRUE(send_command(pb::COMMAND_PLAY));
+  for (int count = 0; count < 2 * kMaxCaptureGaps; ++count) {
+    tick += 100;
+    ASSERT_TRUE(send_command(pb::COMMAND_SET_MUTED, "ana", count % 2 == 0));
+  }
+  ASSERT_TRUE(send_command(pb::COMMAND_LEAVE, "ana"));
+  tick += 100;
+  ASSERT_TRUE(join_room("ana", 2));
+  EXPECT_TRUE(record.state().members(0).is_muted());
+  EXPECT_EQ(count_capture_gaps(record.open_takes(0).participants(0)), kMaxCaptureGaps);
+  ASSERT_TRUE(send_command(pb::COMMAND_STOP));
+  EXPECT_TRUE(send_command(pb::COMMAND_SET_MUTED, "ana", false));
 }
 
 }  // namespace

@@ -248,7 +248,7 @@ Status check_singer_limits(const pb::RoomRecord& record, const pb::RoomJoinReque
   }
   if (participant->declarations_size() < kMaxRunsPerParticipant ||
       has_declaration(*participant, request.join().instance_id()))
-    return check_capture_gap_limit(record, request.claims().user_id());
+    return {};
   return make_conflict(fmt::format(
       "a take has at most {} app instances of one singer; join after it", kMaxRunsPerParticipant));
 }
@@ -344,6 +344,7 @@ Result<pb::RoomEvent> decide_join(const pb::RoomRecord& record,
     member->set_is_muted(member->is_muted() || timed_out->is_muted());
     member->set_gain_db(timed_out->gain_db());
   }
+  if (!check_capture_gap_limit(record, claims.user_id())) member->set_is_muted(true);
   member->set_user_id(claims.user_id());
   member->set_name(claims.name());
   member->set_is_name_public(claims.is_name_public());

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kNoticePeriod = 620ms;
 constexpr Duration kMinNoticePeriod = 450ms;
 constexpr Duration kMaxNoticePeriod = 700ms;
+/// Below kMinNoticePeriod by more than a step of the room clock at a change of primary.
+constexpr Duration kExpiredNoticePeriod = 350ms;
 /// An inherited position that is this far ahead is not worth another commit.
 constexpr Duration kMinInheritedNoticePeriod = 200ms;
 /// A mute or removal is announced at most this long after its tick. The rest of the capture skew is
@@ -203,7 +205,8 @@ Future<bool> RoomLog::check_unannounced(const pb::RoomRecord& stored, cluster::R
       stored.state().sequence() < record_.state().sequence() + protocol::kRecentEventCount &&
       find_last_erased_sequence(stored) <= record_.state().sequence();
   if (!can_replay || !has_movable_event(stored)) return make_ready_future(false);
-  inherited_events_ = {stored.state().placement().epoch(), stored.fixed_sequence()};
+  inherited_events_ = {stored.state().placement().epoch(), stored.fixed_sequence(),
+                       find_tick_after(stored, stored.fixed_sequence()).value_or(UINT32_MAX)};
   if (has_writer_resigned(*inherited_events_)) return make_ready_future(true);
   if (has_consented(revision)) return make_ready_future(false);
   const uint32_t own_id = protocol::get_primary_id(*owner_->get_primary_epoch());
@@ -404,6 +407,8 @@ Future<Result<cluster::Revision>> RoomLog::commit_draft(pb::RoomRecord& draft, b
   draft.set_fixed_sequence(std::max(draft.fixed_sequence(), record_.state().sequence()));
   draft.set_commit_latency_ms(commit_estimate_.latency / 1ms);
   unannounced_epoch_ = draft.state().placement().epoch();
+  if (const std::optional<Tick> tick = find_tick_after(draft, draft.fixed_sequence()))
+    report_position_expiry({*unannounced_epoch_, draft.fixed_sequence(), *tick});
   RecordWrite write{.key = key_,
                     .expected_revision = *std::exchange(revision_, std::nullopt),
                     .value = draft.SerializeAsString(),
@@ -428,6 +433,18 @@ Future<Result<cluster::Revision>> RoomLog::commit_draft(pb::RoomRecord& draft, b
     commit_estimate_ = {std::max(commit_estimate_.latency, outcome.latency)};
   }
   co_return outcome.revision;
+}
+
+Detached RoomLog::report_position_expiry(WrittenEvents events) {
+  const std::weak_ptr<RoomLog> log = weak_from_this();
+  const RoomTime expiry_time = get_tick_start(events.tick) - kExpiredNoticePeriod;
+  do {
+    co_await environment_.scheduler.sleep_for(
+        std::max(expiry_time - owner_->get_room_time(), Duration(1ms)));
+    if (log.expired() || owner_ == nullptr || record_.state().sequence() > events.sequence)
+      co_return;
+  } while (owner_->get_room_time() < expiry_time);
+  owner_->send_position_expiry(events.epoch, events.tick);
 }
 
 bool RoomLog::apply_late_resignation(pb::RoomRecord& draft) {

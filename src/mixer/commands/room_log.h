@@ -19,7 +19,7 @@ inline Error make_not_primary_error() {
 /// A primary announces a position only after each standby has consented to that write, or is named
 /// in it as unasked. So a successor that was to be asked can determine which committed events were
 /// never announced, and gives those a new position with the full notice period. So can any
-/// successor to which the writer has resigned.
+/// successor to which the writer has resigned, or has reported that those positions have expired.
 class RoomLog : public std::enable_shared_from_this<RoomLog> {
  public:
   /// Not called after close().
@@ -49,6 +49,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
     virtual void withdraw_consent(const pb::RoomRecord& record, cluster::Revision revision) = 0;
     /// As StandbySync::send_resignation().
     virtual void send_resignation(protocol::Epoch epoch) = 0;
+    /// As StandbySync::send_position_expiry().
+    virtual void send_position_expiry(protocol::Epoch epoch, Tick tick) = 0;
     [[nodiscard]] virtual bool is_listed(const pb::Placement& placement) const = 0;
     /// True if another mixer has taken over, and `placement` leaves it out.
     [[nodiscard]] virtual bool drops_successor(const pb::Placement& placement) const = 0;
@@ -90,9 +92,11 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   void withdraw_consent(cluster::Revision revision) {
     if (consented_revision_ == revision) --consented_revision_;
   }
-  /// The primary of `epoch` announces no event after `sequence`.
-  void record_resignation(protocol::Epoch epoch, uint32_t sequence) {
-    resignation_ = {epoch, sequence};
+  /// The primary of `epoch` announces no write of events after `sequence` whose first position is
+  /// at most `tick`.
+  void record_resignation(protocol::Epoch epoch, uint32_t sequence, Tick tick = UINT32_MAX) {
+    if (std::tie(epoch, tick) >= std::tie(resignation_.epoch, resignation_.tick))
+      resignation_ = {epoch, sequence, tick};
   }
   void close();
 
@@ -119,10 +123,13 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   struct WrittenEvents {
     protocol::Epoch epoch = 0;
     uint32_t sequence = 0;
+    /// Of their first position, or UINT32_MAX.
+    Tick tick = 0;
   };
 
   [[nodiscard]] bool has_writer_resigned(WrittenEvents events) const {
-    return resignation_.epoch == events.epoch && resignation_.sequence <= events.sequence;
+    return resignation_.epoch == events.epoch && resignation_.sequence <= events.sequence &&
+           resignation_.tick >= events.tick;
   }
   [[nodiscard]] bool is_primary() const { return owner_ != nullptr && owner_->get_primary_epoch(); }
   [[nodiscard]] bool is_claimed() const {
@@ -154,6 +161,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   /// For both, `draft` must outlive the call.
   Future<> choose_unasked_standbys(pb::RoomRecord& draft, bool is_rewrite);
   Future<Result<cluster::Revision>> commit_draft(pb::RoomRecord& draft, bool is_rewrite);
+  /// Tells the standbys if `events` are still unannounced when it is too late to announce them.
+  Detached report_position_expiry(WrittenEvents events);
   /// Returns true if that has freed positions of `draft` to move.
   bool apply_late_resignation(pb::RoomRecord& draft);
   Future<Status> commit_and_announce(pb::RoomRecord draft);

@@ -15,11 +15,11 @@ bool QuietState::matches_snapshot(const RoomSnapshot& snapshot) const {
     return seat.join_sequence != 0 && !seat.is_connected();
   };
   if (snapshot.epoch != epoch || snapshot.sequence != sequence || snapshot.is_health_expired ||
-      snapshot.count_lost_mixers() > 0 || !snapshot.is_save_lease_self_renewing ||
-      std::ranges::any_of(snapshot.seats, is_absent))
+      snapshot.count_lost_mixers() > 0 || std::ranges::any_of(snapshot.seats, is_absent))
     return false;
   if (is_primary) {
-    return snapshot.sum_longest_gap_frames() <= longest_gap_frame_sum &&
+    return snapshot.is_save_lease_self_renewing &&
+           snapshot.sum_longest_gap_frames() <= longest_gap_frame_sum &&
            std::ranges::any_of(snapshot.seats, &RoomSnapshot::Seat::has_recent_packet);
   }
   return std::ranges::any_of(snapshot.seats, &RoomSnapshot::Seat::is_connected) &&

@@ -30,13 +30,10 @@ bool RoomController::may_miss_takeover() const {
 
 void RoomController::update_save_fence() {
   const Time now = context_.environment.scheduler.now();
-  if (may_miss_takeover() && snapshot_.is_save_lease_self_renewing) room_.stop_self_renewal();
-  if (!is_primary()) {
-    // A takeover reads the record.
-    if (!may_miss_takeover() && !snapshot_.is_save_lease_self_renewing)
-      room_.start_self_renewal(now);
-    return;
-  }
+  // A standby can lack events when it takes over.
+  if ((may_miss_takeover() || !is_primary()) && snapshot_.is_save_lease_self_renewing)
+    room_.stop_self_renewal();
+  if (!is_primary()) return;
   if (!may_miss_takeover() && snapshot_.is_save_lease_self_renewing) {
     last_renewal_time_ = now;
     return publish_sequence();

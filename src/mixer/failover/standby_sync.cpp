@@ -72,8 +72,9 @@ Future<bool> StandbySync::request_veto(const pb::RoomRecord& record, cluster::Re
   co_return false;
 }
 
-void StandbySync::send_resignation(const pb::RoomState& state, protocol::Epoch epoch) {
-  pb::ResignationRequest request;
+template <typename Request>
+void StandbySync::notify_standbys(const pb::RoomState& state, protocol::Epoch epoch,
+                                  Request request) {
   request.set_room_id(state.room_id());
   request.set_epoch(epoch);
   request.set_sequence(state.sequence());
@@ -81,6 +82,17 @@ void StandbySync::send_resignation(const pb::RoomState& state, protocol::Epoch e
     if (endpoint.id() != own_id_)
       context_.relay.call<pb::Empty>(endpoint.node_id(), request, kSyncTimeout);
   }
+}
+
+void StandbySync::send_resignation(const pb::RoomState& state, protocol::Epoch epoch) {
+  notify_standbys(state, epoch, pb::ResignationRequest());
+}
+
+void StandbySync::send_position_expiry(const pb::RoomState& state, protocol::Epoch epoch,
+                                       Tick tick) {
+  pb::PositionExpiryRequest request;
+  request.set_tick(tick);
+  notify_standbys(state, epoch, std::move(request));
 }
 
 Future<Result<pb::Empty>> StandbySync::call_standby(const pb::MixerEndpoint& endpoint,

@@ -23,6 +23,8 @@ class StandbySync : public std::enable_shared_from_this<StandbySync> {
   Future<bool> probe_standby(const pb::RoomState& state, const pb::MixerEndpoint& endpoint);
   /// Tells the other mixers of `state` that this one announces no later event under `epoch`.
   void send_resignation(const pb::RoomState& state, protocol::Epoch epoch);
+  /// The same, but only for positions up to `tick`.
+  void send_position_expiry(const pb::RoomState& state, protocol::Epoch epoch, Tick tick);
   /// The error with which the standby has just failed to consent, if it has.
   [[nodiscard]] std::optional<ErrorCode> find_consent_error(uint32_t endpoint_id) const;
   /// Does nothing for this mixer's own endpoint.
@@ -35,6 +37,9 @@ class StandbySync : public std::enable_shared_from_this<StandbySync> {
   void clear_standbys() { standbys_.clear(); }
 
  private:
+  template <typename Request>
+  void notify_standbys(const pb::RoomState& state, protocol::Epoch epoch, Request request);
+
   struct Standby {
     uint32_t sequence = 0;
     bool has_refused = false;
