@@ -212,6 +212,21 @@ TEST_F(ClientLinkTest, AShallowQueueThatOverflowsLowersTheBitrate) {
   expect_complete_take();
 }
 
+TEST_F(ClientLinkTest, AFullQueueThatWasTakenForALongerRouteLowersTheBitrate) {
+  constexpr int kSeedCount = 4;
+  double concealed_percent = 0;
+  for (int seed = 1; seed <= kSeedCount; ++seed) {
+    simulate_scenario(
+        {.more =
+             make_event("change_link", 5, "link = 'slow'") +
+             "[links.slow]\ndelay_ms = 15\njitter_ms = 1\nuplink_kbit_s = 92\nqueue_bytes = 1700",
+         .duration_s = 26,
+         .seed = seed});
+    concealed_percent += measure_hearing(0, 1, 15s, 25s).concealed_percent / kSeedCount;
+  }
+  EXPECT_LE(concealed_percent, 5);
+}
+
 TEST_F(ClientLinkTest, TheFullBitrateReturnsWithTheCapacity) {
   simulate_scenario(
       {.more = make_event("change_link", 5, "link = 'slow'\nduration_s = 10") +

@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <openssl/crypto.h>
 
 #include "base/log_handler.h"
 #include "base/text.h"
@@ -27,6 +28,11 @@ thread_local std::string error_message;
 
 // spdlog's default logger belongs to the app, and can block.
 [[gnu::constructor]] void install_log_handler() { set_log_handler(capi::queue_log_message); }
+
+// Clients and uploads go on using OpenSSL during exit(). Only its first initialization takes this.
+[[gnu::constructor]] void disable_openssl_cleanup() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
 
 CuckooResult report_status(const Status& status) {
   if (!status) error_message = status.error().message;

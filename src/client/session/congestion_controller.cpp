@@ -34,6 +34,8 @@ constexpr Duration kRouteChangeMemory = 10s;
 constexpr int kMaxRecentRouteChanges = 3;
 /// A stream to a standby ignores the limit, so the delivered rate may never fall to it.
 constexpr int kMaxIgnoredBackoffs = 6;
+/// Random loss seldom hits every interval for this long.
+constexpr Duration kMinOverflowDuration = 2s;
 
 constexpr double kBackoffFactor = 0.85;
 constexpr double kDrainFactor = 0.5;
@@ -76,8 +78,10 @@ void CongestionController::evaluate_interval(Time now) {
   if (queue_delay <= threshold + 2 * jitter_) {
     standing_count_ = 0;
     backoff_count_ = 0;
-    return increase_rate(now);
+    increase_rate(now);
+    return detect_full_queue(now);
   }
+  if (loss_start_) loss_start_ = intervals_.front();
   if (++standing_count_ == 1) is_limit_tentative_ = !rate_;
   if (standing_count_ == 1 && rate_ && now >= backoff_effect_time_) {
     // The increase has just passed the capacity.
@@ -86,6 +90,21 @@ void CongestionController::evaluate_interval(Time now) {
              intervals_.back().end >= backoff_effect_time_) {
     respond_to_standing_queue(now);
   }
+}
+
+// A full queue that was accepted as a longer route adds no delay. Only its overflow shows it.
+void CongestionController::detect_full_queue(Time now) {
+  if (!loss_start_) return;
+  const Interval& last = intervals_.front();
+  if (!has_steady_loss() ||
+      last.arrival_time - intervals_.back().arrival_time > kMaxMeasurementSpan)
+    loss_start_ = last;
+  const Duration span = last.arrival_time - loss_start_->arrival_time;
+  if (span < kMinOverflowDuration) return;
+  const auto byte_count = static_cast<double>(last.delivered_bytes - loss_start_->delivered_bytes);
+  // One backoff drains such a queue. Further ones would only reduce a link with random loss.
+  loss_start_.reset();
+  back_off(now, kBackoffFactor * byte_count / to_seconds(span), true);
 }
 
 bool CongestionController::has_trend(int sign, size_t step_count) const {
@@ -160,6 +179,7 @@ void CongestionController::accept_longer_route(Time now) {
   if (now - std::exchange(last_route_change_time_, now) > kRouteChangeMemory)
     recent_route_change_count_ = 0;
   ++recent_route_change_count_;
+  loss_start_ = intervals_.front();
   base_delay_ = intervals_.front().min_delay;
   standing_count_ = 0;
   backoff_count_ = 0;

@@ -55,6 +55,7 @@ class CongestionController {
   };
 
   void evaluate_interval(Time now);
+  void detect_full_queue(Time now);
   void respond_to_standing_queue(Time now);
   /// True if the delay has moved in the direction of `sign` in each of the last `step_count` steps.
   [[nodiscard]] bool has_trend(int sign, size_t step_count) const;
@@ -92,6 +93,8 @@ class CongestionController {
   /// A queue that grows very slowly looks like a series of longer routes.
   int recent_route_change_count_ = 0;
   Time last_route_change_time_;
+  /// The last interval without steady loss. Set only while the base delay may include a queue.
+  std::optional<Interval> loss_start_;
   /// Until then the link is known not to carry one copy.
   Time proven_slow_end_ = Time::min();
   /// Packets that arrive before this time were sent before the last backoff.

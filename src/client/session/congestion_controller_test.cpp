@@ -1,5 +1,6 @@
 #include "client/session/congestion_controller.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace cuckoo::session {
@@ -36,6 +37,25 @@ TEST_F(CongestionControllerTest, ABurstOfLossOnALongerRouteKeepsTheBitrate) {
   deliver_packets(700ms, 85ms, 220, 40);
   deliver_packets(1s, 85ms, 246);
   EXPECT_GE(controller.get_rate_limit().value_or(kSingleCopyRate), kSingleCopyRate);
+}
+
+TEST_F(CongestionControllerTest, LastingLossOnALongerRouteCausesOneBackoff) {
+  deliver_packets(2s, 30ms, 246);
+  deliver_packets(3s, 130ms, 220);
+  deliver_packets(1500ms, 130ms, 220, 200);
+  ASSERT_EQ(controller.get_rate_limit(), std::nullopt);
+  deliver_packets(1s, 130ms, 220, 200);
+  const double rate_limit = controller.get_rate_limit().value_or(kSingleCopyRate);
+  EXPECT_LT(rate_limit, 220 * 50);
+  deliver_packets(5s, 130ms, 130, 60);
+  EXPECT_GT(controller.get_rate_limit(), rate_limit);
+}
+
+// Expected failure: without delay, the overflow is taken for random loss.
+TEST_F(CongestionControllerTest, TheOverflowOfAQueueBelow40MsShouldLimitTheRate) {
+  deliver_packets(2s, 30ms, 246);
+  deliver_packets(10s, 65ms, 175, 245);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(controller.get_rate_limit()) << "MISS-73", "MISS-73");
 }
 
 }  // namespace

@@ -939,6 +939,33 @@ TEST_F(SpoolTest, ManyExpiredLogsWithRejectedTokensDoNotDelayLaterLaunches) {
   EXPECT_EQ(spool->get_status().pending_take_count, 0);
 }
 
+TEST_F(SpoolTest, CheckpointsOfTakesPastTheLimitStayWithinIt) {
+  options.max_bytes = 1 << 20;
+  storage.foreign_byte_count = options.max_bytes - (128 << 10);
+  launch_app();
+  uint32_t take_number = 0;
+  const auto measure_disk_bytes_after = [&](uint32_t take_count) {
+    while (take_number < take_count) {
+      take = spool->open_take({kTakeId.room_id, ++take_number}, 99, std::string(200, 't'));
+      capture_frames(100);
+      take->close_take();
+    }
+    size_t max_byte_count = 0;
+    for (int index = 0; index < 200; ++index) {
+      world.run_for(kCheckpointInterval);
+      size_t byte_count = storage.foreign_byte_count;
+      for (const auto& [name, content] : storage.files)
+        byte_count += is_volatile(name) ? 0 : content.size();
+      max_byte_count = std::max(max_byte_count, byte_count);
+    }
+    return max_byte_count;
+  };
+  EXPECT_LE(measure_disk_bytes_after(60), options.max_bytes);
+  // Expected failure: every log needs its checkpoints, to report its loss after a kill.
+  const size_t byte_count = measure_disk_bytes_after(250);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(byte_count, options.max_bytes) << "MISS-76", "MISS-76");
+}
+
 TEST_F(SpoolTest, TheLimitIncludesTheFilesOfOtherApps) {
   options.max_bytes = 1 << 20;
   storage.foreign_byte_count = 700 << 10;

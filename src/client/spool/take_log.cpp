@@ -7,6 +7,8 @@ namespace {
 /// A file of this size ends at its next checkpoint.
 constexpr size_t kFullFileBytes = 48 << 10;
 constexpr size_t kFullVolatileFileBytes = 4 << 10;
+/// The same while no frame fits, so that outdated checkpoints do not fill their reserve.
+constexpr size_t kFullFileBytesAtLimit = 1 << 10;
 constexpr size_t kMaxFrameBytesPerAppend = 256 << 10;
 /// Frames leave this much of the space to checkpoints, without which no file can be removed.
 constexpr size_t kCheckpointReserveBytes = 128 << 10;
@@ -140,7 +142,8 @@ void LogCopy::append_records(const std::deque<PendingFrame>& frames,
     append.position = get_log_position(*checkpoint);
     append.is_final = checkpoint->is_final();
     if (!synced_position_) synced_position_ = append.position;
-    needs_new_file_ = !is_volatile_ && file.byte_count + bytes.size() >= kFullFileBytes;
+    const size_t full_byte_count = has_space() ? kFullFileBytes : kFullFileBytesAtLimit;
+    needs_new_file_ = !is_volatile_ && file.byte_count + bytes.size() >= full_byte_count;
   }
   if (bytes.empty()) return;
 

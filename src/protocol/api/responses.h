@@ -6,8 +6,8 @@
 
 namespace cuckoo::api {
 
-inline const std::string kJsonContentType = "application/json";
-inline const std::string kProtobufContentType = "application/x-protobuf";
+inline constexpr const char* kJsonContentType = "application/json";
+inline constexpr const char* kProtobufContentType = "application/x-protobuf";
 
 http::Response make_json_response(const google::protobuf::Message& body, int status = 200);
 /// Returns binary protobuf if that is the request's Accept header, and otherwise JSON.
