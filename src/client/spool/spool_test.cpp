@@ -966,6 +966,31 @@ TEST_F(SpoolTest, CheckpointsOfTakesPastTheLimitStayWithinIt) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(byte_count, options.max_bytes) << "MISS-76", "MISS-76");
 }
 
+TEST_F(SpoolTest, TheCheckpointsOfATakeWithManyGapsLeaveTheSpaceToItsFrames) {
+  using enum FillingStorage::DiskFault;
+  constexpr size_t kGapCount = 1000;
+  options.max_bytes = 1500 << 10;
+  for (const auto fault : {kNone, kFull, kFailedSync}) {
+    frame_count = 0;
+    stem.clear();
+    declaration.Clear();
+    begin_take();
+    for (size_t index = 0; index < kGapCount; ++index, ++frame_count) {
+      storage.disk_fault = index % 200 >= 100 && index % 200 < 130 ? fault : kNone;
+      capture_frames(5);
+    }
+    storage.reboot_in_order();
+    fail_uploads(ErrorCode::kUnavailable);
+    const size_t file_count = storage.files.size();
+    for (int launch_count = 0; launch_count < 10; ++launch_count) launch_app();
+    EXPECT_LE(storage.files.size(), file_count + 5);
+    fail_uploads(std::nullopt);
+    EXPECT_TRUE(wait_for_uploads().totals.loss);
+    EXPECT_EQ(stem.size(), 5 * kGapCount);
+    EXPECT_TRUE(is_stem_complete());
+  }
+}
+
 TEST_F(SpoolTest, TheLimitIncludesTheFilesOfOtherApps) {
   options.max_bytes = 1 << 20;
   storage.foreign_byte_count = 700 << 10;

@@ -12,6 +12,10 @@ constexpr size_t kFullFileBytesAtLimit = 1 << 10;
 constexpr size_t kMaxFrameBytesPerAppend = 256 << 10;
 /// Frames leave this much of the space to checkpoints, without which no file can be removed.
 constexpr size_t kCheckpointReserveBytes = 128 << 10;
+/// A checkpoint stays for as long as the frames in its file. Above both limits, it gets its own
+/// file.
+constexpr size_t kMaxInlineCheckpointBytes = 1 << 10;
+constexpr size_t kMaxInlineCheckpointBacklog = 100;
 
 Stamp get_next_stamp(Stamp stamp) { return {stamp.segment, stamp.frame_index + 1}; }
 
@@ -71,6 +75,8 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
     bool is_final = false;
   };
 
+  void write_records(const std::deque<PendingFrame>& frames, const pb::SpoolCheckpoint* checkpoint,
+                     bool requires_sync);
   void finish_append(const Append& append, const Status& status);
   void handle_failure(const Status& status);
   void prepare_next_file();
@@ -105,6 +111,19 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
 
 void LogCopy::append_records(const std::deque<PendingFrame>& frames,
                              const pb::SpoolCheckpoint* checkpoint) {
+  const bool is_separate = checkpoint != nullptr && !is_volatile_ &&
+                           frames.size() > kMaxInlineCheckpointBacklog &&
+                           checkpoint->ByteSizeLong() > kMaxInlineCheckpointBytes;
+  if (is_separate) {
+    write_records(frames, nullptr, true);
+    needs_new_file_ |= files_.back().byte_count > 0;
+  }
+  write_records(frames, checkpoint, checkpoint != nullptr);
+  needs_new_file_ |= is_separate;
+}
+
+void LogCopy::write_records(const std::deque<PendingFrame>& frames,
+                            const pb::SpoolCheckpoint* checkpoint, bool requires_sync) {
   if (files_.empty()) create_marker();
   if (std::exchange(needs_new_file_, false)) files_.push_back({.index = next_index_++});
   LogFile& file = files_.back();
@@ -145,13 +164,13 @@ void LogCopy::append_records(const std::deque<PendingFrame>& frames,
     const size_t full_byte_count = has_space() ? kFullFileBytes : kFullFileBytesAtLimit;
     needs_new_file_ = !is_volatile_ && file.byte_count + bytes.size() >= full_byte_count;
   }
-  if (bytes.empty()) return;
+  if (bytes.empty() && (!requires_sync || file.byte_count == 0)) return;
 
   file.byte_count += bytes.size();
   space_.used_bytes += bytes.size();
   space_.storage
       .append_to_file(format_file_name(id_, file.index, is_volatile_), std::move(bytes),
-                      checkpoint != nullptr)
+                      requires_sync)
       .then([weak_copy = weak_from_this(), append](const Status& status) {
         if (const auto copy = weak_copy.lock()) copy->finish_append(append, status);
       });
