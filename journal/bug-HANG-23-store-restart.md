@@ -17,8 +17,9 @@ The restarted store now also skips an unregistered peer that has not answered it
 from the last report. The simulated runs now take up to 14.35 s, and the script 14.4 s (one run). The time for which the restarted process is down comes on top, and the limit of 5 minutes still has the leader's delay.
 `Trust.RestartJustAfterAStoresDeathMakesTakesUnavailableForUnder15Seconds` fails without the fix.
 
-**Also open.** That tester saw a store become absent only 23 s after its death (S11), because a restarted leader assumes just 4.5 s of earlier silence (`Placement.KnownIssueRestartOfTheLeaderPostponesADeadStoresAbsence`).
-Having the peers report the silence was not tried.
+**A restarted leader (fixed).** That tester saw a store become absent only 23 s after its death (S11), because a restarted leader assumed just 4.5 s of earlier silence. Under a leader in a crash loop it never did.
+Reports now have each silent peer's duration of silence, and a new leader starts from the shortest (`Placement.DeadStoreBecomesAbsentWhileTheLeaderKeepsRestarting`). A restart before the dead store's lease has expired still
+costs up to 5 s, and each restart begins `lost_timeout_s` again, which writes a replica off and so must not rest on another store's word.
 
 **Tests.** `Trust.KnownIssueRestartBesideADeadStoreMakesTakesUnavailable` is the expected failure, and
 `RestartWithAPeerGoneForGoodWaitsUntilItIsAbsentOrWithoutMixersUntilItIsLost` checks both limits.

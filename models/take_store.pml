@@ -32,6 +32,7 @@
 // pass: -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH
 // pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_POWER_LOSS -DHAS_DELETION
 // pass: -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_DELETION -DHAS_ETCD_LOSS
+// pass: -DCHUNK_COUNT=1 -DHAS_PARTIAL_DELETION
 // pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_MARK_KEEPER -DHAS_NO_EXEMPTION
 // pass: -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_DELETION -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DHAS_MARK_KEEPER -DHAS_NO_EXEMPTION
 // pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DWRITE_OFF_CANDIDATES=1 -l
@@ -47,6 +48,7 @@
 // fail "covers_saved": -DCHECKS_ONLY_CHUNKS -DHAS_DISK_FAULT -DONLY_ETCD_REVEALS_ROLLBACK
 // fail "is_finished": -DCHUNK_COUNT=1 -DNEVER_REVISES
 // fail "is_monotonic": -DCHUNK_COUNT=1 -DREAD_SKIPS_WRITE_BACK
+// fail "is_monotonic": -DCHUNK_COUNT=0 -DHAS_PARTIAL_DELETION -DREAD_SKIPS_DELETIONS
 // fail "is_immutable": -DSEALER_COUNT=2 -DDELETES_KEY_UNCONDITIONALLY
 // fail "covers_saved": -DCHECKS_ONLY_CHUNKS -DHAS_DISK_FAULT -DHAS_UPLOADS -DIGNORES_RECORDED_MARKS
 // fail "is_monotonic": -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_DELETION -DIGNORES_RECORDED_MARKS
@@ -577,8 +579,19 @@ commit:
   od
 }
 
+#ifdef HAS_PARTIAL_DELETION
+#define READS_NEW_DELETIONS true
+#else
+#define READS_NEW_DELETIONS false
+#endif
+#ifdef READ_SKIPS_DELETIONS
+#define IS_WRITTEN_BACK(state) ((state) != DELETED)
+#else
+#define IS_WRITTEN_BACK(state) true
+#endif
+
 #define IS_READ_NEWS(state) \
-  (!are_faults_over && (state) > last_read_state && (state) != DELETED || \
+  (!are_faults_over && (state) > last_read_state && ((state) != DELETED || READS_NEW_DELETIONS) || \
    (state) < last_read_state && !SKIPS_ORDER_CHECKS)
 
 inline read_take(mask) {
@@ -591,7 +604,7 @@ inline read_take(mask) {
 #endif
 #ifndef READ_SKIPS_WRITE_BACK
   for (loop_index : 0 .. 2) {
-    APPLY_STATE(loop_index, (HAS(mask, loop_index) -> merged_state : OPEN))
+    APPLY_STATE(loop_index, (HAS(mask, loop_index) && IS_WRITTEN_BACK(merged_state) -> merged_state : OPEN))
   }
 #endif
   skip
@@ -668,6 +681,14 @@ active proctype run_clients_and_faults() {
        recorded_state = (target == 0 -> recorded_state : DELETED);
        APPLY_STATE((target + 1) % 3, DELETED);
        APPLY_STATE((target + 2) % 3, DELETED)
+     }
+#endif
+#ifdef HAS_PARTIAL_DELETION
+  // A deletion with an unknown outcome. Without a disk fault, it reaches all replicas in the end.
+  :: atomic {
+       is_seal_confirmed && !is_deletion_confirmed && !are_faults_over ->
+       is_deletion_confirmed = true;
+       APPLY_STATE(0, DELETED)
      }
 #endif
 #ifdef HAS_DISK_FAULT

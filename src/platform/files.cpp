@@ -83,7 +83,7 @@ std::filesystem::path get_state_directory() {
     const char* value = std::getenv(name);
     return std::filesystem::path(value != nullptr ? value : "");
   };
-  const std::filesystem::path state_home = read_variable("XDG_STATE_HOME");
+  std::filesystem::path state_home = read_variable("XDG_STATE_HOME");
   if (state_home.is_absolute()) return state_home;
   std::filesystem::path home = read_variable("HOME");
   const passwd* account = home.empty() ? getpwuid(getuid()) : nullptr;

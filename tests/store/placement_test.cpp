@@ -227,15 +227,16 @@ TEST(Placement, RestartUnderAnUnconfirmedMapBlocksNoTakeWithTwoReplicas) {
   EXPECT_TRUE(cluster.verify_takes(take_ids));
 }
 
-TEST(Placement, KnownIssueRestartOfTheLeaderPostponesADeadStoresAbsence) {
+TEST(Placement, DeadStoreBecomesAbsentWhileTheLeaderKeepsRestarting) {
   StoreCluster cluster;
   cluster.kill_store(2);
-  cluster.run_for(12s);
-  cluster.start_store(0);
-  cluster.run_for(6s);
-  const bool is_listed_as_present = is_present(cluster.get_map()->stores(2));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_listed_as_present) << "HANG-23", "HANG-23");
-  cluster.run_for(6s);
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    cluster.run_for(6s);
+    cluster.start_store(0);
+  }
+  cluster.run_for(1500ms);
+  EXPECT_TRUE(is_present(cluster.get_map()->stores(2)));
+  cluster.run_for(4500ms);
   EXPECT_FALSE(is_present(cluster.get_map()->stores(2)));
 }
 

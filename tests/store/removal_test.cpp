@@ -259,6 +259,31 @@ TEST(Removal, ChangeThatReachesOneReplicaHasAnUnknownOutcome) {
   EXPECT_TRUE(cluster.wait_for(client.delete_take(take_id)).has_error(ErrorCode::kUnknownOutcome));
 }
 
+TEST(Removal, ChangeOnOneReplicaStaysOnceAReadHasShownIt) {
+  for (const bool is_deletion : {true, false}) {
+    StoreCluster cluster;
+    simulator::Network& network = cluster.simulation.network;
+    StoreClient& client = cluster.get_client();
+    const TakeId take_id = cluster.record_takes(1)[0];
+    cluster.run_for(1s);
+    network.add_partition({"store-0"}, {"store-1", "store-2"});
+    for (const size_t index : {1, 2}) cluster.stores[index].disk.set_full(true);
+    ASSERT_TRUE(is_deletion ? !cluster.wait_for(client.delete_take(take_id))
+                            : !cluster.wait_for(client.erase_user("user-1")));
+    for (const size_t index : {1, 2}) cluster.stores[index].disk.set_full(false);
+    const auto is_change_visible = [&] {
+      const Result<pb::Manifest> manifest = cluster.wait_for(client.get_manifest(take_id));
+      return is_deletion ? manifest.has_error(ErrorCode::kNotFound)
+                         : manifest && manifest->stems_size() == 1;
+    };
+    const auto partition = network.add_partition({"client"}, {"store-2"});
+    ASSERT_TRUE(is_change_visible());
+    cluster.kill_store(0);
+    network.heal_partition(partition);
+    EXPECT_TRUE(is_change_visible()) << "is_deletion " << is_deletion;
+  }
+}
+
 TEST(Removal, RetentionDeletesOnlyExpiredTakes) {
   StoreCluster cluster(3, 1, {.retention = 60s});
   const TakeId old_id = cluster.record_takes(1)[0];

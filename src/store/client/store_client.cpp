@@ -29,7 +29,10 @@ class QuorumStoreClient final : public StoreClient {
   Future<Result<bool>> is_take_deleted(TakeId take_id) override {
     const Result<QuorumState> current = co_await catalog_.read_state(take_id);
     if (!current) co_return current.error();
-    co_return current->state.is_deleted();
+    if (!current->state.is_deleted()) co_return false;
+    const Status status = co_await catalog_.confirm_state(*current);
+    if (!status) co_return status.error();
+    co_return true;
   }
 
   Future<Result<bool>> is_take_open(TakeId take_id) override {
@@ -107,12 +110,12 @@ class QuorumStoreClient final : public StoreClient {
                                              std::string user_hash = "") {
     const Result<QuorumState> current = co_await catalog_.read_state(take_id);
     if (!current) co_return current.error();
+    const Status status = co_await catalog_.confirm_state(*current);
+    if (!status) co_return status.error();
     const bool lacks_user =
         !user_hash.empty() &&
         std::ranges::count(current->state.users(), user_hash, &pb::TakeState::User::user_hash) == 0;
     if (!is_readable(current->state) || lacks_user) co_return make_no_take_error(take_id);
-    const Status status = co_await catalog_.confirm_revision(*current);
-    if (!status) co_return status.error();
     *request.mutable_state() = current->state;
     Error error;
     for (const std::string& address : current->addresses) {

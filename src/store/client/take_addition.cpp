@@ -52,10 +52,14 @@ std::vector<pb::Chunk> encode_addition(const TakeAddition& addition) {
 Future<Status> check_addition_allowed(TakeCatalog& catalog, TakeId take_id, MemberId member_id) {
   const Result<QuorumState> current = co_await catalog.read_state(take_id);
   if (!current) co_return current.error();
+  if (!current->state.is_deleted() &&
+      std::ranges::count(get_erased_members(current->state), member_id) == 0)
+    co_return Status();
+  const Status status = co_await catalog.confirm_state(*current);
+  if (!status) co_return status;
   if (current->state.is_deleted()) {
     co_return Error{ErrorCode::kNotFound, "take " + format_take_id(take_id) + " is deleted"};
   }
-  if (std::ranges::count(get_erased_members(current->state), member_id) == 0) co_return Status();
   co_return Error{ErrorCode::kPermissionDenied, fmt::format("member {} is erased from take {}",
                                                             member_id, format_take_id(take_id))};
 }

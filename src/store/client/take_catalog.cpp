@@ -59,7 +59,7 @@ Future<Result<QuorumState>> query_state(const QuorumCaller& caller, TakeId take_
     }
     for (; checked_count < answers.size(); ++checked_count) {
       const auto& [index, response] = answers[checked_count];
-      if (response.state().manifest_id() == result.state.manifest_id())
+      if (get_visible_version(response.state()) == get_visible_version(result.state))
         receipt->add_acknowledgement({map.stores(index), response.write_mark()});
     }
     if (!had_quorum) quorum.resolve(result);
@@ -166,8 +166,9 @@ Future<Status> TakeCatalog::write_state(const pb::TakeState& state) {
   });
 }
 
-Future<Status> TakeCatalog::confirm_revision(const QuorumState& current) {
-  const uint64_t manifest_id = current.state.manifest_id();
+Future<Status> TakeCatalog::confirm_state(const QuorumState& current) {
+  if (is_open(current.state)) co_return Status();
+  const VisibleVersion version = get_visible_version(current.state);
   Result<WriteReceipt::Pointer> receipt = current.receipt;
   if (current.receipt->get_acknowledgements().size() < kWriteQuorum) {
     auto write = retry_quorum_call<WriteReceipt::Pointer>(
@@ -177,7 +178,7 @@ Future<Status> TakeCatalog::confirm_revision(const QuorumState& current) {
     receipt = co_await write;
     if (!receipt) co_return receipt.error();
   }
-  co_await witness_.confirm_revision(manifest_id, *receipt);
+  co_await witness_.confirm_state(version, *receipt);
   co_return Status();
 }
 

@@ -17,7 +17,8 @@ struct QuorumState {
   pb::TakeState state;
   /// The take's holders, starting with those that answered fastest.
   std::vector<std::string> addresses;
-  /// The holders that have state.manifest_id(). Those that answer after the quorum are still added.
+  /// The holders that have the revision, erasures and deletion of `state`. Those that answer after
+  /// the quorum are still added.
   WriteReceipt::Pointer receipt;
   /// A replica stores the take as open. An unknown take has an open `state` too.
   bool has_open_replica = false;
@@ -39,9 +40,9 @@ class TakeCatalog {
   Future<Result<QuorumState>> read_state(TakeId take_id);
   /// Succeeds once two replicas have merged `state`, and WriteWitness has confirmed that.
   Future<Status> write_state(const pb::TakeState& state);
-  /// Makes sure that no later read misses the revision of `current`. That needs no commit: etcd has
-  /// either the revision's decision or its write marks.
-  Future<Status> confirm_revision(const QuorumState& current);
+  /// Makes sure that no later read misses the revision, erasures or deletion of `current`. Works
+  /// without etcd.
+  Future<Status> confirm_state(const QuorumState& current);
   /// Like write_state(), for all of `request`'s chunks, which are of one take. Fails with
   /// kRateLimited if they exceed the member's quota.
   Future<Status> append_chunks(pb::AppendRequest request);

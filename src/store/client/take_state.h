@@ -2,6 +2,7 @@
 
 #include <span>
 #include <string>
+#include <tuple>
 
 #include "base/ids.h"
 #include "store/client/replica.pb.h"
@@ -27,6 +28,13 @@ inline bool is_open(const pb::TakeState& state) {
 inline uint32_t get_revision(const pb::TakeState& state) { return std::max(state.revision(), 1U); }
 inline std::span<const MemberId> get_erased_members(const pb::TakeState& state) {
   return {state.erased_member_ids().data(), static_cast<size_t>(state.erased_member_ids_size())};
+}
+
+/// Equal for a state and a later one unless readers see a difference.
+using VisibleVersion = std::tuple<TakeId, uint64_t, int, bool>;
+inline VisibleVersion get_visible_version(const pb::TakeState& state) {
+  return {to_take_id(state.take()), state.manifest_id(), state.erased_member_ids_size(),
+          state.is_deleted()};
 }
 
 /// Returns the earliest state that is at or past both. Commutative, associative and idempotent.

@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kShowMarkInterval = 1s;
 constexpr Duration kShowMarkDuration = 1min;
-constexpr size_t kMaxConfirmedManifestIds = 4096;
+constexpr size_t kMaxConfirmedVersions = 4096;
 
 }  // namespace
 
@@ -38,13 +38,13 @@ Future<Status> WriteWitness::confirm_write(Future<Result<WriteReceipt::Pointer>>
                   "two replicas have the write, but neither the third nor etcd has confirmed it"};
 }
 
-Future<> WriteWitness::confirm_revision(uint64_t manifest_id, WriteReceipt::Pointer receipt) {
-  if (!mark_copier_.has_keepers() || confirmed_manifest_ids_.contains(manifest_id)) co_return {};
+Future<> WriteWitness::confirm_state(VisibleVersion version, WriteReceipt::Pointer receipt) {
+  if (!mark_copier_.has_keepers() || confirmed_versions_.contains(version)) co_return {};
   co_await receipt->wait_for_third_replica(environment_.scheduler);
   if (receipt->has_all_replicas()) co_return {};
   co_await receipt->copy_marks_to_keepers(mark_copier_);
-  if (confirmed_manifest_ids_.size() == kMaxConfirmedManifestIds) confirmed_manifest_ids_.clear();
-  confirmed_manifest_ids_.insert(manifest_id);
+  if (confirmed_versions_.size() == kMaxConfirmedVersions) confirmed_versions_.clear();
+  confirmed_versions_.insert(version);
   co_return {};
 }
 

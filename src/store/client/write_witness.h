@@ -3,6 +3,7 @@
 #include <set>
 
 #include "store/client/mark_recorder.h"
+#include "store/client/take_state.h"
 #include "store/client/write_receipt.h"
 
 namespace cuckoo::store {
@@ -18,9 +19,9 @@ class WriteWitness {
   /// of two. That counts only within kAppendTimeout, after which a restarted store reads those
   /// marks.
   Future<Status> confirm_write(Future<Result<WriteReceipt::Pointer>> write);
-  /// Call it before a read returns a revision, which the replicas of `receipt` have. If they are
-  /// only two, the sealer may not have copied their marks to a keeper yet, so this does.
-  Future<> confirm_revision(uint64_t manifest_id, WriteReceipt::Pointer receipt);
+  /// Call it before a read shows `version`, which the replicas of `receipt` have. If they are
+  /// only two, the writer may not have copied their marks to a keeper yet, so this does.
+  Future<> confirm_state(VisibleVersion version, WriteReceipt::Pointer receipt);
 
  private:
   struct ShownMark {
@@ -36,8 +37,8 @@ class WriteWitness {
   std::map<std::string, ShownMark> marks_;
   MarkRecorder mark_recorder_{environment_};
   MarkCopier mark_copier_{environment_, placement_};
-  /// Of recent revisions for which confirm_revision() has copied marks.
-  std::set<uint64_t> confirmed_manifest_ids_;
+  /// Recent ones for which confirm_state() has copied marks.
+  std::set<VisibleVersion> confirmed_versions_;
 };
 
 }  // namespace cuckoo::store

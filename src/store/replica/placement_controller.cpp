@@ -189,6 +189,18 @@ std::optional<bool> PlacementController::check_reachability(
   return 2 * reached_count >= voter_count;
 }
 
+Duration PlacementController::estimate_silence(const pb::PlacedStore& store,
+                                               const PlacementSnapshot& snapshot) const {
+  std::optional<uint64_t> silence_ms;
+  for (const auto& [node_id, report] : snapshot.reports) {
+    const auto entry = report.silence_durations_ms().find(store.address());
+    if (entry != report.silence_durations_ms().end() && directory_.find_node(node_id) != nullptr)
+      silence_ms = std::min(silence_ms.value_or(UINT64_MAX), entry->second);
+  }
+  return std::max<Duration>(std::chrono::milliseconds(silence_ms.value_or(0)),
+                            kMinUnregisteredSilence);
+}
+
 bool PlacementController::observe_reports(const PlacementSnapshot& snapshot) {
   const Time now = environment_.scheduler.now();
   if (now > std::exchange(last_observation_time_, now) + kMaxObservationGap) observations_.clear();
@@ -198,7 +210,7 @@ bool PlacementController::observe_reports(const PlacementSnapshot& snapshot) {
     // A dead leader has been silent since before its successor first looked.
     if (directory_.is_connected() && directory_.find_node(node_id) == nullptr) {
       current.healthy_time = synchronizer_.find_last_answer_time(report.store())
-                                 .value_or(now - kMinUnregisteredSilence);
+                                 .value_or(now - estimate_silence(report.store(), snapshot));
     }
     Observation& known = observations_.try_emplace(node_id, current).first->second;
     if (known.disk_id == current.disk_id && known.generation == current.generation) continue;

@@ -30,6 +30,9 @@ class PlacementController {
   Detached control_placement();
   /// Returns whether this store leads.
   bool update_leadership();
+  /// Returns the shortest silence that running stores report for `store`, which is unregistered.
+  [[nodiscard]] Duration estimate_silence(const pb::PlacedStore& store,
+                                          const PlacementSnapshot& snapshot) const;
   /// Returns true if a store was seen for the first time.
   bool observe_reports(const PlacementSnapshot& snapshot);
   /// While most disks are stalled, restarts the absence timeout of each store that is still

@@ -160,9 +160,15 @@ Future<Status> Reporter::update_report() {
   report.set_repaired_bytes(repairer_.get_copied_bytes());
   const std::set<std::string>& addresses = replica_.get_unresponsive_addresses();
   report.mutable_unresponsive_addresses()->Assign(addresses.begin(), addresses.end());
+  report.clear_silence_durations_ms();
   if (const MapPointer& map = replica_.get_placement().get_map()) {
     for (const pb::PlacedStore& store : map->stores()) {
-      if (store.joining_version() != 0 && !synchronizer_.find_last_answer_time(store)) {
+      const std::optional<Time> answer_time = synchronizer_.find_last_answer_time(store);
+      if (answer_time && addresses.contains(store.address())) {
+        (*report.mutable_silence_durations_ms())[store.address()] =
+            (replica_.environment.scheduler.now() - *answer_time) / 1ms;
+      }
+      if (store.joining_version() != 0 && !answer_time) {
         report.add_unresponsive_addresses(store.address());
       }
     }

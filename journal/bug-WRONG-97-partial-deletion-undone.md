@@ -1,0 +1,13 @@
+# WRONG-97: a take returned after a read had shown it as deleted
+
+**Found by.** An independent tester, by reading the code. A tester of the coordinator's fixes reproduced it on real processes.
+
+**Symptom.** A deletion or erasure with an unknown outcome reached one replica. A read showed it, and after that store's death the next read had the take or the user again (S9).
+
+**Cause.** A read copied a state that only one replica had to a second only if its manifest differed.
+
+**Fix.** It also does so for a deletion or an erasure, before it answers or refuses an upload.
+
+**Cost.** Such a read waits for a sync, and gets 503 if no second replica can write.
+
+**Tests.** `Removal.ChangeOnOneReplicaStaysOnceAReadHasShownIt` fails without the fix. `models/take_store.pml` fails with `HAS_PARTIAL_DELETION` and `READ_SKIPS_DELETIONS`.
