@@ -22,7 +22,8 @@ change the placements and clocks but not the members and faults. Seeds 1867, 200
 - If a drain moves the room to a mixer that the offline member has never reached, the handshake makes the gap 400 to
   420 ms (seeds 20005524 and 40005517, 3 and 4 of 8 runs). Ranking known standbys first should fix it, and was not built.
 - Seed 20829454 still had 305 ms in 1 of 8 runs, which was not traced.
-- An election of etcd fences a mixer that has lost two of three peers, for a gap of 1.4 s (seed 42002835, 4 of 8 runs).
+- An election of etcd fences a mixer that has lost two of three peers, for a gap of 1.4 s (seed 42002835, 4 of 8 runs). The fence used to last 2 s longer than the isolation, and now ends once the
+  primary has read its own claim. That fixes seed 51002200, but with other timings its faults still fail 10 of 16 runs, against 11.
 - A member who has lost its seat waited up to 2,459 ms for a mix, most of it the backoff of its rejoin. While no coordinator answers, that backoff
   now ends at 0.5 s, which leaves 723 ms. Such a device tries four times as often, also after an outage of the whole cluster. Even 0.25 s left 378 ms.
   `SlowExpectedFailureTest.Miss9MemberWhoReturnsWithoutASeat` shows that.

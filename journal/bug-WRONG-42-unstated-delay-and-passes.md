@@ -60,6 +60,8 @@ of 24.
   knew which frames were late, and its last message can always be lost. A quiet room's counters were read once a second and sent once a second, which lost up to 2 s.
   They are now sent every 250 ms, and a new longest gap is read within 250 ms, so a crash loses 1.25 s of counts and 0.5 s of that gap
   (`TakeLinksTest.FiguresHaveAGapThatEndsHalfASecondBeforeACrash`). That costs up to three more requests a second to each peer. Expected failure: `TakeLinksTest.FiguresOmitAGapJustBeforeACrash`.
-- The violations on several hosts cannot be repeated on one machine, and have no test. Those of `alignment` were all in one shard,
-  whose load generator was up to 637 ms late. A false violation has been fixed since ([WRONG-66](bug-WRONG-66-alignment-in-reference-run.md)),
-  but it is too rare to explain them.
+- On several hosts, all violations of `alignment` were in one shard, whose mixes had shrunk to 32 bytes. A simulated quartet behind a downlink of 50 kbit/s repeats them: 9,935 in 10,281 cases,
+  and 5 of `mix_complete` for noise in an empty seat's band. The markers do not survive that bitrate, but voices do: such a mix matches the sum of its voices at no offset, by 12 to 15 dB with both engines
+  (`MixEngineTest.SmallestMixStaysAligned`). The checker needs coarser markers for those mixes. Expected failure: `SlowExpectedFailureTest.Wrong42MarkersInMixesOfAReducedBitrate`.
+- That shard's load generator was up to 637 ms late, more than a seek's notice period, which seemed to explain its violations of `seek_position`. But in three network namespaces, ten pauses of
+  one shard for 0.7, 0.8 or 1.2 s gave none in 1,221 cases. The few violations of `mix_complete` in runs with taps are not traced either.

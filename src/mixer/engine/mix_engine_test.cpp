@@ -53,6 +53,17 @@ TEST_P(MixEngineTest, OutputSizeLimitReducesOnlyThatMembersMix) {
   }
 }
 
+TEST_P(MixEngineTest, SmallestMixStaysAligned) {
+  for (const size_t size : {2, 4}) {
+    TestRoom room(GetParam(), synthesize_voices(size));
+    room.get_member(0).output_size_limit = 32;
+    room.mix_until(kTestFrames);
+    std::cout << size << " members: " << room.measure_snr_db(0) << " dB\n";
+    // An uncorrelated signal of the same level has -3 dB.
+    EXPECT_GT(room.measure_snr_db(0), 2) << size;
+  }
+}
+
 TEST_P(MixEngineTest, SoleMemberHearsSilence) {
   TestRoom room(GetParam(), synthesize_voices(1));
   EXPECT_EQ(room.mix_until(10).mixed_mask, 1);

@@ -572,10 +572,14 @@ Future<Status> RoomController::check_replacement() {
       cluster::get_room_key(get_state().room_id()));
   if (!entry) co_return entry.error();
   pb::RoomRecord stored;
+  if (is_removed_ || !stored.ParseFromString(entry->value)) co_return Status();
   // A record that is gone may have been closed by a later primary.
-  if (!is_removed_ && (entry->revision == 0 || (stored.ParseFromString(entry->value) &&
-                                                stored.state().placement().epoch() > epoch_)))
+  if (entry->revision == 0 || stored.state().placement().epoch() > epoch_) {
     reload_record();
+  } else if (stored.state().placement().epoch() == epoch_ &&
+             std::exchange(remaining_fence_time_, {}) > Duration()) {
+    room_.set_fenced(false);
+  }
   co_return Status();
 }
 
