@@ -158,6 +158,30 @@ TEST(Removal, QuarantinedFilesThatMayHoldTheLastCopyAreKeptAndReported) {
             std::vector<std::string>{"store-0"});
 }
 
+TEST(Removal, QuarantinedFilesAreKeptIfNoPeerHasAnIntactCopyOfAnUnsealedChunk) {
+  for (const bool is_sealed_first : {false, true}) {
+    StoreCluster cluster;
+    cluster.run_for(1min);
+    cluster.kill_store(2);
+    const TakeId take_id = cluster.draw_take_id();
+    cluster.append_range(take_id, 0, 20);
+    ASSERT_TRUE(cluster.wait_until_saved());
+    ASSERT_TRUE(cluster.stores[1].disk.truncate_blobs(1));
+    // The seal then lists the chunk as lost.
+    if (is_sealed_first) {
+      ASSERT_TRUE(cluster.stores[0].disk.truncate_blobs(1));
+    }
+    cluster.run_for(6s);
+    cluster.start_store(2);
+    if (is_sealed_first) cluster.wait_for(cluster.start_seal(make_description(take_id, 20)));
+    cluster.stores[0].disk.quarantine_contents();
+    cluster.run_for(30s);
+    cluster.start_store(0);
+    cluster.run_for(30s);
+    EXPECT_TRUE(cluster.stores[0].disk.has_quarantined_files()) << is_sealed_first;
+  }
+}
+
 TEST(Removal, RestartOfAPeerKeepsQuarantinedFilesOnlyIfThatPeerWasDamaged) {
   for (const bool is_peer_damaged : {false, true}) {
     StoreCluster cluster;

@@ -258,6 +258,7 @@ Future<Status> Repairer::pull_take(TakeId take_id, std::string address) {
     // A chunk that is corrupt at the source may be saved, so the other holders must be asked.
     const auto lost_keys =
         co_await copy_blobs(take_id, missing->keys, replica_.environment.scheduler.now());
+    if (lost_keys && !lost_keys->empty()) replica_.keep_quarantined_files();
     co_return lost_keys ? Status() : lost_keys.error();
   };
   co_return co_await run_exclusively(take_id, copy_missing_blobs);
@@ -265,13 +266,19 @@ Future<Status> Repairer::pull_take(TakeId take_id, std::string address) {
 
 Future<Result<Repairer::Inventory>> Repairer::read_inventory(TakeId take_id) {
   Inventory inventory;
+  const bool has_quarantined_files = replica_.get_disk_state().has_quarantined_files;
+  bool has_lost_chunks = false;
   const auto read_keys = [&](DiskReader& reader) {
     inventory.state = read_state(reader, take_id);
     inventory.stored_keys = list_blobs(reader, take_id);
     inventory.needed_keys = is_open(inventory.state) ? inventory.stored_keys
                                                      : list_needed_blobs(reader, inventory.state);
+    if (!has_quarantined_files) return;
+    const std::optional<SealedTake> sealed = read_sealed_take(reader, inventory.state);
+    has_lost_chunks = sealed && !sealed->lost_keys.empty();
   };
   const Status status = co_await replica_.run_read(read_keys);
+  if (has_lost_chunks) replica_.keep_quarantined_files();
   co_return make_response(status, std::move(inventory));
 }
 

@@ -60,7 +60,11 @@ class Replica {
   [[nodiscard]] bool is_slow() const;
   [[nodiscard]] DiskState get_disk_state() const { return chunk_store_.get_state(); }
   void delete_quarantined_files(uint64_t quarantine_id) {
-    chunk_store_.delete_quarantined_files(quarantine_id);
+    if (!identity_->keeps_quarantined_files()) chunk_store_.delete_quarantined_files(quarantine_id);
+  }
+  /// Disables delete_quarantined_files() until the next quarantine.
+  void keep_quarantined_files() {
+    if (is_metadata_current_) identity_->set_keeps_quarantined_files(true);
   }
   /// Stores it in the disk's identity, which the next quarantine discards.
   void record_quarantine(pb::Quarantine quarantine) {
