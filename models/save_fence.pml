@@ -10,6 +10,7 @@
 //   saves_without_etcd     Without a mute, it gets a lease from the three stores alone.
 //
 // pass: -E
+// pass: -E -DPLACES_AGAIN
 //
 // Planted faults:
 // fail "saves_no_muted_frame": -E -DKEEPS_STANDBY
@@ -17,6 +18,7 @@
 // fail "saves_no_muted_frame": -E -DENDS_FENCE_WITHOUT_READ
 // fail "saves_no_muted_frame": -E -DSAVE_QUORUM=2
 // fail "saves_no_muted_frame": -E -DMUTE_QUORUM=1
+// fail "saves_no_muted_frame": -E -DPLACES_AGAIN -DSECOND_STANDBY_VOTES=1
 // fail "saves_without_etcd": -E -DSAVE_QUORUM=4
 
 #define STORES 7
@@ -25,6 +27,9 @@
 // Neither counts the mixer that asks.
 #ifndef SAVE_QUORUM
 #define SAVE_QUORUM 3
+#endif
+#ifndef SECOND_STANDBY_VOTES
+#define SECOND_STANDBY_VOTES 0
 #endif
 #ifndef MUTE_QUORUM
 #define MUTE_QUORUM 2
@@ -48,13 +53,17 @@ bool knows_mute;
 #else
 // The reply of an informed voter can come last.
 #define HAS_LEASE ((reaches_etcd && knows_mute == is_mute_committed) || \
-                   COUNT(reached_voters & ~informed_voters) >= SAVE_QUORUM)
+                   COUNT(reached_voters & ~informed_voters) + SECOND_STANDBY_VOTES >= SAVE_QUORUM)
 #endif
 
 active proctype Room() {
   byte voter;
   select(reached_voters : 0 .. 15);
   select(successor_voters : 0 .. 15);
+#ifdef PLACES_AGAIN
+  // The successor is none of the former mixers.
+  successor_voters = successor_voters & STORES;
+#endif
   do
   :: !is_mute_committed && COUNT(successor_voters) >= MUTE_QUORUM ->
      is_mute_committed = true;

@@ -409,8 +409,9 @@ void RoomController::on_record_changed(const pb::Placement& previous_placement) 
   publish_sequence();
   sync_standbys();
   for (const pb::MixerEndpoint& endpoint : previous_placement.mixers()) {
-    if (!has_endpoint(placement, endpoint.id()))
-      standby_sync_->send_sync(endpoint, make_sync_request());
+    if (has_endpoint(placement, endpoint.id())) continue;
+    standby_sync_->send_sync(endpoint, make_sync_request());
+    confirm_mixer_dropped(endpoint);
   }
 }
 

@@ -167,6 +167,11 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] bool may_miss_takeover() const;
   void update_save_fence();
   std::vector<SequenceReply> send_sequence_to_stores();
+  SequenceReply read_mixer_sequence(const pb::MixerEndpoint& endpoint);
+  /// Resolves at the first standby's answer.
+  SequenceReply read_standby_sequence();
+  /// Lowers `unfenced_mixer_count_` if that former mixer of the room has released it.
+  Detached confirm_mixer_dropped(const pb::MixerEndpoint& endpoint);
   /// As count_replies(). Raises `reported_sequence_`.
   Future<int> await_sequences(std::vector<SequenceReply> replies, int quorum_size);
   /// Makes the stores refuse a save lease to mixers that lack an event of this one.

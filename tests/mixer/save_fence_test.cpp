@@ -234,6 +234,22 @@ TEST_F(SaveFenceTest, StandbyThatLacksTheMuteSavesNothingBeforeItsClaim) {
   EXPECT_EQ(count_saved_frames(end_tick), 0);
 }
 
+TEST_F(SaveFenceTest, ThreeMixersAndOneStoreRenewNoLease) {
+  const HostSet mixers = {"mixer-0", "mixer-1", "mixer-2"};
+  network.add_partition(mixers, etcd_hosts);
+  cluster.stores[1].unreachable_hosts = cluster.stores[2].unreachable_hosts = mixers;
+  cluster.run_for(4s);
+  EXPECT_GT(ana->session->get_unsaved_frame_count(), 100);
+}
+
+TEST_F(SaveFenceTest, DrainedStandbyDoesNotPreventASecondJoinWithoutStores) {
+  add_partition({}, false, 3);
+  cluster.get_placed_mixer(kRoom, 1).mixer->drain();
+  cluster.run_for(4s);
+  ASSERT_EQ(cluster.read_record(kRoom).state().placement().mixers_size(), 2);
+  EXPECT_TRUE(try_second_join());
+}
+
 TEST_F(SaveFenceTest, ExpectedFailureMiss70SecondJoinWithoutStoresAfterAMixerCrash) {
   add_partition({get_mixer_id(0)}, false, 3);
   cluster.get_placed_mixer(kRoom, 0).node.process.kill();

@@ -139,7 +139,13 @@ Detached PeerSet::poll_peer(pb::NodeRecord node) {
   if (!status) co_return;
   peer->second.seat_limit = status->seat_limit();
   peer->second.load_share = status->load_share();
+  peer->second.lacks_save_lease = !status->uses_save_lease();
   peer->second.status = std::move(*status);
+}
+
+bool PeerSet::has_peer_without_save_lease() const {
+  return std::ranges::any_of(peers_,
+                             [](const auto& entry) { return entry.second.lacks_save_lease; });
 }
 
 double PeerSet::compute_load_share() const {

@@ -21,6 +21,7 @@ class PeerSet {
     /// From the last answer; 0 before the first.
     uint32_t seat_limit = 0;
     double load_share = 0;
+    bool lacks_save_lease = false;
   };
 
   /// `seat_limit` is the sum over all mix threads.
@@ -43,6 +44,7 @@ class PeerSet {
   [[nodiscard]] bool is_only_mixer() const { return is_only_mixer_ && peers_.empty(); }
   /// True if this mixer reaches neither etcd nor half of its peers, unlike in an outage of etcd.
   [[nodiscard]] bool is_isolated() const;
+  [[nodiscard]] bool has_peer_without_save_lease() const;
   [[nodiscard]] int count_draining_peers() const;
   /// True if the endpoint's mixer is unregistered, has restarted or is draining.
   [[nodiscard]] bool has_left(const pb::MixerEndpoint& endpoint) const;

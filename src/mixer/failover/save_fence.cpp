@@ -51,6 +51,39 @@ std::vector<SequenceReply> RoomController::send_sequence_to_stores() {
                                                      kSequenceReplyTimeout);
 }
 
+SequenceReply RoomController::read_mixer_sequence(const pb::MixerEndpoint& endpoint) {
+  const std::string* address = context_.directory.find_last_rpc_address(endpoint.node_id());
+  if (address == nullptr) {
+    return make_ready_future<Result<uint32_t>>(
+        Error{ErrorCode::kUnavailable, endpoint.node_id() + " is not registered"});
+  }
+  pb::RoomClockRequest request;
+  request.set_room_id(get_state().room_id());
+  return store::extract_sequence(
+      context_.environment.transport.call<pb::RoomClock>(*address, request, kSequenceReplyTimeout));
+}
+
+SequenceReply RoomController::read_standby_sequence() {
+  const auto self = shared_from_this();
+  std::vector<SequenceReply> replies;
+  for (const pb::MixerEndpoint& endpoint : get_state().placement().mixers()) {
+    if (endpoint.id() != get_own_id()) replies.push_back(read_mixer_sequence(endpoint));
+  }
+  const int reply_count = co_await await_sequences(std::move(replies), 1);
+  if (reply_count == 0) co_return Error{ErrorCode::kUnavailable, "no standby answers"};
+  co_return reported_sequence_;
+}
+
+Detached RoomController::confirm_mixer_dropped(const pb::MixerEndpoint& endpoint) {
+  if (unfenced_mixer_count_ == 0) co_return;
+  const auto self = shared_from_this();
+  const uint32_t sequence = get_state().sequence();
+  const Result<uint32_t> reply = co_await read_mixer_sequence(endpoint);
+  if (reply.has_error(ErrorCode::kNotFound) && sequence == get_state().sequence() &&
+      unfenced_mixer_count_ > 0)
+    --unfenced_mixer_count_;
+}
+
 Future<int> RoomController::await_sequences(std::vector<SequenceReply> replies, int quorum_size) {
   return count_replies(std::move(replies), quorum_size,
                        [weak_room = weak_from_this()](uint32_t sequence) {
@@ -79,17 +112,16 @@ Detached RoomController::renew_save_lease() {
   }
   const auto self = shared_from_this();
   std::vector<SequenceReply> replies = send_sequence_to_stores();
-  pb::RoomClockRequest request;
-  request.set_room_id(get_state().room_id());
-  const auto& mixers = get_state().placement().mixers();
-  for (const pb::MixerEndpoint& endpoint : mixers) {
-    const std::string* address = context_.directory.find_last_rpc_address(endpoint.node_id());
-    if (endpoint.id() == get_own_id() || address == nullptr) continue;
-    replies.push_back(store::extract_sequence(context_.environment.transport.call<pb::RoomClock>(
-        *address, request, kSequenceReplyTimeout)));
+  const int standby_count = get_state().placement().mixers_size() - 1;
+  int quorum_size = kStoreQuorum;
+  if (context_.peers.has_peer_without_save_lease()) {
+    // Such a successor tells the stores nothing, so only a standby's heartbeats rule it out.
+    if (has_lost_all_standbys() || context_.peers.is_isolated()) replies.clear();
+  } else if (standby_count > 0) {
+    // The standbys have one vote together, because a new placement informs only two stores.
+    replies.push_back(read_standby_sequence());
+    ++quorum_size;
   }
-  // A room without standbys has no successor until it is placed again, which involves two stores.
-  const int quorum_size = kStoreQuorum + (mixers.size() > 1 ? 1 : 0);
   const int reply_count = co_await await_sequences(std::move(replies), quorum_size);
   if (is_removed_) co_return;
   if (reply_count == quorum_size && reported_sequence_ <= get_state().sequence()) {
@@ -98,7 +130,7 @@ Detached RoomController::renew_save_lease() {
     last_renewal_time_ = std::max(last_renewal_time_, check_time);
     if (check_time >= reconnection_end_time_) co_return room_.renew_save_lease(check_time);
   }
-  if (context_.directory.is_connected() && context_.take_writer.is_writable(request.room_id()))
+  if (context_.directory.is_connected() && context_.take_writer.is_writable(get_state().room_id()))
     renew_save_lease_from_etcd();
 }
 

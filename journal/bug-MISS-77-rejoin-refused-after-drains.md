@@ -1,0 +1,11 @@
+# MISS-77: with two stores down, a relaunched app could not rejoin after drains
+
+**Found by.** An independent tester of the fixes, mixer.
+
+**Symptom.** Two standbys had been restarted with SIGTERM during the outage.
+
+**Cause.** The [save lease](bug-LOSS-33-former-primary-saves.md). Every mixer that left the placement counted as one that may still save.
+
+**Fix and cost.** The primary asks each, and does not count one that has released the room. That is one request. Standbys learn of it only with the next event, so a takeover before that still counts the mixer.
+
+**Tests.** `SaveFenceTest.DrainedStandbyDoesNotPreventASecondJoinWithoutStores`, `tests/repro/history/rejoin_refused_after_drains.py`.
