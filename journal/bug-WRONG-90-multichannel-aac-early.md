@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `AacDelayTest.RecognizesFfmpegWithoutItsNameInEveryChannelLayout`.
+
+**Limit.** If the sound begins in the second frame, FFmpeg's silent first packet has another window, and is not recognized. Without the name, such a stream falls under WRONG-42.

@@ -240,8 +240,9 @@ class FileDecoder {
     // Android's encoder delays by 2,048 samples.
     constexpr int kAppleAacDelay = 2112;
     // HE-AAC runs AAC at half the sample rate, and its decoder's filter bank adds 962 samples.
-    constexpr int kHeAacDelay = 2 * kAppleAacDelay + 962;
-    if (frame_->nb_samples == 2 * kAacFrameSamples) return kHeAacDelay;
+    // mkvmerge marks any ADTS stream of up to 24 kHz as HE-AAC.
+    if (frame_->nb_samples == 2 * kAacFrameSamples)
+      return 2 * (has_ffmpeg_signature_ ? kMinAacDelay : kAppleAacDelay) + 962;
     if (is_container("caf")) return kAppleAacDelay;
     if (has_ffmpeg_signature_ || frame_->nb_samples != kAacFrameSamples) return kMinAacDelay;
     // A longer delay leaves the first packet empty. One with sound can also be from a cut stream.

@@ -543,14 +543,22 @@ TEST_F(AacDelayTest, AnUnnamedEncoderWithTheShortestDelayIsEarlyAt16Khz) {
   EXPECT_GT(measure_error_ms(16000, 1024), 25);
 }
 
+/// Marks mono AAC at 24 kHz as having spectral band replication to 48 kHz.
+std::string signal_band_replication(std::string content) {
+  return content.replace(content.find("\x13\x08\x56\xE5"), 5, "\x13\x08\x56\xE5\x98");
+}
+
 TEST_F(AudioFileTest, RemovesTheUnstatedDelayOfHeAac) {
-  // FFmpeg cannot encode HE-AAC. This is its core at half the rate, with a delay of 2,112 samples.
-  encode_voice("-af aresample=24000,adelay=1088S -c:a aac -f matroska");
-  std::string content = read_content();
-  const size_t offset = content.find("\x13\x08\x56\xE5");
-  ASSERT_NE(offset, std::string::npos);
-  content[offset + 4] = '\x98';  // Spectral band replication to 48 kHz.
-  write_content(content);
+  // FFmpeg cannot encode HE-AAC. This is its core at half the rate, with a delay of 2,112 samples
+  // and without FFmpeg's signature.
+  encode_voice("-af aresample=24000,adelay=1088S -c:a aac -flags +bitexact -f matroska");
+  write_content(signal_band_replication(read_content()));
+  EXPECT_NEAR(measure_delay_ms(), 0, 0.1);
+}
+
+TEST_F(AacDelayTest, FfmpegsStreamKeepsItsDelayIfAMuxerMarksItAsHeAac) {
+  encode_voice("-ar 24000 -c:a aac -f matroska");
+  write_content(signal_band_replication(read_content()));
   EXPECT_NEAR(measure_delay_ms(), 0, 0.1);
 }
 

@@ -1,18 +1,20 @@
 """An offline singer's app toggles cuckoo_set_muted, as a noise gate does, and is then killed.
 
 Expected (K1, K2): the spool holds about 4 hours, so the kill loses at most a second. To save time,
-SINGER_COUNT apps share the spool and the gate is fast. Control: the same without the gate.
+the gate is fast, and another client's file leaves FREE_BYTES. Control: the same without the gate.
 """
 
+import os
 import threading
 import time
 
 import client_app
 import stage
 
-SINGER_COUNT = 7
-OFFLINE_S = 420
-GATE_PERIOD_S = 0.08
+SINGER_COUNT = int(os.environ.get("SINGER_COUNT", 1))
+OFFLINE_S = int(os.environ.get("OFFLINE_S", 120))
+FREE_BYTES = 1_600_000
+GATE_PERIOD_S = float(os.environ.get("GATE_PERIOD_S", 0.08))
 
 
 class GatedDevice(client_app.AppDevice):
@@ -31,7 +33,9 @@ def measure_loss(cluster, has_gate):
     room = stage.Room(cluster, cluster.call_api("/v1/rooms", {"seat_count": 8})["room_id"])
     link = stage.Link()
     directory = cluster.directory / f"spool-{has_gate}"
-    client_app.join_app(room, "friend", role="listener")
+    client_app.join_app(room, "friend", role="listener", spool_directory=directory)
+    with open(next(directory.iterdir()) / "filler", "wb") as file:
+        file.truncate((128 << 20) - FREE_BYTES)
     options = dict(tone_hz=440, link=link, spool_directory=directory, device_class=GatedDevice)
     apps = [client_app.join_app(room, f"s{index}", **options) for index in range(SINGER_COUNT)]
     start_time = room.play_song()
@@ -39,15 +43,12 @@ def measure_loss(cluster, has_gate):
     link.is_offline = True
     for app in apps if has_gate else []:
         app.call_device("start_gate")
-    for elapsed_s in range(20, OFFLINE_S + 1, 20):
-        stage.sleep_until(start_time + elapsed_s)
-        byte_count = sum(path.lstat().st_size for path in directory.glob("*/*"))
-        frame_count = sum(app.get_status()["unsaved_frame_count"] for app in apps)
-        print(f"gate {has_gate}, {elapsed_s} s: {byte_count} bytes for {frame_count} frames")
+    stage.sleep_until(start_time + OFFLINE_S)
+    frame_count = sum(app.get_status()["unsaved_frame_count"] for app in apps)
     for app in apps:
         app.kill_process()
     room.send_command("stop")
-    uploader = client_app.App(cluster, spool_directory=directory)
+    uploader = client_app.App(cluster, urls=[cluster.api_url], spool_directory=directory)
     outcome = uploader.call_device("upload_spool", 80000)
     print(f"gate {has_gate}: {outcome}")
     return frame_count - outcome["saved_frame_count"]
