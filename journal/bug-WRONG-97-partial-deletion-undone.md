@@ -8,6 +8,9 @@
 
 **Fix.** It also does so for a deletion or an erasure, before it answers or refuses an upload.
 
+That was not enough: the tester's script still failed in 2 of 6 runs. A change can reach the serving replica after the quorum's answers, and that replica showed it.
+It now first copies the change to a second replica (`Removal.ChangeThatOvertakesAReadIsShownOnlyOnceTwoReplicasHaveIt`). It gives no marks of that write to a store outside the group.
+
 **Cost.** Such a read waits for a sync, and gets 503 if no second replica can write.
 
 **Tests.** `Removal.ChangeOnOneReplicaStaysOnceAReadHasShownIt` and `tests/repro/history/removal_undone_after_read.py` fail without the fix. `models/take_store.pml` fails with `HAS_PARTIAL_DELETION` and `READ_SKIPS_DELETIONS`.

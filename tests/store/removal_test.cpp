@@ -4,6 +4,7 @@
 
 #include "protocol/mixer_rpc.pb.h"
 #include "store/client/take_state.h"
+#include "store/replica/take_table.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -305,6 +306,29 @@ TEST(Removal, ChangeOnOneReplicaStaysOnceAReadHasShownIt) {
     cluster.kill_store(0);
     network.heal_partition(partition);
     EXPECT_TRUE(is_change_visible()) << "is_deletion " << is_deletion;
+  }
+}
+
+TEST(Removal, ChangeThatOvertakesAReadIsShownOnlyOnceTwoReplicasHaveIt) {
+  for (const bool is_deletion : {true, false}) {
+    StoreCluster cluster;
+    StoreClient& client = cluster.get_client();
+    const TakeId take_id = cluster.record_takes(1)[0];
+    cluster.run_for(1s);
+    pb::ReadManifestRequest request;
+    request.mutable_state()->ParseFromString(
+        cluster.stores[0].disk.copy_image().at(make_take_key(TakeIndex::kStates, take_id)).bytes);
+    for (const size_t index : {1, 2}) cluster.stores[index].disk.set_full(true);
+    ASSERT_TRUE(is_deletion ? !cluster.wait_for(client.delete_take(take_id))
+                            : !cluster.wait_for(client.erase_user("user-1")));
+    const auto is_change_visible = [&] {
+      const auto manifest = cluster.wait_for(cluster.call_store<pb::Manifest>(0, request, 5s));
+      return is_deletion ? manifest.has_error(ErrorCode::kNotFound)
+                         : manifest && manifest->stems_size() == 1;
+    };
+    EXPECT_FALSE(is_change_visible());
+    cluster.stores[1].disk.set_full(false);
+    EXPECT_TRUE(is_change_visible());
   }
 }
 

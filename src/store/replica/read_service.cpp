@@ -4,6 +4,7 @@
 
 #include "base/frame.h"
 #include "store/client/store_client.h"
+#include "store/client/write_receipt.h"
 #include "store/replica/block_reader.h"
 
 namespace cuckoo::store {
@@ -131,6 +132,7 @@ Future<Status> ReadService::read_with_repair(
     BlobKeys missing_keys(1, make_manifest_key(state.manifest_id()));
     bool is_state_current = false;
     bool is_skipped = false;
+    bool has_new_removal = false;
     const auto read_take = [&](DiskReader& reader) {
       std::optional<SealedTake> sealed = read_sealed_take(reader, state);
       if (sealed && revision != get_revision(state)) {
@@ -147,10 +149,18 @@ Future<Status> ReadService::read_with_repair(
       // Read last, so that it lists every member who was erased from the chunks.
       const pb::TakeState merged = merge_states(state, read_state(reader, take_id));
       is_state_current = merged.SerializeAsString() == state.SerializeAsString();
+      has_new_removal =
+          merged.is_deleted() || merged.erased_member_ids_size() != state.erased_member_ids_size();
       state = merged;
     };
     Status status = co_await replica_.run_read(read_take);
     if (status && is_skipped) co_return make_no_revision_error();
+    if (status && has_new_removal) {
+      // The reader's quorum has not seen it, so the next one could miss it.
+      auto write = WriteReceipt::write_state(replica_.make_caller(), state);
+      const Result<WriteReceipt::Pointer> receipt = co_await write;
+      if (!receipt) co_return receipt.error();
+    }
     if (status && !is_state_current) continue;
     if (status)
       status = co_await repairer_.restore_blobs(take_id, missing_keys, CopyPurpose::kRead);
