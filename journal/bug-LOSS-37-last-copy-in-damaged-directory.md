@@ -9,6 +9,7 @@ The fixes of [SEC-12](bug-SEC-12-erased-data-on-stores.md) extended that to runs
 
 **Fix.** A store with quarantined files records on its disk that it has met a chunk which no peer has intact, or which a manifest lists as lost. It then keeps the files.
 
-**Cost.** In a group with such a take, even an old one, the operator must delete `damaged-*`. The take still lacks the frames: nothing reads them from that directory.
+**Cost.** In a group with such a take, even an old one, the operator must delete `damaged-*`. That breaks S18, and is open under SEC-12
+(`tests/repro/operator/old_lost_chunk_keeps_damaged_directory.py`, from an independent tester of this fix). The take still lacks the frames: nothing reads them from that directory.
 
 **Tests.** `Removal.QuarantinedFilesAreKeptIfNoPeerHasAnIntactCopyOfAnUnsealedChunk` fails without the fix; `tests/repro/operator/damaged_directory_deleted_with_last_copy.py`.
