@@ -12,3 +12,7 @@ A kill loses the frames past the limit.
 **Cost.** In that state, each checkpoint creates and syncs two files, and a file holds only 0.4 s of frames. Smaller checkpoints still add up to 1 KiB per 0.4 s.
 
 **Tests.** `SpoolTest.TheCheckpointsOfATakeWithManyGapsLeaveTheSpaceToItsFrames`, which lost 1,120 of 5,000 frames without the fix, and `tests/repro/client/checkpoints_fill_spool_under_noise_gate.py`.
+
+**Regression.** An independent tester found that those four syncs per 0.4 s fell 18 s behind on a disk whose syncs take 200 ms. While an earlier checkpoint is unsynced, the next now goes with the frames.
+
+**Still open.** On such a disk, those checkpoints still accumulate. `SpoolTest.CheckpointsGetNoFilesOfTheirOwnWhileASyncIsPending` tests the regression and has the expected failure.

@@ -991,6 +991,19 @@ TEST_F(SpoolTest, TheCheckpointsOfATakeWithManyGapsLeaveTheSpaceToItsFrames) {
   }
 }
 
+TEST_F(SpoolTest, CheckpointsGetNoFilesOfTheirOwnWhileASyncIsPending) {
+  begin_take();
+  for (int index = 0; index < 1000; ++index, ++frame_count) capture_frames(1);
+  const size_t file_count = storage.files.size();
+  const size_t byte_count = storage.get_byte_count();
+  storage.disk_fault = FillingStorage::DiskFault::kHungSync;
+  capture_frames(1000);
+  EXPECT_LE(storage.files.size(), file_count + 70);
+  // Expected failure: both copies of a frame take under 400 bytes.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(storage.get_byte_count(), byte_count + 450'000) << "LOSS-36",
+                          "LOSS-36");
+}
+
 TEST_F(SpoolTest, TheLimitIncludesTheFilesOfOtherApps) {
   options.max_bytes = 1 << 20;
   storage.foreign_byte_count = 700 << 10;

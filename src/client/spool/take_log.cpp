@@ -101,6 +101,7 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
   Stamp skipped_end_;
   Stamp written_end_;
   std::optional<uint64_t> synced_position_;
+  size_t unsynced_checkpoint_count_ = 0;
   uint64_t failure_count_ = 0;
   bool is_behind_ = false;
   bool has_marker_ = false;
@@ -111,7 +112,9 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
 
 void LogCopy::append_records(const std::deque<PendingFrame>& frames,
                              const pb::SpoolCheckpoint* checkpoint) {
+  // Only the syncs of one file are merged, so those of new files would queue up on a slow disk.
   const bool is_separate = checkpoint != nullptr && !is_volatile_ &&
+                           unsynced_checkpoint_count_ == 0 &&
                            frames.size() > kMaxInlineCheckpointBacklog &&
                            checkpoint->ByteSizeLong() > kMaxInlineCheckpointBytes;
   if (is_separate) {
@@ -166,6 +169,7 @@ void LogCopy::write_records(const std::deque<PendingFrame>& frames,
   }
   if (bytes.empty() && (!requires_sync || file.byte_count == 0)) return;
 
+  if (checkpoint != nullptr) ++unsynced_checkpoint_count_;
   file.byte_count += bytes.size();
   space_.used_bytes += bytes.size();
   space_.storage
@@ -177,6 +181,7 @@ void LogCopy::write_records(const std::deque<PendingFrame>& frames,
 }
 
 void LogCopy::finish_append(const Append& append, const Status& status) {
+  if (append.pending_stamp) --unsynced_checkpoint_count_;
   if (append.earlier_failure_count != failure_count_ || files_.empty()) return;
   if (!status) return handle_failure(status);
   written_end_ = std::max(written_end_, append.end_stamp);
