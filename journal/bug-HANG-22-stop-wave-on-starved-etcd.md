@@ -50,5 +50,19 @@ change's first version and 800 rooms, 32 takes were late, against 62.
 
 The single runs above are within the spread of the unchanged code.
 
+**Prototypes of the etcd client.** One run each of the real script, at load averages of 36 to 96, with every change always on, which bounds what a detector of overload could gain:
+
+| Change | Puts per 10 s, from 10 to 50 s | Late takes |
+|---|---|---|
+| None | 618 to 1,355 | 217; 1,304 in another run |
+| A batch stays open while the window is full; a window of 8; no early timeout; probes only after 3 s | 1,282 to 3,473 | 475 |
+| The same with a window of 4, and writes that wait 12 s | 2,257 to 6,682 | 382 |
+| Open batches, and reads in two transactions of 64 at a time | 579 to 1,420 | 35 |
+| Those reads with the second row's changes and a window of 4 | 610 to 1,891 | 118 |
+
+The wrong guess was that the number of requests is the cause. With a tenth of the single reads, lease renewals still timed out. The wave needs about 40,000 puts, and
+the best run committed 27,000 in the fault's minute. In the two runs with few late takes, etcd committed little at first, so probably fewer stops were acknowledged. None was merged.
+In every run, the last stop was acknowledged within 14 s of the fault's end, and every frame was read back.
+
 **Tests.** `PlantedBug.LateSealFailsAllSavedAndItsFramesAreStillRead` covers the harness. The two `SlowExpectedFailureTest.Hang22*` tests are expected
 failures, and `tests/repro/overload/stop_wave_collapses_on_starved_etcd.py` fails.

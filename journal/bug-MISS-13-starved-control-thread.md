@@ -14,6 +14,6 @@ only gave its share to other processes.
 
 **Tests.** `ThreadedRealTimePolicyTest.OtherThreadsKeepTheirPriorityIfRealTimeIsPermitted`.
 
-**Still open.** The script needs idle cores and was not rerun, so the gain is not measured. Time that a hypervisor takes
+**Still open.** The script needs idle cores, so the gain is not measured. At a load average of 60 to 90 it had a p99 of 13.3 s, against 0.6 s in its control. Time that a hypervisor takes
 is not affected, nor is a mixer without the real-time policy. `SingingRoom.ExpectedFailureMiss13CommandWhileEveryMixerLacksCpu`
 shows that remainder in the simulator: a command needs several turns of the control threads, and no other mixer has time to take the room.

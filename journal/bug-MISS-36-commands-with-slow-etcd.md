@@ -32,3 +32,5 @@ the others for 3 s, and it lacked a proof that the old primary had lost etcd.
 limits. An election takes 1 to 2 s and an admission needs a commit, so rooms that arrive early in one are refused. Seed
 20001232 still fails: its command takes 1.2 s across a failover, 1 s after a slow disk has recovered, and the workload
 allows 1 s near a slow disk. Seed 30001252 now passes, for an unknown reason.
+
+Seed 52000668 passes since cdfd882c, without a fix aimed at it. In its trace there, a coordinator reached the standbys only 1.3 s after a command, because it learns them from a read of etcd, which waited for an election.

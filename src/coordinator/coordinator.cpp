@@ -61,7 +61,7 @@ class CoordinatorService final : public Coordinator {
     });
     serve_forwarded_requests(indexers_, std::bind_front(&CoordinatorService::handle_request, this));
     cluster::serve_relayed_commits(environment, directory);
-    run_history_compaction(environment, indexers_);
+    run_history_compaction(environment, indexers_, index_);
     compact_to_checkpoint(environment, index_);
   }
 

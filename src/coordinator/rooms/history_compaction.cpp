@@ -16,17 +16,24 @@ Future<> compact_history(cluster::KeyValueStore& store, cluster::Revision revisi
 
 }  // namespace
 
-Detached run_history_compaction(Environment environment, const IndexerClient& indexers) {
+Detached run_history_compaction(Environment environment, const IndexerClient& indexers,
+                                const RoomIndex& index) {
   const cluster::RangeRequest request{.prefix = cluster::kHistoryIdKey, .limit = 1};
+  cluster::Revision previous_backlog = 0;
   for (cluster::RangePage previous;;) {
     co_await environment.scheduler.sleep_for(kHistoryCompactionInterval);
     if (indexers.is_delegating()) continue;
     const Result<cluster::RangePage> page = co_await environment.key_value_store.get_range(request);
     if (!page || page->entries.empty()) continue;
+    const cluster::Revision backlog = page->revision - index.get_revision();
+    const bool is_catching_up =
+        index.get_revision() < previous.revision && backlog < previous_backlog;
     // The revision of an etcd cluster that has been replaced means nothing in this one.
-    if (!previous.entries.empty() && previous.entries[0].value == page->entries[0].value)
+    if (!is_catching_up && !previous.entries.empty() &&
+        previous.entries[0].value == page->entries[0].value)
       co_await compact_history(environment.key_value_store, previous.revision);
     previous = *page;
+    previous_backlog = backlog;
   }
 }
 

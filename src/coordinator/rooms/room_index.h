@@ -54,6 +54,10 @@ class RoomIndex {
 
   [[nodiscard]] bool is_loaded() const { return mirror_ && mirror_->is_loaded(); }
   [[nodiscard]] const std::map<RoomId, Entry>& get_rooms() const { return rooms_; }
+  /// 0 until the index is loaded.
+  [[nodiscard]] cluster::Revision get_revision() const {
+    return mirror_ ? mirror_->get_revision() : 0;
+  }
   Entry* find_room(RoomId room_id);
   /// Of cluster::kRestoreKey, or 0.
   [[nodiscard]] cluster::Revision get_restore_revision() const { return restore_revision_; }

@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "coordinator/test_cluster.h"
+#include "coordinator/test_store.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -197,41 +198,10 @@ TEST_F(StatusTest, NamesEtcdWhileItsWritesFailOrAreTooSlow) {
   }
 }
 
-/// Fails range reads on request, while leases and watches work.
-class RangeFailingStore final : public cluster::KeyValueStore {
- public:
-  explicit RangeFailingStore(KeyValueStore& store) : store_(store) {}
-
-  Future<Result<cluster::KeyValue>> get(std::string key) override { return store_.get(key); }
-  Future<Result<cluster::RangePage>> get_range(cluster::RangeRequest request) override {
-    if (fails_ranges) request.revision = std::numeric_limits<cluster::Revision>::max();
-    return store_.get_range(request);
-  }
-  Future<Result<cluster::Revision>> commit(cluster::Transaction transaction) override {
-    return store_.commit(transaction);
-  }
-  Future<Result<cluster::LeaseId>> grant_lease(Duration time_to_live) override {
-    return store_.grant_lease(time_to_live);
-  }
-  Future<Status> renew_lease(cluster::LeaseId id) override { return store_.renew_lease(id); }
-  Future<Status> compact_history(cluster::Revision revision) override {
-    return store_.compact_history(revision);
-  }
-  Future<Error> watch(std::string prefix, cluster::Revision revision,
-                      WatchHandler handler) override {
-    return store_.watch(prefix, revision, handler);
-  }
-
-  bool fails_ranges = false;
-
- private:
-  KeyValueStore& store_;
-};
-
 TEST_F(StatusTest, IsStaleWhileTheStoresStatesCannotBeRead) {
   coordinators.erase(origins[0]);
   TestNode host(simulation, origins[0], pb::NODE_ROLE_COORDINATOR);
-  RangeFailingStore store(host.node.key_value_store);
+  FaultInjectingStore store(host.node.key_value_store);
   const auto coordinator =
       create_coordinator({host.node.process, host.node.random, host.node.transport, store},
                          host.directory, {.api_keys = {kTestApiKey}});

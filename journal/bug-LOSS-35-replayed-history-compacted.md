@@ -1,0 +1,19 @@
+# LOSS-35: indexers compacted the history that they were replaying (partly fixed)
+
+**Found by.** An independent tester, recorded histories.
+
+**Symptom.** All coordinators were cut from etcd for 270 s at 480 commands a second. They replayed for 75 s, and then every cursor got `conflict`. Two other runs finished their replay within 55 s and passed.
+
+**Cause.** The periodic compaction ignored the indexer's own watch, so a replay had 60 to 120 s. It takes quadratic time, because etcd reads the whole backlog for each 1,000 revisions.
+
+**Fix.** An indexer skips a compaction that would pass its watch, if its backlog has shrunk in the last minute.
+
+**Cost.** A replay, which slows etcd's writes, can last longer.
+
+**Failed attempt.** Never compacting past the watch, and giving a watch ten rounds instead of one to shrink its backlog. In the script, at a load average of about 90, the backlog
+grew from 50,000 to 60,000 revisions. After 143 s, room lists still failed on and off and no cursor was served. Nothing bounded that state.
+
+**Tests.** `HistoryCompactionTest.KeepsTheBacklogOfAWatchThatCatchesUp`, `tests/repro/history/feed_lost_after_cut_under_load.py`.
+
+**What remains.** A watch whose backlog grows, even for one round, still gives up. That indexer then compacts for the others too.
+`KnownIssueBacklogThatDoesNotShrinkIsCompacted` is the expected failure.
