@@ -1,6 +1,6 @@
 # WRONG-92: an overloaded coordinator refused rooms without a reason in the status
 
-**Found by.** A lead from reading the code; confirmed in the simulator.
+**Found by.** Reading the code, and an independent tester, recorded histories.
 
 **Symptom.** With a backlog of commands, new rooms got `no_capacity` while `refusal_reason` was empty (O9).
 

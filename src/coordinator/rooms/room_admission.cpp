@@ -53,7 +53,7 @@ Future<Result<pb::RoomState>> RoomAdmission::admit_room(const pb::RoomSettings& 
                    Error{ErrorCode::kNoCapacity, "etcd did not answer in time to admit the room"});
   });
   if (is_overloaded) {
-    shed_request(request, "the commands of admitted rooms are waiting for etcd");
+    shed_request(request, "too many commands of admitted rooms are waiting");
   } else {
     run_admission(request);
   }
