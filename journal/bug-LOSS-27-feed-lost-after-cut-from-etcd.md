@@ -53,7 +53,14 @@ See `CursorSurvivesRestartsOfOneIndexerWhileTheOthersAreCutFromEtcd` and `tests/
 
 **Tests.** `EventFeedTest.IndexersThatAreCutFromEtcdKeepTheEventsOfOneThatRestartsAfterCompacting`, `tests/repro/history/feed_lost_at_restart_after_compaction.py`.
 
+**The first version** lost the copies in two cases, which an independent tester of the fixes, coordinator, found. If the third was down when the cut ended, the two listed the present, and nobody had the revisions
+in between. They now list the rooms at the end of their copy and replay from there, at most once a minute. If it was down when the cut began, they never asked it; they now ask the whole roster.
+See `CopiedEventsOutlastASourceThatIsDownAtTheStartOrTheEndOfTheCut` and `tests/repro/history/copied_events_lost_while_source_is_down.py`.
+
 **What remains.** If the two are cut from the third as well, its events are gone with it, as in any loss of all three indexers.
 `EventFeedTest.CursorShouldSurviveIfTheOnlyConnectedIndexerRestartsAfterCompacting` is the expected failure.
+
+If it starts before they have noticed their cut, it replays nothing, so its feed does not continue theirs (`KnownIssueEventsAreNotCopiedFromAnIndexerThatStartsAsTheCutBegins`).
+Not tried: an indexer that passes its barrier before it answers that it reaches etcd.
 
 **Rejected for the cut of over an hour.** etcd's retention by revision count. Each store writes once a second, so it would only move the limit, and a returning watch would make etcd read that history while writes wait.

@@ -16,4 +16,5 @@ grew from 50,000 to 60,000 revisions. After 143 s, room lists still failed on an
 **Tests.** `HistoryCompactionTest.KeepsTheBacklogOfAWatchThatCatchesUp`, `tests/repro/history/feed_lost_after_cut_under_load.py`.
 
 **What remains.** A watch whose backlog grows, even for one round, still gives up. That indexer then compacts for the others too.
+The one run of the script with the fix, at a load average of up to 160, failed after 70 s, so the gain is shown only in the simulator.
 `KnownIssueBacklogThatDoesNotShrinkIsCompacted` is the expected failure.

@@ -9,6 +9,8 @@ namespace cuckoo::cluster {
 namespace {
 
 constexpr Duration kListingRetryDelay = 150ms;
+/// A replay that fails again so soon is too slow, and only a listing of the present ends that.
+constexpr Duration kMinRelistingInterval = 60s;
 /// A history id without it was written by a release whose event cursors have no offset.
 constexpr std::string_view kOffsetHistoryIdPrefix = "offset-";
 constexpr int kRevisionBits = 38;
@@ -48,6 +50,8 @@ Detached PrefixMirror::follow_prefix(Revision first_revision) {
       if (first_revision != 0) {
         const Status status = co_await list_prefix(*history_id, std::exchange(first_revision, 0));
         can_replay = static_cast<bool>(status);
+      } else if (!can_replay && *history_id == history_id_) {
+        can_replay = co_await relist_prefix();
       }
       Future<Error> end =
           can_replay && *history_id == history_id_
@@ -64,6 +68,14 @@ Detached PrefixMirror::follow_prefix(Revision first_revision) {
     co_await environment_.scheduler.sleep_for(
         from_milliseconds(50 + 200 * environment_.random.draw_fraction()));
   }
+}
+
+Future<bool> PrefixMirror::relist_prefix() {
+  const Revision revision = get_relisting_revision_();
+  if (revision <= revision_ || environment_.scheduler.now() < next_relisting_time_) co_return false;
+  const Status status = co_await list_prefix(history_id_, revision);
+  if (status) next_relisting_time_ = environment_.scheduler.now() + kMinRelistingInterval;
+  co_return static_cast<bool>(status);
 }
 
 // A watch cannot be cancelled, so one that follow_prefix() has left is ignored.

@@ -25,6 +25,12 @@ class PrefixMirror {
                Resumption resumption = Resumption::kList, Revision first_revision = 0);
   PrefixMirror(const PrefixMirror&) = delete;
 
+  /// If the watch cannot resume, the keys are listed at the revision that `get_revision` returns,
+  /// if that is later and can be read. The changes after it are then replayed.
+  void set_relisting_revision(std::function<Revision()> get_revision) {
+    get_relisting_revision_ = std::move(get_revision);
+  }
+
   /// True once the handler's first call has returned.
   [[nodiscard]] bool is_loaded() const { return is_loaded_; }
   /// The revision of the state that the current or last call of the handler leads to.
@@ -45,6 +51,8 @@ class PrefixMirror {
   /// Resolves when the watch ends, with kNotFound if the listing was not complete by then.
   Future<Error> watch_and_list(std::string history_id);
   Future<Status> list_prefix(std::string history_id, Revision revision = 0);
+  /// Resolves with true if the keys were listed as set_relisting_revision() asks.
+  Future<bool> relist_prefix();
   void apply_changes(const std::vector<WatchEvent>& events);
   void apply_events(const std::vector<WatchEvent>& events, Revision revision);
 
@@ -52,6 +60,8 @@ class PrefixMirror {
   std::string prefix_;
   KeyValueStore::WatchHandler handler_;
   Resumption resumption_;
+  std::function<Revision()> get_relisting_revision_ = [] { return 0; };
+  Time next_relisting_time_ = Time::min();
   std::unordered_map<std::string, Revision> key_revisions_;
   std::string history_id_;
   /// Of kHistoryIdKey at its last read.

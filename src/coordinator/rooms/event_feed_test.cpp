@@ -419,6 +419,48 @@ TEST_F(EventFeedTest, IndexersThatAreCutFromEtcdKeepTheEventsOfOneThatRestartsAf
   }
 }
 
+TEST_F(EventFeedTest, CopiedEventsOutlastASourceThatIsDownAtTheStartOrTheEndOfTheCut) {
+  simulation.etcd.disable_auto_compaction();
+  api_client::ApiClient last_client(app, world.get_random(), *this, {origins[2]}, kTestApiKey);
+  for (const bool is_down_at_start : {false, true}) {
+    SCOPED_TRACE(is_down_at_start);
+    const std::string cursor = get_cursor();
+    if (is_down_at_start) coordinators[origins[2]]->node.process.kill();
+    world.run_for(10s);
+    const auto partition =
+        simulation.network.add_partition({origins[0], origins[1]}, {"etcd-0", "etcd-1", "etcd-2"});
+    world.run_for(1s);
+    if (is_down_at_start) restart_coordinator(origins[2]);
+    world.run_for(10s);
+    ASSERT_TRUE(world.wait_for(last_client.create_room({})));
+    world.run_for(200s);
+    coordinators[origins[2]]->node.process.kill();
+    ASSERT_TRUE(simulation.etcd.get_key_space().commit({.puts = {{"report", ""}}}));
+    if (is_down_at_start) restart_coordinator(origins[2]);
+    world.run_for(5s);
+    simulation.network.heal_partition(partition);
+    world.run_for(5s);
+    if (!is_down_at_start) restart_coordinator(origins[2]);
+    world.run_for(10s);
+    expect_event_count(cursor, 1);
+  }
+}
+
+// Expected failure (LOSS-27): the others have yet to notice their cut, so it replays nothing.
+TEST_F(EventFeedTest, KnownIssueEventsAreNotCopiedFromAnIndexerThatStartsAsTheCutBegins) {
+  simulation.etcd.disable_auto_compaction();
+  const std::string cursor = get_cursor();
+  const auto partition =
+      simulation.network.add_partition({origins[0], origins[1]}, {"etcd-0", "etcd-1", "etcd-2"});
+  for (const Duration uptime : {200s, 5s}) {
+    restart_coordinator(origins[2]);
+    world.run_for(uptime);
+  }
+  simulation.network.heal_partition(partition);
+  world.run_for(15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read_events(origins[0], cursor)) << "LOSS-27", "LOSS-27");
+}
+
 // Expected failure (LOSS-27): only the restarted indexer had read the compacted revisions.
 TEST_F(EventFeedTest, CursorShouldSurviveIfTheOnlyConnectedIndexerRestartsAfterCompacting) {
   simulation.etcd.disable_auto_compaction();

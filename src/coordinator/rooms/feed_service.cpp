@@ -107,10 +107,6 @@ FeedService::Sources FeedService::get_sources() const {
 
 std::vector<pb::NodeRecord> FeedService::list_uncopied_peers() const {
   if (feed_.is_full() || copied_sources_ == get_sources()) return {};
-  return list_peers();
-}
-
-std::vector<pb::NodeRecord> FeedService::list_peers() const {
   std::vector<pb::NodeRecord> peers;
   for (const auto& [node_id, node] : directory_.get_nodes()) {
     if (node.role() == pb::NODE_ROLE_COORDINATOR && node_id != directory_.get_self().id())
@@ -160,10 +156,10 @@ Detached FeedService::copy_later_events() {
     co_await environment_.scheduler.sleep_for(kLaterEventsInterval);
     if (feed_.get_generation() == 0 || (directory_.is_connected() && !barrier_.is_behind()))
       continue;
-    for (const pb::NodeRecord& peer : list_peers()) {
+    for (const std::string& address : roster_.list_other_coordinators()) {
       const pb::LaterEventsRequest request = feed_.make_later_events_request();
       Result<pb::LaterEvents> events = co_await environment_.transport.call<pb::LaterEvents>(
-          peer.rpc_address(), request, kHistoryCallTimeout);
+          address, request, kHistoryCallTimeout);
       if (events) feed_.add_later_events(request, std::move(*events));
     }
   }

@@ -31,7 +31,6 @@ class FeedService {
   [[nodiscard]] Result<api::EventPage> make_page(int64_t cursor, size_t limit) const;
   Future<Result<pb::EventHistory>> serve_history(pb::EventHistoryRequest request);
   [[nodiscard]] Sources get_sources() const;
-  [[nodiscard]] std::vector<pb::NodeRecord> list_peers() const;
   [[nodiscard]] std::vector<pb::NodeRecord> list_uncopied_peers() const;
   Detached copy_history();
   Future<Status> copy_history_from(std::string address);

@@ -55,6 +55,8 @@ void RoomIndex::start_watch(cluster::Revision first_revision) {
   mirror_ = std::make_unique<cluster::PrefixMirror>(
       environment_, cluster::kRoomPrefix, std::bind_front(&RoomIndex::apply_changes, this),
       cluster::PrefixMirror::Resumption::kReplay, first_revision);
+  mirror_->set_relisting_revision(
+      [this] { return feed_.make_later_events_request().after_revision(); });
 }
 
 RoomIndex::Entry* RoomIndex::find_room(RoomId room_id) {
