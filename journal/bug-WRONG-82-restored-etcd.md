@@ -25,5 +25,8 @@ etcd's revision with its last progress notice, so mixers and stores notice a res
 
 **Tests.** `EventFeedTest.RoomsThatClosedAfterABackupAreNotPlacedAgain`, `IndexersAdoptTheHistoryIdOfANodeThatNoticesARestoreLater`, `tests/repro/operator/restored_etcd_reopens_room.py`.
 
+**A regression.** An independent tester of the fixes, coordinator, showed that a singing room was closed, and its unsealed take announced, if its mixers returned after etcd. A record with an open take
+or an absent mixer is now placed again as before, even if its room had closed (`RestoredRoomWithAnOpenTakeOrAnAbsentMixerIsPlacedAgain`). A live room without a take in the backup still closes if all its mixers have restarted.
+
 **Limits.** A closed room is listed until the next sweep, within about a second. etcd sends a progress notice every 10 to 20 s. If no node has seen a revision after the backup's, nothing can tell the restore from a restart. So the runbook still forbids it.
 `EventFeedTest.CursorShouldSkipNoEventIfEtcdIsRestoredWhileNoIndexerRuns` is the expected failure for the unnoticed restore.

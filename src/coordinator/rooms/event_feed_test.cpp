@@ -568,6 +568,25 @@ TEST_F(EventFeedTest, RoomsThatClosedAfterABackupAreNotPlacedAgain) {
   }
 }
 
+TEST_F(EventFeedTest, RestoredRoomWithAnOpenTakeOrAnAbsentMixerIsPlacedAgain) {
+  simulator::KeySpace& key_space = simulation.etcd.get_key_space();
+  for (const bool has_open_take : {true, false}) {
+    const RoomId room_id = create_room().room_id();
+    const std::string key = cluster::get_room_key(room_id);
+    pb::RoomRecord record;
+    record.ParseFromString(key_space.get_entry(key).value);
+    if (has_open_take) record.add_open_takes()->set_number(1);
+    ASSERT_TRUE(key_space.commit({.puts = {{key, record.SerializeAsString()}}}));
+    ASSERT_TRUE(key_space.commit(
+        {.puts = {{cluster::kHistoryIdKey, format_room_id(room_id)}, {cluster::kRestoreKey}}}));
+    mixers.clear();
+    restart_mixer(has_open_take ? "mixer-0" : "mixer-1");
+    world.run_for(40s);
+    record.ParseFromString(key_space.get_entry(key).value);
+    EXPECT_GT(record.state().placement().epoch(), 1) << has_open_take;
+  }
+}
+
 TEST_F(EventFeedTest, IndexersAdoptTheHistoryIdOfANodeThatNoticesARestoreLater) {
   const std::string old_cursor = get_cursor();
   ASSERT_TRUE(simulation.etcd.get_key_space().commit(

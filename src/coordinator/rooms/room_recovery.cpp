@@ -54,8 +54,7 @@ Future<bool> RoomRecovery::recover_if_lost(VersionedRecord room, RoomTimeEstimat
   auto probe = probe_room(state.room_id(), state.placement(), estimate.is_requested_by_primary);
   const ProbeResult result = co_await probe;
   bool is_current = false;
-  if (result == ProbeResult::kLost)
-    is_current = co_await delete_if_restored(state.room_id(), room.revision);
+  if (result == ProbeResult::kLost) is_current = co_await delete_if_restored(room);
   if (is_current) {
     Result<pb::RoomState> recovered = co_await placer_.recover_room(state, estimate, false);
     if (may_defer_seats && recovered.has_error(ErrorCode::kNoCapacity))
@@ -71,10 +70,19 @@ Future<bool> RoomRecovery::recover_if_lost(VersionedRecord room, RoomTimeEstimat
   co_return is_recovered;
 }
 
-Future<bool> RoomRecovery::delete_if_restored(RoomId room_id, cluster::Revision revision) {
+bool RoomRecovery::may_be_live(const pb::RoomRecord& record) const {
+  return !record.open_takes().empty() ||
+         std::ranges::any_of(record.state().placement().mixers(), [this](const auto& endpoint) {
+           return !monitor_.find_mixer(endpoint.node_id());
+         });
+}
+
+Future<bool> RoomRecovery::delete_if_restored(VersionedRecord room) {
+  const RoomId room_id = room.record.state().room_id();
+  const cluster::Revision revision = room.revision;
   const auto restore = co_await environment_.key_value_store.get(cluster::kRestoreKey);
   if (!restore) co_return false;
-  if (restore->revision <= revision) co_return true;
+  if (restore->revision <= revision || may_be_live(room.record)) co_return true;
   const std::string key = cluster::get_room_key(room_id);
   const cluster::Transaction deletion{.conditions = {{key, revision}}, .deletes = {key}};
   const auto deletion_revision = co_await environment_.key_value_store.commit(deletion);
@@ -129,8 +137,9 @@ Future<> RoomRecovery::sweep_room(RoomId room_id) {
   if (result != ProbeResult::kLost) {
     if (result == ProbeResult::kServed) entry->confirmed_at = probe_time;
     entry->lost_since.reset();
-  } else if (revision < index_.get_restore_revision()) {
-    co_await delete_if_restored(room_id, revision);
+  } else if (revision < index_.get_restore_revision() && !may_be_live(entry->parse_record())) {
+    const VersionedRecord room{entry->parse_record(), revision};
+    co_await delete_if_restored(room);
   } else if (!entry->lost_since) {
     entry->lost_since = probe_time;
   } else if (probe_time - *entry->lost_since >= kSweepDelay) {

@@ -27,9 +27,11 @@ class RoomRecovery {
 
   Future<ProbeResult> probe_room(RoomId room_id, pb::Placement placement,
                                  bool skips_silent_mixers = false);
-  /// Deletes a lost room's record of `revision` if it is from a backup of etcd, because the room
-  /// may have closed since. Resolves with true if the record is known not to be.
-  Future<bool> delete_if_restored(RoomId room_id, cluster::Revision revision);
+  /// True if the room has an open take, or a mixer that cannot be asked.
+  [[nodiscard]] bool may_be_live(const pb::RoomRecord& record) const;
+  /// Deletes a lost room's record if it is from a backup of etcd, unless may_be_live(). Resolves
+  /// with true if the room is to be placed again.
+  Future<bool> delete_if_restored(VersionedRecord room);
   Detached sweep_rooms();
   std::vector<RoomId> select_rooms_to_probe();
   Future<> sweep_room(RoomId room_id);
