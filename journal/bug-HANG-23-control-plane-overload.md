@@ -27,14 +27,14 @@ failures.
 
 ## Each case on one machine
 
-N26, N29 and the simulated N28 ran on 1791ec25, and the others on cdfd882c. Real runs are single, on a host with a load average of 60 to 120, which made the harness's runs invalid.
+The seeds, the shared link and the simulated overload of mixers ran on 1791ec25, and the others on cdfd882c. Real runs are single, on a host with a load average of 60 to 120, which made the harness's runs invalid.
 
 | Case | Run | Result |
 |---|---|---|
-| N26, runs that timed out | 400 `--store-outages` seeds from 31000001 | All ended, and none failed. They took 40 CPU minutes, which may explain the timeouts. The AF_XDP run was not repeated |
-| N27, saves fall behind | `reference` with three mixers, real | Save p99 5.0 s. All 2,833,737 frames were saved, and every take finished within 7 s |
-| N28, all mixers overloaded | `slow_cpu` for 20 s: simulated at `cpu_load` 2, real at 5 | 61 to 84% and 100% concealed, and under 1% from 2 s after the fault. Every frame was saved |
-| N28 | Simulated at 5 | Recovered only after 26 s. The likely cause is that the simulated thread has no limit on its receive queue |
-| N29, alarms on a shared link | Eight singers share 900 to 1,400 kbit/s and stall for 2 s, simulated | Audio was back within 5 s with a queue of 100 kB, and within 9 s with 4 MB. Every frame was saved, the last after 77 s on the slowest link. Tunnels were not tried |
-| N30, control plane | `2000 1:20 1:20 60:60`, then speedup 1 | 41,195 commands failed in the overload, and takes took up to 47 s. No command failed from 40 s after it |
-| N30 | `2000 2:10 2:10 60:60`, then speedup 2, on four contended cores | Calls were shed before the overload too. 100 s after it, 71% of commands still failed, so a machine that short of CPU still collapses |
+| Runs that timed out | 400 `--store-outages` seeds from 31000001 | All ended, and none failed. They took 40 CPU minutes, which may explain the timeouts. The AF_XDP run was not repeated |
+| Saves fall behind | `reference` with three mixers, real | Save p99 5.0 s. All 2,833,737 frames were saved, and every take finished within 7 s |
+| All mixers overloaded | `slow_cpu` for 20 s: simulated at `cpu_load` 2, real at 5 | 61 to 84% and 100% concealed, and under 1% from 2 s after the fault. Every frame was saved |
+| The same | Simulated at 5 | Recovered only after 26 s. The likely cause is that the simulated thread has no limit on its receive queue |
+| Alarms on a shared link | Eight singers share 900 to 1,400 kbit/s and stall for 2 s, simulated | Audio was back within 5 s with a queue of 100 kB, and within 9 s with 4 MB. Every frame was saved, the last after 77 s on the slowest link. Tunnels were not tried |
+| Control plane | `2000 1:20 1:20 60:60`, then speedup 1 | 41,195 commands failed in the overload, and takes took up to 47 s. No command failed from 40 s after it |
+| The same | `2000 2:10 2:10 60:60`, then speedup 2, on four contended cores | Calls were shed before the overload too. 100 s after it, 71% of commands still failed, so a machine that short of CPU still collapses |

@@ -50,3 +50,19 @@ The same method, with 51c66100. It has all the fixes above, and two changes for 
 | Result | passed, passed, passed | passed, passed, passed |
 
 The clients' CPU time was not measured.
+
+## The save lease (LOSS-33, 38, 39, SEC-19, 20, MISS-70, 74), LOSS-36, WRONG-91 and MISS-73
+
+The same method, with 56649a21, which also has all the fixes above.
+
+| Figure, runs 1 to 3 | f00763d | 56649a21 |
+|---|---|---|
+| Server CPU per singer-frame, µs | 29.49, 28.24, 26.68 | 28.79, 27.20, 28.41 |
+| Time to save, p50, ms | 339, 333, 331 | 346, 346, 347 |
+| Time to save, p99, ms | 563, 560, 561 | 574, 570, 575 |
+| Lag p99, ms | 144.0, 143.8, 143.8 | 143.2, 143.0, 143.2 |
+| Concealed, % | 0.554, 0.542, 0.553 | 0.560, 0.556, 0.561 |
+| Longest failover gap, ms | 120, 120, 120 | 165, 170, 145 |
+| Result | passed, passed, passed | passed, passed, passed |
+
+This workload keeps etcd up, so the lease's requests during an outage of etcd are not measured. Neither is the clients' CPU time.
