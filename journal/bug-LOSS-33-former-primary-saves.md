@@ -14,9 +14,10 @@ receives exactly what it would if the other were dead, and must act as it would 
 3. After a mute, the take must have A's later frames (B3) and must not (C9). After a second join, it must have A's frame at a position (B3) and the second device's too (S1), in one stem (C11)
    that has one frame per position (B3, S8).
 
-A rule at the seal only chooses which half of step 3 to break, and each half is lost data or a breach of privacy. Steps 1 and 2 cost only time, so one of them has to yield in every partition.
+A rule at the seal only chooses which half of step 3 to break, and each half is lost data or a breach of privacy. Steps 1 and 2 cost only time, so one of them has to yield in such a partition.
+The argument holds only where the cut-off side has a mixer and two stores. It justifies a loss of availability there (MISS-70). It justifies none of the losses under "Remaining", which are defects of this design.
 
-**Fix.** The [save lease](../docs/failover.md#the-save-lease) lets exactly one yield. A room's three mixers and three stores vote: saving without etcd needs four, and ending the capture of an
+**Fix.** The [save lease](../docs/failover.md#the-save-lease) makes one of them yield, except in the remaining cases. A room's three mixers and three stores vote: saving without etcd needs four, and ending the capture of an
 unreachable singer needs three. Stores remember each room's highest sequence number for that. The mix thread ends the lease by itself, so the time that a node takes to notice a loss of etcd no longer matters.
 
 **Cost.** [MISS-70](bug-MISS-70-last-mixer-stops-saving.md). Two comparisons per saved frame, and a look at the room's peers every 100 ms. Three small requests per event of a take. Five per
@@ -31,7 +32,9 @@ singing room every 250 ms while etcd or one of its mixers is lost, and one read 
 - A refused connection as proof that a mixer is dead does not cover a silent death, and a firewall can refuse too.
 - Telling the stores before the commit would close the first case below. If the commit then fails and the primary dies, its successor cannot save until etcd returns.
 
-**Remaining.** Each case needs a mixer without etcd that the singer reaches.
-- Four voters are cut off between the check and the announcement, which is one commit. `SaveFenceTest.ExpectedFailureLoss33PartitionBeginsDuringTheCommit` shows it.
+**Remaining.** Each case needs a mixer without etcd that the singer reaches. Each has a `fail` case in the model, and the first four have a test among `SaveFenceTest.ExpectedFailureLoss33*`.
+- Four voters are cut off between the check and the announcement, which is one commit.
 - Four voters are cut off, and the singer sends to both sides and ignores the mute. The alternative is that nobody can silence a singer who is heard while a mixer and the stores are down.
 - The stores that knew of the event restart or have had no request for the room for an hour, its new primary has stopped repeating the number, and the former one reaches them but not etcd for 3 s.
+- Two mixers are cut off, and their successor runs f00763d ([LOSS-39](bug-LOSS-39-lease-beside-previous-successor.md)). [LOSS-40](bug-LOSS-40-lease-renewed-by-other-rooms-heartbeats.md) has a variant.
+- A room without standbys is placed again. Its former mixer renews with two stores, and the new primary, which counts one dropped mixer, needs only the third. This is from reading the code; only the model shows it.

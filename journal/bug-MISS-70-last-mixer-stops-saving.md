@@ -8,9 +8,10 @@
 
 **Fix and cost.** That entry's save lease. The three stores now vouch for a last mixer, whether the others are dead, frozen or restarted.
 
-**Remaining.** That entry proves that some such case must.
+**Remaining.** That entry proves that one side must yield where a partition cuts off a mixer and two stores. It does not prove that these are the fewest cases.
+- Without etcd and beside a peer of f00763d, a last mixer saves nothing ([LOSS-39](bug-LOSS-39-lease-beside-previous-successor.md)).
 - Without etcd, a last mixer that has also lost a store saves nothing.
 - While four of the room's mixers and stores are down, an unreachable singer cannot be muted, removed or replaced during a take. This is new, and includes an app that is relaunched.
 
-**Tests.** `SaveFenceTest.LastMixerSavesWithoutEtcdWhileAllStoresAnswer`, which has the first case as an expected failure, `SaveFenceTest.ExpectedFailureMiss70SecondJoinWithoutStoresAfterAMixerCrash`,
+**Tests.** `SaveFenceTest.LastMixerSavesWithoutEtcdWhileAllStoresAnswer`, which has the second case as an expected failure, `SaveFenceTest.PrimarySavesWithoutEtcdAfterBothStandbysCrash`, `SaveFenceTest.ExpectedFailureMiss70*`,
 `tests/repro/history/last_mixer_stops_saving_without_etcd.py`.

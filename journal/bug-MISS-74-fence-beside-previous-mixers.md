@@ -6,6 +6,6 @@
 
 **Cause.** The first fence of [LOSS-33](bug-LOSS-33-former-primary-saves.md) ended only on a reply that mixers of f00763d do not give.
 
-**Fix and cost.** That entry's save lease, which two stores and a standby's heartbeats renew in such a cluster. Stores are upgraded before the mixers.
+**Fix and cost.** That entry's save lease, which two stores and a standby's answer renew in such a cluster. Stores are upgraded before the mixers.
 
-**Test.** `tests/repro/history/fence_stays_beside_previous_mixers.py`.
+**Tests.** `SaveFenceTest.SavingResumesWithoutEtcdWhenStandbysOfThePreviousReleaseReturn`, `tests/repro/history/fence_stays_beside_previous_mixers.py`.

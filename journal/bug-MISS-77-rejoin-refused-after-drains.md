@@ -6,6 +6,6 @@
 
 **Cause.** The [save lease](bug-LOSS-33-former-primary-saves.md). Every mixer that left the placement counted as one that may still save.
 
-**Fix and cost.** The primary asks each, and does not count one that has released the room. That is one request. Standbys learn of it only with the next event, so a takeover before that still counts the mixer.
+**Fix and cost.** The primary asks each, and does not count one that has released the room. That is one request. Standbys at first learned of it only with the next event ([MISS-78](bug-MISS-78-rejoin-refused-after-primary-drains.md)).
 
 **Tests.** `SaveFenceTest.DrainedStandbyDoesNotPreventASecondJoinWithoutStores`, `tests/repro/history/rejoin_refused_after_drains.py`.

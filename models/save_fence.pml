@@ -3,14 +3,20 @@
 //
 // The voters are the room's three stores and its third mixer. Each is reachable from the replaced
 // mixer, from its successor, from both or from neither, and the replaced mixer's links then return
-// in any order. The model assumes that a lease ends before a mute's grace period does, that no
-// link fails during the mute's commit, and that no store restarts.
+// in any order. The model assumes that a lease ends before a mute's grace period does.
 //
 //   saves_no_muted_frame   The replaced mixer gets no lease after a mute that it does not know of.
 //   saves_without_etcd     Without a mute, it gets a lease from the three stores alone.
 //
 // pass: -E
 // pass: -E -DPLACES_AGAIN
+//
+// The cases that remain (LOSS-33):
+// fail "saves_no_muted_frame": -E -DCUTS_DURING_COMMIT
+// fail "saves_no_muted_frame": -E -DRESTARTS_STORE
+// fail "saves_no_muted_frame": -E -DSINGER_IGNORES_MUTE
+// fail "saves_no_muted_frame": -E -DHAS_PREVIOUS_RELEASE
+// fail "saves_no_muted_frame": -E -DHAS_NO_STANDBY
 //
 // Planted faults:
 // fail "saves_no_muted_frame": -E -DKEEPS_STANDBY
@@ -24,6 +30,11 @@
 #define STORES 7
 #define STANDBY 8
 #define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
+#ifdef HAS_NO_STANDBY
+#define PLACES_AGAIN
+#define SAVE_QUORUM 2
+#define MUTE_QUORUM 1
+#endif
 // Neither counts the mixer that asks.
 #ifndef SAVE_QUORUM
 #define SAVE_QUORUM 3
@@ -43,16 +54,25 @@ bool reaches_etcd;
 bool is_mute_committed;
 bool knows_mute;
 
+#define READS_OWN_CLAIM (reaches_etcd && knows_mute == is_mute_committed)
 #if defined(HAS_NO_FENCE)
 #define HAS_LEASE true
 #elif defined(KEEPS_STANDBY)
 // A mixer that hears a standby asks nobody.
 #define HAS_LEASE ((reached_voters & STANDBY) != 0)
+#elif defined(HAS_PREVIOUS_RELEASE)
+// The successor informs no store.
+#define HAS_LEASE (READS_OWN_CLAIM || \
+                   ((reached_voters & ~informed_voters & STANDBY) != 0 && \
+                    COUNT(reached_voters & STORES) >= 2))
+#elif defined(HAS_NO_STANDBY)
+#define HAS_LEASE (READS_OWN_CLAIM || \
+                   COUNT(reached_voters & ~informed_voters & STORES) >= SAVE_QUORUM)
 #elif defined(ENDS_FENCE_WITHOUT_READ)
 #define HAS_LEASE (reaches_etcd || COUNT(reached_voters) >= SAVE_QUORUM)
 #else
 // The reply of an informed voter can come last.
-#define HAS_LEASE ((reaches_etcd && knows_mute == is_mute_committed) || \
+#define HAS_LEASE (READS_OWN_CLAIM || \
                    COUNT(reached_voters & ~informed_voters) + SECOND_STANDBY_VOTES >= SAVE_QUORUM)
 #endif
 
@@ -67,7 +87,23 @@ active proctype Room() {
   do
   :: !is_mute_committed && COUNT(successor_voters) >= MUTE_QUORUM ->
      is_mute_committed = true;
+#ifdef CUTS_DURING_COMMIT
+     // A voter that answered the check misses the announcement.
+     select(voter : 0 .. 3);
+     successor_voters = successor_voters & ~(1 << voter);
+#endif
      informed_voters = successor_voters
+#ifdef SINGER_IGNORES_MUTE
+  // A recent packet from the singer replaces the quorum.
+  :: !is_mute_committed ->
+     is_mute_committed = true;
+     informed_voters = successor_voters
+#endif
+#ifdef RESTARTS_STORE
+  :: (informed_voters & STORES) != 0 ->
+     select(voter : 0 .. 2);
+     informed_voters = informed_voters & ~(1 << voter)
+#endif
   :: !reaches_etcd -> reaches_etcd = true
   :: reached_voters != 15 ->
      select(voter : 0 .. 3);
@@ -78,7 +114,7 @@ active proctype Room() {
      bool saves_no_muted_frame = knows_mute;
      assert(saves_no_muted_frame)
   :: !is_mute_committed && (reached_voters & STORES) == STORES ->
-#ifdef KEEPS_STANDBY
+#if defined(KEEPS_STANDBY) || defined(HAS_PREVIOUS_RELEASE)
      skip
 #else
      bool saves_without_etcd = HAS_LEASE;

@@ -250,6 +250,9 @@ void RoomController::receive_sync(const pb::SyncRoomRequest& request) {
   const auto self = shared_from_this();
   log_->adopt_record(request.record());
   if (is_newer) unfenced_mixer_count_ = request.unfenced_mixer_count();
+  // Within one sequence the primary's count only falls, and requests can be reordered.
+  if (!is_primary() && request.record().state().sequence() == get_state().sequence())
+    unfenced_mixer_count_ = std::min(unfenced_mixer_count_, request.unfenced_mixer_count());
 }
 
 void RoomController::receive_notice(const Notice& notice) {

@@ -170,8 +170,12 @@ class RoomController final : public RoomLog::Owner,
   SequenceReply read_mixer_sequence(const pb::MixerEndpoint& endpoint);
   /// Resolves at the first standby's answer.
   SequenceReply read_standby_sequence();
+  /// Resolves with true once a standby answers that it holds the room and knows no later epoch.
+  Future<bool> check_standby_accepts_epoch();
   /// Lowers `unfenced_mixer_count_` if that former mixer of the room has released it.
   Detached confirm_mixer_dropped(const pb::MixerEndpoint& endpoint);
+  /// Sends the lowered `unfenced_mixer_count_` to the standbys, once.
+  void sync_confirmed_drop();
   /// As count_replies(). Raises `reported_sequence_`.
   Future<int> await_sequences(std::vector<SequenceReply> replies, int quorum_size);
   /// Makes the stores refuse a save lease to mixers that lack an event of this one.
@@ -239,6 +243,8 @@ class RoomController final : public RoomLog::Owner,
   uint32_t published_sequence_ = 0;
   /// As in pb::SyncRoomRequest.
   int unfenced_mixer_count_ = 0;
+  /// The sequence at which that count was lowered, until the standbys are sent it.
+  std::optional<uint32_t> confirmed_drop_sequence_;
   Time last_renewal_time_ = context_.environment.scheduler.now();
   /// Until then, only etcd renews the save lease.
   Time reconnection_end_time_ = Time::min();

@@ -56,6 +56,7 @@ class FakeTakeWriter final : public store::TakeWriter {
         host_.reaches_stores && !store.unreachable_hosts.contains(host_.node.process.get_host());
     co_await scheduler_.sleep_for(is_reachable ? Duration(300us) : timeout);
     if (!is_reachable) co_return Error{ErrorCode::kUnknownOutcome, "timed out"};
+    if (store.ignored_hosts.contains(host_.node.process.get_host())) co_return sequence;
     co_return store.room_sequences[room_id] = std::max(store.room_sequences[room_id], sequence);
   }
 

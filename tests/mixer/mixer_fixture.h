@@ -19,6 +19,8 @@ class MixerCluster;
 struct FakeStore {
   std::map<RoomId, uint32_t> room_sequences;
   std::set<std::string> unreachable_hosts;
+  /// Their sequences are not recorded, as mixers of f00763d send none.
+  std::set<std::string> ignored_hosts;
 };
 
 struct MixerHost final : DatagramSender {

@@ -96,6 +96,26 @@ class SaveFenceTest : public testing::Test {
     return count_saved_frames(end_tick);
   }
 
+  /// Makes that mixer look like one of f00763d to its peers and the stores.
+  void imitate_previous_release(MixerHost& mixer) {
+    const std::string host = mixer.node.process.get_host();
+    Result<pb::PeerStatus> status = cluster.simulation.world.wait_for(
+        cluster.get_backend().transport.call<pb::PeerStatus>(host, pb::PeerStatusRequest(), 1s));
+    ASSERT_TRUE(status);
+    status->clear_uses_save_lease();
+    mixer.node.transport.set_handler<pb::PeerStatusRequest>(
+        [status](const auto&) { return make_ready_future(status); });
+    mixer.node.transport.set_handler<pb::RoomClockRequest>([](const auto&) {
+      return make_ready_future<Result<pb::RoomClock>>(Error{ErrorCode::kUnavailable, "no handler"});
+    });
+    for (FakeStore& store : cluster.stores) store.ignored_hosts.insert(host);
+    cluster.run_for(1s);
+  }
+
+  void downgrade_standbys() {
+    for (const int rank : {1, 2}) imitate_previous_release(cluster.get_placed_mixer(kRoom, rank));
+  }
+
   void expect_saving() const { EXPECT_LT(ana->session->get_unsaved_frame_count(), 25); }
 
   const HostSet etcd_hosts = {"etcd-0", "etcd-1", "etcd-2"};
@@ -203,6 +223,92 @@ TEST_F(SaveFenceTest, ExpectedFailureLoss33PartitionBeginsDuringTheCommit) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_saved_frames(end_tick), 0) << "LOSS-33", "LOSS-33");
 }
 
+TEST_F(SaveFenceTest, ExpectedFailureLoss33SingerReachesBothSidesAndIgnoresTheMute) {
+  const std::string primary_id = get_mixer_id(0);
+  HostSet majority = {primary_id, "backend", "bo"};
+  majority.insert(etcd_hosts.begin(), etcd_hosts.end());
+  network.add_partition({get_mixer_id(1), get_mixer_id(2)}, majority);
+  for (FakeStore& store : cluster.stores) store.unreachable_hosts = majority;
+  // A session that does not receive the mute sends what one that ignores it would.
+  network.add_partition(majority, {"ana"}, true);
+  cluster.run_for(1s);
+  const Result<pb::RoomEvent> mute = try_command(make_mute());
+  ASSERT_TRUE(mute);
+  cluster.run_for(3s);
+  const Tick end_tick = mute->tick() + protocol::kMuteGraceTicks;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_saved_frames(end_tick), 0) << "LOSS-33", "LOSS-33");
+}
+
+TEST_F(SaveFenceTest, ExpectedFailureLoss33StoresRestartAndReturnBeforeEtcd) {
+  add_partition({get_mixer_id(0)}, false, 0);
+  cluster.run_for(3s);
+  const Tick end_tick =
+      cluster.apply_command(kRoom, make_mute())->tick() + protocol::kMuteGraceTicks;
+  cluster.run_for(1s);
+  ASSERT_EQ(count_saved_frames(end_tick), 0);
+  for (FakeStore& store : cluster.stores) {
+    store.room_sequences.clear();
+    store.unreachable_hosts = {"mixer-1", "mixer-2"};
+  }
+  cluster.run_for(6s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_saved_frames(end_tick), 0) << "LOSS-33", "LOSS-33");
+}
+
+TEST_F(SaveFenceTest, ExpectedFailureLoss33TwoCutOffMixersWithASuccessorOfThePreviousRelease) {
+  imitate_previous_release(cluster.get_placed_mixer(kRoom, 1));
+  const size_t frame_count = count_muted_frames({get_mixer_id(0), get_mixer_id(2)});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(frame_count, 0) << "LOSS-33", "LOSS-33");
+}
+
+TEST_F(SaveFenceTest, CutOffPrimarySavesNothingAfterAMuteByThePreviousRelease) {
+  downgrade_standbys();
+  EXPECT_EQ(count_muted_frames({get_mixer_id(0)}), 0);
+}
+
+TEST_F(SaveFenceTest, HeartbeatsOfThePreviousReleaseRenewNoLeaseWithoutItsConsent) {
+  downgrade_standbys();
+  // The replies of mixers that serve this room under a later epoch, and still back up another.
+  for (const int rank : {1, 2}) {
+    cluster.get_placed_mixer(kRoom, rank)
+        .node.transport.set_handler<pb::ConsentRequest>([](const auto&) {
+          return make_ready_future<Result<pb::Empty>>(Error{ErrorCode::kConflict, "later epoch"});
+        });
+  }
+  // A standby with etcd would be handed the room, and save.
+  network.add_partition({"mixer-0", "mixer-1", "mixer-2"}, etcd_hosts);
+  cluster.run_for(6s);
+  EXPECT_GT(ana->session->get_unsaved_frame_count(), 100);
+}
+
+TEST_F(SaveFenceTest, SavingResumesWithoutEtcdWhenStandbysOfThePreviousReleaseReturn) {
+  downgrade_standbys();
+  network.add_partition({"mixer-0", "mixer-1", "mixer-2"}, etcd_hosts);
+  cluster.run_for(3s);
+  expect_saving();
+  const auto standby_cut = network.add_partition({"mixer-0"}, {"mixer-1", "mixer-2"});
+  cluster.run_for(700ms);
+  network.heal_partition(standby_cut);
+  cluster.run_for(5s);
+  expect_saving();
+}
+
+TEST_F(SaveFenceTest, ExpectedFailureMiss70LastMixerBesideThePreviousRelease) {
+  downgrade_standbys();
+  const std::array standbys = {&cluster.get_placed_mixer(kRoom, 1),
+                               &cluster.get_placed_mixer(kRoom, 2)};
+  const auto etcd_cut = network.add_partition({"mixer-0", "mixer-1", "mixer-2"}, etcd_hosts);
+  for (MixerHost* standby : standbys) {
+    cluster.run_for(3s);
+    expect_saving();
+    standby->node.process.kill();
+  }
+  cluster.run_for(7s);
+  EXPECT_NONFATAL_FAILURE(expect_saving(), "get_unsaved_frame_count");
+  network.heal_partition(etcd_cut);
+  cluster.run_for(8s);
+  expect_saving();
+}
+
 TEST_F(SaveFenceTest, FrozenPrimaryThatResumesCutOffSavesNothingAfterTheMute) {
   MixerHost& primary = cluster.get_placed_mixer(kRoom, 0);
   add_partition({get_mixer_id(0)}, false, {});
@@ -250,6 +356,21 @@ TEST_F(SaveFenceTest, DrainedStandbyDoesNotPreventASecondJoinWithoutStores) {
   EXPECT_TRUE(try_second_join());
 }
 
+TEST_F(SaveFenceTest, DrainedPrimariesDoNotPreventASecondJoinWithoutStores) {
+  // Without a spare mixer, no event follows a drop.
+  const HostSet mixers = {"mixer-0", "mixer-1", "mixer-2"};
+  for (FakeStore& store : cluster.stores) store.unreachable_hosts = mixers;
+  for (int drain_count = 0; drain_count < 2; ++drain_count) {
+    MixerHost& primary = cluster.get_placed_mixer(kRoom, 0);
+    primary.mixer->drain();
+    cluster.run_for(4s);
+    ASSERT_NE(&cluster.get_placed_mixer(kRoom, 0), &primary);
+  }
+  network.add_partition({"ana"}, mixers);
+  cluster.run_for(1s);
+  EXPECT_TRUE(try_second_join());
+}
+
 TEST_F(SaveFenceTest, ExpectedFailureMiss70SecondJoinWithoutStoresAfterAMixerCrash) {
   add_partition({get_mixer_id(0)}, false, 3);
   cluster.get_placed_mixer(kRoom, 0).node.process.kill();
@@ -287,6 +408,20 @@ TEST_F(SaveFenceTest, LastMixerSavesWithoutEtcdWhileAllStoresAnswer) {
   cluster.stores[0].unreachable_hosts = {"mixer-0", "mixer-1", "mixer-2"};
   cluster.run_for(3s);
   EXPECT_NONFATAL_FAILURE(expect_saving(), "get_unsaved_frame_count");  // MISS-70
+  network.heal_partition(etcd_cut);
+  cluster.run_for(8s);
+  expect_saving();
+}
+
+TEST_F(SaveFenceTest, PrimarySavesWithoutEtcdAfterBothStandbysCrash) {
+  const std::array standbys = {&cluster.get_placed_mixer(kRoom, 1),
+                               &cluster.get_placed_mixer(kRoom, 2)};
+  const auto etcd_cut = network.add_partition({"mixer-0", "mixer-1", "mixer-2"}, etcd_hosts);
+  cluster.run_for(3s);
+  expect_saving();
+  for (MixerHost* standby : standbys) standby->node.process.kill();
+  cluster.run_for(7s);
+  expect_saving();
   network.heal_partition(etcd_cut);
   cluster.run_for(8s);
   expect_saving();

@@ -22,6 +22,24 @@ constexpr Duration kSequenceReplyTimeout = kOwnershipTimeout + kFrameDuration;
 /// Over all rooms of a mixer, for reads that only restore self-renewal.
 constexpr Duration kRecordReadInterval = 50ms;
 
+template <typename Response>
+Future<Result<Response>> call_mixer(MixerContext& context, const pb::MixerEndpoint& endpoint,
+                                    const auto& request) {
+  const std::string* address = context.directory.find_last_rpc_address(endpoint.node_id());
+  if (address == nullptr) {
+    return make_ready_future<Result<Response>>(
+        Error{ErrorCode::kUnavailable, endpoint.node_id() + " is not registered"});
+  }
+  return context.environment.transport.call<Response>(*address, request, kSequenceReplyTimeout);
+}
+
+/// A success becomes sequence 0, which reports no event.
+SequenceReply convert_to_sequence_reply(Future<Result<pb::Empty>> reply) {
+  const Result<pb::Empty> response = co_await reply;
+  if (!response) co_return response.error();
+  co_return 0U;
+}
+
 }  // namespace
 
 bool RoomController::may_miss_takeover() const {
@@ -52,15 +70,9 @@ std::vector<SequenceReply> RoomController::send_sequence_to_stores() {
 }
 
 SequenceReply RoomController::read_mixer_sequence(const pb::MixerEndpoint& endpoint) {
-  const std::string* address = context_.directory.find_last_rpc_address(endpoint.node_id());
-  if (address == nullptr) {
-    return make_ready_future<Result<uint32_t>>(
-        Error{ErrorCode::kUnavailable, endpoint.node_id() + " is not registered"});
-  }
   pb::RoomClockRequest request;
   request.set_room_id(get_state().room_id());
-  return store::extract_sequence(
-      context_.environment.transport.call<pb::RoomClock>(*address, request, kSequenceReplyTimeout));
+  return store::extract_sequence(call_mixer<pb::RoomClock>(context_, endpoint, request));
 }
 
 SequenceReply RoomController::read_standby_sequence() {
@@ -74,14 +86,38 @@ SequenceReply RoomController::read_standby_sequence() {
   co_return reported_sequence_;
 }
 
+Future<bool> RoomController::check_standby_accepts_epoch() {
+  pb::ConsentRequest request;
+  request.set_room_id(get_state().room_id());
+  request.set_epoch(epoch_);
+  std::vector<SequenceReply> replies;
+  for (const pb::MixerEndpoint& endpoint : get_state().placement().mixers()) {
+    if (endpoint.id() == get_own_id()) continue;
+    replies.push_back(
+        convert_to_sequence_reply(call_mixer<pb::Empty>(context_, endpoint, request)));
+  }
+  const int reply_count = co_await await_sequences(std::move(replies), 1);
+  co_return reply_count > 0;
+}
+
 Detached RoomController::confirm_mixer_dropped(const pb::MixerEndpoint& endpoint) {
   if (unfenced_mixer_count_ == 0) co_return;
   const auto self = shared_from_this();
   const uint32_t sequence = get_state().sequence();
   const Result<uint32_t> reply = co_await read_mixer_sequence(endpoint);
   if (reply.has_error(ErrorCode::kNotFound) && sequence == get_state().sequence() &&
-      unfenced_mixer_count_ > 0)
+      unfenced_mixer_count_ > 0) {
     --unfenced_mixer_count_;
+    confirmed_drop_sequence_ = sequence;
+  }
+}
+
+void RoomController::sync_confirmed_drop() {
+  if (is_removed_ || !is_primary() ||
+      std::exchange(confirmed_drop_sequence_, std::nullopt) != get_state().sequence())
+    return;
+  for (const pb::MixerEndpoint& endpoint : get_state().placement().mixers())
+    standby_sync_->send_sync(endpoint, make_sync_request());
 }
 
 Future<int> RoomController::await_sequences(std::vector<SequenceReply> replies, int quorum_size) {
@@ -98,7 +134,8 @@ void RoomController::publish_sequence() {
   await_sequences(send_sequence_to_stores(), kStoreQuorum)
       .then([weak_room = weak_from_this(), sequence](int store_count) {
         const auto room = weak_room.lock();
-        if (!room || store_count < kStoreQuorum || sequence != room->get_state().sequence()) return;
+        if (!room || sequence != room->get_state().sequence()) return;
+        if (store_count < kStoreQuorum) return room->sync_confirmed_drop();
         room->published_sequence_ = sequence;
         room->unfenced_mixer_count_ = 0;
       });
@@ -115,8 +152,11 @@ Detached RoomController::renew_save_lease() {
   const int standby_count = get_state().placement().mixers_size() - 1;
   int quorum_size = kStoreQuorum;
   if (context_.peers.has_peer_without_save_lease()) {
-    // Such a successor tells the stores nothing, so only a standby's heartbeats rule it out.
-    if (has_lost_all_standbys() || context_.peers.is_isolated()) replies.clear();
+    // Such a successor tells the stores nothing, so only a standby rules it out. Heartbeats are
+    // per peer, and do not show that the standby still follows this mixer in this room.
+    bool is_confirmed = !has_lost_all_standbys() && !context_.peers.is_isolated();
+    if (is_confirmed && standby_count > 0) is_confirmed = co_await check_standby_accepts_epoch();
+    if (!is_confirmed) replies.clear();
   } else if (standby_count > 0) {
     // The standbys have one vote together, because a new placement informs only two stores.
     replies.push_back(read_standby_sequence());
