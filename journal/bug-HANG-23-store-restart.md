@@ -23,3 +23,6 @@ costs up to 5 s, and each restart begins `lost_timeout_s` again, which writes a 
 
 **Tests.** `Trust.KnownIssueRestartBesideADeadStoreMakesTakesUnavailable` is the expected failure, and
 `RestartWithAPeerGoneForGoodWaitsUntilItIsAbsentOrWithoutMixersUntilItIsLost` checks both limits.
+
+The expected failures for a restarted leader are `Placement.KnownIssueLeaderRestartWithinADeadStoresLeaseDelaysItsAbsence` and `KnownIssueLeaderRestartResetsTheLostTimeout` (S11),
+and `Trust.KnownIssueLeaderRestartExtendsTheWaitWithoutMixersPastFiveMinutes` (S14).

@@ -23,3 +23,5 @@ is not the API's error drop anything, which made the first script pass.
 **The server's clock.** With a wrong device clock, the rejected upload still returned `CUCKOO_OK`. The log must now have expired by the `Date` header of the last 401 too.
 Behind a gateway that strips `Date`, such a log therefore keeps uploads unavailable. Tests: `SpoolTest.ARejectedDeclarationStaysPendingUnlessItHasExpiredByBothClocks`,
 `CoordinatorPoolTest.KeepsTheDateOfTheLastResponse`, and the first result in `rejected_token_drops_declaration.py`.
+
+The first of those tests has the expected failure for a missing `Date`.

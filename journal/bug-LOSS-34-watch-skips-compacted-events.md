@@ -18,3 +18,5 @@ The watch then resumes on a new stream, which either replays the events or repor
 **Limits.** A gap of under 50 revisions, which needs a manual compaction, is not noticed. Nor is one in a watch of nodes or of the placement map, whose queue fills only after hundreds of changes.
 
 **Tests.** `RealProcessEtcdWatchTest.RoomWatchPassesAJumpOfRevisionsOnlyIfTheyAreNotCompacted`, `tests/repro/history/resumed_indexer_skips_events.py`.
+
+`RealProcessEtcdWatchTest.KnownIssueCompactedGapPassesIfItIsShortOrInAWatchOfNodes` is the expected failure for the limits. It shows that such a gap passes the check, and does not trigger etcd's bug.

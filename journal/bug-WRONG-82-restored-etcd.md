@@ -30,3 +30,20 @@ or an absent mixer is now placed again as before, even if its room had closed (`
 
 **Limits.** A closed room is listed until the next sweep, within about a second. etcd sends a progress notice every 10 to 20 s. If no node has seen a revision after the backup's, nothing can tell the restore from a restart. So the runbook still forbids it.
 `EventFeedTest.CursorShouldSkipNoEventIfEtcdIsRestoredWhileNoIndexerRuns` is the expected failure for the unnoticed restore.
+
+## Why a live room still closes
+
+An independent review noted that closing a live room whose mixers have all restarted breaks L13 and C12, and that the room was placed again before the fix. The rule stays, for two reasons.
+
+**Placing it again is worse.** A take's number is its event's sequence, which the backup rolls back. In the simulator, a reopened room repeated a finished take's id, as in LOSS-1. The singer's client emptied its spool,
+and her stem had none of her 100 new frames. Another singer's frames were instead added to the old take. A live room that has recorded since the backup has the same outdated sequence.
+Closing a room repeats no id and is visible, and the app can create another.
+
+**No rule can close only the closed rooms.** Take any run in which the room is live when etcd stops. In a second run, a `close` commits just before that, and is confirmed through a coordinator that then dies.
+Its watch events and its announcements to the members are lost. The restore erases the commit, and the restart erases the mixers' memory. Mixers and coordinators keep no rooms on disk, and a close without a take writes nothing to a store.
+Every remaining process and disk is then the same in both runs, but L13 requires a placement in the first, and C12 forbids it in the second.
+
+**Not tried.** That argument excludes certainty, not a better guess. An indexer that outlives the restore usually knows which rooms were open, but may have lagged, and would have to tell the other coordinators before they delete the record.
+A full fix needs closures and take numbers to be durable outside etcd.
+
+**Expected failures.** The five `RestoredRoomTest` cases, and `OutageTest.KnownIssueRoomThatARestoredEtcdReopensRepeatsATakeId`.

@@ -14,3 +14,5 @@ because that is how mkvmerge copies a stated delay (WRONG-86). Among 64 audio-on
 **Tests.** `AudioTimelineTest.AnAudioOnlyCopyByMkvmergeLosesOnlyTheReorderDelay`, which also has the expected failure for that cost, and `tests/repro/client/mkvmerge_audio_only_copy_late.py`.
 
 **Still open.** Four of those copies follow the start that they state: three at 10 frames a second (200 ms late), and AAC without FFmpeg's name at 60 (33 ms).
+
+The same test has an expected failure for each of the two kinds.

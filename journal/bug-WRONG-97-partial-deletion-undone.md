@@ -14,3 +14,5 @@ It now first copies the change to a second replica (`Removal.ChangeThatOvertakes
 **Cost.** Such a read waits for a sync, and gets 503 if no second replica can write.
 
 **Tests.** `Removal.ChangeOnOneReplicaStaysOnceAReadHasShownIt` and `tests/repro/history/removal_undone_after_read.py` fail without the fix. `models/take_store.pml` fails with `HAS_PARTIAL_DELETION` and `READ_SKIPS_DELETIONS`.
+
+`KeptMarks.KnownIssueDeletionThatAReplicaWritesBackLeavesNoMarks` is the expected failure for the missing marks.

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <csignal>
 #include <deque>
@@ -321,6 +322,32 @@ TEST(RealProcessEtcdWatchTest, RoomWatchPassesAJumpOfRevisionsOnlyIfTheyAreNotCo
     EXPECT_EQ(revisions == expected_revisions, !is_compacted);
   }
   EXPECT_EQ(end.take_value().code, ErrorCode::kNotFound);
+}
+
+// Expected failure (LOSS-34). As above, compacted writes of another key stand for skipped events.
+TEST(RealProcessEtcdWatchTest, KnownIssueCompactedGapPassesIfItIsShortOrInAWatchOfNodes) {
+  for (const auto& [prefix, gap_length] :
+       {std::pair(cluster::kRoomPrefix, 10), {cluster::kNodePrefix, 60}}) {
+    RealEtcd etcd;
+    const std::string key = prefix + "a";
+    cluster::Revision delivered_revision = 0;
+    const Future<Error> end = etcd.store.watch(prefix, 0, [&](const auto& events) {
+      if (!events.empty()) delivered_revision = events.back().entry.revision;
+    });
+    const auto is_write_delivered = [&] {
+      const cluster::Revision revision = *etcd.wait_for(etcd.store.commit({.puts = {{key}}}));
+      for (int step = 0; step < 3000 && delivered_revision < revision && !end.is_ready(); ++step)
+        etcd.wait_for(etcd.loop.sleep_for(10ms));
+      return delivered_revision >= revision;
+    };
+    for (int count = 0; count < 128; ++count) ASSERT_TRUE(is_write_delivered());
+    cluster::Revision gap_end = 0;
+    for (int count = 0; count < gap_length; ++count)
+      gap_end = *etcd.wait_for(etcd.store.commit({.puts = {{"other"}}}));
+    etcd.compact_history(gap_end);
+    const bool is_delivered = is_write_delivered();
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_delivered) << "LOSS-34", "LOSS-34");
+  }
 }
 
 TEST(RealProcessEtcdWatchTest, ReplayingMirrorAdvancesWithoutAChangeOfItsKeys) {

@@ -88,6 +88,20 @@ TEST_F(KeptMarks, KnownIssueRollbackStaysHiddenWhileTheKeeperIsDown) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_detected) << "WRONG-1", "WRONG-1");
 }
 
+TEST_F(KeptMarks, KnownIssueDeletionThatAReplicaWritesBackLeavesNoMarks) {
+  pb::ReadManifestRequest request;
+  request.mutable_state()->ParseFromString(
+      old_image_.at(make_take_key(TakeIndex::kStates, take_id_)).bytes);
+  cluster_.stores[0].disk.set_full(true);
+  ASSERT_FALSE(cluster_.wait_for(cluster_.get_client().delete_take(take_id_)));
+  cluster_.stores[0].disk.set_full(false);
+  ASSERT_TRUE(cluster_.wait_for(cluster_.call_store<pb::Manifest>(1, request, 5s))
+                  .has_error(ErrorCode::kNotFound));
+  cluster_.simulation.etcd.lose_all_data();
+  const bool is_detected = is_rollback_detected();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_detected) << "WRONG-97", "WRONG-97");
+}
+
 TEST_F(KeptMarks, ReachAKeeperThatReturnsWhileTheMixerRuns) {
   cluster_.kill_store(3);
   cluster_.simulation.etcd.kill_all_members();

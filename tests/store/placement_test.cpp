@@ -240,6 +240,30 @@ TEST(Placement, DeadStoreBecomesAbsentWhileTheLeaderKeepsRestarting) {
   EXPECT_FALSE(is_present(cluster.get_map()->stores(2)));
 }
 
+TEST(Placement, KnownIssueLeaderRestartWithinADeadStoresLeaseDelaysItsAbsence) {
+  StoreCluster cluster;
+  cluster.kill_store(2);
+  cluster.run_for(3s);
+  cluster.start_store(0);
+  cluster.run_for(13s);
+  const bool is_present_after_timeout = is_present(cluster.get_map()->stores(2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_present_after_timeout) << "HANG-23", "HANG-23");
+  cluster.run_for(4s);
+  EXPECT_FALSE(is_present(cluster.get_map()->stores(2)));
+}
+
+TEST(Placement, KnownIssueLeaderRestartResetsTheLostTimeout) {
+  StoreCluster cluster;
+  const auto is_lost = [&] { return cluster.get_store_state(2) == pb::STORE_STATE_LOST; };
+  cluster.kill_store(2);
+  cluster.run_for(60s);
+  cluster.start_store(0);
+  cluster.run_for(cluster.options.lost_timeout - 30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_lost()) << "HANG-23", "HANG-23");
+  cluster.run_for(40s);
+  EXPECT_TRUE(is_lost());
+}
+
 TEST(Placement, KnownIssueNoGroupMovesAfterALossOfEtcdAndTwoStoresOfOneGroup) {
   StoreCluster cluster(6);
   lose_etcd_and_two_stores(cluster);

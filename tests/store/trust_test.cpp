@@ -444,6 +444,21 @@ TEST(Trust, KnownIssueRestartBesideADeadStoreMakesTakesUnavailable) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable) << "HANG-23", "HANG-23");
 }
 
+TEST(Trust, KnownIssueLeaderRestartExtendsTheWaitWithoutMixersPastFiveMinutes) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.record_takes(1)[0];
+  cluster.kill_store(2);
+  cluster.simulation.network.add_partition({"mixer-0", "mixer-1"}, {"store-0"});
+  for (const Duration duration : {60s, 270s}) {
+    cluster.start_store(0);
+    cluster.run_for(duration);
+  }
+  const bool is_readable = static_cast<bool>(cluster.read_take(take_id));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable) << "HANG-23", "HANG-23");
+  cluster.run_for(40s);
+  EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
 TEST(Trust, ProcessWithTheSameIdThatAcknowledgesNothingLeavesTheStoreIntact) {
   StoreCluster cluster;
   const TakeId take_id = cluster.record_takes(1)[0];

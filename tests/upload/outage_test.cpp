@@ -176,6 +176,42 @@ TEST_F(OutageTest, MemberWhoLeavesMidSongStaysCompleteThroughAFailover) {
   EXPECT_EQ(take.revision(), 1);
 }
 
+// Expected failure (WRONG-82): a take's number is an event's sequence, which a restore rolls back.
+TEST_F(OutageTest, KnownIssueRoomThatARestoredEtcdReopensRepeatsATakeId) {
+  sing_for(2s);
+  const simulator::KeySpace backup = simulation.etcd.get_key_space();
+  std::set<TakeId> used_take_ids;
+  for (int count = 0; count < 6; ++count) {
+    apply_command(pb::COMMAND_PAUSE);
+    apply_command(pb::COMMAND_STOP);
+    world.run_for(3s);
+    sing_for(2s);
+    used_take_ids.insert(take_id);
+  }
+  apply_command(pb::COMMAND_CLOSE);
+  world.run_for(20s);
+  simulation.etcd.kill_all_members();
+  simulation.etcd.get_key_space() = backup;
+  simulation.etcd.restart_all_members();
+  world.run_for(20s);
+  const Phone& phone = add_phone("ana", 1h, &device_storage);
+  world.run_for(2s);
+  for (int count = 0; count < 6; ++count) {
+    apply_command(pb::COMMAND_STOP);
+    world.run_for(3s);
+    sing_for(2s);
+    if (used_take_ids.contains(take_id)) break;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(used_take_ids.contains(take_id)) << "WRONG-82", "WRONG-82");
+  apply_command(pb::COMMAND_CLOSE);
+  world.run_for(90s);
+  EXPECT_THAT(device_storage.files, testing::IsEmpty());
+  const auto last_frame = *phone.captured_payloads.rbegin();
+  ASSERT_EQ(last_frame.first.take_number, take_id.number);
+  const bool is_saved = read_stem("ana")[last_frame.first] == last_frame.second;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_saved) << "WRONG-82", "WRONG-82");
+}
+
 TEST_F(OutageTest, LeaveOfAReplacedAppDoesNotUnseatItsSuccessor) {
   const Phone& tablet =
       phones.emplace_back(simulation, cluster, access, "tablet", create_ticket("ana"), nullptr);

@@ -376,6 +376,15 @@ TEST_F(AudioTimelineTest, AnAudioOnlyCopyByMkvmergeLosesOnlyTheReorderDelay) {
   set_muxer_name();
   const double delay_ms = measure_delay_ms();
   EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(delay_ms, 67, 25) << "WRONG-79", "WRONG-79");
+  // Expected failures: the reorder delays at 10 frames a second, and at 60 with unnamed AAC.
+  for (const auto& [arguments, start_ms] : {std::pair{"-output_ts_offset 0.2", 200},
+                                            {"-output_ts_offset 0.033 -flags:a +bitexact", 33}}) {
+    encode_voice(fmt::format("-c:a aac {} -f matroska", arguments));
+    set_muxer_name();
+    const double copy_delay_ms = measure_delay_ms(start_ms);
+    EXPECT_LE(copy_delay_ms, start_ms + 2) << arguments;
+    EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(copy_delay_ms, 0, 25) << "WRONG-89", "WRONG-89");
+  }
 }
 
 TEST_F(AudioTimelineTest, AnotherTrackBeforeTheFirstPictureShiftsNothing) {

@@ -95,8 +95,14 @@ void EventFeed::erase_user(const std::string& user_id, cluster::Revision revisio
   pb::FeedErasure& erasure = erasures_.emplace_back();
   erasure.set_revision(revision);
   erasure.set_user_hash(hash_erased_user(user_id));
-  remove_user_id(entries_, user_hashes_, erasure.user_hash());
-  if (pending_reply_count_ != 0) erased_user_hashes_.insert(erasure.user_hash());
+  apply_erasure(erasure.user_hash());
+}
+
+void EventFeed::apply_erasure(uint64_t user_hash) {
+  remove_user_id(entries_, user_hashes_, user_hash);
+  for (DetachedHistory& history : detached_histories_)
+    remove_user_id(history.entries, history.user_hashes, user_hash);
+  if (pending_reply_count_ != 0) erased_user_hashes_.insert(user_hash);
 }
 
 void EventFeed::publish_events(cluster::Revision revision) {
@@ -218,7 +224,7 @@ void EventFeed::add_later_events(const pb::LaterEventsRequest& request, pb::Late
   };
   for (const pb::FeedErasure& erasure : events.erasures()) {
     add_entries_until(erasure.revision());
-    remove_user_id(entries_, user_hashes_, erasure.user_hash());
+    apply_erasure(erasure.user_hash());
     remove_user_id(later_entries_, later_user_hashes_, erasure.user_hash());
   }
   add_entries_until(events.last_revision());

@@ -82,6 +82,8 @@ class EventFeed {
 
   [[nodiscard]] Iterator find_first_after(cluster::Revision revision) const;
   void attach_histories();
+  /// Removes the user's id from entries_, detached_histories_ and the pending replies.
+  void apply_erasure(uint64_t user_hash);
 
   Scheduler& scheduler_;
   size_t capacity_;

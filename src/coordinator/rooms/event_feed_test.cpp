@@ -619,6 +619,72 @@ TEST_F(EventFeedTest, CursorShouldSkipNoEventIfEtcdIsRestoredWhileNoIndexerRuns)
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(page && page->events().empty()) << "WRONG-82", "WRONG-82");
 }
 
+/// Expected failures (WRONG-82) for a room that is in the backup.
+class RestoredRoomTest : public EventFeedTest {
+ protected:
+  void close_room() {
+    ASSERT_TRUE(world.wait_for(client.send_command(room_id_, make_command(pb::COMMAND_CLOSE))));
+  }
+
+  /// Calls `inject_fault` while etcd is down, and returns whether the room is listed 40 s later.
+  bool is_listed_after_restore(Duration backup_age, const std::function<void()>& inject_fault) {
+    world.run_for(backup_age);
+    simulation.etcd.kill_all_members();
+    simulation.etcd.get_key_space() = backup_;
+    inject_fault();
+    simulation.etcd.restart_all_members();
+    world.run_for(40s);
+    return !world.wait_for(client.list_rooms())->empty();
+  }
+
+  void restart_coordinators() {
+    for (const std::string& origin : origins) restart_coordinator(origin);
+  }
+
+  const RoomId room_id_ = create_room().room_id();
+  simulator::KeySpace backup_ = simulation.etcd.get_key_space();
+};
+
+TEST_F(RestoredRoomTest, KnownIssueClosedRoomWithAnOpenTakeInTheBackupReopens) {
+  const std::string key = cluster::get_room_key(room_id_);
+  pb::RoomRecord record;
+  record.ParseFromString(backup_.get_entry(key).value);
+  record.add_open_takes()->set_number(1);
+  ASSERT_TRUE(backup_.commit({.puts = {{key, record.SerializeAsString()}}}));
+  close_room();
+  const bool is_listed = is_listed_after_restore(20s, [] {});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_listed) << "WRONG-82", "WRONG-82");
+}
+
+TEST_F(RestoredRoomTest, KnownIssueClosedRoomWithAnAbsentMixerReopens) {
+  close_room();
+  const bool is_listed = is_listed_after_restore(20s, [this] {
+    mixers.clear();
+    restart_mixer("mixer-1");
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_listed) << "WRONG-82", "WRONG-82");
+}
+
+TEST_F(RestoredRoomTest, KnownIssueLiveRoomWithoutATakeClosesIfItsMixersRestart) {
+  const bool is_listed = is_listed_after_restore(20s, [this] { restart_mixer("mixer-0"); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_listed) << "WRONG-82", "WRONG-82");
+}
+
+TEST_F(RestoredRoomTest, KnownIssueClosedRoomReopensIfEveryNodeRestarts) {
+  close_room();
+  const bool is_listed = is_listed_after_restore(60s, [this] {
+    restart_coordinators();
+    restart_mixer("mixer-0");
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_listed) << "WRONG-82", "WRONG-82");
+}
+
+TEST_F(RestoredRoomTest, KnownIssueClosedRoomOfARecentBackupReopensIfTheIndexersRestart) {
+  close_room();
+  const bool is_listed = is_listed_after_restore(2s, [this] { restart_coordinators(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_listed) << "WRONG-82", "WRONG-82");
+}
+
 TEST_F(EventFeedTest, IndexerThatIsCutFromEtcdAnswersNothingFromItsIndex) {
   const std::string cursor = get_cursor();
   create_room();
@@ -644,6 +710,33 @@ TEST_F(EventFeedTest, PagesAndEvictionKeepRevisionsWhole) {
   EXPECT_EQ(page.events_size(), 3);
   EXPECT_EQ(page.cursor(), "2");
   EXPECT_EQ(feed.make_page(2, 2).cursor(), "4");
+}
+
+TEST_F(EventFeedTest, CopiedErasureAppliesToDetachedEventsAndToAPendingReply) {
+  for (const bool is_detached : {true, false}) {
+    api::Event event;
+    event.mutable_command()->set_user_id("ana");
+    EventFeed feed(app);
+    EventFeed peer(app);
+    feed.restart_history(1, 0);
+    peer.restart_history(is_detached ? 2 : 1, 0);
+    (is_detached ? feed : peer).append_event(2, event);
+    feed.publish_events(2);
+    peer.publish_events(5);
+    feed.restart_history(5, 0);
+    const Promise<Result<pb::EventHistory>> reply;
+    const Future<Status> copy = feed.prepend_history(reply.get_future());
+    const pb::EventHistory history = peer.get_history(5);
+    peer.erase_user("ana", 6);
+    peer.publish_events(6);
+    const pb::LaterEventsRequest request = feed.make_later_events_request();
+    feed.add_later_events(request, *peer.get_later_events(request));
+    reply.resolve(history);
+    ASSERT_TRUE(world.wait_for(copy));
+    const api::EventPage page = feed.make_page(1, 10);
+    ASSERT_EQ(page.events_size(), 1);
+    EXPECT_EQ(page.events(0).command().user_id(), "") << "is_detached " << is_detached;
+  }
 }
 
 TEST_F(EventFeedTest, ErasureTakesFarLessTimeThanReadingEveryEvent) {
