@@ -66,3 +66,15 @@ The same method, with 56649a21, which also has all the fixes above.
 | Result | passed, passed, passed | passed, passed, passed |
 
 This workload keeps etcd up, so the lease's requests during an outage of etcd are not measured. Neither is the clients' CPU time.
+
+With `--set cluster.packet_io=xdp`:
+
+| Figure, runs 1 to 3 | f00763d | 56649a21 |
+|---|---|---|
+| Server CPU per singer-frame, µs | 29.04, 26.29, 26.57 | 27.58, 27.99, 26.83 |
+| Time to save, p99, ms | 11,776, 783, 663 | 806, 886, 684 |
+| Longest failover gap, ms | 100, 105, 120 | 160, 160, 160 |
+| Wait of the virtual CPUs for the host, s | 34.7, 4.5, 10.8 | 7.9, 15.9, 1.3 |
+| Result | All failed `timeliness`, and the first `command_order` | passed, passed, failed (`command_order`) |
+
+The last run's command latency p99 was 2.6 s. That fits MISS-13, and was not traced.

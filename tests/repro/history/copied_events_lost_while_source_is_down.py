@@ -2,6 +2,7 @@
 
 CASE=down (default): the cut ends 3 s after the kill, and the third starts 5 s after that.
 CASE=unregistered: the third is in a restart as the cut begins. After the kill it starts at once.
+    This case is open under LOSS-27, and fails if the third is up within the cut's first second.
 CASE=control: after the kill it starts at once, before the cut ends.
 Expected (C14, C16): a cursor from before the cut returns every event.
 """
