@@ -36,5 +36,6 @@ singing room every 250 ms while etcd or one of its mixers is lost, and one read 
 - Four voters are cut off between the check and the announcement, which is one commit.
 - Four voters are cut off, and the singer sends to both sides and ignores the mute. The alternative is that nobody can silence a singer who is heard while a mixer and the stores are down.
 - The stores that knew of the event restart or have had no request for the room for an hour, its new primary has stopped repeating the number, and the former one reaches them but not etcd for 3 s.
+  This is a regression: by a review's reading, the first fence prevented it, because only etcd or a peer ended that fence. The lease stays, because the fence lost frames in the first seconds of any cut.
 - Two mixers are cut off, and their successor runs f00763d ([LOSS-39](bug-LOSS-39-lease-beside-previous-successor.md)). [LOSS-40](bug-LOSS-40-lease-renewed-by-other-rooms-heartbeats.md) has a variant.
 - A room without standbys is placed again. Its former mixer renews with two stores, and the new primary, which counts one dropped mixer, needs only the third. This is from reading the code; only the model shows it.

@@ -202,6 +202,26 @@ Measured on one 32-vCPU Zen 3 machine, alternating in this order: `reference` fo
 Each `command_order` failure is a single violation. Its text was not kept; the latency limit is the likely one. The baseline
 `70bce18` was not run again: against its earlier 170 to 182 on Zen 3, the totals are about 2.4 times with sockets.
 
+The ranges of those runs:
+
+| | Release 0.1.0 | Sockets | AF_XDP |
+|---|---|---|---|
+| Runs that passed | 3 of 3 | 3 of 3 | **1 of 3** |
+| Steal time, % | 0.1 to 1.8 | 0.2 to 1.4 | 1.2 to 2.3 |
+| Singers per mixer core | 337 to 347 | 420 to 435 | 546 to 571 |
+| Singers per server core | 277 to 289 | 359 to 374 | 413 to 451 |
+| CPU of all servers, us per singer-frame | 38.6 to 43.1 | 30.4 to 31.4 | 27.7 to 29.8 |
+| Of which mixers | 32.1 to 35.6 | 26.8 to 27.4 | 23.0 to 25.6 |
+| Stores | 3.9 to 4.0 | 3.7 to 4.1 | 4.5 to 6.0 |
+| etcd and coordinators | 5.2 to 6.1 | 2.1 to 2.2 | 2.5 to 3.1 |
+| Lag p99, ms | 144 to 145 | 144 | 144 |
+| Concealed, % | 0.55 | 0.55 to 0.56 | 0.56 to 0.57 |
+| Failover gap p99; longest, ms | 100; 120 | 100; 120 | 100; 120 |
+| Mix lateness p99.9, ms | 1.4 | 1.3 | 1.5 to 1.9 |
+| The same in the second after the crash | 1.3 to 1.4 | 1.3 to 1.4 | 1.6 to 5.7 |
+| Save latency p99, ms | 350 | 563 to 566 | 1,106 to 7,148 |
+| Peak resident memory per singer of a mixer after the crash, kB | 159 to 162 | 135 to 140 | 138 to 184 |
+
 Earlier runs on such machines, three each of 35 s, which overstates the cost of opening and closing rooms:
 
 | Commit, path | Singers per mixer core | Mixer, us | Stores | etcd | Results |
