@@ -13,6 +13,14 @@ A kill loses the frames past the limit.
 
 **Tests.** `SpoolTest.TheCheckpointsOfATakeWithManyGapsLeaveTheSpaceToItsFrames`, which lost 1,120 of 5,000 frames without the fix, and `tests/repro/client/checkpoints_fill_spool_under_noise_gate.py`.
 
-**Regression.** An independent tester found that those four syncs per 0.4 s fell 18 s behind on a disk whose syncs take 200 ms. While an earlier checkpoint is unsynced, the next now goes with the frames.
+**Regression.** An independent tester found that those four syncs per 0.4 s fell 18 s behind on a disk whose syncs take 200 ms. While an earlier checkpoint is unsynced, the next gets no file of its own.
 
-**Still open.** On such a disk, those checkpoints still accumulate. `SpoolTest.CheckpointsGetNoFilesOfTheirOwnWhileASyncIsPending` tests the regression and has the expected failure.
+**Slow disks (fixed).** Those checkpoints then went with the frames, and still accumulated: with syncs of 0.5 s, a kill lost 504 frames on real processes, and now loses none.
+A recovery already adds the frames after the last checkpoint to the declaration. So while a sync is pending, a copy that has every frame only syncs them, and
+defers a large checkpoint until the disk is idle, or until it costs at most 16 bytes per new frame. A final checkpoint is never deferred.
+
+In that state the newest checkpoint can be about 40 s old (computed for 30 kB). After a kill, the frames that were saved meanwhile are uploaded again, and the checkpoint cannot count
+those of them that damage to both copies has hit. A separate file for each checkpoint was rejected for its syncs, and a checkpoint of differences because earlier libraries could not read it.
+
+Tests: `SpoolTest.CheckpointsOnASlowDiskLeaveTheSpaceToTheFrames`, `CheckpointsGetNoFilesOfTheirOwnWhileASyncIsPending`, `ADeferredCheckpointIsWrittenOnceTheDiskIsIdle`,
+`tests/repro/client/checkpoints_fill_spool_on_slow_disk.py`.

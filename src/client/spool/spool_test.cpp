@@ -34,6 +34,10 @@ class FillingStorage final : public MemoryStorage {
     }
     if (!has_free_inodes && !files.contains(name))
       return make_ready_future<Status>(Error{ErrorCode::kUnavailable, "no free inode"});
+    if (wait_for_disk && !is_volatile(name)) {
+      files[name] += bytes;
+      return wait_for_disk();
+    }
     if (!is_full && fault == DiskFault::kNone)
       return MemoryStorage::append_to_file(name, std::move(bytes), requires_sync);
     files[name] += fault == DiskFault::kFailedSync ? bytes : bytes.substr(0, is_full ? 100 : 0);
@@ -83,6 +87,8 @@ class FillingStorage final : public MemoryStorage {
   bool has_linked_marker = false;
   size_t foreign_byte_count = 0;
   DiskFault disk_fault = DiskFault::kNone;
+  /// If set, gives the result of each append to the disk.
+  std::function<Future<Status>()> wait_for_disk;
   std::string unreadable_name;
   std::map<std::string, std::optional<uint32_t>> exit_slots;
 };
@@ -112,6 +118,14 @@ class SpoolTest : public testing::Test, private UploadChannel {
       }
       world.run_for(kFrameDuration);
     }
+  }
+
+  void delay_disk_results(Duration delay) {
+    storage.wait_for_disk = [this, delay] {
+      const Promise<Status> promise;
+      process.schedule_after(delay, [promise] { promise.resolve(Status()); });
+      return promise.get_future();
+    };
   }
 
   void release_whole_take() {
@@ -1001,9 +1015,42 @@ TEST_F(SpoolTest, CheckpointsGetNoFilesOfTheirOwnWhileASyncIsPending) {
   storage.disk_fault = FillingStorage::DiskFault::kHungSync;
   capture_frames(1000);
   EXPECT_LE(storage.files.size(), file_count + 70);
-  // Expected failure: both copies of a frame take under 400 bytes.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(storage.get_byte_count(), byte_count + 450'000) << "LOSS-36",
-                          "LOSS-36");
+  // Both copies of a frame take under 400 bytes.
+  EXPECT_LE(storage.get_byte_count(), byte_count + 450'000);
+}
+
+TEST_F(SpoolTest, CheckpointsOnASlowDiskLeaveTheSpaceToTheFrames) {
+  options.max_bytes = 1500 << 10;
+  for (const std::string_view ending : {"kill", "reboot", "power loss", "close"}) {
+    SCOPED_TRACE(ending);
+    frame_count = 0;
+    stem.clear();
+    declaration.Clear();
+    delay_disk_results(1s);
+    begin_take();
+    for (int index = 0; index < 1000; ++index, ++frame_count) capture_frames(5);
+    if (ending == "close") spool->close_logs();
+    if (ending == "reboot") storage.reboot_in_order();
+    if (ending != "kill") storage.remove_volatile_files();
+    storage.wait_for_disk = nullptr;
+    launch_app();
+    const FrameTotals totals = wait_for_uploads().totals;
+    EXPECT_EQ(totals.abandoned_count, 0);
+    EXPECT_EQ(stem.size(), 5000);
+    EXPECT_EQ(totals.loss.has_error(ErrorCode::kDataLoss), ending == "power loss");
+    EXPECT_EQ(is_stem_complete(), ending != "power loss");
+  }
+}
+
+TEST_F(SpoolTest, ADeferredCheckpointIsWrittenOnceTheDiskIsIdle) {
+  delay_disk_results(1s);
+  begin_take();
+  for (int index = 0; index < 1000; ++index, ++frame_count) capture_frames(1);
+  take->set_upload_token("new token");
+  world.run_for(2s);
+  storage.remove_volatile_files();
+  const auto logs = parse_logs(storage.take_recovered_files());
+  EXPECT_EQ(logs.begin()->second.checkpoint->upload_token(), "new token");
 }
 
 TEST_F(SpoolTest, TheLimitIncludesTheFilesOfOtherApps) {

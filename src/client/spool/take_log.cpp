@@ -16,6 +16,14 @@ constexpr size_t kCheckpointReserveBytes = 128 << 10;
 /// file.
 constexpr size_t kMaxInlineCheckpointBytes = 1 << 10;
 constexpr size_t kMaxInlineCheckpointBacklog = 100;
+/// While a sync is pending, such a checkpoint is deferred until it adds at most this to each frame.
+constexpr size_t kMaxCheckpointBytesPerFrame = 16;
+
+bool exceeds_inline_limits(const std::deque<PendingFrame>& frames,
+                           const pb::SpoolCheckpoint& checkpoint) {
+  return frames.size() > kMaxInlineCheckpointBacklog &&
+         checkpoint.ByteSizeLong() > kMaxInlineCheckpointBytes;
+}
 
 Stamp get_next_stamp(Stamp stamp) { return {stamp.segment, stamp.frame_index + 1}; }
 
@@ -50,13 +58,21 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
   /// `checkpoint` may be null.
   void append_records(const std::deque<PendingFrame>& frames,
                       const pb::SpoolCheckpoint* checkpoint);
+  /// A recovery derives a deferred checkpoint from the previous one and the frames after that, so
+  /// the copy must have all of them.
+  [[nodiscard]] bool can_defer_checkpoint(const std::deque<PendingFrame>& frames,
+                                          const pb::SpoolCheckpoint& checkpoint) const;
+  /// Syncs the frames without `checkpoint`.
+  void defer_checkpoint(const pb::SpoolCheckpoint& checkpoint);
+  [[nodiscard]] bool has_deferred_checkpoint() const { return has_deferred_checkpoint_; }
+  [[nodiscard]] bool has_pending_sync() const { return unsynced_checkpoint_count_ > 0; }
   /// This copy need not keep the frames that `other` has synced.
   void skip_synced_frames(const LogCopy& other) { skipped_end_ = other.synced_end_; }
   /// True if the last append failed or left frames out.
   [[nodiscard]] bool is_behind() const { return is_behind_; }
   /// True if no checkpoint has been synced since a failure.
   [[nodiscard]] bool has_failed() const { return first_retry_index_.has_value(); }
-  /// No checkpoint that a recovery can find as the newest has a lower position.
+  /// A recovery from intact files reaches at least this position.
   [[nodiscard]] uint64_t get_synced_position() const { return synced_position_.value_or(0); }
   [[nodiscard]] bool is_end_synced() const { return last_checkpoint_append_.is_final; }
   /// Follows the frames of every append that has succeeded.
@@ -70,13 +86,13 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
     Stamp end_stamp;                     ///< Follows the frames of this and all earlier appends.
     std::optional<Stamp> pending_stamp;  ///< That of the checkpoint, if there is one.
     uint64_t earlier_failure_count = 0;
-    /// These two are of the checkpoint.
-    uint64_t position = 0;
+    std::optional<uint64_t> position;  ///< That of the checkpoint, even a deferred one.
     bool is_final = false;
   };
 
   void write_records(const std::deque<PendingFrame>& frames, const pb::SpoolCheckpoint* checkpoint,
                      bool requires_sync);
+  void start_append(const Append& append, std::string bytes, bool requires_sync);
   void finish_append(const Append& append, const Status& status);
   void handle_failure(const Status& status);
   void prepare_next_file();
@@ -101,10 +117,13 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
   Stamp skipped_end_;
   Stamp written_end_;
   std::optional<uint64_t> synced_position_;
+  uint64_t written_checkpoint_position_ = 0;
+  /// Includes deferred ones.
   size_t unsynced_checkpoint_count_ = 0;
   uint64_t failure_count_ = 0;
   bool is_behind_ = false;
   bool has_marker_ = false;
+  bool has_deferred_checkpoint_ = false;
   /// True if the newest file, if any, is full and ends with a checkpoint.
   bool needs_new_file_ = true;
   Append last_checkpoint_append_{.pending_stamp = Stamp()};
@@ -113,16 +132,33 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
 void LogCopy::append_records(const std::deque<PendingFrame>& frames,
                              const pb::SpoolCheckpoint* checkpoint) {
   // Only the syncs of one file are merged, so those of new files would queue up on a slow disk.
-  const bool is_separate = checkpoint != nullptr && !is_volatile_ &&
-                           unsynced_checkpoint_count_ == 0 &&
-                           frames.size() > kMaxInlineCheckpointBacklog &&
-                           checkpoint->ByteSizeLong() > kMaxInlineCheckpointBytes;
+  const bool is_separate = checkpoint != nullptr && !is_volatile_ && !has_pending_sync() &&
+                           exceeds_inline_limits(frames, *checkpoint);
   if (is_separate) {
     write_records(frames, nullptr, true);
     needs_new_file_ |= files_.back().byte_count > 0;
   }
   write_records(frames, checkpoint, checkpoint != nullptr);
   needs_new_file_ |= is_separate;
+}
+
+bool LogCopy::can_defer_checkpoint(const std::deque<PendingFrame>& frames,
+                                   const pb::SpoolCheckpoint& checkpoint) const {
+  const bool has_all_frames = !is_behind_ && !has_failed() && (!is_volatile_ || has_marker_);
+  const uint64_t new_frame_count = get_log_position(checkpoint) - written_checkpoint_position_;
+  return has_all_frames && !is_recovered_ && !checkpoint.is_final() &&
+         exceeds_inline_limits(frames, checkpoint) &&
+         checkpoint.ByteSizeLong() > new_frame_count * kMaxCheckpointBytesPerFrame;
+}
+
+void LogCopy::defer_checkpoint(const pb::SpoolCheckpoint& checkpoint) {
+  has_deferred_checkpoint_ = true;
+  if (is_volatile_) return;
+  start_append({.file_index = files_.back().index,
+                .end_stamp = unwritten_stamp_,
+                .earlier_failure_count = failure_count_,
+                .position = get_log_position(checkpoint)},
+               "", true);
 }
 
 void LogCopy::write_records(const std::deque<PendingFrame>& frames,
@@ -163,17 +199,23 @@ void LogCopy::write_records(const std::deque<PendingFrame>& frames,
     append.pending_stamp = {checkpoint->pending_segment(), checkpoint->pending_frame_index()};
     append.position = get_log_position(*checkpoint);
     append.is_final = checkpoint->is_final();
+    written_checkpoint_position_ = *append.position;
+    has_deferred_checkpoint_ = false;
     if (!synced_position_) synced_position_ = append.position;
     const size_t full_byte_count = has_space() ? kFullFileBytes : kFullFileBytesAtLimit;
     needs_new_file_ = !is_volatile_ && file.byte_count + bytes.size() >= full_byte_count;
   }
   if (bytes.empty() && (!requires_sync || file.byte_count == 0)) return;
 
-  if (checkpoint != nullptr) ++unsynced_checkpoint_count_;
   file.byte_count += bytes.size();
   space_.used_bytes += bytes.size();
+  start_append(append, std::move(bytes), requires_sync);
+}
+
+void LogCopy::start_append(const Append& append, std::string bytes, bool requires_sync) {
+  if (append.position) ++unsynced_checkpoint_count_;
   space_.storage
-      .append_to_file(format_file_name(id_, file.index, is_volatile_), std::move(bytes),
+      .append_to_file(format_file_name(id_, append.file_index, is_volatile_), std::move(bytes),
                       requires_sync)
       .then([weak_copy = weak_from_this(), append](const Status& status) {
         if (const auto copy = weak_copy.lock()) copy->finish_append(append, status);
@@ -181,14 +223,15 @@ void LogCopy::write_records(const std::deque<PendingFrame>& frames,
 }
 
 void LogCopy::finish_append(const Append& append, const Status& status) {
-  if (append.pending_stamp) --unsynced_checkpoint_count_;
+  if (append.position) --unsynced_checkpoint_count_;
   if (append.earlier_failure_count != failure_count_ || files_.empty()) return;
   if (!status) return handle_failure(status);
   written_end_ = std::max(written_end_, append.end_stamp);
-  if (!append.pending_stamp) return;
-  first_retry_index_.reset();
+  if (!append.position) return;
   synced_end_ = append.end_stamp;
   synced_position_ = append.position;
+  if (!append.pending_stamp) return;
+  first_retry_index_.reset();
   if (!is_behind_) create_marker();
   if (!is_behind_) set_space_status({});
   // By the previous checkpoint, to which a reader falls back if this one is damaged.
@@ -291,7 +334,11 @@ void TakeLog::append_checkpoint(const std::deque<PendingFrame>& frames,
   checkpoint_position_ = get_log_position(checkpoint);
   volatile_copy_->skip_synced_frames(*disk_copy_);
   for (LogCopy* copy : {volatile_copy_.get(), disk_copy_.get()}) {
-    if (has_changed || copy->is_behind()) copy->append_records(frames, &checkpoint);
+    if (disk_copy_->has_pending_sync() && copy->can_defer_checkpoint(frames, checkpoint)) {
+      if (has_changed) copy->defer_checkpoint(checkpoint);
+    } else if (has_changed || copy->is_behind() || copy->has_deferred_checkpoint()) {
+      copy->append_records(frames, &checkpoint);
+    }
   }
   update_exit_record(checkpoint);
   update_backlog_record(frames, checkpoint);
