@@ -30,8 +30,14 @@ counted up to the last checkpoint (`SpoolTest.CountsTheFramesBeyondItsLimitAfter
 both full, no checkpoint can be written, and 348 lost frames were reported as 0. An empty file needs no data block, so each checkpoint that
 both copies refuse now becomes a file name, with the first pending position and the number of frames. On ext4 and tmpfs, 380 of 381 were then counted.
 
-That costs two creations and two removals per 0.4 s while both are full. If both lack inodes too, or the disk hangs while shared memory is full,
-the loss is reported without its full number. A count of captured frames would have included those that the mixers saved meanwhile.
+That costs a creation and a removal on the disk per 0.4 s while both are full. A count of captured frames would have included those that the mixers saved meanwhile.
 Tests: `SpoolTest.AKillWithFullDiskAndSharedMemoryCountsTheLostFrames`, `SpoolTest.CountsTheLostFramesOfALogThatNeverHadSpace`,
 `tests/repro/known/kill_without_any_space.py`.
-`SpoolTest.AKillWithFullSharedMemoryAndNoInodesOrAHungDiskShouldCountTheLostFrames` is the expected failure.
+
+**Without inodes, or with a hung disk (fixed).** That name needed a new inode, and a disk that had returned an error. With a frozen disk, 374 lost frames were reported as 0.
+Each log now reserves an empty file in shared memory when it opens, and renames it at each checkpoint that shared memory refuses, whatever the disk does. 378 of 393 were then counted.
+It costs one inode per open log. Tests: `SpoolTest.AKillWithFullSharedMemoryAndNoInodesOrAHungDiskCountsTheLostFrames`, `ABacklogRecordAheadOfTheDisksCheckpointReportsNoFalseLoss`,
+`tests/repro/known/kill_without_inodes.py`, `kill_with_hung_disk_and_full_memory.py`.
+
+**Still open.** A take that begins when neither filesystem can create a file has no log, so its frames are not counted. Reserving files earlier only moves that moment:
+an app that starts in that state can leave nothing behind, so no full fix is possible. `SpoolTest.AKillInATakeThatBeganWithoutInodesShouldCountTheLostFrames` is the expected failure.

@@ -120,7 +120,7 @@ void parse_backlog_name(const std::string& name, std::map<uint64_t, RecoveredLog
   if (format_backlog_name(log_id, backlog, name.ends_with(kVolatileSuffix)) != name) return;
   RecoveredLog& log = logs[log_id];
   log.backlog_names.push_back(name);
-  if (!log.backlog || backlog.sequence > log.backlog->sequence) log.backlog = backlog;
+  if (backlog.sequence > log.backlog.value_or(Backlog()).sequence) log.backlog = backlog;
 }
 
 /// Returns nothing unless exactly one slot is marked.

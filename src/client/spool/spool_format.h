@@ -32,8 +32,10 @@
 // slot of the log's position, modulo 256, becomes kMarkedExitSlot. None does while that position
 // is 256 or more ahead of the synced one.
 //
-// While neither copy accepts a checkpoint, both get a backlog record: an empty file, which needs no
-// data block, named "<log id>-backlog-<sequence>-<segment>-<frame index>-<frame count>".
+// A backlog record stands for a checkpoint that could not be written. It is an empty file, which
+// needs no data block, named "<log id>-backlog-<sequence>-<segment>-<frame index>-<frame count>".
+// The volatile copy always has one, which only reserves an inode while its sequence is 0. The disk
+// gets one while neither copy accepts a checkpoint.
 
 namespace cuckoo::spool {
 

@@ -51,6 +51,10 @@ class FillingStorage final : public MemoryStorage {
     }
     return recovered;
   }
+  void rename_volatile_file(const std::string& old_name, const std::string& new_name) override {
+    if (has_free_inodes || files.contains(old_name))
+      MemoryStorage::rename_volatile_file(old_name, new_name);
+  }
   void set_exit_slot(const std::string& name, std::optional<uint32_t> slot_index) override {
     exit_slots[name] = slot_index;
   }
@@ -421,8 +425,7 @@ TEST_F(SpoolTest, FramesSavedJustBeforeAKillWithoutSpaceShouldNotCountAsLost) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(abandoned_count, 0) << "WRONG-91", "WRONG-91");
 }
 
-// Expected failure: no file name records the number of pending frames.
-TEST_F(SpoolTest, AKillWithFullSharedMemoryAndNoInodesOrAHungDiskShouldCountTheLostFrames) {
+TEST_F(SpoolTest, AKillWithFullSharedMemoryAndNoInodesOrAHungDiskCountsTheLostFrames) {
   for (const bool is_disk_hung : {false, true}) {
     SCOPED_TRACE(is_disk_hung);
     frame_count = 0;
@@ -441,8 +444,41 @@ TEST_F(SpoolTest, AKillWithFullSharedMemoryAndNoInodesOrAHungDiskShouldCountTheL
     const FrameTotals totals = wait_for_uploads().totals;
     EXPECT_TRUE(totals.loss.has_error(ErrorCode::kDataLoss));
     EXPECT_EQ(stem.size(), 100);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(totals.abandoned_count, 200) << "LOSS-17", "LOSS-17");
+    EXPECT_EQ(totals.abandoned_count, 200);
   }
+}
+
+// Expected failure: the log has no file that could record the number of pending frames.
+TEST_F(SpoolTest, AKillInATakeThatBeganWithoutInodesShouldCountTheLostFrames) {
+  storage.has_free_inodes = false;
+  begin_take();
+  capture_frames(200);
+  spool->write_checkpoints();
+  storage.has_free_inodes = true;
+  launch_app();
+  const uint64_t abandoned_count = wait_for_uploads().totals.abandoned_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(abandoned_count, 200) << "LOSS-17", "LOSS-17");
+}
+
+TEST_F(SpoolTest, ABacklogRecordAheadOfTheDisksCheckpointReportsNoFalseLoss) {
+  storage.is_full = true;
+  storage.wait_for_disk = [] { return make_ready_future(Status()); };
+  begin_take();
+  capture_frames(110, 5);
+  const auto files = storage.files;
+  spool->write_checkpoints();
+  const auto later_files = std::exchange(storage.files, files);
+  storage.reboot_in_order();
+  for (const auto& file : later_files) {
+    if (is_volatile(file.first)) storage.files[file.first] = "";
+  }
+  const RecoveredLog log = parse_logs(storage.take_recovered_files()).begin()->second;
+  ASSERT_GT(log.backlog.value_or(Backlog()).sequence, log.checkpoint->sequence());
+  storage.is_full = false;
+  launch_app();
+  EXPECT_TRUE(wait_for_uploads().totals.loss);
+  EXPECT_EQ(stem.size(), 110);
+  EXPECT_TRUE(is_stem_complete());
 }
 
 TEST_F(SpoolTest, CountsTheLostFramesOfALogThatNeverHadSpace) {

@@ -347,16 +347,22 @@ void TakeLog::append_checkpoint(const std::deque<PendingFrame>& frames,
 void TakeLog::update_backlog_record(const std::deque<PendingFrame>& frames,
                                     const pb::SpoolCheckpoint& checkpoint) {
   if (is_recovered_) return;
+  Backlog backlog;
+  if (volatile_copy_->has_failed()) {
+    const Stamp written_end =
+        std::max(disk_copy_->get_written_end(), volatile_copy_->get_written_end());
+    backlog = {checkpoint.sequence(),
+               {checkpoint.pending_segment(), checkpoint.pending_frame_index()},
+               frames.size() - count_settled_frames(frames, written_end)};
+  }
+  if (const std::string name = format_backlog_name(id_, backlog, true);
+      name != volatile_backlog_name_)
+    space_.storage.rename_volatile_file(std::exchange(volatile_backlog_name_, name), name);
+
   if (!disk_copy_->has_failed() || !volatile_copy_->has_failed()) return remove_backlog_record();
-  const Stamp written_end =
-      std::max(disk_copy_->get_written_end(), volatile_copy_->get_written_end());
-  const Backlog backlog{checkpoint.sequence(),
-                        {checkpoint.pending_segment(), checkpoint.pending_frame_index()},
-                        frames.size() - count_settled_frames(frames, written_end)};
-  std::vector names{format_backlog_name(id_, backlog, true),
-                    format_backlog_name(id_, backlog, false)};
+  std::vector names{format_backlog_name(id_, backlog, false)};
   if (names == backlog_names_) return;
-  for (const std::string& name : names) space_.storage.append_to_file(name, "", false);
+  space_.storage.append_to_file(names.front(), "", false);
   remove_backlog_record();
   backlog_names_ = std::move(names);
 }
@@ -391,6 +397,8 @@ void TakeLog::remove_exit_record() {
 void TakeLog::remove_files() {
   remove_exit_record();
   remove_backlog_record();
+  if (!volatile_backlog_name_.empty())
+    space_.storage.remove_file(std::exchange(volatile_backlog_name_, {}));
   set_linked_marker(false);
   std::vector<std::string> names;
   disk_copy_->release_files(names);

@@ -57,7 +57,9 @@ class TakeLog {
   bool has_linked_marker_ = false;
   /// The log's position at the previous append_checkpoint().
   uint64_t checkpoint_position_ = 0;
+  /// The record on the disk, or all recovered ones.
   std::vector<std::string> backlog_names_;
+  std::string volatile_backlog_name_;
   std::shared_ptr<LogCopy> disk_copy_;
   std::shared_ptr<LogCopy> volatile_copy_;
 };

@@ -137,6 +137,12 @@ class DirectoryStorage final : public SpoolStorage {
     return queue_.queue_write(create_file, {});
   }
 
+  void rename_volatile_file(const std::string& old_name, const std::string& new_name) override {
+    const fs::path path = get_file_path(new_name);
+    if (old_name.empty() || ::rename(get_file_path(old_name).c_str(), path.c_str()) != 0)
+      open_file(path);
+  }
+
   void set_exit_slot(const std::string& name, std::optional<uint32_t> slot_index) override {
     std::shared_ptr<ExitRecord>& record = exit_records_[name];
     if (!record) {
