@@ -73,7 +73,8 @@ enum class WriterBug {
   kNeverAcknowledges,
   kAcknowledgesUnwritten,
   kRefusesRooms,
-  kSealsLate
+  kSealsLate,
+  kAcknowledgesLate
 };
 
 class FaultyWriter final : public store::TakeWriter {
@@ -83,7 +84,14 @@ class FaultyWriter final : public store::TakeWriter {
         saved_handler_(std::move(handler)),
         bug_(bug),
         writer_(store::create_take_writer(environment, [this](auto receipts) {
-          if (bug_ != WriterBug::kNeverAcknowledges) saved_handler_(receipts);
+          if (bug_ == WriterBug::kAcknowledgesLate && scheduler_.now() < start_time_ + 100s) {
+            scheduler_.schedule_at(start_time_ + 100s,
+                                   [this, delayed = std::vector(receipts.begin(), receipts.end())] {
+                                     saved_handler_(delayed);
+                                   });
+          } else if (bug_ != WriterBug::kNeverAcknowledges) {
+            saved_handler_(receipts);
+          }
         })) {}
 
   void append_frame(RoomId room_id, MemberId member_id, Stamp stamp, ByteSpan payload,
@@ -111,7 +119,8 @@ class FaultyWriter final : public store::TakeWriter {
     writer_->append_declaration(take_id, member_id, declaration, receipt);
   }
   Future<Status> seal_take(pb::TakeDescription description) override {
-    if (bug_ == WriterBug::kSealsLate && scheduler_.now() < start_time_ + 100s)
+    if ((bug_ == WriterBug::kSealsLate || bug_ == WriterBug::kAcknowledgesLate) &&
+        scheduler_.now() < start_time_ + 100s)
       return make_ready_future<Status>(Error{ErrorCode::kUnavailable, "planted delay"});
     return writer_->seal_take(std::move(description));
   }
@@ -212,6 +221,12 @@ TEST_F(PlantedBug, LateSealFailsAllSavedAndItsFramesAreStillRead) {
   EXPECT_GT(verdict.summary.get_check(Check::kExactlyOnce).case_count, 0);
   EXPECT_EQ(verdict.summary.get_check(Check::kExactlyOnce).violation_count, 0);
   EXPECT_EQ(verdict.summary.get_check(Check::kSavedDurable).violation_count, 0);
+}
+
+TEST_F(PlantedBug, AcknowledgementsAfterTheSealingPeriodDoNotExcuseALateTake) {
+  writer_bug = WriterBug::kAcknowledgesLate;
+  workload.sealing_period_s = 20;
+  EXPECT_TRUE(has_violation(run_workload(), Check::kAllSaved, "was not finished within 30 s"));
 }
 
 TEST_F(PlantedBug, MixingOnlyTwoVoicesFailsMixComplete) {

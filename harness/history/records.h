@@ -285,7 +285,7 @@ struct RevisionRecord {
 
 struct TakeHistory {
   uint32_t number = 0;
-  Timestamp finish_time = kNever;     ///< When it was first seen finished.
+  Timestamp finish_time = kNever;     ///< When it was first seen finished, if during the load.
   TakeContent content;                ///< Of the first read of the highest revision.
   std::vector<uint32_t> read_hashes;  ///< Of each read of that revision.
   std::vector<std::string> read_errors;

@@ -52,9 +52,7 @@ inline std::shared_ptr<spool::Spool> create_app_spool(Scheduler& scheduler, Rand
   return spool::create_spool(
       scheduler, random, channel,
       {.storage = &storage->files, .find_recovery_observer = [storage](uint64_t instance_id) {
-         // A run that was killed during its join has a log, but no recorder.
-         const auto entry = storage->recorders_by_instance_id.find(instance_id);
-         return entry == storage->recorders_by_instance_id.end() ? nullptr : entry->second;
+         return storage->recorders_by_instance_id.at(instance_id);
        }});
 }
 

@@ -98,15 +98,17 @@ Future<Result<Response>> ClientNetwork::send_request(
   Scheduler& scheduler = host_.get_scheduler();
   co_await scheduler.sleep_for(
       from_milliseconds(profile_->delay_ms + profile_->uplink_extra_delay_ms));
+  has_last_request_hit_outage_ = !is_online();
   if (!is_online()) co_return Error{ErrorCode::kUnavailable, "the client is offline"};
   Result<Response> response = co_await ((*coordinators_).*send)(std::move(arguments)...);
   co_await scheduler.sleep_for(from_milliseconds(profile_->delay_ms));
+  has_last_request_hit_outage_ = !is_online();
   if (!is_online()) co_return Error{ErrorCode::kUnknownOutcome, "the client went offline"};
   co_return response;
 }
 
 Future<Result<pb::JoinGrant>> ClientNetwork::join_room(pb::JoinRequest request) {
-  if (request.is_resumption()) observer_.on_reconnecting();
+  observer_.on_join_requested(request);
   return send_request(&ControlChannel::join_room, std::move(request));
 }
 

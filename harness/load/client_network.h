@@ -19,8 +19,8 @@ class ClientNetwork final : public session::ControlChannel, private PathSender {
     virtual void on_datagram_sent(const emulation::Transit& transit) = 0;
     /// The datagram left the downlink.
     virtual void on_datagram_received(const SocketAddress& source, ByteSpan datagram) = 0;
-    /// A session that has joined asks a coordinator for its room again.
-    virtual void on_reconnecting() = 0;
+    /// The session asks a coordinator for its room, for the first time or again.
+    virtual void on_join_requested(const pb::JoinRequest& request) = 0;
     /// An upload has been answered, or has failed.
     virtual void on_upload_ended() = 0;
   };
@@ -32,8 +32,9 @@ class ClientNetwork final : public session::ControlChannel, private PathSender {
 
   emulation::EmulatedLink& get_link() { return link_; }
   [[nodiscard]] bool is_online() const { return outage_count_ == 0; }
+  /// As on a real device, only the outcome of a request reveals an outage or its end.
   [[nodiscard]] bool is_offline() const override {
-    return !is_online() || coordinators_->is_offline();
+    return has_last_request_hit_outage_ || coordinators_->is_offline();
   }
   /// Null after close_sockets().
   [[nodiscard]] const DatagramSender* get_socket() const { return socket_.get(); }
@@ -79,6 +80,7 @@ class ClientNetwork final : public session::ControlChannel, private PathSender {
   std::vector<uint64_t> unbroken_socket_ids_{0};
   size_t socket_count_ = 0;
   int outage_count_ = 0;
+  bool has_last_request_hit_outage_ = false;
   size_t pending_replay_count_ = 0;
 };
 

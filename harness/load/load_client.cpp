@@ -108,10 +108,15 @@ void LoadClient::on_ended(const Status& status) {
   host_scheduler_.schedule_after(0s, [this] { stop_app(); });
 }
 
+void LoadClient::on_join_requested(const pb::JoinRequest& request) {
+  if (request.is_resumption()) recorder_.record_reconnect(get_run_time());
+  // A run that is killed during its join has a log too.
+  if (profile_.storage)
+    profile_.storage->recorders_by_instance_id[request.instance_id()] = &save_recorder_;
+}
+
 void LoadClient::on_joined(const pb::RoomState& state, const pb::Member& self) {
   has_joined_ = true;
-  if (profile_.storage)
-    profile_.storage->recorders_by_instance_id[self.instance_id()] = &save_recorder_;
   if (performer_) performer_->take_seat(self.seat_index());
   recorder_.record_join(get_run_time(), state, self);
   room_.state_handler(state);

@@ -92,7 +92,7 @@ class LoadClient final : private client::ClientObserver, private ClientNetwork::
   void on_datagram_entered(const emulation::Transit& transit, ByteSpan datagram) override;
   void on_datagram_sent(const emulation::Transit& transit) override;
   void on_datagram_received(const SocketAddress& source, ByteSpan datagram) override;
-  void on_reconnecting() override { recorder_.record_reconnect(get_run_time()); }
+  void on_join_requested(const pb::JoinRequest& request) override;
   void on_upload_ended() override { room_.last_upload_time = get_run_time(); }
 
   [[nodiscard]] Duration get_run_time() const { return room_.run.to_run_time(scheduler_.now()); }

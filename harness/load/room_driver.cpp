@@ -280,6 +280,7 @@ Future<> RoomDriver::close_room() {
   co_await retry_command(pb::COMMAND_CLOSE, get_sealing_deadline());
   // The checker judges when a take finished, by a limit that is later after a loss of quorum.
   co_await poll_takes(get_sealing_deadline() + get_sealing_period());
+  if (are_takes_finished()) room_.history.close_time = history::to_timestamp(get_run_time());
   co_await wait_until(&RoomDriver::have_members_ended, get_run_time() + kFinishTimeout);
   co_return Unit();
 }
@@ -299,7 +300,6 @@ Future<> RoomDriver::poll_takes(Duration deadline) {
       history::record_take_finished(room_.history, take_id->number, get_run_time());
     }
   }
-  if (are_takes_finished()) room_.history.close_time = history::to_timestamp(get_run_time());
   co_return Unit();
 }
 

@@ -179,9 +179,11 @@ class Run {
     testbed_.get_cluster().start_cpu_probes();
     const bool have_rooms_ended = drive_rooms(faults);
     history_.run.cpu_probes = testbed_.get_cluster().stop_cpu_probes(context.start_time);
+    const Duration rooms_end_time = context.to_run_time(scheduler_.now());
     const bool is_complete = have_rooms_ended && await_late_takes() && read_takes();
     if (is_complete && !options_.take_path.empty()) save_take();
     stop_clients();
+    clear_finish_times_after(rooms_end_time);
     if (options_.shards == nullptr) return;
     faults.stop_recording();
     // Until then, other shards read from this host's nodes, and unclosed rooms receive its mixes.
@@ -403,6 +405,16 @@ class Run {
       if (!testbed_.run_until([&] { return pending_count_ == 0; })) return false;
     }
     return true;
+  }
+
+  /// A take that finished after `time` is read, but is judged as unfinished. Otherwise a late
+  /// acknowledgement or quorum, which restarts the limit of `all_saved`, could excuse it.
+  void clear_finish_times_after(Duration time) {
+    for (history::RoomHistory& room : history_.rooms) {
+      for (history::TakeHistory& take : room.takes) {
+        if (take.finish_time > time) take.finish_time = history::kNever;
+      }
+    }
   }
 
   /// Reads the takes of this reader's share of the rooms of `host`.
