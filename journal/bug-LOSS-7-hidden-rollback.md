@@ -110,11 +110,16 @@ The same argument covers keepers that have the marks, but are down during A's co
 In both runs, let those keepers die for good together with B. A and C again cannot tell the runs apart, and must answer in run 2 (`KeptMarks.KnownIssueRollbackStaysHiddenWhileTheKeeperIsDown`).
 The premise sets no time, so a longer wait would catch a keeper that returns within it. That would stop every group with one dead replica and one restart whenever any other store is dead, which was [HANG-39](bug-HANG-39-unconfirmed-map.md).
 
-One run with six or more stores is avoidable, and open. Only two keepers get the marks of a writer's last second. If the writer and both die, a third store that was reachable all along has none
-(`KeptMarksOfSixStores.KnownIssueOnlyTwoKeepersHaveTheLastSecondOfADeadMixer`). That takes the rollback, three dead stores, the dead writer and a fault of etcd. Sending every write's marks to all of 200 stores would cost a mixer 4,000 requests a second (calculated).
+**State: no fix is possible for these runs.** The proof does not cover two limits of [WRONG-2's fix](bug-WRONG-2-revision-reused.md#what-remains).
 
-Nor does the proof cover two limits of [WRONG-2's fix](bug-WRONG-2-revision-reused.md): a hidden revision
-gets 404 after B's return (an expected failure in `NumbersOfHiddenRevisionsAreNotReused`), and late clocks reuse its number (`KnownIssueStoresWithLateClocksReuseTheNumberOfAHiddenRevision`).
+## Six or more stores
+
+A reviewer noted one avoidable run. Only two keepers got the marks of a writer's last second, so if the writer and both died, a third store that was reachable all along had none.
+The writer now sends the marks to every keeper at once, and waits for all of them, for the same 400 ms. Waiting for the first alone would lose the marks of a slower one in a power loss.
+`KeptMarksOfSixStores.ReachEveryKeeperBeforeTheSave` and `AreSyncedByTheSlowestKeeperBeforeADeletionSucceeds` fail without that.
+
+It costs nothing while all three replicas answer. Otherwise a write waits for the slowest keeper instead of the fastest, and once for 400 ms when a keeper dies. All but two keepers have one request at a time, so a write can
+wait for two of their syncs. With 200 stores, a mixer that writes to the silent one sends up to 4,000 small requests a second until its groups have moved (calculated, not measured).
 
 ## Rejected options
 

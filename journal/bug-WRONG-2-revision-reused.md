@@ -46,7 +46,7 @@ The model, once it checked `is_immutable` in these runs and rolled proposals bac
 decides, and etcd loses its data. A restarted store therefore rewrites the undecided keys from before its restart, which fails their sealers' compare-and-swap.
 
 **Cost.** After such a comparison the numbers jump although usually nothing was hidden, and a take's first revision can have 10 digits. A hidden revision's number gets 404, and if it was the only one with the mixer's
-description, the take stays recovered. Stores of f00763d misnumber such a manifest and cannot revise it. A store whose clock is behind the take's start, or behind an earlier floor, protects nothing.
+description, the take stays recovered. Stores of f00763d misnumber such a manifest and cannot revise it.
 A seal that has been undecided for 5 s starts again if one of its replicas is still unverified after a restart.
 
 **Tests.** `HiddenRollback.NumbersOfHiddenRevisionsAreNotReused`, `NumberOfAHiddenFirstRevisionIsNotReused`, `SealerThatProposedBeforeTheRollbackCannotDecideAfterTheComparison` and
@@ -57,3 +57,16 @@ A seal that has been undecided for 5 s starts again if one of its replicas is st
 with a lower one, and then replace it, so a proposal still has its base's index plus 1.
 
 The floor caused [WRONG-95](bug-WRONG-95-first-revision-announced-as-revised.md).
+
+## Late clocks
+
+The floor applied only to takes that started before it, so stores with late clocks reused a number. A manifest now records the floor that its seal knew, and its successor is numbered from any higher floor, whatever the clocks say.
+That costs 6 bytes per manifest once a floor exists. `HiddenRollback.StoresWithLateClocksDoNotReuseTheNumberOfAHiddenRevision` fails without it.
+
+## What remains
+
+| Case | State |
+|---|---|
+| The revision goes back | No fix is possible, by LOSS-7's proof |
+| Late clocks reuse the number of a first revision that its mixer seals again (`KnownIssueStoresWithLateClocksReuseTheNumberOfAMixersFirstRevision`), or do not raise an earlier floor | Not reached. Two designs were rejected without being built. A floor for every take would give all later takes a first revision of 10 digits. A fixed step above the earlier floor would be taken twice, because both stores raise it, and put the floor into the future |
+| The hidden revision gets 404 after its replica's return (an expected failure in `NumbersOfHiddenRevisionsAreNotReused`) | Not reached. Its frames are in the next revision. Serving it would break S7 instead of S9, because the revision at the floor lacks them |

@@ -44,7 +44,17 @@ rebuild, and no round trip. The last case of the test above fails without it.
 A read now names its map's version. A replica whose map lists a later rebuild refuses it, and the reader fetches that map and retries. That delays reads by 100 ms
 while such a map spreads. `Trust.ReaderWithAnOldMapLearnsOfAReplacementFromAnotherReplica` fails without it.
 
-## Limits
+## A replica with an old map too
 
-The answer still counts if the other replica's map is older than the replacement too (`Trust.KnownIssueReplacedStoreGivesAnOldAnswerIfNoReachableNodeHasTheNewMap`). After a mere pause, the three must answer
-without etcd. That replica can have the replacement's write mark in memory, and passing it on was not tried.
+That replica has polled the replacement. It now remembers each peer's rebuild version and last 16 replaced incarnations, and sends them with its answers to reads and lists. The reader counts a replaced store as damaged.
+Polls have the incarnations too, and a store that finds its own starts a comparison. The rebuild version alone would not do: a damaged store shows no mark, and a copied disk keeps its version.
+`Trust.ReplicaWithAnOldMapRevealsAReplacementThatItHasPolled` fails without that.
+
+It costs up to 150 bytes per peer in each answer. A read during which a replica answers and then restarts can need the third replica, or a retry. The first attempt applied the rule to fences too, and delayed a seal in
+`Fault.SealKeepsFramesAcknowledgedByAStoreWipedBetweenTheTwoFences`. A sealer needs no such help, because it reaches etcd and polls the replicas itself.
+
+## What remains
+
+**No fix is possible** if neither the reader nor the other replica has heard of the replacement (`Trust.KnownIssueReplacedStoreGivesAnOldAnswerIfNoReachableNodeKnowsOfTheReplacement`). The three then have the same state as after a mere pause,
+in which they must answer without etcd and the third store (S10). An empty disk is rebuilt only from both peers, so that takes a copied disk, or a replica whose own polls of the replacement all failed.
+The replica also forgets a copied disk's predecessor when it restarts itself, or after 16 restarts of the replacement.

@@ -88,7 +88,7 @@ TEST_F(KeptMarks, KnownIssueRollbackStaysHiddenWhileTheKeeperIsDown) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_detected) << "WRONG-1", "WRONG-1");
 }
 
-TEST_F(KeptMarks, KnownIssueDeletionThatAReplicaWritesBackLeavesNoMarks) {
+TEST_F(KeptMarks, RevealTheLossOfADeletionThatAReplicaHasWrittenBack) {
   pb::ReadManifestRequest request;
   request.mutable_state()->ParseFromString(
       old_image_.at(make_take_key(TakeIndex::kStates, take_id_)).bytes);
@@ -98,8 +98,7 @@ TEST_F(KeptMarks, KnownIssueDeletionThatAReplicaWritesBackLeavesNoMarks) {
   ASSERT_TRUE(cluster_.wait_for(cluster_.call_store<pb::Manifest>(1, request, 5s))
                   .has_error(ErrorCode::kNotFound));
   cluster_.simulation.etcd.lose_all_data();
-  const bool is_detected = is_rollback_detected();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_detected) << "WRONG-97", "WRONG-97");
+  EXPECT_TRUE(is_rollback_detected());
 }
 
 TEST_F(KeptMarks, ReachAKeeperThatReturnsWhileTheMixerRuns) {
@@ -159,12 +158,26 @@ TEST_F(KeptMarksOfSixStores, ReachEveryKeeperWithinASecond) {
   EXPECT_TRUE(is_rollback_detected({5}));
 }
 
-TEST_F(KeptMarksOfSixStores, KnownIssueOnlyTwoKeepersHaveTheLastSecondOfADeadMixer) {
+TEST_F(KeptMarksOfSixStores, ReachEveryKeeperBeforeTheSave) {
   save_range_without_etcd(20, 30);
   old_image_ = cluster_.stores[0].disk.copy_image();
   save_range_without_etcd(30, 40);
-  const bool is_detected = is_rollback_detected({5});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_detected) << "LOSS-7", "LOSS-7");
+  EXPECT_TRUE(is_rollback_detected({5}));
+}
+
+TEST_F(KeptMarksOfSixStores, AreSyncedByTheSlowestKeeperBeforeADeletionSucceeds) {
+  cluster_.stores[5].disk.set_sync_delay(150ms);
+  ASSERT_TRUE(cluster_.wait_for(cluster_.get_client().delete_take(take_id_)));
+  cluster_.simulation.etcd.lose_all_data();
+  EXPECT_TRUE(is_rollback_detected({5}));
+}
+
+TEST_F(KeptMarksOfSixStores, DelayOnlyTheFirstSaveIfOneKeeperIsSilent) {
+  cluster_.kill_store(5);
+  cluster_.append_range(take_id_, 20, 30);
+  EXPECT_TRUE(cluster_.wait_until_saved(800ms));
+  cluster_.append_range(take_id_, 30, 40);
+  EXPECT_TRUE(cluster_.wait_until_saved(350ms));
 }
 
 TEST(KeptMarksOfManyStores, AreShownToAnUnrelatedStoreBeforeItsComparisonCanEnd) {

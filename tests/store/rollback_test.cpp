@@ -37,6 +37,17 @@ class HiddenRollback : public testing::Test {
     old_image_ = cluster_.stores[0].disk.copy_image();
   }
 
+  /// Deletes the take on stores 0 and 1, as a writer that dies before it records their marks.
+  void delete_without_confirmation(TakeId take_id) {
+    pb::MergeStateRequest request;
+    *request.mutable_state() = make_take_message<pb::TakeState>(take_id);
+    request.mutable_state()->set_is_deleted(true);
+    request.set_group_epoch(get_group(*cluster_.get_map(), take_id.room_id).epoch());
+    for (const size_t index : {0, 1})
+      EXPECT_TRUE(
+          cluster_.wait_for(cluster_.call_store<pb::MergeStateResponse>(index, request, 1s)));
+  }
+
   /// Leaves store 1, which has the only other copy, down.
   void roll_back() {
     for (const size_t index : {0, 1}) cluster_.kill_store(index);
@@ -245,7 +256,7 @@ TEST_F(HiddenRollback, NumbersOfHiddenRevisionsAreNotReused) {
   EXPECT_EQ(cluster_.read_take(take_id_)->size(), 30);
 }
 
-TEST_F(HiddenRollback, KnownIssueStoresWithLateClocksReuseTheNumberOfAHiddenRevision) {
+TEST_F(HiddenRollback, StoresWithLateClocksDoNotReuseTheNumberOfAHiddenRevision) {
   seal_take();
   hide_writes();
   ASSERT_TRUE(cluster_.upload_range(take_id_, 20, 25));
@@ -260,8 +271,33 @@ TEST_F(HiddenRollback, KnownIssueStoresWithLateClocksReuseTheNumberOfAHiddenRevi
   cluster_.run_for(1s);
   const Result<pb::Manifest> manifest = cluster_.wait_for(client->get_manifest(take_id_, 2));
   node.process.kill();
+  EXPECT_TRUE(manifest.has_error(ErrorCode::kNotFound));
+}
+
+TEST_F(HiddenRollback, KnownIssueStoresWithLateClocksReuseTheNumberOfAMixersFirstRevision) {
+  hide_writes();
+  seal_take();
+  clock_offset_ = -1h;
+  network_.add_partition({"client"}, kEtcdHosts);
+  cluster_.simulation.etcd.lose_all_data();
+  roll_back();
+  cluster_.append_range(take_id_, 20, 40);
+  ASSERT_TRUE(cluster_.wait_until_saved());
+  seal_take();
+  const Result<pb::Manifest> manifest = cluster_.wait_for(client_.get_manifest(take_id_, 1));
   EXPECT_NONFATAL_FAILURE(
-      EXPECT_TRUE(!manifest || manifest->stems(0).frame_count() == 25) << "WRONG-2", "WRONG-2");
+      EXPECT_TRUE(!manifest || manifest->stems(0).frame_count() == 20) << "WRONG-2", "WRONG-2");
+}
+
+TEST_F(HiddenRollback, RevisionsOfATakeFromAfterTheFloorCountFromOne) {
+  seal_take();
+  hide_writes();
+  ASSERT_TRUE(read_after_loss_of_all_marks());
+  network_.heal_partition(client_partition_);
+  const TakeId take_id = cluster_.record_takes(1)[0];
+  cluster_.append_range(take_id, 20, 30);
+  cluster_.run_for(20s);
+  EXPECT_EQ(cluster_.wait_for(client_.get_manifest(take_id))->revision(), 2);
 }
 
 TEST_F(HiddenRollback, NumberOfAHiddenFirstRevisionIsNotReused) {
@@ -316,6 +352,46 @@ TEST_F(HiddenRollback, DeletedTakeDoesNotReturn) {
   roll_back_without_client();
   expect_reads_to_wait_for_other_copy();
   EXPECT_TRUE(cluster_.read_take(take_id_).has_error(ErrorCode::kNotFound));
+}
+
+TEST_F(HiddenRollback, DeletionOfUnknownOutcomeStaysOnceAReadHasShownIt) {
+  seal_take();
+  hide_writes();
+  cluster_.stores[0].disk.set_full(true);
+  ASSERT_FALSE(cluster_.wait_for(client_.delete_take(take_id_)));
+  cluster_.stores[0].disk.set_full(false);
+  ASSERT_TRUE(cluster_.read_take(take_id_).has_error(ErrorCode::kNotFound));
+  roll_back_without_client();
+  expect_reads_to_wait_for_other_copy();
+  EXPECT_TRUE(cluster_.read_take(take_id_).has_error(ErrorCode::kNotFound));
+}
+
+TEST_F(HiddenRollback, DeletionOfADeadWriterStaysOnceAListingHasShownIt) {
+  seal_take();
+  hide_writes();
+  delete_without_confirmation(take_id_);
+  ASSERT_TRUE(cluster_.wait_for(client_.list_user_takes("user-1", "", 10))->manifests.empty());
+  roll_back_without_client();
+  expect_reads_to_wait_for_other_copy();
+  EXPECT_TRUE(cluster_.read_take(take_id_).has_error(ErrorCode::kNotFound));
+}
+
+TEST_F(HiddenRollback, KnownIssueListingCountsAThirdReplicaThatNeverHadTheDeletedTake) {
+  const auto partition =
+      network_.add_partition({"store-2"}, {"store-0", "store-1", "mixer-0", "mixer-1"});
+  seal_take();
+  partition_ =
+      network_.add_partition({"store-0"}, {"mixer-0", "mixer-1", "etcd-0", "etcd-1", "etcd-2"});
+  cluster_.run_for(1s);
+  old_image_ = cluster_.stores[0].disk.copy_image();
+  delete_without_confirmation(take_id_);
+  ASSERT_TRUE(cluster_.wait_for(client_.list_user_takes("user-1", "", 10))->manifests.empty());
+  for (const size_t index : {0, 1, 2}) cluster_.kill_store(index);
+  network_.heal_partition(partition);
+  roll_back();
+  cluster_.run_for(40s);
+  const bool is_readable = static_cast<bool>(cluster_.read_take(take_id_));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_readable) << "WRONG-97", "WRONG-97");
 }
 
 TEST_F(HiddenRollback, DeletedTakeDoesNotReturnAfterALossOfEtcd) {

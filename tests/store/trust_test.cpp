@@ -412,8 +412,35 @@ TEST(Trust, ReaderWithAnOldMapLearnsOfAReplacementFromAnotherReplica) {
   EXPECT_FALSE(read_from_resumed_store(false, false, false));
 }
 
-TEST(Trust, KnownIssueReplacedStoreGivesAnOldAnswerIfNoReachableNodeHasTheNewMap) {
-  const bool is_readable = read_from_resumed_store(false, false, false, false);
+TEST(Trust, ReplicaWithAnOldMapRevealsAReplacementThatItHasPolled) {
+  EXPECT_FALSE(read_from_resumed_store(false, false, false, false));
+  EXPECT_FALSE(read_from_resumed_store(false, true, false, false));
+}
+
+TEST(Trust, KnownIssueReplacedStoreGivesAnOldAnswerIfNoReachableNodeKnowsOfTheReplacement) {
+  StoreCluster cluster;
+  simulator::Network& network = cluster.simulation.network;
+  const TakeId take_id = cluster.record_takes(1)[0];
+  simulator::Node node(cluster.simulation, "client-1");
+  const std::unique_ptr<StoreClient> client = create_store_client(node.get_environment());
+  cluster.run_for(1s);
+  network.add_partition({"client-1", "store-1"},
+                        {"store-0", "client", "etcd-0", "etcd-1", "etcd-2"});
+  network.add_partition({"store-2"}, {"store-1"});
+  cluster.stores[2].node->process.pause();
+  // An empty disk would need store 1 for its rebuild.
+  cluster.stores.push_back({"store-2", "rack-2", "store-2"});
+  cluster.stores[3].disk.restore_image(cluster.stores[2].disk.copy_image());
+  cluster.start_store(3);
+  cluster.run_for(40s);
+  EXPECT_TRUE(cluster.wait_for(cluster.get_client().delete_take(take_id)));
+  network.add_partition({"store-2"}, {"client", "mixer-0", "mixer-1"});
+  for (const size_t index : {0, 3}) cluster.kill_store(index);
+  cluster.simulation.etcd.kill_all_members();
+  cluster.stores[2].node->transport.start_listening();
+  cluster.stores[2].node->process.resume();
+  const bool is_readable = static_cast<bool>(cluster.wait_for(client->get_manifest(take_id)));
+  node.process.kill();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_readable) << "WRONG-44", "WRONG-44");
 }
 

@@ -151,6 +151,7 @@ struct SealedTake {
   std::map<uint32_t, uint64_t> earlier_manifest_ids;
   BlobKeys lost_keys;
   std::vector<MemberId> confirmed_member_ids;
+  uint32_t revision_floor = 0;
 
   /// Every blob that the manifest refers to.
   [[nodiscard]] BlobKeys list_referenced_keys() const;

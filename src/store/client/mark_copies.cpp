@@ -6,7 +6,7 @@
 namespace cuckoo::store {
 namespace {
 
-/// How many keepers get each write's marks at once.
+/// How many keepers get a request for each write. The others have one request at a time.
 constexpr size_t kMarkKeeperCount = 2;
 /// Three times the interval at which a store syncs.
 constexpr Duration kFirstKeeperTimeout = 150ms;
@@ -38,8 +38,8 @@ Future<> MarkCopier::copy_marks(RoomId room_id, const pb::StoreMarks& marks,
   const MapPointer map = placement_.get_map();
   const std::span<const StoreIndex> replicas = get_replicas(get_group(*map, room_id));
   const Time now = environment_.scheduler.now();
-  const Promise<> promise;
-  size_t usable_count = 0;
+  const auto copy = std::make_shared<PendingCopy>();
+  std::vector<std::string> due_ids;
   for (int offset = 1; offset < map->stores_size(); ++offset) {
     const StoreIndex index = (replicas[0] + offset) % map->stores_size();
     if (std::ranges::count(replicas, index) != 0) continue;
@@ -49,13 +49,17 @@ Future<> MarkCopier::copy_marks(RoomId room_id, const pb::StoreMarks& marks,
     if (!(is_usable ? is_usable(index) : is_present(store)) ||
         now >= keeper.unconfirmed_time.value_or(now) + MarkRecorder::kTimeout)
       continue;
-    keeper.waiters.push_back(promise);
-    if (++usable_count <= kMarkKeeperCount) send_marks(store.node_id(), keeper);
+    keeper.waiters.push_back(copy);
+    keeper.is_due = true;
+    if (++copy->keeper_count <= kMarkKeeperCount || keeper.request_count == 0)
+      due_ids.push_back(store.node_id());
   }
+  const bool has_usable_keeper = copy->keeper_count != 0;
+  for (const std::string& node_id : due_ids) send_marks(node_id, keepers_.at(node_id));
   if (!is_retrying_) retry_pending_marks();
-  if (usable_count == 0) return make_ready_future(Unit());
-  enforce_timeouts(promise);
-  return promise.get_future();
+  if (!has_usable_keeper) return make_ready_future(Unit());
+  enforce_timeouts(copy->promise);
+  return copy->promise.get_future();
 }
 
 Detached MarkCopier::send_marks(std::string node_id, Keeper& keeper) {
@@ -63,7 +67,7 @@ Detached MarkCopier::send_marks(std::string node_id, Keeper& keeper) {
   const MapPointer map = placement_.get_map();
   const std::optional<StoreIndex> index = find_store(*map, node_id);
   const pb::StoreMarks marks = std::exchange(keeper.pending_marks, {});
-  const std::vector<Promise<>> waiters = std::exchange(keeper.waiters, {});
+  const auto waiters = std::exchange(keeper.waiters, {});
   if (!index) co_return;
   if (!keeper.unconfirmed_time) keeper.unconfirmed_time = environment_.scheduler.now();
   ++keeper.request_count;
@@ -72,7 +76,9 @@ Detached MarkCopier::send_marks(std::string node_id, Keeper& keeper) {
   --keeper.request_count;
   if (response) {
     keeper.unconfirmed_time.reset();
-    for (const Promise<>& waiter : waiters) waiter.resolve({});
+    for (const auto& copy : waiters) {
+      if (--copy->keeper_count == 0) copy->promise.resolve({});
+    }
   } else {
     merge_store_marks(keeper.pending_marks, marks);
   }

@@ -9,9 +9,8 @@ namespace cuckoo::store {
 void merge_store_mark(pb::StoreMarks& marks, const std::string& node_id, const pb::WriteMark& mark);
 
 /// Copies the marks of a write that only two replicas have to its keepers: the stores outside the
-/// write's group, which keep them through an outage or a loss of etcd. Two keepers get the marks at
-/// once, and the others if those do not answer, or else within a second. Each is retried until it
-/// has them.
+/// write's group, which keep them through an outage or a loss of etcd. Each keeper is retried until
+/// it has them.
 class MarkCopier {
  public:
   /// The transport of `environment` must accept the stores' addresses. The methods require that
@@ -22,18 +21,24 @@ class MarkCopier {
   [[nodiscard]] bool has_keepers() const {
     return std::cmp_greater(placement_.get_map()->stores_size(), kReplicaCount);
   }
-  /// Resolves once a keeper has synced `marks`, or after MarkRecorder::kTimeout. Waits only for
+  /// Resolves once every keeper has synced `marks`, or after MarkRecorder::kTimeout. Waits only for
   /// keepers that are `is_usable`, by default those that are present, and for none that has
   /// confirmed no request for that long.
   Future<> copy_marks(RoomId room_id, const pb::StoreMarks& marks,
                       const std::function<bool(StoreIndex)>& is_usable = nullptr);
 
  private:
+  struct PendingCopy {
+    Promise<> promise;
+    /// Of the keepers that have yet to sync the marks.
+    size_t keeper_count = 0;
+  };
+
   struct Keeper {
     /// Not sent yet, or sent in a request that failed.
     pb::StoreMarks pending_marks;
-    /// They resolve if the next request succeeds.
-    std::vector<Promise<>> waiters;
+    /// They wait for the next request to succeed.
+    std::vector<std::shared_ptr<PendingCopy>> waiters;
     size_t request_count = 0;
     /// The next request follows as soon as request_count is 0.
     bool is_due = false;

@@ -41,6 +41,15 @@ std::vector<StoreIndex> get_holders(const pb::PlacementGroup& group) {
   return holders;
 }
 
+std::set<StoreIndex> find_holders(const pb::PlacementMap& map, const GroupSet& groups) {
+  std::set<StoreIndex> indexes;
+  for (const uint32_t group_index : to_group_indexes(groups)) {
+    const pb::PlacementGroup& group = map.groups(group_index);
+    indexes.insert(group.store_indexes().begin(), group.store_indexes().end());
+  }
+  return indexes;
+}
+
 std::vector<uint32_t> count_groups_per_store(const pb::PlacementMap& map) {
   std::vector<uint32_t> group_counts(map.stores_size());
   for (const pb::PlacementGroup& group : map.groups()) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "base/ids.h"
@@ -72,6 +73,8 @@ inline bool accepts_groups(const pb::PlacedStore& store) {
 
 /// The current replicas, then the other members of earlier replica sets.
 std::vector<StoreIndex> get_holders(const pb::PlacementGroup& group);
+/// The stores that hold any of `groups`.
+std::set<StoreIndex> find_holders(const pb::PlacementMap& map, const GroupSet& groups);
 
 /// The number of groups of which each store is a current replica.
 std::vector<uint32_t> count_groups_per_store(const pb::PlacementMap& map);

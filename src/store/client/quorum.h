@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 
 #include "protocol/mixer_rpc.pb.h"
 #include "store/client/placement_cache.h"
@@ -34,25 +35,49 @@ pb::Trust get_group_trust(const auto& response, uint32_t group_index) {
                                                                              : response.trust();
 }
 
-/// Lowers `trust` to TRUST_DAMAGED if `map` shows that another disk has replaced the one that gave
-/// `response`. The store itself may not know that yet.
-Vote make_vote(const pb::PlacementMap& map, StoreIndex store_index, pb::Trust trust,
-               const auto& response) {
-  const bool is_replaced = response.has_rebuild_version() &&
-                           response.rebuild_version() < map.stores(store_index).rebuild_version();
-  return {store_index, is_replaced ? std::min(trust, pb::TRUST_DAMAGED) : trust};
-}
-
 /// Responses in order of arrival.
 template <typename Response>
 using Answers = std::vector<std::pair<StoreIndex, Response>>;
 
+/// Returns the stores whose answer is from a disk or process that another has replaced, according
+/// to `map` or to another answer. The store itself may not know that yet.
+template <typename Response>
+std::set<StoreIndex> find_replaced_stores(const pb::PlacementMap& map,
+                                          const Answers<Response>& answers) {
+  std::map<std::string_view, pb::StoreHistory> histories;
+  for (const auto& [index, response] : answers) {
+    for (const auto& [node_id, history] : response.peer_histories()) {
+      pb::StoreHistory& merged = histories[node_id];
+      merged.set_rebuild_version(std::max(merged.rebuild_version(), history.rebuild_version()));
+      merged.mutable_replaced_incarnations()->MergeFrom(history.replaced_incarnations());
+    }
+  }
+  std::set<StoreIndex> indexes;
+  for (const auto& [index, response] : answers) {
+    const pb::PlacedStore& store = map.stores(index);
+    const pb::StoreHistory& history = histories[store.node_id()];
+    const uint64_t min_version = std::max(store.rebuild_version(), history.rebuild_version());
+    if ((response.has_rebuild_version() && response.rebuild_version() < min_version) ||
+        std::ranges::count(history.replaced_incarnations(), response.incarnation()) != 0)
+      indexes.insert(index);
+  }
+  return indexes;
+}
+
+/// Lowers `trust` to TRUST_DAMAGED for a store in `replaced_indexes`.
+inline Vote make_vote(const std::set<StoreIndex>& replaced_indexes, StoreIndex store_index,
+                      pb::Trust trust) {
+  const bool is_replaced = replaced_indexes.contains(store_index);
+  return {store_index, is_replaced ? std::min(trust, pb::TRUST_DAMAGED) : trust};
+}
+
 template <typename Response>
 std::vector<Vote> get_votes(const pb::PlacementMap& map, const Answers<Response>& answers) {
+  const std::set<StoreIndex> replaced_indexes = find_replaced_stores(map, answers);
   std::vector<Vote> votes;
   votes.reserve(answers.size());
   for (const auto& [store_index, response] : answers)
-    votes.push_back(make_vote(map, store_index, response.trust(), response));
+    votes.push_back(make_vote(replaced_indexes, store_index, response.trust()));
   return votes;
 }
 

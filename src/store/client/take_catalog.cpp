@@ -96,33 +96,44 @@ Future<Result<WriteReceipt::Pointer>> append_to_quorum(QuorumCaller caller,
           kMaxBlobsPerMember, kMaxUploadedBytesPerBlock >> 20, kBlockFrames)};
 }
 
-Future<Result<TakeIdPage>> query_take_ids(QuorumCaller caller, pb::ListTakesRequest request) {
-  request.set_map_version(caller.get_map().version());
-  std::optional<uint32_t> room_group_index;
-  std::vector<StoreIndex> stores(caller.get_map().stores_size());
-  std::iota(stores.begin(), stores.end(), 0);
-  if (request.user_hash().empty()) {
-    room_group_index = get_group_index(request.room_id());
-    stores = get_holders(get_group(caller.get_map(), request.room_id()));
-  }
-  const auto is_sufficient = [room_group_index](const pb::PlacementMap& map, const auto& answers) {
-    for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
-      if (group_index != room_group_index.value_or(group_index)) continue;
-      std::vector<Vote> votes;
-      votes.reserve(answers.size());
-      for (const auto& [store_index, response] : answers) {
-        votes.push_back(
-            make_vote(map, store_index, get_group_trust(response, group_index), response));
-      }
-      if (!can_answer_read(map, map.groups(group_index), votes)) return false;
+bool can_answer_listing(const pb::PlacementMap& map, const GroupSet& groups,
+                        const Answers<pb::ListTakesResponse>& answers) {
+  const std::set<StoreIndex> replaced_indexes = find_replaced_stores(map, answers);
+  return std::ranges::all_of(to_group_indexes(groups), [&](uint32_t group_index) {
+    std::vector<Vote> votes;
+    votes.reserve(answers.size());
+    for (const auto& [store_index, response] : answers)
+      votes.push_back(
+          make_vote(replaced_indexes, store_index, get_group_trust(response, group_index)));
+    return can_answer_read(map, map.groups(group_index), votes);
+  });
+}
+
+/// Returns TakeIdPage::receipts, with one for all groups that have the same holders.
+std::vector<WriteReceipt::Pointer> list_partial_receipts(
+    const pb::PlacementMap& map, const GroupSet& groups,
+    const Answers<pb::ListTakesResponse>& answers) {
+  std::vector<WriteReceipt::Pointer> receipts;
+  std::set<std::set<StoreIndex>> holder_sets;
+  for (const uint32_t group_index : to_group_indexes(groups)) {
+    const auto& indexes = map.groups(group_index).store_indexes();
+    const auto [holders, is_new] = holder_sets.emplace(indexes.begin(), indexes.end());
+    if (!is_new) continue;
+    auto receipt = std::make_shared<WriteReceipt>(
+        get_first_room_id(group_index), make_ready_future(Unit()), make_ready_future(Unit()));
+    for (const auto& [index, response] : answers) {
+      if (holders->contains(index))
+        receipt->add_acknowledgement({map.stores(index), response.write_mark()});
     }
-    return true;
-  };
-  const auto answers =
-      co_await caller.call_stores<pb::ListTakesResponse>(stores, request, is_sufficient);
-  if (!answers) co_return answers.error();
+    if (!receipt->has_all_replicas()) receipts.push_back(std::move(receipt));
+  }
+  return receipts;
+}
+
+TakeIdPage merge_listings(const pb::ListTakesRequest& request,
+                          const Answers<pb::ListTakesResponse>& answers) {
   std::set<std::string> sort_keys;
-  for (const auto& [index, response] : *answers) {
+  for (const auto& [index, response] : answers) {
     sort_keys.insert(response.sort_keys().begin(), response.sort_keys().end());
   }
   // Stores list one key past the limit, which shows whether another page follows.
@@ -135,7 +146,49 @@ Future<Result<TakeIdPage>> query_take_ids(QuorumCaller caller, pb::ListTakesRequ
     if (sort_keys.size() > request.limit()) page.last_sort_key = sort_key;
     break;
   }
-  co_return page;
+  return page;
+}
+
+Future<Result<TakeIdPage>> query_take_ids(Scheduler& scheduler, const QuorumCaller& caller,
+                                          pb::ListTakesRequest request) {
+  request.set_map_version(caller.get_map().version());
+  GroupSet groups = ~GroupSet();
+  std::vector<StoreIndex> stores(caller.get_map().stores_size());
+  std::iota(stores.begin(), stores.end(), 0);
+  if (request.user_hash().empty()) {
+    groups.reset().set(get_group_index(request.room_id()));
+    stores = get_holders(get_group(caller.get_map(), request.room_id()));
+  }
+  // A listing of open takes shows no removal.
+  const GroupSet confirmed_groups = request.lists_open_takes() ? GroupSet() : groups;
+  struct Listing {
+    Answers<pb::ListTakesResponse> answers;
+    bool has_quorum = false;
+  };
+  const auto listing = std::make_shared<Listing>();
+  const Promise<Result<TakeIdPage>> promise;
+  const auto resolve_page = [=] {
+    if (promise.get_future().is_ready()) return;
+    TakeIdPage page = merge_listings(request, listing->answers);
+    page.receipts = list_partial_receipts(caller.get_map(), confirmed_groups, listing->answers);
+    promise.resolve(std::move(page));
+  };
+  const auto add_answer = [=, &scheduler](const pb::PlacementMap& map,
+                                          const Answers<pb::ListTakesResponse>& answers) {
+    listing->answers.push_back(answers.back());
+    if (!listing->has_quorum) {
+      if (!can_answer_listing(map, groups, answers)) return false;
+      listing->has_quorum = true;
+      scheduler.schedule_after(kThirdReplicaTimeout, resolve_page);
+    }
+    return list_partial_receipts(map, confirmed_groups, answers).empty();
+  };
+  caller.call_stores<pb::ListTakesResponse>(stores, request, add_answer)
+      .then([=](const Result<Answers<pb::ListTakesResponse>>& answers) {
+        if (listing->has_quorum) return resolve_page();
+        promise.resolve(answers.error());
+      });
+  return promise.get_future();
 }
 
 }  // namespace
@@ -168,17 +221,15 @@ Future<Status> TakeCatalog::write_state(const pb::TakeState& state) {
 
 Future<Status> TakeCatalog::confirm_state(const QuorumState& current) {
   if (is_open(current.state)) co_return Status();
-  const VisibleVersion version = get_visible_version(current.state);
+  const pb::TakeState state = current.state;
   Result<WriteReceipt::Pointer> receipt = current.receipt;
   if (current.receipt->get_acknowledgements().size() < kWriteQuorum) {
     auto write = retry_quorum_call<WriteReceipt::Pointer>(
-        [state = current.state](const QuorumCaller& caller) {
-          return WriteReceipt::write_state(caller, state);
-        });
+        [state](const QuorumCaller& caller) { return WriteReceipt::write_state(caller, state); });
     receipt = co_await write;
     if (!receipt) co_return receipt.error();
   }
-  co_await witness_.confirm_state(version, *receipt);
+  co_await witness_.confirm_state(state, *receipt);
   co_return Status();
 }
 
@@ -194,8 +245,12 @@ Future<Result<QuorumState>> TakeCatalog::read_state(TakeId take_id) {
 }
 
 Future<Result<TakeIdPage>> TakeCatalog::list_take_ids(const pb::ListTakesRequest& request) {
-  return retry_quorum_call<TakeIdPage>(
-      [request](const QuorumCaller& caller) { return query_take_ids(caller, request); });
+  auto listing = retry_quorum_call<TakeIdPage>([this, request](const QuorumCaller& caller) {
+    return query_take_ids(environment_.scheduler, caller, request);
+  });
+  Result<TakeIdPage> page = co_await listing;
+  if (page) co_await witness_.record_marks(page->receipts);
+  co_return page;
 }
 
 }  // namespace cuckoo::store

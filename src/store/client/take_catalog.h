@@ -11,6 +11,9 @@ inline constexpr size_t kTakeConcurrency = 16;
 struct TakeIdPage {
   std::vector<TakeId> take_ids;
   std::string last_sort_key;  ///< Empty on the last page.
+  /// For the groups that only two holders have listed. Both can omit a take for an unconfirmed
+  /// removal.
+  std::vector<WriteReceipt::Pointer> receipts;
 };
 
 struct QuorumState {

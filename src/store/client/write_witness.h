@@ -19,9 +19,11 @@ class WriteWitness {
   /// of two. That counts only within kAppendTimeout, after which a restarted store reads those
   /// marks.
   Future<Status> confirm_write(Future<Result<WriteReceipt::Pointer>> write);
-  /// Call it before a read shows `version`, which the replicas of `receipt` have. If they are
-  /// only two, the writer may not have copied their marks to a keeper yet, so this does.
-  Future<> confirm_state(VisibleVersion version, WriteReceipt::Pointer receipt);
+  /// Call it before a read shows `state`, which the replicas of `receipt` have. If they are only
+  /// two, the writer may not have given their marks to etcd and the keepers, so this does.
+  Future<> confirm_state(pb::TakeState state, WriteReceipt::Pointer receipt);
+  /// Gives the marks to etcd and the keepers, and waits for at most MarkRecorder::kTimeout.
+  Future<> record_marks(std::vector<WriteReceipt::Pointer> receipts);
 
  private:
   struct ShownMark {
@@ -29,6 +31,8 @@ class WriteWitness {
     Time expiry_time;
   };
 
+  /// Starts show_mark(), and has the marks recorded again after a loss of etcd.
+  void remember_marks(const WriteReceipt& receipt);
   /// Sends the store its mark until its peers and mixers have later ones, in case etcd is lost.
   Detached show_mark(std::string node_id);
 

@@ -42,8 +42,7 @@ Future<Result<pb::MergeStateResponse>> ChangeFeed::merge_state(pb::MergeStateReq
 }
 
 Future<Result<pb::PollChangesResponse>> ChangeFeed::poll_changes(pb::PollChangesRequest request) {
-  replica_.check_write_mark(request.write_mark(), false);
-  for (const pb::WriteMark& mark : request.kept_marks()) replica_.check_write_mark(mark, false);
+  replica_.check_poll(request);
   pb::PollChangesResponse response;
   *response.mutable_write_mark() = replica_.get_write_mark();
   response.set_trust(replica_.get_trust());

@@ -4,7 +4,6 @@
 
 #include "base/frame.h"
 #include "store/client/store_client.h"
-#include "store/client/write_receipt.h"
 #include "store/replica/block_reader.h"
 
 namespace cuckoo::store {
@@ -77,6 +76,8 @@ Future<Result<pb::TakeStateResponse>> ReadService::get_take_state(pb::TakeStateR
       replica_.get_group_trust(get_group_index(request.take().room_id()), Comparison::kStates));
   response.set_incarnation(replica_.get_incarnation());
   response.set_rebuild_version(replica_.get_rebuild_version());
+  *response.mutable_peer_histories() =
+      replica_.list_peer_histories(GroupSet().set(get_group_index(request.take().room_id())));
   pb::WriteMark& mark = *response.mutable_write_mark() = replica_.get_write_mark();
   const auto read_record = [&](DiskReader& reader) {
     // Read first, so that a take which is sealed meanwhile is not missed by both reads.
@@ -102,8 +103,12 @@ Future<Result<pb::ListTakesResponse>> ReadService::list_finished_takes(
   *response.mutable_verified_groups() =
       to_group_indexes(replica_.get_verified_groups(Comparison::kStates));
   response.set_rebuild_version(replica_.get_rebuild_version());
+  response.set_incarnation(replica_.get_incarnation());
+  *response.mutable_peer_histories() = replica_.list_peer_histories(replica_.get_held_groups());
+  pb::WriteMark& mark = *response.mutable_write_mark() = replica_.get_write_mark();
   const auto read_keys = [&](DiskReader& reader) {
     for (std::string& key : list_sort_keys(reader, request)) response.add_sort_keys(std::move(key));
+    mark.set_write_number(read_write_number(reader, mark.incarnation()));
   };
   Status status = co_await replica_.run_read(read_keys);
   if (status)
@@ -160,6 +165,7 @@ Future<Status> ReadService::read_with_repair(
       auto write = WriteReceipt::write_state(replica_.make_caller(), state);
       const Result<WriteReceipt::Pointer> receipt = co_await write;
       if (!receipt) co_return receipt.error();
+      co_await witness_.confirm_state(state, *receipt);
     }
     if (status && !is_state_current) continue;
     if (status)

@@ -239,6 +239,13 @@ void Replica::check_write_mark(const pb::WriteMark& mark, bool is_from_mixer) {
     restart_comparison(mark);
 }
 
+void Replica::check_poll(const pb::PollChangesRequest& request) {
+  if (std::ranges::count(request.replaced_incarnations(), get_incarnation()) != 0)
+    restart_comparison(request.write_mark());
+  check_write_mark(request.write_mark(), false);
+  for (const pb::WriteMark& mark : request.kept_marks()) check_write_mark(mark, false);
+}
+
 void Replica::restart_comparison(const pb::WriteMark& mark) {
   log_warning(
       "store {} may lack writes that were acknowledged under its id, and compares its files with "

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "store/client/quorum.h"
+#include "store/replica/peer_histories.h"
 #include "store/replica/request_gate.h"
 #include "store/replica/store_node.h"
 #include "store/replica/take_table.h"
@@ -36,6 +37,7 @@ class Replica {
   const std::string node_id;
   const StoreOptions options;
   RequestGate request_gate{environment.scheduler};
+  PeerHistories peer_histories;
 
   /// Registers `method` as the handler of Request. It is called only once is_loaded().
   template <typename Service, typename Response, typename Request>
@@ -100,6 +102,9 @@ class Replica {
   [[nodiscard]] const std::set<std::string>& get_unresponsive_addresses() const {
     return unresponsive_addresses_;
   }
+  [[nodiscard]] auto list_peer_histories(const GroupSet& groups) const {
+    return peer_histories.list_histories(*placement_.get_map(), groups);
+  }
   void set_peer_responsive(const std::string& address, bool is_responsive);
 
   /// The trust in every group but those of get_verified_groups().
@@ -138,6 +143,8 @@ class Replica {
   /// Otherwise a mixer's mark of an earlier incarnation raises it to TRUST_PRESUMED. Ignores a mark
   /// from before the disk's last rebuild.
   void check_write_mark(const pb::WriteMark& mark, bool is_from_mixer);
+  /// Checks the marks of `request`, and starts a new incarnation if it lists this one as replaced.
+  void check_poll(const pb::PollChangesRequest& request);
   /// Starts a new incarnation, which is damaged if the disk lacks `mark`.
   void restart_comparison(const pb::WriteMark& mark);
   /// Has generation 0 until the identity is synced.
@@ -148,8 +155,7 @@ class Replica {
   Future<Result<Response>> handle_after_gate(Service& service,
                                              Future<Result<Response>> (Service::*method)(Request),
                                              Request request) {
-    if constexpr (std::is_same_v<Request, pb::PollChangesRequest>)
-      check_write_mark(request.write_mark(), false);
+    if constexpr (std::is_same_v<Request, pb::PollChangesRequest>) check_poll(request);
     co_await request_gate.wait_until_open();
     auto response = (service.*method)(std::move(request));
     co_return co_await response;

@@ -89,7 +89,7 @@ Detached Synchronizer::follow_peers() {
     if (!replica_.is_loaded()) continue;
     const MapPointer map = replica_.get_placement().get_map();
     mark_recorder_.observe_map(*map);
-    const std::set<StoreIndex> group_peers = find_group_peers();
+    const std::set<StoreIndex> group_peers = find_holders(*map, replica_.get_held_groups());
     const uint64_t unrelated_round_count =
         std::max(kRoundsPerPoll, map->stores_size() / kMaxUnrelatedPollsPerRound);
     for (int index = 0; index < map->stores_size(); ++index) {
@@ -110,20 +110,12 @@ Detached Synchronizer::follow_peers() {
   }
 }
 
-std::set<StoreIndex> Synchronizer::find_group_peers() const {
-  std::set<StoreIndex> indexes;
-  for (const uint32_t group_index : to_group_indexes(replica_.get_held_groups())) {
-    const pb::PlacementGroup& group = replica_.get_placement().get_map()->groups(group_index);
-    indexes.insert(group.store_indexes().begin(), group.store_indexes().end());
-  }
-  return indexes;
-}
-
 void Synchronizer::remove_former_peers() {
   std::erase_if(peers_, [&](const auto& entry) {
     const auto& [node_id, peer] = entry;
     if (peer.is_busy || find_store(*replica_.get_placement().get_map(), node_id)) return false;
     replica_.set_peer_responsive(peer.address, true);
+    replica_.peer_histories.remove_peer(node_id);
     last_peer_removal_time_ = replica_.environment.scheduler.now();
     return true;
   });
@@ -148,6 +140,8 @@ Future<Status> Synchronizer::poll_peer(Peer& peer, std::string node_id) {
   request.set_incarnation(peer.last_poll.incarnation());
   *request.mutable_write_mark() = peer.last_poll.write_mark();
   mark_keeper_.add_kept_marks(node_id, request);
+  *request.mutable_replaced_incarnations() =
+      replica_.peer_histories.get_history(node_id).replaced_incarnations();
   request.set_cursor(peer.last_poll.cursor());
   *request.mutable_groups() = to_group_indexes(replica_.get_held_groups());
   const Time request_time = replica_.environment.scheduler.now();
@@ -159,6 +153,7 @@ Future<Status> Synchronizer::poll_peer(Peer& peer, std::string node_id) {
                            std::chrono::milliseconds(response->intact_duration_ms());
   peer.intact_end_time = request_time;
   mark_recorder_.observe_mark(node_id, response->write_mark());
+  replica_.peer_histories.apply_poll(node_id, *response);
   mark_keeper_.apply_poll(node_id, request, *response);
   PlacementCache& placement = replica_.get_placement();
   if (response->map_version() > placement.get_version()) co_await placement.fetch_map(peer.address);

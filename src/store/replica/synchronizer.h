@@ -62,8 +62,6 @@ class Synchronizer {
   };
 
   Detached follow_peers();
-  /// The stores that hold one of this store's groups.
-  [[nodiscard]] std::set<StoreIndex> find_group_peers() const;
   void remove_former_peers();
   Detached synchronize_peer(Peer& peer, pb::PlacedStore store);
   Future<Status> poll_peer(Peer& peer, std::string node_id);

@@ -51,6 +51,7 @@ void list_lost_ranges(SealedTake& sealed) {
 /// Sets the revision of `sealed`, and raises its manifest_index to the floor of `input`.
 void number_manifest(const AssemblyInput& input, SealedTake& sealed) {
   const uint32_t min_number = input.get_min_number(sealed.manifest);
+  sealed.revision_floor = std::max(sealed.revision_floor, input.revision_floor);
   if (sealed.manifest_index < min_number) {
     sealed.manifest_index = min_number;
     for (const BlobKey& key : input.new_keys) sealed.late_chunks[key] = min_number;
@@ -67,9 +68,11 @@ void number_manifest(const AssemblyInput& input, SealedTake& sealed) {
 }  // namespace
 
 uint32_t AssemblyInput::get_min_number(const pb::Manifest& manifest) const {
-  // The start of a recovered take can be the time of its seal.
-  const bool is_older =
-      manifest.is_recovered() || manifest.description().started_unix_ms() / 1000 < revision_floor;
+  // The start of a recovered take can be the time of its seal, and the clock that gave the floor
+  // can be late.
+  const bool is_older = manifest.is_recovered() ||
+                        (base && base->revision_floor < revision_floor) ||
+                        manifest.description().started_unix_ms() / 1000 < revision_floor;
   return is_older ? revision_floor : 0;
 }
 
