@@ -38,12 +38,14 @@ def check_case(testbed):
         reply = executor.submit(testbed.call_api, "DELETE", path, coordinator=0)
         time.sleep(0.1)
         if CASE == "erase":
-            # Its two listings precede the read of the take's state.
-            for first, second in (("store-1", "store-0"), ("store-0", "store-1")):
+            # Its two listings precede the read of the take's state. The second waits up to 0.5 s
+            # for store-2 and etcd.
+            steps = (("store-1", "store-0", 0.1), ("store-0", "store-1", 0.6))
+            for first, second, delay_s in steps:
                 testbed.nodes[first].send_signal(signal.SIGSTOP)
                 time.sleep(0.03)
                 testbed.nodes[second].send_signal(signal.SIGCONT)
-                time.sleep(0.1)
+                time.sleep(delay_s)
         if CASE != "control":
             testbed.cut_links(["coordinator-0"], ["store-1"])
         testbed.nodes["store-0"].send_signal(signal.SIGCONT)
