@@ -28,6 +28,7 @@ No time limit applies to a take without a quorum, or to admission without a coor
 **Cost.** About 35 more simulated runs in CI.
 
 **What remains.** `alignment` cannot locate a marker in speaker output next to a time stretch or after a concealed
-frame, and a weak marker can pass for one frame. With taps, `timeliness` cannot see a constant delay of the mixer. The
+frame, and a weak marker can pass for one frame. With taps, `timeliness` cannot see a constant delay of the mixer.
+`MutatedHistory.ExpectedFailureCheck3...` plant an offset of 25 ms and a delay of 6 ms there, and show that the checker catches both elsewhere. The
 regression for seed 31000243 still shortens its store outages. The full seed had a gap of 305 ms at 992 s, which is
 [MISS-61](bug-MISS-61-standby-clock-drift.md).

@@ -30,3 +30,5 @@ to 83% full.
 - The simulator's etcd still has no stale reads, Raft log or CPU limit, and random seeds lose neither three mixers of a room nor a second disk.
 - The Spin models are bounded, and combine only some faults in each case. Their headers list the cases.
 - Tests of AF_XDP, taps, the CPU probe, network namespaces and IPv6 still skip themselves where those are unavailable.
+
+These have no expected-failure test, because they are runs that were not made, and no failure is known.

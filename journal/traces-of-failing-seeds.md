@@ -18,3 +18,16 @@ The checker is too strict in three of them. It stays so, because each correction
 
 **Wrong guess.** That the gaps were the checker's fault, because they are reported at the start of a scripted outage. They are what
 remains of the interruption after the outage is subtracted.
+
+## Seeds 53000001 to 53010000
+
+These six failed at 6a17ad89, besides 53001006 (WRONG-100). None loses a frame.
+
+| Seed | Failure | What the history shows | Bug |
+|---|---|---|---|
+| 53007352 | `mix_complete`, and a gap of 418 ms | The successor had been paused while it received the room, so its room clock was 487 ms behind. The seed passes with the fix | [MISS-80](bug-MISS-80-paused-standby-has-late-clock.md) |
+| 53006237 | Gap of 355 ms | The new primary stopped receiving as it took over, and its packets still counted as acknowledgements for a round trip | [MISS-81](bug-MISS-81-one-way-cut-after-takeover.md) |
+| 53001405 | Gap of 320 ms | A kill and a drain moved the room while a singer with a round trip of 150 ms was offline for 15 s. It first sent to the new primary 218 ms after returning, and the frames of the next 200 ms were not mixed either | MISS-9 |
+| 53002543 | Two unsent mixes are counted | A singer with a round trip of 150 ms joined just before the primary was cut off for 250 ms. The backup ended 120 ms before the primary's first mix to that singer | MISS-35 |
+| 53001890 | 3.41% concealed | Two of three rooms failed over at 5 s, and by 7.5 s most singers had gone offline for good, so the pool is small. With the fault after the song, 0.86% | MISS-35 |
+| 53009453 | 3.03% concealed | A pause, a failover and a change of links add up in 20 s. With any one of them at the end of the run, 1.9 to 2.1% | MISS-35 |

@@ -1,5 +1,7 @@
 // Plants the bugs that no interface exposes by editing the history of a passing simulated run.
 
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "harness/checker/faults.h"
@@ -597,6 +599,37 @@ TEST_F(MutatedHistory, NoAnswerBetweenTwoOutages) {
         {history::ClientEventKind::kOutage, {client.end_time - 1s, client.end_time}}};
   }
   EXPECT_TRUE(is_caught(Check::kTimeliness, "no mixer ever answered"));
+}
+
+TEST_F(MutatedHistory, ExpectedFailureCheck3MisalignedOutputNextToAModifiedFrame) {
+  const auto is_caught_after = [this](bool is_concealed, Timestamp stretch) {
+    ClientHistory& singer = get_singer();
+    singer.description.has_audio_path = true;
+    for (const int index : {199, 201, 202}) {
+      singer.playouts[index].tick = singer.playouts[200].tick + index - 200;
+      singer.playouts[index].time = singer.playouts[200].time + (index - 200) * 20ms;
+    }
+    singer.playouts[199].is_concealed = is_concealed;
+    singer.playouts[199].time -= stretch;
+    singer.speaker_markers.push_back(
+        {.tick = singer.playouts[200].tick, .is_found = true, .offset = 25ms});
+    return is_caught(Check::kAlignment, "speaker output");
+  };
+  EXPECT_TRUE(is_caught_after(false, 0ms));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_caught_after(true, 0ms)) << "CHECK-3", "CHECK-3");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_caught_after(false, 1ms)) << "CHECK-3", "CHECK-3");
+}
+
+TEST_F(MutatedHistory, ExpectedFailureCheck3ConstantDelayOfATappedMixer) {
+  const auto is_delay_caught = [this](history::PacketId packet_id) {
+    for (auto& [mixer_id, round_trip_us] : get_room().network_round_trips_us) round_trip_us += 6000;
+    for (ClientHistory& client : get_room().clients) {
+      for (history::MixRecord& mix : client.mixes) mix.packet_id = packet_id;
+    }
+    return is_caught(Check::kTimeliness, "not sent within 5 ms");
+  };
+  EXPECT_TRUE(is_delay_caught(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_delay_caught(1)) << "CHECK-3", "CHECK-3");
 }
 
 }  // namespace

@@ -184,6 +184,65 @@ TEST(SlowExpectedFailureTest, Miss39GapBehindADelaySpikeThatDrainsSlowly) {
   expect_known_miss("MISS-39", get_longest_gap_ms(summarize_simulation(workload)), kPromisedGapMs);
 }
 
+/// Rooms are created while a standby is paused until 5.1 s. Their primary dies at `kill_time_s`.
+double measure_gap_after_paused_creation_ms(double kill_time_s) {
+  workload::Workload workload = *workload::parse_workload(R"(
+    name = "standby-paused-at-creation"
+    seed = 1
+    duration_s = 8
+    cluster = { mixers = 3, thread_seat_limit = 120 }
+    links.wired = { delay_ms = 10 }
+    faults = [{ at_s = 4, action = "pause", target = "mixer:1", duration_s = 1.1 },
+              { at_s = 5, action = "kill", target = "mixer:0" }]
+    [[rooms]]
+    count = 60
+    singers = { 2 = 1 }
+    links = { wired = 1 }
+    audio_fraction = 0
+    start_s = [4, 4.5]
+    songs = 0
+  )");
+  workload.faults.back().at_s = kill_time_s;
+  return get_longest_gap_ms(summarize_simulation(workload));
+}
+
+TEST(SlowPromisedLimitTest, FailoverToAStandbyThatWasPausedAtTheRoomsCreation) {
+  EXPECT_LE(measure_gap_after_paused_creation_ms(5.11), kPromisedGapMs);
+}
+
+TEST(SlowExpectedFailureTest, Miss80PrimaryDiesWhileItsNewStandbyIsPaused) {
+  expect_known_miss("MISS-80", measure_gap_after_paused_creation_ms(5.05), kPromisedGapMs);
+}
+
+TEST(SlowExpectedFailureTest, Miss81OneWayCutOfAPrimaryThatHasJustTakenOver) {
+  workload::Workload workload = *workload::parse_workload(R"(
+    name = "one-way-cut-after-takeover"
+    seed = 1
+    duration_s = 10
+    cluster = { mixers = 4 }
+    links.distant = { delay_ms = 85 }
+    faults = [{ at_s = 4, action = "drain", target = "mixer:busiest" }]
+    [[rooms]]
+    count = 1
+    singers = { 2 = 1 }
+    links = { distant = 1 }
+    audio_fraction = 0
+  )");
+  const auto history = simulator::simulate_workload(workload);
+  const history::RoomHistory& room = history->rooms.at(0);
+  const auto& mixes = room.clients.at(0).mixes;
+  const auto takeover = std::ranges::find_if(mixes, [&](const history::MixRecord& mix) {
+    return mix.epoch_counter > mixes.front().epoch_counter;
+  });
+  ASSERT_NE(takeover, mixes.end());
+  const std::string& node_id = room.mixer_nodes.at(takeover->mixer_id);
+  workload.faults.push_back({.at_s = to_seconds(takeover->departure_time),
+                             .action = workload::FaultAction::kPartition,
+                             .target = "mixer:" + node_id.substr(node_id.find('-') + 1),
+                             .one_way = true});
+  expect_known_miss("MISS-81", get_longest_gap_ms(summarize_simulation(workload)), kPromisedGapMs);
+}
+
 /// Keeps the last to leave of each tick's mixes. Returns how many earlier copies it removed.
 size_t remove_earlier_copies(history::Table<history::MixRecord>& mixes) {
   std::map<Tick, history::Timestamp> last_departures;

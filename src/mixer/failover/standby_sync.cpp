@@ -137,6 +137,8 @@ Detached StandbySync::send_sync(pb::MixerEndpoint endpoint, pb::SyncRoomRequest 
   if (address == nullptr || endpoint.id() == own_id_) co_return;
   const bool is_first =
       is_listed && std::exchange(standbys_[endpoint.id()].sequence, state.sequence()) == 0;
+  if (is_first || (is_listed && request.is_deleted()))
+    standbys_[endpoint.id()].may_have_late_clock = !request.is_deleted();
   const Time start_time = context_.environment.scheduler.now();
   // A standby that has consented cannot move the positions, so it must learn of them by any path.
   const bool is_urgent = is_listed && std::exchange(standbys_[endpoint.id()].has_consented, false);
@@ -150,7 +152,10 @@ Detached StandbySync::send_sync(pb::MixerEndpoint endpoint, pb::SyncRoomRequest 
   standby->second.has_refused = reply.has_error(ErrorCode::kNoCapacity);
   if (!reply) standby->second.sequence = 0;
   const Duration delay = context_.environment.scheduler.now() - start_time;
-  if (is_first && delay > kMaxFirstSyncDelay && standby->second.sequence == state.sequence()) {
+  const bool is_slow = delay > kMaxFirstSyncDelay;
+  // Only the newest record is sent again.
+  if (is_slow && standby->second.sequence != state.sequence()) co_return;
+  if (std::exchange(standby->second.may_have_late_clock, false) && is_slow) {
     request.set_room_time_ns(request.room_time_ns() + delay.count());
     send_sync(std::move(endpoint), std::move(request));
   }

@@ -45,6 +45,8 @@ class StandbySync : public std::enable_shared_from_this<StandbySync> {
     bool has_refused = false;
     /// To events that it has not been sent yet.
     bool has_consented = false;
+    /// Every request since its first may have been held up.
+    bool may_have_late_clock = false;
   };
   struct ConsentFailure {
     ErrorCode code = ErrorCode::kUnavailable;
