@@ -95,6 +95,8 @@ class RoomController final : public RoomLog::Owner,
   void on_replaced(const pb::Placement& placement) override;
   void on_record_lost() override { remove_room(); }
   void on_record_deleted() override;
+  /// Makes a primary give up the room if etcd has no record of it.
+  Detached check_record_deletion();
 
   [[nodiscard]] uint32_t get_own_id() const { return room_.get_thread().get_endpoint().id(); }
 
@@ -233,6 +235,7 @@ class RoomController final : public RoomLog::Owner,
   Duration busy_log_time_{};
   Duration primary_silence_{};
   Duration healthier_time_{};
+  Duration mixer_loss_time_{};
   Duration remaining_fence_time_{};
   Time next_primary_check_time_ = Time::min();
   Time next_clock_refresh_time_ = Time::min();

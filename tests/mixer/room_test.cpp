@@ -855,6 +855,23 @@ TEST_F(SingingRoom, ATakeEndsExactlyWithItsSong) {
   EXPECT_EQ(first->recorded_stamps.rbegin()->frame_index, 202);
 }
 
+TEST_F(SingingRoom, CutOffPrimaryReleasesARoomThatItsSuccessorClosed) {
+  stop_and_expect_whole_take();
+  first->node.process.kill();
+  second->node.process.kill();
+  cluster.run_for(5s);
+  const MixerHost& former_primary = cluster.get_placed_mixer(kRoom, 0);
+  cluster.simulation.network.add_partition({"mixer-0"},
+                                           {"backend", "mixer-1", "mixer-2", "mixer-3"});
+  cluster.run_for(10s);
+  ASSERT_NE(&cluster.get_placed_mixer(kRoom, 0), &former_primary);
+  ASSERT_TRUE(apply_command(pb::COMMAND_CLOSE));
+  cluster.run_for(1s);
+  ASSERT_FALSE(cluster.read_record(kRoom).has_state());
+  cluster.run_for(6s);
+  EXPECT_TRUE(former_primary.mixer->drain().is_ready());
+}
+
 TEST_F(SingingRoom, AnAbandonedRoomSealsItsTakeAndFreesItsMixers) {
   first->node.process.kill();
   second->node.process.kill();

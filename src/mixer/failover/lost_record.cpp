@@ -1,5 +1,6 @@
 // What RoomController does when etcd has lost the room's record.
 #include "base/log.h"
+#include "cluster/keys.h"
 #include "mixer/commands/command_rules.h"
 #include "mixer/room_controller.h"
 
@@ -19,6 +20,13 @@ Detached seal_lost_take(MixerContext& context, pb::TakeDescription take) {
 }
 
 }  // namespace
+
+Detached RoomController::check_record_deletion() {
+  const auto self = shared_from_this();
+  const auto entry = co_await context_.environment.key_value_store.get(
+      cluster::get_room_key(get_state().room_id()));
+  if (!is_removed_ && entry && entry->revision == 0) reload_record();
+}
 
 // Only the mixers still have the takes' timelines, participants and capture windows, without which
 // no late upload is accepted. If the room instead closed under a newer primary, the stores keep

@@ -45,6 +45,8 @@ constexpr Duration kRegisteredPrimaryTimeout = 5s;
 /// A primary behind a partition has recorded by then that it has members, and a member who reaches
 /// a standby has sent it a keepalive. A command must still apply within 2 s.
 constexpr Duration kUnseenMemberTimeout = 1250ms;
+/// A successor that this mixer does not hear can close the room without telling it.
+constexpr Duration kDeletionCheckInterval = 5s;
 constexpr Duration kSecondRankDelay = 750ms;
 constexpr Duration kPrimaryStatusTimeout = 200ms;
 /// Two clocks that are each 100 ppm off drift apart by 4 ms in this time.
@@ -244,6 +246,12 @@ void RoomController::maintain_as_primary() {
   busy_log_time_ = log_->is_idle() ? Duration() : busy_log_time_ + kMaintenanceInterval;
   const pb::RoomRecord& record = log_->get_record();
   if (!is_established() || record.state().placement().epoch() != epoch_) return;
+  mixer_loss_time_ =
+      snapshot_.count_lost_mixers() > 0 ? mixer_loss_time_ + kMaintenanceInterval : Duration();
+  if (mixer_loss_time_ >= kDeletionCheckInterval && context_.directory.is_connected()) {
+    mixer_loss_time_ = {};
+    check_record_deletion();
+  }
   if (log_->is_idle()) sync_standbys();
   start_seals();
   const bool are_windows_saved = window_saver_->save_windows(record);
