@@ -30,12 +30,19 @@ singing room every 250 ms while etcd or one of its mixers is lost, and one read 
   It also took a deleted record for a current one.
 - With the stores alone as voters, two for each side, every room that has two stores saves. But the second join of the symptom above is then refused.
 - A refused connection as proof that a mixer is dead does not cover a silent death, and a firewall can refuse too.
-- Telling the stores before the commit would close the first case below. If the commit then fails and the primary dies, its successor cannot save until etcd returns.
 
-**Remaining.** Each case needs a mixer without etcd that the singer reaches. Each has a `fail` case in the model, and the first four have a test among `SaveFenceTest.ExpectedFailureLoss33*`.
-- Four voters are cut off between the check and the announcement, which is one commit.
-- Four voters are cut off, and the singer sends to both sides and ignores the mute. The alternative is that nobody can silence a singer who is heard while a mixer and the stores are down.
-- The stores that knew of the event restart or have had no request for the room for an hour, its new primary has stopped repeating the number, and the former one reaches them but not etcd for 3 s.
-  This is a regression: by a review's reading, the first fence prevented it, because only etcd or a peer ended that fence. The lease stays, because the fence lost frames in the first seconds of any cut.
-- Two mixers are cut off, and their successor runs f00763d ([LOSS-39](bug-LOSS-39-lease-beside-previous-successor.md)). [LOSS-40](bug-LOSS-40-lease-renewed-by-other-rooms-heartbeats.md) has a variant.
-- A room without standbys is placed again. Its former mixer renews with two stores, and the new primary, which counts one dropped mixer, needs only the third. This is from reading the code; only the model shows it.
+**Restarted stores (fixed).** Stores keep the numbers in memory, so after a restart they renewed a replaced primary's lease. The first fence had not had that fault. Each request now says how long ago its mixer last
+verified that it had missed no event. A store answers for a room only once it has had a request whose verification followed the store's start and is at most 3 s old. The 3 s also cover an expired entry, and a store that is new to the group.
+A takeover is no verification. The cost is in [MISS-70](bug-MISS-70-last-mixer-stops-saving.md). Numbers on disk would avoid it, but need a sync per event and a repair after a rollback, and were not built.
+Tests: `SaveFenceTest.StoresThatRestartAndReturnBeforeEtcdRenewNoLease`, `RoomSequenceTest`, `RESTARTS_STORE` in the model, `tests/repro/history/restarted_stores_renew_lease.py`.
+
+**A primary without standbys (fixed).** It renews with two stores. A review had read that a new placement of its room could mute with the third alone. That was wrong: `SoleMixerTest.NewPlacementNeedsTwoStoresToEndACapture`
+passed without a change. A standby that was dropped and later claims the room did have the fault. It now needs one more store (`SoleMixerTest.DroppedStandbyNeedsTwoStoresToEndACapture`).
+
+**Remaining.** Each case needs a mixer without etcd that the singer reaches, and has a test among `SaveFenceTest.ExpectedFailureLoss33*` and a `fail` case in the model.
+- Four voters are cut off between the check and the announcement, which is one commit. Sending the stores the next sequence number with the check was tried, and closed this case. But one mute that failed during an outage of etcd
+  then stopped the room's saving until etcd returned (587 unsaved frames in the test), so it was left out. A withdrawal of that number would be a two-phase commit with the voters, which was not built.
+- Four voters are cut off, and the singer sends to both sides and ignores the mute. Ignoring the singer's packets was tried, and refused that mute. It also refused the mute of a singer who was heard while one mixer and the stores were
+  only down, which the primary cannot tell from that cut. It was left out.
+- Two mixers are cut off, and their successor runs f00763d ([LOSS-39](bug-LOSS-39-lease-beside-previous-successor.md)). That binary mutes without asking or telling a voter, so the other side receives what it would if that mixer and etcd were dead.
+  The only fix is to save nothing without etcd after any loss of a mixer during an upgrade. [LOSS-40](bug-LOSS-40-lease-renewed-by-other-rooms-heartbeats.md) has a variant, which the model lacks.

@@ -8,6 +8,10 @@
 
 **Fix and cost.** A standby must also accept an empty consent request with the primary's epoch, which f00763d answers. That is two more requests per renewal, only beside an earlier release.
 
-**Remaining.** The answer compares epochs, not sequences. A cut-off standby that took over has the higher epoch, so a primary of f00763d that muted meanwhile accepts it. This is from reading the code, and has no test.
+**A cut-off standby (fixed).** The answer compares epochs, not sequences. A cut-off standby that took over has the higher epoch, so a primary of f00763d that muted meanwhile accepts it.
+A mixer whose takeover is unclaimed now gets no lease without etcd once a renewal has lacked that answer (`SaveFenceTest.CutOffStandbyGetsNoLeaseFromAPrimaryOfThePreviousRelease`). The cost is that one lost answer stops its saving until etcd returns.
+
+**Remaining.** A standby that missed a mute, and takes over without etcd while a mixer of f00763d answers, fails no renewal (`SaveFenceTest.ExpectedFailureLoss33OutdatedStandbyReachesThePreviousRelease`).
+Of the requests that a standby of f00763d answers, only a veto depends on its sequence. That needs a revision above those that it has consented to, and makes it refuse the revision afterwards.
 
 **Tests.** `SaveFenceTest.HeartbeatsOfThePreviousReleaseRenewNoLeaseWithoutItsConsent`, `tests/repro/history/lease_renewed_by_other_rooms_heartbeats.py`.

@@ -14,3 +14,7 @@ the room again and save until its claim had committed.
 
 **Tests.** `SaveFenceTest.CutOffPrimarySavesNoMutedFrameAfterTheRoomClosedAndTheStoresRestarted`, `SaveFenceTest.StandbyThatLacksTheMuteSavesNothingBeforeItsClaim`,
 `tests/repro/history/former_primary_saves_into_closed_room.py`.
+
+**A 504 in the script.** Two runs had got one for a mute among 1,200 rooms, and none had before the save lease. One later run passed. Then both builds ran side by side, five times each, on a machine with a load average above 100.
+A mute got 504 in three runs of 1791ec25, which has no lease, and in five of 6a17ad89. So a lack of CPU suffices (MISS-13), and these runs neither show nor exclude a share of the lease. By reading, it is small: a room without an
+open take sends no request for the lease, which leaves eight rooms and at most 20 reads of etcd a second per mixer.

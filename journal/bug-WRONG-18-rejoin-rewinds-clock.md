@@ -12,7 +12,7 @@ the coordinators'. The record has a second origin for the last, so a clock that 
 too.
 
 **Cost.** One more field in the record, and in the requests that create and recover a room. A coordinator of an earlier
-version sends none, and the mixer's wall clock then decides, as it does without a member.
+version sends none, and the mixer's wall clock then decides, as it does without a member ([WRONG-101](bug-WRONG-101-wrong-clock-moves-swept-room.md)).
 
 **Tests.** `RecoveredClockTest.NoSingleWrongValueMovesTheClock`,
 `tests/repro/mixer/delayed_rejoin_rewinds_room_clock.py`.

@@ -6,19 +6,21 @@
 // in any order. The model assumes that a lease ends before a mute's grace period does.
 //
 //   saves_no_muted_frame   The replaced mixer gets no lease after a mute that it does not know of.
-//   saves_without_etcd     Without a mute, it gets a lease from the three stores alone.
+//   saves_without_etcd     Without a mute, it gets a lease from three verified stores alone.
 //
 // pass: -E
 // pass: -E -DPLACES_AGAIN
+// pass: -E -DRESTARTS_STORE
+// pass: -E -DRESTARTS_STORE -DHAS_NO_STANDBY
 //
 // The cases that remain (LOSS-33):
 // fail "saves_no_muted_frame": -E -DCUTS_DURING_COMMIT
-// fail "saves_no_muted_frame": -E -DRESTARTS_STORE
 // fail "saves_no_muted_frame": -E -DSINGER_IGNORES_MUTE
 // fail "saves_no_muted_frame": -E -DHAS_PREVIOUS_RELEASE
-// fail "saves_no_muted_frame": -E -DHAS_NO_STANDBY
 //
 // Planted faults:
+// fail "saves_no_muted_frame": -E -DRESTARTS_STORE -DCOUNTS_UNVERIFIED_STORE
+// fail "saves_no_muted_frame": -E -DHAS_NO_STANDBY -DMUTE_QUORUM=1
 // fail "saves_no_muted_frame": -E -DKEEPS_STANDBY
 // fail "saves_no_muted_frame": -E -DHAS_NO_FENCE
 // fail "saves_no_muted_frame": -E -DENDS_FENCE_WITHOUT_READ
@@ -33,7 +35,6 @@
 #ifdef HAS_NO_STANDBY
 #define PLACES_AGAIN
 #define SAVE_QUORUM 2
-#define MUTE_QUORUM 1
 #endif
 // Neither counts the mixer that asks.
 #ifndef SAVE_QUORUM
@@ -50,10 +51,12 @@
 byte reached_voters;
 byte successor_voters;
 byte informed_voters;
+byte unverified_voters;
 bool reaches_etcd;
 bool is_mute_committed;
 bool knows_mute;
 
+#define VOTES (reached_voters & ~informed_voters & ~unverified_voters)
 #define READS_OWN_CLAIM (reaches_etcd && knows_mute == is_mute_committed)
 #if defined(HAS_NO_FENCE)
 #define HAS_LEASE true
@@ -67,13 +70,13 @@ bool knows_mute;
                     COUNT(reached_voters & STORES) >= 2))
 #elif defined(HAS_NO_STANDBY)
 #define HAS_LEASE (READS_OWN_CLAIM || \
-                   COUNT(reached_voters & ~informed_voters & STORES) >= SAVE_QUORUM)
+                   COUNT(VOTES & STORES) >= SAVE_QUORUM)
 #elif defined(ENDS_FENCE_WITHOUT_READ)
 #define HAS_LEASE (reaches_etcd || COUNT(reached_voters) >= SAVE_QUORUM)
 #else
 // The reply of an informed voter can come last.
 #define HAS_LEASE (READS_OWN_CLAIM || \
-                   COUNT(reached_voters & ~informed_voters) + SECOND_STANDBY_VOTES >= SAVE_QUORUM)
+                   COUNT(VOTES) + SECOND_STANDBY_VOTES >= SAVE_QUORUM)
 #endif
 
 active proctype Room() {
@@ -100,9 +103,16 @@ active proctype Room() {
      informed_voters = successor_voters
 #endif
 #ifdef RESTARTS_STORE
-  :: (informed_voters & STORES) != 0 ->
-     select(voter : 0 .. 2);
+  :: select(voter : 0 .. 2);
+#ifndef COUNTS_UNVERIFIED_STORE
+     unverified_voters = unverified_voters | 1 << voter;
+#endif
      informed_voters = informed_voters & ~(1 << voter)
+  // A request of a mixer that has had a lease since the restart.
+  :: HAS_LEASE -> unverified_voters = unverified_voters & ~reached_voters
+  :: is_mute_committed ->
+     informed_voters = informed_voters | successor_voters;
+     unverified_voters = unverified_voters & ~successor_voters
 #endif
   :: !reaches_etcd -> reaches_etcd = true
   :: reached_voters != 15 ->
@@ -113,7 +123,7 @@ active proctype Room() {
   :: is_mute_committed && HAS_LEASE ->
      bool saves_no_muted_frame = knows_mute;
      assert(saves_no_muted_frame)
-  :: !is_mute_committed && (reached_voters & STORES) == STORES ->
+  :: !is_mute_committed && (reached_voters & ~unverified_voters & STORES) == STORES ->
 #if defined(KEEPS_STANDBY) || defined(HAS_PREVIOUS_RELEASE)
      skip
 #else

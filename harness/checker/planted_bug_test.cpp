@@ -110,8 +110,9 @@ class FaultyWriter final : public store::TakeWriter {
     return writer_->has_unsaved_description(room_id);
   }
   std::vector<Future<Result<uint32_t>>> exchange_room_sequence(RoomId room_id, uint32_t sequence,
+                                                               Duration verification_age,
                                                                Duration timeout) override {
-    return writer_->exchange_room_sequence(room_id, sequence, timeout);
+    return writer_->exchange_room_sequence(room_id, sequence, verification_age, timeout);
   }
   void release_room(RoomId room_id) override { writer_->release_room(room_id); }
   void append_declaration(TakeId take_id, MemberId member_id,

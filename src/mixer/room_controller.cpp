@@ -17,6 +17,16 @@ Result<pb::RoomEvent> apply_capture_check(Result<pb::RoomEvent> decision, const 
   return decision;
 }
 
+bool needs_capture_check(const pb::RoomRecord& record, const pb::RoomCommandRequest& request) {
+  const pb::Command& command = request.command();
+  if (command.kind() != pb::COMMAND_LEAVE) return interrupts_capture(record, command);
+  // Only a run's own leave shows that it has stopped capturing.
+  const bool is_from_current_run =
+      command.user_id() == request.issuer().user_id() && request.instance_id() != 0 &&
+      request.instance_id() == get_current_instance_id(record, command.user_id());
+  return !is_from_current_run && may_user_be_capturing(record, command.user_id());
+}
+
 }  // namespace
 
 RoomController::RoomController(MixerContext& context, ThreadHandle& thread,
@@ -42,6 +52,7 @@ Future<Result<pb::RoomState>> RoomController::start_as_primary(protocol::Epoch e
   const auto self = shared_from_this();
   // The mix thread learns of the room only after the commit, which another mixer may win.
   epoch_ = epoch;
+  verification_time_ = context_.environment.scheduler.now();
   is_first_holder_ = get_state().members().empty() && log_->get_record().open_takes().empty();
   update_reservation(get_state().placement());
   run_maintenance();
@@ -76,9 +87,7 @@ Future<Result<pb::RoomEvent>> RoomController::apply_command(pb::RoomCommandReque
     return make_ready_future<Result<pb::RoomEvent>>(status.error());
   pb::Command& command = *request.mutable_command();
   if (command.user_id().empty()) command.set_user_id(request.issuer().user_id());
-  const bool is_own_leave =
-      command.kind() == pb::COMMAND_LEAVE && command.user_id() == request.issuer().user_id();
-  if (!is_own_leave && interrupts_capture(log_->get_record(), command))
+  if (needs_capture_check(log_->get_record(), request))
     return propose_interruption(std::move(request));
   return is_anonymous_leave(request) ? propose_anonymous_leave(std::move(request))
                                      : propose_command(std::move(request));
@@ -88,16 +97,18 @@ Future<Result<pb::RoomEvent>> RoomController::propose_interruption(pb::RoomComma
   const std::weak_ptr<RoomController> room = weak_from_this();
   Status capture_check = co_await check_capture_can_end(request.command().user_id());
   if (room.expired() || is_removed_) co_return make_not_primary_error();
-  auto outcome = propose_command(std::move(request), std::move(capture_check));
+  auto outcome = is_anonymous_leave(request)
+                     ? propose_anonymous_leave(std::move(request), std::move(capture_check))
+                     : propose_command(std::move(request), std::move(capture_check));
   co_return co_await outcome;
 }
 
 Future<Result<pb::RoomEvent>> RoomController::propose_anonymous_leave(
-    pb::RoomCommandRequest request) {
+    pb::RoomCommandRequest request, Status capture_check) {
   const std::weak_ptr<RoomController> room = weak_from_this();
   if (is_primary() && is_established()) co_await refresh_snapshot();
   if (room.expired() || is_removed_) co_return make_not_primary_error();
-  auto outcome = propose_command(std::move(request));
+  auto outcome = propose_command(std::move(request), std::move(capture_check));
   co_return co_await outcome;
 }
 
@@ -303,6 +314,8 @@ bool RoomController::has_recent_member_packet() const {
 
 pb::Placement RoomController::plan_claim(const pb::RoomState& state) {
   const auto& mixers = state.placement().mixers();
+  // A placement without this mixer renews its save lease without it.
+  if (is_established() && !is_listed(state.placement())) ++unfenced_mixer_count_;
   pb::Placement placement;
   placement.set_epoch(epoch_);
   *placement.add_mixers() = room_.get_thread().get_endpoint();

@@ -111,7 +111,8 @@ class RoomController final : public RoomLog::Owner,
                                                 Status capture_check = {});
   Future<Result<pb::RoomEvent>> propose_interruption(pb::RoomCommandRequest request);
   /// Refreshes the snapshot first, from which `leave_guard_` decides.
-  Future<Result<pb::RoomEvent>> propose_anonymous_leave(pb::RoomCommandRequest request);
+  Future<Result<pb::RoomEvent>> propose_anonymous_leave(pb::RoomCommandRequest request,
+                                                        Status capture_check = {});
   /// Delays `outcome` until the stores have the capture windows too, unless they are down or slow.
   Future<Result<pb::RoomEvent>> await_saved_windows(Future<Result<pb::RoomEvent>> outcome);
   void set_epoch(protocol::Epoch epoch);
@@ -249,6 +250,10 @@ class RoomController final : public RoomLog::Owner,
   /// The sequence at which that count was lowered, until the standbys are sent it.
   std::optional<uint32_t> confirmed_drop_sequence_;
   Time last_renewal_time_ = context_.environment.scheduler.now();
+  /// When this mixer last knew that it had missed no event. A takeover does not show that.
+  Time verification_time_ = Time::min();
+  /// The last epoch in which, beside a peer without save leases, no standby confirmed a renewal.
+  protocol::Epoch unconfirmed_epoch_ = 0;
   /// Until then, only etcd renews the save lease.
   Time reconnection_end_time_ = Time::min();
   bool is_reading_record_for_lease_ = false;

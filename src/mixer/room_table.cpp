@@ -105,7 +105,7 @@ Future<Result<pb::RoomState>> RoomTable::create_room(pb::CreateRoomRequest reque
       (context_.environment.scheduler.now().time_since_epoch() + next_phase_) % kFrameDuration;
   pb::RoomRecord record =
       make_room_record(request.room_id(), request.settings(), placement,
-                       context_.environment.scheduler.get_wall_time() - room_age);
+                       context_.peers.estimate_wall_time(request.coordinator_unix_ms()) - room_age);
   if (request.coordinator_unix_ms() != 0)
     record.set_coordinator_clock_origin_unix_ms(request.coordinator_unix_ms() - room_age / 1ms);
   const auto room = add_room(thread_index, record, RoomTime(room_age));
@@ -132,8 +132,8 @@ Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest req
   if (state.placement().epoch() != request.lost_epoch())
     co_return Error{ErrorCode::kConflict, "the room has a new primary already"};
 
-  const RoomTime room_time =
-      recover_room_time(record, request, context_.environment.scheduler.get_wall_time());
+  const RoomTime room_time = recover_room_time(
+      record, request, context_.peers.estimate_wall_time(request.coordinator_unix_ms()));
   auto thread_index =
       context_.planner.choose_recovery_thread(protocol::get_seat_price(state.settings()));
   const bool defers_seats = !thread_index && request.may_defer_seats();

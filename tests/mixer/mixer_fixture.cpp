@@ -33,11 +33,12 @@ class FakeTakeWriter final : public store::TakeWriter {
   void save_description(const pb::TakeDescription& /*description*/) override {}
   [[nodiscard]] bool has_unsaved_description(RoomId /*room_id*/) const override { return false; }
   std::vector<Future<Result<uint32_t>>> exchange_room_sequence(RoomId room_id, uint32_t sequence,
+                                                               Duration verification_age,
                                                                Duration timeout) override {
     std::vector<Future<Result<uint32_t>>> replies;
     replies.reserve(cluster_.stores.size());
     for (FakeStore& store : cluster_.stores)
-      replies.push_back(call_store(store, room_id, sequence, timeout));
+      replies.push_back(call_store(store, room_id, sequence, verification_age, timeout));
     return replies;
   }
   void release_room(RoomId /*room_id*/) override {}
@@ -51,11 +52,14 @@ class FakeTakeWriter final : public store::TakeWriter {
 
  private:
   Future<Result<uint32_t>> call_store(FakeStore& store, RoomId room_id, uint32_t sequence,
-                                      Duration timeout) {
+                                      Duration verification_age, Duration timeout) {
     const bool is_reachable =
         host_.reaches_stores && !store.unreachable_hosts.contains(host_.node.process.get_host());
     co_await scheduler_.sleep_for(is_reachable ? Duration(300us) : timeout);
     if (!is_reachable) co_return Error{ErrorCode::kUnknownOutcome, "timed out"};
+    if (store.restart_time && verification_age > scheduler_.now() - *store.restart_time)
+      co_return Error{ErrorCode::kUnavailable, "the store may have forgotten a higher sequence"};
+    store.restart_time.reset();
     if (store.ignored_hosts.contains(host_.node.process.get_host())) co_return sequence;
     co_return store.room_sequences[room_id] = std::max(store.room_sequences[room_id], sequence);
   }

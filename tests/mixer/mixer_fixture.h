@@ -21,6 +21,8 @@ struct FakeStore {
   std::set<std::string> unreachable_hosts;
   /// Their sequences are not recorded, as mixers of f00763d send none.
   std::set<std::string> ignored_hosts;
+  /// Set until a request from a mixer that has verified its sequence since.
+  std::optional<Time> restart_time;
 };
 
 struct MixerHost final : DatagramSender {

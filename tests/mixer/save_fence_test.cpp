@@ -116,6 +116,26 @@ class SaveFenceTest : public testing::Test {
     for (const int rank : {1, 2}) imitate_previous_release(cluster.get_placed_mixer(kRoom, rank));
   }
 
+  /// Ana is muted while she reaches no mixer and the first standby gets no sync. She then reaches
+  /// only that standby, which takes over without etcd. Counts her saved frames from after the mute.
+  size_t count_muted_frames_of_outdated_standby() {
+    cluster.get_placed_mixer(kRoom, 1).node.transport.set_handler<pb::SyncRoomRequest>(
+        [](const auto&) {
+          return make_ready_future<Result<pb::Empty>>(
+              Error{ErrorCode::kUnavailable, "planted loss"});
+        });
+    network.add_partition({get_mixer_id(1)}, etcd_hosts);
+    network.add_partition({"ana"}, {get_mixer_id(0), get_mixer_id(2)});
+    const auto standby_cut = network.add_partition({"ana"}, {get_mixer_id(1)});
+    network.add_partition({"bo"}, {"mixer-0", "mixer-1", "mixer-2"});
+    const Tick end_tick =
+        cluster.apply_command(kRoom, make_mute())->tick() + protocol::kMuteGraceTicks;
+    cluster.run_for(2s);
+    network.heal_partition(standby_cut);
+    cluster.run_for(5s);
+    return count_saved_frames(end_tick);
+  }
+
   void expect_saving() const { EXPECT_LT(ana->session->get_unsaved_frame_count(), 25); }
 
   const HostSet etcd_hosts = {"etcd-0", "etcd-1", "etcd-2"};
@@ -239,7 +259,7 @@ TEST_F(SaveFenceTest, ExpectedFailureLoss33SingerReachesBothSidesAndIgnoresTheMu
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_saved_frames(end_tick), 0) << "LOSS-33", "LOSS-33");
 }
 
-TEST_F(SaveFenceTest, ExpectedFailureLoss33StoresRestartAndReturnBeforeEtcd) {
+TEST_F(SaveFenceTest, StoresThatRestartAndReturnBeforeEtcdRenewNoLease) {
   add_partition({get_mixer_id(0)}, false, 0);
   cluster.run_for(3s);
   const Tick end_tick =
@@ -248,10 +268,133 @@ TEST_F(SaveFenceTest, ExpectedFailureLoss33StoresRestartAndReturnBeforeEtcd) {
   ASSERT_EQ(count_saved_frames(end_tick), 0);
   for (FakeStore& store : cluster.stores) {
     store.room_sequences.clear();
+    store.restart_time = cluster.mixers[0].node.process.now();
     store.unreachable_hosts = {"mixer-1", "mixer-2"};
   }
   cluster.run_for(6s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_saved_frames(end_tick), 0) << "LOSS-33", "LOSS-33");
+  EXPECT_EQ(count_saved_frames(end_tick), 0);
+}
+
+TEST_F(SaveFenceTest, OnlyTheRunsOwnLeaveEndsACaptureThatAnotherMixerCanSave) {
+  pb::RoomCommandRequest request;
+  request.set_room_id(kRoom);
+  *request.mutable_command() = make_mute();
+  request.mutable_command()->set_kind(pb::COMMAND_LEAVE);
+  add_partition({get_mixer_id(1), get_mixer_id(2)}, false, 3);
+  cluster.run_for(3s);
+  expect_saving();
+  EXPECT_TRUE(call_primary<pb::RoomEvent>(request).has_error(ErrorCode::kUnavailable));
+  request.mutable_issuer()->set_room_id(kRoom);
+  request.mutable_issuer()->set_user_id("ana");
+  for (const bool flag : {false, true}) {
+    request.mutable_command()->set_flag(flag);
+    EXPECT_TRUE(call_primary<pb::RoomEvent>(request).has_error(ErrorCode::kUnavailable)) << flag;
+  }
+  request.set_instance_id(ana->session->get_member().instance_id());
+  EXPECT_TRUE(call_primary<pb::RoomEvent>(request));
+}
+
+/// The primary has no standby, and is cut off with ana and two stores.
+class SoleMixerTest : public SaveFenceTest {
+ protected:
+  void drain_mixer(size_t index) {
+    cluster.mixers[index].mixer->drain();
+    cluster.run_for(4s);
+  }
+
+  void expect_only_the_former_primary_to_proceed() {
+    ASSERT_NE(get_mixer_id(0), "mixer-0");
+    expect_saving();
+    EXPECT_TRUE(try_second_join().has_error(ErrorCode::kUnavailable));
+    cluster.stores[1].unreachable_hosts.clear();
+    EXPECT_TRUE(try_second_join());
+  }
+};
+
+TEST_F(SoleMixerTest, NewPlacementNeedsTwoStoresToEndACapture) {
+  for (const size_t index : {1, 2}) drain_mixer(index);
+  const pb::Placement placement = cluster.read_record(kRoom).state().placement();
+  ASSERT_EQ(placement.mixers_size(), 1);
+  add_partition({"mixer-0"}, false, 2);
+  network.add_partition({"mixer-0", "ana"}, {"mixer-3"});
+  for (const size_t index : {0, 1}) cluster.stores[index].unreachable_hosts.insert("mixer-3");
+  cluster.mixers.emplace_back(cluster, "mixer-3");
+  cluster.run_for(8s);
+  pb::RecoverRoomRequest request;
+  request.set_room_id(kRoom);
+  request.set_lost_epoch(placement.epoch());
+  ASSERT_TRUE(cluster.simulation.world.wait_for(
+      cluster.get_backend().transport.call<pb::RoomState>("mixer-3", request, 1s)));
+  expect_only_the_former_primary_to_proceed();
+}
+
+TEST_F(SoleMixerTest, DroppedStandbyNeedsTwoStoresToEndACapture) {
+  drain_mixer(2);
+  // This event tells the standby that the drained mixer has released the room.
+  ASSERT_TRUE(try_command(make_mute("bo")));
+  HostSet other_hosts = {"mixer-0", "ana", "bo", "backend"};
+  other_hosts.insert(etcd_hosts.begin(), etcd_hosts.end());
+  const auto standby_cut = network.add_partition({"mixer-1"}, other_hosts);
+  network.add_partition({"bo"}, {"mixer-0"});
+  cluster.run_for(10s);
+  ASSERT_EQ(cluster.read_record(kRoom).state().placement().mixers_size(), 1);
+  add_partition({"mixer-0"}, false, 2);
+  network.heal_partition(standby_cut);
+  cluster.run_for(10s);
+  expect_only_the_former_primary_to_proceed();
+}
+
+TEST_F(SaveFenceTest, UpgradedMixerReportsItsSequenceBesideThePreviousRelease) {
+  imitate_previous_release(cluster.get_placed_mixer(kRoom, 2));
+  network.add_partition({get_mixer_id(1)}, {get_mixer_id(2)});
+  cluster.stores[0].unreachable_hosts = {get_mixer_id(1)};
+  cluster.stores[1].unreachable_hosts = cluster.stores[2].unreachable_hosts = {get_mixer_id(0)};
+  EXPECT_EQ(count_muted_frames_of_outdated_standby(), 0);
+}
+
+TEST_F(SaveFenceTest, ExpectedFailureLoss33OutdatedStandbyReachesThePreviousRelease) {
+  for (const int rank : {0, 2}) imitate_previous_release(cluster.get_placed_mixer(kRoom, rank));
+  const size_t frame_count = count_muted_frames_of_outdated_standby();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(frame_count, 0) << "LOSS-33", "LOSS-33");
+}
+
+TEST_F(SaveFenceTest, ExpectedFailureMiss70TwoStoresRestartWithoutEtcd) {
+  const auto etcd_cut = network.add_partition({"mixer-0", "mixer-1", "mixer-2"}, etcd_hosts);
+  const auto restart_stores = [this](size_t store_count) {
+    for (FakeStore& store : std::span(cluster.stores).first(store_count))
+      store.restart_time = cluster.mixers[0].node.process.now();
+    cluster.run_for(7s);
+  };
+  cluster.run_for(3s);
+  restart_stores(1);
+  expect_saving();
+  restart_stores(2);
+  EXPECT_NONFATAL_FAILURE(expect_saving(), "get_unsaved_frame_count");
+  network.heal_partition(etcd_cut);
+  cluster.run_for(8s);
+  expect_saving();
+}
+
+TEST_F(SaveFenceTest, CutOffStandbyGetsNoLeaseFromAPrimaryOfThePreviousRelease) {
+  MixerHost& primary = cluster.get_placed_mixer(kRoom, 0);
+  MixerHost& standby = cluster.get_placed_mixer(kRoom, 1);
+  const std::string standby_id = get_mixer_id(1);
+  imitate_previous_release(primary);
+  network.add_partition({standby_id}, etcd_hosts);
+  network.add_partition({"ana"}, {get_mixer_id(0), get_mixer_id(2)});
+  // Each direction has its own connection, and that for syncs can return last.
+  standby.node.transport.set_handler<pb::SyncRoomRequest>([](const auto&) {
+    return make_ready_future<Result<pb::Empty>>(Error{ErrorCode::kUnavailable, "planted loss"});
+  });
+  const auto partition = add_partition({standby_id}, false, {});
+  cluster.run_for(1s);
+  const Tick end_tick =
+      cluster.apply_command(kRoom, make_mute())->tick() + protocol::kMuteGraceTicks;
+  cluster.run_for(1200ms);
+  network.add_partition({"bo"}, {"mixer-0", "mixer-1", "mixer-2"});
+  heal_partition(partition);
+  cluster.run_for(8s);
+  EXPECT_EQ(count_saved_frames(end_tick), 0);
 }
 
 TEST_F(SaveFenceTest, ExpectedFailureLoss33TwoCutOffMixersWithASuccessorOfThePreviousRelease) {

@@ -68,6 +68,21 @@ TEST_F(TakeEndTest, TalkAfterTheSongIsHeardAndNotSavedWhileEtcdDelaysTheStop) {
   EXPECT_EQ(cluster.saved_stamps[first->session->get_member().id()].size(), 200);
 }
 
+TEST_F(TakeEndTest, OnlyAPausePastTheSongsEndStopsTheTake) {
+  set_song_length(500);
+  for (const uint32_t frame_index : {490, 499}) {
+    EXPECT_TRUE(cluster.sealed_takes.empty());
+    apply_command(pb::COMMAND_PLAY);
+    cluster.run_for(2s);
+    apply_command(pb::COMMAND_SEEK, frame_index);
+    apply_command(pb::COMMAND_PAUSE);
+    cluster.run_for(4s);
+    if (frame_index == 490) apply_command(pb::COMMAND_SEEK, 0);
+  }
+  EXPECT_EQ(cluster.sealed_takes.size(), 1);
+  EXPECT_EQ(cluster.saved_stamps[first->session->get_member().id()], first->recorded_stamps);
+}
+
 TEST_F(TakeEndTest, ShorterNextSongCutsNothingFromAStoppingTake) {
   apply_command(pb::COMMAND_PLAY);
   cluster.run_for(3s);

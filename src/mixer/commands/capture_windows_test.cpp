@@ -1,5 +1,6 @@
 #include "mixer/commands/capture_windows.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "mixer/commands/test_record.h"
@@ -120,6 +121,15 @@ TEST_F(CaptureGapLimitTest, UnmutePastTheLimitIsRefusedUntilTheStopAndTheRecordS
   const protocol::CapturePermit permit(take, take.participants(0), 1);
   for (int index = 0; index < kMaxCaptureGaps; ++index)
     ASSERT_FALSE(permit.allows_tick(1150 + 200 * index)) << index;
+}
+
+TEST_F(CaptureGapLimitTest, ExpectedFailureMiss84UnmutePastTheLimit) {
+  ASSERT_TRUE(join_room("ana", 1));
+  ASSERT_TRUE(send_command(pb::COMMAND_PLAY));
+  for (int count = 0; count <= 2 * kMaxCaptureGaps; ++count, tick += 100)
+    ASSERT_TRUE(send_command(pb::COMMAND_SET_MUTED, "ana", count % 2 == 0));
+  const auto unmute = send_command(pb::COMMAND_SET_MUTED, "ana", false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(unmute) << "MISS-84", "MISS-84");
 }
 
 TEST_F(CaptureGapLimitTest, RejoinPastTheLimitGetsAMutedSeat) {

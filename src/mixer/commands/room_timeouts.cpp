@@ -185,6 +185,8 @@ std::optional<pb::RoomEvent> RoomTimeouts::get_due_stop(const pb::RoomRecord& re
     return event;
   }
   const uint32_t frame_count = protocol::get_song_end(state.song());
+  if (state.playback() == pb::PLAYBACK_PAUSED && state.resume_frame_index() >= frame_count)
+    return event;
   if (state.playback() != pb::PLAYBACK_PLAYING ||
       current_tick + kSongEndNoticeTicks < get_tick_of_frame(state, frame_count))
     return std::nullopt;

@@ -22,6 +22,9 @@ class PeerSet {
     uint32_t seat_limit = 0;
     double load_share = 0;
     bool lacks_save_lease = false;
+    /// `status` was written between these times.
+    Time request_time;
+    Time reply_time;
   };
 
   /// `seat_limit` is the sum over all mix threads.
@@ -45,6 +48,8 @@ class PeerSet {
   /// True if this mixer reaches neither etcd nor half of its peers, unlike in an outage of etcd.
   [[nodiscard]] bool is_isolated() const;
   [[nodiscard]] bool has_peer_without_save_lease() const;
+  /// The median of this mixer's and its peers' wall clocks. `coordinator_unix_ms` breaks a tie.
+  [[nodiscard]] WallTime estimate_wall_time(int64_t coordinator_unix_ms) const;
   [[nodiscard]] int count_draining_peers() const;
   /// True if the endpoint's mixer is unregistered, has restarted or is draining.
   [[nodiscard]] bool has_left(const pb::MixerEndpoint& endpoint) const;

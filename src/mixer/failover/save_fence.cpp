@@ -12,7 +12,7 @@ namespace cuckoo::mixer {
 namespace {
 
 constexpr int kStoreQuorum = store::kWriteQuorum;
-/// A restarted store has forgotten the room's sequence, but takes longer than this to answer again.
+/// A longer time without a renewal counts as a partition.
 constexpr Duration kMaxRenewalGap = 3s;
 /// After a partition, the connections to etcd and to other nodes can return this much later than
 /// the first ones.
@@ -33,11 +33,13 @@ Future<Result<Response>> call_mixer(MixerContext& context, const pb::MixerEndpoi
   return context.environment.transport.call<Response>(*address, request, kSequenceReplyTimeout);
 }
 
-/// A success becomes sequence 0, which reports no event.
-SequenceReply convert_to_sequence_reply(Future<Result<pb::Empty>> reply) {
-  const Result<pb::Empty> response = co_await reply;
+/// Fails if `consent` does. An earlier release fails `sequence_reply`, which then reports no event.
+SequenceReply convert_to_sequence_reply(Future<Result<pb::Empty>> consent,
+                                        SequenceReply sequence_reply) {
+  const Result<pb::Empty> response = co_await consent;
   if (!response) co_return response.error();
-  co_return 0U;
+  const Result<uint32_t> sequence = co_await sequence_reply;
+  co_return sequence ? *sequence : 0U;
 }
 
 }  // namespace
@@ -53,7 +55,7 @@ void RoomController::update_save_fence() {
     room_.stop_self_renewal();
   if (!is_primary()) return;
   if (!may_miss_takeover() && snapshot_.is_save_lease_self_renewing) {
-    last_renewal_time_ = now;
+    verification_time_ = last_renewal_time_ = now;
     return publish_sequence();
   }
   if (!may_miss_takeover() && now >= context_.next_record_read_time) {
@@ -65,8 +67,11 @@ void RoomController::update_save_fence() {
 }
 
 std::vector<SequenceReply> RoomController::send_sequence_to_stores() {
+  const Duration verification_age = verification_time_ == Time::min()
+                                        ? Duration::max()
+                                        : context_.environment.scheduler.now() - verification_time_;
   return context_.take_writer.exchange_room_sequence(get_state().room_id(), get_state().sequence(),
-                                                     kSequenceReplyTimeout);
+                                                     verification_age, kSequenceReplyTimeout);
 }
 
 SequenceReply RoomController::read_mixer_sequence(const pb::MixerEndpoint& endpoint) {
@@ -93,8 +98,8 @@ Future<bool> RoomController::check_standby_accepts_epoch() {
   std::vector<SequenceReply> replies;
   for (const pb::MixerEndpoint& endpoint : get_state().placement().mixers()) {
     if (endpoint.id() == get_own_id()) continue;
-    replies.push_back(
-        convert_to_sequence_reply(call_mixer<pb::Empty>(context_, endpoint, request)));
+    replies.push_back(convert_to_sequence_reply(call_mixer<pb::Empty>(context_, endpoint, request),
+                                                read_mixer_sequence(endpoint)));
   }
   const int reply_count = co_await await_sequences(std::move(replies), 1);
   co_return reply_count > 0;
@@ -154,9 +159,17 @@ Detached RoomController::renew_save_lease() {
   if (context_.peers.has_peer_without_save_lease()) {
     // Such a successor tells the stores nothing, so only a standby rules it out. Heartbeats are
     // per peer, and do not show that the standby still follows this mixer in this room.
-    bool is_confirmed = !has_lost_all_standbys() && !context_.peers.is_isolated();
+    const protocol::Epoch epoch = epoch_;
+    // A mixer that applied events during a cut accepts the higher epoch of an unclaimed takeover.
+    const bool may_lack_events =
+        epoch == unconfirmed_epoch_ && epoch != get_state().placement().epoch();
+    bool is_confirmed =
+        !may_lack_events && !has_lost_all_standbys() && !context_.peers.is_isolated();
     if (is_confirmed && standby_count > 0) is_confirmed = co_await check_standby_accepts_epoch();
-    if (!is_confirmed) replies.clear();
+    if (!is_confirmed) {
+      unconfirmed_epoch_ = std::max(unconfirmed_epoch_, epoch);
+      replies.clear();
+    }
   } else if (standby_count > 0) {
     // The standbys have one vote together, because a new placement informs only two stores.
     replies.push_back(read_standby_sequence());
@@ -168,6 +181,7 @@ Detached RoomController::renew_save_lease() {
     if (check_time - last_renewal_time_ > kMaxRenewalGap)
       reconnection_end_time_ = check_time + kReconnectionTime;
     last_renewal_time_ = std::max(last_renewal_time_, check_time);
+    verification_time_ = std::max(verification_time_, check_time);
     if (check_time >= reconnection_end_time_) co_return room_.renew_save_lease(check_time);
   }
   if (context_.directory.is_connected() && context_.take_writer.is_writable(get_state().room_id()))
@@ -192,6 +206,7 @@ Detached RoomController::renew_save_lease_from_etcd() {
     co_return;
   }
   last_renewal_time_ = std::max(last_renewal_time_, check_time);
+  verification_time_ = std::max(verification_time_, check_time);
   reconnection_end_time_ = Time::min();
   room_.renew_save_lease(check_time);
   if (!could_miss_takeover && !may_miss_takeover()) room_.start_self_renewal(check_time);

@@ -123,6 +123,7 @@ class ChunkingTakeWriter final : public TakeWriter {
   }
 
   std::vector<Future<Result<uint32_t>>> exchange_room_sequence(RoomId room_id, uint32_t sequence,
+                                                               Duration verification_age,
                                                                Duration timeout) override {
     std::vector<Future<Result<uint32_t>>> replies;
     const MapPointer& map = replicator_.get_map();
@@ -132,6 +133,7 @@ class ChunkingTakeWriter final : public TakeWriter {
     request.set_room_id(room_id);
     request.set_group_epoch(group.epoch());
     request.set_sequence(sequence);
+    request.set_verification_age_ns(verification_age.count());
     for (const StoreIndex index : get_replicas(group)) {
       replies.push_back(extract_sequence(environment_.transport.call<pb::RoomSequence>(
           map->stores(index).address(), request, timeout)));

@@ -47,9 +47,10 @@ class TakeWriter {
   [[nodiscard]] virtual bool has_unsaved_description(RoomId room_id) const = 0;
 
   /// Reports the room's `sequence` to its replicas. Each reply has the highest that one has been
-  /// told.
+  /// told. `verification_age` is as in pb::RoomSequenceRequest.
   virtual std::vector<Future<Result<uint32_t>>> exchange_room_sequence(RoomId room_id,
                                                                        uint32_t sequence,
+                                                                       Duration verification_age,
                                                                        Duration timeout) = 0;
 
   /// Drops the room's unsaved frames, which its clients resend to the new primary.

@@ -16,12 +16,15 @@ class RoomSequences {
   struct Entry {
     uint32_t sequence = 0;
     Time request_time;
+    /// `sequence` is at least any that this store has forgotten.
+    bool is_verified = false;
   };
 
   Future<Result<pb::RoomSequence>> exchange_sequence(pb::RoomSequenceRequest request);
   Detached remove_expired_entries();
 
   Replica& replica_;
+  const Time start_time_ = replica_.environment.scheduler.now();
   boost::unordered_flat_map<RoomId, Entry> entries_;
 };
 
