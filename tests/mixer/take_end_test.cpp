@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "protocol/room_state.h"
@@ -81,6 +82,19 @@ TEST_F(TakeEndTest, OnlyAPausePastTheSongsEndStopsTheTake) {
   }
   EXPECT_EQ(cluster.sealed_takes.size(), 1);
   EXPECT_EQ(cluster.saved_stamps[first->session->get_member().id()], first->recorded_stamps);
+}
+
+TEST_F(TakeEndTest, ExpectedFailureMiss85GracePeriodRestartsAfterARecovery) {
+  apply_command(pb::COMMAND_PLAY);
+  cluster.run_for(2s);
+  kill_singers();
+  apply_command(pb::COMMAND_STOP);
+  cluster.run_for(12s);
+  recover_room_after(6s);
+  cluster.run_for(12s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.sealed_takes.empty()) << "MISS-85", "MISS-85");
+  cluster.run_for(12s);
+  EXPECT_FALSE(cluster.sealed_takes.empty());
 }
 
 TEST_F(TakeEndTest, ShorterNextSongCutsNothingFromAStoppingTake) {
