@@ -1,6 +1,6 @@
 # HANG-43: the write marks of a removed store made its successor damaged
 
-**Found by.** The take store's fixer, in a rerun of `tests/repro/operator/replaced_store_stays_drained.py`. Its control failed once, and in 1 of 12 further runs.
+**Found by.** A developer of the take store, in a rerun of `tests/repro/operator/replaced_store_stays_drained.py`. Its control failed once, and in 1 of 12 further runs.
 
 **Symptom.** A drained store left the map, and joined again with a new disk. Up to 10 s later it found itself damaged. If another store had died meanwhile, their groups stopped.
 
