@@ -18,3 +18,16 @@ grew from 50,000 to 60,000 revisions. After 143 s, room lists still failed on an
 **What remains.** A watch whose backlog grows, even for one round, still gives up. That indexer then compacts for the others too.
 The one run of the script with the fix, at a load average of up to 160, failed after 70 s, so the gain is shown only in the simulator.
 `KnownIssueBacklogThatDoesNotShrinkIsCompacted` is the expected failure.
+
+## Failed attempt: a replay on several streams
+
+One read of the backlog serves all of etcd's lagging watches, so a prototype opened eight streams, 999 revisions apart, and took the first response of each. Without other requests, it replayed 40,000 revisions of 3 kB
+in 8.0 s instead of 13.6 s, and in 9.1 s with 32 streams (measured, one run each).
+
+The script still failed in both of two runs, at load averages of 100 to 180. In the second, the logs showed each coordinator changing its etcd member about every 0.7 s, probably because the read stalls that member.
+Each change aborts the watch, mostly before its first response. The prototype was not kept. Not tried: leaving a replay on its member while the other calls move.
+
+## Responses over 256 MiB
+
+A response holds up to 1,000 revisions of any size. One above the client's limit on a gRPC message ended the watch at every attempt. Watches now ask etcd for fragments, and join them.
+See `RealProcessEtcdWatchTest.ResponseLargerThanAGrpcMessageArrivesWhole`.

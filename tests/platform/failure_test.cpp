@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <csignal>
 #include <deque>
+#include <thread>
 
 #include "app/config/etcd_connection.h"
 #include "app/local_cluster/etcd_rejoin.h"
@@ -41,8 +41,9 @@ TEST(RealProcessEtcdTest, ReportsAnUnknownOutcomeOnlyForAWriteThatWasSent) {
 TEST(RealProcessEtcdTest, ConcurrentCallsLargerThanTheFlowControlWindowComplete) {
   RealEtcd etcd;
   const std::string value(200'000, 'v');
-  ASSERT_TRUE(
-      etcd.retry_until_success([&] { return etcd.store.commit({.puts = {{"a", value}}}); }));
+  ASSERT_TRUE(etcd.retry_until_success([&] {
+    return etcd.store.commit({.puts = {{"a", value}}});
+  }));
   std::vector<Future<Result<cluster::KeyValue>>> reads;
   while (reads.size() < 50) reads.push_back(etcd.store.get("a"));
   for (const auto& read : reads) EXPECT_TRUE(etcd.wait_for(read)->value == value);
@@ -287,67 +288,87 @@ TEST(RealProcessEtcdWatchTest, LongBacklogIsReplayedWhileTheWatchCatchesUp) {
   etcd.store
       .watch("a", 0,
              [&](const auto& events) {
-               event_count += events.size();
+               for (const cluster::WatchEvent& event : events)
+                 EXPECT_EQ(event.entry.revision, ++event_count + 1);
                if (event_count == kWriteCount) end.resolve("");
              })
       .then([end](const Error& error) { end.resolve(error.message); });
   EXPECT_EQ(etcd.wait_for(end.get_future()), "");
 }
 
-// A client cannot tell the compacted writes of another prefix from events that etcd has skipped.
-TEST(RealProcessEtcdWatchTest, RoomWatchPassesAJumpOfRevisionsOnlyIfTheyAreNotCompacted) {
+/// Stalls a watch until etcd's queue is full and its next writes are compacted, and then reads
+/// it slowly. Returns the number of writes that the watch skips without an error.
+int count_skipped_writes(RealEtcd& etcd, const std::string& prefix) {
+  platform::EventLoop loop;
+  const config::NodeConfig config = etcd.cluster.create_node_config();
+  Client client(loop, platform::create_tcp_connector(loop), *create_etcd_tls_context(config),
+                config.etcd_endpoints);
+  EtcdStore store(client);
+  const auto write_key = [&](size_t byte_count) {
+    return *etcd.wait_for(
+        etcd.store.commit({.puts = {{prefix + "a", std::string(byte_count, 'v')}}}));
+  };
+  cluster::Revision delivered_revision = write_key(0) - 1;
+  int skipped_count = 0;
+  const Future<Error> end = store.watch(prefix, delivered_revision, [&](const auto& events) {
+    for (const cluster::WatchEvent& event : events) {
+      if (event.is_progress()) continue;
+      skipped_count += event.entry.revision - delivered_revision - 1;
+      delivered_revision = event.entry.revision;
+      // etcd takes one large response from the queue, refills it, and then finds the compaction.
+      if (!event.entry.value.empty()) std::this_thread::sleep_for(300ms);
+    }
+  });
+  const auto read_until = [&](cluster::Revision revision) {
+    for (int step = 0; step < 6000 && delivered_revision < revision && !end.is_ready(); ++step)
+      loop.run_until_ready(loop.sleep_for(10ms));
+    EXPECT_TRUE(delivered_revision == revision || end.is_ready());
+  };
+  read_until(delivered_revision + 1);
+  // With these sizes, the first update of the HTTP/2 window completes exactly one response.
+  write_key(900'000);
+  for (int count = 0; count < 150; ++count) write_key(count < 12 ? 1'400'000 : 0);
+  etcd.compact_history(write_key(0));
+  read_until(delivered_revision + 12);
+  read_until(write_key(0));
+  return skipped_count;
+}
+
+TEST(RealProcessEtcdWatchTest, StalledWatchSkipsNoCompactedWrite) {
+  RealEtcd etcd;
+  for (const std::string& prefix : {cluster::kRoomPrefix, cluster::kNodePrefix})
+    EXPECT_EQ(count_skipped_writes(etcd, prefix), 0) << prefix;
+}
+
+TEST(RealProcessEtcdWatchTest, WatchThatKeepsUpPassesJumpsOfRevisions) {
   RealEtcd etcd;
   std::vector<cluster::Revision> revisions;
   std::vector<cluster::Revision> expected_revisions;
-  Future<Error> end = etcd.store.watch(cluster::kRoomPrefix, 0, [&](const auto& events) {
+  const Future<Error> end = etcd.store.watch(cluster::kRoomPrefix, 0, [&](const auto& events) {
     for (const cluster::WatchEvent& event : events) {
       if (!event.is_progress()) revisions.push_back(event.entry.revision);
     }
   });
-  const auto write_key = [&](const std::string& key) {
-    return *etcd.wait_for(etcd.store.commit({.puts = {{key}}}));
-  };
-  const auto write_event = [&] {
-    expected_revisions.push_back(write_key(cluster::kErasureKey));
-    for (int step = 0; step < 3000 && revisions != expected_revisions && !end.is_ready(); ++step)
-      etcd.wait_for(etcd.loop.sleep_for(10ms));
-  };
-  for (const bool is_compacted : {false, true}) {
-    for (int count = 0; count < 128; ++count) write_event();
-    cluster::Revision revision = 0;
-    for (int count = 0; count < 60; ++count) revision = write_key("other");
-    if (is_compacted) etcd.compact_history(revision);
-    write_event();
-    ASSERT_EQ(end.is_ready(), is_compacted);
-    EXPECT_EQ(revisions == expected_revisions, !is_compacted);
+  for (int count = 0; count < 300; ++count) {
+    ASSERT_TRUE(etcd.wait_for(etcd.store.commit({.puts = {{"other"}}})));
+    expected_revisions.push_back(
+        *etcd.wait_for(etcd.store.commit({.puts = {{cluster::kErasureKey}}})));
   }
-  EXPECT_EQ(end.take_value().code, ErrorCode::kNotFound);
+  for (int step = 0; step < 3000 && revisions != expected_revisions && !end.is_ready(); ++step)
+    etcd.wait_for(etcd.loop.sleep_for(10ms));
+  EXPECT_EQ(revisions, expected_revisions);
+  EXPECT_FALSE(end.is_ready());
 }
 
-// Expected failure (LOSS-34). As above, compacted writes of another key stand for skipped events.
-TEST(RealProcessEtcdWatchTest, KnownIssueCompactedGapPassesIfItIsShortOrInAWatchOfNodes) {
-  for (const auto& [prefix, gap_length] :
-       {std::pair(cluster::kRoomPrefix, 10), {cluster::kNodePrefix, 60}}) {
-    RealEtcd etcd;
-    const std::string key = prefix + "a";
-    cluster::Revision delivered_revision = 0;
-    const Future<Error> end = etcd.store.watch(prefix, 0, [&](const auto& events) {
-      if (!events.empty()) delivered_revision = events.back().entry.revision;
-    });
-    const auto is_write_delivered = [&] {
-      const cluster::Revision revision = *etcd.wait_for(etcd.store.commit({.puts = {{key}}}));
-      for (int step = 0; step < 3000 && delivered_revision < revision && !end.is_ready(); ++step)
-        etcd.wait_for(etcd.loop.sleep_for(10ms));
-      return delivered_revision >= revision;
-    };
-    for (int count = 0; count < 128; ++count) ASSERT_TRUE(is_write_delivered());
-    cluster::Revision gap_end = 0;
-    for (int count = 0; count < gap_length; ++count)
-      gap_end = *etcd.wait_for(etcd.store.commit({.puts = {{"other"}}}));
-    etcd.compact_history(gap_end);
-    const bool is_delivered = is_write_delivered();
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_delivered) << "LOSS-34", "LOSS-34");
-  }
+TEST(RealProcessEtcdWatchTest, ResponseLargerThanAGrpcMessageArrivesWhole) {
+  constexpr size_t kWriteCount = 200;
+  RealEtcd etcd;
+  for (size_t count = 0; count < kWriteCount; ++count)
+    ASSERT_TRUE(etcd.wait_for(etcd.store.commit({.puts = {{"a", std::string(1'400'000, 'v')}}})));
+  const Promise<size_t> event_count;
+  etcd.store.watch("a", 0, [=](const auto& events) { event_count.resolve(events.size()); })
+      .then([=](const Error&) { event_count.resolve(0); });
+  EXPECT_EQ(etcd.wait_for(event_count.get_future()), kWriteCount);
 }
 
 TEST(RealProcessEtcdWatchTest, ReplayingMirrorAdvancesWithoutAChangeOfItsKeys) {

@@ -14,16 +14,42 @@ using enum Client::Idempotency;
 constexpr Revision kMaxWatchBacklog = 4000;
 
 /// etcd 3.4.23 skips a watch's compacted events without a notice while the stream's queue of at
-/// least 128 responses is full. The watch is then a minute of heartbeats behind (docs/etcd.md).
-constexpr size_t kTrustedResponseCount = 100;
-constexpr Revision kMaxTrustedWatchLag = 50;
+/// least 128 responses is full. A response that etcd made after response N had arrived proves that
+/// the queue is not full up to response N + kTrustedResponseCount.
+class WatchQueueMonitor {
+ public:
+  explicit WatchQueueMonitor(KeyValueStore& store) : store_(store) {}
 
-/// `response` follows one that ended at `last_revision`.
-bool may_follow_gap(const wire::WatchResponse& response, Revision last_revision) {
-  const bool is_adjacent =
-      !response.events().empty() && response.events(0).entry().mod_revision() <= last_revision + 1;
-  return !is_adjacent && response.header().revision() > last_revision + kMaxTrustedWatchLag;
-}
+  /// Returns false if the queue may have been full just before this response.
+  bool record_response(Revision header_revision) {
+    const bool is_trusted = ++response_count_ <= proven_count_ + kTrustedResponseCount;
+    if (probe_ && probe_->is_ready()) {
+      const Result<RangePage> page = std::exchange(probe_, std::nullopt)->take_value();
+      if (page) probed_revision_ = page->revision;
+    }
+    if (probed_revision_ && header_revision > *probed_revision_) {
+      proven_count_ = probed_count_;
+      probed_revision_.reset();
+    }
+    if (!probe_ && !probed_revision_ && response_count_ >= probed_count_ + kResponsesPerProbe) {
+      probed_count_ = response_count_;
+      probe_ = store_.get_range({.prefix = kHistoryIdKey, .limit = 1});
+    }
+    return is_trusted;
+  }
+
+ private:
+  static constexpr size_t kTrustedResponseCount = 120;
+  static constexpr size_t kResponsesPerProbe = 50;
+
+  KeyValueStore& store_;
+  size_t response_count_ = 0;
+  size_t proven_count_ = 0;
+  /// Reads etcd's revision after `probed_count_` responses have arrived.
+  std::optional<Future<Result<RangePage>>> probe_;
+  size_t probed_count_ = 0;
+  std::optional<Revision> probed_revision_;
+};
 
 KeyValue release_entry(wire::Entry& entry) {
   return {std::move(*entry.mutable_key()), std::move(*entry.mutable_value()), entry.mod_revision()};
@@ -150,10 +176,13 @@ Future<Error> EtcdStore::follow_stream(const std::string& prefix, Revision& afte
   if (after_revision != kCurrentRevision)
     create.set_start_revision(std::max<Revision>(after_revision, 1));
   create.set_progress_notify(true);
+  // The 1,000 revisions of one response can exceed the size limit of a gRPC message.
+  create.set_fragment(true);
   const auto traffic =
       prefix == kRoomPrefix ? Client::Traffic::kBulk : Client::Traffic::kInteractive;
   Revision previous_backlog = std::numeric_limits<Revision>::max();
-  size_t response_count = 0;
+  WatchQueueMonitor queue_monitor(*this);
+  std::vector<WatchEvent> fragment_events;
   Future<Error> end =
       client_.follow_watch(request, traffic, [&](wire::WatchResponse& response) -> Status {
         if (response.compact_revision() != 0) {
@@ -163,16 +192,16 @@ Future<Error> EtcdStore::follow_stream(const std::string& prefix, Revision& afte
           return Error{ErrorCode::kUnavailable,
                        "etcd cancelled the watch: " + response.cancel_reason()};
         }
-        // The other prefixes change too rarely to fill the queue, and are costly to replay.
-        if (prefix == kRoomPrefix && ++response_count > kTrustedResponseCount &&
-            may_follow_gap(response, after_revision))
-          return Error{ErrorCode::kConflict, "the watch may have skipped events"};
-        std::vector<WatchEvent> events;
         for (wire::WatchResponse::Event& event : *response.mutable_events()) {
           if (event.entry().mod_revision() <= after_revision) continue;
-          events.push_back({release_entry(*event.mutable_entry()),
-                            event.type() == wire::WatchResponse::Event::DELETE});
+          fragment_events.push_back({release_entry(*event.mutable_entry()),
+                                     event.type() == wire::WatchResponse::Event::DELETE});
         }
+        if (response.fragment()) return {};
+        std::vector<WatchEvent> events = std::exchange(fragment_events, {});
+        const bool is_adjacent = !events.empty() && events[0].entry.revision == after_revision + 1;
+        if (!queue_monitor.record_response(response.header().revision()) && !is_adjacent)
+          return Error{ErrorCode::kConflict, "the watch may have skipped events"};
         if (!events.empty()) {
           const Revision backlog = response.header().revision() - events.back().entry.revision;
           if (backlog >= std::exchange(previous_backlog, backlog) && backlog > kMaxWatchBacklog)
