@@ -60,7 +60,20 @@ See `CopiedEventsOutlastASourceThatIsDownAtTheStartOrTheEndOfTheCut` and `tests/
 **What remains.** If the two are cut from the third as well, its events are gone with it, as in any loss of all three indexers.
 `EventFeedTest.CursorShouldSurviveIfTheOnlyConnectedIndexerRestartsAfterCompacting` is the expected failure.
 
-If it starts before they have noticed their cut, it replays nothing, so its feed does not continue theirs (`KnownIssueEventsAreNotCopiedFromAnIndexerThatStartsAsTheCutBegins`).
-Not tried: an indexer that passes its barrier before it answers that it reaches etcd.
+No fix is possible at a bounded cost: that indexer cannot tell the others from dead ones, so it would have to stop compacting whenever two coordinators are down.
 
-**Rejected for the cut of over an hour.** etcd's retention by revision count. Each store writes once a second, so it would only move the limit, and a returning watch would make etcd read that history while writes wait.
+## An indexer that starts as the cut begins
+
+**Cause.** The others had yet to notice their cut, so it listed the present, and its feed did not continue theirs.
+
+**Fix.** An indexer's answer to the health request has its revision, and a new indexer starts at the highest. Passing a barrier before the answer would have left a cut just after it uncovered.
+
+**Cost.** A new indexer replays about a second of history, and what is written during its listing.
+
+**Test.** `EventFeedTest.EventsAreCopiedFromAnIndexerThatStartsAsTheCutBegins`.
+
+## A cut of over an hour
+
+No fix is possible without a limit, because etcd's quota is one.
+
+**Rejected.** etcd's retention by revision count. Each store writes once a second, so it would only move the limit, and a returning watch would make etcd read that history while writes wait.

@@ -20,4 +20,5 @@ but the peers know this coordinator's. A file on each coordinator would give a r
 **Tests.** `StatusTest.FirstStatusAfterARestartHasTheTakeoverCount`, and the script.
 
 **What remains.** If all indexers restart without etcd, or none reaches the coordinator, no running process can tell it the count.
+No fix is possible for that: a file would lack the takeovers that another coordinator has reported since, the field is required, and O9 requires an answer.
 `StatusTest.KnownIssueTakeoverCountFallsAfterARestartWithoutEtcd` is the expected failure.

@@ -31,19 +31,31 @@ or an absent mixer is now placed again as before, even if its room had closed (`
 **Limits.** A closed room is listed until the next sweep, within about a second. etcd sends a progress notice every 10 to 20 s. If no node has seen a revision after the backup's, nothing can tell the restore from a restart. So the runbook still forbids it.
 `EventFeedTest.CursorShouldSkipNoEventIfEtcdIsRestoredWhileNoIndexerRuns` is the expected failure for the unnoticed restore.
 
-## Why a live room still closes
+## Repeated take ids, and live rooms that closed
 
-An independent review noted that closing a live room whose mixers have all restarted breaks L13 and C12, and that the room was placed again before the fix. The rule stays, for two reasons.
+An independent review noted that closing a live room whose mixers have all restarted breaks L13 and C12. Placing it again was worse: a take's number is its event's sequence, which the backup rolls back.
+In the simulator, a reopened room repeated a finished take's id, as in LOSS-1, and a singer's stem had none of her 100 new frames.
 
-**Placing it again is worse.** A take's number is its event's sequence, which the backup rolls back. In the simulator, a reopened room repeated a finished take's id, as in LOSS-1. The singer's client emptied its spool,
-and her stem had none of her 100 new frames. Another singer's frames were instead added to the old take. A live room that has recorded since the backup has the same outdated sequence.
-Closing a room repeats no id and is visible, and the app can create another.
+**Fix.**
 
-**No rule can close only the closed rooms.** Take any run in which the room is live when etcd stops. In a second run, a `close` commits just before that, and is confirmed through a coordinator that then dies.
+- An indexer keeps its index from before the restore. A coordinator that finds a lost room of the backup asks all coordinators. The one that had read furthest decides: the room stays closed, or continues from that indexer's record.
+  Only without an answer does the earlier guess apply.
+- Such a room skips 65,536 sequence numbers, and one more per tick of its age, which passes the skip at an earlier restore of the same backup. The new primary writes that record with its claim.
+- A running primary that reads a record older than its own continues from its own. It used to apply the next command to the backup's.
+- A history id that returns also counts as a restore. A second restore of one backup went unnoticed.
+
+**Cost.** Only after a restore: one call to each coordinator per lost room, and a second copy of each room's record in the indexers until it changes. A room that continues from an indexer's record
+no longer recognizes retries of its last 64 commands. A mixer of an earlier release ignores the new record.
+
+**Tests.** `RestoredEtcdTest` and `RestoredRoomTest`.
+
+## What remains (partly fixed)
+
+**Without a surviving indexer, no rule can close only the closed rooms.** Take any run in which the room is live when etcd stops. In a second run, a `close` commits just before that, and is confirmed through a coordinator that then dies.
 Its watch events and its announcements to the members are lost. The restore erases the commit, and the restart erases the mixers' memory. Mixers and coordinators keep no rooms on disk, and a close without a take writes nothing to a store.
 Every remaining process and disk is then the same in both runs, but L13 requires a placement in the first, and C12 forbids it in the second.
 
-**Not tried.** That argument excludes certainty, not a better guess. An indexer that outlives the restore usually knows which rooms were open, but may have lagged, and would have to tell the other coordinators before they delete the record.
-A full fix needs closures and take numbers to be durable outside etcd.
+**A restore that no node notices still repeats take ids,** and a room that returns to the backup's state can continue a take that has finished since. Skipping sequences at every placement would break the members' contiguous run of commands (B9).
+Asking the stores for the room's newest take would cover the takes that they have, but makes each placement of a lost room wait for them. That was not reached.
 
-**Expected failures.** The five `RestoredRoomTest` cases, and `OutageTest.KnownIssueRoomThatARestoredEtcdReopensRepeatsATakeId`.
+The `KnownIssue` cases of the two suites are the expected failures.

@@ -120,14 +120,14 @@ Future<Error> PrefixMirror::watch_and_list(std::string history_id) {
 
 // An etcd cluster that restarts empty counts revisions from 1 again, and a watch from an old
 // revision would miss its changes. The first mirror to find the key absent marks the new history.
-// So does one that has seen a later revision than etcd has, as after the restore of a snapshot.
+// So does one that has seen a later revision or id, as after the restore of a snapshot.
 Future<Result<std::string>> PrefixMirror::read_history_id() {
   const RangeRequest request{.prefix = kHistoryIdKey, .limit = 1};
   const Result<RangePage> page = co_await environment_.key_value_store.get_range(request);
   if (!page) co_return page.error();
   const KeyValue entry = page->entries.empty() ? KeyValue() : page->entries[0];
   history_id_revision_ = entry.revision;
-  if (entry.revision != 0 &&
+  if (entry.revision != 0 && !former_history_ids_.contains(entry.value) &&
       (entry.value != history_id_ || page->revision >= std::max(revision_, progress_revision_)))
     co_return entry.value;
   const std::string history_id =
@@ -163,7 +163,9 @@ Future<Status> PrefixMirror::list_prefix(std::string history_id, Revision revisi
     events.push_back({{key, "", request.revision}, true});
   }
   is_listing_ = true;
-  is_replacement_ = std::exchange(history_id_, history_id) != history_id && is_loaded_;
+  is_replacement_ = history_id_ != history_id && is_loaded_;
+  if (is_replacement_) former_history_ids_.insert(history_id_);
+  history_id_ = history_id;
   listed_revision_ = progress_revision_ = request.revision;
   apply_events(events, request.revision);
   is_listing_ = is_replacement_ = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <unordered_map>
 
 #include "cluster/environment.h"
@@ -64,6 +65,7 @@ class PrefixMirror {
   Time next_relisting_time_ = Time::min();
   std::unordered_map<std::string, Revision> key_revisions_;
   std::string history_id_;
+  std::set<std::string> former_history_ids_;
   /// Of kHistoryIdKey at its last read.
   Revision history_id_revision_ = 0;
   Promise<Error> watch_end_;

@@ -128,9 +128,14 @@ Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest req
     co_return Error{ErrorCode::kNotFound,
                     fmt::format("room {} does not exist", format_room_id(request.room_id()))};
   }
-  const pb::RoomState& state = record.state();
-  if (state.placement().epoch() != request.lost_epoch())
+  if (record.state().placement().epoch() != request.lost_epoch())
     co_return Error{ErrorCode::kConflict, "the room has a new primary already"};
+  if (request.has_replacement_record()) {
+    if (entry->revision != request.restored_revision())
+      co_return Error{ErrorCode::kConflict, "the record has changed since restored_revision"};
+    record = request.replacement_record();
+  }
+  const pb::RoomState& state = record.state();
 
   const RoomTime room_time = recover_room_time(
       record, request, context_.peers.estimate_wall_time(request.coordinator_unix_ms()));
@@ -143,8 +148,8 @@ Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest req
   (*room)->await_member_leases();
   if (defers_seats) (*room)->defer_seats();
   auto start = (*room)->start_as_primary(
-      protocol::make_next_epoch(request.lost_epoch(), threads_[*thread_index].get_endpoint().id(),
-                                kRecoveryEpochStep),
+      protocol::make_next_epoch(state.placement().epoch(),
+                                threads_[*thread_index].get_endpoint().id(), kRecoveryEpochStep),
       entry->revision);
   co_return co_await start;
 }

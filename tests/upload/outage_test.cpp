@@ -176,40 +176,82 @@ TEST_F(OutageTest, MemberWhoLeavesMidSongStaysCompleteThroughAFailover) {
   EXPECT_EQ(take.revision(), 1);
 }
 
-// Expected failure (WRONG-82): a take's number is an event's sequence, which a restore rolls back.
-TEST_F(OutageTest, KnownIssueRoomThatARestoredEtcdReopensRepeatsATakeId) {
-  sing_for(2s);
-  const simulator::KeySpace backup = simulation.etcd.get_key_space();
-  std::set<TakeId> used_take_ids;
-  for (int count = 0; count < 6; ++count) {
-    apply_command(pb::COMMAND_PAUSE);
-    apply_command(pb::COMMAND_STOP);
-    world.run_for(3s);
-    sing_for(2s);
-    used_take_ids.insert(take_id);
+/// The room records more takes after a backup of etcd, which is then restored.
+class RestoredEtcdTest : public OutageTest {
+ protected:
+  void back_up_etcd_and_record_takes() {
+    backup_ = simulation.etcd.get_key_space();
+    for (int count = 0; count < 6; ++count) {
+      sing_for(2s);
+      apply_command(pb::COMMAND_PAUSE);
+      last_sequence_ = apply_command(pb::COMMAND_STOP).sequence();
+      world.run_for(3s);
+    }
   }
-  apply_command(pb::COMMAND_CLOSE);
-  world.run_for(20s);
-  simulation.etcd.kill_all_members();
-  simulation.etcd.get_key_space() = backup;
-  simulation.etcd.restart_all_members();
-  world.run_for(20s);
-  const Phone& phone = add_phone("ana", 1h, &device_storage);
+
+  void restore_etcd(const std::set<load::Role>& restarted_roles, Duration recovery_time = 40s) {
+    world.run_for(20s);
+    // The simulated etcd sends no progress notices. This shows its revision to every node instead.
+    ASSERT_TRUE(cluster.apply_fault({}, {{load::Role::kCoordinator, 0}}));
+    ASSERT_TRUE(cluster.undo_fault({}, {{load::Role::kCoordinator, 0}}));
+    world.run_for(5s);
+    std::vector<load::NodeRef> nodes = load::list_nodes({});
+    std::erase_if(nodes, [&](const auto& node) { return !restarted_roles.contains(node.role); });
+    simulation.etcd.kill_all_members();
+    ASSERT_TRUE(nodes.empty() || cluster.apply_fault({}, nodes));
+    simulation.etcd.get_key_space() = backup_;
+    simulation.etcd.restart_all_members();
+    ASSERT_TRUE(nodes.empty() || cluster.undo_fault({}, nodes));
+    world.run_for(recovery_time);
+  }
+
+  void expect_new_take_is_saved(const Phone& phone) {
+    world.run_for(2s);
+    sing_for(3s);
+    ASSERT_GT(take_id.number, last_sequence_);
+    last_sequence_ = apply_command(pb::COMMAND_STOP).sequence();
+    expect_whole_stem(read_finished_take(), phone, 2s);
+  }
+
+  simulator::KeySpace backup_ = simulation.etcd.get_key_space();
+  uint32_t last_sequence_ = 0;
+};
+
+TEST_F(RestoredEtcdTest, RoomOnRunningMixersKeepsItsSequence) {
+  back_up_etcd_and_record_takes();
+  restore_etcd({}, 0s);
+  expect_new_take_is_saved(ana);
+}
+
+TEST_F(RestoredEtcdTest, RoomWhoseMixersRestartKeepsItsTakeAndMembers) {
+  back_up_etcd_and_record_takes();
+  const Phone& cem = add_phone("cem");
   world.run_for(2s);
-  for (int count = 0; count < 6; ++count) {
-    apply_command(pb::COMMAND_STOP);
-    world.run_for(3s);
-    sing_for(2s);
-    if (used_take_ids.contains(take_id)) break;
+  sing_for(2s);
+  restore_etcd({load::Role::kMixer});
+  ASSERT_TRUE(world.wait_for(backend.get_room(take_id.room_id)));
+  apply_command(pb::COMMAND_STOP);
+  expect_whole_stem(read_finished_take(), cem, 60s);
+  expect_new_take_is_saved(ana);
+}
+
+TEST_F(RestoredEtcdTest, ReopenedRoomRepeatsNoTakeId) {
+  sing_for(2s);
+  apply_command(pb::COMMAND_STOP);
+  back_up_etcd_and_record_takes();
+  for (const char* user_id : {"cem", "dan"}) {
+    apply_command(pb::COMMAND_CLOSE);
+    restore_etcd({load::Role::kCoordinator});
+    expect_new_take_is_saved(add_phone(user_id));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(used_take_ids.contains(take_id)) << "WRONG-82", "WRONG-82");
-  apply_command(pb::COMMAND_CLOSE);
-  world.run_for(90s);
-  EXPECT_THAT(device_storage.files, testing::IsEmpty());
-  const auto last_frame = *phone.captured_payloads.rbegin();
-  ASSERT_EQ(last_frame.first.take_number, take_id.number);
-  const bool is_saved = read_stem("ana")[last_frame.first] == last_frame.second;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_saved) << "WRONG-82", "WRONG-82");
+}
+
+// Expected failure (WRONG-82): no node notices the restore.
+TEST_F(RestoredEtcdTest, KnownIssueTakeNumbersGoBackIfEveryNodeRestarts) {
+  back_up_etcd_and_record_takes();
+  restore_etcd({load::Role::kCoordinator, load::Role::kMixer, load::Role::kStore});
+  sing_for(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(take_id.number, last_sequence_) << "WRONG-82", "WRONG-82");
 }
 
 TEST_F(OutageTest, LeaveOfAReplacedAppDoesNotUnseatItsSuccessor) {

@@ -446,8 +446,7 @@ TEST_F(EventFeedTest, CopiedEventsOutlastASourceThatIsDownAtTheStartOrTheEndOfTh
   }
 }
 
-// Expected failure (LOSS-27): the others have yet to notice their cut, so it replays nothing.
-TEST_F(EventFeedTest, KnownIssueEventsAreNotCopiedFromAnIndexerThatStartsAsTheCutBegins) {
+TEST_F(EventFeedTest, EventsAreCopiedFromAnIndexerThatStartsAsTheCutBegins) {
   simulation.etcd.disable_auto_compaction();
   const std::string cursor = get_cursor();
   const auto partition =
@@ -458,7 +457,7 @@ TEST_F(EventFeedTest, KnownIssueEventsAreNotCopiedFromAnIndexerThatStartsAsTheCu
   }
   simulation.network.heal_partition(partition);
   world.run_for(15s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read_events(origins[0], cursor)) << "LOSS-27", "LOSS-27");
+  EXPECT_TRUE(read_events(origins[0], cursor));
 }
 
 // Expected failure (LOSS-27): only the restarted indexer had read the compacted revisions.
@@ -525,6 +524,12 @@ TEST_F(EventFeedTest, CursorAndEventsOfALostEtcdAreNotServed) {
     expect_event_count(cursor, 8);
     EXPECT_TRUE(read_events(origins[0], old_cursor).has_error(ErrorCode::kConflict));
   }
+}
+
+// Expected failure (LOSS-43): a coordinator of f00763d returns the revision as its cursor.
+TEST_F(EventFeedTest, KnownIssueCursorOfAnEarlierReleaseIsRefusedInANewHistory) {
+  const std::string cursor = std::to_string(simulation.etcd.get_key_space().get_revision());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read_events(origins[0], cursor)) << "LOSS-43", "LOSS-43");
 }
 
 TEST_F(EventFeedTest, RestoredEtcdStartsANewHistory) {
@@ -619,7 +624,7 @@ TEST_F(EventFeedTest, CursorShouldSkipNoEventIfEtcdIsRestoredWhileNoIndexerRuns)
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(page && page->events().empty()) << "WRONG-82", "WRONG-82");
 }
 
-/// Expected failures (WRONG-82) for a room that is in the backup.
+/// The room is in the backup.
 class RestoredRoomTest : public EventFeedTest {
  protected:
   void close_room() {
@@ -645,28 +650,36 @@ class RestoredRoomTest : public EventFeedTest {
   simulator::KeySpace backup_ = simulation.etcd.get_key_space();
 };
 
-TEST_F(RestoredRoomTest, KnownIssueClosedRoomWithAnOpenTakeInTheBackupReopens) {
+TEST_F(RestoredRoomTest, ClosedRoomWithAnOpenTakeInTheBackupStaysClosed) {
   const std::string key = cluster::get_room_key(room_id_);
   pb::RoomRecord record;
   record.ParseFromString(backup_.get_entry(key).value);
   record.add_open_takes()->set_number(1);
   ASSERT_TRUE(backup_.commit({.puts = {{key, record.SerializeAsString()}}}));
   close_room();
-  const bool is_listed = is_listed_after_restore(20s, [] {});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_listed) << "WRONG-82", "WRONG-82");
+  EXPECT_FALSE(is_listed_after_restore(20s, [] {}));
 }
 
-TEST_F(RestoredRoomTest, KnownIssueClosedRoomWithAnAbsentMixerReopens) {
+TEST_F(RestoredRoomTest, ClosedRoomWithAnAbsentMixerStaysClosed) {
   close_room();
-  const bool is_listed = is_listed_after_restore(20s, [this] {
+  EXPECT_FALSE(is_listed_after_restore(20s, [this] {
     mixers.clear();
     restart_mixer("mixer-1");
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_listed) << "WRONG-82", "WRONG-82");
+  }));
 }
 
-TEST_F(RestoredRoomTest, KnownIssueLiveRoomWithoutATakeClosesIfItsMixersRestart) {
-  const bool is_listed = is_listed_after_restore(20s, [this] { restart_mixer("mixer-0"); });
+TEST_F(RestoredRoomTest, LiveRoomWithoutATakeStaysOpenIfItsMixersRestart) {
+  EXPECT_TRUE(is_listed_after_restore(20s, [this] { restart_mixer("mixer-0"); }));
+}
+
+TEST_F(RestoredRoomTest, KnownIssueLiveRoomWithoutATakeClosesIfItsMixersAndTheIndexersRestart) {
+  restart_mixer("mixer-1");  // It notices the restore.
+  world.run_for(30s);
+  restart_mixer("mixer-2");
+  const bool is_listed = is_listed_after_restore(60s, [this] {
+    restart_coordinators();
+    restart_mixer("mixer-0");
+  });
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_listed) << "WRONG-82", "WRONG-82");
 }
 

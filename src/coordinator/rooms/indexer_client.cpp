@@ -25,9 +25,11 @@ IndexerClient::IndexerClient(Environment environment, const cluster::NodeDirecto
       selection_(directory.get_self().incarnation()) {
   environment.transport.set_handler<pb::IndexerHealthRequest>(
       [this](const pb::IndexerHealthRequest&) {
+        pb::IndexerHealth health;
+        health.set_index_revision(index_.get_revision());
         if (!index_.is_loaded() || directory_.is_connected())
-          return make_ready_future(Result(pb::Empty()));
-        return make_ready_future<Result<pb::Empty>>(
+          return make_ready_future(Result(health));
+        return make_ready_future<Result<pb::IndexerHealth>>(
             Error{ErrorCode::kUnavailable, "this indexer cannot reach etcd"});
       });
   follow_role();
@@ -44,23 +46,28 @@ Detached IndexerClient::follow_role() {
   }
   if (has_delegated_) log_info("this coordinator is now an indexer");
   while (!roster_.is_loaded()) co_await environment_.scheduler.sleep_for(kRegistrationPollInterval);
-  cluster::Revision first_revision = 0;
-  const bool may_need_replay = co_await has_disconnected_indexer();
-  if (may_need_replay) first_revision = co_await find_replay_revision(environment_);
+  const cluster::Revision first_revision = co_await choose_first_revision();
   index_.start_watch(first_revision);
 }
 
-Future<bool> IndexerClient::has_disconnected_indexer() {
-  if (roster_.has_absent_coordinator(Duration::max())) co_return true;
+Future<cluster::Revision> IndexerClient::choose_first_revision() {
+  bool has_disconnected_indexer = roster_.has_absent_coordinator(Duration::max());
+  cluster::Revision peer_revision = 0;
   const pb::IndexerHealthRequest request;
   const std::vector<std::string> addresses = roles_.list_indexers();
   for (const std::string& address : addresses) {
     if (address == directory_.get_self().rpc_address()) continue;
-    const Result<pb::Empty> reply =
-        co_await environment_.transport.call<pb::Empty>(address, request, kHealthCallTimeout);
-    if (!reply) co_return true;
+    const Result<pb::IndexerHealth> health =
+        co_await environment_.transport.call<pb::IndexerHealth>(address, request,
+                                                                kHealthCallTimeout);
+    has_disconnected_indexer |= !health;
+    if (health) peer_revision = std::max(peer_revision, health->index_revision());
   }
-  co_return false;
+  if (has_disconnected_indexer) {
+    const cluster::Revision replay_revision = co_await find_replay_revision(environment_);
+    if (replay_revision != 0) co_return replay_revision;
+  }
+  co_return peer_revision;
 }
 
 Detached IndexerClient::await_indexers() {

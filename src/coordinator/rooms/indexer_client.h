@@ -53,8 +53,9 @@ class IndexerClient {
 
  private:
   Detached follow_role();
-  /// Resolves with true if a coordinator that may have events is absent, silent or without etcd.
-  Future<bool> has_disconnected_indexer();
+  /// Resolves with a revision that another indexer's feed has reached, or with 0. That indexer can
+  /// then copy the later events from this one, whenever it loses etcd.
+  Future<cluster::Revision> choose_first_revision();
   Detached await_indexers();
   /// Resolves with true if every indexer has the earlier events.
   Future<bool> check_indexers();

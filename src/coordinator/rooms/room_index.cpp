@@ -64,6 +64,23 @@ RoomIndex::Entry* RoomIndex::find_room(RoomId room_id) {
   return entry == rooms_.end() ? nullptr : &entry->second;
 }
 
+Result<pb::RoomBeforeRestore> RoomIndex::find_room_before_restore(
+    const pb::RoomBeforeRestoreRequest& request) const {
+  const bool has_read_restore = restore_revision_ == request.restore_revision();
+  const std::map<RoomId, Entry>& rooms = has_read_restore ? replaced_.rooms : rooms_;
+  pb::RoomBeforeRestore room;
+  room.set_index_revision(has_read_restore ? replaced_.revision : get_revision());
+  // Only an index of the history that the restore discarded has passed that revision without it.
+  if (room.index_revision() < request.restore_revision() ||
+      replaced_.restore_revision == request.restore_revision())
+    return Error{ErrorCode::kNotFound, "no index is from before restore_revision"};
+  if (has_read_restore && replaced_.changed_rooms.contains(request.room_id()))
+    return Error{ErrorCode::kNotFound, "the room has changed since restore_revision"};
+  if (const auto entry = rooms.find(request.room_id()); entry != rooms.end())
+    *room.mutable_record() = entry->second.parse_record();
+  return room;
+}
+
 Future<Status> RoomIndex::erase_user_events(std::string user_id) const {
   // Watches deliver the first value, and the second removes it from etcd's current state.
   const std::array values{std::move(user_id), std::string()};
@@ -82,6 +99,8 @@ void RoomIndex::apply_erasure(const cluster::WatchEvent& change) {
 
 void RoomIndex::apply_changes(const std::vector<cluster::WatchEvent>& changes) {
   const bool is_listing = mirror_->is_listing();
+  if (mirror_->is_replacement())
+    replaced_ = {rooms_, {}, feed_.get_end_revision(), restore_revision_};
   for (const cluster::WatchEvent& change : changes) {
     if (!change.entry.key.starts_with(cluster::kRevisionPrefix)) {
       apply_change(change, is_listing);
@@ -91,6 +110,8 @@ void RoomIndex::apply_changes(const std::vector<cluster::WatchEvent>& changes) {
     }
   }
   if (is_listing) {
+    std::erase_if(replaced_.rooms,
+                  [this](const auto& room) { return !rooms_.contains(room.first); });
     feed_.restart_history(mirror_->get_revision(), mirror_->get_revision_offset());
   } else {
     feed_.publish_events(mirror_->get_revision());
@@ -116,6 +137,7 @@ bool RoomIndex::parse_change(const std::string& bytes, uint32_t known_sequence) 
 void RoomIndex::apply_change(const cluster::WatchEvent& change, bool is_listing) {
   if (change.entry.key == cluster::kErasureKey) return apply_erasure(change);
   if (change.entry.key == cluster::kRestoreKey) {
+    if (!is_listing) replaced_ = {};
     restore_revision_ = change.is_deleted ? 0 : change.entry.revision;
     return;
   }
@@ -135,6 +157,7 @@ void RoomIndex::apply_change(const cluster::WatchEvent& change, bool is_listing)
       feed_.append_event(change.entry.revision, event);
     }
   }
+  if (!is_listing && replaced_.rooms.erase(*room_id) != 0) replaced_.changed_rooms.insert(*room_id);
   if (change.is_deleted) {
     rooms_.erase(*room_id);
     return;

@@ -61,12 +61,22 @@ class RoomIndex {
   Entry* find_room(RoomId room_id);
   /// Of cluster::kRestoreKey, or 0.
   [[nodiscard]] cluster::Revision get_restore_revision() const { return restore_revision_; }
+  [[nodiscard]] Result<pb::RoomBeforeRestore> find_room_before_restore(
+      const pb::RoomBeforeRestoreRequest& request) const;
   /// An answer from the index or the feed must pass it first.
   [[nodiscard]] IndexBarrier& get_barrier() const { return barrier_; }
   /// Removes the user's id from the events so far, in the feed of every indexer.
   Future<Status> erase_user_events(std::string user_id) const;
 
  private:
+  struct ReplacedIndex {
+    /// Only the rooms that the replacement has, until their first change in it.
+    std::map<RoomId, Entry> rooms;
+    std::set<RoomId> changed_rooms;
+    cluster::Revision revision = 0;
+    cluster::Revision restore_revision = 0;
+  };
+
   void apply_changes(const std::vector<cluster::WatchEvent>& changes);
   void apply_change(const cluster::WatchEvent& change, bool is_listing);
   void apply_erasure(const cluster::WatchEvent& change);
@@ -80,6 +90,8 @@ class RoomIndex {
   cluster::Revision first_revision_ = 0;
   cluster::Revision erasure_revision_ = 0;
   cluster::Revision restore_revision_ = 0;
+  /// The index as it was when etcd was last replaced.
+  ReplacedIndex replaced_;
   /// Reused for their memory.
   pb::RoomRecordOutline outline_;
   pb::RoomRecord changed_record_;

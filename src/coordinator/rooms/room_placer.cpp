@@ -248,9 +248,7 @@ Future<Result<pb::RoomState>> RoomPlacer::create_room(
 
 Future<Result<pb::RoomState>> RoomPlacer::recover_room(const pb::RoomState& state,
                                                        RoomTimeEstimate estimate,
-                                                       bool may_defer_seats) {
-  pb::RecoverRoomRequest request;
-  request.set_may_defer_seats(may_defer_seats);
+                                                       pb::RecoverRoomRequest request) {
   request.set_room_id(state.room_id());
   request.set_lost_epoch(state.placement().epoch());
   const auto send_offer = [this, request, estimate](const std::string& address, RoomId) mutable {

@@ -31,8 +31,9 @@ class RoomPlacer {
                                             Time deadline);
 
   /// Gives a new primary to a room whose mixers have all gone, unless another caller already has.
+  /// Sets the room id, the lost epoch and the times of `request`.
   Future<Result<pb::RoomState>> recover_room(const pb::RoomState& state, RoomTimeEstimate estimate,
-                                             bool may_defer_seats);
+                                             pb::RecoverRoomRequest request);
 
  private:
   class Search;

@@ -26,7 +26,8 @@ RoomRecovery::RoomRecovery(Environment environment, const cluster::NodeDirectory
       directory_(directory),
       monitor_(monitor),
       index_(index),
-      placer_(placer) {
+      placer_(placer),
+      restored_rooms_(environment, directory, index) {
   sweep_rooms();
 }
 
@@ -53,12 +54,14 @@ Future<bool> RoomRecovery::recover_if_lost(VersionedRecord room, RoomTimeEstimat
   bool is_recovered = false;
   auto probe = probe_room(state.room_id(), state.placement(), estimate.is_requested_by_primary);
   const ProbeResult result = co_await probe;
-  bool is_current = false;
-  if (result == ProbeResult::kLost) is_current = co_await delete_if_restored(room);
-  if (is_current) {
-    Result<pb::RoomState> recovered = co_await placer_.recover_room(state, estimate, false);
-    if (may_defer_seats && recovered.has_error(ErrorCode::kNoCapacity))
-      recovered = co_await placer_.recover_room(state, estimate, true);
+  Result<pb::RecoverRoomRequest> request = Error{ErrorCode::kConflict, "the room is not lost"};
+  if (result == ProbeResult::kLost) request = co_await prepare_recovery(room);
+  if (request) {
+    Result<pb::RoomState> recovered = co_await placer_.recover_room(state, estimate, *request);
+    if (may_defer_seats && recovered.has_error(ErrorCode::kNoCapacity)) {
+      request->set_may_defer_seats(true);
+      recovered = co_await placer_.recover_room(state, estimate, *request);
+    }
     is_recovered = recovered && recovered->placement().epoch() != state.placement().epoch();
     if (is_recovered) {
       ++recovered_count_;
@@ -77,18 +80,27 @@ bool RoomRecovery::may_be_live(const pb::RoomRecord& record) const {
          });
 }
 
-Future<bool> RoomRecovery::delete_if_restored(VersionedRecord room) {
+Future<Result<pb::RecoverRoomRequest>> RoomRecovery::prepare_recovery(VersionedRecord room) {
   const RoomId room_id = room.record.state().room_id();
   const cluster::Revision revision = room.revision;
   const auto restore = co_await environment_.key_value_store.get(cluster::kRestoreKey);
-  if (!restore) co_return false;
-  if (restore->revision <= revision || may_be_live(room.record)) co_return true;
+  if (!restore) co_return restore.error();
+  pb::RecoverRoomRequest request;
+  if (restore->revision <= revision) co_return request;
+  const auto indexed = co_await restored_rooms_.find_room(room_id, restore->revision);
+  if (indexed ? indexed->has_record() : may_be_live(room.record)) {
+    request.set_restored_revision(revision);
+    *request.mutable_replacement_record() = indexed ? indexed->record() : room.record;
+    skip_used_sequences(*request.mutable_replacement_record(),
+                        environment_.scheduler.get_wall_time());
+    co_return request;
+  }
   const std::string key = cluster::get_room_key(room_id);
   const cluster::Transaction deletion{.conditions = {{key, revision}}, .deletes = {key}};
   const auto deletion_revision = co_await environment_.key_value_store.commit(deletion);
   if (deletion_revision)
     log_info("closed room {}, which only a backup of etcd had", format_room_id(room_id));
-  co_return false;
+  co_return Error{ErrorCode::kNotFound, "the room has closed"};
 }
 
 Detached RoomRecovery::sweep_rooms() {
@@ -137,11 +149,13 @@ Future<> RoomRecovery::sweep_room(RoomId room_id) {
   if (result != ProbeResult::kLost) {
     if (result == ProbeResult::kServed) entry->confirmed_at = probe_time;
     entry->lost_since.reset();
-  } else if (revision < index_.get_restore_revision() && !may_be_live(entry->parse_record())) {
-    const VersionedRecord room{entry->parse_record(), revision};
-    co_await delete_if_restored(room);
   } else if (!entry->lost_since) {
     entry->lost_since = probe_time;
+    if (revision < index_.get_restore_revision()) {
+      // A room that has closed is deleted without kSweepDelay.
+      const VersionedRecord room{entry->parse_record(), revision};
+      std::ignore = co_await prepare_recovery(room);
+    }
   } else if (probe_time - *entry->lost_since >= kSweepDelay) {
     const auto room = co_await read_room_record(environment_.key_value_store, room_id);
     const RoomTimeEstimate unknown_time;

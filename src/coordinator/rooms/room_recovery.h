@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "coordinator/rooms/restored_rooms.h"
 #include "coordinator/rooms/room_index.h"
 #include "coordinator/rooms/room_placer.h"
 
@@ -29,9 +30,9 @@ class RoomRecovery {
                                  bool skips_silent_mixers = false);
   /// True if the room has an open take, or a mixer that cannot be asked.
   [[nodiscard]] bool may_be_live(const pb::RoomRecord& record) const;
-  /// Deletes a lost room's record if it is from a backup of etcd, unless may_be_live(). Resolves
-  /// with true if the room is to be placed again.
-  Future<bool> delete_if_restored(VersionedRecord room);
+  /// Resolves with the request that places a lost room again. If the room's record is from a backup
+  /// of etcd and the room is taken to have closed since, deletes the record and fails.
+  Future<Result<pb::RecoverRoomRequest>> prepare_recovery(VersionedRecord room);
   Detached sweep_rooms();
   std::vector<RoomId> select_rooms_to_probe();
   Future<> sweep_room(RoomId room_id);
@@ -41,6 +42,7 @@ class RoomRecovery {
   MixerMonitor& monitor_;
   RoomIndex& index_;
   RoomPlacer& placer_;
+  RestoredRooms restored_rooms_;
   std::set<RoomId> recovering_rooms_;
   size_t running_sweep_count_ = 0;
   uint64_t recovered_count_ = 0;

@@ -276,12 +276,16 @@ Detached RoomLog::run_writer() {
 }
 
 Future<Result<pb::RoomRecord>> RoomLog::load_draft() {
+  const uint32_t committed_sequence = record_.state().sequence();
   const auto entry = co_await environment_.key_value_store.get(key_);
   if (!entry) co_return entry.error();
   if (!is_primary()) co_return make_not_primary_error();
   pb::RoomRecord stored;
   if (!stored.ParseFromString(entry->value))
     co_return Error{ErrorCode::kDataLoss, "the room's record in etcd is malformed"};
+  // Only an etcd that was restored from a backup has a record older than a committed one.
+  if (is_established_ && entry->revision != 0 && stored.state().sequence() < committed_sequence)
+    stored = record_;
   const bool is_own = stored.state().placement().epoch() == owner_->get_primary_epoch();
   const bool is_dropped = !is_own && was_dropped(stored);
   if (entry->revision == 0 && is_established_) {
