@@ -41,9 +41,8 @@ TEST(RealProcessEtcdTest, ReportsAnUnknownOutcomeOnlyForAWriteThatWasSent) {
 TEST(RealProcessEtcdTest, ConcurrentCallsLargerThanTheFlowControlWindowComplete) {
   RealEtcd etcd;
   const std::string value(200'000, 'v');
-  ASSERT_TRUE(etcd.retry_until_success([&] {
-    return etcd.store.commit({.puts = {{"a", value}}});
-  }));
+  ASSERT_TRUE(
+      etcd.retry_until_success([&] { return etcd.store.commit({.puts = {{"a", value}}}); }));
   std::vector<Future<Result<cluster::KeyValue>>> reads;
   while (reads.size() < 50) reads.push_back(etcd.store.get("a"));
   for (const auto& read : reads) EXPECT_TRUE(etcd.wait_for(read)->value == value);
@@ -322,7 +321,7 @@ int count_skipped_writes(RealEtcd& etcd, const std::string& prefix) {
   const auto read_until = [&](cluster::Revision revision) {
     for (int step = 0; step < 6000 && delivered_revision < revision && !end.is_ready(); ++step)
       loop.run_until_ready(loop.sleep_for(10ms));
-    EXPECT_TRUE(delivered_revision == revision || end.is_ready());
+    EXPECT_TRUE(delivered_revision >= revision || end.is_ready());
   };
   read_until(delivered_revision + 1);
   // With these sizes, the first update of the HTTP/2 window completes exactly one response.

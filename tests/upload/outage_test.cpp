@@ -220,6 +220,7 @@ class RestoredEtcdTest : public OutageTest {
 TEST_F(RestoredEtcdTest, RoomOnRunningMixersKeepsItsSequence) {
   back_up_etcd_and_record_takes();
   restore_etcd({}, 0s);
+  EXPECT_GT(apply_command(pb::COMMAND_SET_MUTED, "ben", true).sequence(), last_sequence_);
   expect_new_take_is_saved(ana);
 }
 
