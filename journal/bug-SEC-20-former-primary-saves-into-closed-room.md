@@ -16,5 +16,6 @@ the room again and save until its claim had committed.
 `tests/repro/history/former_primary_saves_into_closed_room.py`.
 
 **A 504 in the script.** Two runs had got one for a mute among 1,200 rooms, and none had before the save lease. One later run passed. Then both builds ran side by side, five times each, on a machine with a load average above 100.
-A mute got 504 in three runs of 1791ec25, which has no lease, and in five of 6a17ad89. So a lack of CPU suffices (MISS-13), and these runs neither show nor exclude a share of the lease. By reading, it is small: a room without an
+A mute got 504 in three runs of 1791ec25, which has no lease, and in five of 6a17ad89. At a load average under 30, three more runs of 1791ec25 and of a build with the lease had no 504, and their 48 mutes took at most 86 and 79 ms.
+So a lack of CPU suffices (MISS-13), but the first two runs were not traced. By reading, the lease adds little load here: a room without an
 open take sends no request for the lease, which leaves eight rooms and at most 20 reads of etcd a second per mixer.
