@@ -18,3 +18,4 @@ that no later copy can create the room.
 is in `models/room_creation.pml`.
 
 **What remains.** If the coordinator dies first, the room closes after its two idle minutes.
+`AdmissionTest.KnownIssueRefusedRoomStaysOpenIfItsCoordinatorRestarts` is the expected failure.

@@ -18,3 +18,5 @@ the roster and the totals back to a new etcd. A store of the placement map is li
 
 **What remains.** If etcd and all coordinators are lost together, so are the totals and the dead mixers and
 coordinators.
+No fix is possible without a disk for these roles: nothing else has them.
+`StatusTest.KnownIssueTakeoverCountIsLostWithEtcdAndAllCoordinators` is the expected failure.

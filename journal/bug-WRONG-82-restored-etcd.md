@@ -49,6 +49,10 @@ no longer recognizes retries of its last 64 commands. A mixer of an earlier rele
 
 **Tests.** `RestoredEtcdTest` and `RestoredRoomTest`.
 
+**A regression.** An independent tester of the fixes erased a user between the restore and the placement. The erasure saw only the backup's record and was complete, and the indexer's record brought the user back.
+An erasure is now incomplete while such a record has the user (`ErasureIsIncompleteWhileARoomCanRegainTheUser`, `tests/repro/history/erased_user_returns_after_restore.py`).
+An indexer that started after the restore has no such record, so an erasure through it can still miss the user. That case has no test.
+
 ## What remains (partly fixed)
 
 **Without a surviving indexer, no rule can close only the closed rooms.** Take any run in which the room is live when etcd stops. In a second run, a `close` commits just before that, and is confirmed through a coordinator that then dies.

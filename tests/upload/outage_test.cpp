@@ -247,6 +247,16 @@ TEST_F(RestoredEtcdTest, ReopenedRoomRepeatsNoTakeId) {
   }
 }
 
+TEST_F(RestoredEtcdTest, ErasureIsIncompleteWhileARoomCanRegainTheUser) {
+  Phone& cem = add_phone("cem");
+  world.run_for(2s);
+  for (Phone* phone : {&ana, &ben, &cem}) phone->go_offline();
+  restore_etcd({load::Role::kMixer}, 4s);
+  EXPECT_FALSE(world.wait_for(backend.erase_user("cem"))->is_complete());
+  world.run_for(120s);
+  EXPECT_TRUE(world.wait_for(backend.erase_user("cem"))->is_complete());
+}
+
 // Expected failure (WRONG-82): no node notices the restore.
 TEST_F(RestoredEtcdTest, KnownIssueTakeNumbersGoBackIfEveryNodeRestarts) {
   back_up_etcd_and_record_takes();

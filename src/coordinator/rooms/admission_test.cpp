@@ -352,6 +352,25 @@ TEST_F(AdmissionTest, WithoutEtcdAKeyFromBeforeARollingRestartIsNotRefused) {
             ErrorCode::kUnknownOutcome);
 }
 
+// Expected failure (MISS-15): only the coordinator knew of the refusal.
+TEST_F(AdmissionTest, KnownIssueRefusedRoomStaysOpenIfItsCoordinatorRestarts) {
+  start_mixers({80});
+  mixers["mixer-0"]->node.process.pause();
+  ASSERT_EQ(call_api("POST", "/v1/rooms").status, 503);
+  restart_coordinator(origins[0]);
+  mixers["mixer-0"]->node.process.resume();
+  world.run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_reserved_seats(), 0) << "MISS-15", "MISS-15");
+}
+
+// Expected failure (MISS-36): an election outlasts the second that an admission may take.
+TEST_F(AdmissionTest, KnownIssueRoomIsRefusedDuringAnEtcdElection) {
+  start_mixers({80});
+  simulation.etcd.get_member(*simulation.etcd.get_leader_index()).kill();
+  const int status = call_api("POST", "/v1/rooms").status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 201) << "MISS-36", "MISS-36");
+}
+
 // Expected failure (WRONG-69): an isolated coordinator cannot tell a used key from a new one.
 TEST_F(AdmissionTest, KnownIssueRetryIsRefusedByAnIsolatedCoordinator) {
   start_mixers({800});

@@ -81,6 +81,15 @@ Result<pb::RoomBeforeRestore> RoomIndex::find_room_before_restore(
   return room;
 }
 
+bool RoomIndex::may_restore_user_id(const std::string& user_id) const {
+  return std::ranges::any_of(replaced_.rooms, [&](const auto& room) {
+    const auto current = rooms_.find(room.first);
+    return current != rooms_.end() &&
+           current->second.revision < std::min(restore_revision_, room.second.revision) &&
+           room.second.may_have_user_id(user_id);
+  });
+}
+
 Future<Status> RoomIndex::erase_user_events(std::string user_id) const {
   // Watches deliver the first value, and the second removes it from etcd's current state.
   const std::array values{std::move(user_id), std::string()};

@@ -63,6 +63,9 @@ class RoomIndex {
   [[nodiscard]] cluster::Revision get_restore_revision() const { return restore_revision_; }
   [[nodiscard]] Result<pb::RoomBeforeRestore> find_room_before_restore(
       const pb::RoomBeforeRestoreRequest& request) const;
+  /// True if a room's record is from a backup of etcd, and the later one that it may continue from
+  /// holds `user_id`.
+  [[nodiscard]] bool may_restore_user_id(const std::string& user_id) const;
   /// An answer from the index or the feed must pass it first.
   [[nodiscard]] IndexBarrier& get_barrier() const { return barrier_; }
   /// Removes the user's id from the events so far, in the feed of every indexer.

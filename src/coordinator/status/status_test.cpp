@@ -172,6 +172,18 @@ TEST_F(StatusTest, KnownIssueTakeoverCountFallsAfterARestartWithoutEtcd) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status.takeover_count(), 7) << "WRONG-77", "WRONG-77");
 }
 
+// Expected failure (WRONG-38): no process or disk has the count any more.
+TEST_F(StatusTest, KnownIssueTakeoverCountIsLostWithEtcdAndAllCoordinators) {
+  mixers["mixer-0"]->takeover_count = 7;
+  world.run_for(2s);
+  ASSERT_EQ(get_status().takeover_count(), 7);
+  mixers.erase("mixer-0");
+  simulation.etcd.lose_all_data();
+  restart_coordinators();
+  world.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status().takeover_count(), 7) << "WRONG-38", "WRONG-38");
+}
+
 TEST_F(StatusTest, DeadNodesAndTakeoverCountOutliveEtcd) {
   mixers["mixer-0"]->takeover_count = 7;
   world.run_for(2s);
