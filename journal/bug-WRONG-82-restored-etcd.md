@@ -59,6 +59,9 @@ An indexer that started after the restore has no such record, so an erasure thro
 Its watch events and its announcements to the members are lost. The restore erases the commit, and the restart erases the mixers' memory. Mixers and coordinators keep no rooms on disk, and a close without a take writes nothing to a store.
 Every remaining process and disk is then the same in both runs, but L13 requires a placement in the first, and C12 forbids it in the second.
 
+**An indexer that was cut from etcd reopens the rooms that closed during its cut,** if no other outlives the restore. The same tester found that regression: the earlier guess closed such a room.
+It stays, because that indexer cannot tell its cut from etcd's stop, and the guess closed live rooms. The reopened room repeats no take id.
+
 **A restore that no node notices still repeats take ids,** and a room that returns to the backup's state can continue a take that has finished since. Skipping sequences at every placement would break the members' contiguous run of commands (B9).
 Asking the stores for the room's newest take would cover the takes that they have, but makes each placement of a lost room wait for them. That was not reached.
 

@@ -683,6 +683,18 @@ TEST_F(RestoredRoomTest, KnownIssueLiveRoomWithoutATakeClosesIfItsMixersAndTheIn
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_listed) << "WRONG-82", "WRONG-82");
 }
 
+TEST_F(RestoredRoomTest, KnownIssueClosedRoomReopensIfOnlyACutOffIndexerSurvives) {
+  world.run_for(20s);
+  const auto partition = cut_from_etcd(origins[2]);
+  close_room();
+  const bool is_listed = is_listed_after_restore(2s, [&] {
+    restart_coordinator(origins[0]);
+    restart_coordinator(origins[1]);
+    simulation.network.heal_partition(partition);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_listed) << "WRONG-82", "WRONG-82");
+}
+
 TEST_F(RestoredRoomTest, KnownIssueClosedRoomReopensIfEveryNodeRestarts) {
   close_room();
   const bool is_listed = is_listed_after_restore(60s, [this] {
