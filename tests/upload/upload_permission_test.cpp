@@ -103,6 +103,14 @@ class UploadPermissionTest : public UploadFixture {
         post_request<pb::UploadResponse>(member.upload_token, make_upload_request(request)));
   }
 
+  void jump_wall_clocks(Duration step) {
+    for (const load::NodeRef& node : load::list_nodes({})) {
+      if (node.role != load::Role::kMixer && node.role != load::Role::kCoordinator) continue;
+      ASSERT_TRUE(cluster.apply_fault(
+          {.action = workload::FaultAction::kJumpClock, .jump_s = to_seconds(step)}, {node}));
+    }
+  }
+
   uint32_t get_frame_index(Tick tick) const { return tick - segment.start_tick(); }
 
   api::Take finish_take_after(Duration duration) {
@@ -509,13 +517,6 @@ TEST_F(UploadPermissionTest, UploadsAreAcceptedForSevenDays) {
 }
 
 TEST_F(UploadPermissionTest, WrongClocksThatDatedTheRoomDoNotEndTheUploadPeriod) {
-  const auto jump_wall_clocks = [&](Duration step) {
-    for (const load::NodeRef& node : load::list_nodes({})) {
-      if (node.role != load::Role::kMixer && node.role != load::Role::kCoordinator) continue;
-      ASSERT_TRUE(cluster.apply_fault(
-          {.action = workload::FaultAction::kJumpClock, .jump_s = to_seconds(step)}, {node}));
-    }
-  };
   jump_wall_clocks(-240h);
   take_id.room_id = world.wait_for(backend.create_room({}))->room_id();
   const UploadingMember ben = join_room("ben");
@@ -525,6 +526,27 @@ TEST_F(UploadPermissionTest, WrongClocksThatDatedTheRoomDoNotEndTheUploadPeriod)
   pb::UploadRequest upload = make_upload(0, 100);
   upload.mutable_runs(0)->set_segment(first_segment.sequence());
   EXPECT_EQ(send_upload(ben, upload), "");
+}
+
+TEST_F(UploadPermissionTest, ClocksThatWereAheadDoNotBlockUploadsAfterTheirCorrection) {
+  jump_wall_clocks(240h);
+  world.run_for(10s);  // A mixer dates a room by its peers' clocks too.
+  take_id.room_id = world.wait_for(backend.create_room({}))->room_id();
+  const UploadingMember ben = join_room("ben");
+  const pb::Segment first_segment = start_take();
+  finish_take_after(10s);
+  jump_wall_clocks(-240h);
+  const auto upload_frames = [&](uint32_t first_index, uint32_t end_index) {
+    pb::UploadRequest upload = make_upload(first_index, end_index);
+    upload.mutable_runs(0)->set_segment(first_segment.sequence());
+    return send_upload(ben, upload);
+  };
+  EXPECT_EQ(upload_frames(0, 500), "");
+  // These are 20 s and 60 s after the stop.
+  EXPECT_THAT(upload_frames(1500, 1510), HasSubstr("409"));
+  world.run_for(20s);
+  EXPECT_EQ(upload_frames(1500, 1510), "");
+  EXPECT_THAT(upload_frames(3500, 3510), HasSubstr("409"));
 }
 
 TEST_F(UploadPermissionTest, OneMembersFloodIsLimitedAndLeavesOthersAlone) {

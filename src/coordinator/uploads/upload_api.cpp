@@ -4,6 +4,7 @@
 
 #include "coordinator/rooms/room_index.h"
 #include "coordinator/timeout.h"
+#include "protocol/take_timeline.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -17,6 +18,8 @@ constexpr int kMaxTakeReadsPerListing = 32;
 constexpr Duration kDescriptionTimeout = 2min;
 /// Without etcd, the stores' copy of the capture windows decides on frames up to a take's stop.
 constexpr Duration kWindowReadTimeout = 500ms;
+/// A description lists no tick that is further ahead of the room clock. A notice is at most 1 s.
+constexpr Duration kMaxDescriptionLead = 3s;
 
 Future<Result<pb::UploadRequest>> read_upload(http::Request request) {
   if (http::get_header(request.headers, "content-type") != protocol::kUploadContentType) {
@@ -133,12 +136,13 @@ Future<Result<UploadPlan>> UploadApi::make_plan(const pb::UploadClaims& claims,
     if (!take) co_return take.error();
     if (room) apply_unsettled_captures(room->record, *take);
   }
-  Result<UploadPlan> plan = plan_upload(*take, claims, upload, now);
+  const std::optional<int64_t> reached_tick = find_reached_tick(take->description(), claims);
+  Result<UploadPlan> plan = plan_upload(*take, claims, upload, now, 0, reached_tick);
   if (plan.has_error(ErrorCode::kNotFound)) {
     // The mixer and the coordinator that dated the take can have shared one wrong clock.
     const Result<int64_t> sealed_unix_ms = co_await store_.get_sealed_unix_ms(take_id);
     if (!sealed_unix_ms) co_return sealed_unix_ms.error();
-    plan = plan_upload(*take, claims, upload, now, *sealed_unix_ms);
+    plan = plan_upload(*take, claims, upload, now, *sealed_unix_ms, reached_tick);
   }
   if (has_derived_description(*take) && has_description_timed_out(take_id))
     co_return Error{ErrorCode::kPermissionDenied, plan.error().message};
@@ -148,6 +152,21 @@ Future<Result<UploadPlan>> UploadApi::make_plan(const pb::UploadClaims& claims,
 bool UploadApi::has_description_timed_out(TakeId take_id) {
   const Time now = scheduler_.now();
   return now > description_deadlines_.try_emplace(take_id, now + kDescriptionTimeout).first->second;
+}
+
+std::optional<int64_t> UploadApi::find_reached_tick(const pb::TakeDescription& description,
+                                                    const pb::UploadClaims& claims) {
+  if (description.segments().empty()) return std::nullopt;
+  const TakeId take_id{description.room_id(), description.number()};
+  const int64_t proven_tick =
+      int64_t{protocol::get_stop_tick(description)} - kMaxDescriptionLead / kFrameDuration;
+  if (!clock_origins_.contains(take_id) &&
+      proven_tick <= estimate_current_ticks(description, claims, scheduler_.get_wall_time()).second)
+    return std::nullopt;
+  const Time now = scheduler_.now();
+  Time& origin = clock_origins_.try_emplace(take_id, Time::max()).first->second;
+  origin = std::min<Time>(origin, now - proven_tick * kFrameDuration);
+  return (now - origin) / kFrameDuration;
 }
 
 Future<Status> UploadApi::free_seat(pb::UploadClaims claims, uint64_t command_id) {

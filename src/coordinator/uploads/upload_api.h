@@ -32,6 +32,10 @@ class UploadApi {
   Future<Result<api::Take>> read_take(TakeId take_id);
   /// For a take with a derived description. The first call starts the timeout.
   bool has_description_timed_out(TakeId take_id);
+  /// Returns a lower bound of the room clock, once the take's own ticks have contradicted the wall
+  /// clocks. It starts at the take's last tick, and advances with the monotonic clock.
+  std::optional<int64_t> find_reached_tick(const pb::TakeDescription& description,
+                                           const pb::UploadClaims& claims);
 
   Scheduler& scheduler_;
   cluster::KeyValueStore& key_value_store_;
@@ -43,6 +47,8 @@ class UploadApi {
   std::map<std::string, int> active_request_counts_;
   /// On the monotonic clock, because the refusal that follows makes clients delete their frames.
   std::map<TakeId, Time> description_deadlines_;
+  /// The latest possible time of tick 0, for the takes that find_reached_tick() applies to.
+  std::map<TakeId, Time> clock_origins_;
 };
 
 }  // namespace cuckoo::coordinator

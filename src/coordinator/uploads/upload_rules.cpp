@@ -87,9 +87,17 @@ bool has_unsettled_frame(const api::Take& take, const pb::UploadClaims& claims,
   });
 }
 
+std::pair<int64_t, int64_t> estimate_current_ticks(const pb::TakeDescription& description,
+                                                   const pb::UploadClaims& claims, WallTime now) {
+  const int64_t first_tick = description.segments(0).start_tick();
+  return std::minmax(
+      {first_tick + (to_unix_ms(now) - description.started_unix_ms()) * 1ms / kFrameDuration,
+       (to_unix_ms(now) - claims.clock_origin_unix_ms()) * 1ms / kFrameDuration});
+}
+
 Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& claims,
                                const pb::UploadRequest& upload, WallTime now,
-                               int64_t sealed_unix_ms) {
+                               int64_t sealed_unix_ms, std::optional<int64_t> reached_tick) {
   const pb::TakeDescription& description = take.description();
   if (has_derived_description(take)) {
     return Error{
@@ -104,10 +112,9 @@ Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& cl
   }
   const int64_t first_tick = description.segments(0).start_tick();
   const int64_t stop_tick = protocol::get_stop_tick(description);
-  // The room's age by the mixer's wall clock and by a coordinator's. Either may have been wrong.
-  const auto [min_current_tick, max_current_tick] = std::minmax(
-      {first_tick + (to_unix_ms(now) - description.started_unix_ms()) * 1ms / kFrameDuration,
-       (to_unix_ms(now) - claims.clock_origin_unix_ms()) * 1ms / kFrameDuration});
+  const auto [min_current_tick, max_estimated_tick] =
+      estimate_current_ticks(description, claims, now);
+  const int64_t max_current_tick = std::max(max_estimated_tick, reached_tick.value_or(INT64_MIN));
   if (take.state() == api::TAKE_STATE_FINISHED &&
       sealed_unix_ms < to_unix_ms(now - protocol::kUploadPeriod) &&
       min_current_tick > stop_tick + protocol::kUploadPeriod / kFrameDuration) {

@@ -29,12 +29,18 @@ void apply_unsettled_captures(const pb::RoomRecord& record, api::Take& take);
 bool has_unsettled_frame(const api::Take& take, const pb::UploadClaims& claims,
                          const pb::UploadRequest& upload);
 
+/// Returns the room's age by the mixer's wall clock and by a coordinator's, the lower one first.
+/// Both may have been wrong. Requires a segment in `description`.
+std::pair<int64_t, int64_t> estimate_current_ticks(const pb::TakeDescription& description,
+                                                   const pb::UploadClaims& claims, WallTime now);
+
 /// Decides what `upload` adds to `take`. Fails with kPermissionDenied if it never can add anything,
 /// with kNotFound after the upload period, and with kConflict if it has a frame whose tick has not
 /// come yet, or if has_derived_description(). The upload period lasts at least from
-/// `sealed_unix_ms`.
+/// `sealed_unix_ms`. The room clock has passed `reached_tick`, whatever the wall clocks say.
 Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& claims,
                                const pb::UploadRequest& upload, WallTime now,
-                               int64_t sealed_unix_ms = 0);
+                               int64_t sealed_unix_ms = 0,
+                               std::optional<int64_t> reached_tick = {});
 
 }  // namespace cuckoo::coordinator
