@@ -502,6 +502,7 @@ components:
           enum: [invalid_argument, unauthenticated, permission_denied, not_found, conflict,
                  rate_limited, no_capacity, unavailable, unknown_outcome, data_loss, internal]
         message: {type: string}
+        server_unix_ms: {type: integer, format: int64, description: "The coordinator's time, in the 401 of an upload."}
     FramePage:
       type: object
       required: [frames]

@@ -21,7 +21,10 @@ The first version needed three 401s per log and launch; an independent tester sh
 is not the API's error drop anything, which made the first script pass.
 
 **The server's clock.** With a wrong device clock, the rejected upload still returned `CUCKOO_OK`. The log must now have expired by the `Date` header of the last 401 too.
-Behind a gateway that strips `Date`, such a log therefore keeps uploads unavailable. Tests: `SpoolTest.ARejectedDeclarationStaysPendingUnlessItHasExpiredByBothClocks`,
+Tests: `SpoolTest.ARejectedDeclarationStaysPendingUnlessItHasExpiredByBothClocks`,
 `CoordinatorPoolTest.KeepsTheDateOfTheLastResponse`, and the first result in `rejected_token_drops_declaration.py`.
 
-The first of those tests has the expected failure for a missing `Date`.
+**Without `Date` (fixed).** Behind a gateway that strips the header, such a log kept uploads unavailable. The 401 of an upload now has `server_unix_ms` in its body, which the client
+must receive intact anyway. `Date` still serves for earlier coordinators. Falling back on the device's clock was rejected, because it returns the false `CUCKOO_OK`.
+Tests: `UploadPermissionTest.TheRejectionOfATokenHasTheServerTimeInItsBody`, `CoordinatorPoolTest.ReadsTheServerTimeFromARejectionWithoutADateHeader`,
+`tests/repro/client/retired_token_behind_gateway_without_date.py`.

@@ -549,6 +549,17 @@ TEST_F(UploadPermissionTest, ClocksThatWereAheadDoNotBlockUploadsAfterTheirCorre
   EXPECT_THAT(upload_frames(3500, 3510), HasSubstr("409"));
 }
 
+TEST_F(UploadPermissionTest, TheRejectionOfATokenHasTheServerTimeInItsBody) {
+  http::Request request = make_upload_request(make_upload(0, 1));
+  request.headers["authorization"] = "Bearer retired";
+  const auto response =
+      world.wait_for(http_client.send_request(access.coordinator_addresses[0], request, 5s));
+  api::ErrorResponse body;
+  ASSERT_TRUE(api::parse_json(response->body, api::UnknownFields::kIgnore, body));
+  EXPECT_EQ(response->status, 401);
+  EXPECT_LT(std::abs(body.error().server_unix_ms() - to_unix_ms(app.get_wall_time())), 10'000);
+}
+
 TEST_F(UploadPermissionTest, OneMembersFloodIsLimitedAndLeavesOthersAlone) {
   const UploadingMember ben = join_room("ben");
   world.run_for(5s);

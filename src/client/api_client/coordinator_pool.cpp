@@ -6,6 +6,8 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "protocol/api/api.pb.h"
+
 namespace cuckoo::api_client {
 namespace {
 
@@ -27,6 +29,14 @@ std::optional<int64_t> parse_date_unix_ms(const std::string& text) {
   return int64_t{timegm(&date)} * 1000;
 }
 
+std::optional<int64_t> parse_server_unix_ms(const http::Response& response) {
+  api::ErrorResponse body;
+  if (response.status == 401 && api::parse_json(response.body, api::UnknownFields::kIgnore, body) &&
+      body.error().has_server_unix_ms())
+    return body.error().server_unix_ms();
+  return parse_date_unix_ms(std::string(http::get_header(response.headers, "date")));
+}
+
 }  // namespace
 
 struct CoordinatorPool::State {
@@ -36,8 +46,8 @@ struct CoordinatorPool::State {
   std::string authorization;
   size_t preferred_index = 0;
   bool is_offline = false;
-  /// Of the last response, and empty if that had none.
-  std::optional<std::string> date_header;
+  bool has_received_response = false;
+  std::optional<int64_t> server_unix_ms;
 };
 
 /// One request, sent to each coordinator at most once.
@@ -85,7 +95,10 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
   void finish_attempt(size_t origin_index, Result<http::Response> response) {
     --pending_count_;
     pool_->is_offline = !response;
-    if (response) pool_->date_header = http::get_header(response->headers, "date");
+    if (response) {
+      pool_->has_received_response = true;
+      pool_->server_unix_ms = parse_server_unix_ms(*response);
+    }
     if (response && response->status / 100 == 2) {
       const Status validity = validate_response_ ? validate_response_(*response) : Status();
       if (validity) {
@@ -167,10 +180,10 @@ Future<Result<http::Response>> CoordinatorPool::send_request(
 
 bool CoordinatorPool::is_offline() const { return state_->is_offline; }
 
-bool CoordinatorPool::has_received_response() const { return state_->date_header.has_value(); }
+bool CoordinatorPool::has_received_response() const { return state_->has_received_response; }
 
 std::optional<int64_t> CoordinatorPool::get_server_unix_ms() const {
-  return parse_date_unix_ms(state_->date_header.value_or(""));
+  return state_->server_unix_ms;
 }
 
 Status CoordinatorPool::parse_response(const http::Response& response,

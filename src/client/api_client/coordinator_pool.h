@@ -59,7 +59,7 @@ class CoordinatorPool {
   [[nodiscard]] bool is_offline() const;
   /// True once any attempt has got a response, with any status.
   [[nodiscard]] bool has_received_response() const;
-  /// The Date header of the last response, if that had a valid one.
+  /// The last response's error.server_unix_ms, or else its Date header, if that is valid.
   [[nodiscard]] std::optional<int64_t> get_server_unix_ms() const;
 
  private:

@@ -68,6 +68,13 @@ TEST_F(CoordinatorPoolTest, KeepsTheDateOfTheLastResponse) {
   EXPECT_EQ(receive_date("tomorrow"), std::nullopt);
 }
 
+TEST_F(CoordinatorPoolTest, ReadsTheServerTimeFromARejectionWithoutADateHeader) {
+  replies["a"].response =
+      api::make_error_response({ErrorCode::kUnauthenticated, "unknown token"}, 784'111'777'123);
+  EXPECT_TRUE(send_command().has_error(ErrorCode::kUnauthenticated));
+  EXPECT_EQ(pool.get_server_unix_ms(), 784'111'777'123);
+}
+
 TEST_F(CoordinatorPoolTest, HedgesLessOftenAfterThreeUnansweredAttempts) {
   const CoordinatorPool large_pool(process, *this, {"a", "b", "c", "d", "e"}, "key", 0);
   replies["d"] = {1ms, http::Response()};

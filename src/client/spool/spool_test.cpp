@@ -971,9 +971,7 @@ TEST_F(SpoolTest, ARejectedDeclarationStaysPendingUnlessItHasExpiredByBothClocks
   EXPECT_TRUE(is_pending_with(-kClockJump));
   process.jump_wall_clock(kClockJump);
   EXPECT_TRUE(is_pending_with(kClockJump));
-  // Expected failure: without a Date header, the expiry is never confirmed.
-  const bool is_pending_without_date = is_pending_with(std::nullopt);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_pending_without_date) << "LOSS-30", "LOSS-30");
+  EXPECT_TRUE(is_pending_with(std::nullopt));
   EXPECT_FALSE(is_pending_with(0s));
   EXPECT_EQ(declaration.version(), 0);
 }

@@ -150,7 +150,12 @@ Future<http::Response> ApiRouter::run_handler(Entry& entry, Result<ApiRequest> r
     if (result) result = preconditions.check_response(std::move(*result));
     if (!result && !has_api_key) result = redact_error(entry, result.error());
   }
-  http::Response response = result ? std::move(*result) : api::make_error_response(result.error());
+  // The client confirms a spool log's expiry by it, and a proxy can strip the Date header.
+  std::optional<int64_t> server_unix_ms;
+  if (entry.route.access == Access::kUploadToken && result.has_error(ErrorCode::kUnauthenticated))
+    server_unix_ms = to_unix_ms(scheduler_.get_wall_time());
+  http::Response response =
+      result ? std::move(*result) : api::make_error_response(result.error(), server_unix_ms);
   const Duration latency = scheduler_.now() - start_time;
   ++entry.status_counts[response.status];
   entry.latency_sum += latency;

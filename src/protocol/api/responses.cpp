@@ -48,13 +48,14 @@ http::Response make_negotiated_response(const http::Request& request,
   return {.headers = {{"content-type", kProtobufContentType}}, .body = body.SerializeAsString()};
 }
 
-http::Response make_error_response(const Error& error) {
+http::Response make_error_response(const Error& error, std::optional<int64_t> server_unix_ms) {
   // A code from a newer node is not found, and so maps to the last entry.
   const ErrorMapping& mapping = *std::ranges::find(kErrorMappings.begin(), kErrorMappings.end() - 1,
                                                    error.code, &ErrorMapping::code);
   ErrorResponse body;
   body.mutable_error()->set_code(std::string(mapping.name));
   body.mutable_error()->set_message(error.message);
+  if (server_unix_ms) body.mutable_error()->set_server_unix_ms(*server_unix_ms);
   http::Response response = make_json_response(body, mapping.status);
   if (mapping.retry_after_s != 0) {
     response.headers["retry-after"] = std::to_string(mapping.retry_after_s);

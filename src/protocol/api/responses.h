@@ -15,7 +15,7 @@ http::Response make_negotiated_response(const http::Request& request,
                                         const google::protobuf::Message& body);
 
 /// Sets the HTTP status for `error.code`, and Retry-After where a retry can succeed.
-http::Response make_error_response(const Error& error);
+http::Response make_error_response(const Error& error, std::optional<int64_t> server_unix_ms = {});
 
 /// The inverse of make_error_response(). A body in another form, such as a proxy's, gives
 /// kUnknownOutcome.

@@ -44,7 +44,7 @@ def launch_repeatedly(cluster, spool_directory, urls):
     return upload["result"] == "OK", figure
 
 
-def check_case(cluster):
+def check_case(cluster, get_urls=lambda rotated: rotated.client_urls):
     directories = [cluster.directory / name for name in ("control", "case")]
     stage.map_in_parallel(lambda directory: sing_and_kill(cluster, directory), directories)
     with contextlib.closing(stage.Cluster(cluster.prefix, cluster.base_port + 100)) as rotated:
@@ -52,7 +52,7 @@ def check_case(cluster):
         os.environ["CLOCK_OFFSET_S"] = str(9 * process_faults.DAY_S)
         rotated.start_nodes(False)
         control = launch_repeatedly(cluster, directories[0], cluster.client_urls)
-        case = launch_repeatedly(cluster, directories[1], rotated.client_urls)
+        case = launch_repeatedly(cluster, directories[1], get_urls(rotated))
     return stage.Verdict(case[0], f"{case[1]} (control: {control[1]})", control[0])
 
 
