@@ -27,13 +27,17 @@ class HttpControlChannel final : public session::ControlChannel {
     http::Request http_request = make_post_request("/v1/member/join", request);
     if (is_requested) http_request.headers["requested-by-primary"] = "true";
     if (requests_token_first) http_request.headers["token-first"] = "true";
-    return pool_.call_api<pb::JoinGrant>(std::move(http_request));
+    return pool_.call_api<pb::JoinGrant>(std::move(http_request),
+                                         {.confirms_unauthenticated = true});
   }
 
   Future<Result<pb::RoomEvent>> send_command(pb::Command command) override {
     http::Request request = make_post_request("/v1/member/commands", command);
     request.headers["instance-id"] = fmt::format("{:016x}", instance_id_);
-    return pool_.call_api<pb::RoomEvent>(std::move(request), {.requires_certain_rejection = true});
+    // A leave whose ticket is rejected is repeated with the upload token.
+    return pool_.call_api<pb::RoomEvent>(
+        std::move(request), {.requires_certain_rejection = true,
+                             .confirms_unauthenticated = command.kind() != pb::COMMAND_LEAVE});
   }
 
   Future<Result<pb::UploadResponse>> send_upload(std::string upload_token,

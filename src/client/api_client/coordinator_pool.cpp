@@ -108,9 +108,17 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
       response = validity.error();
     }
     Error error = response ? api::parse_error_response(*response) : response.error();
+    if (policy_.confirms_unauthenticated && error.code == ErrorCode::kUnauthenticated &&
+        !is_answered_ && !unconfirmed_error_) {
+      unconfirmed_error_ = error;
+      if (!error_) error_ = std::move(error);
+      start_attempt();
+      return report_final_error();
+    }
     if (policy_.retries_conflict && error.code == ErrorCode::kConflict)
       error.code = ErrorCode::kUnavailable;
     if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kUnknownOutcome) {
+      has_unavailable_response_ |= static_cast<bool>(response);
       may_have_effect_ |= error.code == ErrorCode::kUnknownOutcome;
       error.message = fmt::format("{}: {}", pool_->origins[origin_index], error.message);
       if (!is_answered_) {
@@ -128,7 +136,16 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
       error_ = std::move(error);
       if (!policy_.requires_certain_rejection) return report_rejection(*error_);
     }
+    report_final_error();
+  }
+
+  /// Does nothing while an attempt is pending.
+  void report_final_error() {
     if (pending_count_ != 0 || !error_) return;
+    if (unconfirmed_error_ && !is_answered_ && !has_unavailable_response_) {
+      error_ = unconfirmed_error_;
+      if (!policy_.requires_certain_rejection) return promise_.resolve(*error_);
+    }
     if (may_have_effect_) error_->code = ErrorCode::kUnknownOutcome;
     promise_.resolve(*error_);
   }
@@ -155,7 +172,10 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
   size_t pending_count_ = 0;
   bool is_answered_ = false;
   bool may_have_effect_ = false;
+  bool has_unavailable_response_ = false;
   std::optional<Error> error_;
+  /// The first kUnauthenticated. It is the result if no other coordinator responds.
+  std::optional<Error> unconfirmed_error_;
   Promise<Result<http::Response>> promise_;
 };
 

@@ -24,6 +24,8 @@ struct RetryPolicy {
   /// kUnavailable, and after another refusal that is not final, starts the next call at the next
   /// coordinator.
   bool retries_conflict = false;
+  /// Asks another coordinator after the first kUnauthenticated, which a wrong clock can cause.
+  bool confirms_unauthenticated = false;
 };
 
 /// Sends idempotent requests to interchangeable coordinators, first to the one that last answered.

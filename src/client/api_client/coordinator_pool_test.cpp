@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "client/api_client/control_channel.h"
 #include "harness/simulator/world.h"
 #include "protocol/capture.pb.h"
 #include "protocol/room.pb.h"
@@ -143,6 +144,30 @@ TEST_F(CoordinatorPoolTest, RetryLeavesACoordinatorWhoseRefusalCanBeItsOwn) {
     EXPECT_TRUE(
         world.wait_for(new_pool.send_request({}, {.retries_conflict = true})).has_error(code));
     EXPECT_TRUE(world.wait_for(new_pool.send_request({}, {.retries_conflict = true})));
+  }
+}
+
+TEST_F(CoordinatorPoolTest, OneCoordinatorAloneDoesNotRejectATicket) {
+  const ScriptedReply expired{1ms, api::make_error_response({ErrorCode::kUnauthenticated, "old"})};
+  const ScriptedReply busy{1ms, api::make_error_response({ErrorCode::kUnavailable, "no etcd"})};
+  const ScriptedReply silent{4s, Error{ErrorCode::kUnknownOutcome, "timed out"}};
+  const std::vector<std::string> origins{"a", "b", "c"};
+  for (const auto& [other_reply, expected_code] :
+       {std::pair{ScriptedReply{1ms, rejection}, ErrorCode::kConflict},
+        {busy, ErrorCode::kUnavailable},
+        {expired, ErrorCode::kUnauthenticated},
+        {{1ms, refused_connection}, ErrorCode::kUnauthenticated},
+        {silent, ErrorCode::kUnauthenticated}}) {
+    for (const std::string& rejecting_origin : origins) {
+      for (const std::string& origin : origins)
+        replies[origin] = origin == rejecting_origin ? expired : other_reply;
+      const auto create_channel = [&] {
+        return create_control_channel(process, *this, origins, "ticket");
+      };
+      EXPECT_EQ(world.wait_for(create_channel()->join_room({}), 6s).error().code, expected_code);
+      EXPECT_EQ(world.wait_for(create_channel()->send_command({}), 6s).error().code,
+                other_reply.delay == silent.delay ? ErrorCode::kUnknownOutcome : expected_code);
+    }
   }
 }
 
