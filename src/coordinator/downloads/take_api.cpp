@@ -122,10 +122,17 @@ ApiReply TakeApi::read_frames(ApiRequest request) {
   const exporting::FrameRange range{request.member_id, static_cast<uint32_t>(*segment),
                                     static_cast<uint32_t>(*first_index),
                                     static_cast<uint32_t>(*frame_count)};
-  co_await frame_reads_.acquire_permit();
-  auto page = co_await reader_.read_frames(request.take_id, range, request.revision);
-  frame_reads_.release_permit();
-  co_return make_frames_response(request, std::move(page));
+  for (bool is_known_finished = false;; is_known_finished = true) {
+    co_await frame_reads_.acquire_permit();
+    auto page = co_await reader_.read_frames(request.take_id, range, request.revision);
+    frame_reads_.release_permit();
+    if (is_known_finished || !page.has_error(ErrorCode::kNotFound))
+      co_return make_frames_response(request, std::move(page));
+    // The take can be open, or have finished since the read.
+    const Result<api::Take> take =
+        co_await reader_.get_finished_take(request.take_id, request.revision);
+    if (!take) co_return take.error();
+  }
 }
 
 ApiReply TakeApi::create_link(ApiRequest request) {

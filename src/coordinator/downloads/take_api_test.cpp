@@ -198,6 +198,15 @@ TEST_F(TakeApiTest, OpenTakeIsShownButNotReadOrDeleted) {
   EXPECT_TRUE(call_api<pb::Empty>("DELETE", get_take_path(1)).has_error(ErrorCode::kConflict));
 }
 
+TEST_F(TakeApiTest, OneSingersFramesTellAnOpenTakeFromAnUnknownOne) {
+  set_open_takes({1});
+  const std::string suffix = "/stems/1/frames?segment=1&first_frame_index=0&frame_count=5";
+  EXPECT_EQ(call_api<pb::Empty>("GET", get_take_path(1) + suffix).error().code,
+            ErrorCode::kConflict);
+  EXPECT_EQ(call_api<pb::Empty>("GET", get_take_path(2) + suffix).error().code,
+            ErrorCode::kNotFound);
+}
+
 TEST_F(TakeApiTest, SealedTakeIsFinishedOnlyOnceItsRoomRecordMarksIt) {
   finish_take(1);
   set_open_takes({1});
