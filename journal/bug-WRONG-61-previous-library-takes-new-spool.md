@@ -25,3 +25,5 @@ alone tells such a reboot from a power loss. `SpoolTest.AnEarlierLibraryShouldFi
 
 **Regression.** An independent tester found that recovery deleted the link on the caller's thread, and so blocked on a frozen disk. The disk's thread
 now does it (`marker_removal_blocks_on_hung_disk.py`).
+
+The remaining fault is in that library's binary. It accepts only a marker or a final checkpoint, and either one, if written before the kill, would also survive a power loss that lost frames.

@@ -16,3 +16,5 @@ WRONG-74 hid that, but applied only to MP4 files with one stream.
 `tests/repro/api/itunes_cover_backing_late.py`. No file from Apple's encoder was available.
 
 **Still open.** `AudioTimelineTest.AGapAfterTheFirstPacketShouldShiftNothing` is the expected failure for the lost gap.
+
+A real gap after the first packet has the same timestamps as the reorder delay that WRONG-74's copies keep there, so no rule on timestamps is right for both.

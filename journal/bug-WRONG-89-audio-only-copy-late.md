@@ -16,3 +16,5 @@ because that is how mkvmerge copies a stated delay (WRONG-86). Among 64 audio-on
 **Still open.** Four of those copies follow the start that they state: three at 10 frames a second (200 ms late), and AAC without FFmpeg's name at 60 (33 ms).
 
 The same test has an expected failure for each of the two kinds.
+
+No decoder is right for both such a copy and `mkvmerge --sync`, since they write the same file. Another threshold only moves the error between them.

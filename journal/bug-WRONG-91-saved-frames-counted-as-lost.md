@@ -14,3 +14,5 @@
 
 **Still open.** An unwritten frame that is saved after the last checkpoint, or even after the kill, still counts. Only the stores know of it, and an upload token cannot read a take.
 `SpoolTest.FramesSavedJustBeforeAKillWithoutSpaceShouldNotCountAsLost` is the expected failure.
+
+No fix is possible in the client alone: a frame in flight at the kill leaves the same files whether or not a mixer saves it. A fix needs an upload response that counts the stored frames of a range, which was not attempted.
