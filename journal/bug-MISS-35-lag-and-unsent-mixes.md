@@ -27,3 +27,5 @@ have a few milliseconds more lag.
   sends it no mix until its own claim has committed.
 - 20831658 still fails 1 of 8 runs, which was not traced.
 - A full cluster under stolen CPU conceals 3.2%: `SlowExpectedFailureTest.Miss35ConcealmentOfAFullClusterUnderStolenCpu`.
+
+The misses of lag and gaps, here and in MISS-37, have no expected-failure test.

@@ -27,3 +27,5 @@ change the placements and clocks but not the members and faults. Seeds 1867, 200
 - A member who has lost its seat waited up to 2,459 ms for a mix, most of it the backoff of its rejoin. While no coordinator answers, that backoff
   now ends at 0.5 s, which leaves 723 ms. Such a device tries four times as often, also after an outage of the whole cluster. Even 0.25 s left 378 ms.
   `SlowExpectedFailureTest.Miss9MemberWhoReturnsWithoutASeat` shows that.
+
+The drain, the election, and a failover on a lossy uplink of 400 kbit/s or less, which can take seconds, have no expected-failure test.
