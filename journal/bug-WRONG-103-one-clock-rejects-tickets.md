@@ -1,4 +1,4 @@
-# WRONG-103: one coordinator's clock rejected valid tickets (fixed)
+# WRONG-103: one coordinator's clock rejected valid tickets (fixed for joins)
 
 **Found by.** An independent tester, takes.
 
@@ -6,9 +6,13 @@
 
 **Cause.** One 401 ended a first join, and the ticket's hash chooses the first coordinator.
 
-**Fix.** After one 401, a join or command goes to the next coordinator. The 401 stands if a second coordinator confirms it, or if no other responds.
-A leave is exempt, because it falls back on the upload token, and a silent coordinator would hide the 401 that starts that.
+**Fix.** After one 401, a join goes to the next coordinator. The 401 stands if a second coordinator confirms it, or if no other responds.
 
-**Cost.** An invalid ticket takes one more request, or up to 5 s if all other coordinators are silent. Its command has an unknown outcome if the next coordinator is silent.
+**Cost.** An invalid ticket takes one more request, or up to 5 s if all other coordinators are silent.
+
+**Regressions.** An independent tester found two. A proxy's 502 counted as a coordinator that had accepted the ticket, so an expired one was never reported; now only an API error counts (`expired_ticket_never_ends_session.py`).
+Confirming commands too gave 10 of 12 an unknown outcome beside a dead coordinator, against 4 of 12, so that is undone.
+
+**Still open.** A command that fails over to the coordinator with the wrong clock gets one 401, and its retry goes to the next. `CoordinatorPoolTest.OneCoordinatorAloneShouldNotRejectACommandsTicket` is the expected failure.
 
 **Tests.** `CoordinatorPoolTest.OneCoordinatorAloneDoesNotRejectATicket`, `tests/repro/client/join_refused_by_one_coordinator_clock.py`.

@@ -34,10 +34,7 @@ class HttpControlChannel final : public session::ControlChannel {
   Future<Result<pb::RoomEvent>> send_command(pb::Command command) override {
     http::Request request = make_post_request("/v1/member/commands", command);
     request.headers["instance-id"] = fmt::format("{:016x}", instance_id_);
-    // A leave whose ticket is rejected is repeated with the upload token.
-    return pool_.call_api<pb::RoomEvent>(
-        std::move(request), {.requires_certain_rejection = true,
-                             .confirms_unauthenticated = command.kind() != pb::COMMAND_LEAVE});
+    return pool_.call_api<pb::RoomEvent>(std::move(request), {.requires_certain_rejection = true});
   }
 
   Future<Result<pb::UploadResponse>> send_upload(std::string upload_token,

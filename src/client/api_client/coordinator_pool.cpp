@@ -118,7 +118,8 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
     if (policy_.retries_conflict && error.code == ErrorCode::kConflict)
       error.code = ErrorCode::kUnavailable;
     if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kUnknownOutcome) {
-      has_unavailable_response_ |= static_cast<bool>(response);
+      // A proxy's error page is kUnknownOutcome, and says nothing about the credential.
+      has_unavailable_response_ |= response && error.code == ErrorCode::kUnavailable;
       may_have_effect_ |= error.code == ErrorCode::kUnknownOutcome;
       error.message = fmt::format("{}: {}", pool_->origins[origin_index], error.message);
       if (!is_answered_) {
