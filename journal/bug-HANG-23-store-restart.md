@@ -18,11 +18,12 @@ from the last report. The simulated runs now take up to 14.35 s, and the script 
 `Trust.RestartJustAfterAStoresDeathMakesTakesUnavailableForUnder15Seconds` fails without the fix.
 
 **A restarted leader (fixed).** That tester saw a store become absent only 23 s after its death (S11), because a restarted leader assumed just 4.5 s of earlier silence. Under a leader in a crash loop it never did.
-Reports now have each silent peer's duration of silence, and a new leader starts from the shortest (`Placement.DeadStoreBecomesAbsentWhileTheLeaderKeepsRestarting`). A restart before the dead store's lease has expired still
-costs up to 5 s, and each restart begins `lost_timeout_s` again, which writes a replica off and so must not rest on another store's word.
+Reports now have each silent peer's duration of silence, and a new leader starts from the shortest (`Placement.DeadStoreBecomesAbsentWhileTheLeaderKeepsRestarting`).
+A restart before the dead store's lease has expired still costs up to 5 s (`Placement.KnownIssueLeaderRestartWithinADeadStoresLeaseDelaysItsAbsence`). Repeating the estimate at the lease's expiry did not make that test pass, and was reverted.
+
+Each restart also began `lost_timeout_s` again. That timeout writes a replica off, so it must not rest on failed polls. The leader now records in `store_silences/` for how long it has seen an absent store's report unchanged, and its successor
+continues from there if the report is the same. That costs a read and a write a second per absent store. The time in which no leader observes still does not count, nor does the silence before a restart in the first 15 s.
+`Placement.LeaderRestartDoesNotResetTheLostTimeout` and `Trust.LeaderRestartDoesNotResetTheWaitWithoutMixers` fail without the fix.
 
 **Tests.** `Trust.KnownIssueRestartBesideADeadStoreMakesTakesUnavailable` is the expected failure, and
 `RestartWithAPeerGoneForGoodWaitsUntilItIsAbsentOrWithoutMixersUntilItIsLost` checks both limits.
-
-The expected failures for a restarted leader are `Placement.KnownIssueLeaderRestartWithinADeadStoresLeaseDelaysItsAbsence` and `KnownIssueLeaderRestartResetsTheLostTimeout` (S11),
-and `Trust.KnownIssueLeaderRestartExtendsTheWaitWithoutMixersPastFiveMinutes` (S14).

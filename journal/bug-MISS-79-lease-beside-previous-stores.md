@@ -8,4 +8,4 @@
 
 **Why it is open.** No fix was tried. Counting their refusal as a vote would let both sides of a partition count the same store, which loses frames. Upgrading the stores ends it.
 
-**Test.** `tests/repro/history/lease_beside_previous_stores.py`, which needs f00763d.
+**Tests.** The expected failure `SaveFenceTest.ExpectedFailureMiss79StoresOfThePreviousReleaseGiveNoLease`, and `tests/repro/history/lease_beside_previous_stores.py`, which needs f00763d.

@@ -52,3 +52,10 @@ An independent tester of the operator's tools found that a peer which had merely
 The directory still stays, and erasures still report that (S18, P9), if a peer is damaged or removed, because it may then hold the last copy. It also stays if the store restarts before either etcd or every
 peer has answered (`Removal.KnownIssueRestartBeforeEtcdOrEveryPeerHasAnsweredKeepsQuarantinedFiles`). The time in the directory's name would cover that, but a wrong clock could then delete a last copy.
 S18 allows the directory to stay after a restart.
+
+## A take with lost chunks
+
+The directory stays while the store holds any take with lost chunks, because it may have them (`tests/repro/operator/old_lost_chunk_keeps_damaged_directory.py`). No fix was tried: a manifest does not say whether
+its loss precedes the quarantine, and a wrong guess from the clocks would delete a last copy.
+
+A reviewer noted that nothing told the operator. `cuckoo_store_quarantined` and the alert `CuckooStoreKeepsDamagedFiles` now do (`Removal.MetricShowsQuarantinedFilesUntilTheyAreDeleted`, `tests/system/alerts_test.yml`). The bug stays open.

@@ -32,3 +32,4 @@ The take still returns, until the other replica does, if etcd loses its data bet
 no node that saw the deletion is left (`HiddenRollback.KnownIssueDeletedTakeReturnsAfterALossOfEtcdAndTheClient`).
 [LOSS-7](bug-LOSS-7-hidden-rollback.md#what-remains-and-why) proves that three stores cannot avoid that. Waiting for all three replicas would, but
 the audit check behind S22 deletes a take and erases a user while one of three stores is down.
+So no fix is possible for that run.

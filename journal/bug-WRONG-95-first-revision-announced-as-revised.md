@@ -11,6 +11,7 @@
 **Cost.** A backend that polled a hidden first revision before its mixer learned of it gets no `take_revised` for the successor. That takes all the faults of WRONG-2.
 
 **What remains.** A first revision that the stores make themselves is still announced. They cannot tell it from the successor of a hidden one that was announced, for which S7 requires the event.
+**No fix is possible:** in the two runs of [LOSS-7's proof](bug-LOSS-7-hidden-rollback.md#what-remains-and-why), with an announced seal as the hidden write, every running node has the same state and must send the same events.
 
 **Tests.** `EtcdLoss.MixersFirstRevisionAtTheFloorIsNotAnnouncedAsRevised` fails without the fix. `KnownIssueRecoveredFirstRevisionAtTheFloorIsAnnouncedAsRevised` is the expected failure;
 `tests/repro/known/first_revision_announced_as_revised.py`.

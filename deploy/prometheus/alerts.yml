@@ -182,6 +182,14 @@ groups:
           summary: This store found data with a wrong checksum.
           runbook: docs/runbooks/store-disk-damaged.md
 
+      - alert: CuckooStoreKeepsDamagedFiles
+        expr: cuckoo_store_quarantined == 1
+        for: 20m
+        labels: { severity: ticket, promise: "saved_durable, exactly_once" }
+        annotations:
+          summary: This store keeps a damaged-* directory, so every user erasure is incomplete.
+          runbook: docs/runbooks/store-disk-damaged.md
+
       - alert: CuckooStoreDiskLow
         expr: cuckoo_store_free_bytes < 0.2 * cuckoo_store_capacity_bytes
         for: 5m

@@ -585,5 +585,19 @@ TEST_F(SaveFenceTest, SavingResumesWhenTheStandbysOrEtcdReturn) {
   }
 }
 
+TEST_F(SaveFenceTest, ExpectedFailureMiss79StoresOfThePreviousReleaseGiveNoLease) {
+  // They save frames, but answer no request for a room's sequence.
+  const HostSet mixer_ids = {"mixer-0", "mixer-1", "mixer-2"};
+  for (FakeStore& store : cluster.stores) store.unreachable_hosts = mixer_ids;
+  cluster.run_for(7s);
+  expect_saving();
+  network.add_partition(mixer_ids, etcd_hosts);
+  cluster.run_for(7s);
+  EXPECT_NONFATAL_FAILURE(expect_saving(), "get_unsaved_frame_count");
+  for (FakeStore& store : cluster.stores) store.unreachable_hosts.clear();
+  cluster.run_for(8s);
+  expect_saving();
+}
+
 }  // namespace
 }  // namespace cuckoo::test

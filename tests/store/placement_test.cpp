@@ -252,16 +252,27 @@ TEST(Placement, KnownIssueLeaderRestartWithinADeadStoresLeaseDelaysItsAbsence) {
   EXPECT_FALSE(is_present(cluster.get_map()->stores(2)));
 }
 
-TEST(Placement, KnownIssueLeaderRestartResetsTheLostTimeout) {
+TEST(Placement, LeaderRestartDoesNotResetTheLostTimeout) {
   StoreCluster cluster;
   const auto is_lost = [&] { return cluster.get_store_state(2) == pb::STORE_STATE_LOST; };
   cluster.kill_store(2);
   cluster.run_for(60s);
   cluster.start_store(0);
-  cluster.run_for(cluster.options.lost_timeout - 30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_lost()) << "HANG-23", "HANG-23");
-  cluster.run_for(40s);
+  cluster.run_for(cluster.options.lost_timeout - 62s);
+  EXPECT_FALSE(is_lost());
+  cluster.run_for(8s);
   EXPECT_TRUE(is_lost());
+}
+
+TEST(Placement, SilenceOfAnEarlierOutageDoesNotCountTowardsTheLostTimeout) {
+  StoreCluster cluster;
+  for (int outage_count = 0; outage_count < 2; ++outage_count) {
+    cluster.kill_store(2);
+    cluster.run_for(cluster.options.lost_timeout - 10s);
+    EXPECT_EQ(cluster.get_store_state(2), pb::STORE_STATE_ABSENT);
+    cluster.start_store(2);
+    cluster.run_for(10s);
+  }
 }
 
 TEST(Placement, KnownIssueNoGroupMovesAfterALossOfEtcdAndTwoStoresOfOneGroup) {
@@ -301,6 +312,24 @@ TEST(Placement, IntactStoresHandTheirTakesToAMapThatEmptyOnesCreated) {
   for (size_t index = 0; index < 3; ++index) cluster.start_store(index);
   ASSERT_TRUE(cluster.wait_until_settled());
   EXPECT_TRUE(cluster.verify_takes(take_ids));
+}
+
+TEST(Placement, KnownIssueErasureUnderAMapThatEmptyStoresCreatedIsVoid) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.record_takes(1)[0];
+  kill_all_stores(cluster);
+  const auto partition_id = cut_callers_from_etcd(cluster);
+  cluster.simulation.etcd.lose_all_data();
+  for (const char* rack : {"rack-3", "rack-4", "rack-5"}) cluster.add_store(rack);
+  cluster.run_for(10s);
+  cluster.simulation.network.heal_partition(partition_id);
+  cluster.run_for(10s);
+  ASSERT_TRUE(cluster.wait_for(cluster.get_client().erase_user("user-1")));
+  for (size_t index = 0; index < 3; ++index) cluster.start_store(index);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  const auto frames = cluster.read_take(take_id);
+  ASSERT_TRUE(frames);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(frames->size(), 20) << "WRONG-6", "WRONG-6");
 }
 
 /// Leaves etcd empty, and three new stores as the only nodes that have reached it.
@@ -568,6 +597,22 @@ TEST(Placement, NewDiskEndsADrainButARestartDoesNot) {
   cluster.start_store(3);
   ASSERT_TRUE(cluster.wait_until_settled());
   EXPECT_EQ(get_group_count(cluster, 3), 192);
+}
+
+TEST(Placement, DrainOutlastsTheRemovalOfItsStoreUnlessTheDiskIsNew) {
+  StoreCluster cluster(4);
+  ASSERT_TRUE(start_drain(cluster, 3));
+  ASSERT_TRUE(cluster.wait_until_settled());
+  for (const bool is_disk_new : {false, false, true}) {
+    cluster.kill_store(3);
+    cluster.run_for(25s);
+    ASSERT_FALSE(find_store(*cluster.get_map(), "store-3"));
+    if (is_disk_new) cluster.stores[3].disk.wipe_contents();
+    cluster.start_store(3);
+    cluster.run_for(1min);
+    EXPECT_EQ(cluster.get_store_state(3),
+              is_disk_new ? pb::STORE_STATE_ACTIVE : pb::STORE_STATE_DRAINED);
+  }
 }
 
 TEST(Placement, DeadLeaderIsAbsentAfterTheAbsentTimeout) {

@@ -270,6 +270,22 @@ TEST(Removal, RestartBesideAnUncheckedPeerKeepsQuarantinedFilesOnlyIfThatPeerWas
   }
 }
 
+TEST(Removal, MetricShowsQuarantinedFilesUntilTheyAreDeleted) {
+  StoreCluster cluster;
+  cluster.record_takes(1);
+  cluster.run_for(10s);
+  cluster.stores[0].disk.quarantine_contents();
+  for (const auto& [duration, expected_value] : {std::pair(2s, 1), {30s, 0}}) {
+    cluster.run_for(duration);
+    Metrics metrics;
+    cluster.stores[0].service->collect_metrics(metrics);
+    const auto metric =
+        std::ranges::find(metrics, std::string("cuckoo_store_quarantined"), &Metric::name);
+    ASSERT_NE(metric, metrics.end());
+    EXPECT_EQ(metric->value, expected_value);
+  }
+}
+
 TEST(Removal, KnownIssueRestartBeforeEtcdOrEveryPeerHasAnsweredKeepsQuarantinedFiles) {
   const bool has_files = keeps_quarantine_after_early_restart(false, false);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_files) << "SEC-12", "SEC-12");

@@ -367,6 +367,30 @@ TEST(Trust, RebuiltStoreIsDamagedByTheMarkOfItsReplacement) {
   EXPECT_FALSE(cluster.stores[2].service->is_ready());
 }
 
+TEST(Trust, StoreOnTheBackupOfARebuiltPeerIsDamaged) {
+  StoreCluster cluster;
+  cluster.kill_store(2);
+  cluster.run_for(20s);
+  cluster.stores[2].disk.wipe_contents();
+  cluster.start_store(2);
+  cluster.run_for(20s);
+  const auto peer_image = cluster.stores[2].disk.copy_image();
+  cluster.kill_store(2);
+  const TakeId take_id = cluster.record_takes(1)[0];
+  // Until its key is deleted, etcd has the seal.
+  cluster.run_for(2s);
+  for (const size_t index : {0, 1}) cluster.kill_store(index);
+  // Outlasts the calls to store 2.
+  cluster.run_for(11s);
+  cluster.stores[1].disk.restore_image(peer_image);
+  for (const size_t index : {1, 2}) cluster.start_store(index);
+  cluster.run_for(6min);
+  EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kUnavailable));
+  cluster.start_store(0);
+  EXPECT_TRUE(cluster.wait_until_settled());
+  EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
 TEST(Trust, DiskFromBeforeTheStoreJoinedTheMapIsDamaged) {
   StoreCluster cluster(2);
   const auto old_image = cluster.stores[0].disk.copy_image();
@@ -471,7 +495,7 @@ TEST(Trust, KnownIssueRestartBesideADeadStoreMakesTakesUnavailable) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable) << "HANG-23", "HANG-23");
 }
 
-TEST(Trust, KnownIssueLeaderRestartExtendsTheWaitWithoutMixersPastFiveMinutes) {
+TEST(Trust, LeaderRestartDoesNotResetTheWaitWithoutMixers) {
   StoreCluster cluster;
   const TakeId take_id = cluster.record_takes(1)[0];
   cluster.kill_store(2);
@@ -480,9 +504,6 @@ TEST(Trust, KnownIssueLeaderRestartExtendsTheWaitWithoutMixersPastFiveMinutes) {
     cluster.start_store(0);
     cluster.run_for(duration);
   }
-  const bool is_readable = static_cast<bool>(cluster.read_take(take_id));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable) << "HANG-23", "HANG-23");
-  cluster.run_for(40s);
   EXPECT_TRUE(cluster.verify_take(take_id));
 }
 

@@ -38,6 +38,7 @@ tests:
       - { series: 'cuckoo_store_trust', values: 2x180 1x180 }
       - { series: 'cuckoo_store_incomplete_takes', values: 0x361 }
       - { series: 'cuckoo_store_corrupt_blobs_total', values: 0x180 1x180 }
+      - { series: 'cuckoo_store_quarantined', values: 1x60 0x119 1x180 }
       - { series: 'cuckoo_store_capacity_bytes', values: 1000x361 }
       - { series: 'cuckoo_store_free_bytes', values: 210x180 190x180 }
     promql_expr_test:
@@ -69,3 +70,4 @@ tests:
           - { labels: '{alertname="CuckooStoreNotCaughtUp"}', value: 1 }
           - { labels: '{alertname="CuckooStoreCorrupt"}', value: 1 }
           - { labels: '{alertname="CuckooStoreDiskLow"}', value: 1 }
+          - { labels: '{alertname="CuckooStoreKeepsDamagedFiles"}', value: 1 }

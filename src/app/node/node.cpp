@@ -10,6 +10,7 @@
 #include "app/config/addresses.h"
 #include "app/config/etcd_connection.h"
 #include "app/config/secret_file.h"
+#include "app/node/cluster_marker.h"
 #include "app/node/logging.h"
 #include "app/node/monitoring.h"
 #include "app/node/service.h"
@@ -91,6 +92,12 @@ Status run_service(const ServiceContext& context, const platform::TlsTransport& 
   Service& service = **created;
   platform::EventLoop& loop = context.platform.get_loop();
   bool is_draining = false;
+  if (context.config.role != config::Role::kStore) {
+    const uint64_t cluster_id = derive_cluster_id(context.cluster_secrets.front());
+    write_cluster_marker_when_map_exists(
+        context.environment,
+        get_cluster_marker_path(cluster_id, context.config.cluster_secret_file));
+  }
 
   const auto collect_metrics = [&](Metrics& metrics) {
     metrics.push_back({"cuckoo_etcd_connected", "1 if the node renewed its lease recently.",
@@ -146,8 +153,10 @@ Status run_node(const NodeConfig& config, Platform& platform) {
   platform::TlsTransport transport(loop, platform.create_connector(), *secrets);
   const Result<SocketAddress> bound_address = transport.listen(*listen_address);
   if (!bound_address) return bound_address.error();
-  const Result<pb::NodeRecord> record = describe_node(config, *bound_address);
+  Result<pb::NodeRecord> record = describe_node(config, *bound_address);
   if (!record) return record.error();
+  record->set_is_cluster_initialized(config.role != config::Role::kStore &&
+                                     has_cluster_marker(*secrets, config.cluster_secret_file));
   if (Status status = configure_logging(config.log_format, record->id()); !status) return status;
 
   SecureRandom random;

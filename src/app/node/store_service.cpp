@@ -1,7 +1,5 @@
 #include <malloc.h>
 
-#include <boost/endian/conversion.hpp>
-
 #include "app/node/cluster_marker.h"
 #include "app/node/service.h"
 #include "base/log.h"
@@ -45,12 +43,6 @@ Detached delete_file_when_ready(Scheduler& scheduler, const store::StoreNode& st
     log_error("{} must be deleted before the next start: {}", path.string(), error.message());
 }
 
-/// Not random, so that a map which is created anew after a loss of etcd accepts the old disks.
-uint64_t derive_cluster_id(const protocol::Key& secret) {
-  const protocol::Key digest = protocol::compute_hmac(secret, "cluster id");
-  return boost::endian::load_big_u64(digest.data()) | 1;
-}
-
 class StoreService final : public Service {
  public:
   Status start(const ServiceContext& context) {
@@ -77,17 +69,13 @@ class StoreService final : public Service {
     const auto accept_file = std::filesystem::path(config.data_dir) / "accept-data-loss";
     options.accepts_data_loss = std::filesystem::exists(accept_file, error);
     if (error) return config::make_setting_error("data_dir", error.message());
-    const auto marker_path = get_cluster_marker_path(options.cluster_id, config.data_dir);
-    const bool needs_marker =
-        !options.is_cluster_initialized && !std::filesystem::exists(marker_path, error);
-    for (const uint64_t cluster_id : options.secret_cluster_ids) {
-      options.is_cluster_initialized |=
-          std::filesystem::exists(get_cluster_marker_path(cluster_id, config.data_dir), error);
-    }
+    options.is_cluster_initialized |= has_cluster_marker(context.cluster_secrets, config.data_dir);
     store_node_ =
         store::create_store_node(context.environment, context.directory, *chunk_store_, options);
-    if (needs_marker)
-      write_cluster_marker_when_ready(context.environment.scheduler, *store_node_, marker_path);
+    if (!config.is_cluster_initialized) {
+      write_cluster_marker_when_ready(context.environment.scheduler, *store_node_,
+                                      get_cluster_marker_path(options.cluster_id, config.data_dir));
+    }
     if (options.accepts_data_loss)
       delete_file_when_ready(context.environment.scheduler, *store_node_, accept_file);
     return {};

@@ -18,6 +18,8 @@ namespace cuckoo::store {
 inline const std::string kPlacementKey = cluster::kKeyPrefix + "store_placement";
 /// pb::StoreReport by node id.
 inline const std::string kStoreReportPrefix = cluster::kKeyPrefix + "store_reports/";
+/// pb::StoreSilence by node id.
+inline const std::string kStoreSilencePrefix = cluster::kKeyPrefix + "store_silences/";
 /// By take id, while the take is being sealed: a seal id, then the winning pb::TakeState.
 inline const std::string kSealPrefix = cluster::kKeyPrefix + "seals/";
 

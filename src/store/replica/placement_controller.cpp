@@ -87,6 +87,21 @@ bool can_confirm(const pb::PlacementMap& map, const PlacementSnapshot& snapshot,
   });
 }
 
+/// True if a running node knows that a map has existed. Mixers and coordinators do not count if
+/// every running store accepts a loss of data.
+bool is_cluster_initialized(const PlacementSnapshot& snapshot,
+                            const cluster::NodeDirectory& directory) {
+  bool is_loss_accepted = true;
+  for (const auto& [node_id, report] : snapshot.reports) {
+    if (directory.find_node(node_id) == nullptr) continue;
+    if (report.is_cluster_initialized()) return true;
+    is_loss_accepted &= report.accepts_data_loss();
+  }
+  return !is_loss_accepted && std::ranges::any_of(directory.get_nodes(), [](const auto& entry) {
+    return entry.second.is_cluster_initialized();
+  });
+}
+
 void log_presence_changes(const pb::PlacementMap& previous_map, const pb::PlacementMap& map) {
   for (int index = 0; index < previous_map.stores_size(); ++index) {
     const pb::PlacedStore& store = map.stores(index);
@@ -153,14 +168,11 @@ Detached PlacementController::control_placement() {
                                 std::ranges::all_of(snapshot->reports, [](const auto& entry) {
                                   return entry.second.map_version() == 0;
                                 });
-    const bool is_initialized = std::ranges::any_of(snapshot->reports, [&](const auto& entry) {
-      return entry.second.is_cluster_initialized() && directory_.find_node(entry.first) != nullptr;
-    });
-    if (has_map || (can_create_map && !is_initialized)) {
+    if (has_map || (can_create_map && !is_cluster_initialized(*snapshot, directory_))) {
       co_await update_map(*snapshot);
     } else if (can_create_map && !std::exchange(has_logged_refusal, true)) {
       log_error(
-          "a store has run in this cluster before or is_cluster_initialized is set, but neither "
+          "a node has run in this cluster before or is_cluster_initialized is set, but neither "
           "etcd nor a running node has the placement map. Start a store with its data_dir intact "
           "(docs/runbooks/etcd-lost.md)");
     }
@@ -225,6 +237,29 @@ bool PlacementController::observe_reports(const PlacementSnapshot& snapshot) {
   return observations_.size() != initial_count;
 }
 
+Detached PlacementController::synchronize_silence(std::string node_id, pb::StoreReport report) {
+  const std::string key = kStoreSilencePrefix + node_id;
+  const Time observation_time = last_observation_time_;
+  const auto entry = co_await environment_.key_value_store.get(key);
+  const auto known = observations_.find(node_id);
+  if (!entry || known == observations_.end() || observation_time != last_observation_time_)
+    co_return;
+  Time& report_time = known->second.report_time;
+  pb::StoreSilence silence;
+  if (silence.ParseFromString(entry->value) && silence.incarnation() == report.incarnation() &&
+      silence.generation() == report.generation()) {
+    const Duration duration = std::chrono::milliseconds(silence.duration_ms());
+    report_time = std::min(report_time, observation_time - duration);
+    if (duration >= options_.lost_timeout) co_return;
+  }
+  silence.set_incarnation(report.incarnation());
+  silence.set_generation(report.generation());
+  silence.set_duration_ms((observation_time - report_time) / 1ms);
+  const cluster::Transaction update{.conditions = {{key, entry->revision}},
+                                    .puts = {{key, silence.SerializeAsString()}}};
+  std::ignore = co_await environment_.key_value_store.commit(update);
+}
+
 void PlacementController::discount_common_stall() {
   const Time now = environment_.scheduler.now();
   std::vector<Observation*> stalled;
@@ -247,6 +282,11 @@ void PlacementController::apply_reports(pb::PlacementMap& map, const PlacementSn
     if (!index) {
       store.set_first_incarnation(report.incarnation());
       store.set_first_map_version(map.version());
+      for (const pb::PlacedStore& removed : map.removed_draining_stores()) {
+        if (removed.node_id() != node_id) continue;
+        store.set_is_draining(true);
+        store.set_drained_disk_id(removed.drained_disk_id());
+      }
     }
     // A store that still has groups stays a voter, or none would be left if all changed address.
     if (snapshot.map && store.address() != report.store().address() &&
@@ -317,6 +357,12 @@ Future<> PlacementController::update_map(PlacementSnapshot snapshot) {
   const std::string unchanged_bytes = map.SerializeAsString();
   apply_reports(map, snapshot);
   update_stores(map);
+  for (const pb::PlacedStore& store : map.stores()) {
+    const auto report = snapshot.reports.find(store.node_id());
+    if (store.presence() != pb::PRESENCE_ABSENT) continue;
+    synchronize_silence(store.node_id(),
+                        report == snapshot.reports.end() ? pb::StoreReport() : report->second);
+  }
   if (!map.is_unconfirmed()) {
     unconfirmed_time_.reset();
   } else if (!unconfirmed_time_) {
@@ -345,8 +391,11 @@ Future<> PlacementController::update_map(PlacementSnapshot snapshot) {
   const std::vector<std::string> removed_ids = remove_retired_stores(map);
   cluster::Transaction update = make_map_update(map, snapshot.map_revision);
   if (update.puts.front().value == unchanged_bytes) co_return {};
+  // Separate, because etcd allows a transaction 128 operations.
+  cluster::Transaction silence_cleanup;
   for (const std::string& node_id : removed_ids) {
     update.deletes.push_back(kStoreReportPrefix + node_id);
+    silence_cleanup.deletes.push_back(kStoreSilencePrefix + node_id);
     const auto report = snapshot.reports.find(node_id);
     if (report != snapshot.reports.end() && report->second.has_quarantined_files()) {
       update.puts.push_back({cluster::kDamagedStorePrefix + node_id});
@@ -356,7 +405,9 @@ Future<> PlacementController::update_map(PlacementSnapshot snapshot) {
     observations_.erase(node_id);
   }
   // After a failure, the next round starts from whatever etcd then holds.
-  std::ignore = co_await environment_.key_value_store.commit(update);
+  const auto revision = co_await environment_.key_value_store.commit(update);
+  if (revision && !removed_ids.empty())
+    std::ignore = co_await environment_.key_value_store.commit(silence_cleanup);
   co_return {};
 }
 

@@ -35,6 +35,9 @@ class PlacementController {
                                           const PlacementSnapshot& snapshot) const;
   /// Returns true if a store was seen for the first time.
   bool observe_reports(const PlacementSnapshot& snapshot);
+  /// Continues the silence that an earlier leader has recorded in etcd for `report`, which is from
+  /// the last observation, and records it for the next leader.
+  Detached synchronize_silence(std::string node_id, pb::StoreReport report);
   /// While most disks are stalled, restarts the absence timeout of each store that is still
   /// registered. Moving groups between equally slow disks only delays their backlog.
   void discount_common_stall();

@@ -125,6 +125,19 @@ class Planner {
   std::vector<StoreCondition> conditions_;
 };
 
+/// Replaces the entry of `store` in map.removed_draining_stores().
+void record_removal(pb::PlacementMap& map, const pb::PlacedStore& store) {
+  constexpr int kMaxEntryCount = 256;
+  auto& entries = *map.mutable_removed_draining_stores();
+  const auto previous = std::ranges::find(entries, store.node_id(), &pb::PlacedStore::node_id);
+  if (previous != entries.end()) entries.erase(previous);
+  if (!store.is_draining() || store.drained_disk_id() == 0) return;
+  if (entries.size() == kMaxEntryCount) entries.erase(entries.begin());
+  pb::PlacedStore& entry = *entries.Add();
+  entry.set_node_id(store.node_id());
+  entry.set_drained_disk_id(store.drained_disk_id());
+}
+
 }  // namespace
 
 void assign_groups(pb::PlacementMap& map) {
@@ -156,6 +169,7 @@ std::vector<std::string> remove_retired_stores(pb::PlacementMap& map) {
         store.presence() >= (store.is_draining() ? pb::PRESENCE_ABSENT : pb::PRESENCE_LOST);
     if (!is_retired || std::any_of(map.groups().begin(), map.groups().end(), has_store)) continue;
     node_ids.push_back(store.node_id());
+    record_removal(map, store);
     map.mutable_stores()->DeleteSubrange(index, 1);
     for (pb::PlacementGroup& group : *map.mutable_groups()) {
       for (StoreIndex& other : *group.mutable_store_indexes()) other -= other > index ? 1 : 0;

@@ -207,6 +207,7 @@ void Replica::mark_verified() {
   raise_rebuild_version();
   set_trust(pb::TRUST_VERIFIED);
   identity_->set_accepts_data_loss(false);
+  identity_->set_node_id(node_id);
   verified_groups_ = {};
   write_marks_ = {.stored = std::move(write_marks_.stored)};
 }
@@ -257,20 +258,21 @@ void Replica::restart_comparison(const pb::WriteMark& mark) {
 
 void Replica::assess_disk() {
   if (!is_metadata_current_ || trust_ == pb::TRUST_VERIFIED) return;
+  // Another store's rebuild makes up for none of this store's writes.
+  const uint64_t rebuild_version = identity_->node_id() == node_id ? get_rebuild_version() : 0;
   if (accepts_data_loss_) {
     identity_->set_accepts_data_loss(true);
     set_trust(pb::TRUST_UNCHECKED);
   } else if (identity_->is_damaged()) {
     set_trust(identity_->is_empty() ? pb::TRUST_EMPTY : pb::TRUST_DAMAGED);
-  } else if (write_marks_.is_rolled_back(get_rebuild_version()) ||
-             get_disk_state().has_lost_writes) {
+  } else if (write_marks_.is_rolled_back(rebuild_version) || get_disk_state().has_lost_writes) {
     log_warning("store {} has lost synced writes: its disk is another one or older", node_id);
     set_trust(pb::TRUST_DAMAGED);
     forget_comparisons();
     apply_map();
     persist_metadata();
   } else {
-    set_trust(write_marks_.has_acknowledged_mark(get_rebuild_version()) && !accepts_data_loss()
+    set_trust(write_marks_.has_acknowledged_mark(rebuild_version) && !accepts_data_loss()
                   ? pb::TRUST_PRESUMED
                   : pb::TRUST_UNCHECKED);
   }
@@ -376,6 +378,7 @@ Future<Status> Replica::load_metadata() {
   }
   last_damaged_time_ =
       environment.scheduler.now() - std::chrono::milliseconds(identity_->intact_duration_ms());
+  if (identity_->node_id().empty()) identity_->set_node_id(node_id);
   if (accepts_data_loss_) log_warning("store {} accepts the loss of what its disk lacks", node_id);
   assess_disk();
   apply_map();

@@ -40,6 +40,7 @@ Reporter::Reporter(Replica& replica, const Repairer& repairer, const Synchronize
   report_.set_node_incarnation(self.incarnation());
   report_.set_is_cluster_initialized(replica.options.is_cluster_initialized &&
                                      !replica.options.accepts_data_loss);
+  report_.set_accepts_data_loss(replica.options.accepts_data_loss);
   replica.request_gate.set_check([this] { return check_for_replacement(); });
   report_periodically();
 }

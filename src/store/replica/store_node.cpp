@@ -49,6 +49,8 @@ class ReplicatedStoreNode final : public StoreNode {
                report.incomplete_take_count());
     add_metric("trust", "-2: empty disk, -1: rolled back, 0 or 1: restarted, 2: caught up.",
                report.trust());
+    add_metric("quarantined", "1 while a damaged-* directory keeps user erasures incomplete.",
+               replica_.get_disk_state().has_quarantined_files);
     add_metric("groups", "Placement groups that write to this store.",
                replica_.get_current_groups().count());
     add_metric("slow", "1 while syncs take longer than 400 ms.", replica_.is_slow());

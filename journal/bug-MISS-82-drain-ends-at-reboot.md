@@ -1,0 +1,13 @@
+# MISS-82: a drained store that was down for over 15 s got groups again
+
+**Found by.** An independent tester, operator's tools.
+
+**Symptom.** A drained store's machine rebooted for 25 s. The store came back `up` with 192 groups, on the disk that the operator had drained as failing (O7).
+
+**Cause.** An absent draining store without groups is removed from the placement map, and only its entry had the drain.
+
+**Fix.** The map keeps the node and disk ids of the last 256 such stores. One that returns is draining again, and another disk ends that as before.
+
+**Cost.** About 25 bytes of the map per removed store. Stopping a drained store for 15 s no longer returns it to service; emptying its `data_dir` does. A leader of f00763d ignores the list.
+
+**Tests.** `Placement.DrainOutlastsTheRemovalOfItsStoreUnlessTheDiskIsNew` and `tests/repro/operator/drain_ends_at_reboot.py` fail without the fix.
