@@ -60,7 +60,7 @@ See `CopiedEventsOutlastASourceThatIsDownAtTheStartOrTheEndOfTheCut` and `tests/
 **What remains.** If the two are cut from the third as well, its events are gone with it, as in any loss of all three indexers.
 `EventFeedTest.CursorShouldSurviveIfTheOnlyConnectedIndexerRestartsAfterCompacting` is the expected failure.
 
-No fix is possible at a bounded cost: that indexer cannot tell the others from dead ones, so it would have to stop compacting whenever two coordinators are down.
+That indexer cannot tell the others from dead ones, so it would have to stop compacting whenever two coordinators are down.
 
 ## An indexer that starts as the cut begins
 
@@ -74,6 +74,7 @@ No fix is possible at a bounded cost: that indexer cannot tell the others from d
 
 ## A cut of over an hour
 
-No fix is possible without a limit, because etcd's quota is one.
+etcd's quota limits its history. An independent review noted that C16 needs only the last 500,000 events, which a disk, or keys that outlive compaction, could hold.
+That would cover both remaining cases, and was not attempted.
 
 **Rejected.** etcd's retention by revision count. Each store writes once a second, so it would only move the limit, and a returning watch would make etcd read that history while writes wait.

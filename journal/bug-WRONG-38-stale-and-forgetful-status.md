@@ -18,5 +18,5 @@ the roster and the totals back to a new etcd. A store of the placement map is li
 
 **What remains.** If etcd and all coordinators are lost together, so are the totals and the dead mixers and
 coordinators.
-No fix is possible without a disk for these roles: nothing else has them.
+Nothing else has them. An independent review noted that the stores or mixers, which survive this fault, could be sent the totals and the roster. That was not attempted.
 `StatusTest.KnownIssueTakeoverCountIsLostWithEtcdAndAllCoordinators` is the expected failure.

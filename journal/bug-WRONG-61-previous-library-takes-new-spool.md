@@ -27,3 +27,4 @@ alone tells such a reboot from a power loss. `SpoolTest.AnEarlierLibraryShouldFi
 now does it (`marker_removal_blocks_on_hung_disk.py`).
 
 The remaining fault is in that library's binary. It accepts only a marker or a final checkpoint, and either one, if written before the kill, would also survive a power loss that lost frames.
+An independent review found that this holds only for the reboot. For a slow disk, linking the files in `/dev/shm` too was not attempted.

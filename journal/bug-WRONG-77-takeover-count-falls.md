@@ -20,5 +20,6 @@ but the peers know this coordinator's. A file on each coordinator would give a r
 **Tests.** `StatusTest.FirstStatusAfterARestartHasTheTakeoverCount`, and the script.
 
 **What remains.** If all indexers restart without etcd, or none reaches the coordinator, no running process can tell it the count.
-No fix is possible for that: a file would lack the takeovers that another coordinator has reported since, the field is required, and O9 requires an answer.
+No fix is possible for a coordinator that missed a takeover and is cut from every node: the field is required, and O9 requires an answer.
+An independent review noted that a file per coordinator, or a count that mixers or stores send back, would cover the other cases. That was not attempted.
 `StatusTest.KnownIssueTakeoverCountFallsAfterARestartWithoutEtcd` is the expected failure.
