@@ -25,7 +25,8 @@ the take for that much longer. Takes sealed by earlier versions have only the mi
 
 ## Tests
 
-`Removal.WrongClockOfTheMixerAndTheSealingStoreDoesNotShortenTheRetention`.
+`Removal.WrongClockOfTheMixerAndTheSealingStoreDoesNotShortenTheRetention`. It sets the wrong start time itself, and
+fails without the fix. In the scripts, peers can outvote the wrong mixer ([WRONG-101](bug-WRONG-101-wrong-clock-moves-swept-room.md)).
 
 ## Rejected options and limits
 

@@ -9,8 +9,10 @@ namespace cuckoo::test {
 namespace {
 
 /// Creates a room on mixer 0, replaces all mixers, and recovers the room on mixer `mixer_count`.
-/// Returns the absolute error of the room's clock, in milliseconds.
-int64_t measure_clock_error_ms(size_t mixer_count, size_t wrong_index, Duration wall_clock_error) {
+/// `prepare_creation` runs just before the creation. Returns the absolute error of the room's
+/// clock, in milliseconds.
+int64_t measure_clock_error_ms(size_t mixer_count, size_t wrong_index, Duration wall_clock_error,
+                               const std::function<void(MixerCluster&)>& prepare_creation = {}) {
   constexpr RoomId kRoomId = 1;
   MixerCluster cluster(0);
   simulator::Node& backend = cluster.get_backend();
@@ -30,6 +32,7 @@ int64_t measure_clock_error_ms(size_t mixer_count, size_t wrong_index, Duration 
         cluster.mixers[index].node.process.get_host(), request, 1s)));
   };
   replace_mixers();
+  if (prepare_creation) prepare_creation(cluster);
   const Time clock_origin = backend.process.now() - mixer::kInitialRoomTime;
   pb::CreateRoomRequest creation;
   creation.mutable_settings()->set_seat_count(2);
@@ -52,6 +55,17 @@ TEST(WallClockTest, OneMixersWrongClockDoesNotMoveARecoveredRoom) {
             << mixer_count << " mixers, wrong_index " << wrong_index;
       }
     }
+  }
+}
+
+TEST(WallClockTest, PeerReadingsFromBeforeAClockStepDoNotDateARoom) {
+  for (const Duration step : {1h, -1h}) {
+    const auto correct_all_clocks = [step](MixerCluster& cluster) {
+      for (MixerHost& host : cluster.mixers) host.node.process.jump_wall_clock(-step);
+      cluster.run_for(10s);
+      for (MixerHost& host : cluster.mixers) host.node.process.jump_wall_clock(step);
+    };
+    EXPECT_LT(measure_clock_error_ms(3, 0, 0s, correct_all_clocks), 200);
   }
 }
 

@@ -145,6 +145,7 @@ Detached PeerSet::poll_peer(pb::NodeRecord node) {
   peer->second.lacks_save_lease = !status->uses_save_lease();
   peer->second.request_time = request_time;
   peer->second.reply_time = environment_.scheduler.now();
+  peer->second.reply_wall_time = environment_.scheduler.get_wall_time();
   peer->second.status = std::move(*status);
 }
 
@@ -154,8 +155,11 @@ WallTime PeerSet::estimate_wall_time(int64_t coordinator_unix_ms) const {
   std::vector times = {own_time};
   for (const auto& [node_id, peer] : peers_) {
     if (!peer.status || peer.status->wall_time_unix_ms() == 0) continue;
-    const WallTime peer_time =
-        WallTime(peer.status->wall_time_unix_ms() * 1ms) + (now - peer.reply_time);
+    const Duration reply_age = now - peer.reply_time;
+    // If this mixer's wall clock has stepped since the reply, so may the peer's.
+    if (std::chrono::abs(peer.reply_wall_time + reply_age - own_time) > kWallClockTolerance)
+      continue;
+    const WallTime peer_time = WallTime(peer.status->wall_time_unix_ms() * 1ms) + reply_age;
     const Duration tolerance = kWallClockTolerance + (peer.reply_time - peer.request_time);
     times.push_back(std::chrono::abs(peer_time - own_time) > tolerance ? peer_time : own_time);
   }

@@ -25,6 +25,8 @@ class PeerSet {
     /// `status` was written between these times.
     Time request_time;
     Time reply_time;
+    /// This mixer's wall time at `reply_time`.
+    WallTime reply_wall_time;
   };
 
   /// `seat_limit` is the sum over all mix threads.

@@ -34,12 +34,15 @@ def restart_with_wrong_clock(testbed, name, clock_error_s):
 
 
 def create_room(testbed, is_on_first_mixer):
+    other_room_ids = []  # They stay open, because placement prefers the less utilized mixer.
     for _ in range(60):
         room_id = testbed.create_room()
         primary = testbed.require_api("GET", f"/v1/rooms/{room_id}")["primary"]
         if (primary == "mixer-0") == is_on_first_mixer:
+            for other_room_id in other_room_ids:
+                testbed.send_command(other_room_id, "close")
             return room_id
-        testbed.send_command(room_id, "close")
+        other_room_ids.append(room_id)
         time.sleep(0.2)
     raise RuntimeError("the expected mixer admitted no room")
 
