@@ -11,7 +11,7 @@
 **Remaining.** That entry proves that one side must yield where a partition cuts off a mixer and two stores. It does not prove that these are the fewest cases.
 - Without etcd and beside a peer of f00763d, a last mixer saves nothing ([LOSS-39](bug-LOSS-39-lease-beside-previous-successor.md)).
 - Without etcd, a last mixer that has also lost a store saves nothing.
-- A restarted store votes only after a renewal without it. So if two restart at once without etcd, or one beside a last mixer, saving waits for etcd. The same holds if two have restarted since the room's last event, and etcd and the primary then fail together.
+- A restarted store votes only after a renewal without it. So if two restart at once without etcd, or one beside a last mixer, saving waits for etcd. A store that returned less than 5 s before etcd and the primary fail together has no vote either ([MISS-87](bug-MISS-87-restarted-store-never-verified.md)).
 - Beside a peer of f00763d, a mixer that took over without etcd and once had no standby's answer waits for etcd ([LOSS-40](bug-LOSS-40-lease-renewed-by-other-rooms-heartbeats.md)).
 - While four of the room's mixers and stores are down, an unreachable singer cannot be muted, removed or replaced during a take. This is new, and includes an app that is relaunched.
 

@@ -245,6 +245,7 @@ class RoomController final : public RoomLog::Owner,
   uint32_t reported_sequence_ = 0;
   /// The last one of this mixer that two stores have confirmed.
   uint32_t published_sequence_ = 0;
+  Time sequence_resend_time_ = Time::min();
   /// As in pb::SyncRoomRequest.
   int unfenced_mixer_count_ = 0;
   /// The sequence at which that count was lowered, until the standbys are sent it.

@@ -537,6 +537,18 @@ TEST_F(SaveFenceTest, RoomSavesWithoutEtcdAfterOneMixerCrashes) {
   expect_saving();
 }
 
+TEST_F(SaveFenceTest, StoreThatRestartsInAHealthyClusterVotesWithoutAnotherEvent) {
+  MixerHost& primary = cluster.get_placed_mixer(kRoom, 0);
+  cluster.stores[1].room_sequences.clear();
+  cluster.stores[1].restart_time = primary.node.process.now();
+  cluster.run_for(6s);
+  network.add_partition({"mixer-0", "mixer-1", "mixer-2"}, etcd_hosts);
+  cluster.stores[0].unreachable_hosts = {"mixer-0", "mixer-1", "mixer-2"};
+  primary.node.process.kill();
+  cluster.run_for(7s);
+  expect_saving();
+}
+
 TEST_F(SaveFenceTest, LastMixerSavesWithoutEtcdWhileAllStoresAnswer) {
   const std::array others = {&cluster.get_placed_mixer(kRoom, 0),
                              &cluster.get_placed_mixer(kRoom, 1)};

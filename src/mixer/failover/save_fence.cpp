@@ -21,6 +21,8 @@ constexpr Duration kReconnectionTime = 3s;
 constexpr Duration kSequenceReplyTimeout = kOwnershipTimeout + kFrameDuration;
 /// Over all rooms of a mixer, for reads that only restore self-renewal.
 constexpr Duration kRecordReadInterval = 50ms;
+/// A store that restarts or joins the room's group has no vote until it is sent the sequence.
+constexpr Duration kSequenceResendInterval = 5s;
 
 template <typename Response>
 Future<Result<Response>> call_mixer(MixerContext& context, const pb::MixerEndpoint& endpoint,
@@ -56,7 +58,10 @@ void RoomController::update_save_fence() {
   if (!is_primary()) return;
   if (!may_miss_takeover() && snapshot_.is_save_lease_self_renewing) {
     verification_time_ = last_renewal_time_ = now;
-    return publish_sequence();
+    publish_sequence();
+    if (now >= sequence_resend_time_ && !log_->get_record().open_takes().empty())
+      await_sequences(send_sequence_to_stores(), kStoreQuorum).then([](int) {});
+    return;
   }
   if (!may_miss_takeover() && now >= context_.next_record_read_time) {
     context_.next_record_read_time = now + kRecordReadInterval;
@@ -67,9 +72,10 @@ void RoomController::update_save_fence() {
 }
 
 std::vector<SequenceReply> RoomController::send_sequence_to_stores() {
-  const Duration verification_age = verification_time_ == Time::min()
-                                        ? Duration::max()
-                                        : context_.environment.scheduler.now() - verification_time_;
+  const Time now = context_.environment.scheduler.now();
+  sequence_resend_time_ = now + kSequenceResendInterval;
+  const Duration verification_age =
+      verification_time_ == Time::min() ? Duration::max() : now - verification_time_;
   return context_.take_writer.exchange_room_sequence(get_state().room_id(), get_state().sequence(),
                                                      verification_age, kSequenceReplyTimeout);
 }
