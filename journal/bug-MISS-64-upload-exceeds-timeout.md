@@ -26,4 +26,4 @@ Running the whole upload on that thread was rejected: it would keep its locks, a
 **Still open.** Opening or creating the spool's directories can hang, and freeing a full spool took 0.17 s on a loaded machine.
 `ThreadedSpoolDirectoryTest.TheUploadShouldKeepToATimeoutBelow100Ms` is the expected failure for the disk's 100 ms, the one overrun that does not depend on the machine's speed.
 
-A disk that hangs while a directory is opened has no test.
+`tests/repro/client/hung_directory_exceeds_timeout.py` is the expected failure for a disk that hangs while a directory is opened.

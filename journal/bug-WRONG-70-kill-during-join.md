@@ -17,4 +17,5 @@ join at the first request as before.
 
 **Rejected and remaining.** A mixer cannot excuse a run that it never heard, because that run may still upload frames.
 Storing the ticket would leave a host's rights on the disk. If an upload asks for the run's takes before the killed run's
-join commits, it finds no seat and drops the log. No fix was attempted for that, and it has no test.
+join commits, it finds no seat and drops the log. No fix was attempted for that (not reached).
+Its expected failure is `OutageTest.UploadBeforeTheKilledRunsJoinCommitsShouldDeclareIt`.

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <vector>
 
 #include "base/text.h"
 
@@ -57,13 +58,25 @@ Status write_private_file(const std::filesystem::path& path, std::string_view co
   return error;
 }
 
-Status create_directories(const std::filesystem::path& directory) {
+Status create_directories(const std::filesystem::path& directory,
+                          const std::function<Status(const std::filesystem::path&)>& sync_parent) {
   std::error_code error;
+  std::vector<std::filesystem::path> parents;
+  for (std::filesystem::path path = absolute(directory, error);
+       path.has_relative_path() && !exists(path, error); path = path.parent_path()) {
+    parents.push_back(path.parent_path());
+  }
   std::filesystem::create_directories(directory, error);
-  if (!error) return {};
-  return Error{
-      ErrorCode::kUnavailable,
-      fmt::format("cannot create {}: {}", quote_text(directory.string()), error.message())};
+  if (error) {
+    return Error{
+        ErrorCode::kUnavailable,
+        fmt::format("cannot create {}: {}", quote_text(directory.string()), error.message())};
+  }
+  for (const std::filesystem::path& parent : parents) {
+    if (access(parent.c_str(), R_OK) != 0) continue;
+    if (Status status = sync_parent(parent); !status) return status;
+  }
+  return {};
 }
 
 Result<TemporaryDirectory> create_temporary_directory(const std::filesystem::path& parent) {

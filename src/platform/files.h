@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -39,7 +40,11 @@ Status sync_path(const std::filesystem::path& path);
 /// Replaces `path` atomically with a synced file that only its owner can read.
 Status write_private_file(const std::filesystem::path& path, std::string_view content);
 
-Status create_directories(const std::filesystem::path& directory);
+/// Calls `sync_parent` with the parent of each directory that it has created, unless that parent is
+/// not readable, which a sync requires.
+Status create_directories(
+    const std::filesystem::path& directory,
+    const std::function<Status(const std::filesystem::path&)>& sync_parent = sync_path);
 
 /// The directory and its content are removed with the last copy.
 using TemporaryDirectory = std::shared_ptr<const std::filesystem::path>;

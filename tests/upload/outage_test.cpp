@@ -774,6 +774,39 @@ TEST_F(OutageTest, RunThatIsKilledAtAnyTimeOfItsJoinIsDeclared) {
   EXPECT_TRUE(take.is_complete());
 }
 
+// Expected failure: the upload finds no seat of the killed run, and drops its log.
+TEST_F(OutageTest, UploadBeforeTheKilledRunsJoinCommitsShouldDeclareIt) {
+  sing_for(2s);
+  const auto kill_during_join = [&](const std::string& user_id) {
+    simulation.etcd.set_commit_delay(800ms);
+    Phone& phone = add_phone(user_id, 1h, &device_storage);
+    world.run_for(100ms);
+    phone.node.process.kill();
+    simulation.etcd.set_commit_delay(0ms);
+    EXPECT_TRUE(phone.captured_payloads.empty());
+  };
+  const auto channel =
+      api_client::create_control_channel(app, http_client, access.coordinator_addresses, "");
+  const auto upload_spool = [&] {
+    const auto spool =
+        spool::create_spool(app, world.get_random(), *channel, {.storage = &device_storage});
+    world.run_for(40s);
+    EXPECT_EQ(spool->get_status().pending_take_count, 0);
+  };
+  kill_during_join("cy");
+  upload_spool();
+  // The control uploads after the commit.
+  kill_during_join("di");
+  world.run_for(2s);
+  upload_spool();
+  apply_command(pb::COMMAND_STOP);
+  upload_spool();
+  const api::Take take = read_finished_take();
+  EXPECT_TRUE(get_participant(take, "di").is_complete());
+  const bool is_complete = get_participant(take, "cy").is_complete();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete) << "WRONG-70", "WRONG-70");
+}
+
 TEST_F(OutageTest, LeaveWithAnExpiredTicketFreesTheSeat) {
   apply_command(pb::COMMAND_REMOVE, "cy");
   Phone& cy = add_phone("cy", 5s);

@@ -95,6 +95,14 @@ class DirectoryStorage final : public SpoolStorage {
     queue_.queue_task([subdirectories = std::move(subdirectories_)] {});
   }
 
+  /// Queues the syncs, so that the caller does not wait for them.
+  Status create_directories(const fs::path& directory) {
+    return platform::create_directories(directory, [this](const fs::path& parent) {
+      queue_.queue_write([] { return Status(); }, parent);
+      return Status();
+    });
+  }
+
   /// The files stay where they are, because a move needs space.
   Status open_subdirectories(const fs::path& directory) {
     const auto paths = list_directory(directory);
@@ -306,9 +314,9 @@ class DirectoryStorage final : public SpoolStorage {
 Result<std::unique_ptr<SpoolStorage>> open_spool_directory(platform::EventLoop& loop,
                                                            const fs::path& directory,
                                                            Time deadline) {
-  if (const Status status = platform::create_directories(directory); !status)
-    return Error{ErrorCode::kInvalidArgument, status.error().message};
   auto storage = std::make_unique<DirectoryStorage>(loop, deadline);
+  if (const Status status = storage->create_directories(directory); !status)
+    return Error{ErrorCode::kInvalidArgument, status.error().message};
   if (const Status status = storage->open_subdirectories(absolute(directory)); !status)
     return status.error();
   return std::unique_ptr<SpoolStorage>(std::move(storage));

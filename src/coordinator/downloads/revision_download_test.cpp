@@ -93,6 +93,8 @@ TEST_F(RevisionDownloadTest, PreconditionsAreEvaluatedBeforeTheRange) {
   EXPECT_EQ(get_status("if-match", etag), 416);
   EXPECT_EQ(get_status("if-match", "\"other\""), 412);
   EXPECT_EQ(get_status("if-none-match", etag), 304);
+  EXPECT_EQ(get_status("if-match", "W/" + etag + ", W/" + etag), 412);
+  EXPECT_EQ(get_status("if-match", "W/" + etag + ", " + etag), 416);
 }
 
 TEST_F(RevisionDownloadTest, AFragmentedStemIsRenderedToItsEnd) {

@@ -16,6 +16,8 @@ namespace {
 // CELT predicts band energies from the previous frame with weight 1/2, so a new decoder's error
 // halves with each frame.
 constexpr uint32_t kPreRollFrames = 20;
+// Keeps the sum finite at the largest gain, and the limiter's gain a normal float.
+constexpr float kMaxBackingSample = 1e30F;
 constexpr int kMaxOffsetMs = 1000;
 static_assert(kReleaseSamples + kMaxOffsetMs * kSampleRate / 1000 <= kBlockSamples,
               "a mix block reads only the adjacent stem blocks");
@@ -142,6 +144,8 @@ Status BlockRenderer::load_backing_blocks(uint32_t first_block, uint32_t end_blo
     if (const auto count = backing_reader_->read_samples(entry->second); !count) {
       return count.error();
     }
+    for (float& sample : entry->second)
+      sample = std::clamp(sample, -kMaxBackingSample, kMaxBackingSample);
   }
   return {};
 }

@@ -9,6 +9,7 @@
 #include "coordinator/export/file_encoder.h"
 #include "coordinator/export/lookahead_limiter.h"
 #include "coordinator/export/parallel.h"
+#include "platform/files.h"
 
 namespace cuckoo::exporting {
 namespace {
@@ -110,13 +111,8 @@ Result<std::vector<std::filesystem::path>> export_take(
     const Take& take, const std::filesystem::path& output_directory, const ExportOptions& options) {
   auto renderer = BlockRenderer::create(take, std::nullopt, options.mix);
   if (!renderer) return renderer.error();
-  std::error_code error;
-  std::filesystem::create_directories(output_directory, error);
-  if (error) {
-    return Error{ErrorCode::kInvalidArgument,
-                 fmt::format("cannot create the output directory {}: {}", output_directory.native(),
-                             error.message())};
-  }
+  if (const Status status = platform::create_directories(output_directory); !status)
+    return Error{ErrorCode::kInvalidArgument, "output directory: " + status.error().message};
 
   const auto stem_names = assign_stem_names(take.description);
   std::map<std::optional<MemberId>, std::string> names(stem_names.begin(), stem_names.end());

@@ -5,6 +5,8 @@
 #include <gtest/gtest.h>
 #include <malloc.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 #include <sndfile.hh>
 
 #include <atomic>
@@ -24,6 +26,9 @@ namespace {
 namespace fs = std::filesystem;
 using Samples = std::vector<float>;
 using testing::HasSubstr;
+
+/// If set, receives the path of each fsync() on this thread.
+thread_local std::vector<fs::path>* fsync_paths = nullptr;
 
 struct Tone {
   double frequency = 440;
@@ -329,6 +334,48 @@ TEST_F(ExportTest, InvalidPayloadsAreSilentAndShiftNothing) {
   }
 }
 
+TEST_F(ExportTest, PacketsWithoutAudioDataAreSilent) {
+  record_tone(add_singer("ann"), add_segment(0, 500), 0, 500, {733, 0.9});
+  for (const char* payload : {"\xF8", "\xF8\x01", "\xF1"}) {
+    for (int index = 200; index < 400; ++index) frames[{1, 1, index}] = payload;
+    run_export();
+    run_export({.stem_format = AudioFormat::kOggOpus});
+    for (const char* name : {"ann.wav", "ann.opus"}) {
+      const Samples stem = read_samples(name);
+      EXPECT_LT(find_frames_peak(stem, 225, 400), 1e-4) << name;
+      EXPECT_GT(compute_snr_db(stem, 420, 500, {733, 0.9}), kAlignedSnrDb) << name;
+    }
+  }
+}
+
+TEST_F(ExportTest, TheLargestFiniteBackingSamplesAreLimited) {
+  record_duet(200);
+  Samples backing(kSampleRate);
+  backing[1000] = 3e38F;
+  backing[9000] = -3e38F;
+  SndfileHandle(directory / "backing.wav", SFM_WRITE, SF_FORMAT_WAV | SF_FORMAT_FLOAT, 1,
+                kSampleRate)
+      .write(backing.data(), std::ssize(backing));
+  for (const double gain_db : {0, 24}) {
+    run_export({.mix = {.backing_path = directory / "backing.wav", .backing_gain_db = gain_db}});
+    const Samples mix = read_samples("mix.wav");
+    EXPECT_LE(find_peak(mix), kMixCeiling + 1e-4) << gain_db;
+    EXPECT_NEAR(mix[1000], kMixCeiling, 1e-3) << gain_db;
+    EXPECT_GT(find_frames_peak(mix, 100, 200), 0.3) << gain_db;
+  }
+}
+
+TEST_F(ExportTest, SyncsTheParentOfEachDirectoryThatItCreates) {
+  record_duet(10);
+  std::vector<fs::path> paths;
+  fsync_paths = &paths;
+  EXPECT_TRUE(export_take(take, directory / "a/b/c/", {}));
+  fsync_paths = nullptr;
+  const fs::path root = fs::canonical(directory);
+  EXPECT_THAT(paths, testing::IsSupersetOf({root, root / "a", root / "a/b"}));
+  EXPECT_THAT(paths, testing::Not(testing::Contains(root.parent_path())));
+}
+
 TEST_F(ExportTest, EightLoudSingersInUnisonAreLimitedWithoutDistortion) {
   const uint32_t segment = add_segment(0, 400);
   for (int index = 0; index < 8; ++index) {
@@ -555,3 +602,10 @@ TEST_F(ExportTest, AnyMemberNameGivesADistinctFileInTheOutputDirectory) {
 
 }  // namespace
 }  // namespace cuckoo::exporting
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int fsync(int descriptor) {
+  if (auto* paths = cuckoo::exporting::fsync_paths)
+    paths->push_back(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor)));
+  return static_cast<int>(syscall(SYS_fsync, descriptor));
+}

@@ -13,12 +13,17 @@ namespace {
 /// One packet per position, which is empty where there is none.
 using PacketRow = std::vector<std::string>;
 
-bool is_one_opus_frame(ByteSpan packet) {
+/// Returns the packet to render for `payload`, which is empty unless that is 20 ms of valid Opus.
+std::string normalize_packet(std::string payload) {
+  const ByteSpan packet = as_byte_span(payload);
   const auto size = static_cast<opus_int32>(packet.size());
   std::array<opus_int16, 48> frame_sizes{};
-  return size > 0 &&
-         opus_packet_get_nb_samples(packet.data(), size, kSampleRate) == kFrameSamples &&
-         opus_packet_parse(packet.data(), size, nullptr, nullptr, frame_sizes.data(), nullptr) > 0;
+  if (size == 0 || opus_packet_get_nb_samples(packet.data(), size, kSampleRate) != kFrameSamples ||
+      opus_packet_parse(packet.data(), size, nullptr, nullptr, frame_sizes.data(), nullptr) <= 0)
+    return "";
+  // Decoders conceal frames of under two bytes, with noise that need not decay.
+  if (std::ranges::max(frame_sizes) < 2) return std::string(kSilencePacket);
+  return payload;
 }
 
 /// Returns the packets of `pass` for the positions [row_start, row_end).
@@ -30,10 +35,8 @@ Result<PacketRow> read_pass(const Take& take, const Pass& pass, uint32_t row_sta
   if (!frames) return frames.error();
   PacketRow row(row_end - row_start);
   for (StoredPacket& frame : *frames) {
-    if (frame.frame_index >= first && frame.frame_index < end &&
-        is_one_opus_frame(as_byte_span(frame.payload))) {
-      row[frame.frame_index - row_start] = std::move(frame.payload);
-    }
+    if (frame.frame_index >= first && frame.frame_index < end)
+      row[frame.frame_index - row_start] = normalize_packet(std::move(frame.payload));
   }
   return row;
 }

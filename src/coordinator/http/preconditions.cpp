@@ -15,9 +15,12 @@ http::Response make_precondition_failure() {
 /// `etag` is strong and includes its quotes, so it can only occur as a whole element of `list`.
 bool is_tag_listed(std::string_view list, std::string_view etag, bool accepts_weak_tag) {
   if (list == "*") return true;
-  const size_t offset = etag.empty() ? std::string_view::npos : list.find(etag);
-  return offset != std::string_view::npos &&
-         (accepts_weak_tag || !list.substr(0, offset).ends_with("W/"));
+  if (etag.empty()) return false;
+  for (size_t offset = list.find(etag); offset != std::string_view::npos;
+       offset = list.find(etag, offset + etag.size())) {
+    if (accepts_weak_tag || !list.substr(0, offset).ends_with("W/")) return true;
+  }
+  return false;
 }
 
 }  // namespace
