@@ -16,3 +16,4 @@ Each such take keeps a map entry until then. With right clocks nothing changes.
 **Rejected.** The date of the seal is the later of two stores' clocks, so it can be that machine's too.
 
 **Tests.** `UploadPermissionTest.ClocksThatWereAheadDoNotBlockUploadsAfterTheirCorrection`, `tests/repro/client/upload_blocked_by_one_machine_clock.py`.
+Since WRONG-101, a mixer's peers outvote its clock, so the script sets all three mixers ahead. With one, it passed without the fix.

@@ -13,3 +13,6 @@ remove such a directory, perhaps after the take has been deleted. The missing ca
 **Cost.** A sync per new directory. A parent without read permission cannot be synced, and is skipped.
 
 **Tests.** `ExportTest.SyncsTheParentOfEachDirectoryThatItCreates`. The other callers have no test of their own.
+
+**Still open (not reached).** The store's `prepare_data_directory` calls `std::filesystem::create_directories` instead of the helper, so the entry of a
+`data_dir` that it creates is not synced. `tests/repro/known/new_data_directory_not_synced.py` is the expected failure.

@@ -1,7 +1,7 @@
-"""One of three machines, which runs mixer-0, coordinator-0 and store-0, is 10 days ahead.
+"""coordinator-0, store-0 and all mixers, which outvote a single clock, are 10 days ahead.
 
-A singer joins a room of mixer-0 through coordinator-0, and sings 5 s offline. The machine's clock
-is then corrected, so every clock is right when the phone uploads, a minute after the take.
+A singer joins a room of mixer-0 through coordinator-0, and sings 5 s offline. Those clocks
+are then corrected, so every clock is right when the phone uploads, a minute after the take.
 
 Right: the frames are saved. Control: the singer joins through coordinator-1.
 """
@@ -14,7 +14,8 @@ import process_faults
 import stage
 
 CLOCK_ERROR_S = int(os.environ.get("CLOCK_ERROR_S", 10 * process_faults.DAY_S))
-ROLES = ("coordinator", "store", "mixer")
+MIXER_IDS = ("mixer-0", "mixer-1", "mixer-2")
+NODE_IDS = ("coordinator-0", "store-0", *MIXER_IDS)
 
 
 def create_room_on_first_mixer(cluster):
@@ -49,27 +50,28 @@ def has_saved_frames(outcome):
     return outcome["result"] == "OK" and outcome["saved_frame_count"] > 200
 
 
-def persist_proxy_address(cluster):
-    """Keeps mixer-0 behind the proxy through its restarts."""
-    path = cluster.data_directory / "mixer-0/node.toml"
+def persist_proxy_address(cluster, mixer_id):
+    """Keeps mixer_id behind the proxy through its restarts."""
+    path = cluster.data_directory / mixer_id / "node.toml"
     address = next(process.args[-1] for process in cluster.processes if str(path) in process.args)
     lines = [line for line in path.read_text().splitlines() if "media_advertise" not in line]
     path.write_text("\n".join([f'media_advertise = ["{address}"]', *lines]))
 
 
 def check_case(cluster):
-    persist_proxy_address(cluster)
+    for mixer_id in MIXER_IDS:
+        persist_proxy_address(cluster, mixer_id)
     process_faults.preload_fault_library(cluster)
     cluster.api_url = cluster.client_urls[1]
-    for role in ROLES:
-        process_faults.restart_node(cluster, f"{role}-0", CLOCK_ERROR_S)
+    for node_id in NODE_IDS:
+        process_faults.restart_node(cluster, node_id, CLOCK_ERROR_S)
     # Only coordinator-0 issues tickets that have not expired by its own clock.
     cluster.api_url = cluster.client_urls[0]
     rooms = [create_room_on_first_mixer(cluster) for _ in range(2)]
     stage.map_in_parallel(lambda index: sing_offline(cluster, rooms[index], index), [0, 1])
     cluster.api_url = cluster.client_urls[1]
-    for role in ROLES:
-        process_faults.restart_node(cluster, f"{role}-0")
+    for node_id in NODE_IDS:
+        process_faults.restart_node(cluster, node_id)
     case, control = stage.map_in_parallel(
         lambda name: process_faults.upload_spool(cluster, cluster.directory / name, 30000),
         ["phone-0", "phone-1"],
