@@ -7,12 +7,9 @@ remove such a directory, perhaps after the take has been deleted. The missing ca
 
 **Cause.** Neither the export nor `platform::create_directories` synced anything after creating a directory.
 
-**Fix.** `platform::create_directories` syncs the parent of each directory that it creates, and the export uses it. That also covers the cluster marker,
+**Fix.** `platform::create_directories` syncs the parent of each directory that it creates, and the export uses it. That also covers a store's `data_dir`, the cluster marker,
 `cuckoo up`, `cuckoo etcd rejoin` and the spool. The spool queues these syncs, because its callers must not wait for the disk (MISS-64).
 
 **Cost.** A sync per new directory. A parent without read permission cannot be synced, and is skipped.
 
-**Tests.** `ExportTest.SyncsTheParentOfEachDirectoryThatItCreates`. The other callers have no test of their own.
-
-**Still open (not reached).** The store's `prepare_data_directory` calls `std::filesystem::create_directories` instead of the helper, so the entry of a
-`data_dir` that it creates is not synced. `tests/repro/known/new_data_directory_not_synced.py` is the expected failure.
+**Tests.** `ExportTest.SyncsTheParentOfEachDirectoryThatItCreates`, `tests/repro/known/new_data_directory_not_synced.py`. The other callers have no test of their own.

@@ -10,6 +10,7 @@
 
 #include "base/log.h"
 #include "base/time.h"
+#include "platform/files.h"
 #include "store/disk/database.h"
 #include "store/disk/job_queue.h"
 
@@ -338,7 +339,8 @@ class DiskChunkStore final : public ChunkStore {
 };
 
 Status prepare_data_directory(const std::filesystem::path& data_directory) try {
-  std::filesystem::create_directories(data_directory);
+  if (const Status status = platform::create_directories(data_directory); !status)
+    return Error{ErrorCode::kInvalidArgument, status.error().message};
   std::filesystem::permissions(data_directory, std::filesystem::perms::owner_all);
   for (const auto& entry : std::filesystem::directory_iterator(data_directory)) {
     const std::string name = entry.path().filename();
