@@ -117,6 +117,7 @@ The premise sets no time, so a longer wait would catch a keeper that returns wit
 A reviewer noted one avoidable run. Only two keepers got the marks of a writer's last second, so if the writer and both died, a third store that was reachable all along had none.
 The writer now sends the marks to every keeper at once, and waits for all of them, for the same 400 ms. Waiting for the first alone would lose the marks of a slower one in a power loss.
 `KeptMarksOfSixStores.ReachEveryKeeperBeforeTheSave` and `AreSyncedByTheSlowestKeeperBeforeADeletionSucceeds` fail without that.
+The model has only the keeper that survives, and fails if a mixer does not wait for it (`MIXER_SKIPS_KEEPER`). It covers neither the requests to several keepers nor the timeout of 400 ms, and a deletion's marks reach the keeper in the same step.
 
 It costs nothing while all three replicas answer. Otherwise a write waits for the slowest keeper instead of the fastest, and once for 400 ms when a keeper dies. All but two keepers have one request at a time, so a write can
 wait for two of their syncs. With 200 stores, a mixer that writes to the silent one sends up to 4,000 small requests a second until its groups have moved (calculated, not measured).

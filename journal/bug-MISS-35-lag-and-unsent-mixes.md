@@ -28,4 +28,4 @@ have a few milliseconds more lag.
 - 20831658 still fails 1 of 8 runs, which was not traced.
 - A full cluster under stolen CPU conceals 3.2%: `SlowExpectedFailureTest.Miss35ConcealmentOfAFullClusterUnderStolenCpu`.
 
-The misses of lag and gaps, here and in MISS-37, have no expected-failure test.
+`SlowKnownGapTest.Miss37GapAndLagWhileEveryMixerIsSlow` is the expected failure for lag and gaps on slow mixers. The seeds above have none of their own.

@@ -11,6 +11,7 @@ slow, there is no backup. For recorded links, see [MISS-39](bug-MISS-39-gaps-on-
 hosts were not repeated.
 
 **Test.** `SlowExpectedFailureTest.Miss37TimelinessOfSlowMixers`: 20% of a mixer's mixes are late in 10 s (simulated).
+`SlowKnownGapTest.Miss37GapAndLagWhileEveryMixerIsSlow` shows the misses of lag and gaps.
 
 ## The audit's seed 7302 at 6a17ad89 (measured)
 

@@ -28,4 +28,5 @@ change the placements and clocks but not the members and faults. Seeds 1867, 200
   now ends at 0.5 s, which leaves 723 ms. Such a device tries four times as often, also after an outage of the whole cluster. Even 0.25 s left 378 ms.
   `SlowExpectedFailureTest.Miss9MemberWhoReturnsWithoutASeat` shows that.
 
-The drain, the election, and a failover on a lossy uplink of 400 kbit/s or less, which can take seconds, have no expected-failure test.
+The three `SlowKnownGapTest.Miss9*` tests are expected failures for the drain (2.4 s, with all three of the room's mixers drained), the election (2.9 s), and a failover on a lossy uplink of 200 kbit/s (at 400, the longest gap was 340 ms).
+The single drains of seeds 20005524 and 40005517 now stay within the limit on gaps in 8 of 8 runs each; why was not traced.

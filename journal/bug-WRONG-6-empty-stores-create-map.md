@@ -48,6 +48,7 @@ a cluster that is wiped whole but keeps its secret and paths needs `accept-data-
 | The first start after step 2 of a secret rotation looked only for the new secret's marker, and the intact disks were then refused | An independent tester, operator's tools | The markers and cluster ids of all accepted secrets count | `tests/repro/operator/marker_lost_at_secret_rotation.py`, `Placement.DisksThatMissedARotationJoinANewMapWhileTheirSecretIsAccepted` |
 | Without `HOME`, the marker and the CLI's spool went to the working directory | A review | The account's home directory is used. If that is not writable, the store warns and writes no marker | `StateDirectory.IsInTheAccountsHomeDirectoryWithoutTheVariables` |
 | New store machines formed a cluster beside mixers and coordinators that had restarted on their old ones | A review | Those keep a marker too, named by their `cluster_secret_file`, and register with it. `accept-data-loss` on every store overrides it, and is now needed if a wiped cluster keeps its secret and only changes its `data_dir` | `tests/repro/operator/new_machines_form_new_cluster.py` |
+| A mixer or coordinator that could not write its marker advised `is_cluster_initialized`, which it refuses | An independent tester of that fix | The warning names the setting for stores only | None: only the text changed |
 
 ## Three old backups
 
@@ -62,6 +63,6 @@ Under an unconfirmed map, a read now needs a verified store. Without one, the ma
 
 Run 1 installs a new cluster on new machines as f00763d's guide says. In run 2, etcd is lost, every node is down, and the operator installs the same files on new machines in the same way. Every running node has the same state and
 receives the same messages in both. In run 1 they must form a cluster (O21), answer 404 and complete an erasure, so they do in run 2. No default can close that; only a step that the operator takes in one of the two runs can, and the setting is that step.
-`Placement.IntactStoresHandTheirTakesToAMapThatEmptyOnesCreated` and `KnownIssueErasureUnderAMapThatEmptyStoresCreatedIsVoid` are the expected failures; disks of f00763d have no test. The intact stores hand their takes over when they start.
+`Placement.IntactStoresHandTheirTakesToAMapThatEmptyOnesCreated` and `KnownIssueErasureUnderAMapThatEmptyStoresCreatedIsVoid` are the expected failures. `KnownIssueDisksWithoutClusterIdsNeedAnOperatorInANewMap` stands for disks of f00763d, with disks that today's code wrote without cluster ids. The intact stores hand their takes over when they start.
 
 **State: no fix is possible** for that run, nor for three old backups that start first. A node whose state directory is unwritable counts as a new machine, and warns about it.

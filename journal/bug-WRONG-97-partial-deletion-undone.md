@@ -25,6 +25,8 @@ The two replicas' write marks had to come from the writer, which may be dead. So
 | A coordinator gave them only to stores outside the group | It records those of a deletion or erasure in etcd too | `HiddenRollback.DeletionOfUnknownOutcomeStaysOnceAReadHasShownIt` |
 | A list, and so a repeated erasure, omitted the take without reading it | It records the marks of each group that only two replicas have listed | `HiddenRollback.DeletionOfADeadWriterStaysOnceAListingHasShownIt` |
 
+`models/take_store.pml` passes with `HAS_PARTIAL_DELETION` and `HAS_DISK_FAULT` without an exemption, and fails with `READER_RECORDS_NO_MARKS`. Its read is one step, so it does not tell the first two paths apart. It has no lists or erasures, so it covers neither the third path nor what remains.
+
 **Cost.** Lists, and reads of a take with a deletion or erasure, wait up to 100 ms for the third replica. Without its answer they wait for etcd and the other stores, for at most 400 ms: a read once, a list every time.
 A coordinator makes up to 10 such commits a second. Both still work without etcd, where LOSS-7's proof applies.
 

@@ -3,8 +3,8 @@
 //
 // Any step can be delayed without limit, which covers every silence and every outage of etcd. In
 // each run a timer can write off one replica, and replica 0 can be wiped, rolled back or corrupted
-// once; the replicas are symmetric. Erasure and the repair of manifests are left out, a quorum
-// answers at one instant, and a placement move is one step between two seals.
+// once; the replicas are symmetric. Erasure, lists and the repair of manifests are left out, a
+// quorum answers at one instant, and a placement move is one step between two seals.
 //
 // Always:
 //   has_saved_chunks   Some replica has each saved chunk, unless the take is deleted.
@@ -18,6 +18,9 @@
 // nor a store outside the group had its write mark. A seal may lack such a chunk only if its quorum
 // does, and reads may go back only at that comparison. A mark counts as recorded if its writer
 // reaches etcd before it dies. journal/bug-LOSS-7-hidden-rollback.md has the proof.
+//
+// With HAS_MARK_KEEPER, one store outside the group is reachable for every write and runs during the
+// comparison. A writer cannot know which, so it waits for all. The others are left out, as if they died.
 //
 // REVISION_FLOOR is constant, which assumes that the store's clock is past the take's start. Reads
 // of an earlier revision by its number are left out.
@@ -33,6 +36,8 @@
 // pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_POWER_LOSS -DHAS_DELETION
 // pass: -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_DELETION -DHAS_ETCD_LOSS
 // pass: -DCHUNK_COUNT=1 -DHAS_PARTIAL_DELETION
+// pass: -DCHUNK_COUNT=0 -DHAS_PARTIAL_DELETION -DHAS_DISK_FAULT -DHAS_NO_EXEMPTION
+// pass: -DCHUNK_COUNT=0 -DHAS_PARTIAL_DELETION -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_MARK_KEEPER -DHAS_NO_EXEMPTION
 // pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_MARK_KEEPER -DHAS_NO_EXEMPTION
 // pass: -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_DELETION -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DHAS_MARK_KEEPER -DHAS_NO_EXEMPTION
 // pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DWRITE_OFF_CANDIDATES=1 -l
@@ -60,6 +65,8 @@
 // fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DINHERITS_BELOW_FLOOR
 // fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DIGNORES_UNDECIDED_SEALS
 // fail "is_monotonic": -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_MARK_KEEPER -DHAS_NO_EXEMPTION -DREADER_COPIES_NO_MARKS
+// fail "is_monotonic": -DCHUNK_COUNT=0 -DHAS_PARTIAL_DELETION -DHAS_DISK_FAULT -DREADER_RECORDS_NO_MARKS
+// fail "covers_saved": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_MARK_KEEPER -DHAS_NO_EXEMPTION -DMIXER_SKIPS_KEEPER
 // fail "covers_saved": -DHAS_DISK_FAULT -DSEAL_SKIPS_SILENT_STORE
 // fail "has_saved_chunks": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_MOVE -DMOVE_SKIPS_SILENT_STORE
 //
@@ -284,8 +291,8 @@ end:
           if
           :: HAS(chunk_acks, 0) && ARE_MARKS_NEEDED ->
              recorded_chunks = recorded_chunks | BIT(chunk_index)
-#if !defined(HAS_UPLOADS) && !defined(HAS_MARK_KEEPER)
-          // The mixer cannot reach etcd until it dies.
+#if !defined(HAS_UPLOADS) && (!defined(HAS_MARK_KEEPER) || defined(MIXER_SKIPS_KEEPER))
+          // The mixer cannot reach etcd until it dies, with every keeper that it has waited for.
           :: HAS(chunk_acks, 0) && ARE_MARKS_NEEDED ->
              unrecorded_chunks = unrecorded_chunks | BIT(chunk_index)
 #endif
@@ -602,6 +609,9 @@ inline read_take(mask) {
 #if defined(HAS_MARK_KEEPER) && !defined(READER_COPIES_NO_MARKS)
   recorded_state = MAX(recorded_state, (HAS(mask, 0) -> merged_state : OPEN));
 #endif
+#if defined(HAS_PARTIAL_DELETION) && !defined(READER_RECORDS_NO_MARKS)
+  recorded_state = (HAS(mask, 0) && merged_state == DELETED -> DELETED : recorded_state);
+#endif
 #ifndef READ_SKIPS_WRITE_BACK
   for (loop_index : 0 .. 2) {
     APPLY_STATE(loop_index, (HAS(mask, loop_index) && IS_WRITTEN_BACK(merged_state) -> merged_state : OPEN))
@@ -644,6 +654,10 @@ inline damage_disk() {
 #endif
   fi;
   has_disk_failed = true;
+#ifdef HAS_PARTIAL_DELETION
+  // A deletion that no read has shown may vanish with its only copy.
+  is_deletion_confirmed = IS_DELETION_STARTED || last_read_state == DELETED;
+#endif
   forget_unneeded_marks();
   check_saved_chunks()
 }
@@ -688,7 +702,8 @@ active proctype run_clients_and_faults() {
   :: atomic {
        is_seal_confirmed && !is_deletion_confirmed && !are_faults_over ->
        is_deletion_confirmed = true;
-       APPLY_STATE(0, DELETED)
+       choose_replica(0);
+       APPLY_STATE(target, DELETED)
      }
 #endif
 #ifdef HAS_DISK_FAULT

@@ -418,6 +418,18 @@ TEST(Placement, KnownIssueDisksThatMissedASecretRotationNeedAnOperatorInANewMap)
   EXPECT_TRUE(cluster.verify_takes(take_ids));
 }
 
+TEST(Placement, KnownIssueDisksWithoutClusterIdsNeedAnOperatorInANewMap) {
+  // As in f00763d, neither the stored map nor the disk's identity has a cluster id.
+  StoreCluster cluster(3, 1, {.cluster_id = 0});
+  const std::vector<TakeId> take_ids = cluster.record_takes(5);
+  ASSERT_EQ(cluster.get_map()->cluster_id(), 0);
+  cluster.options.cluster_id = 1;
+  ASSERT_NO_FATAL_FAILURE(miss_mounts_after_loss_of_etcd(cluster));
+  cluster.run_for(6min);
+  const bool is_readable = static_cast<bool>(cluster.read_take(take_ids[0]));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable) << "WRONG-6", "WRONG-6");
+}
+
 TEST(Placement, OperatorCanMakeADiskOfAnotherClusterJoin) {
   StoreCluster cluster;
   cluster.add_store("rack-3");

@@ -26,8 +26,8 @@ void write_cluster_marker(const std::filesystem::path& path) {
   if (status) status = platform::write_private_file(path, "");
   if (!status) {
     log_warning(
-        "cannot record that the cluster has started, so set is_cluster_initialized or "
-        "XDG_STATE_HOME: {}",
+        "cannot record that the cluster has started, so set XDG_STATE_HOME, or on a store "
+        "is_cluster_initialized: {}",
         status.error().message);
   }
 }
