@@ -11,3 +11,6 @@
 **Cost.** About 25 bytes of the map per removed store. Stopping a drained store for 15 s no longer returns it to service; emptying its `data_dir` does. A leader of f00763d ignores the list.
 
 **Tests.** `Placement.DrainOutlastsTheRemovalOfItsStoreUnlessTheDiskIsNew` and `tests/repro/operator/drain_ends_at_reboot.py` fail without the fix.
+
+**What remains (not reached).** A tester of this fix found that a store that is drained while it is down returns as `up` (2 of 2 runs). That drain only marks it as lost, so the map keeps no entry. No data is lost.
+`Placement.KnownIssueDrainOfADownStoreEndsWhenItReturns` is the expected failure.

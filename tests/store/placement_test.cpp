@@ -430,6 +430,19 @@ TEST(Placement, KnownIssueDisksWithoutClusterIdsNeedAnOperatorInANewMap) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable) << "WRONG-6", "WRONG-6");
 }
 
+TEST(Placement, KnownIssueDrainOfADownStoreEndsWhenItReturns) {
+  StoreCluster cluster(4);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  cluster.kill_store(3);
+  cluster.run_for(10s);
+  ASSERT_TRUE(start_drain(cluster, 3));
+  cluster.run_for(1min);
+  ASSERT_EQ(get_group_count(cluster, 3), 0);
+  cluster.start_store(3);
+  cluster.run_for(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_group_count(cluster, 3), 0) << "MISS-82", "MISS-82");
+}
+
 TEST(Placement, OperatorCanMakeADiskOfAnotherClusterJoin) {
   StoreCluster cluster;
   cluster.add_store("rack-3");
