@@ -66,3 +66,6 @@ In every run, the last stop was acknowledged within 14 s of the fault's end, and
 
 **Tests.** `PlantedBug.LateSealFailsAllSavedAndItsFramesAreStillRead` covers the harness. The two `SlowExpectedFailureTest.Hang22*` tests are expected
 failures, and `tests/repro/overload/stop_wave_collapses_on_starved_etcd.py` fails.
+
+**A failure on loaded cores.** `etcd_member_cut_after_stalls.py` failed twice on cores that it shared with builds, once with commands of up to 3.7 s and a 503 in the control. On four idle cores, the same build
+passed three of three runs, with at most 0.37 s in their nine cuts. So the load is the likely cause, and the script is unchanged.

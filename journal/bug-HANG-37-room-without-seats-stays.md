@@ -27,3 +27,8 @@ seats at a limit of 60, unreserved; after a cut of 50 s, 15 of 26 takes had been
 **Cost.** A take without a length stays open for as long as a member keeps trying to join.
 
 **Tests.** `Admission.RoomWithoutSeatsKeepsTheTakeAndSeatOfAMemberWhoTriesToJoin`, `tests/repro/history/partition_defers_singing_rooms.py`.
+
+## A failure of the script on loaded cores
+
+`deferred_rooms_wait_beside_idle_mixers.py` failed twice on cores that it shared with builds. In the run whose log was read, the control missed the limit too (11.3 s), and the setup of the case ended with a timeout of etcd, before its fault.
+On four idle cores, the same build passed three of three runs, with the last singer connected after at most 4.2 s. So the load is the likely cause, and the script is unchanged.

@@ -51,7 +51,20 @@ no longer recognizes retries of its last 64 commands. A mixer of an earlier rele
 
 **A regression.** An independent tester of the fixes erased a user between the restore and the placement. The erasure saw only the backup's record and was complete, and the indexer's record brought the user back.
 An erasure is now incomplete while such a record has the user (`ErasureIsIncompleteWhileARoomCanRegainTheUser`, `tests/repro/history/erased_user_returns_after_restore.py`).
-An indexer that started after the restore has no such record, so an erasure through it can still miss the user. That case has no test.
+An indexer that started after the restore has no such record, and missed the user (`RESTART=1` in that script). It now reports every erasure as incomplete until each room of the backup has been written or deleted
+(`ErasureThroughANewIndexerIsIncompleteWhileARecordIsFromTheBackup`). By the code, an erasure can still miss the user before any node has noticed the restore, or through an indexer that was cut from etcd before the join. Those cases have no test.
+
+## Take ids after a restore that no node notices
+
+**Fix.** Before it places a lost room, the coordinator asks the room's stores for one take, in any state, whose number is above the record's sequence. A take starts with a commit, so a current record has none.
+If there is one, the room skips sequences as above. The mixer refuses that record if etcd's has changed since the coordinator read it, so no room skips without a restore.
+
+**Cost.** One quorum read per placement of a lost room, concurrent with a read of etcd. If the stores are down or slow, the placement is up to 100 ms later, also without a restore. Stores of an earlier release report only open takes.
+
+**Rejected.** Skipping sequences at every placement would break the members' contiguous run of commands (B9). Waiting for the stores without a limit would keep lost rooms silent while stores are down (L13).
+The stores cannot refuse the repeated take's frames: a chunk has only the take id, so it looks like a late chunk of the earlier take, which they must accept.
+
+**Tests.** `UnnoticedRestoreRepeatsNoTakeId`, `RestartWithACurrentRecordSkipsNoSequence`, `tests/repro/history/unnoticed_restore_repeats_take_id.py`.
 
 ## What remains (partly fixed)
 
@@ -60,9 +73,9 @@ Its watch events and its announcements to the members are lost. The restore eras
 Every remaining process and disk is then the same in both runs, but L13 requires a placement in the first, and C12 forbids it in the second.
 
 **An indexer that was cut from etcd reopens the rooms that closed during its cut,** if no other outlives the restore. The same tester found that regression: the earlier guess closed such a room.
-It stays, because that indexer cannot tell its cut from etcd's stop, and the guess closed live rooms. The reopened room repeats no take id.
+That guess closed live rooms too. A review noted that such an indexer can tell from the events it copies from its peers that it is behind, and could then decline to answer. That was not attempted. The reopened room repeats no take id.
 
-**A restore that no node notices still repeats take ids,** and a room that returns to the backup's state can continue a take that has finished since. Skipping sequences at every placement would break the members' contiguous run of commands (B9).
-Asking the stores for the room's newest take would cover the takes that they have, but makes each placement of a lost room wait for them. That was not reached.
+**A restore that no node notices still repeats take ids if the room is placed before its stores answer** (`KnownIssueTakeNumbersGoBackIfTheStoresStartLast`), or if the later takes are only in spools.
+A room that returns to the backup's state can also continue a take that has finished since.
 
 The `KnownIssue` cases of the two suites are the expected failures.

@@ -189,14 +189,19 @@ class RestoredEtcdTest : public OutageTest {
     }
   }
 
+  static std::vector<load::NodeRef> list_role_nodes(const std::set<load::Role>& roles) {
+    std::vector<load::NodeRef> nodes = load::list_nodes({});
+    std::erase_if(nodes, [&](const auto& node) { return !roles.contains(node.role); });
+    return nodes;
+  }
+
   void restore_etcd(const std::set<load::Role>& restarted_roles, Duration recovery_time = 40s) {
     world.run_for(20s);
     // The simulated etcd sends no progress notices. This shows its revision to every node instead.
     ASSERT_TRUE(cluster.apply_fault({}, {{load::Role::kCoordinator, 0}}));
     ASSERT_TRUE(cluster.undo_fault({}, {{load::Role::kCoordinator, 0}}));
     world.run_for(5s);
-    std::vector<load::NodeRef> nodes = load::list_nodes({});
-    std::erase_if(nodes, [&](const auto& node) { return !restarted_roles.contains(node.role); });
+    const std::vector<load::NodeRef> nodes = list_role_nodes(restarted_roles);
     simulation.etcd.kill_all_members();
     ASSERT_TRUE(nodes.empty() || cluster.apply_fault({}, nodes));
     simulation.etcd.get_key_space() = backup_;
@@ -257,10 +262,43 @@ TEST_F(RestoredEtcdTest, ErasureIsIncompleteWhileARoomCanRegainTheUser) {
   EXPECT_TRUE(world.wait_for(backend.erase_user("cem"))->is_complete());
 }
 
-// Expected failure (WRONG-82): no node notices the restore.
-TEST_F(RestoredEtcdTest, KnownIssueTakeNumbersGoBackIfEveryNodeRestarts) {
+TEST_F(RestoredEtcdTest, ErasureThroughANewIndexerIsIncompleteWhileARecordIsFromTheBackup) {
+  restore_etcd({load::Role::kMixer}, 0s);
+  ASSERT_TRUE(cluster.apply_fault({}, list_role_nodes({load::Role::kMixer})));
+  world.run_for(5s);
+  ASSERT_TRUE(cluster.apply_fault({}, list_role_nodes({load::Role::kCoordinator})));
+  ASSERT_TRUE(cluster.undo_fault({}, list_role_nodes({load::Role::kCoordinator})));
+  world.run_for(10s);
+  EXPECT_FALSE(world.wait_for(backend.erase_user("cem"))->is_complete());
+  ASSERT_TRUE(cluster.undo_fault({}, list_role_nodes({load::Role::kMixer})));
+  world.run_for(20s);
+  EXPECT_TRUE(world.wait_for(backend.erase_user("cem"))->is_complete());
+}
+
+TEST_F(RestoredEtcdTest, UnnoticedRestoreRepeatsNoTakeId) {
   back_up_etcd_and_record_takes();
+  for (const char* user_id : {"cem", "dan"}) {
+    restore_etcd({load::Role::kCoordinator, load::Role::kMixer, load::Role::kStore});
+    expect_new_take_is_saved(add_phone(user_id));
+  }
+}
+
+TEST_F(RestoredEtcdTest, RestartWithACurrentRecordSkipsNoSequence) {
+  sing_for(2s);
+  backup_ = simulation.etcd.get_key_space();
   restore_etcd({load::Role::kCoordinator, load::Role::kMixer, load::Role::kStore});
+  EXPECT_LT(apply_command(pb::COMMAND_STOP).sequence(), take_id.number + 20);
+}
+
+// Expected failure (WRONG-82): no node notices the restore, and the placement precedes the stores.
+TEST_F(RestoredEtcdTest, KnownIssueTakeNumbersGoBackIfTheStoresStartLast) {
+  back_up_etcd_and_record_takes();
+  restore_etcd({load::Role::kCoordinator, load::Role::kMixer, load::Role::kStore}, 0s);
+  const std::vector<load::NodeRef> stores = list_role_nodes({load::Role::kStore});
+  ASSERT_TRUE(cluster.apply_fault({}, stores));
+  world.run_for(20s);
+  ASSERT_TRUE(cluster.undo_fault({}, stores));
+  world.run_for(20s);
   sing_for(2s);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(take_id.number, last_sequence_) << "WRONG-82", "WRONG-82");
 }

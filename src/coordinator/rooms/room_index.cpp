@@ -82,6 +82,14 @@ Result<pb::RoomBeforeRestore> RoomIndex::find_room_before_restore(
 }
 
 bool RoomIndex::may_restore_user_id(const std::string& user_id) const {
+  if (restore_revision_ == 0) return false;
+  pb::RoomBeforeRestoreRequest request;
+  request.set_restore_revision(restore_revision_);
+  // Without an index from before the restore, a peer's later record can hold any user.
+  if (!find_room_before_restore(request) && std::ranges::any_of(rooms_, [&](const auto& room) {
+        return room.second.revision < restore_revision_;
+      }))
+    return true;
   return std::ranges::any_of(replaced_.rooms, [&](const auto& room) {
     const auto current = rooms_.find(room.first);
     return current != rooms_.end() &&

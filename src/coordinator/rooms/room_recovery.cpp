@@ -4,10 +4,13 @@
 
 #include "base/log.h"
 #include "cluster/keys.h"
+#include "coordinator/timeout.h"
 
 namespace cuckoo::coordinator {
 namespace {
 constexpr Duration kProbeTimeout = 500ms;
+/// A room is placed without the stores' answer after this time.
+constexpr Duration kLaterTakeQueryTimeout = 100ms;
 constexpr Duration kSweepInterval = 1s;
 /// Leaves time for a member to return first, because only members know the room clock.
 constexpr Duration kSweepDelay = 5s;
@@ -21,12 +24,14 @@ constexpr Duration kRoutineProbeIntervalPerRoom = 10ms;
 }  // namespace
 
 RoomRecovery::RoomRecovery(Environment environment, const cluster::NodeDirectory& directory,
-                           MixerMonitor& monitor, RoomIndex& index, RoomPlacer& placer)
+                           MixerMonitor& monitor, RoomIndex& index, RoomPlacer& placer,
+                           store::StoreClient& store)
     : environment_(environment),
       directory_(directory),
       monitor_(monitor),
       index_(index),
       placer_(placer),
+      store_(store),
       restored_rooms_(environment, directory, index) {
   sweep_rooms();
 }
@@ -83,18 +88,29 @@ bool RoomRecovery::may_be_live(const pb::RoomRecord& record) const {
 Future<Result<pb::RecoverRoomRequest>> RoomRecovery::prepare_recovery(VersionedRecord room) {
   const RoomId room_id = room.record.state().room_id();
   const cluster::Revision revision = room.revision;
+  auto later_take_query = store_.has_take_after(room_id, room.record.state().sequence());
   const auto restore = co_await environment_.key_value_store.get(cluster::kRestoreKey);
   if (!restore) co_return restore.error();
-  pb::RecoverRoomRequest request;
-  if (restore->revision <= revision) co_return request;
-  const auto indexed = co_await restored_rooms_.find_room(room_id, restore->revision);
-  if (indexed ? indexed->has_record() : may_be_live(room.record)) {
+  const auto make_replacement_request = [&](const pb::RoomRecord& record) {
+    pb::RecoverRoomRequest request;
     request.set_restored_revision(revision);
-    *request.mutable_replacement_record() = indexed ? indexed->record() : room.record;
+    *request.mutable_replacement_record() = record;
     skip_used_sequences(*request.mutable_replacement_record(),
                         environment_.scheduler.get_wall_time());
-    co_return request;
+    return request;
+  };
+  if (restore->revision <= revision) {
+    // A take starts with a commit. So a record that precedes one is from a restore that no node has
+    // noticed, or has changed since `revision`, in which case the mixer refuses the request.
+    co_await wait_until_ready(environment_.scheduler, later_take_query, kLaterTakeQueryTimeout);
+    if (!later_take_query.is_ready()) co_return pb::RecoverRoomRequest();
+    const Result<bool> has_later_take = co_await later_take_query;
+    if (has_later_take && *has_later_take) co_return make_replacement_request(room.record);
+    co_return pb::RecoverRoomRequest();
   }
+  const auto indexed = co_await restored_rooms_.find_room(room_id, restore->revision);
+  if (indexed ? indexed->has_record() : may_be_live(room.record))
+    co_return make_replacement_request(indexed ? indexed->record() : room.record);
   const std::string key = cluster::get_room_key(room_id);
   const cluster::Transaction deletion{.conditions = {{key, revision}}, .deletes = {key}};
   const auto deletion_revision = co_await environment_.key_value_store.commit(deletion);

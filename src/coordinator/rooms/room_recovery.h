@@ -5,6 +5,7 @@
 #include "coordinator/rooms/restored_rooms.h"
 #include "coordinator/rooms/room_index.h"
 #include "coordinator/rooms/room_placer.h"
+#include "store/client/store_client.h"
 
 namespace cuckoo::coordinator {
 
@@ -14,7 +15,8 @@ namespace cuckoo::coordinator {
 class RoomRecovery {
  public:
   RoomRecovery(Environment environment, const cluster::NodeDirectory& directory,
-               MixerMonitor& monitor, RoomIndex& index, RoomPlacer& placer);
+               MixerMonitor& monitor, RoomIndex& index, RoomPlacer& placer,
+               store::StoreClient& store);
 
   /// Returns true if the room was lost and has a new primary. `room` must be fresh from etcd.
   /// With `may_defer_seats`, the room is placed even if no mixer has its seats.
@@ -42,6 +44,7 @@ class RoomRecovery {
   MixerMonitor& monitor_;
   RoomIndex& index_;
   RoomPlacer& placer_;
+  store::StoreClient& store_;
   RestoredRooms restored_rooms_;
   std::set<RoomId> recovering_rooms_;
   size_t running_sweep_count_ = 0;

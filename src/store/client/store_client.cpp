@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <google/protobuf/stubs/strutil.h>
 
+#include "store/client/blob_format.h"
 #include "store/client/concurrency.h"
 #include "store/client/store_administration.h"
 #include "store/client/take_addition.h"
@@ -73,6 +74,18 @@ class QuorumStoreClient final : public StoreClient {
     Result<TakeIdPage> page = co_await catalog_.list_take_ids(request);
     if (!page) co_return page.error();
     co_return std::move(page->take_ids);
+  }
+
+  Future<Result<bool>> has_take_after(RoomId room_id, uint32_t sequence) override {
+    pb::ListTakesRequest request;
+    request.set_room_id(room_id);
+    request.set_lists_open_takes(true);
+    request.set_lists_all_states(true);
+    append_take_id(*request.mutable_start_after(), {room_id, sequence});
+    request.set_limit(1);
+    const Result<TakeIdPage> page = co_await catalog_.list_take_ids(request);
+    if (!page) co_return page.error();
+    co_return !page->take_ids.empty();
   }
 
   Future<Result<TakePage>> list_user_takes(std::string user_id, std::string page_token,

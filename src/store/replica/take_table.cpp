@@ -131,13 +131,14 @@ std::vector<std::string> list_sort_keys(DiskReader& reader, const pb::ListTakesR
   if (!is_by_user) append_big_endian(range_prefix, request.room_id());
   const auto is_listed = request.lists_open_takes() ? is_open : is_readable;
   std::vector<std::string> sort_keys;
-  reader.scan_keys(std::max(range_prefix, prefix + request.start_after() + '\0'),
-                   get_prefix_end(range_prefix), [&](std::string_view key, std::string_view value) {
-                     if (is_by_user || is_listed(parse_state(value))) {
-                       sort_keys.emplace_back(key.substr(prefix.size()));
-                     }
-                     return sort_keys.size() <= request.limit();
-                   });
+  reader.scan_keys(
+      std::max(range_prefix, prefix + request.start_after() + '\0'), get_prefix_end(range_prefix),
+      [&](std::string_view key, std::string_view value) {
+        if (is_by_user || request.lists_all_states() || is_listed(parse_state(value))) {
+          sort_keys.emplace_back(key.substr(prefix.size()));
+        }
+        return sort_keys.size() <= request.limit();
+      });
   return sort_keys;
 }
 

@@ -2,6 +2,7 @@
 
 MODE=lost (default): the mixers crash with etcd, and start after the erasure.
 MODE=running: the mixers keep running. CASE=control: the user joins before the snapshot.
+RESTART=1: the coordinator that gets the erasure restarts after the restore.
 Expected: after an erasure with is_complete, no room or take shows the user's id.
 """
 
@@ -38,7 +39,7 @@ def restore_snapshot(testbed, name, path):
 
 def check_case(testbed):
     def erase_user():
-        status, body = testbed.call_api("DELETE", f"/v1/users/{USER_ID}")
+        status, body = testbed.call_api("DELETE", f"/v1/users/{USER_ID}", coordinator=0)
         print("erasure:", status, body)
         return status == 200 and body["is_complete"]
 
@@ -58,6 +59,9 @@ def check_case(testbed):
         restore_snapshot(testbed, name, path)
         testbed.start_node(name)
     wait_until(lambda: testbed.call_api("GET", "/v1/events")[0] == 200, 30, "etcd")
+    if os.environ.get("RESTART"):
+        testbed.stop_node("coordinator-0")
+        testbed.start_node("coordinator-0")
     time.sleep(5)
     is_complete = poll_until(erase_user, 3, 1)
     for name in mixers:
