@@ -13,3 +13,5 @@ remove such a directory, perhaps after the take has been deleted. The missing ca
 **Cost.** A sync per new directory. A parent without read permission cannot be synced, and is skipped.
 
 **Tests.** `ExportTest.SyncsTheParentOfEachDirectoryThatItCreates`, `tests/repro/known/new_data_directory_not_synced.py`. The other callers have no test of their own.
+
+**A regression.** An independent tester of the fixes found that a failed sync made `take export` exit with 2 instead of 1. That is fixed (`tests/repro/history/export_sync_error_exit_status.py`).

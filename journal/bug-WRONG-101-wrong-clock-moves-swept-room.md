@@ -15,3 +15,5 @@ A peer within 100 ms plus the poll's round trip counts as equal, so a slow poll 
 **Tests.** `WallClockTest.OneMixersWrongClockDoesNotMoveARecoveredRoom`, `tests/repro/history/wrong_mixer_clock_moves_recovered_room.py`, `tests/repro/history/rewound_room_refuses_spooled_frames.py`.
 
 **Remaining.** A mixer that no upgraded peer answers, or none has since its clock stepped ([WRONG-108](bug-WRONG-108-stale-peer-clocks-date-room.md)), has only its own clock and the coordinator's, and nothing shows which is wrong (`WallClockTest.ExpectedFailureWrong101MixerWithoutPeers`). Asking the stores for a third was not tried.
+
+From reading, and without a test: two peers with wrong clocks outvote a mixer whose clock is right.

@@ -7,9 +7,10 @@
 **Cause.** Such a packet parses as valid, but has no frame (RFC 6716, section 3.2.1). libopus conceals any frame of under two bytes, and its noise
 decays only to the background level that it has estimated.
 
-**Fix.** A packet whose frames all have under two bytes is rendered as the silence packet. Treating it as missing was rejected:
-another pass would fill the pauses of a chosen one. The frames routes still return the original.
+**Fix.** A packet whose frames all have under two bytes is decoded as the silence packet. Treating it as missing was rejected:
+another pass would fill the pauses of a chosen one. The frames routes and Ogg stems keep the original.
+The first version replaced it in Ogg stems too, and an independent review found that this broke A10.
 
-**Cost.** The pauses of a client with DTX have no comfort noise, and its Ogg stem has silence packets there. A packet that mixes empty and coded frames is decoded as before.
+**Cost.** The pauses of a client with DTX have no comfort noise, except in an Ogg stem, where the player decides. A packet that mixes empty and coded frames is decoded as before.
 
 **Tests.** `ExportTest.PacketsWithoutAudioDataAreSilent`.

@@ -79,3 +79,7 @@ That guess closed live rooms too. A review noted that such an indexer can tell f
 A room that returns to the backup's state can also continue a take that has finished since.
 
 The `KnownIssue` cases of the two suites are the expected failures.
+
+**Erasures stay incomplete beside an idle room.** An independent tester of the fixes found this regression: after a restore, an indexer that started since reports every erasure as incomplete
+until each live room of the backup has had a command or has closed. It stays, because the earlier code reported a complete erasure that was then undone. Having each primary rewrite its record after a restore was not attempted.
+`tests/repro/history/restored_idle_room_blocks_erasures.py` shows it.

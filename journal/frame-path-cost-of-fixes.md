@@ -78,3 +78,19 @@ With `--set cluster.packet_io=xdp`:
 | Result | All failed `timeliness`, and the first `command_order` | passed, passed, failed (`command_order`) |
 
 The last run's command latency p99 was 2.6 s. That fits MISS-13, and was not traced.
+
+## With write marks on every keeper, and verified sequences
+
+The same method, on sockets, with ecd4f748. It adds LOSS-7, LOSS-33, MISS-80 and MISS-87, which were not measured separately.
+
+| Figure, runs 1 to 3 | f00763d | ecd4f748 |
+|---|---|---|
+| Server CPU per singer-frame, µs | 29.42, 28.69, 27.93 | 30.89, 29.51, 29.92 |
+| Time to save, p50, ms | 340, 332, 332 | 346, 346, 346 |
+| Time to save, p99, ms | 565, 561, 561 | 574, 573, 573 |
+| Lag p99, ms | 143.8, 143.8, 143.8 | 143.0, 143.4, 143.4 |
+| Longest failover gap, ms | 110, 110, 125 | 160, 160, 165 |
+| Wait of the virtual CPUs for the host, s | 1.3, 0.8, 0.7 | 7.2, 1.5, 6.1 |
+| Result | invalid (`timeliness`), passed, passed | passed, passed, passed |
+
+The median CPU time is 4% higher. The host was busier in those runs, so part of that may not be the code's.

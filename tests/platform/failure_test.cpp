@@ -297,7 +297,8 @@ TEST(RealProcessEtcdWatchTest, LongBacklogIsReplayedWhileTheWatchCatchesUp) {
 
 /// Stalls a watch until etcd's queue is full and its next writes are compacted, and then reads
 /// it slowly. Returns the number of writes that the watch skips without an error.
-int count_skipped_writes(RealEtcd& etcd, const std::string& prefix) {
+/// Without `is_compacted`, writes of another key separate them, and the watch must continue.
+int count_skipped_writes(RealEtcd& etcd, const std::string& prefix, bool is_compacted) {
   platform::EventLoop loop;
   const config::NodeConfig config = etcd.cluster.create_node_config();
   Client client(loop, platform::create_tcp_connector(loop), *create_etcd_tls_context(config),
@@ -309,7 +310,7 @@ int count_skipped_writes(RealEtcd& etcd, const std::string& prefix) {
   };
   cluster::Revision delivered_revision = write_key(0) - 1;
   int skipped_count = 0;
-  const Future<Error> end = store.watch(prefix, delivered_revision, [&](const auto& events) {
+  Future<Error> end = store.watch(prefix, delivered_revision, [&](const auto& events) {
     for (const cluster::WatchEvent& event : events) {
       if (event.is_progress()) continue;
       skipped_count += event.entry.revision - delivered_revision - 1;
@@ -326,17 +327,33 @@ int count_skipped_writes(RealEtcd& etcd, const std::string& prefix) {
   read_until(delivered_revision + 1);
   // With these sizes, the first update of the HTTP/2 window completes exactly one response.
   write_key(900'000);
-  for (int count = 0; count < 150; ++count) write_key(count < 12 ? 1'400'000 : 0);
-  etcd.compact_history(write_key(0));
-  read_until(delivered_revision + 12);
+  for (int count = 0; count < 150; ++count) {
+    write_key(count < 12 ? 1'400'000 : 0);
+    if (is_compacted) continue;
+    EXPECT_TRUE(etcd.wait_for(etcd.store.commit({.puts = {{"other"}}})));
+    --skipped_count;
+  }
+  if (is_compacted) {
+    etcd.compact_history(write_key(0));
+    read_until(delivered_revision + 12);
+  }
   read_until(write_key(0));
+  if (end.is_ready()) {
+    EXPECT_TRUE(is_compacted);
+    EXPECT_EQ(end.take_value().code, ErrorCode::kNotFound);
+  }
   return skipped_count;
 }
 
 TEST(RealProcessEtcdWatchTest, StalledWatchSkipsNoCompactedWrite) {
   RealEtcd etcd;
   for (const std::string& prefix : {cluster::kRoomPrefix, cluster::kNodePrefix})
-    EXPECT_EQ(count_skipped_writes(etcd, prefix), 0) << prefix;
+    EXPECT_EQ(count_skipped_writes(etcd, prefix, true), 0) << prefix;
+}
+
+TEST(RealProcessEtcdWatchTest, StalledWatchPassesJumpsOverUncompactedRevisions) {
+  RealEtcd etcd;
+  EXPECT_EQ(count_skipped_writes(etcd, cluster::kRoomPrefix, false), 0);
 }
 
 TEST(RealProcessEtcdWatchTest, WatchThatKeepsUpPassesJumpsOfRevisions) {

@@ -130,7 +130,8 @@ Status BlockRenderer::decode_block(MemberId member_id, uint32_t block,
   audio::PcmFrame frame;
   samples.reserve(kBlockSamples);
   for (size_t index = 0; index < packets->size(); ++index) {
-    decoder.decode_frame(as_byte_span((*packets)[index]), frame);
+    const std::string_view packet = (*packets)[index];
+    decoder.decode_frame(as_byte_span(has_audio_data(packet) ? packet : kSilencePacket), frame);
     if (index >= pre_roll_frames) samples.insert(samples.end(), frame.begin(), frame.end());
   }
   return {};

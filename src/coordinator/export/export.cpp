@@ -111,8 +111,14 @@ Result<std::vector<std::filesystem::path>> export_take(
     const Take& take, const std::filesystem::path& output_directory, const ExportOptions& options) {
   auto renderer = BlockRenderer::create(take, std::nullopt, options.mix);
   if (!renderer) return renderer.error();
-  if (const Status status = platform::create_directories(output_directory); !status)
-    return Error{ErrorCode::kInvalidArgument, "output directory: " + status.error().message};
+  Status sync_status;
+  const Status creation_status = platform::create_directories(
+      output_directory,
+      [&](const auto& parent) { return sync_status = platform::sync_path(parent); });
+  if (!sync_status) return sync_status.error();
+  if (!creation_status)
+    return Error{ErrorCode::kInvalidArgument,
+                 "output directory: " + creation_status.error().message};
 
   const auto stem_names = assign_stem_names(take.description);
   std::map<std::optional<MemberId>, std::string> names(stem_names.begin(), stem_names.end());

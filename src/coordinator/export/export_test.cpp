@@ -19,6 +19,7 @@
 
 #include "audio/opus_codec.h"
 #include "coordinator/export/lookahead_limiter.h"
+#include "coordinator/export/stem_packets.h"
 
 namespace cuckoo::exporting {
 namespace {
@@ -340,11 +341,10 @@ TEST_F(ExportTest, PacketsWithoutAudioDataAreSilent) {
     for (int index = 200; index < 400; ++index) frames[{1, 1, index}] = payload;
     run_export();
     run_export({.stem_format = AudioFormat::kOggOpus});
-    for (const char* name : {"ann.wav", "ann.opus"}) {
-      const Samples stem = read_samples(name);
-      EXPECT_LT(find_frames_peak(stem, 225, 400), 1e-4) << name;
-      EXPECT_GT(compute_snr_db(stem, 420, 500, {733, 0.9}), kAlignedSnrDb) << name;
-    }
+    EXPECT_LT(find_frames_peak(read_samples("ann.wav"), 225, 400), 1e-4);
+    for (const char* name : {"ann.wav", "ann.opus"})
+      EXPECT_GT(compute_snr_db(read_samples(name), 420, 500, {733, 0.9}), kAlignedSnrDb) << name;
+    EXPECT_THAT(*read_stem_packets(take, 1, 200, 400), testing::Each(payload));
   }
 }
 

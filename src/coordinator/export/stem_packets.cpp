@@ -13,17 +13,15 @@ namespace {
 /// One packet per position, which is empty where there is none.
 using PacketRow = std::vector<std::string>;
 
-/// Returns the packet to render for `payload`, which is empty unless that is 20 ms of valid Opus.
-std::string normalize_packet(std::string payload) {
+/// Returns the size of the largest frame, or nothing unless `payload` is 20 ms of valid Opus.
+std::optional<int> find_max_frame_size(std::string_view payload) {
   const ByteSpan packet = as_byte_span(payload);
   const auto size = static_cast<opus_int32>(packet.size());
   std::array<opus_int16, 48> frame_sizes{};
   if (size == 0 || opus_packet_get_nb_samples(packet.data(), size, kSampleRate) != kFrameSamples ||
       opus_packet_parse(packet.data(), size, nullptr, nullptr, frame_sizes.data(), nullptr) <= 0)
-    return "";
-  // Decoders conceal frames of under two bytes, with noise that need not decay.
-  if (std::ranges::max(frame_sizes) < 2) return std::string(kSilencePacket);
-  return payload;
+    return std::nullopt;
+  return std::ranges::max(frame_sizes);
 }
 
 /// Returns the packets of `pass` for the positions [row_start, row_end).
@@ -35,8 +33,8 @@ Result<PacketRow> read_pass(const Take& take, const Pass& pass, uint32_t row_sta
   if (!frames) return frames.error();
   PacketRow row(row_end - row_start);
   for (StoredPacket& frame : *frames) {
-    if (frame.frame_index >= first && frame.frame_index < end)
-      row[frame.frame_index - row_start] = normalize_packet(std::move(frame.payload));
+    if (frame.frame_index >= first && frame.frame_index < end && find_max_frame_size(frame.payload))
+      row[frame.frame_index - row_start] = std::move(frame.payload);
   }
   return row;
 }
@@ -66,6 +64,8 @@ size_t get_choice_priority(const Take& take, const Pass& pass, uint32_t frame_in
 }
 
 }  // namespace
+
+bool has_audio_data(std::string_view packet) { return find_max_frame_size(packet) >= 2; }
 
 Result<std::vector<std::string>> read_stem_packets(const Take& take, MemberId member_id,
                                                    uint32_t first_frame_index,
