@@ -67,3 +67,5 @@ Of the seeds 57000001 to 57010000, chosen beforehand, 3,912 ran before time ran 
 
 With singing rooms (`seeds --store-outages`), 200 seeds lost no frame. The price showed there: a damaged store is unverified for all its groups until it has heard every
 peer, so takes wait as long as one of them is silent, and then for any that fell silent meanwhile. Trust per group would shorten that, and is not built.
+
+Of the seeds 58000001 to 58010000, 3,950 ran on 36eab627 before time ran out, and none failed.

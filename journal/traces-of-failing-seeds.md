@@ -31,3 +31,14 @@ These six failed at 6a17ad89, besides 53001006 (WRONG-100). None loses a frame.
 | 53002543 | Two unsent mixes are counted | A singer with a round trip of 150 ms joined just before the primary was cut off for 250 ms. The backup ended 120 ms before the primary's first mix to that singer | MISS-35 |
 | 53001890 | 3.41% concealed | Two of three rooms failed over at 5 s, and by 7.5 s most singers had gone offline for good, so the pool is small. With the fault after the song, 0.86% | MISS-35 |
 | 53009453 | 3.03% concealed | A pause, a failover and a change of links add up in 20 s. With any one of them at the end of the run, 1.9 to 2.1% | MISS-35 |
+
+## Seeds 54000001 to 54010000
+
+They were chosen beforehand and run on ecd4f748. Nine failed, and none lost a frame. The ids below follow from the failed check; the seeds were not traced.
+
+| Seeds | Failure | Probably |
+|---|---|---|
+| 54004747, 54007000, 54007162, 54009950 | 3.1 to 3.5% concealed | MISS-35 |
+| 54006471, 54009456 | `store_isolation`, `timeliness` | MISS-35, MISS-37 |
+| 54002476, 54003548 | Command latency with a slow etcd | MISS-36 |
+| 54003645 | A take finished after 30.6 s, in a partition with a wiped store. It fails on 6a17ad89 too | MISS-85 |

@@ -15,3 +15,5 @@ foreach(name api cli protocol tutorial upgrade)
            COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py)
   set_tests_properties(python.RealProcess.${name} PROPERTIES ENVIRONMENT "${test_environment}")
 endforeach()
+add_test(NAME python.RealProcess.scenario_runner
+         COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/scenario_runner_test.py)
