@@ -32,3 +32,27 @@ to 83% full.
 - Tests of AF_XDP, taps, the CPU probe, network namespaces and IPv6 still skip themselves where those are unavailable.
 
 These have no expected-failure test, because they are runs that were not made, and no failure is known.
+
+## Fault scenarios on 680bfd3f
+
+These ran once each, beside builds and other tests, so their timing is not that of idle cores. Time ran out before the others. The failures were not traced.
+In `etcd-commit-timeouts`, 620 checks of commands failed, the first for a rejection without a cause.
+
+| Scenario | Singers | Rooms hit | Longest gap, ms | Late mixes | Save p99, ms | Steal time | Result |
+|---|---|---|---|---|---|---|---|
+| `room-mixers-cut-off` | 974 | 205 | 560 | 0.088% | 2,271 | 0.44% | Failed `failover_gap` |
+| `rolling-restart` | 1,926 | 165 | 20 | 0.137% | 2,286 | 0.38% | Failed `timeliness`, `command_order` |
+| `room-mixers-cut-off-during-seeks` | 968 | 204 | 645 | 0.005% | 2,394 | 0.18% | Failed `failover_gap` |
+| `etcd-commit-timeouts` | 1,181 | 0 | 0 | 0.000% | 552 | 0.70% | Failed `command_order` |
+| `etcd-slow-commits` | 1,229 | 0 | 0 | 0.000% | 564 | 0.62% | Passed |
+| `room-loses-all-mixers` | 957 | 201 | 6,740 | 0.000% | 3,640 | 0.42% | Passed |
+| `client-device-changes` | 352 | 0 | 50 | 0.000% | 359 | 0.19% | Passed |
+| `client-floods` | 2,343 | 0 | 0 | 0.046% | 552 | 0.13% | Passed |
+| `client-relaunch` | 2,457 | 0 | 0 | 0.000% | 672 | 1.58% | Passed |
+| `client-stalls` | 2,443 | 0 | 0 | 0.000% | 2,593 | 2.25% | Passed |
+| `client-suspend` | 2,484 | 0 | 0 | 0.000% | 4,828 | 2.05% | Passed |
+| `clients-vanish` | 1,950 | 0 | 0 | 0.051% | 548 | 1.80% | Passed |
+| `etcd-elections` | 1,226 | 0 | 0 | 0.000% | 547 | 1.34% | Passed |
+| `etcd-member-wipe` | 1,221 | 0 | 0 | 0.000% | 547 | 1.20% | Passed |
+| `mixer-and-standby-kill` | 2,465 | 337 | 95 | 0.050% | 1,449 | 19.22% | Failed `command_order`, `admission` |
+| `mixer-and-etcd-leader-kill` | 2,470 | 172 | 90 | 0.002% | 606 | 14.10% | Passed |
