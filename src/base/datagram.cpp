@@ -22,8 +22,8 @@ Result<SocketAddress> parse_socket_address(std::string_view text) {
   const size_t colon = text.rfind(':');
   const std::string host(text.substr(0, colon));
   const std::string_view port = text.substr(colon + 1);
-  const auto [end, error] = std::from_chars(port.begin(), port.end(), address.port);
-  bool is_valid = error == std::errc() && end == port.end();
+  const auto [end, error] = std::from_chars(port.data(), port.data() + port.size(), address.port);
+  bool is_valid = error == std::errc() && end == port.data() + port.size();
   if (host.starts_with('[') && host.ends_with(']')) {
     is_valid &=
         inet_pton(AF_INET6, host.substr(1, host.size() - 2).c_str(), address.ip.data()) == 1;

@@ -13,8 +13,8 @@ constexpr size_t kRoomIdDigits = 16;
 
 template <typename Integer>
 bool parse_integer(std::string_view text, int base, Integer& value) {
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value, base);
-  return error == std::errc() && end == text.end();
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value, base);
+  return error == std::errc() && end == text.data() + text.size();
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #include "base/random.h"
 
-#include <openssl/rand.h>
+#include <unistd.h>
 
 #include "base/check.h"
 
@@ -8,7 +8,7 @@ namespace cuckoo {
 
 uint64_t SecureRandom::operator()() {
   uint64_t value = 0;
-  CUCKOO_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(&value), sizeof value) == 1);
+  CUCKOO_CHECK(getentropy(&value, sizeof value) == 0);
   return value;
 }
 

@@ -36,7 +36,7 @@ class SeededRandom final : public Random {
   uint64_t state_;
 };
 
-/// OpenSSL's cryptographic generator.
+/// The operating system's cryptographic generator.
 class SecureRandom final : public Random {
  public:
   uint64_t operator()() override;

@@ -7,8 +7,9 @@ namespace cuckoo {
 
 bool is_valid_utf8(std::string_view text) {
   namespace utf = boost::locale::utf;
-  for (const char* position = text.begin(); position != text.end();) {
-    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(position, text.end()))) return false;
+  const char* const end = text.data() + text.size();
+  for (const char* position = text.data(); position != end;) {
+    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(position, end))) return false;
   }
   return true;
 }

@@ -50,15 +50,15 @@ class WorkingSet {
   void prefetch_ranges() const {
     for (size_t index = 0; index < range_count_; ++index) {
       // NOLINTNEXTLINE(performance-no-int-to-ptr)
-      prefetch_bytes(reinterpret_cast<const void*>(uintptr_t{ranges_[index].address}),
+      prefetch_bytes(reinterpret_cast<const void*>(static_cast<uintptr_t>(ranges_[index].address)),
                      ranges_[index].size);
     }
   }
 
  private:
   struct Range {
-    uintptr_t address : 48 = 0;
-    size_t size : 16 = 0;
+    uint64_t address : 48 = 0;
+    uint64_t size : 16 = 0;
   };
 
   size_t range_count_ = 0;

@@ -1,16 +1,17 @@
 #include "protocol/crypto.h"
 
 #include <nettle/hmac.h>
-#include <openssl/crypto.h>
-#include <openssl/sha.h>
-
-#include "base/check.h"
+#include <nettle/memops.h>
+#include <nettle/sha2.h>
 
 namespace cuckoo::protocol {
 
 Key compute_sha256(ByteSpan data) {
+  sha256_ctx context;
+  sha256_init(&context);
+  if (!data.empty()) sha256_update(&context, data.size(), data.data());
   Key digest;
-  CUCKOO_CHECK(SHA256(data.data(), data.size(), digest.data()) != nullptr);
+  sha256_digest(&context, digest.size(), digest.data());
   return digest;
 }
 
@@ -29,7 +30,7 @@ Key compute_hmac(const Key& key, std::string_view label, std::initializer_list<B
 }
 
 bool is_equal_in_constant_time(ByteSpan left, ByteSpan right) {
-  return left.size() == right.size() && CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
+  return left.size() == right.size() && memeql_sec(left.data(), right.data(), left.size()) != 0;
 }
 
 }  // namespace cuckoo::protocol

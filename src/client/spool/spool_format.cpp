@@ -102,7 +102,7 @@ std::optional<FileKey> parse_file_name(std::string_view name) {
 
 std::optional<uint64_t> parse_exit_record_name(std::string_view name) {
   uint64_t log_id = 0;
-  std::from_chars(name.begin(), name.end(), log_id, 16);
+  std::from_chars(name.data(), name.data() + name.size(), log_id, 16);
   return format_exit_record_name(log_id) == name ? std::optional(log_id) : std::nullopt;
 }
 

@@ -1,6 +1,7 @@
 #include "protocol/api/json.h"
 
 #include <fmt/format.h>
+#include <google/protobuf/io/strtod.h>
 #include <google/protobuf/stubs/strutil.h>
 
 #include <charconv>
@@ -32,10 +33,8 @@ size_t get_prefix_length(const EnumDescriptor& type) {
 
 /// Widens through the shortest decimal text, so that 0.1F is not printed as 0.10000000149011612.
 double widen_float(float value) {
-  const std::string text = fmt::format("{}", value);
-  double widened = 0;
-  std::from_chars(text.data(), text.data() + text.size(), widened);
-  return widened;
+  // libc++ has no std::from_chars for double.
+  return google::protobuf::io::NoLocaleStrtod(fmt::format("{}", value).c_str(), nullptr);
 }
 
 OrderedJson encode_message(const Message& message);

@@ -67,9 +67,9 @@ http::Response make_error_response(const Error& error, std::optional<int64_t> se
 Error parse_error_response(const http::Response& response) {
   ErrorResponse body;
   if (parse_json(response.body, UnknownFields::kIgnore, body)) {
-    const auto* mapping =
-        std::ranges::find(kErrorMappings, body.error().code(), &ErrorMapping::name);
-    if (mapping != kErrorMappings.end()) return {mapping->code, body.error().message()};
+    for (const ErrorMapping& mapping : kErrorMappings) {
+      if (mapping.name == body.error().code()) return {mapping.code, body.error().message()};
+    }
   }
   return {ErrorCode::kUnknownOutcome,
           fmt::format("HTTP status {} with a body that is not an API error", response.status)};

@@ -17,7 +17,7 @@ std::optional<std::string> percent_decode(std::string_view text) {
     if (byte == '%') {
       const std::string_view digits = text.substr(index + 1, 2);
       if (digits.size() != 2 ||
-          std::from_chars(digits.begin(), digits.end(), byte, 16).ptr != digits.end()) {
+          std::from_chars(digits.data(), digits.data() + 2, byte, 16).ptr != digits.data() + 2) {
         return std::nullopt;
       }
       index += 2;
