@@ -24,7 +24,7 @@ uint32_t compute_thread_seat_limit(const SeatCosts& costs) {
 }
 
 int compute_tunnel_seat_count(int64_t member_count, uint32_t thread_seat_limit) {
-  // Measured with tests/repro/overload/tunnels_overload_admitted_mixer.py.
+  // Measured with tests/load/measure_tunnel_overload.py.
   constexpr Duration kTunnelCostPerMember = 40us;
   return static_cast<int>(member_count * thread_seat_limit * kTunnelCostPerMember / kBudgetPerCore);
 }
