@@ -129,11 +129,11 @@ paths:
       parameters:
         - name: Token-First
           in: header
-          description: Sets requests_token_first. Coordinators that reject that field ignore this header.
+          description: Sets requests_token_first.
           schema: {type: string, enum: ["true"]}
         - name: Requested-By-Primary
           in: header
-          description: Sets is_requested_by_primary. Coordinators that reject that field ignore this header.
+          description: Sets is_requested_by_primary.
           schema: {type: string, enum: ["true"]}
       requestBody:
         required: true
@@ -152,7 +152,7 @@ paths:
         - $ref: "#/components/parameters/IdempotencyKey"
         - name: Instance-Id
           in: header
-          description: The instance_id of the join. The command is rejected if another instance has the seat.
+          description: The instance_id of the join. The command is rejected if another instance has the seat. A member's own leave requires it.
           schema: {$ref: "#/components/schemas/Id"}
       requestBody:
         required: true
@@ -699,8 +699,6 @@ components:
         is_imposed: {type: boolean, description: A host or the backend set this mute or gain.}
         erasure: {$ref: "#/components/schemas/UserErasure"}
         is_from_member: {type: boolean, description: A member sent the command.}
-        is_resumable: {type: boolean, description: Another instance may have sent this leave. The one that had the seat can resume.}
-        keeps_capture_windows: {type: boolean, description: The instance that had the seat can still upload later frames.}
         unsettled_participant_mask: {$ref: "#/components/schemas/Id"}
     UserErasure:
       type: object
@@ -772,6 +770,7 @@ components:
       required: [instance_id, protocol_version]
       properties:
         protocol_version: {type: integer, enum: [2], description: Of the wire protocol.}
+        protocol_revision: {type: integer, minimum: 0, description: "The additions to that version that the client implements. The newest is 1; absent means 0."}
         instance_id: {$ref: "#/components/schemas/Id", description: Random per run of the app.}
         is_resumption: {type: boolean, description: This instance has joined before.}
         requests_token_first: {type: boolean, description: "A singer's grant may have no member: it then has the upload token, and takes no seat."}

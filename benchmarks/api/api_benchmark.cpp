@@ -119,7 +119,8 @@ class ApiBenchmark {
           format_room_id(time_request<api::Room>("create_room", "POST", "/v1/rooms").room_id());
       const auto ticket = time_request<api::Ticket>(
           "create_ticket", "POST", "/v1/rooms/" + room + "/tickets", R"({"user_id": "ana"})");
-      const http::Headers headers{{"authorization", "Bearer " + ticket.ticket()}};
+      const http::Headers headers{{"authorization", "Bearer " + ticket.ticket()},
+                                  {"instance-id", "0000000000000001"}};
       time_request("join_room", "POST", "/v1/member/join",
                    R"({"instance_id": "0000000000000001", "protocol_version": 2})", headers);
       time_request("send_member_command", "POST", "/v1/member/commands", R"({"kind": "leave"})",

@@ -57,7 +57,8 @@ Result<cluster::RangePage> KeySpace::get_range(const cluster::RangeRequest& requ
   for (; entry != entries.end() && entry->first.starts_with(request.prefix); ++entry) {
     page.has_more = page.entries.size() == request.limit;
     if (page.has_more) break;
-    page.entries.push_back({entry->first, entry->second.value, entry->second.revision});
+    page.entries.push_back(
+        {entry->first, entry->second.value, entry->second.revision, entry->second.lease_id});
   }
   return page;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "cluster/keys.h"
 #include "protocol/packet_cipher.h"
 
 // An encrypted value is kEnvelopeMagic, a random salt, and the AES-128-GCM ciphertext and tag. Each
@@ -18,8 +19,12 @@ constexpr std::string_view kEnvelopeMagic = "\x07\x01";
 constexpr size_t kSaltBytes = 16;
 constexpr size_t kEnvelopeHeaderBytes = kEnvelopeMagic.size() + kSaltBytes;
 
-PacketCipher derive_value_cipher(const protocol::Key& secret, const std::string& key,
-                                 ByteSpan envelope) {
+/// Stands for kKeyPrefix in the derivation, so that a value stays readable when an upgrade moves
+/// it.
+constexpr std::string_view kDerivationKeyPrefix = "/cuckoo/v1/";
+
+PacketCipher derive_value_cipher(const protocol::Key& secret, std::string key, ByteSpan envelope) {
+  if (key.starts_with(kKeyPrefix)) key.replace(0, kKeyPrefix.size(), kDerivationKeyPrefix);
   return PacketCipher(protocol::compute_hmac(
       secret, "cuckoo etcd value 1", {envelope.first(kEnvelopeHeaderBytes), as_byte_span(key)}));
 }

@@ -17,6 +17,7 @@ struct KeyValue {
   std::string value;
   /// Revision of the key's last modification; 0 if the key does not exist.
   Revision revision = 0;
+  LeaseId lease_id = 0;  ///< Set by get_range().
 };
 
 struct Transaction {

@@ -6,8 +6,13 @@
 
 namespace cuckoo::cluster {
 
-/// Every etcd key starts with this prefix, which carries the version of the records' format.
-inline const std::string kKeyPrefix = "/cuckoo/v1/";
+/// Of everything that nodes exchange, on their links and through etcd. Nodes of different versions
+/// share neither.
+inline constexpr int kProtocolVersion = 2;
+/// Every etcd key starts with this prefix, which carries kProtocolVersion.
+inline const std::string kKeyPrefix = "/cuckoo/v2/";
+/// UpgradingStore moves the keys of the previous version from here.
+inline const std::string kFormerKeyPrefix = "/cuckoo/v1/";
 /// A random value that tells one etcd cluster's history from another's.
 inline const std::string kHistoryIdKey = kKeyPrefix + "history_id";
 /// An empty value. A starting indexer compacts the history to its revision.

@@ -247,7 +247,6 @@ class MixerNode final : public Mixer {
     if (!declaration || room == nullptr) return;
     const pb::Member* member = protocol::find_member(room->get_state(), frame.member_id);
     if (member == nullptr || member->instance_id() != declaration->instance_id()) return;
-    room->get_leave_guard().record_declaration(*member, frame.stamp.take_number);
     take_writer_->append_declaration({frame.room_id, frame.stamp.take_number}, frame.member_id,
                                      *declaration, frame.receipt);
   }

@@ -89,24 +89,12 @@ Future<Result<pb::RoomEvent>> RoomController::apply_command(pb::RoomCommandReque
   if (command.user_id().empty()) command.set_user_id(request.issuer().user_id());
   if (needs_capture_check(log_->get_record(), request))
     return propose_interruption(std::move(request));
-  return is_anonymous_leave(request) ? propose_anonymous_leave(std::move(request))
-                                     : propose_command(std::move(request));
+  return propose_command(std::move(request));
 }
 
 Future<Result<pb::RoomEvent>> RoomController::propose_interruption(pb::RoomCommandRequest request) {
   const std::weak_ptr<RoomController> room = weak_from_this();
   Status capture_check = co_await check_capture_can_end(request.command().user_id());
-  if (room.expired() || is_removed_) co_return make_not_primary_error();
-  auto outcome = is_anonymous_leave(request)
-                     ? propose_anonymous_leave(std::move(request), std::move(capture_check))
-                     : propose_command(std::move(request), std::move(capture_check));
-  co_return co_await outcome;
-}
-
-Future<Result<pb::RoomEvent>> RoomController::propose_anonymous_leave(
-    pb::RoomCommandRequest request, Status capture_check) {
-  const std::weak_ptr<RoomController> room = weak_from_this();
-  if (is_primary() && is_established()) co_await refresh_snapshot();
   if (room.expired() || is_removed_) co_return make_not_primary_error();
   auto outcome = propose_command(std::move(request), std::move(capture_check));
   co_return co_await outcome;
@@ -121,8 +109,6 @@ Future<Result<pb::RoomEvent>> RoomController::propose_command(pb::RoomCommandReq
                    capture_check = std::move(capture_check)](const pb::RoomRecord& record) {
     Result<pb::RoomEvent> decision =
         apply_capture_check(decide_command(record, request), capture_check);
-    if (is_anonymous_leave(request))
-      decision = leave_guard_.check_decision(record, snapshot_, std::move(decision));
     return limits_.limit_decision(context_.environment.scheduler.now(),
                                   request.has_issuer() ? &request.issuer() : nullptr,
                                   std::move(decision));
@@ -183,8 +169,6 @@ Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest re
   }
   auto proposal = [this, request,
                    capture_check](const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
-    if (const Status status = check_resumption_order(record, request, get_room_time()); !status)
-      return status.error();
     return limits_.limit_decision(context_.environment.scheduler.now(), &request.claims(),
                                   apply_capture_check(decide_join(record, request), capture_check));
   };

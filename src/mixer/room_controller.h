@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "mixer/commands/ambiguous_leave.h"
 #include "mixer/commands/request_limits.h"
 #include "mixer/commands/room_log.h"
 #include "mixer/commands/room_timeouts.h"
@@ -45,7 +44,6 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] Result<pb::RoomStatus> get_status() const;
   [[nodiscard]] const RoomSnapshot& get_snapshot() const { return snapshot_; }
   TakeLinks& get_take_links() { return take_links_; }
-  AmbiguousLeaveGuard& get_leave_guard() { return leave_guard_; }
   /// Time since the oldest stopped, unfinished take ended; 0 if there is none.
   [[nodiscard]] Duration get_unfinished_take_age() const;
   void receive_sync(const pb::SyncRoomRequest& request);
@@ -110,9 +108,6 @@ class RoomController final : public RoomLog::Owner,
   Future<Result<pb::RoomEvent>> propose_command(pb::RoomCommandRequest request,
                                                 Status capture_check = {});
   Future<Result<pb::RoomEvent>> propose_interruption(pb::RoomCommandRequest request);
-  /// Refreshes the snapshot first, from which `leave_guard_` decides.
-  Future<Result<pb::RoomEvent>> propose_anonymous_leave(pb::RoomCommandRequest request,
-                                                        Status capture_check = {});
   /// Delays `outcome` until the stores have the capture windows too, unless they are down or slow.
   Future<Result<pb::RoomEvent>> await_saved_windows(Future<Result<pb::RoomEvent>> outcome);
   void set_epoch(protocol::Epoch epoch);
@@ -211,7 +206,6 @@ class RoomController final : public RoomLog::Owner,
   bool is_moving_ = false;
 
   RequestLimits limits_;
-  AmbiguousLeaveGuard leave_guard_;
 
   /// Proposals of timers that the log has not answered yet.
   size_t pending_event_count_ = 0;

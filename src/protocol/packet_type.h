@@ -8,6 +8,8 @@ namespace cuckoo::protocol {
 
 /// Of the packets between clients and mixers.
 inline constexpr uint32_t kProtocolVersion = 2;
+/// Counts the compatible additions to kProtocolVersion. A client that names none has revision 0.
+inline constexpr uint32_t kProtocolRevision = 1;
 
 /// A datagram's first byte. The high four bits are the version of its format.
 enum class PacketType : uint8_t {

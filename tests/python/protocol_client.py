@@ -152,7 +152,7 @@ class Client:
         self.join_room()
 
     def post_json(self, path: str, body: dict[str, Any]) -> Any:
-        headers = {"Authorization": f"Bearer {self.ticket}"}
+        headers = {"Authorization": f"Bearer {self.ticket}", "Instance-Id": self.instance_id}
         request = urllib.request.Request(self.url + path, json.dumps(body).encode(), headers)
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         with opener.open(request, timeout=10) as response:

@@ -659,9 +659,9 @@ TEST_F(SlowDiskDamage, StoreWorksAfterDamageToAnyFile) {
   }
 }
 
-TEST_F(ThreadedDisk, DirectoryHasAnEntryThatVersionsWithoutRevisionsRefuse) {
-  // Version 0.1.0 refuses every name that starts with "takes-v", except "takes-v1".
-  EXPECT_TRUE(fs::exists(*directory / "takes-v1.revisions"));
+TEST_F(ThreadedDisk, DirectoryHasAnEntryThatStoresOfProtocolVersionOneRefuse) {
+  // They refuse every name that starts with "takes-v", except "takes-v1" and "takes-v1.revisions".
+  EXPECT_TRUE(fs::exists(*directory / "takes-v1.protocol-2"));
   EXPECT_TRUE(open_store());
 }
 

@@ -45,7 +45,6 @@ class Phone final : public client::ClientObserver, private PathSender {
     partition_id_ = network_.add_partition({node.process.get_host()}, servers);
   }
   void leave_room() { member_->get_session().leave_room(); }
-  void drop_instance_id() { http_client_.drops_instance_id = true; }
   void go_online() { network_.heal_partition(partition_id_); }
 
   simulator::Node node;
@@ -313,157 +312,22 @@ TEST_F(OutageTest, LeaveOfAReplacedAppDoesNotUnseatItsSuccessor) {
   EXPECT_FALSE(tablet.end_status);
 }
 
-/// A second run of ana's app has taken the seat, and the first sends no Instance-Id.
-class AnonymousLeaveTest : public OutageTest {
- protected:
-  Phone& replace_ana(pb::Role role = pb::ROLE_SINGER) {
-    ticket = create_ticket("ana", 1h, role);
-    Phone& tablet = phones.emplace_back(simulation, cluster, access, "tablet", ticket, nullptr);
-    world.run_for(3s);
-    return tablet;
+TEST_F(OutageTest, OwnLeaveWithoutInstanceIdIsRefusedAndUnseatsNobody) {
+  const std::string ticket = create_ticket("ana");
+  const Phone& tablet = phones.emplace_back(simulation, cluster, access, "tablet",
+                                            create_ticket("ana", 2s, pb::ROLE_LISTENER), nullptr);
+  world.run_for(5s);
+  for (const char* body : {R"({"kind": "leave", "flag": true})", R"({"kind": "leave"})",
+                           R"({"kind": "leave", "user_id": "ana"})"}) {
+    const auto response = world.wait_for(http_client.send_request(
+        access.coordinator_addresses[0],
+        {"POST", "/v1/member/commands", {{"authorization", "Bearer " + ticket}}, body}, 5s));
+    EXPECT_EQ(response->status, 400);
+    EXPECT_THAT(response->body, testing::HasSubstr("Instance-Id"));
   }
-
-  Result<pb::RoomEvent> send_anonymous_leave() {
-    pb::Command command;
-    command.set_id(world.get_random()() | 1);
-    command.set_kind(pb::COMMAND_LEAVE);
-    command.set_flag(true);
-    const auto channel =
-        api_client::create_control_channel(app, http_client, access.coordinator_addresses, ticket);
-    http_client.drops_instance_id = true;
-    return world.wait_for(channel->send_command(command));
-  }
-
-  int count_members() { return world.wait_for(backend.get_room(take_id.room_id))->members_size(); }
-
-  void expect_stem_of(const Phone& phone, Duration min_duration) {
-    apply_command(pb::COMMAND_STOP);
-    EXPECT_TRUE(get_participant(read_finished_take(), "ana").is_complete());
-    EXPECT_TRUE(read_stem("ana") == phone.captured_payloads);
-    EXPECT_GE(phone.captured_payloads.size(), min_duration / kFrameDuration);
-  }
-
-  std::string ticket;
-};
-
-TEST_F(AnonymousLeaveTest, SuccessorWhoIsTalkingKeepsItsSeat) {
-  const Phone& tablet = replace_ana();
-  EXPECT_FALSE(send_anonymous_leave());
-  sing_for(5s);
+  world.run_for(5s);
+  EXPECT_EQ(world.wait_for(backend.get_room(take_id.room_id))->members_size(), 2);
   EXPECT_FALSE(tablet.end_status);
-  expect_stem_of(tablet, 4s);
-}
-
-TEST_F(AnonymousLeaveTest, SuccessorWhoIsSingingOfflineResumesAndLosesNothing) {
-  Phone& tablet = replace_ana();
-  sing_for(2s);
-  tablet.go_offline();
-  world.run_for(5s);
-  EXPECT_TRUE(send_anonymous_leave()->is_resumable());
-  world.run_for(5s);
-  tablet.go_online();
-  world.run_for(5s);
-  EXPECT_FALSE(tablet.end_status);
-  expect_stem_of(tablet, 16s);
-}
-
-TEST_F(AnonymousLeaveTest, SuccessorWhoIsOfflineOverTheStopLosesNothing) {
-  Phone& tablet = replace_ana();
-  // The second leave follows the take's seal.
-  for (const Duration leave_delay : {5s, 30s}) {
-    tablet.captured_payloads.clear();
-    sing_for(2s);
-    tablet.go_offline();
-    apply_command(pb::COMMAND_STOP);
-    world.run_for(leave_delay);
-    EXPECT_TRUE(send_anonymous_leave());
-    world.run_for(5s);
-    tablet.go_online();
-    EXPECT_TRUE(read_finished_take().is_complete());
-    EXPECT_TRUE(read_stem("ana") == tablet.captured_payloads);
-    EXPECT_FALSE(tablet.end_status);
-  }
-}
-
-TEST_F(AnonymousLeaveTest, SuccessorWhoUploadsItsDeclarationFreesItsSeat) {
-  Phone& tablet = replace_ana();
-  tablet.drop_instance_id();
-  sing_for(5s);
-  tablet.go_offline(load::Role::kMixer);
-  tablet.leave_room();
-  ASSERT_TRUE(world.run_until([&] { return tablet.end_status.has_value(); }, 8s));
-  EXPECT_TRUE(*tablet.end_status);
-  EXPECT_EQ(count_members(), 1);
-  expect_stem_of(tablet, 4s);
-}
-
-// Expected failure: a resumption needs a valid ticket.
-TEST_F(AnonymousLeaveTest, ListeningSuccessorWithAnExpiredTicketShouldKeepItsSeat) {
-  ticket = create_ticket("ana");
-  phones.emplace_back(simulation, cluster, access, "tablet",
-                      create_ticket("ana", 2s, pb::ROLE_LISTENER), nullptr);
-  world.run_for(5s);
-  std::ignore = send_anonymous_leave();
-  world.run_for(5s);
-  const int member_count = count_members();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(member_count, 2) << "LOSS-8", "LOSS-8");
-}
-
-TEST_F(AnonymousLeaveTest, MutedSuccessorResumesWithItsMuteAndCanSing) {
-  const Phone& tablet = replace_ana();
-  apply_command(pb::COMMAND_SET_MUTED, "ana", true);
-  world.run_for(1s);
-  EXPECT_TRUE(send_anonymous_leave()->is_resumable());
-  world.run_for(3s);
-  ASSERT_EQ(count_members(), 2);
-  sing_for(2s);
-  EXPECT_THAT(tablet.captured_payloads, testing::IsEmpty());
-  apply_command(pb::COMMAND_SET_MUTED, "ana", false);
-  world.run_for(5s);
-  EXPECT_FALSE(tablet.end_status);
-  expect_stem_of(tablet, 4s);
-}
-
-TEST_F(AnonymousLeaveTest, ResumptionThatWasInFlightDoesNotUndoTheLeave) {
-  Phone& tablet = replace_ana(pb::ROLE_LISTENER);
-  pb::RoomRecord record;
-  record.ParseFromString(simulation.etcd.get_key_space()
-                             .get_range({.prefix = cluster::get_room_key(take_id.room_id)})
-                             ->entries.at(0)
-                             .value);
-  pb::JoinRequest request;
-  request.set_instance_id(protocol::find_member(record.state(), "ana")->instance_id());
-  request.set_is_resumption(true);
-  tablet.go_offline();
-  request.set_room_time_ns(
-      get_tick_start(send_anonymous_leave()->tick()).time_since_epoch().count());
-  const auto channel =
-      api_client::create_control_channel(app, http_client, access.coordinator_addresses, ticket);
-  EXPECT_FALSE(world.wait_for(channel->join_room(request), 20s));
-  EXPECT_EQ(count_members(), 1);
-}
-
-TEST_F(AnonymousLeaveTest, ListeningSuccessorResumes) {
-  const Phone& tablet = replace_ana(pb::ROLE_LISTENER);
-  sing_for(2s);
-  EXPECT_TRUE(send_anonymous_leave());
-  world.run_for(3s);
-  EXPECT_EQ(count_members(), 2);
-  EXPECT_FALSE(tablet.end_status);
-}
-
-TEST_F(AnonymousLeaveTest, SuccessorLeavesInMidSongWithinASecond) {
-  Phone& tablet = replace_ana();
-  tablet.drop_instance_id();
-  sing_for(5s);
-  tablet.leave_room();
-  ASSERT_TRUE(world.run_until([&] { return tablet.end_status.has_value(); }, 1s));
-  EXPECT_TRUE(*tablet.end_status);
-  world.run_for(5s);
-  EXPECT_EQ(count_members(), 1);
-  apply_command(pb::COMMAND_STOP);
-  world.run_for(3s);
-  EXPECT_TRUE(world.wait_for(backend.get_take(take_id))->is_complete());
 }
 
 TEST_F(OutageTest, SingerWhoIsRemovedWhileOnlineGivesUpNoFrame) {

@@ -15,16 +15,12 @@ class SimulatedHttpClient final : public http::Client {
 
   Future<Result<http::Response>> send_request(std::string origin, http::Request request,
                                               Duration timeout) override {
-    if (drops_instance_id) request.headers.erase("instance-id");
     return cluster_.send_http_request(process_, origin, std::move(request), timeout);
   }
   Future<Result<http::Response>> open_stream(std::string origin, http::Request request,
                                              Duration timeout, Duration /*read_timeout*/) override {
     return send_request(std::move(origin), std::move(request), timeout);
   }
-
-  /// Makes commands look like those of the libcuckoo of f00763d.
-  bool drops_instance_id = false;
 
  private:
   simulator::SimulatedCluster& cluster_;

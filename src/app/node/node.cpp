@@ -18,6 +18,7 @@
 #include "cluster/commit_relay.h"
 #include "cluster/encrypting_store.h"
 #include "cluster/keys.h"
+#include "cluster/upgrading_store.h"
 #include "platform/etcd/etcd_store.h"
 #include "platform/files.h"
 #include "platform/server/tls_transport.h"
@@ -168,7 +169,8 @@ Status run_node(const NodeConfig& config, Platform& platform) {
   etcd::EtcdStore etcd_store(etcd_client, config.role == config::Role::kCoordinator
                                               ? etcd::EtcdStore::kCoordinatorLinger
                                               : Duration());
-  cluster::EncryptingStore encrypting_store(etcd_store, random, *secrets,
+  cluster::UpgradingStore upgrading_store(loop, etcd_store);
+  cluster::EncryptingStore encrypting_store(upgrading_store, random, *secrets,
                                             {cluster::kRoomPrefix, store::kSealPrefix});
   const Environment environment{platform.get_scheduler(), random, transport,
                                 platform.wrap_key_value_store(encrypting_store)};

@@ -19,15 +19,8 @@ class HttpControlChannel final : public session::ControlChannel {
   Future<Result<pb::JoinGrant>> join_room(pb::JoinRequest request) override {
     instance_id_ = request.instance_id();
     request.set_protocol_version(protocol::kProtocolVersion);
-    // A coordinator that is not upgraded yet rejects an unknown field, but ignores a header.
-    const bool is_requested = request.is_requested_by_primary();
-    request.clear_is_requested_by_primary();
-    const bool requests_token_first = request.requests_token_first();
-    request.clear_requests_token_first();
-    http::Request http_request = make_post_request("/v1/member/join", request);
-    if (is_requested) http_request.headers["requested-by-primary"] = "true";
-    if (requests_token_first) http_request.headers["token-first"] = "true";
-    return pool_.call_api<pb::JoinGrant>(std::move(http_request),
+    request.set_protocol_revision(protocol::kProtocolRevision);
+    return pool_.call_api<pb::JoinGrant>(make_post_request("/v1/member/join", request),
                                          {.confirms_unauthenticated = true});
   }
 

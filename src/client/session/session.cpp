@@ -324,7 +324,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
   [[nodiscard]] bool is_end_of_run(const pb::RoomEvent& event) const {
     const pb::Command& command = event.command();
     return command.kind() == pb::COMMAND_REMOVE ||
-           (command.kind() == pb::COMMAND_LEAVE && command.id() != 0 && !event.is_resumable()) ||
+           (command.kind() == pb::COMMAND_LEAVE && command.id() != 0) ||
            (event.has_member() && event.member().instance_id() != instance_id_);
   }
 
@@ -386,7 +386,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
         co_return end_session({});
       Status status = event.error();
       if (event.has_error(ErrorCode::kUnauthenticated)) {
-        auto leave = leave_by_upload(event.error());
+        auto leave = leave_by_upload();
         status = co_await leave;
         if (session.expired()) co_return;
         if (status) co_return end_session({});
@@ -400,17 +400,15 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     }
   }
 
-  /// The upload token outlives the ticket. Returns `ticket_error` if the coordinator ignores the
-  /// leave, as one of an earlier release does.
-  Future<Status> leave_by_upload(Error ticket_error) {
+  /// The upload token outlives the ticket.
+  Future<Status> leave_by_upload() {
     pb::UploadRequest request;
     request.set_take_number(state_.sequence());
     request.set_lists_undeclared_takes(true);
     request.set_leave_command_id(random_() | 1);
     const Result<pb::UploadResponse> response =
         co_await control_channel_.send_upload(recorder_.get_upload_token(), request);
-    if (!response) co_return response.error();
-    co_return response->has_seat() ? Status(ticket_error) : Status();
+    co_return response ? Status() : response.error();
   }
 
   void end_without_leave(Error error) {

@@ -26,7 +26,7 @@
 //
 // The empty file with index ffffffff is the marker. It exists only while its copy has every record.
 // Only the volatile copy gets one. A marker on disk is from a release that had no volatile copy.
-// For such a release, a symbolic link of that name resolves while the disk is up to date.
+// A symbolic link of that name, which a later release wrote, is no marker and is deleted.
 //
 // The exit record, "<log id>-exit", is on the disk and has 256 u32 slots. When the run ends, the
 // slot of the log's position, modulo 256, becomes kMarkedExitSlot. None does while that position

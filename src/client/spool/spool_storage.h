@@ -47,9 +47,6 @@ class SpoolStorage {
   virtual void set_exit_slot(const std::string& /*name*/, std::optional<uint32_t> /*slot_index*/) {}
   /// The recent size of the files that other running apps have in the same spool.
   virtual size_t get_foreign_byte_count() { return 0; }
-  /// Shows or hides a marker on the disk for releases that have no volatile copy. Hiding does not
-  /// wait for the disk, and a reboot hides it too. It is never among the recovered files.
-  virtual void set_linked_marker(const std::string& /*name*/, bool /*is_visible*/) {}
   virtual void remove_file(const std::string& name) = 0;
   /// Removes the last files of one log. If a file of that log stays on the disk, so do the volatile
   /// ones, which may have the only final checkpoint.

@@ -59,9 +59,6 @@ class FillingStorage final : public MemoryStorage {
     exit_slots[name] = slot_index;
   }
   size_t get_foreign_byte_count() override { return foreign_byte_count; }
-  void set_linked_marker(const std::string& /*name*/, bool is_visible) override {
-    has_linked_marker = is_visible;
-  }
   /// The app is killed, the kernel writes its exit records, and the device reboots.
   void reboot_in_order() {
     for (const auto& [name, slot_index] : std::exchange(exit_slots, {})) {
@@ -88,7 +85,6 @@ class FillingStorage final : public MemoryStorage {
 
   bool is_full = false;
   bool has_free_inodes = true;
-  bool has_linked_marker = false;
   size_t foreign_byte_count = 0;
   DiskFault disk_fault = DiskFault::kNone;
   /// If set, gives the result of each append to the disk.
@@ -490,53 +486,6 @@ TEST_F(SpoolTest, CountsTheLostFramesOfALogThatNeverHadSpace) {
   storage.is_full = false;
   launch_app();
   EXPECT_EQ(wait_for_uploads().totals.abandoned_count, 200);
-}
-
-TEST_F(SpoolTest, TheLinkedMarkerIsVisibleOnlyWhileTheDiskIsUpToDate) {
-  using enum FillingStorage::DiskFault;
-  for (const auto fault : {kFull, kHung, kFailedSync}) {
-    storage.files.clear();
-    storage.disk_fault = kNone;
-    begin_take();
-    for (int index = 0; index < 101; ++index) {
-      ASSERT_TRUE(storage.has_linked_marker);
-      capture_frames(1);
-    }
-    storage.disk_fault = fault;
-    capture_frames(2 * kCheckpointInterval / kFrameDuration);
-    for (int index = 0; index < 100; ++index) {
-      ASSERT_FALSE(storage.has_linked_marker);
-      capture_frames(1);
-    }
-  }
-}
-
-// Expected failure: the libcuckoo of f00763d reads only the disk, and declares a log only if it has
-// a marker or a final checkpoint. A reboot hides the linked marker.
-TEST_F(SpoolTest, AnEarlierLibraryShouldFindTheEndOfAKilledRun) {
-  begin_take();
-  capture_frames(100);
-  storage.remove_volatile_files();
-  const RecoveredLog log = parse_logs(storage.take_recovered_files()).begin()->second;
-  EXPECT_EQ(log.payloads.size(), 100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(log.disk_copy.has_marker || log.checkpoint->is_final())
-                              << "WRONG-61",
-                          "WRONG-61");
-}
-
-// Expected failure: a pending sync hides the linked marker too.
-TEST_F(SpoolTest, AnEarlierLibraryShouldFindTheEndOfARunThatWasKilledDuringASlowSync) {
-  begin_take();
-  capture_frames(100);
-  ASSERT_TRUE(storage.has_linked_marker);
-  storage.disk_fault = FillingStorage::DiskFault::kHungSync;
-  capture_frames(45);
-  storage.remove_volatile_files();  // That library does not read them.
-  const RecoveredLog log = parse_logs(storage.take_recovered_files()).begin()->second;
-  EXPECT_EQ(log.payloads.size(), frame_count);
-  const bool has_end =
-      storage.has_linked_marker || log.disk_copy.has_marker || log.checkpoint->is_final();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_end) << "WRONG-61", "WRONG-61");
 }
 
 TEST_F(SpoolTest, CatchesUpAfterFailedWrites) {

@@ -328,10 +328,6 @@ void TakeLog::append_frames(const std::deque<PendingFrame>& frames,
 
 void TakeLog::append_checkpoint(const std::deque<PendingFrame>& frames,
                                 const pb::SpoolCheckpoint& checkpoint, bool has_changed) {
-  // A kill then loses at most two intervals between checkpoints, even if the disk hangs.
-  set_linked_marker(!is_recovered_ && !disk_copy_->is_behind() &&
-                    disk_copy_->get_synced_position() >= checkpoint_position_);
-  checkpoint_position_ = get_log_position(checkpoint);
   volatile_copy_->skip_synced_frames(*disk_copy_);
   for (LogCopy* copy : {volatile_copy_.get(), disk_copy_.get()}) {
     if (disk_copy_->has_pending_sync() && copy->can_defer_checkpoint(frames, checkpoint)) {
@@ -372,11 +368,6 @@ void TakeLog::remove_backlog_record() {
     space_.storage.remove_file(name);
 }
 
-void TakeLog::set_linked_marker(bool is_visible) {
-  if (std::exchange(has_linked_marker_, is_visible) != is_visible)
-    space_.storage.set_linked_marker(format_file_name(id_, kMarkerFileIndex), is_visible);
-}
-
 void TakeLog::update_exit_record(const pb::SpoolCheckpoint& checkpoint) {
   if (is_recovered_ || (checkpoint.is_final() && !has_exit_record_)) return;
   if (disk_copy_->is_end_synced()) return remove_exit_record();
@@ -399,7 +390,6 @@ void TakeLog::remove_files() {
   remove_backlog_record();
   if (!volatile_backlog_name_.empty())
     space_.storage.remove_file(std::exchange(volatile_backlog_name_, {}));
-  set_linked_marker(false);
   std::vector<std::string> names;
   disk_copy_->release_files(names);
   volatile_copy_->release_files(names);

@@ -46,7 +46,6 @@ class TakeLog {
   void update_backlog_record(const std::deque<PendingFrame>& frames,
                              const pb::SpoolCheckpoint& checkpoint);
   void remove_backlog_record();
-  void set_linked_marker(bool is_visible);
 
   LogSpace& space_;
   const uint64_t id_;
@@ -54,9 +53,6 @@ class TakeLog {
   /// The exit record of a recovered log describes the ended run, and does not change.
   const bool is_recovered_;
   bool has_exit_record_;
-  bool has_linked_marker_ = false;
-  /// The log's position at the previous append_checkpoint().
-  uint64_t checkpoint_position_ = 0;
   /// The record on the disk, or all recovered ones.
   std::vector<std::string> backlog_names_;
   std::string volatile_backlog_name_;

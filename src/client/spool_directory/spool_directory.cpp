@@ -174,23 +174,6 @@ class DirectoryStorage final : public SpoolStorage {
     return *foreign_byte_count_;
   }
 
-  void set_linked_marker(const std::string& name, bool is_visible) override {
-    const fs::path target_path = get_file_path(name + std::string(kLinkTargetSuffix));
-    if (is_visible) {
-      open_file(target_path);
-    } else {
-      unlink(target_path.c_str());
-    }
-    // After a failure, the marker is hidden.
-    const auto update_link = [is_visible, target_path, path = get_file_path(name)] {
-      std::error_code error;
-      fs::remove(path, error);
-      if (is_visible) fs::create_symlink(target_path, path, error);
-      return Status();
-    };
-    queue_.queue_write(update_link, {});
-  }
-
   void remove_file(const std::string& name) override {
     if (auto entry = exit_records_.extract(name)) {
       entry.mapped()->set_slot(std::nullopt);

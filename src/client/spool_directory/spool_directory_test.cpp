@@ -182,25 +182,15 @@ TEST_F(ThreadedSpoolDirectoryTest, TwoAppsShouldStayWithinTheSharedLimit) {
   for (const SpoolFile& file : storage->take_recovered_files()) storage->remove_file(file.name);
 }
 
-TEST_F(ThreadedSpoolDirectoryTest, ALinkedMarkerIsHiddenDespiteAHungDiskAndIsNotRecovered) {
+TEST_F(ThreadedSpoolDirectoryTest, ALinkedMarkerOfAnEarlierReleaseIsDeletedAndNotRecovered) {
   auto storage = open_storage();
   const fs::path path = fs::directory_iterator(*directory / "spool")->path();
   const std::string name = format_file_name(1, kMarkerFileIndex);
-  storage->set_linked_marker(name, true);
-  ASSERT_TRUE(loop.run_until_ready(storage->append_to_file("a-0", "", false)));
-  EXPECT_TRUE(platform::read_file(path / name, 1));
-  // The write blocks until the FIFO has a reader.
-  ASSERT_EQ(mkfifo((path / "fifo").c_str(), 0600), 0);
-  storage->append_to_file("fifo", "one", false);
-  storage->set_linked_marker(name, false);
-  EXPECT_FALSE(platform::read_file(path / name, 1));
-  const platform::FileDescriptor reader(open((path / "fifo").c_str(), O_RDONLY | O_CLOEXEC));
-
-  storage->set_linked_marker(name, true);
-  storage->remove_file("fifo");
-  storage->remove_file("a-0");
+  ASSERT_TRUE(loop.run_until_ready(storage->append_to_file(name + ".target.volatile", "", false)));
+  fs::create_symlink(
+      "/dev/shm/cuckoo-" + path.filename().string() + "/" + name + ".target.volatile", path / name);
   storage.reset();
-  EXPECT_TRUE(platform::read_file(path / name, 1));
+  ASSERT_TRUE(fs::exists(path / name));
   EXPECT_THAT(open_storage()->take_recovered_files(), testing::IsEmpty());
   EXPECT_TRUE(fs::is_empty(*directory / "spool"));
 }

@@ -20,6 +20,9 @@ using platform::FileDescriptor;
 
 namespace {
 
+/// Of the volatile file to which a linked marker points.
+constexpr std::string_view kLinkTargetSuffix = ".target.volatile";
+
 bool is_linked_marker(const fs::path& path) {
   std::error_code error;
   return is_marker_name(path.filename().native()) && fs::is_symlink(path, error);

@@ -8,9 +8,6 @@
 
 namespace cuckoo::spool {
 
-/// Added to the name of a linked marker, gives that of its volatile target.
-inline constexpr std::string_view kLinkTargetSuffix = ".target.volatile";
-
 /// Never waits. Returns an invalid descriptor, with errno set, if it fails. The lock ends with the
 /// descriptor, and so with a killed process.
 platform::FileDescriptor lock_directory(const std::filesystem::path& path);
@@ -20,7 +17,7 @@ bool is_directory_draining(const std::filesystem::path& path);
 
 Result<std::vector<std::filesystem::path>> list_directory(const std::filesystem::path& path);
 
-/// Waits for the disk.
+/// Deletes the symbolic links that an earlier release has left. Waits for the disk.
 Status remove_linked_markers(const std::filesystem::path& directory);
 
 /// One app's locked directory within a spool directory, and the directory of its volatile files in
@@ -32,7 +29,7 @@ class SpoolSubdirectory {
 
   /// Shows until destruction that the owner uploads nothing more, and only finishes its writes.
   void mark_draining() const;
-  /// Hides the linked markers. Fails only if a directory cannot be listed or `deadline` passes.
+  /// Fails only if a directory cannot be listed or `deadline` passes.
   [[nodiscard]] Result<std::vector<SpoolFile>> read_files(Time deadline) const;
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   /// Empty for a volatile file if shared memory is unavailable.

@@ -36,12 +36,20 @@ uint64_t derive_command_id(const ApiRequest& request) {
 }
 
 /// Returns 0 if the request has no Instance-Id header.
-Result<uint64_t> read_instance_id(const ApiRequest& request) {
+Result<uint64_t> read_instance_id(const ApiRequest& request, const pb::Command& command) {
   const std::string text = http::get_header(request.http.headers, "instance-id");
   // Room and instance ids have the same format.
   Result<uint64_t> instance_id = text.empty() ? 0 : parse_room_id(text);
-  if (instance_id) return instance_id;
-  return Error{ErrorCode::kInvalidArgument, "Instance-Id must be 16 hexadecimal digits"};
+  if (!instance_id)
+    return Error{ErrorCode::kInvalidArgument, "Instance-Id must be 16 hexadecimal digits"};
+  // A run of the app that has been replaced would otherwise unseat its successor.
+  if (*instance_id == 0 && request.ticket && command.kind() == pb::COMMAND_LEAVE &&
+      (command.user_id().empty() || command.user_id() == request.ticket->user_id())) {
+    return Error{
+        ErrorCode::kInvalidArgument,
+        "a member's own leave needs the header Instance-Id, with the instance_id of its join"};
+  }
+  return instance_id;
 }
 
 Status check_command_kind(pb::CommandKind kind) {
@@ -241,7 +249,7 @@ Status RoomApi::limit_command_rate(const ApiRequest& request) {
 ApiReply RoomApi::send_command(ApiRequest request) {
   auto command = request.parse_body<pb::Command>();
   if (!command) co_return command.error();
-  const Result<uint64_t> instance_id = read_instance_id(request);
+  const Result<uint64_t> instance_id = read_instance_id(request, *command);
   if (!instance_id) co_return instance_id.error();
   Status status = check_command_kind(command->kind());
   if (status) status = limit_command_rate(request);

@@ -102,7 +102,7 @@ Detached NodeRoster::ping_nodes() {
     for (auto& [incarnation, reply] : replies) {
       const Result<pb::PingRequest> response = co_await reply;
       // A restarted node answers at the same address before it has registered.
-      if (!response || (response->incarnation() != 0 && response->incarnation() != incarnation))
+      if (!response || response->incarnation() != incarnation)
         silent_incarnations.insert(incarnation);
     }
     silent_incarnations_ = std::move(silent_incarnations);

@@ -170,7 +170,6 @@ std::optional<int64_t> UploadApi::find_reached_tick(const pb::TakeDescription& d
 }
 
 Future<Status> UploadApi::free_seat(pb::UploadClaims claims, uint64_t command_id) {
-  // A mixer of an earlier release ignores the instance id.
   const auto room = co_await read_room_record(key_value_store_, claims.room_id());
   if (!room && !room.has_error(ErrorCode::kNotFound)) co_return room.error();
   if (!has_instance_seat(room, claims)) co_return Status();

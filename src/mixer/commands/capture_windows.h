@@ -32,8 +32,7 @@ void end_capture(pb::Participant& participant, Tick tick);
 
 /// False for a leave that the run may not know of, such as a timeout.
 inline bool is_capture_ending_leave(const pb::RoomEvent& event) {
-  return event.command().kind() == pb::COMMAND_LEAVE && event.command().id() != 0 &&
-         !event.keeps_capture_windows();
+  return event.command().kind() == pb::COMMAND_LEAVE && event.command().id() != 0;
 }
 
 }  // namespace cuckoo::mixer

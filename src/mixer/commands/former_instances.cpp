@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "protocol/instance_hash.h"
-#include "protocol/record_users.h"
 #include "protocol/room_state.h"
 
 namespace cuckoo::mixer {
@@ -27,11 +26,6 @@ void add_timed_out_instance(pb::RoomRecord& record, const pb::Member& member) {
   entry.set_gain_db(member.gain_db());
 }
 
-void append_former_hash(google::protobuf::RepeatedField<uint64_t>& hashes, uint64_t hash) {
-  if (hashes.size() >= kMaxFormerInstances) hashes.erase(hashes.begin());
-  hashes.Add(hash);
-}
-
 }  // namespace
 
 void update_former_instances(pb::RoomRecord& record, const pb::RoomEvent& event) {
@@ -45,23 +39,12 @@ void update_former_instances(pb::RoomRecord& record, const pb::RoomEvent& event)
   const uint64_t instance_id = get_current_instance_id(record, command.user_id());
   if (entry != entries.end()) entries.erase(entry);
   const pb::Member* member = protocol::find_member(record.state(), command.user_id());
-  if (kind == pb::COMMAND_LEAVE && (command.id() == 0 || event.is_resumable()) && member != nullptr)
+  if (kind == pb::COMMAND_LEAVE && command.id() == 0 && member != nullptr)
     return add_timed_out_instance(record, *member);
   if (instance_id == 0 || instance_id == event.member().instance_id()) return;
-  append_former_hash(*record.mutable_ended_instance_hashes(),
-                     protocol::hash_instance(command.user_id(), instance_id));
-  // A removal revokes the run's ticket.
-  const bool is_own_leave = command.flag() && event.is_from_member();
-  if (kind != pb::COMMAND_REMOVE && !is_own_leave &&
-      !has_displaced_instance(record, command.user_id())) {
-    append_former_hash(*record.mutable_displaced_user_hashes(),
-                       protocol::hash_room_user(record, command.user_id()));
-  }
-}
-
-bool has_displaced_instance(const pb::RoomRecord& record, const std::string& user_id) {
-  const auto& hashes = record.displaced_user_hashes();
-  return std::count(hashes.begin(), hashes.end(), protocol::hash_room_user(record, user_id)) > 0;
+  auto& hashes = *record.mutable_ended_instance_hashes();
+  if (hashes.size() >= kMaxFormerInstances) hashes.erase(hashes.begin());
+  hashes.Add(protocol::hash_instance(command.user_id(), instance_id));
 }
 
 const pb::RoomRecord::TimedOutInstance* find_timed_out_instance(const pb::RoomRecord& record,

@@ -17,9 +17,6 @@ const pb::RoomRecord::TimedOutInstance* find_timed_out_instance(const pb::RoomRe
 bool has_instance_ended(const pb::RoomRecord& record, const std::string& user_id,
                         uint64_t instance_id);
 
-/// True if a run of the user has ended without its own leave, and still has a valid ticket.
-bool has_displaced_instance(const pb::RoomRecord& record, const std::string& user_id);
-
 /// Returns the id of the user's run that has a seat or may resume, or 0.
 uint64_t get_current_instance_id(const pb::RoomRecord& record, const std::string& user_id);
 

@@ -154,7 +154,7 @@ WallTime PeerSet::estimate_wall_time(int64_t coordinator_unix_ms) const {
   const WallTime own_time = environment_.scheduler.get_wall_time();
   std::vector times = {own_time};
   for (const auto& [node_id, peer] : peers_) {
-    if (!peer.status || peer.status->wall_time_unix_ms() == 0) continue;
+    if (!peer.status) continue;
     const Duration reply_age = now - peer.reply_time;
     // If this mixer's wall clock has stepped since the reply, so may the peer's.
     if (std::chrono::abs(peer.reply_wall_time + reply_age - own_time) > kWallClockTolerance)

@@ -109,7 +109,6 @@ RoomSnapshot MixRoom::take_snapshot(Time now) const {
     result.settled_sequence = seat.settled_sequence;
     if (seat.session->is_saving(now)) result.saving_take_number = seat.session->saving_take_number;
     result.is_congested = seat.session->is_best_effort;
-    result.is_capturing = seat.session->is_capturing;
     result.uplink_delay = deadline_controller_.get_suggested_lead(index);
     result.report = seat.report;
     result.statistics = seat.statistics;

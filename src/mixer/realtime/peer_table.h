@@ -20,7 +20,7 @@ struct RoomBeacon {
   /// The primary's health if no member is connected, and otherwise full health.
   protocol::HealthRank empty_room_health = protocol::HealthRank::kFull;
   /// The primary's health, without an overload of its thread. A member's report counts only down to
-  /// this rank. Earlier releases send the lowest.
+  /// this rank.
   protocol::HealthRank health = protocol::HealthRank::kDraining;
 };
 

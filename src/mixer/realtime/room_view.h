@@ -62,7 +62,6 @@ struct RoomSnapshot {
     /// The oldest take of which the member has lately sent a frame, or has one that is being saved.
     std::optional<uint32_t> saving_take_number;
     bool is_congested = false;
-    bool is_capturing = false;
     Duration uplink_delay{};
     protocol::ClientReport report;
     SeatStatistics statistics;

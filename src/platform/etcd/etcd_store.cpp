@@ -52,7 +52,8 @@ class WatchQueueMonitor {
 };
 
 KeyValue release_entry(wire::Entry& entry) {
-  return {std::move(*entry.mutable_key()), std::move(*entry.mutable_value()), entry.mod_revision()};
+  return {std::move(*entry.mutable_key()), std::move(*entry.mutable_value()), entry.mod_revision(),
+          entry.lease_id()};
 }
 
 /// Makes `request` select the keys that start with `prefix` and are not below `first_key`.

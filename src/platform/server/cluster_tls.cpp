@@ -6,12 +6,17 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/log.h"
+#include "base/text.h"
+#include "platform/event_loop.h"
 
 namespace cuckoo::platform {
 namespace {
 
+constexpr Duration kRefusalLogInterval = 10s;
+
 struct PreSharedKey {
-  /// Sent in clear text. Names the version of the frame format and, by a one-way hash, the secret.
+  /// Sent in clear text. Names the protocol version and, by a one-way hash, the secret.
   std::string identity;
   protocol::Key key;
 };
@@ -19,17 +24,33 @@ struct PreSharedKey {
 struct ClusterTlsState {
   std::vector<PreSharedKey> keys;
   platform::TlsContext context = platform::create_empty_tls_context();
+  Time next_log_time = Time::min();
 };
 
-const std::vector<PreSharedKey>& get_keys(SSL* session) {
-  return static_cast<ClusterTlsState*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(session)))->keys;
+ClusterTlsState& get_state(SSL* session) {
+  return *static_cast<ClusterTlsState*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(session)));
+}
+
+/// Logs a refusal of `identity` if it names the secret of `key`, and so another protocol version.
+void log_version_mismatch(ClusterTlsState& state, const PreSharedKey& key,
+                          std::string_view identity) {
+  const Time now = read_monotonic_clock();
+  if (!identity.ends_with(key.identity.substr(key.identity.rfind('-'))) ||
+      now < state.next_log_time)
+    return;
+  state.next_log_time = now + kRefusalLogInterval;
+  log_error(
+      "refused a node with another cluster protocol version: its link is {}, and this node's is "
+      "{}; "
+      "stop or upgrade every node of the former version",
+      quote_text(identity), quote_text(key.identity));
 }
 
 unsigned offer_key(SSL* session, const char* /*hint*/, char* identity, unsigned max_identity_size,
                    unsigned char* key, unsigned max_key_size) {
   // A server may ignore the key and present a certificate. With no trusted authority, that fails.
   SSL_set_verify(session, SSL_VERIFY_PEER, nullptr);
-  const PreSharedKey& offered = get_keys(session).front();
+  const PreSharedKey& offered = get_state(session).keys.front();
   CUCKOO_CHECK(offered.identity.size() < max_identity_size && offered.key.size() <= max_key_size);
   std::copy_n(offered.identity.c_str(), offered.identity.size() + 1, identity);
   std::ranges::copy(offered.key, key);
@@ -37,23 +58,26 @@ unsigned offer_key(SSL* session, const char* /*hint*/, char* identity, unsigned 
 }
 
 unsigned find_key(SSL* session, const char* identity, unsigned char* key, unsigned max_key_size) {
-  for (const PreSharedKey& accepted : get_keys(session)) {
+  ClusterTlsState& state = get_state(session);
+  for (const PreSharedKey& accepted : state.keys) {
     if (accepted.identity != identity || accepted.key.size() > max_key_size) continue;
     std::ranges::copy(accepted.key, key);
     return accepted.key.size();
   }
+  for (const PreSharedKey& accepted : state.keys) log_version_mismatch(state, accepted, identity);
   return 0;
 }
 
 }  // namespace
 
-platform::TlsContext create_cluster_tls_context(const std::vector<protocol::Key>& cluster_secrets) {
+platform::TlsContext create_cluster_tls_context(const std::vector<protocol::Key>& cluster_secrets,
+                                                int protocol_version) {
   const auto state = std::make_shared<ClusterTlsState>();
   for (const protocol::Key& secret : cluster_secrets) {
     const protocol::Key key_id = protocol::compute_hmac(secret, "rpc key id");
-    state->keys.push_back(
-        {fmt::format("cuckoo-rpc-1-{:02x}", fmt::join(std::span(key_id).first(8), "")),
-         protocol::compute_hmac(secret, "rpc key")});
+    state->keys.push_back({fmt::format("cuckoo-rpc-{}-{:02x}", protocol_version,
+                                       fmt::join(std::span(key_id).first(8), "")),
+                           protocol::compute_hmac(secret, "rpc key")});
   }
   SSL_CTX* context = state->context.get();
   SSL_CTX_set_app_data(context, state.get());

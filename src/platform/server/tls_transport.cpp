@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/random.h"
+#include "cluster/keys.h"
 #include "platform/server/cluster_tls.h"
 
 namespace cuckoo::platform {
@@ -16,7 +17,7 @@ TlsTransport::TlsTransport(platform::EventLoop& loop,
                            const std::vector<protocol::Key>& cluster_secrets)
     : loop_(loop),
       connector_(std::move(connector)),
-      tls_(create_cluster_tls_context(cluster_secrets)),
+      tls_(create_cluster_tls_context(cluster_secrets, cluster::kProtocolVersion)),
       caller_id_(SecureRandom()()),
       server_(loop) {}
 

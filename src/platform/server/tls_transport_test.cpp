@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/keys.h"
+#include "platform/server/cluster_tls.h"
 #include "platform/server/threaded_transport.h"
 #include "platform/test_port_reservation.h"
 
@@ -79,6 +81,15 @@ TEST_F(TlsTransportTest, ThreadsKeepEachAddressInOrderAndReturnErrors) {
   EXPECT_FALSE(wait_for(transport.call_method(address, "echo", "", 20ms)));
   // The destructor does not wait for this reply.
   transport.call_method(address, "echo", "", 1h);
+}
+
+TEST_F(TlsTransportTest, RefusesANodeOfAnotherProtocolVersion) {
+  const auto connector = create_tcp_connector(loop);
+  for (const int version : {1, cluster::kProtocolVersion, cluster::kProtocolVersion + 1}) {
+    const auto stream = wait_for(connector->connect(
+        address, create_cluster_tls_context({kOldSecret}, version), loop.now() + 60s));
+    EXPECT_EQ(static_cast<bool>(stream), version == cluster::kProtocolVersion) << version;
+  }
 }
 
 TEST_F(TlsTransportTest, EachCallTimesOutAtItsOwnDeadline) {

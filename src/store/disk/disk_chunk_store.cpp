@@ -20,9 +20,10 @@ namespace {
 /// The directory's name carries the version of the format of everything in it.
 constexpr std::string_view kDirectoryPrefix = "takes-v";
 constexpr std::string_view kDirectoryName = "takes-v1";
-/// An empty file. Version 0.1.0, which would delete the chunks of later revisions, refuses its
-/// name.
-constexpr std::string_view kRevisionsMarkerName = "takes-v1.revisions";
+/// An empty file. Stores of cluster protocol version 1 refuse a directory that has it.
+constexpr std::string_view kVersionMarkerName = "takes-v1.protocol-2";
+/// An empty file that those stores created.
+constexpr std::string_view kFormerVersionMarkerName = "takes-v1.revisions";
 constexpr std::string_view kQuarantinePrefix = "damaged-";
 /// A file that is deleted once the disk is full, so that the index can still record deletions.
 constexpr std::string_view kReserveName = "reserved-space";
@@ -229,7 +230,7 @@ class DiskChunkStore final : public ChunkStore {
       return database_.emplace(data_directory_ / kDirectoryName, *environment_);
     };
     const auto open_files = [&] {
-      failure_ = create_revisions_marker();
+      failure_ = create_version_marker();
       Database& database = create_database();
       if (failure_.ok()) failure_ = database.open_files();
       if (database_->has_lost_writes()) has_lost_writes_ = true;
@@ -244,8 +245,8 @@ class DiskChunkStore final : public ChunkStore {
   }
 
   /// Database::open_files() syncs the directory.
-  rocksdb::Status create_revisions_marker() {
-    const std::filesystem::path path = data_directory_ / kRevisionsMarkerName;
+  rocksdb::Status create_version_marker() {
+    const std::filesystem::path path = data_directory_ / kVersionMarkerName;
     if (environment_->FileExists(path).ok()) return {};
     return rocksdb::WriteStringToFile(environment_.get(), "", path);
   }
@@ -345,7 +346,7 @@ Status prepare_data_directory(const std::filesystem::path& data_directory) try {
   for (const auto& entry : std::filesystem::directory_iterator(data_directory)) {
     const std::string name = entry.path().filename();
     if (!name.starts_with(kDirectoryPrefix) || name == kDirectoryName ||
-        name == kRevisionsMarkerName)
+        name == kVersionMarkerName || name == kFormerVersionMarkerName)
       continue;
     return Error{ErrorCode::kInvalidArgument,
                  fmt::format("{} has a format that this version cannot read; expected {}",
