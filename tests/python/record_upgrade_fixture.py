@@ -44,12 +44,12 @@ def record_take(cluster: Cluster, user_ids: list[str]) -> str:
     return take_id
 
 
-def save_etcd_snapshot(cluster: Cluster) -> None:
+def run_etcdctl(cluster: Cluster, *arguments: str) -> str:
     config = tomllib.loads((cluster.directory / "store-0/node.toml").read_text())
-    subprocess.run(["etcdctl", "--endpoints", config["etcd_endpoints"][0],
-                    "--cacert", config["etcd_ca_file"], "--cert", config["etcd_cert_file"],
-                    "--key", config["etcd_key_file"],
-                    "snapshot", "save", cluster.directory / "etcd.snapshot"], check=True)
+    return subprocess.check_output(
+        ["etcdctl", "--endpoints", config["etcd_endpoints"][0], "--cacert", config["etcd_ca_file"],
+         "--cert", config["etcd_cert_file"], "--key", config["etcd_key_file"], *arguments],
+        text=True)
 
 
 def record_spool(cluster: Cluster) -> str:
@@ -85,7 +85,7 @@ def record_open_room(cluster: Cluster) -> dict[str, Any]:
         wait_until(lambda: all(singer.saved_end >= 50 for singer in singers.values()))
         take_id = cluster.call_api("get_room", room_id=room_id)["take_id"]
         spooled_take_id = record_spool(cluster)
-        save_etcd_snapshot(cluster)
+        run_etcdctl(cluster, "snapshot", "save", str(cluster.directory / "etcd.snapshot"))
         nodes = cluster.call_api("get_status")["nodes"]
     for node in nodes:
         os.kill(node["pid"], signal.SIGKILL)
@@ -129,7 +129,7 @@ def write_fixture(output_path: str) -> None:
         directory, saved_directory = Path(root, "cluster"), Path(root, "saved")
         with run_cluster(directory) as cluster:
             expected = record_cluster(cluster)
-        shutil.copytree(directory, saved_directory)
+        shutil.copytree(directory, saved_directory, symlinks=True)
         with run_cluster(directory) as cluster:
             upload_spool(cluster, expected["spooled_take_id"])
             expected["spooled_frames"] = wait_for_frames(cluster, expected["spooled_take_id"])

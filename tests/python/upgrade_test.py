@@ -1,4 +1,8 @@
-"""Starts a real cluster on the stores' directories and the etcd snapshot of each release."""
+"""Starts a real cluster on the stores' directories and the etcd snapshot of each release.
+
+The snapshot still has that release's nodes, so the start follows the steps of docs/deployment.md,
+"Upgrade to another protocol version": the new nodes wait until their registrations have expired.
+"""
 
 import io
 import json
@@ -13,7 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from local_cluster import Cluster, run_cluster, wait_until
-from record_upgrade_fixture import upload_spool, wait_for_frames
+from record_upgrade_fixture import run_etcdctl, upload_spool, wait_for_frames
 from singing import join_room, run_clients
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
@@ -49,8 +53,14 @@ class UpgradeTest(unittest.TestCase):
         restore_etcd_snapshot(directory)
         return directory, json.loads((directory / "expected.json").read_text())
 
+    def test_data_of_commit_3f11dee7_opens_whole(self) -> None:
+        self.check_cluster_with_spool("3f11dee7")
+
     def test_data_of_commit_f00763d_opens_whole(self) -> None:
-        directory, expected = self.extract_fixture("f00763d")
+        self.check_cluster_with_spool("f00763d")
+
+    def check_cluster_with_spool(self, version: str) -> None:
+        directory, expected = self.extract_fixture(version)
         subprocess.run([os.environ["CUCKOO_PROGRAM"], "secrets", "generate",
                         "--output-dir", directory / "secrets"], check=True)
         (directory / "cluster-secret").replace(directory / "secrets/cluster-secret")
@@ -63,6 +73,10 @@ class UpgradeTest(unittest.TestCase):
                                               take_id=expected["takes"][0]["take_id"])
             for name, body in (("spooled_frames", frames), ("first_revision", first_revision)):
                 self.assertEqual(select_fields(body, expected[name]), expected[name])
+            spooled_take = cluster.call_api("get_take", take_id=expected["spooled_take_id"])
+            self.assertTrue(spooled_take["is_complete"])
+            former_keys = run_etcdctl(cluster, "get", "--prefix", "--keys-only", "/cuckoo/v1/")
+            self.assertEqual(former_keys, "")
 
     def test_data_of_version_0_1_0_opens_whole(self) -> None:
         directory, expected = self.extract_fixture("0.1.0")
